@@ -177,6 +177,8 @@ void ServerCore::decide(const Gauges& gauges, bool log_has_news) {
                                   static_cast<double>(rate));
   failover::Observation seen = observe(heartbeats);
   seen.log_has_news = log_has_news;
+  // One with an empty disk has no lineage yet, so it is not among the heartbeats.
+  seen.peer_catches_up = std::ranges::any_of(node_.peers.live(now), &peers::Heartbeat::catching_up);
   seen.quota_used = gauges.quota_used;
   const failover::Effects effects = failover_.value().step(seen, now);
   carry_out(effects);

@@ -67,6 +67,16 @@ TEST_F(FailoverCoreTest, NeitherClaimsNorAppendsWhileALaterVersionHasBeenHeard) 
   EXPECT_TRUE(effects.stand_down && !effects.append);
 }
 
+TEST_F(FailoverCoreTest, TrimsNothingWhileAServerCatchesUp) {
+  take_over();
+  seen.self.checkpoint = seen.peers[0].checkpoint = version;
+  seen.peer_catches_up = true;
+  for (int round = 0; round < 5; ++round) EXPECT_EQ(core.step(seen, now += 60s).trim, std::nullopt);
+  seen.peer_catches_up = false;
+  core.step(seen, now += 60s);
+  EXPECT_EQ(core.step(seen, now += 60s).trim, version);
+}
+
 TEST_F(FailoverCoreTest, WaitsOutALeaseThatSlowCommitsHaveLengthened) {
   LeaseLength lease(true);
   for (std::size_t entry = 0; entry <= LeaseLength::kEntries; ++entry) {

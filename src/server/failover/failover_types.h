@@ -42,6 +42,7 @@ struct Observation {
   sequencer::DeliveryWatermark watermark;
   bool log_has_news = false;  ///< The log may have delivered more than the core has been told.
   bool leaving = false;
+  bool peer_catches_up = false;
   std::optional<std::string> asked_successor;  ///< By the operator. Empty text leaves the choice open.
   double quota_used = 0;
   Duration report_interval{};

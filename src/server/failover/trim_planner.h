@@ -18,12 +18,15 @@ Version safely_checkpointed(std::vector<Version> claims, std::size_t servers);
 class TrimPlanner {
  public:
   static constexpr std::uint64_t kMostSpareBytes = std::uint64_t{256} << 20U;
+  static constexpr std::uint64_t kMostAwaitedBytes = std::uint64_t{1} << 30U;
   static constexpr std::uint64_t kStepBytes = std::uint64_t{8} << 20U;
   static constexpr Duration kStepInterval = std::chrono::milliseconds(200);
 
   explicit TrimPlanner(Duration checkpoint_interval) : checkpoint_interval_(checkpoint_interval) {}
 
   void applied(Version version, std::size_t entry_bytes);
+  /// Whether the log has room to keep everything for a server that is catching up.
+  [[nodiscard]] bool can_wait() const { return bytes_ <= kMostAwaitedBytes; }
   /// The version up to which to trim now, if any. It is never above `safe`.
   std::optional<Version> next(Version safe, Instant now);
 

@@ -35,6 +35,7 @@ bool Checkpointer::fetch(engine::StateMachine& state_machine, std::span<const st
   for (const std::string& name : servers) {
     if (writing_.valid()) writing_.get();
     try {
+      keep_only_held();
       spdlog::info("fetching a checkpoint from {}", name);
       peers::PeerClient client(config_,
                                *std::ranges::find(config_.servers, name, &settings::ServerAddress::name));
@@ -79,12 +80,7 @@ void Checkpointer::write(checkpoint::Snapshot snapshot) {
   const checkpoint::CheckpointFile file{snapshot.lineage, version,
                                         checkpoint::checkpoint_path(folder, snapshot.lineage, version)};
   try {
-    // The one before stays until the new one is whole. A restored one of a later lineage stays too.
-    const std::optional<checkpoint::CheckpointFile> before = held();
-    for (const checkpoint::CheckpointFile& old : checkpoint::list_checkpoints(folder)) {
-      if (before && old.path != before->path && old.lineage <= file.lineage)
-        std::filesystem::remove(old.path);
-    }
+    keep_only_held(file.lineage);
     const Instant began = os::local_now();
     checkpoint::write_snapshot(file.path, std::move(snapshot));
     hold(file);
@@ -97,6 +93,14 @@ void Checkpointer::write(checkpoint::Snapshot snapshot) {
     warnings_.warn(std::string("cannot write a checkpoint: ") + error.what());
   }
   busy_ = false;
+}
+
+void Checkpointer::keep_only_held(Lineage current) const {
+  const std::optional<checkpoint::CheckpointFile> kept = held();
+  for (const checkpoint::CheckpointFile& old : checkpoint::list_checkpoints(config_.checkpoint_folder())) {
+    if (kept && old.path != kept->path && old.lineage <= std::max(current, kept->lineage))
+      std::filesystem::remove(old.path);
+  }
 }
 
 void Checkpointer::hold(const checkpoint::CheckpointFile& file) {

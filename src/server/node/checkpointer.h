@@ -37,6 +37,8 @@ class Checkpointer {
  private:
   bool install(engine::StateMachine& state_machine, const checkpoint::CheckpointFile& file);
   void write(checkpoint::Snapshot snapshot);
+  /// Makes room for one more. Those of a later lineage than both `current` and the held one stay too.
+  void keep_only_held(Lineage current = 0) const;
   void hold(const checkpoint::CheckpointFile& file);
 
   const settings::ServerConfig& config_;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/os/clock.h"
 #include "base/os/scratch_folder.h"
 #include "server/store/test_support.h"
 
@@ -23,6 +24,25 @@ TEST(Checkpointer, ReportsAnyFailureAndWritesTheNext) {
   }
   EXPECT_THAT(warnings.counts(),
               testing::ElementsAre(testing::Key(testing::HasSubstr("cannot write a checkpoint"))));
+  EXPECT_EQ(checkpoint::list_checkpoints(config.checkpoint_folder()).size(), 1);
+}
+
+TEST(Checkpointer, AFetchLeavesNoSpareCopies) {
+  const os::ScratchFolder folder;
+  settings::ServerConfig config;
+  config.data_folder = folder.path();
+  config.servers = {{.name = "s1"}};
+  peers::FoldedLog warnings;
+  Checkpointer checkpointer(config, warnings, nullptr);
+  uplink::Transmitter transmitter(config.feed, {}, nullptr, os::local_now);
+  engine::StateMachine state_machine(transmitter, nullptr);
+  const checkpoint::Checkpoint state{.store = store_testing::loaded_store(10)};
+  checkpointer.start_writing(checkpoint::Snapshot(state));
+  const std::vector<std::string> sources{"s1"};  // It has no key, so each fetch fails before it calls.
+  checkpointer.fetch(state_machine, sources, {});
+  for (const Version version : {7, 8, 9})
+    checkpoint::write_checkpoint(checkpoint::checkpoint_path(config.checkpoint_folder(), 0, version), state);
+  checkpointer.fetch(state_machine, sources, {});
   EXPECT_EQ(checkpoint::list_checkpoints(config.checkpoint_folder()).size(), 1);
 }
 

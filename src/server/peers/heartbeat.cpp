@@ -39,6 +39,7 @@ Bytes encode_heartbeat(const Heartbeat& heartbeat) {
   out.varint(heartbeat.synchronised ? 1 : 0);
   out.varint(heartbeat.set_back.count());
   out.varint(heartbeat.reaired);
+  out.varint(heartbeat.catching_up ? 1 : 0);
   return bytes;
 }
 
@@ -68,6 +69,7 @@ Heartbeat decode_heartbeat(ByteView bytes) {
   heartbeat.synchronised = in.bounded(1) == 1;
   heartbeat.set_back = read_set_back(in);
   heartbeat.reaired = in.varint();
+  heartbeat.catching_up = in.bounded(1) == 1;
   return heartbeat;
 }
 
