@@ -92,7 +92,7 @@ peers::Heartbeat SharedParts::own_heartbeat(const Gauges& gauges) const {
           .synchronised = gauges.synchronised,
           .set_back = status.set_back,
           .reaired = status.reaired,
-.catching_up = status.role < failover::Role::kStandby && gauges.log_reachable && !gauges.disk_full};
+          .catching_up = status.role < failover::Role::kStandby && gauges.log_reachable && !gauges.disk_full};
 }
 
 std::vector<peers::Heartbeat> SharedParts::heartbeats(const Gauges& gauges) const {
