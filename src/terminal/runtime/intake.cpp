@@ -131,7 +131,7 @@ void Intake::empty_source(Drain& drain) {
   };
   const auto take = [&] {
     source_->drain_reports(report_sink);
-    if (drain.whole && !drain.shares_buffer && !drain.gave_way) source_->drain_until(sink, give_way);
+    if (drain.whole && !drain.gave_way) source_->drain_until(sink, give_way);
   };
   for (bool backlog = true; backlog && drain.packets < kMostPacketsInDrain;) {
     const std::size_t before = drain.packets;

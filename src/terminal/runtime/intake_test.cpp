@@ -13,7 +13,10 @@ class BufferedAir : public testing::Test {
   struct Buffer final : PacketSource {
     explicit Buffer(BufferedAir& whole) : test(whole) {}
     void drain(const PacketSink& sink) override { test.drain(sink, false); }
-    void drain_reports(const PacketSink& sink) override { test.drain(sink, test.reports_apart); }
+    void drain_reports(const PacketSink& sink) override {
+      if (test.strays) sink({as_bytes("of another line, or another feed"), BootClock::now()});
+      test.drain(sink, test.reports_apart);
+    }
     void drain_until(const PacketSink& sink, const std::function<bool()>& stop) override {
       // Its pages take long enough for a caller to come.
       for (const auto end = Wait::Clock::now() + 20ms; test.slow_pages && Wait::Clock::now() < end;) {
@@ -76,6 +79,7 @@ class BufferedAir : public testing::Test {
   using Arrived = std::pair<Bytes, BootTime>;
   std::vector<Arrived> buffer;
   std::atomic<bool> reports_apart = false;
+  std::atomic<bool> strays = false;
   std::atomic<int> drains_of_reports = 0;
   std::atomic<int> whole_drains = 0;
   std::atomic<bool> slow_pages = false;
@@ -111,6 +115,14 @@ TEST_F(BufferedAir, CallersLeaveThePagesInASourceThatKeepsTheReportsApart) {
   while (watch.read(Wait(deadline - Wait::Clock::now())).stamp.version < before + 20) continue;
   EXPECT_GT(drains_of_reports, 0);
   EXPECT_EQ(whole_drains, 0);
+}
+
+TEST_F(BufferedAir, PagesAreDrainedWhateverElseComesWithTheReports) {
+  reports_apart = strays = true;
+  wait_until([&] { return drains_of_reports > 2; });
+  const int before = whole_drains;
+  wait_until([&] { return whole_drains > before + 2 || drains_of_reports > 500; });
+  EXPECT_GT(whole_drains, before + 2);
 }
 
 TEST_F(BufferedAir, ADrainOfPagesGivesWayToCallersButNotForEver) {

@@ -18,6 +18,16 @@ void SocketSource::drain_until(const PacketSink& sink, const std::function<bool(
   drain_each([&](os::LineReceiver& line, const auto& handler) { line.drain_until(handler, stop); }, sink);
 }
 
+void SocketSource::drain_reports(const PacketSink& sink) {
+  bool brought_pages = false;
+  drain_each(&os::LineReceiver::drain_reports, [&](const Packet& packet) {
+    brought_pages = brought_pages || !wire::is_report_packet(packet.bytes);
+    sink(packet);
+  });
+  // A line that has them on one port must not run ahead either.
+  if (brought_pages && sockets_.size() > 1) drain(sink);
+}
+
 void SocketSource::drain_each(
     const std::function<void(os::LineReceiver&, const os::UdpReceiver::Handler&)>& how,
     const PacketSink& sink) {

@@ -15,7 +15,7 @@ class SocketSource final : public PacketSource {
 
   void drain(const PacketSink& sink) override { drain_each(&os::LineReceiver::drain, sink); }
   void drain_until(const PacketSink& sink, const std::function<bool()>& stop) override;
-  void drain_reports(const PacketSink& sink) override { drain_each(&os::LineReceiver::drain_reports, sink); }
+  void drain_reports(const PacketSink& sink) override;
   [[nodiscard]] std::uint64_t overflows() const override;
   [[nodiscard]] std::size_t capacity() const override { return sockets_.front().capacity(); }
   [[nodiscard]] std::optional<std::string> buffer_warning() const {
