@@ -26,6 +26,24 @@ TEST(SavedFloor, WithFiguresThatNoClockCouldGiveCountsAsDamaged) {
   }
 }
 
+TEST(SavedFloor, IsSavedAgainOnceItsFolderHasBeenDeleted) {
+  const os::ScratchFolder scratch;
+  const std::filesystem::path path = scratch.path() / "state" / "feed";
+  runtime::StateFolder folder(path, TestFeed::kFeed);
+  remove_all(path.parent_path());
+  ASSERT_TRUE(folder.save_floor({.lineage = 1}));
+  EXPECT_EQ(folder.load_floor().lineage, 1);
+  EXPECT_THROW(runtime::StateFolder(path, TestFeed::kFeed), InputError);
+
+  remove_all(path);
+  {
+    const runtime::StateFolder another(path, TestFeed::kFeed);
+    EXPECT_FALSE(folder.save_floor({.lineage = 2}));
+    EXPECT_THAT(folder.warnings(), testing::ElementsAre(testing::HasSubstr("in use")));
+  }
+  EXPECT_TRUE(folder.save_floor({.lineage = 2}));
+}
+
 TEST(SavedFloor, OutlastsACacheOfAnEarlierFormat) {
   TestFeed feed;
   const FeedTime floor = os::wall_now() + std::chrono::seconds(3);

@@ -1,6 +1,7 @@
 #include "terminal/runtime/state_folder.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include "base/record/commit.h"
 
@@ -51,14 +52,28 @@ core::Remembered read_floor(const std::filesystem::path& path) {
   return remembered;
 }
 
+bool is_at(const os::Descriptor& opened, const std::filesystem::path& path) {
+  struct stat held {};
+  struct stat there {};
+  return fstat(opened.get(), &held) == 0 && stat(path.c_str(), &there) == 0 && held.st_dev == there.st_dev &&
+         held.st_ino == there.st_ino;
+}
+
 }  // namespace
 
 StateFolder::StateFolder(const std::filesystem::path& folder, FeedId feed)
-    : floor_file_(folder / fmt::format("{:016x}.floor", feed)),
+    : folder_(folder),
+      floor_file_(folder / fmt::format("{:016x}.floor", feed)),
       cache_file_(folder / fmt::format("{:016x}.cache", feed)) {
-  os::make_folder(folder);
+  occupy();
+}
+
+void StateFolder::occupy() {
+  const std::lock_guard guard(occupying_);
+  if (is_at(lock_, folder_)) return;
+  os::make_folder(folder_);
   try {
-    lock_ = os::lock_folder(folder);
+    lock_ = os::lock_folder(folder_);
   } catch (const InputError& error) {
     throw InputError(fmt::format(
         "{}. Give each terminal its own state folder, or share one `kestrel terminal`", error.what()));
@@ -74,8 +89,10 @@ core::Remembered StateFolder::load_floor() {
 }
 
 bool StateFolder::save_floor(const core::Remembered& remembered) {
-  return attempt("answers are held back until the floor can be saved",
-                 [&] { os::write_checked_file(floor_file_, kFloorFormat, encode(remembered)); });
+  return attempt("answers are held back until the floor can be saved", [&] {
+    occupy();
+    os::write_checked_file(floor_file_, kFloorFormat, encode(remembered));
+  });
 }
 
 bool StateFolder::restore_cache(core::TerminalCore& core) {
@@ -88,6 +105,7 @@ bool StateFolder::restore_cache(core::TerminalCore& core) {
 
 void StateFolder::save_cache(const std::function<void(os::CheckedFileWriter&)>& fill) {
   attempt("the cache was not saved", [&] {
+    occupy();
     os::CheckedFileWriter file(cache_file_, kCacheFormat);
     fill(file);
     file.commit();

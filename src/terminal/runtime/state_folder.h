@@ -12,6 +12,7 @@ namespace kestrel::runtime {
 
 /// Holds the folder's lock. A missing or damaged file costs time and gives a warning, never an error, since
 /// the core trusts no disk to be current. The floor and the cache may each be saved by a thread of its own.
+/// A folder that has been deleted is made again by the next save.
 class StateFolder {
  public:
   /// Throws if the folder cannot be made, or another terminal has it.
@@ -32,6 +33,11 @@ class StateFolder {
   /// Runs an action, and keeps its failure as the one warning about that subject.
   bool attempt(const std::string& subject, const std::function<void()>& action);
 
+  /// Makes the folder and locks it, unless it is still the one that is locked. Throws if it cannot.
+  void occupy();
+
+  std::filesystem::path folder_;
+  std::mutex occupying_;  ///< Guards `lock_`.
   os::Descriptor lock_;
   std::filesystem::path floor_file_;
   std::filesystem::path cache_file_;

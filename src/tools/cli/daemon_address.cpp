@@ -22,6 +22,11 @@ os::Descriptor announce_daemon(const config::TerminalConfig& config, const confi
   return file;
 }
 
+bool lacks_announcement(const config::TerminalConfig& config) {
+  std::error_code unreadable;
+  return is_directory(config.state_folder, unreadable) && !exists(address_file(config), unreadable);
+}
+
 std::optional<config::HostPort> announced_daemon(const config::TerminalConfig& config) {
   const std::filesystem::path path = address_file(config);
   if (!exists(path) || flock(os::open_for_reading(path).get(), LOCK_SH | LOCK_NB) == 0) return {};

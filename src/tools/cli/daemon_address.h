@@ -12,6 +12,9 @@ namespace kestrel::cli {
 [[nodiscard]] os::Descriptor announce_daemon(const config::TerminalConfig& config,
                                              const config::HostPort& address);
 
+/// Whether the state folder is there without the file, as after it has been deleted and made again.
+bool lacks_announcement(const config::TerminalConfig& config);
+
 std::optional<config::HostPort> announced_daemon(const config::TerminalConfig& config);
 
 }  // namespace kestrel::cli

@@ -30,12 +30,13 @@ void log_changes(const TerminalStatus& last, const TerminalStatus& status) {
 }
 
 /// Looks only now and then, so that a flickering link cannot flood the log.
-void attend_until_stopped(const Terminal& terminal) {
+void attend_until_stopped(const Terminal& terminal, const std::function<void()>& while_live) {
   Instant trimmed = os::local_now();
   for (TerminalStatus last = terminal.status(); !os::stop_requested();
        os::sleep_until(os::local_now() + kLogInterval)) {
     TerminalStatus status = terminal.status();
     log_changes(last, status);
+    if (status.progress.readiness == Readiness::kLive) while_live();
     last = std::move(status);
     if (os::local_now() < trimmed + kTrimInterval) continue;
     malloc_trim(0);  // Gives back what large answers left behind.
@@ -63,14 +64,17 @@ struct RunTerminal {
     const std::unique_ptr<Terminal> terminal = terminal_flags.open();
     const config::TerminalConfig settings = terminal_flags.settings();
     os::Descriptor announcement;
-    // Whoever has had an answer over HTTP must also find the daemon by its state folder.
-    const http::Gateway gateway(*terminal, settings.feed, address, [&](const config::HostPort& taken) {
+    bool warned = false;
+    const auto announce = [&](const config::HostPort& taken) {
       try {
         announcement = announce_daemon(settings, taken);
       } catch (const std::system_error& error) {  // A full disk must not keep a terminal from starting.
-        spdlog::warn("`read` and `value` will need --daemon: {}", error.what());
+        if (!std::exchange(warned, true))
+          spdlog::warn("`read` and `value` will need --daemon: {}", error.what());
       }
-    });
+    };
+    // Whoever has had an answer over HTTP must also find the daemon by its state folder.
+    const http::Gateway gateway(*terminal, settings.feed, address, announce);
     spdlog::info("Serving http://{}/", gateway.address().to_string());
     std::optional<http::PageServer> metrics;
     if (metrics_address) {
@@ -78,7 +82,9 @@ struct RunTerminal {
       metrics.emplace(*metrics_address, http::PageServer::Pages{{"/metrics", page}});
       spdlog::info("Serving http://{}/metrics", metrics_address->to_string());
     }
-    attend_until_stopped(*terminal);
+    attend_until_stopped(*terminal, [&] {
+      if (lacks_announcement(settings)) announce(gateway.address());
+    });
     return 0;
   }
 };
