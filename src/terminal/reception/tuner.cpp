@@ -116,15 +116,15 @@ void Tuner::take_beacon(const wire::BeaconFrame& beacon, Instant arrival) {
   if (clock_.is_void(beacon.set_back)) return;
   if (!take_schema(beacon.schema)) return;
   // One that comes late is out of date. Its version cannot tell, since a sender's first beacon has none.
-  const Version newest = beacon_.version;
-  if (beacon.version <= newest &&
-      std::tie(beacon.set_back, beacon.latest) < std::tie(beacon_.set_back, beacon_.latest))
-    return;
-  beacon_ = beacon;
-  beacon_.version = std::max(beacon.version, newest);
+  const auto order = std::tie(beacon.set_back, beacon.latest) <=> std::tie(beacon_.set_back, beacon_.latest);
+  if (std::is_lt(order)) return;
+  const wire::BeaconFrame before = std::exchange(beacon_, beacon);
+  beacon_.version = std::max(beacon.version, before.version);
+  // Of two between the same commits, either may be the late one.
+  if (std::is_eq(order) && before.schema.version != 0) beacon_.cycle = std::min(beacon.cycle, before.cycle);
   clock_.follow(beacon.set_back);
-  clock_.observe_air(beacon.latest, arrival, oldest_snapshot(beacon.cycle));
-  cache_->hear(beacon);
+  clock_.observe_air(beacon.latest, arrival, oldest_snapshot(beacon_.cycle));
+  cache_->hear(beacon_);
 }
 
 void Tuner::take_frame(const wire::Frame& frame, const wire::Block& block) {
