@@ -22,7 +22,10 @@ void check_shape(const core::Query& query, const core::CoreAnswer& answer, const
   std::vector<std::string> given;
   for (const FieldIndex field : answer.fields) given.push_back(fields.at(field).name);
   std::vector<std::string> all;
-  for (const Field& field : fields) all.push_back(field.name);
+  const std::vector<GroupIndex> groups = chronicle.schema().group_by_field();
+  for (std::size_t field = 0; field < groups.size() && chronicle.added_at(groups[field]) <= answer.version;
+       ++field)
+    all.push_back(chronicle.schema().fields[field].name);
   require(given == query.fields.value_or(all), "P2: the fields are not those asked for");
   const auto in_range = [&](const std::string& key) {
     return key > query.after && key >= query.start && (query.end.empty() || key < query.end);

@@ -40,7 +40,12 @@ TEST_P(PinnedReadOfAGrowingSchema, NeverTakesAnAddedFieldFromTheSlotsNextRecord)
     next_batch.commands.push_back({.key = key, .fields = {{wider.fields.size() - 1, 1}}});
   run(300ms);
   reopen();
-  EXPECT_NO_THROW(run(8s));
+  EXPECT_NO_THROW(run(1s));
+  // A whole record lacks the added field, so it has to be named.
+  query.fields.emplace();
+  for (const Field& field : wider.fields) query.fields->push_back(field.name);
+  reopen();
+  EXPECT_NO_THROW(run(7s));
 }
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutOtherGroups, PinnedReadOfAGrowingSchema, testing::Bool());

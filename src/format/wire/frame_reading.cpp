@@ -179,6 +179,7 @@ Frame read_beacon(Reader& in) {
   frame.history_after = in.varint();
   frame.latest = read_feed_time(in);
   frame.set_back = read_set_back(in);
+  if (!in.done()) frame.closed_pages = in.bounded<PageNumber>(frame.page_count);
   return frame;
 }
 

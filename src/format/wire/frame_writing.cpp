@@ -145,6 +145,7 @@ void put(Writer& out, const BeaconFrame& frame) {
   out.varint(frame.history_after);
   out.fixed(frame.latest.time_since_epoch().count());
   out.varint(frame.set_back.count());
+  if (frame.closed_pages > 0) out.varint(frame.closed_pages);
 }
 
 }  // namespace

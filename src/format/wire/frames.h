@@ -184,9 +184,12 @@ struct BeaconFrame {
   std::uint64_t record_count = 0;
   std::uint64_t cache_bytes = 0;  ///< The cache that the feed's settings expect terminals to have.
   std::vector<DiskPlan> disks;
-  Version history_after = 0;  ///< The values that versions up to this one replaced will not air any more.
-  FeedTime latest;            ///< The feed clock at the last commit, whose report may still be queued.
-  SetBack set_back{};         ///< Of that commit.
+  Version history_after = 0;    ///< The values that versions up to this one replaced will not air any more.
+  FeedTime latest;              ///< The feed clock at the last commit, whose report may still be queued.
+  SetBack set_back{};           ///< Of that commit.
+  PageNumber closed_pages = 0;  ///< Of those that `page_count` counts. They do not air.
+
+  [[nodiscard]] PageNumber open_pages() const { return page_count - closed_pages; }
 };
 
 using Frame = std::variant<ReportFrame, PageFrame, RowsFrame, ModelFrame, WindowFrame, HistoryFrame,

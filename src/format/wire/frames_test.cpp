@@ -90,6 +90,15 @@ TEST(Frames, UnknownKindsAndAddedFieldsAreSkipped) {
   EXPECT_TRUE(in.done());
 }
 
+TEST(Frames, ABeaconMayEndWithItsClosedPages) {
+  for (const PageNumber closed : {0, 2}) {
+    Bytes payload;
+    write_frame(payload, BeaconFrame{.page_count = 5, .closed_pages = closed});
+    Reader in(payload);
+    EXPECT_EQ(std::get<BeaconFrame>(read_frame(in).value()).open_pages(), 5 - closed);
+  }
+}
+
 TEST(Frames, ABodyCutShortIsRefused) {
   for (const Frame& frame : one_of_each()) {
     Bytes bytes = written(frame);

@@ -116,16 +116,19 @@ void SilentListWriter::tell_next_run(SilentPart& part, SilentList& named) {
   for_runs_ -= static_cast<double>(run.lower.size() + next_name_.size());
 }
 
-void SilentListReader::complete(Commit& commit) {
+void SilentListReader::take(const Commit& commit) {
+  if (!commit.silent_part) known_ = named_in(commit);
+  if (!commit.silent_part || apply(*commit.silent_part, named_in(commit), known_)) digest_.reset();
+}
+
+bool SilentListReader::complete(Commit& commit) {
+  take(commit);
   const std::optional<SilentPart> part = std::exchange(commit.silent_part, std::nullopt);
-  if (!part) {
-    known_ = named_in(commit);
-    digest_.reset();
-    return;
-  }
-  if (apply(*part, named_in(commit), known_) || !digest_) digest_ = digest_of_list(written(known_));
+  if (!part) return true;
+  if (!digest_) digest_ = digest_of_list(written(known_));
   name_in(commit, known_);
   if (digest_ != part->digest) commit.silent_publishers.emplace_back(kUnnamedPublishers);
+  return digest_ == part->digest;
 }
 
 }  // namespace kestrel::wire

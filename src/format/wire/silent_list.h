@@ -41,7 +41,10 @@ class SilentListReader {
  public:
   /// Puts the whole list in a commit that has a part. Until that is exactly known, it is what has been heard
   /// and kUnnamedPublishers.
-  void complete(Commit& commit);
+  /// Returns whether it is exact.
+  bool complete(Commit& commit);
+  /// Takes a commit whose list is not wanted.
+  void take(const Commit& commit);
 
  private:
   SilentList known_;

@@ -207,7 +207,8 @@ struct Broadcaster::Parts {
                              .record_count = store.record_count(),
                              .cache_bytes = settings.terminal_cache_bytes,
                              .latest = latest,
-                             .set_back = set_back};
+                             .set_back = set_back,
+                             .closed_pages = store.closed_pages()};
     schedule.describe(beacon);
     beacons.write(std::move(beacon), payload_rate(), now, payload);
     return true;

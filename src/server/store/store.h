@@ -24,6 +24,9 @@ class Store {
 
   /// One more than the highest page number in use. Closed numbers are reused, lowest first.
   [[nodiscard]] PageNumber page_count() const { return static_cast<PageNumber>(pages_.size()); }
+  [[nodiscard]] PageNumber closed_pages() const {
+    return page_count() - static_cast<PageNumber>(directory_->size());
+  }
   /// Null if the page is closed.
   [[nodiscard]] PagePointer page(PageNumber number) const;
   /// The same without sharing it, so it is good only until the store changes.

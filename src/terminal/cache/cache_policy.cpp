@@ -54,8 +54,7 @@ bool CachePolicy::has_lately_evicted(Instant now) const { return evicted_ && now
 
 bool CachePolicy::lacks_pages(GroupSet groups) const {
   while (groups != 0) {
-    const PageTable& table = pages_.table(take_lowest(groups));
-    if (table.pages() < disks_.page_count() + table.suspect_pages()) return true;
+    if (pages_.table(take_lowest(groups)).pages() < disks_.open_pages()) return true;
   }
   return false;
 }

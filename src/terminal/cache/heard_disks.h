@@ -21,6 +21,7 @@ class HeardDisks {
     }
     planned_cache_bytes_ = beacon.cache_bytes;
     page_count_ = std::max<PageNumber>(beacon.page_count, 1);
+    open_pages_ = std::max<PageNumber>(beacon.open_pages(), 1);
     report_interval_ = std::max<Duration>(beacon.report_interval, std::chrono::milliseconds(1));
     cycle_ = std::max(beacon.cycle, kMinCycle);
   }
@@ -40,7 +41,7 @@ class HeardDisks {
 
   /// Its bytes are the group's equal share, and its period is zero until the group is on air.
   [[nodiscard]] const wire::DiskPlan& plan(GroupIndex group) const { return groups_[group].plan; }
-  [[nodiscard]] PageNumber page_count() const { return page_count_; }
+  [[nodiscard]] PageNumber open_pages() const { return open_pages_; }
   /// The cache for which the feed sizes its repair windows.
   [[nodiscard]] std::uint64_t planned_cache_bytes() const { return planned_cache_bytes_; }
   [[nodiscard]] Duration cycle() const { return cycle_; }
@@ -86,6 +87,7 @@ class HeardDisks {
 
   std::array<Group, kMaxGroups> groups_;
   PageNumber page_count_ = 1;
+  PageNumber open_pages_ = 1;
   std::uint64_t planned_cache_bytes_ = 0;
   Duration report_interval_ = std::chrono::milliseconds(25);
   Duration cycle_ = kMinCycle;

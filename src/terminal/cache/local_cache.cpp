@@ -20,6 +20,7 @@ void LocalCache::extend(Schema later) {
     throw FormatError("the schema changed other than by growing");
   }
   schema_ = std::make_shared<const Schema>(std::move(later));
+  field_counts_.note(*schema_);
   const GroupSet old_groups = std::exchange(layout_, Layout(*schema_)).all_groups();
   // No report in the later schema has been applied, so at the last one the new groups had no values.
   if (head_.version == 0) return;

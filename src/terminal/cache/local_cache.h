@@ -3,6 +3,7 @@
 
 #include "format/repair/report_receiver.h"
 #include "terminal/cache/cache_policy.h"
+#include "terminal/cache/field_counts.h"
 #include "terminal/cache/followed_pages.h"
 #include "terminal/cache/tracked_records.h"
 #include "terminal/types/terminal_types.h"
@@ -20,6 +21,11 @@ class LocalCache {
   ~LocalCache() = default;
 
   [[nodiscard]] const std::shared_ptr<const Schema>& schema() const { return schema_; }
+  /// How many of the schema's fields a version has, if that is known. The schema may be later than any
+  /// report.
+  [[nodiscard]] std::optional<std::size_t> fields_at(const Commit& commit) const {
+    return field_counts_.at(commit.schema_version);
+  }
   [[nodiscard]] std::size_t capacity() const { return cache_bytes_; }
   [[nodiscard]] const Layout& layout() const { return layout_; }
   [[nodiscard]] const ReportRing& ring(Section section) const { return rings_[section]; }
@@ -93,6 +99,7 @@ class LocalCache {
 
   std::size_t cache_bytes_;
   std::shared_ptr<const Schema> schema_;
+  FieldCounts field_counts_{*schema_};
   Layout layout_;
   Commit head_;
   PageNumber page_count_ = 0;  ///< The most that a beacon or a report has shown.

@@ -93,6 +93,21 @@ void TrackedItems::release(RecordId id) {
   if (items_.size() * 4 < items_.bucket_count()) items_.rehash(0);
 }
 
+void TrackedItems::narrow(RecordId id, GroupSet groups) {
+  const auto item = items_.find(id);
+  TrackedItem& tracked = item->second;
+  if (tracked.holders > 1 || (tracked.wanted & ~groups) == 0) return;
+  tracked.values.unpack(row_, layout_.field_count());
+  for (GroupSet spare = tracked.wanted & ~groups; spare != 0;) {
+    const GroupIndex group = take_lowest(spare);
+    for (const FieldIndex field : layout_.fields(group)) row_[field] = Value();
+    logs_.erase({id, group});
+  }
+  store(tracked);
+  for (GroupSet* set : {&tracked.wanted, &tracked.valid, &tracked.staged, &tracked.suspect}) *set &= groups;
+  changed(item);
+}
+
 void TrackedItems::add_lacking(RecordId id, std::vector<ItemPlace>& places) const {
   for (GroupSet groups = items_.at(id).lacking(); groups != 0;) places.push_back({take_lowest(groups), id});
 }

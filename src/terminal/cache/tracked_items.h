@@ -45,6 +45,8 @@ class TrackedItems {
   /// The item stays where it is until it has been released as often as it was held.
   const TrackedItem& hold(RecordId id, GroupSet groups);
   void release(RecordId id);
+  /// Lets go of all but these groups of an item, unless it is held more than once.
+  void narrow(RecordId id, GroupSet groups);
 
   /// Appends the places that a held item lacks.
   void add_lacking(RecordId id, std::vector<ItemPlace>& places) const;

@@ -40,6 +40,25 @@ void TrackedKeys::release(Entry& entry) {
   ++released_;
 }
 
+void TrackedKeys::add_needs(Needs& needs, std::span<Entry* const> held, GroupSet groups) {
+  for (Entry* entry : held) {
+    Need& need = needs[entry];
+    need.groups |= groups;
+    ++need.holders;
+  }
+}
+
+void TrackedKeys::narrow(Needs needs) {
+  for (const auto& [id, subscription] : subscriptions_)
+    add_needs(needs, subscription.held, subscription.groups);
+  for (const auto& [entry, need] : needs) {
+    TrackedKey& key = entry->second;
+    if (need.holders != key.readers) continue;
+    key.wanted = need.groups;
+    if (key.item != nullptr) items_.narrow(key.id, need.groups);
+  }
+}
+
 TrackedKeys::SubscriptionId TrackedKeys::subscribe(KeyRange range, GroupSet groups, std::size_t most) {
   subscriptions_.emplace(++last_subscription_, Subscription{std::move(range), groups, most});
   return last_subscription_;

@@ -39,6 +39,13 @@ class TrackedKeys {
     std::vector<Entry*> held;
   };
   using SubscriptionId = std::uint64_t;
+  /// What some of a key's holders want of it.
+  struct Need {
+    GroupSet groups = 0;
+    std::uint32_t holders = 0;
+  };
+  using Needs = std::unordered_map<Entry*, Need>;
+  static void add_needs(Needs& needs, std::span<Entry* const> held, GroupSet groups);
   /// Roughly what a key and its item cost, before their own bytes.
   static constexpr std::size_t kRecordBytes = 280;
 
@@ -52,6 +59,9 @@ class TrackedKeys {
   SubscriptionId subscribe(KeyRange range, GroupSet groups, std::size_t most);
   /// Releases the keys that it holds.
   void unsubscribe(SubscriptionId id);
+  /// A key keeps every group that any holder has wanted. This cuts it down to what is needed now, if `needs`
+  /// and the subscriptions account for all its holders.
+  void narrow(Needs needs);
   /// Forgets the longest-released keys until at most `count` of them are left.
   void shed(std::size_t count);
   /// Forgets the keys that no read has held since the sweep before.

@@ -27,6 +27,15 @@ constexpr const char* kSetBack = "the servers have set their clock back";
 constexpr const char* kNewerCoding =
     "the air is in a later coding than this release can read: upgrade the terminal";
 
+/// Reads collect under the newest schema, but a whole record has only the fields of the answer's version.
+void keep_first_fields(std::size_t count, CoreAnswer& answer) {
+  if (answer.fields.size() <= count) return;
+  answer.fields.resize(count);
+  for (std::optional<std::vector<Value>>& values : answer.records) {
+    if (values) values->resize(count);
+  }
+}
+
 }  // namespace
 
 struct TerminalCore::Parts final : TunerListener {
@@ -142,7 +151,8 @@ struct TerminalCore::Parts final : TunerListener {
     return std::nullopt;
   }
 
-  [[nodiscard]] CoreAnswer answer_at(const Commit& commit, const Read& read, Instant now) const {
+  [[nodiscard]] Outcome answer_at(const Commit& commit, ReadId id, Instant now) {
+    const Read& read = reads.find(id);
     CoreAnswer answer{tuner.lineage(),
                       commit.version,
                       commit.time,
@@ -152,7 +162,14 @@ struct TerminalCore::Parts final : TunerListener {
                       read.choice()->schema,
                       read.choice()->fields};
     answer.loading = commit.loading;
-    read.write_records(tuner.cache()->layout(), answer);
+    AnswerRoom room(reads.answer_bytes());
+    read.write_records(tuner.cache()->layout(), room, answer);
+    // A piece of a scan just ends there.
+    if (room.is_full() && !read.query().piece) {
+      reads.refuse_as_too_large(id, *tuner.cache());
+      return Pending{Condition::kRefused, read.refusal()};
+    }
+    if (!read.query().fields) keep_first_fields(tuner.cache()->fields_at(commit).value(), answer);
     return answer;
   }
 
@@ -207,6 +224,8 @@ struct TerminalCore::Parts final : TunerListener {
       return abort_for(AbortCause::kNoOldVersions,
                        "the snapshot's old versions did not air within two cycles");
     if (pin->aborted) return pin->aborted;
+    if (pin->version && !read.query().fields && !tuner.cache()->fields_at(*pin->version))
+      return abort_for(AbortCause::kTimeMissed, "the terminal did not hear which fields the snapshot has");
     if (reads.outlived(id, now))
       return abort_for(AbortCause::kNoOldVersions, "the snapshot's old versions have left the air");
     return std::nullopt;
@@ -255,6 +274,8 @@ struct TerminalCore::Parts final : TunerListener {
     Pin* pin = read.query().pin ? reads.pins().find(*read.query().pin) : nullptr;
     if (hindered || !in_hand || (pin != nullptr && !pin->version && !pin->start.with_first_answer))
       return progress(read, hindered, in_hand, now);
+    if ((pin != nullptr ? !pin->version : !read.query().fields) && !cache->fields_at(cache->head()))
+      return Pending{.reason = "waiting for the first version that has the feed's new fields"};
     if (pin != nullptr && !pin->version) {
       // Pages that came after the pin would each need old versions.
       if (read.query().piece && cache->policy().is_filling(read.choice()->groups))
@@ -264,7 +285,7 @@ struct TerminalCore::Parts final : TunerListener {
     }
     const Commit& commit = pin != nullptr ? *pin->version : cache->head();
     returned = std::max(returned, std::pair(tuner.lineage(), commit.version));
-    return answer_at(commit, read, now);
+    return answer_at(commit, id, now);
   }
 
   /// A held page that does not decode means that the sender or the saved cache is at fault.
@@ -359,7 +380,7 @@ CoreStatus TerminalCore::status(Instant now) const {
     status.unfinished_load = cache->head().loading.has_value();
     status.age = parts_->clock.age(cache->head().reading(), now);
   }
-  status.pages_on_air = tuner.beacon().page_count * cache->layout().group_count();
+  status.pages_on_air = tuner.beacon().open_pages() * cache->layout().group_count();
   status.page_bytes = cache->pages().page_bytes();
   for (GroupSet groups = cache->layout().all_groups(); groups != 0;) {
     const PageTable& table = cache->pages().table(take_lowest(groups));
@@ -400,10 +421,11 @@ PinId TerminalCore::pin(PinStart start, Instant now) {
   parts.tuner.flush();
   const LocalCache* cache = parts.heard_cache();
   const Version floor = parts.returned.first == parts.tuner.lineage() ? parts.returned.second : 0;
-  const bool at_once = !start.time && !start.with_first_answer && !parts.hindrance(now);
+  const bool at_once =
+      !start.time && !start.with_first_answer && !parts.hindrance(now) && cache->fields_at(cache->head());
   start.with_first_answer = !start.time;
-  const PinId id =
-      parts.reads.pins().add(start, cache != nullptr ? &cache->ring(kFirstSection) : nullptr, floor);
+  const PinId id = parts.reads.pins().add(start, cache != nullptr ? &cache->ring(kFirstSection) : nullptr,
+                                          floor, parts.tuner.silent_publishers());
   if (at_once) parts.reads.pins().find(id)->version = cache->head();
   parts.tend_pins(now);
   return id;

@@ -154,6 +154,7 @@ class Rig {
   broadcast::Broadcaster broadcaster;
   std::unique_ptr<core::TerminalCore> terminal;
   std::function<std::vector<Command>()> traffic = [] { return std::vector<Command>(); };
+  std::function<void(Commit&)> amend = [](Commit&) {};
   std::function<void(ByteView)> tap = [](ByteView) {};  ///< Sees every datagram sent.
   std::function<bool(ByteView)> drops = [](ByteView) { return false; };
   double loss = 0.01;
@@ -169,12 +170,11 @@ class Rig {
       replaced_[command.key].try_emplace(store.version() + 1, row_at(command.key, store.version()));
     planner.add(batch);
     const store::Plan plan = planner.plan();
-    const Commit commit{store.version() + 1,
-                        wall(),
-                        store.schema().version,
-                        false,
-                        {},
-                        report_codec::encode_report(store.schema(), plan.changes, plan.previous)};
+    Commit commit{.version = store.version() + 1,
+                  .time = wall(),
+                  .schema_version = store.schema().version,
+                  .changes = report_codec::encode_report(store.schema(), plan.changes, plan.previous)};
+    amend(commit);
     Changes changes;
     report_codec::decode_report(store.schema(), commit.changes, changes);
     broadcaster.committed(commit, changes, store.apply(changes), now);

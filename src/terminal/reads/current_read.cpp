@@ -117,12 +117,16 @@ Shortfall CurrentRead::shortfall() const {
   return shortfall;
 }
 
-void CurrentRead::write_records(const Layout& layout, CoreAnswer& answer) const {
+void CurrentRead::write_records(const Layout& layout, AnswerRoom& room, CoreAnswer& answer) const {
   answer.more = more_;
   answer.keys.reserve(entries_.size());
   answer.records.reserve(entries_.size());
   Row row;
   for (const Entry* entry : entries_) {
+    if (room.is_full()) {
+      answer.more = true;
+      return;
+    }
     const auto& [key, tracked] = *entry;
     answer.keys.push_back(key);
     std::optional<std::vector<Value>>& values = answer.records.emplace_back();
@@ -131,6 +135,7 @@ void CurrentRead::write_records(const Layout& layout, CoreAnswer& answer) const 
     row[kKeyField] = key;
     values.emplace().reserve(choice()->fields.size());
     for (const FieldIndex field : choice()->fields) values->push_back(row[field]);
+    room.take(*values);
   }
 }
 
@@ -140,6 +145,12 @@ std::size_t CurrentRead::record_bytes() const {
     bytes +=
         entry->first.size() + (entry->second.item != nullptr ? entry->second.item->values.memory_bytes() : 0);
   return bytes;
+}
+
+void CurrentRead::add_needs(TrackedKeys::Needs& needs) const {
+  if (!has_fields()) return;
+  TrackedKeys::add_needs(needs, entries_, choice()->groups);
+  TrackedKeys::add_needs(needs, reserve_, choice()->groups);
 }
 
 std::size_t CurrentRead::memory_bytes() const {

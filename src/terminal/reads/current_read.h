@@ -13,9 +13,10 @@ class CurrentRead final : public Read {
   void detach(LocalCache* cache) override;
   [[nodiscard]] bool in_hand(LocalCache& cache) override;
   [[nodiscard]] Shortfall shortfall() const override;
-  void write_records(const Layout& layout, CoreAnswer& answer) const override;
+  void write_records(const Layout& layout, AnswerRoom& room, CoreAnswer& answer) const override;
   [[nodiscard]] std::size_t tracked() const override { return entries_.size() + reserve_.size(); }
   [[nodiscard]] std::size_t record_bytes() const override;
+  void add_needs(TrackedKeys::Needs& needs) const override;
   [[nodiscard]] std::size_t memory_bytes() const override;
 
  private:

@@ -17,6 +17,10 @@ constexpr Duration kSweepInterval = std::chrono::seconds(2);
 constexpr Duration kWeighingInterval = std::chrono::milliseconds(500);
 /// Tracked records as they were at the versions of open snapshots may take this part of the cache.
 constexpr std::size_t kEarlierCopiesDivisor = 32;
+/// A read may repeat a field, but one record of its answer must stay small.
+constexpr std::size_t kMostFieldsNamed = 4 * kMaxFields;
+/// An answer is made for a moment and is its caller's, so even a small cache allows this much.
+constexpr std::size_t kLeastAnswerBytes = 64'000'000;
 
 /// What trails usually may track: a small share of a large cache, and a few portfolios in a small one.
 constexpr std::size_t trail_bytes(std::size_t most_bytes) {
@@ -44,6 +48,8 @@ ReadId OpenReads::add(Query query) {
     throw InputError(
         fmt::format("a read of {} records cannot fit this cache, which has room for {}", count, most));
   }
+  if (query.fields && query.fields->size() > kMostFieldsNamed)
+    throw InputError(fmt::format("a read may name at most {} fields", kMostFieldsNamed));
   Open open;
   if (query.watch && !query.pin) trails_.add_watch(query);
   if (query.pin) open.step = trails_.begin(query);
@@ -74,6 +80,15 @@ void OpenReads::let_go(Open& open, LocalCache* cache) {
   if (open.before) std::exchange(open.before, nullptr)->detach(cache);
   recount(open);
   if (cache != nullptr && open.read->query().prefix) protect_scans(*cache);
+}
+
+std::size_t OpenReads::answer_bytes() const { return std::max(4 * most_bytes_, kLeastAnswerBytes); }
+
+void OpenReads::refuse_as_too_large(Open& open, LocalCache& cache) {
+  let_go(open, &cache);
+  open.read->refuse(
+      cache, fmt::format("the answer would take over {} bytes: ask for fewer records or fields at a time",
+                         answer_bytes()));
 }
 
 void OpenReads::close(ReadId id, LocalCache* cache) {
@@ -114,6 +129,7 @@ bool OpenReads::work_untracked(Open& open, const Pin* pin, LocalCache& cache) {
   const auto is_tracked = [&](const std::string& key) { return cache.tracked().keys().find(key) != nullptr; };
   if (std::exchange(open.begun, true) || !std::ranges::all_of(keys, is_tracked)) {
     const bool more = open.untracked->work(cache);
+    if (open.untracked->memory_bytes() > answer_bytes()) refuse_as_too_large(open, cache);
     if (!open.untracked->gave_up()) return more;
   }
   open.untracked = nullptr;
@@ -210,6 +226,12 @@ bool OpenReads::refuse_some(LocalCache& cache, bool watch, std::size_t excess, s
   return true;
 }
 
+void OpenReads::narrow_keys(LocalCache& cache) {
+  TrackedKeys::Needs needs;
+  for (const auto& [id, open] : reads_) open.read->add_needs(needs);
+  cache.tracked().keys().narrow(std::move(needs));
+}
+
 void OpenReads::refuse_excess(LocalCache& cache, Instant now) {
   const auto over = [](std::size_t bytes, std::size_t most) { return bytes - std::min(bytes, most); };
   // A read's records are its caller's for a moment. A watch's stay, and take the place of pages.
@@ -225,6 +247,7 @@ void OpenReads::refuse_excess(LocalCache& cache, Instant now) {
     trails_.clear(&cache);
     cache.tracked().items().forget_earlier();
     cache.tracked().keys().shed(0);
+    narrow_keys(cache);
     refused = refuse_some(cache, true, watch_excess(), most_bytes_) ||
               refuse_some(cache, false, excess(), 0) || refuse_some(cache, true, excess(), 0);
     if (!refused && watch_excess() > 0) next_weighing_ = now + kWeighingInterval;
@@ -248,6 +271,11 @@ void OpenReads::maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Ins
   }
   trails_.fit(room_for_trails(cache), cache);
   refuse_excess(cache, now);
+  if (now - narrowed_ >= kSweepInterval &&
+      cache.tracked_bytes(unwatched_keys_) > watch_allowance(cache.capacity())) {
+    narrowed_ = now;
+    narrow_keys(cache);
+  }
   if (now - swept_ < kSweepInterval || !cache.policy().has_room_for_all()) return;
   swept_ = now;
   cache.tracked().keys().sweep();

@@ -28,6 +28,11 @@ class OpenReads {
   /// as it stands, and so need no old values for it.
   void reached(Version version, LocalCache& cache);
 
+  /// The most that one answer's values may take.
+  [[nodiscard]] std::size_t answer_bytes() const;
+  /// Refuses a read for passing that.
+  void refuse_as_too_large(ReadId id, LocalCache& cache) { refuse_as_too_large(reads_.at(id), cache); }
+
   /// For when the cache has been replaced.
   void forget_cache();
 
@@ -76,6 +81,9 @@ class OpenReads {
   /// Refuses watches, or other reads, to free about `excess` bytes, but none once they take at most
   /// `allowed`. Returns whether it refused any.
   bool refuse_some(LocalCache& cache, bool watch, std::size_t excess, std::size_t allowed);
+  void refuse_as_too_large(Open& open, LocalCache& cache);
+  /// Lets go of the groups that only reads which have closed wanted of keys that others still hold.
+  void narrow_keys(LocalCache& cache);
   void refuse_excess(LocalCache& cache, Instant now);
 
   std::size_t most_bytes_;
@@ -85,6 +93,7 @@ class OpenReads {
   std::size_t watch_bytes_ = 0;
   Instant maintained_;
   Instant swept_;
+  Instant narrowed_;
   Instant next_weighing_;
   Pins pins_;
   RecentReads recent_;

@@ -204,7 +204,7 @@ Shortfall PinnedRead::shortfall() const {
   return shortfall;
 }
 
-void PinnedRead::write_records(const Layout& layout, CoreAnswer& answer) const {
+void PinnedRead::write_records(const Layout& layout, AnswerRoom& room, CoreAnswer& answer) const {
   answer.more = keys_->more();
   answer.route = std::max(route_, keys_->route());
   answer.keys.reserve(keys_->places().size());
@@ -212,6 +212,10 @@ void PinnedRead::write_records(const Layout& layout, CoreAnswer& answer) const {
   std::vector<const std::vector<Value>*> items(layout.group_count());
   auto item = items_.begin();
   for (const auto& [key, id] : keys_->places()) {
+    if (room.is_full()) {
+      answer.more = true;
+      return;
+    }
     answer.keys.push_back(key);
     std::optional<std::vector<Value>>& values = answer.records.emplace_back();
     if (!id) continue;
@@ -223,6 +227,7 @@ void PinnedRead::write_records(const Layout& layout, CoreAnswer& answer) const {
     for (const FieldIndex field : choice()->fields)
       values->push_back(field == kKeyField ? Value(key)
                                            : (*items[layout.group_of(field)])[layout.place_of(field)]);
+    room.take(*values);
   }
 }
 

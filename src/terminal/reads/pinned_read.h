@@ -15,7 +15,7 @@ class PinnedRead final : public Read {
   void detach(LocalCache* cache) override;
   [[nodiscard]] bool in_hand(LocalCache& /*cache*/) override { return complete(); }
   [[nodiscard]] Shortfall shortfall() const override;
-  void write_records(const Layout& layout, CoreAnswer& answer) const override;
+  void write_records(const Layout& layout, AnswerRoom& room, CoreAnswer& answer) const override;
   [[nodiscard]] std::size_t tracked() const override { return keys_ ? keys_->tracked() : 0; }
   [[nodiscard]] std::size_t memory_bytes() const override;
 

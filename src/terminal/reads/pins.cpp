@@ -26,16 +26,36 @@ std::optional<Commit> version_at(const ReportRing& ring, FeedTime time) {
   return ring.heading(*first);
 }
 
+/// The ring has headings as they aired, so each may have only a part of the silent publishers. The ring may
+/// also be too short to have all the parts. The list at its head then supplies the rest, if the digest
+/// agrees.
+Commit with_all_silent(const Commit& aired, const ReportRing& ring, const wire::SilentListReader& at_head) {
+  if (!aired.silent_part) return aired;
+  wire::SilentListReader from_head = at_head;
+  wire::SilentListReader from_ring;
+  for (const ReportRing::Entry& entry : ring.entries()) {
+    if (entry.record.version == aired.version) break;
+    const Commit earlier = ring.heading(entry);
+    from_head.take(earlier);
+    from_ring.take(earlier);
+  }
+  Commit commit = aired;
+  if (from_head.complete(commit)) return commit;
+  commit = aired;
+  from_ring.complete(commit);
+  return commit;
+}
+
 }  // namespace
 
-PinId Pins::add(PinStart start, const ReportRing* ring, Version floor) {
+PinId Pins::add(PinStart start, const ReportRing* ring, Version floor, const wire::SilentListReader& silent) {
   Pin& pin = pins_[++last_id_] = {start};
   if (!start.time) return last_id_;
   const bool passed = *start.time <= latest_;
   const std::optional<Commit> named = ring != nullptr ? version_at(*ring, *start.time) : std::nullopt;
   if (!passed && !(named && named->time == *start.time)) return last_id_;
   if (named && named->version >= floor) {
-    pin.version = named;
+    pin.version = with_all_silent(*named, *ring, silent);
   } else {
     pin.aborted = missed();
   }

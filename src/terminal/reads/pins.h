@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/record/commit.h"
+#include "format/wire/silent_list.h"
 #include "terminal/cache/report_ring.h"
 #include "terminal/types/terminal_types.h"
 
@@ -22,7 +23,8 @@ struct Pin {
 class Pins {
  public:
   /// `ring` is the first section's, if there is one. No version before `floor` may be pinned.
-  PinId add(PinStart start, const ReportRing* ring, Version floor);
+  /// `silent` has taken every commit up to the ring's head.
+  PinId add(PinStart start, const ReportRing* ring, Version floor, const wire::SilentListReader& silent = {});
   void remove(PinId id) { pins_.erase(id); }
   /// Null if there is no such pin.
   [[nodiscard]] Pin* find(PinId id);

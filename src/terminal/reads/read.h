@@ -2,6 +2,7 @@
 #pragma once
 
 #include "terminal/cache/local_cache.h"
+#include "terminal/reads/answer_room.h"
 #include "terminal/reads/collection_pace.h"
 #include "terminal/reads/field_choice.h"
 
@@ -61,12 +62,14 @@ class Read {
   [[nodiscard]] virtual Shortfall shortfall() const = 0;
   /// For whoever reports its progress. No answer depends on it.
   [[nodiscard]] CollectionPace& pace() const { return pace_; }
-  /// Fills in the keys and the records.
-  virtual void write_records(const Layout& layout, CoreAnswer& answer) const = 0;
+  /// Fills in the keys and the records, and stops once the room is full.
+  virtual void write_records(const Layout& layout, AnswerRoom& room, CoreAnswer& answer) const = 0;
   /// How many keys or items it has the cache track.
   [[nodiscard]] virtual std::size_t tracked() const = 0;
   /// About what those take, if no other read shares them.
   [[nodiscard]] virtual std::size_t record_bytes() const { return tracked() * TrackedKeys::kRecordBytes; }
+  /// Says what it wants of the keys that it holds, if it may hold them for long.
+  virtual void add_needs(TrackedKeys::Needs& /*needs*/) const {}
   /// What it holds besides those.
   [[nodiscard]] virtual std::size_t memory_bytes() const = 0;
 

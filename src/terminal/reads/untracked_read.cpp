@@ -60,12 +60,15 @@ Shortfall UntrackedRead::shortfall() const {
           .records_wanted = keys_.size()};
 }
 
-void UntrackedRead::write_records(const Layout& layout, CoreAnswer& answer) const {
+void UntrackedRead::write_records(const Layout& layout, AnswerRoom& room, CoreAnswer& answer) const {
   answer.keys = query().keys;
   answer.records.resize(keys_.size());
   const std::size_t in_batch = records_at_once();
-  for (std::size_t at = 0; at < order_.size(); ++at)
-    answer.records[order_[at]] = batches_[at / in_batch].value().record(layout, *choice(), at % in_batch);
+  for (std::size_t at = 0; at < order_.size() && !room.is_full(); ++at) {
+    std::optional<std::vector<Value>>& values = answer.records[order_[at]];
+    values = batches_[at / in_batch].value().record(layout, *choice(), at % in_batch);
+    if (values) room.take(*values);
+  }
 }
 
 std::size_t UntrackedRead::memory_bytes() const {

@@ -21,7 +21,7 @@ class UntrackedRead final : public Read {
   void detach(LocalCache* cache) override;
   [[nodiscard]] bool in_hand(LocalCache& cache) override;
   [[nodiscard]] Shortfall shortfall() const override;
-  void write_records(const Layout& layout, CoreAnswer& answer) const override;
+  void write_records(const Layout& layout, AnswerRoom& room, CoreAnswer& answer) const override;
   [[nodiscard]] std::size_t tracked() const override { return 0; }
   [[nodiscard]] std::size_t memory_bytes() const override;
 

@@ -63,6 +63,7 @@ class Tuner {
   /// Null until beacons have brought the schema.
   [[nodiscard]] LocalCache* cache() const { return cache_.get(); }
   [[nodiscard]] const wire::BeaconFrame& beacon() const { return beacon_; }
+  [[nodiscard]] const wire::SilentListReader& silent_publishers() const { return silent_publishers_; }
   [[nodiscard]] Lineage lineage() const { return lineage_; }
   /// Whether a section is at a report that has been applied.
   [[nodiscard]] bool at_report(Section section) const { return at_report_[section]; }

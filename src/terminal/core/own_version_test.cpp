@@ -1,0 +1,99 @@
+// An answer has the fields and the silent publishers of its own version.
+#include "format/wire/silent_list.h"
+#include "terminal/core/test_rig.h"
+
+namespace kestrel::terminal_testing {
+namespace {
+
+class OwnVersion : public testing::Test, public Rig {
+ public:
+  OwnVersion() : Rig(loaded_store(2000)) { loss = 0; }
+
+  void SetUp() override {
+    ASSERT_TRUE(read({.keys = {numbered_key(1)}}, 60s));
+    run(10s);
+  }
+
+  std::size_t width_of(const core::Query& query) {
+    const core::CoreAnswer answer = read(query, 5s).value();
+    EXPECT_EQ(answer.records.at(0).value().size(), answer.fields.size());
+    return answer.fields.size();
+  }
+
+  /// Their list takes about forty versions to air.
+  void silence_many() {
+    for (std::size_t number = 0; number < 60; ++number) silent[numbered_key(number)];
+    amend = [this](Commit& commit) { writer.write(silent, 1000, commit); };
+  }
+
+  std::vector<std::string> silent_at(FeedTime time) {
+    return read({.keys = {numbered_key(1)}, .pin = pin({time})}, 5s).value().silent_publishers;
+  }
+
+  const std::size_t fields_at_first = store.schema().fields.size();
+  wire::SilentList silent;
+  wire::SilentListWriter writer;
+};
+
+TEST_F(OwnVersion, ASnapshotsWholeRecordsLackAFieldThatIsAddedLater) {
+  const core::PinId before = pin();
+  add_field("volume");
+  run(1s);
+  EXPECT_EQ(width_of({.keys = {numbered_key(1)}, .pin = before}), fields_at_first);
+  EXPECT_EQ(width_of({.prefix = "K", .limit = 10, .pin = before, .piece = true}), fields_at_first);
+  EXPECT_EQ(width_of({.keys = {numbered_key(1)}, .fields = {{"volume"}}, .pin = before}), 1);
+  EXPECT_EQ(width_of({.keys = {numbered_key(1)}, .pin = pin()}), fields_at_first + 1);
+}
+
+TEST_F(OwnVersion, ASnapshotUnderASchemaThatWasNeverHeardGivesOnlyNamedFields) {
+  const core::PinId between = pin({wall() + 300ms});
+  loss = 1;
+  add_field("volume");
+  run(500ms);
+  add_field("turnover");
+  run(100ms);
+  loss = 0;
+  EXPECT_EQ(width_of({.keys = {numbered_key(1)}, .fields = {{"bid"}}, .pin = between}), 1);
+  EXPECT_FALSE(read({.keys = {numbered_key(1)}, .pin = between}, 5s));
+  EXPECT_EQ(pending.abort_cause, core::AbortCause::kTimeMissed);
+}
+
+TEST_F(OwnVersion, APastTimeHasEverySilentPublisherOfAListThatAirsInParts) {
+  silence_many();
+  run(10s);
+  const FeedTime before = wall() - 100ms;
+  silent.erase(numbered_key(3));
+  silent.erase(numbered_key(4));
+  silent["later"];
+  run(500ms);
+  const std::vector<std::string> then = silent_at(before);
+  EXPECT_EQ(then.size(), 60);
+  EXPECT_EQ(then.back(), numbered_key(59));
+  const std::vector<std::string> lately = silent_at(wall() - 100ms);
+  EXPECT_EQ(lately.size(), 59);
+  EXPECT_EQ(lately.back(), "later");
+}
+
+TEST_F(OwnVersion, APastTimeSaysThatThereAreOthersWhileTheirListIsStillAiring) {
+  silence_many();
+  const FeedTime early = wall() + 100ms;
+  run(500ms);
+  EXPECT_EQ(silent_at(early).back(), wire::kUnnamedPublishers);
+}
+
+TEST_F(OwnVersion, AColdScanWaitsOneTurnThoughPagesHaveClosed) {
+  std::vector<Command> deletes;
+  for (std::size_t number = 200; number < 1000; ++number)
+    deletes.push_back({Command::Kind::kDelete, numbered_key(number)});
+  commit_now(deletes);
+  run_until([&] { return store.closed_pages() > 0; });
+  run(20s);
+  power_on();
+  ASSERT_TRUE(read({.prefix = "K", .limit = 10}, 60s));
+  run_until([&] { return status().pages_held == status().pages_on_air; });
+  EXPECT_TRUE(read({.prefix = "K", .limit = 10, .pin = pin({.with_first_answer = true}), .piece = true},
+                   status().cycle));
+}
+
+}  // namespace
+}  // namespace kestrel::terminal_testing
