@@ -166,9 +166,12 @@ Duration TerminalClock::doubt() const {
 }
 
 void TerminalClock::remember(Remembered& remembered, Instant now, FeedTime wall) const {
-  remembered.clock_correction = own_ - offset_of(wall, now);
+  // The next start cannot tell whether an ignored step has been undone, so it must have the later time of the
+  // two. A correction for a step forward would hide a late link from a clock that had been mended.
+  const Duration reading = offset_of(wall, now);
+  remembered.clock_correction = own_ - (reading - wall_ >= kLeastStep ? wall_ : reading);
   remembered.drift_allowance = allowance_;
-  // The next start finds any ignored step in the correction, and must not take that for the feed's doing.
+  // The next start finds an ignored step back in the correction, and must not take that for the feed's doing.
   remembered.borrowed = borrowed_ + positive(own_ - wall_) - positive(remembered.clock_correction);
   remembered.set_back = set_back_.value_or(SetBack::zero());
 }

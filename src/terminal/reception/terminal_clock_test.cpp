@@ -281,6 +281,25 @@ TEST(TerminalClock, DoesNotTakeAnIgnoredStepForTimeLearntFromTheFeed) {
   }
 }
 
+TEST(TerminalClock, AnIgnoredStepHidesNoLagAfterARestartWhetherOrNotItWasUndone) {
+  for (const Duration step : {170s, -170s}) {
+    for (const bool undone : {false, true}) {
+      for (const Duration lag : {20s, 90s, 168s}) {
+        Machine machine;
+        machine.listen(10s);
+        machine.step_wall(step);
+        machine.listen(10s);
+        if (undone) machine.step_wall(-step);
+        machine.wait(5min);
+        machine.lag = lag;
+        machine.restart();
+        machine.listen(5min);
+        EXPECT_FALSE(machine.answers()) << seconds(step) << ' ' << undone << ' ' << seconds(lag);
+      }
+    }
+  }
+}
+
 TEST(TerminalClock, CountsTheKernelsErrorAndDisbelievesALargeOne) {
   TerminalClock clock({.clock_bound = 100ms}, {}, Instant(), FeedTime());
   clock.observe_wall(Instant(), FeedTime(), 700ms);
