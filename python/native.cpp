@@ -18,23 +18,37 @@ Wait make_wait(double timeout, const std::stop_source* cancel, py::object on_pro
   return wait;
 }
 
-/// Python may keep it for longer than the transaction lasts.
-struct TransactionHandle {
-  Transaction* transaction = nullptr;
+/// Python may keep it for longer than the transaction lasts, and another thread may be reading as that ends.
+class TransactionHandle {
+ public:
+  explicit TransactionHandle(Transaction& transaction) : transaction_(&transaction) {}
 
-  [[nodiscard]] py::object read(const Request& request) const {
-    if (transaction == nullptr) throw Refused("a transaction can be read only inside its function");
-    const Answer* answer = nullptr;
+  [[nodiscard]] py::object read(const Request& request) {
+    Answer answer;
     try {
-      answer = without_gil([&] { return &transaction->read(request); });
+      without_gil([&] {
+        const std::lock_guard lock(mutex_);
+        if (transaction_ == nullptr) throw Refused("a transaction can be read only inside its function");
+        answer = transaction_->read(request);
+      });
     } catch (const std::exception&) {
       throw;
     } catch (...) {  // A miss.
       PyErr_SetNone(class_named("Miss").ptr());
       throw PythonError();
     }
-    return to_python(*answer);
+    return to_python(answer);
   }
+
+  /// Call without the GIL.
+  void expire() {
+    const std::lock_guard lock(mutex_);
+    transaction_ = nullptr;
+  }
+
+ private:
+  std::mutex mutex_;
+  Transaction* transaction_;
 };
 
 /// Ctrl-C may come once a piece has been taken and before the caller has it. So the caller asks for each by
@@ -66,12 +80,9 @@ std::unique_ptr<NumberedScan> scan_all(Reader& reader, const Request& request) {
 py::object transact(Terminal& terminal, const py::function& function, const Wait& wait) {
   Held result;
   const auto run = [&](Transaction& transaction) {
-    with_gil([&] {
-      const py::object handle = py::cast(TransactionHandle{&transaction});
-      const std::shared_ptr<void> expiry(&handle.cast<TransactionHandle&>(),
-                                         [](TransactionHandle* used) { used->transaction = nullptr; });
-      result = hold(call(function, handle));
-    });
+    const auto handle = std::make_shared<TransactionHandle>(transaction);
+    const std::shared_ptr<void> expiry(handle.get(), [](TransactionHandle* used) { used->expire(); });
+    with_gil([&] { result = hold(call(function, handle)); });
   };
   const Stamp stamp = without_gil([&] { return terminal.transact(run, wait); });
   return made_by(PyTuple_Pack, Py_ssize_t{2}, result.get(), to_python(stamp).ptr());
@@ -130,7 +141,8 @@ void define(py::module_& module) {
   py::class_<Request>(module, "Request")
       .def(py::init<Names, std::optional<Names>, std::optional<std::string>, std::size_t, std::string,
                     std::string, std::string>());
-  py::class_<TransactionHandle>(module, "Transaction").def("read", &TransactionHandle::read);
+  py::class_<TransactionHandle, std::shared_ptr<TransactionHandle>>(module, "Transaction")
+      .def("read", &TransactionHandle::read);
   py::class_<NumberedScan>(module, "Scan").def("piece", &NumberedScan::piece);
   py::class_<Snapshot>(module, "Snapshot")
       .def("read", blocking<Snapshot, Request, Wait>(&Snapshot::read))

@@ -71,6 +71,19 @@ def test_a_piece_that_was_interrupted_comes_again(terminal, monkeypatch):
     assert [key for piece in pieces for key in piece] == KEYS
 
 
+def test_threads_may_share_a_scan_or_a_transaction(terminal):
+    pieces = terminal.scan_all(timeout=DEADLINE_S)
+    with ThreadPoolExecutor(4) as pool:
+        shares = pool.map(lambda _: [key for piece in pieces for key in piece], range(4))
+        assert sorted(key for share in shares for key in share) == KEYS
+        answers, stamp = terminal.transact(
+            lambda reads: list(pool.map(lambda key: reads.read([key]), KEYS[:400])), timeout=DEADLINE_S
+        )
+    assert [(*answer, answer.stamp.version) for answer in answers] == [
+        (key, stamp.version) for key in KEYS[:400]
+    ]
+
+
 def test_the_timeout_and_the_canceller_of_with_snapshot_end_its_reads(deaf):
     canceller, told = kestrel.Canceller(), []
 

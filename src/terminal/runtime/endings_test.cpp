@@ -51,6 +51,37 @@ TEST_F(Endings, AFunctionThatIsAlwaysOvertakenGivesUp) {
   }
 }
 
+TEST_F(Endings, AFunctionRunsAgainIfANewLineageBeginsAfterItsLastRead) {
+  warm_up();
+  const Stamp stamp = terminal.transact(
+      [&](Transaction& reads) {
+        follow_slowly(reads);
+        feed.lineage = 2;
+        wait_until([&] { return terminal.status().stamp.lineage == 2; });
+      },
+      kPatience);
+  EXPECT_EQ(stamp.lineage, 2);
+  expect_bids_at(followed, stamp.version);
+}
+
+TEST_F(Endings, AFunctionMayReadOnManyThreads) {
+  warm_up();
+  std::vector<Answer> answers;
+  const Stamp stamp = terminal.transact(
+      [&](Transaction& reads) {
+        const auto read_many = [&] {
+          for (std::size_t key = 1; key < 100; ++key) reads.read(bids({numbered_key(key)}));
+          return reads.read(moving_bids());
+        };
+        std::array<std::future<Answer>, 4> workers;
+        for (auto& worker : workers) worker = std::async(std::launch::async, read_many);
+        answers.clear();
+        for (auto& worker : workers) answers.push_back(worker.get());
+      },
+      kPatience);
+  for (const Answer& answer : answers) expect_bids_at(answer, stamp.version);
+}
+
 TEST_F(Endings, AFunctionOfManyReadsDoesNotRunOnceForEach) {
   warm_up();
   const Stamp stamp = terminal.transact(

@@ -115,6 +115,7 @@ bool FunctionTransaction::run_once(const std::function<void(Transaction&)>& func
 }
 
 const Answer& FunctionTransaction::read(const Request& request) {
+  const std::lock_guard lock(reading_);
   if (missed_) throw Miss{};
   const bool first = steps_.empty();
   if (next_step_ == steps_.size() || steps_[next_step_].request != request) {

@@ -49,6 +49,7 @@ class FunctionTransaction final : public Transaction {
   std::shared_ptr<SharedState> shared_;
   SharedState& state_;
   AnswerOrder::Lock& leaving_;
+  std::mutex reading_;  ///< The function may read on many threads.
   std::deque<Step> steps_;
   std::size_t next_step_ = 0;
   bool missed_ = false;

@@ -16,6 +16,7 @@ void PinnedTransaction::give_up() {
 }
 
 const Answer& PinnedTransaction::read(const Request& request) {
+  const std::lock_guard reading(reading_);
   if (given_up_) give_up();
   SharedState& state = *pin_.state;
   const OpenRead open(state, to_query(request, pin_.pin));
@@ -44,6 +45,8 @@ Attempt<Stamp> PinnedTransaction::commit() {
   for (const Answer& answer : answers_) add_cautions(answer.stamp, stamp);
   overtaken_ = !state.order.allows(stamp);
   if (overtaken_) give_up();
+  const auto lineage = [](const core::TerminalCore& core, Instant now) { return core.status(now).lineage; };
+  if (state.core.use(lineage) != stamp.lineage) give_up();
   if (state.order.reserved_by_another()) return contended();
   // Gaps since its reads cannot have changed what was true at its version, but time has passed.
   Taken taken = state.core.use([](const core::TerminalCore& core, Instant now) { return Taken(core, now); });

@@ -30,6 +30,7 @@ class PinnedTransaction final : public Transaction {
   Snapshot::Inner pin_;
   const Wait& wait_;
   AnswerOrder::Lock& leaving_;
+  std::mutex reading_;  ///< The function may read on many threads.
   std::deque<Answer> answers_;
   Instant answered_;
   bool given_up_ = false;

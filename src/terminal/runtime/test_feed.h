@@ -37,8 +37,7 @@ class TestFeed {
         "\"state\"\n"
         "[[lines]]\naddress = \"127.{}.{}.{}:7700\"\n",
         kFeed, to_hex(as_text(root)), 64 + (process >> 16U), (process >> 8U) & 255U, process & 255U);
-    commit();
-    broadcaster_.take_over(1, 0, os::local_now());
+    begin_lineage();
   }
 
   [[nodiscard]] std::filesystem::path file() const { return folder_.path() / "terminal.toml"; }
@@ -57,6 +56,7 @@ class TestFeed {
 
   std::atomic<bool> deaf = false;
   std::atomic<bool> broken = false;
+  std::atomic<Lineage> lineage = 1;
 
  private:
   struct Source final : PacketSource {
@@ -65,11 +65,21 @@ class TestFeed {
     TestFeed& feed;
   };
 
+  void begin_lineage() {
+    on_air_ = lineage;
+    broadcaster_ = std::make_unique<broadcast::Broadcaster>(
+        kFeed, on_air_, wire::certify(root_, kFeed, wire::random_seed(), 1),
+        broadcast::AirSettings{.rate_bits_per_second = 4'000'000}, store_, [](const auto& job) { job(); });
+    commit();
+    broadcaster_->take_over(1, 0, os::local_now());
+  }
+
   void run(const PacketSink& sink) {
+    if (lineage != on_air_) begin_lineage();
     if (broken) throw std::runtime_error("the dish fell off");
-    if (os::local_now() >= committed_ + broadcaster_.report_interval()) commit();
+    if (os::local_now() >= committed_ + broadcaster_->report_interval()) commit();
     std::vector<Bytes> datagrams;
-    broadcaster_.poll(os::local_now(), datagrams);
+    broadcaster_->poll(os::local_now(), datagrams);
     if (deaf) return;
     for (const Bytes& datagram : datagrams) sink({datagram, BootClock::now()});
   }
@@ -88,7 +98,7 @@ class TestFeed {
     const Commit entry{version, time,
                        1,       false,
                        {},      report_codec::encode_report(store_.schema(), plan.changes, plan.previous)};
-    broadcaster_.committed(entry, plan.changes, store_.apply(plan.changes), committed_);
+    broadcaster_->committed(entry, plan.changes, store_.apply(plan.changes), committed_);
   }
 
   os::ScratchFolder folder_;
@@ -97,12 +107,8 @@ class TestFeed {
   FeedTime wall_at_start_ = os::wall_now();
   Instant committed_;
   store::Store store_ = store_testing::loaded_store(kRecords);
-  broadcast::Broadcaster broadcaster_{kFeed,
-                                      1,
-                                      wire::certify(root_, kFeed, wire::random_seed(), 1),
-                                      {.rate_bits_per_second = 4'000'000},
-                                      store_,
-                                      [](const auto& job) { job(); }};
+  Lineage on_air_ = 0;
+  std::unique_ptr<broadcast::Broadcaster> broadcaster_;
 };
 
 /// Throws if the condition does not come true within the tests' patience.
