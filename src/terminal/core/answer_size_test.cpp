@@ -25,10 +25,10 @@ TEST(AnswerSize, APieceOfAScanEndsWhereTheRoomDoes) {
   Rig rig(noisy_store(20, 16'000));
   ASSERT_TRUE(rig.read({.prefix = "K"}, 60s));
   const core::ReadId read = rig.terminal->open(
-      {.prefix = "K", .fields = std::vector<std::string>(1000, "name"), .pin = rig.pin(), .piece = true});
+      {.prefix = "K", .fields = std::vector<std::string>(20, "name"), .pin = rig.pin(), .piece = true});
   const core::CoreAnswer piece = rig.await(read, 5s).value();
   EXPECT_TRUE(piece.more);
-  EXPECT_EQ(piece.keys.size(), 4);
+  EXPECT_EQ(piece.keys.size(), 10);
 }
 
 TEST(AnswerSize, ASmallWatchOutlivesReadsOfItsWholeRecords) {

@@ -58,6 +58,17 @@ TEST_F(OwnVersion, ASnapshotUnderASchemaThatWasNeverHeardGivesOnlyNamedFields) {
   EXPECT_EQ(pending.abort_cause, core::AbortCause::kTimeMissed);
 }
 
+TEST_F(OwnVersion, AnUnknownFieldIsNotRefusedWhileTheTerminalTunesIn) {
+  power_on();
+  run_until([&] { return terminal->schema() != nullptr; });
+  ASSERT_EQ(status().condition, core::Condition::kTuningIn);
+  const core::ReadId early = terminal->open({.keys = {numbered_key(1)}, .fields = {{"volume"}}});
+  EXPECT_FALSE(await(early, 0s));
+  EXPECT_EQ(pending.condition, core::Condition::kTuningIn);
+  add_field("volume");
+  EXPECT_TRUE(await(early, 60s)) << pending.reason;
+}
+
 TEST_F(OwnVersion, APastTimeHasEverySilentPublisherOfAListThatAirsInParts) {
   silence_many();
   run(10s);

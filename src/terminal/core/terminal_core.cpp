@@ -23,6 +23,8 @@ constexpr Duration kFloorHeadStart = 500ms;
 constexpr Duration kPatienceAtStart = 2s;
 /// A portfolio can be read with any cache.
 constexpr std::size_t kLeastRoomForReads = 400'000;
+/// A scan sizes each piece by the one before, whose records may have been far smaller.
+constexpr std::size_t kMostPieceBytes = 3'000'000;
 constexpr const char* kSetBack = "the servers have set their clock back";
 constexpr const char* kNewerCoding =
     "the air is in a later coding than this release can read: upgrade the terminal";
@@ -162,7 +164,7 @@ struct TerminalCore::Parts final : TunerListener {
                       read.choice()->schema,
                       read.choice()->fields};
     answer.loading = commit.loading;
-    AnswerRoom room(reads.answer_bytes());
+    AnswerRoom room(read.query().piece ? kMostPieceBytes : reads.answer_bytes());
     read.write_records(tuner.cache()->layout(), room, answer);
     // A piece of a scan just ends there.
     if (room.is_full() && !read.query().piece) {
@@ -203,17 +205,12 @@ struct TerminalCore::Parts final : TunerListener {
     return more;
   }
 
-  /// Whether the feed may have moved on unheard, so that even its schema is in doubt.
-  [[nodiscard]] bool is_stale(Instant now) const {
-    const std::optional<Pending> hindered = hindrance(now);
-    return hindered && hindered->condition >= Condition::kNoSignal;
-  }
-
   /// Why a read will never be answered, if so.
   std::optional<Pending> doom(ReadId id, Instant now) {
     const Read& read = reads.find(id);
     if (!read.refusal().empty()) return Pending{Condition::kRefused, read.refusal()};
-    if (read.choice() && !read.choice()->refusal.empty() && !is_stale(now))
+    // Until it is live, the feed may have gained the field unheard.
+    if (read.choice() && !read.choice()->refusal.empty() && !hindrance(now))
       return Pending{Condition::kRefused, read.choice()->refusal};
     if (!read.query().pin) return std::nullopt;
     const Pin* pin = reads.pins().find(*read.query().pin);
