@@ -252,10 +252,12 @@ def within_the_cache(history: History) -> Cases:
 def silent_publishers(history: History) -> Cases:
     writes = [write for write in history.record.all(PlainWrite) if write.publisher == SLEEPER]
     lives = [(write.started, write.arrived_by) for write in writes]
-    # Only a start without a running quorum begins a lineage within a branch. It may renew the deadline.
-    restarts = sorted(lineage.started for lineage in history.record.all(Lineage))[1:]
-    # After a stop of all, the time runs from the last version before it.
-    restarts += [stop.started for stop in history.record.all(Fault) if stop.kind == "kill all"]
+    # After a stop of all, the time runs from the last version before it. Any other lineage that begins
+    # within a branch may renew the deadline.
+    stops = [f for f in history.record.all(Fault) if f.kind == "kill all" and len(f.servers) > 1]
+    starts = sorted(lineage.started for lineage in history.record.all(Lineage))[1:]
+    restarts = [start for start in starts if not any(s.started <= start <= s.ended for s in stops)]
+    restarts += [stop.started for stop in stops]
     gone = {revocation.publisher for revocation in history.record.all(Revocation)}
     stamps = {
         (a.time_ns / 1e9, tuple(name for name in a.silent if name not in gone)) for a in history.answers

@@ -61,3 +61,4 @@ def test_only_a_lost_write_or_a_restart_of_every_server_excuses_a_silence_that_i
     assert not complaints(Fault("kill all", [0, 1, 2], None, 19, 19.5))
     assert complaints(Fault("kill all", [0, 1, 2], None, 17, 19.5))
     assert complaints(Fault("kill", [0], None, 19, 19.5))
+    assert complaints(Lineage(1, 0, 1), Fault("kill all", [0, 1, 2], None, 17, 19.5), Lineage(2, 19, 19.5))
