@@ -1,11 +1,14 @@
-"""A server whose settings are not the feed's decides nothing by them."""
+"""A server that has missed something, be it versions or settings, decides nothing by its own view."""
+
+import signal
+import socket
 
 import pytest
 import redis
 
-from harness import wait_until
+from harness import DEADLINE_S, wait_until
 from server_rig import edit_settings, standbys
-from test_publisher_access import client, reload, remove
+from test_publisher_access import client, credential, reload, remove
 
 
 def refusal(writer, *command):
@@ -41,3 +44,37 @@ def test_a_feed_that_has_lost_its_last_publisher_is_still_closed_after_a_restart
     feed.start()
     with pytest.raises(redis.AuthenticationError):
         server.redis().hset("K0001", "bid", 2)
+
+
+@pytest.mark.parametrize("waiting", ["PING", "HSET K0001 bid 1"])
+def test_what_waited_at_a_paused_server_neither_commits_nor_revives_its_publisher(make_feed, waiting):
+    feed = make_feed("--publisher", "quotes", "--publisher", "desk", servers=3, start=False)
+    for server in feed.servers:
+        edit_settings(server, r'^name = "quotes"', 'name = "quotes"\nsilence_deadline_ms = 2000')
+    feed.start()
+    paused, other = standbys(feed)
+    desk = client(feed, other, "desk")
+
+    def pass_versions(count):
+        """Gives every publisher that was not named as silent meanwhile."""
+        unnamed, last = set(), other.status()["version"] + count
+        while (status := other.status())["version"] < last:
+            unnamed |= {"quotes"} - set(status["silent_publishers"])
+        return unnamed
+
+    with socket.create_connection((paused.host, paused.port), DEADLINE_S) as connection:
+        replies = connection.makefile("rb")
+        connection.sendall(f"AUTH {credential(feed, 'quotes')}\r\nPING\r\n".encode())
+        assert (replies.readline(), replies.readline()) == (b"+OK\r\n", b"+PONG\r\n")
+        paused.process.send_signal(signal.SIGSTOP)
+        try:
+            pass_versions(10)
+            connection.sendall(f"{waiting}\r\n".encode())
+            pass_versions(120)
+            desk.hset("K0001", "bid", 2)
+            wait_until(lambda: other.status()["silent_publishers"] == ["quotes"], "its silence")
+        finally:
+            paused.process.send_signal(signal.SIGCONT)
+        assert replies.readline().startswith((b"+PONG", b"-REFUSED"))
+        assert not pass_versions(30)
+    assert float(desk.hget("K0001", "bid")) == 2

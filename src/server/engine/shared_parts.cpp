@@ -37,10 +37,7 @@ SharedParts::SharedParts(const settings::ServerConfig& settings, Host host)
       monitor(config, highest_air, listeners_for(*this)) {}
 
 void SharedParts::submit(std::uint64_t stream, Batch batch, ingest::InflightBatches::Done done, Instant now) {
-  if (!batch.publisher.empty()) {
-    publishers.heard_from(batch.publisher, now);
-    publishers.count_writes(batch);
-  }
+  if (!batch.publisher.empty()) publishers.count_writes(batch);
   forwarder.submit(stream, std::move(batch), std::move(done), now);
 }
 
@@ -48,8 +45,9 @@ bool SharedParts::take_request(sequencer::ForwardRequest request, Instant now) {
   sequencer::mark_if_late(request, node_status.get().version, transmitter.report_interval());
   if (!leader_inbox.offer(request)) return false;
   // The heartbeat that tells of a batch can come later than the batch's acknowledgement.
-  for (const sequencer::Submission& submission : request.submissions)
-    publishers.heard_from(submission.batch->publisher, now);
+  for (const sequencer::Submission& submission : request.submissions) {
+    if (!submission.late) publishers.heard_from(submission.batch->publisher, now);
+  }
   return true;
 }
 

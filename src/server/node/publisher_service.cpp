@@ -38,8 +38,8 @@ std::unique_ptr<resp::PublishStream> PublisherService::open_stream() {
   return std::make_unique<Stream>(node_, ++streams_);
 }
 
-void PublisherService::heard_from(const std::string& publisher) {
-  node_.publishers.heard_from(publisher, os::local_now());
+void PublisherService::heard_from(const std::string& publisher, Instant when) {
+  node_.publishers.heard_from(publisher, when);
 }
 
 void PublisherService::read(std::function<void(const store::Store*)> reader) {

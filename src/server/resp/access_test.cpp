@@ -93,5 +93,16 @@ TEST_F(Access, WritesAfterAnotherLoginWaitForThoseBefore) {
   EXPECT_THAT(say("HGET a bid\n"), testing::EndsWith(" :0 $4 3.00 "));
 }
 
+TEST_F(Access, APingOrAWriteIsASignOfLifeFromWhenItArrived) {
+  const auto heard_after = [&](std::string_view input, int second) {
+    session.receive(input, {Instant(std::chrono::seconds(second))});
+    say("");
+    return seconds(feed.heard["quotes"].time_since_epoch());
+  };
+  EXPECT_EQ(heard_after("AUTH one\nPING\n", 1), 1);
+  EXPECT_EQ(heard_after("HSET a bid 1\n", 2), 2);
+  EXPECT_EQ(heard_after("HGET a bid\n", 3), 2);
+}
+
 }  // namespace
 }  // namespace kestrel::resp

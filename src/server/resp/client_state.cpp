@@ -151,9 +151,8 @@ void ClientState::introduce(RespWriter& out) const {
   out.array(0);
 }
 
-void ClientState::ping(Words words, RespWriter& out) const {
+void ClientState::ping(Words words, RespWriter& out) {
   if (words.size() > 2) refuse_arity("ping");
-  if (!account_->name.empty()) shared_.feed.heard_from(account_->name);
   words.size() == 2 ? out.bulk(words[1]) : out.status("PONG");
 }
 

@@ -29,7 +29,7 @@ class ClientState {
   [[noreturn]] void refuse_login(std::optional<std::string_view> name);
   void negotiate(Words words);
   void introduce(RespWriter& out) const;
-  void ping(Words words, RespWriter& out) const;
+  static void ping(Words words, RespWriter& out);
   void client(Words words, RespWriter& out);
   [[nodiscard]] std::string client_info() const;
   [[nodiscard]] std::string info() const;

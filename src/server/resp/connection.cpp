@@ -1,9 +1,12 @@
 #include "server/resp/connection.h"
 
+#include <netinet/tcp.h>
+
 #include <boost/asio/post.hpp>
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "base/os/clock.h"
 #include "server/resp/session.h"
 
 namespace kestrel::resp {
@@ -94,8 +97,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
     input_ended_ = static_cast<bool>(error);
     if (input_ended_) session_->end_input();
     if (session_->wants_input() && !session_->finished())
-      session_->receive({received_.data(), size}, more_waits());
+      session_->receive({received_.data(), size}, {last_arrival(), more_waits()});
     pump();
+  }
+
+  /// By the kernel's account, since input may have waited long for a server that was paused.
+  Instant last_arrival() {
+    const Instant now = os::local_now();
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    return now - std::chrono::milliseconds(info.tcpi_last_data_recv);
   }
 
   bool more_waits() {

@@ -56,8 +56,8 @@ class FeedService {
   virtual void read(std::function<void(const store::Store*)> reader) = 0;
   /// Only for a `reader` that has been given a store, during its call. It is of the same version.
   [[nodiscard]] virtual const loads::LoadState& loads() const = 0;
-  /// A sign of life from a publisher that has nothing to change.
-  virtual void heard_from(const std::string& publisher) = 0;
+  /// A publisher's PING or write reached this machine at `when`.
+  virtual void heard_from(const std::string& publisher, Instant when) = 0;
 };
 
 }  // namespace kestrel::resp

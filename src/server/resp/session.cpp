@@ -46,9 +46,9 @@ Session::Session(ListenerState& shared, std::function<void()> wake, std::string 
 
 Session::~Session() { charge(0, 0); }
 
-void Session::receive(std::string_view bytes, bool more_waits) {
+void Session::receive(std::string_view bytes, Arrival arrival) {
   review_lapses();
-  more_waits_ = more_waits;
+  arrival_ = arrival;
   catch_up_.forget();
   parser_.append(bytes);
   starved_ = false;
@@ -69,7 +69,7 @@ void Session::advance(std::size_t unsent) {
     }
     pipeline_.advance(0);
   }
-  if (starved_ && !more_waits_) outdated_ = false;
+  if (starved_ && !arrival_.more_waits) outdated_ = false;
   if (ended_ || pipeline_.broken()) pipeline_.hurry();
   const std::size_t waiting = pipeline_.waiting_bytes();
   const std::size_t queued = transaction_ ? transaction_->work.bytes : 0;
@@ -85,7 +85,7 @@ void Session::review_lapses() {
   if (std::exchange(lapses_, lapses) == lapses) return;
   pipeline_.review_unsent([](Work& work) { throw CodedError(temporary_refusal(work.effect, kOutOfTouch)); });
   if (transaction_) transaction_->postponed = kOutOfTouch;
-  outdated_ = !starved_ || more_waits_;
+  outdated_ = !starved_ || arrival_.more_waits;
 }
 
 void Session::review_rights() {
@@ -169,6 +169,7 @@ void Session::await_schema(Words words) {
 void Session::run(Words words) {
   const CommandSpec& spec = find_command(words);
   if (!logged_in() && spec.role != Role::kLogin) throw CodedError(std::string(kNoAuth));
+  if (spec.verb == Verb::kPing) note_sign_of_life();
   if (spec.verb == Verb::kBatch) zero_starts_.note(words);
   if (spec.verb == Verb::kSchema && schema_ && schema_state_ != CatchUp::State::kCurrent)
     return await_schema(words);
@@ -193,9 +194,15 @@ void Session::run_alone(const CommandSpec& spec, Words words) {
 
 void Session::add(Work work) {
   if (outdated_ && work.writes()) return reply_error(temporary_refusal(work.effect, kOutOfTouch));
+  if (work.writes()) note_sign_of_life();
   const auto& sequence = work.batch.sequence;
   work.batch.follows_zero = sequence && sequence->second == 1 && zero_starts_.has(sequence->first);
   pipeline_.add(std::move(work));
+}
+
+void Session::note_sign_of_life() const {
+  const std::string& publisher = client_.account()->name;
+  if (!publisher.empty()) shared_.feed.heard_from(publisher, arrival_.last);
 }
 
 void Session::queue(const CommandSpec& spec, Words words) {

@@ -8,6 +8,12 @@
 
 namespace kestrel::resp {
 
+/// What a connection knows of the bytes that it has just read.
+struct Arrival {
+  Instant last;             ///< When this machine last got any from the publisher.
+  bool more_waits = false;  ///< The connection already holds more.
+};
+
 class Session {
  public:
   /// `wake` is called from any thread when `advance` has something to do, even after the session is gone.
@@ -16,8 +22,8 @@ class Session {
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
 
-  /// Only while it `wants_input`. `more_waits` says that the connection already holds more.
-  void receive(std::string_view bytes, bool more_waits = false);
+  /// Only while it `wants_input`.
+  void receive(std::string_view bytes, Arrival arrival = {});
   /// The publisher will send no more, but may still listen.
   void end_input() { ended_ = true; }
   /// Runs the commands that there is room for. `unsent` is how much of the output taken is still held.
@@ -46,6 +52,7 @@ class Session {
   void review_lapses();
   void review_rights();
   void add(Work work);
+  void note_sign_of_life() const;
   void run_commands(std::size_t unsent);
   void hang_up(std::string_view error);
   void run_or_refuse(Words words);
@@ -72,7 +79,7 @@ class Session {
   ZeroStarts zero_starts_;
   bool starved_ = true;  ///< No whole command is left to run.
   bool ended_ = false;
-  bool more_waits_ = false;
+  Arrival arrival_;
   bool outdated_ = false;  ///< The input being read has waited while the server was out of touch.
   std::uint64_t lapses_;
   std::size_t charged_ = 0;

@@ -180,14 +180,14 @@ TEST(Publishers, WriteOnlyWhatTheyOwn) {
   for (const char* foreign : {"HSET DE:a bid 1\n", "HSET US:a name x\n", "HDEL US:a name\n", "DEL US:a\n"}) {
     EXPECT_THAT(say(foreign), StartsWith("-NOPERM"));
   }
+  EXPECT_THAT(feed.heard, ElementsAre(testing::Key("quotes")));
   EXPECT_THAT(say("HELLO 2 AUTH admin two\nDEL US:a\n"), EndsWith(" :1 "));
-  EXPECT_THAT(feed.heard, ElementsAre("quotes"));
   say(repeated("AUTH guess\n", kMaxFailedLogins));
   EXPECT_TRUE(session.finished());
 }
 
 TEST_F(Publishing, WritesThatWaitedWhileTheServerWasOutOfTouchAreRefused) {
-  session.receive("DBSIZE\nHSET behind_a_read bid 1\nMULTI\nHSET in_a_batch bid 1\n", true);
+  session.receive("DBSIZE\nHSET behind_a_read bid 1\nMULTI\nHSET in_a_batch bid 1\n", {.more_waits = true});
   session.advance();
   ++feed.lapse_count;
   EXPECT_THAT(say("EXEC\nHSET in_the_socket bid 1\nDBSIZE\n"),
@@ -195,6 +195,12 @@ TEST_F(Publishing, WritesThatWaitedWhileTheServerWasOutOfTouchAreRefused) {
   EXPECT_EQ(say("HSET later bid 1\n"), ":1 ");
   ++feed.lapse_count;
   EXPECT_EQ(say("HSET after_idling bid 1\n"), ":1 ");
+}
+
+TEST_F(Publishing, ABatchThatWasOpenWhileTheServerSkippedEntriesIsRefused) {
+  say("MULTI\nHSET a bid 1\n");
+  ++feed.lapse_count;
+  EXPECT_THAT(say("EXEC\n"), StartsWith("-REFUSED"));
 }
 
 TEST_F(Publishing, AConnectionThatEndsHurriesItsWrites) {

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 
 #include "server/resp/session.h"
 #include "server/store/planner.h"
@@ -19,7 +20,7 @@ class ManualFeed : public FeedService {
     readers.push_back(std::move(reader));
   }
   [[nodiscard]] const loads::LoadState& loads() const override { return load_state; }
-  void heard_from(const std::string& publisher) override { heard.push_back(publisher); }
+  void heard_from(const std::string& publisher, Instant when) override { heard[publisher] = when; }
 
   /// Makes one version of the waiting batches. Any in `outcomes` meet those instead, oldest first.
   void commit() {
@@ -57,7 +58,7 @@ class ManualFeed : public FeedService {
   std::vector<std::pair<Batch, std::function<void(Receipt)>>> waiting;
   std::vector<std::function<void(const store::Store*)>> readers;
   std::deque<Receipt::Status> outcomes;
-  std::vector<std::string> heard;
+  std::map<std::string, Instant> heard;
   std::size_t reads_in_batches = 0;
   std::uint64_t lapse_count = 0;
   bool hurried = false;

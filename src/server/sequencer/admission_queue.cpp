@@ -68,10 +68,11 @@ void AdmissionQueue::put_back(std::vector<Waiting> batches) {
   }
 }
 
-std::vector<Waiting> AdmissionQueue::take_older_than(Instant limit) {
+std::vector<Waiting> AdmissionQueue::take_older_than(Instant limit, std::size_t most) {
   std::vector<Waiting> taken;
   for (auto& [key, queue] : queues_) {
-    for (; !queue.batches.empty() && queue.batches.front().arrived < limit; queue.batches.pop_front()) {
+    for (; taken.size() < most && !queue.batches.empty() && queue.batches.front().arrived < limit;
+         queue.batches.pop_front()) {
       taken.push_back(std::move(queue.batches.front()));
     }
   }

@@ -31,8 +31,8 @@ class AdmissionQueue {
   std::vector<Waiting> take(std::size_t room, const std::function<bool(const Waiting&)>& accept);
   /// Undoes the end of the last take().
   void put_back(std::vector<Waiting> batches);
-  /// Takes the batches that arrived before `limit`.
-  std::vector<Waiting> take_older_than(Instant limit);
+  /// Takes up to `most` of the batches that arrived before `limit`.
+  std::vector<Waiting> take_older_than(Instant limit, std::size_t most);
 
   [[nodiscard]] std::size_t weight() const { return weight_; }
 

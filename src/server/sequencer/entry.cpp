@@ -8,20 +8,29 @@ namespace {
 constexpr std::uint8_t kEntryFormat = 4;
 constexpr std::uint64_t kNewOrigin = 1;
 constexpr std::uint64_t kRemembered = 2;
+constexpr std::uint64_t kSameReceipt = 4;
+/// Refusals come in long runs with one reason. A longer receipt is always spelled, so no entry unpacks
+/// hugely.
+constexpr std::size_t kLongestSameReceipt = 256;
 
 void write_outcomes(Writer& out, const std::vector<Outcome>& outcomes) {
   out.varint(outcomes.size());
   OriginId origin = 0;
   Ticket ticket = 0;
+  const Bytes* before = nullptr;
   for (const Outcome& outcome : outcomes) {
-    out.varint((outcome.origin != origin ? kNewOrigin : 0) | (outcome.remember ? kRemembered : 0));
+    const bool same =
+        before != nullptr && before->size() <= kLongestSameReceipt && *before == outcome.receipt;
+    out.varint((outcome.origin != origin ? kNewOrigin : 0) | (outcome.remember ? kRemembered : 0) |
+               (same ? kSameReceipt : 0));
     if (outcome.origin != origin) out.fixed(outcome.origin);
     out.signed_varint(static_cast<std::int64_t>(outcome.ticket - ticket));
     if (outcome.remember) {
       out.text(outcome.remember->series);
       out.varint(outcome.remember->sequence);
     }
-    out.sized(outcome.receipt);
+    if (!same) out.sized(outcome.receipt);
+    before = &outcome.receipt;
     origin = outcome.origin;
     ticket = outcome.ticket;
   }
@@ -31,14 +40,19 @@ std::vector<Outcome> read_outcomes(Reader& in) {
   std::vector<Outcome> outcomes;
   OriginId origin = 0;
   Ticket ticket = 0;
+  std::optional<ByteView> receipt;
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
-    const std::uint64_t flags = in.bounded(kNewOrigin | kRemembered);
+    const std::uint64_t flags = in.bounded(kNewOrigin | kRemembered | kSameReceipt);
     if ((flags & kNewOrigin) != 0) origin = in.fixed<OriginId>();
     ticket += static_cast<Ticket>(in.signed_varint());
     Outcome& outcome = outcomes.emplace_back(Outcome{.origin = origin, .ticket = ticket});
     if ((flags & kRemembered) != 0) outcome.remember = RetryKey{std::string(in.text()), in.varint()};
-    const ByteView receipt = in.sized();
-    outcome.receipt.assign(receipt.begin(), receipt.end());
+    if ((flags & kSameReceipt) == 0) {
+      receipt = in.sized();
+    } else if (!receipt || receipt->size() > kLongestSameReceipt) {
+      throw FormatError("an outcome has no short receipt before it to repeat");
+    }
+    outcome.receipt.assign(receipt->begin(), receipt->end());
   }
   return outcomes;
 }

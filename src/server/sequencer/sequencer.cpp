@@ -156,13 +156,14 @@ void Sequencer::refuse_overdue(Proposal& proposal, const RetryTable& retries, co
   if (reason.empty() && short_of_room_) reason = "the air is full: publish more slowly";
   const Duration limit = reason.empty() ? kQueueWaitLimit : kRoomWaitLimit;
   if (reason.empty()) reason = "the broadcaster is overloaded: publish more slowly";
-  std::size_t bytes_read = 0;
-  for (const Waiting& batch : waiting_.take_older_than(now - limit)) {
-    // A repeat needs no air, so it gets its first reply for as long as the entry has room for the rows.
+  const std::size_t most_bytes = std::min(kMostBytesRead, admission.most_logged / 4);
+  std::size_t bytes = 0;
+  for (const Waiting& batch : waiting_.take_older_than(now - limit, kMostOverdueInVersion)) {
+    // A repeat needs no air, so it gets its first reply for as long as the entry has room for that.
     std::optional<resp::Receipt> first;
-    if (bytes_read <= kMostBytesRead) first = answer_to_repeat(retries, *batch.submission.batch);
+    if (bytes <= most_bytes) first = answer_to_repeat(retries, *batch.submission.batch);
     if (first) {
-      bytes_read += bytes_read_by(*first);
+      bytes += batch.submission.weight + bytes_read_by(*first);
       drop_unasked_rows(*first, *batch.submission.batch);
     }
     proposal.decisions.push_back(

@@ -26,6 +26,8 @@ class Sequencer {
   /// This bounds a server's memory for one version, and the time that all spend applying it.
   static constexpr std::size_t kMostEffortInBatch = 2'500'000;
   static constexpr std::size_t kMostBytesRead = std::size_t{4} << 20U;
+  /// Keeps an entry of refusals as short. All that five servers may hold are still refused in 20 versions.
+  static constexpr std::size_t kMostOverdueInVersion = 65'536;
 
   explicit Sequencer(ForEach for_each = nullptr) : for_each_(std::move(for_each)) {}
 

@@ -230,6 +230,22 @@ TEST_F(SequencerTest, WhileClosedItGivesTheCauseButNeverDeniesACommit) {
   EXPECT_EQ(bid(), Value(10));
 }
 
+TEST_F(SequencerTest, AFloodOfRefusalsMakesAFewShortEntries) {
+  admission.closed = "no monitor hears the air";
+  constexpr std::size_t kBatches = 150'000;
+  for (std::size_t count = 0; count < kBatches; ++count) submit({});
+  now += kRoomWaitLimit + 1ms;
+  std::size_t refused = 0;
+  for (Version version = 1; version <= 3; ++version) {
+    const Entry entry{.outcomes = sequencer.proposal(store, retries, admission, now).outcomes_at(version)};
+    const Bytes bytes = encode_entry(entry);
+    EXPECT_LT(bytes.size(), 150'000);
+    EXPECT_TRUE(decode_entry(bytes).outcomes == entry.outcomes);
+    refused += entry.outcomes.size();
+  }
+  EXPECT_EQ(refused, kBatches);
+}
+
 TEST_F(SequencerTest, OverloadIsSharedFairlyAndInOrder) {
   admission.room = 3000;
   std::map<std::string, std::vector<Ticket>> tickets;
