@@ -15,7 +15,7 @@ socket, behind a read, in the forwarder, or on its way to the broadcaster.
 |---|---|
 | In the forwarder, behind a write whose outcome is unknown | It is refused at once, and is not offered to a later epoch. |
 | In the forwarder, after its connection has ended | It is held for 300 ms, not 4 s. A client that only closes its sending half still gets its replies. |
-| Anywhere in a server that then replays over 1 s of versions | It is refused, as is the input that had piled up in the socket. |
+| Anywhere in a server that then replays over 1 s of versions | It is refused, as is input that had piled up in the socket, or that the kernel dates before the replay. |
 | On its way to the broadcaster | A request names the last version that its origin had applied. The broadcaster refuses one that is over 1 s of versions old, plus 1 s for each 5 MB. |
 
 **Options that were dropped.** A deadline by the clock would refuse writes at every slow takeover, and would rest on

@@ -86,6 +86,7 @@ void BatchForwarder::settle(Instant now) {
     }
     news_taken_.notify_one();
     for (const auto& [entry, applied_at] : news.entries) inflight_.applied(entry, applied_at, replies);
+    if (inflight_.lapses() != lapses_) last_lapse_ = now;
     counters_.recent.advance(now);
     inflight_.reaired(reaired_);
     inflight_.heard(news.lineage, news.watermark, replies);

@@ -30,6 +30,8 @@ class BatchForwarder {
   /// As InflightBatches::hurry and lapses.
   void hurry(std::uint64_t stream);
   [[nodiscard]] std::uint64_t lapses() const { return lapses_; }
+  /// When a replay last showed that this server had been out of touch.
+  [[nodiscard]] Instant last_lapse() const { return last_lapse_; }
   /// These two leave the work to settle(). The first blocks if that is far behind.
   void applied(sequencer::Entry entry, Instant now);
   void heard(Lineage lineage, const sequencer::DeliveryWatermark& watermark);
@@ -71,6 +73,7 @@ class BatchForwarder {
   std::optional<sequencer::ForwardRequest> undelivered_;
   std::atomic<Version> reaired_ = 0;
   std::atomic<std::uint64_t> lapses_ = 0;
+  std::atomic<Instant> last_lapse_{};
 
   struct News {
     std::vector<std::pair<sequencer::Entry, Instant>> entries;

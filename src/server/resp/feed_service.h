@@ -50,6 +50,8 @@ class FeedService {
   [[nodiscard]] virtual std::uint64_t air_bits_per_second() const = 0;
   /// Rises whenever this server finds that it has been out of touch with the feed.
   [[nodiscard]] virtual std::uint64_t lapses() const = 0;
+  /// When it last found that.
+  [[nodiscard]] virtual Instant last_lapse() const = 0;
   virtual std::unique_ptr<PublishStream> open_stream() = 0;
   /// Calls `reader` once, from any thread, with a store that holds every batch acknowledged before this
   /// call, or with null if this server cannot vouch for that. The store is good for that call alone.

@@ -49,6 +49,7 @@ Session::~Session() { charge(0, 0); }
 void Session::receive(std::string_view bytes, Arrival arrival) {
   review_lapses();
   arrival_ = arrival;
+  if (arrival.last < shared_.feed.last_lapse()) outdated_ = true;
   catch_up_.forget();
   parser_.append(bytes);
   starved_ = false;

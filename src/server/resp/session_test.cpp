@@ -197,6 +197,14 @@ TEST_F(Publishing, WritesThatWaitedWhileTheServerWasOutOfTouchAreRefused) {
   EXPECT_EQ(say("HSET after_idling bid 1\n"), ":1 ");
 }
 
+TEST_F(Publishing, SoAreThoseThatAreReadOnlyOnceItHasCaughtUp) {
+  feed.lapsed_at = Instant(std::chrono::seconds(2));
+  for (const auto& [second, reply] : {std::pair(1, "-REFUSED"), std::pair(3, ":1")}) {
+    session.receive("HSET a bid 1\n", {Instant(std::chrono::seconds(second))});
+    EXPECT_THAT(say(""), StartsWith(reply));
+  }
+}
+
 TEST_F(Publishing, ABatchThatWasOpenWhileTheServerSkippedEntriesIsRefused) {
   say("MULTI\nHSET a bid 1\n");
   ++feed.lapse_count;

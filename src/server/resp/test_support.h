@@ -15,6 +15,7 @@ class ManualFeed : public FeedService {
   [[nodiscard]] std::shared_ptr<const Schema> schema() const override { return starting ? nullptr : schema_; }
   [[nodiscard]] std::uint64_t air_bits_per_second() const override { return 1'000'000; }
   [[nodiscard]] std::uint64_t lapses() const override { return lapse_count; }
+  [[nodiscard]] Instant last_lapse() const override { return lapsed_at; }
   std::unique_ptr<PublishStream> open_stream() override { return std::make_unique<Stream>(*this); }
   void read(std::function<void(const store::Store*)> reader) override {
     readers.push_back(std::move(reader));
@@ -61,6 +62,7 @@ class ManualFeed : public FeedService {
   std::map<std::string, Instant> heard;
   std::size_t reads_in_batches = 0;
   std::uint64_t lapse_count = 0;
+  Instant lapsed_at;
   bool hurried = false;
   bool starting = false;
   bool vouches = true;
