@@ -93,6 +93,19 @@ def test_a_few_shared_keys_do_not_make_a_series_the_files_own(master, tmp_path, 
     assert listed(master.redis()) >= set(KEYS)
 
 
+def test_a_short_list_with_keys_of_its_own_is_no_next_file(master, tmp_path):
+    done = roll(master, tmp_path, table(KEYS[:20] + ["EQ:OTHER"]), "--max-delete-percent", 100)
+    assert "--source NAME" in done.stderr and listed(master.redis()) == set(KEYS)
+
+
+@pytest.mark.parametrize("other", ["FX:EURUSD,NSE", "EQ:B,BSE"])
+def test_a_first_file_of_several_sources_is_not_rolled_as_one(make_feed, tmp_path, other):
+    own = "symbol,venue\n" + "".join(f"{key},NSE\n" for key in KEYS)
+    file = saved(tmp_path, f"{own}{other}\n")
+    feed = make_feed(schema=json.loads(kestrel("draft", file).stdout), records=file)
+    assert "--source NAME" in roll(feed, tmp_path, own).stderr and feed.redis().dbsize() == 101
+
+
 def test_a_key_that_a_program_listed_stays_its_own(master, tmp_path):
     master.redis().hset("LIVE", "close", 7)
     roll(master, tmp_path, table([*KEYS, "LIVE"]))
@@ -250,7 +263,7 @@ def test_a_batch_that_a_load_gave_up_cannot_commit_later(master, tmp_path):
 
 def test_two_rolls_at_once_leave_the_records_of_one(master, tmp_path):
     rivals = [tmp_path / "rival.csv"]
-    rivals[0].write_text(table(KEYS[:50]) + "".join(f"{key},3\n" for key in [*KEYS[50:], "RIVAL"]))
+    rivals[0].write_text(table(KEYS[:50]) + "".join(f"{key},3\n" for key in [*KEYS[50:], "EQ:RIVAL"]))
     file = saved(tmp_path, table(KEYS[50:]) + "".join(f"{key},2\n" for key in KEYS[:50]))
 
     def let_the_rival_in(_):

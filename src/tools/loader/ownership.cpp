@@ -82,6 +82,13 @@ std::uint64_t RollScope::hash() const {
 
 bool may_delete_every_key(FeedLink& link) { return has_any_prefix("", ask_rights(link).own); }
 
+std::string_view namespace_of(const importer::RecordSet& records) {
+  if (records.size() < 2) return {};
+  const std::string_view first = records.key(0);
+  const std::string_view start = first.substr(0, first.find_first_of(":|") + 1);
+  return records.key(records.size() - 1).starts_with(start) ? start : std::string_view();
+}
+
 void keep_if(Differences& differences, const std::function<bool(const std::string&)>& is_foreign) {
   std::erase_if(differences.deletes, [&](const std::string& key) {
     const bool foreign = is_foreign(key);
@@ -91,12 +98,15 @@ void keep_if(Differences& differences, const std::function<bool(const std::strin
 }
 
 std::set<std::string> unlike_records(FeedLink& link, const Schema& schema, const importer::ImportedFile& file,
-                                     const std::vector<std::string>& keys, bool no_other_fields) {
+                                     const std::vector<std::string>& keys, Likeness likeness) {
+  if (keys.empty()) return {};
   const std::map<FieldIndex, std::string> traits = traits_of(file);
   const auto is_unlike = [&](FieldIndex field, std::optional<std::string_view> live) {
     const auto trait = traits.find(field);
-    if (trait == traits.end()) return no_other_fields && live && std::ranges::count(file.fields, field) == 0;
-    return !live || (!trait->second.empty() && *live != format_value(schema.fields[field], trait->second));
+    if (trait == traits.end())
+      return likeness == Likeness::kNoOtherFields && live && std::ranges::count(file.fields, field) == 0;
+    if (!live) return likeness != Likeness::kSameWords;
+    return !trait->second.empty() && *live != format_value(schema.fields[field], trait->second);
   };
   std::size_t asked = 0;
   std::size_t answered = 0;

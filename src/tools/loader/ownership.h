@@ -31,10 +31,18 @@ bool may_delete_every_key(FeedLink& link);
 /// Moves some of the deletes to the keys that are kept.
 void keep_if(Differences& differences, const std::function<bool(const std::string&)>& is_foreign);
 
-/// Those of these records that could not be rows of the file: they lack a value that every row has, or differ
-/// in a word that every row shares, such as the exchange. With `no_other_fields`, also those that have a
-/// value for which the file has no column.
+/// How like the file's rows a record must be. Each asks what those before it do.
+enum class Likeness : std::uint8_t {
+  kSameWords,      ///< It has no other word where every row has the same, such as the exchange.
+  kSameValues,     ///< It has a value wherever every row has one.
+  kNoOtherFields,  ///< It has no value for which the file has no column.
+};
+
+/// Those of these records that could not be rows of the file.
 std::set<std::string> unlike_records(FeedLink& link, const Schema& schema, const importer::ImportedFile& file,
-                                     const std::vector<std::string>& keys, bool no_other_fields);
+                                     const std::vector<std::string>& keys, Likeness likeness);
+
+/// What all the keys start with, up to their first colon or bar, such as "EQ:". It may be empty.
+std::string_view namespace_of(const importer::RecordSet& records);
 
 }  // namespace kestrel::loader

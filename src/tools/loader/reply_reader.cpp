@@ -18,6 +18,7 @@ void throw_any_error(const redisReply& reply) {
   for (const redisReply* element : std::span(reply.element, reply.elements)) throw_any_error(*element);
   if (reply.type != REDIS_REPLY_ERROR) return;
   const std::string text(text_of(reply));
+  if (text.starts_with("COMMITTED")) return;  // A load needs no receipt.
   if (text.starts_with("TRYAGAIN") || text.starts_with("ERR max number of clients"))
     throw TemporaryError(text);
   throw Refusal("the server refused: " + text);

@@ -39,8 +39,8 @@ class ReplyReader {
   /// `receive` appends at least one byte to its argument, or throws.
   explicit ReplyReader(std::function<void(std::string&)> receive);
 
-  /// A TRYAGAIN anywhere in the reply is thrown as TemporaryError, any other error as Refusal, and what is
-  /// not RESP as FormatError.
+  /// A TRYAGAIN anywhere in the reply is thrown as TemporaryError, any other error but COMMITTED as Refusal,
+  /// and what is not RESP as FormatError.
   Reply next();
 
  private:

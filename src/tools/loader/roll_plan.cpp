@@ -39,13 +39,26 @@ class RollPlanner {
     plan_.series = named_ ? choice.of_named_source() : choice.for_roll();
     keep_if(differences_,
             [&](const std::string& key) { return roll_.ledger.series_of(key) != plan_.series; });
-    if (SeriesParts::of(plan_.series).kind != SeriesParts::kNoKind) return plan_.series;
-    // An earlier release did not record the columns, so the records must show them.
-    const std::set<std::string> unlike = unlike_deletes(true);
-    if (!unlike.empty())
-      refuse_unknown_source(
-          fmt::format("the file lacks {}, whose record is unlike its rows", in_quotes(*unlike.begin())));
+    if (!named_) check_deletes_are_alike();
     return plan_.series;
+  }
+
+  /// A series' first file may have held the records of several sources.
+  void check_deletes_are_alike() {
+    const std::string_view start = namespace_of(roll_.file.records);
+    for (const std::string& key : differences_.deletes) {
+      if (key.starts_with(start) || !options_.prefixes.empty()) continue;
+      refuse_unknown_source(fmt::format(
+          "the file lacks {}, and has only keys under {}, to which --prefix would confine the roll",
+          in_quotes(key), in_quotes(start)));
+    }
+    // An earlier release did not record the columns, so the records must show them.
+    const bool knows_columns = SeriesParts::of(plan_.series).kind != SeriesParts::kNoKind;
+    const std::set<std::string> unlike =
+        unlike_deletes(knows_columns ? Likeness::kSameWords : Likeness::kNoOtherFields);
+    if (unlike.empty()) return;
+    refuse_unknown_source(
+        fmt::format("the file lacks {}, whose record is unlike its rows", in_quotes(*unlike.begin())));
   }
 
   SeriesId take_over(const SeriesChoice& choice) {
@@ -54,7 +67,7 @@ class RollPlanner {
     plan_.series = choice.after_taking_over(named_);
     if (!options_.delete_others) {
       const std::set<std::string> unlike =
-          roll_.ledger.started() ? std::set<std::string>() : unlike_deletes(false);
+          roll_.ledger.started() ? std::set<std::string>() : unlike_deletes(Likeness::kSameValues);
       keep_if(differences_, [&](const std::string& key) {
         if (!roll_.ledger.started()) return unlike.contains(key);
         const SeriesId series = roll_.ledger.series_of(key);
@@ -69,8 +82,8 @@ class RollPlanner {
     return earlier;
   }
 
-  std::set<std::string> unlike_deletes(bool no_other_fields) {
-    return unlike_records(roll_.link, roll_.schema, roll_.file, differences_.deletes, no_other_fields);
+  std::set<std::string> unlike_deletes(Likeness likeness) {
+    return unlike_records(roll_.link, roll_.schema, roll_.file, differences_.deletes, likeness);
   }
 
   void check_file_is_whole(SeriesId earlier) const {

@@ -56,9 +56,11 @@ SeriesId SeriesChoice::for_load() const {
 }
 
 SeriesId SeriesChoice::for_roll() const {
-  if (const Overlap* own =
-          closest([&](const Overlap& it) { return may_be_of_kind(it) && has_most_keys(it); }))
-    return own->series;
+  // A short list that has other keys too is more likely another source's than what is left of this one.
+  const auto is_own = [&](const Overlap& it) {
+    return may_be_of_kind(it) && has_most_keys(it) && (it.lacking <= it.shared || it.shared == keys_);
+  };
+  if (const Overlap* own = closest(is_own)) return own->series;
   const Overlap* doubtful =
       closest([&](const Overlap& it) { return it.lacking > 0 && (may_be_of_kind(it) || has_most_keys(it)); });
   if (doubtful == nullptr) return for_load();
