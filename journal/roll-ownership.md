@@ -26,7 +26,8 @@ before the master file does is not deleted when it expires. The roll reports suc
 ## What nothing can tell
 
 - `create` from equities and currencies in one file, and then a roll of the equities with the same columns, is byte for byte a day on
-  which the currencies were delisted. Publishers' prefixes or `--prefix` tell them apart.
+  which the currencies were delisted. Where a word in every row or the start of every key sets them apart, the roll is refused. Otherwise
+  only publishers' prefixes or `--prefix` can.
 - A second source with the same columns and mostly the same keys is the first source's next file. `--source` tells them apart.
 - A plain file that is cut between rows, from a source with no trailer, is a shorter file.
 
