@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "expected_failure.h"
+#include "format/repair/stream_record.h"
 #include "lab/simulate/noisy_feed.h"
 
 namespace kestrel::lab::simulate {
@@ -68,6 +69,21 @@ TEST(KnownFault, AFullCacheTakesABlockWhosePacketsCameTogether) {
   for (const Bytes& packet : std::span(packets).subspan(1)) receiver.receive(packet, now, false);
   expect_failure("the block is lost",
                  [&] { EXPECT_EQ(receiver.counters().blocks, 1) << "the block is lost"; });
+}
+
+// A sender is replaced between the two sections of a report, and its successor replays the first.
+TEST(KnownFault, ARepeatOfAReportsFirstSectionEndsNoSilence) {
+  const Bytes record = repair::make_record(1, Bytes(100));
+  const wire::Frame frame = wire::ReportFrame{.stream = {.epoch = 1, .row_bytes = 500},
+                                              .version = 1,
+                                              .size = static_cast<std::uint32_t>(record.size()),
+                                              .bytes = record};
+  repair::ReportReceiver receiver;
+  const Instant first(1h);
+  receiver.take(frame, {.label = {.epoch = 1}, .arrival = first});
+  ASSERT_EQ(receiver.last_news(), first);
+  receiver.take(frame, {.label = {.epoch = 2}, .arrival = first + 3s});
+  expect_failure("taken for news", [&] { EXPECT_EQ(receiver.last_news(), first) << "taken for news"; });
 }
 
 }  // namespace
