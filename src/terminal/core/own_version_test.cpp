@@ -78,10 +78,10 @@ TEST_F(OwnVersion, APastTimeHasEverySilentPublisherOfAListThatAirsInParts) {
   silent["later"];
   run(500ms);
   const std::vector<std::string> then = silent_at(before);
-  EXPECT_EQ(then.size(), 60);
+  ASSERT_EQ(then.size(), 60);
   EXPECT_EQ(then.back(), numbered_key(59));
   const std::vector<std::string> lately = silent_at(wall() - 100ms);
-  EXPECT_EQ(lately.size(), 59);
+  ASSERT_EQ(lately.size(), 59);
   EXPECT_EQ(lately.back(), "later");
 }
 
@@ -89,7 +89,7 @@ TEST_F(OwnVersion, APastTimeSaysThatThereAreOthersWhileTheirListIsStillAiring) {
   silence_many();
   const FeedTime early = wall() + 100ms;
   run(500ms);
-  EXPECT_EQ(silent_at(early).back(), wire::kUnnamedPublishers);
+  EXPECT_EQ(std::ranges::count(silent_at(early), wire::kUnnamedPublishers), 1);
 }
 
 TEST_F(OwnVersion, AColdScanWaitsOneTurnThoughPagesHaveClosed) {

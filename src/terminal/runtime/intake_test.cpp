@@ -14,7 +14,7 @@ class BufferedAir : public testing::Test {
     explicit Buffer(BufferedAir& whole) : test(whole) {}
     void drain(const PacketSink& sink) override { test.drain(sink, false); }
     void drain_reports(const PacketSink& sink) override {
-      if (test.strays) sink({as_bytes("of another line, or another feed"), BootClock::now()});
+      if (test.strays) sink({Bytes(100, 1), BootClock::now()});  // As a page of another line or feed.
       test.drain(sink, test.reports_apart);
     }
     void drain_until(const PacketSink& sink, const std::function<bool()>& stop) override {
