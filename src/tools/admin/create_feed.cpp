@@ -151,6 +151,8 @@ FeedId create_feed(const fs::path& folder, NewFeed feed) {
 }
 
 wire::SigningKey next_signing_key(const fs::path& root_file, std::uint32_t above) {
+  // Two at once would give out one serial twice, and could put each other's half-written file in its place.
+  const os::Descriptor lock = os::lock_folder(fs::absolute(root_file).parent_path());
   settings::RootKey root = settings::read_root_key(root_file);
   root.last_serial = std::max(root.last_serial, above) + 1;
   os::write_file(root_file, as_bytes(settings::root_key_text(root)), os::kPrivateFile);
