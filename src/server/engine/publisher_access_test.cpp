@@ -130,6 +130,7 @@ TEST_F(ThreeServers, RightsAreThoseOnWhichAMajorityLastAgreed) {
   servers[1].reload(narrowed);
   commit({2, 0, 1});
   commit({2, 1});
+  commit({1, 2});
   EXPECT_THAT(prefixes(), ElementsAre("DE:", "US:"));
 }
 
