@@ -13,6 +13,9 @@ page that is misread once leaves the member at an earlier state with good checks
 So a refusal writes a key that closes that place in the log. Sound members refuse only at places that they have passed. A
 member whose present place is closed, or whose state fails a checksum, is replaced.
 
+The supervisor also reads through the entries in turn, because etcd's leader would pass damage that nobody reads to every
+server that joins. Such a member gives up the leadership, and is replaced once the others have a quorum without it.
+
 Asking a second member to confirm each write was the other way. It adds a round trip to every version, and the local
 follower could deliver the entry before the answer came.
 
@@ -21,7 +24,8 @@ own has been heard. A monitor counts nothing more of an epoch that has aired a v
 log's. Two broadcasters are never healthy. A monitor does not wait for its log before it vouches, since a standby that is
 busy applying would then look like a dead link. So it cannot judge a report that it hears before it has the entry.
 
-**The cost.** Three more comparisons and one more key in an append, and two local reads in each of the supervisor's probes.
+**The cost.** Three more comparisons and one more key in an append, and in each of the supervisor's probes a local read of the state and of
+up to 32 entries.
 
 **The tests.** `RunningDamage.*`, one each of `FailoverCoreTest`, `LargeReports` and `FeedHealth`, and
  `Damage.AMemberThatRefusedAWriteOnceTakesNoOtherInItsPlace`.

@@ -125,6 +125,17 @@ TEST_F(RunningDamage, AFlippedEpochWinsNoClaimAndItsMemberIsReplaced) {
   cluster().expect_entries(kVictim, 1, 20);
 }
 
+TEST_F(RunningDamage, AFlipInAnEntryThatNobodyReadsIsFound) {
+  cluster().signal_member(kVictim, SIGSTOP);
+  const Bytes bytes = os::read_file(database());
+  const std::string entry(as_text(test_entry(3)));
+  for (std::size_t at = 0; (at = as_text(bytes).find(entry, at)) != std::string::npos; ++at)
+    flip(database(), at + 100, 0);
+  cluster().signal_member(kVictim, SIGCONT);
+  ASSERT_TRUE(is_replaced());
+  cluster().expect_entries(kVictim, 1, 10);
+}
+
 // A page that is misread once leaves a member at an earlier state, whose checksums are all good.
 TEST(Damage, AMemberThatRefusedAWriteOnceTakesNoOtherInItsPlace) {
   TestCluster cluster(1);

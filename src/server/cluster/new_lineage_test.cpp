@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "expected_failure.h"
+
 namespace kestrel::cluster {
 namespace {
 
@@ -22,6 +24,12 @@ TEST(Lineage, DiffersBetweenCopiesOfADiskWhenTheClockIsBehind) {
   for (int start = 0; start < 10; ++start) chosen.insert(lineage_after(known, FeedTime(5s)));
   EXPECT_GT(*chosen.begin(), known);
   EXPECT_GT(chosen.size(), 5);
+}
+
+TEST(Lineage, DiffersBetweenCopiesOfADiskWhateverTheClockReads) {
+  expect_failure("lineage_after", [] {
+    EXPECT_NE(lineage_after(1, FeedTime(1000s)), lineage_after(1, FeedTime(1000s)));
+  });
 }
 
 TEST(Lineage, NeverWrapsRound) { EXPECT_THROW(lineage_after(UINT64_MAX, FeedTime(5s)), InputError); }

@@ -11,6 +11,7 @@
 #include "server/cluster/member_start.h"
 #include "server/cluster/supervisor_endpoint.h"
 #include "server/etcd_log/etcd_log.h"
+#include "server/etcd_log/member_reads.h"
 #include "server/etcd_log/slow_spell.h"
 
 namespace kestrel::cluster {
@@ -104,28 +105,10 @@ class Supervisor::Parts {
 
   void adopt(std::unique_ptr<RunningMember> member) {
     member_ = std::move(member);
-    const std::optional<etcd_log::LogState> state = read_sound_state();
+    const std::optional<etcd_log::LogState> state = etcd_log::read_sound_state(*member_->client);
     if (!state) throw std::runtime_error("the new member does not answer");
     status_.voting(member_->client, state->origin, member_->etcd_minor);
     check_member();
-  }
-
-  /// Gives nothing if the member does not answer, and throws FormatError if it is damaged.
-  std::optional<etcd_log::LogState> read_sound_state() {
-    const auto read = [&](const etcd_log::EtcdTransaction& keys) {
-      auto response = member_->client->transact(keys.request(), kProbeTimeout);
-      return response ? std::optional(etcd_log::take_pairs(*response)) : std::nullopt;
-    };
-    const auto first = read(etcd_log::EtcdTransaction().read(etcd_log::state_keys()));
-    if (!first) return std::nullopt;
-    const Version head = etcd_log::read_state(*first).head.version;
-    const auto pairs = read(etcd_log::EtcdTransaction()
-                                .read(etcd_log::state_keys())
-                                .read({etcd_log::refusals_key(head), etcd_log::refusals_key(head + 1)}));
-    if (!pairs) return std::nullopt;
-    etcd_log::LogState state = etcd_log::read_state(*pairs);
-    etcd_log::check_not_stuck(state, *pairs);
-    return state;
   }
 
   void check_member() {
@@ -135,12 +118,28 @@ class Supervisor::Parts {
       const auto members = member_->client->members(kCallTimeout).value_or(etcd::MemberListResponse());
       return status_.failed_to_write(voters_of({members}, settings_));
     }
-    read_sound_state();
+    etcd_log::read_sound_state(*member_->client);
+    if (open_) scrub();
     const auto status = member_->client->status(kProbeTimeout);
     status_.wrote(!status || status->leader() != status->header().member_id());
     if (status) log_.note_bytes_in_use(status->bytes_in_use());
     if (!open_) open_if_replicated();
     if (status && status->leader() == status->header().member_id()) yield_if_slow();
+  }
+
+  /// etcd's leader sends its database to those that join, so damage that nobody reads would spread. The entry
+  /// may soon be trimmed, so the member stays while the others need it for a quorum.
+  void scrub() {
+    if (settings_.members.size() == 1 || os::local_now() < scrub_not_before_) return;
+    scrub_not_before_ = os::local_now() + kCalmInterval;
+    try {
+      next_scrubbed_ = etcd_log::scrub_entries(*member_->client, next_scrubbed_);
+    } catch (const FormatError&) {
+      hand_over_leadership();
+      const MemberStatuses statuses = links_.ask_all();
+      const auto writing = std::ranges::count_if(statuses, [](const auto& each) { return each && each->writes; });
+      if (std::cmp_greater(writing, majority_of(statuses.size()))) throw;
+    }
   }
 
   /// Says whether a write commits, and notes how long it took.
@@ -211,6 +210,8 @@ class Supervisor::Parts {
   bool open_ = false;  ///< The server has been given the member.
   std::array<Duration, 4>
       probes_{};  ///< Newest first. On a starved machine, one or two may be quick by luck.
+  Version next_scrubbed_ = 0;
+  Instant scrub_not_before_;
   etcd_log::SlowSpell slow_spell_;
   Instant yield_not_before_;
   std::jthread thread_;

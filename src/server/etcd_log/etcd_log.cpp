@@ -42,8 +42,8 @@ std::optional<EtcdLog::Outcome> EtcdLog::commit(const EtcdTransaction& transacti
   int copies = 0;
   while (os::local_now() < deadline) {
     const std::shared_ptr<EtcdClient> member = slot_.await(deadline - os::local_now());
-    if (!member) break;
-    auto response = member->commit(transaction.request(), deadline - os::local_now(), copies);
+    auto response =
+        member ? member->commit(transaction.request(), deadline - os::local_now(), copies) : std::nullopt;
     reachable_ = response.has_value();
     if (response) {
       Outcome outcome{response->succeeded(), copies > 1, response->header().revision(),

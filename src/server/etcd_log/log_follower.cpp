@@ -1,6 +1,7 @@
 #include "server/etcd_log/log_follower.h"
 
 #include "base/record/limits.h"
+#include "server/etcd_log/member_reads.h"
 #include "server/etcd_log/news_watch.h"
 
 namespace kestrel::etcd_log {
@@ -8,28 +9,11 @@ namespace kestrel::etcd_log {
 namespace {
 
 constexpr Duration kQuietInterval = std::chrono::milliseconds(80);
-constexpr Duration kReadTimeout = std::chrono::seconds(3);
 constexpr Version kEntriesPerRead = 64;
 /// A watch that misses this many turns in a row is replaced.
 constexpr int kMostMisses = 3;
 
 static_assert(3 * kQuietInterval < kTakeoverTimeout, "a stalled watch must not look like a dead broadcaster");
-
-KeyValues read(EtcdClient& member, const EtcdTransaction& transaction) {
-  auto response = member.transact(transaction.request(), kReadTimeout);
-  return response ? take_pairs(*response) : KeyValues();
-}
-
-std::optional<Bytes> fetch_entry(EtcdClient& member, Version version, std::string_view value) {
-  const EntryLabel label = EntryLabel::read(value);
-  if (label.pieces == 0) return join_entry(version, value, {});
-  const KeySpan pieces{label.piece_key(version, 0), label.piece_key(version, label.pieces)};
-  const KeyValues pairs = read(member, EtcdTransaction().read(pieces).read(state_keys()));
-  std::optional<Bytes> entry = join_entry(version, value, pairs);
-  if (!entry && !pairs.empty() && version > read_state(pairs).trimmed)
-    throw FormatError("a piece is missing from the log");
-  return entry;
-}
 
 }  // namespace
 
@@ -93,15 +77,13 @@ std::size_t LogFollower::catch_up(EtcdClient& member, const std::stop_token& sto
   for (auto next = wanted(); next && !stop.stop_requested(); next = wanted()) {
     const Version end = *next + kEntriesPerRead;
     const KeyValues pairs =
-        read(member, EtcdTransaction().read(state_keys()).read({entry_key(*next), entry_key(end)}));
+        read_pairs(member, EtcdTransaction().read(state_keys()).read({entry_key(*next), entry_key(end)}));
     if (pairs.empty()) break;
     const LogState state = read_state(pairs);
     if (!keeps_lineage(state.head)) break;
     Version version = *next;
     for (; version < end && version > state.trimmed && version <= state.head.version; ++version) {
-      const auto found = pairs.find(entry_key(version));
-      if (found == pairs.end()) throw FormatError("an entry is missing from the log");
-      const std::optional<Bytes> entry = fetch_entry(member, version, found->second);
+      const std::optional<Bytes> entry = fetch_entry(member, version, pairs);
       if (!entry || !deliver(version, *entry)) return delivered;
       ++delivered;
     }

@@ -1,0 +1,19 @@
+// Checked reads from a running member's own database. Each throws FormatError if it meets damage.
+#pragma once
+
+#include "server/etcd_log/etcd_client.h"
+#include "server/etcd_log/log_layout.h"
+
+namespace kestrel::etcd_log {
+
+/// Empty if the member does not answer.
+KeyValues read_pairs(EtcdClient& member, const EtcdTransaction& transaction);
+/// The entry whose key is among `pairs`. Gives nothing if its pieces cannot be read now.
+std::optional<Bytes> fetch_entry(EtcdClient& member, Version version, const KeyValues& pairs);
+/// Gives nothing if the member does not answer.
+std::optional<LogState> read_sound_state(EtcdClient& member);
+/// Checks a few entries from `next` on, or from the first once it is past the last. Gives the version to go on
+/// from.
+Version scrub_entries(EtcdClient& member, Version next);
+
+}  // namespace kestrel::etcd_log
