@@ -22,7 +22,7 @@ from audit.record import (
     Spell,
     Trouble,
 )
-from audit.terminal_checks import first_after_gaps, of_kind
+from audit.terminal_checks import due_on_air, first_after_gaps, of_kind
 from audit.values import BUSY_KEYS
 
 Forgery = Callable[[History], Record]
@@ -83,9 +83,11 @@ def resent(**changes: Any) -> Forgery:
 
 
 def late_on_air(history: History) -> Record:
+    last = due_on_air(history)[-1].receipt[0]
+
     def delayed(event: Event) -> Event:
         steady = isinstance(event, Answer) and event.terminal == STEADY_TERMINAL
-        if isinstance(event, Answer) and steady and event.version >= history.batches[-1].receipt[0]:
+        if isinstance(event, Answer) and steady and event.version >= last:
             return replace(event, ended=event.ended + 11)
         return event
 

@@ -5,7 +5,7 @@ from itertools import islice, pairwise
 
 from audit.history import Highest, History
 from audit.plan import GAP_S, SILENCE_DEADLINE_S, SLACK_S, SLEEPER, STEADY_TERMINAL, WEAK_SIGNAL
-from audit.record import OF_THE_MARKET, PINNED
+from audit.record import OF_THE_MARKET, PINNED, Try
 from audit.record import Answer, Cycle, Fault, Lineage, NoAnswer, PlainWrite, Readings, Revocation, Spell
 from audit.server_checks import Cases, unless
 from audit.values import LISTING_KEYS
@@ -55,18 +55,31 @@ def match_the_model(history: History, answers: list[Answer]) -> Cases:
             yield difference and f"{name(answer)}: {difference}"
 
 
-def on_air(history: History) -> Cases:
+def steady_watch(history: History) -> list[Answer]:
+    return [answer for answer in of_kind(history, "watch") if answer.terminal == STEADY_TERMINAL]
+
+
+def due_on_air(history: History) -> list[Try]:
     """A new lineage empties the cache, so each is judged from the steady watch's first answer in it."""
-    watched = [answer for answer in of_kind(history, "watch") if answer.terminal == STEADY_TERMINAL]
-    steady = Highest((answer.ended, answer.version) for answer in watched)
-    tuned_in = {answer.lineage: answer.ended for answer in reversed(watched)}
+    tuned_in = {answer.lineage: answer.ended for answer in reversed(steady_watch(history))}
     lineages = Highest((lineage.started, lineage.number) for lineage in history.record.all(Lineage))
-    endings = [fault for fault in history.record.all(Fault) if fault.kind in ("second site", "abandon")]
-    for batch in history.batches:
+    faults = history.record.all(Fault)
+    endings = [(f.started, f.ended) for f in faults if f.kind in ("second site", "abandon")]
+    # A report that was heard may not have gone to the link as well, and the next lineage does not replay it.
+    endings += [(f.started - 0.25, f.ended) for f in faults if f.kind == "kill all"]
+    return [
+        batch
+        for batch in history.batches
+        if batch.ended > tuned_in.get(lineages.by(batch.ended), float("inf"))
+        and not any(started < batch.ended < ended for started, ended in endings)
+    ]
+
+
+def on_air(history: History) -> Cases:
+    steady = Highest((answer.ended, answer.version) for answer in steady_watch(history))
+    for batch in due_on_air(history):
         wait = steady.reached(batch.receipt[0]) - batch.ended
-        ending = any(fault.started < batch.ended < fault.ended for fault in endings)
-        if batch.ended > tuned_in.get(lineages.by(batch.ended), float("inf")) and not ending:
-            yield unless(wait <= 10, f"{batch.receipt} was readable {wait:.1f} s after {batch.ended:.3f}")
+        yield unless(wait <= 10, f"{batch.receipt} was readable {wait:.1f} s after {batch.ended:.3f}")
 
 
 def one_version(history: History) -> Cases:

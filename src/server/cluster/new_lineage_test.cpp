@@ -27,9 +27,8 @@ TEST(Lineage, DiffersBetweenCopiesOfADiskWhenTheClockIsBehind) {
 }
 
 TEST(Lineage, DiffersBetweenCopiesOfADiskWhateverTheClockReads) {
-  expect_failure("lineage_after", [] {
-    EXPECT_NE(lineage_after(1, FeedTime(1000s)), lineage_after(1, FeedTime(1000s)));
-  });
+  expect_failure("lineage_after",
+                 [] { EXPECT_NE(lineage_after(1, FeedTime(1000s)), lineage_after(1, FeedTime(1000s))); });
 }
 
 TEST(Lineage, NeverWrapsRound) { EXPECT_THROW(lineage_after(UINT64_MAX, FeedTime(5s)), InputError); }

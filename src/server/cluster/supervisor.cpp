@@ -137,7 +137,8 @@ class Supervisor::Parts {
     } catch (const FormatError&) {
       hand_over_leadership();
       const MemberStatuses statuses = links_.ask_all();
-      const auto writing = std::ranges::count_if(statuses, [](const auto& each) { return each && each->writes; });
+      const auto writing =
+          std::ranges::count_if(statuses, [](const auto& each) { return each && each->writes; });
       if (std::cmp_greater(writing, majority_of(statuses.size()))) throw;
     }
   }

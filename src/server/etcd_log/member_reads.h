@@ -12,8 +12,8 @@ KeyValues read_pairs(EtcdClient& member, const EtcdTransaction& transaction);
 std::optional<Bytes> fetch_entry(EtcdClient& member, Version version, const KeyValues& pairs);
 /// Gives nothing if the member does not answer.
 std::optional<LogState> read_sound_state(EtcdClient& member);
-/// Checks a few entries from `next` on, or from the first once it is past the last. Gives the version to go on
-/// from.
+/// Checks a few entries from `next` on, or from the first once it is past the last. Gives the version to go
+/// on from.
 Version scrub_entries(EtcdClient& member, Version next);
 
 }  // namespace kestrel::etcd_log
