@@ -218,6 +218,10 @@ def intercepted(feed, on_batch):
 
     class Proxy(socketserver.BaseRequestHandler):
         def handle(self):
+            with contextlib.suppress(ConnectionError):
+                self.relay()
+
+        def relay(self):
             with socket.create_connection((server.host, server.port)) as upstream:
                 threading.Thread(target=self.pass_replies, args=[upstream], daemon=True).start()
                 while request := self.request.recv(65536):
@@ -228,7 +232,8 @@ def intercepted(feed, on_batch):
                         self.request.sendall(reply)
                         break
                     upstream.sendall(request)
-                upstream.shutdown(socket.SHUT_RDWR)
+                with contextlib.suppress(OSError):
+                    upstream.shutdown(socket.SHUT_RDWR)
 
         def pass_replies(self, upstream):
             with contextlib.suppress(OSError):
@@ -273,6 +278,24 @@ def test_two_rolls_at_once_leave_the_records_of_one(master, tmp_path):
     with intercepted(master, let_the_rival_in) as address:
         kestrel("load", file, "--replace", "--server", address)
     assert contents(master.redis(), ["lot"]) == {key: ["2" if key in KEYS[:50] else "1"] for key in KEYS}
+
+
+def test_a_load_that_spans_a_restore_compares_again(master, tmp_path):
+    server, backups = master.servers[0], [tmp_path / "backup"]
+    kestrel("backup", "--config", server.config, backups[0])
+    master.redis().hset(KEYS[0], "lot", 2)
+
+    def restore(_):
+        if not backups:
+            return None
+        server.stop()
+        kestrel("restore", "--config", server.config, backups.pop())
+        master.start()
+        return b""
+
+    with intercepted(master, restore) as address:
+        kestrel("load", saved(tmp_path, table(KEYS, value=2)), "--server", address)
+    assert contents(master.redis(), ["lot"]) == {key: ["2"] for key in KEYS}
 
 
 def test_draft_fails_if_its_output_is_lost(tmp_path):

@@ -273,6 +273,15 @@ TEST_F(Draft, RemembersTheOptionsForColumnsThatTheFirstFileLacks) {
   EXPECT_EQ(read("symbol;lot;last\nAAA;1;0\nBBB;1;1,5\n"), "AAA 1  / BBB 1 1.5");
 }
 
+TEST_F(Draft, DoubtsARememberedMarkThatTheFileDoesNotUse) {
+  EXPECT_EQ(drafted("symbol;x\nAAA;1.234,567\n"), "AAA 1234.567");
+  EXPECT_EQ(read("symbol;x\nAAA;1.234\n"), "AAA 1234.000");
+  EXPECT_THAT(read("symbol,x\nAAA,1.234\n"), HasSubstr("--decimal-mark"));
+  EXPECT_EQ(read("symbol,x\nAAA,1.234\n", {.decimal_mark = '.'}), "AAA 1.234");
+  EXPECT_EQ(drafted("symbol,x\nAAA,\"1,234.567\"\n"), "AAA 1234.567");
+  EXPECT_THAT(read("symbol;x\nAAA;1,234\n"), HasSubstr("--decimal-mark"));
+}
+
 TEST_F(Draft, ChecksEveryRememberedOption) {
   for (const char* option :
        {R"("utc_offset": "India")", R"("date_format": ["x=dd/mm"])", R"("encoding": "none")"}) {

@@ -32,6 +32,7 @@ struct ImportOptions {
   std::vector<std::string> date_formats;  ///< See TimeSpelling.
   std::string utc_offset;                 ///< For times that state none. Empty for UTC.
   std::optional<char> decimal_mark;       ///< Naming it also admits thousands separators and currency signs.
+  bool mark_is_remembered = false;        ///< From another file, so this one must not speak against it.
   bool apostrophe_thousands = false;      ///< 110'165 is a whole number, and not a price in ticks.
 
   std::size_t max_bad_rows = 0;  ///< This many may be left out before the file is refused.

@@ -31,6 +31,8 @@ void NumberChecks::add(FieldIndex field, std::string_view cell, const Value& val
   const Field& declared = schema_.fields[field];
   if (number == nullptr || declared.type == FieldType::kTimestamp) return;
   Column& column = columns_[field];
+  has_point_ = has_point_ || cell.find('.') != std::string::npos;
+  has_comma_ = has_comma_ || cell.find(',') != std::string::npos;
   column.marks.add(csv::trimmed(cell), line);
   if (*number != 0 || !declared.rounds || !has_nonzero_digit(cell)) return;
   if (column.is_price) {
@@ -44,11 +46,16 @@ void NumberChecks::check(const TableFile& table, std::vector<std::string>& notes
   const bool mark_is_known =
       table.options().decimal_mark ||
       std::ranges::any_of(columns_, [](const Column& it) { return it.marks.proves_point(); });
+  // The separator suggests the other decimal mark, and no number has the remembered one.
+  const bool doubts_mark = table.options().mark_is_remembered &&
+                           (table.options().decimal_mark == ',' ? table.separator() == ',' && !has_comma_
+                                                                : table.separator() == ';' && !has_point_);
   for (std::size_t index = 0; index < columns_.size(); ++index) {
     const Field& field = schema_.fields[index];
     const Column& column = columns_[index];
     // Between commas, the point in a decimal field is what the schema says it is.
-    const bool is_open = !mark_is_known && (table.separator() != ',' || field.type == FieldType::kInt);
+    const bool is_open = (!mark_is_known && (table.separator() != ',' || field.type == FieldType::kInt)) ||
+                         (doubts_mark && field.type == FieldType::kDecimal);
     if (const std::optional<CellAt>& cell = column.marks.two_way_cell(); cell && is_open)
       refuse_two_way(field.name, *cell);
     if (const std::string objection = column.marks.objection(table.options().apostrophe_thousands);

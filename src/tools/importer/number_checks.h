@@ -25,6 +25,8 @@ class NumberChecks {
 
   const Schema& schema_;
   std::vector<Column> columns_;
+  bool has_point_ = false;
+  bool has_comma_ = false;
 };
 
 }  // namespace kestrel::importer

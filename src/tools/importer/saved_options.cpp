@@ -107,6 +107,7 @@ ImportOptions merged(ImportOptions given, const ImportOptions& saved) {
   add_missing(given.ignored_columns, saved.ignored_columns, std::identity());
   add_missing(given.date_formats, saved.date_formats, column_of_entry);
   given.footer_is_remembered = !given.footer_rows;
+  given.mark_is_remembered = !given.decimal_mark && saved.decimal_mark;
   for_each_option(
       [](const char* /*name*/, auto& value, const auto& other) { value = is_set(value) ? value : other; },
       given, saved);

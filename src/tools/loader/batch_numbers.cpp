@@ -19,8 +19,7 @@ std::string BatchNumbers::next_batch(std::string_view commands) {
   return request;
 }
 
-void BatchNumbers::spend_first(FeedLink& link) {
-  sequence_ = 0;
+void BatchNumbers::spend_next(FeedLink& link) {
   link.send(next_batch(""), [](ReplyReader& replies) { read_batch_replies(replies, 0); });
 }
 

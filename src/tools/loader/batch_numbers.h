@@ -14,9 +14,9 @@ class BatchNumbers {
  public:
   /// Wraps spelled commands as the next batch.
   std::string next_batch(std::string_view commands);
-  /// Commits an empty batch under the first number, unless a try of the first batch has committed. A server
-  /// that was left without an answer may still hold such a try, and can then no longer commit it.
-  void spend_first(FeedLink& link);
+  /// Commits an empty batch under the next number, unless another try with that number has committed. A
+  /// server that was left without an answer may still hold such a try, and can then no longer commit it.
+  void spend_next(FeedLink& link);
 
  private:
   std::string publisher_ = "load-" + unique_tag();

@@ -8,7 +8,6 @@
 #include "server/resp/load_commands.h"
 #include "server/resp/resp_limits.h"
 #include "server/resp/resp_writer.h"
-#include "tools/loader/batch_numbers.h"
 #include "tools/loader/feed_ledger.h"
 
 namespace kestrel::loader {
@@ -51,8 +50,6 @@ class BatchMaker {
     return batch;
   }
 
-  void withdraw(FeedLink& link) { numbers_.spend_first(link); }
-
  private:
   [[nodiscard]] std::vector<std::string_view> new_keys_among(std::size_t begin, std::size_t end) const {
     const std::vector<RecordToWrite>& writes = shipment_.differences.writes;
@@ -88,7 +85,7 @@ class BatchMaker {
   }
 
   const Shipment& shipment_;
-  BatchNumbers numbers_;
+  BatchNumbers numbers_ = shipment_.numbers;
   std::size_t next_ = 0;
 };
 
@@ -110,7 +107,6 @@ std::uint64_t air_bytes_of(const Differences& differences) {
 }
 
 bool send_at_once(FeedLink& link, const Shipment& shipment) {
-  if (shipment.differences.size() == 0 && !shipment.marks.finishes_any()) return true;
   if (!may_fit_a_batch(shipment)) return false;
   BatchMaker maker(shipment);
   BatchMaker::Made batch = maker.make(INFINITY, resp::kMaxTransactionBytes);
@@ -129,7 +125,7 @@ bool send_at_once(FeedLink& link, const Shipment& shipment) {
   try {
     link.send(std::move(batch.request), read);
   } catch (const Refusal& refusal) {
-    maker.withdraw(link);
+    shipment.numbers.spend_next(link);
     if (given_up || std::string_view(refusal.what()).ends_with("split it")) return false;
     throw;
   }
@@ -162,7 +158,7 @@ void send_in_parts(FeedLink& link, const Shipment& shipment, double air_bytes_pe
     link.run({kBatchesInFlight, next, read});
   } catch (const Refusal&) {
     // The later batches need no withdrawing, since they are parts of a load that never began.
-    if (acknowledged == 0) maker.withdraw(link);
+    if (acknowledged == 0) shipment.numbers.spend_next(link);
     throw;
   }
 }

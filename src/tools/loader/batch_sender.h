@@ -1,6 +1,7 @@
 // Publishes the differences between a file and a feed: as one batch, or in parts that are paced to the air.
 #pragma once
 
+#include "tools/loader/batch_numbers.h"
 #include "tools/loader/load_marks.h"
 
 namespace kestrel::loader {
@@ -11,7 +12,8 @@ struct Shipment {
   const importer::ImportedFile& file;
   const Differences& differences;
   const LoadMarks& marks;
-  SeriesId series;  ///< It gets each new key, in the batch that lists the key.
+  BatchNumbers& numbers;  ///< It moves on only past a batch that is withdrawn.
+  SeriesId series;        ///< It gets each new key, in the batch that lists the key.
 };
 
 /// Returns false if the feed cannot take it all in one batch. No try of that batch can commit afterwards.

@@ -103,6 +103,8 @@ class Attempt {
   /// `others` must have been listed before this, so that no batch of theirs slips in after the
   /// comparison.
   void run(const std::filesystem::path& path, const OtherLoads& others) {
+    // A feed that is restored from now on forgets this number, and so refuses the next.
+    if (!options_.dry_run) numbers_.spend_next(link_);
     compare();
     listener_.on_plan(summarize(differences_, file_.records, pace_));
     if (plan_.foreign_keys > 0) {
@@ -164,7 +166,7 @@ class Attempt {
   }
 
   void send(const LoadMarks& marks) {
-    const Shipment shipment{schema_, file_, differences_, marks, plan_.series};
+    const Shipment shipment{schema_, file_, differences_, marks, numbers_, plan_.series};
     const bool paced = options_.air_percent &&
                        static_cast<double>(air_bytes_of(differences_)) > pace_ * seconds(kLongestPacedBatch);
     if (!paced && send_at_once(link_, shipment)) return;
@@ -190,6 +192,7 @@ class Attempt {
   double pace_ = air_bytes_per_second(link_) * options_.air_percent.value_or(kUsualAirPercent) / 100;
   std::vector<std::string_view> keys_;
   Differences differences_;
+  BatchNumbers numbers_;
   std::optional<FeedLedger> ledger_;  ///< Fetched only if keys may come or go.
   RollPlan plan_;                     ///< Any other load has only a series.
 };
@@ -211,9 +214,11 @@ void load_file(const std::filesystem::path& file, const importer::ImportOptions&
     try {
       Attempt(link, schema, imported, options, listener).run(file, others);
       break;
-    } catch (const Refusal&) {
-      if (comparisons == kMostComparisons || OtherLoads::ask(link) == others) throw;
-      listener.on_note("Another load has changed the feed meanwhile, so the file is compared again");
+    } catch (const Refusal& refusal) {
+      const bool is_forgotten = std::string_view(refusal.what()).find("after a hole") != std::string::npos;
+      if (comparisons == kMostComparisons || (!is_forgotten && OtherLoads::ask(link) == others)) throw;
+      listener.on_note(
+          "Another load or a restore has changed the feed meanwhile, so the file is compared again");
     }
   }
   for (const ListedLoad& load : unfinished_loads(link)) {

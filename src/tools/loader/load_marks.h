@@ -50,7 +50,6 @@ class LoadMarks {
   void cover(const Schema& schema, const importer::ImportedFile& file, const Differences& differences);
   /// A load's only batch needs no mark of its own.
   [[nodiscard]] std::vector<std::string> commands(bool first, bool last) const;
-  [[nodiscard]] bool finishes_any() const { return !finishes_.empty(); }
 
  private:
   std::string name_;
