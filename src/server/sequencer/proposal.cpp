@@ -17,8 +17,9 @@ std::size_t reads_in(const Batch& batch) {
 /// The ledger takes only listed keys, and forgets those that are delisted, so it cannot outgrow the store.
 LedgerChange granted(const KeyClaim& claim, store::Planner& planner) {
   LedgerChange change{claim.series};
-  for (const std::string& key : claim.keys) {
-    if (planner.is_listed(key)) change.key_hashes.push_back(loads::key_hash(key));
+  const std::vector<bool> listed = planner.are_listed(claim.keys);
+  for (std::size_t at = 0; at < listed.size(); ++at) {
+    if (listed[at]) change.key_hashes.push_back(loads::key_hash(claim.keys[at]));
   }
   return change;
 }

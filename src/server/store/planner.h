@@ -29,8 +29,8 @@ class Planner {
   /// of many commands, however small their batches are.
   std::vector<std::vector<CommandResult>> add_together(std::span<const Batch* const> batches);
 
-  /// After the batches so far. The key must be a valid one.
-  bool is_listed(const std::string& key);
+  /// Whether each is listed after the batches so far. The keys must be valid ones.
+  std::vector<bool> are_listed(std::span<const std::string> keys);
 
   /// The net effect of the batches so far. More may be added afterwards. It includes the records
   /// that move as pages split, merge and are sorted, even if there has been no batch.
