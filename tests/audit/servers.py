@@ -84,6 +84,7 @@ class Servers:
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
         self.all = list(range(plan.servers))
         self.started_without_quorum: float | None = None
+        self._kept_lineages: set[int] = set()
         self.on_reseed: Callable[[int, float], None] = lambda lineage, started: None
         self.has_group_ids = "4294967295" in Path("/proc/self/gid_map").read_text()
         if site:
@@ -128,6 +129,8 @@ class Servers:
     def start(self, *servers: int) -> None:
         if 2 * sum(process.poll() is None for process in self._processes.values()) < len(self.all):
             self.started_without_quorum = self.started_without_quorum or time.time()
+            # Those that still run may be a quorum, if others of five have been taken off the voters.
+            self._kept_lineages = {self.status(server).get("lineage") or 0 for server in self._processes}
         for server in servers:
             with (self._plan.logs / f"site-{self._site}-s{server + 1}.log").open("a") as log:
                 self._processes[server] = subprocess.Popen(
@@ -207,7 +210,9 @@ class Servers:
         """Only a start without a running quorum may begin a lineage."""
         if started := self.started_without_quorum:
             self.started_without_quorum = None
-            self.on_reseed(max(self.status(server).get("lineage") or 0 for server in self.all), started)
+            lineage = max(self.status(server).get("lineage") or 0 for server in self.all)
+            if lineage not in self._kept_lineages:
+                self.on_reseed(lineage, started)
 
     def cut(self, server: int, inward: bool, outward: bool, air: bool) -> None:
         """Publishers still reach it. Without group ids, only calls to it can be cut."""
