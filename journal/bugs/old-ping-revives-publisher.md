@@ -3,17 +3,19 @@
 **Found by** a model tester, on real processes.
 
 **How it showed.** A publisher sent a paused standby one `PING` and hung. When the standby resumed 10 s later, answers
-stopped naming the publisher as silent for a whole deadline.
+stopped naming the publisher as silent for a whole deadline. A paused broadcaster did the same with a forwarded write that
+had waited in its socket.
 
 **Cause.** A `PING` or a write was dated when the server came to it, and again when the broadcaster got the write.
 
-**Fix.** The connection asks the kernel when it last got data (`TCP_INFO`), and that dates both. The broadcaster takes no
-sign of life from a request that comes late. Ignoring the input of a server that finds itself out of touch would not do,
+**Fix.** The connection asks the kernel when it last got data (`TCP_INFO`), and that dates both. A forwarded request says when, by
+the feed clock, its origin took its last batch, and the broadcaster dates the sign of life by that. Ignoring the input of a server that finds itself out of touch would not do,
 since it answers the `PING` before it finds that.
 
 **What is left.** If a whole machine is paused, its kernel gets the bytes only when it resumes.
 
 **Cost.** One more system call for each read from a connection.
 
-**Tests.** `Access.APingOrAWriteIsASignOfLifeFromWhenItArrived`, and the paused server in
+**Tests.** `Access.APingOrAWriteIsASignOfLifeFromWhenItArrived`,
+`InflightBatchesTest.ARequestThatWaitedIsASignOfLifeFromWhenItsBatchWasTaken`, and the paused server in
 `tests/end_to_end/test_old_views.py`.

@@ -45,9 +45,7 @@ bool SharedParts::take_request(sequencer::ForwardRequest request, Instant now) {
   sequencer::mark_if_late(request, node_status.get().version, transmitter.report_interval());
   if (!leader_inbox.offer(request)) return false;
   // The heartbeat that tells of a batch can come later than the batch's acknowledgement.
-  for (const sequencer::Submission& submission : request.submissions) {
-    if (!submission.late) publishers.heard_from(submission.batch->publisher, now);
-  }
+  publishers.take(request, node_status.get().feed_time(now), now);
   return true;
 }
 

@@ -42,6 +42,7 @@ std::optional<sequencer::ForwardRequest> InflightBatches::take_request(Instant n
   for (auto next = open_.upper_bound(offered_); next != open_.end() && weight < kRequestWeight; ++next) {
     request.submissions.push_back(next->second.submission);
     weight += next->second.submission.weight;
+    request.accepted = reading_ + (next->second.accepted - *last_entry_);
     offered_ = next->first;
   }
   if (request.submissions.empty()) return std::nullopt;
@@ -71,6 +72,7 @@ void InflightBatches::applied(const sequencer::Entry& entry, Instant now, Replie
     offered_ = 0;
   }
   version_ = entry.commit.version;
+  reading_ = entry.commit.reading();
   const bool lapsed = replay_.replays(entry.commit.time, now);
   if (lapsed) {
     outdated_ = last_ticket_;

@@ -51,6 +51,16 @@ void PublisherWatch::take(const peers::Heartbeat& heartbeat, std::optional<FeedT
   take(heartbeat.publishers, now - held_up);
 }
 
+void PublisherWatch::take(const sequencer::ForwardRequest& request, std::optional<FeedTime> feed_time,
+                          Instant now) {
+  // A request may have waited in the socket of a broadcaster that was paused, and has been replaced since.
+  const Instant when = feed_time && *feed_time > request.accepted
+                           ? now - (*feed_time - std::max(request.accepted, FeedTime()))
+                           : now;
+  for (const sequencer::Submission& submission : request.submissions)
+    heard_from(submission.batch->publisher, when);
+}
+
 void PublisherWatch::take(const std::map<std::string, Duration>& ages, Instant made) {
   const std::scoped_lock lock(mutex_);
   for (const auto& [name, ago] : ages) {

@@ -9,6 +9,7 @@
 #include "base/record/schema.h"
 #include "base/record/write_scope.h"
 #include "server/peers/heartbeat.h"
+#include "server/sequencer/submission.h"
 #include "server/settings/server_config.h"
 
 namespace kestrel::ingest {
@@ -27,6 +28,9 @@ class PublisherWatch {
   void count_writes(const Batch& batch);
   /// Takes in whom another server has heard from. `feed_time` is this server's, if it knows it.
   void take(const peers::Heartbeat& heartbeat, std::optional<FeedTime> feed_time, Instant now);
+
+  /// Takes in the publishers of forwarded batches, as of when their origin took them.
+  void take(const sequencer::ForwardRequest& request, std::optional<FeedTime> feed_time, Instant now);
 
   /// Takes in the same from a log entry, which was made at `made`.
   void take(const std::map<std::string, Duration>& ages, Instant made);

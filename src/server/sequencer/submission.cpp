@@ -101,6 +101,7 @@ Bytes encode_forward_request(const ForwardRequest& request) {
   Writer out(bytes);
   out.varint(request.epoch);
   out.varint(request.seen);
+  out.signed_varint(request.accepted.time_since_epoch().count());
   for (const Submission& submission : request.submissions) {
     out.fixed(submission.origin);
     out.varint(submission.ticket);
@@ -115,6 +116,7 @@ ForwardRequest decode_forward_request(ByteView bytes) {
   ForwardRequest request;
   request.epoch = in.bounded<Epoch>();
   request.seen = in.varint();
+  request.accepted = FeedTime(Duration(in.signed_varint()));
   while (!in.done()) {
     Submission& submission = request.submissions.emplace_back();
     submission.origin = in.fixed<OriginId>();

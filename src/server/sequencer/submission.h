@@ -25,7 +25,8 @@ struct Submission {
 struct ForwardRequest {
   Epoch epoch = 0;
   std::vector<Submission> submissions;
-  Version seen = 0;  ///< The last that its origin had applied when it made the request.
+  Version seen = 0;   ///< The last that its origin had applied when it made the request.
+  FeedTime accepted;  ///< The feed clock when the origin took the last of them, or a little earlier.
 };
 
 /// Marks its submissions if it was held up on its way, or made by a server that was far behind. `head` is the
