@@ -83,7 +83,7 @@ TEST(KnownFault, ARepeatOfAReportsFirstSectionEndsNoSilence) {
   receiver.take(frame, {.label = {.epoch = 1}, .arrival = first});
   ASSERT_EQ(receiver.last_news(), first);
   receiver.take(frame, {.label = {.epoch = 2}, .arrival = first + 3s});
-  expect_failure("taken for news", [&] { EXPECT_EQ(receiver.last_news(), first) << "taken for news"; });
+  EXPECT_EQ(receiver.last_news(), first);
 }
 
 }  // namespace

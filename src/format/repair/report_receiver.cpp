@@ -34,10 +34,14 @@ void ReportReceiver::take(const wire::ReportFrame& frame, const wire::Block& blo
       frame.stream,  frame.section,           frame.section == kSections.back() && frame.ends_report(),
       frame.version, frame.offset + frame.at, frame.offset + frame.end()};
   if (frame.rows.bytes > 0) expect_rows(frame, part, block);
-  // A replay or a slower line may repeat a part that is still arriving, which is no news.
+  // A replay or a slower line may repeat a part, which is no news.
+  const Reach reach{frame.version, frame.section, frame.end()};
+  if (frame.version > latest_sent_ && reach > furthest_) {
+    furthest_ = reach;
+    last_news_ = std::max(last_news_, block.arrival);
+  }
   const auto order = [](const Part& each) { return std::tie(each.version, each.section, each.from); };
   if (frame.version > latest_sent_ && (arriving_.empty() || order(part) > order(arriving_.back()))) {
-    last_news_ = std::max(last_news_, block.arrival);
     settle(std::exchange(block_ended_, false) || arriving_.size() >= wire::kMostRowsInPart);
     arriving_.push_back(part);
   }

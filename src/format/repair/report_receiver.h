@@ -45,6 +45,8 @@ class ReportReceiver {
     wire::StreamOffset from = 0;
     wire::StreamOffset to = 0;
   };
+  /// A version, a section and a place in its report. Unlike a stream's offsets, all senders agree on it.
+  using Reach = std::tuple<Version, Section, std::size_t>;
   struct Sum {
     wire::StreamId stream;
     Section section = kFirstSection;
@@ -75,6 +77,7 @@ class ReportReceiver {
   std::vector<Part> arriving_;
   bool block_ended_ = false;
   Version latest_sent_ = 0;
+  Reach furthest_;  ///< That any part has had.
   Instant last_news_;
   /// The packets that recent frames have announced, and the seconds that those took. Both fade with time.
   BySection<double> recent_packets_{};

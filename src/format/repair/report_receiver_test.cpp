@@ -569,6 +569,14 @@ TEST_F(Repair, ABeaconRevealsALostLastReport) {
   EXPECT_EQ(stream().taken(), 10);
 }
 
+TEST_F(Repair, AReportThatABeaconHasToldOfIsNoNews) {
+  const Aired late = next();
+  receiver.take(wire::BeaconFrame{.version = bodies.size()}, {.arrival = now});
+  const Instant told = std::exchange(now, now + 1s);
+  hear(late);
+  EXPECT_EQ(receiver.last_news(), told);
+}
+
 TEST_F(Repair, OldReportsAndBeaconsAreNoNews) {
   const Aired old = next();
   hear(old);
