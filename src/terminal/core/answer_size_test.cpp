@@ -1,4 +1,5 @@
 // What one read may take, and what it may be charged for.
+#include "heap_in_use.h"
 #include "terminal/core/test_rig.h"
 
 namespace kestrel::terminal_testing {
@@ -29,6 +30,23 @@ TEST(AnswerSize, APieceOfAScanEndsWhereTheRoomDoes) {
   const core::CoreAnswer piece = rig.await(read, 5s).value();
   EXPECT_TRUE(piece.more);
   EXPECT_EQ(piece.keys.size(), 10);
+}
+
+TEST(AnswerSize, APieceOfAScanHoldsNoMoreRecordsThanItCanGive) {
+  Rig rig(noisy_store(1500, 12'000), 64'000'000, 100'000'000);
+  rig.loss = 0;
+  rig.run_until(
+      [&] { return rig.status().pages_held > 0 && rig.status().pages_held == rig.status().pages_on_air; });
+  ASSERT_TRUE(rig.read({.keys = {numbered_key(1)}}, 60s));
+  rig.run(10s);
+  const std::size_t before = heap_in_use();
+  const core::ReadId read =
+      rig.terminal->open({.prefix = "K", .limit = 1500, .pin = rig.pin(), .piece = true});
+  while (rig.terminal->prepare(read)) continue;
+  EXPECT_LT(heap_in_use(), before + 9'000'000);
+  const core::CoreAnswer piece = rig.await(read, 0s).value();
+  EXPECT_TRUE(piece.more);
+  EXPECT_EQ(piece.keys.back(), numbered_key(piece.keys.size() - 1));
 }
 
 TEST(AnswerSize, ASmallWatchOutlivesReadsOfItsWholeRecords) {

@@ -13,8 +13,8 @@ std::optional<PageNumber> page_now(const LocalCache& cache, std::string_view key
 
 }  // namespace
 
-PinnedKeys::PinnedKeys(const Query& query, GroupSet groups, Version version)
-    : query_(query), groups_(groups), version_(version) {
+PinnedKeys::PinnedKeys(const Query& query, GroupSet groups, Version version, std::size_t limit)
+    : groups_(groups), version_(version), limit_(limit) {
   if (query.prefix) {
     unscanned_ = range_of(query);
     return;
@@ -102,7 +102,7 @@ void PinnedKeys::accept(KeyScan scan, std::vector<std::size_t>& found) {
   }
   if (places_.empty()) places_.reserve(scan.keys.size());
   for (auto& [key, id] : scan.keys) {
-    more_ = places_.size() == query_.limit;
+    more_ = places_.size() == limit_;
     if (more_) return unscanned_.reset();
     found.push_back(places_.size());
     places_.push_back({std::move(key), id});
@@ -140,7 +140,7 @@ void PinnedKeys::release_scanned(LocalCache& cache) {
 
 bool PinnedKeys::scan(LocalCache& cache, std::size_t count, std::vector<std::size_t>& found) {
   const ReportRing& ring = cache.ring(kFirstSection);
-  const std::size_t wanted = query_.limit + 1 - places_.size();
+  const std::size_t wanted = limit_ + 1 - places_.size();
   if (!late_scan_) {
     KeyScan scan = cache.scan(*unscanned_, std::min(count, wanted), version_);
     if (!scan.pages.empty()) {

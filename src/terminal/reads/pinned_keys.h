@@ -15,8 +15,8 @@ class PinnedKeys {
     std::optional<RecordId> id;
   };
 
-  /// `query` must outlive it, and reads these groups.
-  PinnedKeys(const Query& query, GroupSet groups, Version version);
+  /// `query` reads these groups. A prefix gives `limit` keys at most.
+  PinnedKeys(const Query& query, GroupSet groups, Version version, std::size_t limit);
   PinnedKeys(const PinnedKeys&) = delete;
   PinnedKeys& operator=(const PinnedKeys&) = delete;
   ~PinnedKeys() = default;
@@ -59,9 +59,9 @@ class PinnedKeys {
   void release_scanned(LocalCache& cache);
   void accept(KeyScan scan, std::vector<std::size_t>& found);
 
-  const Query& query_;
   GroupSet groups_;
   Version version_;
+  std::size_t limit_;
   std::vector<Place> places_;
   std::vector<std::size_t> order_;  ///< Of the keys that were asked for.
   std::size_t tried_ = 0;

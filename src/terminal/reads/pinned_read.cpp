@@ -5,9 +5,31 @@ namespace {
 
 std::pair<RecordId, GroupIndex> order_of(const ItemCopy& copy) { return {copy.id, copy.group}; }
 
+/// A piece is decoded this many items at a time, and starts again with fewer keys if their text passes the
+/// bytes.
+constexpr std::size_t kPieceItemsAtOnce = 2048;
+constexpr std::size_t kMostPieceText = 6'000'000;
+
+std::optional<std::vector<ItemCopy>> copy_for_piece(const PageLookup& lookup,
+                                                    std::span<const ItemPlace> places, Version version) {
+  std::vector<ItemCopy> copies;
+  std::size_t text_bytes = 0;
+  for (std::size_t at = 0; at < places.size(); at += kPieceItemsAtOnce) {
+    for (ItemCopy& copy :
+         lookup.copy_items(places.subspan(at, std::min(kPieceItemsAtOnce, places.size() - at)), version)) {
+      for (const Value& value : copy.values) {
+        if (const auto* text = std::get_if<std::string>(&value)) text_bytes += text->size();
+      }
+      copies.push_back(std::move(copy));
+    }
+    if (text_bytes > kMostPieceText) return std::nullopt;
+  }
+  return copies;
+}
+
 }  // namespace
 
-void PinnedRead::fetch(LocalCache& cache, Section section) {
+bool PinnedRead::fetch(LocalCache& cache, Section section) {
   std::vector<RecordId> ids = std::exchange(unfetched_[section], {});
   if (!std::ranges::is_sorted(ids)) std::ranges::sort(ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
@@ -22,7 +44,11 @@ void PinnedRead::fetch(LocalCache& cache, Section section) {
       }
     }
   }
-  std::vector<ItemCopy> copies = cache.lookup().copy_items(places, version_);
+  std::optional<std::vector<ItemCopy>> copied = query().piece
+                                                    ? copy_for_piece(cache.lookup(), places, version_)
+                                                    : cache.lookup().copy_items(places, version_);
+  if (!copied) return false;
+  std::vector<ItemCopy>& copies = *copied;
 
   std::vector<ItemPlace> late;
   auto copy = copies.begin();
@@ -38,10 +64,11 @@ void PinnedRead::fetch(LocalCache& cache, Section section) {
   roll_forward(cache.layout(), cache.ring(section), copies, version_);
   items_.insert(items_.end(), std::make_move_iterator(copies.begin()), std::make_move_iterator(copies.end()));
   sorted_ = false;
-  if (late.empty()) return;
+  if (late.empty()) return true;
   cache.tracked().fetch(std::move(late));
   cache.tracked().catch_up();
   rewound_at_ = {};
+  return true;
 }
 
 void PinnedRead::follow(const LocalCache& cache, Section section) {
@@ -147,7 +174,7 @@ void PinnedRead::rewind(LocalCache& cache) {
 bool PinnedRead::work(LocalCache& cache) {
   if (!refusal().empty() || (complete() && sorted_)) return false;
   if (!has_fields() && !choose_fields(cache)) return false;
-  if (!keys_) keys_.emplace(query(), choice()->groups, version_);
+  if (!keys_) keys_.emplace(query(), choice()->groups, version_, limit_);
 
   std::vector<std::size_t> found;
   // A scan's keys lie together, so many more take the same time.
@@ -159,7 +186,11 @@ bool PinnedRead::work(LocalCache& cache) {
     if (id && choice()->needs_other_section()) unfetched_[kOtherSection].push_back(*id);
   }
   for (const Section section : kSections) {
-    if (!unfetched_[section].empty() && cache.ring(section).head() >= version_) fetch(cache, section);
+    if (unfetched_[section].empty() || cache.ring(section).head() < version_ || fetch(cache, section))
+      continue;
+    limit_ = keys_->places().size() / 4;
+    detach(&cache);
+    return true;
   }
   if (!late_.empty()) rewind(cache);
   if (complete() && !std::exchange(sorted_, true) && !std::ranges::is_sorted(items_, {}, order_of))
@@ -183,6 +214,7 @@ void PinnedRead::detach(LocalCache* cache) {
   awaited_.reset();
   keys_.reset();
   items_.clear();
+  unfetched_ = {};
   set_scan_needs({});
 }
 

@@ -35,7 +35,8 @@ class PinnedRead final : public Read {
   };
   using LateItems = std::map<ItemPlace, Late>;
 
-  void fetch(LocalCache& cache, Section section);
+  /// False if it is a piece of a scan, and its records turn out to be far too large for one.
+  bool fetch(LocalCache& cache, Section section);
   void follow(const LocalCache& cache, Section section);
   void take_old_values(const LocalCache& cache, GroupIndex group);
   void capture(LocalCache& cache);
@@ -43,6 +44,7 @@ class PinnedRead final : public Read {
   void rewind(LocalCache& cache);
 
   Version version_;
+  std::size_t limit_ = query().limit;
   std::optional<PinnedKeys> keys_;
   BySection<std::vector<RecordId>> unfetched_;  ///< While a gap is repaired, the other section may lag.
   std::vector<ItemCopy> items_;  ///< True at the version. They are put in order once all are here.
