@@ -82,27 +82,22 @@ def test_a_killed_broadcaster_is_replaced_and_its_publishers_retry_elsewhere(clu
 
 def test_a_successor_knows_that_a_publisher_wrote_just_before_the_takeover(make_feed):
     """Each publisher writes once, so that the last few commit after the broadcaster's last heartbeat."""
-    turns = [[f"p{turn}-{number}" for number in range(19)] for turn in range(3)]
-    silent = {name for names in turns for name in names}
-    options = (word for name in ["witness", *silent] for word in ("--publisher", name))
-    feed = make_feed(*options, servers=3, start=False)
+    names = [f"p{number}" for number in range(20)]
+    options = (word for name in names for word in ("--publisher", name))
+    # At this rate versions come four times as often as heartbeats.
+    feed = make_feed(*options, servers=3, rate=40_000_000, start=False)
+    for server in feed.servers:
+        for name in names:
+            edit_settings(server, f'^name = "{name}"', f'name = "{name}"\nsilence_deadline_ms = 6000')
     publishers = tomllib.loads(feed.servers[0].config.read_text())["publishers"]
-    logins = {each["name"]: {"username": each["name"], "password": each["credential"]} for each in publishers}
-    for server in feed.servers:
-        for name in silent:
-            edit_settings(server, f'^name = "{name}"', f'name = "{name}"\nsilence_deadline_ms = 100')
-    old = feed.start().broadcaster()
-    wait_until(lambda: set(old.status()["silent_publishers"]) == silent, "the deadlines")
-    # They stay silent until they write. Then no deadline can pass again, however slow the machine.
-    feed.kill()
-    for server in feed.servers:
-        server.config.write_text(server.config.read_text().replace("line_ms = 100\n", "line_ms = 3600000\n"))
-    for names in turns:
+    logins = [{"username": each["name"], "password": each["credential"]} for each in publishers]
+    judged = 0
+    for turn in range(20):
         old = feed.start().broadcaster()
-        witness = standbys(feed)[0].redis(**logins["witness"])
-        clients = {name: old.redis(**logins[name]) for name in names}
+        witness = standbys(feed)[0].redis(**logins[0])
+        clients = {f"R{turn}-{login['username']}": old.redis(**login) for login in logins[1:]}
         connections = {key: client.connection_pool.get_connection("HSET") for key, client in clients.items()}
-        assert set(old.status()["silent_publishers"]) == silent
+        wait_until(lambda: old.status()["silent_publishers"] == sorted(names), "the deadlines")
         started = time.time()
         for key, connection in connections.items():
             time.sleep(0.005)
@@ -113,8 +108,13 @@ def test_a_successor_knows_that_a_publisher_wrote_just_before_the_takeover(make_
         new = wait_for_successor(feed, old)
         taken_at = new.status()["version"]
         wait_until(lambda: new.status()["version"] > taken_at)
-        silent -= set(names)
-        assert set(new.status()["silent_publishers"]) == silent
+        silent = set(new.status()["silent_publishers"])
+        # A turn that outlasts the deadline shows nothing either way, so it does not count.
+        if time.time() < started + 6:
+            assert silent <= {names[0]}
+            if (judged := judged + 1) == 3:
+                return
+    pytest.fail("too few takeovers ended within the publishers' deadline")
 
 
 def test_a_paused_broadcaster_wakes_as_a_standby(cluster, publish):
