@@ -13,6 +13,8 @@ constexpr Duration kLongestUnnoticedSilence = 601ms;
 /// What a terminal with no pages takes besides its models and what is arriving: tables and the ends of
 /// buffers.
 constexpr std::size_t kFixedBytes = 160'000;
+/// For all of that together, however large the models.
+constexpr std::size_t kMostAllowedBytes = 200'000;
 
 void check_shape(const core::Query& query, const core::CoreAnswer& answer, const Chronicle& chronicle) {
   const std::vector<Field>& fields = answer.schema->fields;
@@ -76,10 +78,10 @@ void Auditor::started(const core::Remembered& remembered, const Hearing& saved) 
   gap_open_ = {};
 }
 
-std::size_t Auditor::least_memory() const {
-  std::size_t bytes = tap_.working_bytes() + kFixedBytes;
+std::size_t Auditor::least_memory(std::size_t more) const {
+  std::size_t bytes = kFixedBytes + more;
   for (const auto& [group, model] : models_) bytes += model.memory_bytes;
-  return bytes;
+  return tap_.working_bytes() + std::min(bytes, kMostAllowedBytes);
 }
 
 void Auditor::weigh(const wire::ModelFrame& frame, const Schema& schema) {
@@ -96,7 +98,7 @@ void Auditor::weigh(const wire::ModelFrame& frame, const Schema& schema) {
 void Auditor::received(ByteView datagram, Time arrival, bool admitted) {
   const Position before = newest_report(tap_);
   const bool ended = tap_.hear(datagram, arrival);
-  const bool is_tiny = settings_.cache_bytes < least_memory() + tap_.largest_report_block();
+  const bool is_tiny = settings_.cache_bytes < least_memory(tap_.largest_report_block());
   if (ended && (!is_tiny || (admitted && newest_report(tap_) != before))) heard_ = newest_report(tap_);
   cycle_ = is_tiny ? std::max(cycle_, tap_.cycle()) : tap_.cycle();
 

@@ -52,8 +52,8 @@ class Auditor {
   void check_age(const core::CoreAnswer& answer, Time now) const;
   void check_gap(const core::CoreAnswer& answer, Time now) const;
   void check_reloading(const core::CoreAnswer& answer, const Chronicle& chronicle);
-  /// What a terminal holds however small its cache.
-  [[nodiscard]] std::size_t least_memory() const;
+  /// What a terminal holds however small its cache, if it must hold `more` too.
+  [[nodiscard]] std::size_t least_memory(std::size_t more = 0) const;
   void count_repair(Version through);
   void count(const core::Query& query, const core::CoreAnswer& answer);
 
