@@ -25,7 +25,7 @@ says "by reading". The verdicts are model-made.
 | Eased by | Check | What it showed |
 |---|---|---|
 | 2c547a3 | The simulation took the servers' word for given-up reports. It now follows the log and the pages itself. | [An early acknowledgement](bugs/057-acknowledged-before-pages-aired.md), since mended. `LongBlackout` has a cycle that tells the planned one from the real one. |
-| older | Silence was 1 s from any block. It is 600 ms from news of a version. | A repeat of a report's first section ends a silence: `ARepeatOfAReportsFirstSectionEndsNoSilence`, from seed 4000030. |
+| older | Silence was 1 s from any block. It is 600 ms from news of a version. | A repeat of a report's first section ended a silence, in seed 4000030. It has since been mended. |
 | 6247143 | Every second beacon is late | [A late beacon's cycle](bugs/065-late-beacon.md), since mended |
 | 1fdc076 | 100 hot keys within 6 s | Expected failure: `AHundredAirWithinSixSecondsOfANewFeedsStart` |
 | 8f11054 | A snapshot through a burst of 180 keys a version | Expected failure: `WaitForTheOldValuesOfALongerBurstThatPassesTheirShare`. The test of an early abort went with its option. |
@@ -64,8 +64,8 @@ says "by reading". The verdicts are model-made.
 
 ## Seeds that failed
 
-Each kind is a story in `lab/simulate/known_faults_test.cpp`, as a strict expected failure. Only the first and the last were traced
-to their seed's own cause. The others show the same symptom.
+Each kind is a story in `lab/simulate/known_faults_test.cpp`, as a strict expected failure until it is mended. Only the first was traced
+to its seed's own cause. The others show the same symptom.
 
 | Seeds | Story |
 |---|---|
@@ -73,7 +73,6 @@ to their seed's own cause. The others show the same symptom.
 | 914414, 917233 | `TheAnnouncedCycleOfAFewSlowPagesIsAtMostAQuarterTooLongAfterAnOverload`: 40.5 s against a real 10.9 s |
 | 913164 | `ASnapshotThatIsTriedAgainWithTheSameStepsFinishesInTheLeastCache` |
 | 50747, 51466, 52731, 58601, 3100954 | `TheLeastCacheKeepsItsLimitUnderLargeReports` |
-| 4000030 | `ARepeatOfAReportsFirstSectionEndsNoSilence` |
 
 In seed 4000346 a read never ends after healing. Seed 102 came to announce 1.27 times the real cycle after a handover, once the air had
 changed. Neither has a story of its own.
