@@ -117,7 +117,7 @@ void MemberStarter::copy_log(RunningMember& member, StoredLog log, Generation ge
 std::unique_ptr<RunningMember> MemberStarter::join(const MemberStatuses& statuses, std::size_t sponsor) {
   const EtcdProgram program = find_etcd();
   require_current(program, statuses);
-  status_.begin_joining();
+  status_.joining(os::local_now());
   remove_dead_members(sponsor);
   const std::filesystem::path folder = folder_.make_member_folder();
   const auto enrolment = links_.add_learner(sponsor, peer_url(settings_, settings_.self));
@@ -184,6 +184,7 @@ void MemberStarter::await(RunningMember& member, std::string_view goal, std::opt
   Instant sponsored = progressed;
   std::uint64_t applied = 0;
   for (;; os::sleep_until(os::local_now() + kPollInterval)) {
+    if (sponsor) status_.joining(os::local_now());
     require(!stop_.stop_requested(), failure + "the server is stopping");
     require(member.process.is_running(), failure + "it ended, see " + (folder_.path() / "etcd.log").string());
     if (const auto status = member.client->status(kStatusTimeout)) {

@@ -32,6 +32,7 @@ void OwnStatus::describe(const std::string& description) {
 void OwnStatus::stopped() {
   const std::scoped_lock lock(mutex_);
   voter_ = nullptr;
+  last_seen_joining_.reset();
   status_ = {
       .stop = etcd_log::unique_number(), .promise = status_.promise, .description = status_.description};
   status_.lineage = folder_.permitted_lineage();
@@ -77,9 +78,16 @@ bool OwnStatus::begin_seeding(Generation generation) {
   return true;
 }
 
-void OwnStatus::begin_joining() {
+void OwnStatus::joining(Instant now) {
   const std::scoped_lock lock(mutex_);
   status_.phase = Phase::kStarting;
+  last_seen_joining_ = now;
+}
+
+bool OwnStatus::hangs(Instant now) const {
+  constexpr Duration kLongestStep = std::chrono::seconds(20);
+  const std::scoped_lock lock(mutex_);
+  return status_.phase == Phase::kStarting && last_seen_joining_ && now - *last_seen_joining_ > kLongestStep;
 }
 
 void OwnStatus::prepare_to_vote() {

@@ -30,7 +30,11 @@ class OwnStatus {
   bool promise(std::uint64_t stop, const Promise& promise);
   /// Refuses if another seeder has obtained a later promise.
   bool begin_seeding(Generation generation);
-  void begin_joining();
+  /// Call as it begins to join, and for as long as it is not held up in that.
+  void joining(Instant now);
+  /// Whether it is stuck in joining, as on a disk that hangs. It must then count as silent, or its learner
+  /// would keep every other server out.
+  [[nodiscard]] bool hangs(Instant now) const;
   /// From here on its disk may hold acknowledged entries, so losing it is a loss.
   void prepare_to_vote();
   void voting(std::shared_ptr<etcd_log::EtcdClient> member, Lineage lineage, std::uint32_t etcd_minor);
@@ -49,6 +53,7 @@ class OwnStatus {
   LogFolder& folder_;
   mutable std::mutex mutex_;
   MemberStatus status_;
+  std::optional<Instant> last_seen_joining_;
   std::map<std::size_t, Instant> excused_until_;
   std::shared_ptr<etcd_log::EtcdClient> voter_;
 };

@@ -32,7 +32,7 @@ class Service final : public supervision::Supervision::Service {
       MemberStatus status = status_.get();
       status.clogged = status.writes && has_clogged_link(member_port_);
       *reply = write_status(status);
-      return true;
+      return !status_.hangs(os::local_now());
     });
   }
 
