@@ -22,6 +22,7 @@ void check_names(const settings::ServerConfig& config, const std::vector<std::st
 }  // namespace
 
 void keep_revocations_on_disk(const settings::ServerConfig& server, checkpoint::Checkpoint& backup) {
+  if (!exists(server.data_folder)) return;
   const cluster::LogFolder folder(server.log_folder());
   std::optional<checkpoint::Checkpoint> disk;
   try {
