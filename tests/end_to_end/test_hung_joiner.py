@@ -2,19 +2,24 @@
 
 import os
 
-from harness import kestrel, wait_until
+from harness import wait_until
+from server_rig import members
 
 
 def test_a_server_rejoins_past_one_that_hangs_as_a_learner(make_feed):
+    def seats():
+        return [row["seat"] for row in members(restarted)["members"]]
+
     feed = make_feed(servers=5)
     restarted, hung = feed.servers[0], feed.servers[4]
+    wait_until(lambda: seats() == ["voter"] * 5)
     hung.kill()
     # Opening a pipe that nobody reads never ends, as on a disk that hangs.
     output = hung.data / "log" / "etcd.log"
     output.unlink()
     os.mkfifo(output)
     hung.start()
-    wait_until(lambda: "learner" in kestrel("members", restarted.config, check=False).stdout, "a learner")
+    wait_until(lambda: seats() == ["voter"] * 4 + ["learner"], "a learner")
 
     restarted.kill()
     restarted.start()
