@@ -72,7 +72,8 @@ def check_python_blocks(tree, feed):
 
     names = {"pandas": pandas, "datetime": in_a_moment, "timezone": datetime.timezone}
     names |= {"portfolio": ["AAPL", "MSFT"], "client": feed.redis(), "sequence": 1}
-    pages = "".join((tree / "docs" / page).read_text() for page in ("python.md", "publishing.md"))
+    python_page = next(page for page in ("python.md", "apis.md") if (tree / "docs" / page).exists())
+    pages = "".join((tree / "docs" / page).read_text() for page in (python_page, "publishing.md"))
     first, *others = re.findall(r"```python\n(.*?)```", pages, re.DOTALL)
     exec(first.replace("terminal.toml", str(feed.terminal_config)), names)
     with names["kestrel"].Terminal(feed.terminal_config) as names["terminal"]:

@@ -25,6 +25,7 @@ from terminal_daemon import Daemon
 from ticking import Ticker, watching_ticks
 
 COMMITS = {"0.1.0": "a97ffdc", "0.2.0": "b12fc83", "0.3.0": "e6cc970"}
+SAME_AIR = {"0.3.0"}
 
 
 def built_tree(release):
@@ -99,7 +100,7 @@ def check_old_files_open(feed, place, backed_up):
     print("The old recording opened, and the old backup was restored.")
 
 
-def upgrade(feed, place, old):
+def upgrade(feed, place, old, same_air):
     ticks = []
     with contextlib.ExitStack() as old_terminal:
         with using(old):
@@ -116,7 +117,11 @@ def upgrade(feed, place, old):
             assert server.stop() == 0
         feed.start()
         publisher.advance(100)
-        check_old_terminal_gives_no_answer(daemon)
+        if same_air:
+            read_published(daemon, publisher)
+            print("The old terminal went on answering.")
+        else:
+            check_old_terminal_gives_no_answer(daemon)
     assert list((place / "state").glob("*.floor"))
     with Daemon(feed, place / "state") as daemon, watching_ticks(daemon, ticks):
         publisher.advance(100)
@@ -144,7 +149,7 @@ def try_release(release, tree):
             with using(old):
                 feed = create(place, options)
             try:
-                upgrade(feed, place, old)
+                upgrade(feed, place, old, release in SAME_AIR)
             finally:
                 feed.kill()
     with scratch_folder() as place:
