@@ -14,6 +14,9 @@ refused or abandoned load claims nothing that RESP lists later.
 **On the way.** A fixed limit was considered. Stray keys would have filled it for good, since hashes cannot be named for
 removal.
 
+Asking the planner about each key took too long: the case got 1,011 of its 1,390 batches in within its 200 s, and 1,359
+with the questions put together. The grant now looks at the store and the plan's listings.
+
 **Cost.** A load that lists over 65,536 keys goes in parts. Unlisted keys that an earlier release entered stay in the
 ledger.
 

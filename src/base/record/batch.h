@@ -20,8 +20,7 @@ struct Command {
   Kind kind = Kind::kSet;
   std::string key;
   std::vector<std::pair<FieldIndex, Value>> fields;
-  bool keeps_listing =
-      false;  ///< A kSet does not list a new key, a kClear does not delist, and a kRead gives no row.
+  bool keeps_listing = false;  ///< A kSet does not list a new key, and a kClear does not delist.
 };
 
 struct CommandResult {

@@ -1,6 +1,7 @@
 #include "server/sequencer/proposal.h"
 
 #include <algorithm>
+#include <unordered_set>
 
 #include "base/record/assert.h"
 #include "format/report_codec/section_codec.h"
@@ -14,14 +15,22 @@ std::size_t reads_in(const Batch& batch) {
   return std::ranges::count(batch.commands, Command::Kind::kRead, &Command::kind);
 }
 
-/// The ledger takes only listed keys, and forgets those that are delisted, so it cannot outgrow the store.
-LedgerChange granted(const KeyClaim& claim, store::Planner& planner) {
-  LedgerChange change{claim.series};
-  const std::vector<bool> listed = planner.are_listed(claim.keys);
-  for (std::size_t at = 0; at < listed.size(); ++at) {
-    if (listed[at]) change.key_hashes.push_back(loads::key_hash(claim.keys[at]));
+/// The ledger takes only keys that the store has or the version lists, and forgets those that the version
+/// delists, so it cannot outgrow the store.
+std::vector<LedgerChange> granted(const std::vector<KeyClaim>& claims, const store::Store& store,
+                                  const Changes& changes) {
+  if (claims.empty()) return {};
+  std::unordered_set<std::string_view> listed;
+  for (const record::Listing& listing : changes.listings)
+    listed.insert(std::get<std::string>(listing.row[kKeyField]));
+  std::vector<LedgerChange> grants;
+  for (const KeyClaim& claim : claims) {
+    LedgerChange& grant = grants.emplace_back(LedgerChange{claim.series});
+    for (const std::string& key : claim.keys) {
+      if (listed.contains(key) || store.find(key)) grant.key_hashes.push_back(loads::key_hash(key));
+    }
   }
-  return change;
+  return grants;
 }
 
 bool follows(std::uint64_t sequence, std::optional<std::uint64_t> last, bool follows_zero) {
@@ -145,25 +154,25 @@ resp::Receipt ProposalBuilder::acknowledge(std::vector<CommandResult> results) {
   return {.status = Status::kAcknowledged, .position = position_++, .results = std::move(results)};
 }
 
-Bytes ProposalBuilder::coded(const store::Plan& plan) const {
+Bytes ProposalBuilder::adopt(const store::Plan& plan) {
+  load_changes_.ledger = granted(claims_, store_, plan.changes);
   return report_codec::encode_report(store_.schema(), plan.changes, plan.previous, for_each_);
 }
 
-Bytes ProposalBuilder::coded_changes(std::size_t largest_report, bool alone) const {
+Bytes ProposalBuilder::coded_changes(std::size_t largest_report, bool alone) {
   try {
     const store::Plan planned = planner_.plan(largest_report);
-    Bytes changes = coded(planned);
+    Bytes changes = adopt(planned);
     // Records that move are among the removals.
     if (changes.size() <= largest_report || planned.changes.removals.empty()) return changes;
   } catch (const store::TooMuchEffort&) {
     if (!alone) throw;
   }
   // A batch must not be refused for moves that could wait.
-  return coded(planner_.plan(0));
+  return adopt(planner_.plan(0));
 }
 
 Proposal ProposalBuilder::finish(std::size_t largest_report, bool alone) && {
-  for (const KeyClaim& claim : claims_) load_changes_.ledger.push_back(granted(claim, planner_));
   return {.changes = coded_changes(largest_report, alone),
           .decisions = std::move(decisions_),
           .loads = std::move(load_changes_)};

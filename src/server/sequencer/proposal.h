@@ -61,8 +61,9 @@ class ProposalBuilder {
   resp::Receipt plan(const Batch& batch);
   /// Throws InputError, and then the batch has no effect.
   std::vector<CommandResult> take(const Batch& batch);
-  [[nodiscard]] Bytes coded(const store::Plan& plan) const;
-  [[nodiscard]] Bytes coded_changes(std::size_t largest_report, bool alone) const;
+  /// Grants the claims that hold under this plan, and codes it.
+  [[nodiscard]] Bytes adopt(const store::Plan& plan);
+  [[nodiscard]] Bytes coded_changes(std::size_t largest_report, bool alone);
   resp::Receipt acknowledge(std::vector<CommandResult> results);
 
   const store::Store& store_;

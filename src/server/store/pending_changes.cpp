@@ -19,7 +19,6 @@ CommandResult PendingChanges::run(const Schema& schema, const Command& command, 
       break;
   }
   if (!listed_) return {};
-  if (command.keeps_listing) return {1};
   CommandResult result{1, row(schema, command.key)};
   effort.spend_on(result.row);
   return result;

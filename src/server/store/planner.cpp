@@ -94,16 +94,6 @@ std::vector<std::vector<CommandResult>> Planner::add_together(std::span<const Ba
   return results;
 }
 
-std::vector<bool> Planner::are_listed(std::span<const std::string> keys) {
-  Batch reads;
-  reads.commands.reserve(keys.size());
-  for (const std::string& key : keys)
-    reads.commands.push_back({.kind = Command::Kind::kRead, .key = key, .keeps_listing = true});
-  std::vector<bool> listed;
-  for (const CommandResult& result : add(reads)) listed.push_back(result.count > 0);
-  return listed;
-}
-
 Plan Planner::plan(std::size_t largest_report) const {
   Parts& parts = *parts_;
   parts.for_each_plan([&](std::size_t part) { parts.plans[part]->sort(); });

@@ -29,9 +29,6 @@ class Planner {
   /// of many commands, however small their batches are.
   std::vector<std::vector<CommandResult>> add_together(std::span<const Batch* const> batches);
 
-  /// Whether each is listed after the batches so far. The keys must be valid ones.
-  std::vector<bool> are_listed(std::span<const std::string> keys);
-
   /// The net effect of the batches so far. More may be added afterwards. It includes the records
   /// that move as pages split, merge and are sorted, even if there has been no batch.
   /// Those moves are kept to a part of `largest_report`, or for zero to the fewest that the batches need.
