@@ -68,6 +68,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [saved-portfolios](saved-portfolios.md) | Give each tab its own saved copy of a portfolio, so that no tab can change or delete another's. | |
 | [holdings-and-http](holdings-and-http.md) | Refuse or flag a doubtful file, and write JSON directly. An answer takes 0.1 ms to write, where it took 0.9. | Its HTTP server, by daemon |
 | [holdings-accounting](holdings-accounting.md) | Call a total complete only when every row is explained. 21 of 22 misleading files had passed as complete. | |
+| [holdings-doubts](holdings-doubts.md) | What the reader does not understand is a doubt, unless the file's figures bear the reading out. | |
 
 ## The servers
 

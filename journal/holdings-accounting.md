@@ -58,7 +58,9 @@ enough for every sign, and the tests take the option out of the message and chec
 
 Reading 99,000 rows of 10 columns took 3.0 s against 2.1 s in 0.2.0, in one run each on a busy machine.
 
-## What it cannot see
+## What it could not see
+
+This was so in 0.3.0. [holdings-doubts](holdings-doubts.md) has what followed.
 
 Rows of one symbol that nothing tells apart are added up, even if the first is the sum of the others. A sale in unknown
 words under an unknown header is missed if no symbol repeats, and so is a second quantity under an unknown header beside a

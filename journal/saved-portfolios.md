@@ -21,4 +21,4 @@ does not fit is still valued, the page says that a reload will lose it, and the 
 Saving a file only once it is valued would bring the old portfolio back if the trader reloaded while prices were being collected.
 So a new file is saved at once, together with the last portfolio that was valued. That one is dropped when a position gets a value,
 and is saved in the new file's place when the file is refused or nothing in it is valued. A wrong file with even one known symbol
-cannot be told from a right one, and replaces it.
+replaced it in 0.3.0, which [was fixed later](bugs/021-wrong-file-replaces-portfolio.md).

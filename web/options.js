@@ -5,7 +5,7 @@ import { element, setText } from "./text.js";
 const panel = element("options");
 const form = element("option-form");
 
-export const chosenOptions = () => Object.fromEntries([...new FormData(form)].filter(([, value]) => value));
+export const chosenOptions = () => Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, value.trim()]).filter(([, value]) => value));
 
 export function showOptions(options) {
   for (const field of form.elements) if (field.name) field.value = options[field.name] ?? "";

@@ -12,7 +12,7 @@ import { hideTotals, showTotals } from "./totals.js";
 const BADGES = { empty: "No portfolio", waiting: "Waiting", stale: "Stale", refused: "Not loaded", live: "Live" };
 const WELCOME = [element("notice-title").textContent, element("notice-text").textContent];
 
-// With files, it also has their copies as `holdings` and `aliases`. It is `valued` once a position has had a value.
+// With files, it also has their copies as `holdings` and `aliases`. It is `valued` once most positions have had a value, or the trader keeps it.
 // Until then a file may be the wrong one, so `previous` keeps the last portfolio that was valued.
 let portfolio = { options: {} };
 let fresh = null; // The holdings that were read from a file since the page was loaded. Any others are a saved copy.
@@ -75,14 +75,21 @@ function keep(kept) {
   unsaved = !save(kept);
 }
 
-/** A new file replaces the previous portfolio once it is valued. If it is at fault, a reload brings that one back. */
-function judgeFile({ state, cause, totals }) {
+function accept() {
+  portfolio = { ...portfolio, valued: true, previous: null };
+  keep(portfolio);
+  element("way-back").hidden = true;
+}
+
+/** A new file replaces the previous portfolio once most of it is valued. If it is at fault, a reload brings that one back. */
+function judgeFile({ state, cause, totals, positions, unvalued }) {
   if (portfolio.valued) return;
-  const atFault = state === "live" ? !totals.length : state === "refused" && cause !== "rules";
+  const replaces = Boolean(portfolio.previous) && portfolio.previous.holdings.readAt !== portfolio.holdings.readAt;
+  const doubtful = state === "live" && (!totals.length || (replaces && 2 * unvalued >= positions.length));
+  const atFault = doubtful || (state === "refused" && cause !== "rules");
+  element("keep").hidden = state !== "live" || !totals.length;
   if (state === "live" && !atFault) {
-    portfolio = { ...portfolio, valued: true, previous: null };
-    keep(portfolio);
-    element("way-back").hidden = true;
+    accept();
   } else if (atFault && portfolio.previous && element("way-back").hidden) {
     keep(portfolio.previous);
     const { holdings } = portfolio.previous;
@@ -159,6 +166,7 @@ element("currencies").addEventListener("click", ({ target: { value: currency } }
 });
 element("remove-aliases").addEventListener("click", () => change({ aliases: null }));
 element("back").addEventListener("click", () => switchTo(portfolio.previous));
+element("keep").addEventListener("click", accept);
 element("close").addEventListener("click", () => {
   const closed = portfolio;
   switchTo({ options: {} });

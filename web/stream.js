@@ -5,6 +5,7 @@ import { contentsOf, MOST_BYTES, TOO_LARGE } from "./copies.js";
 
 const INTERVAL_MS = 250;
 const HUNG_MS = 1000; // A live stream has a line in each interval.
+const PROBE_MS = 500;
 const POSITIONS_PER_MS = 50; // A long line takes time to make and to read.
 const SILENCE_MS = 3000; // Any stream has a line each second, once the file is read.
 const FILE_BYTES_PER_MS = 1000;
@@ -26,6 +27,8 @@ export class Stream {
   #stopped = false;
   #end;
   #hung;
+  #probe;
+  #deliveries = 0;
 
   constructor(portfolio, show) {
     this.#show = show;
@@ -53,12 +56,31 @@ export class Stream {
 
   #deliver(update) {
     clearTimeout(this.#hung);
+    clearTimeout(this.#probe);
+    this.#deliveries += 1;
     if (this.#stopped) return;
+    const arrived = performance.now();
     this.#show(update);
-    if (update.state === "live")
-      this.#hung = setTimeout(() => this.#deliver(NOT_ANSWERING), HUNG_MS + update.positions.length / POSITIONS_PER_MS);
+    if (update.state === "live") {
+      const allowance = update.positions.length / POSITIONS_PER_MS;
+      this.#hung = setTimeout(() => this.#deliver(NOT_ANSWERING), HUNG_MS + allowance);
+      if (allowance > PROBE_MS) this.#probeIn(PROBE_MS - (performance.now() - arrived));
+    }
     // A refusal with a cause comes from the feed's rules or the terminal's room, which change. Any other is the file's.
     if (update.state === "refused" && !update.cause) this.stop();
+  }
+
+  /** While a long line is being made, the terminal's status shows whether the last numbers may stay. */
+  #probeIn(delay) {
+    const deliveries = this.#deliveries;
+    this.#probe = setTimeout(async () => {
+      const status = await fetch("/v1/status", { signal: AbortSignal.timeout(PROBE_MS) })
+        .then((reply) => reply.json())
+        .catch(() => NOT_ANSWERING);
+      if (deliveries !== this.#deliveries) return;
+      if (status.state === "stale") this.#deliver(status);
+      else this.#probeIn(PROBE_MS);
+    }, delay);
   }
 
   /** The terminal sends a line only once the last is acknowledged, so none can queue up here. */

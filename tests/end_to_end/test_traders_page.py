@@ -1,6 +1,7 @@
 """The traders' page, in headless Chromium."""
 
 import contextlib
+import gzip
 import http.client
 import json
 import random
@@ -303,6 +304,48 @@ def test_a_wrong_file_does_not_replace_a_good_one(page, selector, wrong, words):
         wait_until(lambda: name in (text := page.find("body").text) and "Back to good.csv" in text)
     page.find("#back").click()
     assert "Back to" not in page.wait_for("361,250.00")
+
+
+def test_a_file_that_is_mostly_unknown_replaces_a_good_one_only_when_kept(page):
+    page.choose("#holdings", "K0363,1\n", "good.csv")
+    page.wait_for("363.25")
+    page.choose("#holdings", "apples,3\nK0364,1\npears,4\n", "wrong.csv")
+    page.wait_for("364.25")
+    page.reload("363.25")
+    page.choose("#holdings", "apples,3\nK0364,1\npears,4\n", "meant.csv")
+    page.wait_for("Keep this file instead")
+    page.find("#keep").click()
+    assert "Back to" not in page.reload("364.25")
+
+
+def test_a_gzip_file_is_called_one(page, tmp_path):
+    (tmp_path / "held.csv.gz").write_bytes(gzip.compress(b"K0001,1\n"))
+    page.find("#holdings").send_keys(str(tmp_path / "held.csv.gz"))
+    page.wait_for("gzip file: unpack it")
+
+
+def test_a_long_valuation_does_not_hide_a_terminal_that_hangs(page):
+    """After so long a line the next is allowed minutes, so only the terminal's status can end the wait."""
+    states = page.browser.execute_async_script(
+        """
+        const done = arguments[0], states = [];
+        window.fetch = (url, { signal }) => new Promise((_, reject) => (signal.onabort = reject));
+        window.WebSocket = class {
+          constructor() {
+            const line = `{"state":"live","positions":[${"0,".repeat(5e6)}0]}`;
+            setTimeout(() => this.onmessage({ data: line }));
+            setInterval(() => this.onmessage({ data: "" }), 200);
+          }
+          send() {}
+          close() {}
+        };
+        Promise.all([import("/stream.js"), import("/copies.js")]).then(async ([{ Stream }, { copyOf }]) => {
+          const holdings = await copyOf(new File(["A,1"], "a.csv"));
+          new Stream({ holdings, options: {} }, ({ state }) => states.push(state) > 1 && done(states));
+        });
+    """
+    )
+    assert states == ["live", "stale"]
 
 
 def test_a_file_that_is_still_waiting_outlasts_a_reload(page, feed):

@@ -101,7 +101,7 @@ asio::awaitable<std::optional<HttpRequest>> HttpConnection::read_request() {
     throw HttpRefusal(429, fmt::format("{} connections are open already", service_.max_connections));
   Parser parser;
   parser.header_limit(kMaxHeadBytes);
-  parser.body_limit(service_.max_body_bytes);
+  parser.body_limit(UINT64_MAX);  // The limit depends on the path.
   stream_.expires_after(service_.idle_timeout);
   const error_code error =
       std::get<0>(co_await http::async_read_header(stream_, buffer_, parser, with_error()));
@@ -109,6 +109,10 @@ asio::awaitable<std::optional<HttpRequest>> HttpConnection::read_request() {
   if (error) co_return std::nullopt;
   HttpRequest request = without_body(parser.get());
   head_only_ = request.method == "HEAD";
+  const auto larger = service_.larger_bodies.find(request.path);
+  body_limit_ = larger == service_.larger_bodies.end() ? service_.max_body_bytes : larger->second;
+  if (parser.content_length().value_or(0) > body_limit_) refuse_if_malformed(http::error::body_limit);
+  parser.body_limit(body_limit_);
   service_.check_head(request);
 
   if (service_.max_body_bytes > 0 && WebSocket::requested(parser.get())) {
@@ -127,7 +131,7 @@ asio::awaitable<std::optional<HttpRequest>> HttpConnection::read_request() {
 }
 
 asio::awaitable<bool> HttpConnection::read_body(Parser* parser) {
-  set_aside(parser->chunked() ? service_.max_body_bytes : parser->content_length().value_or(0));
+  set_aside(parser->chunked() ? body_limit_ : parser->content_length().value_or(0));
   // Beast reads no more at once than there is room for.
   buffer_.reserve(std::min(body_bytes_, kMaxHeadBytes));
   stream_.expires_after(kBodyTimeout);
@@ -141,7 +145,7 @@ asio::awaitable<bool> HttpConnection::read_body(Parser* parser) {
 
 void HttpConnection::refuse_if_malformed(const error_code& error) const {
   if (error == http::error::body_limit)
-    throw HttpRefusal(413, fmt::format("a request's body takes at most {} bytes", service_.max_body_bytes));
+    throw HttpRefusal(413, fmt::format("a request's body takes at most {} bytes", body_limit_));
   if (error == http::error::header_limit || error == http::error::buffer_overflow) {
     throw HttpRefusal(
         414,

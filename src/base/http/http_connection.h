@@ -66,8 +66,9 @@ class HttpConnection final : public Caller, public std::enable_shared_from_this<
   asio::steady_timer hang_up_timer_;
   std::stop_source stop_;
   std::size_t body_bytes_ = 0;
-  bool answering_ = false;  ///< From a whole request until the end of its reply.
-  bool head_only_ = false;  ///< The method is HEAD, so the reply has no body.
+  std::size_t body_limit_ = 0;  ///< Of the request that is being read.
+  bool answering_ = false;      ///< From a whole request until the end of its reply.
+  bool head_only_ = false;      ///< The method is HEAD, so the reply has no body.
   http::response<http::buffer_body> response_;
   std::optional<http::response_serializer<http::buffer_body>> serializer_;  ///< Once the reply has begun.
   std::optional<WebSocket> web_socket_;  ///< If the client has asked for one. It then carries the reply.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -26,6 +27,8 @@ struct Service {
   std::optional<std::size_t> max_threads;
   /// For one request. All the bodies under way may take 16 times as much.
   std::size_t max_body_bytes = 0;
+  /// Paths whose bodies may be larger, with their own limits. They share the same room.
+  std::map<std::string, std::size_t> larger_bodies;
   /// How long a connection may take to send the head of its next request.
   Duration idle_timeout{};
   bool keeps_connections = true;  ///< Otherwise each closes after one reply.

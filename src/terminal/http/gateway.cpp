@@ -13,6 +13,9 @@ const config::HostPort& on_loopback(const config::HostPort& address) {
       fmt::format("{} is not a loopback address, and the terminal's HTTP has no credentials", address.host));
 }
 
+/// The holdings and the aliases, and the form around them.
+constexpr std::size_t kMaxValuationBytes = 2 * valuation::kMaxHoldingsBytes + (std::size_t{64} << 10U);
+
 Service service_of(Routes& routes) {
   return {.handle = std::bind_front(&Routes::handle, &routes),
           .check_head = refuse_foreign_origin,
@@ -24,6 +27,7 @@ Service service_of(Routes& routes) {
                             {"X-Content-Type-Options", "nosniff"}},
           .max_connections = kMaxConnections,
           .max_body_bytes = kMaxBodyBytes,
+          .larger_bodies = {{"/v1/value", kMaxValuationBytes}, {"/v1/value/watch", kMaxValuationBytes}},
           .idle_timeout = kIdleTimeout};
 }
 

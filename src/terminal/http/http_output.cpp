@@ -1,5 +1,6 @@
 #include "terminal/http/http_output.h"
 
+#include <fmt/format.h>
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
@@ -10,6 +11,7 @@ namespace kestrel::http {
 namespace {
 
 constexpr Duration kHeartbeat = std::chrono::seconds(1);
+constexpr Duration kGlance = std::chrono::milliseconds(250);
 
 prometheus::MetricFamily metric(std::string_view name, std::string_view help, double value,
                                 bool cumulative = false) {
@@ -46,14 +48,26 @@ Reply reply_to_failure(const std::exception_ptr& failure) {
   }
 }
 
-void stream(Caller& caller, Duration interval, const NextUpdate& next) {
+void stream(Caller& caller, const Terminal& terminal, Duration interval, const NextUpdate& next) {
   const std::stop_token stop = caller.stop_token();
+  bool sent_live = false;
   for (Instant due;;) {
-    const Duration rest = std::max(due - os::local_now(), Duration{});
-    if (os::stopped_during(std::min(rest, kHeartbeat), stop)) throw Cancelled("the call was cancelled");
+    const Instant heartbeat = os::local_now() + kHeartbeat;
+    for (Duration rest; (rest = std::min(due, heartbeat) - os::local_now()) > Duration{};) {
+      if (os::stopped_during(std::min(rest, kGlance), stop)) throw Cancelled("the call was cancelled");
+      if (rest > kGlance && sent_live && terminal.status().progress.readiness == Readiness::kStale) due = {};
+    }
+    if (stop.stop_requested()) throw Cancelled("the call was cancelled");
     std::optional<std::string> update =
-        rest > kHeartbeat ? std::nullopt : next(Wait(kHeartbeat - rest, stop));
-    if (update) due = os::local_now() + interval;
+        due > heartbeat ? std::nullopt : next(Wait(std::max(heartbeat - os::local_now(), Duration{}), stop));
+    if (update) {
+      const Instant now = os::local_now();
+      sent_live = update->starts_with(R"({"state":"live",)");
+      due = now + (sent_live ? interval : std::min(interval, kHeartbeat));
+      if (sent_live)
+        update->insert(update->size() - 1,
+                       fmt::format("{}{}\"", kSentMember, (now - Instant()) / std::chrono::nanoseconds(1)));
+    }
     caller.send_line(std::move(update).value_or(""));
   }
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/http/http_message.h"
+#include "kestrel/terminal.h"
 #include "terminal/http/json_forms.h"
 
 namespace kestrel::http {
@@ -12,9 +13,13 @@ Reply reply_to_failure(const std::exception_ptr& failure);
 /// Gives a watch's next update as JSON, or nothing at the deadline.
 using NextUpdate = std::function<std::optional<std::string>(const Wait&)>;
 
-/// Sends each update as a line, at most one in each `interval`, and an empty line in each second without.
-/// It ends only by throwing.
-[[noreturn]] void stream(Caller& caller, Duration interval, const NextUpdate& next);
+/// A stream's live line ends with this member and then `"}`. It has the machine's boot clock, so that a
+/// reader can tell how long the line waited for it.
+inline constexpr std::string_view kSentMember = R"(,"sent_ns":")";
+
+/// Sends each update as a line, at most one answer in each `interval`, and an empty line in each second
+/// without. The interval is cut short when the terminal goes stale. It ends only by throwing.
+[[noreturn]] void stream(Caller& caller, const Terminal& terminal, Duration interval, const NextUpdate& next);
 
 /// In Prometheus's text format.
 std::string metrics_text(const TerminalStatus& status, std::size_t open_calls);

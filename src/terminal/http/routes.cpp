@@ -83,7 +83,7 @@ void Routes::watch(const ReadCall& call, Caller& caller) {
   if (call.all) throw InputError("only a read can give all of a prefix in pieces");
   refuse_pin(call.timing);
   const Watch watch = terminal_.watch(call.request, call.delivery);
-  stream(caller, call.timing.interval, [&](const Wait& wait) -> std::optional<std::string> {
+  stream(caller, terminal_, call.timing.interval, [&](const Wait& wait) -> std::optional<std::string> {
     const std::optional<WatchUpdate> update = watch.next(wait);
     if (!update) return {};
     return update->answer ? to_json(*update->answer, update->changes_only) : to_json(update->progress);
@@ -98,7 +98,7 @@ Reply Routes::value(ValueCall call, Caller& caller) {
 void Routes::watch_value(ValueCall call, Caller& caller) {
   refuse_pin(call.timing);
   valuation::Valuer valuer(terminal_, std::move(call.portfolio), std::move(call.options));
-  stream(caller, call.timing.interval, [&](const Wait& wait) -> std::optional<std::string> {
+  stream(caller, terminal_, call.timing.interval, [&](const Wait& wait) -> std::optional<std::string> {
     const std::optional<valuation::ValuationUpdate> update = valuer.next(wait);
     if (!update) return {};
     return update->valuation ? to_json(*update->valuation, valuer.portfolio()) : to_json(update->progress);

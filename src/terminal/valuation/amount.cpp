@@ -6,7 +6,6 @@
 namespace kestrel::valuation {
 namespace {
 
-constexpr std::size_t kMaxDigits = 60;
 constexpr int kMaxExponent = 60;
 
 std::optional<int> parse_exponent(std::string_view text) {
@@ -20,14 +19,14 @@ std::optional<int> parse_exponent(std::string_view text) {
 
 }  // namespace
 
-std::optional<Amount> Amount::parse(std::string_view text) {
+std::optional<Amount> Amount::parse(std::string_view text, std::size_t most_digits) {
   const bool negative = text.starts_with('-');
   if (negative || text.starts_with('+')) text.remove_prefix(1);
   const std::size_t mark = text.find_first_of("eE");
   const std::optional<int> exponent =
       mark == std::string_view::npos ? 0 : parse_exponent(text.substr(mark + 1));
   text = text.substr(0, mark);
-  if (!exponent || text.empty() || text == "." || text.size() > kMaxDigits) return {};
+  if (!exponent || text.empty() || text == "." || text.size() > most_digits) return {};
   const std::size_t point = text.find('.');
   Amount amount;
   for (std::size_t index = 0; index < text.size(); ++index) {

@@ -9,11 +9,14 @@ namespace kestrel::valuation {
 
 class Amount {
  public:
+  /// Of a number in a file. A product of several has more.
+  static constexpr std::size_t kMaxDigits = 60;
+
   Amount() = default;
   explicit Amount(Decimal decimal) : digits_(decimal.digits), scale_(decimal.scale) {}
 
   /// Reads digits with an optional sign, point and exponent. Gives nothing for anything else.
-  static std::optional<Amount> parse(std::string_view text);
+  static std::optional<Amount> parse(std::string_view text, std::size_t most_digits = kMaxDigits);
   /// Gives nothing unless the cell is an int or a decimal.
   static std::optional<Amount> of(const Cell& cell);
 

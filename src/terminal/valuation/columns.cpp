@@ -207,9 +207,9 @@ void find_descriptions(const Header& names, ColumnMap& layout) {
   layout.currency = names.first({"currency", "währung", "ccy", "crncy", "curr", "cur", "currencycode",
                                  "currencyprimary", "valuta", "devise", "divisa", "moneda"});
   layout.multiplier = names.first({"multiplier", "mult", "contractsize", "contractmultiplier"});
-  layout.contract =
-      names.all({"expiry", "expirydate", "expiration", "expirationdate", "exp", "maturity", "maturitydate",
-                 "strike", "strikeprice", "putcall", "callput", "callorput", "right", "optiontype"});
+  layout.contract = names.all({"expiry", "expirydate", "expiration", "expirationdate", "exp", "maturity",
+                               "maturitydate", "strike", "strikeprice", "putcall", "callput", "callorput",
+                               "right", "optiontype", "cp", "pc"});
 }
 
 /// The columns that an option names, by header or by number. There is at least one.
@@ -342,6 +342,9 @@ bool heads_activity(const csv::StoredRow& header) {
   const Header names(header);
   return names.first({"transactiontype", "transcode", "activitytype", "activitydate", "transactiondate",
                       "rundate", "timeplaced", "exectime", "proceeds", "orderid", "tradeid", "netamount"}) ||
+         (!names.value() && names.first({"timeinforce", "tif", "limitprice", "goodtill"})) ||
+         (!names.value() && !names.price() &&
+          names.first({"exdate", "exdividenddate", "paydate", "paymentdate", "recorddate"})) ||
          (names.first({"action"}) && names.first({"date", "tradedate", "datetime", "time"}));
 }
 

@@ -10,6 +10,7 @@
 #include "base/record/text.h"
 #include "terminal/valuation/identity.h"
 #include "terminal/valuation/quantity.h"
+#include "terminal/valuation/rough_rates.h"
 #include "terminal/valuation/side.h"
 #include "terminal/valuation/wording.h"
 
@@ -104,9 +105,12 @@ Entry read_cells(const csv::StoredRow& row, const ColumnMap& layout, const Figur
   for (const Column column : {layout.market_currency, layout.currency, layout.value_currency_column}) {
     if (holding.stated.currency.empty()) holding.stated.currency = currency_code(entry.cell(column));
   }
-  if (const std::string quoted = currency_in(entry.cell(layout.price));
-      holding.stated.currency.empty() && quoted != "$")
-    holding.stated.currency = quoted;
+  for (const std::string_view text : {entry.cell(layout.price), layout.header.cell(layout.price)}) {
+    if (const std::string quoted = currency_in(text); holding.stated.currency.empty() && quoted != "$")
+      holding.stated.currency = quoted;
+  }
+  if (const auto cost = std::ranges::find(layout.meanings, Meaning::kCost); cost != layout.meanings.end())
+    entry.cost = figures.money(entry.cell(cost - layout.meanings.begin()));
   return entry;
 }
 
@@ -128,13 +132,25 @@ void state_figures(Entry& entry, const Figures& figures) {
     stated.implied_multiplier = 0.01;
     stated.value = std::abs(percent->approximate() * entry.quantity->approximate()) / 100;
   }
+  if (entry.cost) stated.cost = std::abs(entry.cost->approximate());
+  const ColumnMap& layout = *entry.layout;
+  const std::optional<valuation::Amount> price = figures.money(entry.cell(layout.price));
+  // What a lot or a trade once cost may be any distance from today's price.
+  const bool is_current =
+      !layout.lists_trades &&
+      (!layout.has(Meaning::kPurchase) || layout.meaning(layout.price.value_or(0)) == Meaning::kMarket);
+  if (price && price->sign() != 0 && is_current) stated.price = std::abs(price->approximate());
   if (!entry.value || entry.value->sign() == 0 || !entry.quantity) return;
   const double value = std::abs(entry.value->approximate());
   if (value < 1) return;  // It is mostly rounding.
   stated.value = value;
-  const std::optional<valuation::Amount> price = figures.money(entry.cell(entry.layout->price));
+  const bool is_named = !layout.value_currency.empty() || layout.value_currency_column ||
+                        layout.market_currency || !currency_in(entry.cell(layout.value)).empty();
+  if (is_named && entry.value_currency != "$") stated.value_currency = entry.value_currency;
   const double product = price ? std::abs(price->approximate() * entry.quantity->approximate()) : 0;
   if (product > 0) stated.implied_multiplier = value / product;
+  // A price that gives the value exactly is in the value's currency.
+  if (stated.currency.empty() && std::abs(value - product) < 0.01) stated.currency = stated.value_currency;
 }
 
 /// An option's hundred and a bond's hundredth cannot be rates of exchange.
@@ -145,36 +161,34 @@ bool has_plain_multiplier(const valuation::Stated& stated) {
   return std::abs(digits - std::round(digits)) < 0.002;
 }
 
-/// A file in several currencies may give all its values in one. They then say nothing of a line's size.
-/// Returns whether there are several.
-bool discount_converted_values(std::span<Entry> entries) {
-  std::set<std::string_view> currencies;
+using Currencies = std::set<std::string>;
+
+/// Gives the table's currencies. If it may give all its values in one of them, a row's own currency is no
+/// longer taken for that of its value.
+Currencies settle_value_currencies(std::span<Entry> entries) {
+  Currencies currencies;
   bool local = true;
   for (const Entry& entry : entries) {
     const valuation::Stated& stated = entry.holding.stated;
     if (entry.role != Role::kHolding) continue;
     currencies.insert({stated.currency, entry.value_currency});
-    if (entry.holding.kind != valuation::Holding::Kind::kCash && stated.value)
-      local = local && has_plain_multiplier(stated);
+    if (stated.value) local = local && has_plain_multiplier(stated);
   }
   currencies.erase("");
   currencies.erase("$");
-  if (local || currencies.size() < 2) return currencies.size() > 1;
+  if (local || currencies.size() < 2) return currencies;
   for (Entry& entry : entries) {
     if (entry.layout->value_currency.empty() && !entry.layout->value_currency_column &&
         !entry.layout->market_currency)
       entry.value_currency = currency_in(entry.cell(entry.layout->value));
-    if (has_plain_multiplier(entry.holding.stated)) continue;
-    entry.holding.stated.implied_multiplier.reset();
-    entry.holding.stated.value.reset();
   }
-  return true;
+  return currencies;
 }
 
 /// Whether the row's value cannot be that of its quantity, whatever the feed says. Cash may differ by its
 /// interest, or by a rate of exchange, but a quantity of 1 only stands in for a balance. A future has no
 /// value of its own.
-bool value_contradicts_quantity(const Entry& entry, const Figures& figures, bool has_several_currencies) {
+bool value_contradicts_quantity(const Entry& entry, const Figures& figures, const Currencies& currencies) {
   constexpr double kMostInterest = 0.02;
   if (!entry.value) return false;
   const double value = entry.value->approximate();
@@ -182,9 +196,14 @@ bool value_contradicts_quantity(const Entry& entry, const Figures& figures, bool
   if (entry.holding.kind == valuation::Holding::Kind::kCash) {
     if (std::abs(value - quantity) <= kMostInterest * std::abs(quantity) + 0.5) return false;
     const std::string& named = entry.layout->value_currency;
+    const auto converts_to = [&](const std::string& currency) {
+      const double rate = valuation::rough_rate(entry.holding.key, currency).value_or(0) * quantity / value;
+      return currency != entry.holding.key && rate > 1 / valuation::kRateSlack &&
+             rate < valuation::kRateSlack;
+    };
     const bool converted =
-        named.empty() || named == "$" ? has_several_currencies : named != entry.holding.key;
-    return !converted || value * quantity <= 0 || quantity == 1;
+        named.empty() || named == "$" ? std::ranges::any_of(currencies, converts_to) : converts_to(named);
+    return !converted || quantity == 1;
   }
   if (value != 0 || entry.layout->lists_trades || has_digit(entry.holding.symbol)) return false;
   const std::optional<valuation::Amount> price = figures.money(entry.cell(entry.layout->price));
@@ -230,7 +249,12 @@ void read_entries(const Table& table, const Figures& figures, std::vector<Entry>
   }
   const auto added = std::span(entries).subspan(first);
   keep_sole_rows(added);
-  const bool has_several_currencies = discount_converted_values(added);
+  const Currencies currencies = settle_value_currencies(added);
+  std::vector<std::size_t> checked;
+  for (const Column column : {table.layout.price, table.layout.value}) {
+    if (column) checked.push_back(*column);
+  }
+  const auto figure_columns = std::make_shared<const std::string>(table.layout.to_ignore(checked));
   const Identifier identifier(table, figures);
   std::string_view section = table.title != nullptr ? table.title->cell(0) : "";
   bool among_trades = false;
@@ -239,9 +263,10 @@ void read_entries(const Table& table, const Figures& figures, std::vector<Entry>
       among_trades = labels_activity(entry.row->cell(0));
     if (entry.role == Role::kNote && labels_section(text_of(*entry.row))) section = entry.row->cells.back();
     if (entry.role != Role::kHolding && entry.role != Role::kPerhapsTotal) continue;
+    entry.holding.stated.figure_columns = figure_columns;
     identifier.identify(entry, section);
     if (!entry.quantity) continue;
-    if (value_contradicts_quantity(entry, figures, has_several_currencies)) {
+    if (value_contradicts_quantity(entry, figures, currencies)) {
       entry.doubt(fmt::format("its value does not fit its quantity. Mend one, or give --ignore-columns '{}'",
                               table.layout.to_ignore({*table.layout.value})));
     }

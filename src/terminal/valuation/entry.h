@@ -20,6 +20,8 @@ struct Entry {
   std::optional<valuation::Amount> quantity;
   std::optional<valuation::Amount> value;  ///< As the file gives it.
   std::string value_currency;
+  std::optional<valuation::Amount> cost;
+  bool closes = false;  ///< It is a trade that reduces a position.
   /// Whether an alias can say what the line is. It cannot supply a quantity or a side.
   bool takes_alias = true;
   bool takes_alias_by_symbol = true;

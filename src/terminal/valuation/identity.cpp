@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <regex>
 
 #include "base/record/limits.h"
 #include "terminal/valuation/wording.h"
@@ -47,27 +48,65 @@ bool is_allowance(std::string_view label) {
       label, {"available", "settled", "power", "withdraw", "withdrawal", "withdrawable", "dividend", "flow"});
 }
 
+/// An ISIN or a CUSIP, under which a report may list the options on a share too.
+bool is_security_number(const std::string& symbol) {
+  static const std::regex number(R"([A-Z]{2}[A-Z0-9]{9}\d|[A-Z0-9]\d{2}[A-Z0-9]{5}\d)");
+  return (symbol.size() == 9 || symbol.size() == 12) && std::regex_match(symbol, number);
+}
+
+/// Whether it ends as an option's does, with a date, a strike, and a put or a call.
+bool spells_option(const std::string& text) {
+  static const std::regex ending(R"((\d{6}[CP]\d[\d.]*|\d.* \$?[\d.]+ ?[CP]|\d{3}[CP]E)$)");
+  return text.size() <= kMaxKeyBytes && has_digit(text) && std::regex_search(text, ending);
+}
+
 /// The terms of an option, a future or a bond whose symbol is only that of the share beneath it.
 std::string contract_terms(const Entry& entry, std::string_view section) {
   const ColumnMap& layout = *entry.layout;
-  if (has_digit(entry.holding.symbol) && !is_number(entry.holding.symbol)) return {};
+  const std::string& symbol = entry.holding.symbol;
+  const bool numbered = is_security_number(symbol) && !spells_option(symbol);
+  // A listing such as 7203.T or 0700.HK has digits too.
+  const bool is_listing = is_number(symbol.substr(0, symbol.find('.')));
+  if (has_digit(symbol) && !is_listing && !numbered) return {};
   std::string terms;
   for (const std::size_t column : layout.contract) {
+    // A bond has a number of its own.
+    if (numbered && layout.heading(column).starts_with("maturity")) continue;
     if (entry.cell(column).find_first_not_of("0.,") != std::string_view::npos)
       terms.append(" ").append(entry.cell(column));
   }
-  if (is_number(entry.holding.symbol)) return terms;
   const std::string& name = entry.holding.name;
-  if (has_digit(name) && mentions(name, {"call", "put"}) &&
+  if (!has_digit(symbol) && has_digit(name) && (mentions(name, {"call", "put"}) || spells_option(name)) &&
       !mentions(name, {"etf", "fund", "covered", "write", "income"}))
     terms.append(" ").append(name);
-  for (const std::string_view kind : {entry.cell(layout.asset_class), entry.cell(layout.type), section}) {
-    if (is_one_of(squeezed(kind), {"option", "options", "opt", "equityoption", "equityandindexoptions",
-                                   "call", "put", "future", "futures", "fut"})) {
+  for (const std::string_view kind :
+       {entry.cell(layout.asset_class), entry.cell(layout.type), entry.cell(layout.side),
+        labels_section(section) && !mentions(section, {"stocks", "shares", "equities"}) ? section : ""}) {
+    if (has_digit(symbol) ? mentions(kind, {"call", "put"}) : labels_contract(kind))
       terms.append(" ").append(kind);
-    }
   }
+  if (!has_digit(symbol) && symbol != "PRN" && std::ranges::count(entry.row->cells, "PRN") > 0)
+    terms.append(" PRN");
   return terms;
+}
+
+bool is_contract(const Entry& entry, std::string_view section) {
+  const ColumnMap& layout = *entry.layout;
+  const std::string& symbol = entry.holding.symbol;
+  // A fund of bonds may be classed as they are, and has a ticker.
+  const auto says_so = [&](std::string_view kind) {
+    return labels_contract(kind) || (has_digit(symbol) && labels_debt(kind));
+  };
+  const std::string& name = entry.holding.name;
+  const bool has_coupon =
+      has_digit(symbol) && name.find('%') != std::string::npos && !labels_plain_holding(name);
+  return has_coupon || (has_digit(name) && labels_contract(name)) ||
+         says_so(entry.cell(layout.asset_class)) || says_so(entry.cell(layout.type)) ||
+         (has_digit(symbol) && labels_section(section) && !mentions(section, {"and"}) && says_so(section)) ||
+         (symbol.size() > 8 && spells_option(symbol)) ||
+         (symbol != "PRN" && std::ranges::count(entry.row->cells, "PRN") > 0) ||
+         std::ranges::any_of(layout.contract,
+                             [&](std::size_t column) { return !is_zero(entry.cell(column)); });
 }
 
 }  // namespace
@@ -89,7 +128,8 @@ void Identifier::identify(Entry& entry, std::string_view section) const {
       if (currency.empty()) currency = next;
     }
     settle_as_cash(holding, currency);
-  } else if (entry.cell(asset_class_).empty() && (is_common_currency(symbol) || squeezed(symbol) == "cash")) {
+  } else if ((entry.cell(asset_class_).empty() || !labels_plain_holding(entry.cell(asset_class_))) &&
+             (is_common_currency(symbol) || squeezed(symbol) == "cash")) {
     settle(holding, Kind::kUnclear, "cash or a ticker? Give an alias");
   } else if (symbol.empty()) {
     entry.doubt("no symbol");
@@ -103,6 +143,7 @@ void Identifier::identify(Entry& entry, std::string_view section) const {
     entry.takes_alias_by_symbol = false;
   } else {
     settle(holding, Kind::kInstrument, symbol);
+    holding.stated.is_contract = is_contract(entry, section);
   }
 }
 
@@ -140,7 +181,11 @@ bool Identifier::counts_money(const Entry& entry) const {
                                : price && price->approximate() != 100;
     return names_money || at_par || !per_share;
   }
-  if (price && !at_par) return false;
+  const std::string_view kind = entry.cell(asset_class_ ? asset_class_ : entry.layout->type);
+  if ((price && !at_par) || labels_contract(kind)) return false;
+  // A currency's code under another class, or beside a pair's name, may be one leg of a forward.
+  if (names_money && ((!labels_cash(kind) && !labels_plain_holding(kind)) || holding.name.find('/') == 3))
+    return false;
   if (names_money)
     return at_par || (is_cash_class(entry.layout->type) && holding.name.empty()) ||
            (labels_cash(holding.name) && words_of(holding.name).size() <= 2);

@@ -73,6 +73,37 @@ Meaning meaning_of(std::string_view header_cell) {
              : Meaning::kUnknown;
 }
 
+bool names_detail(std::string_view header_cell) {
+  return has_stem(
+      header_cell,
+      {"isin",       "cusip",       "sedol",      "wkn",       "figi",    "ric",       "conid",    "id",
+       "identifier", "ticket",      "ref",        "reference", "symbol",  "ticker",    "name",     "nom",
+       "nombre",     "description", "company",    "issuer",    "titolo",  "libellé",   "sector",   "sektor",
+       "secteur",    "settore",     "industry",   "branche",   "country", "land",      "pays",     "region",
+       "location",   "standort",    "exchange",   "market",    "mercato", "venue",     "currency", "date",
+       "datum",      "time",        "fecha",      "year",      "updated", "rating",    "rank",     "style",
+       "theme",      "tag",         "tags",       "beta",      "eps",     "pe",        "volume",   "high",
+       "low",        "cap",         "duration",   "coupon",    "delta",   "gamma",     "theta",    "vega",
+       "ytd",        "gewichtung",  "allocation", "reinvest",  "drip",    "phone",     "zip",      "category",
+       "kategorie",  "group",       "stop",       "target",    "basis",   "marginable"});
+}
+
+bool names_price_or_value(std::string_view header_cell) {
+  if (header_cell.find('%') != std::string_view::npos) return false;
+  const bool is_other = has_stem(
+      header_cell, {"cost",     "gain",   "loss",     "profit",  "pl",      "pnl",      "p",      "return",
+                    "change",   "chg",    "avg",      "average", "open",    "target",   "stop",   "limit",
+                    "high",     "low",    "book",     "buy",     "sell",    "purchase", "par",    "face",
+                    "dividend", "income", "interest", "accrued", "fee",     "date",     "time",   "ratio",
+                    "earnings", "fx",     "exchange", "wechsel", "devisen", "gewinn",   "carico", "revient"});
+  const bool is_market = has_stem(header_cell, {"market", "mercato"});
+  return (!is_other ||
+          (is_market && !has_stem(header_cell, {"change", "chg", "gain", "date", "time", "ratio"}))) &&
+         has_stem(header_cell,
+                  {"price", "value", "val", "amount", "notional", "exposure", "kurs", "wert", "betrag",
+                   "valeur", "valor", "prix", "cours", "precio", "prezzo", "waarde", "koers"});
+}
+
 bool names_state(std::string_view header_cell) {
   return mentions(header_cell, {"lent"}) ||
          has_stem(header_cell,

@@ -22,6 +22,12 @@ enum class Meaning : std::uint8_t {
 
 Meaning meaning_of(std::string_view header_cell);
 
+/// Whether the header names what describes an instrument or a row, and cannot change what is held: an
+/// identifier, a sector, a date or a market statistic.
+bool names_detail(std::string_view header_cell);
+/// Whether the header may name what a line or one unit of it is worth now.
+bool names_price_or_value(std::string_view header_cell);
+
 /// Whether the header limits a quantity to what is in some state, such as available or pledged.
 bool names_state(std::string_view header_cell);
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <unordered_map>
 
 #include "base/csv/column_name.h"
@@ -10,6 +11,8 @@
 #include "base/record/limits.h"
 #include "base/record/text.h"
 #include "terminal/valuation/reconcile.h"
+#include "terminal/valuation/surroundings.h"
+#include "terminal/valuation/unread.h"
 #include "terminal/valuation/wording.h"
 
 namespace kestrel::valuation {
@@ -19,6 +22,8 @@ using namespace holdings_file;
 
 constexpr std::string_view kCashAlias = "cash:";
 constexpr std::string_view kStrayCash = "cash outside the table of holdings";
+constexpr std::string_view kStrayFigure =
+    "a figure that the holdings do not account for. If it does not matter, delete the row";
 
 std::vector<holdings_file::Entry> reconciled_entries(const std::vector<holdings_file::Table>& tables,
                                                      const holdings_file::Figures& figures,
@@ -31,6 +36,12 @@ std::vector<holdings_file::Entry> reconciled_entries(const std::vector<holdings_
   holdings_file::settle_lots(entries);
   holdings_file::doubt_repeats(entries, sheet);
   holdings_file::settle_totals(entries);
+  for (auto first = entries.begin(); first != entries.end();) {
+    const auto end =
+        std::find_if(first, entries.end(), [&](const Entry& entry) { return entry.layout != first->layout; });
+    holdings_file::question_unread({first, end}, figures);
+    first = end;
+  }
   return entries;
 }
 
@@ -77,7 +88,8 @@ bool has_amount(const csv::StoredRow& row) {
 
 /// Why a row outside the tables of holdings may be part of the portfolio. Empty if it is not.
 std::string_view stray_doubt(const csv::StoredRow& row, const holdings_file::Table& table,
-                             const holdings_file::ColumnMap& layout, bool lists_cash) {
+                             const holdings_file::ColumnMap& layout, bool lists_cash,
+                             const KnownFigures& known) {
   if (table.kind == holdings_file::Table::Kind::kUnknown)
     return has_amount(row) ? "in another table, which may add to the holdings or repeat them" : "";
   if (!lists_cash && row.cells.size() <= 2 && holdings_file::states_cash(holdings_file::text_of(row)))
@@ -86,6 +98,8 @@ std::string_view stray_doubt(const csv::StoredRow& row, const holdings_file::Tab
                            holdings_file::heading_of(table.header->cells.back()) == "balance";
   if (!lists_cash && ends_ledger && has_amount(row)) return kStrayCash;
   if (table.kind != holdings_file::Table::Kind::kTitles) return "";
+  if (row.cells.size() == 1 && holdings_file::labels_unheld(row.cells[0]))
+    return "the rows below may not be held. If they are, delete this title";
   const auto is_cash_label = [](const std::string& cell) {
     return holdings_file::labels_cash(cell) && holdings_file::words_of(cell).size() <= 3;
   };
@@ -96,13 +110,20 @@ std::string_view stray_doubt(const csv::StoredRow& row, const holdings_file::Tab
        }));
   if (!lists_cash && about_cash && has_amount(row)) return kStrayCash;
   const bool fits = holdings_file::is_number(row.cell(layout.quantity)) || layout.headings.empty();
-  return table.header == nullptr && fits && holdings_file::looks_like_ticker(row.cell(layout.key))
-             ? "above the table of holdings"
-             : "";
+  if (table.header == nullptr && fits && holdings_file::looks_like_ticker(row.cell(layout.key)))
+    return "above the table of holdings";
+  return known.leave_unexplained(row, table.header) ? kStrayFigure : "";
+}
+
+void add_doubt(const csv::StoredRow& row, std::string_view reason, Portfolio& portfolio) {
+  holdings_file::Entry stray{.row = &row, .holding = {.line = row.line}};
+  stray.doubt(reason);
+  portfolio.holdings.push_back(std::move(stray.holding));
 }
 
 /// Accounts for the headers and titles, and for the rows of the tables that do not list holdings.
-void add_other_rows(const std::vector<holdings_file::Table>& tables, Portfolio& portfolio) {
+void add_other_rows(const std::vector<holdings_file::Table>& tables, const KnownFigures& known,
+                    Portfolio& portfolio) {
   const holdings_file::Table& first =
       *std::ranges::find(tables, holdings_file::Table::Kind::kHoldings, &holdings_file::Table::kind);
   const bool lists_cash = std::ranges::any_of(portfolio.holdings, [](const Holding& holding) {
@@ -113,18 +134,20 @@ void add_other_rows(const std::vector<holdings_file::Table>& tables, Portfolio& 
     const auto skip = [&](const csv::StoredRow* row) {
       if (row != nullptr && &table > &first) portfolio.skipped_lines.push_back(row->line);
     };
-    skip(table.title);
+    if (table.title != nullptr && known.leave_unexplained(*table.title, nullptr)) {
+      add_doubt(*table.title, kStrayFigure, portfolio);
+    } else {
+      skip(table.title);
+    }
     skip(table.header);
     if (table.kind == holdings_file::Table::Kind::kHoldings) continue;
     for (const csv::StoredRow& row : table.rows) {
-      const std::string_view reason = stray_doubt(row, table, first.layout, lists_cash);
+      const std::string_view reason = stray_doubt(row, table, first.layout, lists_cash, known);
       if (reason.empty()) {
         skip(&row);
-        continue;
+      } else {
+        add_doubt(row, reason, portfolio);
       }
-      holdings_file::Entry stray{.row = &row, .holding = {.line = row.line}};
-      stray.doubt(reason);
-      portfolio.holdings.push_back(std::move(stray.holding));
     }
   }
 }
@@ -136,8 +159,10 @@ Portfolio read_holdings(csv::TextSource source, const HoldingsOptions& options, 
       options.encoding.empty() ? std::move(source) : csv::decoded(std::move(source), options.encoding));
   const std::vector<holdings_file::Table> tables = holdings_file::find_tables(sheet, options);
   Portfolio portfolio;
-  for (holdings_file::Entry& entry :
-       reconciled_entries(tables, holdings_file::Figures(tables, options.decimal_mark), sheet)) {
+  const holdings_file::Figures figures(tables, options.decimal_mark);
+  std::vector<holdings_file::Entry> entries = reconciled_entries(tables, figures, sheet);
+  const KnownFigures known(entries, figures);
+  for (holdings_file::Entry& entry : entries) {
     if (entry.role == holdings_file::Entry::Role::kHolding) {
       apply_alias(entry, aliases);
       entry.holding.has_quantity = entry.quantity.has_value();
@@ -148,7 +173,13 @@ Portfolio read_holdings(csv::TextSource source, const HoldingsOptions& options, 
     }
   }
   if (portfolio.holdings.empty()) throw InputError("the file has no holdings below its header");
-  add_other_rows(tables, portfolio);
+  add_other_rows(tables, known, portfolio);
+  const auto qualifying = holdings_file::qualifying_rows(sheet);
+  std::set<std::uint64_t> doubted;
+  for (const auto& [row, reason] : qualifying) doubted.insert(row->line);
+  std::erase_if(portfolio.skipped_lines, [&](std::uint64_t line) { return doubted.contains(line); });
+  std::erase_if(portfolio.holdings, [&](const Holding& holding) { return doubted.contains(holding.line); });
+  for (const auto& [row, reason] : qualifying) add_doubt(*row, reason, portfolio);
   if (portfolio.holdings.size() > kMaxHoldings)
     throw InputError(fmt::format("the file passes {} holdings", kMaxHoldings));
   if (!std::ranges::is_sorted(portfolio.holdings, {}, &Holding::line))

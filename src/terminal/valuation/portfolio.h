@@ -1,7 +1,9 @@
 // Holdings, and how they are read from the files that people keep them in.
 #pragma once
 
+#include <array>
 #include <map>
+#include <memory>
 
 #include "base/csv/text_source.h"
 #include "terminal/valuation/amount.h"
@@ -11,12 +13,29 @@ namespace kestrel::valuation {
 inline constexpr std::size_t kMaxHoldings = 100'000;
 inline constexpr std::size_t kMaxHoldingsBytes = std::size_t{32} << 20U;
 
+/// A number in a column that the reader has no use for, and cannot take to be harmless.
+struct UnreadFigure {
+  std::array<double, 2> sizes{};  ///< It may be read in two ways.
+  bool is_whole = false;          ///< It could as well be a count or a code.
+  bool may_be_price = false;
+};
+
 /// What a file itself says of a line. A match in the feed that contradicts it is not valued.
 struct Stated {
   std::string currency;
   std::optional<Amount> multiplier;
   std::optional<double> implied_multiplier;  ///< Its value over its quantity and price.
-  std::optional<double> value;               ///< If it is in the line's own currency.
+  std::optional<double> price;
+  std::optional<double> cost;
+  std::optional<double> value;
+  std::string value_currency;  ///< If the file names one for its values apart from its instruments.
+  std::shared_ptr<const std::string> figure_columns;  ///< The price's and the value's, for --ignore-columns.
+
+  // Each of these leaves the line unvalued, unless a figure in its row bears the feed's value out.
+  bool is_contract = false;  ///< Or a bond, so a multiplier of 1 cannot be assumed.
+  std::string question;
+  std::vector<UnreadFigure> unread;
+  std::string unread_columns;  ///< For --ignore-columns.
 };
 
 struct Holding {

@@ -103,6 +103,9 @@ PricingRules pricing_rules(const FeedInfo& feed, const std::vector<std::string>&
                         numeric_fields(feed));
   }
   for (const std::string& price : rules.prices) check_field(feed, price, "price", true);
+  if (rules.default_multiplier && !rules.default_multiplier->positive())
+    throw UnusableRules("the feed's default_multiplier must be above zero, not " +
+                        rules.default_multiplier->text());
   if (!rules.multiplier.empty()) check_field(feed, rules.multiplier, "multiplier", true);
   if (!rules.currency.empty()) check_field(feed, rules.currency, "currency", false);
   if (!rules.name.empty()) check_field(feed, rules.name, "name", false);

@@ -60,6 +60,10 @@ void doubt_rival_quantities(Entry& entry) {
   const ColumnMap& layout = *entry.layout;
   std::vector<std::size_t> filled = layout.rival_quantities;
   std::erase_if(filled, [&](std::size_t column) {
+    // Nothing pledged changes nothing, but nothing left open does.
+    if (mentions(layout.header.cell(column),
+                 {"open", "remaining", "current", "closing", "ending", "filled", "balance"}))
+      return !is_number(entry.cell(column)) || entry.cell(column) == entry.cell(layout.quantity);
     return !is_number(entry.cell(column)) ||
            entry.cell(column).find_first_of("123456789") == std::string_view::npos;
   });

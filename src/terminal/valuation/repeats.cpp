@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "base/csv/column_name.h"
@@ -77,10 +78,7 @@ bool dates_purchases(const Group& group, std::size_t column) {
 bool names_part(std::string_view cell) {
   const std::vector<std::string> words = words_of(cell);
   return std::ranges::all_of(words, [&](const std::string& word) {
-    return words[0] == "lot" ||
-           is_one_of(word, {"cash",    "margin",    "long",        "short", "term",   "individual", "joint",
-                            "taxable", "brokerage", "traditional", "roth",  "ira",    "401k",       "isa",
-                            "sipp",    "tfsa",      "rrsp",        "pea",   "market", "limit",      "stop"});
+    return words[0] == "lot" || is_account_word(word) || is_one_of(word, {"market", "limit", "stop"});
   });
 }
 
@@ -222,11 +220,58 @@ bool lacks_purchases(const Group& group) {
          std::ranges::any_of(layout.header.cells, is_time);
 }
 
+/// A trade that closes a position cannot leave one on its own side.
+bool closes_too_much(const Group& group) {
+  const int sign = sum_of(group).sign();
+  return sign != 0 && std::ranges::none_of(group, [&](const Entry* entry) {
+           return !entry->closes && entry->quantity->sign() == sign;
+         });
+}
+
+/// Of rows that no lot, date or side tells apart. A sum comes first, or directly below its parts.
+bool has_own_sum(const Group& group) {
+  const auto lot = [](const Entry& entry) { return cells_that_mean(entry, Meaning::kPurchase); };
+  if (group.size() < 3 || group[0]->layout->lists_trades || grouped(group, lot).size() > 1) return false;
+  const std::span all(group);
+  const bool adjoin = std::cmp_equal(all.back()->row - all.front()->row + 1, all.size());
+  return all.front()->quantity == sum_of(all.subspan(1)) ||
+         (adjoin && all.back()->quantity == sum_of(all.first(all.size() - 1)));
+}
+
+/// Whichever accounts hold them, the rows of one symbol must be of one security.
+void doubt_two_securities(const Group& group) {
+  const ColumnMap& layout = *group[0]->layout;
+  for (std::size_t column = 0; column < layout.headings.size(); ++column) {
+    const bool identifies =
+        is_one_of(layout.heading(column), {"isin", "cusip", "sedol", "wkn", "figi", "conid"}) ||
+        (column == layout.exchange && !layout.lists_trades && !layout.name &&
+         group[0]->holding.stated.currency.empty());
+    if (!identifies) continue;
+    std::set<std::string> cells;
+    for (const Entry* entry : group) {
+      if (entry->layout->heading(column) == layout.heading(column))
+        cells.insert(csv::folded_name(entry->cell(column)));
+    }
+    cells.erase("");
+    if (cells.size() < 2) continue;
+    for (Entry* entry : group) {
+      if (!entry->takes_alias) continue;
+      entry->doubt(fmt::format(
+          "the rows of this symbol differ in {}. If they are one security, give --ignore-columns '{}'",
+          layout.spell({column}, ""), layout.to_ignore({column})));
+    }
+  }
+}
+
 void doubt_position(const Group& group, const Titles& titles) {
   std::string doubt = titles.doubt(group);
   if (doubt.empty() && group.size() > 1) doubt = column_doubt(group);
   if (doubt.empty() && lacks_purchases(group))
     doubt = "more is sold than bought. If these are all the trades, name their column with --quantity-column";
+  if (doubt.empty() && closes_too_much(group))
+    doubt = "more is closed than was opened, so trades are missing";
+  if (doubt.empty() && has_own_sum(group))
+    doubt = "one row of this symbol is the sum of the others. Delete it, or give each lot its purchase date";
   if (doubt.empty()) return;
   for (Entry* entry : group) entry->doubt(doubt);
 }
@@ -245,6 +290,10 @@ void doubt_repeats(std::span<Entry> entries, const Sheet& sheet) {
   });
   for (const auto& [position, group] : grouped(counted, position_of)) {
     for (const auto& [name, rows] : by_name(group)) doubt_position(rows, titles);
+  }
+  for (const auto& [instrument, group] : grouped(counted, instrument_of)) {
+    if (group.size() < 2) continue;
+    for (const auto& [name, rows] : by_name(group)) doubt_two_securities(rows);
   }
   if (!counted.empty() && counted[0]->layout->has(Meaning::kHolder)) doubt_sums_over_accounts(counted);
 }

@@ -41,6 +41,7 @@ Sheet read_sheet(csv::TextSource source) {
     const std::string_view piece = source();
     if (total == 0 && piece.starts_with("PK\x03\x04"))
       throw InputError("this is a zip file or an Excel workbook: unpack it, or save the sheet as CSV");
+    if (total == 0 && piece.starts_with("\x1f\x8b")) throw InputError("this is a gzip file: unpack it first");
     total += piece.size();
     if (total > valuation::kMaxHoldingsBytes)
       throw InputError(fmt::format("the file passes {} bytes", valuation::kMaxHoldingsBytes));

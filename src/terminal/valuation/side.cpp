@@ -23,19 +23,34 @@ Side side_of_word(std::string_view word) {
   return word == "long" ? Side::kLong : Side::kUnknown;
 }
 
-/// Every word must be understood: "BUY - MARKET" is a side, and "Buy cancel" is none.
+bool closes_position(std::string_view cell) { return mentions(cell, {"close", "cover"}); }
+
+/// Every word must be understood: "BUY - MARKET" is a side, and "Buy cancel" is none. To close a long is to
+/// sell, and "Close Buy" could be either.
 Side side_of(std::string_view cell) {
-  Side side = Side::kUnknown;
+  Side trade = Side::kUnknown;
+  Side position = Side::kUnknown;
+  bool opens = false;
+  bool closes = false;
   for (const std::string& word : words_of(cell)) {
-    if (is_one_of(word, {"market", "limit", "stop", "order", "to", "open", "close", "cover", "stock",
-                         "position", "call", "put", "–", "—"}))
+    if (is_one_of(word,
+                  {"market", "limit", "stop", "order", "to", "stock", "position", "call", "put", "–", "—"}))
       continue;
+    if (word == "open" || closes_position(word)) {
+      (word == "open" ? opens : closes) = true;
+      continue;
+    }
     const Side next = side_of_word(word);
-    if (next == Side::kUnknown || (side != Side::kUnknown && next != Side::kShort && side != Side::kShort))
+    Side& part = next >= Side::kBuy ? trade : position;
+    if (next == Side::kUnknown || part != Side::kUnknown || (closes && next >= Side::kBuy))
       return Side::kUnknown;
-    side = std::max(side, next);
+    part = next;
   }
-  return side;
+  if (opens && closes) return Side::kUnknown;
+  if (position == Side::kUnknown) return trade;
+  const Side implied = (position == Side::kLong) != closes ? Side::kBuy : Side::kSell;
+  if (trade != Side::kUnknown) return trade == implied ? trade : Side::kUnknown;
+  return closes || (opens && !mentions(cell, {"position"})) ? implied : position;
 }
 
 /// A column that is known to hold sides may abbreviate them.
@@ -64,12 +79,32 @@ bool hints_short(const Entry& entry, std::size_t column) {
     if (is_one_of(words.front(), {"sold", "verkauf"})) return true;
     if (column == layout.name || words.size() > 1) return false;
   }
+  if (entry.cell(column).find_first_of("-(") == 0 && !is_zero(words.back() + words.front()) &&
+      (mentions(layout.header.cell(column),
+                {"weight", "weighting", "gewichtung", "allocation", "exposure", "notional"}) ||
+       is_one_of(layout.heading(column),
+                 {"ofportfolio%", "ofaccount%", "ofnetassets%", "ofnav%", "percentofaccount"})) &&
+      !mentions(layout.header.cell(column), {"active", "change", "relative", "delta"}))
+    return true;
   if (is_one_of(layout.heading(column), {"short", "isshort", "shortquantity", "shortqty"}))
     return !is_one_of(words.front(), {"no", "n", "false"}) && !is_zero(entry.cell(column));
   return side_of(entry.cell(column)) == Side::kShort ||
          (column == layout.possible_side && is_one_of(words.front(), {"s", "cr"})) ||
          (std::ranges::count(words, Side::kSell, side_of_word) > 0 &&
           !mentions(entry.cell(column), {"for", "wash"}));
+}
+
+/// The time or the price of a position's end.
+bool names_disposal(std::string_view heading) {
+  const auto has = [&](Choices parts) {
+    return std::ranges::any_of(
+        parts, [&](std::string_view part) { return heading.find(part) != std::string_view::npos; });
+  };
+  return (has({"date", "time", "datum"}) && !has({"price", "last", "prev"}) &&
+          has({"sold", "sale", "sell", "clos", "exit", "dispos", "verkauf", "schließ", "vente",
+               "clôture"})) ||
+         is_one_of(heading,
+                   {"closed", "closedon", "closedat", "soldon", "exitprice", "saleprice", "soldprice"});
 }
 
 /// A status must say that the line is held. Other columns must not say that it is gone.
@@ -80,16 +115,18 @@ bool hints_no_longer_held(const Entry& entry, std::size_t column) {
     return !is_one_of(word, {"open", "active", "held", "hold", "ok", "long", "vested", "settled", "filled",
                              "executed", "complete", "completed", "offen", "ausgeführt"});
   }
-  return is_one_of(heading, {"datesold", "solddate", "saledate", "selldate", "dateclosed", "closeddate",
-                             "exitdate", "verkaufsdatum"}) ||
-         (column != entry.layout->name && is_one_of(word, {"closed", "expired", "cancelled", "canceled",
-                                                           "rejected", "unvested", "watchlist"}));
+  return (names_disposal(heading) && has_digit(word) && !is_zero(word)) ||
+         (is_one_of(heading, {"closed", "sold"}) && !is_one_of(word, {"no", "n", "false", "0"})) ||
+         (column != entry.layout->name &&
+          is_one_of(word, {"closed", "expired", "cancelled", "canceled", "rejected", "unvested", "watchlist",
+                           "working", "unfilled"}));
 }
 
 Side read_side_column(Entry& entry) {
   const std::string_view cell = entry.row->cell(entry.layout->side);
   const Side side = side_in_column(cell);
   valuation::Amount& quantity = *entry.quantity;
+  entry.closes = closes_position(cell);
   if (side == Side::kShort || side == Side::kSell) {
     if (quantity.positive()) quantity = -quantity;
   } else if (side != Side::kUnknown) {
@@ -113,7 +150,10 @@ void read_other_columns(Entry& entry) {
     const auto doubt = [&](std::string_view reason) {
       entry.doubt(fmt::format("{}, or give --ignore-columns '{}'", reason, layout.to_ignore({column})));
     };
-    if (is_one_of(heading, {"unit", "uom", "quantitytype"}) && mentions(cell, {"lot", "lots", "thousands"})) {
+    if (is_one_of(heading, {"unit", "uom", "quantitytype"}) &&
+        (mentions(cell, {"lot", "lots", "thousands"}) ||
+         (is_common_currency(cell) && !entry.value &&
+          entry.holding.kind == valuation::Holding::Kind::kInstrument))) {
       entry.doubt("the quantity is not in single units");
     } else if (quantity.sign() != 0 && hints_no_longer_held(entry, column)) {
       doubt("it may not be held. Delete the row");
@@ -148,7 +188,9 @@ void apply_side(Entry& entry, std::string_view section) {
   const Side side = read_side_column(entry);
   read_other_columns(entry);
   if (!entry.quantity->positive() || !entry.takes_alias) return;
-  if (mentions(section, {"short", "shorts"}) && !mentions(section, {"long", "term"})) {
+  if (mentions(section, {"short", "shorts", "written", "leerverkauf", "leerverkäufe", "courtes", "vendeuses",
+                         "cortas", "corte", "korte"}) &&
+      !mentions(section, {"long", "term"})) {
     entry.doubt("it stands among short positions, but the quantity is positive");
   } else if (entry.value && entry.value->sign() < 0 && !(side == Side::kBuy && entry.layout->lists_trades)) {
     entry.doubt("the value is negative, but the quantity is positive");

@@ -104,6 +104,25 @@ bool has_heading(const Table& table, Choices names) {
                              [&](const std::string& cell) { return is_one_of(heading_of(cell), names); });
 }
 
+bool titles_unheld(const Table& table) {
+  return table.title != nullptr && labels_unheld(table.title->cell(0));
+}
+
+/// A further table adds to the first only under the name of an account, a person, a day or a kind of asset.
+bool has_unknown_title(const Table& table) {
+  if (table.title == nullptr) return false;
+  const std::string_view title = table.title->cell(0);
+  if (labels_section(title) || labels_plain_holding(title) || has_digit(title) || is_remark(title) ||
+      !moment_in(title).empty() || mentions(title, {"account", "portfolio", "depot", "konto"}))
+    return false;
+  const std::vector<std::string> words = words_of(title);
+  const bool has_small_word = std::ranges::adjacent_find(title, [](char left, char right) {
+                                return left == ' ' && right >= 'a' && right <= 'z';
+                              }) != title.end();
+  return words.size() == 1 || has_small_word ||
+         std::ranges::any_of(words, [](const std::string& word) { return word.starts_with("posi"); });
+}
+
 /// Follows the tables of holdings, to judge each one that comes after the first.
 class LaterTables {
  public:
@@ -134,9 +153,10 @@ class LaterTables {
   }
 
   static bool is_set_aside(const Table& table) {
-    return table.title != nullptr &&
-           mentions(table.title->cell(0), {"closed", "sold", "realized", "realised", "watchlist", "pending",
-                                           "lots", "summary", "combined", "consolidated", "total", "all"});
+    return titles_unheld(table) || has_unknown_title(table) ||
+           (table.title != nullptr &&
+            mentions(table.title->cell(0), {"closed", "sold", "realized", "realised", "pending", "lots",
+                                            "summary", "combined", "consolidated", "total", "all"}));
   }
 
   static bool is_dated(const Table& table) {
@@ -190,11 +210,15 @@ std::vector<Table>::iterator first_holdings(std::vector<Table>& tables, const cs
   // An empty table may start at the same row, just before it.
   const auto first = std::prev(
       std::ranges::upper_bound(tables, first_row, {}, [](const Table& table) { return table.rows.data(); }));
-  if (!lists_activity(*first)) return first;
+  if (!lists_activity(*first) && !titles_unheld(*first)) return first;
   const auto later = std::find_if(first + 1, tables.end(), [&](const Table& table) {
-    return heads_holdings(*table.header, options) && !lists_activity(table);
+    return heads_holdings(*table.header, options) && !lists_activity(table) && !titles_unheld(table);
   });
   if (later != tables.end()) return later;
+  if (!lists_activity(*first)) {
+    throw InputError(fmt::format("line {}: the rows under {} may not be held. If they are, delete that title",
+                                 first->title->line, in_quotes(first->title->cell(0))));
+  }
   if (!options.quantity_column.empty()) return first;
   throw InputError(fmt::format(
       "line {}: this table seems to list trades, not positions. Export the positions, or if these trades are "
@@ -216,7 +240,8 @@ std::vector<Table> find_tables(const Sheet& sheet, const valuation::HoldingsOpti
   for (Table& table : std::span(tables.begin(), first)) {
     if (lists_activity(table)) {
       table.kind = Kind::kUnrelated;
-    } else if (table.header != nullptr && has_heading(table, {"quantity", "qty", "shares", "units"})) {
+    } else if (table.header != nullptr &&
+               (titles_unheld(table) || has_heading(table, {"quantity", "qty", "shares", "units"}))) {
       table.kind = Kind::kUnknown;
     }
   }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "terminal/valuation/reconcile.h"
+#include "terminal/valuation/rough_rates.h"
 #include "terminal/valuation/wording.h"
 
 namespace kestrel::holdings_file {
@@ -91,12 +92,15 @@ class Ledger {
       if (!entry.value && is_money(entry.cell(entry.layout->value))) values_legible_ = false;
       if (!entry.value) continue;
       has_values_ = true;
+      sizes_[entry.value_currency] += std::abs(entry.value->approximate());
       if (!is_one_of(entry.value_currency, {"", "$"})) currencies_.insert(entry.value_currency);
       in_whole_units_ = in_whole_units_ && entry.value->text().find('.') == std::string::npos;
     }
   }
 
   [[nodiscard]] std::size_t holdings() const { return holdings_; }
+
+  [[nodiscard]] bool has_values() const { return has_values_ || !values_legible_; }
 
   /// Nothing if the row has no figure that can be checked.
   [[nodiscard]] std::optional<bool> confirms(std::size_t index, const Entry& total) const {
@@ -109,7 +113,7 @@ class Ledger {
     if (total.value && has_values_ && values_legible_) {
       const double rounding = (in_whole_units_ ? 0.5 : 0.005) * static_cast<double>(holdings_ + 1);
       if (explained(values_, *total.value, rounding)) return true;
-      if (!is_converted(total)) return false;
+      if (!is_converted(total) || is_out_of_reach(total)) return false;
     }
     if (total.quantity) return explained(quantities_, *total.quantity, 1e-6);
     return {};
@@ -121,6 +125,18 @@ class Ledger {
                                       !currencies_.contains(total.value_currency));
   }
 
+  /// Whether no rates of exchange could bring all the lines together up to this total.
+  [[nodiscard]] bool is_out_of_reach(const Entry& total) const {
+    const auto reaches = [&](const std::string& currency) {
+      double sum = 0;
+      for (const auto& [from, size] : sizes_) sum += size * valuation::rough_rate(from, currency).value_or(1);
+      return sum * valuation::kRateSlack >= std::abs(total.value->approximate());
+    };
+    return is_one_of(total.value_currency, {"", "$"}) ? std::ranges::none_of(currencies_, reaches)
+                                                      : !reaches(total.value_currency);
+  }
+
+  std::map<std::string, double> sizes_;  ///< Of the values in each currency.
   std::vector<Sums> values_;
   std::vector<Sums> quantities_;
   std::set<std::string> currencies_;
@@ -135,6 +151,17 @@ bool is_plainly_total(const Entry& entry) {
   return std::ranges::any_of(entry.row->cells, [](const std::string& cell) {
     return labels_total(cell) &&
            (words_of(cell).size() <= 2 || mentions(cell, {"in", "for", "value", "account"}));
+  });
+}
+
+/// A row with a symbol and a quantity may be a holding of an account called Total Return. "Joint Total" is a
+/// total if another row is in the account Joint. `known` are the words of the holdings' accounts and symbols.
+bool may_name_account(const Entry& entry, const std::set<std::string>& known) {
+  if (!entry.quantity || entry.holding.symbol.empty() || labels_total(entry.holding.symbol)) return false;
+  const std::string_view account = entry.cell(entry.layout->account);
+  return !labels_whole(account) && std::ranges::any_of(words_of(account), [&](const std::string& word) {
+    return !labels_total(word) && !known.contains(word) &&
+           !is_one_of(word, {"grand", "sub", "all", "for", "of", "account", "accounts", "portfolio"});
   });
 }
 
@@ -155,14 +182,25 @@ void check_labelled_totals(std::span<Entry> entries) {
   const bool lists_cash = std::ranges::any_of(entries, [](const Entry& entry) {
     return entry.role == Role::kHolding && labels_cash(text_of(*entry.row));
   });
+  std::set<std::string> known;
+  for (const Entry& entry : entries) {
+    if (entry.role != Role::kHolding || !entry.layout->account) continue;
+    for (const std::string_view cell : {entry.cell(entry.layout->account), entry.cell(entry.layout->key)})
+      std::ranges::move(words_of(cell), std::inserter(known, known.end()));
+  }
   for (std::size_t index = 0; index < entries.size(); ++index) {
     Entry& entry = entries[index];
     if (entry.role != Role::kTotal) continue;
     const std::optional<bool> confirmed = ledger.confirms(index, entry);
     if (!lists_cash && entry.value && states_cash(text_of(*entry.row))) {
       entry.doubt("a total of cash that no line lists");
+    } else if (may_name_account(entry, known)) {
+      entry.doubt("a total or an account's holding. If it is held, give --ignore-columns '" +
+                  entry.layout->to_ignore({*entry.layout->account}) + "'");
     } else if (confirmed == false) {
       entry.doubt("the file's lines do not add up to this total");
+    } else if (!confirmed && entry.value && entry.value->sign() != 0 && !ledger.has_values()) {
+      entry.doubt("no line has a value to check this total against. If it does not matter, delete the row");
     } else if (!confirmed && !is_plainly_total(entry)) {
       entry.doubt("a total or a holding");
     }

@@ -8,21 +8,14 @@
 #include <span>
 
 #include "base/record/text.h"
+#include "terminal/valuation/cross_check.h"
 #include "terminal/valuation/wording.h"
 
 namespace kestrel::valuation {
 namespace {
 
-/// How far a line's value may be from its quantity times its price: the two may be of different moments.
-constexpr double kMostDrift = 1.1;
-/// With no price in the file to go by, a value that is this many times off is taken for a misreading.
-constexpr double kMostMove = 8;
-constexpr double kHalfCent = 0.005;
-
-double times_apart(double left, double right) { return std::max(left / right, right / left); }
-
-/// How the file's own account of a line contradicts the feed's. Empty if it does not.
-std::string contradiction(const Position& position, const Amount& value) {
+/// How the file's currency or multiplier contradicts the feed's. Empty if neither does.
+std::string contradiction(const Position& position) {
   const Stated& stated = position.holding->stated;
   if (!stated.currency.empty() && stated.currency != holdings_file::currency_code(position.currency))
     return "in " + position.currency + ", not " + stated.currency + ": give an alias";
@@ -30,25 +23,7 @@ std::string contradiction(const Position& position, const Amount& value) {
   if (stated.multiplier && stated.multiplier != multiplier)
     return fmt::format("the file's multiplier is {}, but the feed's is {}", stated.multiplier->text(),
                        multiplier.text());
-  if (!stated.value || value.sign() == 0) return {};
-  const double moved = times_apart(std::abs(value.approximate()), *stated.value);
-  if (!stated.implied_multiplier)
-    return moved < kMostMove
-               ? ""
-               : fmt::format("the feed gives {}, but the file says {:.2f}", value.grouped(2), *stated.value);
-  // A file may quote in pence what the feed quotes in pounds. The values then agree after all.
-  const double apart = times_apart(*stated.implied_multiplier, multiplier.approximate());
-  // If the stated value is, to the cent, that of another whole number of units, then the quantity is wrong: a
-  // price does not drift so exactly.
-  const double held = std::abs(position.holding->quantity.approximate());
-  const double units = held * *stated.implied_multiplier / multiplier.approximate();
-  const double each = *stated.value / units;
-  const bool is_other_count =
-      each >= 1 && std::abs(units - held) > 0.5 && std::abs(units - std::round(units)) * each < kHalfCent;
-  if ((apart < kMostDrift + 0.5 / *stated.value && !is_other_count) || moved < std::sqrt(apart)) return {};
-  return fmt::format(
-      "the file's value is {:.4g} times its quantity and price, but the feed's multiplier is {}",
-      *stated.implied_multiplier, multiplier.text());
+  return {};
 }
 
 /// Reads records by the rules.
@@ -97,7 +72,7 @@ class Pricer {
     Amount value = holding.quantity;
     value *= *position.price;
     if (position.multiplier) value *= *position.multiplier;
-    position.problem = contradiction(position, value);
+    position.problem = contradiction(position);
     if (position.problem.empty()) position.value = std::move(value);
   }
 
@@ -194,8 +169,9 @@ Totals convert(const Totals& totals, const std::string& currency,
                std::vector<Conversion>& conversions) {
   Totals converted;
   for (const auto& [from, total] : totals) {
-    const std::optional<Amount> rate =
-        from == currency ? std::nullopt : conversions.emplace_back(conversion_from(from)).rate;
+    const std::optional<Amount> rate = holdings_file::currency_code(from) == currency
+                                           ? std::nullopt
+                                           : conversions.emplace_back(conversion_from(from)).rate;
     Amount value = total.value;
     if (rate) value *= *rate;
     add(converted, rate ? currency : from, value, total.positions);
@@ -219,6 +195,7 @@ Valuation value_portfolio(const Portfolio& portfolio, const PricingRules& rules,
     if (holding.kind == Holding::Kind::kCash)
       std::tie(position.currency, position.value) = std::tie(holding.key, holding.quantity);
   }
+  cross_check(valuation.positions);
   if (rules.currency.empty() && rules.default_currency.empty()) doubt_two_currencies(valuation.positions);
   name_dollars(valuation.positions);
   for (const Position& position : valuation.positions) {

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
+#include "base/csv/header.h"
 #include "terminal/valuation/wording.h"
 
 namespace kestrel::valuation {
 namespace {
 
-constexpr auto kNamesInterval = std::chrono::seconds(5);
 constexpr std::size_t kMaxRates = 1000;
 
 std::vector<std::string> instrument_keys(const Portfolio& portfolio) {
@@ -22,7 +22,7 @@ std::vector<std::string> instrument_keys(const Portfolio& portfolio) {
 
 Valuer::Valuer(Terminal& terminal, Portfolio portfolio, ValuerOptions options)
     : terminal_(terminal), portfolio_(std::move(portfolio)), options_(std::move(options)) {
-  options_.currency = holdings_file::currency_code(options_.currency);
+  options_.currency = holdings_file::currency_code(csv::trimmed(options_.currency));
   if (options_.at) snapshot_ = terminal_.pin(options_.at);
 }
 
@@ -41,9 +41,9 @@ auto Valuer::under_current_rules(const Wait& wait, const auto& read) {
 Valuation Valuer::value(const Wait& wait) {
   follow_rules(wait);
   const auto read = [&] {
-    // The numbers must not age while the names come by, and a pinned time must not be missed for them.
-    if (!snapshot_) collect_names(wait);
-    return snapshot_ ? snapshot_->read(request_, wait) : prices_.value().read(wait);
+    if (snapshot_) return read_pinned(wait);
+    std::optional<Answer> named = read_with_names(wait);
+    return named ? std::move(*named) : prices_.value().read(wait);
   };
   for (;;) {
     if (std::optional<Valuation> valuation = complete(under_current_rules(wait, read)))
@@ -52,7 +52,13 @@ Valuation Valuer::value(const Wait& wait) {
 }
 
 std::optional<ValuationUpdate> Valuer::next(const Wait& wait) {
-  const auto read = [&] { return prices_.value().next(wait); };
+  const auto read = [&] {
+    std::optional<WatchUpdate> update = prices_.value().next(wait);
+    if (!update || !update->answer) return update;
+    if (std::optional<Answer> named = read_with_names(Wait(std::chrono::seconds(0))))
+      update->answer = std::move(named);
+    return update;
+  };
   try {
     follow_rules(wait);
     while (std::optional<WatchUpdate> update = under_current_rules(wait, read)) {
@@ -72,16 +78,7 @@ bool Valuer::follow_rules(const Wait& wait) {
   feed_.reset();
   rules_ = pricing_rules(feed, options_.prices);
   request_ = {.keys = instrument_keys(portfolio_), .fields = rules_.fields()};
-  prices_ = terminal_.watch(request_);
-  names_watch_.reset();
-  names_.clear();
-  names_due_ = {};
-  try {
-    if (options_.names && !rules_.name.empty())
-      names_watch_ = terminal_.watch({.keys = request_.keys, .fields = std::vector{rules_.name}});
-  } catch (const Refused&) {
-    names_watch_.reset();  // The cache has room for the numbers alone.
-  }
+  start_watches();
   feed_ = std::move(feed);
   return true;
 }
@@ -89,8 +86,7 @@ bool Valuer::follow_rules(const Wait& wait) {
 std::optional<Valuation> Valuer::complete(const Answer& answer) {
   Valuation valuation = value_portfolio(portfolio_, rules_, answer, options_.currency);
   if (ask_for_rates(valuation)) return {};
-  collect_names(Wait(std::chrono::seconds(0)));
-  add_names(valuation);
+  add_names(answer, valuation);
   return valuation;
 }
 
@@ -107,28 +103,65 @@ bool Valuer::ask_for_rates(const Valuation& valuation) {
       request_.keys.push_back(std::move(key));
   }
   if (request_.keys.size() == asked) return false;
-  prices_ = terminal_.watch(request_);
+  start_watches();
   return true;
 }
 
-void Valuer::collect_names(const Wait& wait) {
-  if (!names_watch_ || Wait::Clock::now() < names_due_) return;
+void Valuer::start_watches() {
+  prices_ = terminal_.watch(request_);
   try {
-    names_ = names_watch_->read(wait).records;
-    names_due_ = Wait::Clock::now() + kNamesInterval;
-  } catch (const Unavailable&) {
-    return;  // Asked again next time.
+    with_names_ = options_.names && !rules_.name.empty()
+                      ? std::optional(terminal_.watch(request_with_names()))
+                      : std::nullopt;
   } catch (const Refused&) {
-    names_watch_.reset();
+    with_names_.reset();  // The cache has room for the numbers alone.
   }
 }
 
-void Valuer::add_names(Valuation& valuation) const {
-  auto record = names_.begin();
+Request Valuer::request_with_names() const {
+  std::vector<std::string> fields = rules_.fields();
+  if (std::ranges::count(fields, rules_.name) == 0) fields.push_back(rules_.name);
+  return {.keys = request_.keys, .fields = std::move(fields)};
+}
+
+std::optional<Answer> Valuer::read_with_names(const Wait& wait) {
+  try {
+    if (with_names_) return with_names_->read(wait);
+  } catch (const Unavailable&) {
+    return {};  // Asked again next time.
+  } catch (const Refused&) {
+    with_names_.reset();
+  }
+  return {};
+}
+
+Answer Valuer::read_pinned(const Wait& wait) {
+  // The numbers come first, so that the pinned version is not missed for the names.
+  Answer numbers = snapshot_.value().read(request_, wait);
+  if (!with_names_) return numbers;
+  const Wait::Clock::time_point start = Wait::Clock::now();
+  const auto without_names = [&] {
+    numbers.stamp.age += Wait::Clock::now() - start;
+    return std::move(numbers);
+  };
+  try {
+    return snapshot_.value().read(request_with_names(), wait);
+  } catch (const Unavailable&) {
+    return without_names();
+  } catch (const Aborted&) {
+    return without_names();
+  } catch (const Refused&) {
+    return without_names();
+  }
+}
+
+void Valuer::add_names(const Answer& answer, Valuation& valuation) const {
+  if (!options_.names || std::ranges::count(answer.fields, rules_.name, &FieldInfo::name) == 0) return;
+  const std::size_t column = answer.column(rules_.name);
+  auto record = answer.records.begin();
   for (Position& position : valuation.positions) {
-    if (record == names_.end()) return;
     if (position.holding->kind != Holding::Kind::kInstrument) continue;
-    if (record->present) position.matched_name = to_text(record->cells.front());
+    if (record->present) position.matched_name = to_text(record->cells[column]);
     ++record;
   }
 }

@@ -26,7 +26,7 @@ class Valuer {
 
   [[nodiscard]] const Portfolio& portfolio() const { return portfolio_; }
 
-  /// Waits for the names too, but goes without them at the deadline or a pinned time.
+  /// Waits for the names too, but goes without them at the deadline, or once a pinned version is too old.
   Valuation value(const Wait& wait);
   /// As Watch::next. Numbers never wait for names.
   std::optional<ValuationUpdate> next(const Wait& wait);
@@ -40,8 +40,12 @@ class Valuer {
   std::optional<Valuation> complete(const Answer& answer);
   /// Says whether any were missing.
   bool ask_for_rates(const Valuation& valuation);
-  void collect_names(const Wait& wait);
-  void add_names(Valuation& valuation) const;
+  void start_watches();
+  [[nodiscard]] Request request_with_names() const;
+  /// The numbers and the names in one answer, so that both are of one version. Nothing at the deadline.
+  std::optional<Answer> read_with_names(const Wait& wait);
+  Answer read_pinned(const Wait& wait);
+  void add_names(const Answer& answer, Valuation& valuation) const;
 
   Terminal& terminal_;
   Portfolio portfolio_;
@@ -51,9 +55,7 @@ class Valuer {
   PricingRules rules_;
   Request request_;  ///< The instruments, then the rates.
   std::optional<Watch> prices_;
-  std::optional<Watch> names_watch_;
-  std::vector<Record> names_;
-  Wait::Clock::time_point names_due_;
+  std::optional<Watch> with_names_;
 };
 
 }  // namespace kestrel::valuation

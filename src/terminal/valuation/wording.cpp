@@ -147,6 +147,52 @@ bool labels_section(std::string_view text) {
   return !words.empty() && !looks_like_ticker(text) && std::ranges::all_of(words, csv::is_section_word);
 }
 
+bool labels_contract(std::string_view text) {
+  return !mentions(text, {"etf", "etfs", "fund", "funds"}) &&
+         mentions(text, {"option", "options", "opt",     "optstk",   "optidx",       "fop",
+                         "call",   "calls",   "put",     "puts",     "future",       "futures",
+                         "fut",    "futstk",  "futidx",  "forward",  "forwards",     "fwd",
+                         "swap",   "swaps",   "warrant", "warrants", "optionsschein"});
+}
+
+bool labels_debt(std::string_view text) {
+  return !mentions(text, {"etf", "etfs", "fund", "funds"}) &&
+         mentions(text, {"bond", "bonds", "note", "notes", "bill", "bills", "fixed", "anleihe", "anleihen",
+                         "obligation", "obbligazione"});
+}
+
+bool is_account_word(std::string_view word) {
+  return is_one_of(word,
+                   {"cash", "margin", "long", "short", "term", "individual", "joint", "taxable", "brokerage",
+                    "traditional", "roth", "ira", "401k", "isa", "sipp", "tfsa", "rrsp", "pea"});
+}
+
+bool labels_plain_holding(std::string_view text) {
+  if (mentions(text, {"etf", "etfs", "etc", "etn", "etp", "fund", "funds", "fonds", "reit", "trust"}))
+    return true;
+  return std::ranges::all_of(words_of(text), [](const std::string& word) {
+    return is_account_word(word) ||
+           is_one_of(word, {"equity", "equities", "eq", "stock", "stocks", "stk", "share", "shares", "sh",
+                            "common", "cs", "ordinary", "preferred"}) ||
+           is_one_of(word, {"adr", "gdr", "depositary", "receipt", "aktie", "aktien", "action", "actions",
+                            "azione", "azioni", "acciones", "aandelen"}) ||
+           is_one_of(word, {"us", "domestic", "foreign", "international", "global", "emerging", "developed",
+                            "markets"}) ||
+           is_one_of(word, {"large", "mid", "small", "cap", "growth", "value", "core", "real", "estate"}) ||
+           is_one_of(word, {"crypto", "cryptocurrency", "commodity", "money", "market", "mf", "and"}) ||
+           is_one_of(word, {"summary", "lot", "position", "holding", "open", "active", "held"});
+  });
+}
+
+bool labels_unheld(std::string_view text) {
+  constexpr std::size_t kMostWords = 8;
+  return words_of(text).size() <= kMostWords &&
+         !mentions(text, {"open", "end", "market", "markets", "unrealized", "unrealised"}) &&
+         mentions(text,
+                  {"closed", "sold", "realized", "realised", "watchlist", "watch", "pending", "expired",
+                   "former", "geschlossene", "verkaufte", "clôturées", "fermées", "cerradas", "chiuse"});
+}
+
 bool labels_activity(std::string_view text) {
   return mentions(text, {"trades", "transaction", "transactions", "orders", "executions", "fills", "activity",
                          "history", "dividends", "umsätze"});

@@ -33,6 +33,16 @@ bool labels_cash(std::string_view text);
 bool states_cash(std::string_view text);
 /// Names a kind of asset or account, as the title of a group of rows does.
 bool labels_section(std::string_view text);
+/// Names an option, a future or another contract on something else.
+bool labels_contract(std::string_view text);
+/// Names a bond or the like, which is often priced in percent.
+bool labels_debt(std::string_view text);
+/// A word in small letters for a kind of account, a side or a tax term.
+bool is_account_word(std::string_view word);
+/// Names only what is held outright and priced by the unit, or the kind of account or row that has it.
+bool labels_plain_holding(std::string_view text);
+/// As a title, says that its rows are not held.
+bool labels_unheld(std::string_view text);
 /// Names trades, orders or payments.
 bool labels_activity(std::string_view text);
 /// Reads as a sentence, a comment or a footer, and not as the name of a security.

@@ -2,10 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "base/config/settings_table.h"
 #include "base/http/http_client.h"
+#include "base/os/clock.h"
 #include "base/os/stop_signal.h"
 #include "terminal/http/http_input.h"
+#include "terminal/http/http_output.h"
 #include "tools/cli/daemon_replies.h"
 
 namespace kestrel::cli {
@@ -17,6 +21,26 @@ constexpr Duration kCallPatience = std::chrono::seconds(30);
 
 std::string in_milliseconds(Duration span) {
   return std::to_string(std::clamp(span, Duration{}, http::kMaxTimeout) / std::chrono::milliseconds(1));
+}
+
+/// Adds the time that a live line waited in the socket to its age. Gives nothing if that was so long that the
+/// feed may have gone stale meanwhile. A long line is allowed the time that it takes to carry.
+std::optional<std::string> aged(std::string line) {
+  constexpr std::string_view kAgeMember = R"("age_ms":)";
+  constexpr Duration kMostWait = std::chrono::seconds(1);
+  constexpr Duration kWaitPerByte = std::chrono::nanoseconds(50);
+  const std::size_t sent = line.rfind(http::kSentMember);
+  if (sent == std::string::npos)
+    throw InputError("the daemon does not date its lines. Is it of another release?");
+  const Duration waited = std::max(
+      os::local_now() - (Instant() + Duration(std::stoll(line.substr(sent + http::kSentMember.size())))),
+      Duration{});
+  if (waited > kMostWait + kWaitPerByte * static_cast<std::int64_t>(line.size())) return {};
+  line.replace(sent, std::string::npos, "}");
+  const std::size_t age = line.find(kAgeMember) + kAgeMember.size();
+  const std::size_t size = line.find(',', age) - age;
+  return line.replace(age, size,
+                      fmt::format("{:.3f}", std::stod(line.substr(age, size)) + 1000 * seconds(waited)));
 }
 
 }  // namespace
@@ -56,8 +80,19 @@ void DaemonClient::follow(DaemonCall call, Duration interval,
                           const std::function<void(const DaemonUpdate&)>& take) const {
   os::catch_stop_signals();
   call.query.emplace_back("interval_ms", in_milliseconds(interval));
+  bool behind = false;
   post(std::move(call), kWatchPatience, [&](const std::string& line) {
-    if (!line.empty()) take({progress_from_json(line), line});
+    if (line.empty()) return !os::stop_requested();
+    if (Progress progress = progress_from_json(line); progress.readiness != Readiness::kLive) {
+      take({std::move(progress), line});
+    } else if (std::optional<std::string> answer = aged(line)) {
+      behind = false;
+      take({std::move(progress), std::move(*answer)});
+    } else if (!std::exchange(behind, true)) {
+      take({{Readiness::kWaiting, Cause::kContended,
+             "this command fell behind its daemon, and is catching up"},
+            ""});
+    }
     return !os::stop_requested();
   });
 }

@@ -31,7 +31,7 @@ class DaemonClient {
   /// The same for a reply of several answers, each of which it passes on.
   void ask(DaemonCall call, const Wait& wait, std::optional<Timestamp> at,
            const std::function<void(const std::string&)>& take) const;
-  /// Passes on each update of a watch, until a stop is requested.
+  /// Passes on each update of a watch, until a stop is requested. It skips answers that have queued up.
   void follow(DaemonCall call, Duration interval, const std::function<void(const DaemonUpdate&)>& take) const;
 
  private:

@@ -28,15 +28,19 @@ std::string text_in(Json json) { return json.is_null() ? "" : std::string(std::s
 
 std::uint64_t count_in(Json json) { return json; }
 
-std::optional<valuation::Amount> amount_in(Json json) { return valuation::Amount::parse(text_in(json)); }
+std::optional<valuation::Amount> amount_in(Json json) {
+  return valuation::Amount::parse(text_in(json), SIZE_MAX);
+}
 
 Duration span_in(Json milliseconds) {
   return milliseconds.is_null() ? Duration{} : from_seconds(static_cast<double>(milliseconds) / 1000);
 }
 
+Timestamp time_in(Json json) { return Timestamp(Duration(std::stoll(text_in(json)))); }
+
 Stamp stamp_in(Json json) {
-  Stamp stamp{count_in(json["lineage"]), count_in(json["version"]),
-              Timestamp(Duration(std::stoll(text_in(json["time_ns"])))), span_in(json["age_ms"])};
+  Stamp stamp{count_in(json["lineage"]), count_in(json["version"]), time_in(json["time_ns"]),
+              span_in(json["age_ms"])};
   for (const Json name : JsonList(json["silent_publishers"]))
     stamp.silent_publishers.push_back(text_in(name));
   // A daemon of an earlier release does not state this.
@@ -52,14 +56,21 @@ FieldInfo field_in(Json json) {
 }
 
 /// The values are in the order of the answer's fields.
-Record record_in(Json json, std::size_t fields) {
+Record record_in(Json json, const std::vector<FieldInfo>& fields) {
   const Json values = json["values"];
   Record record{text_in(json["key"]), !values.is_null()};
   if (!record.present) return record;
-  record.cells.reserve(fields);
-  for (const auto [name, value] : simdjson::dom::object(values))
-    record.cells.push_back(value.is_null() ? Cell() : Cell(text_in(value)));
-  if (record.cells.size() != fields)
+  record.cells.reserve(fields.size());
+  for (const auto [name, value] : simdjson::dom::object(values)) {
+    const bool is_time = record.cells.size() < fields.size() &&
+                         fields[record.cells.size()].type == FieldInfo::Type::kTimestamp;
+    if (value.is_null()) {
+      record.cells.emplace_back();
+    } else {
+      record.cells.push_back(is_time ? Cell(time_in(value)) : Cell(text_in(value)));
+    }
+  }
+  if (record.cells.size() != fields.size())
     throw InputError("the daemon's record lacks a field. Is it of another release?");
   return record;
 }
@@ -95,7 +106,7 @@ Answer answer_from_json(const std::string& text) {
   for (const Json field : JsonList(json["fields"])) answer.fields.push_back(field_in(field));
   const JsonList records = json["records"];
   answer.records.reserve(records.size());
-  for (const Json record : records) answer.records.push_back(record_in(record, answer.fields.size()));
+  for (const Json record : records) answer.records.push_back(record_in(record, answer.fields));
   return answer;
 }
 

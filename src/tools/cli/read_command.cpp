@@ -115,10 +115,12 @@ struct Read {
       });
     }
     return flags.until_stopped(
-        [&, watch = terminal->watch(request)](const Wait& wait) -> std::optional<std::string> {
+        *terminal,
+        [&, watch = terminal->watch(request)](const Wait& wait) -> std::optional<AnswerFlags::Update> {
           const std::optional<WatchUpdate> update = watch.next(wait);
           if (!update) return {};
-          return update->answer ? text_of(*update->answer) : flags.text_of(update->progress);
+          return {{update->answer ? text_of(*update->answer) : flags.text_of(update->progress),
+                   update->answer.has_value()}};
         });
   }
 };

@@ -144,16 +144,20 @@ int AnswerFlags::in_pieces(const std::function<int(const Wait&, const Print&)>& 
   }
 }
 
-int AnswerFlags::until_stopped(const std::function<std::optional<std::string>(const Wait&)>& update) const {
+int AnswerFlags::until_stopped(const Terminal& terminal,
+                               const std::function<std::optional<Update>(const Wait&)>& next) const {
   std::string shown;
   while (!os::stop_requested()) {
-    std::optional<std::string> text = update(Wait(kGlance));
-    if (!text || *text == shown) continue;
-    shown = std::move(*text);
+    std::optional<Update> update = next(Wait(kGlance));
+    if (!update || update->text == shown) continue;
+    shown = std::move(update->text);
     show(shown);
-    const Instant due = os::local_now() + from_seconds(interval_seconds);
-    while (!os::stop_requested() && os::local_now() < due)
+    const Instant due = os::local_now() +
+                        from_seconds(update->is_answer ? interval_seconds : std::min(interval_seconds, 1.0));
+    while (!os::stop_requested() && os::local_now() < due) {
       os::sleep_until(std::min(due, os::local_now() + kGlance));
+      if (update->is_answer && terminal.status().progress.readiness == Readiness::kStale) break;
+    }
   }
   return 0;
 }

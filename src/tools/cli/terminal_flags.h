@@ -43,8 +43,13 @@ struct AnswerFlags {
   int in_pieces(const std::function<int(const Wait&, const Print&)>& answer) const;
   /// Prints the text that `answer` gives, and gives its exit status.
   int once(const std::function<std::pair<std::string, int>(const Wait&)>& answer) const;
-  /// Prints what `update` gives, at most once an interval, until Ctrl-C.
-  int until_stopped(const std::function<std::optional<std::string>(const Wait&)>& update) const;
+  struct Update {
+    std::string text;
+    bool is_answer = false;
+  };
+  /// Prints what `next` gives, at most one answer in each interval, until Ctrl-C. Staleness is not held back.
+  int until_stopped(const Terminal& terminal,
+                    const std::function<std::optional<Update>(const Wait&)>& next) const;
   /// The same for a daemon's watch. `format` is given the JSON of each answer.
   int until_stopped(const DaemonClient& client, DaemonCall call,
                     const std::function<std::string(const std::string&)>& format) const;

@@ -119,10 +119,10 @@ struct ValuePortfolio {
                          update.valuation->partial() ? kPartialStatus : 0);
       });
     }
-    return flags.until_stopped([&](const Wait& wait) -> std::optional<std::string> {
+    return flags.until_stopped(*terminal, [&](const Wait& wait) -> std::optional<AnswerFlags::Update> {
       const std::optional<valuation::ValuationUpdate> update = valuer.next(wait);
       if (!update) return {};
-      return text_of(*update, valuer.portfolio());
+      return {{text_of(*update, valuer.portfolio()), update->valuation.has_value()}};
     });
   }
 };

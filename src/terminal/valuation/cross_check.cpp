@@ -1,0 +1,171 @@
+#include "terminal/valuation/cross_check.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "terminal/valuation/rough_rates.h"
+#include "terminal/valuation/wording.h"
+
+namespace kestrel::valuation {
+namespace {
+
+/// How far a line's value may be from its quantity times its price: the two may be of different moments.
+constexpr double kMostDrift = 1.1;
+/// A figure that is this near to the feed's value bears the reading of its line out.
+constexpr double kNear = 2;
+/// A price or a value that is this many times off is taken for a misreading.
+constexpr double kMostMove = 8;
+constexpr double kHalfCent = 0.005;
+
+double times_apart(double left, double right) { return std::max(left / right, right / left); }
+
+/// One valued line, on the assumption that the file gives its amounts in `reported`, or in each line's own
+/// currency if that is empty.
+class Comparison {
+ public:
+  Comparison(const Position& position, std::string_view reported)
+      : position_(position),
+        stated_(position.holding->stated),
+        currency_(holdings_file::currency_code(position.currency)),
+        value_(std::abs(position.value->approximate())),
+        price_(std::abs(position.price->approximate())),
+        multiplier_(position.multiplier ? position.multiplier->approximate() : 1) {
+    if (!stated_.value_currency.empty()) reported = stated_.value_currency;
+    converted_ = !reported.empty() && !currency_.empty() && reported != currency_;
+    if (converted_) rate_ = rough_rate(currency_, reported).value_or(1);
+  }
+
+  /// Empty if there is none.
+  [[nodiscard]] std::string doubt() const {
+    if (value_ == 0) return {};
+    if (std::string reason = contradiction(); !reason.empty()) return reason;
+    if (is_borne_out()) return {};
+    if (!position_.multiplier && (stated_.is_contract || cost_shows_multiplier()))
+      return "a contract or a bond, and neither the feed nor the file gives its multiplier";
+    if (!stated_.question.empty()) return stated_.question;
+    const auto is_price = [&](const UnreadFigure& figure) {
+      return figure.may_be_price && std::ranges::any_of(figure.sizes, [&](double size) {
+               return is_near_price(size, figure.is_whole ? kMostDrift : kMostMove);
+             });
+    };
+    if (std::ranges::all_of(stated_.unread, is_price)) return {};
+    return fmt::format(
+        "the feed gives {}, and no figure in the row bears that out. If the others do not matter, give "
+        "--ignore-columns '{}'",
+        position_.value->grouped(2), stated_.unread_columns);
+  }
+
+ private:
+  [[nodiscard]] std::string contradiction() const {
+    const auto differs = [&](const std::string& feeds, double files) {
+      return fmt::format(
+          "the feed gives {}, but the file says {:.2f}. Give an alias, or --ignore-columns '{}'", feeds,
+          files, *stated_.figure_columns);
+    };
+    if (!stated_.value) {
+      return !stated_.price || is_near_price(*stated_.price, kMostMove)
+                 ? ""
+                 : differs("a price of " + position_.price->text(), *stated_.price);
+    }
+    const double moved = times_apart(value_ * rate_, *stated_.value);
+    if (stated_.implied_multiplier && !multiplier_fits(moved)) {
+      return fmt::format(
+          "the file's value is {:.4g} times its quantity and price, but the feed's multiplier is {}",
+          *stated_.implied_multiplier, multiplier_);
+    }
+    return moved < kMostMove ? "" : differs(position_.value->grouped(2), *stated_.value);
+  }
+
+  [[nodiscard]] bool multiplier_fits(double moved) const {
+    const double implied = *stated_.implied_multiplier;
+    if (converted_ && times_apart(implied, multiplier_ * rate_) < kRateSlack) return true;
+    const double apart = times_apart(implied, multiplier_);
+    // If the stated value is, to the cent, that of another whole number of units, then the quantity is wrong:
+    // a price does not drift so exactly.
+    const double held = std::abs(position_.holding->quantity.approximate());
+    const double units = held * implied / multiplier_;
+    const double each = *stated_.value / units;
+    const bool is_other_count =
+        each >= 1 && std::abs(units - held) > 0.5 && std::abs(units - std::round(units)) * each < kHalfCent;
+    // A file may quote in pence what the feed quotes in pounds. The values then agree after all.
+    return (apart < kMostDrift + 0.5 / *stated_.value && !is_other_count) ||
+           (apart > kMostDrift && moved < std::sqrt(apart) && !is_other_count) ||
+           (apart > kMostMove && moved < kNear);
+  }
+
+  /// A share may have risen a hundredfold, but what has a number for a symbol is more likely a bond or an
+  /// option.
+  [[nodiscard]] bool cost_shows_multiplier() const {
+    return stated_.cost && holdings_file::has_digit(position_.holding->key) &&
+           !is_near_price(*stated_.cost, kMostMove) &&
+           times_apart(times_apart(value_ * rate_, *stated_.cost), 100) < kNear;
+  }
+
+  [[nodiscard]] bool is_near_price(double price, double most) const {
+    const bool has_pence = holdings_file::is_one_of(currency_, {"GBP", "ZAR", "ILS"});
+    return times_apart(price_, price) < most || times_apart(price_ * rate_, price) < most ||
+           (has_pence && times_apart(price_ * 100, price) < most);
+  }
+
+  /// Comes after contradiction().
+  [[nodiscard]] bool is_borne_out() const {
+    const auto is_value = [&](double size, double most) {
+      return times_apart(value_ * rate_, size) < (converted_ ? kRateSlack : most) ||
+             (stated_.price && times_apart(value_ / price_ * *stated_.price, size) < kMostDrift);
+    };
+    if (stated_.value) return stated_.implied_multiplier || is_value(*stated_.value, kNear);
+    return std::ranges::any_of(stated_.unread, [&](const UnreadFigure& figure) {
+      // A price must not pass for the value of one or two units.
+      return std::ranges::any_of(figure.sizes, [&](double size) {
+        return is_value(size, figure.is_whole ? kMostDrift : kNear) &&
+               (!figure.may_be_price || times_apart(value_, price_) > kNear * kNear ||
+                !is_near_price(size, kNear));
+      });
+    });
+  }
+
+  const Position& position_;
+  const Stated& stated_;
+  std::string currency_;
+  double value_;
+  double price_;
+  double multiplier_;
+  bool converted_ = false;
+  double rate_ = 1;
+};
+
+bool is_priced(const Position& position) { return position.price && position.value; }
+
+/// A file in several currencies may give all its values in one without naming it. This is the one that leaves
+/// the fewest lines in doubt, or none if the lines' own do as well.
+std::string reporting_currency(const std::vector<Position>& positions) {
+  constexpr std::size_t kMostLinesAsked = 1000;
+  std::set<std::string> currencies;
+  for (const Position& position : positions) {
+    if (rough_rate(position.currency, "USD")) currencies.insert(position.currency);
+  }
+  if (currencies.size() < 2) return {};
+  currencies.insert({"", "USD"});
+  return std::ranges::min(currencies, {}, [&](const std::string& currency) {
+    std::size_t doubts = 0;
+    for (std::size_t at = 0; at < positions.size(); at += positions.size() / kMostLinesAsked + 1)
+      doubts += is_priced(positions[at]) && !Comparison(positions[at], currency).doubt().empty() ? 1 : 0;
+    return doubts;
+  });
+}
+
+}  // namespace
+
+void cross_check(std::vector<Position>& positions) {
+  const std::string reported = reporting_currency(positions);
+  for (Position& position : positions) {
+    if (!is_priced(position)) continue;
+    position.problem = Comparison(position, reported).doubt();
+    if (!position.problem.empty()) position.value.reset();
+  }
+}
+
+}  // namespace kestrel::valuation

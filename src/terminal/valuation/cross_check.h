@@ -1,0 +1,12 @@
+// Holds what a holdings file says of each line against what the feed makes of it.
+#pragma once
+
+#include "terminal/valuation/valuation.h"
+
+namespace kestrel::valuation {
+
+/// Takes the value from each position that the file's figures contradict, or that needs their support and
+/// lacks it.
+void cross_check(std::vector<Position>& positions);
+
+}  // namespace kestrel::valuation

@@ -1,0 +1,132 @@
+"""What `value` shows is of one version, no older than it says, and the same through a daemon."""
+
+import contextlib
+import datetime
+import json
+import signal
+import subprocess
+import threading
+import time
+
+import pytest
+
+from harness import DEADLINE_S, SCHEMA, kestrel
+from rig import programs
+from terminal_daemon import Daemon, next_update
+
+NAMED = SCHEMA | {"valuation": SCHEMA["valuation"] | {"name": "name"}}
+
+
+@pytest.fixture(scope="module")
+def feed(make_module_feed):
+    return make_module_feed(schema=NAMED)
+
+
+@pytest.fixture(scope="module")
+def served(feed, tmp_path_factory):
+    """The options with which a command finds a running daemon."""
+    state = tmp_path_factory.mktemp("state")
+    with Daemon(feed, state):
+        yield ["--config", feed.terminal_config, "--state", state]
+
+
+@contextlib.contextmanager
+def watching(folder, holdings, *options):
+    (folder / "held.csv").write_text(holdings)
+    command = [programs.KESTREL, "value", folder / "held.csv", "--watch", "--json", *options]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as watch:
+        try:
+            yield watch
+        finally:
+            watch.kill()
+
+
+def is_live(update):
+    return update["state"] == "live"
+
+
+def test_a_name_is_of_the_same_version_as_its_price(feed, served, tmp_path):
+    def shows(update, number):
+        if not is_live(update) or not (name := update["positions"][0]["matched_name"]):
+            return False
+        assert name == f"Company {int(float(update['positions'][0]['price']))}"
+        return name == f"Company {number}"
+
+    with watching(tmp_path, "K0005,1\n", *served) as watch:
+        for number in (5, 6, 7):
+            feed.redis().hset("K0005", mapping={"last": number, "name": f"Company {number}"})
+            next_update(watch.stdout, lambda update, number=number: shows(update, number))
+
+
+def test_a_pinned_valuation_waits_for_names(feed, tmp_path):
+    (tmp_path / "held.csv").write_text("K0010,1\nK0900,1\n")
+    soon = datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=6)
+    options = [
+        "--config",
+        feed.terminal_config,
+        "--state",
+        tmp_path / "own",
+        "--at",
+        f"{soon:%Y-%m-%dT%H:%M:%SZ}",
+    ]
+    positions = json.loads(kestrel("value", tmp_path / "held.csv", "--json", *options).stdout)["positions"]
+    assert [position["matched_name"] for position in positions] == ["Company 10", "Company 900"]
+
+
+def test_a_stopped_command_does_not_print_what_queued_up_as_fresh(served, tmp_path):
+    with watching(tmp_path, "K0011,1\n", *served) as watch:
+        next_update(watch.stdout, is_live)
+        watch.send_signal(signal.SIGSTOP)
+        stopped = time.time()
+        time.sleep(4)
+        resumed = time.time()
+        watch.send_signal(signal.SIGCONT)
+
+        def has_caught_up(update):
+            if not is_live(update):
+                return False
+            committed = int(update["time_ns"]) / 1e9
+            # One from before the stop may have been in hand. Any other was printed after it.
+            assert committed < stopped + 0.5 or committed + update["age_ms"] / 1000 > resumed - 0.5
+            return committed > resumed
+
+        next_update(watch.stdout, has_caught_up)
+
+
+@pytest.mark.parametrize("through", ["a daemon", "its own terminal"])
+def test_a_long_interval_does_not_hold_back_staleness(make_feed, tmp_path, through):
+    feed, state = make_feed(), tmp_path / "state"
+    options = ["--config", feed.terminal_config, "--state", state, "--no-names"]
+    with Daemon(feed, state) if through == "a daemon" else contextlib.nullcontext():
+        (tmp_path / "held.csv").write_text("K0011,1\n")
+        kestrel("value", tmp_path / "held.csv", *options)
+        with watching(tmp_path, "K0011,1\n", *options, "--interval", "3600") as watch:
+            # A watch that holds its news back says nothing, so the reading needs an end of its own.
+            limit = threading.Timer(DEADLINE_S, watch.kill)
+            limit.start()
+            try:
+                next_update(watch.stdout, is_live)
+                feed.kill()
+                assert any(json.loads(line)["state"] == "stale" for line in watch.stdout)
+            finally:
+                limit.cancel()
+
+
+def test_a_daemon_takes_large_files_and_gives_long_totals(served, tmp_path):
+    file = tmp_path / "held.csv"
+    file.write_text(
+        "Symbol,Quantity,Note\n" + "".join(f"K{n:04},1,{'x' * 18_000}\n" for n in range(11, 1001))
+    )
+    assert file.stat().st_size > 16 << 20
+    assert "990 positions" in kestrel("value", file, *served, "--no-names").stdout
+    file.write_text(f"Symbol,Quantity\nK0011,1.{'3' * 58}\n")
+    assert kestrel("value", file, *served, "--currency", " usd ").stdout.startswith("Total 15.00 USD")
+
+
+def test_a_table_from_a_daemon_has_its_times_in_utc(make_feed, tmp_path):
+    schema = {"key": "k", "fields": [{"name": "k", "type": "text"}, {"name": "at", "type": "timestamp"}]}
+    feed = make_feed(schema=schema, records="k,at\nA,2030-01-31T16:00:00Z\n")
+    with Daemon(feed, tmp_path):
+        assert (
+            "2030-01-31" in kestrel("read", "A", "--config", feed.terminal_config, "--state", tmp_path).stdout
+        )
