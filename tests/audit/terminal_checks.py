@@ -75,11 +75,38 @@ def due_on_air(history: History) -> list[Try]:
     ]
 
 
+def due_after_reloading(history: History) -> list[tuple[Try, float]]:
+    """The batches that a restart of all excuses from the 10 s, each with the time when it is due."""
+    faults, cycles = history.record.all(Fault), history.record.all(Cycle)
+    if any(fault.kind == "clock" for fault in faults):
+        return []
+    begun = sorted(history.record.all(Lineage), key=lambda lineage: lineage.started)
+    ends = [f.started for f in faults if f.kind in ("second site", "abandon")]
+    waits = [c for c in history.record.all(NoAnswer) if c.terminal == STEADY_TERMINAL and c.kind == "watch"]
+    ends += [max([0.0, *(batch.ended for batch in history.batches), *(wait.ended for wait in waits)])]
+    judged, found = {id(batch) for batch in due_on_air(history)}, []
+    for before, lineage in pairwise(begun):
+        stops = [f.started for f in faults if f.kind == "kill all" and before.started < f.started]
+        stopped = min([lineage.started, *stops]) - 0.25
+        cycle = max([5.0, *(cycle.seconds for cycle in cycles if cycle.lineage == lineage.number)])
+        due = lineage.ended + 10 + 2 * cycle
+        for fault in sorted(faults, key=lambda fault: fault.started):
+            if fault.servers and lineage.ended < fault.started < due:
+                due += fault.ended - fault.started
+        later = [other.started for other in begun if other.started > lineage.started]
+        cut_short = min((end for end in ends + later if end > stopped), default=stopped)
+        excused = [b for b in history.batches if id(b) not in judged and stopped < b.ended < cut_short]
+        found += [(b, max(due, b.ended + 10)) for b in excused if max(due, b.ended + 10) < cut_short]
+    return found
+
+
 def on_air(history: History) -> Cases:
     steady = Highest((answer.ended, answer.version) for answer in steady_watch(history))
-    for batch in due_on_air(history):
-        wait = steady.reached(batch.receipt[0]) - batch.ended
-        yield unless(wait <= 10, f"{batch.receipt} was readable {wait:.1f} s after {batch.ended:.3f}")
+    for batch, due in [(b, b.ended + 10) for b in due_on_air(history)] + due_after_reloading(history):
+        read = steady.reached(batch.receipt[0])
+        yield unless(
+            read <= due, f"{batch.receipt} was readable {read - batch.ended:.1f} s after {batch.ended:.3f}"
+        )
 
 
 def one_version(history: History) -> Cases:

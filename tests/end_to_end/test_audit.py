@@ -5,8 +5,8 @@ import sys
 from pathlib import Path
 
 from audit.history import History
-from audit.record import Answer, Fault, Lineage, PlainWrite, Record
-from audit.terminal_checks import silent_publishers
+from audit.record import Answer, Fault, Lineage, PlainWrite, Record, Try
+from audit.terminal_checks import on_air, silent_publishers
 
 ROOT = Path(__file__).resolve().parents[2]
 
@@ -62,3 +62,22 @@ def test_only_a_lost_write_or_a_restart_of_every_server_excuses_a_silence_that_i
     assert complaints(Fault("kill all", [0, 1, 2], None, 17, 19.5))
     assert complaints(Fault("kill", [0], None, 19, 19.5))
     assert complaints(Lineage(1, 0, 1), Fault("kill all", [0, 1, 2], None, 17, 19.5), Lineage(2, 19, 19.5))
+
+
+def test_a_restart_of_every_server_gives_the_steady_terminal_only_the_time_to_reload():
+    def complaints(acknowledged_at, read_at):
+        def batch(version, at):
+            return Try("p", version, "write", 0, [], 0, at, at, "acknowledged", receipt=[version, 0])
+
+        def watched(lineage, version, at):
+            return Answer(0, "watch", at, at, lineage, version, 0, 0, [], [], {})
+
+        restart = Lineage(1, 0, 1), Fault("kill all", [0, 1, 2], None, 10, 11), Lineage(2, 11, 15)
+        answers = [watched(1, 1, 2)] + ([watched(2, 3, read_at)] if read_at else [])
+        return any(on_air(History(Record([*restart, *answers, batch(2, acknowledged_at), batch(3, 100)]))))
+
+    for acknowledged_at in (9.9, 16):
+        assert not complaints(acknowledged_at, 34)
+        assert complaints(acknowledged_at, 36)
+        assert complaints(acknowledged_at, None)
+    assert complaints(9.7, 34)

@@ -85,12 +85,15 @@ def restart(servers):
         server.start()
 
 
-def check_goes_on(servers, lineage, volume):
+def check_goes_on(servers, before, volume, new_lineage):
+    """Gives the lineage, which only a start without a running quorum may change."""
     for server in servers:
         wait_until(lambda: server.status().get("ready") and members(server)["quorum"], server.name)
-        assert server.status()["lineage"] == servers[0].status()["lineage"] >= lineage
+    (lineage,) = {server.status()["lineage"] for server in servers}
+    assert lineage > before if new_lineage else lineage == before
     assert servers[0].redis().hget("K0001", "volume") == str(volume)
     publish(servers[0], volume + 1)
+    return lineage
 
 
 def test_three_of_five_restart_by_themselves_once_the_lost_two_are_replaced(make_feed):
@@ -98,8 +101,8 @@ def test_three_of_five_restart_by_themselves_once_the_lost_two_are_replaced(make
     kestrel("replace", "--config", kept[0].config, "s4", "s5", "--confirm-off")
     for volume, count in enumerate((1, 3, 2), 16):
         restart(kept[:count])
-        check_goes_on(kept, lineage, volume)
-    check_goes_on(feed.start().servers, lineage, 19)
+        lineage = check_goes_on(kept, lineage, volume, new_lineage=count > 1)
+    check_goes_on(feed.start().servers, lineage, 19, new_lineage=False)
 
 
 @pytest.mark.parametrize("count", [1, 3])
@@ -109,13 +112,13 @@ def test_three_of_five_that_restart_first_go_on_when_the_lost_two_are_replaced(m
     wait_for_words(kept[0], "waiting for s4, s5 to answer")
     wait_until(lambda: not members(kept[0])["quorum"], "the loss of the quorum")
     kestrel("replace", "--config", kept[0].config, "s4", "s5", "--confirm-off")
-    check_goes_on(kept, lineage, 16)
+    check_goes_on(kept, lineage, 16, new_lineage=True)
 
 
 def test_five_start_with_two_empty_disks(make_feed):
     feed, _, lineage = lose_two_of_five(make_feed)
     feed.kill()
-    check_goes_on(feed.start().servers, lineage, 16)
+    check_goes_on(feed.start().servers, lineage, 16, new_lineage=True)
 
 
 def test_a_double_loss_needs_confirmation_and_starts_a_new_lineage(make_feed):

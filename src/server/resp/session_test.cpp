@@ -182,6 +182,7 @@ TEST(Publishers, WriteOnlyWhatTheyOwn) {
   }
   EXPECT_THAT(feed.heard, ElementsAre(testing::Key("quotes")));
   EXPECT_THAT(say("HELLO 2 AUTH admin two\nDEL US:a\n"), EndsWith(" :1 "));
+  EXPECT_THAT(feed.heard, ElementsAre(testing::Key("admin"), testing::Key("quotes")));
   say(repeated("AUTH guess\n", kMaxFailedLogins));
   EXPECT_TRUE(session.finished());
 }
