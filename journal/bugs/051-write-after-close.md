@@ -24,7 +24,8 @@ when it is parsed fails too: a long pipeline waits for thousands of versions wit
 
 **What is left.** A server cannot tell that a client has given up if the close does not reach it, or if the bytes were
 delayed between the two. And a request that has left a server which is then killed can arrive up to 1 s late. Only
-numbered batches are safe there, as the manual says.
+numbered batches are safe there, as the manual says. A delayed write is byte for byte one that was sent later, so no server
+can mend that part. `test_a_write_that_the_network_held_up_does_not_undo_a_later_one` shows it, as a strict expected failure.
 
 **Cost.** A server that lags by over 1 s refuses writes that it used to delay. The peers' protocol is version 4.
 

@@ -13,6 +13,10 @@ number 1. A marked batch cannot start a series. The table of receipts also keeps
 comes too late, which now takes two connections, is told that it was not applied. Forbidding 0 or 1 as a start would have
 been simpler, but would break programs that follow the manual.
 
+**What is left.** If number 1 comes first on a connection that has sent no 0, it starts the sequence, and 0 can never commit.
+Its publisher is told so. Nothing in that batch says where its sequence began, so only forbidding one of the two starts would
+mend it. `test_a_sequence_from_zero_survives_a_change_of_connection` is a strict expected failure.
+
 **Cost.** The server's state in a checkpoint is format 3. A connection holds up to 128 KiB of hashes.
 
 **Tests.** `Publishing.NumberOneSaysWhetherItsConnectionHasSentAZero`,

@@ -113,6 +113,24 @@ def test_a_running_site_gives_way_to_a_mistaken_restore_and_recovers_its_own_dat
     assert bid_of(read_bid(feed, tmp_path / "terminal")) == "2.00"
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a lone server's lineage is the wall clock"
+)
+def test_an_abandoned_lone_server_does_not_take_the_feed_back_from_a_silent_site(
+    make_feed, second_site, tmp_path
+):
+    old = make_feed()
+    new = second_site(old)
+    kestrel("backup", "--config", old.servers[0].config, tmp_path / "out")
+    old.kill()
+    kestrel("restore", "--config", new.servers[0].config, tmp_path / "out")
+    new.start().redis().hset("K0001", "bid", "2.00")
+    successors = new.servers[0].status()["lineage"]
+    new.kill()
+    if int(old.start().servers[0].status()["lineage"]) > int(successors):
+        pytest.fail(f"terminals follow the old site, whose bid is {old.redis().hget('K0001', 'bid')}")
+
+
 def test_a_rehearsal_under_another_feed_id_disturbs_nobody_on_the_same_air(make_feed, tmp_path):
     feed, rehearsal = make_feed(), make_feed(records=None, start=False)
     live, stand_in, backup = feed.servers[0], rehearsal.servers[0], tmp_path / "backup"

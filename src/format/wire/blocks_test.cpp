@@ -4,6 +4,7 @@
 #include <numeric>
 #include <random>
 
+#include "expected_failure.h"
 #include "format/wire/block_receiver.h"
 #include "format/wire/frames.h"
 
@@ -142,6 +143,12 @@ TEST_F(Blocks, AForgedPacketCostsAtMostOneBlock) {
     ASSERT_GE(hear(air).size(), 3);
     receiver.expire(now += 5s);
   }
+}
+
+TEST_F(Blocks, AForgedPacketCostsNoBlockWhoseOwnPacketsAllCome) {
+  std::vector<Bytes> air = encoder.encode(kLabel, noise(6000), 2);
+  air.insert(air.begin(), forge(air.front(), [&](AirPacket&, Bytes& shard) { shard = noise(shard.size()); }));
+  expect_failure("the block is lost", [&] { EXPECT_EQ(hear(air).size(), 1) << "the block is lost"; });
 }
 
 TEST_F(Blocks, TwoLinesMergePacketByPacket) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/os/scratch_folder.h"
+#include "expected_failure.h"
 #include "server/cluster/own_status.h"
 
 namespace kestrel::cluster {
@@ -49,6 +50,15 @@ TEST(DiskRule, AFailingMemberRunsOnWhileAnybodyIsSilent) {
   const Decision decision = in_the_end({failing(), stopped(), kSilent});
   EXPECT_EQ(decision.action, kWait);
   EXPECT_THAT(decision.reason, HasSubstr("waiting for c to answer"));
+}
+
+// To go on is safe only with proof that the restarted server's disk is no old copy, and no disk has any.
+TEST(DiskRule, TwoOfThreeGoOnWhenOneOfThemHasRestarted) {
+  const MemberStatuses statuses{failing(), holding(1, 2, 3), kSilent};
+  expect_failure("waiting for c to answer", [&] {
+    const Decision decision = in_the_end(statuses);
+    EXPECT_TRUE(decision.action != kWait || in_the_end(statuses, 1).action != kWait) << decision.reason;
+  });
 }
 
 TEST(DiskRule, AFailingMemberStopsOnlyAfterUnbrokenTrouble) {

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "expected_failure.h"
 #include "server/sequencer/simulated_clocks.h"
 
 namespace kestrel::sequencer {
@@ -182,6 +183,25 @@ TEST(FeedClock, AStartWaitsForTheLastClockWhichHasASayUntilTheFeedHasSettled) {
     EXPECT_EQ(feed.run(3s), late < FeedClock::kMostTrial ? -1h : 0h);
     EXPECT_EQ(feed.doubt.empty(), late > FeedClock::kMostTrial);
   }
+}
+
+TEST(FeedClock, AFlatBatteryAtARestartOfAllStopsNoPublishing) {
+  SimulatedClocks feed = right_for(5min);
+  feed.set({0s, 0s, -24h});
+  feed.restart_all(3s);
+  feed.run(5min);
+  expect_failure("the time is in doubt", [&] { EXPECT_EQ(feed.doubt, ""); });
+}
+
+TEST(FeedClock, TheOnlyRightClockIsHeardWhenItJoinsASettledFeed) {
+  SimulatedClocks feed({1h, 1h, 0s});
+  feed.servers[2].up = false;
+  feed.run(200s);
+  feed.restart(2);
+  const Duration error = feed.run(5min);
+  expect_failure("batches commit", [&] {
+    EXPECT_TRUE(error <= 0s || !feed.doubt.empty()) << "batches commit by a clock that is an hour ahead";
+  });
 }
 
 TEST(FeedClock, AStandbyIgnoresEntriesThatArriveLate) {

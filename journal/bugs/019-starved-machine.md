@@ -1,0 +1,13 @@
+# A starved machine answers almost nothing
+
+**Open, and never traced.** It comes from [old fault runs](../fault-runs.md#slow-though-right), with the servers and the terminals on one machine.
+
+**How it showed.** With 120 to 150 runnable threads, a run had about 300 takeovers, and most reads of whole records never
+ended. One run gave one answer in 240 s on ten terminals, while the air carried about 40% of its rate. Under a load of about
+110 on six cores, [the audit](../audit-0.3.0.md) found updates readable up to 2.5 s past the 10 s, though its own link was late too.
+
+**What is known.** Timeouts have since been made to stretch on a machine that keeps stalling (2f08093). Those runs were not
+repeated for 0.4.0, so how much is left is not known.
+
+**No expected failure.** The cause is unknown, so there is nothing to script. A test that starved the machine would depend
+on the scheduler, and would starve the tests beside it.

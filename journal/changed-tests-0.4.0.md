@@ -1,0 +1,62 @@
+# The tests that changed for 0.4.0
+
+A model that wrote none of the changes read every line that the existing tests and checkers lost after e6cc970, and every
+change to the manual. The verdicts are model-made, and by reading unless a run is named. This covers the commits up to 1790369.
+
+    git diff e6cc970 HEAD --diff-filter=MD -- '*_test.cpp' tests lab/simulate lab/bench/check
+    git diff e6cc970 HEAD -- docs README.md
+
+## Looser, and tightened
+
+| Check | What it had lost | Now |
+|---|---|---|
+| The audit's "P1 on air" | After a restart of all, it judged nothing until the steady terminal's first answer, however late, nor the last 0.25 s before the stop. | Those batches are due 10 s and two real cycles after the air is back. **That is still looser than 0.3.0's 10 s**, because the product is slower there. The old demand is [a strict expected failure](bugs/reload-after-a-restart-of-all.md). |
+| `check_goes_on` in `test_membership.py` | "The same lineage" had become "no lower", which let a single restart or a join drop every cache. | It must stay when a quorum ran on, and rise otherwise. The four tests pass. |
+| `Publishers.WriteOnlyWhatTheyOwn` | The check of who was heard had moved before the last write. | It is also made after it. |
+
+In one audit of 75 s with an early restart of all, the old 10 s applied to only 356 of 1,279 batches. The terminal answered
+54 s after the air was back, and the run ended before the new deadline. So a short audit says little about P1 after such a
+restart. A unit test holds the new rule to both sides of its limit.
+
+## Looser, with need
+
+| Check | Why it stands |
+|---|---|
+| The audit's "Silent publishers" excuses one deadline from the start of a stop of all. | The manual already said that the time runs from the last version before. The excuse ends sooner than a lone server's. |
+| The audit accepts a higher lineage after a start without a quorum. | That is the new design. Any other new lineage is still a breach. |
+| Four files of end-to-end tests keep their feeds in memory. | They need no takeover, which a shared disk cannot promise. So the audit in the tests no longer meets a real disk's syncs. The other files still do. |
+| A slow disk's handover takes its version from the successor's log. | The bound of 100 is the same, without the test's own delay. |
+| The trial starts its clock once the servers are ready. | It no longer demands a start within 5 s, which was never its subject. |
+| Rolls in `test_importing`, `test_key_ledger` and `test_unfinished_loads` give `--take-over`, or the feed's own columns. | The results are checked as before, and the new refusals have tests. Users must change such commands too, as the changelog says. |
+| Restores and recoveries give `--publishers`. | They name the revoked publisher too wherever a disk or a backup knows better, so the check is as hard. |
+
+## As strict, or stricter
+
+| Checks | Change |
+|---|---|
+| Lineages in `test_releases`, `test_procedures`, `test_backup_and_keys`, `test_etcd_versions` and `try_upgrade` | "Unchanged" became "higher", or the servers' own. The checks of data and receipts are kept. |
+| Formats in `entry_test`, `etcd_log_test`, `loads_test` and the refusal of earlier releases' calls | They follow the new formats. |
+| `RetryTable.StaysWithinItsBounds...` | It follows "oldest first". The text that it dropped is checked in `WithoutItsReceiptANumberIsCalledCommittedOnlyIfItWas`. |
+| The simulation's `check_shape`, and `NeverTakesAnAddedFieldFromTheSlotsNextRecord` | Fields are still compared exactly, now with those of the answer's version. The added field is asked for by name. |
+| The simulation's silence, memory, given-up reports and 10 s | Stricter |
+| `hostile_input_test` | The same batches, with a credential, since they would otherwise all be refused |
+| `Monitor.PassesOnNoRows...`, `Repair.AClearSky...`, `RepairPlan.NeverStops...`, and [the tests that were put back](weakened-checks.md) | Stricter than in 0.3.0 |
+| `test_takeover` | It could pass with nothing judged, and now needs three judged turns. |
+| `test_server_restarts`, and the bench's `CountsALostReport...` | The same bounds, with a count of versions for a sleep, and valid filler |
+| `lineage_test.cpp` | Its three tests moved to `new_lineage_test.cpp`. |
+| Planted bugs | The same faults in moved code. "An old report ends a silence" has another test, since a second defence now covers the first one's input. They were not run for this reading. |
+
+## What the manual no longer promises
+
+| Change | Do users lose anything? | Stated in |
+|---|---|---|
+| A restart of all, growing to five and `replace --confirm-off` no longer keep the lineage. | **Yes.** Every terminal reloads, and cannot read acknowledged updates meanwhile. | Promises and operations. The wait was missing, and was added. |
+| A server that missed 1 s of versions refuses the writes that waited. | Yes: retries, where there was a delay | Publishing |
+| A batch is limited in whole records, and in the log's time. | Yes: some batches must be split. | Publishing's limits |
+| A new publisher or wider rights need a majority, and a feed that had a publisher stays closed. | A step for the operator | Publishing |
+| `restore` and `recover` always need `--publishers` on a feed with credentials. | A step for the operator | Operations |
+| More files and rolls are refused. | Yes: scripts may need an option. | Publishing, and the changelog's upgrade steps |
+| A read may name 1,024 fields, and its answer is bounded. A slow transaction gets `contended`. A pin by time may miss a schema. | Only requests that exhausted memory, spun or had the wrong fields | The APIs |
+| A terminal that restarts after an ignored step of its clock may be stale until that is set. | Yes: time, in place of a hidden delay | Terminals |
+| P2 also excepts two starts at which a clock that was put back reads the same. | No. It was so before, and unsaid. | Promises |
+| An HTTP reader under about 30 kB a second may be cut off. A stop may take 10 s to answer its batches. | No. Both were worse. | The APIs, and operations |

@@ -1,0 +1,82 @@
+"""Faults that are still open, as strict expected failures. Each has a file in journal/bugs."""
+
+import contextlib
+import random
+import socket
+import time
+import tomllib
+
+import pytest
+import redis
+
+from harness import DEADLINE_S, SCHEMA
+from server_rig import edit_settings, send_batch
+from terminal_daemon import Daemon
+
+
+def known_fault(reason):
+    """Only `pytest.fail` counts as the fault, so a test whose setting up breaks does not pass."""
+    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
+
+
+@known_fault("a server cannot tell how long a plain write was on its way")
+def test_a_write_that_the_network_held_up_does_not_undo_a_later_one(make_feed):
+    server = make_feed().servers[0]
+    with socket.create_connection((server.host, server.port), DEADLINE_S) as abandoned:
+        abandoned.sendall(b"HSET K0001 bid 2.00")  # Its last packet is delayed, and the publisher gives up.
+        server.redis().hset("K0001", "bid", "3.00")
+        abandoned.sendall(b"\r\n")
+        abandoned.shutdown(socket.SHUT_WR)
+        abandoned.recv(100)
+    if (bid := server.redis().hget("K0001", "bid")) != "3.00":
+        pytest.fail(f"the bid went back to {bid}")
+
+
+@known_fault("number 1 is taken for the start of a sequence whose 0 went by another connection")
+def test_a_sequence_from_zero_survives_a_change_of_connection(make_feed):
+    server = make_feed().servers[0]
+    with contextlib.suppress(redis.ResponseError):
+        send_batch(server.redis(), "run", 1, "SECOND", 1)
+    with contextlib.suppress(redis.ResponseError):
+        send_batch(server.redis(), "run", 0, "FIRST", 1)
+    send_batch(server.redis(), "run", 1, "SECOND", 1)
+    if not server.redis().exists("FIRST"):
+        pytest.fail("batch 1 committed, and batch 0 never can")
+
+
+@known_fault("a PING is a sign of life, whatever has become of the publisher's source")
+def test_a_stuck_publisher_that_still_pings_is_named(make_feed):
+    feed = make_feed("--publisher", "quotes", start=False)
+    server = feed.servers[0]
+    edit_settings(server, '^name = "quotes"', 'name = "quotes"\nsilence_deadline_ms = 2000')
+    (publisher,) = tomllib.loads(server.config.read_text())["publishers"]
+    client = feed.start().redis(username="quotes", password=publisher["credential"])
+    client.hset("K0001", "bid", "2.00")
+    # On this link, 35 versions take 3.5 s or more.
+    end, named = server.status()["version"] + 35, []
+    while (status := server.status())["version"] < end or len(named) < 10:
+        client.ping()
+        named.append(status["silent_publishers"])
+        time.sleep(0.05)
+    if named[-10:] != [["quotes"]] * 10:
+        pytest.fail("its price is past the deadline, and it is not named")
+
+
+@known_fault("a restart of all servers begins a lineage, so terminals drop their caches")
+def test_a_warm_terminal_reads_an_update_within_ten_seconds_of_a_restart_of_all_servers(make_feed, tmp_path):
+    dice, keys = random.Random(1), [f"K{number}" for number in range(4000)]
+    schema = SCHEMA | {"fields": [*SCHEMA["fields"], {"name": "note", "type": "text", "width": 256}]}
+    records = "symbol,bid,note\n" + "".join(f"{key},1.00,x{dice.randbytes(120).hex()}\n" for key in keys)
+    feed = make_feed(servers=3, schema=schema, records=records, rate=4_000_000)
+    with Daemon(feed, tmp_path / "state") as daemon:
+        assert daemon.call("/v1/read", {"keys": keys, "timeout_ms": 100_000})[0] == 200
+        feed.kill()
+        for server in feed.servers:  # The notes now take over 40 s to air.
+            edit_settings(server, r"^rate_bits_per_s = .*", "rate_bits_per_s = 100_000")
+        feed.start().redis().hset("K0", "bid", "2.00")
+        end = time.monotonic() + 10
+        while (left := end - time.monotonic()) > 0:
+            status, answer = daemon.call("/v1/read", {"keys": keys, "timeout_ms": int(left * 1000) + 1})
+            if status == 200 and answer["records"][0]["values"]["bid"] == "2.00":
+                return
+        pytest.fail(f"no answer with the update in 10 s: {str(answer)[:200]}")
