@@ -37,7 +37,7 @@ enum class Cause : std::uint8_t {
 /// Why a snapshot can no longer be read.
 enum class AbortCause : std::uint8_t {
   kOther,          ///< The program threw it.
-  kTooOld,         ///< No answer may be older than two cycles.
+  kTooOld,         ///< Older than 1.6 announced cycles, but at least 10 s and at most 160 s.
   kNoOldVersions,  ///< It needed old versions that have left the air, or that did not air in time.
   kTimeMissed,  ///< The terminal lacks the version of the time that was named, or has returned a later one.
   kNewLineage,
@@ -128,7 +128,7 @@ class Aborted : public TerminalError {
   AbortCause cause_;
 };
 
-/// Asking again will not help: an unknown field, more than the cache can hold, or bad settings.
+/// Waiting will not help: an unknown field, more than the cache can hold, or bad settings.
 class Refused : public TerminalError {
  public:
   using TerminalError::TerminalError;

@@ -39,7 +39,7 @@ class Transaction {
   virtual const Answer& read(const Request& request) = 0;
 };
 
-/// All the keys of a prefix at one version, in pieces of a few megabytes. For one thread at a time.
+/// All the keys of a prefix at one version, in pieces of about 1.5 MB. For one thread at a time.
 class Scan {
  public:
   struct Inner;
@@ -53,8 +53,8 @@ class Scan {
   std::shared_ptr<Inner> inner_;
 };
 
-/// A pinned snapshot: any number of reads at one version, for up to two cycles. Copies share the pin, which
-/// the last of them releases. It may be used from many threads.
+/// A pinned snapshot: any number of reads at one version, until that is too old (see AbortCause). Copies
+/// share the pin, which the last of them releases. It may be used from many threads.
 class Snapshot {
  public:
   struct Inner;

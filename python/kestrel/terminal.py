@@ -137,7 +137,7 @@ class _Reader:
         cancel: Optional[Canceller] = None,
         on_progress: OnProgress = None,
     ) -> Iterator[Answer]:
-        """Gives all those keys at one version, in pieces of a few megabytes. The timeout is for each piece.
+        """Gives all those keys at one version, in pieces of about 1.5 MB. The timeout is for each piece.
 
         A terminal pins a snapshot for this, so it too may raise Aborted.
         """
@@ -146,9 +146,10 @@ class _Reader:
 
 
 class Snapshot(_Reader):
-    """Any number of reads at one version, for up to two cycles. The pin is released with the last reference.
+    """Any number of reads at one version, until it is too old. The pin is released with the last reference.
 
-    A read raises Aborted once the version is too old, or if old versions that it needs will not air.
+    A read raises Aborted once the version is older than 1.6 announced cycles (at least 10 s and at most
+    160 s), or if old versions that it needs will not air.
     """
 
     def __init__(self, native: _native.Snapshot, default_timeout: float = DEFAULT_TIMEOUT) -> None:
