@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -41,6 +42,8 @@ def test_the_others_go_on_from_the_best_log_on_a_full_disk(make_feed, small_disk
     with open(f"{outside}/filler", "wb") as filler:
         os.posix_fallocate(filler.fileno(), 0, free.f_bavail * free.f_frsize)
 
+    promise = Path(outside) / "log" / "promise"
+    promised_before = promise.read_bytes()
     full.start(*enter)
     for server in others:
         server.start()
@@ -48,6 +51,7 @@ def test_the_others_go_on_from_the_best_log_on_a_full_disk(make_feed, small_disk
     later.advance()
     later.stop()
     writer.check(others[1])
+    assert promise.read_bytes() != promised_before, "a promise that is not on disk lets an old log win"
     wait_until(lambda: "free some space" in str(full.status()), "the full disk to be named")
     os.unlink(f"{outside}/filler")
     feed.wait_until_healthy()

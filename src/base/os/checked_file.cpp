@@ -1,5 +1,6 @@
 #include "base/os/checked_file.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <isa-l/crc64.h>
 
@@ -16,16 +17,26 @@ std::uint64_t extend(std::uint64_t checksum, std::uint32_t length, ByteView piec
   return crc64_ecma_refl(checksum, piece.data(), piece.size());
 }
 
+Bytes heading_of(FileFormat format) {
+  Bytes heading;
+  Writer out(heading);
+  out.fixed(format.version);
+  out.raw(as_bytes(format.name));
+  return heading;
+}
+
+void write_prefix(Writer& out, std::uint64_t& checksum, std::uint32_t length, ByteView piece) {
+  checksum = extend(checksum, length, piece);
+  out.fixed(length);
+  out.fixed(checksum);
+}
+
 }  // namespace
 
 CheckedFileWriter::CheckedFileWriter(std::filesystem::path path, FileFormat format, mode_t mode)
     : file_(std::move(path), mode) {
   Writer(buffer_).raw(as_bytes(kMagic));
-  Bytes heading;
-  Writer out(heading);
-  out.fixed(format.version);
-  out.raw(as_bytes(format.name));
-  write(heading);
+  write(heading_of(format));
 }
 
 void CheckedFileWriter::write(ByteView piece) {
@@ -40,10 +51,8 @@ void CheckedFileWriter::commit() {
 }
 
 void CheckedFileWriter::append(std::uint32_t length, ByteView piece) {
-  checksum_ = extend(checksum_, length, piece);
   Writer out(buffer_);
-  out.fixed(length);
-  out.fixed(checksum_);
+  write_prefix(out, checksum_, length, piece);
   if (buffer_.size() + piece.size() < kBufferBytes) {
     out.raw(piece);
     return;
@@ -94,6 +103,23 @@ void write_checked_file(const std::filesystem::path& path, FileFormat format, By
   CheckedFileWriter file(path, format, mode);
   file.write(bytes);
   file.commit();
+}
+
+void overwrite_checked_file(const std::filesystem::path& path, FileFormat format, ByteView bytes) {
+  Bytes whole;
+  Writer out(whole);
+  out.raw(as_bytes(kMagic));
+  std::uint64_t checksum = 0;
+  const Bytes heading = heading_of(format);
+  for (const ByteView piece : {ByteView(heading), bytes}) {
+    write_prefix(out, checksum, static_cast<std::uint32_t>(piece.size()), piece);
+    out.raw(piece);
+  }
+  write_prefix(out, checksum, kEndMark, {});
+  const std::string failure = "cannot write " + path.string();
+  const Descriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC), failure);
+  if (::write(file.get(), whole.data(), whole.size()) != std::ssize(whole) || fsync(file.get()) != 0)
+    throw_errno(failure);
 }
 
 Bytes read_checked_file(const std::filesystem::path& path, FileFormat format) {

@@ -57,6 +57,9 @@ class CheckedFileReader {
 /// For files of one piece.
 void write_checked_file(const std::filesystem::path& path, FileFormat format, ByteView bytes,
                         mode_t mode = kPublicFile);
+/// The same in place, which needs no free space. The file must exist, be no longer than this makes it, and
+/// fit one sector, so that a crash leaves it whole.
+void overwrite_checked_file(const std::filesystem::path& path, FileFormat format, ByteView bytes);
 Bytes read_checked_file(const std::filesystem::path& path, FileFormat format);
 
 }  // namespace kestrel::os

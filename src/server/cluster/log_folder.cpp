@@ -17,6 +17,8 @@ namespace fs = std::filesystem;
 
 constexpr os::FileFormat kPermitFormat{"log permit", 1};
 constexpr os::FileFormat kPromiseFormat{"log promise", 1};
+/// Two of the longest varints, so that no promise is shorter than the one that it overwrites.
+constexpr std::size_t kPromiseBytes = 20;
 constexpr std::string_view kPermitName = "permit";
 constexpr std::string_view kPromiseName = "promise";
 constexpr std::string_view kMemberPrefix = "etcd-";
@@ -25,12 +27,12 @@ constexpr Duration kLockPatience = std::chrono::seconds(3);
 
 using NumberPair = std::pair<std::uint64_t, std::uint64_t>;
 
-void write_pair(const fs::path& file, os::FileFormat format, NumberPair numbers) {
+Bytes bytes_of(NumberPair numbers) {
   Bytes bytes;
   Writer out(bytes);
   out.varint(numbers.first);
   out.varint(numbers.second);
-  os::write_checked_file(file, format, bytes);
+  return bytes;
 }
 
 /// A damaged file counts as a lost one, which the rule for disks allows for.
@@ -90,7 +92,7 @@ bool keep_better(std::optional<StoredLog>& best, std::optional<StoredLog> other)
 
 void permit_new_log(const fs::path& log_folder, Lineage lineage, Version version) {
   os::make_folder(log_folder);
-  write_pair(log_folder / kPermitName, kPermitFormat, {lineage, version});
+  os::write_checked_file(log_folder / kPermitName, kPermitFormat, bytes_of({lineage, version}));
 }
 
 Lineage permitted_lineage(const fs::path& log_folder) {
@@ -120,7 +122,14 @@ Promise LogFolder::read_promise() const {
 }
 
 void LogFolder::write_promise(const Promise& promise) {
-  write_pair(path_ / kPromiseName, kPromiseFormat, {promise.generation, promise.founding});
+  Bytes bytes = bytes_of({promise.generation, promise.founding});
+  bytes.resize(kPromiseBytes);
+  try {
+    os::write_checked_file(path_ / kPromiseName, kPromiseFormat, bytes);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::no_space_on_device) throw;
+    os::overwrite_checked_file(path_ / kPromiseName, kPromiseFormat, bytes);
+  }
 }
 
 std::optional<StoredLog> LogFolder::best_log(Accept accept) const {

@@ -64,7 +64,8 @@ bool OwnStatus::promise(std::uint64_t stop, const Promise& promise) {
   try {
     store(made);
   } catch (const std::system_error& error) {
-    // A crash now loses the promise, as an emptied disk would. Every server that votes has it in its log.
+    // Only a disk that counts as a missing log may forget a promise.
+    if (status_.position) throw;
     spdlog::warn("log: keeping a promise in memory only: {}", error.what());
     status_.promise = made;
   }
@@ -92,7 +93,8 @@ bool OwnStatus::hangs(Instant now) const {
 
 void OwnStatus::prepare_to_vote() {
   const std::scoped_lock lock(mutex_);
-  if (status_.promise.founding != 0) store({status_.promise.generation, 0});
+  // Even if that changes nothing, since a disk that is full later can only overwrite the file.
+  store({status_.promise.generation, 0});
 }
 
 void OwnStatus::voting(std::shared_ptr<etcd_log::EtcdClient> member, Lineage lineage,

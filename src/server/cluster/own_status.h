@@ -25,8 +25,8 @@ class OwnStatus {
   /// Reads the disk again. Gives nothing unless it is surveyed.
   [[nodiscard]] std::optional<StoredLog> surveyed_log() const;
   void note_room(std::uint64_t bytes);
-  /// Agrees, on disk unless that is full, if it has been stopped ever since it reported `stop` and the number
-  /// is new.
+  /// Agrees if it has been stopped ever since it reported `stop` and the number is new. Throws if it has a
+  /// log and cannot keep that on disk.
   bool promise(std::uint64_t stop, const Promise& promise);
   /// Refuses if another seeder has obtained a later promise.
   bool begin_seeding(Generation generation);
