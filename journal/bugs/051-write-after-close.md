@@ -15,12 +15,18 @@ socket, behind a read, in the forwarder, or on its way to the broadcaster.
 |---|---|
 | In the forwarder, behind a write whose outcome is unknown | It is refused at once, and is not offered to a later epoch. |
 | In the forwarder, after its connection has ended | It is held for 300 ms, not 4 s. A client that only closes its sending half still gets its replies. |
+| Behind a read, after its connection has ended | It is refused once the connection has had no reply for 300 ms. One that is wholly closed resets at its first reply. |
+| At the broadcaster, on a feed without credentials | The origin says that the connection has ended, and no other batch passes its batches. |
 | Anywhere in a server that then replays over 1 s of versions | It is refused, as is input that had piled up in the socket, or that the kernel dates before the replay. |
 | On its way to the broadcaster | A request names the last version that its origin had applied. The broadcaster refuses one that is over 1 s of versions old, plus 1 s for each 5 MB. |
 
 **Options that were dropped.** A deadline by the clock would refuse writes at every slow takeover, and would rest on
 clocks. Versions are the better measure, since another write can be acknowledged only in a version. Stamping each batch
 when it is parsed fails too: a long pipeline waits for thousands of versions with no fault.
+
+**On the way.** A model tester broke the first fix in two places, which are the third and fourth rows. The tester also
+found that a publisher that never lets its socket run empty was refused for ever after one lapse, so that now ends after
+16 MiB. An end-to-end test of the fourth row passed without the fix, and became a unit test.
 
 **What is left.** A server cannot tell that a client has given up if the close does not reach it, or if the bytes were
 delayed between the two. And a request that has left a server which is then killed can arrive up to 1 s late. Only
@@ -31,4 +37,5 @@ can mend that part. `test_a_write_that_the_network_held_up_does_not_undo_a_later
 
 **Tests.** In `inflight_batches_test.cpp`: `NothingMoreOfAStreamIsOfferedAfterAnUnknownOutcome` and the four after it. In
 `session_test.cpp`: `WritesThatWaitedWhileTheServerWasOutOfTouchAreRefused` and `AConnectionThatEndsHurriesItsWrites`.
-`SequencerTest.ARequestThatWasHeldUpOnItsWayIsRefused`.
+`SequencerTest.ARequestThatWasHeldUpOnItsWayIsRefused`. `test_closed_connections.py`,
+`TheBroadcasterLetsNoNewConnectionPassOneThatHasEnded` and `APublisherThatNeverPausesIsBelievedAgainAfterWhatCouldHavePiledUp`.

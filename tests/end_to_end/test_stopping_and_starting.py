@@ -5,6 +5,8 @@ import socket
 import time
 import tomllib
 
+import pytest
+
 from harness import DEADLINE_S, kestrel, wait_until
 from server_rig import Uplink, edit_settings, standbys
 from test_server_machine_faults import with_wall_clock
@@ -38,7 +40,8 @@ def test_a_start_with_a_clock_centuries_ahead_leaves_a_log_that_opens(make_feed,
     assert feed.start().redis().hget("K0001", "volume") == "7"
 
 
-def test_a_restarted_server_gives_a_quiet_publisher_no_new_deadline(make_feed):
+@pytest.mark.parametrize("all_restart", [False, True])
+def test_a_restarted_server_gives_a_quiet_publisher_no_new_deadline(make_feed, all_restart):
     feed, deadline_s = make_feed("--publisher", "desk", servers=3, start=False), 12
     for server in feed.servers:
         edit_settings(server, '^name = "desk"', f'name = "desk"\nsilence_deadline_ms = {deadline_s * 1000}')
@@ -48,6 +51,8 @@ def test_a_restarted_server_gives_a_quiet_publisher_no_new_deadline(make_feed):
     written = time.monotonic()
     time.sleep(deadline_s / 2)
     assert server.stop() == 0
+    if all_restart:
+        feed.kill()
     feed.start()
     wait_until(lambda: kestrel("handover", server.config, "--to", server.name, check=False).returncode == 0)
 

@@ -116,8 +116,8 @@ std::optional<sequencer::Entry> LeaderSession::finish(Instant now) {
   state_machine.loads().stamp(entry.loads, entry.commit);
   entry.commit.schema_version = entry.schema ? entry.schema->version : state_machine.store().schema().version;
   if (state_machine.time() != FeedTime{})
-    node_.publishers.last_version_at(now -
-                                     std::max(entry.commit.time - state_machine.time(), Duration::zero()));
+    node_.publishers.last_version_at(
+        now - std::max(entry.commit.time - state_machine.time(), Duration::zero()), state_machine.time());
   name_silent_publishers(entry, now);
   entry.signs_of_life = node_.publishers.news(now);
   if (entry.commit.version % kVersionsForReminder == 0 || !entry.successor.empty())

@@ -288,6 +288,8 @@ void ServerCore::handle(const sequencer::LogInbox::Delivered& delivered, Instant
       time && entry.commit.set_back == clock_.set_back()) {
     node_.publishers.take(entry.signs_of_life,
                           delivered.arrival - std::max(*time - entry.commit.reading(), Duration::zero()));
+  } else {
+    node_.publishers.take(entry.signs_of_life, entry.commit.time);
   }
   apply({.entry = std::move(entry), .bytes = delivered.entry.size(), .stage_began = now}, delivered.arrival);
 }

@@ -57,6 +57,7 @@ void BatchForwarder::submit(std::uint64_t stream, Batch batch, InflightBatches::
 void BatchForwarder::hurry(std::uint64_t stream) {
   const std::scoped_lock lock(mutex_);
   inflight_.hurry(stream);
+  request_wakeup_.notify();
 }
 
 void BatchForwarder::applied(sequencer::Entry entry, Instant now) {

@@ -25,14 +25,17 @@ void InflightBatches::submit(std::uint64_t stream, Batch batch, Done done, Insta
   }
   weight_ += weight;
   ++streams_[stream].open;
+  streams_[stream].last = last_ticket_ + 1;
   sequencer::Submission submission{origin_, ++last_ticket_, stream, std::make_shared<Batch>(std::move(batch)),
                                    weight};
   open_.emplace_hint(open_.end(), last_ticket_, Open{std::move(submission), std::move(done), now});
 }
 
 void InflightBatches::hurry(std::uint64_t stream) {
-  if (const auto found = streams_.find(stream); found != streams_.end())
-    found->second.hold_limit = sequencer::kEndedHoldLimit;
+  const auto found = streams_.find(stream);
+  if (found == streams_.end() || found->second.hold_limit == sequencer::kEndedHoldLimit) return;
+  found->second.hold_limit = sequencer::kEndedHoldLimit;
+  newly_ended_.insert(stream);
 }
 
 std::optional<sequencer::ForwardRequest> InflightBatches::take_request(Instant now) {
@@ -45,13 +48,17 @@ std::optional<sequencer::ForwardRequest> InflightBatches::take_request(Instant n
     request.accepted = reading_ + (next->second.accepted - *last_entry_);
     offered_ = next->first;
   }
-  if (request.submissions.empty()) return std::nullopt;
+  std::erase_if(newly_ended_, [&](std::uint64_t stream) {
+    request.ended.emplace_back(origin_, stream);
+    return streams_.at(stream).last <= offered_;
+  });
+  if (request.submissions.empty() && request.ended.empty()) return std::nullopt;
   return request;
 }
 
 bool InflightBatches::awaits(const sequencer::ForwardRequest& request) const {
   return request.epoch == epoch_ && last_entry_ && !open_.empty() &&
-         open_.begin()->first <= request.submissions.back().ticket;
+         (request.submissions.empty() || open_.begin()->first <= request.submissions.back().ticket);
 }
 
 void InflightBatches::applied(const sequencer::Entry& entry, Instant now, Replies& replies) {
@@ -169,7 +176,10 @@ InflightBatches::Done InflightBatches::close(OpenBatches::iterator open) {
   Done done = std::move(open->second.done);
   weight_ -= open->second.submission.weight;
   const auto stream = streams_.find(open->second.submission.stream);
-  if (--stream->second.open == 0) streams_.erase(stream);
+  if (--stream->second.open == 0) {
+    newly_ended_.erase(stream->first);
+    streams_.erase(stream);
+  }
   open_.erase(open);
   KESTREL_ASSERT(open_.empty() == (weight_ == 0));
   return done;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "server/ingest/replay_meter.h"
 #include "server/sequencer/entry.h"
@@ -66,6 +67,7 @@ class InflightBatches {
   struct Stream {
     std::size_t open = 0;
     Duration hold_limit = sequencer::kHoldLimit;
+    sequencer::Ticket last = 0;
     bool broken = false;
   };
   using OpenBatches = std::map<sequencer::Ticket, Open>;
@@ -93,6 +95,7 @@ class InflightBatches {
   ReplayMeter replay_;
   std::map<std::uint64_t, Stream> streams_;
   OpenBatches open_;
+  std::set<std::uint64_t> newly_ended_;  ///< Streams of whose end the broadcaster has yet to be told.
   std::multimap<Version, Unheard> unheard_;
 };
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "server/ingest/publisher_watch.h"
+#include "server/sequencer/admission_queue.h"
 #include "server/sequencer/timing.h"
 
 namespace kestrel::ingest {
@@ -63,6 +64,26 @@ class InflightBatchesTest : public testing::Test {
   FeedTime stamp{1h};
   Version version = 0;
 };
+
+TEST_F(InflightBatchesTest, TheBroadcasterLetsNoNewConnectionPassOneThatHasEnded) {
+  sequencer::AdmissionQueue queue;
+  const auto forward = [&] {
+    const Bytes bytes = sequencer::encode_forward_request(inflight.take_request(now).value());
+    queue.add(sequencer::decode_forward_request(bytes), now);
+  };
+  apply(1);
+  for (int count = 0; count < 3; ++count) submit(1);
+  forward();
+  inflight.hurry(1);
+  forward();
+  submit(2);
+  forward();
+  std::vector<sequencer::Ticket> order;
+  for (const sequencer::Waiting& batch : queue.take(SIZE_MAX, [](const auto&) { return true; }))
+    order.push_back(batch.submission.ticket);
+  EXPECT_THAT(order, ElementsAre(1, 2, 3, 4));
+  EXPECT_FALSE(inflight.take_request(now));
+}
 
 TEST_F(InflightBatchesTest, ABatchThatTwoBroadcastersFailedWithIsNotOfferedToAThird) {
   apply(1);

@@ -69,8 +69,21 @@ void PublisherWatch::take(const std::map<std::string, Duration>& ages, Instant m
   }
 }
 
-void PublisherWatch::last_version_at(Instant when) {
+void PublisherWatch::take(const std::map<std::string, Duration>& ages, FeedTime stamp) {
   const std::scoped_lock lock(mutex_);
+  for (const auto& [name, ago] : ages) {
+    if (const auto found = watched_.find(name); found != watched_.end())
+      found->second.replayed = std::max(found->second.replayed, std::optional(stamp - ago));
+  }
+}
+
+void PublisherWatch::last_version_at(Instant when, FeedTime stamp) {
+  const std::scoped_lock lock(mutex_);
+  for (auto& [name, watched] : watched_) {
+    if (const std::optional<FeedTime> replayed = std::exchange(watched.replayed, std::nullopt))
+      watched.heard =
+          std::max(watched.heard, std::optional(when - std::max(stamp - *replayed, Duration::zero())));
+  }
   unheard_since_ = std::min(unheard_since_, when);
 }
 

@@ -35,9 +35,12 @@ class PublisherWatch {
   /// Takes in the same from a log entry, which was made at `made`.
   void take(const std::map<std::string, Duration>& ages, Instant made);
 
-  /// Notes when the latest version was made. If that was before this server started, a publisher that nobody
-  /// has heard since has been silent from then.
-  void last_version_at(Instant when);
+  /// The same from an entry that is replayed before this server knows the feed's time.
+  void take(const std::map<std::string, Duration>& ages, FeedTime stamp);
+
+  /// Notes when the latest version was made, which dates the entries that were replayed. If that was before
+  /// this server started, a publisher that nobody has heard has been silent from then.
+  void last_version_at(Instant when, FeedTime stamp = {});
 
   /// By publisher, since this server started. A feed without credentials has none.
   [[nodiscard]] std::map<std::string, std::uint64_t> writes() const;
@@ -63,8 +66,9 @@ class PublisherWatch {
     Duration deadline{};
     std::optional<Instant> heard;  ///< By any server.
     std::optional<Instant> heard_here;
-    std::optional<Instant> logged;  ///< What `heard` was at the last call of news().
-    std::optional<Instant> added;   ///< If not at the start.
+    std::optional<FeedTime> replayed;  ///< Until it can be dated.
+    std::optional<Instant> logged;     ///< What `heard` was at the last call of news().
+    std::optional<Instant> added;      ///< If not at the start.
     std::vector<std::string> key_prefixes;
     std::vector<std::string> fields;
   };

@@ -1,6 +1,7 @@
 #include "server/resp/connection.h"
 
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/ssl/stream.hpp>
@@ -18,6 +19,7 @@ using Error = boost::system::error_code;
 using Clock = std::chrono::steady_clock;
 
 constexpr std::size_t kReadBytes = 32 * std::size_t{1024};
+constexpr Duration kLongestWaitAfterClose = std::chrono::milliseconds(300);
 constexpr Duration kWatchInterval = std::chrono::milliseconds(500);
 
 /// It lives as long as one of its operations is pending, and the watch timer always is until it closes.
@@ -61,6 +63,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void pump() {
     if (!socket_.is_open()) return;
+    if (may_have_given_up()) session_->give_up_writes();
     session_->advance(sending_.size());
     if (sending_.empty()) {
       sending_ = session_->take_output();
@@ -68,6 +71,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
     }
     if (session_->finished()) return finish();
     if (session_->wants_input()) read();
+  }
+
+  /// A publisher that only closed its sending half keeps getting replies, and one that has gone resets the
+  /// connection at the first. So only a wait with no reply leaves doubt.
+  bool may_have_given_up() {
+    if (!sending_.empty() || Clock::now() - last_progress_ <= kLongestWaitAfterClose) return false;
+    pollfd watched{.fd = socket_.native_handle(), .events = POLLRDHUP};
+    return poll(&watched, 1, 0) > 0;
   }
 
   /// Closing with input unread would reset the connection and could destroy the last replies. So it says that

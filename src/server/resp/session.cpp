@@ -14,6 +14,9 @@ using Role = CommandSpec::Role;
 constexpr std::string_view kOk = "+OK\r\n";
 constexpr std::string_view kQueued = "+QUEUED\r\n";
 constexpr std::string_view kNoMemory = "publishers' requests fill the memory set aside for them";
+constexpr std::string_view kClosedMeanwhile = "the connection was closed while the write waited";
+/// More than the sockets at both ends hold. A publisher that never pauses is believed again after this.
+constexpr std::size_t kMostPiledUpBytes = std::size_t{16} << 20U;
 
 Pipeline::Survey survey_for(Verb verb, Words words, const ListenerState& shared,
                             const PublisherAccount& account) {
@@ -49,7 +52,9 @@ Session::~Session() { charge(0, 0); }
 void Session::receive(std::string_view bytes, Arrival arrival) {
   review_lapses();
   arrival_ = arrival;
-  if (arrival.last < shared_.feed.last_lapse()) outdated_ = true;
+  if (outdated_ == 0) outdated_.reset();
+  if (outdated_) *outdated_ -= std::min(*outdated_, bytes.size());
+  if (arrival.last < shared_.feed.last_lapse()) outdated_ = kMostPiledUpBytes;
   catch_up_.forget();
   parser_.append(bytes);
   starved_ = false;
@@ -70,7 +75,7 @@ void Session::advance(std::size_t unsent) {
     }
     pipeline_.advance(0);
   }
-  if (starved_ && !arrival_.more_waits) outdated_ = false;
+  if (starved_ && !arrival_.more_waits) outdated_.reset();
   if (ended_ || pipeline_.broken()) pipeline_.hurry();
   const std::size_t waiting = pipeline_.waiting_bytes();
   const std::size_t queued = transaction_ ? transaction_->work.bytes : 0;
@@ -84,9 +89,17 @@ std::size_t Session::room() const {
 void Session::review_lapses() {
   const std::uint64_t lapses = shared_.feed.lapses();
   if (std::exchange(lapses_, lapses) == lapses) return;
-  pipeline_.review_unsent([](Work& work) { throw CodedError(temporary_refusal(work.effect, kOutOfTouch)); });
-  if (transaction_) transaction_->postponed = kOutOfTouch;
-  outdated_ = !starved_ || arrival_.more_waits;
+  refuse_unsent(kOutOfTouch);
+  if (!starved_ || arrival_.more_waits) outdated_ = kMostPiledUpBytes;
+}
+
+void Session::give_up_writes() {
+  if (!std::exchange(given_up_, true)) refuse_unsent(kClosedMeanwhile);
+}
+
+void Session::refuse_unsent(std::string_view cause) {
+  pipeline_.review_unsent([&](Work& work) { throw CodedError(temporary_refusal(work.effect, cause)); });
+  if (transaction_) transaction_->postponed = cause;
 }
 
 void Session::review_rights() {
@@ -171,7 +184,7 @@ void Session::run(Words words) {
   const CommandSpec& spec = find_command(words);
   if (!logged_in() && spec.role != Role::kLogin) throw CodedError(std::string(kNoAuth));
   if (spec.verb == Verb::kPing) note_sign_of_life();
-  if (spec.verb == Verb::kBatch) zero_starts_.note(words);
+  if (spec.verb == Verb::kBatch) zero_starts_.note(client_.account()->name, words);
   if (spec.verb == Verb::kSchema && schema_ && schema_state_ != CatchUp::State::kCurrent)
     return await_schema(words);
   if (spec.role == Role::kTransaction) return control_transaction(spec.verb);
@@ -194,10 +207,12 @@ void Session::run_alone(const CommandSpec& spec, Words words) {
 }
 
 void Session::add(Work work) {
-  if (outdated_ && work.writes()) return reply_error(temporary_refusal(work.effect, kOutOfTouch));
+  if ((outdated_ || given_up_) && work.writes())
+    return reply_error(temporary_refusal(work.effect, given_up_ ? kClosedMeanwhile : kOutOfTouch));
   if (work.writes()) note_sign_of_life();
   const auto& sequence = work.batch.sequence;
-  work.batch.follows_zero = sequence && sequence->second == 1 && zero_starts_.has(sequence->first);
+  work.batch.follows_zero =
+      sequence && sequence->second == 1 && zero_starts_.has(work.batch.publisher, sequence->first);
   pipeline_.add(std::move(work));
 }
 

@@ -26,6 +26,8 @@ class Session {
   void receive(std::string_view bytes, Arrival arrival = {});
   /// The publisher will send no more, but may still listen.
   void end_input() { ended_ = true; }
+  /// The publisher has closed its side, and has since waited so long that it may have written elsewhere.
+  void give_up_writes();
   /// Runs the commands that there is room for. `unsent` is how much of the output taken is still held.
   void advance(std::size_t unsent = 0);
   std::string take_output() { return pipeline_.take_output(); }
@@ -50,6 +52,7 @@ class Session {
   [[nodiscard]] std::size_t room() const;
   /// If the server has been out of touch, every write that waited meanwhile is refused, wherever it waited.
   void review_lapses();
+  void refuse_unsent(std::string_view cause);
   void review_rights();
   void add(Work work);
   void note_sign_of_life() const;
@@ -80,7 +83,9 @@ class Session {
   bool starved_ = true;  ///< No whole command is left to run.
   bool ended_ = false;
   Arrival arrival_;
-  bool outdated_ = false;  ///< The input being read has waited while the server was out of touch.
+  /// The input being read has waited too long, as may this many more bytes.
+  std::optional<std::size_t> outdated_;
+  bool given_up_ = false;
   std::uint64_t lapses_;
   std::size_t charged_ = 0;
   std::size_t charged_waiting_ = 0;

@@ -206,6 +206,19 @@ TEST_F(Publishing, SoAreThoseThatAreReadOnlyOnceItHasCaughtUp) {
   }
 }
 
+TEST_F(Publishing, APublisherThatNeverPausesIsBelievedAgainAfterWhatCouldHavePiledUp) {
+  const std::string write = "HSET a name " + std::string(16'000, 'x') + "\n";
+  const auto answer = [&] {
+    session.receive(write, {.more_waits = true});
+    return say("");
+  };
+  EXPECT_EQ(answer(), ":1 ");
+  ++feed.lapse_count;
+  for (int count = 0; count < 1000; ++count) ASSERT_THAT(answer(), StartsWith("-REFUSED"));
+  for (int count = 0; count < 100; ++count) answer();
+  EXPECT_EQ(answer(), ":0 ");
+}
+
 TEST_F(Publishing, ABatchThatWasOpenWhileTheServerSkippedEntriesIsRefused) {
   say("MULTI\nHSET a bid 1\n");
   ++feed.lapse_count;

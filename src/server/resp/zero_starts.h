@@ -13,18 +13,22 @@ namespace kestrel::resp {
 class ZeroStarts {
  public:
   /// Takes the words of a KESTREL.BATCH, whatever becomes of its batch.
-  void note(Words words) {
+  void note(const std::string& publisher, Words words) {
     const bool zero = !words[2].empty() && words[2].find_first_not_of('0') == std::string_view::npos;
-    if (!zero || has(words[1])) return;
+    if (!zero || has(publisher, words[1])) return;
     if (names_.size() == kMostNames) names_.pop_front();
-    names_.push_back(std::hash<std::string_view>()(words[1]));
+    names_.push_back(hash_of(publisher, words[1]));
   }
 
-  [[nodiscard]] bool has(std::string_view name) const {
-    return std::ranges::find(names_, std::hash<std::string_view>()(name)) != names_.end();
+  [[nodiscard]] bool has(const std::string& publisher, std::string_view name) const {
+    return std::ranges::find(names_, hash_of(publisher, name)) != names_.end();
   }
 
  private:
+  static std::size_t hash_of(const std::string& publisher, std::string_view name) {
+    return std::hash<std::string>()(publisher + '\0' + std::string(name));
+  }
+
   static constexpr std::size_t kMostNames = 16'384;  ///< As many as the feed remembers.
 
   std::deque<std::size_t> names_;  ///< Their hashes, oldest first.

@@ -27,7 +27,8 @@ class AdmissionQueue {
 
   /// Takes batches in fair order for as long as `accept` agrees. One that was passed over goes first,
   /// unless it is known to need more than `room`. Otherwise a trickle of small batches, each of them ahead of
-  /// a large one that must go alone, would keep that waiting for ever.
+  /// a large one that must go alone, would keep that waiting for ever. Before even that goes what is left of
+  /// a nameless connection that has ended, since any other may be its publisher's next.
   std::vector<Waiting> take(std::size_t room, const std::function<bool(const Waiting&)>& accept);
   /// Undoes the end of the last take().
   void put_back(std::vector<Waiting> batches);
@@ -41,6 +42,7 @@ class AdmissionQueue {
   struct PublisherQueue {
     std::uint64_t served = 0;
     std::deque<Waiting> batches;
+    bool ended = false;
   };
 
   PublisherQueue& queue_for(const Submission& submission);

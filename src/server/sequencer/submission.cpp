@@ -102,6 +102,11 @@ Bytes encode_forward_request(const ForwardRequest& request) {
   out.varint(request.epoch);
   out.varint(request.seen);
   out.signed_varint(request.accepted.time_since_epoch().count());
+  out.varint(request.ended.size());
+  for (const auto& [origin, stream] : request.ended) {
+    out.fixed(origin);
+    out.varint(stream);
+  }
   for (const Submission& submission : request.submissions) {
     out.fixed(submission.origin);
     out.varint(submission.ticket);
@@ -117,6 +122,8 @@ ForwardRequest decode_forward_request(ByteView bytes) {
   request.epoch = in.bounded<Epoch>();
   request.seen = in.varint();
   request.accepted = FeedTime(Duration(in.signed_varint()));
+  for (auto left = in.bounded(in.remaining()); left > 0; --left)
+    request.ended.push_back(Connection{in.fixed<OriginId>(), in.varint()});
   while (!in.done()) {
     Submission& submission = request.submissions.emplace_back();
     submission.origin = in.fixed<OriginId>();

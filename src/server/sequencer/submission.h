@@ -21,12 +21,15 @@ struct Submission {
   bool late = false;       ///< Not sent. The broadcaster sets it, and then refuses the batch.
 };
 
+using Connection = std::pair<OriginId, std::uint64_t>;
+
 /// Submissions of one origin, in ticket order. They may commit in `epoch` and in no other.
 struct ForwardRequest {
   Epoch epoch = 0;
   std::vector<Submission> submissions;
   Version seen = 0;   ///< The last that its origin had applied when it made the request.
   FeedTime accepted;  ///< The feed clock when the origin took the last of them, or a little earlier.
+  std::vector<Connection> ended;  ///< Those that have closed since their last batches were passed on.
 };
 
 /// Marks its submissions if it was held up on its way, or made by a server that was far behind. `head` is the

@@ -1,0 +1,39 @@
+"""What a connection leaves behind as it closes must not undo what its publisher writes next."""
+
+import signal
+import socket
+import time
+
+from harness import DEADLINE_S, wait_until
+from server_rig import edit_settings
+
+
+def connect(server):
+    return socket.create_connection((server.host, server.port), DEADLINE_S)
+
+
+def test_a_write_that_waits_behind_a_read_is_refused_once_its_publisher_has_left(make_feed):
+    feed = make_feed(servers=3)
+    origin, *others = feed.servers
+    with connect(origin) as link:
+        for server in others:
+            server.signal(signal.SIGSTOP)
+        link.sendall(b"HGET K0001 volume\r\nHSET K0001 volume 1\r\n")
+        link.shutdown(socket.SHUT_WR)
+        time.sleep(1.5)
+        for server in others:
+            server.signal(signal.SIGCONT)
+        assert link.makefile().readlines()[-1].startswith("-REFUSED")
+    assert wait_until(lambda: feed.healthy() and origin.redis().hget("K0001", "volume")) == "100"
+
+
+def test_a_zero_under_one_credential_says_nothing_of_another(make_feed):
+    feed = make_feed(start=False)
+    (server,) = feed.servers
+    accounts = "".join(f'[[publishers]]\nname = "{name}"\ncredential = "{name * 32}"\n' for name in "ab")
+    edit_settings(server, r"\Z", accounts)
+    feed.start()
+    batch = "AUTH {0} {1}\r\nMULTI\r\nKESTREL.BATCH main {2}\r\nHSET K0001 volume {2}\r\nEXEC\r\n"
+    with connect(server) as link:
+        link.sendall((batch.format("a", "a" * 32, 0) + batch.format("b", "b" * 32, 1) + "QUIT\r\n").encode())
+        assert [line for line in link.makefile() if line.startswith("-")] == []
