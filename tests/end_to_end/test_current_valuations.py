@@ -1,8 +1,8 @@
 """What `value` shows is of one version, no older than it says, and the same through a daemon."""
 
 import contextlib
-import datetime
 import json
+import random
 import signal
 import subprocess
 import threading
@@ -58,19 +58,18 @@ def test_a_name_is_of_the_same_version_as_its_price(feed, served, tmp_path):
             next_update(watch.stdout, lambda update, number=number: shows(update, number))
 
 
-def test_a_pinned_valuation_waits_for_names(feed, tmp_path):
-    (tmp_path / "held.csv").write_text("K0010,1\nK0900,1\n")
-    soon = datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=6)
-    options = [
-        "--config",
-        feed.terminal_config,
-        "--state",
-        tmp_path / "own",
-        "--at",
-        f"{soon:%Y-%m-%dT%H:%M:%SZ}",
-    ]
-    positions = json.loads(kestrel("value", tmp_path / "held.csv", "--json", *options).stdout)["positions"]
-    assert [position["matched_name"] for position in positions] == ["Company 10", "Company 900"]
+def test_a_pinned_valuation_waits_for_names(make_feed, tmp_path):
+    dice = random.Random(1)
+    names = {f"K{n:05}": dice.randbytes(60).hex() for n in range(15_000)}  # These take seconds to air.
+    records = "symbol,last,currency,name\n" + "".join(f"{key},1,USD,{name}\n" for key, name in names.items())
+    fields = [field | {"width": 120} if field["name"] == "name" else field for field in NAMED["fields"]]
+    feed = make_feed(schema=NAMED | {"fields": fields}, records=records, rate=1_000_000)
+    held = list(names)[::500]
+    with Daemon(feed, tmp_path / "state") as daemon:
+        assert daemon.call("/v1/read?key=K00000&field=last")[0] == 200
+        soon = time.time_ns() + 10**9
+        _, valuation = daemon.call(f"/v1/value?at_ns={soon}", "".join(f"{key},1\n" for key in held))
+    assert [position["matched_name"] for position in valuation["positions"]] == [names[key] for key in held]
 
 
 def test_a_stopped_command_does_not_print_what_queued_up_as_fresh(served, tmp_path):
