@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/config/terminal_config.h"
-#include "base/os/spare_time.h"
+#include "base/os/background_thread.h"
 #include "base/os/thread_pool.h"
 #include "terminal/runtime/function_transaction.h"
 #include "terminal/runtime/handles.h"
@@ -34,7 +34,7 @@ std::shared_ptr<Snapshot::Inner> pin_at_first_answer(const std::shared_ptr<Share
 /// The core collects finished jobs and starts the next only in a drain, so each job ends by asking for one.
 Executor background_executor(SharedState& state) {
   return [&demand = state.notifier.demand(),
-          executor = os::spare_time_executor("kestrel-recode")](std::function<void()> job) {
+          executor = os::background_thread("kestrel-recode")](std::function<void()> job) {
     executor([&demand, job = std::move(job)] {
       job();
       demand.raise(runtime::Awaited::kPages);
