@@ -67,8 +67,7 @@ TEST(KnownFault, AFullCacheTakesABlockWhosePacketsCameTogether) {
     receiver.receive(packet, now, false);
   receiver.shrink(0, now);
   for (const Bytes& packet : std::span(packets).subspan(1)) receiver.receive(packet, now, false);
-  expect_failure("the block is lost",
-                 [&] { EXPECT_EQ(receiver.counters().blocks, 1) << "the block is lost"; });
+  EXPECT_EQ(receiver.counters().blocks, 1) << "the block is lost";
 }
 
 // A sender is replaced between the two sections of a report, and its successor replays the first.

@@ -40,11 +40,12 @@ std::optional<JoinedBlock> ShardCollector::add(const AirPacket& packet, Instant 
     if (settled_.contains(packet.block)) return std::nullopt;
     open_.push_back({packet.block, packet.shape, packet.shard.size()});
   } else {
-    if (std::ranges::count(found->indexes, packet.index) > 0) return std::nullopt;
     std::rotate(std::prev(found.base()), found.base(), open_.end());
   }
   OpenBlock& block = open_.back();
   block.last_arrival = arrival;
+  // A repeat also shows which block is arriving, and shrink() must spare that one.
+  if (std::ranges::count(block.indexes, packet.index) > 0) return std::nullopt;
   held_bytes_ -= block.shards.capacity();
   if (block.shards.size() == block.shards.capacity())
     block.shards.reserve(

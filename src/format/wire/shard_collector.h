@@ -22,7 +22,7 @@ class ShardCollector {
   /// Four of the largest blocks, some of which wait for a slower line.
   static constexpr std::size_t kMaxHeldShards = 4 * kMaxBlockPackets;
   static constexpr std::size_t kMaxOpenBlocks = 256;
-  /// How long a block is kept without a new shard.
+  /// How long a block is kept without a packet.
   static constexpr Duration kPatience = std::chrono::seconds(4);
 
   /// Gives the block when this packet makes its shards enough.
