@@ -6,7 +6,9 @@
 
 namespace kestrel::core {
 
-/// Its calls throw FormatError.
+/// A page's coded size says little of what it takes once it is decoded. So the editor counts the text that it
+/// holds, and leaves out the pages that would take too much, but never the first. Its calls throw
+/// FormatError.
 class PageEditor {
  public:
   struct Recoded {
@@ -22,14 +24,22 @@ class PageEditor {
   /// `page` is a place among those given. An edit to another group's field is ignored.
   void apply(std::size_t page, const Edit& edit);
   [[nodiscard]] std::vector<Recoded> finish();
+  /// Whether a page has had edits that were not applied. It then stands only for its old version.
+  [[nodiscard]] bool left_out(std::size_t page) const { return pages_[page].left_out; }
 
  private:
   struct Page {
     std::vector<Column> columns;  ///< None until it has been decoded.
+    std::size_t text_bytes = 0;
     bool edited = false;
+    bool left_out = false;
     bool rows_moved = false;
   };
 
+  [[nodiscard]] std::size_t pages_at_once() const;
+  void decode(std::span<const std::size_t> places);
+  /// Counts a decoded page's text afresh, and leaves the page out if there is no room for it.
+  void weigh(std::size_t place);
   void apply_waiting();
   void apply_now(std::size_t place, const Edit& edit);
 
@@ -40,6 +50,10 @@ class PageEditor {
   std::vector<Page> pages_;
   std::vector<std::size_t> to_decode_;
   std::vector<std::pair<std::size_t, Edit>> waiting_;  ///< For those pages.
+  std::size_t waiting_bytes_ = 0;
+  std::optional<std::size_t> first_edited_;
+  std::size_t text_bytes_ = 0;
+  bool full_ = false;  ///< A page has been left out, so no more are decoded.
 };
 
 }  // namespace kestrel::core

@@ -9,7 +9,7 @@ namespace {
 /// One is at work and the next is ready, so the executor does not wait for the receiver to wake.
 constexpr std::size_t kMostBatches = 2;
 // Each batch takes a pass over the ring, which calls for large ones. But its pages are all decoded at once,
-// at up to 3 KB for each field of each.
+// at 3 KB for each field of each, besides the text, which the editor bounds.
 constexpr std::size_t kMostBytesInBatch = 768 * 1024;
 constexpr std::size_t kMostColumnsInBatch = 2048;
 }  // namespace
@@ -52,7 +52,12 @@ struct Recoder::Work {
     });
     for (auto& [place, model, coded] : editor.finish())
       std::tie(pages[place].model, pages[place].coded) = std::pair(model, std::move(coded));
-    return std::move(pages);
+    // The others are still the oldest, so a later batch takes them.
+    std::vector<Page> done;
+    for (std::size_t place = 0; place < pages.size(); ++place) {
+      if (!editor.left_out(place)) done.push_back(std::move(pages[place]));
+    }
+    return done;
   }
 };
 
