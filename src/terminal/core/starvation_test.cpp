@@ -63,6 +63,30 @@ TEST_F(UncachedRange, ComesToStayLiveWhileRemovalsKeepBringingLaterKeysWithinIts
   EXPECT_TRUE(live_for(cycle));
 }
 
+TEST_F(UncachedRange, StaysLiveThroughTheFirstRemovalsWithinItsLimit) {
+  query.watch = true;
+  query.limit = 50;
+  rig.loss = 0;
+  const core::ReadId watch = rig.terminal->open(query);
+  ASSERT_TRUE(rig.await(watch, 2 * rig.status().cycle));
+  rig.run(rig.status().cycle);
+  for (std::size_t number = kFirst; number < kFirst + 150; ++number) {
+    rig.commit_now({delete_key(numbered_key(number))});
+    rig.run(100ms);
+    ASSERT_TRUE(rig.await(watch, 0s)) << number << ": " << rig.pending.reason;
+  }
+}
+
+TEST(RangeWatch, OfLargeRecordsGivesUpItsSpareOnesBeforeItIsRefused) {
+  constexpr std::size_t kCacheBytes = 600'000;
+  Rig rig(noisy_store(600, 4000), kCacheBytes);
+  const core::ReadId watch = rig.terminal->open({.prefix = "K", .limit = 5, .watch = true});
+  ASSERT_TRUE(rig.await(watch, 30s));
+  for (const Instant end = rig.now + 2 * rig.status().cycle; rig.now < end; rig.run(20ms))
+    ASSERT_LE(rig.status().cache_bytes, kCacheBytes);
+  EXPECT_TRUE(rig.await(watch, 1s)) << rig.pending.reason;
+}
+
 /// Pages come seconds after their versions, and the cache has no room for the reports in between.
 class LatePages : public testing::Test {
  public:

@@ -1,6 +1,12 @@
 #include "terminal/reads/current_read.h"
 
 namespace kestrel::core {
+namespace {
+
+/// A watch's reserve may take this part of the cache before any removal has called for it.
+constexpr std::size_t kSpareDivisor = 8;
+
+}  // namespace
 
 void CurrentRead::hold(LocalCache& cache, std::vector<Entry*> entries, std::vector<Entry*> reserve) {
   for (Entry* entry : std::exchange(entries_, std::move(entries))) cache.tracked().keys().release(*entry);
@@ -20,6 +26,19 @@ void CurrentRead::subscribe(TrackedKeys& keys, std::optional<KeyRange> range) {
   if (range) subscription_ = keys.subscribe(std::move(*range), choice()->groups, query().limit);
 }
 
+std::size_t CurrentRead::reserve_size(LocalCache& cache) const {
+  if (!query().watch || !keeps_spare_ || cache.policy().has_room_for_all()) return reserve_wanted_;
+  const std::size_t affordable = cache.capacity() / kSpareDivisor / TrackedKeys::kRecordBytes;
+  return std::max(reserve_wanted_, std::min(affordable, kSlotsPerPage));
+}
+
+bool CurrentRead::give_up_spare() {
+  if (reserve_.size() <= reserve_wanted_ || !keeps_spare_) return false;
+  keeps_spare_ = false;
+  scanned_at_.reset();
+  return true;
+}
+
 void CurrentRead::rescan(LocalCache& cache) {
   TrackedKeys& keys = cache.tracked().keys();
   const Version version = cache.ring(kFirstSection).head();
@@ -27,21 +46,22 @@ void CurrentRead::rescan(LocalCache& cache) {
   if (scanned_at_ == version || (scanned_at_ && same_keys && !scan_needs().key)) return;
   scanned_at_ = version;
 
-  // The reserve stays at twice what removals have taken since the read was last in hand.
+  // The reserve stays at no less than twice what removals have taken since the read was last in hand.
   const std::size_t limit = query().limit;
   const auto removed = std::ranges::count(entries_, TrackedKey::State::kAbsent,
                                           [](const Entry* entry) { return entry->second.state; });
   removed_ = (std::exchange(was_in_hand_, false) ? 0 : removed_) + static_cast<std::size_t>(removed);
   reserve_wanted_ = std::clamp(2 * removed_, reserve_wanted_, std::max(limit, kSlotsPerPage));
 
+  const std::size_t held = limit + reserve_size(cache);
   KeyRange range = range_of(query());
-  KeyScan scan = cache.scan(range, limit + reserve_wanted_ + 1, version);
+  KeyScan scan = cache.scan(range, held + 1, version);
   more_ = scan.keys.size() > limit;
   set_scan_needs({std::move(scan.pages), more_ ? std::nullopt : scan.resume});
   if (scan_needs().key) return;
-  if (scan.keys.size() > limit + reserve_wanted_) {
-    range.upper = scan.keys[limit + reserve_wanted_].first;
-    scan.keys.resize(limit + reserve_wanted_);
+  if (scan.keys.size() > held) {
+    range.upper = scan.keys[held].first;
+    scan.keys.resize(held);
   }
   std::vector<Entry*> entries;
   std::vector<Entry*> reserve;

@@ -18,12 +18,14 @@ class CurrentRead final : public Read {
   [[nodiscard]] std::size_t record_bytes() const override;
   void add_needs(TrackedKeys::Needs& needs) const override;
   [[nodiscard]] std::size_t memory_bytes() const override;
+  bool give_up_spare() override;
 
  private:
   using Entry = TrackedKeys::Entry;
 
   /// Takes over keys that have been held for it, and releases those that it had.
   void hold(LocalCache& cache, std::vector<Entry*> entries, std::vector<Entry*> reserve = {});
+  [[nodiscard]] std::size_t reserve_size(LocalCache& cache) const;
   void rescan(LocalCache& cache);
   /// Follows the listings in this range from now on, or in none.
   void subscribe(TrackedKeys& keys, std::optional<KeyRange> range);
@@ -32,9 +34,10 @@ class CurrentRead final : public Read {
   /// The keys just past a scan's limit. They move into the answer as earlier keys are removed, and a read
   /// that only then began to collect them might never have all its records at once.
   std::vector<Entry*> reserve_;
-  std::size_t reserve_wanted_ = 0;
-  std::size_t removed_ = 0;   ///< The keys that have left the answer since it was last in hand.
-  bool was_in_hand_ = false;  ///< Since the last scan.
+  std::size_t reserve_wanted_ = 0;  ///< As removals have shown.
+  bool keeps_spare_ = true;         ///< Whether a watch may hold a reserve before any removal calls for one.
+  std::size_t removed_ = 0;         ///< The keys that have left the answer since it was last in hand.
+  bool was_in_hand_ = false;        ///< Since the last scan.
   std::optional<TrackedKeys::SubscriptionId> subscription_;
   std::vector<Entry*> unfetched_;  ///< Those that the cached pages have not been asked for, in key order.
   std::size_t fetched_ = 0;

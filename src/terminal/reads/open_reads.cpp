@@ -101,12 +101,16 @@ void OpenReads::close(ReadId id, LocalCache* cache) {
   if (cache != nullptr) trails_.fit(room_for_trails(*cache), *cache);
 }
 
+std::size_t OpenReads::watched_bytes(LocalCache& cache) const {
+  const std::size_t spare = (cache.tracked().keys().released() + trails_.keys()) * cache.bytes_per_key();
+  const std::size_t tracked = cache.tracked_bytes(unwatched_keys_);
+  return tracked - std::min(tracked, spare) + memory_bytes();
+}
+
 // Nobody has asked for trails, so they give way long before a watch would be refused.
 Trails::Room OpenReads::room_for_trails(LocalCache& cache) const {
   const std::size_t key_bytes = std::max(cache.bytes_per_key(), TrackedKeys::kRecordBytes);
-  const std::size_t spare = (cache.tracked().keys().released() + trails_.keys()) * cache.bytes_per_key();
-  const std::size_t tracked = cache.tracked_bytes(unwatched_keys_);
-  const std::size_t watched = tracked - std::min(tracked, spare) + memory_bytes();
+  const std::size_t watched = watched_bytes(cache);
   const std::size_t left = cache.capacity() / 3 - std::min(cache.capacity() / 3, watched);
   return {std::min(trail_bytes(most_bytes_), left) / key_bytes, left / key_bytes};
 }
@@ -261,9 +265,11 @@ void OpenReads::maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Ins
   cache.tracked().catch_up();
   trails_.maintain(cache, pins_, now, beacon.cycle);
   if (std::exchange(trail_scans_, trails_.scan_needs()) != trail_scans_) protect_scans(cache);
+  const bool is_crowded = watched_bytes(cache) > cache.capacity() / 3;
   for (auto& [id, open] : reads_) {
-    // A scan of the newest version is redone only when it is asked for its answer.
-    if (!open.read->query().prefix || open.pinned != nullptr) work(open, cache);
+    // A scan of the newest version is redone only when it is asked for its answer, or to free its spare keys.
+    const bool freed = is_crowded && open.read->give_up_spare();
+    if (!open.read->query().prefix || open.pinned != nullptr || freed) work(open, cache);
     if (open.read->newly_in_hand(cache)) ++completions_;
     const std::optional<Version> awaited = open.pinned != nullptr ? open.pinned->awaited() : std::nullopt;
     const std::optional<Version> gone = awaited <= beacon.history_after ? awaited : std::nullopt;

@@ -74,6 +74,8 @@ class OpenReads {
   /// Has the cache keep what its tracked records were at the pins' versions.
   void name_snapshots(LocalCache& cache);
   [[nodiscard]] Trails::Room room_for_trails(LocalCache& cache) const;
+  /// What watches take of the cache.
+  [[nodiscard]] std::size_t watched_bytes(LocalCache& cache) const;
   void protect_scans(LocalCache& cache);
   /// Call after anything that may change what a read holds.
   void recount(Open& open);

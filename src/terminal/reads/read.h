@@ -50,6 +50,8 @@ class Read {
   virtual bool work(LocalCache& cache) = 0;
   /// Lets go of all that it holds in the cache. That is null if it is being replaced.
   virtual void detach(LocalCache* cache) = 0;
+  /// Has the next work() let go of records that it holds only in case. Returns whether there are any.
+  virtual bool give_up_spare() { return false; }
   /// Whether it has all its records.
   [[nodiscard]] virtual bool in_hand(LocalCache& cache) = 0;
   /// Whether it has come to be in hand since the last call.
