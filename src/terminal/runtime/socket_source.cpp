@@ -34,10 +34,14 @@ void SocketSource::drain_each(
   std::uint8_t line = 0;
   std::vector<std::string> warnings;
   for (os::LineReceiver& socket : sockets_) {
-    how(socket, [&](ByteView datagram, Instant arrival) { sink({datagram, to_boot_time(arrival), line}); });
+    how(socket, [&](ByteView datagram, Instant arrival) {
+      const Packet packet{datagram, to_boot_time(arrival), line};
+      sockets_.size() > 1 ? aligner_.take(packet, sink) : sink(packet);
+    });
     if (const auto warning = socket.silence_warning()) warnings.push_back(*warning);
     ++line;
   }
+  aligner_.release(sink);
   silence_.set(std::move(warnings));
 }
 

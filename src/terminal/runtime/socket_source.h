@@ -4,6 +4,7 @@
 #include "base/config/address.h"
 #include "base/os/line_receiver.h"
 #include "kestrel/packet_source.h"
+#include "terminal/runtime/line_aligner.h"
 #include "terminal/runtime/silence_warnings.h"
 
 namespace kestrel::runtime {
@@ -27,6 +28,7 @@ class SocketSource final : public PacketSource {
                   const PacketSink& sink);
 
   std::vector<os::LineReceiver> sockets_;
+  LineAligner aligner_;
   SilenceWarnings& silence_;
 };
 

@@ -1,0 +1,22 @@
+# A lossy line spoilt a perfect one that was behind it
+
+**Found by** a model tester. One line lost half of its packets, and the other lost none but was 1 s later. The terminal abandoned over
+20 gaps in 40 s, and reads took 17 s or timed out.
+
+**Cause.** The quicker line's later packets showed each hole a second before the slower line could fill it. Repair waited 500 ms.
+
+**Options.**
+
+| | Outcome |
+|---|---|
+| Wait longer before giving up | Not built. The terminal would know of a missed version nearly all the time, and so be stale. Pages' repair has the same fault. |
+| Always delay the quicker line | Not built. Every answer would be as old as the slower line, in good weather too. |
+| Delay it only while it loses much | Chosen. |
+
+**Fix.** `LineAligner` matches the report packets of the two lines, which gives their skew and the quicker line's loss. While that is over
+8%, and for 30 s after, the quicker line's packets wait for the skew. Lines over 4 s apart are not matched.
+
+**Cost.** Answers are older by the skew meanwhile, and say so. Up to 6 MB of packets wait, outside the cache, and a terminal with two
+lines hashes each report packet. The loss shows only when the slower line reaches it, so a gap may still be abandoned as it begins.
+
+**Tests.** `SkewedLines.*`.

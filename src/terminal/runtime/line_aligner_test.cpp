@@ -1,0 +1,71 @@
+#include "terminal/runtime/line_aligner.h"
+
+#include "terminal/core/test_traffic.h"
+#include "terminal/runtime/packet_queue.h"
+
+namespace kestrel::runtime {
+namespace {
+
+using namespace terminal_testing;
+
+/// The market does not fit the cache, and the slower line loses nothing. The parameter is the quicker line.
+class SkewedLines : public testing::TestWithParam<std::uint8_t> {
+ public:
+  SkewedLines() {
+    rig.loss = 0;
+    rig.drops = [](ByteView) { return true; };
+    rig.tap = [this](ByteView datagram) {
+      if (!std::bernoulli_distribution(quick_loss)(rig.random)) arrive(datagram, GetParam());
+      on_slow_line_.emplace_back(rig.now + skew, Bytes(datagram.begin(), datagram.end()));
+      for (; on_slow_line_.front().first <= rig.now; on_slow_line_.pop_front())
+        arrive(on_slow_line_.front().second, 1 - GetParam());
+      aligner_.release(to_queue_);
+      merged_.empty_into([&](ByteView bytes, Instant arrival) { rig.terminal->receive(bytes, arrival); });
+    };
+    tick_prices(rig, 200);
+    rig.run(10s);
+  }
+
+  Rig rig{noisy_store(kRecords, 40), 700'000};
+  Duration skew = 1s;
+  double quick_loss = 0;
+
+ private:
+  void arrive(ByteView datagram, std::uint8_t line) {
+    aligner_.take({datagram, to_boot_time(rig.now), line}, to_queue_);
+  }
+
+  LineAligner aligner_;
+  PacketQueue merged_;
+  PacketSink to_queue_ = [this](const Packet& packet) { merged_.push(packet); };
+  std::deque<std::pair<Instant, Bytes>> on_slow_line_;
+};
+
+TEST_P(SkewedLines, MakeOneWholeWhileTheQuickerLosesHalf) {
+  quick_loss = 0.5;
+  rig.run(5s);
+  const std::uint64_t gaps = rig.status().gaps;
+  for (int round = 0; round < 4; ++round)
+    ASSERT_TRUE(rig.read({.keys = rig.some_keys(100, kRecords)}, 2 * rig.status().cycle))
+        << rig.pending.reason;
+  EXPECT_EQ(rig.status().gaps, gaps);
+  EXPECT_GE(rig.status().age, skew);
+}
+
+TEST_P(SkewedLines, AreAsQuickAsTheQuickerUnlessItHasLatelyLostMuch) {
+  quick_loss = 0.01;
+  rig.run(10s);
+  EXPECT_LT(rig.status().age, skew / 2);
+  quick_loss = 0.5;
+  rig.run(5s);
+  quick_loss = 0;
+  const std::uint64_t abandoned = rig.status().gaps_abandoned;
+  rig.run(LineAligner::kHoldFor + 10s);
+  EXPECT_LT(rig.status().age, skew / 2);
+  EXPECT_EQ(rig.status().gaps_abandoned, abandoned);
+}
+
+INSTANTIATE_TEST_SUITE_P(EitherOrder, SkewedLines, testing::Values(0, 1));
+
+}  // namespace
+}  // namespace kestrel::runtime
