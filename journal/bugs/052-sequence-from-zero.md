@@ -21,3 +21,6 @@ mend it. `test_a_sequence_from_zero_survives_a_change_of_connection` is a strict
 
 **Tests.** `Publishing.NumberOneSaysWhetherItsConnectionHasSentAZero`,
 `SequencerTest.NumberOneWaitsForAZeroThatItsConnectionHasSent` and `WithoutItsReceiptANumberIsCalledCommittedOnlyIfItWas`.
+
+**After an upgrade.** A model tester found that a number 0 which 0.3.0 had committed, and whose receipt was gone, was told that
+it was not applied. Older tables do not say whether a name began at 0 or 1, so the refusal now names both possibilities.

@@ -21,3 +21,6 @@ then judge nothing, and would refuse a publisher throughout every change.
 
 **Tests.** `batch_gate_test.cpp`, `ThreeServers.RightsAreThoseOnWhichAMajorityLastAgreed`,
 and `tests/end_to_end/test_old_views.py`.
+
+**Measured later,** once each by a model tester on a busy machine: with 200 publishers of 250 prefixes, the rights in
+heartbeats took 46 MB/s between idle servers, where 0.3.0 took 0.7, and serial writes were 3.6 times slower.

@@ -8,7 +8,8 @@ gRPC logged `Failed accept4`, and never accepted again. Writes to the standbys t
 **Cause.** The HTTP server kept any number of refused connections for 5 s each. gRPC 1.51 takes any number before their
 handshakes, and does not arm its listener again after `EMFILE`. `serve` kept the soft limit of 1,024.
 
-**Fix.** Every port has a bound, and all of them together fit in 1,024 descriptors.
+**Fix.** Every port has a bound, and the bounds add up to under 1,024 descriptors. gRPC closes an evicted connection
+a moment later, and a model tester once saw 1,326 open during a crowd.
 
 - `cluster::RpcServer` accepts for both gRPC ports, and tries again after any failure. Of the connections that have made
   no call it keeps the newest 32. Closing the oldest, and not refusing the newest, lets a real server in during a crowd.

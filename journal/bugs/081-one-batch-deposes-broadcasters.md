@@ -20,6 +20,13 @@ to each successor.
 **On the way.** Estimating the work beforehand would have looked up every key twice on the main path. Counting as the
 work goes costs an edit of a number nothing. The limit lets the largest `DEL`, of 100,000 keys, through on up to 25 fields.
 
+A model tester then found two faults in the fix. Edits that grow or clear a field copied the whole record each, uncounted,
+so 52,000 of them on one record of 255 texts still deposed two broadcasters. They now measure it without a copy. Only
+that tester's script shows this, since it is a matter of time alone. And a stream of new keys was halved from the start in
+every version, so that over half were refused on a wide schema. The sequencer now remembers what weight last fitted. That stream is still
+slower than in 0.3.0: of 45,000 new keys of 255 fields, three runs on a very busy machine refused 12,797, none and 16,026 as
+overloaded, and two of 0.3.0 refused none.
+
 **Cost.** Batches past the limit, which sometimes committed before, are rejected. An innocent batch that meets two
 failures within its few seconds is refused, where it used to wait.
 

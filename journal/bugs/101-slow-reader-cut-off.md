@@ -5,11 +5,14 @@
 **Cause.** Each write has 5 s. The kernel calls a socket writable only once a third of its buffer of 4 MB is free, so a
 reader under about 300 kB a second seemed to take nothing.
 
-**Fix.** `TCP_NOTSENT_LOWAT` keeps at most 32 KiB unsent, so a write ends whenever the reader's window opens.
+**Fix.** A write that waits is ended only once the bytes queued in the socket have not changed for 5 s.
+
+**On the way.** The first fix kept the socket's queue to 32 KiB with `TCP_NOTSENT_LOWAT`. A model tester found that a reader
+who then paused for 5 s, as `less` does, lost an answer that the kernel used to hold whole.
 
 **Left.** TCP tells a sender of no progress smaller than the steps in which the reader's kernel opens its window. The
 manual says so.
 
-**Cost.** A stream to a fast reader takes more, smaller writes. That was not timed.
+**Cost.** One more system call every 100 ms for each answer under way.
 
-**Test.** `HttpClient.AReaderThatIsSlowButSteadyIsNotCutOff`.
+**Tests.** `HttpClient.AReaderThatIsSlowButSteadyIsNotCutOff` and `HttpClient.AReaderMayPauseOverAnAnswerThatItsSocketHolds`.

@@ -74,6 +74,17 @@ TEST(HttpClient, AReaderThatIsSlowButSteadyIsNotCutOff) {
   EXPECT_EQ(fetched.lines.size(), kLines);
 }
 
+TEST(HttpClient, AReaderMayPauseOverAnAnswerThatItsSocketHolds) {
+  const auto send = [&](const HttpRequest&, Caller& caller) {
+    for (int line = 0; line < 100; ++line) caller.send_line(std::string(10'000, 'x'));
+    return Reply{"last"};
+  };
+  const Fetched fetched = fetch_from(send, {"GET", "/"}, kLong, SIZE_MAX, [first = true]() mutable {
+    if (std::exchange(first, false)) os::pause({}, std::chrono::seconds(6));
+  });
+  EXPECT_TRUE(fetched.whole);
+}
+
 TEST(HttpClient, ARefusalIsReadEvenIfTheBodyWasNot) {
   const Fetched fetched =
       fetch_from(nullptr, {.method = "POST", .path = "/", .body = std::string(8'000'000, 'x')});

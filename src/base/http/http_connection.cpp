@@ -1,7 +1,9 @@
 #include "base/http/http_connection.h"
 
 #include <fmt/format.h>
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
 
@@ -17,10 +19,6 @@ constexpr auto kHangUpInterval = std::chrono::milliseconds(100);
 constexpr std::size_t kMostIdleWorkers = 8;
 /// A refused connection lingers so that its client can read why, but a crowd must not take every descriptor.
 constexpr std::size_t kMostRefused = 32;
-/// By default a socket is writable again only when a third of its megabytes have gone, and a slow reader
-/// would seem to take nothing.
-constexpr int kMostUnsentBytes = 32 << 10;
-using UnsentLimit = asio::detail::socket_option::integer<IPPROTO_TCP, TCP_NOTSENT_LOWAT>;
 constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
 
 auto with_error() { return asio::as_tuple(asio::use_awaitable); }
@@ -71,7 +69,6 @@ void HttpConnection::stop() {
 
 asio::awaitable<void> HttpConnection::serve() {
   stream_.socket().set_option(Tcp::no_delay(true));
-  stream_.socket().set_option(UnsentLimit(kMostUnsentBytes));
   do {
     serializer_.reset();
     response_ = {};
@@ -187,8 +184,18 @@ void HttpConnection::watch_for_hang_up() {
     if (error || !self || !self->answering_) return;
     pollfd socket{.fd = self->stream_.socket().native_handle(), .events = POLLRDHUP};
     if (poll(&socket, 1, 0) > 0) self->stop_.request_stop();
+    self->close_if_unread();
     self->watch_for_hang_up();
   });
+}
+
+/// A write's own time says little: a socket is writable again only once a third of its megabytes have gone.
+void HttpConnection::close_if_unread() {
+  int queued = 0;
+  ioctl(stream_.socket().native_handle(), SIOCOUTQ, &queued);
+  const auto now = std::chrono::steady_clock::now();
+  if (std::exchange(queued_bytes_, queued) != queued || !writing_) last_taken_ = now;
+  if (now - last_taken_ > kWriteTimeout) stream_.close();
 }
 
 void HttpConnection::begin_reply(int status, const char* type) {
@@ -231,8 +238,11 @@ asio::awaitable<void> HttpConnection::write_body(std::string text, bool more) {
   response_.body() = {.data = text.data(), .size = text.size(), .more = more};
   while (!serializer.is_done()) {
     if (!stream_.socket().is_open()) throw std::runtime_error("the connection is closed");
-    stream_.expires_after(kWriteTimeout);
+    answering_ ? stream_.expires_never() : stream_.expires_after(kWriteTimeout);
+    last_taken_ = std::chrono::steady_clock::now();
+    writing_ = true;
     const error_code error = std::get<0>(co_await http::async_write_some(stream_, serializer, with_error()));
+    writing_ = false;
     if (error == http::error::need_buffer) break;
     if (error) stream_.close();
   }

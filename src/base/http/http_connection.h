@@ -51,6 +51,7 @@ class HttpConnection final : public Caller, public std::enable_shared_from_this<
   void set_aside(std::size_t body_bytes);
   asio::awaitable<Reply> handle(HttpRequest request);
   void watch_for_hang_up();
+  void close_if_unread();
 
   void begin_reply(int status, const char* type);
   asio::awaitable<void> write_reply(Reply reply);
@@ -68,7 +69,10 @@ class HttpConnection final : public Caller, public std::enable_shared_from_this<
   std::size_t body_bytes_ = 0;
   std::size_t body_limit_ = 0;  ///< Of the request that is being read.
   bool answering_ = false;      ///< From a whole request until the end of its reply.
-  bool head_only_ = false;      ///< The method is HEAD, so the reply has no body.
+  bool writing_ = false;
+  int queued_bytes_ = 0;  ///< In the socket, when it was last looked at.
+  std::chrono::steady_clock::time_point last_taken_;
+  bool head_only_ = false;  ///< The method is HEAD, so the reply has no body.
   http::response<http::buffer_body> response_;
   std::optional<http::response_serializer<http::buffer_body>> serializer_;  ///< Once the reply has begun.
   std::optional<WebSocket> web_socket_;  ///< If the client has asked for one. It then carries the reply.

@@ -123,6 +123,27 @@ TEST_F(BatchEffort, SmallBatchesOfGreatEffortTogetherAreSpreadOverVersionsInOrde
   EXPECT_EQ(store.record_count(), 0);
 }
 
+TEST_F(BatchEffort, AStreamOfNewKeysIsNotPlannedOverAndOverInEachVersion) {
+  std::size_t shared_plans = 0;  // Only a trial of far more than a version takes is shared among threads.
+  sequencer = Sequencer([&](std::size_t count, const auto& task) {
+    ++shared_plans;
+    one_by_one(count, task);
+  });
+  store = store_of(1, kMaxFields, "x");
+  for (std::size_t first = 1; first <= 20'000; ++first) submit(batch_of(1, write_to, first));
+  commit();
+  const std::size_t at_first = std::exchange(shared_plans, 0);
+  for (int version = 0; version < 10; ++version) commit();
+  EXPECT_LT(shared_plans, at_first);
+  EXPECT_GT(store.record_count(), 5000);
+}
+
+TEST_F(BatchEffort, RefusalsAfterAHoleAreAllAlikeSoThatTheLogHoldsOne) {
+  const resp::Receipt fifth = answer_to({.sequence = {{"run", 5}}});
+  EXPECT_EQ(fifth.status, Status::kRejected);
+  EXPECT_EQ(answer_to({.sequence = {{"run", 6}}}).reason, fifth.reason);
+}
+
 TEST_F(BatchEffort, ANewKeyInEachOfManyFullPagesMovesFewRecords) {
   constexpr std::size_t kPages = 120;
   store = store_of(kPages * kLoadedSlotsPerPage, kMaxFields, "x");

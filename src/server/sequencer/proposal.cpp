@@ -116,14 +116,15 @@ std::optional<resp::Receipt> ProposalBuilder::out_of_turn(const RetryKey& key, c
   }
   const std::optional<std::uint64_t> last = last_in(key.series);
   if (follows(key.sequence, last, batch.follows_zero)) return std::nullopt;
+  // These leave out the batch's own number, so that a run of them is one receipt in the log.
   if (last && key.sequence <= *last) {
-    return refusal(Status::kRejected, "sequence " + std::to_string(key.sequence) +
-                                          " was not applied, as this name began after it: the next one is " +
-                                          std::to_string(*last + 1));
+    return refusal(Status::kRejected,
+                   "the sequence was not applied, as this name began after it, or is too old "
+                   "for an upgraded feed to tell: the next one is " +
+                       std::to_string(*last + 1));
   }
   const std::string expected = last ? std::to_string(*last + 1) : batch.follows_zero ? "0" : "0 or 1";
-  return refusal(Status::kRejected, "sequence " + std::to_string(key.sequence) +
-                                        " comes after a hole: the next one is " + expected);
+  return refusal(Status::kRejected, "the sequence comes after a hole: the next one is " + expected);
 }
 
 resp::Receipt ProposalBuilder::plan(const Batch& batch) {

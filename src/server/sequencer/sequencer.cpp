@@ -74,7 +74,7 @@ std::vector<Waiting> Sequencer::choose(std::size_t room) {
     air += batch.air_bytes.value_or(estimate + 1);
     short_of_room_ = air > room;
     if (short_of_room_ && !untried_first) return false;
-    if (weight > 0 && weight + batch.submission.weight > kMostWeightInVersion) return false;
+    if (weight > 0 && weight + batch.submission.weight > most_weight_) return false;
     weight += batch.submission.weight;
     return true;
   });
@@ -83,6 +83,9 @@ std::vector<Waiting> Sequencer::choose(std::size_t room) {
 Proposal Sequencer::fit(std::vector<Waiting> batches, const store::Store& store, const RetryTable& retries,
                         const Admission& admission) {
   constexpr double kSafety = 0.85;
+  // One great batch must not leave the versions after it short for long.
+  constexpr std::size_t kLeastWeight = kMostWeightInVersion / 32;
+  most_weight_ = std::min(most_weight_ + most_weight_ / 16, kMostWeightInVersion);
   while (!batches.empty()) {
     double kept = 0.5;
     try {
@@ -97,6 +100,7 @@ Proposal Sequencer::fit(std::vector<Waiting> batches, const store::Store& store,
     } catch (const std::exception& failure) {
       // Whatever it was, the next broadcaster would meet it too.
       if (batches.size() == 1) return turn_away(std::move(batches.front()), failure, admission);
+      most_weight_ = std::max(total_weight(batches) / 2, kLeastWeight);
     }
     waiting_.put_back(split_off(batches, kept));
   }

@@ -62,7 +62,8 @@ class Sequencer {
 
   ForEach for_each_;
   AdmissionQueue waiting_;
-  double air_for_weight_ = 0.5;  ///< Learned from recent versions.
+  double air_for_weight_ = 0.5;                     ///< Learned from recent versions.
+  std::size_t most_weight_ = kMostWeightInVersion;  ///< Less, after versions that took too much effort.
   bool short_of_room_ = false;
   bool needs_time_ = false;
 };

@@ -42,7 +42,7 @@ std::uint32_t PendingChanges::set(const Schema& schema, const Command& command, 
     grew = grew || plain_bytes(value) > plain_bytes(target);
     target = value;
   }
-  if (grew) check_record_size(row(schema, command.key));
+  if (grew) check_record_size(command.key.size() + extent().bytes);
   return gained;
 }
 
@@ -54,7 +54,7 @@ std::uint32_t PendingChanges::clear(const Schema& schema, const Command& command
     cleared += has_value(std::exchange(written(field, effort), {})) ? 1 : 0;
   }
   const bool may_delist = cleared > 0 && !command.keeps_listing;
-  if (may_delist && std::ranges::count_if(row(schema, command.key), has_value) == 1) delist(effort);
+  if (may_delist && extent().values == 0) delist(effort);
   return cleared;
 }
 
@@ -65,6 +65,21 @@ std::uint32_t PendingChanges::delist(Effort& effort) {
   for (std::size_t field = kKeyField + 1; field < stored_fields; ++field) written(field, effort);
   for (Written& entry : written_) entry.latest = {};
   return std::exchange(listed_, false) ? 1 : 0;
+}
+
+PendingChanges::Extent PendingChanges::extent() const {
+  Extent extent;
+  for (std::size_t field = kKeyField + 1; page_ != nullptr && field < page_->columns.size(); ++field) {
+    const Column& column = *page_->columns[field];
+    if (column.present[slot_] == 0) continue;
+    ++extent.values;
+    extent.bytes += column.textual ? column.text(slot_).size() : sizeof(std::int64_t);
+  }
+  for (const Written& entry : written_) {
+    extent.values = extent.values + (has_value(entry.latest) ? 1 : 0) - (has_value(entry.stored) ? 1 : 0);
+    extent.bytes = extent.bytes + plain_bytes(entry.latest) - plain_bytes(entry.stored);
+  }
+  return extent;
 }
 
 Value& PendingChanges::written(FieldIndex field, Effort& effort) {

@@ -29,6 +29,10 @@ class PendingChanges {
   void write_edits(RecordId id, Edit*& edits, Value*& previous) const;
 
  private:
+  struct Extent {
+    std::size_t values = 0;
+    std::size_t bytes = 0;
+  };
   struct Written {
     FieldIndex field = 0;
     Value stored;
@@ -38,6 +42,8 @@ class PendingChanges {
   std::uint32_t set(const Schema& schema, const Command& command, Effort& effort);
   std::uint32_t clear(const Schema& schema, const Command& command, Effort& effort);
   std::uint32_t delist(Effort& effort);
+  /// Of the fields but the key. It copies nothing, since a batch may ask once for each command.
+  [[nodiscard]] Extent extent() const;
   /// The field's present value, to be overwritten.
   Value& written(FieldIndex field, Effort& effort);
 

@@ -15,13 +15,17 @@ void check_value_type(const Schema& schema, std::size_t field, const Value& valu
   }
 }
 
-void check_record_size(const Row& row) {
-  std::size_t bytes = 0;
-  for (const Value& value : row) bytes += plain_bytes(value);
+void check_record_size(std::size_t bytes) {
   if (bytes > kMaxRecordBytes) {
     throw InputError(fmt::format("a record may have {} bytes at most, and this one would have {}",
                                  kMaxRecordBytes, bytes));
   }
+}
+
+void check_record_size(const Row& row) {
+  std::size_t bytes = 0;
+  for (const Value& value : row) bytes += plain_bytes(value);
+  check_record_size(bytes);
 }
 
 }  // namespace kestrel::store

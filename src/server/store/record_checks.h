@@ -12,6 +12,7 @@ inline std::size_t plain_bytes(const Value& value) {
 }
 
 void check_value_type(const Schema& schema, std::size_t field, const Value& value);
+void check_record_size(std::size_t bytes);
 void check_record_size(const Row& row);
 
 }  // namespace kestrel::store
