@@ -55,6 +55,11 @@ def test_local_stops_when_a_server_cannot_start(make_feed):
     assert done.returncode == 1 and "signing.key" in done.stderr
 
 
+def test_a_feed_that_only_sends_unicast_is_told_where_its_air_must_come_back(create):
+    created = create("--send-to", "127.0.0.7:7701", "--group", "239.255.77.1:7600")
+    assert "refused until the air comes back to 239.255.77.1:7600" in created.stdout
+
+
 def test_off_loopback_there_is_tls_and_a_credential_and_secrets_are_private(create, tmp_path):
     assert create("--hosts", "192.0.2.1,192.0.2.2,feed.example").returncode == 0
     feed = tmp_path / "feed"

@@ -143,6 +143,10 @@ struct Create {
     if (feed.tls) line("authority.key", "secret: move it offline");
     line("root.key", "secret: move it offline");
     if (feed.predecessor) fmt::print("Stop the old servers first. These retire their signing key\n");
+    if (!feed.settings.air.multicast) {
+      fmt::print("Writes are refused until the air comes back to {}, as through `kestrel relay`\n",
+                 feed.settings.air.monitor.address.to_string());
+    }
     if (feed.settings.on_loopback()) {
       fmt::print("Start the servers with: kestrel local {}\n", folder);
     } else {
