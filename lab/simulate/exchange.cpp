@@ -178,6 +178,7 @@ void Exchange::listen(const std::vector<Bytes>& air) {
       if (block.from_rows) truth_.at(block.label.lineage).note_aired(block.payload);
     });
     delivery_.hear(datagram, now_);
+    cycles_.hear_packet(now_);
   }
   tap_.advance(now_);
   delivery_.advance(tap_);

@@ -22,20 +22,6 @@ TEST(KnownFault, TheLeastCacheKeepsItsLimitUnderLargeReports) {
   });
 }
 
-TEST(KnownFault, TheAnnouncedCycleOfAFewSlowPagesIsAtMostAQuarterTooLongAfterAnOverload) {
-  expect_failure("was announced, and the real one was", [] {
-    NoisyFeed feed({.records = 10,
-                    .record_bytes = 4000,
-                    .updates_per_batch = 1,
-                    .bits_per_second = 100'000,
-                    .cache_bytes = 8'000'000});
-    feed.run(40s);
-    feed.sizes.updates_per_batch = 0;
-    feed.run(100s);
-    feed.exchange.cycles().check_announcements();
-  });
-}
-
 TEST(KnownFault, ASnapshotThatIsTriedAgainWithTheSameStepsFinishesInTheLeastCache) {
   expect_failure("every try aborted", [] {
     NoisyFeed feed({.records = 555, .record_bytes = 824, .updates_per_batch = 4, .bits_per_second = 750'000});

@@ -21,10 +21,15 @@ void measure(const wire::Frame& frame, recording::Time at, check::CycleMeter& me
 
 void RealCycles::hear(const wire::Block& block, Time now) {
   check::CycleMeter& meter = meters_[block.label.lineage];
+  on_air_ = block.label.lineage;
   meter.on_air(recording::Time(now), block.label.epoch);
   for (Reader payload(block.payload); !payload.done();) {
     if (const auto frame = wire::read_frame(payload)) measure(*frame, recording::Time(now), meter);
   }
+}
+
+void RealCycles::hear_packet(Time now) {
+  if (on_air_) meters_[*on_air_].packet_aired(recording::Time(now));
 }
 
 void RealCycles::begin(Lineage lineage, const store::Store& store) {

@@ -17,6 +17,8 @@ class RealCycles {
  public:
   /// Call with every block that airs.
   void hear(const wire::Block& block, Time now);
+  /// Call with every packet that airs, since on a slow link one block can take seconds.
+  void hear_packet(Time now);
   void begin(Lineage lineage, const store::Store& store);
   void committed(Lineage lineage, const Schema& schema, const Changes& changes, Time now);
   /// The sender may be airing again what it had on its way.
@@ -28,6 +30,7 @@ class RealCycles {
 
  private:
   std::map<Lineage, check::CycleMeter> meters_;
+  std::optional<Lineage> on_air_;  ///< That of the last block.
 };
 
 }  // namespace kestrel::lab::simulate

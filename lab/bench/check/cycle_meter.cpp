@@ -25,9 +25,13 @@ CycleMeter::Group& CycleMeter::group(std::size_t number) {
 void CycleMeter::on_air(recording::Time at, std::uint32_t epoch) {
   epoch_ = epoch;
   if (!is_deposed() && terms_.insert_or_assign(epoch, at).second) rows_interrupted();
-  if (at <= last_block_) return;
-  if (!last_block_ || at - *last_block_ > kLongestSilence) resumed_[at] = now_;
-  last_block_ = at;
+  packet_aired(at);
+}
+
+void CycleMeter::packet_aired(recording::Time at) {
+  if (at <= last_heard_) return;
+  if (!last_heard_ || at - *last_heard_ > kLongestSilence) resumed_[at] = now_;
+  last_heard_ = at;
   now_ = air_time(at);
 }
 

@@ -21,6 +21,8 @@ class CycleMeter {
 
   /// Call for every block, before its frames.
   void on_air(recording::Time at, std::uint32_t epoch = 0);
+  /// Call for every packet on a link so slow that the time between two blocks could pass for an outage.
+  void packet_aired(recording::Time at);
   void aired(const recording::PageAired& frame, recording::Time at);
   void aired(const recording::RowsAired& frame, recording::Time at);
   /// Call for each part of a report. A sender that goes back to replay reports goes back in its rows too.
@@ -98,7 +100,7 @@ class CycleMeter {
   void retire_pages_within(const recording::PageAired& frame);
 
   recording::Time start_;
-  std::optional<recording::Time> last_block_;
+  std::optional<recording::Time> last_heard_;
   std::map<recording::Time, AirTime> resumed_;  ///< The first block, and the first after each outage.
   AirTime now_{};
   std::uint32_t epoch_ = 0;                         ///< Of the last block.
