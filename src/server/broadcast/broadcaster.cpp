@@ -26,7 +26,7 @@ constexpr double kReportOverheadShare = 0.12;
 constexpr Duration kCertifyingSpan = 2s;
 /// Reports that the monitors have not heard for this long will be sent again.
 constexpr Duration kUnheardForTooLong = 1100ms;
-/// While the feed is on air, reports are heard at least this often, unless they queue.
+/// While the feed is on air, reports are heard at least this often, unless they are large.
 constexpr Duration kLongestHearingStep = kLongestHold + kLongestReportInterval;
 
 /// Reports never take this share of the air, so the cycle turns under any load.
@@ -87,9 +87,10 @@ struct Broadcaster::Parts {
     const double air = (pacer.rate() * (1 - bulk_floor()) - repair) * held_block_efficiency;
     return air * (1 - beacons.share(payload_rate()));
   }
-  [[nodiscard]] Duration backlog() const {
-    return from_seconds(static_cast<double>(backlog_bytes()) / drain_rate());
+  [[nodiscard]] Duration air_time(std::size_t bytes) const {
+    return from_seconds(static_cast<double>(bytes) / drain_rate());
   }
+  [[nodiscard]] Duration backlog() const { return air_time(backlog_bytes()); }
 
   [[nodiscard]] double bulk_floor() const {
     // From its coding to its arrival, a page waits for the packets in flight, and then perhaps for their
@@ -180,6 +181,27 @@ struct Broadcaster::Parts {
     return heard ? journal.from(*heard + 1) : nullptr;
   }
 
+  /// How long the monitors may take over the next report while the feed is on air. That is the report's own
+  /// air time, and that of the others in its last block.
+  [[nodiscard]] Duration hearing_step() const {
+    const ReportJournal::Entry* unheard = first_unheard();
+    const std::size_t bytes =
+        unheard != nullptr ? unheard->records[kFirstSection].size() + unheard->records[kOtherSection].size()
+                           : 0;
+    return kLongestHearingStep + air_time(bytes) + std::min(backlog(), kLongestHold);
+  }
+
+  /// A sender that has stalled, or that nobody hears, is not on air.
+  void count_time_on_air(Instant now) {
+    const bool stalled = now - sending.last() > kLongestHearingStep;
+    // The report that has just been heard keeps the time that it was allowed.
+    awaited_for = std::max(awaited_for, heard_more ? Duration::zero() : hearing_step());
+    on_air.pass(now, stalled ? Duration::zero() : awaited_for);
+    if (!std::exchange(heard_more, !heard)) return;
+    on_air.tick(now, awaited_for);
+    awaited_for = hearing_step();
+  }
+
   /// Frames given from this time on are still on their way, or left while nobody heard the air.
   [[nodiscard]] Instant unsure_from() const {
     const ReportJournal::Entry* unheard = first_unheard();
@@ -263,6 +285,7 @@ struct Broadcaster::Parts {
   std::optional<Version> heard;
   Version given_up = 0;    ///< As of the schedule's sweep.
   bool heard_more = true;  ///< Since the last poll. With no monitor, all counts as heard.
+  Duration awaited_for{};  ///< The longest hearing step since the monitors last heard more.
   Instant planned;
   Instant certify_until;
   double bulk_owed = 0;
@@ -316,7 +339,7 @@ void Broadcaster::committed(const Commit& commit, const Changes& changes, const 
 
 void Broadcaster::overheard(const wire::Block& block) {
   if (parts_->reports || block.label.lineage != parts_->maker.lineage()) return;
-  parts_->on_air.tick(block.arrival, kLongestHearingStep);
+  parts_->on_air.tick(block.arrival, kLongestHearingStep + parts_->air_time(block.payload.size()));
   try {
     for (Reader payload(block.payload); !payload.done();) {
       const std::size_t before = payload.remaining();
@@ -366,11 +389,8 @@ void Broadcaster::poll(Instant now, std::vector<Bytes>& datagrams, Duration lead
   const bool was_short = std::exchange(parts.stopped_by_rate, false);
   const double spilled = parts.pacer.refill(now);
   if (!parts.reports || now > lease_end()) return;
+  parts.count_time_on_air(now);
   parts.sending.tick(now, parts.report_interval() + from_seconds(1 / parts.pacer.packets_per_second()));
-  // A sender that nobody hears is not on air.
-  const Duration longest_step = kLongestHearingStep + parts.backlog();
-  parts.on_air.pass(now, longest_step);
-  if (std::exchange(parts.heard_more, !parts.heard)) parts.on_air.tick(now, longest_step);
   if (was_short)
     parts.unused_air.add(
         static_cast<std::size_t>(std::min(spilled, parts.pacer.rate() * seconds(kTakeoverTimeout))));

@@ -19,12 +19,16 @@ constexpr FeedId kFeed = 7;
 constexpr std::size_t kRecords = 100'000;
 constexpr wire::KeySeed kRoot{1};
 
+std::string noisy_name(std::mt19937_64& random) {
+  return fmt::format("{:x}{:x}{:x}{:x}{:x}", random(), random(), random(), random(), random());
+}
+
 store::Store noisy_names() {
   store::StoreBuilder builder(quote_schema());
   std::mt19937_64 random(1);  // NOLINT(cert-*): tests must repeat
   for (std::size_t number = 0; number < kRecords; ++number) {
-    builder.add({numbered_key(number), static_cast<std::int64_t>(random() % 10'000), Value(),
-                 fmt::format("{:x}{:x}{:x}{:x}{:x}", random(), random(), random(), random(), random())});
+    builder.add(
+        {numbered_key(number), static_cast<std::int64_t>(random() % 10'000), Value(), noisy_name(random)});
   }
   return builder.finish();
 }
@@ -92,6 +96,8 @@ class Takeovers : public testing::Test {
   void hold_jobs(Duration span) { jobs_held_until_ = now_ + span; }
   /// The air goes out and terminals have it, but the sender's monitors are deaf.
   void deafen_monitors(Duration span) { monitors_deaf_until_ = now_ + span; }
+  /// The next version renames so many records. The report of 8,000 takes about a second of air.
+  void rename(std::size_t records) { renames_ = records; }
   void stall(Duration span) { now_ += span; }
   /// The sender runs, but has no quorum to commit with. Then it begins another epoch.
   void lose_quorum(Duration span) {
@@ -142,6 +148,10 @@ class Takeovers : public testing::Test {
   void commit() {
     store::Planner planner(sender_->store);
     Batch batch;
+    for (std::size_t left = std::exchange(renames_, 0); left > 0; --left) {
+      batch.commands.push_back(
+          {Command::Kind::kSet, numbered_key(random_() % kRecords), {{kName, noisy_name(random_)}}});
+    }
     while (batch.commands.size() < 200)
       batch.commands.push_back(set_bid(numbered_key(random_() % kRecords), random_() % 10'000));
     planner.add(batch);
@@ -171,7 +181,9 @@ class Takeovers : public testing::Test {
     for (Reader payload(block.payload); !payload.done();) {
       const wire::Frame frame = wire::read_frame(payload).value();
       const auto* report = std::get_if<wire::ReportFrame>(&frame);
-      if (report != nullptr && now_ >= monitors_deaf_until_) heard_ = report->version;
+      if (report != nullptr && now_ >= monitors_deaf_until_ && report->section == kOtherSection &&
+          report->at + report->bytes.size() + report->rows.bytes == report->size)
+        heard_ = report->version;
       if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame)) {
         longest_announced = std::max(longest_announced, beacon->cycle);
         announcements_.emplace_back(on_air_, beacon->cycle);
@@ -201,6 +213,7 @@ class Takeovers : public testing::Test {
   std::mt19937_64 random_{2};                                 // NOLINT(cert-*): tests must repeat
   Instant now_{1000s};
   Instant committed_;
+  std::size_t renames_ = 0;
   Epoch epoch_ = 0;
   Version heard_ = 0;
 };
@@ -290,6 +303,25 @@ TEST_F(AnnouncedCycle, IsNotLengthenedByAReplayAfterTheMonitorsWereDeaf) {
   run(3s);
   set_rate(4'000'000);
   expect_true_from_now();
+}
+
+TEST_F(AnnouncedCycle, IsNotLengthenedByPausesWhileReportsAreQueued) {
+  for (int report = 0; report < 60; ++report) {
+    rename(1500);
+    run(report < 20 ? 100ms : 150ms);
+    if (report >= 20) stall(1s);
+  }
+  EXPECT_LE(worst_overstatement(), 1.25);
+}
+
+TEST_F(AnnouncedCycle, CountsTheTimeThatLargeReportsTake) {
+  for (int report = 0; report < 40; ++report) {
+    rename(8000);
+    run(2s);
+  }
+  EXPECT_GT(longest_wait, quiet_cycle * 3 / 2);
+  EXPECT_GE(longest_announced, longest_wait);
+  EXPECT_LE(worst_overstatement(), 1.25);
 }
 
 TEST_F(AnnouncedCycle, DoesNotFallWhileASenderThatHasJustStartedLearnsItsModels) {
