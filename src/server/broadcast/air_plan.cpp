@@ -19,7 +19,7 @@ constexpr double kSharesUnderPressure = 1.6;
 
 /// The caps on old values, unless one is set. Beyond the cache, every first read waits for the air that they
 /// take.
-constexpr double kHistoryShareIfMarketFits = 0.2;
+constexpr double kRaisedHistoryShare = 0.2;
 constexpr double kUsualHistoryShare = 0.1;
 /// The second airing of old values needs room to run a little faster than they are made, so that it never
 /// falls behind.
@@ -45,13 +45,16 @@ constexpr double kBytesToIndexPage = 24;
 /// more.
 constexpr double kPageLagSeconds = 1;
 
-/// In a burst that no share could carry, even a market that fits needs the air for its pages.
-double history_share(const AirSettings& settings, const AirLoad& load) {
+/// The share is raised where that costs first reads nothing, or where snapshots would otherwise all abort. In
+/// a burst that no share could carry, even a market that fits needs the air for its pages.
+double history_share(const AirSettings& settings, const AirLoad& load, double for_shares) {
   const bool fits = std::reduce(load.disk_bytes.begin(), load.disk_bytes.end()) <
                     static_cast<double>(settings.terminal_cache_bytes);
-  const bool suffices = std::reduce(load.old_values_now.begin(), load.old_values_now.end()) <=
-                        kHistoryShareIfMarketFits * load.link;
-  return settings.history_share.value_or(fits && suffices ? kHistoryShareIfMarketFits : kUsualHistoryShare);
+  const double need = std::reduce(load.old_values_now.begin(), load.old_values_now.end());
+  const bool is_needed = need > kUsualHistoryShare * for_shares;
+  const bool suffices = need <= kRaisedHistoryShare * load.link;
+  return settings.history_share.value_or((fits || is_needed) && suffices ? kRaisedHistoryShare
+                                                                         : kUsualHistoryShare);
 }
 
 /// The old values of keys always air. Those of a section's fields air whole or not at all, because a snapshot
@@ -140,12 +143,13 @@ Duration announced_cycle(Duration longest_wait) {
 AirPlan plan_air(const AirSettings& settings, const AirLoad& load) {
   const double for_shares = std::min(load.link, load.free * kSharesUnderPressure);
   double old_values = 0;
-  AirPlan plan{.models = load.free * kModelsShare,
-               .windows = load.free * kWindowsShare,
-               .hot = std::max(settings.hot_share * for_shares, 1.0),
-               .most_model_bytes = static_cast<std::size_t>(
-                   std::clamp(load.link * kModelSeconds, kLeastModelBytes, kMostModelBytes)),
-               .history = plan_history(history_share(settings, load) * for_shares, load, old_values)};
+  AirPlan plan{
+      .models = load.free * kModelsShare,
+      .windows = load.free * kWindowsShare,
+      .hot = std::max(settings.hot_share * for_shares, 1.0),
+      .most_model_bytes =
+          static_cast<std::size_t>(std::clamp(load.link * kModelSeconds, kLeastModelBytes, kMostModelBytes)),
+      .history = plan_history(history_share(settings, load, for_shares) * for_shares, load, old_values)};
   const double others =
       load.models_and_windows + load.hot + old_values * (plan.history.repeat_air > 0 ? 2 : 1);
   const auto turn = [&](double quick_weight) {

@@ -80,6 +80,12 @@ TEST(AirPlan, AirsOldValuesASectionAtATimeAndRepeatsThemOnlyWithRoomToSpare) {
   EXPECT_EQ(plan_air({.history_share = 0}, market_of(1, 1)).history.groups, 0);
 }
 
+TEST(AirPlan, RaisesTheShareOfOldValuesBeyondTheCacheRatherThanLetEverySnapshotAbort) {
+  AirLoad load = market_of(10e6, 90e6);
+  load.old_values = load.old_values_now = {100e3, 500e3};
+  EXPECT_EQ(plan_air({}, load).history.groups, ~GroupSet{0});
+}
+
 TEST(AirPlan, AirsOldValuesAgainAsSoonAsABurstHasEnded) {
   AirLoad load = market_of(10e6, 40e6);
   load.old_values_now = std::exchange(load.old_values, {500e3, 1000e3});

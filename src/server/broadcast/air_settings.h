@@ -26,7 +26,8 @@ struct AirSettings {
   double encapsulation_overhead = 0;  ///< What the link adds to each byte. It comes out of the rate.
   std::size_t terminal_cache_bytes = 64'000'000;  ///< What terminals have. Repair is sized for it.
   double design_loss = 0.01;                      ///< The usual packet loss, which parity is sized for.
-  /// The most of the air that old versions take. Unless it is set, that depends on whether the market fits.
+  /// The most of the air that old versions take. Unless it is set, that depends on the market and its
+  /// updates.
   std::optional<double> history_share;
 
   Duration repair_window = std::chrono::seconds(17);  ///< About the longest gap that is repaired.

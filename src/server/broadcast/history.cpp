@@ -16,10 +16,9 @@ constexpr double kLeastFrameBytes = 96;
 /// The second airing comes this share of a snapshot's life after the first. It then outlasts most fades, and
 /// a snapshot that it rescues still has time to finish.
 constexpr double kDelayInLife = 0.4;
-/// Old values that would wait longer than this for their air, or than that share of a life, are given up. A
-/// longer queue would save the snapshots across a large burst, but take air from pages just when terminals
-/// lack them.
-constexpr Duration kLongestQueue = 10s;
+/// Old values that would wait longer than this share of a snapshot's life for their air are given up, since a
+/// snapshot would have no time left to use them.
+constexpr double kLongestQueueInLife = 0.8;
 /// They first wait this long, since their air may have failed only for a moment.
 constexpr Duration kLeastWait = 2s;
 /// One version in this many is coded whole on every server, to learn what old values take.
@@ -117,7 +116,7 @@ void History::follow(const HistoryPlan& plan, Duration life, bool sending, Insta
   expired_ = version_at(now - life);
   Cursor& first = cursors_[kFirstAiring];
   if (!sending || plan.groups == 0) first = {latest_};
-  shorten_queue(plan.air * std::min(seconds(kLongestQueue), seconds(life) * kDelayInLife), now);
+  shorten_queue(plan.air * seconds(life) * kLongestQueueInLife, now);
   Cursor& repeat = cursors_[kRepeat];
   if (!sending || plan.repeat_air <= 0) repeat = {delayed_};
   if (repeat.version < expired_) repeat = {expired_};

@@ -1,5 +1,4 @@
 // Snapshots by each route. The rig holds every answer against its model, at the answer's own version.
-#include "expected_failure.h"
 #include "terminal/core/test_traffic.h"
 
 namespace kestrel::terminal_testing {
@@ -191,9 +190,7 @@ TEST_F(Snapshots, WaitForTheOldValuesOfALongerBurstThatPassesTheirShare) {
     if (rig.store.version() == version + 20) commands.push_back(set_name(numbered_key(kFirst), "Second"));
     return commands;
   };
-  expect_failure("old versions have left the air", [this] {
-    EXPECT_EQ(route_of({.keys = keys(kFirst, 1)}, 60s), Route::kHistory) << rig.pending.reason;
-  });
+  EXPECT_EQ(route_of({.keys = keys(kFirst, 1)}, 60s), Route::kHistory) << rig.pending.reason;
 }
 
 TEST_F(Snapshots, SeeNoLaterListingOrRemovalInAWarmCache) {
