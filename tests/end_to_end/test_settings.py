@@ -56,6 +56,15 @@ def test_a_feed_answers_at_the_ends_of_the_ranges(make_feed, tmp_path, extreme):
     assert [record["values"]["name"] for record in answer["records"]] == ["Renamed", "Company 900"]
 
 
+def test_a_design_loss_that_would_fill_the_air_is_refused(make_feed):
+    (server,) = make_feed(start=False).servers
+    edit_settings(server, r"^design_loss = .*", "design_loss = 0.3")
+    edit_settings(server, r"^rate_bits_per_s = .*", "rate_bits_per_s = 64_000")
+    assert (
+        "wanted at most 0.07 at 64000 bit/s, found 0.3" in kestrel("serve", server.config, check=False).stderr
+    )
+
+
 @pytest.mark.parametrize("cache_bytes, warned", [(63_000_000, True), (64_000_000, False)])
 def test_a_terminal_warns_of_a_smaller_cache_than_the_feed_counts_on(feed, tmp_path, cache_bytes, warned):
     config = tmp_path / "terminal.toml"

@@ -18,6 +18,13 @@ constexpr std::size_t kMostParity = 100;
 
 }  // namespace
 
+std::size_t report_parity(std::size_t data_packets, const AirSettings& settings) {
+  const double residual =
+      kReportResidual *
+      std::max(1.0, kSlowBitsPerSecond / static_cast<double>(settings.rate_bits_per_second));
+  return std::min(kMostParity, wire::parity_for(data_packets, settings.design_loss, residual));
+}
+
 BlockMaker::BlockMaker(FeedId feed, Lineage lineage, const wire::SigningKey& key, const AirSettings& settings)
     : label_{.lineage = lineage}, encoder_(feed, key, settings.max_packet_bytes) {
   configure(key, settings);
@@ -27,12 +34,8 @@ void BlockMaker::configure(const wire::SigningKey& key, const AirSettings& setti
   encoder_.change_key(key);
   encoder_.change_packet_bytes(settings.max_packet_bytes);
   packet_bytes_ = settings.max_packet_bytes;
-  const double residual =
-      kReportResidual *
-      std::max(1.0, kSlowBitsPerSecond / static_cast<double>(settings.rate_bits_per_second));
   for (std::size_t data = 1; data <= wire::kMaxBlockPackets; ++data) {
-    report_parity_[data] = static_cast<std::uint8_t>(
-        std::min(kMostParity, wire::parity_for(data, settings.design_loss, residual)));
+    report_parity_[data] = static_cast<std::uint8_t>(report_parity(data, settings));
     // Parity is cut short in a block that is nearly full.
     recent_sums_[data] = static_cast<std::uint8_t>(std::max<std::size_t>(
         recent_sums_[data - 1], wire::parity_for(data, settings.design_loss, kRowsResidual)));

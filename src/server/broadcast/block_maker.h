@@ -8,6 +8,9 @@
 
 namespace kestrel::broadcast {
 
+/// The packets of parity that go with a block of reports.
+std::size_t report_parity(std::size_t data_packets, const AirSettings& settings);
+
 struct SealedPackets {
   std::vector<Bytes> datagrams;
   std::size_t data_packets = 0;

@@ -8,6 +8,7 @@
 #include "base/config/shared_settings.h"
 #include "base/os/udp_sender.h"
 #include "base/record/limits.h"
+#include "server/broadcast/loss_limit.h"
 
 namespace kestrel::settings {
 namespace {
@@ -101,6 +102,12 @@ broadcast::AirSettings read_air_settings(const config::SettingsTable& table) {
   air.terminal_cache_bytes =
       config::read_cache_bytes(table, "terminal_cache_bytes", air.terminal_cache_bytes);
   air.design_loss = table.real("design_loss", 0, 0.3, air.design_loss);
+  if (const double most = broadcast::bearable_loss(air); most < air.design_loss) {
+    table.refuse("design_loss",
+                 fmt::format("wanted at most {} at {} bit/s, found {}. Its parity would fill the "
+                             "air, so lower it or raise rate_bits_per_s",
+                             most, air.rate_bits_per_second, air.design_loss));
+  }
   if (table.has("history_share")) air.history_share = table.real("history_share", 0, 0.5, 0);
   air.hot_records = table.integer("hot_records", 0, 1'000'000, air.hot_records);
   const auto span = [&](std::string_view name, double least, double most, Duration usual) {
