@@ -22,7 +22,10 @@ void HotDisk::replan(Instant now, const AirSettings& settings, double air, doubl
       std::min(settings.hot_records, static_cast<std::size_t>(air * seconds(longest) / record_bytes_));
   // Records shrink once a group's rough first model has been replaced.
   const bool has_more_room = room > room_ + room_ / 16 || (room == settings.hot_records && room > room_);
-  if (modelled && now - chosen_ > (hot_.ids().empty() || has_more_room ? 2s : kChoiceInterval)) {
+  const bool guess_was_high = has_more_room && chosen_by_guess_ && measured_ > 0;
+  if (modelled &&
+      (guess_was_high || now - chosen_ > (hot_.ids().empty() || has_more_room ? 2s : kChoiceInterval))) {
+    chosen_by_guess_ = measured_ == 0;
     hot_.choose(store_, settings.popular_keys, room_ = room);
     chosen_ = now;
   }

@@ -32,7 +32,8 @@ class HotDisk {
   const Models& models_;
   HotRecords hot_;
   Instant chosen_;
-  std::size_t room_ = 0;  ///< For how many records it last chose.
+  std::size_t room_ = 0;          ///< For how many records it last chose.
+  bool chosen_by_guess_ = false;  ///< No record had been coded by then.
   std::optional<Duration> period_;
   double record_bytes_ = 0;
   std::size_t measured_ = 0;

@@ -1,5 +1,4 @@
 // Each test leaves one defence as the only thing between the terminal and a broken promise.
-#include "expected_failure.h"
 #include "format/wire/block_encoder.h"
 #include "terminal/core/test_rig.h"
 
@@ -171,12 +170,10 @@ TEST(HotRecords, AirFromTheStartOfANewFeedWhoseCycleHasYetToBeMeasured) {
 }
 
 TEST(HotRecords, AHundredAirWithinSixSecondsOfANewFeedsStart) {
-  expect_failure("collecting records from the air", [] {
-    Rig rig(noisy_store(20'000, 500));
-    const core::Query hot{.keys = rig.some_keys(100, 20'000)};
-    rig.broadcaster.change_settings({.rate_bits_per_second = 4'000'000, .popular_keys = hot.keys});
-    EXPECT_TRUE(rig.read(hot, 6s)) << rig.pending.reason;
-  });
+  Rig rig(noisy_store(20'000, 500));
+  const core::Query hot{.keys = rig.some_keys(100, 20'000)};
+  rig.broadcaster.change_settings({.rate_bits_per_second = 4'000'000, .popular_keys = hot.keys});
+  EXPECT_TRUE(rig.read(hot, 6s)) << rig.pending.reason;
 }
 
 TEST(HotRecords, AreBroughtUpToTheVersionOfTheAnswer) {
