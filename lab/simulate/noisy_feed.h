@@ -16,7 +16,7 @@ struct FeedSizes {
   std::size_t cache_bytes = kLeastCacheBytes;
 };
 
-/// Records that cannot be compressed, and an audited terminal that loses nothing.
+/// Records that cannot be compressed, and an audited terminal.
 class NoisyFeed {
  public:
   explicit NoisyFeed(const FeedSizes& chosen) : sizes(chosen) {}
@@ -24,7 +24,9 @@ class NoisyFeed {
   static std::string key_of(std::size_t number) { return fmt::format("K{:05}", number); }
 
   void step() {
-    for (const Bytes& datagram : exchange.step(now += 5ms)) desk.receive(datagram, now);
+    for (const Bytes& datagram : exchange.step(now += 5ms)) {
+      if (!loses()) desk.receive(datagram, now);
+    }
     desk.advance(now);
   }
   void run(Duration span) {
@@ -49,6 +51,7 @@ class NoisyFeed {
   }
 
   FeedSizes sizes;
+  std::function<bool()> loses = [] { return false; };  ///< Asked for each packet.
   Dice dice{1, 0};
   Time now{};
   Exchange exchange{

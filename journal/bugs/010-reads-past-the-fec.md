@@ -1,0 +1,10 @@
+# Reads may never end past the loss that FEC covers (open)
+
+**Found by** the grid, at 10% and 15% steady loss.
+
+**Cause.** Parity and repair are sized for `design_loss`, and a terminal cannot ask for more. Past that, pages arrive only by luck, and reports are lost faster than repair brings them back.
+
+**What was tried.** No fix was attempted in this round. [The earlier work](../page-code.md) has the codes that were compared.
+
+**Test.** `BadWeather.AReadEndsUnderHeavySteadyLoss` is a strict expected failure. It is a small feed at 1 Mbit/s with the least cache, and not the grid's own cell. It loses 15% of the packets.
+The same read ends at 1% steady loss, and here it has not ended after eight times as long.

@@ -1,0 +1,10 @@
+# Reads starve on a full, slow link with fades (open)
+
+**Found by** the tests of admission, at 4 Mbit/s.
+
+**Cause.** By the earlier work, a full link leaves pages and repair only their least shares, so a turn is long and a short fade may not be mended. It was not traced anew.
+
+**What was tried.** No fix was attempted in this round. [That work](../admission.md) has the figures.
+
+**Test.** `BadWeather.AReadEndsOnAFullLinkWithShortFades` is a strict expected failure. It is a small feed at 1 Mbit/s with the least cache, and not the grid's own cell. Publishers offer more than the link carries, and it loses 200 ms in every 3.1 s.
+The same read ends at 1% steady loss, and here it has not ended after eight times as long.
