@@ -306,10 +306,10 @@ TEST_F(AnnouncedCycle, IsNotLengthenedByAReplayAfterTheMonitorsWereDeaf) {
 }
 
 TEST_F(AnnouncedCycle, IsNotLengthenedByPausesWhileReportsAreQueued) {
-  for (int report = 0; report < 60; ++report) {
+  for (int report = 0; report < 110; ++report) {
     rename(1500);
     run(report < 20 ? 100ms : 150ms);
-    if (report >= 20) stall(1s);
+    if (report >= 20 && report % 3 == 0) stall(1s);
   }
   EXPECT_LE(worst_overstatement(), 1.25);
 }
