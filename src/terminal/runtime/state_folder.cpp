@@ -62,9 +62,9 @@ bool is_at(const os::Descriptor& opened, const std::filesystem::path& path) {
 }  // namespace
 
 StateFolder::StateFolder(const std::filesystem::path& folder, FeedId feed)
-    : folder_(folder),
-      floor_file_(folder / fmt::format("{:016x}.floor", feed)),
-      cache_file_(folder / fmt::format("{:016x}.cache", feed)) {
+    : folder_(absolute(folder)),
+      floor_file_(folder_ / fmt::format("{:016x}.floor", feed)),
+      cache_file_(folder_ / fmt::format("{:016x}.cache", feed)) {
   occupy();
 }
 

@@ -36,8 +36,8 @@ class StateFolder {
   /// Makes the folder and locks it, unless it is still the one that is locked. Throws if it cannot.
   void occupy();
 
-  std::filesystem::path folder_;
-  std::mutex occupying_;  ///< Guards `lock_`.
+  std::filesystem::path folder_;  ///< Absolute, since the program may change its working directory.
+  std::mutex occupying_;          ///< Guards `lock_`.
   os::Descriptor lock_;
   std::filesystem::path floor_file_;
   std::filesystem::path cache_file_;
