@@ -1,10 +1,14 @@
 // The module kestrel._native. kestrel/terminal.py gives it its defaults and its documentation.
+#include <atomic>
 #include <mutex>
 
 #include "to_python.h"
 
 namespace kestrel::python {
 namespace {
+
+constexpr auto kBetweenSignalChecks = std::chrono::milliseconds(100);
+constexpr const char* kOutsideFunction = "a transaction can be read only inside its function";
 
 Wait make_wait(double timeout, const std::stop_source* cancel, py::object on_progress) {
   Wait wait(std::chrono::duration<double>(timeout),
@@ -27,8 +31,9 @@ class TransactionHandle {
     Answer answer;
     try {
       without_gil([&] {
-        const std::lock_guard lock(mutex_);
-        if (transaction_ == nullptr) throw Refused("a transaction can be read only inside its function");
+        while (!mutex_.try_lock_for(kBetweenSignalChecks)) with_gil(run_signal_handlers);
+        const std::lock_guard lock(mutex_, std::adopt_lock);
+        if (transaction_ == nullptr) throw Refused(kOutsideFunction);
         answer = transaction_->read(request);
       });
     } catch (const std::exception&) {
@@ -47,45 +52,79 @@ class TransactionHandle {
   }
 
  private:
-  std::mutex mutex_;
+  std::timed_mutex mutex_;  ///< A read holds it while it waits for the air.
   Transaction* transaction_;
 };
 
-/// Ctrl-C may come once a piece has been taken and before the caller has it. So the caller asks for each by
-/// its number, and the last can be asked for again.
-class NumberedScan {
+/// A place in a scan. Ctrl-C may come once a piece has been read and before the caller has it, so reading
+/// moves no place on. Each call reads anew through the snapshot, which checks the piece's age.
+class ScanPlace {
  public:
-  explicit NumberedScan(Scan scan) : scan_(std::move(scan)) {}
+  explicit ScanPlace(Scan scan) : scan_(std::move(scan)) {}
 
-  py::object piece(std::size_t number, const Wait& wait) {
-    return to_python(*without_gil([&] {
-      const std::lock_guard lock(mutex_);
-      for (; taken_ <= number; ++taken_) last_ = std::make_shared<std::optional<Answer>>(scan_.next(wait));
-      return last_;
-    }));
+  /// The piece that begins here, if any, and the place after it.
+  py::object piece(const Wait& wait) {
+    Scan scan = std::exchange(scan_, scan_.rest());
+    std::optional<Answer> piece;
+    try {
+      piece = without_gil([&] { return scan.next(wait); });
+    } catch (const std::exception&) {
+      scan_ = std::move(scan);  // The next try goes on with what this one has collected.
+      throw;
+    }
+    return made_by(PyTuple_Pack, Py_ssize_t{2}, to_python(piece).ptr(),
+                   py::cast(ScanPlace(std::move(scan))).ptr());
   }
 
  private:
-  std::mutex mutex_;
-  Scan scan_;
-  std::size_t taken_ = 0;
-  std::shared_ptr<const std::optional<Answer>> last_;
+  Scan scan_;  ///< The GIL guards it.
 };
 
 template <class Reader>
-std::unique_ptr<NumberedScan> scan_all(Reader& reader, const Request& request) {
-  return std::make_unique<NumberedScan>(reader.scan_all(request));
+ScanPlace scan_all(Reader& reader, const Request& request) {
+  return ScanPlace(reader.scan_all(request));
+}
+
+/// Carries Ctrl-C or an exit out of a transaction. After a miss, a std::exception only starts another run.
+struct Interruption {
+  PythonError error;
+};
+
+Held call_in_transaction(const py::function& function, const std::shared_ptr<TransactionHandle>& handle) {
+  try {
+    return hold(call(function, handle));
+  } catch (const PythonError& error) {
+    for (PyObject* kind : {PyExc_KeyboardInterrupt, PyExc_SystemExit}) {
+      if (PyErr_GivenExceptionMatches(error.value().ptr(), kind) != 0) throw Interruption{error};
+    }
+    throw;
+  }
 }
 
 py::object transact(Terminal& terminal, const py::function& function, const Wait& wait) {
+  // A read that still waits on another thread as the function ends gives up at its next report of progress.
+  std::atomic<bool> ending = false;
+  Wait until_ended = wait;
+  until_ended.on_progress = [&](const Progress& progress) {
+    if (ending) throw Refused(kOutsideFunction);
+    wait.on_progress(progress);
+  };
   Held result;
   const auto run = [&](Transaction& transaction) {
     const auto handle = std::make_shared<TransactionHandle>(transaction);
-    const std::shared_ptr<void> expiry(handle.get(), [](TransactionHandle* used) { used->expire(); });
-    with_gil([&] { result = hold(call(function, handle)); });
+    const std::shared_ptr<void> expiry(handle.get(), [&](TransactionHandle* used) {
+      ending = true;
+      used->expire();
+      ending = false;
+    });
+    with_gil([&] { result = call_in_transaction(function, handle); });
   };
-  const Stamp stamp = without_gil([&] { return terminal.transact(run, wait); });
-  return made_by(PyTuple_Pack, Py_ssize_t{2}, result.get(), to_python(stamp).ptr());
+  try {
+    const Stamp stamp = without_gil([&] { return terminal.transact(run, until_ended); });
+    return made_by(PyTuple_Pack, Py_ssize_t{2}, result.get(), to_python(stamp).ptr());
+  } catch (const Interruption& interruption) {
+    throw interruption.error;
+  }
 }
 
 py::object with_snapshot(Terminal& terminal, const py::function& function, const Wait& wait,
@@ -143,7 +182,7 @@ void define(py::module_& module) {
                     std::string, std::string>());
   py::class_<TransactionHandle, std::shared_ptr<TransactionHandle>>(module, "Transaction")
       .def("read", &TransactionHandle::read);
-  py::class_<NumberedScan>(module, "Scan").def("piece", &NumberedScan::piece);
+  py::class_<ScanPlace>(module, "ScanPlace").def("piece", &ScanPlace::piece);
   py::class_<Snapshot>(module, "Snapshot")
       .def("read", blocking<Snapshot, Request, Wait>(&Snapshot::read))
       .def("scan_all", &scan_all<Snapshot>);

@@ -64,11 +64,23 @@ py::list to_python(const std::vector<FieldInfo>& fields) {
 }
 
 void raise(const char* name, const auto&... arguments) {
+  const py::object type = class_named(name);
+  PyErr_SetObject(type.ptr(), call(type, arguments...).ptr());
+}
+
+/// Throws PythonError if that is the error, or if a signal's handler raises while the exception is made.
+void raise_from_library(std::exception_ptr error) {
   try {
-    const py::object type = class_named(name);
-    PyErr_SetObject(type.ptr(), call(type, arguments...).ptr());
-  } catch (const PythonError& interruption) {
-    interruption.raise_again();
+    std::rethrow_exception(std::move(error));
+  } catch (const Unavailable& failure) {
+    raise(failure.progress().readiness == Readiness::kStale ? "Stale" : "Waiting",
+          python::to_python(failure.progress()));
+  } catch (const Cancelled& failure) {
+    raise("Cancelled", lenient_text(failure.what()));
+  } catch (const Aborted& failure) {
+    raise("Aborted", lenient_text(failure.what()), name_of(failure.cause()));
+  } catch (const Refused& failure) {
+    raise("Refused", lenient_text(failure.what()));
   }
 }
 
@@ -131,18 +143,9 @@ Aborted to_aborted(py::handle error) {
 
 void translate_error(std::exception_ptr error) {
   try {
-    std::rethrow_exception(std::move(error));
+    raise_from_library(std::move(error));
   } catch (const PythonError& failure) {
     failure.raise_again();
-  } catch (const Unavailable& failure) {
-    raise(failure.progress().readiness == Readiness::kStale ? "Stale" : "Waiting",
-          to_python(failure.progress()));
-  } catch (const Cancelled& failure) {
-    raise("Cancelled", lenient_text(failure.what()));
-  } catch (const Aborted& failure) {
-    raise("Aborted", lenient_text(failure.what()), name_of(failure.cause()));
-  } catch (const Refused& failure) {
-    raise("Refused", lenient_text(failure.what()));
   }
 }
 

@@ -48,6 +48,8 @@ class Scan {
   /// The next keys in byte order, or nothing after the piece whose `more` was false. After Unavailable it may
   /// be called again. Throws Aborted as a snapshot does.
   [[nodiscard]] std::optional<Answer> next(const Wait& wait);
+  /// Another scan of the keys that this one has yet to give. It shares the pin, and moves on by itself.
+  [[nodiscard]] Scan rest() const;
 
  private:
   std::shared_ptr<Inner> inner_;

@@ -8,6 +8,7 @@ exception discarded the update, and later changes were told against it. `scan_al
 **Fix.** If `next` raises anything, it calls the new `Watch::start_over`, so the following update is whole. A scan asks
 for each piece by number, and counts it with no call between that and the return, which is where a handler could run.
 The library keeps the last piece, under a lock that also makes two threads on one scan safe.
+That [gave old pieces as fresh](interrupted-piece-too-old.md), and has been replaced.
 
 **Cost.** One whole update after a cancelled `next`, and one more piece in memory for each Python scan.
 

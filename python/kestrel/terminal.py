@@ -66,22 +66,21 @@ class Transaction:
 
 
 class _Pieces(Iterator[Answer]):
-    """A piece is counted as it is returned, so one that an interruption kept from the caller comes again."""
+    """It moves on as a piece is returned, so one that an interruption kept from the caller is read again."""
 
-    def __init__(self, scan: _native.Scan, wait: Callable[[], Wait]) -> None:
-        self._scan = scan
+    def __init__(self, place: _native.ScanPlace, wait: Callable[[], Wait]) -> None:
+        self._place = place
         self._wait = wait
-        self._given = 0
 
     def __next__(self) -> Answer:
         while True:
-            number = self._given
-            piece = self._scan.piece(number, self._wait())
-            if number != self._given:  # Another thread has had it.
+            place = self._place
+            piece, after = place.piece(self._wait())
+            if place is not self._place:  # Another thread has had it.
                 continue
             if piece is None:
                 raise StopIteration
-            self._given += 1
+            self._place = after
             return piece
 
 

@@ -1,9 +1,11 @@
 """Python calls that are cut short: by a signal, a timeout, a close, or the program's end."""
 
 import os
+import signal
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import kestrel
@@ -32,14 +34,14 @@ def deaf(make_feed):
         yield opened
 
 
-def interrupt_the_next_answer(monkeypatch):
+def interrupt_the_next_answer(monkeypatch, made="Answer"):
     """A signal's handler runs with the first Python code after the library has given its answer."""
 
     def interrupted(*_):
         monkeypatch.undo()
         raise KeyboardInterrupt
 
-    monkeypatch.setattr(kestrel.values, "Answer", interrupted)
+    monkeypatch.setattr(kestrel.values, made, interrupted)
 
 
 def test_an_update_that_was_interrupted_is_not_lost(terminal, feed, monkeypatch):
@@ -69,6 +71,89 @@ def test_a_piece_that_was_interrupted_comes_again(terminal, monkeypatch):
     with pytest.raises(KeyboardInterrupt):
         next(pieces)
     assert [key for piece in pieces for key in piece] == KEYS
+
+
+@pytest.mark.parametrize("prefix", ["", "K000"], ids=["first_of_two", "last"])
+def test_a_piece_that_comes_again_is_checked_again(feed, tmp_path, monkeypatch, prefix):
+    with kestrel.Terminal(feed.terminal_config, state_folder=tmp_path) as terminal:
+        pieces = terminal.scan_all(prefix, timeout=DEADLINE_S)
+        interrupt_the_next_answer(monkeypatch)
+        with pytest.raises(KeyboardInterrupt):
+            next(pieces)
+    with pytest.raises(kestrel.Error, match="closed"):
+        next(pieces)
+
+
+def test_ctrl_c_as_a_call_times_out_stays_ctrl_c(deaf, monkeypatch):
+    interrupt_the_next_answer(monkeypatch, "Progress")
+    with pytest.raises(KeyboardInterrupt):
+        deaf.read(["A"], timeout=0)
+
+
+def test_ctrl_c_after_a_miss_ends_a_transaction(deaf):
+    def function(reads):
+        try:
+            reads.read(["A"])
+        finally:
+            raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        deaf.transact(function, timeout=1)
+
+
+def press_ctrl_c_soon():
+    threading.Timer(0.2, os.kill, [os.getpid(), signal.SIGINT]).start()
+
+
+def test_ctrl_c_ends_a_wait_for_a_piece_that_another_thread_waits_for(deaf):
+    waiting, canceller = threading.Event(), kestrel.Canceller()
+    pieces = deaf.scan_all(timeout=DEADLINE_S, cancel=canceller, on_progress=lambda _: waiting.set())
+    with ThreadPoolExecutor() as pool:
+        other = pool.submit(next, pieces)
+        assert waiting.wait(DEADLINE_S)
+        with pytest.raises(KeyboardInterrupt):
+            press_ctrl_c_soon()
+            next(pieces)
+        canceller.cancel()
+        assert isinstance(other.exception(), kestrel.Cancelled)
+
+
+@pytest.mark.parametrize("reads_too", [False, True])
+def test_ctrl_c_ends_a_transaction_whose_read_waits_on_another_thread(make_feed, reads_too):
+    feed = make_feed(schema=SCHEMA, records="symbol,size\nA,1\nB,2\n")
+    waiting, others, runs = threading.Event(), [], []
+
+    def function(reads):
+        """Its second step meets a later version until the run is pinned. Then the air stops."""
+        runs.append(None)
+        version = reads.read(["A"]).stamp.version
+        while terminal.status().stamp.version <= version:
+            time.sleep(0.01)
+        reads.read(["B"] * len(runs))
+        feed.kill()
+        while terminal.status().progress.state == "live":
+            time.sleep(0.01)
+        waiting.clear()
+        others.append(pool.submit(reads.read, ["A", "B"]))
+        assert waiting.wait(DEADLINE_S)
+        press_ctrl_c_soon()
+        return reads.read(["A"]) if reads_too else others[0].result()
+
+    with kestrel.Terminal(feed.terminal_config) as terminal, ThreadPoolExecutor() as pool:
+        terminal.read(["A", "B"], timeout=DEADLINE_S)
+        with pytest.raises(KeyboardInterrupt):
+            terminal.transact(function, timeout=DEADLINE_S, on_progress=lambda _: waiting.set())
+        assert isinstance(others[0].exception(), kestrel.Refused)
+
+
+def test_a_relative_state_folder_stays_where_it_was_opened(feed, tmp_path, monkeypatch):
+    (tmp_path / "elsewhere").mkdir()
+    monkeypatch.chdir(tmp_path)
+    with kestrel.Terminal(feed.terminal_config, state_folder="state") as terminal:
+        monkeypatch.chdir("elsewhere")
+        terminal.read(KEYS[:1], timeout=DEADLINE_S)
+    assert not (tmp_path / "elsewhere" / "state").exists()
+    assert list((tmp_path / "state").glob("*.floor"))
 
 
 def test_threads_may_share_a_scan_or_a_transaction(terminal):

@@ -39,6 +39,8 @@ Scan Snapshot::scan_all(Request request) const {
   return Scan(std::make_shared<Scan::Inner>(Scan::Inner{inner_, std::move(query)}));
 }
 
+Scan Scan::rest() const { return Scan(std::make_shared<Inner>(Inner{inner_->snapshot, inner_->query})); }
+
 std::optional<Answer> Scan::next(const Wait& wait) {
   auto& [snapshot, query, read, opening] = *inner_;
   if (!query) return std::nullopt;
