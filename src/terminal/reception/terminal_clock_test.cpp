@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "expected_failure.h"
+
 namespace kestrel::core {
 namespace {
 
@@ -264,6 +266,21 @@ TEST(TerminalClock, GivesBackWhatItLearntFromAFeedThatWasAhead) {
       EXPECT_NEAR(machine.age(), 0, 0.01) << seconds(error);
     }
   }
+}
+
+TEST(TerminalClock, AnswersAgainOnceAFeedThatWasAheadWithItIsSetBack) {
+  Machine machine(30s);
+  machine.remembered.clock_correction = -30s;
+  machine.remembered.lineage = 1;
+  machine.remembered.floor = machine.now;
+  machine.lag = -20s;
+  machine.restart();
+  machine.clock->follow({});
+  machine.listen(1min);
+  machine.lag = {};
+  machine.clock->follow(20s);
+  machine.listen(10min);
+  expect_failure("stale until it is set", [&] { EXPECT_TRUE(machine.answers()) << "stale until it is set"; });
 }
 
 TEST(TerminalClock, DoesNotTakeAnIgnoredStepForTimeLearntFromTheFeed) {

@@ -1,0 +1,27 @@
+#include "expected_failure.h"
+#include "terminal/core/test_traffic.h"
+
+namespace kestrel::terminal_testing {
+namespace {
+
+// A terminal knows only the announced cycle, and has to assume that it is a quarter too long.
+TEST(LongFade, APinByTimeLastsTwoRealCyclesWhileRepairCoversTheFade) {
+  Rig rig(noisy_store(kRecords, 60), 16'000'000, 2'000'000);
+  rig.loss = 0;
+  tick_prices(rig, 3);
+  rig.run(60s);
+  const Duration allowed = rig.status().oldest_allowed;
+  Duration turn{};
+  for (const wire::DiskPlan& disk : rig.broadcaster.status().disks) turn = std::max(turn, disk.period);
+  const FeedTime time = rig.wall() + 1s;
+  const core::ReadId read = rig.terminal->open({.keys = {numbered_key(1)}, .pin = rig.pin({time})});
+  rig.run(900ms);
+  rig.black_out(allowed);
+  rig.run_until([&] { return rig.status().all_groups_live; });
+  ASSERT_EQ(rig.status().gaps_abandoned, 0U);
+  ASSERT_LT(rig.wall() - time, 2 * turn);
+  expect_failure("older than two cycles", [&] { EXPECT_TRUE(rig.await(read, 0s)) << rig.pending.reason; });
+}
+
+}  // namespace
+}  // namespace kestrel::terminal_testing
