@@ -83,6 +83,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [feed-time](feed-time.md) | Keep a clock that can go back, under a stamp that cannot. A feed recovers from wrong clocks by itself. | |
 | [keys-and-sites](keys-and-sites.md) | Remember the highest key and lineage, so that a server which terminals would ignore refuses writes. | |
 | [lone-server-forks](lone-server-forks.md) | Begin a lineage at each start of a lone server, so that an old disk never mixes two histories. | |
+| [generation-lineages](generation-lineages.md) | Begin a lineage at each start without a running quorum, so that old disks never mix two histories. Terminals reload then. | |
 | [store-speed](store-speed.md) | Prefetch in a flat directory. An update takes 2.9 µs, where it took 6.9. | |
 | [growth](growth.md) | Share each step of a large version among threads. The feed carries 200,000 updates a second, where it carried 142,000. | |
 | [server-speed](server-speed.md) | Overlap only what needs no planned state, and hold no large report back. The engine now keeps up until the link is about full. | |
@@ -99,6 +100,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [schema-changes](schema-changes.md) | Rebuild a feed under its old identity, so that terminals need no new file. | |
 | [importing](importing.md) | Refuse what has two readings, and load by comparing with the feed. A load resumes with no saved state. | Its ledger, by unfinished-loads |
 | [unfinished-loads](unfinished-loads.md) | Make a load one version, or mark each answer. One roll had given 108 unmarked mixed answers, and now gives none. | |
+| [roll-ownership](roll-ownership.md) | Let a roll delete only keys that its own series listed. A doubt keeps them, or refuses the roll. | |
 
 ## Checking and measuring
 
@@ -110,9 +112,156 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [fault-runs](fault-runs.md) | Make faults on real processes. They found breaches of P1 and P5. | |
 | [planted-bugs](planted-bugs.md) | Plant one bug for each defence. Before that, 7 of 16 bugs passed the unit tests and the simulation. | |
 | [test-suite](test-suite.md) | Overlap the test stages and give the fuzzers their own build. A sanitized test takes half the time. Run whole, 12 planted bugs had come to survive. | |
+| [audit-0.3.0](audit-0.3.0.md) | Audit 0.3.0 from outside, and list the checks that it had eased. | Its list, by weakened-checks |
+| [weakened-checks](weakened-checks.md) | Put back each check that had been eased, or say why not. Several then showed faults of the product. | |
+| [changed-tests-0.4.0](changed-tests-0.4.0.md) | Have a second reader judge every changed test and promise. Three checks were tightened. | |
 | [dependencies](dependencies.md) | Check each assumption against the library's source. | On etcd 3.5, by disk-rule |
 | [workloads](workloads.md) | Freeze workloads that do not happen to fit, so that no design learns one market's shape. | |
 | [grid](grid.md) | Measure 66 cells in simulated time. It showed that 0.2.0 waited over 20 s in a burst. | |
+
+## Bugs
+
+Each file says who found the bug, how it showed, its cause, what was done and which test shows it.
+
+### Open, wholly or in part
+
+- [Wrong totals that the reader was known not to see](bugs/001-what-the-reader-could-not-see.md)
+- [Reads never end in a storm](bugs/004-reads-in-a-storm.md)
+- [Reads of a busy feed never end in 200 ms bursts of loss](bugs/005-reads-in-short-bursts.md)
+- [A thousand terminals overload one machine](bugs/006-crowd-of-a-thousand.md)
+- [A snapshot that is tried again never finishes in the least cache](bugs/007-retries-never-finish.md)
+- [Snapshots abort in waves when old values outgrow their share](bugs/008-aborts-in-waves.md)
+- [Reads may never end past the loss that FEC covers](bugs/010-reads-past-the-fec.md)
+- [Reads starve on a full, slow link with fades](bugs/011-reads-on-a-full-link.md)
+- [A full page refused new keys for ever on a slow link](bugs/012-full-page-on-a-slow-link.md)
+- [New reports stay off the air for over 10 s after a storm at the monitors](bugs/013-new-reports-behind-a-replay.md)
+- [The announced cycle is too short while the real one grows](bugs/014-cycle-lags.md)
+- [A wrong server clock can stop publishing, or overrule the right one](bugs/017-wrong-server-clocks.md)
+- [Three servers stop when one is down and another restarts](bugs/018-one-down-and-one-restarted.md)
+- [A starved machine answers almost nothing](bugs/019-starved-machine.md)
+- [Handovers and stalls without a fault](bugs/020-handovers-and-stalls-without-a-fault.md)
+- [An answer warns of an unfinished load that cannot change it](bugs/022-false-warnings-of-a-load.md)
+- [SCAN could miss keys](bugs/023-scan-misses-keys.md)
+- [A stuck publisher that still pings looks live](bugs/024-stuck-publisher-looks-live.md)
+- [Writes are lost between two sites](bugs/027-two-sites.md)
+- [After a restore, writes are acknowledged that terminals ignore](bugs/028-restore-that-terminals-ignore.md)
+- [All the servers' clocks are wrong alike](bugs/029-all-server-clocks-wrong.md)
+- [A slow terminal clock hides a late link](bugs/030-slow-clock-hides-late-link.md)
+- [Two starts from copies of one disk can draw the same lineage](bugs/031-same-lineage-twice.md)
+- [A plain write can apply twice](bugs/032-plain-writes-apply-twice.md)
+- [The air is not encrypted](bugs/034-air-is-not-encrypted.md)
+- [Somebody who can send on the link can delay reads](bugs/035-forged-packets-delay-reads.md)
+- [Keys that cannot be withdrawn, and ports without a login](bugs/036-keys-and-open-ports.md)
+- [A closed connection's writes committed over later ones](bugs/051-write-after-close.md)
+- [A sequence numbered from 0 lost its first batch](bugs/052-sequence-from-zero.md)
+- [The check of a file's own figures switched itself off](bugs/078-checks-that-switched-off.md)
+- [Titles, codes and weights went unread](bugs/080-signs-that-went-unread.md)
+- [The page stayed live for seconds with a large portfolio and a hung terminal](bugs/109-page-live-while-terminal-hangs.md)
+- [A restart of all servers makes every terminal reload](bugs/reload-after-a-restart-of-all.md)
+- [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
+
+### Mended
+
+- [A full cache gave up the block of reports that was arriving](bugs/002-repeat-hides-arriving-block.md)
+- [The announced cycle was over a quarter too long](bugs/003-cycle-too-long.md)
+- [A legal batch was refused because of its splits](bugs/015-batch-refused-for-its-splits.md)
+- [One known symbol let a wrong file replace the saved portfolio](bugs/021-wrong-file-replaces-portfolio.md)
+- [A function of thousands of single reads barely advanced](bugs/025-many-small-reads.md)
+- [Old disks lost acknowledged writes unnoticed](bugs/026-old-disks-lose-writes.md)
+- [A restore or a recovery revived a revoked credential](bugs/033-restore-revives-credential.md)
+- [Removing the last publisher opened a feed at its next restart](bugs/036-last-publisher-opens-feed.md)
+- [One flipped bit in a stopped member's database lost acknowledged writes](bugs/048-flipped-state-key.md)
+- [One flipped bit in a running member's database gave two broadcasters](bugs/049-running-member-forks.md)
+- [With every disk put back, a terminal mixed two histories](bugs/050-old-disks-fork.md)
+- [A connection's writes changed places across AUTH](bugs/053-order-across-auth.md)
+- [A finished load committed again later](bugs/054-abandoned-load-batch.md)
+- [A killed restore left a checkpoint that `recover` preferred to the log](bugs/055-interrupted-restore.md)
+- [The key ledger had no bound](bugs/056-ledger-without-bound.md)
+- [Servers wrote what they could not read back](bugs/056-written-but-unreadable.md)
+- [A retry was acknowledged before its pages had aired again](bugs/057-acknowledged-before-pages-aired.md)
+- [A revoked credential wrote through a server that had been away](bugs/058-revoked-write-commits.md)
+- [A credential that the broadcaster never listed was never revoked](bugs/059-unrostered-credential.md)
+- [A crowd of idle connections shut the peer and supervisor ports](bugs/060-crowded-ports.md)
+- [A lagging server, or an open MULTI, used an old schema](bugs/061-old-schema.md)
+- [A snapshot had fields that were added after its version](bugs/062-snapshot-fields.md)
+- [Ctrl-C lost an update of a Python watch, or a piece of a scan](bugs/063-interrupted-update.md)
+- [An answer at a past time left out silent publishers](bugs/064-past-pin-silent.md)
+- [A late beacon brought back a longer cycle](bugs/065-late-beacon.md)
+- [The newest receipts were dropped, and a committed batch got ERR](bugs/066-newest-receipts-dropped.md)
+- [A default multiplier of zero valued a line at nothing](bugs/067-default-multiplier-of-zero.md)
+- [Some encodings lost a file's last letter](bugs/068-last-letter.md)
+- [Parts of a time were misread](bugs/069-misread-times.md)
+- [A roll with `--server` deleted another publisher's records](bugs/070-roll-from-afar.md)
+- [A roll adopted another source's series](bugs/071-roll-adopts-series.md)
+- [One record ended the table](bugs/072-record-ends-table.md)
+- [Remembered `columns` overrode a file's own header](bugs/073-remembered-columns.md)
+- [One roll ended another's unfinished load](bugs/074-roll-clears-another.md)
+- [A roll deleted keys although its file showed that it was short](bugs/075-short-file.md)
+- [A column in pence filled a field in pounds](bugs/076-pence-as-pounds.md)
+- [A column or a word got the wrong meaning](bugs/077-words-with-the-wrong-meaning.md)
+- [Rows were counted that are not held, or dropped that are](bugs/079-rows-counted-or-dropped.md)
+- [One legal batch deposed every broadcaster in turn](bugs/081-one-batch-deposes-broadcasters.md)
+- [Repeats of one batch number took gigabytes](bugs/082-repeats-take-gigabytes.md)
+- [On slow disks, one large batch deposed every broadcaster](bugs/083-large-batch-on-slow-disks.md)
+- [A legal SCAN pattern stalled the feed](bugs/084-scan-pattern-stalls-feed.md)
+- [One full disk kept every server down after a stop of all](bugs/085-full-disk-stops-start.md)
+- [A restarted server fetched checkpoints for ever](bugs/086-never-catches-up.md)
+- [SIGTERM left committed batches unanswered](bugs/087-sigterm-left-batches-unanswered.md)
+- [Publishers could not connect by IPv4 to a name that also has an IPv6 address](bugs/088-publisher-port-on-ipv6.md)
+- [`transact` spun to its deadline, and blocked every other read](bugs/089-transact-spins.md)
+- [A Python program crashed at exit while a daemon thread was reading](bugs/090-python-exit.md)
+- [A unicast line kept a multicast line's pages from being read](bugs/091-mixed-lines.md)
+- [A read that repeated a field or a key took gigabytes](bugs/092-repeated-names.md)
+- [Recoding took memory without bound](bugs/093-recoding-memory.md)
+- [On a busy core the recoder stalled reads and `close`](bugs/094-idle-priority-recoder.md)
+- [A small watch was refused after others had read its keys whole](bugs/095-small-watch-refused.md)
+- [A terminal whose state folder was deleted never answered again](bugs/096-state-folder-removed.md)
+- [`with_snapshot` ignored its timeout and its canceller](bugs/097-with-snapshot-wait.md)
+- [Regular large batches kept the announced cycle at a fifth of the real one](bugs/098-cycle-too-short.md)
+- [Once deletes had closed a page, a cold scan waited four turns](bugs/099-scan-after-deletes.md)
+- [A range watch beyond the cache went dark at the first removals](bugs/100-range-watch-reserve.md)
+- [The daemon cut off a slow but steady reader](bugs/101-slow-reader-cut-off.md)
+- [A legal read got ERR behind pipelined writes](bugs/103-read-behind-writes.md)
+- [Commands gave less through a daemon than by themselves](bugs/104-daemon-differs-from-own-terminal.md)
+- [The manual's gap was not the design's](bugs/105-gap-definition.md)
+- [A bar inside cells was taken for the separator](bugs/106-bar-as-separator.md)
+- [Lost output and bad options were not reported](bugs/107-unchecked-output-and-options.md)
+- [The page's words misled](bugs/110-page-wording.md)
+- [`create --send-to` made a feed that refused all writes, with no hint](bugs/110-send-to-gave-no-hint.md)
+- [The manual's rebuild turned TLS off](bugs/111-rebuild-drops-tls.md)
+- [`backup` waited five minutes on a server that could not write a checkpoint](bugs/backup-waited-for-a-failed-checkpoint.md)
+- [A publisher could get keys deleted that it may not delete](bugs/claims-beyond-rights.md)
+- [`create` forgot the options for columns that its file lacked](bugs/create-forgets-options.md)
+- [A high `design_loss` on a slow link refused every write](bugs/design-loss-fills-the-air.md)
+- [One failed checkpoint ended all later ones, silently](bugs/failed-checkpoint-ended-all.md)
+- [A terminal that was tuning in refused a field that the feed had](bugs/field-refused-while-tuning-in.md)
+- [On slow disks, a flood of batches after a hole stalled the feed](bugs/holes-stalled-the-feed.md)
+- [Some popular keys missed the first turns of the hot disk](bugs/hot-records-at-the-start.md)
+- [A server that hung as a learner kept every other out](bugs/hung-learner-kept-others-out.md)
+- [An ignored step of the clock was saved, and hid a late link](bugs/ignored-step-hides-late-link.md)
+- [A long interval kept a total on the screen after the air stopped](bugs/interval-hides-staleness.md)
+- [A key without values was taken for a title](bugs/key-taken-for-title.md)
+- [A load that spanned a restore left the feed unlike its file](bugs/load-across-restore.md)
+- [A load could not clear a text](bugs/load-cannot-clear-text.md)
+- [`kestrel local` stopped on a hang-up, even under `nohup`](bugs/local-under-nohup.md)
+- [Lowering the rate while a large report was unheard stopped the feed](bugs/lower-rate-stopped-the-feed.md)
+- [A valuation showed names of another version, or none at a pinned time](bugs/names-of-another-version.md)
+- [A PING that had waited revived a dead publisher](bugs/old-ping-revives-publisher.md)
+- [An open MULTI wrote into another field after a restore](bugs/open-multi-across-restore.md)
+- [A watch through a daemon printed old totals as fresh](bugs/queued-lines-printed-as-fresh.md)
+- [A flood of refusals made entries that could not commit](bugs/refusals-stall-feed.md)
+- [A remembered decimal mark misread a file of the other style](bugs/remembered-decimal-mark.md)
+- [A repeat of a report's first section ended a silence](bugs/repeated-section-ends-silence.md)
+- [One piece of a whole scan could be 90 MB](bugs/scan-piece-unbounded.md)
+- [A restarted server gave a quiet publisher a new deadline](bugs/silence-forgotten-at-a-restart.md)
+- [A lossy line spoilt a perfect one that was behind it](bugs/skewed-lines.md)
+- [A second bundle's old ledger claimed keys that RESP had listed again](bugs/stale-bundle-ledger.md)
+- [Two stray quotes hid rows from a roll](bugs/stray-quotes.md)
+- [Two threads on one Python scan, or in one transaction, corrupted memory](bugs/threads-in-scan-or-transaction.md)
+- [`transact` stayed stale until its deadline after a new lineage](bugs/transact-after-new-lineage.md)
+- [Two rolls at once left a mix of both files](bugs/two-rolls-at-once.md)
+- [Two `rotate-key` at once shared the root key's temporary file](bugs/two-rotations-at-once.md)
+- [A number 0 under one credential made another's 1 a hole](bugs/zero-across-credentials.md)
 
 ## Measurements of earlier releases
 

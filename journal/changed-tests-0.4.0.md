@@ -1,7 +1,7 @@
 # The tests that changed for 0.4.0
 
 A model that wrote none of the changes read every line that the existing tests and checkers lost after e6cc970, and every
-change to the manual. The verdicts are model-made, and by reading unless a run is named. This covers the commits up to 1790369.
+change to the manual. The verdicts are model-made, and by reading unless a run is named. This covers the commits up to 6de8a29.
 
     git diff e6cc970 HEAD --diff-filter=MD -- '*_test.cpp' tests lab/simulate lab/bench/check
     git diff e6cc970 HEAD -- docs README.md
@@ -23,6 +23,7 @@ restart. A unit test holds the new rule to both sides of its limit.
 | Check | Why it stands |
 |---|---|
 | The audit's "Silent publishers" excuses one deadline from the start of a stop of all. | The manual already said that the time runs from the last version before. The excuse ends sooner than a lone server's. |
+| The simulation's real cycle takes 0.5 s between packets for an outage, and not between whole blocks. | That lengthens the measured cycle, and so eases P4, where one block takes over 0.5 s. But the manual leaves out only outages, and a link that is sending is in none. The bound of a quarter and the script stay. The bench still goes by blocks. |
 | The audit accepts a higher lineage after a start without a quorum. | That is the new design. Any other new lineage is still a breach. |
 | Four files of end-to-end tests keep their feeds in memory. | They need no takeover, which a shared disk cannot promise. So the audit in the tests no longer meets a real disk's syncs. The other files still do. |
 | A slow disk's handover takes its version from the successor's log. | The bound of 100 is the same, without the test's own delay. |
@@ -43,6 +44,8 @@ restart. A unit test holds the new rule to both sides of its limit.
 | `Monitor.PassesOnNoRows...`, `Repair.AClearSky...`, `RepairPlan.NeverStops...`, and [the tests that were put back](weakened-checks.md) | Stricter than in 0.3.0 |
 | `test_takeover` | It could pass with nothing judged, and now needs three judged turns. |
 | `test_server_restarts`, and the bench's `CountsALostReport...` | The same bounds, with a count of versions for a sleep, and valid filler |
+| The `Takeovers` fixture | It hears a version at its last part, as a monitor does. |
+| Expected failures that became plain tests | Their bodies are unchanged. |
 | `lineage_test.cpp` | Its three tests moved to `new_lineage_test.cpp`. |
 | Planted bugs | The same faults in moved code. "An old report ends a silence" has another test, since a second defence now covers the first one's input. They were not run for this reading. |
 
@@ -58,5 +61,10 @@ restart. A unit test holds the new rule to both sides of its limit.
 | More files and rolls are refused. | Yes: scripts may need an option. | Publishing, and the changelog's upgrade steps |
 | A read may name 1,024 fields, and its answer is bounded. A slow transaction gets `contended`. A pin by time may miss a schema. | Only requests that exhausted memory, spun or had the wrong fields | The APIs |
 | A terminal that restarts after an ignored step of its clock may be stale until that is set. | Yes: time, in place of a hidden delay | Terminals |
+| A gap is no longer any 600 ms without a new version: the parts of a large report count as news. | The words promise less, and the product is as it was. The brief speaks of missed reports, and none is missed. Answers give their true age. | Promises |
+| A pin by time no longer survives every fade that repair covers. | The words promise less, and the product is as it was. Short of two real cycles this is [still a bug](bugs/108-pin-over-long-fade.md). | The APIs, and the known issues |
+| Reads in progress are outside `cache_bytes`. | The APIs said so already. It is still more than the brief's 64 MB. | The APIs, and architecture |
+| Old values may take a fifth of the air beyond the cache, and a lossy line is held back to the slower one. | Yes: some first reads wait longer, and some answers are older. | Performance |
+| A slow link refuses a high `design_loss`. More holdings files are asked about. | Yes: such a server no longer starts, and such a file needs an option. | Installing, and terminals |
 | P2 also excepts two starts at which a clock that was put back reads the same. | No. It was so before, and unsaid. | Promises |
 | An HTTP reader under about 30 kB a second may be cut off. A stop may take 10 s to answer its batches. | No. Both were worse. | The APIs, and operations |
