@@ -136,6 +136,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A full page refused new keys for ever on a slow link](bugs/012-full-page-on-a-slow-link.md)
 - [New reports stay off the air for over 10 s after a storm at the monitors](bugs/013-new-reports-behind-a-replay.md)
 - [The announced cycle is too short while the real one grows](bugs/014-cycle-lags.md)
+- [A terminal with a fast clock is stale until somebody sets it](bugs/016-stale-until-clock-is-set.md)
 - [A wrong server clock can stop publishing, or overrule the right one](bugs/017-wrong-server-clocks.md)
 - [Three servers stop when one is down and another restarts](bugs/018-one-down-and-one-restarted.md)
 - [A starved machine answers almost nothing](bugs/019-starved-machine.md)
@@ -156,6 +157,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A sequence numbered from 0 lost its first batch](bugs/052-sequence-from-zero.md)
 - [The check of a file's own figures switched itself off](bugs/078-checks-that-switched-off.md)
 - [Titles, codes and weights went unread](bugs/080-signs-that-went-unread.md)
+- [A large report takes a small cache past its limit](bugs/102-large-report-passes-cache.md)
+- [A pin by time aborts in a fade that repair covers](bugs/108-pin-over-long-fade.md)
 - [The page stayed live for seconds with a large portfolio and a hung terminal](bugs/109-page-live-while-terminal-hangs.md)
 - [A restart of all servers makes every terminal reload](bugs/reload-after-a-restart-of-all.md)
 - [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
@@ -232,6 +235,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [`backup` waited five minutes on a server that could not write a checkpoint](bugs/backup-waited-for-a-failed-checkpoint.md)
 - [A publisher could get keys deleted that it may not delete](bugs/claims-beyond-rights.md)
 - [`create` forgot the options for columns that its file lacked](bugs/create-forgets-options.md)
+- [Ctrl-C just before a timeout became `RuntimeError`](bugs/ctrl-c-at-a-timeout.md)
+- [Ctrl-C was lost, or late, when threads shared a transaction or a scan](bugs/ctrl-c-with-shared-reads.md)
 - [A high `design_loss` on a slow link refused every write](bugs/design-loss-fills-the-air.md)
 - [One failed checkpoint ended all later ones, silently](bugs/failed-checkpoint-ended-all.md)
 - [A terminal that was tuning in refused a field that the feed had](bugs/field-refused-while-tuning-in.md)
@@ -239,6 +244,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Some popular keys missed the first turns of the hot disk](bugs/hot-records-at-the-start.md)
 - [A server that hung as a learner kept every other out](bugs/hung-learner-kept-others-out.md)
 - [An ignored step of the clock was saved, and hid a late link](bugs/ignored-step-hides-late-link.md)
+- [After Ctrl-C, a Python scan gave a piece of any age as fresh](bugs/interrupted-piece-too-old.md)
 - [A long interval kept a total on the screen after the air stopped](bugs/interval-hides-staleness.md)
 - [A key without values was taken for a title](bugs/key-taken-for-title.md)
 - [A load that spanned a restore left the feed unlike its file](bugs/load-across-restore.md)
@@ -249,7 +255,9 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A PING that had waited revived a dead publisher](bugs/old-ping-revives-publisher.md)
 - [An open MULTI wrote into another field after a restore](bugs/open-multi-across-restore.md)
 - [A watch through a daemon printed old totals as fresh](bugs/queued-lines-printed-as-fresh.md)
+- [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
 - [A flood of refusals made entries that could not commit](bugs/refusals-stall-feed.md)
+- [A relative state folder moved with the working directory](bugs/relative-state-folder.md)
 - [A remembered decimal mark misread a file of the other style](bugs/remembered-decimal-mark.md)
 - [A repeat of a report's first section ended a silence](bugs/repeated-section-ends-silence.md)
 - [One piece of a whole scan could be 90 MB](bugs/scan-piece-unbounded.md)
