@@ -24,7 +24,7 @@ The first generation gets a new lineage too, since the bundles that `create` wro
 |---|---|
 | The clock in microseconds, as for a restore | An abandoned site that is switched on while its successor is silent would take the feed back. Three servers never did that. |
 | One more than the log's, or a random step | An old copy would come out below a lineage that terminals know, and they would be stale until a restore. |
-| The permit's lineage, plus a hundredth of the time since | Chosen. The clock orders generations. A created feed always stays below a restore, and a restored one does for 100 times the span between the two restores. |
+| The permit's lineage, plus a hundred-thousandth of the time since | Chosen. The clock orders generations. A created feed always stays below a restore, and a restored one does for 100,000 times the span between the two restores. [A hundredth was too much](bugs/abandoned-site-took-feed.md). |
 
 It also stays below a higher lineage that the seeder has heard. If the clock is behind, the step is random.
 
@@ -46,5 +46,5 @@ Terminals reload after each start without a running quorum: a restart of all, tw
 ## What is left
 
 Two starts from copies of one disk can draw the same number: once in 500,000 if the clock is behind the disk, or if the
-clock has been put back and reads the same to 100 microseconds. A number that must also be ordered has no room for more
+clock has been put back and reads the same to 100 ms. A number that must also be ordered has no room for more
 chance. The cure is a wide random name for the branch, on air and in the saved cache.

@@ -9,8 +9,9 @@ namespace {
 /// In microseconds, less than a start takes, so that restarts never outrun the clock.
 constexpr Lineage kLongestRandomStep = 500'000;
 /// A restore takes the clock as it is. A generation takes this small a share of the time since its log began,
-/// so that an abandoned site which is switched on again does not outrank its successor.
-constexpr Lineage kGenerationSlowdown = 100;
+/// so that an abandoned site which is switched on again does not outrank its successor. The number then
+/// rises once in 100 ms, which is still less than a start takes.
+constexpr Lineage kGenerationSlowdown = 100'000;
 
 Lineage microseconds_of(FeedTime time) {
   return std::max<std::int64_t>(

@@ -54,6 +54,21 @@ TEST(Lineage, OfAnAbandonedSiteStaysBelowItsSuccessor) {
   EXPECT_GT(much_later, restored.origin);
 }
 
+bool stays_below_successor(Duration between_restores, Duration switched_on_after) {
+  const FeedTime began(500'000h);
+  const etcd_log::LogState abandoned = log_of(lineage_after(1, began));
+  return lineage_of_next_generation(abandoned, 0, began + switched_on_after) <
+         lineage_after(1, began + between_restores);
+}
+
+TEST(Lineage, OfASiteThatWasAbandonedAfterAnHourStaysBelowForTenYears) {
+  EXPECT_TRUE(stays_below_successor(1h, std::chrono::years(10)));
+}
+
+TEST(Lineage, OfAnAbandonedSiteStaysBelowHoweverSoonItWasReplaced) {
+  expect_failure("stays_below_successor", [] { EXPECT_TRUE(stays_below_successor(10s, 24h * 30)); });
+}
+
 TEST(Lineage, ContinuesAnAncestorOnlyUpToTheBranch) {
   etcd_log::LogState log = log_of(1);
   log.head.version = 10;
