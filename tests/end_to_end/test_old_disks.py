@@ -97,6 +97,26 @@ def test_old_logs_do_not_go_on_while_a_checkpoint_holds_later_writes(make_feed, 
     assert feed.start().redis().hget("K0001", "bid") == "2.00"
 
 
+def test_recover_follows_the_log_past_a_checkpoint_of_a_branch_that_was_left(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    first = feed.servers[0]
+    feed.kill()
+    for server in feed.servers:
+        copy(server.data, tmp_path / server.name)
+    feed.start().redis().hset("K0001", "bid", "9.00")
+    checkpoint_now(first, tmp_path)
+    feed.kill()
+    copy(first.data / "checkpoints", tmp_path / "left")
+    for server in feed.servers:
+        copy(tmp_path / server.name, server.data)
+    feed.start()
+    first.redis().hset("K0001", "bid", "2.00")
+    feed.kill()
+    shutil.copytree(tmp_path / "left", first.data / "checkpoints", dirs_exist_ok=True)
+    recover(first)
+    assert feed.start().redis().hget("K0001", "bid") == "2.00"
+
+
 @pytest.mark.parametrize("log_is_lost", [False, True])
 def test_a_restore_that_is_cut_short_leaves_nothing_that_recover_believes(make_feed, tmp_path, log_is_lost):
     feed = make_feed()

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "server/cluster/log_folder.h"
 #include "server/sequencer/committed_state.h"
 #include "tools/admin/backup.h"
@@ -11,11 +13,22 @@ namespace kestrel::admin {
 
 namespace {
 
+/// The newest first, but those of a branch that a sound log has left behind come last.
+std::vector<checkpoint::CheckpointFile> checkpoints_by_worth(const settings::ServerConfig& server,
+                                                             const std::optional<cluster::StoredLog>& log) {
+  std::vector<checkpoint::CheckpointFile> files = checkpoint::list_checkpoints(server.checkpoint_folder());
+  if (!log || !log->damage.empty()) return files;
+  std::ranges::stable_partition(files, [&](const checkpoint::CheckpointFile& file) {
+    return file.lineage > log->position.branch || log->state.head.continues(file.lineage, file.version);
+  });
+  return files;
+}
+
 Salvage newest_checkpoint(const settings::ServerConfig& server, const std::optional<cluster::StoredLog>& log,
                           bool continued_only) {
   std::vector<std::string> problems;
   const std::optional<Lineage> unfinished = unfinished_lineage(server);
-  for (const checkpoint::CheckpointFile& file : checkpoint::list_checkpoints(server.checkpoint_folder())) {
+  for (const checkpoint::CheckpointFile& file : checkpoints_by_worth(server, log)) {
     const bool continued = log && log->state.head.continues(file.lineage, file.version);
     if (file.lineage == unfinished || (continued_only && !continued)) continue;
     try {
