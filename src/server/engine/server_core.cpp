@@ -127,15 +127,17 @@ void ServerCore::join(Instant now) {
 
 FetchCheckpoint ServerCore::sources(Instant now) const {
   const StateMachine& state_machine = node_.state_machine;
-  const Lineage lineage = marker_.value().lineage;
+  const etcd_log::LogHead& head = marker_.value();
   const bool continues =
-      state_machine.loaded() && marker_->continues(state_machine.lineage(), state_machine.version());
+      state_machine.loaded() && head.continues(state_machine.lineage(), state_machine.version());
   const Version least = continues ? state_machine.version() + 1 : 0;
   std::vector<peers::Heartbeat> peers = node_.peers.live(now);
   std::ranges::sort(peers, std::greater(), &peers::Heartbeat::checkpoint);
   FetchCheckpoint errand;
   for (peers::Heartbeat& peer : peers) {
-    if (peer.lineage == lineage && peer.checkpoint >= least) errand.servers.push_back(std::move(peer.name));
+    // A server that cannot join the log stays in an earlier lineage, and may hold the only checkpoint.
+    if (peer.checkpoint >= least && head.continues(peer.lineage, peer.checkpoint.value_or(0)))
+      errand.servers.push_back(std::move(peer.name));
   }
   return errand;
 }
