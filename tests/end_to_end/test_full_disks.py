@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import wait_until
+from harness import kestrel, wait_until
 from server_rig import Publisher
 
 
@@ -16,20 +16,31 @@ def small_disk(tmp_path):
     """A folder on a file system of its own, and a prefix that runs a command where it is mounted."""
     folder = tmp_path / "disk"
     folder.mkdir()
-    script = 'mount -t tmpfs -o size=600m none "$0"; echo mounted; exec cat'
+    script = 'mount -t tmpfs -o size=600m,nr_inodes=500 none "$0"; echo mounted; exec cat'
     command = ["unshare", "--mount", "sh", "-ec", script, folder]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
         holder.stdout.readline()
         yield folder, f"/proc/{holder.pid}/root{folder}", ["nsenter", f"--mount=/proc/{holder.pid}/ns/mnt"]
 
 
+def move_data(server, disk):
+    inside, outside, _ = disk
+    shutil.copytree(server.data, outside, dirs_exist_ok=True)
+    shutil.rmtree(server.data)
+    server.data.symlink_to(inside)
+
+
+def fill(folder, leaving=0):
+    free = os.statvfs(folder)
+    with open(f"{folder}/filler", "wb") as filler:
+        os.posix_fallocate(filler.fileno(), 0, free.f_bavail * free.f_frsize - leaving)
+
+
 def test_the_others_go_on_from_the_best_log_on_a_full_disk(make_feed, small_disk):
-    inside, outside, enter = small_disk
+    _, outside, enter = small_disk
     feed = make_feed(servers=3, start=False)
     full, *others = feed.servers
-    shutil.copytree(full.data, outside, dirs_exist_ok=True)
-    shutil.rmtree(full.data)
-    full.data.symlink_to(inside)
+    move_data(full, small_disk)
     full.start(*enter)
     feed.start()
     others[1].kill()
@@ -38,9 +49,7 @@ def test_the_others_go_on_from_the_best_log_on_a_full_disk(make_feed, small_disk
     writer.stop()
     feed.kill()
     shutil.rmtree(others[0].data / "log")  # Now only the full disk holds the writes.
-    free = os.statvfs(outside)
-    with open(f"{outside}/filler", "wb") as filler:
-        os.posix_fallocate(filler.fileno(), 0, free.f_bavail * free.f_frsize)
+    fill(outside)
 
     promise = Path(outside) / "log" / "promise"
     promised_before = promise.read_bytes()
@@ -55,3 +64,42 @@ def test_the_others_go_on_from_the_best_log_on_a_full_disk(make_feed, small_disk
     wait_until(lambda: "free some space" in str(full.status()), "the full disk to be named")
     os.unlink(f"{outside}/filler")
     feed.wait_until_healthy()
+
+
+def test_the_others_go_on_from_the_best_log_on_a_disk_that_takes_no_more_files(make_feed, small_disk):
+    _, outside, enter = small_disk
+    feed = make_feed(servers=3, start=False)
+    full, *others = feed.servers
+    move_data(full, small_disk)
+    full.start(*enter)
+    feed.start().redis().hset("K0001", "bid", "2.00")
+    for server in (*others, full):
+        server.kill()
+    for number in range(os.statvfs(outside).f_favail):
+        Path(f"{outside}/filler{number}").touch()
+
+    full.start(*enter)
+    for server in others:
+        server.start()
+    wait_until(lambda: others[0].status().get("ready"), "the others to go on")
+    assert others[0].redis().hget("K0001", "bid") == "2.00"
+    wait_until(lambda: "free some space" in str(full.status()), "the full disk to be named")
+
+
+def test_the_others_start_from_a_restore_on_a_server_with_no_room_for_a_log(make_feed, small_disk, tmp_path):
+    _, outside, enter = small_disk
+    feed = make_feed(servers=3)
+    cramped, *others = feed.servers
+    feed.redis().hset("K0001", "bid", "2.00")
+    kestrel("backup", "--config", cramped.config, tmp_path / "backup")
+    feed.kill()
+    shutil.rmtree(cramped.data)
+    kestrel("restore", "--config", cramped.config, tmp_path / "backup")
+    move_data(cramped, small_disk)
+    fill(outside, leaving=50_000_000)
+
+    cramped.start(*enter)
+    for server in others:
+        server.start()
+    wait_until(lambda: others[0].status().get("ready"), "the others to go on")
+    assert others[0].redis().hget("K0001", "bid") == "2.00"

@@ -1,4 +1,6 @@
 // Bits that flip in the files of real members, stopped and running.
+#include <fmt/format.h>
+
 #include <random>
 
 #include "base/os/file.h"
@@ -134,6 +136,85 @@ TEST_F(RunningDamage, AFlipInAnEntryThatNobodyReadsIsFound) {
   cluster().signal_member(kVictim, SIGCONT);
   ASSERT_TRUE(is_replaced());
   cluster().expect_entries(kVictim, 1, 10);
+}
+
+/// Three members, with so long a log that etcd sends a joiner the leader's database. Server 0 leads.
+class DamagedLeader : public testing::Test {
+ protected:
+  /// A scrub takes seconds to come this far.
+  static constexpr Version kEntries = 1500;
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(cluster_.create());
+    etcd_log::EtcdClient leader(cluster_.member_folder(0));
+    const auto marker = etcd_log::EtcdTransaction().put(etcd_log::kMarkerKey, "");
+    std::vector<std::jthread> writers;
+    for (int writer = 0; writer < 50; ++writer) {
+      writers.emplace_back([&] {
+        for (int write = 0; write < 120; ++write) leader.transact(marker.request(), kTestPatience);
+      });
+    }
+    for (Version version = 1; version <= kEntries; ++version)
+      ASSERT_EQ(cluster_.log(0).append(1, version, entry(version), kTestPatience), kCommitted);
+    writers.clear();
+    cluster_.stop(1);
+    // A stop leaves it a voter, and only the leader can give its place away.
+    const etcd_log::MemberId first = leader.status(kTestPatience).value().header().member_id();
+    etcd_log::EtcdClient third(cluster_.member_folder(2));
+    ASSERT_TRUE(eventually([&] {
+      return leader.status(kTestPatience).value().leader() == first ||
+             third.move_leader(first, kTestPatience);
+    }));
+  }
+
+  static Bytes entry(Version version) {
+    const std::string text = fmt::format("<entry {}>", version);
+    return {text.begin(), text.end()};
+  }
+
+  /// Flips a bit at `offset` from each place where the database has `text`.
+  void spoil(std::string_view text, std::size_t offset, unsigned bit) {
+    ASSERT_TRUE(eventually([&] { return holds(0, text); }));
+    cluster_.signal_member(0, SIGSTOP);
+    const Bytes bytes = os::read_file(database(0));
+    for (std::size_t at = 0; (at = as_text(bytes).find(text, at)) != std::string::npos; ++at)
+      flip(database(0), at + offset, bit);
+    cluster_.signal_member(0, SIGCONT);
+  }
+  bool holds(std::size_t server, std::string_view text) {
+    return as_text(os::read_file(database(server))).find(text) != std::string::npos;
+  }
+  fs::path database(std::size_t server) { return cluster_.member_folder(server) / "member/snap/db"; }
+  TestCluster& cluster() { return cluster_; }
+
+ private:
+  TestCluster cluster_{3};
+};
+
+TEST_F(DamagedLeader, PassesNoFlippedEntryToAServerThatRestarts) {
+  const Bytes last = entry(kEntries);
+  ASSERT_NO_FATAL_FAILURE(spoil(as_text(last), 1, 1));
+  cluster().start(1);
+  ASSERT_TRUE(cluster().serves(1));
+  cluster().crash(1);
+  const StoredLog log = read_stored_log(cluster().member_folder(1));
+  EXPECT_EQ(log.damage, "");
+  EXPECT_EQ(log.position.head, kEntries);
+}
+
+TEST_F(DamagedLeader, KeepsNoServerOutWithAFlippedRevision) {
+  // In the database a pair follows its revision: eight bytes, an underscore and eight more.
+  const Bytes bytes = os::read_file(database(0));
+  const std::string pair = std::string("\n\x06").append(etcd_log::kMarkerKey);
+  std::string revision;
+  for (std::size_t at = 0; (at = as_text(bytes).find(pair, at)) != std::string::npos; ++at) {
+    const std::string found(as_text(bytes).substr(at - 17, 17));
+    if (found[8] == '_' && found[6] == 4) revision = found;
+  }
+  ASSERT_NE(revision, "");
+  ASSERT_NO_FATAL_FAILURE(spoil(revision, 5, 4));
+  cluster().start(1);
+  EXPECT_TRUE(cluster().serves(1));
 }
 
 // A page that is misread once leaves a member at an earlier state, whose checksums are all good.

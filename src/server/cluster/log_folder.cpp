@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 
@@ -82,6 +83,14 @@ void sync_tree(const fs::path& folder) {
   os::sync_folder(folder);
 }
 
+std::uint64_t room_in(const fs::path& folder) {
+  constexpr fsfilcnt_t kFilesOfAMember = 32;
+  struct statvfs disk {};
+  if (statvfs(folder.c_str(), &disk) != 0) os::throw_errno("cannot measure the disk of " + folder.string());
+  // A file system with no limit on files reports a total of zero.
+  return disk.f_files > 0 && disk.f_favail < kFilesOfAMember ? 0 : disk.f_bavail * disk.f_frsize;
+}
+
 bool keep_better(std::optional<StoredLog>& best, std::optional<StoredLog> other) {
   if (!other || (best && other->position.rank() <= best->position.rank())) return false;
   best = std::move(other);
@@ -127,7 +136,7 @@ void LogFolder::write_promise(const Promise& promise) {
   try {
     os::write_checked_file(path_ / kPromiseName, kPromiseFormat, bytes);
   } catch (const std::system_error& error) {
-    if (error.code() != std::errc::no_space_on_device) throw;
+    if (error.code() != std::errc::no_space_on_device && error.code().value() != EDQUOT) throw;
     os::overwrite_checked_file(path_ / kPromiseName, kPromiseFormat, bytes);
   }
 }
@@ -153,8 +162,8 @@ void LogFolder::drop_failed_attempts() {
 }
 
 std::uint64_t LogFolder::make_room() {
-  if (space(path_).available < 2 * kRoomToStart) drop_failed_attempts();
-  return space(path_).available;
+  if (room_in(path_) < 2 * kRoomToStart) drop_failed_attempts();
+  return room_in(path_);
 }
 
 fs::path LogFolder::make_member_folder() {

@@ -25,7 +25,8 @@ class LogFolder {
   /// A permit counts as a log without entries.
   [[nodiscard]] std::optional<StoredLog> best_log(Accept accept = Accept::kSoundOnly) const;
 
-  /// Gives the free bytes on the disk. If they are few, it first drops what failed attempts have left.
+  /// Gives the free bytes on the disk, or zero if it takes no more files. If they are few, it first drops
+  /// what failed attempts have left.
   std::uint64_t make_room();
   /// First drops what failed attempts have left, apart from the best log.
   std::filesystem::path make_member_folder();

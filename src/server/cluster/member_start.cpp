@@ -5,6 +5,7 @@
 
 #include "base/os/clock.h"
 #include "server/cluster/new_lineage.h"
+#include "server/etcd_log/member_reads.h"
 
 namespace kestrel::cluster {
 
@@ -20,6 +21,7 @@ constexpr Duration kCopyTimeout = seconds(20);
 constexpr Duration kProgressPatience = seconds(90);
 constexpr Duration kSponsorPatience = seconds(1);
 constexpr Duration kLearnerPatience = seconds(5);
+constexpr Duration kRestAfterFailedSeed = seconds(10);
 
 void require(bool done, std::string_view failure) {
   if (!done) throw std::runtime_error(std::string(failure));
@@ -86,12 +88,26 @@ std::unique_ptr<RunningMember> MemberStarter::seed(const MemberStatuses& statuse
     branch(log->state, lineage_of_next_generation(log->state, settings_.highest_heard(), os::wall_now()));
     spdlog::info("log: going on from version {} as lineage {}", log->position.head, log->state.head.lineage);
   }
+  try {
+    return launch_alone(program, std::move(*log), promise.generation);
+  } catch (const std::runtime_error&) {
+    seed_failed_at_ = os::local_now();
+    throw;
+  }
+}
+
+bool MemberStarter::failed_to_seed_lately() const {
+  return seed_failed_at_ && os::local_now() - *seed_failed_at_ < kRestAfterFailedSeed;
+}
+
+std::unique_ptr<RunningMember> MemberStarter::launch_alone(const EtcdProgram& program, StoredLog log,
+                                                           Generation generation) {
   const std::string url = peer_url(settings_, settings_.self);
   const std::string alone = settings_.members[settings_.self].name + "=" + url;
   auto member = std::make_unique<RunningMember>(
       settings_, folder_, EtcdLaunch{program, folder_.make_member_folder(), alone, url, true});
   await(*member, "elect itself", {}, [](const etcd::StatusResponse& status) { return status.leader() != 0; });
-  copy_log(*member, std::move(*log), promise.generation);
+  copy_log(*member, std::move(log), generation);
   status_.prepare_to_vote();
   return member;
 }
@@ -125,16 +141,34 @@ std::unique_ptr<RunningMember> MemberStarter::join(const MemberStatuses& statuse
   const std::string urls = fmt::format("{}", fmt::join(enrolment->added().member().peer_urls(), ","));
   auto member = std::make_unique<RunningMember>(
       settings_, folder_, EtcdLaunch{program, folder, list_for_launch(enrolment->added()), urls});
-  // etcd's own test would promote a learner that lacks a tenth of the log.
-  await(*member, "catch up", sponsor, [&](const etcd::StatusResponse& status) {
-    return status.applied_index() >= enrolment->committed_index();
-  });
+  await_sound_copy(*member, sponsor, enrolment->committed_index());
   status_.prepare_to_vote();
   await(*member, "be promoted", sponsor, [&](const etcd::StatusResponse& status) {
     if (status.is_learner()) links_.promote_member(sponsor, enrolment->added().member().id());
     return !status.is_learner();
   });
   return member;
+}
+
+/// etcd's leader sends its database as it is. Damage in it shows in a checksum, or ends the learner.
+void MemberStarter::await_sound_copy(RunningMember& member, std::size_t sponsor, std::uint64_t index) {
+  try {
+    // etcd's own test would promote a learner that lacks a tenth of the log.
+    await(member, "catch up", sponsor,
+          [&](const etcd::StatusResponse& status) { return status.applied_index() >= index; });
+    const auto keep_joining = [&] {
+      status_.joining(os::local_now());
+      require(!stop_.stop_requested(), "the server is stopping");
+    };
+    require(etcd_log::check_whole_copy(*member.client, keep_joining), "the new member's copy cannot be read");
+  } catch (const FormatError& error) {
+    links_.doubt_copy(sponsor);
+    throw std::runtime_error(
+        fmt::format("the copy from {} is damaged: {}", settings_.members[sponsor].name, error.what()));
+  } catch (const std::runtime_error&) {
+    if (!member.process.is_running()) links_.doubt_copy(sponsor);
+    throw;
+  }
 }
 
 /// A request names the member by id, so that one which arrives late cannot remove this server's next member.

@@ -33,9 +33,14 @@ class MemberStarter {
   std::unique_ptr<RunningMember> seed(const MemberStatuses& statuses, std::size_t holder,
                                       const Promise& promise);
   std::unique_ptr<RunningMember> join(const MemberStatuses& statuses, std::size_t sponsor);
+  /// Whether its own member has just failed it in a seed, as on a disk that has space but takes no writes.
+  [[nodiscard]] bool failed_to_seed_lately() const;
 
  private:
+  std::unique_ptr<RunningMember> launch_alone(const EtcdProgram& program, StoredLog log,
+                                              Generation generation);
   void copy_log(RunningMember& member, StoredLog log, Generation generation);
+  void await_sound_copy(RunningMember& member, std::size_t sponsor, std::uint64_t index);
   void remove_dead_members(std::size_t sponsor);
   bool is_abandoned(const etcd::Member& learner, const etcd::MemberListResponse& members);
   [[nodiscard]] std::string list_for_launch(const etcd::MemberAddResponse& added) const;
@@ -50,6 +55,7 @@ class MemberStarter {
   std::stop_token stop_;
   etcd_log::MemberId silent_learner_ = 0;
   Instant silent_since_;
+  std::optional<Instant> seed_failed_at_;
 };
 
 /// By its name, or by its address if it never started.

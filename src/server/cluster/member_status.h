@@ -75,6 +75,7 @@ struct MemberStatus {
       false;  ///< It is silent, and the operator vouches that it is off. It counts as an empty disk.
   std::uint64_t room = UINT64_MAX;  ///< While no member runs: the free bytes on its disk.
   Checkpointed checkpointed;        ///< Once surveyed: the newest on its disk.
+  bool damaged = false;             ///< Its member holds a damaged entry, and leaves once it can be spared.
 };
 
 /// By each server's place in the settings. Empty where a supervisor did not answer.

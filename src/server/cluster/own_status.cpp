@@ -126,6 +126,11 @@ void OwnStatus::hold_on(bool holds_on) {
   status_.holds_on = holds_on;
 }
 
+void OwnStatus::note_damage(bool damaged) {
+  const std::scoped_lock lock(mutex_);
+  status_.damaged = damaged;
+}
+
 void OwnStatus::excuse(std::size_t server, Instant now) {
   const std::scoped_lock lock(mutex_);
   excused_until_[server] = now + std::chrono::seconds(30);

@@ -1,6 +1,7 @@
 // A supervisor's own status, shared between its loop and the threads that answer the others.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -41,6 +42,11 @@ class OwnStatus {
   void wrote(bool follows);
   void failed_to_write(const Voters& voters);
   void hold_on(bool holds_on);
+  void note_damage(bool damaged);
+  /// A learner could not use the copy that this member sent.
+  void doubt_copy() { copy_doubted_ = true; }
+  /// Whether that has happened since the last call.
+  bool take_doubt() { return copy_doubted_.exchange(false); }
 
   /// Holds for half a minute, or until that server is heard or this one writes.
   void excuse(std::size_t server, Instant now);
@@ -53,6 +59,7 @@ class OwnStatus {
   LogFolder& folder_;
   mutable std::mutex mutex_;
   MemberStatus status_;
+  std::atomic<bool> copy_doubted_ = false;
   std::optional<Instant> last_seen_joining_;
   std::map<std::size_t, Instant> excused_until_;
   std::shared_ptr<etcd_log::EtcdClient> voter_;

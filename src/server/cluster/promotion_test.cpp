@@ -7,6 +7,24 @@
 namespace kestrel::cluster {
 namespace {
 
+os::Descriptor take_port(const MemberAddress& member) {
+  const sockaddr_in address =
+      os::UdpAddress::parse(fmt::format("{}:{}", member.host, member.member_port)).to_socket_address();
+  os::Descriptor taken(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "cannot open a socket");
+  os::set_option(taken, SOL_SOCKET, SO_REUSEADDR, 1, "reuse of addresses");
+  EXPECT_EQ(bind(taken.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+  EXPECT_EQ(listen(taken.get(), 1), 0);
+  return taken;
+}
+
+TEST(Seeding, PassesToAnotherServerIfTheMemberOfTheBestLogCannotRun) {
+  TestCluster cluster(3);
+  permit_new_log(cluster.folder(0), TestCluster::kLineage, 0);
+  const os::Descriptor in_the_way = take_port(cluster.settings(0).members[0]);
+  cluster.start_all();
+  EXPECT_TRUE(cluster.serves(1));
+}
+
 TEST(Promotion, AMemberThatHasNotCaughtUpHasNoVote) {
   TestCluster cluster(3);
   ASSERT_NO_FATAL_FAILURE(cluster.create());
@@ -20,13 +38,7 @@ TEST(Promotion, AMemberThatHasNotCaughtUpHasNoVote) {
   cluster.crash(2);
 
   // With its port taken, the next member is enrolled but never runs.
-  const MemberAddress third = cluster.settings(2).members[2];
-  const sockaddr_in address =
-      os::UdpAddress::parse(fmt::format("{}:{}", third.host, third.member_port)).to_socket_address();
-  const os::Descriptor in_the_way(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "cannot open a socket");
-  os::set_option(in_the_way, SOL_SOCKET, SO_REUSEADDR, 1, "reuse of addresses");
-  ASSERT_EQ(bind(in_the_way.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
-  ASSERT_EQ(listen(in_the_way.get(), 1), 0);
+  const os::Descriptor in_the_way = take_port(cluster.settings(2).members[2]);
   cluster.start(2);
   etcd::Member member;
   ASSERT_TRUE(eventually([&] {

@@ -32,6 +32,10 @@ std::vector<std::string> names_of(const ClusterSettings& settings) {
   return names;
 }
 
+bool is_sound_voter(const std::optional<MemberStatus>& status) {
+  return status && status->writes && !status->damaged;
+}
+
 }  // namespace
 
 /// Carries out what the rule decides.
@@ -59,7 +63,9 @@ class Supervisor::Parts {
         if (member_) {
           check_member();
         } else {
-          status_.note_room(folder_.make_room());
+          // Enough room to join is too little to be chosen as the seeder while another server has more.
+          status_.note_room(
+              std::min(folder_.make_room(), starter.failed_to_seed_lately() ? kRoomToStart : UINT64_MAX));
         }
         act(starter);
         const bool calm = open_ && status_.get().writes && log_.commit_time() <= etcd_log::kSlowCommit;
@@ -119,27 +125,34 @@ class Supervisor::Parts {
       return status_.failed_to_write(voters_of({members}, settings_));
     }
     etcd_log::read_sound_state(*member_->client);
-    if (open_) scrub();
+    scrub();
     const auto status = member_->client->status(kProbeTimeout);
     status_.wrote(!status || status->leader() != status->header().member_id());
     if (status) log_.note_bytes_in_use(status->bytes_in_use());
     if (!open_) open_if_replicated();
-    if (status && status->leader() == status->header().member_id()) yield_if_slow();
+    if (status && status->leader() == status->header().member_id()) {
+      yield_if_slow();
+      yield_if_doubted();
+    }
   }
 
-  /// etcd's leader sends its database to those that join, so damage that nobody reads would spread. The entry
-  /// may soon be trimmed, so the member stays while the others need it for a quorum.
+  /// Damage that nobody reads would cost this log at the next stop. The entry may soon be trimmed, so the
+  /// member stays while the others need it for a quorum.
   void scrub() {
     if (settings_.members.size() == 1 || os::local_now() < scrub_not_before_) return;
     scrub_not_before_ = os::local_now() + kCalmInterval;
     try {
       next_scrubbed_ = etcd_log::scrub_entries(*member_->client, next_scrubbed_);
+      status_.note_damage(false);
     } catch (const FormatError&) {
+      if (!open_) throw;
+      // It says so before it asks, so that two damaged members never count on each other.
+      status_.note_damage(true);
       hand_over_leadership();
       const MemberStatuses statuses = links_.ask_all();
-      const auto writing =
-          std::ranges::count_if(statuses, [](const auto& each) { return each && each->writes; });
-      if (std::cmp_greater(writing, majority_of(statuses.size()))) throw;
+      if (std::cmp_greater_equal(std::ranges::count_if(statuses, is_sound_voter),
+                                 majority_of(statuses.size())))
+        throw;
     }
   }
 
@@ -168,6 +181,13 @@ class Supervisor::Parts {
     hand_over_leadership();
   }
 
+  /// The fault may as well be the learner's, and then the leadership must not go round all the time.
+  void yield_if_doubted() {
+    if (!status_.take_doubt() || os::local_now() < heed_doubt_not_before_ || !hand_over_leadership()) return;
+    heed_doubt_not_before_ = os::local_now() + kYieldInterval;
+    spdlog::warn("a joining server could not use this member's copy: another member now leads etcd");
+  }
+
   /// A seeder commits alone. Nothing may be acknowledged, or even read, until a majority has joined it.
   void open_if_replicated() {
     const auto members = member_->client->members(kProbeTimeout);
@@ -184,9 +204,9 @@ class Supervisor::Parts {
     status_.stopped();
   }
 
-  void hand_over_leadership() {
+  bool hand_over_leadership() {
     const auto status = member_->client->status(kCallTimeout);
-    if (!status || status->leader() != status->header().member_id()) return;
+    if (!status || status->leader() != status->header().member_id()) return false;
     const auto members = member_->client->members(kCallTimeout).value_or(etcd::MemberListResponse());
     for (std::size_t turn = 1; turn < settings_.members.size(); ++turn) {
       const std::size_t server = (settings_.self + turn) % settings_.members.size();
@@ -194,9 +214,10 @@ class Supervisor::Parts {
         return !member.is_learner() && belongs_to(member, settings_, server);
       });
       // A leader refuses writes while it offers its place, so it must not offer it to the dead.
-      if (other == members.members().end() || !links_.ask(server).value_or(MemberStatus()).writes) continue;
-      if (member_->client->move_leader(other->id(), kCallTimeout)) return;
+      if (other == members.members().end() || !is_sound_voter(links_.ask(server))) continue;
+      if (member_->client->move_leader(other->id(), kCallTimeout)) return true;
     }
+    return false;
   }
 
   const ClusterSettings settings_;
@@ -215,6 +236,7 @@ class Supervisor::Parts {
   Instant scrub_not_before_;
   etcd_log::SlowSpell slow_spell_;
   Instant yield_not_before_;
+  Instant heed_doubt_not_before_;
   std::jthread thread_;
 };
 

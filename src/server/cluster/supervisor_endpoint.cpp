@@ -107,6 +107,13 @@ class Service final : public supervision::Supervision::Service {
     });
   }
 
+  Status DoubtCopy(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
+    return answer(*request, [&] {
+      status_.doubt_copy();
+      return true;
+    });
+  }
+
  private:
   Status answer(const Request& request, const std::function<bool()>& act) {
     if (request.feed() != feed_ || request.addressee() != name_) {

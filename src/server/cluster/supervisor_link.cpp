@@ -34,7 +34,8 @@ std::optional<MemberStatus> read_status(const supervision::MemberStatus& message
                       .voters = {message.latest_voters(), message.earlier_voters(), message.change_pending()},
                       .etcd_minor = message.etcd_minor(),
                       .room = message.room(),
-                      .checkpointed = {message.checkpoint_lineage(), message.checkpoint_version()}};
+                      .checkpointed = {message.checkpoint_lineage(), message.checkpoint_version()},
+                      .damaged = message.damaged()};
   if (message.has_position()) status.position = read_position(message.position());
   return status;
 }
@@ -69,6 +70,7 @@ supervision::MemberStatus write_status(const MemberStatus& status) {
   message.set_room(status.room);
   message.set_checkpoint_lineage(status.checkpointed.lineage);
   message.set_checkpoint_version(status.checkpointed.version);
+  message.set_damaged(status.damaged);
   message.set_description(status.description);
   if (status.position) write_position(*status.position, *message.mutable_position());
   return message;
@@ -164,6 +166,11 @@ std::optional<supervision::Enrolment> SupervisorLinks::add_learner(std::size_t s
   supervision::Request request = links_[server].envelope;
   request.set_peer_url(peer_url);
   return etcd_log::call(*links_[server].stub, &Stub::AddLearner, request, kChangeTimeout);
+}
+
+bool SupervisorLinks::doubt_copy(std::size_t server) {
+  return etcd_log::call(*links_[server].stub, &Stub::DoubtCopy, links_[server].envelope, kAskTimeout)
+      .has_value();
 }
 
 bool SupervisorLinks::promote_member(std::size_t server, etcd_log::MemberId member) {

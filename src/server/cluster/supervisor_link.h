@@ -34,6 +34,7 @@ class SupervisorLinks {
   std::optional<etcd::MemberListResponse> list_members(std::size_t server);
   bool remove_member(std::size_t server, etcd_log::MemberId member);
   std::optional<supervision::Enrolment> add_learner(std::size_t server, const std::string& peer_url);
+  bool doubt_copy(std::size_t server);
   bool promote_member(std::size_t server, etcd_log::MemberId member);
 
  private:

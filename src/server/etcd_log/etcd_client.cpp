@@ -109,6 +109,20 @@ std::optional<etcd::TxnResponse> EtcdClient::transact(const etcd::TxnRequest& re
   return call(pairs_, &etcd::KV::Stub::Txn, request, timeout);
 }
 
+std::optional<etcd::TxnResponse> EtcdClient::read_in_turn(const etcd::TxnRequest& request, Duration timeout) {
+  etcd::TxnResponse response;
+  std::int64_t revision = 0;
+  for (const etcd::RequestOp& operation : request.success()) {
+    etcd::RangeRequest range = operation.range();
+    range.set_revision(revision);
+    std::optional<etcd::RangeResponse> found = call(pairs_, &etcd::KV::Stub::Range, range, timeout);
+    if (!found) return std::nullopt;
+    if (revision == 0) revision = found->header().revision();
+    *response.add_responses()->mutable_range() = std::move(*found);
+  }
+  return response;
+}
+
 bool EtcdClient::compact(std::int64_t revision, Duration timeout) {
   etcd::CompactionRequest request;
   request.set_revision(revision);

@@ -27,6 +27,8 @@ class EtcdClient {
   std::optional<etcd::TxnResponse> commit(const etcd::TxnRequest& request, Duration timeout, int& copies);
   /// One copy only.
   std::optional<etcd::TxnResponse> transact(const etcd::TxnRequest& request, Duration timeout);
+  /// A learner takes no transaction, so this makes the reads of one in turn, all at one revision.
+  std::optional<etcd::TxnResponse> read_in_turn(const etcd::TxnRequest& request, Duration timeout);
   bool compact(std::int64_t revision, Duration timeout);
 
   std::optional<etcd::StatusResponse> status(Duration timeout);

@@ -1,6 +1,8 @@
 // Checked reads from a running member's own database. Each throws FormatError if it meets damage.
 #pragma once
 
+#include <functional>
+
 #include "server/etcd_log/etcd_client.h"
 #include "server/etcd_log/log_layout.h"
 
@@ -15,5 +17,8 @@ std::optional<LogState> read_sound_state(EtcdClient& member);
 /// Checks a few entries from `next` on, or from the first once it is past the last. Gives the version to go
 /// on from.
 Version scrub_entries(EtcdClient& member, Version next);
+/// Checks the state and every entry that a learner has now, and calls `between_reads` as it goes. False if
+/// the learner stops answering.
+bool check_whole_copy(EtcdClient& learner, const std::function<void()>& between_reads);
 
 }  // namespace kestrel::etcd_log
