@@ -91,7 +91,7 @@ def due_after_reloading(history: History) -> list[tuple[Try, float]]:
         cycle = max([5.0, *(cycle.seconds for cycle in cycles if cycle.lineage == lineage.number)])
         due = lineage.ended + 10 + 2 * cycle
         for fault in sorted(faults, key=lambda fault: fault.started):
-            if fault.servers and lineage.ended < fault.started < due:
+            if fault.kind == "mute all" and lineage.ended < fault.started < due:
                 due += fault.ended - fault.started
         later = [other.started for other in begun if other.started > lineage.started]
         cut_short = min((end for end in ends + later if end > stopped), default=stopped)
