@@ -1,4 +1,6 @@
 // What one read may take, and what it may be charged for.
+#include <gmock/gmock.h>
+
 #include "heap_in_use.h"
 #include "terminal/core/test_rig.h"
 
@@ -47,6 +49,61 @@ TEST(AnswerSize, APieceOfAScanHoldsNoMoreRecordsThanItCanGive) {
   const core::CoreAnswer piece = rig.await(read, 0s).value();
   EXPECT_TRUE(piece.more);
   EXPECT_EQ(piece.keys.back(), numbered_key(piece.keys.size() - 1));
+}
+
+/// 144 MB of records that compress into a cache whose largest answer is 64 MB.
+class CompressedRecords : public testing::Test, public Rig {
+ protected:
+  static constexpr std::size_t kRecords = 12'000;
+
+  CompressedRecords() : Rig(repetitive_store(), 16'000'000, 100'000'000) { loss = 0; }
+
+  void SetUp() override {
+    run_until([&] { return status().pages_held > 0 && status().pages_held == status().pages_on_air; });
+    ASSERT_TRUE(read({.keys = {numbered_key(1)}}, 60s));
+    run(10s);
+    before_ = heap_in_use();
+  }
+
+  core::ReadId prepared(const core::Query& query) {
+    const core::ReadId id = terminal->open(query);
+    for (bool more = true; more;) {
+      more = terminal->prepare(id);
+      EXPECT_LT(heap_in_use(), before_ + 120'000'000);
+    }
+    return id;
+  }
+
+ private:
+  static store::Store repetitive_store() {
+    const std::string notes(12'000, 'x');
+    store::StoreBuilder builder(quote_schema());
+    for (std::size_t number = 0; number < kRecords; ++number)
+      builder.add({numbered_key(number), std::int64_t{1}, Value(), notes});
+    return builder.finish();
+  }
+
+  std::size_t before_ = 0;
+};
+
+TEST_F(CompressedRecords, APinnedRangeIsRefusedBeforeItIsAllDecoded) {
+  EXPECT_FALSE(await(prepared({.prefix = "K", .limit = kRecords, .pin = pin()}), 0s));
+  EXPECT_THAT(pending.reason, testing::HasSubstr("the answer would take over"));
+}
+
+TEST_F(CompressedRecords, ReadsThatAreOpenTogetherShareTheBound) {
+  core::Query named;
+  for (std::size_t number = 0; number < 4000; ++number) named.keys.push_back(numbered_key(number));
+  for (const core::Query& query : {named, core::Query{.prefix = "K", .limit = 4000, .pin = pin()}}) {
+    const core::ReadId first = prepared(query);
+    const core::ReadId second = prepared(query);
+    EXPECT_FALSE(await(second, 0s));
+    EXPECT_EQ(pending.condition, core::Condition::kRefused);
+    EXPECT_TRUE(read({.keys = {numbered_key(1)}}, 0s));
+    EXPECT_TRUE(await(first, 0s));
+    terminal->close(first);
+    terminal->close(second);
+  }
 }
 
 TEST(AnswerSize, ASmallWatchOutlivesReadsOfItsWholeRecords) {

@@ -21,6 +21,8 @@ constexpr std::size_t kEarlierCopiesDivisor = 32;
 constexpr std::size_t kMostFieldsNamed = 4 * kMaxFields;
 /// An answer is made for a moment and is its caller's, so even a small cache allows this much.
 constexpr std::size_t kLeastAnswerBytes = 64'000'000;
+/// A read within this part of the largest answer is not refused for what other reads have decoded.
+constexpr std::size_t kSmallReadDivisor = 16;
 
 /// What trails usually may track: a small share of a large cache, and a few portfolios in a small one.
 constexpr std::size_t trail_bytes(std::size_t most_bytes) {
@@ -69,8 +71,12 @@ void OpenReads::recount(Open& open) {
   const Read& read = *open.read;
   unwatched_keys_ -= open.unwatched_keys;
   watch_bytes_ -= open.watch_bytes;
+  copied_bytes_ -= open.copied_bytes;
   open.unwatched_keys = read.query().watch ? 0 : read.tracked() + (open.before ? open.before->tracked() : 0);
   open.watch_bytes = read.query().watch ? read.memory_bytes() : 0;
+  open.copied_bytes = open.untracked != nullptr ? read.memory_bytes() : 0;
+  if (open.pinned != nullptr) open.copied_bytes = open.pinned->copied_bytes();
+  copied_bytes_ += open.copied_bytes;
   unwatched_keys_ += open.unwatched_keys;
   watch_bytes_ += open.watch_bytes;
 }
@@ -89,6 +95,23 @@ void OpenReads::refuse_as_too_large(Open& open, LocalCache& cache) {
   open.read->refuse(
       cache, fmt::format("the answer would take over {} bytes: ask for fewer records or fields at a time",
                          answer_bytes()));
+}
+
+void OpenReads::refuse_as_crowded(Open& open, LocalCache& cache) {
+  let_go(open, &cache);
+  open.read->refuse(cache,
+                    "the open reads and watches want more records than this terminal's cache can hold");
+}
+
+void OpenReads::recount_or_refuse(Open& open, LocalCache& cache) {
+  const std::size_t before = open.copied_bytes;
+  recount(open);
+  if (open.copied_bytes <= before || open.read->query().piece) return;
+  if (open.copied_bytes > answer_bytes()) {
+    refuse_as_too_large(open, cache);
+  } else if (copied_bytes_ > answer_bytes() && open.copied_bytes > answer_bytes() / kSmallReadDivisor) {
+    refuse_as_crowded(open, cache);
+  }
 }
 
 void OpenReads::close(ReadId id, LocalCache* cache) {
@@ -133,12 +156,12 @@ bool OpenReads::work_untracked(Open& open, const Pin* pin, LocalCache& cache) {
   const auto is_tracked = [&](const std::string& key) { return cache.tracked().keys().find(key) != nullptr; };
   if (std::exchange(open.begun, true) || !std::ranges::all_of(keys, is_tracked)) {
     const bool more = open.untracked->work(cache);
-    if (open.untracked->memory_bytes() > answer_bytes()) refuse_as_too_large(open, cache);
+    recount_or_refuse(open, cache);
     if (!open.untracked->gave_up()) return more;
   }
   open.untracked = nullptr;
   if (pin != nullptr && pin->version) {
-    auto pinned = std::make_unique<PinnedRead>(open.read->query(), pin->version->version);
+    auto pinned = std::make_unique<PinnedRead>(open.read->query(), pin->version->version, answer_bytes());
     open.pinned = pinned.get();
     open.read = std::move(pinned);
   } else {
@@ -162,7 +185,7 @@ bool OpenReads::work(Open& open, LocalCache& cache) {
   const ScanNeeds needs = open.read->scan_needs();
   const bool more = open.read->work(cache);
   if (open.before && !more && open.pinned->all_fetched()) std::exchange(open.before, nullptr)->detach(&cache);
-  recount(open);
+  recount_or_refuse(open, cache);
   if (open.read->scan_needs() != needs) protect_scans(cache);
   // A step that has to wait may abort, and the next try should then find its records in hand.
   const bool newly_waits = !more && open.step && open.trail == TrailWork::kNone && !open.read->in_hand(cache);
@@ -179,7 +202,7 @@ bool OpenReads::work(ReadId id, LocalCache* cache) {
   if (pin != nullptr && pin->version && open.pinned == nullptr && open.untracked == nullptr &&
       open.read->refusal().empty()) {
     // Until its pin had a version it collected as any read does.
-    auto pinned = std::make_unique<PinnedRead>(query, pin->version->version);
+    auto pinned = std::make_unique<PinnedRead>(query, pin->version->version, answer_bytes());
     open.pinned = pinned.get();
     open.before = std::exchange(open.read, std::move(pinned));
   }
@@ -221,9 +244,7 @@ bool OpenReads::refuse_some(LocalCache& cache, bool watch, std::size_t excess, s
   std::size_t freed = 0;
   for (const auto& [open, size] : std::views::reverse(sizes)) {
     if (size < half_the_mean) continue;
-    let_go(*open, &cache);
-    open->read->refuse(cache,
-                       "the open reads and watches want more records than this terminal's cache can hold");
+    refuse_as_crowded(*open, cache);
     freed += size;
     if (freed >= std::min(excess, total - allowed)) break;
   }

@@ -61,9 +61,10 @@ class OpenReads {
     bool begun = false;
     std::optional<Version> awaited_in_vain;
     Instant awaited_since;
-    // Its part of the two totals.
+    // Its part of the three totals.
     std::size_t unwatched_keys = 0;
     std::size_t watch_bytes = 0;
+    std::size_t copied_bytes = 0;
   };
 
   /// Whether a read is better served by tracking its records, even if their pages are all cached.
@@ -84,6 +85,9 @@ class OpenReads {
   /// `allowed`. Returns whether it refused any.
   bool refuse_some(LocalCache& cache, bool watch, std::size_t excess, std::size_t allowed);
   void refuse_as_too_large(Open& open, LocalCache& cache);
+  void refuse_as_crowded(Open& open, LocalCache& cache);
+  /// Refuses a large read whose growth takes the decoded copies of all reads past the largest answer.
+  void recount_or_refuse(Open& open, LocalCache& cache);
   /// Lets go of the groups that only reads which have closed wanted of keys that others still hold.
   void narrow_keys(LocalCache& cache);
   void refuse_excess(LocalCache& cache, Instant now);
@@ -93,6 +97,7 @@ class OpenReads {
   ReadId last_id_ = 0;
   std::size_t unwatched_keys_ = 0;
   std::size_t watch_bytes_ = 0;
+  std::size_t copied_bytes_ = 0;  ///< What reads have decoded for their answers.
   Instant maintained_;
   Instant swept_;
   Instant narrowed_;

@@ -5,29 +5,35 @@ namespace {
 
 std::pair<RecordId, GroupIndex> order_of(const ItemCopy& copy) { return {copy.id, copy.group}; }
 
-/// A piece is decoded this many items at a time, and starts again with fewer keys if their text passes the
-/// bytes.
-constexpr std::size_t kPieceItemsAtOnce = 2048;
+/// Items are decoded this many at a time, so that their size is seen before it is far too much.
+constexpr std::size_t kItemsAtOnce = 2048;
+/// A piece of a scan starts again with fewer keys if their text passes this.
 constexpr std::size_t kMostPieceText = 6'000'000;
 
-std::optional<std::vector<ItemCopy>> copy_for_piece(const PageLookup& lookup,
-                                                    std::span<const ItemPlace> places, Version version) {
-  std::vector<ItemCopy> copies;
+}  // namespace
+
+void PinnedRead::count(const ItemCopy& copy) {
   std::size_t text_bytes = 0;
-  for (std::size_t at = 0; at < places.size(); at += kPieceItemsAtOnce) {
+  for (const Value& value : copy.values) {
+    if (const auto* text = std::get_if<std::string>(&value)) text_bytes += text->size();
+  }
+  text_bytes_ += text_bytes;
+  copied_bytes_ += text_bytes + std::span(copy.values).size_bytes();
+}
+
+std::optional<std::vector<ItemCopy>> PinnedRead::copy_items(const PageLookup& lookup,
+                                                            std::span<const ItemPlace> places) {
+  std::vector<ItemCopy> copies;
+  for (std::size_t at = 0; at < places.size(); at += kItemsAtOnce) {
     for (ItemCopy& copy :
-         lookup.copy_items(places.subspan(at, std::min(kPieceItemsAtOnce, places.size() - at)), version)) {
-      for (const Value& value : copy.values) {
-        if (const auto* text = std::get_if<std::string>(&value)) text_bytes += text->size();
-      }
+         lookup.copy_items(places.subspan(at, std::min(kItemsAtOnce, places.size() - at)), version_)) {
+      count(copy);
       copies.push_back(std::move(copy));
     }
-    if (text_bytes > kMostPieceText) return std::nullopt;
+    if (query().piece ? text_bytes_ > kMostPieceText : copied_bytes_ > most_bytes_) return std::nullopt;
   }
   return copies;
 }
-
-}  // namespace
 
 bool PinnedRead::fetch(LocalCache& cache, Section section) {
   std::vector<RecordId> ids = std::exchange(unfetched_[section], {});
@@ -38,15 +44,13 @@ bool PinnedRead::fetch(LocalCache& cache, Section section) {
     const GroupIndex group = take_lowest(groups);
     for (const RecordId id : ids) {
       if (std::optional<ItemCopy> copy = cache.tracked().items().copy_at({group, id}, version_)) {
-        items_.push_back(std::move(*copy));
+        count(items_.emplace_back(std::move(*copy)));
       } else {
         places.push_back({group, id});
       }
     }
   }
-  std::optional<std::vector<ItemCopy>> copied = query().piece
-                                                    ? copy_for_piece(cache.lookup(), places, version_)
-                                                    : cache.lookup().copy_items(places, version_);
+  std::optional<std::vector<ItemCopy>> copied = copy_items(cache.lookup(), places);
   if (!copied) return false;
   std::vector<ItemCopy>& copies = *copied;
 
@@ -152,6 +156,7 @@ void PinnedRead::capture(LocalCache& cache) {
     if (late.tracked != nullptr) cache.release_item(place);
     route_ = std::max(route_, late.rewind.used_history() ? Route::kHistory : Route::kRing);
     items_.push_back({place.id, place.group, version_, std::move(late.rewind).values()});
+    count(items_.back());
     sorted_ = false;
     at = late_.erase(at);
   }
@@ -188,6 +193,7 @@ bool PinnedRead::work(LocalCache& cache) {
   for (const Section section : kSections) {
     if (unfetched_[section].empty() || cache.ring(section).head() < version_ || fetch(cache, section))
       continue;
+    if (!query().piece) return false;
     limit_ = keys_->places().size() / 4;
     detach(&cache);
     return true;
@@ -214,6 +220,7 @@ void PinnedRead::detach(LocalCache* cache) {
   awaited_.reset();
   keys_.reset();
   items_.clear();
+  copied_bytes_ = text_bytes_ = 0;
   unfetched_ = {};
   set_scan_needs({});
 }

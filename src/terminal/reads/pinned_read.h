@@ -9,7 +9,9 @@ namespace kestrel::core {
 /// What it has finished it keeps, through any gap.
 class PinnedRead final : public Read {
  public:
-  PinnedRead(Query query, Version version) : Read(std::move(query)), version_(version) {}
+  /// It stops decoding once its copies pass `most_bytes`, and must then be refused.
+  PinnedRead(Query query, Version version, std::size_t most_bytes)
+      : Read(std::move(query)), version_(version), most_bytes_(most_bytes) {}
 
   bool work(LocalCache& cache) override;
   void detach(LocalCache* cache) override;
@@ -18,6 +20,8 @@ class PinnedRead final : public Read {
   void write_records(const Layout& layout, AnswerRoom& room, CoreAnswer& answer) const override;
   [[nodiscard]] std::size_t tracked() const override { return keys_ ? keys_->tracked() : 0; }
   [[nodiscard]] std::size_t memory_bytes() const override;
+  /// What its finished items take. They are not charged to the cache.
+  [[nodiscard]] std::size_t copied_bytes() const { return copied_bytes_; }
 
   [[nodiscard]] bool complete() const { return keys_ && keys_->done() && all_fetched() && late_.empty(); }
   /// Whether it has asked the cache for the items of all the keys that it has found.
@@ -35,7 +39,11 @@ class PinnedRead final : public Read {
   };
   using LateItems = std::map<ItemPlace, Late>;
 
-  /// False if it is a piece of a scan, and its records turn out to be far too large for one.
+  void count(const ItemCopy& copy);
+  /// Nothing once the read's copies are too large.
+  std::optional<std::vector<ItemCopy>> copy_items(const PageLookup& lookup,
+                                                  std::span<const ItemPlace> places);
+  /// False if its records turn out to be too large: for a piece of a scan, or else for any read.
   bool fetch(LocalCache& cache, Section section);
   void follow(const LocalCache& cache, Section section);
   void take_old_values(const LocalCache& cache, GroupIndex group);
@@ -44,6 +52,9 @@ class PinnedRead final : public Read {
   void rewind(LocalCache& cache);
 
   Version version_;
+  std::size_t most_bytes_;
+  std::size_t copied_bytes_ = 0;
+  std::size_t text_bytes_ = 0;  ///< A part of those.
   std::size_t limit_ = query().limit;
   std::optional<PinnedKeys> keys_;
   BySection<std::vector<RecordId>> unfetched_;  ///< While a gap is repaired, the other section may lag.
