@@ -11,9 +11,8 @@ cuts whole records to the fields of the answer's commit. A field that is named s
 A terminal may never hear one version of the schema, if two changes fall in one fade. It then pins no such version by
 itself, and a whole-record read at a time that names one aborts with `time_missed`.
 
-**Cost.** That abort, in a fade that repair covers. Avoiding it needs a count of fields in every commit, and so new
-formats of the air and the log.
+**Cost.** That abort, until [the beacon came to say the counts](pins-under-unheard-schemas.md).
 
 **Test.** `OwnVersion.ASnapshotsWholeRecordsLackAFieldThatIsAddedLater` and
-`ASnapshotUnderASchemaThatWasNeverHeardGivesOnlyNamedFields`. The simulation now demands exactly the fields of each
+`ASnapshotUnderASchemaThatWasNeverHeardHasItsOwnFields`. The simulation now demands exactly the fields of each
 answer's version.

@@ -167,6 +167,19 @@ SchemaPart read_schema_part(Reader in) {
   return part;
 }
 
+std::vector<FieldCount> read_field_counts(Reader& in, std::uint32_t schema_version) {
+  std::vector<FieldCount> counts;
+  FieldCount last;
+  for (auto left = in.bounded(kMaxFields); left > 0; --left) {
+    const FieldCount count{in.bounded<std::uint32_t>(schema_version), in.bounded(kMaxFields)};
+    if (count.schema_version <= last.schema_version || count.fields <= last.fields)
+      throw FormatError("a beacon's counts of fields are out of order");
+    counts.push_back(count);
+    last = count;
+  }
+  return counts;
+}
+
 Frame read_beacon(Reader& in) {
   BeaconFrame frame{.version = in.varint(), .schema = read_schema_part(Reader(in.sized()))};
   frame.cycle = read_duration(in);
@@ -180,6 +193,7 @@ Frame read_beacon(Reader& in) {
   frame.latest = read_feed_time(in);
   frame.set_back = read_set_back(in);
   if (!in.done()) frame.closed_pages = in.bounded<PageNumber>(frame.page_count);
+  if (!in.done()) frame.field_counts = read_field_counts(in, frame.schema.version);
   return frame;
 }
 

@@ -145,7 +145,13 @@ void put(Writer& out, const BeaconFrame& frame) {
   out.varint(frame.history_after);
   out.fixed(frame.latest.time_since_epoch().count());
   out.varint(frame.set_back.count());
-  if (frame.closed_pages > 0) out.varint(frame.closed_pages);
+  if (frame.closed_pages > 0 || !frame.field_counts.empty()) out.varint(frame.closed_pages);
+  if (frame.field_counts.empty()) return;
+  out.varint(frame.field_counts.size());
+  for (const FieldCount& count : frame.field_counts) {
+    out.varint(count.schema_version);
+    out.varint(count.fields);
+  }
 }
 
 }  // namespace

@@ -174,6 +174,14 @@ struct DiskPlan {
   Duration period{};        ///< At the present rate of updates.
 };
 
+/// From this version of the schema until that of the next count, the feed had this many fields.
+struct FieldCount {
+  std::uint32_t schema_version = 0;
+  std::size_t fields = 0;
+
+  bool operator==(const FieldCount&) const = default;
+};
+
 struct BeaconFrame {
   Version version = 0;  ///< The last one whose report has been sent.
   SchemaPart schema;
@@ -188,6 +196,8 @@ struct BeaconFrame {
   FeedTime latest;              ///< The feed clock at the last commit, whose report may still be queued.
   SetBack set_back{};           ///< Of that commit.
   PageNumber closed_pages = 0;  ///< Of those that `page_count` counts. They do not air.
+  /// In ascending order. The last holds up to the version of `schema`.
+  std::vector<FieldCount> field_counts;
 
   [[nodiscard]] PageNumber open_pages() const { return page_count - closed_pages; }
 };

@@ -99,6 +99,19 @@ TEST(Frames, ABeaconMayEndWithItsClosedPages) {
   }
 }
 
+TEST(Frames, ABeaconMayEndWithCountsOfFieldsInOrder) {
+  const auto heard = [](const std::vector<FieldCount>& counts) {
+    const Bytes payload = written(BeaconFrame{.schema = {.version = 9}, .field_counts = counts});
+    Reader in(payload);
+    return std::get<BeaconFrame>(read_frame(in).value()).field_counts;
+  };
+  const std::vector<FieldCount> counts{{1, 5}, {4, 6}, {9, 200}};
+  EXPECT_EQ(heard(counts), counts);
+  EXPECT_THROW(heard({{4, 5}, {4, 6}}), FormatError);
+  EXPECT_THROW(heard({{1, 6}, {4, 6}}), FormatError);
+  EXPECT_THROW(heard({{10, 6}}), FormatError);
+}
+
 TEST(Frames, ABodyCutShortIsRefused) {
   for (const Frame& frame : one_of_each()) {
     Bytes bytes = written(frame);

@@ -23,6 +23,9 @@ constexpr Duration kShortestPart = kLongestBeacon / 2;
 }  // namespace
 
 void BeaconSource::change_schema(const Schema& schema) {
+  if (schema.version != schema_.version + 1) field_counts_.clear();
+  if (field_counts_.empty() || field_counts_.back().fields != schema.fields.size())
+    field_counts_.push_back({schema.version, schema.fields.size()});
   schema_ = wire::whole_schema(schema);
   next_at_ = 0;
   unaired_bytes_ = schema_.size;
@@ -54,6 +57,8 @@ BeaconSource::Pace BeaconSource::pace(double rate) const {
 }
 
 void BeaconSource::write(wire::BeaconFrame beacon, double rate, Instant now, Bytes& payload) {
+  if (!field_counts_.empty() && field_counts_.front().schema_version < schema_.version)
+    beacon.field_counts = field_counts_;
   Bytes without_schema;
   wire::write_frame(without_schema, beacon);
   other_bytes_ = without_schema.size();

@@ -32,6 +32,8 @@ class BeaconSource {
   void aired(const wire::SchemaPart& part);
 
   wire::SchemaPart schema_;
+  /// A schema may be replaced before a terminal has heard it, and its snapshots still need their fields.
+  std::vector<wire::FieldCount> field_counts_;
   std::uint32_t next_at_ = 0;
   std::size_t unaired_bytes_ = 0;
   std::size_t other_bytes_ = 0;  ///< Of the last beacon, without its part of the schema.

@@ -34,6 +34,8 @@ class LocalCache {
 
   /// Takes a later schema. Throws FormatError unless it only adds to the present one.
   void extend(Schema later);
+  /// A beacon's counts of fields are good however late it comes.
+  void hear_field_counts(const wire::BeaconFrame& beacon) { field_counts_.note(beacon); }
   void hear(const wire::BeaconFrame& beacon);
   /// Takes a section's next report. `heading` is that of the first section's. Throws NewerFormat too, having
   /// changed nothing.

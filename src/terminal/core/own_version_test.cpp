@@ -45,17 +45,21 @@ TEST_F(OwnVersion, ASnapshotsWholeRecordsLackAFieldThatIsAddedLater) {
   EXPECT_EQ(width_of({.keys = {numbered_key(1)}, .pin = pin()}), fields_at_first + 1);
 }
 
-TEST_F(OwnVersion, ASnapshotUnderASchemaThatWasNeverHeardGivesOnlyNamedFields) {
-  const core::PinId between = pin({wall() + 300ms});
+TEST_F(OwnVersion, ASnapshotUnderASchemaThatWasNeverHeardHasItsOwnFields) {
+  std::vector<core::PinId> pins;
+  for (const Duration after : {300ms, 800ms, 1300ms}) pins.push_back(pin({wall() + after}));
   loss = 1;
-  add_field("volume");
-  run(500ms);
-  add_field("turnover");
+  for (const char* name : {"volume", "turnover", "trades"}) {
+    add_field(name);
+    run(500ms);
+  }
+  add_field("halts");
   run(100ms);
   loss = 0;
-  EXPECT_EQ(width_of({.keys = {numbered_key(1)}, .fields = {{"bid"}}, .pin = between}), 1);
-  EXPECT_FALSE(read({.keys = {numbered_key(1)}, .pin = between}, 5s));
-  EXPECT_EQ(pending.abort_cause, core::AbortCause::kTimeMissed);
+  for (std::size_t added = 1; const core::PinId between : pins) {
+    EXPECT_EQ(width_of({.keys = {numbered_key(1)}, .fields = {{"bid"}}, .pin = between}), 1);
+    EXPECT_EQ(width_of({.keys = {numbered_key(1)}, .pin = between}), fields_at_first + added++);
+  }
 }
 
 TEST_F(OwnVersion, AnUnknownFieldIsNotRefusedWhileTheTerminalTunesIn) {

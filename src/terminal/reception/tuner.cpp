@@ -115,6 +115,7 @@ bool Tuner::take_schema(const wire::SchemaPart& part) {
 void Tuner::take_beacon(const wire::BeaconFrame& beacon, Instant arrival) {
   if (clock_.is_void(beacon.set_back)) return;
   if (!take_schema(beacon.schema)) return;
+  cache_->hear_field_counts(beacon);
   // One that comes late is out of date. Its version cannot tell, since a sender's first beacon has none.
   const auto order = std::tie(beacon.set_back, beacon.latest) <=> std::tie(beacon_.set_back, beacon_.latest);
   if (std::is_lt(order)) return;
