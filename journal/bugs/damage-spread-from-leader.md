@@ -18,6 +18,7 @@ Checking after the promotion would have been simpler, since a learner takes no t
 have been half of a quorum for writes that its old folder lacks.
 
 **The cost.** A join reads the whole log once more. A learner that ends through a fault of its own moves etcd's leadership,
-at most once in 30 s for each member. If every voter holds damage, nobody joins until that entry is trimmed.
+at most once in 30 s for each member. So a damaged member that becomes leader again can keep the next server out for that
+long: the second restart took 11 s to over 20 s in four runs, against 2 s with the damage on a follower. If every voter holds damage, nobody joins until that entry is trimmed.
 
 **The tests.** `DamagedLeader.*`. No test shows two members that are damaged at once.
