@@ -157,9 +157,13 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A sequence numbered from 0 lost its first batch](bugs/052-sequence-from-zero.md)
 - [The check of a file's own figures switched itself off](bugs/078-checks-that-switched-off.md)
 - [Titles, codes and weights went unread](bugs/080-signs-that-went-unread.md)
+- [A range watch beyond the cache went dark at the first removals](bugs/100-range-watch-reserve.md)
 - [A large report takes a small cache past its limit](bugs/102-large-report-passes-cache.md)
 - [A pin by time aborts in a fade that repair covers](bugs/108-pin-over-long-fade.md)
 - [The page stayed live for seconds with a large portfolio and a hung terminal](bugs/109-page-live-while-terminal-hangs.md)
+- [An abandoned site of three servers took the feed back](bugs/abandoned-site-took-feed.md)
+- [The audit finds the announced cycle too long after a restart of all servers](bugs/announced-cycle-after-a-restart-of-all.md)
+- [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
 - [A restart of all servers makes every terminal reload](bugs/reload-after-a-restart-of-all.md)
 - [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
 
@@ -222,7 +226,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [`with_snapshot` ignored its timeout and its canceller](bugs/097-with-snapshot-wait.md)
 - [Regular large batches kept the announced cycle at a fifth of the real one](bugs/098-cycle-too-short.md)
 - [Once deletes had closed a page, a cold scan waited four turns](bugs/099-scan-after-deletes.md)
-- [A range watch beyond the cache went dark at the first removals](bugs/100-range-watch-reserve.md)
 - [The daemon cut off a slow but steady reader](bugs/101-slow-reader-cut-off.md)
 - [A legal read got ERR behind pipelined writes](bugs/103-read-behind-writes.md)
 - [Commands gave less through a daemon than by themselves](bugs/104-daemon-differs-from-own-terminal.md)
@@ -237,8 +240,10 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [`create` forgot the options for columns that its file lacked](bugs/create-forgets-options.md)
 - [Ctrl-C just before a timeout became `RuntimeError`](bugs/ctrl-c-at-a-timeout.md)
 - [Ctrl-C was lost, or late, when threads shared a transaction or a scan](bugs/ctrl-c-with-shared-reads.md)
+- [Damage on etcd's leader reached every server that restarted](bugs/damage-spread-from-leader.md)
 - [A high `design_loss` on a slow link refused every write](bugs/design-loss-fills-the-air.md)
 - [One failed checkpoint ended all later ones, silently](bugs/failed-checkpoint-ended-all.md)
+- [A disk that was out of inodes kept every server down](bugs/failing-seeder-kept-all-down.md)
 - [A terminal that was tuning in refused a field that the feed had](bugs/field-refused-while-tuning-in.md)
 - [On slow disks, a flood of batches after a hole stalled the feed](bugs/holes-stalled-the-feed.md)
 - [Some popular keys missed the first turns of the hot disk](bugs/hot-records-at-the-start.md)
@@ -254,12 +259,15 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A valuation showed names of another version, or none at a pinned time](bugs/names-of-another-version.md)
 - [A PING that had waited revived a dead publisher](bugs/old-ping-revives-publisher.md)
 - [An open MULTI wrote into another field after a restore](bugs/open-multi-across-restore.md)
+- [A range at a pinned time, or several large reads at once, took a gigabyte](bugs/pinned-range-unbounded.md)
+- [Whole-record pins by time aborted after several new fields](bugs/pins-under-unheard-schemas.md)
 - [A watch through a daemon printed old totals as fresh](bugs/queued-lines-printed-as-fresh.md)
-- [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
+- [`recover` preferred a checkpoint of a lost branch to the sound log beside it](bugs/recover-took-a-left-branch.md)
 - [A flood of refusals made entries that could not commit](bugs/refusals-stall-feed.md)
 - [A relative state folder moved with the working directory](bugs/relative-state-folder.md)
 - [A remembered decimal mark misread a file of the other style](bugs/remembered-decimal-mark.md)
 - [A repeat of a report's first section ended a silence](bugs/repeated-section-ends-silence.md)
+- [After a restore on a server with little room, the others never started](bugs/restore-on-cramped-disk.md)
 - [One piece of a whole scan could be 90 MB](bugs/scan-piece-unbounded.md)
 - [A restarted server gave a quiet publisher a new deadline](bugs/silence-forgotten-at-a-restart.md)
 - [A lossy line spoilt a perfect one that was behind it](bugs/skewed-lines.md)

@@ -1,7 +1,7 @@
 # The tests that changed for 0.4.0
 
 A model that wrote none of the changes read every line that the existing tests and checkers lost after e6cc970, and every
-change to the manual. The verdicts are model-made, and by reading unless a run is named. This covers the commits up to 6de8a29.
+change to the manual. The verdicts are model-made, and by reading unless a run is named. This covers the commits up to 101ec7f.
 
     git diff e6cc970 HEAD --diff-filter=MD -- '*_test.cpp' tests lab/simulate lab/bench/check
     git diff e6cc970 HEAD -- docs README.md
@@ -16,7 +16,9 @@ change to the manual. The verdicts are model-made, and by reading unless a run i
 
 In one audit of 75 s with an early restart of all, the old 10 s applied to only 356 of 1,279 batches. The terminal answered
 54 s after the air was back, and the run ended before the new deadline. So a short audit says little about P1 after such a
-restart. A unit test holds the new rule to both sides of its limit.
+restart. In one of 90 s on a link four times as fast, the new rule judged 305 batches that had gone unjudged, and all were in time.
+A unit test holds it to both sides of its limit. Those runs also showed
+[a cycle that is announced too long](bugs/announced-cycle-after-a-restart-of-all.md).
 
 ## Looser, with need
 
@@ -45,6 +47,8 @@ restart. A unit test holds the new rule to both sides of its limit.
 | `test_takeover` | It could pass with nothing judged, and now needs three judged turns. |
 | `test_server_restarts`, and the bench's `CountsALostReport...` | The same bounds, with a count of versions for a sleep, and valid filler |
 | The `Takeovers` fixture | It hears a version at its last part, as a monitor does. |
+| `OwnVersion.ASnapshotUnderASchemaThatWasNeverHeard...` | It demanded an abort, and now demands the right fields of three such snapshots. |
+| `promotion_test`, `test_full_disks` and `test_python_interruptions` | Their steps moved into functions, with the same checks. |
 | Expected failures that became plain tests | Their bodies are unchanged. |
 | `lineage_test.cpp` | Its three tests moved to `new_lineage_test.cpp`. |
 | Planted bugs | The same faults in moved code. "An old report ends a silence" has another test, since a second defence now covers the first one's input. They were not run for this reading. |
@@ -59,12 +63,12 @@ restart. A unit test holds the new rule to both sides of its limit.
 | A new publisher or wider rights need a majority, and a feed that had a publisher stays closed. | A step for the operator | Publishing |
 | `restore` and `recover` always need `--publishers` on a feed with credentials. | A step for the operator | Operations |
 | More files and rolls are refused. | Yes: scripts may need an option. | Publishing, and the changelog's upgrade steps |
-| A read may name 1,024 fields, and its answer is bounded. A slow transaction gets `contended`. A pin by time may miss a schema. | Only requests that exhausted memory, spun or had the wrong fields | The APIs |
+| A read may name 1,024 fields, and its answer is bounded. A slow transaction gets `contended`. Reads that are open together share that bound. | Only requests that could exhaust memory, or that spun | The APIs |
 | A terminal that restarts after an ignored step of its clock may be stale until that is set. | Yes: time, in place of a hidden delay | Terminals |
 | A gap is no longer any 600 ms without a new version: the parts of a large report count as news. | The words promise less, and the product is as it was. The brief speaks of missed reports, and none is missed. Answers give their true age. | Promises |
 | A pin by time no longer survives every fade that repair covers. | The words promise less, and the product is as it was. Short of two real cycles this is [still a bug](bugs/108-pin-over-long-fade.md). | The APIs, and the known issues |
 | Reads in progress are outside `cache_bytes`. | The APIs said so already. It is still more than the brief's 64 MB. | The APIs, and architecture |
 | Old values may take a fifth of the air beyond the cache, and a lossy line is held back to the slower one. | Yes: some first reads wait longer, and some answers are older. | Performance |
 | A slow link refuses a high `design_loss`. More holdings files are asked about. | Yes: such a server no longer starts, and such a file needs an option. | Installing, and terminals |
-| P2 also excepts two starts at which a clock that was put back reads the same. | No. It was so before, and unsaid. | Promises |
+| P2 also excepts two starts at which a clock that was put back reads the same. | A little. It was so before, and unsaid, but for three or five servers "the same" is now a tenth of a second. | Promises |
 | An HTTP reader under about 30 kB a second may be cut off. A stop may take 10 s to answer its batches. | No. Both were worse. | The APIs, and operations |
