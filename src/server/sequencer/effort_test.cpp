@@ -14,9 +14,9 @@ using testing::EndsWith;
 /// Each record has `text` in its first field, and nothing in the others.
 store::Store store_of(std::size_t records, std::size_t fields, const std::string& text) {
   Schema schema{.fields = {{"key", FieldType::kText}}, .groups = {{kKeyField}, {}}};
-  for (FieldIndex field = 1; field < fields; ++field) {
+  for (std::size_t field = 1; field < fields; ++field) {
     schema.fields.push_back({"f" + std::to_string(field), FieldType::kText});
-    schema.groups[1].push_back(field);
+    schema.groups[1].push_back(static_cast<FieldIndex>(field));
   }
   store::StoreBuilder builder(schema);
   Row row(fields);
