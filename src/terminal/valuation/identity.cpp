@@ -103,7 +103,8 @@ bool is_contract(const Entry& entry, std::string_view section) {
   return has_coupon || (has_digit(name) && labels_contract(name)) ||
          says_so(entry.cell(layout.asset_class)) || says_so(entry.cell(layout.type)) ||
          (has_digit(symbol) && labels_section(section) && !mentions(section, {"and"}) && says_so(section)) ||
-         (symbol.size() > 8 && spells_option(symbol)) ||
+         // India's options, which end with CE or PE, are held in units and not in contracts.
+         (symbol.size() > 8 && spells_option(symbol) && !symbol.ends_with('E')) ||
          (symbol != "PRN" && std::ranges::count(entry.row->cells, "PRN") > 0) ||
          std::ranges::any_of(layout.contract,
                              [&](std::size_t column) { return !is_zero(entry.cell(column)); });
