@@ -163,6 +163,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [The page stayed live for seconds with a large portfolio and a hung terminal](bugs/109-page-live-while-terminal-hangs.md)
 - [An abandoned site of three servers took the feed back](bugs/abandoned-site-took-feed.md)
 - [The audit finds the announced cycle too long after a restart of all servers](bugs/announced-cycle-after-a-restart-of-all.md)
+- [Whole-record pins by time aborted after several new fields](bugs/pins-under-unheard-schemas.md)
 - [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
 - [A restart of all servers makes every terminal reload](bugs/reload-after-a-restart-of-all.md)
 - [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
@@ -260,7 +261,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A PING that had waited revived a dead publisher](bugs/old-ping-revives-publisher.md)
 - [An open MULTI wrote into another field after a restore](bugs/open-multi-across-restore.md)
 - [A range at a pinned time, or several large reads at once, took a gigabyte](bugs/pinned-range-unbounded.md)
-- [Whole-record pins by time aborted after several new fields](bugs/pins-under-unheard-schemas.md)
 - [A watch through a daemon printed old totals as fresh](bugs/queued-lines-printed-as-fresh.md)
 - [`recover` preferred a checkpoint of a lost branch to the sound log beside it](bugs/recover-took-a-left-branch.md)
 - [A flood of refusals made entries that could not commit](bugs/refusals-stall-feed.md)

@@ -1,7 +1,7 @@
 # The tests that changed for 0.4.0
 
 A model that wrote none of the changes read every line that the existing tests and checkers lost after e6cc970, and every
-change to the manual. The verdicts are model-made, and by reading unless a run is named. This covers the commits up to 101ec7f.
+change to the manual. The verdicts are model-made, and by reading unless a run is named. This covers the commits up to 4ed120d.
 
     git diff e6cc970 HEAD --diff-filter=MD -- '*_test.cpp' tests lab/simulate lab/bench/check
     git diff e6cc970 HEAD -- docs README.md
