@@ -65,7 +65,7 @@ class Feed:
         self.faults = ServerFaults(self.branch, site, self.recorder)
         site.move_ports("port", self.branch.server_port)
         record = Recorder(self.branch.record)
-        site.on_reseed = lambda number, started: record.add(Lineage(number, started, time.time()))
+        site.on_reseed = lambda number, started: record.add(Lineage(number, started, time.time(), True))
         lineage = self.begin_lineage(*working)
         if source:
             self._note_opening(source, Session(working[0] if working else 0, self.branch, PATIENCE_S))

@@ -203,6 +203,7 @@ class Lineage:
     number: int
     started: float
     ended: float
+    continues: bool = False  # Servers began it by themselves, from the log of the one before.
 
 
 @dataclass

@@ -10,7 +10,7 @@ from audit.faults import spawn
 from audit.feed import Feed
 from audit.link import carry_air
 from audit.plan import Plan, Stuck
-from audit.record import Cycle, Recorder, Run, Trouble
+from audit.record import Cycle, Lineage, Recorder, Run, Trouble, load_branches
 from audit.scenarios import SCENARIOS
 from audit.servers import create_feed
 
@@ -24,7 +24,10 @@ def generate_workload(plan: Plan) -> None:
 
 def measure_cycles(plan: Plan) -> None:
     recorder = Recorder(plan.record)
-    lines = subprocess.check_output([f"{plan.kestrel}-lab", "cycles", plan.capture], text=True).splitlines()
+    whole, _ = load_branches(plan.record.parent)
+    options = [f"--continues={lineage.number}" for lineage in whole.all(Lineage) if lineage.continues]
+    command = [f"{plan.kestrel}-lab", "cycles", str(plan.capture), *options]
+    lines = subprocess.check_output(command, text=True).splitlines()
     for lineage, at, seconds in map(str.split, lines):
         recorder.add(Cycle(int(lineage), float(at), float(seconds)))
 

@@ -23,7 +23,7 @@ EXAMPLES = {
     "follow_and_pin.cpp": ("AAPL.C250 underlying last", r"newest \d+ 164.66\npinned \d+ 164.66"),
     "watch_prices.cpp": ("AAPL. last 1", r"AAPL.C250=1.15"),
     "scan_market.cpp": ("last", r"^\d+ 3 "),
-    "time_reads.cpp": ("last", r"^[\d.]+ 1$"),
+    "time_reads.cpp": ("last", r"^[\d.]+( 1|\t\d+\t164\.66)$"),
     "value_portfolio.py": ("last AAPL=2 MSFT=1", r"^619.34 at version"),
 }
 

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <fstream>
+#include <set>
 
 #include "base/os/scratch_folder.h"
 #include "lab/bench/check/cycle_meter.h"
@@ -32,11 +33,11 @@ void tap_capture(const std::filesystem::path& capture, const std::filesystem::pa
   tap.finish({});
 }
 
-void print_cycles(const std::filesystem::path& capture) {
+void print_cycles(const std::filesystem::path& capture, const std::set<std::uint64_t>& continuing) {
   struct Lineage {
     recording::Time began;
     recording::Time ended;
-    check::CycleMeter meter;
+    std::shared_ptr<check::CycleMeter> meter;
   };
   const os::ScratchFolder folder;
   tap_capture(capture, folder.path() / "tap");
@@ -45,17 +46,21 @@ void print_cycles(const std::filesystem::path& capture) {
   recording::read_events(
       folder.path() / "tap",
       [&](const recording::BlockAired& block) {
-        current = &lineages.try_emplace(block.lineage, Lineage{block.at}).first->second;
+        Lineage& lineage = lineages.try_emplace(block.lineage, Lineage{block.at}).first->second;
+        if (!lineage.meter && current != nullptr && continuing.contains(block.lineage))
+          lineage.meter = current->meter;
+        if (!lineage.meter) lineage.meter = std::make_shared<check::CycleMeter>();
+        current = &lineage;
         current->ended = block.at;
-        current->meter.on_air(block.at);
+        current->meter->on_air(block.at);
       },
-      [&](const recording::PageAired& page) { current->meter.aired(page, current->ended); },
-      [&](const recording::PageOpenedOrClosed& change) { current->meter.told(change); },
-      [&](const recording::RowsAired& rows) { current->meter.aired(rows, current->ended); });
+      [&](const recording::PageAired& page) { current->meter->aired(page, current->ended); },
+      [&](const recording::PageOpenedOrClosed& change) { current->meter->told(change); },
+      [&](const recording::RowsAired& rows) { current->meter->aired(rows, current->ended); });
   for (const auto& [number, lineage] : lineages) {
     for (recording::Time at = lineage.began; at <= lineage.ended; at += 1s) {
       fmt::print("{} {:.3f} {:.3f}\n", number, seconds(at.time_since_epoch()),
-                 seconds(lineage.meter.cycle_during(at, at + 1s)));
+                 seconds(lineage.meter->cycle_during(at, at + 1s)));
     }
   }
 }
@@ -67,7 +72,10 @@ void add_cycles(CLI::App& app) {
   command->add_option("capture", *capture, "Packets, each after its Unix nanoseconds and its size as two i64")
       ->required()
       ->check(CLI::ExistingFile);
-  command->callback([capture] { print_cycles(*capture); });
+  const auto continuing = std::make_shared<std::set<std::uint64_t>>();
+  command->add_option("--continues", *continuing,
+                      "A lineage whose disks go on with the turn of the one before");
+  command->callback([capture, continuing] { print_cycles(*capture, *continuing); });
 }
 
 const Registration kCycles(add_cycles);
