@@ -14,7 +14,7 @@ import redis
 
 from harness import DEADLINE_S, KESTREL, kestrel, wait_until
 from test_importing import contents, load, saved
-from test_unfinished_loads import abandon, unfinished
+from test_unfinished_loads import abandon, start_slowly, unfinished
 
 SCHEMA = {
     "key": "symbol",
@@ -22,6 +22,7 @@ SCHEMA = {
 }
 KEYS = [f"EQ:{n:03}" for n in range(100)]
 PAIRS = [f"FX:{n:03}" for n in range(10)]
+MANY = [f"EQ:{n:03}" for n in range(150)]
 RIGHTS = {
     "files": "",
     "eq": 'key_prefixes = ["EQ:"]',
@@ -37,6 +38,21 @@ def table(keys, columns="lot", value=1, end=""):
 
 def roll(feed, tmp_path, text, *options):
     return load(feed, saved(tmp_path, text), "--replace", *options, check=False)
+
+
+@contextlib.contextmanager
+def paused_roll(feed, tmp_path, text):
+    """The roll stands still after its first parts, and runs to its end afterwards."""
+    file = tmp_path / "paused.csv"
+    file.write_text(text)
+    with start_slowly(feed, file, "--replace") as process:
+        process.send_signal(signal.SIGSTOP)
+        try:
+            assert unfinished(feed)
+            yield
+        finally:
+            process.send_signal(signal.SIGCONT)
+            process.communicate()
 
 
 def listed(client):
@@ -197,6 +213,76 @@ def test_a_roll_deletes_nothing_unless_it_has_read_the_whole_file(make_feed, tmp
         in roll(feed, tmp_path, table(KEYS[:-4], end="Please try again in a few minutes\n")).stderr
     )
     assert listed(feed.redis()) == set(KEYS[:-3])
+
+
+def test_a_new_ending_takes_no_other_sources_keys(make_feed, tmp_path):
+    feed = make_feed(schema=SCHEMA, records=saved(tmp_path, table(KEYS)))
+
+    def closes(keys, end, *options):
+        return roll(feed, tmp_path, table(keys, "close", end=end), "--source", "closes", *options)
+
+    closes(KEYS[10:] + PAIRS, "Source: the exchange\n")
+    refused = closes(KEYS[10:] + PAIRS[1:], "End of file\n").stderr
+    assert "--new-ending" in refused and "--take-over" not in refused
+    closes(KEYS[10:] + PAIRS[1:], "End of file\n", "--new-ending")
+    closes(KEYS[20:] + PAIRS[2:], "End of file\n")
+    assert "does not end with the trailer" in closes(KEYS[20:] + PAIRS[3:], "").stderr
+    assert listed(feed.redis()) == {*KEYS, *PAIRS[2:]}
+
+
+def test_a_series_from_an_earlier_release_learns_its_columns_and_trailer(master, tmp_path):
+    client = master.redis()
+    client.execute_command("KESTREL.LOAD", "OWN", 7, *KEYS)
+    roll(master, tmp_path, table(KEYS[1:], end="End of file\n"))
+    assert "does not end with the trailer" in roll(master, tmp_path, table(KEYS[1:-5])).stderr
+    load(master, saved(tmp_path, table([*KEYS[1:], "EQ:INDEX"], "close")))
+    roll(master, tmp_path, table(KEYS[2:], end="End of file\n"))
+    assert listed(client) == {*KEYS[2:], "EQ:INDEX"}
+
+
+def test_a_take_over_that_was_cut_short_still_deletes(master, tmp_path):
+    client, text = master.redis(), table(KEYS[2:], "lot,close")
+    # As after Ctrl-C, the new series has only a few of the keys, and an expired one is among them.
+    roll(master, tmp_path, text, "--take-over", "--prefix", KEYS[2])
+    load(master, saved(tmp_path, table([KEYS[2], "EQ:EXPIRED"], "lot,close")))
+    roll(master, tmp_path, text, "--take-over")
+    assert listed(client) == set(KEYS[2:])
+
+
+@pytest.mark.xfail(strict=True, reason="A load does not wait for a roll that is going in parts")
+def test_a_load_amid_a_rolls_parts_leaves_one_files_values(master, tmp_path):
+    with paused_roll(master, tmp_path, table(MANY, value=2)):
+        load(master, saved(tmp_path, table(MANY, value=3)))
+    assert len({master.redis().hget(key, "lot") for key in MANY}) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="A roll's deletes are unconditional, and come last")
+def test_a_roll_in_parts_keeps_a_key_that_was_listed_again_meanwhile(master, tmp_path):
+    client = master.redis()
+    with paused_roll(master, tmp_path, table(MANY[1:], value=2)):
+        client.delete(KEYS[0])
+        client.hset(KEYS[0], "lot", 5)
+    assert client.hget(KEYS[0], "lot") == "5"
+
+
+@pytest.mark.xfail(strict=True, reason="A bare total may be a sum, so it is not taken for a count")
+def test_a_bare_total_that_counts_more_records_stops_a_roll(master, tmp_path):
+    roll(master, tmp_path, table(KEYS[:-5], value=0, end="Total: 100\n"))
+    assert listed(master.redis()) == set(KEYS)
+
+
+@pytest.mark.xfail(strict=True, reason="A row of units counts only against a currency in the column's name")
+def test_a_new_row_of_units_is_not_passed_over(master, tmp_path):
+    text = table(KEYS, "close", 1050).replace("\n", "\n-,pence\n", 1)
+    assert load(master, saved(tmp_path, text), check=False).returncode == 1
+
+
+@pytest.mark.xfail(strict=True, reason="A word that no row has is taken for a sign of another source")
+def test_a_record_that_was_suspended_can_be_delisted(make_feed, tmp_path):
+    rest = "symbol,status\n" + "".join(f"{key},Active\n" for key in KEYS)
+    file = saved(tmp_path, rest + "EQ:OLD,Suspended\n")
+    feed = make_feed(schema=json.loads(kestrel("draft", file).stdout), records=file)
+    assert roll(feed, tmp_path, rest).returncode == 0
 
 
 def test_a_listed_key_without_values_is_no_title(master, tmp_path):

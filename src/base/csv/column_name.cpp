@@ -34,8 +34,11 @@ bool changes_unit(std::string_view remark) {
   constexpr auto kWhole =
       std::to_array<std::string_view>({"k", "m", "mm", "mn", "mil", "bn", "cr", "p", "gbx", "zac", "zax",
                                        "ila", "usx", "c", "ct", "¢", "bp", "bps"});
+  // A price is as much in pence if they are "per share". A letter before a slash may be a ratio's, as in P/E.
+  const std::string_view per = remark.substr(0, std::min(remark.find('/'), remark.find(" per ")));
+  const bool is_ratio = per.size() == 1 && remark.size() == 3;
   return std::ranges::any_of(kWithin, [&](auto word) { return remark.find(word) != std::string::npos; }) ||
-         std::ranges::count(kWhole, without_ornaments(remark)) > 0;
+         std::ranges::count(kWhole, without_ornaments(is_ratio ? remark : per)) > 0;
 }
 
 std::string_view without_remark(std::string_view name) {
@@ -84,6 +87,16 @@ bool differ_in_unit(std::string_view one, std::string_view other) {
   return minor_units_in(one) != minor_units_in(other) ||
          (!first.empty() && !second.empty() && first != second &&
           (has_telling_case(first) || has_telling_case(second)));
+}
+
+bool contradicts_unit(std::string_view name, std::string_view unit) {
+  const auto is_scaled = [](std::string_view text) {
+    return changes_unit(folded_name(text)) || !minor_units_in(text).empty();
+  };
+  const std::string_view own = symbol_in(name);
+  const std::string_view bracketed = symbol_in(unit);
+  return own.size() == 3 && std::ranges::all_of(own, is_capital) && !is_scaled(own) &&
+         is_scaled(bracketed.empty() ? unit : bracketed);
 }
 
 std::string folded_name(std::string_view name) {

@@ -19,6 +19,9 @@ std::string bare_name(std::string_view name);
 /// from pounds in "GBP", or "(m)" from "(M)".
 bool differ_in_unit(std::string_view one, std::string_view other);
 
+/// Whether a name ends in one currency, as "Price (GBP)" does, and `unit` is a fraction or multiple of one.
+bool contradicts_unit(std::string_view name, std::string_view unit);
+
 /// The columns that have one of `names`, decorated or not, from left to right.
 std::vector<std::size_t> columns_called(std::span<const std::string> header,
                                         std::span<const std::string_view> names);

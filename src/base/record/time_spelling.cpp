@@ -66,6 +66,19 @@ bool has_any(std::string_view format, std::initializer_list<std::string_view> pa
                              [&](std::string_view part) { return format.find(part) != std::string::npos; });
 }
 
+/// The same format to strptime, with one spelling for each part: %H for %-H or %OH, and %T for %X.
+std::string plain_format(std::string_view format) {
+  std::string plain;
+  for (std::size_t at = 0; at < format.size(); ++at) {
+    plain += format[at];
+    if (format[at] != '%') continue;
+    at = format.find_first_not_of("-_^#EO0123456789", at + 1);
+    if (at == std::string::npos) break;
+    plain += format[at] == 'X' ? 'T' : format[at];
+  }
+  return plain;
+}
+
 /// strptime heeds %p only with %I. An hour that a clock of 12 does not have must agree with its AM or PM.
 bool parse_time(const std::string& format, const std::string& text, std::tm& parts) {
   const auto fits = [&](const std::string& as) {
@@ -103,7 +116,7 @@ void check_format(const std::string& format) {
   if (has_any(format, {"%I", "%l"}) && !has("%p"))
     throw InputError(
         fmt::format("the date format {} has hours up to 12, and so needs %p", in_quotes(format)));
-  if (has("%f") && !has_any(format, {"%S", "%T", "%X", "%r"}))
+  if (has("%f") && !has_any(format, {"%S", "%T", "%r"}))
     throw InputError(
         fmt::format("the date format {} has a fraction of a second, and so needs %S", in_quotes(format)));
   const bool names_year = has("%Y") || has("%y") || has("%F") || has("%D");
@@ -128,6 +141,7 @@ std::string utc_offset_of(const Schema& schema) {
 
 TimeSpelling::TimeSpelling(std::vector<std::string> formats, const std::string& utc_offset)
     : formats_(std::move(formats)) {
+  for (std::string& format : formats_) format = plain_format(format);
   std::ranges::for_each(formats_, check_format);
   std::tm parts{};
   const char* end = strptime(utc_offset.c_str(), "%z", &parts);

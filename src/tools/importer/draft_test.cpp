@@ -227,6 +227,66 @@ TEST_F(Draft, RefusesAFileThatShowsThatItIsShort) {
   EXPECT_EQ(read(start + "Record count: 3", {.trusted = true}), "AAA 1 / BBB 2");
 }
 
+TEST_F(Draft, KnowsOtherWaysToSayThatAFileIsShort) {
+  const std::string start = "symbol,bid\nAAA,1\nBBB,2\n";
+  for (const char* end : {"Total holdings: 3", "Total Record: 3", "END OF FILE: 3", "Page 1/2",
+                          "Note: rate limit exceeded", "Note: output limited to the first 2 results",
+                          "Records: 2 Failed: 1", "Number of records in file: 3"})
+    EXPECT_THAT(drafted(start + end), AllOf(HasSubstr("line 4"), HasSubstr("--trust-file"))) << end;
+  EXPECT_THAT(drafted("Showing 2 of 1,000\n" + start), HasSubstr("line 1 says"));
+}
+
+TEST_F(Draft, TakesOrdinaryTitlesAndTrailersForNoSignOfACut) {
+  const std::string table = "symbol,bid,ask\nAAA,1,2\nBBB,3,4\n";
+  for (const std::string title : {"Instrument records for 24 Feb 2025", "S&P 500 index items",
+                                  "Daily list - business day 16 of 20", "Number of issuers,37"})
+    EXPECT_EQ(drafted(title + "\n" + table), "AAA 1 2 / BBB 3 4") << title;
+  for (const char* end :
+       {"All records as of 25 Feb 2025", "Records: 2 Failed: 0", "Error count: 0", "Tracking error: 0.04",
+        "Prices are indicative and may be incomplete", "Source: Market Data Gateway"})
+    EXPECT_EQ(drafted(table + end), "AAA 1 2 / BBB 3 4") << end;
+}
+
+TEST_F(Draft, KnowsATrailerWhateverItsDateAndNotByASubtotal) {
+  const std::string table = "symbol,bid\nAAA,1\nBBB,2\n";
+  drafted(table);
+  const auto trailer = [&](const char* end) {
+    return read_records(saved(table + end), schema).passed_over.trailer();
+  };
+  EXPECT_EQ(trailer("Generated Mon Feb 24 18:00:01 2025"), trailer("Generated Tue Feb 25 18:00:02 2025"));
+  EXPECT_EQ(trailer("Created February 28 2025"), trailer("Created March 3 2025"));
+  EXPECT_NE(trailer("Subtotal: 3\nEnd of file"), trailer("Subtotal: 3"));
+}
+
+TEST_F(Draft, TakesNoTickerForTheColumnThatItIsSpelledLike) {
+  EXPECT_EQ(
+      drafted("symbol,high,low\nAAA,2,1\nBBB,4,3\n\nLOW,halted,halted\nCCC,6,5\n", {.no_value = {"halted"}}),
+      "AAA 2 1 / BBB 4 3 / CCC 6 5 / LOW  ");
+  EXPECT_EQ(
+      drafted("key,high,low\nAAA,2,1\nBBB,4,3\n\nKEY,halted,halted\nCCC,6,5\n", {.no_value = {"halted"}}),
+      "AAA 2 1 / BBB 4 3 / CCC 6 5 / KEY  ");
+  EXPECT_THAT(drafted("symbol,high,low\nAAA,2,1\nBBB,4,3\n\nLOW,halted,halted\nCCC,6,5\n"),
+              HasSubstr("reads like a record"));
+}
+
+TEST_F(Draft, SeesRowsBetweenStrayQuotesWhenLinesEndWithASeparator) {
+  EXPECT_THAT(drafted("symbol,name,bid,\nAAA,\",1,\nBBB,Beta,2,\nCCC,\",3,\n"),
+              HasSubstr("line 2: a quoted cell"));
+}
+
+TEST_F(Draft, ReadsNoPenceAsPounds) {
+  drafted("symbol,Price (GBP),close\nAAA,1,1\n");
+  EXPECT_THAT(read("symbol,Price (GBP)\n,GBp\nAAA,1050\nBBB,5\n"), HasSubstr("the unit 'GBp'"));
+  EXPECT_EQ(read("symbol,Price (GBP)\n,GBP\nAAA,10\nBBB,5\n"), "AAA 10  / BBB 5 ");
+  EXPECT_THAT(read("symbol,close (GBX/share)\nAAA,1050\n"), HasSubstr("no field"));
+}
+
+TEST_F(Draft, TakesNoAmbiguousNumberForProofOfTheRememberedMark) {
+  drafted("symbol;x\nAAA;1.234,567\n");
+  EXPECT_THAT(read("symbol,x\nAAA,\"2,500\"\n"), HasSubstr("--decimal-mark"));
+  EXPECT_EQ(read("symbol,x\nAAA,\"2,500\"\nBBB,\"1,5\"\n"), "AAA 2.500 / BBB 1.500");
+}
+
 TEST_F(Draft, TakesNoKeyWithoutValuesForATitle) {
   for (const std::string key : {"ABRpA", "NIFTY BANK"})
     EXPECT_THAT(drafted("symbol,bid\nAAA,1\n" + key + ",\nBBB,2\n"),

@@ -118,6 +118,11 @@ TEST_F(Import, DraftsTypesThatLoseNothing) {
 
 TEST(Spelling, NoPartOfATimeIsMisread) {
   const TimeSpelling spelling({"%d/%m/%Y %H:%M %p"}, "Z");
+  EXPECT_EQ(TimeSpelling({"%F %X %p"}, "Z").read("2025-02-24 03:30:00 PM"),
+            spelling.read("2025-02-24T15:30"));
+  EXPECT_EQ(TimeSpelling({"%F %-H:%M %p"}, "Z").read("2025-02-24 3:30 PM"),
+            spelling.read("2025-02-24T15:30"));
+  EXPECT_THROW(TimeSpelling({"%F %-I:%M"}, "Z"), InputError);
   constexpr std::int64_t kHour = 3600 * kSecond;
   EXPECT_EQ(spelling.read("01/02/2024 03:00 PM"), kFirstOfFebruary2024 + 15 * kHour);
   EXPECT_EQ(spelling.read("01/02/2024 15:00 PM"), kFirstOfFebruary2024 + 15 * kHour);

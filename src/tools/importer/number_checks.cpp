@@ -14,6 +14,16 @@ bool has_nonzero_digit(std::string_view cell) {
   return cell.substr(0, cell.find_first_of("eE")).find_first_of("123456789") != std::string::npos;
 }
 
+/// The cell has this mark, and not as "2,500" has a comma, which may as well set off thousands.
+bool shows_mark(std::string_view cell, char mark) {
+  const std::size_t at = cell.find_last_of(".,");
+  if (at == std::string::npos || cell[at] != mark) return false;
+  constexpr std::string_view kDigits = "0123456789";
+  const std::size_t first = std::min(cell.find_first_of(kDigits), at);
+  const std::size_t after = std::min(cell.find_first_not_of(kDigits, at + 1), cell.size()) - at - 1;
+  return after != 3 || first == at || at - first > 3 || cell[first] == '0';
+}
+
 }  // namespace
 
 NumberChecks::NumberChecks(const Schema& schema) : schema_(schema), columns_(schema.fields.size()) {
@@ -31,8 +41,8 @@ void NumberChecks::add(FieldIndex field, std::string_view cell, const Value& val
   const Field& declared = schema_.fields[field];
   if (number == nullptr || declared.type == FieldType::kTimestamp) return;
   Column& column = columns_[field];
-  has_point_ = has_point_ || cell.find('.') != std::string::npos;
-  has_comma_ = has_comma_ || cell.find(',') != std::string::npos;
+  has_point_ = has_point_ || shows_mark(cell, '.');
+  has_comma_ = has_comma_ || shows_mark(cell, ',');
   column.marks.add(csv::trimmed(cell), line);
   if (*number != 0 || !declared.rounds || !has_nonzero_digit(cell)) return;
   if (column.is_price) {
@@ -46,7 +56,7 @@ void NumberChecks::check(const TableFile& table, std::vector<std::string>& notes
   const bool mark_is_known =
       table.options().decimal_mark ||
       std::ranges::any_of(columns_, [](const Column& it) { return it.marks.proves_point(); });
-  // The separator suggests the other decimal mark, and no number has the remembered one.
+  // The separator suggests the other decimal mark, and no number proves the remembered one.
   const bool doubts_mark = table.options().mark_is_remembered &&
                            (table.options().decimal_mark == ',' ? table.separator() == ',' && !has_comma_
                                                                 : table.separator() == ';' && !has_point_);

@@ -17,9 +17,18 @@ constexpr std::size_t kLongestStatement = 80;
 
 /// The filled cells, in small letters. Empty if they are too long for a statement about the file.
 std::string statement_of(const csv::TableRow& row) {
+  // A sentence with no quotes round it falls into cells at the comma of "1,000".
+  static const std::regex kSplitNumber(R"(.*[A-Za-z].* \d{1,3},\d{3}\b.*)");
   std::string text;
+  std::string_view before;
   for (const std::string_view cell : row.cells) {
-    if (csv::is_filled(cell)) text += fmt::format("{}{}", text.empty() ? "" : " ", csv::trimmed(cell));
+    if (!csv::is_filled(cell)) continue;
+    if (csv::trimmed(cell).size() > kLongestStatement) return {};
+    const bool goes_on = std::regex_match(fmt::format("{},{}", before, csv::trimmed(cell)), kSplitNumber) &&
+                         before.find(',') == std::string::npos;
+    if (!text.empty()) text += goes_on ? ',' : ' ';
+    before = csv::trimmed(cell);
+    text += before;
     if (text.size() > kLongestStatement) return {};
   }
   std::ranges::transform(text, text.begin(),
@@ -46,19 +55,52 @@ std::vector<std::uint64_t> whole_numbers_in(const std::string& text) {
   return numbers;
 }
 
+constexpr std::string_view kMonths =
+    "jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|nov(ember)?"
+    "|dec(ember)?";
+
+/// Without dates such as "24 feb 2025" and "march 3, 2025".
+std::string without_dates(const std::string& text) {
+  static const std::regex kDate(fmt::format(
+      R"(\b(\d\d?(st|nd|rd|th)?[ -]({0})\b([ ,-]+\d{{4}}|-\d\d)?|({0})\.? (\d\d?(st|nd|rd|th)?(,? \d{{4}})?|\d{{4}}))\b)",
+      kMonths));
+  return std::regex_replace(text, kDate, "date");
+}
+
+/// A word for records stands next to a number, or labels it. Those that merely share a line count nothing.
+bool states_count(const std::string& text) {
+  constexpr std::string_view kRows = R"(records|rows|lines|entries|items|(row|record)\(s\))";
+  constexpr std::string_view kThings =
+      "record|symbols|tickers|instruments|securities|contracts|holdings|positions|constituents|stocks|"
+      "results";
+  static const std::regex kCount(fmt::format(
+      R"(\b(trailer|trl|eof|anzahl)\b|\d ((data|detail|total) )?({0})|\b({0}|\w*count|end of file|(total|no\.? of|number of) ({1}))([a-z ()]*[:=]|( (in|of|the|this|file|report|total|is|sent|found|written|\w+ed))*)\W*\d)",
+      kRows, kThings));
+  static const std::regex kOtherCount(
+      R"(\b(ac|dis)count|\b(error|warning|reject|column|field|page|share|issuer|day) ?count)");
+  return std::regex_search(std::regex_replace(text, kOtherCount, "other"), kCount);
+}
+
 /// What a web server or a program writes in place of the rest of a file.
 bool reports_failure(const csv::TableRow& row) {
   static const std::regex kMarkup(R"(^(<[!?/a-z]|\{ *"))");
   static const std::regex kWords(
-      R"(\b(error|exception|traceback|timeout|timed out|truncated|aborted|incomplete|gateway|failed)\b)");
+      R"(\b(error|exception|traceback|timeout|timed out|truncated|aborted|incomplete|bad gateway|gateway time|failed|limit (exceeded|reached)|limited to (the first )?\d+)\b)");
+  static const std::regex kHarmless(
+      R"(\b(tracking|standard|rounding) error|\b(error|failed)( count| rows| records)?[ :=]+0(?![\w.,])|\b0 failed|\b(may|might|can|could) be (\w+ or )?incomplete)");
   const std::string start = csv::folded_name(first_cell(row).substr(0, kLongestStatement));
-  return std::regex_search(start, kMarkup) || std::regex_search(statement_of(row), kWords);
+  return std::regex_search(start, kMarkup) ||
+         std::regex_search(std::regex_replace(statement_of(row), kHarmless, ""), kWords);
 }
 
-/// Up to two, and before any figure, so that they are the same every day. Figures alone give "0".
+/// Up to two, and before any figure, weekday or month, so that they are the same every day. Figures alone
+/// give "0".
 std::string first_words(std::string_view cell) {
-  const std::string words =
-      csv::bare_name(cell.substr(0, std::min(cell.find_first_of(":=0123456789"), kLongestStatement)));
+  static const std::regex kFromDate(
+      fmt::format(R"( ?\b({}|(mon|tues?|wed(nes)?|thu(rs)?|fri|sat(ur)?|sun)(day)?)\b.*)", kMonths));
+  const std::string words = std::regex_replace(
+      csv::bare_name(cell.substr(0, std::min(cell.find_first_of(":=0123456789"), kLongestStatement))),
+      kFromDate, "");
   return words.empty() ? "0" : words.substr(0, words.find(' ', words.find(' ') + 1));
 }
 
@@ -98,19 +140,20 @@ void PassedOver::add_cells(const csv::TableRow& row) {
 }
 
 bool PassedOver::read_count(const csv::TableRow& row) {
-  static const std::regex kCounts(
-      R"(\b(\w*count|records|rows|lines|entries|items|anzahl|trailer|trl|eof)\b|\btotal (symbols|instruments|securities|contracts)|\b(no\.?|number) of\b|\b(row|record)\(s\))");
-  static const std::regex kNoCount(R"(\b(ac|dis)count|\b(no\.?|number) of (shares|units|days))");
-  static const std::regex kSomeOf(R"(\b(\d{1,9}) of (\d{1,9})\b)");
-  const std::string text = statement_of(row);
+  static const std::regex kSomeOf(R"(\b(\d[\d,.']*) of (\d[\d,.']*)|\bpage \d+ ?/ ?\d+)");
+  static const std::regex kPeriod(R"(\b(day|week|month|quarter|session) \d+ of \d+)");
+  const std::string text = std::regex_replace(without_dates(statement_of(row)), kPeriod, "");
   if (std::smatch parts; std::regex_search(text, parts, kSomeOf)) {
+    std::string both = parts.str();
+    std::ranges::replace(both, '/', ' ');
+    const std::vector<std::uint64_t> numbers = whole_numbers_in(both);
     missing_pages_.reset();
-    if (std::stoul(parts[1]) < std::stoul(parts[2]))
+    if (numbers.size() == 2 && numbers[0] < numbers[1])
       missing_pages_ = fmt::format("line {} says {}", row.line, in_quotes(parts.str()));
     return true;
   }
   std::vector<std::uint64_t> numbers = whole_numbers_in(text);
-  if (numbers.empty() || !std::regex_search(text, kCounts) || std::regex_search(text, kNoCount)) return false;
+  if (numbers.empty() || !states_count(text)) return false;
   counts_.push_back({row.line, std::move(numbers), text.find("lines") != std::string::npos, records_});
   return true;
 }
@@ -119,8 +162,12 @@ void PassedOver::read_ending(const csv::TableRow& row, bool is_expected) {
   const bool counts = read_count(row);
   if (!failure_ && reports_failure(row))
     failure_ = fmt::format("line {} reads like an error message: {}", row.line, in_quotes(first_cell(row)));
-  if (trailer_.empty()) trailer_ = first_words(first_cell(row));
-  if (!strange_ending_ && !is_expected && !counts && !is_label(first_cell(row))) strange_ending_ = row.line;
+  const std::string words = first_words(first_cell(row));
+  // Any section may end with a total, so what follows one says more about the end of the file.
+  if (trailer_.empty() || trailer_.find("total") != std::string::npos) trailer_ = words;
+  // A note may say anything.
+  const bool is_usual = counts || (is_label(first_cell(row)) && words != "note");
+  if (!strange_ending_ && !is_expected && !is_usual) strange_ending_ = row.line;
 }
 
 std::optional<std::string> PassedOver::sign_of_a_cut() const {

@@ -23,7 +23,8 @@ class PassedOver {
   [[nodiscard]] std::optional<std::string> sign_of_a_cut() const;
   /// A line that has this key, or all of its parts.
   [[nodiscard]] std::optional<std::uint64_t> line_with(std::string_view key) const;
-  /// The first words of the first label or remark below the last record. Empty if there is none.
+  /// The first words of the first label or remark below the last record, which is a total only if
+  /// nothing else follows. Empty if there is none.
   [[nodiscard]] const std::string& trailer() const { return trailer_; }
   /// The first line below the last record that is no usual trailer or total.
   [[nodiscard]] std::optional<std::uint64_t> strange_ending() const { return strange_ending_; }

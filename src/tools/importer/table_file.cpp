@@ -38,6 +38,12 @@ std::size_t extent_of(const csv::TableRow& row) {
                                   std::find_if(row.cells.rbegin(), row.cells.rend(), csv::is_filled));
 }
 
+bool is_mark(const ImportOptions& options, std::string_view cell) {
+  return std::ranges::any_of(options.no_value, [&](std::string_view entry) {
+    return entry.substr(entry.find('=') + 1) == csv::trimmed(cell);
+  });
+}
+
 std::string shown(const csv::TableRow& row) {
   const auto first = std::ranges::find_if(row.cells, csv::is_filled);
   return in_quotes(first == row.cells.end() ? "" : *first);
@@ -162,6 +168,12 @@ void TableFile::pass_units() {
   const std::string_view first = rows[0].cell(0);
   if (!first.empty() && !first.starts_with('(') && !first.starts_with('[')) return;
   if (std::ranges::any_of(rows[0].cells, csv::is_filled) && csv::names_above_values(rows, 0) == 0) return;
+  for (std::size_t column = 0; column < header_.size() && options_.column_names.empty(); ++column) {
+    if (!csv::contradicts_unit(header_[column], rows[0].cell(column))) continue;
+    throw InputError(fmt::format(
+        "line {} gives the column {} the unit {}. Mend the file, or name the columns with --columns",
+        rows[0].line, in_quotes(header_[column]), in_quotes(rows[0].cell(column))));
+  }
   note(fmt::format("Passed over line {}, which goes on with the header: {}", rows[0].line,
                    shown(held_[0].view())));
   passed_over_.add_heading(held_[0].view());
@@ -336,24 +348,31 @@ bool TableFile::has_records_shape(const csv::TableRow& row) const {
   for (std::size_t column = 0; column < std::min(row.cells.size(), columns_.size()); ++column) {
     if (column == key_.value_or(0) || !body_ahead_.holds_values(column) || !csv::is_name(row.cells[column]))
       continue;
-    const auto is_mark = [&](std::string_view entry) {
-      return entry.substr(entry.find('=') + 1) == csv::trimmed(row.cells[column]);
-    };
-    if (std::ranges::none_of(options_.no_value, is_mark)) return false;
+    if (!is_mark(options_, row.cells[column])) return false;
   }
   return has_width(row);
+}
+
+/// How many of the columns the row names. A key such as LOW may be spelled like one, and alone names none.
+std::size_t TableFile::count_names(const csv::StoredRow& row) const {
+  const std::size_t names = count_known(row, columns_);
+  const std::size_t key = key_.value_or(0);
+  const std::optional<std::size_t> named = names == 1 ? find_column(row.cell(key)) : std::nullopt;
+  const bool has_marks = std::ranges::any_of(
+      row.cells, [&](std::string_view cell) { return csv::is_filled(cell) && is_mark(options_, cell); });
+  return named && (named != key || has_marks) && has_width(row.view()) ? 0 : names;
 }
 
 csv::RowKind TableFile::classify(csv::TableBody& body, const csv::TableRow& row) const {
   const csv::RowKind kind = body.classify(row);
   const bool is_record = kind == csv::RowKind::kOtherHeader && has_records_shape(row) &&
-                         count_known(csv::StoredRow::copy_of(row), columns_) == 0;
+                         count_names(csv::StoredRow::copy_of(row)) == 0;
   return is_record ? csv::RowKind::kBody : kind;
 }
 
 /// Reads the rest of the file, in which no row may belong to the first table.
 void TableFile::pass_other_table(const csv::StoredRow& header) {
-  const std::size_t shared = count_known(header, columns_);
+  const std::size_t shared = count_names(header);
   const std::size_t extent = extent_of(header.view());
   // With fewer or more of the same columns, it is another section. With none of them, it may be a record.
   const bool is_section = shared == columns_.size() ||
@@ -376,8 +395,7 @@ void TableFile::pass_other_table(const csv::StoredRow& header) {
 
 /// Two stray quotes make one cell of the lines between them, with all of their separators.
 bool TableFile::hides_rows(const csv::TableRow& row) const {
-  const auto between_cells = std::ssize(columns_) - 1;
-  return !options_.trusted && std::ranges::any_of(row.cells, [&](std::string_view cell) {
+  const auto hides = [&](std::string_view cell, std::ptrdiff_t between_cells) {
     if (cell.find(separator()) == std::string::npos && between_cells > 0) return false;
     std::ptrdiff_t breaks = 0;
     bool has_whole_row = false;
@@ -390,11 +408,16 @@ bool TableFile::hides_rows(const csv::TableRow& row) const {
       start = end;
     }
     return breaks > 0 && (has_whole_row || std::ranges::count(cell, separator()) == breaks * between_cells);
+  };
+  // Lines that end with separators have more cells than there are columns.
+  return !options_.trusted && std::ranges::any_of(row.cells, [&](std::string_view cell) {
+    return hides(cell, std::ssize(columns_) - 1) ||
+           (row.cells.size() > columns_.size() && hides(cell, std::ssize(row.cells) - 1));
   });
 }
 
 bool TableFile::ends_table(const csv::TableRow& header, bool titled) {
-  const std::size_t shared = count_known(csv::StoredRow::copy_of(header), columns_);
+  const std::size_t shared = count_names(csv::StoredRow::copy_of(header));
   if ((!titled && !header.after_blank) || shared == columns_.size()) {
     if (!titled && shared > 0) doubt_ = "another table's header";
     return false;

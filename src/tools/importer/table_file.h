@@ -69,6 +69,7 @@ class TableFile {
   [[nodiscard]] bool is_listed_key(const csv::TableRow& row) const;
   bool is_title(const csv::TableRow& row);
   [[nodiscard]] bool has_records_shape(const csv::TableRow& row) const;
+  [[nodiscard]] std::size_t count_names(const csv::StoredRow& row) const;
   csv::RowKind classify(csv::TableBody& body, const csv::TableRow& row) const;
   [[nodiscard]] bool hides_rows(const csv::TableRow& row) const;
   void pass_other_table(const csv::StoredRow& header);

@@ -110,7 +110,8 @@ class Attempt {
     if (plan_.foreign_keys > 0) {
       listener_.on_note(
           fmt::format("Others listed {} of the file's keys, so no roll of this source deletes them. "
-                      "--take-over changes that",
+                      "If this source replaces theirs, --take-over takes their keys and deletes those that "
+                      "the file lacks",
                       plan_.foreign_keys));
     }
     guard_deletes(differences_, plan_.own_keys, options_.max_delete_percent);

@@ -36,15 +36,38 @@ class RollPlanner {
     if (!named_ && !roll_.ledger.started() &&
         (!differences_.deletes.empty() || std::ranges::count(is_new_, false) > 0))
       refuse_unknown_source("the feed has no ledger yet of who listed its keys");
-    plan_.series = named_ ? choice.of_named_source() : choice.for_roll();
-    keep_if(differences_,
-            [&](const std::string& key) { return roll_.ledger.series_of(key) != plan_.series; });
-    if (!named_) check_deletes_are_alike();
-    return plan_.series;
+    const SeriesId earlier = named_ ? choice.of_named_source() : choice.for_roll();
+    // A series from an earlier release learns its columns and its ending from this file.
+    const SeriesParts before = SeriesParts::of(earlier);
+    const bool renews = options_.new_ending || before.kind == SeriesParts::kNoKind;
+    plan_.series = renews ? SeriesParts{fresh_.kind, fresh_.trailer, before.number}.id() : earlier;
+    keep_if(differences_, [&](const std::string& key) {
+      const SeriesId series = roll_.ledger.series_of(key);
+      return series != earlier && series != plan_.series;
+    });
+    if (!named_) check_deletes_are_alike(earlier);
+    // As in a take-over, the deletes come first.
+    const auto renew = [&](std::string_view key) {
+      if (has_older_id(key)) plan_.taken_over.push_back(key);
+    };
+    std::ranges::for_each(differences_.deletes, renew);
+    for (std::size_t index = 0; index < roll_.keys.size(); ++index) {
+      if (!is_new_[index] && scope_.has(roll_.keys[index])) renew(roll_.keys[index]);
+    }
+    return earlier;
+  }
+
+  /// Whether the key is in the roll's series as that was called before it learnt its columns or its ending.
+  [[nodiscard]] bool has_older_id(std::string_view key) const {
+    const SeriesId series = roll_.ledger.series_of(key);
+    const SeriesParts its = SeriesParts::of(series);
+    const SeriesParts own = SeriesParts::of(plan_.series);
+    return series != kNoSeries && series != plan_.series && its.number == own.number &&
+           (its.kind == own.kind || (!named_ && its.kind == SeriesParts::kNoKind));
   }
 
   /// A series' first file may have held the records of several sources.
-  void check_deletes_are_alike() {
+  void check_deletes_are_alike(SeriesId earlier) {
     const std::string_view start = namespace_of(roll_.file.records);
     for (const std::string& key : differences_.deletes) {
       if (key.starts_with(start) || !options_.prefixes.empty()) continue;
@@ -53,7 +76,7 @@ class RollPlanner {
           in_quotes(key), in_quotes(start)));
     }
     // An earlier release did not record the columns, so the records must show them.
-    const bool knows_columns = SeriesParts::of(plan_.series).kind != SeriesParts::kNoKind;
+    const bool knows_columns = SeriesParts::of(earlier).kind != SeriesParts::kNoKind;
     const std::set<std::string> unlike =
         unlike_deletes(knows_columns ? Likeness::kSameWords : Likeness::kNoOtherFields);
     if (unlike.empty()) return;
@@ -71,7 +94,7 @@ class RollPlanner {
       keep_if(differences_, [&](const std::string& key) {
         if (!roll_.ledger.started()) return unlike.contains(key);
         const SeriesId series = roll_.ledger.series_of(key);
-        return series == kNoSeries || (series != earlier && series != own);
+        return series == kNoSeries || (series != earlier && series != own && series != plan_.series);
       });
     }
     // The deletes come first, so that a roll which is cut short and run again still finds them.
@@ -95,14 +118,14 @@ class RollPlanner {
     }
     const SeriesParts before = SeriesParts::of(earlier);
     const bool is_known = before.kind != SeriesParts::kNoKind;
-    if (is_known && before.trailer == fresh_.trailer) return;
+    if (options_.new_ending || (is_known && before.trailer == fresh_.trailer)) return;
     if (is_known && before.trailer != SeriesParts::kNoTrailer) {
       refuse("the file does not end with the trailer that its source's files have, so it may be cut short",
-             ", and --take-over with it to expect this ending from now on");
+             ", or --new-ending to expect this ending from now on");
     }
     if (const std::optional<std::uint64_t> line = passed.strange_ending()) {
       refuse(fmt::format("line {} is no record and no known trailer, so the file may be cut short", *line),
-             ", and --take-over with it to expect this ending from now on");
+             ", or --new-ending to expect this ending from now on");
     }
   }
 
@@ -118,7 +141,8 @@ class RollPlanner {
     plan_.reach = scope_.hash() + plan_.series + (options_.delete_others ? 1 : 0);
     for (std::size_t index = 0; index < roll_.keys.size(); ++index) {
       const std::string_view key = roll_.keys[index];
-      const bool is_own = is_new_[index] || takes_over() || roll_.ledger.series_of(key) == plan_.series;
+      const bool is_own =
+          is_new_[index] || takes_over() || roll_.ledger.series_of(key) == plan_.series || has_older_id(key);
       plan_.own_keys += is_own && !is_new_[index] && scope_.has(key) ? 1 : 0;
       if (is_own && scope_.has(key)) continue;
       plan_.reach += loads::key_hash(key);

@@ -79,7 +79,8 @@ SeriesId SeriesChoice::to_take_over() const {
 SeriesId SeriesChoice::after_taking_over(bool named) const {
   if (named) return fresh_.id();
   const SeriesParts old = SeriesParts::of(to_take_over());
-  return old.kind == fresh_.kind && old.trailer == fresh_.trailer ? old.id() : new_series();
+  // If the fresh series exists, these very keys and columns began it, as in a take-over that was cut short.
+  return old.kind == fresh_.kind && old.trailer == fresh_.trailer ? old.id() : fresh_.id();
 }
 
 }  // namespace kestrel::loader
