@@ -58,18 +58,39 @@ def test_a_name_is_of_the_same_version_as_its_price(feed, served, tmp_path):
             next_update(watch.stdout, lambda update, number=number: shows(update, number))
 
 
-def test_a_pinned_valuation_waits_for_names(make_feed, tmp_path):
+def with_slow_names(make_feed):
     dice = random.Random(1)
     names = {f"K{n:05}": dice.randbytes(60).hex() for n in range(15_000)}  # These take seconds to air.
     records = "symbol,last,currency,name\n" + "".join(f"{key},1,USD,{name}\n" for key, name in names.items())
     fields = [field | {"width": 120} if field["name"] == "name" else field for field in NAMED["fields"]]
-    feed = make_feed(schema=NAMED | {"fields": fields}, records=records, rate=1_000_000)
+    return make_feed(schema=NAMED | {"fields": fields}, records=records, rate=1_000_000), names
+
+
+def test_a_pinned_valuation_waits_for_names(make_feed, tmp_path):
+    feed, names = with_slow_names(make_feed)
     held = list(names)[::500]
     with Daemon(feed, tmp_path / "state") as daemon:
         assert daemon.call("/v1/read?key=K00000&field=last")[0] == 200
         soon = time.time_ns() + 10**9
         _, valuation = daemon.call(f"/v1/value?at_ns={soon}", "".join(f"{key},1\n" for key in held))
     assert [position["matched_name"] for position in valuation["positions"]] == [names[key] for key in held]
+
+
+def test_a_pinned_valuation_is_not_given_once_its_terminal_is_stale(make_feed, tmp_path):
+    feed, names = with_slow_names(make_feed)
+    held = list(names)[::500]
+    with Daemon(feed, tmp_path / "state") as daemon:
+        assert (
+            daemon.call("/v1/read?field=last&field=currency" + "".join(f"&key={k}" for k in held))[0] == 200
+        )
+        outage = threading.Timer(1.5, feed.kill)
+        outage.start()
+        path = f"/v1/value?at_ns={time.time_ns() + 5 * 10**8}&timeout_ms=8000"
+        status, valuation = daemon.call(path, "".join(f"{key},1\n" for key in held))
+        outage.join()
+    # Only one that had all its names before the outage may be given.
+    assert status in (200, 409, 503), valuation
+    assert status != 200 or all(position["matched_name"] for position in valuation["positions"])
 
 
 def test_a_stopped_command_does_not_print_what_queued_up_as_fresh(served, tmp_path):

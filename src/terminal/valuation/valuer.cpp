@@ -139,9 +139,9 @@ Answer Valuer::read_pinned(const Wait& wait) {
   // The numbers come first, so that the pinned version is not missed for the names.
   Answer numbers = snapshot_.value().read(request_, wait);
   if (!with_names_) return numbers;
-  const Wait::Clock::time_point start = Wait::Clock::now();
   const auto without_names = [&] {
-    numbers.stamp.age += Wait::Clock::now() - start;
+    // A read of no keys throws if the snapshot has ended meanwhile, or if the terminal is not live.
+    numbers.stamp.age = snapshot_.value().read({.fields = request_.fields}, wait).stamp.age;
     return std::move(numbers);
   };
   try {
