@@ -164,10 +164,12 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [The page stayed live for seconds with a large portfolio and a hung terminal](bugs/109-page-live-while-terminal-hangs.md)
 - [An abandoned site of three servers took the feed back](bugs/abandoned-site-took-feed.md)
 - [The audit finds the announced cycle too long after a restart of all servers](bugs/announced-cycle-after-a-restart-of-all.md)
+- [Holdings that are still misread or needlessly doubted](bugs/holdings-still-misread.md)
 - [Whole-record pins by time aborted after several new fields](bugs/pins-under-unheard-schemas.md)
 - [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
 - [A restart of all servers makes every terminal reload](bugs/reload-after-a-restart-of-all.md)
 - [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
+- [A watch's lines grow old in a slow pipe](bugs/watch-behind-a-slow-pipe.md)
 
 ### Mended
 
@@ -237,6 +239,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [The page's words misled](bugs/110-page-wording.md)
 - [`create --send-to` made a feed that refused all writes, with no hint](bugs/110-send-to-gave-no-hint.md)
 - [The manual's rebuild turned TLS off](bugs/111-rebuild-drops-tls.md)
+- [Any figure bore out a contract, and a second price unvalued a share](bugs/any-figure-bore-out-a-contract.md)
 - [`backup` waited five minutes on a server that could not write a checkpoint](bugs/backup-waited-for-a-failed-checkpoint.md)
 - [A publisher could get keys deleted that it may not delete](bugs/claims-beyond-rights.md)
 - [`create` forgot the options for columns that its file lacked](bugs/create-forgets-options.md)
@@ -258,10 +261,12 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A load could not clear a text](bugs/load-cannot-clear-text.md)
 - [`kestrel local` stopped on a hang-up, even under `nohup`](bugs/local-under-nohup.md)
 - [Lowering the rate while a large report was unheard stopped the feed](bugs/lower-rate-stopped-the-feed.md)
+- [A multiplier of 100 passed for the yen's rate](bugs/multiplier-taken-for-a-rate.md)
 - [A valuation showed names of another version, or none at a pinned time](bugs/names-of-another-version.md)
 - [A PING that had waited revived a dead publisher](bugs/old-ping-revives-publisher.md)
 - [An open MULTI wrote into another field after a restore](bugs/open-multi-across-restore.md)
 - [A range at a pinned time, or several large reads at once, took a gigabyte](bugs/pinned-range-unbounded.md)
+- [A pinned valuation was given after its snapshot had ended](bugs/pinned-total-after-expiry.md)
 - [A watch through a daemon printed old totals as fresh](bugs/queued-lines-printed-as-fresh.md)
 - [`recover` preferred a checkpoint of a lost branch to the sound log beside it](bugs/recover-took-a-left-branch.md)
 - [A flood of refusals made entries that could not commit](bugs/refusals-stall-feed.md)
@@ -278,6 +283,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [`transact` stayed stale until its deadline after a new lineage](bugs/transact-after-new-lineage.md)
 - [Two rolls at once left a mix of both files](bugs/two-rolls-at-once.md)
 - [Two `rotate-key` at once shared the root key's temporary file](bugs/two-rotations-at-once.md)
+- [Signs, totals and cash went unread under other headers](bugs/unlisted-value-headers.md)
 - [A number 0 under one credential made another's 1 a hole](bugs/zero-across-credentials.md)
 
 ## Measurements of earlier releases

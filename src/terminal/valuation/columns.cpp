@@ -82,9 +82,14 @@ class Header {
   }
 
   [[nodiscard]] Column value() const {
-    return first({"marketvalue", "mktval", "mktvalue", "markvalue", "currentvalue", "curval", "positionvalue",
-                  "totalvalue", "localvalue", "lokalewaarde", "presentvalue", "value", "marktwert",
-                  "kurswert", "wert", "waarde", "valor", "valeur", "valore"});
+    return first({"marketvalue",   "mktval",          "mktvalue",
+                  "markvalue",     "currentvalue",    "curval",
+                  "positionvalue", "totalvalue",      "localvalue",
+                  "lokalewaarde",  "presentvalue",    "value",
+                  "marktwert",     "kurswert",        "wert",
+                  "waarde",        "valor",           "valeur",
+                  "valore",        "netmarketvalue",  "endingmarketvalue",
+                  "endingvalue",   "basemarketvalue", "netliq"});
   }
 
   [[nodiscard]] Columns chosen(const std::string& option) const;

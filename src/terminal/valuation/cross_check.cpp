@@ -18,6 +18,8 @@ constexpr double kMostDrift = 1.1;
 constexpr double kNear = 2;
 /// A price or a value that is this many times off is taken for a misreading.
 constexpr double kMostMove = 8;
+/// A factor that is this near to a round one is taken to be it.
+constexpr double kMostRounding = 1.002;
 constexpr double kHalfCent = 0.005;
 
 double times_apart(double left, double right) { return std::max(left / right, right / left); }
@@ -36,14 +38,24 @@ class Comparison {
     if (!stated_.value_currency.empty()) reported = stated_.value_currency;
     converted_ = !reported.empty() && !currency_.empty() && reported != currency_;
     if (converted_) rate_ = rough_rate(currency_, reported).value_or(1);
+    if (converted_ && stated_.value_currency.empty() && rate_may_hide_multiplier()) {
+      converted_ = false;
+      rate_ = 1;
+    }
   }
 
   /// Empty if there is none.
   [[nodiscard]] std::string doubt() const {
     if (value_ == 0) return {};
     if (std::string reason = contradiction(); !reason.empty()) return reason;
+    if (has_negative_value()) {
+      return fmt::format(
+          "a negative figure may be its value, but the quantity is positive. Write it with a minus, or give "
+          "--ignore-columns '{}'",
+          stated_.unread_columns);
+    }
     if (is_borne_out()) return {};
-    if (!position_.multiplier && (stated_.is_contract || cost_shows_multiplier()))
+    if (lacks_multiplier())
       return "a contract or a bond, and neither the feed nor the file gives its multiplier";
     if (!stated_.question.empty()) return stated_.question;
     const auto is_price = [&](const UnreadFigure& figure) {
@@ -59,6 +71,31 @@ class Comparison {
   }
 
  private:
+  [[nodiscard]] bool lacks_multiplier() const {
+    return !position_.multiplier && (stated_.is_contract || cost_shows_multiplier());
+  }
+
+  /// A currency that is only guessed must not explain what a multiplier would explain as well.
+  [[nodiscard]] bool rate_may_hide_multiplier() const {
+    const auto is_hundredfold = [](double left, double right) {
+      return times_apart(times_apart(left, right), 100) < kMostRounding;
+    };
+    if (times_apart(rate_, 1) < kRateSlack) return false;
+    if (stated_.is_contract && !position_.multiplier) return true;
+    // Pence are a hundredth by right.
+    return stated_.implied_multiplier && is_hundredfold(*stated_.implied_multiplier, multiplier_) &&
+           !is_hundredfold(rate_, 1);
+  }
+
+  [[nodiscard]] bool has_negative_value() const {
+    return std::ranges::any_of(
+               stated_.unread,
+               [&](const UnreadFigure& figure) { return figure.is_negative && bears_out(figure); }) &&
+           std::ranges::none_of(stated_.unread, [&](const UnreadFigure& figure) {
+             return !figure.is_negative && figure.is_named_value && bears_out(figure);
+           });
+  }
+
   [[nodiscard]] std::string contradiction() const {
     const auto differs = [&](const std::string& feeds, double files) {
       return fmt::format(
@@ -110,20 +147,25 @@ class Comparison {
            (has_pence && times_apart(price_ * 100, price) < most);
   }
 
-  /// Comes after contradiction().
+  [[nodiscard]] bool is_value(double size, double most) const {
+    return times_apart(value_ * rate_, size) < (converted_ ? kRateSlack : most) ||
+           (stated_.price && times_apart(value_ / price_ * *stated_.price, size) < kMostDrift);
+  }
+
+  [[nodiscard]] bool bears_out(const UnreadFigure& figure) const {
+    // A price must not pass for the value of one or two units.
+    return std::ranges::any_of(figure.sizes, [&](double size) {
+      return is_value(size, figure.is_whole ? kMostDrift : kNear) &&
+             (!figure.may_be_price || times_apart(value_, price_) > kNear * kNear ||
+              !is_near_price(size, kNear));
+    });
+  }
+
+  /// Comes after contradiction(). A contract's row has many figures, and one may fit by chance.
   [[nodiscard]] bool is_borne_out() const {
-    const auto is_value = [&](double size, double most) {
-      return times_apart(value_ * rate_, size) < (converted_ ? kRateSlack : most) ||
-             (stated_.price && times_apart(value_ / price_ * *stated_.price, size) < kMostDrift);
-    };
     if (stated_.value) return stated_.implied_multiplier || is_value(*stated_.value, kNear);
     return std::ranges::any_of(stated_.unread, [&](const UnreadFigure& figure) {
-      // A price must not pass for the value of one or two units.
-      return std::ranges::any_of(figure.sizes, [&](double size) {
-        return is_value(size, figure.is_whole ? kMostDrift : kNear) &&
-               (!figure.may_be_price || times_apart(value_, price_) > kNear * kNear ||
-                !is_near_price(size, kNear));
-      });
+      return (figure.is_named_value || !lacks_multiplier()) && bears_out(figure);
     });
   }
 

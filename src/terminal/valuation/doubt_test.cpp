@@ -3,6 +3,7 @@
 
 #include <regex>
 
+#include "expected_failure.h"
 #include "terminal/valuation/test_market.h"
 
 namespace kestrel::valuation {
@@ -126,6 +127,49 @@ TEST(Doubt, ACheckThatCannotBeMadeHasNotPassed) {
   expect_complete({{"Symbol,Qty,Value / AAA,490,\"4,900\"", "4900 USD"}});
 }
 
+TEST(Doubt, AGuessedRateDoesNotExplainAMultiplier) {
+  expect_doubts(
+      {"Symbol,Asset Class,Qty,Currency,Price,Value / AAA,Equity,10,USD,10,100 / JGB30,Bond,5000,JPY,98,4900",
+       "Symbol,Asset Class,Qty,Currency,Value / AAA,Equity,10,USD,100 / JGB30,Bond,5000,JPY,4900",
+       "Symbol,Qty,Currency,Price,Value / AAA,10,USD,10,100 / JGB30,5000,JPY,98,4900",
+       "Symbol,Qty,Currency,Price,Value / JJJ,10,JPY,2500,25000 / AAA240621C10,2,USD,2,400"});
+  expect_complete(
+      {{"Symbol,Qty,Currency,Price,Value / AAA,10,USD,10,100 / JJJ,10,JPY,2500,170", "25000 JPY; 100 USD"}});
+}
+
+TEST(Doubt, OnlyAValueBearsOutAContract) {
+  expect_doubts({"Symbol,Type,Qty,Mark,Bid,Ask / AAA240621C10,Option,1,2.00,1.90,2.10",
+                 "Symbol,Type,Qty,Mark,Underlying Price / AAA240621C10,Option,5,2.00,10.00",
+                 "Symbol,Type,Qty,Mark,DTE / AAA240621C10,Option,15,2.00,30"});
+}
+
+TEST(Doubt, ASecondPriceIsHarmless) {
+  expect_complete({{"Symbol,Qty,Last,Bid,Ask / AAA,10,10.00,9.99,10.01", "100 USD"},
+                   {"Symbol,Qty,Previous Close,Open,Price / AAA,10,9.9,9.8,10", "100 USD"},
+                   {"Symbol,Qty,Price,Value,Taxable / AAA,10,10,100,Yes / BBB,5,20,100,No", "200 USD"}});
+  expect_doubts({"Symbol,Qty,Price,Arvo / BOND29,200,98.00,196.00"});
+}
+
+TEST(Doubt, ValuesUnderOtherHeadersHaveSignsTotalsAndBalances) {
+  expect_doubts({"Symbol,Qty,Price,Net Market Value / BBB,20,20.00,-400.00",
+                 "Symbol,Qty,Price,MV / BBB,20,20.00,-400.00",
+                 "Symbol,Qty,Base Market Value / AAA,10,100.00 / Total,,9500.00",
+                 "Symbol,Name,Qty,Arvo / AAA,Alpha,10,100.00 / USD,USD CASH,1,5000.00"});
+  expect_complete(
+      {{"Symbol,Name,Qty,Ending Value / AAA,Alpha,10,100.00 / USD,USD CASH,0,5000.00", "5100 USD"},
+       {"Symbol,Qty,Price,MV / BBB,-20,20.00,-400.00", "-400 USD"}});
+}
+
+TEST(Doubt, SalesDebtsPagesAndBondsHaveOtherSpellings) {
+  expect_doubts({"Symbol,Qty,Buy Price,Sell Price / AAA,10,8, / BBB,20,15,19",
+                 "Symbol,Qty,Code / AAA,10,BTO / BBB,20,STO / EEE,5,BTC / JJJ,5,STC",
+                 "Symbol,Qty,Category / AAA,10,L / BBB,20,SS",
+                 "Margin Account,-600.00 /  / Symbol,Qty / AAA,10",
+                 "Page 1 of 3,Account 123,Holdings,As of 2024-01-03 / Symbol,Qty / AAA,10",
+                 "Symbol,Nominal,Coupon,Price / BOND29,5000,4.25,98",
+                 "Symbol,Name,Qty / BOND29,US TREASURY BILL DUE 2029-10-15,5000"});
+}
+
 TEST(Doubt, ARowMustFitUnderItsHeader) {
   expect_doubts({"Symbol,Qty,Cost,Note / AAA,2,500,9000.00, / BBB,1,15.00,",
                  "Symbol,Name,Qty,Price,Value / AAA,Alpha,10,10,100 / BBB,Beta,15"});
@@ -140,6 +184,23 @@ TEST(Doubt, TheOptionThatAMessageOffersSettlesIt) {
     std::smatch offer;
     ASSERT_TRUE(std::regex_search(question, offer, std::regex("--ignore-columns '([^']*)'"))) << question;
     EXPECT_EQ(worth(text, {.ignore_columns = offer[1]}), "100 USD") << question;
+  }
+}
+
+/// Each file has a sign that the plain reading is wrong, and still gets a complete total from it.
+TEST(KnownFault, EverySignOfAnotherMeaningMakesATotalPartial) {
+  for (const char* text :
+       {"Symbol,Qty,Cost Basis / BBB,5,-90.00", "Symbol,Qty,Realized P/L / BBB,5,12.50",
+        "Symbol,Qty,Order Type / BBB,5,Limit", "Symbol,Qty,Lot Size / BBB,2,5",
+        "Symbol,Qty,Unit / BBB,2,contracts", "Symbol,Qty,Tila / AAA,10,Myyty / BBB,5,Myyty",
+        "Lyhyet positiot / Symbol,Qty / BBB,5", "Symbol,Qty,Weight / AAA,10,5% / BBB,5,5%",
+        "Symbol,Qty,Price,Value / AAA,10,40,400",
+        "Symbol,Qty,Currency,Price,Value / AAA,10,USD,10,100 / EEE,10,EUR,5,50 / Total,,,,250",
+        "Symbol,Qty,Arvo / AAA,10,100.00 / Total,,9500.00"}) {
+    SCOPED_TRACE(text);
+    expect_failure("called complete", [&] {
+      EXPECT_THAT(worth(text, {}, "", kNoMultiplier), HasSubstr("line ")) << "called complete";
+    });
   }
 }
 

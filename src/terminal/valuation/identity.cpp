@@ -90,6 +90,16 @@ std::string contract_terms(const Entry& entry, std::string_view section) {
   return terms;
 }
 
+bool has_coupon_cell(const Entry& entry) {
+  const std::vector<std::string>& headings = entry.layout->headings;
+  for (std::size_t column = 0; column < headings.size(); ++column) {
+    if (is_one_of(headings[column], {"coupon", "coupon%", "couponrate", "kupon"}) &&
+        has_digit(entry.cell(column)) && !is_zero(entry.cell(column)))
+      return true;
+  }
+  return false;
+}
+
 bool is_contract(const Entry& entry, std::string_view section) {
   const ColumnMap& layout = *entry.layout;
   const std::string& symbol = entry.holding.symbol;
@@ -99,7 +109,10 @@ bool is_contract(const Entry& entry, std::string_view section) {
   };
   const std::string& name = entry.holding.name;
   const bool has_coupon =
-      has_digit(symbol) && name.find('%') != std::string::npos && !labels_plain_holding(name);
+      has_digit(symbol) &&
+      (((name.find('%') != std::string::npos || (has_digit(name) && mentions(name, {"due"}))) &&
+        !labels_plain_holding(name)) ||
+       has_coupon_cell(entry));
   return has_coupon || (has_digit(name) && labels_contract(name)) ||
          says_so(entry.cell(layout.asset_class)) || says_so(entry.cell(layout.type)) ||
          (has_digit(symbol) && labels_section(section) && !mentions(section, {"and"}) && says_so(section)) ||

@@ -76,16 +76,18 @@ Meaning meaning_of(std::string_view header_cell) {
 bool names_detail(std::string_view header_cell) {
   return has_stem(
       header_cell,
-      {"isin",       "cusip",       "sedol",      "wkn",       "figi",    "ric",       "conid",    "id",
-       "identifier", "ticket",      "ref",        "reference", "symbol",  "ticker",    "name",     "nom",
-       "nombre",     "description", "company",    "issuer",    "titolo",  "libellé",   "sector",   "sektor",
-       "secteur",    "settore",     "industry",   "branche",   "country", "land",      "pays",     "region",
-       "location",   "standort",    "exchange",   "market",    "mercato", "venue",     "currency", "date",
-       "datum",      "time",        "fecha",      "year",      "updated", "rating",    "rank",     "style",
-       "theme",      "tag",         "tags",       "beta",      "eps",     "pe",        "volume",   "high",
-       "low",        "cap",         "duration",   "coupon",    "delta",   "gamma",     "theta",    "vega",
-       "ytd",        "gewichtung",  "allocation", "reinvest",  "drip",    "phone",     "zip",      "category",
-       "kategorie",  "group",       "stop",       "target",    "basis",   "marginable"});
+      {"isin",       "cusip",      "sedol",      "wkn",         "figi",      "ric",      "conid",
+       "id",         "identifier", "ticket",     "ref",         "reference", "symbol",   "ticker",
+       "name",       "nom",        "nombre",     "description", "company",   "issuer",   "titolo",
+       "libellé",    "sector",     "sektor",     "secteur",     "settore",   "industry", "branche",
+       "country",    "land",       "pays",       "region",      "location",  "standort", "exchange",
+       "market",     "mercato",    "venue",      "currency",    "date",      "datum",    "time",
+       "fecha",      "year",       "updated",    "rating",      "rank",      "style",    "theme",
+       "tag",        "tags",       "beta",       "eps",         "pe",        "volume",   "high",
+       "low",        "cap",        "duration",   "coupon",      "delta",     "gamma",    "theta",
+       "vega",       "ytd",        "gewichtung", "allocation",  "reinvest",  "drip",     "phone",
+       "zip",        "category",   "kategorie",  "group",       "stop",      "target",   "basis",
+       "marginable", "taxable"});
 }
 
 bool names_price_or_value(std::string_view header_cell) {
@@ -102,6 +104,19 @@ bool names_price_or_value(std::string_view header_cell) {
          has_stem(header_cell,
                   {"price", "value", "val", "amount", "notional", "exposure", "kurs", "wert", "betrag",
                    "valeur", "valor", "prix", "cours", "precio", "prezzo", "waarde", "koers"});
+}
+
+bool names_value(std::string_view header_cell) {
+  return names_price_or_value(header_cell) &&
+         !has_stem(header_cell,
+                   {"price", "prix", "cours", "precio", "prezzo", "koers", "underlying", "strike"}) &&
+         !squeezed(header_cell).ends_with("kurs");
+}
+
+bool names_quote(std::string_view header_cell) {
+  return mentions(header_cell,
+                  {"bid", "ask", "offer", "mid", "open", "close", "closing", "prevclose", "previousclose",
+                   "last", "mark", "ltp", "nav", "vwap", "geld", "brief", "vortag"});
 }
 
 bool names_state(std::string_view header_cell) {

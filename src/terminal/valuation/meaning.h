@@ -27,6 +27,10 @@ Meaning meaning_of(std::string_view header_cell);
 bool names_detail(std::string_view header_cell);
 /// Whether the header may name what a line or one unit of it is worth now.
 bool names_price_or_value(std::string_view header_cell);
+/// Those of them that are the value of a whole line.
+bool names_value(std::string_view header_cell);
+/// Whether the header names one of a day's prices without the word, as Bid and Open do.
+bool names_quote(std::string_view header_cell);
 
 /// Whether the header limits a quantity to what is in some state, such as available or pledged.
 bool names_state(std::string_view header_cell);

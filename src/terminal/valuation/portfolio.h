@@ -18,6 +18,8 @@ struct UnreadFigure {
   std::array<double, 2> sizes{};  ///< It may be read in two ways.
   bool is_whole = false;          ///< It could as well be a count or a code.
   bool may_be_price = false;
+  bool is_named_value = false;  ///< Its header says that it is a value.
+  bool is_negative = false;     ///< And the quantity is positive.
 };
 
 /// What a file itself says of a line. A match in the feed that contradicts it is not valued.

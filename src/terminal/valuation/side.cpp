@@ -103,8 +103,8 @@ bool names_disposal(std::string_view heading) {
   return (has({"date", "time", "datum"}) && !has({"price", "last", "prev"}) &&
           has({"sold", "sale", "sell", "clos", "exit", "dispos", "verkauf", "schließ", "vente",
                "clôture"})) ||
-         is_one_of(heading,
-                   {"closed", "closedon", "closedat", "soldon", "exitprice", "saleprice", "soldprice"});
+         is_one_of(heading, {"closed", "closedon", "closedat", "soldon", "exitprice", "saleprice",
+                             "sellprice", "soldprice"});
 }
 
 /// A status must say that the line is held. Other columns must not say that it is gone.

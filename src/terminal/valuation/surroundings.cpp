@@ -58,8 +58,12 @@ KnownFigures::KnownFigures(std::span<const Entry> entries, const Figures& figure
 }
 
 bool KnownFigures::explains(std::string_view label, std::string_view cell) const {
-  if (!is_money(cell) || labels_statistic(label) || squeezed(label) == "asof") return true;
+  if (!is_money(cell) || squeezed(label) == "asof") return true;
   const std::optional<valuation::Amount> amount = figures_.money(cell);
+  // An account's number is never a negative amount.
+  const bool is_owed = amount && amount->sign() < 0 && meaning_of(label) == Meaning::kHolder &&
+                       cell.find_first_of(".,") != std::string_view::npos;
+  if (labels_statistic(label) && !is_owed) return true;
   if (!amount) return false;
   const double figure = amount->approximate();
   const bool is_bare = cell.find_first_not_of("0123456789") == std::string_view::npos;
@@ -100,19 +104,20 @@ std::map<const csv::StoredRow*, std::string_view> qualifying_rows(const Sheet& s
   std::set<std::size_t> pages;
   std::pair<std::size_t, const csv::StoredRow*> last_page;
   for (const csv::StoredRow& row : sheet) {
-    if (row.cells.size() > 3 || std::ranges::any_of(row.cells, is_number)) continue;
+    if (std::ranges::any_of(row.cells, is_number)) continue;
     const std::string text = text_of(row);
     if (text.size() > kLongestTitle) continue;
+    if (std::smatch match; std::regex_search(text, match, page)) {
+      pages.insert(std::stoul(match[1]));
+      last_page = {std::stoul(match[2]), &row};
+    }
+    if (row.cells.size() > 3) continue;
     if (std::regex_search(text, scale))
       rows[&row] = "the figures may not be in single units. If the quantities are, delete this row";
     if (has_digit(text) && !currency_in(text).empty() && is_remark(text) &&
         mentions(text, {"loan", "debit", "owed", "borrowed"}))
       rows[&row] = "a debt that no line lists";
     if (std::regex_search(text, excerpt)) rows[&row] = "the file has only some of the holdings";
-    if (std::smatch match; std::regex_search(text, match, page)) {
-      pages.insert(std::stoul(match[1]));
-      last_page = {std::stoul(match[2]), &row};
-    }
   }
   if (pages.size() < last_page.first) rows[last_page.second] = "the file lacks some of its pages";
   return rows;

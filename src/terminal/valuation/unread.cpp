@@ -58,9 +58,14 @@ void note_figures(Entry& entry, const Columns& columns, const Figures& figures) 
     const std::optional<valuation::Amount> amount = figures.money(cell);
     if (amount && (amount->sign() == 0 || amount == entry.quantity)) continue;
     const bool is_unnamed = is_unknown(layout, column);
-    stated.unread.push_back({.sizes = readings_of(cell, amount),
-                             .is_whole = is_unnamed && cell.find_first_of(".,") == std::string_view::npos,
-                             .may_be_price = is_unnamed ? !layout.price : column != layout.value});
+    const std::string_view header = layout.header.cell(column);
+    const bool is_negative = amount && amount->sign() < 0 && entry.quantity->positive();
+    stated.unread.push_back(
+        {.sizes = readings_of(cell, amount),
+         .is_whole = is_unnamed && cell.find_first_of(".,") == std::string_view::npos,
+         .may_be_price = is_unnamed ? !layout.price || names_quote(header) : column != layout.value,
+         .is_named_value = column == layout.value || names_value(header),
+         .is_negative = is_negative && !layout.lists_trades});
     filled.push_back(column);
   }
   if (!filled.empty()) stated.unread_columns = layout.to_ignore(filled);
@@ -79,14 +84,35 @@ void note_class(Entry& entry) {
   }
 }
 
-/// Two or three short words that divide the rows could be long and short, or bought and sold.
+/// A quantity of 0 or 1 may only stand in for a balance that is under an unknown header.
+void doubt_nominal_cash(std::span<Entry> entries, const Columns& columns) {
+  for (Entry& entry : entries) {
+    if (!entry.is_counted() || entry.holding.kind != valuation::Holding::Kind::kCash || entry.value ||
+        !entry.quantity || (entry.quantity->sign() != 0 && entry.quantity->approximate() != 1))
+      continue;
+    const auto column = std::ranges::find_if(columns, [&](std::size_t at) {
+      return at != entry.layout->price && std::ranges::max(readings_of(entry.cell(at), {})) > 1;
+    });
+    if (column == columns.end()) continue;
+    entry.doubt(
+        fmt::format("its balance may be in another column. Mend the quantity, or give --ignore-columns '{}'",
+                    entry.layout->to_ignore({*column})));
+  }
+}
+
+/// Two or three short words, or four abbreviations, that divide the rows could be long and short, or bought
+/// and sold.
 bool holds_codes(const Lines& lines, std::size_t column) {
   std::set<std::string_view> codes;
   bool are_names = true;
+  std::size_t longest = 0;
   for (const Entry* entry : lines) {
     const std::string_view cell = entry->cell(column);
     codes.insert(cell);
-    if (codes.size() > 3 || (has_digit(cell) && !is_one_of(cell, {"0", "1", "-1", "+1"}))) return false;
+    longest = std::max(longest, cell.size());
+    if (codes.size() > (longest > 3 ? 3U : 4U) ||
+        (has_digit(cell) && !is_one_of(cell, {"0", "1", "-1", "+1"})))
+      return false;
     are_names = are_names && cell.size() > 2 && entry->holding.symbol.starts_with(cell.front());
   }
   return codes.size() > 1 && !are_names && std::ranges::any_of(codes, [](std::string_view code) {
@@ -109,6 +135,13 @@ void doubt_codes(std::span<Entry> entries, const Lines& lines, Columns columns) 
   std::erase_if(columns,
                 [&](std::size_t column) { return !is_unknown(layout, column) || is_used(layout, column); });
   if (layout.type && layout.type != layout.filter) columns.push_back(*layout.type);
+  for (std::size_t column = 0; column < layout.headings.size(); ++column) {
+    // A category is harmless when it is spelled out.
+    const auto is_letters = [&](const Entry* entry) { return entry->cell(column).size() <= 2; };
+    if (layout.heading(column) == "category" && column != layout.filter &&
+        std::ranges::all_of(lines, is_letters))
+      columns.push_back(column);
+  }
   std::erase_if(columns, [&](std::size_t column) { return !holds_codes(lines, column); });
   if (columns.empty()) return;
   const std::string reason = fmt::format(
@@ -198,6 +231,7 @@ void question_unread(std::span<Entry> entries, const Figures& figures) {
                       layout.to_ignore({*layout.value}));
     }
   }
+  doubt_nominal_cash(entries, unread);
   question_position_column(lines);
   question_widths(lines);
   doubt_codes(entries, lines, unread);
