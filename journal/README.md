@@ -165,11 +165,16 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [An abandoned site of three servers took the feed back](bugs/abandoned-site-took-feed.md)
 - [The audit finds the announced cycle too long after a restart of all servers](bugs/announced-cycle-after-a-restart-of-all.md)
 - [Holdings that are still misread or needlessly doubted](bugs/holdings-still-misread.md)
+- [A load amid a roll's parts leaves two files mixed](bugs/load-amid-a-roll.md)
 - [Whole-record pins by time aborted after several new fields](bugs/pins-under-unheard-schemas.md)
 - [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
 - [A restart of all servers makes every terminal reload](bugs/reload-after-a-restart-of-all.md)
+- [A roll in parts deletes a key that was listed again meanwhile](bugs/roll-deletes-a-relisted-key.md)
+- [Files that said that they were short still deleted](bugs/short-files-still-deleted.md)
 - [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
+- [Units, hours and decimal marks were still misread](bugs/units-hours-and-marks-misread.md)
 - [A watch's lines grow old in a slow pipe](bugs/watch-behind-a-slow-pipe.md)
+- [Whole files were refused for their titles and trailers](bugs/whole-files-refused.md)
 
 ### Mended
 
@@ -255,6 +260,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A server that hung as a learner kept every other out](bugs/hung-learner-kept-others-out.md)
 - [An ignored step of the clock was saved, and hid a late link](bugs/ignored-step-hides-late-link.md)
 - [After Ctrl-C, a Python scan gave a piece of any age as fresh](bugs/interrupted-piece-too-old.md)
+- [An interrupted take-over stranded its expired keys](bugs/interrupted-take-over.md)
 - [A long interval kept a total on the screen after the air stopped](bugs/interval-hides-staleness.md)
 - [A key without values was taken for a title](bugs/key-taken-for-title.md)
 - [A load that spanned a restore left the feed unlike its file](bugs/load-across-restore.md)
@@ -278,12 +284,16 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A restarted server gave a quiet publisher a new deadline](bugs/silence-forgotten-at-a-restart.md)
 - [A lossy line spoilt a perfect one that was behind it](bugs/skewed-lines.md)
 - [A second bundle's old ledger claimed keys that RESP had listed again](bugs/stale-bundle-ledger.md)
+- [Stray quotes hid rows if lines ended with a separator](bugs/stray-quotes-and-trailing-separators.md)
 - [Two stray quotes hid rows from a roll](bugs/stray-quotes.md)
 - [Two threads on one Python scan, or in one transaction, corrupted memory](bugs/threads-in-scan-or-transaction.md)
+- [A ticker that was spelled like a column ended the table](bugs/ticker-like-a-column.md)
+- [The advice for a changed trailer deleted another source's records](bugs/trailer-advice-deleted-another-source.md)
 - [`transact` stayed stale until its deadline after a new lineage](bugs/transact-after-new-lineage.md)
 - [Two rolls at once left a mix of both files](bugs/two-rolls-at-once.md)
 - [Two `rotate-key` at once shared the root key's temporary file](bugs/two-rotations-at-once.md)
 - [Signs, totals and cash went unread under other headers](bugs/unlisted-value-headers.md)
+- [A series from an earlier release never learnt its columns or its trailer](bugs/upgraded-series-never-guarded.md)
 - [A number 0 under one credential made another's 1 a hole](bugs/zero-across-credentials.md)
 
 ## Measurements of earlier releases
