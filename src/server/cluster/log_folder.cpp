@@ -130,6 +130,10 @@ Promise LogFolder::read_promise() const {
   return {generation, founding};
 }
 
+bool LogFolder::has_damaged_promise() const {
+  return exists(path_ / kPromiseName) && !read_pair(path_ / kPromiseName, kPromiseFormat);
+}
+
 void LogFolder::write_promise(const Promise& promise) {
   Bytes bytes = bytes_of({promise.generation, promise.founding});
   bytes.resize(kPromiseBytes);

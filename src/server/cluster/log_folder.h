@@ -19,6 +19,7 @@ class LogFolder {
   /// Zero without a permit.
   [[nodiscard]] Lineage permitted_lineage() const;
   [[nodiscard]] Promise read_promise() const;
+  [[nodiscard]] bool has_damaged_promise() const;
   void write_promise(const Promise& promise);
 
   enum class Accept : std::uint8_t { kSoundOnly, kDamagedToo };

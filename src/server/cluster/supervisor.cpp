@@ -105,7 +105,10 @@ class Supervisor::Parts {
 
   void survey() {
     const std::optional<StoredLog> best = folder_.best_log();
-    if (!best) return status_.surveyed({}, {}, settings_.newest_checkpoint());
+    // A disk that has forgotten what it promised the others counts as a missing one, like any that is
+    // damaged.
+    const bool forgetful = settings_.members.size() > 1 && folder_.has_damaged_promise();
+    if (!best || forgetful) return status_.surveyed({}, {}, settings_.newest_checkpoint());
     status_.surveyed(best->position, voters_of(best->members, settings_), settings_.newest_checkpoint());
   }
 

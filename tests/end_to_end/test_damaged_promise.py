@@ -1,0 +1,20 @@
+"""A disk that cannot say what it promised must not pass for a sound one."""
+
+import shutil
+
+from harness import wait_until
+from server_rig import members
+
+
+def test_a_damaged_promise_counts_as_a_missing_log(make_feed):
+    feed = make_feed(servers=3)
+    forgetful, emptied, sound = feed.servers
+    wait_until(lambda: [each["seat"] for each in members(sound)["members"]] == ["voter"] * 3)
+    feed.kill()
+    promise = forgetful.data / "log" / "promise"
+    promise.write_bytes(promise.read_bytes()[:-1])
+    shutil.rmtree(emptied.data / "log")
+    for server in feed.servers:
+        server.start()
+    wait_until(lambda: feed.healthy() or "s1 and s2 have lost their logs" in sound.log.read_text())
+    assert not feed.healthy()
