@@ -22,7 +22,7 @@ constexpr std::size_t kMostSightings = 16'384;
 }  // namespace
 
 Duration LineAligner::delay_of(std::uint8_t line) const {
-  if (!skew_ || reports_.latest >= held_until_) return {};
+  if (!skew_ || reports_.latest >= held_until_ || reports_.latest < overflowed_until_) return {};
   return std::max(line == 0 ? *skew_ : -*skew_, Duration::zero());
 }
 
@@ -34,7 +34,12 @@ void LineAligner::take(const Packet& packet, const PacketSink& sink) {
   if (of_reports)
     fresh_.push_back({std::hash<std::string_view>()(as_text(packet.bytes)), arrival, packet.line});
   if (delay_of(packet.line) == Duration::zero()) return sink(packet);
-  if (queue.bytes + sizeof(Held) + packet.bytes.size() > kMostHeldBytes) return;
+  if (queue.bytes + sizeof(Held) + packet.bytes.size() > kMostHeldBytes) {
+    // The slower line may lack what was dropped here.
+    overflowed_until_ = arrival + kHoldFor;
+    pass_on_due(sink);
+    return sink(packet);
+  }
   queue.packets.push_back({{packet.bytes.begin(), packet.bytes.end()}, arrival, packet.line});
   queue.bytes += sizeof(Held) + packet.bytes.size();
 }
@@ -60,6 +65,10 @@ void LineAligner::compare(const Sighting& sighting) {
 void LineAligner::release(const PacketSink& sink) {
   std::ranges::sort(fresh_, {}, &Sighting::arrival);
   for (const Sighting& sighting : std::exchange(fresh_, {})) compare(sighting);
+  pass_on_due(sink);
+}
+
+void LineAligner::pass_on_due(const PacketSink& sink) {
   for (Queue* queue : {&reports_, &pages_}) {
     for (; !queue->packets.empty(); queue->packets.pop_front()) {
       const Held& held = queue->packets.front();

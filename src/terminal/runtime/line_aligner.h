@@ -19,7 +19,7 @@ class LineAligner {
   static constexpr Duration kMostSkew = std::chrono::seconds(4);
   /// How long the quicker line stays held back after its last heavy loss.
   static constexpr Duration kHoldFor = std::chrono::seconds(30);
-  /// For reports, and again for pages. Past it, the slower line alone has to bring a packet.
+  /// For reports, and again for pages. Past it, no line is held back for kHoldFor.
   static constexpr std::size_t kMostHeldBytes = 3'000'000;
 
   /// Passes a packet of line 0 or 1 on, or holds it.
@@ -46,6 +46,7 @@ class LineAligner {
   };
 
   void compare(const Sighting& sighting);
+  void pass_on_due(const PacketSink& sink);
   [[nodiscard]] Duration delay_of(std::uint8_t line) const;
 
   Queue reports_;
@@ -56,6 +57,7 @@ class LineAligner {
   std::optional<Duration> skew_;  ///< How far line 1 is behind line 0.
   double loss_ = 0;               ///< The share of the slower line's recent packets that the quicker lacked.
   Instant held_until_;
+  Instant overflowed_until_;
 };
 
 }  // namespace kestrel::runtime

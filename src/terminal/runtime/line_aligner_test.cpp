@@ -26,6 +26,17 @@ class SkewedLines : public testing::TestWithParam<std::uint8_t> {
     rig.run(10s);
   }
 
+  /// How many come out again, of packets that come on the quicker line all at once.
+  std::size_t passed_of_a_flood(std::size_t packets) {
+    const Bytes page(1400);
+    std::size_t passed = 0;
+    const PacketSink count = [&](const Packet& packet) {
+      passed += packet.bytes.size() == page.size() && std::ranges::equal(packet.bytes, page) ? 1 : 0;
+    };
+    for (; packets > 0; --packets) aligner_.take({page, to_boot_time(rig.now), GetParam()}, count);
+    return passed;
+  }
+
   Rig rig{noisy_store(kRecords, 40), 700'000};
   Duration skew = 1s;
   double quick_loss = 0;
@@ -63,6 +74,13 @@ TEST_P(SkewedLines, AreAsQuickAsTheQuickerUnlessItHasLatelyLostMuch) {
   rig.run(LineAligner::kHoldFor + 10s);
   EXPECT_LT(rig.status().age, skew / 2);
   EXPECT_EQ(rig.status().gaps_abandoned, abandoned);
+}
+
+TEST_P(SkewedLines, LoseNoPacketForWantOfRoomToHoldIt) {
+  quick_loss = 0.5;
+  rig.run(5s);
+  EXPECT_EQ(passed_of_a_flood(100), 0);
+  EXPECT_EQ(passed_of_a_flood(3000), 3100);
 }
 
 INSTANTIATE_TEST_SUITE_P(EitherOrder, SkewedLines, testing::Values(0, 1));
