@@ -28,6 +28,11 @@ when it is parsed fails too: a long pipeline waits for thousands of versions wit
 found that a publisher that never lets its socket run empty was refused for ever after one lapse, so that now ends after
 16 MiB. An end-to-end test of the fourth row passed without the fix, and became a unit test.
 
+A third tester broke those two rows again. Two connections that had both ended went in fair order, and now go in the order
+of their ends. And time in the socket of a paused server was not counted, so the kernel's time of arrival is now used.
+That tester also measured a cost: behind bulk senders that had closed their sending halves on a full link, 5 of 28 small
+writes were refused, where none was before. That is only on a feed without credentials.
+
 **What is left.** A server cannot tell that a client has given up if the close does not reach it, or if the bytes were
 delayed between the two. And a request that has left a server which is then killed can arrive up to 1 s late. Only
 numbered batches are safe there, as the manual says. A delayed write is byte for byte one that was sent later, so no server

@@ -27,6 +27,21 @@ def test_a_write_that_waits_behind_a_read_is_refused_once_its_publisher_has_left
     assert wait_until(lambda: feed.healthy() and origin.redis().hget("K0001", "volume")) == "100"
 
 
+def test_so_is_one_that_waited_in_the_socket_of_a_paused_server(make_feed):
+    (server,) = make_feed().servers
+    with connect(server) as link:
+        replies = link.makefile()
+        link.sendall(b"PING\r\n")
+        replies.readline()
+        server.signal(signal.SIGSTOP)
+        time.sleep(0.1)
+        link.sendall(b"HSET K0001 volume 1\r\n")
+        link.shutdown(socket.SHUT_WR)
+        time.sleep(0.5)
+        server.signal(signal.SIGCONT)
+        assert replies.readline().startswith("-REFUSED")
+
+
 def test_a_zero_under_one_credential_says_nothing_of_another(make_feed):
     feed = make_feed(start=False)
     (server,) = feed.servers

@@ -77,11 +77,13 @@ TEST_F(InflightBatchesTest, TheBroadcasterLetsNoNewConnectionPassOneThatHasEnded
   inflight.hurry(1);
   forward();
   submit(2);
+  inflight.hurry(2);
+  submit(3);
   forward();
   std::vector<sequencer::Ticket> order;
   for (const sequencer::Waiting& batch : queue.take(SIZE_MAX, [](const auto&) { return true; }))
     order.push_back(batch.submission.ticket);
-  EXPECT_THAT(order, ElementsAre(1, 2, 3, 4));
+  EXPECT_THAT(order, ElementsAre(1, 2, 3, 4, 5));
   EXPECT_FALSE(inflight.take_request(now));
 }
 

@@ -58,6 +58,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void begin() {
     begun_ = true;
+    last_exchange_ = last_arrival();
     pump();
   }
 
@@ -76,7 +77,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// A publisher that only closed its sending half keeps getting replies, and one that has gone resets the
   /// connection at the first. So only a wait with no reply leaves doubt.
   bool may_have_given_up() {
-    if (!sending_.empty() || Clock::now() - last_progress_ <= kLongestWaitAfterClose) return false;
+    if (!sending_.empty() || os::local_now() - last_exchange_ <= kLongestWaitAfterClose) return false;
     pollfd watched{.fd = socket_.native_handle(), .events = POLLRDHUP};
     return poll(&watched, 1, 0) > 0;
   }
@@ -107,8 +108,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
     last_progress_ = Clock::now();
     input_ended_ = static_cast<bool>(error);
     if (input_ended_) session_->end_input();
+    const Instant arrival = last_arrival();
+    last_exchange_ = std::max(last_exchange_, arrival);
     if (session_->wants_input() && !session_->finished())
-      session_->receive({received_.data(), size}, {last_arrival(), more_waits()});
+      session_->receive({received_.data(), size}, {arrival, more_waits()});
     pump();
   }
 
@@ -139,6 +142,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void on_write(const Error& error, std::size_t size) {
     if (error) return close();
     last_progress_ = Clock::now();
+    last_exchange_ = os::local_now();
     if (closing_since_) closing_since_ = last_progress_;
     sent_ += size;
     if (sent_ < sending_.size()) return write();
@@ -183,6 +187,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool input_ended_ = false;
   Clock::time_point opened_ = Clock::now();
   Clock::time_point last_progress_ = opened_;
+  Instant last_exchange_;  ///< When the machine last got bytes from the publisher, or sent it some.
   std::optional<Clock::time_point> closing_since_;
 };
 

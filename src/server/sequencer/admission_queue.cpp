@@ -23,7 +23,7 @@ void AdmissionQueue::add(ForwardRequest request, Instant now) {
   }
   for (const auto& [origin, stream] : request.ended) {
     if (const auto found = queues_.find({"", origin, stream}); found != queues_.end())
-      found->second.ended = true;
+      found->second.ended = std::min(found->second.ended, ++endings_);
   }
 }
 
@@ -36,7 +36,7 @@ std::vector<Waiting> AdmissionQueue::take(std::size_t room,
   const auto turn = [&](const PublisherQueue* queue) {
     const Waiting& batch = queue->batches.front();
     const bool goes_first = batch.passed_over && batch.air_bytes.value_or(0) <= room;
-    return std::tuple(!queue->ended, !goes_first, finish(queue));
+    return std::tuple(queue->ended, !goes_first, finish(queue));
   };
   const auto later = [&](const PublisherQueue* left, const PublisherQueue* right) {
     return turn(left) > turn(right);

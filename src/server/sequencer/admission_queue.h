@@ -42,7 +42,7 @@ class AdmissionQueue {
   struct PublisherQueue {
     std::uint64_t served = 0;
     std::deque<Waiting> batches;
-    bool ended = false;
+    std::uint64_t ended = UINT64_MAX;  ///< Its place among the connections that have.
   };
 
   PublisherQueue& queue_for(const Submission& submission);
@@ -51,6 +51,7 @@ class AdmissionQueue {
   std::map<OriginId, Ticket> last_tickets_;
   std::uint64_t served_ = 0;  ///< Where a queue that was idle starts, so that it has saved up nothing.
   std::size_t weight_ = 0;
+  std::uint64_t endings_ = 0;
 };
 
 }  // namespace kestrel::sequencer
