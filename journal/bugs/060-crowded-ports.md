@@ -24,4 +24,4 @@ connections as the hard limit allows.
 
 **Cost.** One more thread for each gRPC port, and a lock for each call.
 
-**Tests.** `tests/end_to_end/test_crowded_ports.py`, and `RpcServer.ClosesTheOldestStrangersAndKeepsACaller`.
+**Tests.** `test_crowded_ports.py`, `test_no_descriptors.py` and `RpcServer.ClosesTheOldestStrangersAndKeepsACaller`.

@@ -1,19 +1,14 @@
 """Connections that never log in cost a server a bounded number of descriptors, and none of its listeners."""
 
 import contextlib
-import os
 import resource
 import socket
 
 import pytest
 
-from harness import DEADLINE_S, kestrel, wait_until
+from harness import DEADLINE_S, kestrel
 
 PORTS = {"publishers": 0, "status": 1, "peers": 2, "supervisor": 4}
-
-
-def descriptors_of(server):
-    return len(os.listdir(f"/proc/{server.process.pid}/fd"))
 
 
 @contextlib.contextmanager
@@ -39,19 +34,3 @@ def test_a_backup_is_made_while_every_port_is_crowded(make_feed, tmp_path, greet
         kestrel("backup", "--config", server.config, tmp_path / "backup")
         kestrel("members", server.config)
     assert "Too many open files" not in server.log.read_text()
-
-
-def test_every_port_listens_again_after_the_descriptors_have_run_out(make_feed):
-    feed = make_feed()
-    (server,) = feed.servers
-    usual = resource.prlimit(server.process.pid, resource.RLIMIT_NOFILE)
-    few = descriptors_of(server) + 20
-    resource.prlimit(server.process.pid, resource.RLIMIT_NOFILE, (few, usual[1]))
-    with crowd(server, "publishers", 100):
-        wait_until(lambda: descriptors_of(server) >= few - 1, "the last descriptor to be taken")
-        with crowd(server, "peers", 5), crowd(server, "supervisor", 5), crowd(server, "status", 5):
-            assert not feed.healthy()
-    resource.prlimit(server.process.pid, resource.RLIMIT_NOFILE, usual)
-    feed.wait_until_healthy()
-    kestrel("members", server.config)
-    assert server.status()["ready"] and server.redis().hset("K0001", "volume", 1) == 0
