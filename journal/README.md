@@ -295,6 +295,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Signs, totals and cash went unread under other headers](bugs/unlisted-value-headers.md)
 - [A series from an earlier release never learnt its columns or its trailer](bugs/upgraded-series-never-guarded.md)
 - [A number 0 under one credential made another's 1 a hole](bugs/zero-across-credentials.md)
+- [One flipped bit in a promise lost acknowledged writes](bugs/damaged-promise.md)
 
 ## Measurements of earlier releases
 
