@@ -7,6 +7,7 @@ TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 PYTHON := /usr/bin/python3
 PYTEST := $(PYTHON) -m pytest -q -rs -n $(TEST_JOBS) --dist loadfile --durations 5
 # These test the lab, the packages and other programs than `kestrel`, so the sanitizers would add only time.
+# They cannot run at all in `no_descriptors`.
 UNSANITIZED := audit bench demo layering library_use machines_trial no_descriptors packages python_package supervisor_model traders_page
 
 # These keep the most threads busy, so `make races` runs them.

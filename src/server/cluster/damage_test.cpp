@@ -80,6 +80,15 @@ TEST(Damage, AStoppedMemberIsWholeOrKnownToBeDamagedWhicheverBitFlips) {
   }
 }
 
+TEST(Damage, AWriteAheadLogWhoseFirstLengthIsWrongIsNotTakenForAnEmptyOne) {
+  TestCluster cluster(1);
+  ASSERT_NO_FATAL_FAILURE(cluster.create());
+  const fs::path member = cluster.member_folder(0);
+  cluster.crash(0);
+  flip(member / "member/wal/0000000000000000-0000000000000000.wal", 2, 2);
+  EXPECT_NE(read_stored_log(member).damage, "");
+}
+
 /// Three running members with ten entries, of which the last member's database is spoiled.
 class RunningDamage : public testing::Test {
  protected:

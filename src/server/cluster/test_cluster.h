@@ -3,6 +3,7 @@
 
 #include <arpa/inet.h>
 #include <gtest/gtest.h>
+#include <sys/wait.h>
 
 #include <csignal>
 #include <fstream>
@@ -179,7 +180,11 @@ class TestCluster {
       for (pid_t child = 0; children >> child;) {
         std::error_code gone;
         const auto home = std::filesystem::read_symlink("/proc/" + std::to_string(child) + "/cwd", gone);
-        if (home.parent_path() == folder(server)) kill(child, signal);
+        if (home.parent_path() != folder(server)) continue;
+        kill(child, signal);
+        // On a busy machine its threads go on for a while after the signal is sent.
+        siginfo_t ignored{};
+        if (signal == SIGSTOP) waitid(P_PID, child, &ignored, WSTOPPED | WEXITED | WNOWAIT);
       }
     }
   }

@@ -71,6 +71,8 @@ class WalReader {
   /// The word before a record has no checksum, and a wrong one can look like the log's end. The record states
   /// its length too: it is a type, a checksum and sized data, each after a tag.
   void check_end(ByteView rest) const {
+    // etcd names a log only once its first records are on the disk.
+    if (!checksum_) throw FormatError("the first record is damaged");
     std::uint64_t stated = 0;
     std::string data;
     try {
@@ -81,7 +83,7 @@ class WalReader {
     } catch (const FormatError&) {
       return;
     }
-    if (checksum_ && !data.empty() && extend_checksum(*checksum_, data) == stated)
+    if (!data.empty() && extend_checksum(*checksum_, data) == stated)
       throw FormatError("a record's length is damaged");
   }
 
