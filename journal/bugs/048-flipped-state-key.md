@@ -24,4 +24,4 @@ so their lineage and generation are taken on trust for the one start that upgrad
 database and the write-ahead log.
 
 **Found later,** when the test of every bit once met a database that lacked its last entry. A wrong length before the write-ahead log's first
-record made that log pass for an empty one. It now counts as damaged, which `Damage.AWriteAheadLogWhoseFirstLengthIsWrongIsNotTakenForAnEmptyOne` shows.
+record, or a wrong padding, made that log pass for an empty one. It now counts as damaged, which `Damage.AWriteAheadLogWhoseFirstLengthIsWrongIsNotTakenForAnEmptyOne` shows.

@@ -85,8 +85,12 @@ TEST(Damage, AWriteAheadLogWhoseFirstLengthIsWrongIsNotTakenForAnEmptyOne) {
   ASSERT_NO_FATAL_FAILURE(cluster.create());
   const fs::path member = cluster.member_folder(0);
   cluster.crash(0);
-  flip(member / "member/wal/0000000000000000-0000000000000000.wal", 2, 2);
-  EXPECT_NE(read_stored_log(member).damage, "");
+  const fs::path file = member / "member/wal/0000000000000000-0000000000000000.wal";
+  for (const std::size_t offset : {2, 7}) {
+    flip(file, offset, 2);
+    EXPECT_NE(read_stored_log(member).damage, "") << offset;
+    flip(file, offset, 2);
+  }
 }
 
 /// Three running members with ten entries, of which the last member's database is spoiled.

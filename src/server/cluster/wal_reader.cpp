@@ -53,6 +53,7 @@ class WalReader {
       if (word == 0) return check_end(rest);
       const std::size_t length = word & ((std::uint64_t{1} << 56U) - 1);
       const std::size_t padded = length + ((word >> 56U) & 7U);
+      if (padded % kLengthBytes != 0) throw FormatError("a record's padding is damaged");
       if (padded > in.remaining() && is_last) return check_end(rest);
       const std::size_t offset = file.size() - in.remaining();
       const ByteView record = in.raw(padded);
