@@ -6,6 +6,7 @@
 #include "base/os/file.h"
 #include "server/cluster/stored_log.h"
 #include "server/cluster/test_cluster.h"
+#include "server/cluster/wal_reader.h"
 #include "server/etcd_log/etcd_log.h"
 
 namespace kestrel::cluster {
@@ -88,7 +89,7 @@ TEST(Damage, AWriteAheadLogWhoseFirstLengthIsWrongIsNotTakenForAnEmptyOne) {
   const fs::path file = member / "member/wal/0000000000000000-0000000000000000.wal";
   for (const std::size_t offset : {2, 7}) {
     flip(file, offset, 2);
-    EXPECT_NE(read_stored_log(member).damage, "") << offset;
+    EXPECT_NE(read_wal(file.parent_path()).damage, "") << offset;
     flip(file, offset, 2);
   }
 }
