@@ -14,4 +14,6 @@ the parts are refused and the file is compared again.
 **Cost.** One more version before a load goes in parts or reports a refusal. A loader that runs out of patience cannot
 withdraw its batch, and exits 1.
 
-**Test.** `test_a_batch_that_a_load_gave_up_cannot_commit_later`.
+**Tests.** `test_a_batch_that_a_load_gave_up_cannot_commit_later` passes without the fix too, since the parts have taken the load's turn
+by then. The empty batch is the only defence when a load ends with a refusal:
+`test_an_earlier_try_of_a_load_that_was_refused_cannot_commit_later`.

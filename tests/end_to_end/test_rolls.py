@@ -334,6 +334,13 @@ def intercepted(feed, on_batch):
             proxy.shutdown()
 
 
+def deliver_late(feed, request):
+    with socket.create_connection((feed.servers[0].host, feed.servers[0].port), DEADLINE_S) as late:
+        late.sendall(request + b"QUIT\r\n")
+        while late.recv(65536):
+            pass
+
+
 def test_a_batch_that_a_load_gave_up_cannot_commit_later(master, tmp_path):
     replies, held = [b"", b"-TRYAGAIN busy\r\n", b"-TRYAGAIN busy\r\n"], []
 
@@ -345,11 +352,22 @@ def test_a_batch_that_a_load_gave_up_cannot_commit_later(master, tmp_path):
         done = kestrel("load", saved(tmp_path, table(KEYS, value=2)), "--server", address)
     assert "several batches" in done.stderr
     master.redis().hset(KEYS[7], "lot", 3)
-    with socket.create_connection((master.servers[0].host, master.servers[0].port), DEADLINE_S) as late:
-        late.sendall(held[0] + b"QUIT\r\n")
-        while late.recv(65536):
-            pass
+    deliver_late(master, held[0])
     assert master.redis().hget(KEYS[7], "lot") == "3"
+
+
+def test_an_earlier_try_of_a_load_that_was_refused_cannot_commit_later(master, tmp_path):
+    replies, held = [b"", b"-ERR not now\r\n"], []
+
+    def lose_one_try_and_refuse_the_next(request):
+        held.append(request)
+        return replies.pop(0)
+
+    with intercepted(master, lose_one_try_and_refuse_the_next) as address:
+        done = kestrel("load", saved(tmp_path, table(KEYS, value=2)), "--server", address, check=False)
+    assert done.returncode == 1 and "not now" in done.stderr
+    deliver_late(master, held[0])
+    assert master.redis().hget(KEYS[7], "lot") == "1"
 
 
 def test_two_rolls_at_once_leave_the_records_of_one(master, tmp_path):
