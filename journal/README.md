@@ -165,11 +165,9 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [An abandoned site of three servers took the feed back](bugs/abandoned-site-took-feed.md)
 - [The audit finds the announced cycle too long after a restart of all servers](bugs/announced-cycle-after-a-restart-of-all.md)
 - [Holdings that are still misread or needlessly doubted](bugs/holdings-still-misread.md)
-- [A load amid a roll's parts leaves two files mixed](bugs/load-amid-a-roll.md)
 - [Whole-record pins by time aborted after several new fields](bugs/pins-under-unheard-schemas.md)
 - [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
 - [A restart of all servers makes every terminal reload](bugs/reload-after-a-restart-of-all.md)
-- [A roll in parts deletes a key that was listed again meanwhile](bugs/roll-deletes-a-relisted-key.md)
 - [Files that said that they were short still deleted](bugs/short-files-still-deleted.md)
 - [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
 - [Units, hours and decimal marks were still misread](bugs/units-hours-and-marks-misread.md)
@@ -264,6 +262,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A long interval kept a total on the screen after the air stopped](bugs/interval-hides-staleness.md)
 - [A key without values was taken for a title](bugs/key-taken-for-title.md)
 - [A load that spanned a restore left the feed unlike its file](bugs/load-across-restore.md)
+- [A load amid a roll's parts leaves two files mixed](bugs/load-amid-a-roll.md)
 - [A load could not clear a text](bugs/load-cannot-clear-text.md)
 - [`kestrel local` stopped on a hang-up, even under `nohup`](bugs/local-under-nohup.md)
 - [Lowering the rate while a large report was unheard stopped the feed](bugs/lower-rate-stopped-the-feed.md)
@@ -280,6 +279,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A remembered decimal mark misread a file of the other style](bugs/remembered-decimal-mark.md)
 - [A repeat of a report's first section ended a silence](bugs/repeated-section-ends-silence.md)
 - [After a restore on a server with little room, the others never started](bugs/restore-on-cramped-disk.md)
+- [A roll in parts deletes a key that was listed again meanwhile](bugs/roll-deletes-a-relisted-key.md)
 - [One piece of a whole scan could be 90 MB](bugs/scan-piece-unbounded.md)
 - [A restarted server gave a quiet publisher a new deadline](bugs/silence-forgotten-at-a-restart.md)
 - [A lossy line spoilt a perfect one that was behind it](bugs/skewed-lines.md)

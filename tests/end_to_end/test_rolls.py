@@ -49,7 +49,7 @@ def paused_roll(feed, tmp_path, text):
         process.send_signal(signal.SIGSTOP)
         try:
             assert unfinished(feed)
-            yield
+            yield process
         finally:
             process.send_signal(signal.SIGCONT)
             process.communicate()
@@ -249,20 +249,88 @@ def test_a_take_over_that_was_cut_short_still_deletes(master, tmp_path):
     assert listed(client) == set(KEYS[2:])
 
 
-@pytest.mark.xfail(strict=True, reason="A load does not wait for a roll that is going in parts")
 def test_a_load_amid_a_rolls_parts_leaves_one_files_values(master, tmp_path):
     with paused_roll(master, tmp_path, table(MANY, value=2)):
         load(master, saved(tmp_path, table(MANY, value=3)))
     assert len({master.redis().hget(key, "lot") for key in MANY}) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="A roll's deletes are unconditional, and come last")
-def test_a_roll_in_parts_keeps_a_key_that_was_listed_again_meanwhile(master, tmp_path):
+def test_a_roll_that_stood_still_undoes_no_later_correction(master, tmp_path):
+    with paused_roll(master, tmp_path, table(MANY, value=2)) as process:
+        load(master, saved(tmp_path, table(KEYS[-3:], "close,lot", 3)))
+    assert process.returncode == 1 and unfinished(master)
+    assert [master.redis().hget(key, "lot") for key in KEYS[-3:]] == ["3"] * 3
+
+
+@pytest.mark.parametrize("keys, options", [(KEYS[::10], []), (MANY[1:], ["--replace"])])
+def test_a_load_waits_for_a_roll_that_is_moving(master, tmp_path, keys, options):
+    with paused_roll(master, tmp_path, table(MANY, value=2)) as first:
+        file = saved(tmp_path, table(keys, value=3))
+        command = [KESTREL, "load", file, "--config", master.servers[0].config, *options]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as second:
+            assert any("Waiting" in line for line in second.stderr)
+            first.send_signal(signal.SIGCONT)
+            second.communicate()
+    assert (first.returncode, second.returncode, unfinished(master)) == (0, 0, [])
+    expected = {key: ["2"] for key in ([] if options else MANY)} | {key: ["3"] for key in keys}
+    assert contents(master.redis(), ["lot"]) == expected
+
+
+def test_a_load_of_other_columns_or_another_namespace_does_not_wait(master, tmp_path):
+    with paused_roll(master, tmp_path, table(MANY, value=2)) as process:
+        for text in (table(KEYS, "close"), table(PAIRS)):
+            assert "Waiting" not in load(master, saved(tmp_path, text)).stderr
+    assert process.returncode == 0
+
+
+@pytest.mark.parametrize("in_one_batch", [False, True])
+@pytest.mark.parametrize("delisting", [["DEL", KEYS[0]], ["HDEL", KEYS[0], "lot"]], ids=["DEL", "HDEL"])
+def test_a_roll_in_parts_keeps_a_key_that_was_listed_again_meanwhile(
+    master, tmp_path, delisting, in_one_batch
+):
     client = master.redis()
-    with paused_roll(master, tmp_path, table(MANY[1:], value=2)):
+    with paused_roll(master, tmp_path, table(MANY[2:], value=2)) as process:
+        client.pipeline(transaction=in_one_batch).execute_command(*delisting).hset(
+            KEYS[0], "lot", 5
+        ).execute()
+    assert process.returncode == 0 and client.hget(KEYS[0], "lot") == "5" and not client.exists(KEYS[1])
+
+
+def test_a_roll_owns_just_the_keys_that_its_batches_list(master, tmp_path):
+    client = master.redis()
+    with paused_roll(master, tmp_path, table(MANY, value=2)):
+        client.hset(MANY[-1], "close", 5)
+        client.delete(KEYS[-1])
+    assert roll(master, tmp_path, table(KEYS[:-1] + MANY[100:-1], value=2)).returncode == 0
+    assert client.exists(MANY[-1]) and not client.exists(KEYS[-1])
+
+
+def test_a_take_over_leaves_a_key_that_was_listed_again_after_its_comparison(master, tmp_path):
+    client = master.redis()
+
+    def list_again(_):
         client.delete(KEYS[0])
         client.hset(KEYS[0], "lot", 5)
-    assert client.hget(KEYS[0], "lot") == "5"
+
+    with intercepted(master, list_again, b"MOVE") as address:
+        file = saved(tmp_path, table(KEYS[2:], "lot,close"))
+        done = kestrel("load", file, "--replace", "--take-over", "--server", address)
+    assert listed(client) == {KEYS[0], *KEYS[2:]} and KEYS[0] in done.stderr
+
+
+def test_a_load_whose_comparison_was_outdated_holds_its_turns_for_the_next(master, tmp_path):
+    held = []
+
+    def note_turns(_):
+        counts = master.redis().execute_command("KESTREL.LEDGER", "TURNS")
+        held.append(any(int(count) % 2 for count in counts))
+        if len(held) == 1:
+            (tmp_path / "rival.csv").write_text(table(KEYS[:5], value=3))
+            load(master, tmp_path / "rival.csv")
+
+    with intercepted(master, note_turns) as address:
+        kestrel("load", saved(tmp_path, table(KEYS[:50]) + f"{KEYS[50]},2\n"), "--server", address)
+    assert not held[0] and held[-1] and master.redis().hget(KEYS[0], "lot") == "1"
 
 
 @pytest.mark.xfail(strict=True, reason="A bare total may be a sum, so it is not taken for a count")
@@ -298,8 +366,8 @@ def test_an_empty_cell_clears_a_text(make_feed, tmp_path):
 
 
 @contextlib.contextmanager
-def intercepted(feed, on_batch):
-    """Gives the address of a proxy. It passes a batch of records on unless `on_batch` gives a reply to it."""
+def intercepted(feed, on_batch, word=b"HSET"):
+    """Gives the address of a proxy. It passes a batch with `word` on unless `on_batch` gives a reply to it."""
     server = feed.servers[0]
 
     class Proxy(socketserver.BaseRequestHandler):
@@ -313,7 +381,7 @@ def intercepted(feed, on_batch):
                 while request := self.request.recv(65536):
                     while b"MULTI" in request and not request.endswith(b"EXEC\r\n"):
                         request += self.request.recv(65536)
-                    reply = on_batch(request) if b"HSET" in request else None
+                    reply = on_batch(request) if word in request else None
                     if reply is not None:
                         self.request.sendall(reply)
                         break

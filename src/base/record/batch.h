@@ -26,6 +26,8 @@ struct Command {
 struct CommandResult {
   std::uint32_t count = 0;  ///< Fields that gained a value, fields cleared, or keys delisted or found.
   Row row;                  ///< For a read. Empty if the key is absent.
+  /// Whether the key is now listed, if the command changed that. A receipt does not keep it.
+  std::optional<bool> listed;
 };
 
 /// Commands that commit together or not at all.

@@ -1,6 +1,7 @@
 // What a batch says about the load of a file that it belongs to.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -9,6 +10,9 @@
 namespace kestrel {
 inline namespace record {
 
+/// The count of each turn. Loads that may disturb each other choose the same turns.
+using Turns = std::map<std::uint8_t, std::uint64_t>;
+
 /// A load of several batches is unfinished from the version of its first to that of its last.
 struct LoadStep {
   enum class Kind : std::uint8_t {
@@ -16,17 +20,17 @@ struct LoadStep {
     kPart,
     kEnd,
     kClear,  ///< Ends an abandoned load. One that begins in the same batch inherits its scope.
-    kTurn,   ///< Takes a turn, unless another load has taken it since this one looked.
+    kTurn,   ///< Takes turns, unless another load has taken one since this one looked.
+    kHold,   ///< The same, and tells other loads that more is to come.
   };
   Kind kind = Kind::kBegin;
   std::string load;    ///< The name that it began with.
   std::string source;  ///< For kBegin. Two loads of one source are never unfinished together.
   LoadScope scope;     ///< For kBegin.
   /// For kClear: the batch is refused unless the load has committed exactly this many batches.
-  /// For kTurn: the same, unless the turn has been taken exactly this many times.
   std::optional<std::uint64_t> batches;
   bool of_any_publisher = false;  ///< For kClear: the load need not be the batch's publisher's.
-  std::uint8_t turn = 0;          ///< For kTurn.
+  Turns turns;  ///< For kTurn and kHold: the batch is refused unless they have these counts.
   /// For kBegin: its first and last keys, whole. They stay with the server that checks the rights.
   std::vector<std::string> ends;
 
@@ -37,10 +41,14 @@ struct LoadStep {
 using SeriesId = std::uint64_t;
 inline constexpr SeriesId kNoSeries = 0;
 
-/// Asks that keys be given to a series. Only those that are listed in the batch's version are.
+/// Asks that keys be given to a series. Only those that are listed after the batch's commands are.
 struct KeyClaim {
   SeriesId series = kNoSeries;
   std::vector<std::string> keys;
+  std::optional<SeriesId> from;  ///< It passes over keys that are not in this series, which may be none.
+  /// It names no keys, and the batch acts for the series: that gets the keys which the batch lists, and a
+  /// delete passes over a key that is not in it.
+  bool is_for_batch = false;
 
   bool operator==(const KeyClaim&) const = default;
 };

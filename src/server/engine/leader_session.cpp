@@ -70,8 +70,7 @@ void LeaderSession::begin(const failover::Append& order, std::span<const peers::
   const sequencer::FeedClock::Review& timing = draft.timing = clock_.review(
       clocks_in_touch(heartbeats, now), state_machine.controls().clocks, state_machine.time_floor(), now);
   refusing_ = timing.doubt.empty() ? order.refusal : timing.doubt;
-  sequencer::Admission admission{
-      .closed = refusing_, .loads = state_machine.loads().unfinished, .turns = state_machine.loads().turns};
+  sequencer::Admission admission{.closed = refusing_, .loads = state_machine.loads()};
   const sequencer::DeliveryWatermark watermark = node_.monitor.view().watermark;
   // Giving reports up is no sign that the feed is on air.
   uplink::Transmitter::Room air =

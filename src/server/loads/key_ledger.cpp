@@ -64,7 +64,8 @@ void KeyLedger::start() {
 
 void KeyLedger::apply(const LedgerChange& change) {
   start();
-  for (const std::uint64_t hash : change.key_hashes) assign(hash, change.series);
+  for (const std::uint64_t hash : change.key_hashes)
+    change.series == kNoSeries ? forget(hash) : assign(hash, change.series);
 }
 
 void KeyLedger::assign(std::uint64_t hash, SeriesId series) {
@@ -111,6 +112,9 @@ void write_claims(Writer& out, const std::vector<KeyClaim>& claims) {
     out.varint(claim.series);
     out.varint(claim.keys.size());
     for (const std::string& key : claim.keys) out.text(key);
+    out.varint(claim.is_for_batch ? 1 : 0);
+    out.varint(claim.from ? 1 : 0);
+    if (claim.from) out.varint(*claim.from);
   }
 }
 
@@ -119,6 +123,8 @@ std::vector<KeyClaim> read_claims(Reader& in) {
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
     KeyClaim& claim = claims.emplace_back(KeyClaim{in.varint()});
     for (auto keys = in.bounded(in.remaining()); keys > 0; --keys) claim.keys.emplace_back(in.text());
+    claim.is_for_batch = in.bounded(1) == 1;
+    if (in.bounded(1) == 1) claim.from = in.varint();
   }
   return claims;
 }

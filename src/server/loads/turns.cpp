@@ -2,7 +2,7 @@
 
 namespace kestrel::loads {
 
-std::uint64_t times_taken(const Turns& turns, std::uint8_t turn) {
+std::uint64_t count_of(const Turns& turns, std::uint8_t turn) {
   const auto found = turns.find(turn);
   return found == turns.end() ? 0 : found->second;
 }
@@ -10,10 +10,10 @@ std::uint64_t times_taken(const Turns& turns, std::uint8_t turn) {
 Turns turns_taken(const Turns& turns, const Batch& batch) {
   Turns taken;
   for (const LoadStep& step : batch.load_steps) {
-    if (step.kind != LoadStep::Kind::kTurn) continue;
-    const std::uint64_t times = times_taken(turns, step.turn);
-    if (step.batches != times) throw InputError("another load has changed the feed since this one looked");
-    taken[step.turn] = times + 1;
+    for (const auto& [turn, count] : step.turns) {
+      if (count != count_of(turns, turn)) throw InputError(std::string(kTurnTaken));
+      taken[turn] = count_after(count, step.kind == LoadStep::Kind::kHold);
+    }
   }
   return taken;
 }

@@ -6,6 +6,7 @@
 
 #include "base/record/commit.h"
 #include "base/record/text.h"
+#include "server/loads/turns.h"
 
 namespace kestrel::loads {
 namespace {
@@ -110,20 +111,20 @@ void write_load_steps(Writer& out, const std::vector<LoadStep>& steps) {
     out.varint(step.of_any_publisher ? 1 : 0);
     out.varint(step.batches ? 1 : 0);
     if (step.batches) out.varint(*step.batches);
-    if (step.kind == Kind::kTurn) out.fixed(step.turn);
+    write_turns(out, step.turns);
   }
 }
 
 std::vector<LoadStep> read_load_steps(Reader& in) {
   std::vector<LoadStep> steps;
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
-    LoadStep step{.kind = static_cast<Kind>(in.bounded(static_cast<std::uint64_t>(Kind::kTurn))),
+    LoadStep step{.kind = static_cast<Kind>(in.bounded(static_cast<std::uint64_t>(Kind::kHold))),
                   .load = std::string(in.text()),
                   .source = std::string(in.text()),
                   .scope = LoadScope::read(in),
                   .of_any_publisher = in.bounded(1) == 1};
     if (in.bounded(1) == 1) step.batches = in.varint();
-    if (step.kind == Kind::kTurn) step.turn = in.fixed<std::uint8_t>();
+    step.turns = read_turns(in);
     steps.push_back(std::move(step));
   }
   return steps;

@@ -33,7 +33,22 @@ LoadScope parse_scope(const Schema& schema, Words words) {
   return {words[0], words[1], fields};
 }
 
+/// The words are pairs of a turn and its count.
+Turns parse_turns(Words words) {
+  if (words.size() % 2 != 0) refuse_arity("kestrel.load");
+  Turns turns;
+  for (; !words.empty(); words = words.subspan(2)) {
+    const std::uint64_t turn = parse_count(words[0], "the turn");
+    if (turn > UINT8_MAX) throw InputError(fmt::format("the turns are 0 to {}", UINT8_MAX));
+    if (!turns.emplace(turn, parse_count(words[1], "the count")).second)
+      throw InputError(fmt::format("turn {} is named twice", turn));
+  }
+  return turns;
+}
+
 LoadStep parse_step(const Schema& schema, Words words) {
+  if (is_named(words[1], "turn")) return {.kind = Kind::kTurn, .turns = parse_turns(words.subspan(2))};
+  if (is_named(words[1], "hold")) return {.kind = Kind::kHold, .turns = parse_turns(words.subspan(2))};
   LoadStep step{.load = checked_name(words[2], "name")};
   if (is_named(words[1], "begin")) {
     expect_words(words, 6, 6 + kMaxFields);
@@ -47,16 +62,10 @@ LoadStep parse_step(const Schema& schema, Words words) {
     expect_words(words, 3, 4);
     step.kind = Kind::kClear;
     if (words.size() == 4) step.batches = parse_count(words[3], "the count of batches");
-  } else if (is_named(words[1], "turn")) {
-    expect_words(words, 4, 4);
-    const std::uint64_t turn = parse_count(words[2], "the turn");
-    if (turn > UINT8_MAX) throw InputError(fmt::format("the turns are 0 to {}", UINT8_MAX));
-    step = {.kind = Kind::kTurn,
-            .batches = parse_count(words[3], "the count"),
-            .turn = static_cast<std::uint8_t>(turn)};
   } else {
     throw InputError(
-        fmt::format("unknown subcommand {}: use BEGIN, PART, END, CLEAR, TURN or OWN", in_quotes(words[1])));
+        fmt::format("unknown subcommand {}: use BEGIN, PART, END, CLEAR, TURN, HOLD, OWN, MOVE or FOR",
+                    in_quotes(words[1])));
   }
   return step;
 }
@@ -75,19 +84,29 @@ void confine(KeyClaim& claim, const PublisherAccount& account) {
   const WriteScope own{.key_prefixes = account.key_prefixes};
   std::erase_if(claim.keys,
                 [&](const std::string& key) { return !account.fields.empty() || !own.has_key(key); });
+  claim.is_for_batch = claim.is_for_batch && account.fields.empty();
 }
 
 KeyClaim parse_claim(Words words) {
   KeyClaim claim{parse_count(words[2], "the series")};
   if (claim.series == kNoSeries) throw InputError("the series must be 1 or more");
-  std::ranges::for_each(words.subspan(3), check_key);
-  claim.keys.assign(words.begin() + 3, words.end());
+  claim.is_for_batch = is_named(words[1], "for");
+  if (claim.is_for_batch) expect_words(words, 3, 3);
+  if (is_named(words[1], "move")) {
+    expect_words(words, 4, SIZE_MAX);
+    claim.from = parse_count(words[3], "the series");
+  }
+  const Words keys = words.subspan(claim.from ? 4 : 3);
+  std::ranges::for_each(keys, check_key);
+  claim.keys.assign(keys.begin(), keys.end());
   return claim;
 }
 
 void check_size(const Batch& batch) {
   if (batch.load_steps.size() + batch.claims.size() > kMaxLoadCommands)
     throw InputError(fmt::format("a batch may have at most {} KESTREL.LOAD commands", kMaxLoadCommands));
+  if (std::ranges::count_if(batch.claims, &KeyClaim::is_for_batch) > 1)
+    throw InputError("a batch has at most one KESTREL.LOAD FOR");
   std::size_t keys = 0;
   for (const KeyClaim& claim : batch.claims) keys += claim.keys.size();
   if (keys > kMaxLedgerKeys)
@@ -135,7 +154,7 @@ std::string list_turns(const loads::LoadState& state) {
   RespWriter out(text);
   out.array(UINT8_MAX + 1);
   for (unsigned turn = 0; turn <= UINT8_MAX; ++turn)
-    out.bulk(std::to_string(loads::times_taken(state.turns, static_cast<std::uint8_t>(turn))));
+    out.bulk(std::to_string(loads::count_of(state.turns, static_cast<std::uint8_t>(turn))));
   return text;
 }
 
@@ -151,14 +170,16 @@ std::string ledger_piece(const loads::KeyLedger& ledger, std::size_t piece) {
 }  // namespace
 
 void add_load_command(Work& work, Words words, const PublisherAccount& account) {
-  if (is_named(words[1], "own")) {
+  if (is_named(words[1], "own") || is_named(words[1], "move") || is_named(words[1], "for")) {
     KeyClaim& claim = work.batch.claims.emplace_back(parse_claim(words));
     confine(claim, account);
     work.bytes += sizeof claim;
     for (const std::string& key : claim.keys) work.bytes += sizeof(std::string) + key.size();
   } else {
-    confine(work.batch.load_steps.emplace_back(parse_step(*work.schema, words)), *work.schema, account);
-    work.bytes += sizeof(LoadStep) + 2 * (kMaxLoadNameBytes + kMaxKeyBytes);
+    constexpr std::size_t kBytesForATurn = 48;
+    LoadStep& step = work.batch.load_steps.emplace_back(parse_step(*work.schema, words));
+    confine(step, *work.schema, account);
+    work.bytes += sizeof step + 2 * (kMaxLoadNameBytes + kMaxKeyBytes) + step.turns.size() * kBytesForATurn;
   }
   check_size(work.batch);
 }

@@ -1,7 +1,6 @@
 #include "server/sequencer/proposal.h"
 
 #include <algorithm>
-#include <unordered_set>
 
 #include "base/record/assert.h"
 #include "format/report_codec/section_codec.h"
@@ -13,24 +12,6 @@ using Status = resp::Receipt::Status;
 
 std::size_t reads_in(const Batch& batch) {
   return std::ranges::count(batch.commands, Command::Kind::kRead, &Command::kind);
-}
-
-/// The ledger takes only keys that the store has or the version lists, and forgets those that the version
-/// delists, so it cannot outgrow the store.
-std::vector<LedgerChange> granted(const std::vector<KeyClaim>& claims, const store::Store& store,
-                                  const Changes& changes) {
-  if (claims.empty()) return {};
-  std::unordered_set<std::string_view> listed;
-  for (const record::Listing& listing : changes.listings)
-    listed.insert(std::get<std::string>(listing.row[kKeyField]));
-  std::vector<LedgerChange> grants;
-  for (const KeyClaim& claim : claims) {
-    LedgerChange& grant = grants.emplace_back(LedgerChange{claim.series});
-    for (const std::string& key : claim.keys) {
-      if (listed.contains(key) || store.find(key)) grant.key_hashes.push_back(loads::key_hash(key));
-    }
-  }
-  return grants;
 }
 
 bool follows(std::uint64_t sequence, std::optional<std::uint64_t> last, bool follows_zero) {
@@ -91,6 +72,7 @@ void ProposalBuilder::decide(const Submission& submission, std::vector<CommandRe
   if (std::optional<resp::Receipt> answer = key ? out_of_turn(*key, *submission.batch) : std::nullopt) {
     decision.receipt = std::move(*answer);
   } else {
+    if (planned != nullptr) ledger_.take(*submission.batch, *planned);
     decision.receipt = planned != nullptr ? acknowledge(std::move(*planned)) : plan(*submission.batch);
     if (key && decision.receipt.status == Status::kAcknowledged) {
       sequenced_[key->series][key->sequence] = decisions_.size();
@@ -142,12 +124,13 @@ resp::Receipt ProposalBuilder::plan(const Batch& batch) {
 std::vector<CommandResult> ProposalBuilder::take(const Batch& batch) {
   std::optional<loads::UnfinishedLoads> after;
   if (!batch.load_steps.empty()) after = loads::after_batch(unfinished_, batch);
-  const loads::Turns taken = loads::turns_taken(turns_, batch);
-  std::vector<CommandResult> results = planner_.add(batch);
+  const Turns taken = loads::turns_taken(turns_, batch);
+  const std::optional<Batch> narrowed = ledger_.without_foreign_deletes(batch);
+  std::vector<CommandResult> results = planner_.add(narrowed ? *narrowed : batch);
   loads::update(turns_, taken);
   loads::update(load_changes_.turns, taken);
   if (after) load_changes_.unfinished = unfinished_ = std::move(*after);
-  std::ranges::copy(batch.claims, std::back_inserter(claims_));
+  ledger_.take(batch, results);
   return results;
 }
 
@@ -155,25 +138,25 @@ resp::Receipt ProposalBuilder::acknowledge(std::vector<CommandResult> results) {
   return {.status = Status::kAcknowledged, .position = position_++, .results = std::move(results)};
 }
 
-Bytes ProposalBuilder::adopt(const store::Plan& plan) {
-  load_changes_.ledger = granted(claims_, store_, plan.changes);
+Bytes ProposalBuilder::coded(const store::Plan& plan) const {
   return report_codec::encode_report(store_.schema(), plan.changes, plan.previous, for_each_);
 }
 
 Bytes ProposalBuilder::coded_changes(std::size_t largest_report, bool alone) {
   try {
     const store::Plan planned = planner_.plan(largest_report);
-    Bytes changes = adopt(planned);
+    Bytes changes = coded(planned);
     // Records that move are among the removals.
     if (changes.size() <= largest_report || planned.changes.removals.empty()) return changes;
   } catch (const store::TooMuchEffort&) {
     if (!alone) throw;
   }
   // A batch must not be refused for moves that could wait.
-  return adopt(planner_.plan(0));
+  return coded(planner_.plan(0));
 }
 
 Proposal ProposalBuilder::finish(std::size_t largest_report, bool alone) && {
+  load_changes_.ledger = ledger_.changes();
   return {.changes = coded_changes(largest_report, alone),
           .decisions = std::move(decisions_),
           .loads = std::move(load_changes_)};

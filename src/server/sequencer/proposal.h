@@ -4,6 +4,7 @@
 #include <map>
 
 #include "server/sequencer/admission_queue.h"
+#include "server/sequencer/ledger_draft.h"
 #include "server/sequencer/repeats.h"
 #include "server/store/planner.h"
 
@@ -27,19 +28,21 @@ struct Proposal {
   [[nodiscard]] std::vector<Outcome> outcomes_at(Version version) &&;
 };
 
-/// The store and the table must outlive it, and not change meanwhile. Any call may throw TooMuchEffort.
+/// The store, the table and the loads must outlive it, and not change meanwhile. Any call may throw
+/// TooMuchEffort.
 class ProposalBuilder {
  public:
   static constexpr std::size_t kMostReadsInBatch = 10'000;
 
-  ProposalBuilder(const store::Store& store, const RetryTable& retries, loads::UnfinishedLoads unfinished,
-                  loads::Turns turns, const ForEach& for_each, std::size_t most_effort)
+  ProposalBuilder(const store::Store& store, const RetryTable& retries, const loads::LoadState& loads,
+                  const ForEach& for_each, std::size_t most_effort)
       : store_(store),
         retries_(retries),
         for_each_(for_each),
         planner_(store, for_each, most_effort),
-        unfinished_(std::move(unfinished)),
-        turns_(std::move(turns)) {}
+        unfinished_(loads.unfinished),
+        turns_(loads.turns),
+        ledger_(store, loads.ledger) {}
 
   /// Decides the first of `batches`, and as many after it as can be planned together. Returns how many.
   std::size_t add(std::span<const Waiting> batches);
@@ -61,8 +64,7 @@ class ProposalBuilder {
   resp::Receipt plan(const Batch& batch);
   /// Throws InputError, and then the batch has no effect.
   std::vector<CommandResult> take(const Batch& batch);
-  /// Grants the claims that hold under this plan, and codes it.
-  [[nodiscard]] Bytes adopt(const store::Plan& plan);
+  [[nodiscard]] Bytes coded(const store::Plan& plan) const;
   [[nodiscard]] Bytes coded_changes(std::size_t largest_report, bool alone);
   resp::Receipt acknowledge(std::vector<CommandResult> results);
 
@@ -71,9 +73,9 @@ class ProposalBuilder {
   ForEach for_each_;
   store::Planner planner_;
   loads::UnfinishedLoads unfinished_;  ///< After the batches so far.
-  loads::Turns turns_;                 ///< The same.
+  Turns turns_;                        ///< The same.
+  LedgerDraft ledger_;
   loads::LoadChanges load_changes_;
-  std::vector<KeyClaim> claims_;
   std::vector<Decision> decisions_;
   std::map<std::string, std::map<std::uint64_t, std::size_t>> sequenced_;  ///< Places in `decisions_`.
   std::uint32_t position_ = 0;

@@ -110,7 +110,7 @@ Proposal Sequencer::fit(std::vector<Waiting> batches, const store::Store& store,
 Sequencer::Trial Sequencer::try_out(const std::vector<Waiting>& batches, const store::Store& store,
                                     const RetryTable& retries, const Admission& admission) {
   const bool alone = batches.size() == 1 && !admission.hurried;
-  ProposalBuilder builder(store, retries, admission.loads, admission.turns, for_each_,
+  ProposalBuilder builder(store, retries, admission.loads, for_each_,
                           alone ? kMostEffortInBatch : kMostEffortInVersion);
   for (std::span<const Waiting> rest = batches; !rest.empty() && builder.bytes_read() <= kMostBytesRead;)
     rest = rest.subspan(builder.add(rest));

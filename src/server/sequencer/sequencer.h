@@ -10,8 +10,7 @@ struct Admission {
   std::size_t room = 0;                ///< The most bytes of changes that the next version may have.
   std::size_t largest = 0;             ///< The most that any version may have.
   std::string closed;                  ///< If not empty, why nothing may be committed for now.
-  loads::UnfinishedLoads loads;        ///< A batch of a load must agree with these.
-  loads::Turns turns;                  ///< And with these.
+  loads::LoadState loads;              ///< The committed one, against which a batch of a load is judged.
   std::size_t most_logged = SIZE_MAX;  ///< The most bytes of changes and reads that the log commits in time.
   bool hurried = false;  ///< No entry is written meanwhile, so there is no time for a batch of great effort.
   PublisherRoster publishers;  ///< As the next version leaves them.

@@ -80,7 +80,7 @@ std::size_t weight_of(const Batch& batch) {
       weight += kBytesForEachPart + (text == nullptr ? 0 : text->size());
     }
   }
-  weight += batch.load_steps.size() * sizeof(LoadStep);
+  for (const LoadStep& step : batch.load_steps) weight += sizeof step + kBytesForEachPart * step.turns.size();
   for (const KeyClaim& claim : batch.claims) {
     weight += sizeof claim.series;
     for (const std::string& key : claim.keys) weight += sizeof(std::uint64_t) + key.size();

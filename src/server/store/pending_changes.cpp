@@ -8,13 +8,17 @@
 namespace kestrel::store {
 
 CommandResult PendingChanges::run(const Schema& schema, const Command& command, Effort& effort) {
+  const auto result_of = [this, was_listed = listed_](std::uint32_t count) {
+    return CommandResult{.count = count,
+                         .listed = listed_ == was_listed ? std::nullopt : std::optional(listed_)};
+  };
   switch (command.kind) {
     case Command::Kind::kSet:
-      return {set(schema, command, effort)};
+      return result_of(set(schema, command, effort));
     case Command::Kind::kClear:
-      return {clear(schema, command, effort)};
+      return result_of(clear(schema, command, effort));
     case Command::Kind::kDelete:
-      return {delist(effort)};
+      return result_of(delist(effort));
     case Command::Kind::kRead:
       break;
   }

@@ -19,13 +19,18 @@ std::string BatchNumbers::next_batch(std::string_view commands) {
   return request;
 }
 
+void BatchNumbers::commit(FeedLink& link, std::string_view command) {
+  link.send(next_batch(command), [](ReplyReader& replies) { read_batch_replies(replies, 1); });
+}
+
 void BatchNumbers::spend_next(FeedLink& link) {
   link.send(next_batch(""), [](ReplyReader& replies) { read_batch_replies(replies, 0); });
 }
 
-void read_batch_replies(ReplyReader& replies, std::size_t commands) {
+Reply read_batch_replies(ReplyReader& replies, std::size_t commands) {
   constexpr std::size_t kFramingCommands = 3;
-  for (std::size_t left = commands + kFramingCommands; left > 0; --left) replies.next();
+  for (std::size_t left = commands + kFramingCommands; left > 1; --left) replies.next();
+  return replies.next();
 }
 
 }  // namespace kestrel::loader

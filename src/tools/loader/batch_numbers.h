@@ -14,6 +14,8 @@ class BatchNumbers {
  public:
   /// Wraps spelled commands as the next batch.
   std::string next_batch(std::string_view commands);
+  /// Commits one spelled command as the next batch.
+  void commit(FeedLink& link, std::string_view command);
   /// Commits an empty batch under the next number, unless another try with that number has committed. A
   /// server that was left without an answer may still hold such a try, and can then no longer commit it.
   void spend_next(FeedLink& link);
@@ -23,7 +25,7 @@ class BatchNumbers {
   std::uint64_t sequence_ = 0;
 };
 
-/// Reads all the replies to a batch of that many commands.
-void read_batch_replies(ReplyReader& replies, std::size_t commands);
+/// Reads all the replies to a batch of that many commands, and gives the last, which is EXEC's.
+Reply read_batch_replies(ReplyReader& replies, std::size_t commands);
 
 }  // namespace kestrel::loader

@@ -5,10 +5,8 @@
 
 #include "base/os/clock.h"
 #include "base/record/batch.h"
-#include "server/resp/load_commands.h"
 #include "server/resp/resp_limits.h"
 #include "server/resp/resp_writer.h"
-#include "tools/loader/feed_ledger.h"
 
 namespace kestrel::loader {
 namespace {
@@ -28,6 +26,7 @@ class BatchMaker {
 
   struct Made {
     std::string request;
+    std::size_t start = 0;
     std::size_t records = 0;
     std::size_t commands = 0;
     double air_bytes = 0;
@@ -36,30 +35,33 @@ class BatchMaker {
   [[nodiscard]] bool done() const { return next_ == shipment_.differences.size(); }
 
   Made make(double air_bytes, std::size_t request_bytes) {
-    Made batch;
+    Made batch{.start = next_};
     std::string commands;
     const bool first = next_ == 0;
     for (; !done() && batch.air_bytes <= air_bytes && commands.size() < request_bytes; ++batch.records)
       batch.air_bytes += append_command(next_++, commands);
     std::vector<std::string> marks = shipment_.marks.commands(first, done());
-    std::ranges::move(claims_of(shipment_.series, new_keys_among(next_ - batch.records, next_)),
-                      std::back_inserter(marks));
+    marks.push_back(turns_.take(!done()));
+    if (shipment_.series != kNoSeries)
+      marks.push_back(request_of({"KESTREL.LOAD", "FOR", std::to_string(shipment_.series)}));
     for (const std::string& mark : marks) commands += mark;
     batch.commands = batch.records + marks.size();
     batch.request = numbers_.next_batch(commands);
     return batch;
   }
 
- private:
-  [[nodiscard]] std::vector<std::string_view> new_keys_among(std::size_t begin, std::size_t end) const {
-    const std::vector<RecordToWrite>& writes = shipment_.differences.writes;
-    std::vector<std::string_view> keys;
-    for (std::size_t at = begin; at < std::min(end, writes.size()) && shipment_.series != kNoSeries; ++at) {
-      if (writes[at].is_new) keys.push_back(shipment_.file.records.key(writes[at].index));
+  void read_replies(ReplyReader& replies, const Made& batch) const {
+    const Reply results = read_batch_replies(replies, batch.commands);
+    const Differences& differences = shipment_.differences;
+    for (std::size_t at = std::max(batch.start, differences.writes.size()); at < batch.start + batch.records;
+         ++at) {
+      // The first result is KESTREL.BATCH's.
+      if (results.is_array() && results[1 + at - batch.start].is_zero())
+        shipment_.on_kept(differences.deletes[at - differences.writes.size()]);
     }
-    return keys;
   }
 
+ private:
   std::uint32_t append_command(std::size_t number, std::string& request) const {
     const Differences& differences = shipment_.differences;
     if (number >= differences.writes.size()) {
@@ -85,6 +87,7 @@ class BatchMaker {
   }
 
   const Shipment& shipment_;
+  LoadTurns turns_ = shipment_.turns;
   BatchNumbers numbers_ = shipment_.numbers;
   std::size_t next_ = 0;
 };
@@ -92,10 +95,8 @@ class BatchMaker {
 /// Spares the servers a batch that they would certainly refuse. Only they know what it takes on air.
 bool may_fit_a_batch(const Shipment& shipment) {
   const std::size_t values = shipment.differences.writes.size() * shipment.file.fields.size();
-  const auto listed = std::ranges::count_if(shipment.differences.writes, &RecordToWrite::is_new);
-  return std::cmp_less_equal(listed, resp::kMaxLedgerKeys) &&
-         shipment.differences.size() * sizeof(Command) + values * sizeof(std::pair<FieldIndex, Value>) <=
-             resp::kMaxTransactionBytes;
+  return shipment.differences.size() * sizeof(Command) + values * sizeof(std::pair<FieldIndex, Value>) <=
+         resp::kMaxTransactionBytes;
 }
 
 }  // namespace
@@ -115,7 +116,7 @@ bool send_at_once(FeedLink& link, const Shipment& shipment) {
   bool given_up = false;
   const auto read = [&](ReplyReader& replies) {
     try {
-      read_batch_replies(replies, batch.commands);
+      maker.read_replies(replies, batch);
     } catch (const TemporaryError& error) {
       given_up = batch.records > 1 && ++tries == kMostTriesAtOnce;
       if (!given_up) throw;
@@ -149,7 +150,7 @@ void send_in_parts(FeedLink& link, const Shipment& shipment, double air_bytes_pe
     return std::move(batch.request);
   };
   const auto read = [&](ReplyReader& replies) {
-    read_batch_replies(replies, unanswered.front().commands);
+    maker.read_replies(replies, unanswered.front());
     acknowledged += unanswered.front().records;
     unanswered.pop_front();
     on_progress(acknowledged);
@@ -157,7 +158,8 @@ void send_in_parts(FeedLink& link, const Shipment& shipment, double air_bytes_pe
   try {
     link.run({kBatchesInFlight, next, read});
   } catch (const Refusal&) {
-    // The later batches need no withdrawing, since they are parts of a load that never began.
+    // The later batches need no withdrawing, since they follow a hole or are parts of a load that never
+    // began.
     if (acknowledged == 0) shipment.numbers.spend_next(link);
     throw;
   }

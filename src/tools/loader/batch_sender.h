@@ -3,6 +3,7 @@
 
 #include "tools/loader/batch_numbers.h"
 #include "tools/loader/load_marks.h"
+#include "tools/loader/load_turns.h"
 
 namespace kestrel::loader {
 
@@ -12,8 +13,10 @@ struct Shipment {
   const importer::ImportedFile& file;
   const Differences& differences;
   const LoadMarks& marks;
+  const LoadTurns& turns;
   BatchNumbers& numbers;  ///< It moves on only past a batch that is withdrawn.
-  SeriesId series;        ///< It gets each new key, in the batch that lists the key.
+  SeriesId series;        ///< It gets each key that a batch lists, and only its keys are deleted.
+  std::function<void(std::string_view key)> on_kept;  ///< For a delete that the servers passed over.
 };
 
 /// Returns false if the feed cannot take it all in one batch. No try of that batch can commit afterwards.

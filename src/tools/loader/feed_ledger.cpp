@@ -1,6 +1,10 @@
 #include "tools/loader/feed_ledger.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <array>
+#include <deque>
 
 #include "server/resp/load_commands.h"
 #include "tools/loader/batch_numbers.h"
@@ -12,33 +16,7 @@ namespace {
 constexpr std::size_t kKeysInBatch = 2048;
 static_assert(kKeysInBatch <= resp::kMaxLedgerKeys);
 
-/// Takes as many keys as one command should have.
-std::string take_claim(SeriesId series, std::span<const std::string_view>& keys) {
-  const std::string series_text = std::to_string(series);
-  std::vector<std::string_view> words{"KESTREL.LOAD", "OWN", series_text};
-  const std::span some = keys.first(std::min(keys.size(), kKeysInBatch));
-  keys = keys.subspan(some.size());
-  words.insert(words.end(), some.begin(), some.end());
-  return request_of(words);
-}
-
-void send_keys(FeedLink& link, SeriesId series, std::span<const std::string_view> keys) {
-  BatchNumbers numbers;
-  bool first = true;
-  const auto next = [&]() -> std::optional<std::string> {
-    if (!std::exchange(first, false) && keys.empty()) return std::nullopt;
-    return numbers.next_batch(take_claim(series, keys));
-  };
-  link.run({kBatchesInFlight, next, [](ReplyReader& replies) { read_batch_replies(replies, 1); }});
-}
-
 }  // namespace
-
-std::vector<std::string> claims_of(SeriesId series, std::span<const std::string_view> keys) {
-  std::vector<std::string> commands;
-  while (!keys.empty()) commands.push_back(take_claim(series, keys));
-  return commands;
-}
 
 FeedLedger::FeedLedger(FeedLink& link, bool dry_run) : link_(link), dry_run_(dry_run) {
   for (std::size_t piece = 0; piece < loads::KeyLedger::kPieces; ++piece) {
@@ -53,16 +31,45 @@ FeedLedger::FeedLedger(FeedLink& link, bool dry_run) : link_(link), dry_run_(dry
 SeriesId FeedLedger::series_of(std::string_view key) const { return copy_.series_of(loads::key_hash(key)); }
 
 void FeedLedger::start() {
-  if (!started()) commit(kNoSeries + 1, {});
+  if (!started() && !dry_run_) BatchNumbers().commit(link_, request_of({"KESTREL.LOAD", "OWN", "1"}));
+  copy_.start();
+}
+
+std::vector<std::string> FeedLedger::take_moves(SeriesId series,
+                                                std::span<const std::string_view>& keys) const {
+  std::map<SeriesId, std::vector<std::string_view>> by_series;
+  for (std::size_t taken = 0;
+       !keys.empty() && taken < kKeysInBatch && by_series.size() < resp::kMaxLoadCommands; ++taken) {
+    by_series[series_of(keys.front())].push_back(keys.front());
+    keys = keys.subspan(1);
+  }
+  std::vector<std::string> commands;
+  for (auto& [from, words] : by_series) {
+    const std::array<std::string, 4> start{"KESTREL.LOAD", "MOVE", std::to_string(series),
+                                           std::to_string(from)};
+    words.insert(words.begin(), start.begin(), start.end());
+    commands.push_back(request_of(words));
+  }
+  return commands;
 }
 
 void FeedLedger::enter(SeriesId series, std::vector<std::string_view> keys) {
   std::erase_if(keys, [&](std::string_view key) { return series_of(key) == series; });
-  if (!keys.empty()) commit(series, keys);
-}
-
-void FeedLedger::commit(SeriesId series, std::span<const std::string_view> keys) {
-  if (!dry_run_) send_keys(link_, series, keys);
+  if (keys.empty()) return;
+  BatchNumbers numbers;
+  std::span<const std::string_view> unsent = keys;
+  std::deque<std::size_t> unanswered;
+  const auto next = [&]() -> std::optional<std::string> {
+    if (unsent.empty()) return std::nullopt;
+    const std::vector<std::string> commands = take_moves(series, unsent);
+    unanswered.push_back(commands.size());
+    return numbers.next_batch(fmt::to_string(fmt::join(commands, "")));
+  };
+  const auto read = [&](ReplyReader& replies) {
+    read_batch_replies(replies, unanswered.front());
+    unanswered.pop_front();
+  };
+  if (!dry_run_) link_.run({kBatchesInFlight, next, read});
   LedgerChange change{series};
   std::ranges::transform(keys, std::back_inserter(change.key_hashes), loads::key_hash);
   copy_.apply(change);

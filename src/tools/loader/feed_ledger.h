@@ -8,9 +8,6 @@
 
 namespace kestrel::loader {
 
-/// The spelled commands that give these keys to a series.
-std::vector<std::string> claims_of(SeriesId series, std::span<const std::string_view> keys);
-
 /// A series is the successive files of one source.
 class FeedLedger {
  public:
@@ -23,11 +20,13 @@ class FeedLedger {
 
   /// From now on the feed has a ledger, even if it has no key.
   void start();
-  /// Commits listed keys to the series, if they are not in it yet.
+  /// Commits listed keys to the series, in their order. The servers pass over a key that has meanwhile left
+  /// the series which it has in this copy.
   void enter(SeriesId series, std::vector<std::string_view> keys);
 
  private:
-  void commit(SeriesId series, std::span<const std::string_view> keys);
+  /// Takes as many keys as one batch should have, and gives its commands.
+  std::vector<std::string> take_moves(SeriesId series, std::span<const std::string_view>& keys) const;
 
   FeedLink& link_;
   bool dry_run_;

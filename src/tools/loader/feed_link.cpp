@@ -12,8 +12,6 @@
 namespace kestrel::loader {
 namespace {
 
-/// Short, to leave a paused server soon. Leaving a slow one costs only a repeat.
-constexpr Duration kReplyTimeout = std::chrono::seconds(5);
 constexpr Duration kShortestPause = std::chrono::milliseconds(50);
 constexpr Duration kLongestPause = std::chrono::seconds(1);
 

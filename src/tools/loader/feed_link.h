@@ -8,6 +8,9 @@
 
 namespace kestrel::loader {
 
+/// Short, to leave a paused server soon. Leaving a slow one costs only a repeat.
+inline constexpr Duration kReplyTimeout = std::chrono::seconds(5);
+
 struct FeedAccess {
   std::vector<config::HostPort> servers;
   std::filesystem::path authority;  ///< Empty for plain TCP, which is allowed only on loopback.

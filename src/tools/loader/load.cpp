@@ -36,17 +36,18 @@ double air_bytes_per_second(FeedLink& link) {
   return static_cast<double>(resp::parse_count(rest.substr(0, rest.find('\r')), "the air's rate")) / 8;
 }
 
+void add_key(LoadSummary::Keys& keys, std::string_view key) {
+  if (++keys.count <= kKeysShown) keys.first.emplace_back(key);
+}
+
 LoadSummary summarize(const Differences& differences, const importer::RecordSet& records, double pace) {
-  const auto add = [](LoadSummary::Keys& keys, std::string_view key) {
-    if (++keys.count <= kKeysShown) keys.first.emplace_back(key);
-  };
   LoadSummary summary{.unchanged = records.size() - differences.writes.size(),
                       .air_time = from_seconds(static_cast<double>(air_bytes_of(differences)) / pace)};
   for (const RecordToWrite& write : differences.writes) {
-    add(write.is_new ? summary.listed : summary.changed, records.key(write.index));
+    add_key(write.is_new ? summary.listed : summary.changed, records.key(write.index));
   }
-  for (const std::string& key : differences.deletes) add(summary.deleted, key);
-  for (const std::string& key : differences.kept) add(summary.kept, key);
+  for (const std::string& key : differences.deletes) add_key(summary.deleted, key);
+  for (const std::string& key : differences.kept) add_key(summary.kept, key);
   return summary;
 }
 
@@ -100,9 +101,10 @@ class Attempt {
       keys_.push_back(file.records.key(index));
   }
 
-  /// `others` must have been listed before this, so that no batch of theirs slips in after the
-  /// comparison.
-  void run(const std::filesystem::path& path, const OtherLoads& others) {
+  /// The turns must have been awaited and `unfinished` listed before this, so that no batch of another load
+  /// slips in after the comparison. A `holder` of the turns is let go just before the first batch.
+  void run(const std::filesystem::path& path, const std::vector<ListedLoad>& unfinished,
+           const LoadTurns& turns, std::optional<TurnHolder>& holder) {
     // A feed that is restored from now on forgets this number, and so refuses the next.
     if (!options_.dry_run) numbers_.spend_next(link_);
     compare();
@@ -117,7 +119,13 @@ class Attempt {
     guard_deletes(differences_, plan_.own_keys, options_.max_delete_percent);
     if (options_.dry_run) return;
     enter_keys();
-    send(marks_for(path, others));
+    holder.reset();
+    send(marks_for(path, unfinished), turns);
+    if (kept_.count > 0) {
+      listener_.on_note(fmt::format(
+          "Others deleted {} of the expired keys meanwhile, such as {}. Any that they listed again were kept",
+          kept_.count, in_quotes(kept_.first.front())));
+    }
   }
 
  private:
@@ -152,22 +160,21 @@ class Attempt {
     ledger_->start();
   }
 
-  [[nodiscard]] LoadMarks marks_for(const std::filesystem::path& path, const OtherLoads& others) const {
-    std::vector<ListedLoad> unfinished = others.unfinished;
+  [[nodiscard]] LoadMarks marks_for(const std::filesystem::path& path,
+                                    std::vector<ListedLoad> unfinished) const {
     const std::string as_file = source_of_file(file_);
     const std::string source = options_.replace ? source_of_roll(file_, plan_.reach) : as_file;
     std::erase_if(unfinished,
                   [&](const ListedLoad& load) { return load.source != source && load.source != as_file; });
     LoadMarks marks(path, source, std::move(unfinished));
-    marks.take_turn(as_file, others);
-    // Two rolls with the same columns may be of one series, whatever each has found.
-    if (options_.replace) marks.take_turn(source_of_roll(file_, 0), others);
     marks.cover(schema_, file_, differences_);
     return marks;
   }
 
-  void send(const LoadMarks& marks) {
-    const Shipment shipment{schema_, file_, differences_, marks, numbers_, plan_.series};
+  void send(const LoadMarks& marks, const LoadTurns& turns) {
+    const Shipment shipment{
+        schema_, file_,    differences_, marks,
+        turns,   numbers_, plan_.series, [this](std::string_view key) { add_key(kept_, key); }};
     const bool paced = options_.air_percent &&
                        static_cast<double>(air_bytes_of(differences_)) > pace_ * seconds(kLongestPacedBatch);
     if (!paced && send_at_once(link_, shipment)) return;
@@ -194,6 +201,7 @@ class Attempt {
   std::vector<std::string_view> keys_;
   Differences differences_;
   BatchNumbers numbers_;
+  LoadSummary::Keys kept_;            ///< The deletes that the servers passed over.
   std::optional<FeedLedger> ledger_;  ///< Fetched only if keys may come or go.
   RollPlan plan_;                     ///< Any other load has only a series.
 };
@@ -210,14 +218,26 @@ void load_file(const std::filesystem::path& file, const importer::ImportOptions&
     throw InputError(
         "nothing was changed: --replace would delete the records of the bad rows, so mend them first");
   }
-  for (unsigned comparisons = 1;; ++comparisons) {
-    const OtherLoads others = OtherLoads::ask(link);
+  LoadTurns turns(imported, options.replace);
+  for (unsigned comparisons = 1;;) {
+    if (!options.dry_run)
+      turns.await(link, [&] { listener.on_note("Waiting for another load of the same records"); });
+    std::optional<TurnHolder> holder;
     try {
-      Attempt(link, schema, imported, options, listener).run(file, others);
+      // Small loads that come often could otherwise outdate every comparison of a large one.
+      if (comparisons > 1) holder.emplace(access, turns);
+    } catch (const Refusal& refusal) {
+      if (!is_turn_taken(refusal)) throw;
+      continue;
+    }
+    const std::vector<ListedLoad> unfinished = unfinished_loads(link);
+    try {
+      Attempt(link, schema, imported, options, listener).run(file, unfinished, turns, holder);
       break;
     } catch (const Refusal& refusal) {
       const bool is_forgotten = std::string_view(refusal.what()).find("after a hole") != std::string::npos;
-      if (comparisons == kMostComparisons || (!is_forgotten && OtherLoads::ask(link) == others)) throw;
+      const bool is_outdated = is_forgotten || is_turn_taken(refusal) || unfinished_loads(link) != unfinished;
+      if (comparisons++ == kMostComparisons || !is_outdated) throw;
       listener.on_note(
           "Another load or a restore has changed the feed meanwhile, so the file is compared again");
     }

@@ -45,21 +45,8 @@ std::vector<ListedLoad> unfinished_loads(FeedLink& link) {
   return loads;
 }
 
-OtherLoads OtherLoads::ask(FeedLink& link) {
-  OtherLoads others;
-  // The turns come first, so a load that begins between the two questions is noticed by its turn.
-  link.ask({"KESTREL.LEDGER", "TURNS"}, [&](ReplyReader& replies) {
-    const Reply counts = replies.next();
-    for (std::size_t turn = 0; turn <= UINT8_MAX; ++turn)
-      others.turns.emplace_back(counts[turn].text().value_or(""));
-  });
-  others.unfinished = unfinished_loads(link);
-  return others;
-}
-
 void send_clear(FeedLink& link, std::string_view name) {
-  link.send(BatchNumbers().next_batch(request_of({"KESTREL.LOAD", "CLEAR", name})),
-            [](ReplyReader& replies) { read_batch_replies(replies, 1); });
+  BatchNumbers().commit(link, request_of({"KESTREL.LOAD", "CLEAR", name}));
 }
 
 std::string source_of_file(const importer::ImportedFile& file) {
@@ -77,11 +64,6 @@ std::string source_of_roll(const importer::ImportedFile& file, std::uint64_t rea
 LoadMarks::LoadMarks(const std::filesystem::path& file, std::string source, std::vector<ListedLoad> finishes)
     : name_(name_for(file)), source_(std::move(source)), finishes_(std::move(finishes)) {}
 
-void LoadMarks::take_turn(std::string_view rivals, const OtherLoads& others) {
-  const std::size_t turn = loads::key_hash(rivals) % others.turns.size();
-  turns_[turn] = others.turns[turn];
-}
-
 void LoadMarks::cover(const Schema& schema, const importer::ImportedFile& file,
                       const Differences& differences) {
   std::vector<std::string_view> keys(differences.deletes.begin(), differences.deletes.end());
@@ -97,9 +79,7 @@ void LoadMarks::cover(const Schema& schema, const importer::ImportedFile& file,
 std::vector<std::string> LoadMarks::commands(bool first, bool last) const {
   if (!first) return {request_of({"KESTREL.LOAD", last ? "END" : "PART", name_})};
   std::vector<std::string> commands;
-  commands.reserve(turns_.size() + finishes_.size() + 1);
-  for (const auto& [turn, times] : turns_)
-    commands.push_back(request_of({"KESTREL.LOAD", "TURN", std::to_string(turn), times}));
+  commands.reserve(finishes_.size() + 1);
   for (const ListedLoad& load : finishes_)
     commands.push_back(request_of({"KESTREL.LOAD", "CLEAR", load.name, load.batches}));
   if (last) return commands;

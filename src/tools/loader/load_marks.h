@@ -1,8 +1,6 @@
 // How a load makes itself known to the feed, and recognises the abandoned loads that it finishes.
 #pragma once
 
-#include <map>
-
 #include "base/record/load_step.h"
 #include "tools/loader/differences.h"
 
@@ -15,15 +13,6 @@ struct ListedLoad {
   std::string batches;
 
   bool operator==(const ListedLoad&) const = default;
-};
-
-/// What other loads have done. A load's first batch is refused if the part that concerns it has changed.
-struct OtherLoads {
-  std::vector<std::string> turns;  ///< How often each has been taken.
-  std::vector<ListedLoad> unfinished;
-
-  static OtherLoads ask(FeedLink& link);
-  bool operator==(const OtherLoads&) const = default;
 };
 
 /// Those that this publisher may clear.
@@ -44,8 +33,6 @@ class LoadMarks {
   /// since it was listed.
   LoadMarks(const std::filesystem::path& file, std::string source, std::vector<ListedLoad> finishes);
 
-  /// Its first batch is refused if a load that names the same rivals has begun since `others` were listed.
-  void take_turn(std::string_view rivals, const OtherLoads& others);
   /// Takes the keys and fields that the load may change.
   void cover(const Schema& schema, const importer::ImportedFile& file, const Differences& differences);
   /// A load's only batch needs no mark of its own.
@@ -55,7 +42,6 @@ class LoadMarks {
   std::string name_;
   std::string source_;
   std::vector<ListedLoad> finishes_;
-  std::map<std::size_t, std::string> turns_;
   std::vector<std::string> scope_;  ///< The first key, the last, and any fields.
 };
 

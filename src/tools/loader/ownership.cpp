@@ -82,10 +82,11 @@ std::uint64_t RollScope::hash() const {
 
 bool may_delete_every_key(FeedLink& link) { return has_any_prefix("", ask_rights(link).own); }
 
+std::string_view namespace_of(std::string_view key) { return key.substr(0, key.find_first_of(":|") + 1); }
+
 std::string_view namespace_of(const importer::RecordSet& records) {
   if (records.size() < 2) return {};
-  const std::string_view first = records.key(0);
-  const std::string_view start = first.substr(0, first.find_first_of(":|") + 1);
+  const std::string_view start = namespace_of(records.key(0));
   return records.key(records.size() - 1).starts_with(start) ? start : std::string_view();
 }
 

@@ -42,7 +42,9 @@ enum class Likeness : std::uint8_t {
 std::set<std::string> unlike_records(FeedLink& link, const Schema& schema, const importer::ImportedFile& file,
                                      const std::vector<std::string>& keys, Likeness likeness);
 
-/// What all the keys start with, up to their first colon or bar, such as "EQ:". It may be empty.
+/// The start of a key up to its first colon or bar, such as "EQ:". It may be empty.
+std::string_view namespace_of(std::string_view key);
+/// The one that all the keys have, or else empty.
 std::string_view namespace_of(const importer::RecordSet& records);
 
 }  // namespace kestrel::loader

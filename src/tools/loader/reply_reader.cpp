@@ -26,6 +26,10 @@ void throw_any_error(const redisReply& reply) {
 
 }  // namespace
 
+bool Reply::is_array() const { return reply_->type == REDIS_REPLY_ARRAY; }
+
+bool Reply::is_zero() const { return reply_->type == REDIS_REPLY_INTEGER && reply_->integer == 0; }
+
 std::size_t Reply::size() const {
   if (reply_->type != REDIS_REPLY_ARRAY) throw FormatError("the server's reply is not an array");
   return reply_->elements;

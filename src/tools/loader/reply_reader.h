@@ -24,6 +24,9 @@ class Reply {
  public:
   explicit Reply(std::shared_ptr<const redisReply> reply) : reply_(std::move(reply)) {}
 
+  [[nodiscard]] bool is_array() const;
+  /// It is the integer 0.
+  [[nodiscard]] bool is_zero() const;
   /// Of an array.
   [[nodiscard]] std::size_t size() const;
   [[nodiscard]] Reply operator[](std::size_t index) const;

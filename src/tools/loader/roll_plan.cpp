@@ -47,12 +47,10 @@ class RollPlanner {
     });
     if (!named_) check_deletes_are_alike(earlier);
     // As in a take-over, the deletes come first.
-    const auto renew = [&](std::string_view key) {
-      if (has_older_id(key)) plan_.taken_over.push_back(key);
-    };
-    std::ranges::for_each(differences_.deletes, renew);
+    plan_.taken_over.assign(differences_.deletes.begin(), differences_.deletes.end());
     for (std::size_t index = 0; index < roll_.keys.size(); ++index) {
-      if (!is_new_[index] && scope_.has(roll_.keys[index])) renew(roll_.keys[index]);
+      const std::string_view key = roll_.keys[index];
+      if (!is_new_[index] && scope_.has(key) && has_older_id(key)) plan_.taken_over.push_back(key);
     }
     return earlier;
   }
