@@ -13,6 +13,7 @@
 #include "terminal/valuation/figures.h"
 #include "terminal/valuation/quantity.h"
 #include "terminal/valuation/side.h"
+#include "terminal/valuation/vocabulary.h"
 #include "terminal/valuation/wording.h"
 
 namespace kestrel::holdings_file {
@@ -211,6 +212,7 @@ void find_descriptions(const Header& names, ColumnMap& layout) {
                    "pricecurrency", "listingcurrency", "quotecurrency", "instrumentcurrency"});
   layout.currency = names.first({"currency", "währung", "ccy", "crncy", "curr", "cur", "currencycode",
                                  "currencyprimary", "valuta", "devise", "divisa", "moneda"});
+  layout.rate = names.first({"fxrate", "exchangerate", "fxratetobase", "fx", "wechselkurs", "devisenkurs"});
   layout.multiplier = names.first({"multiplier", "mult", "contractsize", "contractmultiplier"});
   layout.contract = names.all({"expiry", "expirydate", "expiration", "expirationdate", "exp", "maturity",
                                "maturitydate", "strike", "strikeprice", "putcall", "callput", "callorput",
@@ -241,6 +243,14 @@ void find_meanings(const valuation::HoldingsOptions& options, ColumnMap& layout)
   if (const Column column = Header(layout.header).first({"tradedate"});
       column && (layout.has(Meaning::kCost) || !layout.has(Meaning::kMarket)))
     layout.meanings[*column] = Meaning::kPurchase;
+}
+
+/// That of a lot, or else an average.
+Column cost_column(const ColumnMap& layout) {
+  if (const auto cost = std::ranges::find(layout.meanings, Meaning::kCost); cost != layout.meanings.end())
+    return cost - layout.meanings.begin();
+  const auto average = std::ranges::find_if(layout.header.cells, names_cost);
+  return average == layout.header.cells.end() ? Column() : Column(average - layout.header.cells.begin());
 }
 
 void find_filter(const std::string& option, ColumnMap& layout) {
@@ -300,6 +310,27 @@ bool ColumnMap::has(Meaning wanted_meaning) const { return std::ranges::count(me
 
 bool ColumnMap::counts(std::size_t column) const {
   return column == quantity || std::ranges::count(added_quantities, column) > 0;
+}
+
+bool ColumnMap::uses(std::size_t column) const {
+  return counts(column) || std::ranges::count(contract, column) > 0 ||
+         std::ranges::count(rival_quantities, column) > 0 ||
+         std::ranges::count(std::initializer_list<Column>{key, name, account, exchange, side, date, filter,
+                                                          asset_class, type, currency, market_currency, price,
+                                                          multiplier, value, value_currency_column},
+                            Column(column)) > 0;
+}
+
+bool ColumnMap::is_unknown(std::size_t column) const {
+  const std::string_view text = header.cell(column);
+  if (meaning(column) == Meaning::kIgnored) return false;
+  return text.empty() ? column > 0 : meaning(column) == Meaning::kUnknown && !names_detail(text);
+}
+
+bool ColumnMap::understands(std::size_t column) const {
+  const Meaning known = meaning(column);
+  return known == Meaning::kIgnored || known == Meaning::kHolder || known == Meaning::kCount ||
+         (!is_unknown(column) && is_plain_header(header.cell(column)));
 }
 
 std::string ColumnMap::spell(const Columns& columns, std::string_view between) const {
@@ -367,6 +398,7 @@ ColumnMap layout_of(const csv::StoredRow* header, Rows rows, const valuation::Ho
     layout.headings = names.headings();
     layout.key = only(*header, rows, keys, "symbol", "--key-column");
     layout.price = names.price();
+    layout.cost = cost_column(layout);
     find_descriptions(names, layout);
     find_quantities(names, rows, quantities, options.quantity_column, layout);
     find_value(names, layout.header, rows, layout);

@@ -21,6 +21,7 @@ struct ColumnMap {
   std::vector<std::size_t> rival_quantities;  ///< These may hold more of a position.
   Column name, account, exchange, side;
   Column date;  ///< The day on which the position stood so.
+  Column price_date;
   bool lists_trades = false;
   bool has_every_trade = false;  ///< The user says so, by naming the quantities.
   Column filter;                 ///< Rows are skipped if they have anything here but `wanted`.
@@ -30,7 +31,8 @@ struct ColumnMap {
   Column type;             ///< Of the asset in some files, and of the account in others.
   Column currency;         ///< Perhaps only the one that the file reports in.
   Column market_currency;  ///< The one that the instrument trades in.
-  Column price, multiplier, value;
+  Column price, multiplier, value, cost;
+  Column rate;                        ///< Of exchange.
   Column value_currency_column;       ///< Where each value has its currency beside it.
   std::string value_currency;         ///< If the value's heading names one.
   std::vector<std::size_t> contract;  ///< Expiry, strike and the like.
@@ -44,6 +46,12 @@ struct ColumnMap {
   [[nodiscard]] bool has(Meaning wanted_meaning) const;
   /// Whether the column is part of the quantity.
   [[nodiscard]] bool counts(std::size_t column) const;
+  /// Whether the reader takes something from the column.
+  [[nodiscard]] bool uses(std::size_t column) const;
+  /// Whether the header, if there is one, gives no hint of what the column holds.
+  [[nodiscard]] bool is_unknown(std::size_t column) const;
+  /// Whether every word of the header is known, so that the column needs no figure to vouch for it.
+  [[nodiscard]] bool understands(std::size_t column) const;
   /// The columns as an option takes them: by header where that is safe, and otherwise by number.
   [[nodiscard]] std::string spell(const std::vector<std::size_t>& columns, std::string_view between) const;
   /// The value of --ignore-columns that ignores these too.

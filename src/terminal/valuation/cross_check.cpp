@@ -16,6 +16,12 @@ namespace {
 constexpr double kMostDrift = 1.1;
 /// A figure that is this near to the feed's value bears the reading of its line out.
 constexpr double kNear = 2;
+/// A share whose price has fallen or risen this many times may have been split, so that its quantity is out
+/// of date.
+constexpr double kMostFall = 1.8;
+constexpr double kMostRise = 2.8;
+/// A purchase may be any distance below today's price, but a hundredfold is a multiplier.
+constexpr double kMostRiseSincePurchase = 50;
 /// A price or a value that is this many times off is taken for a misreading.
 constexpr double kMostMove = 8;
 /// A factor that is this near to a round one is taken to be it.
@@ -63,7 +69,13 @@ class Comparison {
                return is_near_price(size, figure.is_whole ? kMostDrift : kMostMove);
              });
     };
-    if (std::ranges::all_of(stated_.unread, is_price)) return {};
+    // A quantity that is no multiple of the lot's size must count lots, as the feed's multiplier does.
+    const auto is_multiplier = [&](const UnreadFigure& figure) {
+      return figure.is_lot_size && figure.sizes[0] == multiplier_ &&
+             std::fmod(position_.holding->quantity.approximate(), multiplier_) != 0;
+    };
+    if (std::ranges::all_of(stated_.unread, [&](auto& one) { return is_price(one) || is_multiplier(one); }))
+      return {};
     return fmt::format(
         "the feed gives {}, and no figure in the row bears that out. If the others do not matter, give "
         "--ignore-columns '{}'",
@@ -103,7 +115,7 @@ class Comparison {
           files, *stated_.figure_columns);
     };
     if (!stated_.value) {
-      return !stated_.price || is_near_price(*stated_.price, kMostMove)
+      return !stated_.price || is_earlier_price(*stated_.price)
                  ? ""
                  : differs("a price of " + position_.price->text(), *stated_.price);
     }
@@ -113,7 +125,29 @@ class Comparison {
           "the file's value is {:.4g} times its quantity and price, but the feed's multiplier is {}",
           *stated_.implied_multiplier, multiplier_);
     }
-    return moved < kMostMove ? "" : differs(position_.value->grouped(2), *stated_.value);
+    const double rise = value_ * rate_ / *stated_.value;
+    const bool is_earlier = may_move(rise) || (converted_ && !stated_.price && moved < kRateSlack) ||
+                            (stated_.price && is_earlier_price(*stated_.price));
+    return moved < kMostMove && is_earlier ? "" : differs(position_.value->grouped(2), *stated_.value);
+  }
+
+  /// Whether the market alone is likely to have multiplied the price by this. A contract's moves far.
+  [[nodiscard]] bool may_move(double rise) const {
+    constexpr std::size_t kLongestOfShare = 12;
+    if (stated_.is_contract || multiplier_ != 1 || position_.holding->key.size() > kLongestOfShare)
+      return times_apart(rise, 1) < kMostMove;
+    if (stated_.price_may_be_cost && !stated_.value)
+      return rise * kMostMove > 1 && rise < kMostRiseSincePurchase;
+    return rise * kMostFall > 1 && rise < kMostRise;
+  }
+
+  [[nodiscard]] std::array<double, 3> prices() const {
+    const bool has_pence = holdings_file::is_one_of(currency_, {"GBP", "ZAR", "ILS"});
+    return {price_, price_ * rate_, price_ * (has_pence ? 100 : 1)};
+  }
+
+  [[nodiscard]] bool is_earlier_price(double price) const {
+    return std::ranges::any_of(prices(), [&](double now) { return may_move(now / price); });
   }
 
   [[nodiscard]] bool multiplier_fits(double moved) const {
@@ -142,9 +176,7 @@ class Comparison {
   }
 
   [[nodiscard]] bool is_near_price(double price, double most) const {
-    const bool has_pence = holdings_file::is_one_of(currency_, {"GBP", "ZAR", "ILS"});
-    return times_apart(price_, price) < most || times_apart(price_ * rate_, price) < most ||
-           (has_pence && times_apart(price_ * 100, price) < most);
+    return std::ranges::any_of(prices(), [&](double now) { return times_apart(now, price) < most; });
   }
 
   [[nodiscard]] bool is_value(double size, double most) const {
@@ -154,11 +186,11 @@ class Comparison {
 
   [[nodiscard]] bool bears_out(const UnreadFigure& figure) const {
     // A price must not pass for the value of one or two units.
-    return std::ranges::any_of(figure.sizes, [&](double size) {
-      return is_value(size, figure.is_whole ? kMostDrift : kNear) &&
-             (!figure.may_be_price || times_apart(value_, price_) > kNear * kNear ||
-              !is_near_price(size, kNear));
-    });
+    return figure.may_be_value && std::ranges::any_of(figure.sizes, [&](double size) {
+             return is_value(size, figure.is_whole ? kMostDrift : kMostFall) &&
+                    (!figure.may_be_price || times_apart(value_, price_) > kNear * kNear ||
+                     !is_near_price(size, kNear));
+           });
   }
 
   /// Comes after contradiction(). A contract's row has many figures, and one may fit by chance.
@@ -199,15 +231,69 @@ std::string reporting_currency(const std::vector<Position>& positions) {
   });
 }
 
+double rough_value(const Position& position, std::string_view currency) {
+  return position.value->approximate() * rough_rate(position.currency, currency).value_or(1);
+}
+
+void doubt(Position& position, std::string problem) {
+  position.problem = std::move(problem);
+  if (!position.problem.empty()) position.value.reset();
+}
+
+/// Each weight implies a value for the whole. A line with no value of its own must agree with the others on
+/// it.
+void compare_weights(std::vector<Position>& positions) {
+  constexpr double kLeastShare = 0.001;  // Below it, a weight is mostly rounding.
+  double sum = 0;
+  for (const Position& position : positions) sum += position.holding->stated.weight.value_or(0);
+  std::vector<std::pair<double, Position*>> wholes;
+  for (Position& position : positions) {
+    const double weight = position.holding->stated.weight.value_or(0);
+    if (position.value && position.value->sign() != 0 && weight > kLeastShare * sum)
+      wholes.emplace_back(std::abs(rough_value(position, "USD")) / weight, &position);
+  }
+  if (wholes.empty()) return;
+  std::ranges::sort(wholes);
+  const double usual = wholes[(wholes.size() - 1) / 2].first;
+  for (const auto& [whole, position] : wholes) {
+    const Stated& stated = position->holding->stated;
+    if (is_priced(*position) && !stated.value && times_apart(whole, usual) >= kMostMove) {
+      doubt(*position, fmt::format("the feed gives {}, which does not fit its weight. Give an alias, or "
+                                   "--ignore-columns for the weights",
+                                   position->value->grouped(2)));
+    }
+  }
+}
+
+/// Nothing shows which line is at fault, or whether one is missing.
+void compare_total(std::vector<Position>& positions, const StatedTotal& total) {
+  constexpr double kMostDifference = 0.02;
+  std::set<std::string> currencies;
+  double sum = 0;
+  for (const Position& position : positions) {
+    if (!position.value) return;  // The total is partial already.
+    if (position.currency != "$") currencies.insert(position.currency);
+    sum += position.value->approximate();
+  }
+  if (!holdings_file::is_one_of(total.currency, {"", "$"})) currencies.insert(total.currency);
+  if (currencies.size() < 2 && std::abs(sum - total.amount) <= kMostDifference * std::abs(sum)) return;
+  for (Position& position : positions) {
+    doubt(position,
+          fmt::format("the feed's prices do not give the total of {:.2f} on line {}. If it does not "
+                      "matter, delete that row",
+                      total.amount, total.line));
+  }
+}
+
 }  // namespace
 
-void cross_check(std::vector<Position>& positions) {
+void cross_check(std::vector<Position>& positions, const std::vector<StatedTotal>& totals) {
   const std::string reported = reporting_currency(positions);
   for (Position& position : positions) {
-    if (!is_priced(position)) continue;
-    position.problem = Comparison(position, reported).doubt();
-    if (!position.problem.empty()) position.value.reset();
+    if (is_priced(position)) doubt(position, Comparison(position, reported).doubt());
   }
+  compare_weights(positions);
+  for (const StatedTotal& total : totals) compare_total(positions, total);
 }
 
 }  // namespace kestrel::valuation

@@ -3,7 +3,6 @@
 
 #include <regex>
 
-#include "expected_failure.h"
 #include "terminal/valuation/test_market.h"
 
 namespace kestrel::valuation {
@@ -179,7 +178,9 @@ TEST(Doubt, ARowMustFitUnderItsHeader) {
 
 TEST(Doubt, TheOptionThatAMessageOffersSettlesIt) {
   for (const char* text : {"Symbol,Qty,Pisteet / AAA,10,7", "Symbol,Qty,Price,Value / AAA,10,200,2000",
-                           "Symbol,Ryhmä,Qty / AAA,Yksi,4 / BBB,Kaksi,3", "Symbol,Type,Qty / AAA,Osake,10"}) {
+                           "Symbol,Ryhmä,Qty / AAA,Yksi,4 / BBB,Kaksi,3", "Symbol,Type,Qty / AAA,Osake,10",
+                           "Symbol,Qty,Tila / AAA,10,Myyty", "Symbol,Qty,Lot Size / AAA,10,5",
+                           "Symbol,Qty,Weight / AAA,10,40%", "Symbol,Qty,Cost / AAA,10,-90.00"}) {
     const std::string question = worth(text);
     std::smatch offer;
     ASSERT_TRUE(std::regex_search(question, offer, std::regex("--ignore-columns '([^']*)'"))) << question;
@@ -187,21 +188,26 @@ TEST(Doubt, TheOptionThatAMessageOffersSettlesIt) {
   }
 }
 
-/// Each file has a sign that the plain reading is wrong, and still gets a complete total from it.
-TEST(KnownFault, EverySignOfAnotherMeaningMakesATotalPartial) {
-  for (const char* text :
-       {"Symbol,Qty,Cost Basis / BBB,5,-90.00", "Symbol,Qty,Realized P/L / BBB,5,12.50",
-        "Symbol,Qty,Order Type / BBB,5,Limit", "Symbol,Qty,Lot Size / BBB,2,5",
-        "Symbol,Qty,Unit / BBB,2,contracts", "Symbol,Qty,Tila / AAA,10,Myyty / BBB,5,Myyty",
-        "Lyhyet positiot / Symbol,Qty / BBB,5", "Symbol,Qty,Weight / AAA,10,5% / BBB,5,5%",
-        "Symbol,Qty,Price,Value / AAA,10,40,400",
-        "Symbol,Qty,Currency,Price,Value / AAA,10,USD,10,100 / EEE,10,EUR,5,50 / Total,,,,250",
-        "Symbol,Qty,Arvo / AAA,10,100.00 / Total,,9500.00"}) {
-    SCOPED_TRACE(text);
-    expect_failure("called complete", [&] {
-      EXPECT_THAT(worth(text, {}, "", kNoMultiplier), HasSubstr("line ")) << "called complete";
-    });
-  }
+TEST(Doubt, EverySignOfAnotherMeaningMakesATotalPartial) {
+  expect_doubts({"Symbol,Qty,Cost Basis / BBB,5,-90.00", "Symbol,Qty,Realized P/L / BBB,5,12.50",
+                 "Symbol,Qty,Order Type / BBB,5,Limit", "Symbol,Qty,Lot Size / BBB,2,5",
+                 "Symbol,Qty,Unit / BBB,2,contracts", "Symbol,Qty,Tila / AAA,10,Myyty / BBB,5,Myyty",
+                 "Lyhyet positiot / Symbol,Qty / BBB,5", "Symbol,Qty,Weight / AAA,10,5% / BBB,5,5%",
+                 "Symbol,Qty,Price,Value / AAA,10,40,400",
+                 "Symbol,Qty,Currency,Price,Value / AAA,10,USD,10,100 / EEE,10,EUR,5,50 / Total,,,,250",
+                 "Symbol,Qty,Arvo / AAA,10,100.00 / Total,,9500.00"});
+}
+
+TEST(Doubt, ALastRowThatLacksACellMayBeCutUnlessItsLineEnds) {
+  expect_doubts({"Symbol,Qty,Sector / AAA,10,Tech / BBB,5"});
+  expect_complete({{"Symbol,Qty,Sector / AAA,10,Tech / BBB,5\n", "200 USD"},
+                   {"Symbol,Qty,Sector / BBB,5 / AAA,10,Tech", "200 USD"}});
+}
+
+TEST(Doubt, ATableWithNoHeaderHasColumnsToAccountFor) {
+  const HoldingsOptions numbered{.key_column = "1", .quantity_column = "2"};
+  EXPECT_THAT(worth("AAA,10,Osto / BBB,5,Myynti", numbered), HasSubstr("--ignore-columns '3'"));
+  EXPECT_EQ(worth("AAA,10,Alpha / BBB,5,Beta", numbered), "200 USD");
 }
 
 }  // namespace

@@ -109,8 +109,7 @@ Entry read_cells(const csv::StoredRow& row, const ColumnMap& layout, const Figur
     if (const std::string quoted = currency_in(text); holding.stated.currency.empty() && quoted != "$")
       holding.stated.currency = quoted;
   }
-  if (const auto cost = std::ranges::find(layout.meanings, Meaning::kCost); cost != layout.meanings.end())
-    entry.cost = figures.money(entry.cell(cost - layout.meanings.begin()));
+  entry.cost = figures.money(entry.cell(layout.cost));
   return entry;
 }
 
@@ -140,6 +139,8 @@ void state_figures(Entry& entry, const Figures& figures) {
       !layout.lists_trades &&
       (!layout.has(Meaning::kPurchase) || layout.meaning(layout.price.value_or(0)) == Meaning::kMarket);
   if (price && price->sign() != 0 && is_current) stated.price = std::abs(price->approximate());
+  stated.price_may_be_cost =
+      layout.price && layout.meaning(*layout.price) != Meaning::kMarket && !layout.cost;
   if (!entry.value || entry.value->sign() == 0 || !entry.quantity) return;
   const double value = std::abs(entry.value->approximate());
   if (value < 1) return;  // It is mostly rounding.
@@ -233,10 +234,32 @@ void Entry::doubt(std::string_view reason) {
   takes_alias = false;
 }
 
+std::optional<valuation::Amount> worth_of(const Entry& entry, const Figures& figures) {
+  if (entry.value || !entry.quantity) return entry.value;
+  std::optional<valuation::Amount> worth = figures.money(entry.cell(entry.layout->price));
+  if (worth) *worth *= *entry.quantity;
+  if (worth && entry.holding.stated.multiplier) *worth *= *entry.holding.stated.multiplier;
+  return worth;
+}
+
 valuation::Amount sum_of(std::span<Entry* const> entries) {
   valuation::Amount sum;
   for (const Entry* entry : entries) sum += *entry->quantity;
   return sum;
+}
+
+std::optional<bool> costs_add_up(const Entry& whole, std::span<Entry* const> parts) {
+  if (!whole.cost) return {};
+  double sum = 0;
+  double weighted = 0;
+  for (const Entry* part : parts) {
+    if (!part->cost) return {};
+    sum += part->cost->approximate();
+    weighted += part->cost->approximate() * part->quantity->approximate() / whole.quantity->approximate();
+  }
+  const double slack = 0.01 * static_cast<double>(parts.size());
+  return std::abs(sum - whole.cost->approximate()) <= slack ||
+         std::abs(weighted - whole.cost->approximate()) <= slack;
 }
 
 void read_entries(const Table& table, const Figures& figures, std::vector<Entry>& entries) {

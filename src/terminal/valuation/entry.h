@@ -21,7 +21,8 @@ struct Entry {
   std::optional<valuation::Amount> value;  ///< As the file gives it.
   std::string value_currency;
   std::optional<valuation::Amount> cost;
-  bool closes = false;  ///< It is a trade that reduces a position.
+  bool shows_side = false;  ///< Its gain is that of the side that it is read as.
+  bool closes = false;      ///< It is a trade that reduces a position.
   /// Whether an alias can say what the line is. It cannot supply a quantity or a side.
   bool takes_alias = true;
   bool takes_alias_by_symbol = true;
@@ -37,7 +38,16 @@ struct Entry {
   void doubt(std::string_view reason);
 };
 
+/// The counted instruments of one table.
+using Lines = std::vector<Entry*>;
+/// Rows that are no holdings, each with the reason why it makes the total partial.
+using RowDoubts = std::map<const csv::StoredRow*, std::string>;
+
+/// The row's value, or else its quantity times its price.
+std::optional<valuation::Amount> worth_of(const Entry& entry, const Figures& figures);
 valuation::Amount sum_of(std::span<Entry* const> entries);
+/// Whether the cost of `whole` is that of the parts together, in all or by the unit. Nothing if one has none.
+std::optional<bool> costs_add_up(const Entry& whole, std::span<Entry* const> parts);
 
 /// Reads each row by itself. Throws InputError for one that has too many cells or a spoilt quantity.
 void read_entries(const Table& table, const Figures& figures, std::vector<Entry>& entries);

@@ -113,7 +113,10 @@ bool is_contract(const Entry& entry, std::string_view section) {
       (((name.find('%') != std::string::npos || (has_digit(name) && mentions(name, {"due"}))) &&
         !labels_plain_holding(name)) ||
        has_coupon_cell(entry));
-  return has_coupon || (has_digit(name) && labels_contract(name)) ||
+  const bool counts_contracts = std::ranges::any_of(entry.row->cells, [](const std::string& cell) {
+    return (cell.ends_with("ontracts") || cell.ends_with("ontract")) && words_of(cell).size() <= 2;
+  });
+  return has_coupon || counts_contracts || (has_digit(name) && labels_contract(name)) ||
          says_so(entry.cell(layout.asset_class)) || says_so(entry.cell(layout.type)) ||
          (has_digit(symbol) && labels_section(section) && !mentions(section, {"and"}) && says_so(section)) ||
          // India's options, which end with CE or PE, are held in units and not in contracts.

@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <cmath>
 #include <map>
 
 #include "terminal/valuation/reconcile.h"
@@ -61,21 +60,11 @@ bool is_labelled_summary(const Entry& entry) {
 }
 
 /// "Various" is also the date of an ordinary lot, so it takes several lots, and costs that agree, to show
-/// that the row stands for them. A cost may be that of the whole or of one unit.
+/// that the row stands for them.
 bool is_shown_to_sum(const Entry& whole, std::span<Entry* const> parts) {
   if (!mentions(text_of(*whole.row), {"various", "multiple"})) return true;
   if (parts.size() < 2) return false;
-  if (!whole.cost) return true;
-  double sum = 0;
-  double weighted = 0;
-  for (const Entry* part : parts) {
-    if (!part->cost) return false;
-    sum += part->cost->approximate();
-    weighted += part->cost->approximate() * part->quantity->approximate() / whole.quantity->approximate();
-  }
-  const double slack = 0.01 * static_cast<double>(parts.size());
-  return std::abs(sum - whole.cost->approximate()) <= slack ||
-         std::abs(weighted - whole.cost->approximate()) <= slack;
+  return !whole.cost || costs_add_up(whole, parts) == true;
 }
 
 /// A first or last row that calls itself a summary, and is the sum of the others, stands for them.

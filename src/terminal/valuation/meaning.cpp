@@ -24,11 +24,12 @@ bool names_holder(std::string_view cell) {
   return name.ends_with("account") ||
          is_one_of(
              name,
-             {"acct",         "acc",       "ac",      "accountalias", "accountnick", "portfolio",   "broker",
-              "brokerage",    "custodian", "bank",    "platform",     "institution", "wallet",      "owner",
-              "holder",       "client",    "entity",  "fund",         "strategy",    "sleeve",      "book",
-              "desk",         "trader",    "manager", "konto",        "depot",       "lagerstelle", "compte",
-              "portefeuille", "cuenta",    "cartera", "conto",        "conta",       "rekening",    "口座"});
+             {"acct",        "acc",         "heldat", "heldwith",     "heldin",    "ac",      "accountalias",
+              "accountnick", "portfolio",   "broker", "brokerage",    "custodian", "bank",    "platform",
+              "institution", "wallet",      "owner",  "holder",       "client",    "entity",  "fund",
+              "strategy",    "sleeve",      "book",   "desk",         "trader",    "manager", "konto",
+              "depot",       "lagerstelle", "compte", "portefeuille", "cuenta",    "cartera", "conto",
+              "conta",       "rekening",    "口座"});
 }
 
 bool names_figure(std::string_view cell) {
@@ -87,7 +88,7 @@ bool names_detail(std::string_view header_cell) {
        "low",        "cap",        "duration",   "coupon",      "delta",     "gamma",    "theta",
        "vega",       "ytd",        "gewichtung", "allocation",  "reinvest",  "drip",     "phone",
        "zip",        "category",   "kategorie",  "group",       "stop",      "target",   "basis",
-       "marginable", "taxable"});
+       "marginable", "taxable",    "frequency"});
 }
 
 bool names_price_or_value(std::string_view header_cell) {
@@ -111,6 +112,30 @@ bool names_value(std::string_view header_cell) {
          !has_stem(header_cell,
                    {"price", "prix", "cours", "precio", "prezzo", "koers", "underlying", "strike"}) &&
          !squeezed(header_cell).ends_with("kurs");
+}
+
+bool names_cost(std::string_view header_cell) {
+  return header_cell.find('%') == std::string_view::npos &&
+         !has_stem(header_cell, {"date", "datum", "time", "yield", "volume", "vol", "gain", "method"}) &&
+         (meaning_of(header_cell) == Meaning::kCost ||
+          has_stem(header_cell, {"average", "avg", "book", "invested", "basis", "revient", "carico"}) ||
+          squeezed(header_cell) == "openprice");
+}
+
+bool names_gain(std::string_view header_cell) {
+  return !mentions(header_cell, {"day", "days", "daily", "today"}) &&
+         header_cell.find('%') == std::string_view::npos &&
+         has_stem(header_cell,
+                  {"gain", "profit", "pl", "pnl", "l", "return", "realized", "realised", "gewinn"});
+}
+
+bool names_weight(std::string_view header_cell) {
+  const bool is_share = header_cell.find('%') != std::string_view::npos ||
+                        mentions(header_cell, {"percent", "percentage", "pct"});
+  return (mentions(header_cell, {"weight", "weighting", "gewichtung", "allocation", "poids", "peso"}) ||
+          (is_share && mentions(header_cell, {"portfolio", "account", "acct", "assets", "nav", "total"}))) &&
+         !has_stem(header_cell, {"target", "model", "active", "change", "relative", "delta", "index",
+                                 "benchmark", "gain", "return", "pl", "pnl", "l", "notional"});
 }
 
 bool names_quote(std::string_view header_cell) {

@@ -29,6 +29,12 @@ bool names_detail(std::string_view header_cell);
 bool names_price_or_value(std::string_view header_cell);
 /// Those of them that are the value of a whole line.
 bool names_value(std::string_view header_cell);
+/// Whether the header names what was paid, in all or on average.
+bool names_cost(std::string_view header_cell);
+/// Whether the header names a gain or a loss in money, other than one day's.
+bool names_gain(std::string_view header_cell);
+/// Whether the header names a line's share of the whole, as it is now.
+bool names_weight(std::string_view header_cell);
 /// Whether the header names one of a day's prices without the word, as Bid and Open do.
 bool names_quote(std::string_view header_cell);
 

@@ -12,7 +12,9 @@
 #include "base/record/text.h"
 #include "terminal/valuation/reconcile.h"
 #include "terminal/valuation/surroundings.h"
+#include "terminal/valuation/titles.h"
 #include "terminal/valuation/unread.h"
+#include "terminal/valuation/weights.h"
 #include "terminal/valuation/wording.h"
 
 namespace kestrel::valuation {
@@ -27,7 +29,7 @@ constexpr std::string_view kStrayFigure =
 
 std::vector<holdings_file::Entry> reconciled_entries(const std::vector<holdings_file::Table>& tables,
                                                      const holdings_file::Figures& figures,
-                                                     const Sheet& sheet) {
+                                                     const Sheet& sheet, bool has_line_end) {
   std::vector<holdings_file::Entry> entries;
   for (const holdings_file::Table& table : tables) {
     if (table.kind == holdings_file::Table::Kind::kHoldings)
@@ -35,13 +37,14 @@ std::vector<holdings_file::Entry> reconciled_entries(const std::vector<holdings_
   }
   holdings_file::settle_lots(entries);
   holdings_file::doubt_repeats(entries, sheet);
-  holdings_file::settle_totals(entries);
+  holdings_file::settle_totals(entries, figures);
   for (auto first = entries.begin(); first != entries.end();) {
     const auto end =
         std::find_if(first, entries.end(), [&](const Entry& entry) { return entry.layout != first->layout; });
-    holdings_file::question_unread({first, end}, figures);
+    holdings_file::question_unread({first, end}, figures, has_line_end ? nullptr : &sheet.back());
     first = end;
   }
+  holdings_file::question_titles(tables, entries);
   return entries;
 }
 
@@ -89,7 +92,7 @@ bool has_amount(const csv::StoredRow& row) {
 /// Why a row outside the tables of holdings may be part of the portfolio. Empty if it is not.
 std::string_view stray_doubt(const csv::StoredRow& row, const holdings_file::Table& table,
                              const holdings_file::ColumnMap& layout, bool lists_cash,
-                             const KnownFigures& known) {
+                             const KnownFigures& known, Portfolio& portfolio) {
   if (table.kind == holdings_file::Table::Kind::kUnknown)
     return has_amount(row) ? "in another table, which may add to the holdings or repeat them" : "";
   if (!lists_cash && row.cells.size() <= 2 && holdings_file::states_cash(holdings_file::text_of(row)))
@@ -112,7 +115,7 @@ std::string_view stray_doubt(const csv::StoredRow& row, const holdings_file::Tab
   const bool fits = holdings_file::is_number(row.cell(layout.quantity)) || layout.headings.empty();
   if (table.header == nullptr && fits && holdings_file::looks_like_ticker(row.cell(layout.key)))
     return "above the table of holdings";
-  return known.leave_unexplained(row, table.header) ? kStrayFigure : "";
+  return known.leave_unexplained(row, table.header, portfolio.totals) ? kStrayFigure : "";
 }
 
 void add_doubt(const csv::StoredRow& row, std::string_view reason, Portfolio& portfolio) {
@@ -134,7 +137,7 @@ void add_other_rows(const std::vector<holdings_file::Table>& tables, const Known
     const auto skip = [&](const csv::StoredRow* row) {
       if (row != nullptr && &table > &first) portfolio.skipped_lines.push_back(row->line);
     };
-    if (table.title != nullptr && known.leave_unexplained(*table.title, nullptr)) {
+    if (table.title != nullptr && known.leave_unexplained(*table.title, nullptr, portfolio.totals)) {
       add_doubt(*table.title, kStrayFigure, portfolio);
     } else {
       skip(table.title);
@@ -142,7 +145,7 @@ void add_other_rows(const std::vector<holdings_file::Table>& tables, const Known
     skip(table.header);
     if (table.kind == holdings_file::Table::Kind::kHoldings) continue;
     for (const csv::StoredRow& row : table.rows) {
-      const std::string_view reason = stray_doubt(row, table, first.layout, lists_cash, known);
+      const std::string_view reason = stray_doubt(row, table, first.layout, lists_cash, known, portfolio);
       if (reason.empty()) {
         skip(&row);
       } else {
@@ -155,12 +158,19 @@ void add_other_rows(const std::vector<holdings_file::Table>& tables, const Known
 }  // namespace
 
 Portfolio read_holdings(csv::TextSource source, const HoldingsOptions& options, const Aliases& aliases) {
-  const holdings_file::Sheet sheet = holdings_file::read_sheet(
-      options.encoding.empty() ? std::move(source) : csv::decoded(std::move(source), options.encoding));
+  if (!options.encoding.empty()) source = csv::decoded(std::move(source), options.encoding);
+  bool has_line_end = false;
+  const holdings_file::Sheet sheet = holdings_file::read_sheet([&] {
+    const std::string_view piece = source();
+    if (!piece.empty()) has_line_end = piece.ends_with('\n') || piece.ends_with('\r');
+    return piece;
+  });
   const std::vector<holdings_file::Table> tables = holdings_file::find_tables(sheet, options);
   Portfolio portfolio;
   const holdings_file::Figures figures(tables, options.decimal_mark);
-  std::vector<holdings_file::Entry> entries = reconciled_entries(tables, figures, sheet);
+  std::vector<holdings_file::Entry> entries = reconciled_entries(tables, figures, sheet, has_line_end);
+  RowDoubts qualifying = qualifying_rows(sheet);
+  check_weights(entries, figures, qualifying);
   const KnownFigures known(entries, figures);
   for (holdings_file::Entry& entry : entries) {
     if (entry.role == holdings_file::Entry::Role::kHolding) {
@@ -174,7 +184,6 @@ Portfolio read_holdings(csv::TextSource source, const HoldingsOptions& options, 
   }
   if (portfolio.holdings.empty()) throw InputError("the file has no holdings below its header");
   add_other_rows(tables, known, portfolio);
-  const auto qualifying = holdings_file::qualifying_rows(sheet);
   std::set<std::uint64_t> doubted;
   for (const auto& [row, reason] : qualifying) doubted.insert(row->line);
   std::erase_if(portfolio.skipped_lines, [&](std::uint64_t line) { return doubted.contains(line); });

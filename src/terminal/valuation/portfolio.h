@@ -18,6 +18,8 @@ struct UnreadFigure {
   std::array<double, 2> sizes{};  ///< It may be read in two ways.
   bool is_whole = false;          ///< It could as well be a count or a code.
   bool may_be_price = false;
+  bool may_be_value = false;
+  bool is_lot_size = false;
   bool is_named_value = false;  ///< Its header says that it is a value.
   bool is_negative = false;     ///< And the quantity is positive.
 };
@@ -28,6 +30,8 @@ struct Stated {
   std::optional<Amount> multiplier;
   std::optional<double> implied_multiplier;  ///< Its value over its quantity and price.
   std::optional<double> price;
+  bool price_may_be_cost = false;  ///< Nothing says that it is the market's.
+  std::optional<double> weight;    ///< Among all the lines of the file.
   std::optional<double> cost;
   std::optional<double> value;
   std::string value_currency;  ///< If the file names one for its values apart from its instruments.
@@ -57,10 +61,18 @@ struct Holding {
   Stated stated;
 };
 
+/// What a file says that its lines come to, where they have no prices or values of their own to check it by.
+struct StatedTotal {
+  std::uint64_t line = 0;
+  double amount = 0;
+  std::string currency;  ///< If it names one.
+};
+
 /// Each row below the file's header is in one of these lists.
 struct Portfolio {
   std::vector<Holding> holdings;
   std::vector<std::uint64_t> skipped_lines;  ///< Certainly not holdings: notes, totals, lots and trades.
+  std::vector<StatedTotal> totals;
 };
 
 /// From a symbol or a name in a holdings file to a key of the feed, or to "cash:" and a currency.

@@ -14,6 +14,6 @@ void doubt_repeats(std::span<Entry> entries, const Sheet& sheet);
 
 /// A total that the rows do not add up to becomes an unclear line, since a row is missing or misread. Comes
 /// after doubt_repeats().
-void settle_totals(std::span<Entry> entries);
+void settle_totals(std::span<Entry> entries, const Figures& figures);
 
 }  // namespace kestrel::holdings_file

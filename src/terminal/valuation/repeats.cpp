@@ -228,14 +228,25 @@ bool closes_too_much(const Group& group) {
          });
 }
 
-/// Of rows that no lot, date or side tells apart. A sum comes first, or directly below its parts.
+/// Of rows that no lot, date, cost or side tells apart. A sum comes first, or directly below its parts.
 bool has_own_sum(const Group& group) {
   const auto lot = [](const Entry& entry) { return cells_that_mean(entry, Meaning::kPurchase); };
   if (group.size() < 3 || group[0]->layout->lists_trades || grouped(group, lot).size() > 1) return false;
   const std::span all(group);
   const bool adjoin = std::cmp_equal(all.back()->row - all.front()->row + 1, all.size());
-  return all.front()->quantity == sum_of(all.subspan(1)) ||
-         (adjoin && all.back()->quantity == sum_of(all.first(all.size() - 1)));
+  const auto sums = [](const Entry& whole, std::span<Entry* const> parts) {
+    return whole.quantity == sum_of(parts) && costs_add_up(whole, parts) != false;
+  };
+  return sums(*all.front(), all.subspan(1)) || (adjoin && sums(*all.back(), all.first(all.size() - 1)));
+}
+
+/// An exchange's tiers add a letter or two to its name, as NasdaqGS does.
+bool are_one_exchange(const std::set<std::string>& names) {
+  const std::string first = squeezed(*names.begin());
+  return first.size() > 3 && std::ranges::all_of(names, [&](const std::string& name) {
+           const std::string letters = squeezed(name);
+           return letters.starts_with(first) && letters.size() <= first.size() + 2;
+         });
 }
 
 /// Whichever accounts hold them, the rows of one symbol must be of one security.
@@ -253,7 +264,7 @@ void doubt_two_securities(const Group& group) {
         cells.insert(csv::folded_name(entry->cell(column)));
     }
     cells.erase("");
-    if (cells.size() < 2) continue;
+    if (cells.size() < 2 || (column == layout.exchange && are_one_exchange(cells))) continue;
     for (Entry* entry : group) {
       if (!entry->takes_alias) continue;
       entry->doubt(fmt::format(

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/record/text.h"
 #include "terminal/valuation/wording.h"
@@ -77,7 +78,9 @@ bool hints_short(const Entry& entry, std::size_t column) {
   if (words.empty()) return false;
   if (column == layout.name || layout.meaning(column) == Meaning::kRemark) {
     if (is_one_of(words.front(), {"sold", "verkauf"})) return true;
-    if (column == layout.name || words.size() > 1) return false;
+    if (column == layout.name) return false;
+    if (words.size() > 1)
+      return labels_shorts(entry.cell(column)) || mentions(entry.cell(column), {"sold", "closed", "exited"});
   }
   if (entry.cell(column).find_first_of("-(") == 0 && !is_zero(words.back() + words.front()) &&
       (mentions(layout.header.cell(column),
@@ -89,6 +92,8 @@ bool hints_short(const Entry& entry, std::size_t column) {
   if (is_one_of(layout.heading(column), {"short", "isshort", "shortquantity", "shortqty"}))
     return !is_one_of(words.front(), {"no", "n", "false"}) && !is_zero(entry.cell(column));
   return side_of(entry.cell(column)) == Side::kShort ||
+         (words.size() == 2 && labels_shorts(entry.cell(column)) &&
+          !mentions(layout.heading(column), {"sector", "industry"})) ||
          (column == layout.possible_side && is_one_of(words.front(), {"s", "cr"})) ||
          (std::ranges::count(words, Side::kSell, side_of_word) > 0 &&
           !mentions(entry.cell(column), {"for", "wash"}));
@@ -104,7 +109,8 @@ bool names_disposal(std::string_view heading) {
           has({"sold", "sale", "sell", "clos", "exit", "dispos", "verkauf", "schließ", "vente",
                "clôture"})) ||
          is_one_of(heading, {"closed", "closedon", "closedat", "soldon", "exitprice", "saleprice",
-                             "sellprice", "soldprice"});
+                             "sellprice", "soldprice", "exit", "exitvalue"}) ||
+         has({"proceeds"});
 }
 
 /// A status must say that the line is held. Other columns must not say that it is gone.
@@ -115,7 +121,8 @@ bool hints_no_longer_held(const Entry& entry, std::size_t column) {
     return !is_one_of(word, {"open", "active", "held", "hold", "ok", "long", "vested", "settled", "filled",
                              "executed", "complete", "completed", "offen", "ausgeführt"});
   }
-  return (names_disposal(heading) && has_digit(word) && !is_zero(word)) ||
+  return (names_disposal(heading) && !(entry.layout->lists_trades && heading.ends_with("proceeds")) &&
+          column != entry.layout->price_date && has_digit(word) && !is_zero(word)) ||
          (is_one_of(heading, {"closed", "sold"}) && !is_one_of(word, {"no", "n", "false", "0"})) ||
          (column != entry.layout->name &&
           is_one_of(word, {"closed", "expired", "cancelled", "canceled", "rejected", "unvested", "watchlist",
@@ -167,9 +174,29 @@ void read_other_columns(Entry& entry) {
   }
 }
 
+/// A closing date is that of the market's prices if all rows have the same, and none says when it was opened.
+Column date_of_prices(Rows rows, const ColumnMap& layout) {
+  const auto found = std::ranges::find_if(layout.headings, [](const std::string& heading) {
+    return is_one_of(heading, {"closingdate", "closedate"});
+  });
+  if (found == layout.headings.end() || !layout.price || layout.has(Meaning::kPurchase) ||
+      std::ranges::any_of(layout.header.cells, [](auto& cell) {
+        return mentions(cell, {"open", "opening"});
+      }))
+    return {};
+  const auto column = static_cast<std::size_t>(found - layout.headings.begin());
+  std::set<std::string_view> dates;
+  for (const csv::StoredRow& row : rows) {
+    if (has_digit(row.cell(layout.quantity)) && has_digit(row.cell(layout.price)))
+      dates.insert(row.cell(column));
+  }
+  return dates.size() == 1 ? Column(column) : Column();
+}
+
 }  // namespace
 
 void find_sides(Rows rows, ColumnMap& layout) {
+  layout.price_date = date_of_prices(rows, layout);
   for (std::size_t column = 0; column < layout.meanings.size() && !layout.side; ++column) {
     const auto is_trade = [&](const csv::StoredRow& row) { return side_of(row.cell(column)) >= Side::kBuy; };
     if (mentions(layout.header.cell(column),
@@ -188,9 +215,7 @@ void apply_side(Entry& entry, std::string_view section) {
   const Side side = read_side_column(entry);
   read_other_columns(entry);
   if (!entry.quantity->positive() || !entry.takes_alias) return;
-  if (mentions(section, {"short", "shorts", "written", "leerverkauf", "leerverkäufe", "courtes", "vendeuses",
-                         "cortas", "corte", "korte"}) &&
-      !mentions(section, {"long", "term"})) {
+  if (labels_shorts(section)) {
     entry.doubt("it stands among short positions, but the quantity is positive");
   } else if (entry.value && entry.value->sign() < 0 && !(side == Side::kBuy && entry.layout->lists_trades)) {
     entry.doubt("the value is negative, but the quantity is positive");

@@ -5,6 +5,7 @@
 #include <regex>
 #include <set>
 
+#include "terminal/valuation/vocabulary.h"
 #include "terminal/valuation/wording.h"
 
 namespace kestrel::holdings_file {
@@ -12,14 +13,15 @@ namespace {
 
 /// Labels of figures that are neither held nor owed.
 bool labels_statistic(std::string_view label) {
-  const Meaning meaning = meaning_of(label);
-  return meaning == Meaning::kHolder || meaning == Meaning::kCost ||
-         (names_detail(label) && !names_price_or_value(label) && !labels_total(label)) ||
+  return meaning_of(label) == Meaning::kCost ||
+         (names_detail(label) && is_plain_header(label) && !names_price_or_value(label) &&
+          !labels_total(label) && !mentions(label, {"market", "equity", "assets", "holdings", "nav"})) ||
          label.find('%') != std::string_view::npos ||
          (mentions(label, {"outstanding", "gain",       "loss", "profit",  "pnl",    "p",     "change",
                            "return",      "yield",      "rate", "ratio",   "per",    "price", "power",
                            "available",   "withdrawal", "page", "version", "report", "gewinn"}) &&
-          !mentions(label, {"value", "loan", "balance", "debit"}));
+          !mentions(label, {"value", "loan", "balance", "debit", "worth"}) &&
+          !(labels_total(label) && mentions(label, {"per", "report", "page"})));
 }
 
 /// Where a cell such as "Loan -600.00 USD" goes from its label to its amount. Zero if it is no such cell.
@@ -32,6 +34,18 @@ std::size_t start_of_amount(std::string_view cell) {
   return is_money(amount) && (has_cents || !currency_in(cell).empty()) ? space : 0;
 }
 
+/// As in "40 positions" and "Holdings (40)".
+std::optional<double> count_in(std::string_view cell) {
+  constexpr std::size_t kLongest = 120;
+  static const std::regex count(
+      R"((?:^|[ (])(\d{1,3}) (?:open )?(?:positions|holdings|securities|rows|records|items|positionen)\b|)"
+      R"(\b(?:positions|holdings|securities|positionen) \((\d{1,3})\))",
+      std::regex::icase);
+  std::cmatch match;
+  if (cell.size() > kLongest || !std::regex_search(cell.begin(), cell.end(), match, count)) return {};
+  return std::stod(match[match[1].matched ? 1 : 2]);
+}
+
 }  // namespace
 
 KnownFigures::KnownFigures(std::span<const Entry> entries, const Figures& figures) : figures_(figures) {
@@ -41,10 +55,13 @@ KnownFigures::KnownFigures(std::span<const Entry> entries, const Figures& figure
     ++lines_;
     const bool is_cash =
         entry.holding.kind == valuation::Holding::Kind::kCash || labels_cash(text_of(*entry.row));
-    const std::optional<valuation::Amount>& amount = entry.value || !is_cash ? entry.value : entry.quantity;
+    instruments_ += is_cash ? 0 : 1;
+    const std::optional<valuation::Amount> amount =
+        entry.value || !is_cash ? worth_of(entry, figures) : entry.quantity;
     if (!amount) continue;
     const double value = amount->approximate();
     rounding_ += 0.005;
+    has_values_ = has_values_ || !is_cash;
     if (is_cash) amounts_.push_back(value);
     for (const auto& group : {std::pair<int, std::string_view>{0, ""},
                               {1, is_cash ? "cash" : ""},
@@ -60,20 +77,26 @@ KnownFigures::KnownFigures(std::span<const Entry> entries, const Figures& figure
 bool KnownFigures::explains(std::string_view label, std::string_view cell) const {
   if (!is_money(cell) || squeezed(label) == "asof") return true;
   const std::optional<valuation::Amount> amount = figures_.money(cell);
-  // An account's number is never a negative amount.
-  const bool is_owed = amount && amount->sign() < 0 && meaning_of(label) == Meaning::kHolder &&
-                       cell.find_first_of(".,") != std::string_view::npos;
-  if (labels_statistic(label) && !is_owed) return true;
+  // An account's number has no cents and no currency.
+  const bool is_identifier =
+      cell.find_first_not_of("0123456789 -") == std::string_view::npos && cell[0] != '-';
+  if (labels_statistic(label) || (is_identifier && (meaning_of(label) == Meaning::kHolder ||
+                                                    (names_detail(label) && !names_value(label)))))
+    return true;
   if (!amount) return false;
   const double figure = amount->approximate();
   const bool is_bare = cell.find_first_not_of("0123456789") == std::string_view::npos;
-  if (figure == 0 || (is_bare && (label.empty() || figure == lines_))) return true;
+  const bool is_year =
+      is_bare && cell.size() == 4 && !moment_in(label).empty() && has_digit(label.substr(label.size() - 1));
+  if (figure == 0 || is_year || (is_bare && (label.empty() || figure == lines_ || figure == instruments_)))
+    return true;
   const double slack = rounding_ + (figure == std::round(figure) ? 0.5 : 0);
   const auto near = std::ranges::lower_bound(amounts_, figure - slack);
   return near != amounts_.end() && *near <= figure + slack;
 }
 
-bool KnownFigures::leave_unexplained(const csv::StoredRow& row, const csv::StoredRow* header) const {
+bool KnownFigures::leave_unexplained(const csv::StoredRow& row, const csv::StoredRow* header,
+                                     std::vector<valuation::StatedTotal>& totals) const {
   std::string_view label;
   for (std::size_t column = 0; column < row.cells.size(); ++column) {
     std::string_view cell = row.cells[column];
@@ -82,25 +105,35 @@ bool KnownFigures::leave_unexplained(const csv::StoredRow& row, const csv::Store
       label = cell.substr(0, start);
       cell = csv::trimmed(cell.substr(start));
     }
-    if (!explains(label, cell)) return true;
+    if (const std::optional<double> count = count_in(cell); count && count != lines_ && count != instruments_)
+      return true;
+    if (!explains(label, cell)) {
+      const std::optional<valuation::Amount> amount = figures_.money(cell);
+      if (has_values_ || !amount || labels_cash(label) || !(labels_total(label) || names_value(label)))
+        return true;
+      totals.push_back({row.line, amount->approximate(), currency_in(cell)});
+    }
     if (!cell.empty() && !is_money(cell)) label = cell;
   }
   return false;
 }
 
-std::map<const csv::StoredRow*, std::string_view> qualifying_rows(const Sheet& sheet) {
+RowDoubts qualifying_rows(const Sheet& sheet) {
   constexpr std::size_t kLongestTitle = 120;
-  static const std::regex scale(R"(\bin (\S+ )?(thousands|millions|tausend|tsd|mio|lakhs|crores)\b|)"
-                                R"(\ben (milliers|millions|miles)\b|[('$]000'?s?\)|\b000'?s\b)",
-                                std::regex::icase);
+  static const std::regex scale(
+      R"(\bin (\S+ )?(lots|hundreds|thousands|millions|tausend|tsd|mio|lakhs|crores)\b|)"
+      R"(\ben (milliers|millions|miles)\b|[('$]000'?s?\)|\b000'?s\b)",
+      std::regex::icase);
   static const std::regex page(
       R"(\b(?:page|seite|pagina|página) (\d{1,6}) ?(?:of|von|sur|de|di|van|/) ?(\d{1,6})\b)",
       std::regex::icase);
   static const std::regex excerpt(
       R"(\btop (\d+|ten|five) (holdings|positions)|\b(\d+) of (?!\3\b)\d+ (rows|results|positions|holdings)|)"
-      R"(\b(showing|displaying) (?:\d+ ?(?:-|to) ?)?(\d+) of (?!\6\b)\d+)",
+      R"(\b(showing|displaying) (?:\d+ ?(?:-|to) ?)?(\d+) of (?!\6\b)\d+|)"
+      R"(\b(truncated|filtered|continued on|more (rows|results|positions|holdings))\b|)"
+      R"(\b(rows|positions|holdings) (are |were )?(not shown|not listed|omitted|hidden)\b)",
       std::regex::icase);
-  std::map<const csv::StoredRow*, std::string_view> rows;
+  RowDoubts rows;
   std::set<std::size_t> pages;
   std::pair<std::size_t, const csv::StoredRow*> last_page;
   for (const csv::StoredRow& row : sheet) {

@@ -119,8 +119,7 @@ bool has_unknown_title(const Table& table) {
   const bool has_small_word = std::ranges::adjacent_find(title, [](char left, char right) {
                                 return left == ' ' && right >= 'a' && right <= 'z';
                               }) != title.end();
-  return words.size() == 1 || has_small_word ||
-         std::ranges::any_of(words, [](const std::string& word) { return word.starts_with("posi"); });
+  return words.size() == 1 || has_small_word || mentions_positions(title);
 }
 
 /// Follows the tables of holdings, to judge each one that comes after the first.

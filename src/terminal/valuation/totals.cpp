@@ -1,9 +1,13 @@
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <map>
 #include <set>
 #include <utility>
 
+#include "base/csv/plain_number.h"
 #include "terminal/valuation/reconcile.h"
 #include "terminal/valuation/rough_rates.h"
 #include "terminal/valuation/wording.h"
@@ -12,6 +16,10 @@ namespace kestrel::holdings_file {
 namespace {
 
 using Role = Entry::Role;
+
+/// The share by which a file's own rate of exchange, and a rough one, may be off.
+constexpr double kRateRounding = 0.005;
+constexpr double kRateDrift = 0.25;
 
 /// Adds up one column. A total may cover the rows since any earlier break in the file (a header, a title or
 /// another total), those up to any later one, or those that share an account, a currency, a class or a
@@ -69,13 +77,14 @@ std::optional<double> size_of(const std::optional<valuation::Amount>& amount) {
 /// The ways in which files add up their values and their quantities.
 class Ledger {
  public:
-  explicit Ledger(std::span<const Entry> entries) {
+  Ledger(std::span<const Entry> entries, const Figures& figures) : entries_(entries), figures_(figures) {
     const auto unless_cash = [](const Entry& entry, const std::optional<valuation::Amount>& amount) {
       return labels_cash(entry.holding.symbol + " " + entry.holding.name) ||
                      entry.holding.kind == valuation::Holding::Kind::kCash
                  ? std::nullopt
                  : size_of(amount);
     };
+    values_.emplace_back(entries, [&](const Entry& entry) { return size_of(worth_of(entry, figures)); });
     values_.emplace_back(entries, [](const Entry& entry) { return size_of(entry.value); });
     values_.emplace_back(entries, [&](const Entry& entry) { return unless_cash(entry, entry.value); });
     values_.emplace_back(entries, [](const Entry& entry) {
@@ -90,8 +99,9 @@ class Ledger {
       if (entry.role != Role::kHolding) continue;
       ++holdings_;
       if (!entry.value && is_money(entry.cell(entry.layout->value))) values_legible_ = false;
+      has_values_ = has_values_ || worth_of(entry, figures);
       if (!entry.value) continue;
-      has_values_ = true;
+      has_rates_ = has_rates_ || figures.money(entry.cell(entry.layout->rate));
       sizes_[entry.value_currency] += std::abs(entry.value->approximate());
       if (!is_one_of(entry.value_currency, {"", "$"})) currencies_.insert(entry.value_currency);
       in_whole_units_ = in_whole_units_ && entry.value->text().find('.') == std::string::npos;
@@ -99,8 +109,6 @@ class Ledger {
   }
 
   [[nodiscard]] std::size_t holdings() const { return holdings_; }
-
-  [[nodiscard]] bool has_values() const { return has_values_ || !values_legible_; }
 
   /// Nothing if the row has no figure that can be checked.
   [[nodiscard]] std::optional<bool> confirms(std::size_t index, const Entry& total) const {
@@ -111,11 +119,29 @@ class Ledger {
       });
     };
     if (total.value && has_values_ && values_legible_) {
-      const double rounding = (in_whole_units_ ? 0.5 : 0.005) * static_cast<double>(holdings_ + 1);
-      if (explained(values_, *total.value, rounding)) return true;
-      if (!is_converted(total) || is_out_of_reach(total)) return false;
+      if (explained(values_, *total.value, rounding())) return true;
+      if (!is_converted(total) || !is_sum_at_some_rates(index, total)) return false;
     }
     if (total.quantity) return explained(quantities_, *total.quantity, 1e-6);
+    return {};
+  }
+
+  /// The first amount in the row that is the sum neither of its column nor of the lines' values. A value that
+  /// adds up settles the row.
+  [[nodiscard]] Column unexplained(std::size_t index, const Entry& total) const {
+    const ColumnMap& layout = *total.layout;
+    if (total.value && has_values_ && values_legible_) return {};
+    for (std::size_t column = 0; column < total.row->cells.size(); ++column) {
+      const std::string_view cell = total.cell(column);
+      const std::string_view header = layout.header.cell(column);
+      const bool is_ratio =
+          header.find('%') != std::string_view::npos || names_weight(header) ||
+          mentions(header, {"average", "avg", "per", "yield", "rate", "beta", "ratio", "duration"});
+      const bool counts_rows = column == 0 && layout.key != 0 && layout.value != 0;
+      if (layout.counts(column) || is_ratio || counts_rows) continue;
+      const std::string_view text = cell.substr(cell.find(':') + 1);
+      if (is_money(csv::trimmed(text)) && !is_sum(index, total, column, csv::trimmed(text))) return column;
+    }
     return {};
   }
 
@@ -125,17 +151,71 @@ class Ledger {
                                       !currencies_.contains(total.value_currency));
   }
 
-  /// Whether no rates of exchange could bring all the lines together up to this total.
-  [[nodiscard]] bool is_out_of_reach(const Entry& total) const {
-    const auto reaches = [&](const std::string& currency) {
-      double sum = 0;
-      for (const auto& [from, size] : sizes_) sum += size * valuation::rough_rate(from, currency).value_or(1);
-      return sum * valuation::kRateSlack >= std::abs(total.value->approximate());
-    };
-    return is_one_of(total.value_currency, {"", "$"}) ? std::ranges::none_of(currencies_, reaches)
-                                                      : !reaches(total.value_currency);
+  [[nodiscard]] double rounding() const {
+    return (in_whole_units_ ? 0.5 : 0.005) * static_cast<double>(holdings_ + 1);
   }
 
+  /// Where a number can be read in two ways, the same way must do for the lines and for their total.
+  [[nodiscard]] bool is_sum(std::size_t index, const Entry& total, std::size_t column,
+                            std::string_view text) const {
+    return std::ranges::any_of(std::string_view(".,"), [&](char mark) {
+      const auto read = [&](std::string_view cell) {
+        if (const auto settled = figures_.money(cell)) return size_of(settled);
+        return size_of(
+            valuation::Amount::parse(csv::plain_number(without_currency(cell), mark).value_or("")));
+      };
+      const std::optional<double> amount = read(text);
+      if (!amount) return false;
+      const Sums& own = sums_of(fmt::format("{}{}", column, mark),
+                                [&](const Entry& entry) { return read(entry.cell(column)); });
+      const double slack =
+          (*amount == std::round(*amount) ? 0.5 : 0) + 0.005 * static_cast<double>(holdings_);
+      const bool is_count = text == std::to_string(holdings_);
+      return is_count || own.explains(index, total, *amount, slack) ||
+             values_[0].explains(index, total, *amount, slack);
+    });
+  }
+
+  /// By the file's own rates if it has them, and otherwise by rough ones.
+  [[nodiscard]] bool is_sum_at_some_rates(std::size_t index, const Entry& total) const {
+    const double amount = total.value->approximate();
+    const auto rate_of = [&](const Entry& entry) {
+      return size_of(figures_.money(entry.cell(entry.layout->rate)));
+    };
+    if (total.layout->rate && has_rates_) {
+      return std::ranges::any_of(std::array{1, -1}, [&](int power) {
+        const Sums& sums = sums_of(fmt::format("rate {}", power), [&](const Entry& entry) {
+          return size_of(entry.value).value_or(0) * std::pow(rate_of(entry).value_or(1), power);
+        });
+        return sums.explains(index, total, amount, rounding() + kRateRounding * std::abs(amount));
+      });
+    }
+    const auto fits_in = [&](const std::string& currency) {
+      const auto rate = [&](const std::string& from) {
+        return valuation::rough_rate(from, currency).value_or(1);
+      };
+      double foreign = 0;
+      for (const auto& [from, size] : sizes_) foreign += from == currency ? 0 : size * rate(from);
+      const Sums& sums = sums_of(currency, [&](const Entry& entry) {
+        return size_of(entry.value).value_or(0) * rate(entry.value_currency);
+      });
+      const double slack = rounding() + kRateDrift * std::min(foreign, std::abs(amount));
+      return sums.explains(index, total, amount, slack);
+    };
+    return is_one_of(total.value_currency, {"", "$"})
+               ? std::ranges::any_of(currencies_, fits_in) || fits_in("USD")
+               : fits_in(total.value_currency);
+  }
+
+  /// Adds up once for each `name`.
+  const Sums& sums_of(const std::string& name, const Sums::Measure& measure) const {
+    return other_sums_.try_emplace(name, entries_, measure).first->second;
+  }
+
+  std::span<const Entry> entries_;
+  const Figures& figures_;
+  mutable std::map<std::string, Sums> other_sums_;
+  bool has_rates_ = false;
   std::map<std::string, double> sizes_;  ///< Of the values in each currency.
   std::vector<Sums> values_;
   std::vector<Sums> quantities_;
@@ -165,8 +245,8 @@ bool may_name_account(const Entry& entry, const std::set<std::string>& known) {
   });
 }
 
-void settle_possible_totals(std::span<Entry> entries) {
-  const Ledger ledger(entries);
+void settle_possible_totals(std::span<Entry> entries, const Figures& figures) {
+  const Ledger ledger(entries, figures);
   for (std::size_t index = 0; index < entries.size(); ++index) {
     Entry& entry = entries[index];
     if (entry.role != Role::kPerhapsTotal) continue;
@@ -177,8 +257,8 @@ void settle_possible_totals(std::span<Entry> entries) {
   }
 }
 
-void check_labelled_totals(std::span<Entry> entries) {
-  const Ledger ledger(entries);
+void check_labelled_totals(std::span<Entry> entries, const Figures& figures) {
+  const Ledger ledger(entries, figures);
   const bool lists_cash = std::ranges::any_of(entries, [](const Entry& entry) {
     return entry.role == Role::kHolding && labels_cash(text_of(*entry.row));
   });
@@ -199,8 +279,10 @@ void check_labelled_totals(std::span<Entry> entries) {
                   entry.layout->to_ignore({*entry.layout->account}) + "'");
     } else if (confirmed == false) {
       entry.doubt("the file's lines do not add up to this total");
-    } else if (!confirmed && entry.value && entry.value->sign() != 0 && !ledger.has_values()) {
-      entry.doubt("no line has a value to check this total against. If it does not matter, delete the row");
+    } else if (const Column column = ledger.unexplained(index, entry)) {
+      entry.doubt(fmt::format(
+          "the file's lines do not add up to this total in column {}. If it does not matter, delete the row",
+          entry.layout->spell({*column}, "")));
     } else if (!confirmed && !is_plainly_total(entry)) {
       entry.doubt("a total or a holding");
     }
@@ -210,9 +292,10 @@ void check_labelled_totals(std::span<Entry> entries) {
 
 }  // namespace
 
-void settle_totals(std::span<Entry> entries) {
-  if (std::ranges::count(entries, Role::kPerhapsTotal, &Entry::role) > 0) settle_possible_totals(entries);
-  if (std::ranges::count(entries, Role::kTotal, &Entry::role) > 0) check_labelled_totals(entries);
+void settle_totals(std::span<Entry> entries, const Figures& figures) {
+  if (std::ranges::count(entries, Role::kPerhapsTotal, &Entry::role) > 0)
+    settle_possible_totals(entries, figures);
+  if (std::ranges::count(entries, Role::kTotal, &Entry::role) > 0) check_labelled_totals(entries, figures);
 }
 
 }  // namespace kestrel::holdings_file

@@ -8,30 +8,14 @@
 
 #include "base/csv/plain_number.h"
 #include "base/record/text.h"
+#include "terminal/valuation/gains.h"
+#include "terminal/valuation/unread_words.h"
 #include "terminal/valuation/wording.h"
 
 namespace kestrel::holdings_file {
 namespace {
 
 using Columns = std::vector<std::size_t>;
-using Lines = std::vector<Entry*>;
-
-bool is_used(const ColumnMap& layout, std::size_t column) {
-  return layout.counts(column) || std::ranges::count(layout.contract, column) > 0 ||
-         std::ranges::count(layout.rival_quantities, column) > 0 ||
-         std::ranges::count(
-             std::initializer_list<Column>{layout.key, layout.name, layout.account, layout.exchange,
-                                           layout.side, layout.date, layout.filter, layout.asset_class,
-                                           layout.type, layout.currency, layout.market_currency, layout.price,
-                                           layout.multiplier, layout.value, layout.value_currency_column},
-             Column(column)) > 0;
-}
-
-bool is_unknown(const ColumnMap& layout, std::size_t column) {
-  const std::string_view header = layout.header.cell(column);
-  if (layout.meaning(column) == Meaning::kIgnored) return false;
-  return header.empty() ? column > 0 : layout.meaning(column) == Meaning::kUnknown && !names_detail(header);
-}
 
 /// Whether the row's own price and value agree with its quantity.
 bool vouches_for_itself(const Entry& entry) { return entry.holding.stated.implied_multiplier.has_value(); }
@@ -47,108 +31,109 @@ std::array<double, 2> readings_of(std::string_view cell, const std::optional<val
   return {with('.'), with(',')};
 }
 
-void note_figures(Entry& entry, const Columns& columns, const Figures& figures) {
+/// A column that the reader has no use for and cannot pass over, or one that it checks.
+struct Unread {
+  std::size_t column = 0;
+  bool is_understood = false;
+  valuation::UnreadFigure kind;
+};
+
+std::vector<Unread> unread_columns(const ColumnMap& layout, std::size_t width) {
+  std::vector<Unread> columns;
+  for (std::size_t column = 0; column < width; ++column) {
+    const std::string_view header = layout.header.cell(column);
+    const bool is_worth = column == layout.value || column == layout.price ||
+                          (!layout.uses(column) && !layout.lists_trades &&
+                           layout.meaning(column) != Meaning::kCost && names_price_or_value(header));
+    if (!is_worth && (layout.uses(column) || layout.understands(column))) continue;
+    const bool is_unnamed = layout.is_unknown(column);
+    columns.push_back(
+        {column,
+         layout.uses(column) || layout.understands(column),
+         {.may_be_price = is_unnamed ? !layout.price || names_quote(header)
+                                     : column != layout.value && (is_worth || names_cost(header)),
+          .may_be_value = is_unnamed || is_worth,
+          .is_lot_size = layout.heading(column) == "lotsize",
+          .is_named_value = column == layout.value || names_value(header)}});
+  }
+  return columns;
+}
+
+void note_figures(Entry& entry, const std::vector<Unread>& columns, const Figures& figures) {
   const ColumnMap& layout = *entry.layout;
   valuation::Stated& stated = entry.holding.stated;
   Columns filled;
-  for (const std::size_t column : columns) {
+  for (const auto& [column, is_understood, kind] : columns) {
     const std::string_view cell = entry.cell(column);
     const bool is_checked = column == layout.value || column == layout.price;
-    if (is_checked ? !has_digit(cell) || figures.money(cell) || stated.value : !is_money(cell)) continue;
+    if (is_checked ? (column == layout.price ? !has_digit(cell) : squeezed(cell).empty()) ||
+                         figures.money(cell) || stated.value
+                   : !is_money(cell))
+      continue;
     const std::optional<valuation::Amount> amount = figures.money(cell);
-    if (amount && (amount->sign() == 0 || amount == entry.quantity)) continue;
-    const bool is_unnamed = is_unknown(layout, column);
-    const std::string_view header = layout.header.cell(column);
-    const bool is_negative = amount && amount->sign() < 0 && entry.quantity->positive();
-    stated.unread.push_back(
-        {.sizes = readings_of(cell, amount),
-         .is_whole = is_unnamed && cell.find_first_of(".,") == std::string_view::npos,
-         .may_be_price = is_unnamed ? !layout.price || names_quote(header) : column != layout.value,
-         .is_named_value = column == layout.value || names_value(header),
-         .is_negative = is_negative && !layout.lists_trades});
+    // A factor of 1 changes nothing, but under an unknown header it may be a flag.
+    if (amount && (amount->sign() == 0 || (amount == entry.quantity && kind.may_be_value) ||
+                   (amount->approximate() == 1 && !kind.may_be_value)))
+      continue;
+    valuation::UnreadFigure& figure = stated.unread.emplace_back(kind);
+    figure.sizes = readings_of(cell, amount);
+    figure.is_whole = !is_understood && cell.find_first_of(".,") == std::string_view::npos;
+    figure.is_negative = amount && amount->sign() < 0 && entry.quantity->positive() && !layout.lists_trades;
     filled.push_back(column);
   }
   if (!filled.empty()) stated.unread_columns = layout.to_ignore(filled);
 }
 
-void note_class(Entry& entry) {
-  const ColumnMap& layout = *entry.layout;
-  for (const Column column : {layout.asset_class, layout.type}) {
-    const std::string_view cell = entry.cell(column);
-    if (cell.empty() || column == layout.side || column == layout.filter || labels_plain_holding(cell) ||
-        labels_contract(cell) || labels_debt(cell))
-      continue;
-    entry.holding.stated.question =
-        fmt::format("{} is no known kind of holding. If it is priced by the unit, give --ignore-columns '{}'",
-                    in_quotes(cell), layout.to_ignore({*column}));
+/// A remark in the header of the quantities may give their unit or their side.
+void question_quantity_header(const Lines& lines) {
+  const ColumnMap& layout = *lines[0]->layout;
+  const std::string_view header = layout.header.cell(layout.quantity);
+  const std::size_t start = header.find_first_of("([");
+  if (start == std::string_view::npos || layout.has_every_trade) return;
+  if (std::ranges::all_of(words_of(header.substr(start)), [](const std::string& word) {
+        return is_one_of(word, {"quantity", "qty", "held", "net", "total", "number", "no", "of"}) ||
+               (is_number("1 " + word) && !word.starts_with("contract"));
+      }))
+    return;
+  const std::string question =
+      fmt::format("{} may not count units that are held. If it does, give --quantity-column '{}'",
+                  in_quotes(header), layout.spell({layout.quantity}, ""));
+  const bool is_about_side = labels_shorts(header) || labels_unheld(header);
+  for (Entry* entry : lines) {
+    entry->holding.stated.question = question;
+    if (is_about_side && entry->quantity->positive()) entry->doubt(question);
+  }
+}
+
+/// A value with no sign says nothing of the side, and another column may have the same figure with its sign.
+void doubt_mirrored(Entry& entry, const std::vector<Unread>& columns, const Figures& figures) {
+  if (!entry.quantity->positive() || entry.shows_side || entry.layout->lists_trades) return;
+  for (const Unread& unread : columns) {
+    const std::string_view cell = entry.cell(unread.column);
+    if (unread.is_understood || cell.find_first_of("-(") == std::string_view::npos) continue;
+    const std::optional<valuation::Amount> amount = figures.money(cell);
+    if (!amount || (-*amount != entry.quantity && -*amount != entry.value)) continue;
+    entry.doubt(fmt::format(
+        "its quantity or value stands with a minus too. Write its quantity so, or give --ignore-columns '{}'",
+        entry.layout->to_ignore({unread.column})));
   }
 }
 
 /// A quantity of 0 or 1 may only stand in for a balance that is under an unknown header.
-void doubt_nominal_cash(std::span<Entry> entries, const Columns& columns) {
+void doubt_nominal_cash(std::span<Entry> entries, const std::vector<Unread>& columns) {
   for (Entry& entry : entries) {
     if (!entry.is_counted() || entry.holding.kind != valuation::Holding::Kind::kCash || entry.value ||
         !entry.quantity || (entry.quantity->sign() != 0 && entry.quantity->approximate() != 1))
       continue;
-    const auto column = std::ranges::find_if(columns, [&](std::size_t at) {
-      return at != entry.layout->price && std::ranges::max(readings_of(entry.cell(at), {})) > 1;
+    const auto column = std::ranges::find_if(columns, [&](const Unread& one) {
+      return one.kind.may_be_value && one.column != entry.layout->price &&
+             std::ranges::max(readings_of(entry.cell(one.column), {})) > 1;
     });
     if (column == columns.end()) continue;
     entry.doubt(
         fmt::format("its balance may be in another column. Mend the quantity, or give --ignore-columns '{}'",
-                    entry.layout->to_ignore({*column})));
+                    entry.layout->to_ignore({column->column})));
   }
-}
-
-/// Two or three short words, or four abbreviations, that divide the rows could be long and short, or bought
-/// and sold.
-bool holds_codes(const Lines& lines, std::size_t column) {
-  std::set<std::string_view> codes;
-  bool are_names = true;
-  std::size_t longest = 0;
-  for (const Entry* entry : lines) {
-    const std::string_view cell = entry->cell(column);
-    codes.insert(cell);
-    longest = std::max(longest, cell.size());
-    if (codes.size() > (longest > 3 ? 3U : 4U) ||
-        (has_digit(cell) && !is_one_of(cell, {"0", "1", "-1", "+1"})))
-      return false;
-    are_names = are_names && cell.size() > 2 && entry->holding.symbol.starts_with(cell.front());
-  }
-  return codes.size() > 1 && !are_names && std::ranges::any_of(codes, [](std::string_view code) {
-           return !code.empty() && words_of(code).size() <= 2 && !labels_plain_holding(code) &&
-                  !labels_contract(code) && !labels_debt(code) && currency_in(code).empty() &&
-                  !is_number("1 " + std::string(code));
-         });
-}
-
-/// A file that writes its shorts with a minus, or whose values add up to its total, has no hidden side.
-void doubt_codes(std::span<Entry> entries, const Lines& lines, Columns columns) {
-  const ColumnMap& layout = *lines[0]->layout;
-  if (layout.side || std::ranges::any_of(entries, [](const Entry& entry) {
-        return entry.role == Entry::Role::kTotal
-                   ? entry.value.has_value()
-                   : entry.holding.kind == valuation::Holding::Kind::kInstrument && entry.quantity &&
-                         entry.quantity->sign() < 0;
-      }))
-    return;
-  std::erase_if(columns,
-                [&](std::size_t column) { return !is_unknown(layout, column) || is_used(layout, column); });
-  if (layout.type && layout.type != layout.filter) columns.push_back(*layout.type);
-  for (std::size_t column = 0; column < layout.headings.size(); ++column) {
-    // A category is harmless when it is spelled out.
-    const auto is_letters = [&](const Entry* entry) { return entry->cell(column).size() <= 2; };
-    if (layout.heading(column) == "category" && column != layout.filter &&
-        std::ranges::all_of(lines, is_letters))
-      columns.push_back(column);
-  }
-  std::erase_if(columns, [&](std::size_t column) { return !holds_codes(lines, column); });
-  if (columns.empty()) return;
-  const std::string reason = fmt::format(
-      "the codes under {} may tell longs from shorts, or what is held. Choose rows with --only, or give "
-      "--ignore-columns '{}'",
-      layout.spell(columns, ", "), layout.to_ignore(columns));
-  for (Entry* entry : lines) entry->doubt(reason);
 }
 
 /// "Position" also heads a row's rank and a trade's ticket.
@@ -174,8 +159,17 @@ void question_position_column(const Lines& lines) {
   }
 }
 
+/// Whether the quantity of a row that lacks one cell is neither cut short nor moved to the left.
+bool leaves_last_cell_out(const Entry& entry, const csv::StoredRow* unended) {
+  const ColumnMap& layout = *entry.layout;
+  for (std::size_t column = 0; column < layout.quantity; ++column) {
+    if (column != layout.key && column != layout.account && is_money(entry.cell(column))) return false;
+  }
+  return entry.row != unended;
+}
+
 /// A row with a cell too many or too few may have its quantity in another column, or cut short.
-void question_widths(const Lines& lines) {
+void question_widths(const Lines& lines, const csv::StoredRow* unended) {
   const ColumnMap& layout = *lines[0]->layout;
   const auto width_of = [](const csv::StoredRow& row) { return row.cells.size() + row.dropped_cells; };
   const std::size_t header = width_of(layout.header);
@@ -194,7 +188,8 @@ void question_widths(const Lines& lines) {
     const std::string_view next = entry->cell(layout.quantity + 1);
     const bool may_be_split = entry->cell(layout.quantity).size() <= 4 && next.size() >= 3 &&
                               std::min(next.find_first_not_of("0123456789"), next.size()) == 3;
-    if (width < needed || (width > header && (may_be_split || (widths.contains(header) && is_money(next))))) {
+    const bool lacks_cells = width < needed && (width + 1 < needed || !leaves_last_cell_out(*entry, unended));
+    if (lacks_cells || (width > header && (may_be_split || (widths.contains(header) && is_money(next))))) {
       entry->holding.stated.question =
           fmt::format("{} cells under a header of {}. Is the row cut short, or does a number need quotes?",
                       width, header);
@@ -204,26 +199,22 @@ void question_widths(const Lines& lines) {
 
 }  // namespace
 
-void question_unread(std::span<Entry> entries, const Figures& figures) {
+void question_unread(std::span<Entry> entries, const Figures& figures, const csv::StoredRow* unended) {
   Lines lines;
+  std::size_t width = 0;
   for (Entry& entry : entries) {
-    if (entry.is_counted() && entry.holding.kind == valuation::Holding::Kind::kInstrument)
-      lines.push_back(&entry);
+    if (!entry.is_counted()) continue;
+    width = std::max(width, entry.row->cells.size());
+    if (entry.holding.kind == valuation::Holding::Kind::kInstrument) lines.push_back(&entry);
   }
-  if (lines.empty() || lines[0]->layout->headings.empty()) return;
+  if (lines.empty()) return;
   const ColumnMap& layout = *lines[0]->layout;
-  Columns unread;
-  for (std::size_t column = 0; column < layout.meanings.size(); ++column) {
-    const bool is_worth = !layout.lists_trades && layout.meaning(column) != Meaning::kCost &&
-                          names_price_or_value(layout.header.cell(column));
-    if (column == layout.value || column == layout.price ||
-        (!is_used(layout, column) && (is_worth || is_unknown(layout, column))))
-      unread.push_back(column);
-  }
+  check_gains(lines, figures);
+  const std::vector<Unread> unread = unread_columns(layout, width);
   for (Entry* entry : lines) {
+    doubt_mirrored(*entry, unread, figures);
     if (vouches_for_itself(*entry)) continue;
     note_figures(*entry, unread, figures);
-    note_class(*entry);
     if (entry->value && entry->value->sign() == 0 && !entry->holding.stated.is_contract &&
         !layout.lists_trades) {
       entry->holding.stated.question =
@@ -232,9 +223,11 @@ void question_unread(std::span<Entry> entries, const Figures& figures) {
     }
   }
   doubt_nominal_cash(entries, unread);
+  question_words(entries, lines, width);
+  if (layout.headings.empty()) return;
+  question_quantity_header(lines);
   question_position_column(lines);
-  question_widths(lines);
-  doubt_codes(entries, lines, unread);
+  question_widths(lines, unended);
 }
 
 }  // namespace kestrel::holdings_file

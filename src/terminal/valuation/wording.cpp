@@ -62,6 +62,8 @@ std::optional<CurrencyMark> find_currency(std::string_view text) {
   return {};
 }
 
+}  // namespace
+
 bool is_sentence(std::string_view text) {
   std::size_t words = 1;
   std::size_t small_words = 0;
@@ -76,8 +78,6 @@ bool is_sentence(std::string_view text) {
           mentions(text, {"is", "are", "not", "please", "subject", "results", "prices", "data", "information",
                           "purposes", "provided", "delayed", "this", "sind", "ist", "ohne"}));
 }
-
-}  // namespace
 
 bool is_one_of(std::string_view text, Choices choices) {
   return std::ranges::find(choices, text) != choices.end();
@@ -191,6 +191,19 @@ bool labels_unheld(std::string_view text) {
          mentions(text,
                   {"closed", "sold", "realized", "realised", "watchlist", "watch", "pending", "expired",
                    "former", "geschlossene", "verkaufte", "clôturées", "fermées", "cerradas", "chiuse"});
+}
+
+bool labels_shorts(std::string_view text) {
+  return mentions(text, {"short", "shorts", "written", "leerverkauf", "leerverkäufe", "courtes", "vendeuses",
+                         "cortas", "corte", "korte"}) &&
+         !mentions(text, {"long", "term", "duration", "maturity", "dated", "bond", "etf", "fund"});
+}
+
+bool mentions_positions(std::string_view text) {
+  return std::ranges::any_of(words_of(text), [](const std::string& word) {
+    return word.starts_with("posi") || word.starts_with("pozi") || word.starts_with("pozy") ||
+           word.find("position") != std::string::npos;
+  });
 }
 
 bool labels_activity(std::string_view text) {

@@ -43,8 +43,13 @@ bool is_account_word(std::string_view word);
 bool labels_plain_holding(std::string_view text);
 /// As a title, says that its rows are not held.
 bool labels_unheld(std::string_view text);
+/// Speaks of short positions, and not of a term or a fund.
+bool labels_shorts(std::string_view text);
+/// Has the word for positions, which most of Europe's languages share.
+bool mentions_positions(std::string_view text);
 /// Names trades, orders or payments.
 bool labels_activity(std::string_view text);
+bool is_sentence(std::string_view text);
 /// Reads as a sentence, a comment or a footer, and not as the name of a security.
 bool is_remark(std::string_view text);
 

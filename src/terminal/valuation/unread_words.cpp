@@ -1,0 +1,168 @@
+#include "terminal/valuation/unread_words.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/record/text.h"
+#include "terminal/valuation/wording.h"
+
+namespace kestrel::holdings_file {
+namespace {
+
+using Columns = std::vector<std::size_t>;
+
+bool names_pieces(std::string_view cell) { return is_number("1 " + std::string(cell)); }
+
+/// A dividend is a style of share only beside another style. Elsewhere it is a payment.
+bool holds_styles(const Lines& lines, std::size_t column) {
+  return std::ranges::any_of(lines, [&](const Entry* entry) {
+    return is_one_of(squeezed(entry->cell(column)), {"growth", "value", "core", "blend"});
+  });
+}
+
+bool is_plain(std::string_view cell, bool among_styles) {
+  return labels_plain_holding(cell) ||
+         (among_styles &&
+          is_one_of(squeezed(cell), {"dividend", "income", "blend", "speculative", "defensive", "index"}));
+}
+
+/// It starts with the symbol's first letter, and has its second.
+bool resembles(std::string_view name, std::string_view symbol) {
+  return name.size() > 2 && symbol.starts_with(name.front()) &&
+         squeezed(name).find(squeezed(symbol.substr(1, 1))) != std::string::npos;
+}
+
+/// Names go one to one with the symbols. There are more of them than there are codes, or most start alike.
+bool holds_names(const Lines& lines, std::size_t column) {
+  constexpr std::size_t kMostCodes = 4;
+  std::map<std::string_view, std::string_view> symbols;
+  std::size_t alike = 0;
+  for (const Entry* entry : lines) {
+    const std::string_view cell = entry->cell(column);
+    const std::string& symbol = entry->holding.symbol;
+    const auto [known, added] = symbols.try_emplace(cell, symbol);
+    if (cell.size() < 2 || known->second != symbol || !moment_in(cell).empty()) return false;
+    if (added && resembles(cell, symbol)) ++alike;
+  }
+  return symbols.size() > kMostCodes || 2 * alike > symbols.size();
+}
+
+/// Two or three short words, or four abbreviations, that divide the rows could be long and short, or bought
+/// and sold.
+bool holds_codes(const Lines& lines, std::size_t column) {
+  std::set<std::string_view> codes;
+  std::size_t longest = 0;
+  for (const Entry* entry : lines) {
+    const std::string_view cell = entry->cell(column);
+    codes.insert(cell);
+    longest = std::max(longest, cell.size());
+    if (codes.size() > (longest > 3 ? 3U : 4U) ||
+        (has_digit(cell) && !is_one_of(cell, {"0", "1", "-1", "+1"})))
+      return false;
+  }
+  const bool among_styles = holds_styles(lines, column);
+  return codes.size() > 1 && !holds_names(lines, column) &&
+         std::ranges::any_of(codes, [&](std::string_view code) {
+           return !code.empty() && words_of(code).size() <= 3 && !is_plain(code, among_styles) &&
+                  !labels_contract(code) && !labels_debt(code) && currency_in(code).empty() &&
+                  !names_pieces(code);
+         });
+}
+
+/// One word stands beside the negative quantities, and another beside the rest.
+bool repeats_signs(const Lines& lines, std::size_t column) {
+  std::set<std::string_view> shorts;
+  std::set<std::string_view> longs;
+  for (const Entry* entry : lines) (entry->quantity->sign() < 0 ? shorts : longs).insert(entry->cell(column));
+  return shorts.size() == 1 && longs.size() == 1 && shorts != longs;
+}
+
+/// A file that writes its shorts with a minus, or whose values add up to its total, has no hidden side.
+void doubt_codes(std::span<const Entry> entries, const Lines& lines, Columns columns) {
+  const ColumnMap& layout = *lines[0]->layout;
+  if (layout.side || std::ranges::any_of(entries, [](const Entry& entry) {
+        return entry.role == Entry::Role::kTotal
+                   ? entry.value.has_value()
+                   : entry.holding.kind == valuation::Holding::Kind::kInstrument && entry.quantity &&
+                         entry.quantity->sign() < 0;
+      }))
+    return;
+  std::erase_if(columns, [&](std::size_t column) { return !holds_codes(lines, column); });
+  if (columns.empty()) return;
+  const std::string reason = fmt::format(
+      "the codes under {} may tell longs from shorts, or what is held. Choose rows with --only, or give "
+      "--ignore-columns '{}'",
+      layout.spell(columns, ", "), layout.to_ignore(columns));
+  for (Entry* entry : lines) {
+    if (!entry->shows_side) entry->doubt(reason);
+  }
+}
+
+/// An ISIN, an account's number or the like.
+bool is_identifier(std::string_view cell) {
+  constexpr std::size_t kShortest = 6;
+  return cell.size() >= kShortest && has_digit(cell) && looks_like_ticker(cell) && moment_in(cell).empty() &&
+         cell.find_first_of(".,:/") == std::string_view::npos;
+}
+
+bool is_understood(const Entry& entry, std::size_t column, bool among_styles) {
+  const ColumnMap& layout = *entry.layout;
+  const std::string_view cell = entry.cell(column);
+  if (cell.empty() || is_plain(cell, among_styles)) return true;
+  if (column == layout.asset_class || column == layout.type)
+    return labels_contract(cell) || labels_debt(cell);
+  if (column == layout.possible_side) return is_one_of(squeezed(cell), {"l", "b", "dr"});
+  if (is_one_of(layout.heading(column), {"short", "isshort", "closed", "sold"}))
+    return is_one_of(squeezed(cell), {"n", "no", "false"}) || is_money(cell);
+  const bool is_comment = layout.header.cell(column).empty() && words_of(cell).size() > 2 && !has_digit(cell);
+  // Numbers are held against the feed's price and value.
+  return is_money(cell) || is_comment || is_identifier(cell) || is_common_currency(currency_code(cell)) ||
+         (names_pieces(cell) && !mentions(cell, {"contract", "contracts"})) ||
+         (cell.ends_with('%') && is_zero(cell.substr(0, cell.size() - 1))) ||
+         (layout.lists_trades &&
+          is_one_of(squeezed(cell), {"market", "limit", "stop", "filled", "executed"}));
+}
+
+/// A category or a group is harmless, unless it is a letter or two, or a kind of contract.
+bool describes_too_much(const Lines& lines, std::size_t column) {
+  const ColumnMap& layout = *lines[0]->layout;
+  if (!mentions(layout.header.cell(column), {"category", "kategorie", "group", "tag", "tags"})) return false;
+  const auto is_letters = [&](const Entry* entry) { return entry->cell(column).size() <= 2; };
+  const auto is_contract = [&](const Entry* entry) { return labels_contract(entry->cell(column)); };
+  return std::ranges::all_of(lines, is_letters) || std::ranges::any_of(lines, is_contract);
+}
+
+}  // namespace
+
+void question_words(std::span<const Entry> entries, const Lines& lines, std::size_t width) {
+  const ColumnMap& layout = *lines[0]->layout;
+  Columns coded;
+  std::map<Entry*, Columns> unread;
+  for (std::size_t column = 0; column < width; ++column) {
+    const bool is_kind = (column == layout.asset_class || column == layout.type) && column != layout.side &&
+                         column != layout.filter;
+    if (!is_kind && (layout.uses(column) || layout.meaning(column) == Meaning::kIgnored ||
+                     (layout.understands(column) && !layout.header.cell(column).empty() &&
+                      !describes_too_much(lines, column))))
+      continue;
+    const auto is_index = [](const Entry* entry) { return is_number(entry->cell(0)); };
+    if (column == 0 && layout.header.cell(0).empty() && std::ranges::all_of(lines, is_index)) continue;
+    if (column != layout.asset_class) coded.push_back(column);
+    if (!is_kind && (repeats_signs(lines, column) || holds_names(lines, column))) continue;
+    const bool among_styles = holds_styles(lines, column);
+    for (Entry* entry : lines) {
+      if (!entry->holding.stated.implied_multiplier && !is_understood(*entry, column, among_styles))
+        unread[entry].push_back(column);
+    }
+  }
+  for (const auto& [entry, columns] : unread) {
+    entry->holding.stated.question = fmt::format(
+        "{} is not understood. If the line is held, and is priced by the unit, give --ignore-columns '{}'",
+        in_quotes(entry->cell(columns[0])), layout.to_ignore(columns));
+  }
+  doubt_codes(entries, lines, coded);
+}
+
+}  // namespace kestrel::holdings_file

@@ -1,0 +1,161 @@
+#include "terminal/valuation/vocabulary.h"
+
+#include <algorithm>
+#include <set>
+#include <sstream>
+
+#include "terminal/valuation/wording.h"
+
+namespace kestrel::holdings_file {
+namespace {
+
+using Words = std::set<std::string, std::less<>>;
+
+Words words_in(const std::string& list) {
+  const std::vector<std::string> words = words_of(list);
+  return {words.begin(), words.end()};
+}
+
+constexpr const char* kJoiners =
+    "a an and as at by for from in of on per since the to vs with am der des im pro seit und vom von zum zur "
+    "au de du en et la le les al del di el il het op van ";
+
+constexpr const char* kTimes =
+    "date dates time timestamp day days daily today todays week weeks wk month months monthly year years yr "
+    "annual annualized annualised quarter quarterly ytd mtd qtd ttm period asof updated update utc gmt et "
+    "est "
+    "edt cet pm datum zeit uhrzeit tag tages jahr heute stand stichtag jour veille fecha data dag ";
+
+const Words& header_words() {
+  static const Words words = words_in(
+      std::string(kJoiners) + kTimes +
+      // Prices and values.
+      "price prices px value val amount amt market mkt mark marked current cur curr last latest close "
+      "closing "
+      "previous prev prior open opening high low range bid ask mid nav ltp quote share unit net gross total "
+      "base local currency ccy fx exchange rate notional exposure position holding holdings held present "
+      "ending "
+      "estimated equity kurs wert betrag markt aktuell aktuelle aktueller akt letzter schluss gesamt devisen "
+      "wechsel währung stück valeur valorisation prix cours dernier montant devise unitaire valor precio "
+      "importe actual último mercado valore prezzo mercato controvalore cambio waarde koers slot lokale "
+      "huidige "
+      // Costs and lots.
+      "cost costs basis average avg adjusted adj original book paid invested investment purchase purchased "
+      "buy bought acquired acquisition entry trade traded opened grant vest vesting settle settlement lot "
+      "lotid tax taxes tranche originating term covered wash fee fees commission commissions comm charges "
+      "breakeven einstand kauf erwerb anschaffung preis kosten gebühren achat revient moyen compra coste "
+      "medio carico aankoop "
+      // Gains and income.
+      "gain gains loss losses profit pl pnl gl unrealized unrealised unreal unrlzd fifo return returns "
+      "change "
+      "chg chng percent percentage pct dollar dollars performance yield income dividend dividends div divs "
+      "ex "
+      "pay payment next interest accrued accrual coupon distribution expense sec gewinn verlust veränderung "
+      "entwicklung rendite prozent variation variación variazione "
+      // Shares of the whole.
+      "weight weighting allocation portfolio account acct assets target gewichtung poids peso "
+      // What describes an instrument or a row.
+      "no nr num number id row line sno srno sr isin cusip sedol wkn figi ric conid identifier ticket ref "
+      "reference symbol ticker name long full description security instrument stock fund company issuer "
+      "underlying sector sub gics industry country region location venue listing primary rating ratings "
+      "analyst morningstar esg risk score rank style theme tags category group beta eps pe ratio earnings "
+      "volume vol cap capitalization sharesoutstanding duration delta gamma theta vega reinvest capital drip "
+      "phone zip stop limit alert method asset code source frequency added modified created first website  "
+      "url link marginable taxable note notes comment comments memo remark remarks "
+      "nom nombre titolo "
+      "libellé sektor secteur settore branche land pays standort kategorie notiz");
+  return words;
+}
+
+/// These say whose the holdings are, so capitalised words beside them are a name.
+const Words& holder_words() {
+  static const Words words = words_in(
+      "account accounts acct portfolio portfolios holdings client customer owner holder name user adviser "
+      "advisor broker brokerage bank custodian fund funds etf trust ira isa sipp plan pension inc ltd llc "
+      "plc "
+      "ag gmbh sa report statement export source for by depot konto kunde inhaber compte portefeuille cuenta "
+      "cartera conto portafoglio rekening");
+  return words;
+}
+
+const Words& title_words() {
+  static const Words words = words_in(
+      std::string(kJoiners) + kTimes +
+      "my our your all current open long position positions holding investment investments securities asset "
+      "assets summary overview detail details list view table sheet snapshot valuation values prices data "
+      "exported downloaded generated created printed run number no nr id type base currency page end ended "
+      "ending close business personal family retirement savings trading main total options bonds futures "
+      "mutual fixed income inception january february march april may june july august september october "
+      "november december jan feb mar apr jun jul aug sep sept oct nov dec monday tuesday wednesday thursday "
+      "friday saturday sunday mein meine bestand bestände übersicht aufstellung auszug vermögen wertpapier "
+      "wertpapiere fonds aktien positionen offene nummer anleihen mon mes titres relevé ouvertes mi "
+      "posiciones abiertas "
+      "posición posizione posizioni aperte titoli mijn posities overzicht");
+  return words;
+}
+
+/// Words may be run together, as in CostBasis and Einstandskurs. A short one must stand alone.
+bool is_made_of(std::string_view word, std::initializer_list<const Words*> lists) {
+  constexpr std::size_t kShortestPart = 3;
+  constexpr std::size_t kLongestWord = 48;
+  const auto is_listed = [&](std::string_view part) {
+    return std::ranges::any_of(lists, [&](const Words* list) { return list->contains(part); });
+  };
+  if (word.size() < 2 || has_digit(word) || is_listed(word) || is_common_currency(currency_code(word)) ||
+      is_one_of(word, {"€", "£", "–", "—"}))
+    return true;
+  if (word.size() > kLongestWord) return false;
+  std::vector<bool> starts(word.size() + 2);
+  starts[0] = true;
+  for (std::size_t from = 0; from < word.size(); ++from) {
+    for (std::size_t end = from + kShortestPart; starts[from] && end <= word.size(); ++end) {
+      if (!is_listed(word.substr(from, end - from))) continue;
+      starts[end] = true;
+      if (word.substr(end).starts_with('s')) starts[end + 1] = true;
+    }
+  }
+  return starts[word.size()];
+}
+
+bool is_title_word(const std::string& word) {
+  return is_made_of(word, {&title_words(), &holder_words()}) ||
+         (word != "short" && labels_plain_holding(word));
+}
+
+}  // namespace
+
+bool is_plain_header(std::string_view header_cell) {
+  const auto is_known = [&](const std::string& word) {
+    return is_made_of(word, {&header_words()}) ||
+           (word == "short" && mentions(header_cell, {"term", "name"}));
+  };
+  return header_words().contains(squeezed(header_cell)) ||
+         std::ranges::all_of(words_of(header_cell), is_known);
+}
+
+bool is_plain_title(std::string_view title) {
+  std::size_t capitalised = 0;
+  bool has_unknown = false;
+  bool names_holder = false;
+  std::istringstream stream{std::string(title)};
+  for (std::string token; stream >> token;) {
+    const std::vector<std::string> words = words_of(token);
+    const bool is_account_number =
+        std::ranges::count_if(token, [](char one) { return one >= '0' && one <= '9'; }) > 2 &&
+        moment_in(title).find(token.substr(0, token.find_last_of("0123456789") + 1)) == std::string::npos &&
+        !(token.size() == 4 && token.starts_with("20"));
+    names_holder = names_holder || is_account_number || token.ends_with("'s") ||
+                   std::ranges::any_of(words, [](const auto& word) { return holder_words().contains(word); });
+    const bool has_capital = std::ranges::any_of(token, [](char one) { return one >= 'A' && one <= 'Z'; });
+    capitalised += has_capital ? 1 : 0;
+    if (std::ranges::all_of(words, is_title_word)) continue;
+    if (!has_capital || mentions_positions(token)) return false;
+    has_unknown = true;
+  }
+  // Two capitalised words are a person or a firm, unless they say what sort of positions these are.
+  return !has_unknown || names_holder ||
+         (capitalised > 1 && !mentions_positions(title) &&
+          !mentions(title, {"securities", "list", "stock", "stocks", "shares"}));
+}
+
+}  // namespace kestrel::holdings_file
