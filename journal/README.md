@@ -156,22 +156,18 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Keys that cannot be withdrawn, and ports without a login](bugs/036-keys-and-open-ports.md)
 - [A closed connection's writes committed over later ones](bugs/051-write-after-close.md)
 - [A sequence numbered from 0 lost its first batch](bugs/052-sequence-from-zero.md)
-- [The check of a file's own figures switched itself off](bugs/078-checks-that-switched-off.md)
-- [Titles, codes and weights went unread](bugs/080-signs-that-went-unread.md)
 - [A range watch beyond the cache went dark at the first removals](bugs/100-range-watch-reserve.md)
 - [A large report takes a small cache past its limit](bugs/102-large-report-passes-cache.md)
 - [A pin by time aborts in a fade that repair covers](bugs/108-pin-over-long-fade.md)
 - [The page stayed live for seconds with a large portfolio and a hung terminal](bugs/109-page-live-while-terminal-hangs.md)
 - [An abandoned site of three servers took the feed back](bugs/abandoned-site-took-feed.md)
 - [The audit finds the announced cycle too long after a restart of all servers](bugs/announced-cycle-after-a-restart-of-all.md)
-- [Holdings that are still misread or needlessly doubted](bugs/holdings-still-misread.md)
 - [Whole-record pins by time aborted after several new fields](bugs/pins-under-unheard-schemas.md)
 - [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
 - [A restart of all servers makes every terminal reload](bugs/reload-after-a-restart-of-all.md)
 - [Files that said that they were short still deleted](bugs/short-files-still-deleted.md)
 - [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
 - [Units, hours and decimal marks were still misread](bugs/units-hours-and-marks-misread.md)
-- [A watch's lines grow old in a slow pipe](bugs/watch-behind-a-slow-pipe.md)
 - [Whole files were refused for their titles and trailers](bugs/whole-files-refused.md)
 
 ### Mended
@@ -213,7 +209,9 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A roll deleted keys although its file showed that it was short](bugs/075-short-file.md)
 - [A column in pence filled a field in pounds](bugs/076-pence-as-pounds.md)
 - [A column or a word got the wrong meaning](bugs/077-words-with-the-wrong-meaning.md)
+- [The check of a file's own figures switched itself off](bugs/078-checks-that-switched-off.md)
 - [Rows were counted that are not held, or dropped that are](bugs/079-rows-counted-or-dropped.md)
+- [Titles, codes and weights went unread](bugs/080-signs-that-went-unread.md)
 - [One legal batch deposed every broadcaster in turn](bugs/081-one-batch-deposes-broadcasters.md)
 - [Repeats of one batch number took gigabytes](bugs/082-repeats-take-gigabytes.md)
 - [On slow disks, one large batch deposed every broadcaster](bugs/083-large-batch-on-slow-disks.md)
@@ -253,6 +251,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [One failed checkpoint ended all later ones, silently](bugs/failed-checkpoint-ended-all.md)
 - [A disk that was out of inodes kept every server down](bugs/failing-seeder-kept-all-down.md)
 - [A terminal that was tuning in refused a field that the feed had](bugs/field-refused-while-tuning-in.md)
+- [Holdings that were still misread or needlessly doubted](bugs/holdings-still-misread.md)
 - [On slow disks, a flood of batches after a hole stalled the feed](bugs/holes-stalled-the-feed.md)
 - [Some popular keys missed the first turns of the hot disk](bugs/hot-records-at-the-start.md)
 - [A server that hung as a learner kept every other out](bugs/hung-learner-kept-others-out.md)
@@ -294,6 +293,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Two `rotate-key` at once shared the root key's temporary file](bugs/two-rotations-at-once.md)
 - [Signs, totals and cash went unread under other headers](bugs/unlisted-value-headers.md)
 - [A series from an earlier release never learnt its columns or its trailer](bugs/upgraded-series-never-guarded.md)
+- [A watch's lines grew old in a slow pipe](bugs/watch-behind-a-slow-pipe.md)
 - [A number 0 under one credential made another's 1 a hole](bugs/zero-across-credentials.md)
 - [One flipped bit in a promise lost acknowledged writes](bugs/damaged-promise.md)
 

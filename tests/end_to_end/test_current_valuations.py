@@ -2,7 +2,10 @@
 
 import contextlib
 import json
+import os
+import pathlib
 import random
+import re
 import signal
 import subprocess
 import threading
@@ -10,7 +13,7 @@ import time
 
 import pytest
 
-from harness import DEADLINE_S, SCHEMA, kestrel
+from harness import DEADLINE_S, SCHEMA, kestrel, wait_until
 from rig import programs
 from terminal_daemon import Daemon, next_update
 
@@ -111,6 +114,29 @@ def test_a_stopped_command_does_not_print_what_queued_up_as_fresh(served, tmp_pa
             return committed > resumed
 
         next_update(watch.stdout, has_caught_up)
+
+
+@pytest.mark.parametrize("through", ["a daemon", "its own terminal"])
+def test_a_slow_reader_of_a_pipe_gets_no_line_that_waited_there(feed, served, tmp_path, through):
+    options = served if through == "a daemon" else ["--config", feed.terminal_config, "--state", tmp_path]
+    with watching(tmp_path, "K0012,1\n", *options, "--no-names") as watch:
+        next_update(watch.stdout, is_live)
+
+        def written():
+            """The main thread's bytes, so that the test waits for the command and not for the clock."""
+            counts = pathlib.Path(f"/proc/{watch.pid}/task/{watch.pid}/io").read_text()
+            return int(re.search(r"wchar: (\d+)", counts)[1])
+
+        size = max(len(json.dumps(next_update(watch.stdout, is_live))), 1000)
+        paused, before = time.time_ns(), written()
+        wait_until(lambda: written() > before + 12 * size, "a dozen more lines")
+        updates = [json.loads(line) for line in os.read(watch.stdout.fileno(), 1 << 16).splitlines()]
+        live = [update for update in updates if is_live(update)]
+        assert len(live) <= 1
+        assert all(int(update["time_ns"]) + update["age_ms"] * 1e6 > paused + 1e9 for update in live)
+
+        watch.stdout.close()
+        assert watch.wait(DEADLINE_S) != 0
 
 
 @pytest.mark.parametrize("through", ["a daemon", "its own terminal"])

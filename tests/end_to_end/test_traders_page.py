@@ -348,6 +348,30 @@ def test_a_long_valuation_does_not_hide_a_terminal_that_hangs(page):
     assert states == ["live", "stale"]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a click sorts every holding on the page's thread"
+)
+def test_a_click_holds_the_page_up_no_longer_for_more_holdings(page):
+    """Counts the positions that are looked at before the click returns, which no machine's speed changes."""
+    looked_at = page.browser.execute_async_script(
+        """
+        const done = arguments[0], seen = new Set();
+        import("/positions.js").then(({ showPositions }) => {
+          const positions = Array.from({ length: 20000 }, (_, line) => ({
+            line, key: `K${line}`, quantity: "1", price: "1", value: "1", currency: "USD",
+            get symbol() { return seen.add(line), this.key; },
+          }));
+          const totals = [{ currency: "USD", value: "20000", positions: 20000 }];
+          showPositions({ positions, totals, conversions: [] });
+          seen.clear();
+          document.querySelector("#headings [name=symbol]").click();
+          done(seen.size);
+        });
+    """
+    )
+    assert looked_at < 10_000
+
+
 def test_a_file_that_is_still_waiting_outlasts_a_reload(page, feed):
     page.choose("#holdings", "K0371,1\n")
     page.wait_for("371.25")

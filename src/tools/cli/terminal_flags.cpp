@@ -12,14 +12,15 @@
 #include "terminal/http/json_forms.h"
 #include "tools/cli/answer_text.h"
 #include "tools/cli/daemon_address.h"
+#include "tools/cli/watch_output.h"
 
 namespace kestrel::cli {
 namespace {
 
 constexpr Duration kGlance = std::chrono::milliseconds(100);
 
-void print(const std::string& text) {
-  if (!(std::cout << text << std::endl)) throw InputError("the output is closed");
+bool show(WatchOutput& output, const AnswerFlags& flags, const std::string& update, bool is_answer) {
+  return output.show(flags.fills_screen() ? as_screen(update) : update, is_answer);
 }
 
 /// Keeps one line up to date on a terminal. Elsewhere it writes a line for each cause, and every few seconds.
@@ -146,12 +147,16 @@ int AnswerFlags::in_pieces(const std::function<int(const Wait&, const Print&)>& 
 
 int AnswerFlags::until_stopped(const Terminal& terminal,
                                const std::function<std::optional<Update>(const Wait&)>& next) const {
+  WatchOutput output;
   std::string shown;
   while (!os::stop_requested()) {
     std::optional<Update> update = next(Wait(kGlance));
     if (!update || update->text == shown) continue;
+    if (!show(output, *this, update->text, update->is_answer)) {
+      os::sleep_until(os::local_now() + std::min(kGlance, from_seconds(interval_seconds)));
+      continue;
+    }
     shown = std::move(update->text);
-    show(shown);
     const Instant due = os::local_now() +
                         from_seconds(update->is_answer ? interval_seconds : std::min(interval_seconds, 1.0));
     while (!os::stop_requested() && os::local_now() < due) {
@@ -164,13 +169,17 @@ int AnswerFlags::until_stopped(const Terminal& terminal,
 
 int AnswerFlags::until_stopped(const DaemonClient& client, DaemonCall call,
                                const std::function<std::string(const std::string&)>& format) const {
+  WatchOutput output;
   try {
     client.follow(std::move(call), from_seconds(interval_seconds), [&](const DaemonUpdate& update) {
-      show(update.progress.readiness == Readiness::kLive ? format(update.json) : text_of(update.progress));
+      const bool is_answer = update.progress.readiness == Readiness::kLive;
+      show(output, *this, is_answer ? format(update.json) : text_of(update.progress), is_answer);
     });
   } catch (const InputError& error) {
-    // The last numbers must not be left on the screen as if they were live.
-    if (fills_screen()) show(text_of({Readiness::kStale, Cause::kNoSignal, error.what()}));
+    // The last numbers must not be left on the screen, or in a pipe, as if they were live.
+    output.withdraw_last();
+    if (fills_screen())
+      show(output, *this, text_of({Readiness::kStale, Cause::kNoSignal, error.what()}), false);
     throw;
   }
   return 0;
@@ -178,10 +187,6 @@ int AnswerFlags::until_stopped(const DaemonClient& client, DaemonCall call,
 
 std::string AnswerFlags::text_of(const Progress& progress) const {
   return json ? http::to_json(progress) : describe(progress);
-}
-
-void AnswerFlags::show(const std::string& update) const {
-  print(fills_screen() ? as_screen(update) : update);
 }
 
 bool AnswerFlags::fills_screen() const { return watch && !json && isatty(STDOUT_FILENO) == 1; }

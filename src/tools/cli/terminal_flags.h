@@ -56,9 +56,6 @@ struct AnswerFlags {
   [[nodiscard]] std::string text_of(const Progress& progress) const;
   /// Whether each update replaces the last, as opposed to following it.
   [[nodiscard]] bool fills_screen() const;
-
- private:
-  void show(const std::string& update) const;
 };
 
 }  // namespace kestrel::cli
