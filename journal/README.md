@@ -165,13 +165,11 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Whole-record pins by time aborted after several new fields](bugs/pins-under-unheard-schemas.md)
 - [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
 - [A restart of all servers makes every terminal reload](bugs/reload-after-a-restart-of-all.md)
-- [Files that said that they were short still deleted](bugs/short-files-still-deleted.md)
 - [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
-- [Units, hours and decimal marks were still misread](bugs/units-hours-and-marks-misread.md)
-- [Whole files were refused for their titles and trailers](bugs/whole-files-refused.md)
 
 ### Mended
 
+- [Twelve files left a feed unlike themselves](bugs/files-that-spoiled-a-feed.md)
 - [A full cache gave up the block of reports that was arriving](bugs/002-repeat-hides-arriving-block.md)
 - [The announced cycle was over a quarter too long](bugs/003-cycle-too-long.md)
 - [A legal batch was refused because of its splits](bugs/015-batch-refused-for-its-splits.md)
@@ -280,6 +278,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [After a restore on a server with little room, the others never started](bugs/restore-on-cramped-disk.md)
 - [A roll in parts deletes a key that was listed again meanwhile](bugs/roll-deletes-a-relisted-key.md)
 - [One piece of a whole scan could be 90 MB](bugs/scan-piece-unbounded.md)
+- [Files that said that they were short still deleted](bugs/short-files-still-deleted.md)
 - [A restarted server gave a quiet publisher a new deadline](bugs/silence-forgotten-at-a-restart.md)
 - [A lossy line spoilt a perfect one that was behind it](bugs/skewed-lines.md)
 - [A second bundle's old ledger claimed keys that RESP had listed again](bugs/stale-bundle-ledger.md)
@@ -291,9 +290,11 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [`transact` stayed stale until its deadline after a new lineage](bugs/transact-after-new-lineage.md)
 - [Two rolls at once left a mix of both files](bugs/two-rolls-at-once.md)
 - [Two `rotate-key` at once shared the root key's temporary file](bugs/two-rotations-at-once.md)
+- [Units, hours and decimal marks were still misread](bugs/units-hours-and-marks-misread.md)
 - [Signs, totals and cash went unread under other headers](bugs/unlisted-value-headers.md)
 - [A series from an earlier release never learnt its columns or its trailer](bugs/upgraded-series-never-guarded.md)
 - [A watch's lines grew old in a slow pipe](bugs/watch-behind-a-slow-pipe.md)
+- [Whole files were refused for their titles and trailers](bugs/whole-files-refused.md)
 - [A number 0 under one credential made another's 1 a hole](bugs/zero-across-credentials.md)
 - [One flipped bit in a promise lost acknowledged writes](bugs/damaged-promise.md)
 

@@ -8,5 +8,6 @@ count must now stand next to its word or be labelled by it, dates are left out, 
 looser words is no longer seen. Tests: `Draft.TakesOrdinaryTitlesAndTrailersForNoSignOfACut` and
 `Draft.KnowsATrailerWhateverItsDateAndNotByASubtotal`.
 
-**Still open:** an unnamed roll is refused if it deletes a `Suspended` record while all of its rows say `Active`. That is also how another
-exchange's records look, and no fix was tried. Expected failure: `test_a_record_that_was_suspended_can_be_delisted`.
+An unnamed roll was also refused if it deleted a `Suspended` record while all of its rows said `Active`. In the data alone that is how another
+exchange's record looks, so only the column's name or the word can tell. A name such as `status` or a word such as `Halted` is now no sign of another
+source. An unknown one still refuses the roll, which errs safe. Test: `test_a_record_that_was_suspended_can_be_delisted`.

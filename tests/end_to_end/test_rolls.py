@@ -333,24 +333,53 @@ def test_a_load_whose_comparison_was_outdated_holds_its_turns_for_the_next(maste
     assert not held[0] and held[-1] and master.redis().hget(KEYS[0], "lot") == "1"
 
 
-@pytest.mark.xfail(strict=True, reason="A bare total may be a sum, so it is not taken for a count")
 def test_a_bare_total_that_counts_more_records_stops_a_roll(master, tmp_path):
     roll(master, tmp_path, table(KEYS[:-5], value=0, end="Total: 100\n"))
     assert listed(master.redis()) == set(KEYS)
 
 
-@pytest.mark.xfail(strict=True, reason="A row of units counts only against a currency in the column's name")
+def test_a_count_in_unknown_words_stops_a_roll_although_the_trailer_is_the_usual(make_feed, tmp_path):
+    feed = make_feed(schema=SCHEMA, records=saved(tmp_path, table(KEYS, value=0, end="Zeilen: 100\n")))
+    assert "line 97" in roll(feed, tmp_path, table(KEYS[:-5], value=0, end="Zeilen: 100\n")).stderr
+    assert listed(feed.redis()) == set(KEYS)
+    roll(feed, tmp_path, table(KEYS[:-5], value=0, end="Zeilen: 95\n"))
+    assert listed(feed.redis()) == set(KEYS[:-5])
+
+
+def test_a_new_sentence_among_the_records_stops_a_roll(master, tmp_path):
+    def with_remark(keys):
+        return table(keys).replace(KEYS[50], "Die dritte Seite wurde nicht geladen\n" + KEYS[50])
+
+    assert "line 51 is not understood" in roll(master, tmp_path, with_remark(KEYS[1:])).stderr
+    assert listed(master.redis()) == set(KEYS)
+    roll(master, tmp_path, with_remark(KEYS[1:]), "--new-ending")
+    roll(master, tmp_path, with_remark(KEYS[2:]))
+    assert listed(master.redis()) == set(KEYS[2:])
+
+
+def in_unit(unit):
+    return table(KEYS, "close", 1050).replace("\n", f"\n-,{unit}\n", 1)
+
+
 def test_a_new_row_of_units_is_not_passed_over(master, tmp_path):
-    text = table(KEYS, "close", 1050).replace("\n", "\n-,pence\n", 1)
-    assert load(master, saved(tmp_path, text), check=False).returncode == 1
+    assert load(master, saved(tmp_path, in_unit("pence")), check=False).returncode == 1
+    load(master, saved(tmp_path, in_unit("pence")), "--unit", "close=pence")
 
 
-@pytest.mark.xfail(strict=True, reason="A word that no row has is taken for a sign of another source")
-def test_a_record_that_was_suspended_can_be_delisted(make_feed, tmp_path):
-    rest = "symbol,status\n" + "".join(f"{key},Active\n" for key in KEYS)
-    file = saved(tmp_path, rest + "EQ:OLD,Suspended\n")
+def test_a_feed_remembers_the_units_of_its_first_file(make_feed, tmp_path):
+    feed = make_feed(schema=SCHEMA, records=saved(tmp_path, in_unit("pence")))
+    load(feed, saved(tmp_path, in_unit("pence")))
+    assert "the feed has 'pence'" in load(feed, saved(tmp_path, in_unit("GBP")), check=False).stderr
+
+
+@pytest.mark.parametrize(
+    "column, word", [("status", "Suspended"), ("Trading Status", "S"), ("flag", "Halted")]
+)
+def test_a_record_that_was_suspended_can_be_delisted(make_feed, tmp_path, column, word):
+    rest = f"symbol,{column}\n" + "".join(f"{key},Active\n" for key in KEYS)
+    file = saved(tmp_path, rest + f"EQ:OLD,{word}\n")
     feed = make_feed(schema=json.loads(kestrel("draft", file).stdout), records=file)
-    assert roll(feed, tmp_path, rest).returncode == 0
+    assert roll(feed, tmp_path, rest).returncode == 0 and listed(feed.redis()) == set(KEYS)
 
 
 def test_a_listed_key_without_values_is_no_title(master, tmp_path):

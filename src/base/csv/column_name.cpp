@@ -66,20 +66,19 @@ std::string minor_units_in(std::string_view name) {
   return units;
 }
 
-/// What the brackets at its end hold.
-std::string_view symbol_in(std::string_view name) {
-  name = without_ornaments(name);
-  const std::size_t start = name.find_last_of("([");
-  if (start == std::string::npos || (!name.ends_with(')') && !name.ends_with(']'))) return {};
-  return trimmed(name.substr(start + 1, name.size() - start - 2));
-}
-
 /// Such as "m", "MW" or "mBTC".
 bool has_telling_case(std::string_view symbol) {
   return symbol.size() <= 2 || (is_small(symbol[0]) && is_capital(symbol[1]));
 }
 
 }  // namespace
+
+std::string_view symbol_in(std::string_view name) {
+  name = without_ornaments(name);
+  const std::size_t start = name.find_last_of("([");
+  if (start == std::string::npos || (!name.ends_with(')') && !name.ends_with(']'))) return {};
+  return trimmed(name.substr(start + 1, name.size() - start - 2));
+}
 
 bool differ_in_unit(std::string_view one, std::string_view other) {
   const std::string_view first = symbol_in(one);
@@ -89,14 +88,8 @@ bool differ_in_unit(std::string_view one, std::string_view other) {
           (has_telling_case(first) || has_telling_case(second)));
 }
 
-bool contradicts_unit(std::string_view name, std::string_view unit) {
-  const auto is_scaled = [](std::string_view text) {
-    return changes_unit(folded_name(text)) || !minor_units_in(text).empty();
-  };
-  const std::string_view own = symbol_in(name);
-  const std::string_view bracketed = symbol_in(unit);
-  return own.size() == 3 && std::ranges::all_of(own, is_capital) && !is_scaled(own) &&
-         is_scaled(bracketed.empty() ? unit : bracketed);
+bool is_scaled_unit(std::string_view unit) {
+  return changes_unit(folded_name(unit)) || !minor_units_in(unit).empty();
 }
 
 std::string folded_name(std::string_view name) {

@@ -19,8 +19,11 @@ std::string bare_name(std::string_view name);
 /// from pounds in "GBP", or "(m)" from "(M)".
 bool differ_in_unit(std::string_view one, std::string_view other);
 
-/// Whether a name ends in one currency, as "Price (GBP)" does, and `unit` is a fraction or multiple of one.
-bool contradicts_unit(std::string_view name, std::string_view unit);
+/// What the brackets at the end of a name hold, as "GBP" in "Price (GBP)". It may be empty.
+std::string_view symbol_in(std::string_view name);
+
+/// Whether a unit is known as a fraction or a multiple of another, as "GBp" and "000s" are.
+bool is_scaled_unit(std::string_view unit);
 
 /// The columns that have one of `names`, decorated or not, from left to right.
 std::vector<std::size_t> columns_called(std::span<const std::string> header,

@@ -135,6 +135,8 @@ class RowReader::Parser {
   bool read_row() {
     std::string_view line = lines_.next();
     if (line.empty()) return false;
+    // Files that were joined keep their marks.
+    if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
     row_.line = lines_.count();
     row_.cells.clear();
     row_.misquoted = false;

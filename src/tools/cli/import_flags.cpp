@@ -48,6 +48,8 @@ void add_import_options(CLI::App& app, importer::ImportOptions& options) {
       "MARK or COLUMN=MARK: a cell that stands for no value. May be repeated");
   add("--date-format", options.date_formats,
       "FORMAT or COLUMN=FORMAT, such as %d/%m/%Y or seconds. May be repeated");
+  add("--unit", options.units,
+      "UNIT or COLUMN=UNIT: the feed's numbers are in this unit, which the file states. May be repeated");
   add("--utc-offset", options.utc_offset, "Such as +05:30, for times that state none. By default UTC");
   add("--max-bad-rows", options.max_bad_rows, "Leave out up to this many bad rows")
       ->check(CLI::NonNegativeNumber);

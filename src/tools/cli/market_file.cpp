@@ -22,7 +22,9 @@ Market read_market(const std::string& schema_json, const std::string& records_fi
   if (records_file.empty()) {
     imported.options = importer::options_to_json(schema, options);
   } else {
-    imported = importer::read_records(records_file, schema, options);
+    importer::ImportOptions founding = options;
+    founding.is_first_file = true;
+    imported = importer::read_records(records_file, schema, founding);
     print_notes(imported.notes);
     series = loader::SeriesParts::of(schema, imported, "").id();
     schema = importer::schema_for_records(schema_json, imported.records, cache_bytes);

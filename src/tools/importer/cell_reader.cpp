@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <regex>
 
 #include "base/record/text.h"
 #include "tools/importer/number_cell.h"
@@ -31,6 +32,12 @@ std::string_view advice_for(const Field& field, std::string_view cell) {
 bool is_shortened(std::string_view cell) {
   const std::size_t sign = cell.find("E+");
   return sign != std::string::npos && cell.size() >= sign + 4 && cell.substr(sign + 2) >= "11";
+}
+
+/// It does the same to a code such as 92826E108, which becomes 9.28E+112.
+bool is_shortened_code(std::string_view cell) {
+  static const std::regex kNumber(R"(\d([.,]\d+)?E\+\d\d+)");
+  return cell.find("E+") != std::string::npos && std::regex_match(cell.begin(), cell.end(), kNumber);
 }
 
 /// A spreadsheet saves 0.00 again as 0.
@@ -104,7 +111,7 @@ Value CellReader::timestamp(std::string_view cell, const Field& field) const {
 }
 
 KeyReader::KeyReader(const TableFile& table, const std::vector<std::string>& columns)
-    : joiner_(table.options().key_joiner.value_or(":")) {
+    : joiner_(table.options().key_joiner.value_or(":")), trusted_(table.options().trusted) {
   for (const std::string& name : columns) parts_.emplace_back(table, table.column(name));
 }
 
@@ -119,6 +126,14 @@ std::string KeyReader::key(const csv::TableRow& row) const {
     joined.append(joiner_).append(part.written(row));
   if (joined.size() == (parts_.size() - 1) * joiner_.size()) joined.clear();
   check_key(joined);
+  for (const CellReader& part : parts_) {
+    if (!trusted_ && is_shortened_code(part.written(row))) {
+      throw InputError(
+          fmt::format("the key {} has been taken for a number by a spreadsheet: export the column as text, "
+                      "or give --trust-file",
+                      in_quotes(joined)));
+    }
+  }
   return joined;
 }
 

@@ -45,6 +45,7 @@ class KeyReader {
  private:
   std::vector<CellReader> parts_;
   std::string joiner_;
+  bool trusted_;
 };
 
 }  // namespace kestrel::importer

@@ -132,7 +132,7 @@ Field ColumnProfile::field(std::optional<char> decimal_mark, std::vector<std::st
 void ColumnProfile::note_if_dates(std::vector<std::string>& notes) const {
   std::int64_t count = 0;
   std::from_chars(first_.text.data(), first_.text.data() + first_.text.size(), count);
-  const std::string_view unit = other_time_unit(count, count);
+  const std::string_view unit = other_time_unit(count);
   if (unit.empty() ||
       !std::regex_search(name_, std::regex("dat(e|um)|dt$|day|time|expir|matur", std::regex::icase)))
     return;

@@ -12,6 +12,7 @@
 #include "tools/importer/draft_valuation.h"
 #include "tools/importer/row_walk.h"
 #include "tools/importer/saved_options.h"
+#include "tools/importer/units.h"
 
 namespace kestrel::importer {
 namespace {
@@ -139,6 +140,7 @@ std::vector<Candidate> profile_columns(TableFile& table, Notes& notes) {
 }
 
 DraftedSchema draft_table(const std::filesystem::path& file, ImportOptions options) {
+  options.is_first_file = true;
   TableFile table(csv::unpacked_file(file), options, options.key_columns);
   DraftedSchema draft;
   std::vector<Candidate> candidates = profile_columns(table, draft.notes);
@@ -153,13 +155,16 @@ DraftedSchema draft_table(const std::filesystem::path& file, ImportOptions optio
                                                       : name_of_key(table, options.key_columns);
   draft.schema.fields.push_back({.name = key});
   std::vector<Field> well_named;
+  std::vector<std::size_t> number_columns;
   for (const Candidate& candidate : candidates) {
     if (candidate.field.name == key) continue;
     draft.schema.fields.push_back(candidate.field);
     draft.notes.insert(draft.notes.end(), candidate.notes.begin(), candidate.notes.end());
     add_placeholders(candidate, options, draft.notes);
+    if (has_unit(candidate.field)) number_columns.push_back(candidate.column);
     if (!table.is_repeated(candidate.column)) well_named.push_back(candidate.field);
   }
+  options.units = check_units(table, number_columns);
   check_fields(draft.schema.fields);
   draft.schema.valuation = draft_valuation(well_named, draft.notes);
   if (!table.has_header()) options.column_names = table.columns();

@@ -281,6 +281,88 @@ TEST_F(Draft, ReadsNoPenceAsPounds) {
   EXPECT_THAT(read("symbol,close (GBX/share)\nAAA,1050\n"), HasSubstr("no field"));
 }
 
+TEST_F(Draft, TakesNoUnitThatIsNotKnownToBeTheFeeds) {
+  const auto in = [](std::string_view unit) { return fmt::format("symbol,x\n-,{}\nAAA,1\nBBB,2\n", unit); };
+  declare(R"("type": "int")");
+  for (const char* unit : {"pence", "öre", "GBX", "(Tsd.)", "lots", "%"})
+    EXPECT_THAT(read(in(unit)), AllOf(HasSubstr("line 2"), HasSubstr("--unit"))) << unit;
+  for (const char* unit : {"USD", "$", "(shares)", "-"}) EXPECT_EQ(read(in(unit)), "AAA 1 / BBB 2") << unit;
+  EXPECT_EQ(read(in("öre"), {.units = {"x=öre"}}), "AAA 1 / BBB 2");
+  EXPECT_THAT(read("Prices in pence\nsymbol,x\nAAA,1\n"), HasSubstr("--unit 'pence'"));
+  EXPECT_EQ(drafted(in("GBp")), "AAA 1 / BBB 2");
+  EXPECT_THAT(read(in("GBP")), HasSubstr("the feed has 'GBp'"));
+  EXPECT_EQ(drafted("Prices in pence\nsymbol,x\nAAA,1\nBBB,2\n"), "AAA 1 / BBB 2");
+  EXPECT_THAT(read("symbol,x\nAAA,1\nAll prices are in GBP\n"), HasSubstr("the feed has 'pence'"));
+}
+
+TEST_F(Draft, DoubtsARememberedMarkBetweenTabs) {
+  drafted("symbol\tx\tn\nAAA\t1.234,567\t1\n");
+  EXPECT_THAT(read("symbol\tx\tn\nAAA\t1.230\t1\n"), HasSubstr("--decimal-mark"));
+  EXPECT_THAT(read("symbol\tx\tn\nAAA\t1\t1,000\n"), HasSubstr("--decimal-mark"));
+  EXPECT_EQ(read("symbol\tx\tn\nAAA\t1.230\t1\nBBB\t1,5\t1\n"), "AAA 1230.000 1 / BBB 1.500 1");
+}
+
+TEST_F(Draft, TakesANumberThatNothingExplainsForAPossibleCount) {
+  const std::string table = "symbol,bid\nAAA,1.5\nBBB,2.5\n";
+  drafted(table);
+  const auto doubt = [&](const std::string& text) {
+    return read_records(saved(text), schema).passed_over.line_counting_more(6).value_or(0);
+  };
+  for (const char* end : {"Total: 3", "Total: 300", "Lignes : 3", "Ende der Datei mit 3 Zeilen"})
+    EXPECT_EQ(doubt(table + end), 4) << end;
+  EXPECT_EQ(doubt("Zeilen: 3\n" + table), 1);
+  for (const char* end :
+       {"Total: 2", "Total: 4", "Batch: 4711", "Created 3 March 2025", "Total: 4\nCCC,7\nTotal: 7"})
+    EXPECT_EQ(doubt(table + end), 0) << end;
+  EXPECT_EQ(doubt("The big 5\n" + table), 0);
+}
+
+TEST_F(Draft, SeesTimesInAnotherUnitBesideOddOnes) {
+  declare(R"("type": "timestamp")");
+  EXPECT_THAT(read("symbol,x\nA,1899763200\nB,0\n"), HasSubstr("--date-format seconds"));
+  EXPECT_THAT(read("symbol,x\nA,20300315120000\n"), HasSubstr("%H%M%S"));
+  EXPECT_THAT(read("symbol,x\nA,20300315\nB,99991231\n"), HasSubstr("%Y%m%d"));
+  EXPECT_THAT(read("symbol,x\nA,2030-03-14\nB,2030-03-15\nC,1899763200\n"),
+              HasSubstr("--date-format seconds"));
+  declare(R"("type": "timestamp")", R"(, "import": {"date_format": ["x=milliseconds"]})");
+  EXPECT_THAT(read("symbol,x\nA,1740486400\n"), HasSubstr("--date-format seconds"));
+  EXPECT_EQ(read("symbol,x\nA,1740486400\n", {.date_formats = {"x=milliseconds"}}), "A 1740486400000000");
+}
+
+TEST_F(Draft, KeepsApartColumnsThatDifferOnlyInDecoration) {
+  drafted("symbol,Price (USD),Price\nAAA,1,2\n");
+  EXPECT_EQ(read("symbol,Price(USD)\nAAA,3\n"), "AAA 3 ");
+  drafted("symbol,Close,Close (USD)\nAAA,1,2\n", {.ignored_columns = {"Close"}});
+  EXPECT_EQ(read("symbol,Close (USD)\nAAA,3\n"), "AAA 3");
+  drafted("symbol,B,b\nAAA,1,2\n", {.ignored_columns = {"B"}});
+  EXPECT_EQ(read("symbol,b\nAAA,3\n"), "AAA 3");
+}
+
+TEST_F(Draft, TakesNoFirstRecordForAPartOfTheHeader) {
+  drafted("flag,symbol,close\nH,AAA,1\n,BBB,2\n", {.no_value = {"SUSP"}});
+  EXPECT_EQ(read("flag,symbol,close\n,CCC,SUSP\n,AAA,1\n,BBB,2\n"), "AAA  1 / BBB  2 / CCC  ");
+  const std::vector<std::string> names{"symbol", "sedol"};
+  drafted("AAA,0100\nBBB,0101\n", {.column_names = names});
+  EXPECT_EQ(read("AAA,PENDING\nBBB,0101\nCCC,0102\n",
+                 {.column_names = names, .is_listed = [](std::string_view key) { return key == "AAA"; }}),
+            "AAA 'PENDING' / BBB '0101' / CCC '0102'");
+}
+
+TEST_F(Draft, TakesNoSparseRecordForARememberedFooter) {
+  const std::string table = "symbol,open,high,close\nAAA,1,2,3\nBBB,1,2,3\n";
+  drafted(table + "Copyright X\n", {.footer_rows = 1});
+  EXPECT_THAT(read(table + "ZZZ,,,9\n"), HasSubstr("line 4 reads like a record"));
+  EXPECT_EQ(read(table + "T,2,,\n"), "AAA 1 2 3 / BBB 1 2 3");
+  EXPECT_EQ(drafted("symbol,bid,ask\nAAA,1,3\nBBB,1,3\nT,2,\n", {.footer_rows = 1}), "AAA 1 3 / BBB 1 3");
+}
+
+TEST_F(Draft, SeesWhatJoiningCuttingOrASpreadsheetHasDone) {
+  const std::string part = "\xEF\xBB\xBFsymbol,name\n";
+  EXPECT_EQ(drafted(part + "AAA,Alpha\n" + part + "BBB,Beta\n"), "AAA 'Alpha' / BBB 'Beta'");
+  EXPECT_THAT(read("symbol,name\nAAA,Al" + std::string(9, '\0')), HasSubstr("zero byte"));
+  EXPECT_THAT(read("symbol,name\n9.28E+112,Visa\n"), HasSubstr("spreadsheet"));
+}
+
 TEST_F(Draft, TakesNoAmbiguousNumberForProofOfTheRememberedMark) {
   drafted("symbol;x\nAAA;1.234,567\n");
   EXPECT_THAT(read("symbol,x\nAAA,\"2,500\"\n"), HasSubstr("--decimal-mark"));

@@ -27,19 +27,21 @@ struct ImportOptions {
   std::optional<std::string> key_joiner;  ///< None means a colon.
   RepeatedKeys repeated_keys = RepeatedKeys::kRefuse;
 
-  // An entry of these two lists holds for one column if it starts with "COLUMN=", and otherwise for all.
+  // An entry of these three lists holds for one column if it starts with "COLUMN=", and otherwise for all.
   std::vector<std::string> no_value;      ///< Cells that stand for no value.
   std::vector<std::string> date_formats;  ///< See TimeSpelling.
-  std::string utc_offset;                 ///< For times that state none. Empty for UTC.
-  std::optional<char> decimal_mark;       ///< Naming it also admits thousands separators and currency signs.
-  bool mark_is_remembered = false;        ///< From another file, so this one must not speak against it.
-  bool apostrophe_thousands = false;      ///< 110'165 is a whole number, and not a price in ticks.
+  std::vector<std::string> units;     ///< Those that the feed's numbers are in, as a file would state them.
+  std::string utc_offset;             ///< For times that state none. Empty for UTC.
+  std::optional<char> decimal_mark;   ///< Naming it also admits thousands separators and currency signs.
+  bool mark_is_remembered = false;    ///< From another file, so this one must not speak against it.
+  bool apostrophe_thousands = false;  ///< 110'165 is a whole number, and not a price in ticks.
 
   std::size_t max_bad_rows = 0;  ///< This many may be left out before the file is refused.
   bool trusted = false;          ///< The file is whole, and no line that is passed over is a record.
   /// Set by a load. A row whose only filled cell is a listed key is that key's record, however it looks.
   std::function<bool(std::string_view)> is_listed;
-  bool alone = false;  ///< The options that the schema remembers do not apply.
+  bool is_first_file = false;  ///< It founds a feed, so the units that it states become the feed's.
+  bool alone = false;          ///< The options that the schema remembers do not apply.
 };
 
 }  // namespace kestrel::importer

@@ -56,18 +56,21 @@ void NumberChecks::check(const TableFile& table, std::vector<std::string>& notes
   const bool mark_is_known =
       table.options().decimal_mark ||
       std::ranges::any_of(columns_, [](const Column& it) { return it.marks.proves_point(); });
-  // The separator suggests the other decimal mark, and no number proves the remembered one.
-  const bool doubts_mark = table.options().mark_is_remembered &&
-                           (table.options().decimal_mark == ',' ? table.separator() == ',' && !has_comma_
-                                                                : table.separator() == ';' && !has_point_);
+  // No number proves the remembered mark, and the separator does not go with it. A tab goes with neither.
+  const char mark = table.options().decimal_mark.value_or('.');
+  const bool doubts_mark =
+      table.options().mark_is_remembered &&
+      (mark == ',' ? table.separator() != ';' && !has_comma_ : table.separator() != ',' && !has_point_);
   for (std::size_t index = 0; index < columns_.size(); ++index) {
     const Field& field = schema_.fields[index];
     const Column& column = columns_[index];
-    // Between commas, the point in a decimal field is what the schema says it is.
+    const std::optional<CellAt>& cell = column.marks.two_way_cell();
+    // Between commas, the point in a decimal field is what the schema says it is. So is a mark of thousands
+    // in a whole number.
     const bool is_open = (!mark_is_known && (table.separator() != ',' || field.type == FieldType::kInt)) ||
-                         (doubts_mark && field.type == FieldType::kDecimal);
-    if (const std::optional<CellAt>& cell = column.marks.two_way_cell(); cell && is_open)
-      refuse_two_way(field.name, *cell);
+                         (doubts_mark && (field.type == FieldType::kDecimal ||
+                                          (cell && cell->text.find(mark) != std::string::npos)));
+    if (cell && is_open) refuse_two_way(field.name, *cell);
     if (const std::string objection = column.marks.objection(table.options().apostrophe_thousands);
         !objection.empty())
       throw InputError(fmt::format("column {}: {}", in_quotes(field.name), objection));

@@ -110,16 +110,45 @@ void PassedOver::add_record() {
   ++records_;
   trailer_.clear();
   strange_ending_.reset();
+  figures_.add_record();
+  for (auto& [line, words] : open_remarks_) {
+    strange_remark_ = strange_remark_.value_or(line);
+    strange_words_.insert(std::move(words));
+  }
+  open_remarks_.clear();
 }
 
 void PassedOver::add_heading(const csv::TableRow& row) {
   add_cells(row);
+  read_units(row);
   read_count(row);
+  if (reports_failure(row)) open_remarks_[row.line] = first_words(first_cell(row));
+}
+
+void PassedOver::add_title(const csv::TableRow& row) {
+  add_cells(row);
+  read_units(row);
+  read_ending(row, false);
 }
 
 void PassedOver::add_remark(const csv::TableRow& row) {
   add_cells(row);
-  read_ending(row, false);
+  read_units(row);
+  if (!read_ending(row, false)) open_remarks_[row.line] = first_words(first_cell(row));
+}
+
+void PassedOver::read_units(const csv::TableRow& row) {
+  static const std::regex kUnit(
+      R"(\b(?:in|units?:?|currency:?) +(pence|pennies|cents|paise|agorot|thousands|millions|billions|lakhs|lacs|crores|'?000'?s?|gbx|gbp|zac|zar|ila|ils|usx|usd|eur|inr|pounds|dollars|euros)\b)",
+      std::regex::icase);
+  constexpr std::size_t kMostBytesRead = 400;
+  const std::string text = fmt::to_string(fmt::join(row.cells, " ")).substr(0, kMostBytesRead);
+  for (std::sregex_iterator it(text.begin(), text.end(), kUnit); it != std::sregex_iterator(); ++it)
+    units_.emplace(it->str(1), row.line);
+}
+
+std::string PassedOver::trailer() const {
+  return strange_words_.empty() ? trailer_ : fmt::format("{}\n{}", trailer_, fmt::join(strange_words_, "\n"));
 }
 
 void PassedOver::add_footer(const csv::TableRow& row) { read_ending(row, true); }
@@ -153,12 +182,23 @@ bool PassedOver::read_count(const csv::TableRow& row) {
     return true;
   }
   std::vector<std::uint64_t> numbers = whole_numbers_in(text);
-  if (numbers.empty() || !states_count(text)) return false;
+  if (numbers.empty()) return false;
+  if (!states_count(text)) {
+    static const std::regex kCopyright(R"((copyright|©|\(c\)).*)");
+    static const std::regex kLabelled(R"([:=] *\d|^[\d,.']+ )");
+    static const std::regex kTotal(R"((grand )?(totals?|sum|summe|gesamt)\W*[\d,.']+)");
+    figures_.add(
+        {.line = row.line,
+         .numbers = whole_numbers_in(std::regex_replace(text, kCopyright, "")),
+         .is_labelled = !is_lone(row) || is_label(first_cell(row)) || std::regex_search(text, kLabelled),
+         .is_total = std::regex_match(text, kTotal)});
+    return false;
+  }
   counts_.push_back({row.line, std::move(numbers), text.find("lines") != std::string::npos, records_});
   return true;
 }
 
-void PassedOver::read_ending(const csv::TableRow& row, bool is_expected) {
+bool PassedOver::read_ending(const csv::TableRow& row, bool is_expected) {
   const bool counts = read_count(row);
   if (!failure_ && reports_failure(row))
     failure_ = fmt::format("line {} reads like an error message: {}", row.line, in_quotes(first_cell(row)));
@@ -168,6 +208,7 @@ void PassedOver::read_ending(const csv::TableRow& row, bool is_expected) {
   // A note may say anything.
   const bool is_usual = counts || (is_label(first_cell(row)) && words != "note");
   if (!strange_ending_ && !is_expected && !is_usual) strange_ending_ = row.line;
+  return is_usual;
 }
 
 std::optional<std::string> PassedOver::sign_of_a_cut() const {

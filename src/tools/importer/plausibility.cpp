@@ -10,38 +10,57 @@
 namespace kestrel::importer {
 namespace {
 
+constexpr std::int64_t kEndOf1970 = 365 * 86'400'000'000'000;
+constexpr std::int64_t kLeastSeconds = 630'000'000;
+
 /// How the years from about 1990 to 2040 look in other units. As nanoseconds, all fall in January 1970.
 struct OtherUnit {
   std::int64_t least;
   std::int64_t most;
   std::string_view advice;
 };
-constexpr std::array<OtherUnit, 5> kOtherUnits = {{
+constexpr std::array<OtherUnit, 6> kOtherUnits = {{
     {32'000, 52'000, "a spreadsheet's day numbers: save them as dates"},
-    {19'900'101, 20'401'231, "dates: give --date-format %Y%m%d"},
-    {630'000'000, 2'240'000'000, "seconds: give --date-format seconds"},
+    {19'900'101, 21'001'231, "dates: give --date-format %Y%m%d"},
+    {kLeastSeconds, 2'240'000'000, "seconds: give --date-format seconds"},
     {630'000'000'000, 2'240'000'000'000, "milliseconds: give --date-format milliseconds"},
+    {19'900'101'000'000, 21'001'231'235'959, "times: give --date-format %Y%m%d%H%M%S"},
     {630'000'000'000'000, 2'240'000'000'000'000, "microseconds: give --date-format microseconds"},
 }};
 
 }  // namespace
 
-std::string_view other_time_unit(std::int64_t least, std::int64_t most) {
+std::string_view other_time_unit(std::int64_t count) {
   for (const OtherUnit& unit : kOtherUnits) {
-    if (least <= most && least >= unit.least && most <= unit.most) return unit.advice;
+    if (count >= unit.least && count <= unit.most) return unit.advice;
   }
   return {};
 }
 
-Plausibility::Plausibility(const Schema& schema, std::vector<FieldIndex> counted_times)
-    : schema_(schema), counted_times_(std::move(counted_times)), tallies_(schema.fields.size()) {}
+Plausibility::Plausibility(const Schema& schema, const std::vector<CountedTime>& counted_times)
+    : schema_(schema), sums_(schema.fields.size()) {
+  for (const CountedTime& counted : counted_times) times_.push_back({counted});
+}
+
+void Plausibility::TimeTally::add(std::int64_t time) {
+  if (time == 0) return;
+  ++times;
+  has_later = has_later || time >= kEndOf1970;
+  const std::int64_t count = time / counted.nanoseconds;
+  // A remembered unit may be that of times of day, which are as small as dates.
+  const bool is_small = counted.nanoseconds > 1 && count < kLeastSeconds;
+  if (time >= kEndOf1970 || is_small || other_time_unit(count).empty()) return;
+  ++suspects;
+  example = count;
+}
 
 void Plausibility::add(const Row& row) {
   for (std::size_t field = 0; field < row.size(); ++field) {
-    const auto* number = std::get_if<std::int64_t>(&row[field]);
-    if (number == nullptr) continue;
-    Tally& tally = tallies_[field];
-    tally = {wrapping_add(tally.sum, *number), std::min(tally.least, *number), std::max(tally.most, *number)};
+    if (const auto* number = std::get_if<std::int64_t>(&row[field]))
+      sums_[field] = wrapping_add(sums_[field], *number);
+  }
+  for (TimeTally& tally : times_) {
+    if (const auto* time = std::get_if<std::int64_t>(&row[tally.counted.field])) tally.add(*time);
   }
 }
 
@@ -53,8 +72,7 @@ bool Plausibility::is_total(const Row& row) const {
   }
   for (std::size_t field = 0; field < row.size(); ++field) {
     const auto* number = std::get_if<std::int64_t>(&row[field]);
-    if (number != nullptr && *number != 0 && tallies_[field].sum == wrapping_add(*number, *number))
-      return true;
+    if (number != nullptr && *number != 0 && sums_[field] == wrapping_add(*number, *number)) return true;
   }
   return false;
 }
@@ -64,14 +82,13 @@ void Plausibility::check(const Row& last_row, std::uint64_t last_line) const {
     throw InputError(
         fmt::format("line {} is the total of the rows above it: give --footer-rows 1", last_line));
   }
-  for (const FieldIndex field : counted_times_) {
-    const Tally& tally = tallies_[field];
-    const std::string_view unit = other_time_unit(tally.least, tally.most);
-    if (unit.empty()) continue;
-    throw InputError(
-        fmt::format("field {} holds values such as {}, which look like {}. If they are nanoseconds, "
-                    "give --date-format nanoseconds",
-                    in_quotes(schema_.fields[field].name), tally.least, unit));
+  for (const TimeTally& tally : times_) {
+    // A few times of day may look like anything.
+    if (tally.suspects == 0 || (2 * tally.suspects < tally.times && !tally.has_later)) continue;
+    throw InputError(fmt::format(
+        "field {0} holds values such as {1}, which look like {2}. If they are {3}, give --date-format {3}",
+        in_quotes(schema_.fields[tally.counted.field].name), tally.example, other_time_unit(tally.example),
+        tally.counted.unit));
   }
 }
 

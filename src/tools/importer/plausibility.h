@@ -5,30 +5,40 @@
 
 namespace kestrel::importer {
 
-/// What times in this range would be counted in, if not nanoseconds, and how to read them. Otherwise empty.
-std::string_view other_time_unit(std::int64_t least, std::int64_t most);
+/// What such a time would be counted in, if not nanoseconds, and how to read it. Otherwise empty.
+std::string_view other_time_unit(std::int64_t count);
+
+/// A timestamp field whose numbers are read in a unit that nobody has stated for this file.
+struct CountedTime {
+  FieldIndex field = 0;
+  std::string_view unit;
+  std::int64_t nanoseconds = 1;  ///< In that unit.
+};
 
 class Plausibility {
  public:
-  /// `counted_times` are the timestamp fields whose unit the options leave unstated.
-  Plausibility(const Schema& schema, std::vector<FieldIndex> counted_times);
+  Plausibility(const Schema& schema, const std::vector<CountedTime>& counted_times);
 
   void add(const Row& row);
-  /// Throws InputError if the last row totals the others, or a column of nanoseconds is in another unit.
+  /// Throws InputError if the last row totals the others, or a column of times is in another unit.
   void check(const Row& last_row, std::uint64_t last_line) const;
 
  private:
-  struct Tally {
-    std::int64_t sum = 0;
-    std::int64_t least = INT64_MAX;
-    std::int64_t most = INT64_MIN;
+  struct TimeTally {
+    CountedTime counted;
+    std::size_t times = 0;     ///< But for zeros, which may stand for none.
+    std::size_t suspects = 0;  ///< Those that fall in 1970, and would not in another unit.
+    std::int64_t example = 0;
+    bool has_later = false;
+
+    void add(std::int64_t time);
   };
 
   [[nodiscard]] bool is_total(const Row& row) const;
 
   const Schema& schema_;
-  std::vector<FieldIndex> counted_times_;
-  std::vector<Tally> tallies_;
+  std::vector<TimeTally> times_;
+  std::vector<std::int64_t> sums_;
 };
 
 }  // namespace kestrel::importer

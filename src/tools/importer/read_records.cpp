@@ -10,17 +10,30 @@
 #include "tools/importer/problem_list.h"
 #include "tools/importer/row_walk.h"
 #include "tools/importer/saved_options.h"
+#include "tools/importer/units.h"
 
 namespace kestrel::importer {
 namespace {
 
-/// The field that each column fills, or the key's for none. An exact name wins over a loose one.
+/// The field that each column fills, or the key's for none. An exact name wins over a loose one, and that
+/// over one which is the same only without its decoration.
 std::vector<FieldIndex> fields_by_column(const Schema& schema, const TableFile& table) {
   std::vector<FieldIndex> fields(table.columns().size(), kKeyField);
+  std::vector<int> likeness(fields.size());
   for (std::size_t field = 0; field < schema.fields.size(); ++field) {
-    const std::optional<std::size_t> column = table.find_column(schema.fields[field].name);
-    if (column)
-      fields[*column] = schema.find(table.columns()[*column]).value_or(static_cast<FieldIndex>(field));
+    const std::string& name = schema.fields[field].name;
+    const std::optional<std::size_t> column = table.find_column(name);
+    if (!column) continue;
+    const std::string& written = table.columns()[*column];
+    const int like = 1 + (is_same_name(name, written) ? 1 : 0) + (name == written ? 1 : 0);
+    if (like < likeness[*column]) continue;
+    if (like == likeness[*column] && !schema.find(written) && !table.ignores(*column)) {
+      throw InputError(fmt::format("the column {} may be the field {} or {}: name it with --columns",
+                                   in_quotes(written), in_quotes(schema.fields[fields[*column]].name),
+                                   in_quotes(name)));
+    }
+    likeness[*column] = like;
+    fields[*column] = static_cast<FieldIndex>(field);
   }
   return fields;
 }
@@ -57,11 +70,29 @@ class RecordReader {
   /// The first text with a space at an end.
   [[nodiscard]] const std::optional<CellAt>& padded() const { return padded_; }
 
-  [[nodiscard]] std::vector<FieldIndex> counted_times() const {
-    std::vector<FieldIndex> counted;
+  [[nodiscard]] std::vector<std::size_t> number_columns() const {
+    std::vector<std::size_t> columns;
     for (std::size_t at = 0; at < fields_.size(); ++at) {
-      const bool is_time = schema_.fields[fields_[at]].type == FieldType::kTimestamp;
-      if (is_time && !cells_[at].times().has_formats()) counted.push_back(fields_[at]);
+      if (has_unit(schema_.fields[fields_[at]])) columns.push_back(cells_[at].column());
+    }
+    return columns;
+  }
+
+  /// The timestamp fields for which the formats that were `given` with this file have none.
+  [[nodiscard]] std::vector<CountedTime> counted_times(const TableFile& table,
+                                                       const std::vector<std::string>& given) const {
+    std::vector<CountedTime> counted;
+    for (std::size_t at = 0; at < fields_.size(); ++at) {
+      const std::size_t column = cells_[at].column();
+      if (schema_.fields[fields_[at]].type != FieldType::kTimestamp ||
+          !table.entries_for(column, given).empty())
+        continue;
+      const std::vector<std::string> remembered = table.entries_for(column, table.options().date_formats);
+      if (remembered.empty()) counted.push_back({fields_[at], "nanoseconds", 1});
+      if (std::ranges::count(remembered, "microseconds") > 0)
+        counted.push_back({fields_[at], "microseconds", 1000});
+      if (std::ranges::count(remembered, "milliseconds") > 0)
+        counted.push_back({fields_[at], "milliseconds", 1'000'000});
     }
     return counted;
   }
@@ -132,14 +163,17 @@ ImportedFile read_table(const std::filesystem::path& file, const Schema& schema,
   const ImportOptions& options = table->options();
   RecordReader reader(*table, schema);
   imported.fields = reader.fields();
-  imported.options = options_to_json(schema, given, *table);
-  Plausibility plausibility(schema, reader.counted_times());
+  Plausibility plausibility(schema, reader.counted_times(*table, given.date_formats));
   imported.bad_rows = walk_rows(*table, options.max_bad_rows, imported.notes, [&](const csv::TableRow& row) {
     const Row& values = reader.read(row);
     imported.records.add(values, row.line);
     plausibility.add(values);
+    table->add_values(schema, values);
   });
   imported.passed_over = table->passed_over();
+  ImportOptions with_units = given;
+  with_units.units = check_units(*table, reader.number_columns());
+  imported.options = options_to_json(schema, with_units, *table);
   imported.is_trusted = options.trusted;
   reader.numbers().check(*table, imported.notes);
   if (const std::optional<CellAt>& cell = reader.padded())

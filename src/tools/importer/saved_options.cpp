@@ -33,6 +33,7 @@ void for_each_option(const auto& visit, auto&... options) {
   visit("repeated_keys", options.repeated_keys...);
   visit("no_value", options.no_value...);
   visit("date_format", options.date_formats...);
+  visit("unit", options.units...);
   visit("utc_offset", options.utc_offset...);
   visit("decimal_mark", options.decimal_mark...);
   visit("apostrophe_thousands", options.apostrophe_thousands...);
@@ -101,11 +102,12 @@ void add_missing(Names& list, const Names& more, const auto& projection) {
   });
 }
 
-/// Lists of marks and of ignored columns add up. A date format replaces those for the same column.
+/// Lists of marks and of ignored columns add up. A date format or a unit replaces those for the same column.
 ImportOptions merged(ImportOptions given, const ImportOptions& saved) {
   add_missing(given.no_value, saved.no_value, std::identity());
   add_missing(given.ignored_columns, saved.ignored_columns, std::identity());
   add_missing(given.date_formats, saved.date_formats, column_of_entry);
+  add_missing(given.units, saved.units, column_of_entry);
   given.footer_is_remembered = !given.footer_rows;
   given.mark_is_remembered = !given.decimal_mark && saved.decimal_mark;
   for_each_option(
@@ -122,15 +124,29 @@ ImportOptions meanings_only(const ImportOptions& saved) {
           .key_joiner = saved.key_joiner,
           .no_value = saved.no_value,
           .date_formats = saved.date_formats,
+          .units = saved.units,
           .utc_offset = saved.utc_offset};
 }
 
-void drop_absent_columns(ImportOptions& options, const TableFile& table) {
-  const auto absent = [&](std::string_view name) { return !name.empty() && !table.find_column(name); };
+/// `header` is that of the file for which the options were given. Where it had both "Close" and "Close
+/// (USD)", an option for the one does not hold for the other.
+void drop_absent_columns(ImportOptions& options, const TableFile& table, const Names& header) {
+  const auto was_column = [&](std::string_view name) {
+    return std::ranges::any_of(header, [&](const std::string& it) { return is_same_name(it, name); });
+  };
+  const auto absent = [&](std::string_view name) {
+    const std::optional<std::size_t> column = table.find_column(name);
+    if (name.empty() || !column) return !name.empty();
+    const std::string& found = table.columns()[*column];
+    if (name != found && std::ranges::count(header, name) > 0 && std::ranges::count(header, found) > 0)
+      return true;
+    return !is_same_name(name, found) && was_column(name) && was_column(found);
+  };
   const auto for_absent = [&](const std::string& entry) { return absent(column_of_entry(entry)); };
   std::erase_if(options.ignored_columns, absent);
   std::erase_if(options.no_value, for_absent);
   std::erase_if(options.date_formats, for_absent);
+  std::erase_if(options.units, for_absent);
   if (std::ranges::any_of(options.key_columns, absent)) options.key_columns.clear();
 }
 
@@ -187,13 +203,13 @@ ImportOptions suited(const SavedOptions& saved, const std::string& sample, const
     const bool has_header = (has_saved_names && !options.column_names.empty()) ||
                             table.own_names() == saved.header || std::ranges::all_of(saved.header, is_there);
     if (table.fits_columns() && has_header) {
-      drop_absent_columns(options, table);
+      drop_absent_columns(options, table, saved.header);
       return options;
     }
   } catch (const InputError&) {  // NOLINT(bugprone-empty-catch): it is a file of another kind.
   }
   options = meanings_only(options);
-  drop_absent_columns(options, TableFile(csv::whole_text(sample), given, known_names));
+  drop_absent_columns(options, TableFile(csv::whole_text(sample), given, known_names), saved.header);
   return options;
 }
 
@@ -220,7 +236,8 @@ std::string dumped(const Json& json) {
 std::string options_to_json(const ImportOptions& options, const Names& columns) {
   Json json = to_json(options);
   if (json.empty()) return {};
-  if (!columns.empty()) json[kHeader] = columns;
+  // Units alone need no header, which may be long.
+  if (!columns.empty() && json.size() > json.count("unit")) json[kHeader] = columns;
   return dumped(json);
 }
 
@@ -233,7 +250,9 @@ std::string options_to_json(const Schema& schema, const ImportOptions& given, co
   const SavedOptions saved = given.alone ? SavedOptions() : saved_in(schema);
   const auto has_layout = [](const ImportOptions& it) { return to_json(it) != to_json(meanings_only(it)); };
   if (has_layout(saved.options) && !has_layout(table.options())) return options_to_json(schema, given);
-  return options_to_json(merged(table.options(), meanings_only(saved.options)), table.own_names());
+  return options_to_json(
+      merged(merged(table.options(), {.units = given.units}), meanings_only(saved.options)),
+      table.own_names());
 }
 
 void check_saved_options(const Schema& schema) {

@@ -3,45 +3,22 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
-#include <set>
 
-#include "base/csv/column_name.h"
 #include "base/record/basics.h"
 #include "base/record/text.h"
+#include "tools/importer/hidden_rows.h"
+#include "tools/importer/table_start.h"
 
 namespace kestrel::importer {
 namespace {
 
 constexpr std::size_t kMostColumns = 4096;
 constexpr std::size_t kMostNotes = 20;
-constexpr auto kKeyNames = std::to_array<std::string_view>({"symbol", "ticker", "isin", "key", "id", "code"});
-
-std::string without_spaces(std::string name) {
-  std::erase(name, ' ');
-  return name;
-}
-
-std::string loosened(std::string_view name) { return without_spaces(csv::folded_name(name)); }
-std::string undecorated(std::string_view name) { return without_spaces(csv::bare_name(name)); }
-
-std::size_t count_known(const csv::StoredRow& row, const std::vector<std::string>& names) {
-  std::set<std::string> present;
-  for (const std::string& cell : row.cells) present.insert({loosened(cell), undecorated(cell)});
-  return static_cast<std::size_t>(std::ranges::count_if(
-      names, [&](const std::string& name) { return present.contains(loosened(name)); }));
-}
 
 /// The number of cells up to the last filled one.
 std::size_t extent_of(const csv::TableRow& row) {
   return static_cast<std::size_t>(row.cells.rend() -
                                   std::find_if(row.cells.rbegin(), row.cells.rend(), csv::is_filled));
-}
-
-bool is_mark(const ImportOptions& options, std::string_view cell) {
-  return std::ranges::any_of(options.no_value, [&](std::string_view entry) {
-    return entry.substr(entry.find('=') + 1) == csv::trimmed(cell);
-  });
 }
 
 std::string shown(const csv::TableRow& row) {
@@ -50,11 +27,6 @@ std::string shown(const csv::TableRow& row) {
 }
 
 }  // namespace
-
-std::string_view column_of_entry(std::string_view entry) {
-  const std::size_t sign = entry.find('=');
-  return sign == std::string::npos ? "" : entry.substr(0, sign);
-}
 
 TableFile::TableFile(csv::TextSource source, ImportOptions options,
                      const std::vector<std::string>& known_names)
@@ -66,24 +38,18 @@ TableFile::TableFile(csv::TextSource source, ImportOptions options,
       passed_over_(options_.key_columns.size() > 1 ? options_.key_joiner.value_or(":") : "") {
   hold(csv::kRowsSearchedForHeader);
   if (held_.empty() && options_.column_names.empty()) throw InputError("the file is empty");
-  const csv::TableStart start = find_start(known_names);
-  if (start.header) take_header(held_[*start.header]);
-  if (start.first_row > (start.header ? 1 : 0))
-    note(fmt::format("Passed over the rows above line {}",
-                     held_[start.header.value_or(start.first_row)].line));
-  const std::vector<csv::StoredRow> headings(
-      held_.begin(), held_.begin() + static_cast<std::ptrdiff_t>(start.header.value_or(start.first_row)));
-  held_.erase(held_.begin(), held_.begin() + static_cast<std::ptrdiff_t>(start.first_row));
-  name_columns();
   const std::vector<std::string>& keys = options_.key_columns.empty() ? known_names : options_.key_columns;
-  if (!keys.empty()) {
-    key_ = find_column(keys.front());
-  } else if (const auto called = csv::columns_called(columns_, kKeyNames); !called.empty()) {
-    key_ = called.front();
-  }
-  ignored_.resize(columns_.size());
-  for (const std::string& name : options_.ignored_columns) ignored_[column(name)] = true;
-  body_ = csv::TableBody(has_header() ? header_ : options_.column_names);
+  const std::string key_name = keys.empty() ? "" : keys.front();
+  const std::vector<csv::StoredRow> rows(held_.begin(), held_.end());
+  const csv::TableStart start = find_start(rows, options_, known_names, key_name);
+  if (start.header) take_header(rows[*start.header]);
+  const std::span headings = std::span(rows).first(start.header.value_or(start.first_row));
+  if (!headings.empty()) note(fmt::format("Passed over the rows above line {}", rows[headings.size()].line));
+  held_.erase(held_.begin(), held_.begin() + static_cast<std::ptrdiff_t>(start.first_row));
+  for (std::string& text : name_columns(start.header ? &rows[*start.header] : nullptr,
+                                        held_.empty() ? nullptr : &held_.front(), options_, key_name))
+    note(std::move(text));
+  body_ = csv::TableBody(has_header() ? header() : options_.column_names);
   pass_units();
   body_ahead_ = body_;
   for (const csv::StoredRow& row : held_) {
@@ -95,7 +61,7 @@ TableFile::TableFile(csv::TextSource source, ImportOptions options,
 }
 
 /// A few pairs such as "Account,12345" are titles even above a table of two columns.
-void TableFile::pass_headings(const std::vector<csv::StoredRow>& headings) {
+void TableFile::pass_headings(std::span<const csv::StoredRow> headings) {
   constexpr std::size_t kMostPairs = 8;
   std::size_t alike = 0;
   for (const csv::StoredRow& heading : headings) {
@@ -104,8 +70,8 @@ void TableFile::pass_headings(const std::vector<csv::StoredRow>& headings) {
     bool has_value = false;
     for (std::size_t column = 0; column < row.cells.size(); ++column)
       has_value = has_value || (body_ahead_.holds_values(column) && csv::is_value(row.cells[column]));
-    const bool is_full = std::ranges::count_if(row.cells, csv::is_filled) == std::ssize(columns_);
-    if (has_value && is_full && has_records_shape(row) && (columns_.size() > 2 || ++alike > kMostPairs))
+    const bool is_full = std::ranges::count_if(row.cells, csv::is_filled) == std::ssize(columns());
+    if (has_value && is_full && has_records_shape(row) && (columns().size() > 2 || ++alike > kMostPairs))
       doubt_passing(row, "above the header");
   }
 }
@@ -129,82 +95,25 @@ void TableFile::hold(std::size_t rows) {
   }
 }
 
-csv::TableStart TableFile::find_start(const std::vector<std::string>& known_names) const {
-  const std::vector<csv::StoredRow> rows(held_.begin(), held_.end());
-  const std::vector<std::string>& given = options_.column_names;
-  if (given.empty())
-    return csv::find_table(rows, [&](const csv::StoredRow& row) { return count_known(row, known_names); });
-  // The names given replace the file's own, if it surely has any.
-  const csv::TableStart start = csv::find_table(rows);
-  if (!start.header) return {};
-  const csv::StoredRow& header = rows[*start.header];
-  const bool has_marks = std::ranges::any_of(options_.no_value, [&](const std::string& entry) {
-    return std::ranges::count(header.cells, entry.substr(entry.find('=') + 1), csv::trimmed) > 0;
-  });
-  const bool is_sure = 2 * count_known(header, given) > given.size() ||
-                       (!has_marks && csv::names_above_values(rows, *start.header) > 0);
-  return is_sure ? start : csv::TableStart();
-}
-
 void TableFile::take_header(const csv::StoredRow& header) {
   if (header.misquoted)
     throw InputError(fmt::format("line {}: a quote in the header is out of place", header.line));
-  for (const std::string& cell : header.cells) header_.emplace_back(csv::trimmed(cell));
   const auto is_padded = [](std::string_view cell) { return csv::trimmed(cell) != cell; };
-  padded_ = padded_ || 2 * std::ranges::count_if(header.cells, is_padded) >= std::ssize(header_);
-  while (!header_.empty() && header_.back().empty()) header_.pop_back();
-  if (!options_.column_names.empty())
-    note(fmt::format("Passed over line {}, the file's own header, which starts {}", header.line,
-                     shown(header.view())));
+  padded_ = padded_ || 2 * std::ranges::count_if(header.cells, is_padded) >= std::ssize(header.cells);
+  if (options_.column_names.empty()) return;
+  passed_over_.add_cells(header.view());
+  note(fmt::format("Passed over line {}, the file's own header, which starts {}", header.line,
+                   shown(header.view())));
 }
 
-/// A header's second line, such as "-,USD,shares", or a rule of dashes.
 void TableFile::pass_units() {
   if (!has_header() || held_.empty() || options_.all_rows) return;
-  std::vector<csv::StoredRow> rows(held_.begin(), held_.end());
-  for (std::string& cell : rows[0].cells) {
-    if (cell.find_first_not_of("-= ") == std::string::npos) cell.clear();
-  }
-  const std::string_view first = rows[0].cell(0);
-  if (!first.empty() && !first.starts_with('(') && !first.starts_with('[')) return;
-  if (std::ranges::any_of(rows[0].cells, csv::is_filled) && csv::names_above_values(rows, 0) == 0) return;
-  for (std::size_t column = 0; column < header_.size() && options_.column_names.empty(); ++column) {
-    if (!csv::contradicts_unit(header_[column], rows[0].cell(column))) continue;
-    throw InputError(fmt::format(
-        "line {} gives the column {} the unit {}. Mend the file, or name the columns with --columns",
-        rows[0].line, in_quotes(header_[column]), in_quotes(rows[0].cell(column))));
-  }
-  note(fmt::format("Passed over line {}, which goes on with the header: {}", rows[0].line,
-                   shown(held_[0].view())));
-  passed_over_.add_heading(held_[0].view());
+  if (!goes_on_with_header({held_.begin(), held_.end()}, key().value_or(0), options_)) return;
+  units_ = std::move(held_.front());
   held_.pop_front();
-}
-
-void TableFile::name_columns() {
-  columns_ = options_.column_names.empty() ? header_ : options_.column_names;
-  if (columns_.empty() && !held_.empty()) {
-    columns_.resize(held_.front().cells.size());
-    note(fmt::format("Line {} reads like a record, so the file has no header. --columns names the columns",
-                     held_.front().line));
-  }
-  const std::vector<std::string> written = columns_;
-  for (std::size_t column = 0; column < columns_.size(); ++column) {
-    std::string& name = columns_[column];
-    if (!is_utf8(name) || name.find('\0') != std::string::npos) {
-      throw InputError(
-          fmt::format("the column name {} is not UTF-8 text: name the file's --encoding", in_quotes(name)));
-    }
-    if (name.empty()) name = fmt::format("column_{}", column + 1);
-  }
-  columns_ = csv::distinct_names(columns_);
-  std::vector<std::string> renamed;
-  for (std::size_t column = 0; column < columns_.size(); ++column) {
-    if (!written[column].empty() && written[column] != columns_[column])
-      renamed.push_back(in_quotes(columns_[column]));
-  }
-  if (!renamed.empty())
-    note(fmt::format("Numbered the columns whose names repeat: {}. --columns gives other names",
-                     fmt::join(renamed, ", ")));
+  note(fmt::format("Passed over line {}, which goes on with the header: {}", units_.line,
+                   shown(units_.view())));
+  passed_over_.add_heading(units_.view());
 }
 
 void TableFile::note(std::string text) {
@@ -215,47 +124,6 @@ void TableFile::note(std::string text) {
 bool TableFile::fits_columns() const {
   return options_.column_names.empty() || held_.empty() ||
          std::ranges::any_of(held_, [&](const csv::StoredRow& row) { return has_width(row.view()); });
-}
-
-bool TableFile::is_unnamed(std::size_t column) const {
-  const std::vector<std::string>& names = options_.column_names.empty() ? header_ : options_.column_names;
-  return column < names.size() && names[column].empty();
-}
-
-bool TableFile::is_repeated(std::size_t column) const {
-  return options_.column_names.empty() && has_header() && std::ranges::count(header_, header_[column]) > 1;
-}
-
-std::optional<std::size_t> TableFile::find_column(std::string_view name) const {
-  const std::string loose = loosened(name);
-  auto found = std::ranges::find(columns_, name);
-  if (found == columns_.end()) found = std::ranges::find(columns_, loose, loosened);
-  if (found == columns_.end() && std::ranges::count(columns_, loose, undecorated) == 1)
-    found = std::ranges::find(columns_, loose, undecorated);
-  if (found == columns_.end() || csv::differ_in_unit(name, *found)) return std::nullopt;
-  return static_cast<std::size_t>(found - columns_.begin());
-}
-
-std::size_t TableFile::column(std::string_view name) const {
-  if (const std::optional<std::size_t> found = find_column(name)) return *found;
-  if (!has_header() && options_.column_names.empty())
-    throw InputError(
-        fmt::format("the file has no header, and so no column {}: give --columns", in_quotes(name)));
-  std::vector<std::string> names;
-  std::ranges::transform(columns_, std::back_inserter(names), in_quotes);
-  throw InputError(
-      fmt::format("the file has no column {}. Its header reads {}. See --key, --columns and --separator",
-                  in_quotes(name), fmt::join(names, ", ")));
-}
-
-std::vector<std::string> TableFile::entries_for(std::size_t column,
-                                                const std::vector<std::string>& list) const {
-  std::vector<std::string> entries;
-  for (const std::string& entry : list) {
-    const std::string_view name = column_of_entry(entry);
-    if (name.empty() || this->column(name) == column) entries.push_back(entry.substr(entry.find('=') + 1));
-  }
-  return entries;
 }
 
 const csv::TableRow* TableFile::next() {
@@ -291,7 +159,7 @@ const csv::TableRow* TableFile::next_record() {
         return nullptr;
       }
       if (following != nullptr && sense != RowSense::kRemark && is_title(*row)) {
-        passed_over_.add_remark(*row);
+        passed_over_.add_title(*row);
         note(fmt::format("Passed over line {}, which is a title: {}", row->line, shown(*row)));
         continue;
       }
@@ -307,10 +175,10 @@ const csv::TableRow* TableFile::next_record() {
 }
 
 bool TableFile::is_listed_key(const csv::TableRow& row) const {
-  if (!options_.is_listed || !key_ || options_.key_columns.size() > 1 || columns_.size() == 1 ||
+  if (!options_.is_listed || !key() || options_.key_columns.size() > 1 || columns().size() == 1 ||
       !has_width(row))
     return false;
-  const std::string_view cell = row.cells[*key_];
+  const std::string_view cell = row.cells[*key()];
   return csv::is_filled(cell) && options_.is_listed(padded_ ? csv::trimmed(cell) : cell);
 }
 
@@ -326,11 +194,11 @@ const csv::StoredRow* TableFile::look_ahead(const csv::TableRow*& row) {
 /// A row with one filled cell cannot be a record if the key is in another column. Otherwise the cell's style
 /// decides.
 bool TableFile::is_title(const csv::TableRow& row) {
-  const bool lacks_key = key_ && (*key_ >= row.cells.size() || !csv::is_filled(row.cells[*key_]));
+  const bool lacks_key = key() && (*key() >= row.cells.size() || !csv::is_filled(row.cells[*key()]));
   const auto has_letter = [](std::string_view cell) {
     return std::ranges::any_of(cell, [](unsigned char byte) { return byte >= 'A'; });
   };
-  const bool bare = row.cells.size() == 1 && columns_.size() > 1;
+  const bool bare = row.cells.size() == 1 && columns().size() > 1;
   const bool title = !row.misquoted && std::ranges::any_of(row.cells, has_letter) &&
                      (lacks_key || (bare && has_bare_titles_) || remarks_.is_title(row));
   has_bare_titles_ = has_bare_titles_ || (title && bare);
@@ -345,8 +213,8 @@ bool TableFile::starts_other_table(const csv::StoredRow& below_title) {
 
 /// It has the table's width, and no word in a column of numbers or dates but the key or a mark for no value.
 bool TableFile::has_records_shape(const csv::TableRow& row) const {
-  for (std::size_t column = 0; column < std::min(row.cells.size(), columns_.size()); ++column) {
-    if (column == key_.value_or(0) || !body_ahead_.holds_values(column) || !csv::is_name(row.cells[column]))
+  for (std::size_t column = 0; column < std::min(row.cells.size(), columns().size()); ++column) {
+    if (column == key().value_or(0) || !body_ahead_.holds_values(column) || !csv::is_name(row.cells[column]))
       continue;
     if (!is_mark(options_, row.cells[column])) return false;
   }
@@ -355,12 +223,12 @@ bool TableFile::has_records_shape(const csv::TableRow& row) const {
 
 /// How many of the columns the row names. A key such as LOW may be spelled like one, and alone names none.
 std::size_t TableFile::count_names(const csv::StoredRow& row) const {
-  const std::size_t names = count_known(row, columns_);
-  const std::size_t key = key_.value_or(0);
-  const std::optional<std::size_t> named = names == 1 ? find_column(row.cell(key)) : std::nullopt;
+  const std::size_t names = count_known(row, columns());
+  const std::size_t key_column = key().value_or(0);
+  const std::optional<std::size_t> named = names == 1 ? find_column(row.cell(key_column)) : std::nullopt;
   const bool has_marks = std::ranges::any_of(
       row.cells, [&](std::string_view cell) { return csv::is_filled(cell) && is_mark(options_, cell); });
-  return named && (named != key || has_marks) && has_width(row.view()) ? 0 : names;
+  return named && (named != key_column || has_marks) && has_width(row.view()) ? 0 : names;
 }
 
 csv::RowKind TableFile::classify(csv::TableBody& body, const csv::TableRow& row) const {
@@ -375,7 +243,7 @@ void TableFile::pass_other_table(const csv::StoredRow& header) {
   const std::size_t shared = count_names(header);
   const std::size_t extent = extent_of(header.view());
   // With fewer or more of the same columns, it is another section. With none of them, it may be a record.
-  const bool is_section = shared == columns_.size() ||
+  const bool is_section = shared == columns().size() ||
                           std::cmp_equal(shared, std::ranges::count_if(header.cells, csv::is_filled));
   const bool may_be_record = shared == 0 && extent == widest_ && has_width(header.view());
   const std::string place =
@@ -393,32 +261,9 @@ void TableFile::pass_other_table(const csv::StoredRow& header) {
     doubt_passing(header.view(), "the last of the table, with words for numbers");
 }
 
-/// Two stray quotes make one cell of the lines between them, with all of their separators.
-bool TableFile::hides_rows(const csv::TableRow& row) const {
-  const auto hides = [&](std::string_view cell, std::ptrdiff_t between_cells) {
-    if (cell.find(separator()) == std::string::npos && between_cells > 0) return false;
-    std::ptrdiff_t breaks = 0;
-    bool has_whole_row = false;
-    for (std::size_t start = cell.find_first_of("\r\n"); start != std::string::npos;) {
-      const std::size_t end = cell.find_first_of("\r\n", start + 1);
-      const std::string_view line = cell.substr(start + 1, end - start - 1);
-      breaks += line.empty() ? 0 : 1;
-      has_whole_row =
-          has_whole_row || (between_cells > 1 && std::ranges::count(line, separator()) == between_cells);
-      start = end;
-    }
-    return breaks > 0 && (has_whole_row || std::ranges::count(cell, separator()) == breaks * between_cells);
-  };
-  // Lines that end with separators have more cells than there are columns.
-  return !options_.trusted && std::ranges::any_of(row.cells, [&](std::string_view cell) {
-    return hides(cell, std::ssize(columns_) - 1) ||
-           (row.cells.size() > columns_.size() && hides(cell, std::ssize(row.cells) - 1));
-  });
-}
-
 bool TableFile::ends_table(const csv::TableRow& header, bool titled) {
   const std::size_t shared = count_names(csv::StoredRow::copy_of(header));
-  if ((!titled && !header.after_blank) || shared == columns_.size()) {
+  if ((!titled && !header.after_blank) || shared == columns().size()) {
     if (!titled && shared > 0) doubt_ = "another table's header";
     return false;
   }
@@ -451,8 +296,14 @@ void TableFile::check_footer() {
   };
   for (const csv::StoredRow& row : held_) {
     const csv::TableRow cells = row.view();
-    const bool is_record = has_width(cells) && 2 * filled(row) > filled(given_) && !is_label(row.cell(0)) &&
-                           remarks_.judge(cells) == RowSense::kRecord;
+    const bool counts_rows =
+        std::ranges::count(row.cells, std::to_string(passed_over_.records()), csv::trimmed) > 0;
+    const bool has_values =
+        (!counts_rows || filled(row) > 2) &&
+        (2 * filled(row) > filled(given_) || (filled(row) > 1 && !counts_rows && has_records_shape(cells)));
+    const bool is_record =
+        is_listed_key(cells) || (has_width(cells) && has_values && !is_label(row.cell(0)) &&
+                                 remarks_.judge(cells) == RowSense::kRecord);
     if (is_record) {
       throw InputError(
           fmt::format("line {} reads like a record, where the feed's files have a footer: give --footer-rows "
@@ -463,18 +314,17 @@ void TableFile::check_footer() {
   }
 }
 
-bool TableFile::has_width(const csv::TableRow& row) const {
-  return row.cells.size() >= columns_.size() &&
-         std::none_of(row.cells.begin() + std::ssize(columns_), row.cells.end(), csv::is_filled);
-}
-
 void TableFile::check_row(const csv::TableRow& row) const {
   if (row.misquoted) throw InputError("a quote is out of place or never closed");
-  if (hides_rows(row))
+  if (!options_.trusted && has_zero_byte(row))
+    throw InputError(
+        "it has a zero byte, as a file has that was not written to its end. If it is text, give "
+        "--trust-file");
+  if (!options_.trusted && hides_rows(row, separator(), columns().size()))
     throw InputError("a quoted cell holds what look like further rows. If it is one cell, give --trust-file");
   if (!has_width(row)) {
     throw InputError(fmt::format("the row that starts {} has {} cells, and the header has {}",
-                                 in_quotes(row.cells[0]), row.cells.size(), columns_.size()));
+                                 in_quotes(row.cells[0]), row.cells.size(), columns().size()));
   }
   if (!doubt_.empty())
     throw InputError(fmt::format("{} looks like {}. If it is a record, give --all-rows", shown(row), doubt_));

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <map>
+#include <regex>
 
+#include "base/csv/column_name.h"
 #include "server/loads/key_ledger.h"
 
 namespace kestrel::loader {
@@ -29,6 +31,18 @@ KeyRights ask_rights(FeedLink& link) {
 
 bool has_any_prefix(std::string_view key, const std::vector<std::string>& prefixes) {
   return std::ranges::any_of(prefixes, [&](const std::string& prefix) { return key.starts_with(prefix); });
+}
+
+/// Whether a record's word tells its stage of life, which says nothing of its source. One that is about to
+/// be delisted often has a word of its own there.
+bool tells_stage(std::string_view field, std::string_view word) {
+  static const std::regex kField(
+      "status|halt|suspen|delist|expired|tradeable|tradable|(^|is| )active|(trading|listing) ?(state|phase)");
+  static const std::regex kWord(
+      "(suspend|halt|delist|expir|matur|terminat|cancell?|clos|redeem|delet)ed|inactive|pending( "
+      "delisting)?");
+  return std::regex_search(csv::folded_name(field), kField) ||
+         std::regex_match(csv::folded_name(word), kWord);
 }
 
 /// The fields that every row fills, each with the word that all rows have there, or else empty.
@@ -107,7 +121,8 @@ std::set<std::string> unlike_records(FeedLink& link, const Schema& schema, const
     if (trait == traits.end())
       return likeness == Likeness::kNoOtherFields && live && std::ranges::count(file.fields, field) == 0;
     if (!live) return likeness != Likeness::kSameWords;
-    return !trait->second.empty() && *live != format_value(schema.fields[field], trait->second);
+    return !trait->second.empty() && *live != format_value(schema.fields[field], trait->second) &&
+           (likeness != Likeness::kSameWords || !tells_stage(schema.fields[field].name, *live));
   };
   std::size_t asked = 0;
   std::size_t answered = 0;

@@ -33,7 +33,7 @@ void keep_if(Differences& differences, const std::function<bool(const std::strin
 
 /// How like the file's rows a record must be. Each asks what those before it do.
 enum class Likeness : std::uint8_t {
-  kSameWords,      ///< It has no other word where every row has the same, such as the exchange.
+  kSameWords,  ///< It has no other word where every row has the same, such as the exchange. A status is none.
   kSameValues,     ///< It has a value wherever every row has one.
   kNoOtherFields,  ///< It has no value for which the file has no column.
 };

@@ -114,9 +114,22 @@ class RollPlanner {
       if (const std::optional<std::uint64_t> line = passed.line_with(key))
         refuse(fmt::format("line {} was passed over, and may be the record of {}", *line, in_quotes(key)));
     }
+    // The missing records may have been new ones too.
+    if (const std::optional<std::uint64_t> line =
+            passed.line_counting_more(2 * (passed.records() + differences_.deletes.size()))) {
+      refuse(fmt::format(
+          "line {} has a number that is no column's sum, and may count more records than the file's {}",
+          *line, passed.records()));
+    }
     const SeriesParts before = SeriesParts::of(earlier);
     const bool is_known = before.kind != SeriesParts::kNoKind;
     if (options_.new_ending || (is_known && before.trailer == fresh_.trailer)) return;
+    if (const std::optional<std::uint64_t> line = passed.strange_remark()) {
+      refuse(fmt::format("the remark on line {} is not understood, and the file's remarks and trailer are "
+                         "not those of its source's files, so it may lack records",
+                         *line),
+             ", or --new-ending to expect them from now on");
+    }
     if (is_known && before.trailer != SeriesParts::kNoTrailer) {
       refuse("the file does not end with the trailer that its source's files have, so it may be cut short",
              ", or --new-ending to expect this ending from now on");

@@ -33,7 +33,7 @@ SeriesParts SeriesParts::of(const Schema& schema, const importer::ImportedFile& 
                             std::string_view source) {
   std::uint64_t columns = 0;
   for (const FieldIndex field : file.fields) columns += loads::key_hash(schema.fields[field].name);
-  const std::string& trailer = file.passed_over.trailer();
+  const std::string trailer = file.passed_over.trailer();
   return {other_than_zero<std::uint32_t>(source.empty() ? columns : ~loads::key_hash(source)),
           trailer.empty() ? kNoTrailer : other_than_zero<std::uint8_t>(loads::key_hash(trailer)),
           source.empty() ? static_cast<std::uint32_t>(hash_of_keys(file.records) & kNumberMask) : 0};

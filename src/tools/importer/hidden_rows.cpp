@@ -1,0 +1,38 @@
+#include "tools/importer/hidden_rows.h"
+
+#include <algorithm>
+
+namespace kestrel::importer {
+namespace {
+
+bool holds_rows(std::string_view cell, char separator, std::ptrdiff_t between_cells) {
+  if (cell.find(separator) == std::string::npos && between_cells > 0) return false;
+  std::ptrdiff_t breaks = 0;
+  bool has_whole_row = false;
+  for (std::size_t start = cell.find_first_of("\r\n"); start != std::string::npos;) {
+    const std::size_t end = cell.find_first_of("\r\n", start + 1);
+    const std::string_view line = cell.substr(start + 1, end - start - 1);
+    breaks += line.empty() ? 0 : 1;
+    has_whole_row =
+        has_whole_row || (between_cells > 1 && std::ranges::count(line, separator) == between_cells);
+    start = end;
+  }
+  return breaks > 0 && (has_whole_row || std::ranges::count(cell, separator) == breaks * between_cells);
+}
+
+}  // namespace
+
+bool hides_rows(const csv::TableRow& row, char separator, std::size_t columns) {
+  // Lines that end with separators have more cells than there are columns.
+  return std::ranges::any_of(row.cells, [&](std::string_view cell) {
+    return holds_rows(cell, separator, static_cast<std::ptrdiff_t>(columns) - 1) ||
+           (row.cells.size() > columns && holds_rows(cell, separator, std::ssize(row.cells) - 1));
+  });
+}
+
+bool has_zero_byte(const csv::TableRow& row) {
+  return std::ranges::any_of(row.cells,
+                             [](std::string_view cell) { return cell.find('\0') != std::string::npos; });
+}
+
+}  // namespace kestrel::importer
