@@ -169,7 +169,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
-- [Twelve files left a feed unlike themselves](bugs/files-that-spoiled-a-feed.md)
+- [Sixteen files left a feed unlike themselves](bugs/files-that-spoiled-a-feed.md)
 - [A full cache gave up the block of reports that was arriving](bugs/002-repeat-hides-arriving-block.md)
 - [The announced cycle was over a quarter too long](bugs/003-cycle-too-long.md)
 - [A legal batch was refused because of its splits](bugs/015-batch-refused-for-its-splits.md)

@@ -1,4 +1,4 @@
-# Twelve files left a feed unlike themselves
+# Sixteen files left a feed unlike themselves
 
 A model tester found these. Each roll ended with status 0.
 
@@ -14,6 +14,9 @@ A model tester found these. Each roll ended with status 0.
 | In joined files, the second byte order mark became part of a key (two files). | Only the first was dropped. | Any row's is. | `SeesWhatJoiningCuttingOrASpreadsheetHasDone` |
 | A file that ended in zero bytes deleted its missing rows. | They were valid text. | They are refused. | The same |
 | The key `92826E108` came back from a spreadsheet as `9.28E+112`. | Only numbers were checked for that. | Keys are too. | The same |
+| `1,010.50` without quotes, in a row whose last cell was empty, shifted the row's values. So did `Foo, Inc` (two files). | Any row could have empty cells beyond the header's. | Only as many as the header or most of the first rows have. | `DoubtsARowThatAloneHasACellTooMany` |
+| UTF-8 was read as the remembered cp1252. | Nothing asked. | A file that is valid UTF-8, and not ASCII, is refused. | `ReadsNoUtf8InARememberedEncoding` |
+| `%H%M%S` read `13005` as 13:00:05. | `strptime` is greedy. | Parts that touch must read the same with their leading zeros. | `ReadsNoTimeThatHasLostAZeroAsAnother` |
 
-The cost: a real footer that has a record's shape and one number other than the count now needs `--footer-rows` with each file. Under
+The cost: a file in which only a few rows end with a stray separator needs `--trust-file`. A real footer that has a record's shape and one number other than the count now needs `--footer-rows` with each file. Under
 `--columns`, a first record with a new key and words for all of its numbers is still taken for a header, which the load reports.

@@ -5,6 +5,8 @@ status 0, and the feed kept about 17,700 records of one file and 2,300 of the ot
 
 Only a load's first batch took the turn, so a later rival found it free. A turn stood for one set of keys and columns, so a correction of a few
 rows met none, and a second roll cleared the first one's mark without waiting.
+Another model tester found that two rolls which started together could leave keys in no series, because the loser compared amid the
+winner's parts.
 
 Every batch now takes the load's turns, so the servers refuse it if another load has come between. A turn stands for a column in a namespace of
 keys, and all rolls share one more. Its count is odd while a load has more to send, and others wait for as long as it moves.

@@ -95,6 +95,28 @@ bool parse_time(const std::string& format, const std::string& text, std::tm& par
   return fits(format) && (strcasestr(text.c_str(), "pm") != nullptr) == (parts.tm_hour >= kNoon);
 }
 
+/// Parts that touch, as in %H%M%S, are short if they were saved as one number. This gives them their zeros.
+std::string with_leading_zeros(const std::string& format, std::string text) {
+  constexpr std::string_view kOfTwoDigits = "HIMSdmy";
+  for (std::size_t at = format.find('%'); at != std::string::npos; at = format.find('%', at)) {
+    const std::size_t start = at;
+    std::size_t width = 0;
+    for (; format[at] == '%' &&
+           (format[at + 1] == 'Y' || kOfTwoDigits.find(format[at + 1]) != std::string::npos);
+         at += 2)
+      width += format[at + 1] == 'Y' ? 4 : 2;
+    if (at == start) at += 2;
+    if (at - start == 2) continue;
+    std::tm ignored{};
+    const char* digits = strptime(text.c_str(), format.substr(0, start).c_str(), &ignored);
+    if (digits == nullptr) break;
+    digits += std::strspn(digits, " ");
+    const std::size_t count = std::strspn(digits, "0123456789");
+    if (count < width) text.insert(static_cast<std::size_t>(digits - text.c_str()), width - count, '0');
+  }
+  return text;
+}
+
 /// None for a day or a second that no calendar has, or one that 64 bits of nanoseconds cannot reach.
 std::optional<std::int64_t> nanoseconds_at(const std::tm& parts, std::int64_t fraction) {
   namespace chrono = std::chrono;
@@ -172,7 +194,12 @@ std::optional<std::int64_t> TimeSpelling::read_as(std::string format, std::strin
   std::tm parts{.tm_mday = 1, .tm_gmtoff = offset_seconds_};
   const std::optional<std::int64_t> fraction = take_fraction(format, text);
   if (!fraction || !parse_time(format, text, parts)) return std::nullopt;
-  return nanoseconds_at(parts, *fraction);
+  const std::optional<std::int64_t> time = nanoseconds_at(parts, *fraction);
+  // 13005 may be 13:00:05 or 01:30:05.
+  const std::string padded = with_leading_zeros(format, text);
+  return padded == text || (parse_time(format, padded, parts) && nanoseconds_at(parts, *fraction) == time)
+             ? time
+             : std::nullopt;
 }
 
 Value parse_published_value(const Schema& schema, FieldIndex index, std::string_view text) {

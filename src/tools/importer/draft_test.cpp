@@ -363,6 +363,27 @@ TEST_F(Draft, SeesWhatJoiningCuttingOrASpreadsheetHasDone) {
   EXPECT_THAT(read("symbol,name\n9.28E+112,Visa\n"), HasSubstr("spreadsheet"));
 }
 
+TEST_F(Draft, DoubtsARowThatAloneHasACellTooMany) {
+  const std::string start = "symbol,close,dividend\nAAA,950,1\nBBB,940,\n";
+  drafted(start);
+  EXPECT_THAT(read(start + "CCC,1,010,\n"), AllOf(HasSubstr("line 4"), HasSubstr("--trust-file")));
+  EXPECT_EQ(read("symbol,close,dividend\nAAA,950,1,\nBBB,940,,\n"), "AAA 950 1 / BBB 940 ");
+}
+
+TEST_F(Draft, ReadsNoUtf8InARememberedEncoding) {
+  EXPECT_EQ(drafted("symbol,name\nNESN,Nestl\xE9\n", {.encoding = "cp1252"}), "NESN 'Nestlé'");
+  EXPECT_THAT(read("symbol,name\nNESN,Nestlé\n"), HasSubstr("--encoding utf-8"));
+  EXPECT_EQ(read("symbol,name\nNESN,Nestlé\n", {.encoding = "utf-8"}), "NESN 'Nestlé'");
+  EXPECT_EQ(read("symbol,name\nNESN,Nestle\n"), "NESN 'Nestle'");
+}
+
+TEST_F(Draft, ReadsNoTimeThatHasLostAZeroAsAnother) {
+  declare(R"("type": "timestamp")", R"(, "import": {"date_format": ["%Y%m%d %H%M%S", "%d%m%Y"]})");
+  for (const std::string cell : {"19700101 13005", "1031971"})
+    EXPECT_THAT(read("symbol,x\nA," + cell), HasSubstr("fits no --date-format")) << cell;
+  EXPECT_EQ(read("symbol,x\nA,19700101 013005\nB,19700101 93005"), "A 5405000000000 / B 34205000000000");
+}
+
 TEST_F(Draft, TakesNoAmbiguousNumberForProofOfTheRememberedMark) {
   drafted("symbol;x\nAAA;1.234,567\n");
   EXPECT_THAT(read("symbol,x\nAAA,\"2,500\"\n"), HasSubstr("--decimal-mark"));

@@ -164,6 +164,27 @@ std::string peek(csv::TextSource& source) {
   return sample;
 }
 
+/// For a file that is read in a remembered encoding. Text in another is hardly ever valid UTF-8 too.
+csv::TextSource unless_utf8(csv::TextSource source, const std::string& encoding) {
+  return [source = std::move(source), encoding, unchecked = std::string(), is_valid = true,
+          is_ascii = true]() mutable {
+    const std::string_view piece = source();
+    if (!is_valid) return piece;
+    const auto is_plain = [](unsigned char byte) { return byte < 0x80; };
+    is_ascii = is_ascii && std::ranges::all_of(piece, is_plain);
+    unchecked += piece;
+    // A piece may end within a letter.
+    const auto end =
+        piece.empty() ? unchecked.end() : std::find_if(unchecked.rbegin(), unchecked.rend(), is_plain).base();
+    is_valid = is_utf8(std::string_view(unchecked.begin(), end));
+    unchecked.erase(unchecked.begin(), end);
+    if (!piece.empty() || !is_valid || is_ascii) return piece;
+    throw InputError(fmt::format(
+        "the file reads as UTF-8, and the feed's files are in {0}: give --encoding utf-8 or --encoding {0}",
+        encoding));
+  };
+}
+
 /// Whether the file names its columns itself. `known_names` begin with the key's.
 bool names_its_columns(const TableFile& table, const Names& known_names) {
   constexpr auto kKeyNames =
@@ -272,6 +293,8 @@ std::unique_ptr<TableFile> open_table(const std::filesystem::path& file, const S
     return std::make_unique<TableFile>(std::move(source), given, known_names);
   const ImportOptions taken = suited(saved_in(schema), peek(source), given, known_names);
   const ImportOptions options = merged(given, taken);
+  if (options.encoding != given.encoding && !is_same_name(options.encoding, "utf8"))
+    source = unless_utf8(std::move(source), options.encoding);
   if (to_json(options) != to_json(given))
     notes.push_back("Reading the file with the options that the schema remembers: " +
                     dumped(to_json(options)));

@@ -6,7 +6,7 @@
 
 #include "base/record/basics.h"
 #include "base/record/text.h"
-#include "tools/importer/hidden_rows.h"
+#include "tools/importer/row_damage.h"
 #include "tools/importer/table_start.h"
 
 namespace kestrel::importer {
@@ -51,6 +51,8 @@ TableFile::TableFile(csv::TextSource source, ImportOptions options,
     note(std::move(text));
   body_ = csv::TableBody(has_header() ? header() : options_.column_names);
   pass_units();
+  most_cells_ = std::max({columns().size(), start.header ? rows[*start.header].cells.size() : 0,
+                          usual_width(std::span(rows).subspan(start.first_row))});
   body_ahead_ = body_;
   for (const csv::StoredRow& row : held_) {
     const csv::RowKind kind = classify(body_ahead_, row.view());
@@ -325,6 +327,12 @@ void TableFile::check_row(const csv::TableRow& row) const {
   if (!has_width(row)) {
     throw InputError(fmt::format("the row that starts {} has {} cells, and the header has {}",
                                  in_quotes(row.cells[0]), row.cells.size(), columns().size()));
+  }
+  if (row.cells.size() > most_cells_ && !is_lone(row) && !options_.trusted) {
+    throw InputError(
+        fmt::format("the row that starts {} has more cells than the others, so a separator in a value may "
+                    "have shifted them. If not, give --trust-file",
+                    in_quotes(row.cells[0])));
   }
   if (!doubt_.empty())
     throw InputError(fmt::format("{} looks like {}. If it is a record, give --all-rows", shown(row), doubt_));

@@ -65,7 +65,8 @@ class TableFile : public TableColumns {
   csv::TableBody body_ahead_{{}};  ///< As it will be after the first rows.
   RemarkFinder remarks_;
   PassedOver passed_over_;
-  std::size_t widest_ = 0;  ///< The most cells that a record has had, up to its last filled one.
+  std::size_t most_cells_ = 0;  ///< That a record may have, with the empty ones at its end.
+  std::size_t widest_ = 0;      ///< The most cells that a record has had, up to its last filled one.
   std::deque<csv::StoredRow> held_;
   csv::StoredRow given_;
   csv::TableRow view_;

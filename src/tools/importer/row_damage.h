@@ -1,12 +1,15 @@
-// Signs within a row that other rows of its file were lost.
+// Signs within a row that it, or the rest of its file, is damaged.
 #pragma once
 
-#include "base/csv/row_reader.h"
+#include "base/csv/header.h"
 
 namespace kestrel::importer {
 
 /// Two stray quotes make one cell of the lines between them, with all of their separators.
 bool hides_rows(const csv::TableRow& row, char separator, std::size_t columns);
+
+/// The commonest number of cells, and of two that are as common the lesser.
+std::size_t usual_width(std::span<const csv::StoredRow> rows);
 
 /// A download or a copy that was cut short can leave zeros in place of the rest.
 bool has_zero_byte(const csv::TableRow& row);

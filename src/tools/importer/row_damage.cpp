@@ -1,6 +1,7 @@
-#include "tools/importer/hidden_rows.h"
+#include "tools/importer/row_damage.h"
 
 #include <algorithm>
+#include <map>
 
 namespace kestrel::importer {
 namespace {
@@ -28,6 +29,12 @@ bool hides_rows(const csv::TableRow& row, char separator, std::size_t columns) {
     return holds_rows(cell, separator, static_cast<std::ptrdiff_t>(columns) - 1) ||
            (row.cells.size() > columns && holds_rows(cell, separator, std::ssize(row.cells) - 1));
   });
+}
+
+std::size_t usual_width(std::span<const csv::StoredRow> rows) {
+  std::map<std::size_t, std::size_t> counts{{0, 0}};
+  for (const csv::StoredRow& row : rows) ++counts[row.cells.size()];
+  return std::ranges::max_element(counts, {}, &decltype(counts)::value_type::second)->first;
 }
 
 bool has_zero_byte(const csv::TableRow& row) {
