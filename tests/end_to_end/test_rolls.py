@@ -396,7 +396,7 @@ def test_an_empty_cell_clears_a_text(make_feed, tmp_path):
 
 @contextlib.contextmanager
 def intercepted(feed, on_batch, word=b"HSET"):
-    """Gives the address of a proxy. It passes a batch with `word` on unless `on_batch` gives a reply to it."""
+    """Gives the address of a proxy. It passes a batch with `word` on unless `on_batch` replies to it."""
     server = feed.servers[0]
 
     class Proxy(socketserver.BaseRequestHandler):
