@@ -225,7 +225,7 @@ void load_file(const std::filesystem::path& file, const importer::ImportOptions&
     std::optional<TurnHolder> holder;
     try {
       // Small loads that come often could otherwise outdate every comparison of a large one.
-      if (comparisons > 1) holder.emplace(access, turns);
+      if (comparisons > 1 && !options.dry_run) holder.emplace(access, turns);
     } catch (const Refusal& refusal) {
       if (!is_turn_taken(refusal)) throw;
       continue;
