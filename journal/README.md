@@ -240,6 +240,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [The manual's rebuild turned TLS off](bugs/111-rebuild-drops-tls.md)
 - [Any figure bore out a contract, and a second price unvalued a share](bugs/any-figure-bore-out-a-contract.md)
 - [`backup` waited five minutes on a server that could not write a checkpoint](bugs/backup-waited-for-a-failed-checkpoint.md)
+- [Cents written as `USd` were taken for dollars](bugs/cents-taken-for-dollars.md)
 - [A publisher could get keys deleted that it may not delete](bugs/claims-beyond-rights.md)
 - [`create` forgot the options for columns that its file lacked](bugs/create-forgets-options.md)
 - [Ctrl-C just before a timeout became `RuntimeError`](bugs/ctrl-c-at-a-timeout.md)
@@ -277,6 +278,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A repeat of a report's first section ended a silence](bugs/repeated-section-ends-silence.md)
 - [After a restore on a server with little room, the others never started](bugs/restore-on-cramped-disk.md)
 - [A roll in parts deletes a key that was listed again meanwhile](bugs/roll-deletes-a-relisted-key.md)
+- [A pinned valuation used the rules of a later version](bugs/rules-after-a-pin.md)
 - [One piece of a whole scan could be 90 MB](bugs/scan-piece-unbounded.md)
 - [Files that said that they were short still deleted](bugs/short-files-still-deleted.md)
 - [A restarted server gave a quiet publisher a new deadline](bugs/silence-forgotten-at-a-restart.md)

@@ -76,6 +76,7 @@ struct Stamp {
   BootTime given;  ///< When the terminal let the answer go. No answer given later has an earlier version.
   /// A file that may change what was read is only partly loaded, so the answer may mix two days' records.
   bool unfinished_load = false;
+  std::uint32_t schema_version = 0;  ///< Of an answer's own version. The terminal may have heard a later one.
 };
 
 struct Record {

@@ -3,6 +3,8 @@
 import contextlib
 import json
 import shutil
+import signal
+import time
 import tomllib
 
 import pytest
@@ -40,6 +42,71 @@ def test_open_valuations_follow_new_rules_which_outlast_a_restart(make_feed, tmp
     schema = live_schema(feed.start())
     assert (schema["version"], schema["valuation"]) == (2, rules)
     assert "version 2" in apply(feed, tmp_path, schema).stdout
+
+
+NEW_RULES = {"valuation": {"price": "ask", "currency": "currency", "multiplier": "volume"}}
+
+
+@contextlib.contextmanager
+def pinned_valuation(daemon, at):
+    """Starts one, and gives a function that waits for its total, which is None if it aborts."""
+    with daemon.open(f"/v1/value?at_ns={at}&progress=1&timeout_ms=100000", HOLDINGS) as lines:
+        first = next_update(lines, lambda update: True)
+
+        def outcome():
+            last = [first, *(json.loads(line) for line in lines if line.strip())][-1]
+            assert last.get("state") == "live" or "time_missed" in str(last), last
+            return total(last) if "totals" in last else None
+
+        yield outcome
+
+
+def wait_past(at):
+    wait_until(lambda: time.time_ns() > at + 5 * 10**8, "the pinned time")
+
+
+def test_a_slow_desk_does_not_value_a_pinned_version_by_later_rules(make_feed, tmp_path):
+    feed = make_feed()
+    with Daemon(feed, tmp_path / "state") as daemon:
+        assert daemon.call("/v1/value", HOLDINGS)[0] == 200
+        at = time.time_ns() + 10**9
+        with pinned_valuation(daemon, at) as outcome:
+            daemon.process.send_signal(signal.SIGSTOP)
+            try:
+                wait_past(at)
+                apply(feed, tmp_path, NEW_RULES)
+            finally:
+                daemon.process.send_signal(signal.SIGCONT)
+            assert outcome() in ("12.50", None)
+
+
+def test_a_pinned_valuation_takes_up_rules_that_come_before_its_time(make_feed, tmp_path):
+    feed = make_feed()
+    with Daemon(feed, tmp_path / "state") as daemon:
+        assert daemon.call("/v1/value", HOLDINGS)[0] == 200
+        # A busy machine needs longer notice, for the change to come in time.
+        for seconds in (4, 16, 64):
+            apply(feed, tmp_path, {"valuation": SCHEMA["valuation"]})
+            at = time.time_ns() + seconds * 10**9
+            with pinned_valuation(daemon, at) as outcome:
+                apply(feed, tmp_path, NEW_RULES)
+                wait_until(lambda: daemon.call("/v1/feed")[1]["valuation"]["price"] == "ask", "the new rules")
+                if time.time_ns() < at - seconds * 10**9 // 2:
+                    assert outcome() == "1500.00"
+                    return
+    pytest.fail("the rules never came in time")
+
+
+def test_a_valuation_that_is_asked_for_after_its_time_has_the_rules_of_that_time(make_feed, tmp_path):
+    feed = make_feed()
+    with Daemon(feed, tmp_path / "state") as daemon:
+        daemon.call("/v1/value", HOLDINGS)
+        at = time.time_ns() + 10**8
+        wait_past(at)
+        apply(feed, tmp_path, NEW_RULES)
+        wait_until(lambda: daemon.call("/v1/feed")[1]["valuation"]["price"] == "ask", "the new rules")
+        with pinned_valuation(daemon, at) as outcome:
+            assert outcome() in ("12.50", None)
 
 
 @pytest.mark.parametrize(

@@ -164,6 +164,7 @@ struct TerminalCore::Parts final : TunerListener {
                       read.choice()->schema,
                       read.choice()->fields};
     answer.loading = commit.loading;
+    answer.schema_version = commit.schema_version;
     AnswerRoom room(read.query().piece ? kMostPieceBytes : reads.answer_bytes());
     read.write_records(tuner.cache()->layout(), room, answer);
     // A piece of a scan just ends there.

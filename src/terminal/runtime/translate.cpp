@@ -161,6 +161,7 @@ Answer to_answer(core::CoreAnswer&& answer, const std::optional<std::string>& pr
   Answer out;
   out.stamp = {answer.lineage, answer.version, answer.time, answer.age, std::move(answer.silent_publishers)};
   out.stamp.unfinished_load = answer.loading && could_change(*answer.loading, answer, prefix);
+  out.stamp.schema_version = answer.schema_version;
   const std::vector<GroupIndex> groups = answer.schema->group_by_field();
   for (const FieldIndex field : answer.fields) out.fields.push_back(describe(*answer.schema, groups, field));
   out.more = answer.more;

@@ -92,6 +92,7 @@ struct CoreAnswer {
   bool more = false;  ///< The prefix has keys past the limit.
   Route route = Route::kHeld;
   std::optional<LoadScope> loading;  ///< As the version's commit has it.
+  std::uint32_t schema_version = 0;  ///< The commit's. `schema` may be later.
 };
 
 enum class Condition : std::uint8_t {

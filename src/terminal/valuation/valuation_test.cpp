@@ -44,6 +44,14 @@ class Valuing : public testing::Test {
   Portfolio portfolio_;
 };
 
+TEST_F(Valuing, TakesNoMinorUnitForItsCurrency) {
+  const Record in_cents = quote("A", Decimal{500, 0}, {}, "USd", 1);
+  const Valuation converted =
+      value("A,2\n", {in_cents, quote("USd/USD", Decimal{1, 2}, {}, "USD", 1)}, "USD");
+  EXPECT_THAT(totals(converted), ElementsAre("10 USD"));
+  EXPECT_EQ(value("Symbol,Qty,Currency\nA,2,USD\n", {in_cents}).unvalued, 1);
+}
+
 TEST_F(Valuing, FallsBackPastMissingPricesAndMarkers) {
   const Valuation valuation =
       value("A,3\nB,-2\nC,1\n",

@@ -41,13 +41,12 @@ auto Valuer::under_current_rules(const Wait& wait, const auto& read) {
 Valuation Valuer::value(const Wait& wait) {
   follow_rules(wait);
   const auto read = [&] {
-    if (snapshot_) return read_pinned(wait);
     std::optional<Answer> named = read_with_names(wait);
     return named ? std::move(*named) : prices_.value().read(wait);
   };
   for (;;) {
-    if (std::optional<Valuation> valuation = complete(under_current_rules(wait, read)))
-      return std::move(*valuation);
+    const Answer answer = snapshot_ ? read_under_own_rules(wait) : under_current_rules(wait, read);
+    if (std::optional<Valuation> valuation = complete(answer)) return std::move(*valuation);
   }
 }
 
@@ -72,8 +71,9 @@ std::optional<ValuationUpdate> Valuer::next(const Wait& wait) {
   return {};
 }
 
-bool Valuer::follow_rules(const Wait& wait) {
-  FeedInfo feed = terminal_.feed(wait);
+bool Valuer::follow_rules(const Wait& wait) { return take_rules(terminal_.feed(wait)); }
+
+bool Valuer::take_rules(FeedInfo feed) {
   if (feed_ && feed.valuation == feed_->valuation && feed.fields == feed_->fields) return false;
   feed_.reset();
   rules_ = pricing_rules(feed, options_.prices);
@@ -133,6 +133,36 @@ std::optional<Answer> Valuer::read_with_names(const Wait& wait) {
     with_names_.reset();
   }
   return {};
+}
+
+void Valuer::note_schema() try {
+  const FeedInfo feed = terminal_.feed(Wait(std::chrono::seconds(0)));
+  schemas_[feed.schema_version] = feed;
+} catch (const Unavailable&) {
+  return;  // The terminal is tuning in again.
+}
+
+Answer Valuer::read_under_own_rules(const Wait& wait) {
+  Wait noting = wait;
+  noting.on_progress = [&](const Progress& progress) {
+    note_schema();
+    if (wait.on_progress) wait.on_progress(progress);
+  };
+  for (note_schema();;) {
+    try {
+      Answer answer = read_pinned(noting);
+      note_schema();
+      const auto own = schemas_.find(answer.stamp.schema_version);
+      if (own == schemas_.end()) {
+        throw Aborted("the schema has changed since the pinned version, whose valuation rules are not known",
+                      AbortCause::kTimeMissed);
+      }
+      if (!take_rules(own->second)) return answer;
+    } catch (const Refused&) {
+      // Before the pin's time, a rebuilt feed may lack a field that the old rules named.
+      if (!follow_rules(wait)) throw;
+    }
+  }
 }
 
 Answer Valuer::read_pinned(const Wait& wait) {

@@ -34,6 +34,8 @@ class Valuer {
  private:
   /// Starts over if the feed's rules or fields are not those in use, and says whether it did.
   bool follow_rules(const Wait& wait);
+  /// The same for these rules and fields.
+  bool take_rules(FeedInfo feed);
   /// Calls `read` until the rules are the same after it as before.
   auto under_current_rules(const Wait& wait, const auto& read);
   /// Gives nothing if the answer showed that more rates are needed. They are then asked for.
@@ -44,6 +46,9 @@ class Valuer {
   [[nodiscard]] Request request_with_names() const;
   /// The numbers and the names in one answer, so that both are of one version. Nothing at the deadline.
   std::optional<Answer> read_with_names(const Wait& wait);
+  /// Under the rules of the pinned version itself. Throws Aborted if those were never seen.
+  Answer read_under_own_rules(const Wait& wait);
+  void note_schema();
   Answer read_pinned(const Wait& wait);
   void add_names(const Answer& answer, Valuation& valuation) const;
 
@@ -51,7 +56,8 @@ class Valuer {
   Portfolio portfolio_;
   ValuerOptions options_;
   std::optional<Snapshot> snapshot_;
-  std::optional<FeedInfo> feed_;  ///< What `rules_` came from.
+  std::optional<FeedInfo> feed_;               ///< What `rules_` came from.
+  std::map<std::uint32_t, FeedInfo> schemas_;  ///< Those seen while a pin was read, by version.
   PricingRules rules_;
   Request request_;  ///< The instruments, then the rates.
   std::optional<Watch> prices_;

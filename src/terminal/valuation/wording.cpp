@@ -251,6 +251,7 @@ bool is_common_currency(std::string_view text) {
 std::string currency_code(std::string_view text) {
   if (text == "GBp") return "GBX";
   std::string code(text);
+  if (text.size() == 3 && is_capital(text[0]) && is_capital(text[1]) && is_small(text[2])) return code;
   for (char& letter : code) letter = is_small(letter) ? static_cast<char>(letter - 'a' + 'A') : letter;
   return code;
 }

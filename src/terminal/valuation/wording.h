@@ -58,7 +58,7 @@ std::string moment_in(std::string_view text);
 
 /// Whether it is the code of a widely traded currency, in capitals.
 bool is_common_currency(std::string_view text);
-/// In capitals. Pence, written GBp, become GBX.
+/// In capitals, except for a minor unit such as USd. Pence, written GBp, become GBX.
 std::string currency_code(std::string_view text);
 /// The one currency that the text names by code or sign, "$" for unnamed dollars, or else nothing.
 std::string currency_in(std::string_view text);
