@@ -162,6 +162,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [The page stayed live for seconds with a large portfolio and a hung terminal](bugs/109-page-live-while-terminal-hangs.md)
 - [An abandoned site of three servers took the feed back](bugs/abandoned-site-took-feed.md)
 - [The audit finds the announced cycle too long after a restart of all servers](bugs/announced-cycle-after-a-restart-of-all.md)
+- [A large valuation is older than it says](bugs/large-valuation-older-than-it-says.md)
 - [Whole-record pins by time aborted after several new fields](bugs/pins-under-unheard-schemas.md)
 - [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
 - [A restart of all servers makes every terminal reload](bugs/reload-after-a-restart-of-all.md)
