@@ -10,7 +10,7 @@ scan counted its text afresh in each step.
 one bound, the size of the largest answer. The read that grows past it is refused, unless it is within a sixteenth of it.
 
 **Cost.** Large pinned reads that each fit, but not together, may now be refused. Copies hold whole groups, so they may
-pass the bound when the fields that were asked for would not. Answers that have been made are their callers', and are
-still not counted.
+pass the bound when the fields that were asked for would not. Answers that have been made are their callers', and
+[the daemon counts its own](many-large-answers.md).
 
 **Test.** The tests of `CompressedRecords`.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <stop_token>
 #include <vector>
 
@@ -45,6 +46,7 @@ struct Reply {
   std::string body;
   int status = 200;
   const char* type = "application/json; charset=utf-8";
+  std::shared_ptr<void> lease{};  ///< It is released once the body has been sent.
 };
 
 /// Whoever made a request.

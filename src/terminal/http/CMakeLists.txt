@@ -1,4 +1,5 @@
-kestrel_part(gateway LINKS kestrel_valuation kestrel_http PACKAGES prometheus-cpp-core)
+kestrel_part(gateway LINKS kestrel_valuation kestrel_http PACKAGES prometheus-cpp-core
+             TEST_LINKS kestrel_broadcast kestrel_store)
 
 # The traders' page is compiled in, so that the program needs no files beside it.
 foreach(name page.html page.css page.js cautions.js copies.js options.js positions.js saved.js saved_by_0_2.js

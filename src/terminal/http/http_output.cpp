@@ -58,17 +58,18 @@ void stream(Caller& caller, const Terminal& terminal, Duration interval, const N
       if (rest > kGlance && sent_live && terminal.status().progress.readiness == Readiness::kStale) due = {};
     }
     if (stop.stop_requested()) throw Cancelled("the call was cancelled");
-    std::optional<std::string> update =
+    std::optional<Reply> update =
         due > heartbeat ? std::nullopt : next(Wait(std::max(heartbeat - os::local_now(), Duration{}), stop));
     if (update) {
       const Instant now = os::local_now();
-      sent_live = update->starts_with(R"({"state":"live",)");
+      sent_live = update->body.starts_with(R"({"state":"live",)");
       due = now + (sent_live ? interval : std::min(interval, kHeartbeat));
       if (sent_live)
-        update->insert(update->size() - 1,
-                       fmt::format("{}{}\"", kSentMember, (now - Instant()) / std::chrono::nanoseconds(1)));
+        update->body.insert(
+            update->body.size() - 1,
+            fmt::format("{}{}\"", kSentMember, (now - Instant()) / std::chrono::nanoseconds(1)));
     }
-    caller.send_line(std::move(update).value_or(""));
+    caller.send_line(update ? std::move(update->body) : "");
   }
 }
 

@@ -11,7 +11,7 @@ namespace kestrel::http {
 Reply reply_to_failure(const std::exception_ptr& failure);
 
 /// Gives a watch's next update as JSON, or nothing at the deadline.
-using NextUpdate = std::function<std::optional<std::string>(const Wait&)>;
+using NextUpdate = std::function<std::optional<Reply>(const Wait&)>;
 
 /// A stream's live line ends with this member and then `"}`. It has the machine's boot clock, so that a
 /// reader can tell how long the line waited for it.

@@ -9,6 +9,23 @@
 namespace kestrel::http {
 namespace {
 
+/// For the answers that clients have yet to take. The one that passes it is still given, however large.
+constexpr std::size_t kMostAnswerBytes = std::size_t{256} << 20U;
+/// The limit on open calls is bound enough for these.
+constexpr std::size_t kSmallAnswerBytes = std::size_t{64} << 10U;
+
+std::size_t memory_bytes(const Answer& answer) {
+  std::size_t bytes = 0;
+  for (const Record& record : answer.records) {
+    bytes += sizeof record + record.key.size() + record.cells.size() * sizeof(Cell);
+    for (const Cell& cell : record.cells) {
+      if (const auto* text = std::get_if<std::string>(&cell)) bytes += text->size();
+      if (const auto* blob = std::get_if<Blob>(&cell)) bytes += blob->size();
+    }
+  }
+  return bytes;
+}
+
 std::optional<Reply> page_file(const std::string& path) {
   static const std::map<std::string_view, const char*> kFiles = {
 #include "web_files.inc"
@@ -60,12 +77,27 @@ std::shared_ptr<void> Routes::take_slot() {
   throw HttpRefusal(429, fmt::format("{} reads and watches are under way already", kMaxOpenCalls));
 }
 
+std::shared_ptr<void> Routes::lease_for(const Answer& answer) {
+  const std::size_t bytes = memory_bytes(answer);
+  if (bytes <= kSmallAnswerBytes) return nullptr;
+  const std::size_t others = answer_bytes_.fetch_add(bytes);
+  std::shared_ptr<void> lease(this, [bytes](Routes* routes) { routes->answer_bytes_ -= bytes; });
+  if (others < kMostAnswerBytes) return lease;
+  throw HttpRefusal(429, "too many large answers are being sent already");
+}
+
+Reply Routes::reply_with(const Answer& answer, bool changes_only) {
+  Reply reply{.lease = lease_for(answer)};
+  reply.body = to_json(answer, changes_only);
+  return reply;
+}
+
 Reply Routes::read(const ReadCall& call, Caller& caller) {
   if (call.delivery == Delivery::kChanges) throw InputError("only a watch can deliver changes");
   if (call.all) return scan_all(call, caller);
   const Wait wait = wait_for(call.timing, caller);
-  return {to_json(call.timing.at ? terminal_.pin(call.timing.at).read(call.request, wait)
-                                 : terminal_.read(call.request, wait))};
+  return reply_with(call.timing.at ? terminal_.pin(call.timing.at).read(call.request, wait)
+                                   : terminal_.read(call.request, wait));
 }
 
 Reply Routes::scan_all(const ReadCall& call, Caller& caller) {
@@ -74,8 +106,9 @@ Reply Routes::scan_all(const ReadCall& call, Caller& caller) {
                              : terminal_.scan_all(call.request);
   for (;;) {
     const Answer piece = scan.next(wait).value();
-    if (!piece.more) return {to_json(piece)};
-    caller.send_line(to_json(piece));
+    Reply reply = reply_with(piece);
+    if (!piece.more) return reply;
+    caller.send_line(std::move(reply.body));
   }
 }
 
@@ -83,10 +116,11 @@ void Routes::watch(const ReadCall& call, Caller& caller) {
   if (call.all) throw InputError("only a read can give all of a prefix in pieces");
   refuse_pin(call.timing);
   const Watch watch = terminal_.watch(call.request, call.delivery);
-  stream(caller, terminal_, call.timing.interval, [&](const Wait& wait) -> std::optional<std::string> {
+  stream(caller, terminal_, call.timing.interval, [&](const Wait& wait) -> std::optional<Reply> {
     const std::optional<WatchUpdate> update = watch.next(wait);
     if (!update) return {};
-    return update->answer ? to_json(*update->answer, update->changes_only) : to_json(update->progress);
+    return update->answer ? reply_with(*update->answer, update->changes_only)
+                          : Reply{to_json(update->progress)};
   });
 }
 
@@ -98,10 +132,11 @@ Reply Routes::value(ValueCall call, Caller& caller) {
 void Routes::watch_value(ValueCall call, Caller& caller) {
   refuse_pin(call.timing);
   valuation::Valuer valuer(terminal_, std::move(call.portfolio), std::move(call.options));
-  stream(caller, terminal_, call.timing.interval, [&](const Wait& wait) -> std::optional<std::string> {
+  stream(caller, terminal_, call.timing.interval, [&](const Wait& wait) -> std::optional<Reply> {
     const std::optional<valuation::ValuationUpdate> update = valuer.next(wait);
     if (!update) return {};
-    return update->valuation ? to_json(*update->valuation, valuer.portfolio()) : to_json(update->progress);
+    return Reply{update->valuation ? to_json(*update->valuation, valuer.portfolio())
+                                   : to_json(update->progress)};
   });
 }
 

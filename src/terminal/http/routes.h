@@ -20,6 +20,10 @@ class Routes {
  private:
   /// Counts as an open call while it lives. Throws HttpRefusal if too many are open.
   std::shared_ptr<void> take_slot();
+  /// Counts an answer's memory while it lives. Throws HttpRefusal if large answers take too much already.
+  std::shared_ptr<void> lease_for(const Answer& answer);
+  /// The answer counts until the reply has been sent.
+  Reply reply_with(const Answer& answer, bool changes_only = false);
 
   Reply read(const ReadCall& call, Caller& caller);
   Reply scan_all(const ReadCall& call, Caller& caller);
@@ -30,6 +34,7 @@ class Routes {
   Terminal& terminal_;
   FeedId feed_;
   std::atomic<std::size_t> open_calls_ = 0;
+  std::atomic<std::size_t> answer_bytes_ = 0;
 };
 
 }  // namespace kestrel::http

@@ -1,0 +1,34 @@
+#include "terminal/http/routes.h"
+
+#include "terminal/runtime/test_feed.h"
+
+namespace kestrel::client_testing {
+namespace {
+
+struct PatientCaller final : http::Caller {
+  [[nodiscard]] std::stop_token stop_token() const override { return {}; }
+  void send_line(std::string) override { throw std::runtime_error("it streams"); }
+};
+
+TEST(Routes, LargeAnswersThatClientsHaveNotTakenShareOneBound) {
+  TestFeed feed;
+  Terminal terminal(feed.file(), feed.options());
+  http::Routes routes(terminal, TestFeed::kFeed);
+  PatientCaller caller;
+  // At 40 bytes a value, each key takes 40 KB.
+  const auto ask = [&](const char* path, std::size_t keys) {
+    http::Parameters query(keys, {"key", numbered_key(1)});
+    query.insert(query.end(), 1000, {"field", "bid"});
+    return routes.handle({.method = "GET", .path = path, .query = query}, caller);
+  };
+  std::vector<http::Reply> unsent;
+  while (unsent.size() < 7) unsent.push_back(ask("/v1/read", 1000));
+  EXPECT_THROW(ask("/v1/read", 10), http::HttpRefusal);
+  EXPECT_THROW(ask("/v1/watch", 10), http::HttpRefusal);
+  EXPECT_EQ(ask("/v1/read", 1).status, 200);
+  unsent.pop_back();
+  EXPECT_EQ(ask("/v1/read", 10).status, 200);
+}
+
+}  // namespace
+}  // namespace kestrel::client_testing
