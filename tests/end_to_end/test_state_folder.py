@@ -1,4 +1,4 @@
-"""A daemon whose state folder is deleted under it."""
+"""A daemon whose state folder is deleted or changed under it."""
 
 import shutil
 import subprocess
@@ -18,3 +18,15 @@ def test_a_daemon_makes_its_deleted_folder_again_and_is_found_there(make_feed, t
         wait_until(lambda: list(state.glob("*.floor")) and list(state.glob("*.daemon")), "the folder's files")
         command = [programs.KESTREL, "read", "--config", feed.terminal_config, "--state", state, "A"]
         assert b"4321" in subprocess.run(command, capture_output=True, timeout=DEADLINE_S, check=True).stdout
+
+
+def test_a_daemon_announces_itself_over_a_file_that_nobody_holds(make_feed, tmp_path):
+    feed, state = make_feed(schema=SCHEMA, records="symbol,size\nA,4321\n"), tmp_path / "state"
+    with Daemon(feed, state):
+        (announcement,) = state.glob("*.daemon")
+        shutil.copy(announcement, tmp_path / "copy").replace(announcement)
+        command = [programs.KESTREL, "read", "--config", feed.terminal_config, "--state", state, "A"]
+        wait_until(
+            lambda: b"4321" in subprocess.run(command, capture_output=True, timeout=DEADLINE_S).stdout,
+            "an answer through the daemon",
+        )

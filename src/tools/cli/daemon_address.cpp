@@ -12,6 +12,11 @@ std::filesystem::path address_file(const config::TerminalConfig& config) {
   return config.state_folder / fmt::format("{:016x}.daemon", config.feed);
 }
 
+/// One that an earlier daemon left, or a copy, is there but not locked.
+bool is_held(const std::filesystem::path& path) {
+  return exists(path) && flock(os::open_for_reading(path).get(), LOCK_SH | LOCK_NB) != 0;
+}
+
 }  // namespace
 
 os::Descriptor announce_daemon(const config::TerminalConfig& config, const config::HostPort& address) {
@@ -23,13 +28,16 @@ os::Descriptor announce_daemon(const config::TerminalConfig& config, const confi
 }
 
 bool lacks_announcement(const config::TerminalConfig& config) {
-  std::error_code unreadable;
-  return is_directory(config.state_folder, unreadable) && !exists(address_file(config), unreadable);
+  try {
+    return is_directory(config.state_folder) && !is_held(address_file(config));
+  } catch (const std::system_error&) {  // It cannot be read now, and is looked at again.
+    return false;
+  }
 }
 
 std::optional<config::HostPort> announced_daemon(const config::TerminalConfig& config) {
   const std::filesystem::path path = address_file(config);
-  if (!exists(path) || flock(os::open_for_reading(path).get(), LOCK_SH | LOCK_NB) == 0) return {};
+  if (!is_held(path)) return {};
   return config::HostPort::parse(as_text(os::read_file(path)));
 }
 

@@ -12,7 +12,7 @@ namespace kestrel::cli {
 [[nodiscard]] os::Descriptor announce_daemon(const config::TerminalConfig& config,
                                              const config::HostPort& address);
 
-/// Whether the state folder is there without the file, as after it has been deleted and made again.
+/// Whether the state folder is there without a locked file, as after it has been deleted or replaced.
 bool lacks_announcement(const config::TerminalConfig& config);
 
 std::optional<config::HostPort> announced_daemon(const config::TerminalConfig& config);
