@@ -19,9 +19,9 @@
 **On the way.** The first fix dropped what passed 3 MB. A second model tester showed that a good line's pages were then lost
 at 40 Mbit/s, and reads took 11 to 18 s in place of 1. Now an overflow passes everything on, and nothing is held for 30 s.
 
-**Left.** So the fault remains where the skew is over 3 MB of air, which is 0.6 s at 40 Mbit/s.
+That left the fault wherever the skew was over 0.6 s at 40 Mbit/s, so the bound is now 22 MB, which is the 4 s that are matched.
 
-**Cost.** Answers are older by the skew meanwhile, and say so. Up to 6 MB of packets wait, outside the cache, and a terminal with two
+**Cost.** Answers are older by the skew meanwhile, and say so. Up to 22 MB of packets wait, outside the cache, and a terminal with two
 lines hashes each report packet. The loss shows only when the slower line reaches it, so a gap may still be abandoned as it begins.
 
 **Tests.** `SkewedLines.*`.

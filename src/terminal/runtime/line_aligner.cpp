@@ -34,7 +34,7 @@ void LineAligner::take(const Packet& packet, const PacketSink& sink) {
   if (of_reports)
     fresh_.push_back({std::hash<std::string_view>()(as_text(packet.bytes)), arrival, packet.line});
   if (delay_of(packet.line) == Duration::zero()) return sink(packet);
-  if (queue.bytes + sizeof(Held) + packet.bytes.size() > kMostHeldBytes) {
+  if (reports_.bytes + pages_.bytes + sizeof(Held) + packet.bytes.size() > kMostHeldBytes) {
     // The slower line may lack what was dropped here.
     overflowed_until_ = arrival + kHoldFor;
     pass_on_due(sink);

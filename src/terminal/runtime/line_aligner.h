@@ -19,8 +19,8 @@ class LineAligner {
   static constexpr Duration kMostSkew = std::chrono::seconds(4);
   /// How long the quicker line stays held back after its last heavy loss.
   static constexpr Duration kHoldFor = std::chrono::seconds(30);
-  /// For reports, and again for pages. Past it, no line is held back for kHoldFor.
-  static constexpr std::size_t kMostHeldBytes = 3'000'000;
+  /// The most skew at 40 Mbit/s fits. Past it, no line is held back for kHoldFor.
+  static constexpr std::size_t kMostHeldBytes = 22'000'000;
 
   /// Passes a packet of line 0 or 1 on, or holds it.
   void take(const Packet& packet, const PacketSink& sink);

@@ -80,7 +80,13 @@ TEST_P(SkewedLines, LoseNoPacketForWantOfRoomToHoldIt) {
   quick_loss = 0.5;
   rig.run(5s);
   EXPECT_EQ(passed_of_a_flood(100), 0);
-  EXPECT_EQ(passed_of_a_flood(3000), 3100);
+  EXPECT_EQ(passed_of_a_flood(16'000), 16'100);
+}
+
+TEST_P(SkewedLines, HaveRoomForFourSecondsOfAFastLink) {
+  quick_loss = 0.5;
+  rig.run(5s);
+  EXPECT_EQ(passed_of_a_flood(40'000'000 / 8 * 4 / 1428), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(EitherOrder, SkewedLines, testing::Values(0, 1));
