@@ -157,7 +157,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A closed connection's writes committed over later ones](bugs/051-write-after-close.md)
 - [A sequence numbered from 0 lost its first batch](bugs/052-sequence-from-zero.md)
 - [A range watch beyond the cache went dark at the first removals](bugs/100-range-watch-reserve.md)
-- [A large report takes a small cache past its limit](bugs/102-large-report-passes-cache.md)
 - [A pin by time aborts in a fade that repair covers](bugs/108-pin-over-long-fade.md)
 - [The page stayed live for seconds with a large portfolio and a hung terminal](bugs/109-page-live-while-terminal-hangs.md)
 - [An abandoned site of three servers took the feed back](bugs/abandoned-site-took-feed.md)
@@ -248,6 +247,9 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Ctrl-C was lost, or late, when threads shared a transaction or a scan](bugs/ctrl-c-with-shared-reads.md)
 - [Damage on etcd's leader reached every server that restarted](bugs/damage-spread-from-leader.md)
 - [A high `design_loss` on a slow link refused every write](bugs/design-loss-fills-the-air.md)
+- [A large report took a small cache past its limit](bugs/102-large-report-passes-cache.md)
+- [Many large answers at once had no bound in the daemon](bugs/many-large-answers.md)
+- [Commands could not find a daemon behind an old announcement](bugs/stale-announcement.md)
 - [One failed checkpoint ended all later ones, silently](bugs/failed-checkpoint-ended-all.md)
 - [A disk that was out of inodes kept every server down](bugs/failing-seeder-kept-all-down.md)
 - [A terminal that was tuning in refused a field that the feed had](bugs/field-refused-while-tuning-in.md)

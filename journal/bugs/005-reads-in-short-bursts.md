@@ -8,3 +8,5 @@
 
 **Test.** `BadWeather.AReadOfABusyFeedEndsThroughShortBursts` is a strict expected failure. It is a small feed at 1 Mbit/s with the least cache, and not the grid's own cell. It loses 200 ms in every 5 s.
 The same read ends at 1% steady loss, and here it has not ended after eight times as long.
+
+**The caller is told** from the first gap that is given up, and no longer only from the third. In the test that is 7 s after the weather and the read begin.

@@ -14,4 +14,4 @@ waits for the air, and the reserve then grows as before. The manual now says so.
 **Cost.** Up to 256 more tracked records for each range watch that has keys past its limit.
 
 **Tests.** `UncachedRange.StaysLiveThroughTheFirstRemovalsWithinItsLimit`. `RangeWatch.OfLargeRecordsGivesUpItsSpareOnesBeforeItIsRefused`
-guards the cost.
+guards the cost. `UncachedRange.StaysLiveThroughMoreRemovalsThanItsReserve` is a strict expected failure for what is left.

@@ -1,27 +1,29 @@
-# A large report takes a small cache past its limit (open)
+# A large report took a small cache past its limit
 
 **Found by** model testers, and in its smaller form by the seeded simulation. One batch of 3 MB took a cache of 500,000 bytes to 3.1 MB.
-The default cache cannot be passed.
+The default cache could not be passed.
 
-**Cause.** A report is held whole until its last part comes, and admission takes no account of `terminal_cache_bytes`.
+**Causes.** A report is held whole until its last part comes, and admission took no account of `terminal_cache_bytes`. Behind that lay a second
+cause, which spoilt the first attempt. A backlog of reports went out in blocks of up to 240 packets, and a terminal must gather a block whole.
+With batches held to a quarter of the cache, a cache of 256,000 bytes still held 470,028, of which 372,140 were in its receiver.
 
-**Attempt.** `Broadcaster::largest_report` was limited to a quarter of `terminal_cache_bytes`, so that a larger batch is told to split.
-These are the peaks of a simulated terminal with one watch, over 8 s on 40 Mbit/s, with 7,000 records of 400 bytes:
+**Options.**
 
-| Cache | Batches of a quarter of it | Of an eighth |
-|---|---|---|
-| 256,000 | 466,176 | 472,228 |
-| 512,000 | 544,060 | 511,936 |
-| 1,000,000 | 999,966 | 999,514 |
-| 2,000,000 | 1,999,880 | 1,999,996 |
+| | Outcome |
+|---|---|
+| Apply a report piece by piece as it comes | Not built. Its checksum comes last, and answers would have to stay at the version before. |
+| Every terminal skips a report that it cannot hold | Not built. A terminal of the planned size would miss P1 for a batch that was acknowledged. |
+| A least cache of 1 MB | Not built. It would refuse settings of 0.3.0 that work. |
+| The servers keep to the planned cache, and only a smaller one skips | Chosen. |
 
-So it holds from 1 MB. The least cache is passed whatever the batch, by something that was not traced. With the limit, one more of the
-usual 200 seeds failed: in seed 86 a cache of 251,700 bytes held 252,895. The limit was not kept for that reason.
+**Fix.** A batch may take a quarter of `terminal_cache_bytes` on air, and a block of reports an eighth. A larger batch is told to split.
+A terminal that is over its limit after every other saving gives up an arriving report of over a third of its cache. That is an ordinary
+gap, and its reads say that the cache had no room.
 
-It would also do nothing for a terminal whose cache is below the feed's plan. That one would have to skip the report, and under a steady
-run of such reports it would never answer. That was not built. The next step is the limit together with a least cache of 1 MB.
+**Cost.** Feeds that plan for under 16 MiB take smaller batches than before. The two cases that showed the bug now end at that refusal.
+A terminal far below the plan cannot answer while such reports keep coming.
 
-**Waiting reads** are outside `cache_bytes`, under a bound of their own that `docs/apis.md` states. `docs/architecture.md` said otherwise,
-and now agrees with it. The code is unchanged.
+**What is still outside the limit.** Models that are larger than the cache, as the manual says, and reads in progress, which have a bound of their own.
+A cache far below the plan must also gather the blocks that were sized for the plan, of up to 240 packets, as in a replay.
 
-**Test.** `KnownFault.TheLeastCacheKeepsItsLimitUnderLargeReports`, an expected failure.
+**Tests.** `KnownFault.TheLeastCacheKeepsItsLimitUnderLargeReports` and `ACacheBelowTheFeedsPlanPassesAReportThatItCannotHoldAndSaysSo`.

@@ -13,28 +13,42 @@ struct Weather {
   Duration every = 1s;
 };
 
-/// How long a first read of 100 records takes, if it ends within `most`.
-std::optional<Duration> first_read(const FeedSizes& sizes, const Weather& weather, Duration most) {
+/// Each is counted from the start of the read.
+struct Course {
+  std::optional<Duration> ended;
+  std::optional<Duration> told;  ///< When the weather was first named as the cause of its wait.
+};
+
+/// Follows a first read of 100 records for at most that long.
+Course first_read(const FeedSizes& sizes, const Weather& weather, Duration most) {
   NoisyFeed feed(sizes);
+  feed.run(20s);
   feed.loses = [&, sky = Dice(2, 0)]() mutable {
     return sky.chance(weather.loss) || feed.now % weather.every < weather.fade;
   };
-  feed.run(20s);
   core::Query query;
   for (std::size_t number = 0; number < sizes.records; number += sizes.records / 100)
     query.keys.push_back(NoisyFeed::key_of(number));
   const core::ReadId read = feed.desk.open(query);
-  for (const Time began = feed.now; feed.now - began < most; feed.run(50ms)) {
-    if (std::holds_alternative<core::CoreAnswer>(feed.desk.ask(read, feed.now))) return feed.now - began;
+  Course course;
+  for (const Time began = feed.now; !course.ended && feed.now - began < most; feed.run(50ms)) {
+    const core::Outcome outcome = feed.desk.ask(read, feed.now);
+    const auto* pending = std::get_if<core::Pending>(&outcome);
+    if (pending == nullptr) {
+      course.ended = feed.now - began;
+    } else if (!course.told && pending->reason.find("outlast") != std::string::npos) {
+      course.told = feed.now - began;
+    }
   }
-  return std::nullopt;
+  return course;
 }
 
 void expect_no_end(const FeedSizes& sizes, const Weather& weather) {
-  const std::optional<Duration> usual = first_read(sizes, {}, 2min);
+  const std::optional<Duration> usual = first_read(sizes, {}, 2min).ended;
   ASSERT_TRUE(usual);
-  expect_failure("has not ended",
-                 [&] { EXPECT_TRUE(first_read(sizes, weather, 8 * *usual)) << "the read has not ended"; });
+  const Course course = first_read(sizes, weather, 8 * *usual);
+  EXPECT_LE(course.told.value_or(1h), weather.every + 5s);
+  expect_failure("has not ended", [&] { EXPECT_TRUE(course.ended) << "the read has not ended"; });
 }
 
 /// Far beyond the cache, with reports that take most of the link.
@@ -55,6 +69,23 @@ TEST(BadWeather, AReadEndsOnAFullLinkWithShortFades) {
   expect_no_end(
       {.records = 1000, .record_bytes = 200, .updates_per_batch = 100, .bits_per_second = 1'000'000},
       {.fade = 200ms, .every = 3100ms});
+}
+
+// Repair's window is sized for the planned cache. This one cannot hold it, so light loss is past repair.
+TEST(BadWeather, AReadEndsInACacheFarBelowThePlanOnAFullLink) {
+  const FeedSizes planned{.records = 1000,
+                          .record_bytes = 200,
+                          .updates_per_batch = 100,
+                          .bits_per_second = 1'000'000,
+                          .cache_bytes = 64'000'000};
+  FeedSizes small = planned;
+  small.cache_bytes = kLeastCacheBytes;
+  const Weather weather{.fade = 100ms, .every = 10s};
+  const std::optional<Duration> usual = first_read(planned, weather, 5min).ended;
+  ASSERT_TRUE(usual);
+  const Course course = first_read(small, weather, 4 * *usual);
+  EXPECT_LE(course.told.value_or(1h), *usual);
+  expect_failure("has not ended", [&] { EXPECT_TRUE(course.ended) << "the read has not ended"; });
 }
 
 }  // namespace

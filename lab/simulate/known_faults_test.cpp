@@ -10,16 +10,39 @@ namespace kestrel::lab::simulate {
 namespace {
 
 TEST(KnownFault, TheLeastCacheKeepsItsLimitUnderLargeReports) {
-  expect_failure("a cache of 256000 bytes holds", [] {
+  // The first are larger than the cache allows, and the others as large, or larger than a link's interval.
+  for (const std::size_t updates : {400, 140, 70}) {
     NoisyFeed feed(
-        {.records = 700, .record_bytes = 400, .updates_per_batch = 400, .bits_per_second = 16'000'000});
+        {.records = 7000, .record_bytes = 400, .updates_per_batch = updates, .bits_per_second = 40'000'000});
     const core::ReadId watch = feed.desk.open({.keys = {NoisyFeed::key_of(1)}, .watch = true});
-    for (; feed.now < 20s; feed.step()) {
+    for (; feed.now < 6s; feed.step()) {
       feed.desk.ask(watch, feed.now);
-      const std::size_t held = feed.desk.status(feed.now).cache_bytes;
-      require(held <= kLeastCacheBytes, "a cache of {} bytes holds {}", kLeastCacheBytes, held);
+      ASSERT_LE(feed.desk.status(feed.now).cache_bytes, kLeastCacheBytes) << "with batches of " << updates;
     }
-  });
+    feed.sizes.updates_per_batch = 0;
+    EXPECT_TRUE(feed.await({.keys = {NoisyFeed::key_of(1)}}));
+  }
+}
+
+TEST(KnownFault, ACacheBelowTheFeedsPlanPassesAReportThatItCannotHoldAndSaysSo) {
+  NoisyFeed feed({.records = 7000,
+                  .record_bytes = 400,
+                  .bits_per_second = 40'000'000,
+                  .cache_bytes = 600'000,
+                  .planned_cache_bytes = 64'000'000});
+  const core::Query query{.keys = {NoisyFeed::key_of(1)}, .watch = true};
+  const core::ReadId watch = feed.desk.open(query);
+  ASSERT_TRUE(feed.await(query));
+  bool was_told = false;
+  for (const Time began = feed.now; feed.now < began + 3s; feed.step()) {
+    feed.sizes.updates_per_batch = feed.now < began + 100ms ? 5000 : 0;
+    ASSERT_LE(feed.desk.status(feed.now).cache_bytes, feed.sizes.cache_bytes);
+    const core::Outcome outcome = feed.desk.ask(watch, feed.now);
+    const auto* pending = std::get_if<core::Pending>(&outcome);
+    was_told |= pending != nullptr && pending->reason.find("raise cache_bytes") != std::string::npos;
+  }
+  EXPECT_TRUE(feed.await(query));
+  EXPECT_TRUE(was_told);
 }
 
 TEST(KnownFault, ASnapshotThatIsTriedAgainWithTheSameStepsFinishesInTheLeastCache) {

@@ -14,6 +14,7 @@ struct FeedSizes {
   std::size_t updates_per_batch = 0;
   std::uint64_t bits_per_second = 0;
   std::size_t cache_bytes = kLeastCacheBytes;
+  std::size_t planned_cache_bytes = cache_bytes;
 };
 
 /// Records that cannot be compressed, and an audited terminal.
@@ -56,7 +57,7 @@ class NoisyFeed {
   Time now{};
   Exchange exchange{
       dice.fork(),
-      {.rate_bits_per_second = sizes.bits_per_second, .terminal_cache_bytes = sizes.cache_bytes},
+      {.rate_bits_per_second = sizes.bits_per_second, .terminal_cache_bytes = sizes.planned_cache_bytes},
       {.version = 1,
        .fields = {{.name = "key"}, {.name = "note", .type = FieldType::kBytes}},
        .groups = {{kKeyField}, {1}}},

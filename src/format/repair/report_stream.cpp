@@ -31,6 +31,7 @@ void ReportStream::change_stream(const wire::ReportFrame& frame) {
   window_ = recent_ = {};
   summed_ = 0;
   starts_.clear();
+  newest_ = {};
   damaged_ = false;
   // Otherwise the reports that this receiver lacks may still be at the new stream's start.
   if (taken_ == 0 || frame.version <= taken_ + 1) cursor_ = decoder_->buffer().position_of(frame.offset);
@@ -45,6 +46,7 @@ void ReportStream::take(const wire::ReportFrame& frame, Epoch epoch, Instant arr
   const Position start = decoder_->buffer().position_of(frame.offset);
   decoder_->write(start + frame.at, frame.bytes);
   if (start > cursor_) starts_.try_emplace(frame.version, Start{start, frame.size, arrival});
+  if (newest_.size == 0 || start > newest_.position) newest_ = {start, frame.size, arrival};
   if (start == cursor_) advanced_ = arrival;
 }
 
@@ -154,6 +156,15 @@ bool ReportStream::give_up(const Patience& patience, Instant now) {
   damaged_ = false;
   if (!patience.replay_pending) pass_hopeless_holes(now);
   return true;
+}
+
+void ReportStream::pass_newest(Instant now) {
+  if (newest_bytes() == 0) return;
+  decoder_->forget_equations();
+  starts_.clear();
+  cursor_ = newest_.position + newest_.size;
+  given_up_at_ = now;
+  damaged_ = false;
 }
 
 ByteView ReportStream::body(const StreamRecord& record, Bytes& scratch) const {

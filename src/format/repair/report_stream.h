@@ -57,6 +57,11 @@ class ReportStream {
   /// repair go with it.
   bool give_up(const Patience& patience, Instant now);
 
+  /// The whole size of the newest report of which a part has come, or zero once that has been taken.
+  [[nodiscard]] std::size_t newest_bytes() const { return newest_.position >= cursor_ ? newest_.size : 0; }
+  /// Gives up on that report, and on any before it that have not been taken.
+  void pass_newest(Instant now);
+
   /// Any number of threads may call this at once.
   [[nodiscard]] ByteView body(const StreamRecord& record, Bytes& scratch) const;
   /// What holds the records, for a caller who wants a copy. Only once there has been one.
@@ -93,8 +98,9 @@ class ReportStream {
   Version taken_ = 0;
   Instant advanced_;
   Instant given_up_at_;
-  Instant began_;                    ///< When it took its first report.
-  bool damaged_ = false;             ///< The bytes at the cursor are no report.
+  Instant began_;         ///< When it took its first report.
+  bool damaged_ = false;  ///< The bytes at the cursor are no report.
+  Start newest_;
   std::map<Version, Start> starts_;  ///< Of the reports past the cursor of which a part has been heard.
 };
 

@@ -41,6 +41,8 @@ static_assert(2 * kMostBacklog + 2 * kLongestHold + 10 * kTakeoverTimeout < kOnA
 /// The share of that backlog which one report may fill.
 constexpr double kLargestReportShare = 0.75;
 static_assert(kLargestReportShare * (1 - kBulkFloor) < 1 - kHighestBulkFloor);
+/// A small cache never makes blocks of reports shorter than this, since parity would take most of their air.
+constexpr double kLeastBlockPackets = 8;
 /// Frames of values are at most about three full packets. Past what parity bears, a frame comes only if all
 /// of its packets do, so the turns that a read needs grow exponentially with this. Each frame costs about 35
 /// bytes.
@@ -92,6 +94,16 @@ struct Broadcaster::Parts {
   }
   [[nodiscard]] Duration backlog() const { return air_time(backlog_bytes()); }
 
+  /// A terminal holds a report whole until its last part comes, and each block of it beside that.
+  [[nodiscard]] std::size_t most_report_bytes() const {
+    return std::min(settings.terminal_cache_bytes / 4, kMaxReportBytes);
+  }
+  [[nodiscard]] double most_block_packets() const {
+    return std::max(
+        static_cast<double>(most_report_bytes()) / 2 / static_cast<double>(settings.max_packet_bytes),
+        kLeastBlockPackets);
+  }
+
   [[nodiscard]] double bulk_floor() const {
     // From its coding to its arrival, a page waits for the packets in flight, and then perhaps for their
     // sums.
@@ -113,7 +125,8 @@ struct Broadcaster::Parts {
   }
 
   void size_blocks(double bulk_rate) {
-    const double report_packets = pacer.packets_per_second() * seconds(kLongestHold);
+    const double report_packets =
+        std::min(pacer.packets_per_second() * seconds(kLongestHold), most_block_packets());
     report_efficiency = maker.efficiency(wire::kMaxBlockPackets);
     held_block_efficiency = maker.efficiency(report_packets);
     wire::BeaconFrame disks;
@@ -424,8 +437,9 @@ void Broadcaster::left_at(Instant time) { parts_->pacer.left_at(time); }
 Duration Broadcaster::report_interval() const { return parts_->report_interval(); }
 
 std::size_t Broadcaster::largest_report() const {
-  return std::min(kMaxReportBytes, static_cast<std::size_t>(parts_->report_rate() * seconds(kMostBacklog) *
-                                                            kLargestReportShare));
+  return std::min(
+      parts_->most_report_bytes(),
+      static_cast<std::size_t>(parts_->report_rate() * seconds(kMostBacklog) * kLargestReportShare));
 }
 
 std::size_t Broadcaster::report_room() const {

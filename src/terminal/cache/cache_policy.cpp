@@ -154,6 +154,12 @@ void CachePolicy::cut(Section section, Keep keep, std::size_t bytes) {
   }
 }
 
+void CachePolicy::empty_ring(Section section) {
+  budget_ = 0;
+  cut(section, Keep::kNothing, 0);
+  rings_[section].release_bytes(true);
+}
+
 void CachePolicy::evict(GroupSet groups, Instant now) {
   groups &= layout_.all_groups();
   if (groups == 0 || !is_over()) return;

@@ -50,6 +50,8 @@ class CachePolicy {
   void tidy(std::size_t bytes, Instant now);
   /// Frees this many bytes, as far as one kind of saving can. Throws FormatError.
   void give_up(Saving saving, std::size_t bytes, Instant now);
+  /// Frees all that a section's stream has before its cursor, and drops the pages that need it.
+  void empty_ring(Section section);
   [[nodiscard]] std::size_t memory_bytes() const;
   /// Whether the market's pages are smaller than the cache.
   [[nodiscard]] bool has_room_for_all() const { return groups_with_room() == layout_.all_groups(); }

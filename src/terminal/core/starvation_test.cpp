@@ -1,4 +1,5 @@
 // Reads that have to end, and must not be refused, whatever else happens in the feed or on the terminal.
+#include "expected_failure.h"
 #include "terminal/core/test_traffic.h"
 
 namespace kestrel::terminal_testing {
@@ -75,6 +76,23 @@ TEST_F(UncachedRange, StaysLiveThroughTheFirstRemovalsWithinItsLimit) {
     rig.run(100ms);
     ASSERT_TRUE(rig.await(watch, 0s)) << number << ": " << rig.pending.reason;
   }
+}
+
+TEST_F(UncachedRange, StaysLiveThroughMoreRemovalsThanItsReserve) {
+  rig.loss = 0;
+  const core::ReadId watch = rig.terminal->open({.prefix = "K", .limit = 50, .watch = true});
+  ASSERT_TRUE(rig.await(watch, 2 * rig.status().cycle));
+  rig.run(rig.status().cycle);
+  // The cache has some of the later pages by chance, so the removals go further than those can.
+  expect_failure("collecting records", [&] {
+    for (std::size_t first = 0; first < kRecords / 2; first += 1000) {
+      std::vector<Command> removals;
+      for (const std::string& key : keys_from(first, 1000)) removals.push_back(delete_key(key));
+      rig.commit_now(removals);
+      rig.run(200ms);
+      ASSERT_TRUE(rig.await(watch, 0s)) << rig.pending.reason;
+    }
+  });
 }
 
 TEST(RangeWatch, OfLargeRecordsGivesUpItsSpareOnesBeforeItIsRefused) {

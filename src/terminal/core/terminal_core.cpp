@@ -229,6 +229,13 @@ struct TerminalCore::Parts final : TunerListener {
     return std::nullopt;
   }
 
+  /// The end of a reason, where reports and repair were sized for a larger cache than this one.
+  [[nodiscard]] std::string cache_advice() const {
+    const std::uint64_t planned = tuner.beacon().cache_bytes;
+    if (settings.cache_bytes >= planned) return {};
+    return fmt::format(". The feed plans for a cache of {} bytes, so raise cache_bytes", planned);
+  }
+
   [[nodiscard]] Pending progress(const Read& read, const std::optional<Pending>& hindered, bool in_hand,
                                  Instant now) const {
     const bool all_groups = read.choice() && read.choice()->needs_other_section();
@@ -238,6 +245,23 @@ struct TerminalCore::Parts final : TunerListener {
                           ? describe_wait(read, *heard_cache(), tuner.beacon(), losses.loss(), between_skips)
                           : Pending{.records_wanted = read.query().keys.size()};
     if (in_hand) pending.expected_wait = {};
+    const bool reloads =
+        hindered ? hindered->condition == Condition::kGap || hindered->condition == Condition::kWeakSignal
+                 : !in_hand;
+    if (const std::optional<std::size_t> passed = tuner.passed_report_bytes(now); passed && reloads) {
+      pending.condition = Condition::kGap;
+      pending.reason = fmt::format("the cache had no room for a report of {} bytes, and is reloading{}",
+                                   *passed, cache_advice());
+      return pending;
+    }
+    const auto has_skipped = [&](Section section) {
+      return repairs[section].has_skipped(tuner.beacon().cycle, now);
+    };
+    if (has_skipped(kFirstSection) || (all_groups && has_skipped(kOtherSection))) {
+      if (pending.condition == Condition::kCollecting)
+        pending.reason += ", after a fade or packet loss that outlasted repair";
+      pending.reason += cache_advice();
+    }
     // A gap, or a short silence, is then only a symptom.
     const bool symptom = !hindered || hindered->condition == Condition::kGap ||
                          (hindered->condition == Condition::kNoSignal && !signal.trouble(now));

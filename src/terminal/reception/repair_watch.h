@@ -17,6 +17,10 @@ class RepairWatch {
   [[nodiscard]] bool is_losing() const { return losing_.count() + 1 >= losing_.size(); }
   /// The time between the gaps that are given up, while those keep coming.
   [[nodiscard]] std::optional<Duration> time_between_skips(Instant now) const;
+  /// Whether a gap has been given up within this long.
+  [[nodiscard]] bool has_skipped(Duration within, Instant now) const {
+    return !skips_.empty() && now - last_skip_ <= within;
+  }
 
  private:
   void note_skip(Instant at);

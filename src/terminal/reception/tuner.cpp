@@ -14,6 +14,9 @@ constexpr Duration kLongestDeferral = 6s;
 constexpr Duration kLeastToLose = 1s;
 /// A newer coding is heard again at least this often.
 constexpr Duration kOutdatedFor = 10s;
+/// A report within this part of the cache is never passed. The servers admit a quarter of the cache
+/// that they plan for, and the air adds a little to that.
+constexpr std::size_t kPassedReportDivisor = 3;
 
 }  // namespace
 
@@ -245,6 +248,23 @@ void Tuner::fit(Instant now, const ReadLoad& reads) {
     cache_->tidy(limit - std::min(limit, reception_bytes() + reads.bytes), reads.unwatched_keys, now);
   for (int step = 0; step < static_cast<int>(Saving::kCount) && memory_bytes(reads) > limit; ++step)
     give_up(static_cast<Saving>(step), memory_bytes(reads) - limit, now);
+  while (cache_ && memory_bytes(reads) > limit && pass_large_report(now)) continue;
+}
+
+bool Tuner::pass_large_report(Instant now) {
+  const auto size_of = [this](Section section) { return reports_.stream(section).newest_bytes(); };
+  const std::size_t bytes = size_of(kFirstSection) + size_of(kOtherSection);
+  if (bytes <= settings_.cache_bytes / kPassedReportDivisor) return false;
+  const Section larger = std::ranges::max(kSections, {}, size_of);
+  reports_.stream(larger).pass_newest(now);
+  cache_->policy().empty_ring(larger);
+  passed_at_ = now;
+  passed_bytes_ = bytes;
+  return true;
+}
+
+std::optional<std::size_t> Tuner::passed_report_bytes(Instant now) const {
+  return passed_bytes_ > 0 && now - passed_at_ <= beacon_.cycle ? std::optional(passed_bytes_) : std::nullopt;
 }
 
 void Tuner::give_up(Saving saving, std::size_t bytes, Instant now) {

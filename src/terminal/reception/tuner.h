@@ -50,7 +50,8 @@ class Tuner {
   void set_short_of_time(bool is_short);
   /// Flushes, and gives up on reports that will not come.
   void advance(Instant now, const ReadLoad& reads);
-  /// Gives things up until all fits the cache, but keeps the report and the frames that are arriving.
+  /// Gives things up until all fits the cache, but keeps the frames that are arriving, and the report too
+  /// unless it was sized for a larger cache.
   /// Throws FormatError.
   void fit(Instant now, const ReadLoad& reads);
   /// Moves to this lineage if it is higher, and forgets the cache and the times of the one before.
@@ -83,6 +84,8 @@ class Tuner {
 
   /// Whether reports or models have lately come in a coding that this release cannot read.
   [[nodiscard]] bool outdated(Instant now) const;
+  /// The size of a report that it has had to pass within the last cycle, for want of memory.
+  [[nodiscard]] std::optional<std::size_t> passed_report_bytes(Instant now) const;
   [[nodiscard]] std::uint64_t contradictions() const { return contradictions_; }
   [[nodiscard]] std::uint64_t old_lineage_blocks() const { return old_lineage_blocks_; }
 
@@ -104,6 +107,8 @@ class Tuner {
   void apply_reports(Instant now);
   bool apply_next(Section section, Instant now);
   void give_up(Saving saving, std::size_t bytes, Instant now);
+  /// Gives up on a section of the arriving report if that is too large for this cache. Says whether it did.
+  bool pass_large_report(Instant now);
   /// Gives up on repair while evicting is not enough.
   void skip_until_it_fits(Instant now, const ReadLoad& reads);
   /// The memory of what has been received and is not yet in the cache.
@@ -127,6 +132,8 @@ class Tuner {
   BySection<bool> begun_{};  ///< Whether it has ever been.
   Instant last_report_;      ///< When the latest version came.
   std::optional<Instant> newer_coding_;
+  Instant passed_at_;
+  std::size_t passed_bytes_ = 0;
   std::deque<Deferred> deferred_;
   std::size_t deferred_bytes_ = 0;
   GapRecord gaps_;
