@@ -1,6 +1,6 @@
 """Every call that waits, in Python, over HTTP and on the command line, against every way to end a wait.
 
-No feed is on air, so none can end by itself. The C++ calls are in src/terminal/runtime/waiting_calls_test.cpp.
+No feed is on air, so none can end by itself. The C++ table is src/terminal/runtime/waiting_calls_test.cpp.
 """
 
 import http.client
