@@ -7,4 +7,8 @@
 **Why it is open.** Any longer allowance breaks P4 whenever the announcement is too long. A fix needs the beacon to carry a lower bound on the
 real cycle, which changes the air, and it was not built. Past two real cycles P4 must win in any case. The manual now names the exception.
 
+The beacon announces the oldest item's wait and an eighth more, so a terminal could take eight ninths of it for that bound, and allow 2 waits in place of 1.8.
+That was weighed and not done. It would use up all the slack that covers a sender's overstated wait, which seeds have shown
+[several times](../announced-cycle.md), and so trade an abort for an answer that is too old.
+
 **Test.** `LongFade.APinByTimeLastsTwoRealCyclesWhileRepairCoversTheFade`, an expected failure.

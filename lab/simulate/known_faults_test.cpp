@@ -45,23 +45,28 @@ TEST(KnownFault, ACacheBelowTheFeedsPlanPassesAReportThatItCannotHoldAndSaysSo) 
   EXPECT_TRUE(was_told);
 }
 
+/// How many tries a snapshot of two steps takes where no old values air, if it finishes within ten cycles.
+std::optional<int> tries_in_the_least_cache() {
+  NoisyFeed feed({.records = 555, .record_bytes = 824, .updates_per_batch = 4, .bits_per_second = 750'000});
+  feed.run(40s);
+  std::array<core::Query, 2> steps;
+  for (core::Query& step : steps) {
+    while (step.keys.size() < 60) step.keys.push_back(NoisyFeed::key_of(feed.dice.below(feed.sizes.records)));
+  }
+  const Time end = feed.now + 10 * feed.desk.status(feed.now).cycle;
+  for (int tries = 1; feed.now < end; ++tries) {
+    const core::PinId pin = feed.desk.pin({.with_first_answer = true}, feed.now);
+    for (core::Query& step : steps) step.pin = pin;
+    if (feed.await(steps[0]) && feed.await(steps[1])) return tries;
+    feed.desk.core().unpin(pin);
+  }
+  return std::nullopt;
+}
+
 TEST(KnownFault, ASnapshotThatIsTriedAgainWithTheSameStepsFinishesInTheLeastCache) {
-  expect_failure("every try aborted", [] {
-    NoisyFeed feed({.records = 555, .record_bytes = 824, .updates_per_batch = 4, .bits_per_second = 750'000});
-    feed.run(40s);
-    std::array<core::Query, 2> steps;
-    for (core::Query& step : steps) {
-      while (step.keys.size() < 60)
-        step.keys.push_back(NoisyFeed::key_of(feed.dice.below(feed.sizes.records)));
-    }
-    for (int tries = 0; tries < 8; ++tries) {
-      const core::PinId pin = feed.desk.pin({.with_first_answer = true}, feed.now);
-      for (core::Query& step : steps) step.pin = pin;
-      if (feed.await(steps[0]) && feed.await(steps[1])) return;
-      feed.desk.core().unpin(pin);
-    }
-    FAIL() << "every try aborted";
-  });
+  const std::optional<int> tries = tries_in_the_least_cache();
+  ASSERT_TRUE(tries) << "every try aborted";
+  expect_failure("too many tries", [&] { EXPECT_LE(*tries, 8) << "too many tries"; });
 }
 
 // A second line repeats a packet just after a stray one of another block, and then memory runs short.

@@ -130,12 +130,13 @@ std::size_t OpenReads::watched_bytes(LocalCache& cache) const {
   return tracked - std::min(tracked, spare) + memory_bytes();
 }
 
-// Nobody has asked for trails, so they give way long before a watch would be refused.
+// Nobody has asked for trails, so they give way before a watch would be refused.
 Trails::Room OpenReads::room_for_trails(LocalCache& cache) const {
   const std::size_t key_bytes = std::max(cache.bytes_per_key(), TrackedKeys::kRecordBytes);
   const std::size_t watched = watched_bytes(cache);
-  const std::size_t left = cache.capacity() / 3 - std::min(cache.capacity() / 3, watched);
-  return {std::min(trail_bytes(most_bytes_), left) / key_bytes, left / key_bytes};
+  const auto left_of = [&](std::size_t bytes) { return bytes - std::min(bytes, watched); };
+  const std::size_t third = cache.capacity() / 3;
+  return {std::min(trail_bytes(most_bytes_), left_of(third)) / key_bytes, left_of(2 * third) / key_bytes};
 }
 
 Read& OpenReads::find(ReadId id) {
