@@ -83,7 +83,8 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [feed-time](feed-time.md) | Keep a clock that can go back, under a stamp that cannot. A feed recovers from wrong clocks by itself. | |
 | [keys-and-sites](keys-and-sites.md) | Remember the highest key and lineage, so that a server which terminals would ignore refuses writes. | |
 | [lone-server-forks](lone-server-forks.md) | Begin a lineage at each start of a lone server, so that an old disk never mixes two histories. | |
-| [generation-lineages](generation-lineages.md) | Begin a lineage at each start without a running quorum, so that old disks never mix two histories. Terminals reload then. | |
+| [generation-lineages](generation-lineages.md) | Begin a lineage at each start without a running quorum, so that old disks never mix two histories. | |
+| [lineages-on-air](lineages-on-air.md) | Air each lineage's name, site and ancestors, so that terminals keep their caches through a restart of all and never go back to an abandoned site. | |
 | [store-speed](store-speed.md) | Prefetch in a flat directory. An update takes 2.9 µs, where it took 6.9. | |
 | [growth](growth.md) | Share each step of a large version among threads. The feed carries 200,000 updates a second, where it carried 142,000. | |
 | [server-speed](server-speed.md) | Overlap only what needs no planned state, and hold no large report back. The engine now keeps up until the link is about full. | |
@@ -149,7 +150,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [After a restore, writes are acknowledged that terminals ignore](bugs/028-restore-that-terminals-ignore.md)
 - [All the servers' clocks are wrong alike](bugs/029-all-server-clocks-wrong.md)
 - [A slow terminal clock hides a late link](bugs/030-slow-clock-hides-late-link.md)
-- [Two starts from copies of one disk can draw the same lineage](bugs/031-same-lineage-twice.md)
 - [A plain write can apply twice](bugs/032-plain-writes-apply-twice.md)
 - [The air is not encrypted](bugs/034-air-is-not-encrypted.md)
 - [Somebody who can send on the link can delay reads](bugs/035-forged-packets-delay-reads.md)
@@ -159,12 +159,9 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A range watch beyond the cache went dark at the first removals](bugs/100-range-watch-reserve.md)
 - [A pin by time aborts in a fade that repair covers](bugs/108-pin-over-long-fade.md)
 - [The page stayed live for seconds with a large portfolio and a hung terminal](bugs/109-page-live-while-terminal-hangs.md)
-- [An abandoned site of three servers took the feed back](bugs/abandoned-site-took-feed.md)
-- [The audit finds the announced cycle too long after a restart of all servers](bugs/announced-cycle-after-a-restart-of-all.md)
 - [A large valuation is older than it says](bugs/large-valuation-older-than-it-says.md)
 - [Whole-record pins by time aborted after several new fields](bugs/pins-under-unheard-schemas.md)
 - [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
-- [A restart of all servers makes every terminal reload](bugs/reload-after-a-restart-of-all.md)
 - [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
 
 ### Mended
@@ -302,6 +299,13 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Whole files were refused for their titles and trailers](bugs/whole-files-refused.md)
 - [A number 0 under one credential made another's 1 a hole](bugs/zero-across-credentials.md)
 - [One flipped bit in a promise lost acknowledged writes](bugs/damaged-promise.md)
+- [Two starts from copies of one disk can draw the same lineage](bugs/031-same-lineage-twice.md)
+- [An abandoned site of three servers took the feed back](bugs/abandoned-site-took-feed.md)
+- [A restart of all servers makes every terminal reload](bugs/reload-after-a-restart-of-all.md)
+- [Servers started from a log that they knew to be outdated](bugs/start-from-an-outdated-log.md)
+- [A restore that was given up won at a later restart of all](bugs/given-up-restore-won-later.md)
+- [The audit finds the announced cycle too long after a restart of all servers](bugs/announced-cycle-after-a-restart-of-all.md)
+- [After a double loss, the advice passed over a later checkpoint](bugs/recover-passed-over-a-checkpoint.md)
 
 ## Measurements of earlier releases
 

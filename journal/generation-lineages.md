@@ -9,7 +9,7 @@ versions a second time, and a terminal that had been off mixed both histories. N
 
 | Option | Verdict |
 |---|---|
-| The air names its ancestry | Caches would survive a clean restart. It needs new frames and a new rule in the terminal's cache, and still needs an order of the branches. Not built. |
+| The air names its ancestry | Caches would survive a clean restart. It needs new frames and a new rule in the terminal's cache, and still needs an order of the branches. [Built later](lineages-on-air.md). |
 | Salvage the best disk and write a permit, as a lone server does | The best log's server may have no checkpoint that meets it, or no room for one. For a moment one disk alone would hold the feed, and every other server would fetch a whole checkpoint. Not built. |
 | The seeder gives the log a new lineage, and notes the version at which it left the old one | Chosen. The entries stay, so the receipts do. A server relabels its state in memory. |
 
@@ -40,11 +40,5 @@ updates have been acknowledged on the new branch by then, and the two cannot be 
 
 ## The cost
 
-Terminals reload after each start without a running quorum: a restart of all, two of three restarting at once, or
-`replace --confirm-off`. A rolling restart and a takeover keep the lineage.
-
-## What is left
-
-Two starts from copies of one disk can draw the same number: once in 500,000 if the clock is behind the disk, or if the
-clock has been put back and reads the same to 100 ms. A number that must also be ordered has no room for more
-chance. The cure is a wide random name for the branch, on air and in the saved cache.
+At first terminals reloaded after each start without a running quorum, and two starts from copies of one disk could get one
+lineage. [Names and ancestors on the air](lineages-on-air.md) ended both.

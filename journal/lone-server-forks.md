@@ -44,4 +44,4 @@ It listens twice for 0.6 s, and writes the checkpoint and reads it once more. Th
 
 The order of the branches rests on the clock. If it is behind a lineage that the disk has forgotten, terminals are stale
 and say why, but the server cannot know. Three or five servers have since followed: see
-[a lineage for each generation](generation-lineages.md).
+[a lineage for each generation](generation-lineages.md). A lone server now [starts as they do](lineages-on-air.md#the-lone-server).

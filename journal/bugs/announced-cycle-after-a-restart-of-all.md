@@ -12,4 +12,7 @@ starts afresh with each lineage, and so never sees it. In 0.3.0 the lineage stay
 such a restart in 0.3.0. A restore and a lone server's start still begin it afresh. Two runs of that command and one with seed 1,
 each with a restart of all, then kept the promise in all of 397 readings, and caught its forgery.
 
+Terminals now [keep their caches through such a restart](reload-after-a-restart-of-all.md), so the interrupted turn is the one that they
+live through, and the sender is right to announce it.
+
 **No test of its own,** since it did not show in every run.

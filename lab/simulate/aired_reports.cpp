@@ -5,7 +5,7 @@
 namespace kestrel::lab::simulate {
 
 void AiredReports::hear(const wire::Block& block, Time now) {
-  if (block.label.lineage != lineage_ || block.label.channel != wire::Channel::kReport) return;
+  if (block.label.lineage < lineage_ || block.label.channel != wire::Channel::kReport) return;
   for (Reader payload(block.payload); !payload.done();) {
     if (const auto frame = wire::read_frame(payload)) receiver_.take(*frame, block);
   }

@@ -8,7 +8,7 @@
 
 namespace kestrel::lab::simulate {
 
-/// For one lineage. It shares no counting with the servers' monitors.
+/// For one lineage, and those that inherit all of it. It shares no counting with the servers' monitors.
 class AiredReports {
  public:
   explicit AiredReports(Lineage lineage) : lineage_(lineage) {}

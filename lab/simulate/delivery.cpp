@@ -16,7 +16,7 @@ void Delivery::committed(Version version, std::size_t entry_bytes, const Batch& 
 }
 
 bool Delivery::has_report(Version version, const Tap& tap) const {
-  return (tap.lineage() == lineage_ && tap.has_report(version)) || reports_.has_repaired(version);
+  return (tap.lineage() >= lineage_ && tap.has_report(version)) || reports_.has_repaired(version);
 }
 
 void Delivery::advance(const Tap& tap) {

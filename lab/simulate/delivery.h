@@ -9,7 +9,8 @@
 
 namespace kestrel::lab::simulate {
 
-/// For one lineage. It takes no server's word for what was heard or given up.
+/// For one lineage, and those that inherit all of it. It takes no server's word for what was heard or given
+/// up.
 class Delivery {
  public:
   /// The lineage begins after version `base`.

@@ -64,6 +64,29 @@ void Exchange::restore(Time back_at) {
   delivery_ = Delivery(lineage(), backup_.store.version());
 }
 
+Exchange::Disks Exchange::copy_disks() {
+  return {cluster_.copy(), chronicle(), state_.value().copy(), epochs_};
+}
+
+void Exchange::restart_all(Time back_at) { begin_generation(copy_disks(), back_at); }
+
+void Exchange::restart_all_from(Disks disks, Time back_at) {
+  begin_generation(std::move(disks), back_at);
+  publishing_.begin_lineage();
+  next_schema_.reset();
+  delivery_ = Delivery(lineage(), chronicle().head());
+}
+
+void Exchange::begin_generation(Disks disks, Time back_at) {
+  const Lineage next = lineage() + 1;
+  truth_.emplace(next, std::move(disks.chronicle));
+  cycles_.begin(next, disks.state.store);
+  disks.state.lineage = next;
+  state_.emplace(std::move(disks.state));
+  epochs_ = std::move(disks.epochs);
+  cluster_.restart_all(std::move(disks.servers), next, back_at);
+}
+
 void Exchange::rotate_key() {
   cluster_.reconfigure([](ServerDisk& disk) { disk.key = signing_key(disk.key.serial + 1); });
 }
@@ -106,8 +129,15 @@ std::vector<Bytes> Exchange::frames_of_a_later_release() {
                                                .coded = as_bytes("unreadable")});
   }
   const std::uint32_t serial = std::max(cluster_.disks.front().highest_air.key_serial, 1U);
+  const etcd_log::LogHead& head = cluster_.log.head();
   return wire::BlockEncoder(kFeed, signing_key(serial), settings_.max_packet_bytes)
-      .encode({.epoch = --stray_epoch_, .lineage = lineage(), .with_certificate = true}, payload, 0);
+      .encode({.epoch = --stray_epoch_,
+               .lineage = lineage(),
+               .with_certificate = true,
+               .name = head.name,
+               .origin = head.origin,
+               .reach = head.version},
+              payload, 0);
 }
 
 std::vector<Bytes> Exchange::step(Time now) {

@@ -35,6 +35,19 @@ class Exchange {
   void pause_sender_midway(Duration length) { cluster_.pause_sender_midway(length); }
   /// Starts a new lineage from a checkpoint.
   void restore(Time back_at);
+  /// Every server's disk at one moment, with what was true then.
+  struct Disks {
+    ServerCluster::Copy servers;
+    Chronicle chronicle;
+    checkpoint::Checkpoint state;
+    std::map<Version, Epoch> epochs;
+  };
+  [[nodiscard]] Disks copy_disks();
+  /// Starts all the servers as a new generation of the same site.
+  void restart_all(Time back_at);
+  /// The same with every disk put back. Numbered batches would meet the receipts of the copy, so it is for a
+  /// feed of one connection.
+  void restart_all_from(Disks disks, Time back_at);
   void extend_schema(Schema schema) { next_schema_ = std::move(schema); }
   void rotate_key();
   void change_rate(std::uint64_t bits_per_second);
@@ -63,6 +76,7 @@ class Exchange {
 
   /// What the air may carry. Just after a change, the former settings still count.
   [[nodiscard]] Allowance allowed() const;
+  void begin_generation(Disks disks, Time back_at);
   void committed(ByteView bytes);
   void offer_schema();
   void change_air(const broadcast::AirSettings& settings);

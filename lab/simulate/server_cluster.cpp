@@ -129,6 +129,16 @@ void ServerCluster::restore(checkpoint::Checkpoint backup, Time back_at) {
   disks[dice_.below(disks.size())].checkpoints = {std::move(backup)};
 }
 
+void ServerCluster::restart_all(Copy from, Lineage lineage, Time back_at) {
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    servers[index].reset();
+    machines[index].dead_until = back_at;
+  }
+  disks = std::move(from.disks);
+  epoch_on_air_ = 0;
+  log.seed(std::move(from.log), lineage);
+}
+
 void ServerCluster::reconfigure(const std::function<void(ServerDisk&)>& change) {
   for (std::size_t index = 0; index < servers.size(); ++index) {
     change(disks[index]);
@@ -165,8 +175,9 @@ void ServerCluster::check_trimming() const {
   if (log.trimmed() == first_version_) return;
   // A disk that has been emptied since may have been one of that majority.
   const auto continues = [&](const ServerDisk& disk) {
-    return disk.checkpoints.empty() || (disk.checkpoints.back().lineage == log.head().lineage &&
-                                        disk.checkpoints.back().store.version() >= log.trimmed());
+    return disk.checkpoints.empty() ||
+           (log.head().continues(disk.checkpoints.back().lineage, disk.checkpoints.back().store.version()) &&
+            disk.checkpoints.back().store.version() >= log.trimmed());
   };
   require(std::ranges::count_if(disks, continues) > std::ssize(disks) / 2,
           "P1: the log is trimmed to version {}, past what a majority has checkpointed", log.trimmed());

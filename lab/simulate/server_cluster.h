@@ -43,6 +43,14 @@ class ServerCluster : public ServerRoom {
   void storm(double loss, Time until);
   /// Stops every server, and starts a lineage from `backup` on one of them.
   void restore(checkpoint::Checkpoint backup, Time back_at);
+  /// What all the servers keep through a stop.
+  struct Copy {
+    SimulatedLog::Copy log;
+    std::vector<ServerDisk> disks;
+  };
+  [[nodiscard]] Copy copy() const { return {log.copy(), disks}; }
+  /// Stops every server, and starts them from `from` as a new generation.
+  void restart_all(Copy from, Lineage lineage, Time back_at);
   /// Changes what is on every disk, and has the running servers reload it.
   void reconfigure(const std::function<void(ServerDisk&)>& change);
   /// Ends every trouble but a wrong clock.

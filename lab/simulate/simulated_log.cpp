@@ -6,11 +6,27 @@ namespace kestrel::lab::simulate {
 
 using etcd_log::LogResult;
 
+namespace {
+
+/// No two simulated lineages have one number, so a name need not be drawn.
+LineageName name_of(Lineage lineage) { return lineage << 32U; }
+
+}  // namespace
+
 void SimulatedLog::begin_lineage(Lineage lineage, Version version) {
-  head_ = {.version = version, .lineage = lineage};
+  head_ = {.version = version, .lineage = lineage, .origin = lineage, .name = name_of(lineage)};
   trimmed_ = version;
   entries_.clear();
   bytes_ = 0;
+  calls_.clear();
+}
+
+void SimulatedLog::seed(Copy from, Lineage lineage) {
+  head_ = std::move(from.head);
+  head_.branch(lineage, name_of(lineage));
+  trimmed_ = from.trimmed;
+  entries_ = std::move(from.entries);
+  bytes_ = from.bytes;
   calls_.clear();
 }
 

@@ -32,12 +32,27 @@ class SimulatedLog {
     std::uint64_t pulses = 0;
   };
 
+  struct Stored {
+    Bytes bytes;
+    Time committed{};
+  };
+  /// What its members keep on their disks.
+  struct Copy {
+    etcd_log::LogHead head;
+    std::deque<Stored> entries;
+    Version trimmed = 0;
+    std::size_t bytes = 0;
+  };
+
   /// `machines` must outlive it. `on_commit` is given each entry at the moment when it commits.
   SimulatedLog(Dice dice, const Machines& machines, std::function<void(ByteView)> on_commit)
       : dice_(dice), machines_(machines), on_commit_(std::move(on_commit)) {}
 
   /// Forgets everything, as a restore does.
   void begin_lineage(Lineage lineage, Version version);
+  [[nodiscard]] Copy copy() const { return {head_, entries_, trimmed_, bytes_}; }
+  /// Goes on from a copy as a new generation, as at a start of all servers.
+  void seed(Copy from, Lineage lineage);
   void step(Time now);
 
   std::shared_ptr<const Call> call(std::size_t server, Request request);
@@ -58,11 +73,6 @@ class SimulatedLog {
   void stall(Time until) { stalled_until_ = until; }
 
  private:
-  struct Stored {
-    Bytes bytes;
-    Time committed{};
-  };
-
   [[nodiscard]] bool has_majority(std::size_t server) const;
   void elect();
   /// Says whether the call is over, as far as the log is concerned.

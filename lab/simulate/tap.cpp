@@ -38,10 +38,14 @@ void Tap::note(const wire::Block& block, Time arrival) {
     newest_report_ = newest_named_ = 0;
     parts_begun_.clear();
     beacon_time_.reset();
-    evidence_ = ReloadEvidence();
+    // Where a terminal may have kept its cache, the evidence sides with it.
+    if (block.label.origin != origin_ || block.label.reach <= reach_) evidence_ = ReloadEvidence();
+    reach_ = 0;
     models_.clear();
     epoch_ = 0;
   }
+  origin_ = block.label.origin;
+  reach_ = std::max(reach_, block.label.reach);
   if (block.label.channel == wire::Channel::kReport) epoch_ = std::max(epoch_, block.label.epoch);
   if (block.from_rows) {
     const std::optional<wire::PageFrame> page = wire::as_page(block.payload);

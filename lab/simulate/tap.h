@@ -91,6 +91,8 @@ class Tap {
 
   repair::AirReceiver receiver_;
   Lineage lineage_ = 0;
+  Lineage origin_ = 0;
+  Version reach_ = 0;
   std::map<Version, BySection<Parts>> parts_;
   std::map<wire::BlockId, AwaitedRow> awaited_;
   bool rows_follow_ = false;  ///< The block that is being read has announced some.

@@ -72,14 +72,14 @@ class Feed:
         self._clients.append(Clients(self.branch))
         return lineage
 
-    def begin_lineage(self, *working: int, heard: bool = True) -> Lineage:
+    def begin_lineage(self, *working: int, heard: bool = True, continues: bool = False) -> Lineage:
         started, working = time.time(), working or tuple(self.site.all)
         self.site.start(*self.site.all)
         self.site.started_without_quorum = None  # This lineage is recorded below.
         self.site.await_sending()
         if heard:
             self.site.await_air(*working)
-        lineage = Lineage(self.site.status(working[0])["lineage"], started, time.time())
+        lineage = Lineage(self.site.status(working[0])["lineage"], started, time.time(), continues)
         Recorder(self.branch.record).add(lineage)
         return lineage
 
@@ -128,7 +128,7 @@ class Feed:
         self.site.kill(0)
         copy_over(self.site.data(0), path := self.plan.scratch / f"{started}.disk")
         copy = Copy(path, self.branch, started, time.time())
-        self.begin_lineage()
+        self.begin_lineage(continues=True)
         return copy
 
     def restore(self, site: Servers, backup: Copy, *options: object, without: str = "") -> None:

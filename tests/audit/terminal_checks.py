@@ -60,53 +60,31 @@ def steady_watch(history: History) -> list[Answer]:
 
 
 def due_on_air(history: History) -> list[Try]:
-    """A new lineage empties the cache, so each is judged from the steady watch's first answer in it."""
-    tuned_in = {answer.lineage: answer.ended for answer in reversed(steady_watch(history))}
-    lineages = Highest((lineage.started, lineage.number) for lineage in history.record.all(Lineage))
-    faults = history.record.all(Fault)
-    endings = [(f.started, f.ended) for f in faults if f.kind in ("second site", "abandon")]
-    # A report that was heard may not have gone to the link as well, and the next lineage does not replay it.
-    endings += [(f.started - 0.25, f.ended) for f in faults if f.kind == "kill all"]
+    """A lineage that does not continue the one before empties the cache, so it is judged from the steady
+    watch's first answer in it."""
+    first_answers = {answer.lineage: answer.ended for answer in reversed(steady_watch(history))}
+    begun = sorted(history.record.all(Lineage), key=lambda lineage: lineage.started)
+    tuned_in, since = {}, float("inf")
+    for lineage in begun:
+        since = min(
+            since if lineage.continues else float("inf"), first_answers.get(lineage.number, float("inf"))
+        )
+        tuned_in[lineage.number] = since
+    lineages = Highest((lineage.started, lineage.number) for lineage in begun)
+    endings = [fault for fault in history.record.all(Fault) if fault.kind in ("second site", "abandon")]
     return [
         batch
         for batch in history.batches
         if batch.ended > tuned_in.get(lineages.by(batch.ended), float("inf"))
-        and not any(started < batch.ended < ended for started, ended in endings)
+        and not any(fault.started < batch.ended < fault.ended for fault in endings)
     ]
-
-
-def due_after_reloading(history: History) -> list[tuple[Try, float]]:
-    """The batches that a restart of all excuses from the 10 s, each with the time when it is due."""
-    faults, cycles = history.record.all(Fault), history.record.all(Cycle)
-    if any(fault.kind == "clock" for fault in faults):
-        return []
-    begun = sorted(history.record.all(Lineage), key=lambda lineage: lineage.started)
-    ends = [f.started for f in faults if f.kind in ("second site", "abandon")]
-    waits = [c for c in history.record.all(NoAnswer) if c.terminal == STEADY_TERMINAL and c.kind == "watch"]
-    ends += [max([0.0, *(batch.ended for batch in history.batches), *(wait.ended for wait in waits)])]
-    judged, found = {id(batch) for batch in due_on_air(history)}, []
-    for before, lineage in pairwise(begun):
-        stops = [f.started for f in faults if f.kind == "kill all" and before.started < f.started]
-        stopped = min([lineage.started, *stops]) - 0.25
-        cycle = max([5.0, *(cycle.seconds for cycle in cycles if cycle.lineage == lineage.number)])
-        due = lineage.ended + 10 + 2 * cycle
-        for fault in sorted(faults, key=lambda fault: fault.started):
-            if fault.kind == "mute all" and lineage.ended < fault.started < due:
-                due += fault.ended - fault.started
-        later = [other.started for other in begun if other.started > lineage.started]
-        cut_short = min((end for end in ends + later if end > stopped), default=stopped)
-        excused = [b for b in history.batches if id(b) not in judged and stopped < b.ended < cut_short]
-        found += [(b, max(due, b.ended + 10)) for b in excused if max(due, b.ended + 10) < cut_short]
-    return found
 
 
 def on_air(history: History) -> Cases:
     steady = Highest((answer.ended, answer.version) for answer in steady_watch(history))
-    for batch, due in [(b, b.ended + 10) for b in due_on_air(history)] + due_after_reloading(history):
-        read = steady.reached(batch.receipt[0])
-        yield unless(
-            read <= due, f"{batch.receipt} was readable {read - batch.ended:.1f} s after {batch.ended:.3f}"
-        )
+    for batch in due_on_air(history):
+        wait = steady.reached(batch.receipt[0]) - batch.ended
+        yield unless(wait <= 10, f"{batch.receipt} was readable {wait:.1f} s after {batch.ended:.3f}")
 
 
 def one_version(history: History) -> Cases:

@@ -64,7 +64,7 @@ def test_only_a_lost_write_or_a_restart_of_every_server_excuses_a_silence_that_i
     assert complaints(Lineage(1, 0, 1), Fault("kill all", [0, 1, 2], None, 17, 19.5), Lineage(2, 19, 19.5))
 
 
-def test_a_restart_of_every_server_gives_the_steady_terminal_only_the_time_to_reload():
+def test_a_restart_of_every_server_gives_the_steady_terminal_no_more_than_ten_seconds():
     def complaints(acknowledged_at, read_at):
         def batch(version, at):
             return Try("p", version, "write", 0, [], 0, at, at, "acknowledged", receipt=[version, 0])
@@ -72,12 +72,11 @@ def test_a_restart_of_every_server_gives_the_steady_terminal_only_the_time_to_re
         def watched(lineage, version, at):
             return Answer(0, "watch", at, at, lineage, version, 0, 0, [], [], {})
 
-        restart = Lineage(1, 0, 1), Fault("kill all", [0, 1, 2], None, 10, 11), Lineage(2, 11, 15)
+        restart = Lineage(1, 0, 1), Fault("kill all", [0, 1, 2], None, 10, 11), Lineage(2, 11, 15, True)
         answers = [watched(1, 1, 2)] + ([watched(2, 3, read_at)] if read_at else [])
-        return any(on_air(History(Record([*restart, *answers, batch(2, acknowledged_at), batch(3, 100)]))))
+        return any(on_air(History(Record([*restart, *answers, batch(2, acknowledged_at)]))))
 
     for acknowledged_at in (9.9, 16):
-        assert not complaints(acknowledged_at, 34)
-        assert complaints(acknowledged_at, 36)
+        assert not complaints(acknowledged_at, acknowledged_at + 9.9)
+        assert complaints(acknowledged_at, acknowledged_at + 10.1)
         assert complaints(acknowledged_at, None)
-    assert complaints(9.7, 34)

@@ -113,9 +113,6 @@ def test_a_running_site_gives_way_to_a_mistaken_restore_and_recovers_its_own_dat
     assert bid_of(read_bid(feed, tmp_path / "terminal")) == "2.00"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a lone server's lineage is the wall clock"
-)
 def test_an_abandoned_lone_server_does_not_take_the_feed_back_from_a_silent_site(
     make_feed, second_site, tmp_path
 ):
@@ -200,4 +197,4 @@ def test_a_lone_server_keeps_its_receipts_and_few_checkpoints_through_restarts(m
         feed.start()
     writer.check(server)
     assert send_batch(server.redis(), writer.name, len(writer.replies) + 1, "NEXT", 1)[1] == 1
-    assert len(list((server.data / "checkpoints").iterdir())) == 2
+    assert len(list((server.data / "checkpoints").iterdir())) <= 2

@@ -28,6 +28,10 @@ def recover(server):
     kestrel("recover", server.config, "--accept-loss-after", re.search(r"loss-after (\d+)", offer)[1])
 
 
+def log_of(server):
+    return server.status().get("log", {}).get("member", "")
+
+
 def checkpoint_now(server, tmp_path):
     kestrel("backup", "--config", server.config, tmp_path / "backup")
 
@@ -91,9 +95,50 @@ def test_old_logs_do_not_go_on_while_a_checkpoint_holds_later_writes(make_feed, 
     for server in feed.servers:
         server.start()
     advice = f"run `kestrel recover` on {first.name}"
-    wait_until(lambda: advice in first.status().get("log", {}).get("member", ""), "the advice")
+    wait_until(lambda: advice in log_of(first), "the advice")
+    old[0].kill()
+    assert f"{first.name} holds a later checkpoint" in kestrel("recover", old[0].config, check=False).stderr
     first.kill()
     recover(first)
+    assert feed.start().redis().hget("K0001", "bid") == "2.00"
+
+
+def test_old_logs_do_not_go_on_once_a_later_lineage_has_been_heard(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    first = feed.servers[0]
+    feed.kill()
+    for server in feed.servers:
+        copy(server.data / "log", tmp_path / server.name)
+    feed.start().redis().hset("K0001", "bid", "2.00")
+    feed.kill()
+    copy(first.data / "log", tmp_path / "current")
+    for server in feed.servers:
+        copy(tmp_path / server.name, server.data / "log")
+        server.start()
+    wait_until(lambda: "heard a later lineage" in log_of(first), "the advice")
+    first.kill()
+    copy(tmp_path / "current", first.data / "log")
+    assert feed.start().redis().hget("K0001", "bid") == "2.00"
+
+
+def test_a_restore_that_was_given_up_discards_no_later_writes(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    first, second, restored = feed.servers
+    kestrel("backup", "--config", first.config, tmp_path / "backup")
+    feed.kill()
+    kestrel("restore", "--config", restored.config, tmp_path / "backup")
+    for server in (first, second):
+        server.start()
+    wait_until(lambda: all("waiting for" in log_of(server) for server in (first, second)), "both to wait")
+    kestrel("replace", restored.name, "--config", first.config, "--confirm-off")
+    wait_until(lambda: first.status().get("epoch", 0) > 1, "the two to go on")
+    first.redis().hset("K0001", "bid", "2.00")
+    feed.kill()
+    for server in feed.servers:
+        server.start()
+    wait_until(lambda: "have gone on without it" in log_of(first), "the question")
+    restored.kill()
+    shutil.rmtree(restored.data)
     assert feed.start().redis().hget("K0001", "bid") == "2.00"
 
 

@@ -64,8 +64,9 @@ void AirReceiver::take_block(const wire::Block& block, const OnBlock& on_block) 
 }
 
 bool AirReceiver::follow_lanes(const wire::ManifestFrame& manifest, const wire::BlockLabel& label) {
-  const auto order = std::tie(label.lineage, label.epoch, manifest.serial, manifest.row_bytes) <=>
-                     std::tie(label_.lineage, label_.epoch, serial_, row_bytes_);
+  if (memory_.follows && !memory_.follows(label)) return false;
+  const auto order = std::tie(label.lineage, label.name, label.epoch, manifest.serial, manifest.row_bytes) <=>
+                     std::tie(label_.lineage, label_.name, label_.epoch, serial_, row_bytes_);
   if (std::is_gt(order)) {
     vouchers_.forget_runs();
     for (const LaneDecoder& lane : std::exchange(lanes_, {})) lane.add_to(earlier_lanes_);

@@ -14,6 +14,9 @@ struct ReceiverMemory {
   /// Whether the cache has room for every page. A page that it lets go is then no sign that it will lack
   /// others.
   std::function<bool()> has_room_for_all;
+  /// Whether it has any use for the lineage of a block that it has just been given. Without this it takes the
+  /// rows of the highest.
+  std::function<bool(const wire::BlockLabel&)> follows;
 };
 
 class AirReceiver {

@@ -59,7 +59,8 @@ Bytes BlockEncoder::encode_row(BlockId id, ByteView row) const {
 
 BlockId BlockEncoder::next_id(const BlockLabel& label) {
   // A restored feed may reuse an epoch, so each lineage starts its numbers far from its neighbours'.
-  const auto start = static_cast<std::uint32_t>((label.lineage * 0x9E37'79B9'7F4A'7C15U) >> 40U);
+  const auto start =
+      static_cast<std::uint32_t>(((label.lineage ^ label.name) * 0x9E37'79B9'7F4A'7C15U) >> 40U);
   return block_id(label.epoch, label.channel,
                   start + encoded_by_channel_.at(static_cast<std::size_t>(label.channel))++);
 }

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::uint8_t kWithCertificate = 1;
 constexpr std::uint8_t kChained = 2;
+constexpr std::uint8_t kNamed = 4;
 
 /// Ed25519 hashes its message with SHA-512, twice to sign. SHA-256 first is much cheaper for large blocks.
 Digest signed_message(FeedId feed, BlockId id, ByteView bytes) {
@@ -38,13 +39,18 @@ Bytes seal_block(const BlockSigner& signer, BlockId id, const BlockLabel& label,
   out.fixed(signer.key.serial);
   out.fixed(static_cast<std::uint32_t>(payload.size()));
   out.fixed<std::uint8_t>(0);
-  out.fixed<std::uint8_t>((label.with_certificate ? kWithCertificate : 0) | (label.chained ? kChained : 0));
+  out.fixed<std::uint8_t>((label.with_certificate ? kWithCertificate : 0) | (label.chained ? kChained : 0) |
+                          (label.name != 0 ? kNamed : 0));
   if (label.with_certificate) {
     out.raw(signer.signer.public_key());
     out.raw(signer.key.certificate);
   }
   if (label.chained) out.raw(chain);
   out.raw(payload);
+  // After the payload, where release 0.3.0 takes it for padding.
+  if (label.name != 0) {
+    for (const std::uint64_t number : {label.name, label.origin, label.reach}) out.fixed(number);
+  }
   block.resize(size);
   const Digest digest = signed_message(signer.feed, id, block);
   std::ranges::copy(signer.signer.sign(digest), block.begin());
@@ -65,6 +71,7 @@ std::optional<SealedBlock> parse_block(FeedId feed, BlockId id, ByteView bytes) 
   const auto flags = in.fixed<std::uint8_t>();
   block.label.with_certificate = (flags & kWithCertificate) != 0;
   block.label.chained = (flags & kChained) != 0;
+  block.label.name = flags & kNamed;  // Only its presence counts until it has been read.
   if (seal_bytes(block.label) + length > bytes.size()) return std::nullopt;
   if (block.label.with_certificate) {
     fill(block.key, in);
@@ -72,6 +79,10 @@ std::optional<SealedBlock> parse_block(FeedId feed, BlockId id, ByteView bytes) 
   }
   if (block.label.chained) fill(block.previous, in);
   block.payload = in.raw(length);
+  if (block.label.name != 0) {
+    for (std::uint64_t* number : {&block.label.name, &block.label.origin, &block.label.reach})
+      *number = in.fixed<std::uint64_t>();
+  }
   block.digest = signed_message(feed, id, bytes);
   return block;
 }

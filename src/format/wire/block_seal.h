@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "base/record/lineage.h"
 #include "format/wire/keys.h"
 #include "format/wire/packet.h"
 
@@ -15,15 +16,21 @@ struct BlockLabel {
   std::uint32_t schema_version = 0;
   bool with_certificate = false;  ///< Lets a terminal that does not know the signing key accept it.
   bool chained = false;           ///< It names the digest of its sender's last block in this channel.
+  LineageName name = 0;           ///< Without one, the next two are not on air either.
+  Lineage origin = 0;
+  Version reach = 0;  ///< Nothing in the block, or that it vouches for, is of a later version.
 
+  /// A lineage without a name is a site of its own.
+  [[nodiscard]] LineageRank rank() const { return {name != 0 ? origin : lineage, lineage}; }
   bool operator==(const BlockLabel&) const = default;
 };
 
 constexpr std::size_t seal_bytes(const BlockLabel& label) {
   return 86 + (label.with_certificate ? sizeof(PublicKey) + sizeof(Signature) : 0) +
-         (label.chained ? sizeof(ShortDigest) : 0);
+         (label.chained ? sizeof(ShortDigest) : 0) + (label.name != 0 ? 3 * sizeof(std::uint64_t) : 0);
 }
-inline constexpr std::size_t kMostSealBytes = seal_bytes({.with_certificate = true, .chained = true});
+inline constexpr std::size_t kMostSealBytes =
+    seal_bytes({.with_certificate = true, .chained = true, .name = 1});
 
 /// A block as it claims to be. Nothing in it has been verified. The views point into its bytes.
 struct SealedBlock {

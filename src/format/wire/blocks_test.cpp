@@ -18,6 +18,13 @@ using testing::IsEmpty;
 constexpr FeedId kFeed = 0x1122'3344'5566'7788;
 constexpr KeySeed kRoot{1};
 constexpr BlockLabel kLabel{.epoch = 3, .lineage = 9, .schema_version = 2, .with_certificate = true};
+constexpr BlockLabel kNamedLabel{.epoch = 3,
+                                 .lineage = 9,
+                                 .schema_version = 2,
+                                 .with_certificate = true,
+                                 .name = 4,
+                                 .origin = 5,
+                                 .reach = 6};
 
 SigningKey key_with(std::uint8_t serial) { return certify(kRoot, kFeed, KeySeed{2, serial}, serial); }
 
@@ -84,10 +91,10 @@ TEST_F(Blocks, ParityAloneIsEnough) {
 }
 
 TEST_F(Blocks, PacketsFitTheLinkAndKeepTheLabel) {
-  const auto datagrams = encoder.encode(kLabel, noise(capacity(2) + sizeof(ShortDigest) + 1), 2);
+  const auto datagrams = encoder.encode(kNamedLabel, noise(capacity(2) + sizeof(ShortDigest) + 1), 2);
   EXPECT_THAT(datagrams, testing::Each(testing::SizeIs(1500 - kIpAndUdpHeaderBytes)));
   hear(std::span(datagrams).first(2));
-  EXPECT_EQ(std::get<Block>(receiver.receive(datagrams[4], now)).label, kLabel);
+  EXPECT_EQ(std::get<Block>(receiver.receive(datagrams[4], now)).label, kNamedLabel);
   EXPECT_THROW(encoder.change_packet_bytes(575), InputError);
 }
 
@@ -126,6 +133,15 @@ TEST_F(Blocks, TheSignatureCoversTheLabelAndEveryByte) {
   hear(encoder.encode(kLabel, {}, 0));  // A known key takes another path.
   EXPECT_THAT(hear(bad), IsEmpty());
   EXPECT_EQ(receiver.counters().bad_signature + receiver.counters().before_key, 2 * bad.size());
+  EXPECT_EQ(hear({&good, 1}).size(), 1);
+}
+
+TEST_F(Blocks, TheSignatureCoversWhatFollowsThePayloadToo) {
+  const Bytes good = encoder.encode(kNamedLabel, noise(10), 0).front();
+  std::vector<Bytes> bad;
+  for (std::size_t byte = 0; byte < good.size() - kPacketHeaderBytes; ++byte)
+    bad.push_back(forge(good, [&](AirPacket&, Bytes& shard) { shard[byte] ^= 4U; }));
+  EXPECT_THAT(hear(bad), IsEmpty());
   EXPECT_EQ(hear({&good, 1}).size(), 1);
 }
 

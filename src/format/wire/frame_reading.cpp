@@ -194,6 +194,8 @@ Frame read_beacon(Reader& in) {
   frame.set_back = read_set_back(in);
   if (!in.done()) frame.closed_pages = in.bounded<PageNumber>(frame.page_count);
   if (!in.done()) frame.field_counts = read_field_counts(in, frame.schema.version);
+  for (auto left = in.done() ? 0 : read_count(in); left > 0; --left)
+    frame.ancestors.push_back(read_ancestor(in));
   return frame;
 }
 

@@ -145,13 +145,17 @@ void put(Writer& out, const BeaconFrame& frame) {
   out.varint(frame.history_after);
   out.fixed(frame.latest.time_since_epoch().count());
   out.varint(frame.set_back.count());
-  if (frame.closed_pages > 0 || !frame.field_counts.empty()) out.varint(frame.closed_pages);
-  if (frame.field_counts.empty()) return;
+  const bool ends_with_pages = frame.field_counts.empty() && frame.ancestors.empty();
+  if (frame.closed_pages > 0 || !ends_with_pages) out.varint(frame.closed_pages);
+  if (ends_with_pages) return;
   out.varint(frame.field_counts.size());
   for (const FieldCount& count : frame.field_counts) {
     out.varint(count.schema_version);
     out.varint(count.fields);
   }
+  if (frame.ancestors.empty()) return;
+  out.varint(frame.ancestors.size());
+  for (const Ancestor& ancestor : frame.ancestors) write_ancestor(out, ancestor);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "base/record/changes.h"
+#include "base/record/lineage.h"
 #include "base/record/schema.h"
 #include "base/record/section.h"
 #include "format/wire/manifest.h"
@@ -198,6 +199,7 @@ struct BeaconFrame {
   PageNumber closed_pages = 0;  ///< Of those that `page_count` counts. They do not air.
   /// In ascending order. The last holds up to the version of `schema`.
   std::vector<FieldCount> field_counts;
+  std::vector<Ancestor> ancestors;  ///< The latest few of its lineage's.
 
   [[nodiscard]] PageNumber open_pages() const { return page_count - closed_pages; }
 };

@@ -112,6 +112,13 @@ TEST(Frames, ABeaconMayEndWithCountsOfFieldsInOrder) {
   EXPECT_THROW(heard({{10, 6}}), FormatError);
 }
 
+TEST(Frames, ABeaconMayEndWithAncestors) {
+  const std::vector<Ancestor> ancestors{{7, 100, UINT64_MAX, 3}, {9, 200, 1, 4}};
+  const Bytes payload = written(BeaconFrame{.ancestors = ancestors});
+  Reader in(payload);
+  EXPECT_EQ(std::get<BeaconFrame>(read_frame(in).value()).ancestors, ancestors);
+}
+
 TEST(Frames, ABodyCutShortIsRefused) {
   for (const Frame& frame : one_of_each()) {
     Bytes bytes = written(frame);

@@ -19,6 +19,8 @@ constexpr double kMostHurriedShare = 0.25;
 constexpr Duration kLongestBeacon = 150ms;
 /// The schema gets this much of a beacon's air, however many groups the rest of it describes.
 constexpr Duration kShortestPart = kLongestBeacon / 2;
+/// A terminal that has missed more starts of all the servers than this reloads.
+constexpr std::size_t kMostAncestors = 3;
 
 }  // namespace
 
@@ -30,6 +32,16 @@ void BeaconSource::change_schema(const Schema& schema) {
   next_at_ = 0;
   unaired_bytes_ = schema_.size;
   hasten();
+}
+
+void BeaconSource::change_ancestors(const std::vector<Ancestor>& ancestors) {
+  ancestors_ = ancestors;
+  // One that committed nothing has not aired, and no terminal keeps a cache of one that has no name.
+  const auto idle = std::ranges::unique(ancestors_, {}, &Ancestor::last);
+  ancestors_.erase(idle.begin(), idle.end());
+  std::erase_if(ancestors_, [](const Ancestor& each) { return each.name == 0; });
+  if (ancestors_.size() > kMostAncestors)
+    ancestors_.erase(ancestors_.begin(), ancestors_.end() - kMostAncestors);
 }
 
 void BeaconSource::overheard(const wire::BeaconFrame& beacon) {
@@ -59,6 +71,7 @@ BeaconSource::Pace BeaconSource::pace(double rate) const {
 void BeaconSource::write(wire::BeaconFrame beacon, double rate, Instant now, Bytes& payload) {
   if (!field_counts_.empty() && field_counts_.front().schema_version < schema_.version)
     beacon.field_counts = field_counts_;
+  beacon.ancestors = ancestors_;
   Bytes without_schema;
   wire::write_frame(without_schema, beacon);
   other_bytes_ = without_schema.size();

@@ -10,6 +10,8 @@ class BeaconSource {
  public:
   /// Terminals can apply no report until they have the new schema, so its first airing is hurried.
   void change_schema(const Schema& schema);
+  /// Takes a lineage's ancestors, oldest first.
+  void change_ancestors(const std::vector<Ancestor>& ancestors);
   /// Makes the next beacon due at once.
   void hasten() { due_ = {}; }
   /// A standby follows the sender's place in the schema, so that a takeover does not hurry it again.
@@ -34,6 +36,7 @@ class BeaconSource {
   wire::SchemaPart schema_;
   /// A schema may be replaced before a terminal has heard it, and its snapshots still need their fields.
   std::vector<wire::FieldCount> field_counts_;
+  std::vector<Ancestor> ancestors_;
   std::uint32_t next_at_ = 0;
   std::size_t unaired_bytes_ = 0;
   std::size_t other_bytes_ = 0;  ///< Of the last beacon, without its part of the schema.

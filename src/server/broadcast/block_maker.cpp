@@ -42,6 +42,12 @@ void BlockMaker::configure(const wire::SigningKey& key, const AirSettings& setti
   }
 }
 
+void BlockMaker::set_lineage(LineageRank rank, LineageName name) {
+  label_.lineage = rank.lineage;
+  label_.origin = rank.origin;
+  label_.name = name;
+}
+
 std::size_t BlockMaker::parity_of(wire::Channel channel, std::size_t data_packets) const {
   const std::size_t for_loss = report_parity_.at(data_packets);
   // A manifest that is lost takes its whole run with it. So it can be had from the parity after the run
@@ -68,7 +74,8 @@ double BlockMaker::efficiency(double packets) const {
 }
 
 double BlockMaker::manifest_air(std::size_t payload_bytes) const {
-  const std::size_t data = encoder_.data_packets({.with_certificate = true}, payload_bytes);
+  const std::size_t data =
+      encoder_.data_packets({.with_certificate = true, .name = label_.name}, payload_bytes);
   const std::size_t packet = packet_bytes_ - shard_bytes() + (wire::kMostSealBytes + payload_bytes) / data;
   return static_cast<double>((data + parity_of(wire::Channel::kBulk, data)) * packet);
 }

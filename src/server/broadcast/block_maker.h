@@ -22,6 +22,8 @@ class BlockMaker {
 
   /// Takes effect from the next block.
   void configure(const wire::SigningKey& key, const AirSettings& settings);
+  void set_lineage(LineageRank rank, LineageName name);
+  void set_reach(Version version) { label_.reach = version; }
   void set_epoch(Epoch epoch) { label_.epoch = epoch; }
   void set_schema_version(std::uint32_t version) { label_.schema_version = version; }
   [[nodiscard]] std::uint32_t schema_version() const { return label_.schema_version; }

@@ -61,6 +61,7 @@ struct Broadcaster::Parts {
         pacer(settings),
         maker(feed, lineage, key, settings),
         schedule(store, on_air, executor) {
+    maker.set_reach(store.version());
     size_blocks(pacer.rate());
   }
 
@@ -323,10 +324,16 @@ Broadcaster::Broadcaster(FeedId feed, Lineage lineage, const wire::SigningKey& k
 
 Broadcaster::~Broadcaster() = default;
 
+void Broadcaster::continue_as(const Descent& descent) {
+  parts_->maker.set_lineage(descent.rank, descent.name);
+  parts_->beacons.change_ancestors(descent.ancestors);
+}
+
 void Broadcaster::committed(const Commit& commit, const Changes& changes, const Replaced& replaced,
                             Instant now, const ForEach& for_each) {
   Parts& parts = *parts_;
   parts.last_commit = now;
+  parts.maker.set_reach(commit.version);
   const FeedTime before = std::exchange(parts.latest, commit.reading());
   parts.unmetered +=
       before != FeedTime() ? std::max(parts.latest - before, Duration::zero()) : Duration::zero();

@@ -45,6 +45,9 @@ class Broadcaster {
               const store::Store& store, const Executor& executor);
   ~Broadcaster();
 
+  /// Goes on as a lineage that is the store's, or has inherited it. Call it on a standby only.
+  void continue_as(const Descent& descent);
+
   /// Call straight after each Store::apply, during replay too.
   void committed(const Commit& commit, const Changes& changes, const Replaced& replaced, Instant now,
                  const ForEach& for_each = nullptr);

@@ -26,9 +26,9 @@ struct ClusterSettings {
   std::string listen_host;             ///< Empty listens on this server's own host.
   std::filesystem::path folder;        ///< For the log alone.
   PeerCertificates certificates;
-  /// The highest lineage that the server has heard on the air. A log without this has no terminals, and keeps
-  /// its lineage through every generation.
-  std::function<Lineage()> highest_heard;
+  /// What the server has heard on the air. A log without this has no terminals, and keeps its lineage through
+  /// every generation.
+  std::function<HeardLineages()> heard;
   std::function<Checkpointed()> newest_checkpoint = [] { return Checkpointed(); };
 };
 

@@ -36,8 +36,9 @@ auto summary_of(const StoredLog& log) {
   std::vector<std::optional<Bytes>> entries;
   for (Version version = log.state.trimmed + 1; version <= log.position.head; ++version)
     entries.push_back(log.entry(version));
-  const auto& [head, origin, generation, trimmed, claim] = log.state;
-  return std::tuple(head.lineage, origin, generation, head.epoch, head.version, log.position.head, entries);
+  const auto& [head, generation, trimmed, claim] = log.state;
+  return std::tuple(head.lineage, head.origin, head.name, generation, head.epoch, head.version,
+                    log.position.head, entries);
 }
 
 TEST(Damage, AStoppedMemberIsWholeOrKnownToBeDamagedWhicheverBitFlips) {
@@ -262,6 +263,17 @@ TEST(Damage, AWriterOfAnEarlierLineageCommitsNothing) {
   EXPECT_NE(cluster.log(0).append(1, 1, test_entry(1), kTestPatience), kCommitted);
   cluster.log(0).write_only_to(TestCluster::kLineage);
   cluster.append(0, 1, 1);
+}
+
+TEST(Damage, AWriterOfAnEarlierLineageTrimsNothing) {
+  TestCluster cluster(1);
+  ASSERT_NO_FATAL_FAILURE(cluster.create());
+  cluster.append(0, 1, 3);
+  cluster.log(0).write_only_to(TestCluster::kLineage - 1);
+  EXPECT_NE(cluster.log(0).trim(2, kTestPatience), kCommitted);
+  cluster.log(0).write_only_to(TestCluster::kLineage);
+  cluster.expect_entries(0, 1, 3);
+  EXPECT_EQ(cluster.log(0).trim(2, kTestPatience), kCommitted);
 }
 
 }  // namespace

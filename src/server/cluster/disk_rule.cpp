@@ -79,8 +79,32 @@ bool may_have_held_more(ServerSet lost, const Voters& voters, std::size_t server
 /// Only committed versions are checkpointed, so the best log is an old one.
 ServerSet checkpointed_beyond(const MemberStatuses& statuses, const LogPosition& best) {
   return those(statuses, [&](const Heard& each) {
-    return each && each->checkpointed.lineage >= best.branch && each->checkpointed.version > best.head;
+    return each && each->traces.checkpointed.lineage >= best.branch &&
+           each->traces.checkpointed.version > best.head;
   });
+}
+
+/// A lineage that has aired had a log. If it was this site's, the best log is an old one. Another site's
+/// shows that only while a disk goes unread, since that may hold the log of a restore.
+ServerSet heard_beyond(const MemberStatuses& statuses, const LogPosition& best) {
+  const bool all_read = (those(statuses, is_silent) | those(statuses, is_excused)).none();
+  return those(statuses, [&](const Heard& each) {
+    return each && each->traces.heard > LineageRank{best.lineage, best.branch} &&
+           (each->traces.heard.origin == best.lineage || !all_read);
+  });
+}
+
+/// A permit discards every earlier log. If one of those has been open without the permit's server, its
+/// restore may have been given up, and no disk can say which of the two the operator wants. Gives that log's
+/// holder.
+std::optional<std::size_t> went_on_without(MemberStatuses statuses, std::size_t permitted) {
+  const LogPosition permit = *statuses[permitted]->position;
+  if (permit.generation > 0) return std::nullopt;
+  for (Heard& each : statuses) {
+    if (each && each->voters.latest.count() < majority_of(statuses.size())) each.reset();
+  }
+  const std::optional<std::size_t> holder = best_log(statuses);
+  return holder && !statuses[*holder]->voters.latest[permitted] ? holder : std::nullopt;
 }
 
 bool all_answer(const Voters& voters, const MemberStatuses& statuses) {
@@ -157,7 +181,8 @@ Decision DiskRule::decide_joining(const MemberStatuses& statuses, Instant now) {
   if (leader == statuses.end()) return {Action::kWait, kLeaderOutOfReach};
   const std::size_t sponsor = leader - statuses.begin();
   if (statuses[sponsor]->lineage < statuses[self_]->lineage) {
-    return {Action::kWait, fmt::format("{} still runs an older lineage: stop every server, then start them",
+    return {Action::kWait, fmt::format("{} still runs an older lineage: stop every server, then start them. "
+                                       "To give the restore up instead, empty this server's `data` folder",
                                        names_[sponsor])};
   }
   if (const ServerSet clogged = those(statuses, is_clogged); clogged.any()) {
@@ -182,17 +207,30 @@ Decision DiskRule::decide_seeding(const MemberStatuses& statuses) const {
 
   if (!best) return {Action::kWait, "no server has a log or a permit for one: see `kestrel recover`"};
   const LogPosition& position = *statuses[*best]->position;
-  const ServerSet lost = lost_logs(statuses, position);
-  if (may_have_held_more(lost, statuses[*best]->voters, statuses.size())) {
-    return {Action::kWait, fmt::format("{} have lost their logs, so acknowledged updates may be gone: run "
-                                       "`kestrel recover` on {}",
-                                       names_of(lost, " and "), names_[*best])};
+  if (const std::optional<std::size_t> holder = went_on_without(statuses, *best)) {
+    return {
+        Action::kWait,
+        fmt::format("{0} has been restored, but the others have gone on without it: to keep their updates, "
+                    "empty the `data` folder of {0}, and to discard them, restore on {1}",
+                    names_[*best], names_[*holder])};
   }
   if (const ServerSet later = checkpointed_beyond(statuses, position); later.any()) {
     return {Action::kWait,
             fmt::format("the best log ends at version {}, and a checkpoint holds later updates: "
                         "run `kestrel recover` on {}",
                         position.head, names_of(later, " or "))};
+  }
+  const ServerSet lost = lost_logs(statuses, position);
+  if (may_have_held_more(lost, statuses[*best]->voters, statuses.size())) {
+    return {Action::kWait, fmt::format("{} have lost their logs, so acknowledged updates may be gone: run "
+                                       "`kestrel recover` on {}",
+                                       names_of(lost, " and "), names_[*best])};
+  }
+  if (const ServerSet later = heard_beyond(statuses, position); later.any()) {
+    return {Action::kWait,
+            fmt::format("{} heard a later lineage than the best log's, so acknowledged updates may be gone: "
+                        "bring back the disk that holds it, or run `kestrel recover` on {}",
+                        names_of(later, " and "), names_[*best])};
   }
   if (const std::size_t seeder = seeder_of(statuses, *best); seeder != self_)
     return wait_for(ServerSet().set(seeder), "start from the best log");

@@ -61,6 +61,46 @@ TEST(DiskRule, TwoOfThreeGoOnWhenOneOfThemHasRestarted) {
   });
 }
 
+TEST(DiskRule, NoLogGoesOnOnceALaterLineageOfItsSiteHasBeenHeard) {
+  const auto having_heard = [](LineageRank heard) {
+    MemberStatus status = holding(1, 2, 3);
+    status.position->branch = 20;
+    status.traces.heard = heard;
+    return status;
+  };
+  const MemberStatus old = having_heard({1, 20});
+  const MemberStatus excused{.phase = Phase::kSurveyed, .excused = true};
+  EXPECT_EQ(at_once({old, old, excused}).action, kSeed);
+  EXPECT_EQ(at_once({old, having_heard({500, 600}), old}).action, kSeed)
+      << "another site has replaced this one";
+  for (const MemberStatuses& statuses :
+       {MemberStatuses{old, having_heard({1, 21}), old}, MemberStatuses{old, having_heard({1, 21}), excused},
+        MemberStatuses{old, having_heard({500, 600}), excused}}) {
+    const Decision decision = in_the_end(statuses);
+    EXPECT_EQ(decision.action, kWait);
+    EXPECT_THAT(decision.reason, HasSubstr("b heard a later lineage"));
+  }
+}
+
+TEST(DiskRule, ARestoreDiscardsNoLogThatHasBeenOpenWithoutItsServer) {
+  MemberStatus failed_seed = among(0b001);
+  failed_seed.position->generation = 2;
+  for (const MemberStatus& first : {among(0b011), failed_seed, emptied()}) {
+    const Decision decision = in_the_end({first, among(0b011), permitted(9)}, 2);
+    EXPECT_EQ(decision.action, kWait);
+    EXPECT_THAT(decision.reason, HasSubstr("c has been restored, but the others have gone on"));
+  }
+  EXPECT_EQ(at_once({failed_seed, among(0b111), permitted(9)}, 2).action, kSeed);
+  EXPECT_EQ(at_once({permitted(10), among(0b011), permitted(9)}).action, kSeed);
+}
+
+TEST(DiskRule, AfterADoubleLossALaterCheckpointIsAdvisedBeforeTheBestLog) {
+  MemberStatus checkpointed = emptied();
+  checkpointed.traces.checkpointed = {1, 2000};
+  EXPECT_THAT(at_once({emptied(), checkpointed, holding(1, 2, 3)}).reason,
+              HasSubstr("`kestrel recover` on b"));
+}
+
 TEST(DiskRule, AFailingMemberStopsOnlyAfterUnbrokenTrouble) {
   for (const MemberStatuses& trouble :
        {MemberStatuses{failing(), stopped(), failing()}, MemberStatuses{failing(), writing(), kSilent}}) {

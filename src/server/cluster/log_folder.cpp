@@ -115,7 +115,7 @@ std::optional<StoredLog> LogFolder::read_permit() const {
   if (!permit) return std::nullopt;
   const auto [lineage, version] = *permit;
   StoredLog log{{.lineage = lineage, .head = version, .branch = lineage},
-                {.head = {.version = version, .lineage = lineage}, .origin = lineage, .trimmed = version}};
+                {.head = {.version = version, .lineage = lineage, .origin = lineage}, .trimmed = version}};
   etcd_log::write_state(log.state, log.pairs);
   etcd_log::EtcdTransaction generation;
   etcd_log::put_checked(generation, etcd_log::kGenerationKey, etcd_log::spell_number(0));

@@ -82,10 +82,9 @@ std::unique_ptr<RunningMember> MemberStarter::seed(const MemberStatuses& statuse
       holder == settings_.self ? folder_.best_log() : links_.read_log(holder, stop_);
   require(log && log->position.rank() == statuses[holder]->position->rank(),
           settings_.members[holder].name + " no longer has the log that it reported");
-  // No disk can tell that it is an old copy, so every generation may fork the history. A lone server has only
-  // just drawn the lineage of its permit.
-  if (settings_.highest_heard && (statuses.size() > 1 || log->position.generation > 0)) {
-    branch(log->state, lineage_of_next_generation(log->state, settings_.highest_heard(), os::wall_now()));
+  // No disk can tell that it is an old copy, so every generation may fork the history.
+  if (settings_.heard) {
+    branch(log->state, lineage_of_next_generation(log->state, settings_.heard(), os::wall_now()));
     spdlog::info("log: going on from version {} as lineage {}", log->position.head, log->state.head.lineage);
   }
   try {

@@ -7,7 +7,7 @@
 #include <tuple>
 #include <vector>
 
-#include "base/record/basics.h"
+#include "base/record/lineage.h"
 
 namespace kestrel::cluster {
 
@@ -32,6 +32,12 @@ struct LogPosition {
 struct Checkpointed {
   Lineage lineage = 0;
   Version version = 0;
+};
+
+/// What a disk holds besides its log, and which can show that every log is an old one.
+struct Traces {
+  Checkpointed checkpointed;  ///< The newest.
+  LineageRank heard;          ///< The latest that the server has heard on the air.
 };
 
 /// By each server's place in the settings.
@@ -74,7 +80,7 @@ struct MemberStatus {
   bool excused =
       false;  ///< It is silent, and the operator vouches that it is off. It counts as an empty disk.
   std::uint64_t room = UINT64_MAX;  ///< While no member runs: the free bytes on its disk.
-  Checkpointed checkpointed;        ///< Once surveyed: the newest on its disk.
+  Traces traces;                    ///< Once surveyed.
   bool damaged = false;             ///< Its member holds a damaged entry, and leaves once it can be spared.
 };
 

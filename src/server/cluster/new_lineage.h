@@ -9,11 +9,10 @@ namespace kestrel::cluster {
 Lineage lineage_after(Lineage known, FeedTime now);
 
 /// The lineage of the next generation of a log. The clock orders it above those of the log's earlier
-/// generations, but below that of a site which has replaced this one, and always below `heard` if that is
-/// higher than the log's.
-Lineage lineage_of_next_generation(const etcd_log::LogState& log, Lineage heard, FeedTime now);
+/// generations. It is above all that has been `heard`, unless a later site has.
+Lineage lineage_of_next_generation(const etcd_log::LogState& log, const HeardLineages& heard, FeedTime now);
 
-/// Has the log go on under `lineage`, with its entries.
+/// Has the log go on under `lineage` and a new name, with its entries.
 void branch(etcd_log::LogState& log, Lineage lineage);
 
 }  // namespace kestrel::cluster

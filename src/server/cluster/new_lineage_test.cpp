@@ -4,8 +4,6 @@
 
 #include <set>
 
-#include "expected_failure.h"
-
 namespace kestrel::cluster {
 namespace {
 
@@ -26,38 +24,52 @@ TEST(Lineage, DiffersBetweenCopiesOfADiskWhenTheClockIsBehind) {
   EXPECT_GT(chosen.size(), 5);
 }
 
-TEST(Lineage, DiffersBetweenCopiesOfADiskWhateverTheClockReads) {
-  expect_failure("lineage_after",
-                 [] { EXPECT_NE(lineage_after(1, FeedTime(1000s)), lineage_after(1, FeedTime(1000s))); });
-}
-
 TEST(Lineage, NeverWrapsRound) { EXPECT_THROW(lineage_after(UINT64_MAX, FeedTime(5s)), InputError); }
 
-etcd_log::LogState log_of(Lineage origin) { return {.head = {.lineage = origin}, .origin = origin}; }
+etcd_log::LogState log_of(Lineage origin) { return {.head = {.lineage = origin, .origin = origin}}; }
+
+TEST(Lineage, DiffersBetweenCopiesOfADiskWhateverTheClockReads) {
+  std::set<LineageName> names{0};
+  for (int start = 0; start < 1000; ++start) {
+    etcd_log::LogState log = log_of(1);
+    branch(log, lineage_of_next_generation(log, {}, FeedTime(1000s)));
+    EXPECT_TRUE(names.insert(log.head.name).second);
+  }
+}
 
 TEST(Lineage, OfAGenerationIsAboveThoseThatItsDiskHasForgotten) {
   const etcd_log::LogState copy = log_of(1);
   etcd_log::LogState log = copy;
-  for (const auto now : {1000s, 1001s, 1002s}) branch(log, lineage_of_next_generation(log, 0, FeedTime(now)));
+  for (const auto now : {1000s, 1001s, 1002s})
+    branch(log, lineage_of_next_generation(log, {}, FeedTime(now)));
   EXPECT_EQ(log.head.ancestors.size(), 3);
-  EXPECT_GT(lineage_of_next_generation(copy, 0, FeedTime(1003s)), log.head.lineage);
+  EXPECT_GT(lineage_of_next_generation(copy, {}, FeedTime(1003s)), log.head.lineage);
 }
 
 TEST(Lineage, OfAnAbandonedSiteStaysBelowItsSuccessor) {
   const FeedTime began(500'000h);
   const Lineage successor = lineage_after(1, began + 24h);
-  EXPECT_LT(lineage_of_next_generation(log_of(1), 0, began + 100'000h), successor);
+  EXPECT_LT(lineage_of_next_generation(log_of(1), {}, began + 100'000h), successor);
   const etcd_log::LogState restored = log_of(lineage_after(1, began));
-  EXPECT_LT(lineage_of_next_generation(restored, 0, began + 2000h), successor);
-  const Lineage much_later = lineage_of_next_generation(restored, successor, began + 100'000h);
+  EXPECT_LT(lineage_of_next_generation(restored, {}, began + 2000h), successor);
+  const Lineage much_later =
+      lineage_of_next_generation(restored, {successor, {successor, successor}}, began + 100'000h);
   EXPECT_LT(much_later, successor);
-  EXPECT_GT(much_later, restored.origin);
+  EXPECT_GT(much_later, restored.head.origin);
+}
+
+TEST(Lineage, OfAGenerationPassesAnEarlierSiteThatHasBeenHeard) {
+  const Lineage origin = lineage_after(1, FeedTime(500'000h));
+  const Lineage of_earlier_site = origin + 1'000'000'000;
+  EXPECT_GT(
+      lineage_of_next_generation(log_of(origin), {of_earlier_site, {origin, origin}}, FeedTime(500'001h)),
+      of_earlier_site);
 }
 
 bool stays_below_successor(Duration between_restores, Duration switched_on_after) {
   const FeedTime began(500'000h);
   const etcd_log::LogState abandoned = log_of(lineage_after(1, began));
-  return lineage_of_next_generation(abandoned, 0, began + switched_on_after) <
+  return lineage_of_next_generation(abandoned, {}, began + switched_on_after) <
          lineage_after(1, began + between_restores);
 }
 
@@ -66,7 +78,10 @@ TEST(Lineage, OfASiteThatWasAbandonedAfterAnHourStaysBelowForTenYears) {
 }
 
 TEST(Lineage, OfAnAbandonedSiteStaysBelowHoweverSoonItWasReplaced) {
-  expect_failure("stays_below_successor", [] { EXPECT_TRUE(stays_below_successor(10s, 24h * 30)); });
+  const FeedTime began(500'000h);
+  etcd_log::LogState abandoned = log_of(lineage_after(1, began));
+  branch(abandoned, lineage_of_next_generation(abandoned, {}, began + 24h * 30));
+  EXPECT_LT(abandoned.head.descent().rank, log_of(lineage_after(1, began + 10s)).head.descent().rank);
 }
 
 TEST(Lineage, ContinuesAnAncestorOnlyUpToTheBranch) {
@@ -77,10 +92,11 @@ TEST(Lineage, ContinuesAnAncestorOnlyUpToTheBranch) {
   EXPECT_FALSE(log.head.continues(1, 11));
   EXPECT_FALSE(log.head.continues(3, 10));
   log.head.version = 20;
+  log.head.epoch = 4;
   log.trimmed = 11;
+  const LineageName name = log.head.name;
   branch(log, 3);
-  EXPECT_EQ(log.head.ancestors.size(), 1);
-  EXPECT_EQ(log.head.inherited(), 20);
+  EXPECT_EQ(log.head.ancestors, std::vector<Ancestor>({{2, 20, name, 4}}));
 }
 
 }  // namespace

@@ -39,11 +39,11 @@ void OwnStatus::stopped() {
 }
 
 void OwnStatus::surveyed(const std::optional<LogPosition>& position, const Voters& voters,
-                         Checkpointed checkpointed) {
+                         const Traces& traces) {
   const std::scoped_lock lock(mutex_);
   status_.phase = Phase::kSurveyed;
   status_.position = position;
-  status_.checkpointed = checkpointed;
+  status_.traces = traces;
   status_.voters = voters;
 }
 

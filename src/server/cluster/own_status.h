@@ -22,7 +22,7 @@ class OwnStatus {
   void describe(const std::string& description);
   void stopped();
   void surveyed(const std::optional<LogPosition>& position, const Voters& voters = {},
-                Checkpointed checkpointed = {});
+                const Traces& traces = {});
   /// Reads the disk again. Gives nothing unless it is surveyed.
   [[nodiscard]] std::optional<StoredLog> surveyed_log() const;
   void note_room(std::uint64_t bytes);

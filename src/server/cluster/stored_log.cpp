@@ -99,7 +99,7 @@ StoredLog read_stored_log(const std::filesystem::path& member_folder) {
 
   const auto voters = read_snapshot_voters(snapshots, wal);
   const etcd_log::LogState state = etcd_log::read_unchecked_state(applied.pairs);
-  StoredLog log{{.lineage = state.origin,
+  StoredLog log{{.lineage = state.head.origin,
                  .generation = state.generation,
                  .term = wal.last_term,
                  .index = std::min(applied.index, wal.last_index),

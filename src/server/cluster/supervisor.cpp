@@ -108,15 +108,17 @@ class Supervisor::Parts {
     // A disk that has forgotten what it promised the others counts as a missing one, like any that is
     // damaged.
     const bool forgetful = settings_.members.size() > 1 && folder_.has_damaged_promise();
-    if (!best || forgetful) return status_.surveyed({}, {}, settings_.newest_checkpoint());
-    status_.surveyed(best->position, voters_of(best->members, settings_), settings_.newest_checkpoint());
+    const Traces traces{settings_.newest_checkpoint(),
+                        settings_.heard ? settings_.heard().latest : LineageRank()};
+    if (!best || forgetful) return status_.surveyed({}, {}, traces);
+    status_.surveyed(best->position, voters_of(best->members, settings_), traces);
   }
 
   void adopt(std::unique_ptr<RunningMember> member) {
     member_ = std::move(member);
     const std::optional<etcd_log::LogState> state = etcd_log::read_sound_state(*member_->client);
     if (!state) throw std::runtime_error("the new member does not answer");
-    status_.voting(member_->client, state->origin, member_->etcd_minor);
+    status_.voting(member_->client, state->head.origin, member_->etcd_minor);
     check_member();
   }
 

@@ -34,7 +34,8 @@ std::optional<MemberStatus> read_status(const supervision::MemberStatus& message
                       .voters = {message.latest_voters(), message.earlier_voters(), message.change_pending()},
                       .etcd_minor = message.etcd_minor(),
                       .room = message.room(),
-                      .checkpointed = {message.checkpoint_lineage(), message.checkpoint_version()},
+                      .traces = {{message.checkpoint_lineage(), message.checkpoint_version()},
+                                 {message.heard_origin(), message.heard_lineage()}},
                       .damaged = message.damaged()};
   if (message.has_position()) status.position = read_position(message.position());
   return status;
@@ -68,8 +69,10 @@ supervision::MemberStatus write_status(const MemberStatus& status) {
   message.set_change_pending(status.voters.pending);
   message.set_etcd_minor(status.etcd_minor);
   message.set_room(status.room);
-  message.set_checkpoint_lineage(status.checkpointed.lineage);
-  message.set_checkpoint_version(status.checkpointed.version);
+  message.set_checkpoint_lineage(status.traces.checkpointed.lineage);
+  message.set_checkpoint_version(status.traces.checkpointed.version);
+  message.set_heard_origin(status.traces.heard.origin);
+  message.set_heard_lineage(status.traces.heard.lineage);
   message.set_damaged(status.damaged);
   message.set_description(status.description);
   if (status.position) write_position(*status.position, *message.mutable_position());

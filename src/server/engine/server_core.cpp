@@ -114,10 +114,12 @@ void ServerCore::join(Instant now) {
         fmt::format("the checkpoint is at version {}, but the log of its lineage ends at {}",
                     state_machine.version(), marker_->version));
   }
-  if (state_machine.lineage() != marker_->lineage) state_machine.continue_as(marker_->lineage);
+  const uplink::Monitor::View before = node_.monitor.view();
+  state_machine.continue_as(marker_->descent());
   enter_lineage(now);
-  // No terminal waits for a report from before its lineage.
-  node_.learn(marker_->lineage, {.heard = marker_->inherited()});
+  // Terminals keep their caches, so they wait for what an ancestor committed and did not air.
+  if (marker_->continues(before.lineage, before.watermark.heard))
+    node_.learn(marker_->lineage, before.watermark);
   failover_.emplace(failover_settings(node_.config),
                     failover::Base{state_machine.base(), state_machine.starts_lineage()},
                     state_machine.version(), *marker_, now);
@@ -224,8 +226,7 @@ void ServerCore::carry_out(const failover::Effects& effects) {
     session_.emplace(node_, *effects.lead, clock_);
   }
   if (effects.give_up) node_.learn(node_.state_machine.lineage(), *effects.give_up);
-  if (effects.send_after)
-    session_.value().send_after(std::max(*effects.send_after, marker_.value().inherited()));
+  if (effects.send_after) session_.value().send_after(*effects.send_after);
   if (effects.trim) effects_.trim = effects.trim;
 }
 
@@ -236,7 +237,10 @@ void ServerCore::resign() {
 void ServerCore::review_rank(std::span<const peers::Heartbeat> heartbeats, Instant now) {
   if (!node_.state_machine.loaded()) return;
   const peers::AirRank heard = node_.highest_air.get();
-  const peers::AirRank committed{node_.state_machine.controls().key_serial, node_.state_machine.lineage()};
+  // Only the log says of which site the state is, and nothing is sent before it has.
+  const Lineage origin = failover_ ? marker_.value().origin : heard.latest.origin;
+  const peers::AirRank committed =
+      peers::rank_of(node_.state_machine.controls().key_serial, {origin, node_.state_machine.lineage()});
   const std::uint32_t current = std::max(committed.key_serial, heard.key_serial);
   follow_key(current);
   const std::uint32_t key = node_.transmitter.key_serial();
@@ -283,7 +287,7 @@ void ServerCore::handle(const sequencer::LogInbox::Delivered& delivered, Instant
   sequencer::Entry entry = sequencer::decode_entry(delivered.entry);
   if (!marker_.value().continues(entry.lineage, delivered.version))
     return part_from_log("the feed has a new lineage", now);
-  if (std::exchange(entry.lineage, marker_->lineage) != marker_->lineage) entry.watermark = {};
+  entry.lineage = marker_->lineage;
   if (delivered.version > marker_.value().version) clock_.observe(entry.commit, delivered.arrival);
   // The feed clock dates an entry that comes late or is replayed.
   if (const std::optional<FeedTime> time = clock_.read(delivered.arrival);

@@ -22,11 +22,10 @@ void StateMachine::install(checkpoint::Checkpoint checkpoint) {
   transmitter_.attach(lineage(), store());
 }
 
-void StateMachine::continue_as(Lineage lineage) {
-  transmitter_.detach();
-  state_->continue_as(lineage);
-  base_ = version();
-  transmitter_.attach(lineage, store());
+void StateMachine::continue_as(const Descent& descent) {
+  state_->continue_as(descent.rank.lineage);
+  transmitter_.with_broadcaster(
+      [&](broadcast::Broadcaster& broadcaster) { broadcaster.continue_as(descent); });
 }
 
 void StateMachine::apply(const sequencer::Entry& entry, Instant alive_at, std::optional<Changes> decoded) {

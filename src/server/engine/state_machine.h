@@ -21,8 +21,8 @@ class StateMachine {
   void clear();
   /// Throws FormatError if the checkpoint's server state cannot be read.
   void install(checkpoint::Checkpoint checkpoint);
-  /// Keeps the state, as that of a lineage which has inherited it.
-  void continue_as(Lineage lineage);
+  /// Keeps the state, and the reports that can be replayed, as those of a lineage which has inherited them.
+  void continue_as(const Descent& descent);
   /// The Broadcaster falls silent kTakeoverTimeout after `alive_at`, unless another entry follows.
   void apply(const sequencer::Entry& entry, Instant alive_at, std::optional<Changes> decoded = std::nullopt);
   [[nodiscard]] checkpoint::Snapshot snapshot() { return state_->snapshot(); }

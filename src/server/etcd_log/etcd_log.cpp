@@ -118,6 +118,9 @@ std::optional<LogHead> EtcdLog::write_marker(Duration timeout) {
 LogResult EtcdLog::trim(Version version, Duration timeout) {
   const Instant deadline = os::local_now() + timeout;
   EtcdTransaction transaction;
+  // The checkpoints that cover these entries may be of a branch that the log has left since.
+  if (const Lineage lineage = lineage_; lineage != 0)
+    require_checked(transaction, kLineageKey, spell_number(lineage));
   transaction.require(kTrimmedKey, spell_number(version), etcd::Compare::LESS)
       .require(kHeadKey, spell_number(version - 1), etcd::Compare::GREATER)
       .erase({entry_key(0), entry_key(version + 1)})

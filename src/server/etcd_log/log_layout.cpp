@@ -37,14 +37,16 @@ std::string checksum_of(std::string_view key, std::string_view value) {
 
 std::string spell_ancestors(const std::vector<Ancestor>& ancestors) {
   std::string text;
-  for (const auto& [lineage, last] : ancestors) text += fmt::format("{} {}\n", lineage, last);
+  for (const auto& [lineage, last, name, epoch] : ancestors)
+    text += fmt::format("{} {} {} {}\n", lineage, last, name, epoch);
   return text;
 }
 
 std::vector<Ancestor> parse_ancestors(const std::string& text) {
   std::vector<Ancestor> ancestors;
   std::istringstream lines(text);
-  for (Ancestor each; lines >> each.lineage >> each.last;) ancestors.push_back(each);
+  for (Ancestor each; lines >> each.lineage >> each.last >> each.name >> each.epoch;)
+    ancestors.push_back(each);
   return ancestors;
 }
 
@@ -80,12 +82,14 @@ LogState read_unchecked_state(const KeyValues& pairs) {
   LogState state{.head = {.epoch = static_cast<Epoch>(find_number(pairs, kEpochKey)),
                           .holder = find_value(pairs, kHolderKey),
                           .version = find_number(pairs, kHeadKey),
-                          .lineage = find_number(pairs, kLineageKey)},
-                 .origin = find_number(pairs, format == kLogFormat ? kOriginKey : kLineageKey),
+                          .lineage = find_number(pairs, kLineageKey),
+                          .origin = find_number(pairs, format == kLogFormat ? kOriginKey : kLineageKey)},
                  .generation = find_number(pairs, kGenerationKey),
                  .trimmed = find_number(pairs, kTrimmedKey),
                  .claim = find_number(pairs, kClaimKey)};
-  if (format == kLogFormat) state.head.ancestors = parse_ancestors(find_value(pairs, kAncestorsKey));
+  if (format == kUncheckedLogFormat) return state;
+  state.head.name = find_number(pairs, kNameKey);
+  state.head.ancestors = parse_ancestors(find_value(pairs, kAncestorsKey));
   return state;
 }
 
@@ -93,8 +97,9 @@ LogState read_state(const KeyValues& pairs) {
   LogState state = read_unchecked_state(pairs);
   if (find_number(pairs, kFormatKey) == kUncheckedLogFormat && !pairs.contains(checksum_key(kFormatKey)))
     return state;
-  for (const std::string_view key : {kFormatKey, kLineageKey, kOriginKey, kAncestorsKey, kGenerationKey,
-                                     kEpochKey, kHolderKey, kClaimKey, kHeadKey, kTrimmedKey}) {
+  for (const std::string_view key :
+       {kFormatKey, kLineageKey, kOriginKey, kNameKey, kAncestorsKey, kGenerationKey, kEpochKey, kHolderKey,
+        kClaimKey, kHeadKey, kTrimmedKey}) {
     if (find_value(pairs, checksum_key(key)) != checksum_of(key, find_value(pairs, key)))
       throw FormatError(fmt::format("the log's key {} fails its checksum", key));
   }
@@ -106,7 +111,8 @@ void write_state(const LogState& state, KeyValues& pairs) {
   writes.erase(state_keys()).erase({refusals_key(0), refusals_key(UINT64_MAX)});
   put_checked(writes, kFormatKey, spell_number(kLogFormat));
   put_checked(writes, kLineageKey, spell_number(state.head.lineage));
-  put_checked(writes, kOriginKey, spell_number(state.origin));
+  put_checked(writes, kOriginKey, spell_number(state.head.origin));
+  put_checked(writes, kNameKey, spell_number(state.head.name));
   put_checked(writes, kAncestorsKey, spell_ancestors(state.head.ancestors));
   put_checked(writes, kEpochKey, spell_number(state.head.epoch));
   put_checked(writes, kHolderKey, state.head.holder);

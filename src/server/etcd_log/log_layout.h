@@ -15,6 +15,7 @@ inline constexpr std::uint64_t kUncheckedLogFormat = 1;
 inline constexpr std::string_view kFormatKey = "state/format";
 inline constexpr std::string_view kLineageKey = "state/lineage";
 inline constexpr std::string_view kOriginKey = "state/origin";
+inline constexpr std::string_view kNameKey = "state/name";
 inline constexpr std::string_view kAncestorsKey = "state/ancestors";
 inline constexpr std::string_view kGenerationKey =
     "state/generation";  ///< The last key that a seeder writes.
@@ -46,7 +47,6 @@ void require_checked(EtcdTransaction& transaction, std::string_view key, const s
 
 struct LogState {
   LogHead head;
-  Lineage origin = 0;  ///< The lineage of the permit with which the log began.
   std::uint64_t generation = 0;
   Version trimmed = 0;  ///< The entries after this one are kept.
   std::uint64_t claim = 0;

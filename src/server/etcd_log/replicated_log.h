@@ -5,20 +5,16 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/record/bytes.h"
+#include "base/record/lineage.h"
 
 namespace kestrel::etcd_log {
 
 /// An entry takes one commit for each piece of this size.
 inline constexpr std::size_t kPieceBytes = std::size_t{256} * 1024;
-
-/// An earlier lineage, whose versions up to `last` are those of the present one too.
-struct Ancestor {
-  Lineage lineage = 0;
-  Version last = 0;
-};
 
 /// Who may append, and the last entry appended.
 struct LogHead {
@@ -27,6 +23,8 @@ struct LogHead {
   Version version = 0;
   Lineage lineage = 0;
   std::vector<Ancestor> ancestors;  ///< Oldest first, as far back as the entries are kept.
+  Lineage origin = 0;               ///< The lineage of the permit with which the log began.
+  LineageName name = 0;
 
   /// Whether a state at that version of that lineage may be continued from this log.
   [[nodiscard]] bool continues(Lineage from, Version at) const {
@@ -34,8 +32,11 @@ struct LogHead {
              return each.lineage == from && at <= each.last;
            });
   }
-  /// The last version from before the present lineage. Zero if it has no ancestor.
-  [[nodiscard]] Version inherited() const { return ancestors.empty() ? 0 : ancestors.back().last; }
+  /// Goes on as another lineage, which inherits every version so far.
+  void branch(Lineage next, LineageName next_name) {
+    ancestors.push_back({std::exchange(lineage, next), version, std::exchange(name, next_name), epoch});
+  }
+  [[nodiscard]] Descent descent() const { return {{origin, lineage}, name, ancestors}; }
 };
 
 enum class LogResult : std::uint8_t {
@@ -65,7 +66,7 @@ class ReplicatedLog {
   /// Delivers every entry after `applied`, and outlasts restarts of the members. Null stops following.
   /// Once it returns, the earlier listener hears no more. A listener may call it.
   virtual void follow(Version applied, LogListener* listener) = 0;
-  /// From now on, appends and takeovers commit only while the log is of this lineage.
+  /// From now on, appends, takeovers and trims commit only while the log is of this lineage.
   virtual void write_only_to(Lineage lineage) = 0;
   /// Commits if the epoch is `epoch` and the head is `version - 1`. After kUnknown, call again
   /// with the same bytes: that gives kCommitted if either call committed.

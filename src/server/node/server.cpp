@@ -36,7 +36,10 @@ os::Descriptor claim_folder(const std::filesystem::path& folder) {
 
 cluster::ClusterSettings supervisor_settings(const settings::ServerConfig& config) {
   cluster::ClusterSettings settings = peers::cluster_settings_of(config);
-  settings.highest_heard = [&config] { return uplink::read_highest_air(config).lineage; };
+  settings.heard = [&config] {
+    const peers::AirRank heard = uplink::read_highest_air(config);
+    return HeardLineages{heard.lineage, heard.latest};
+  };
   settings.newest_checkpoint = [&config] {
     const std::vector<checkpoint::CheckpointFile> files =
         checkpoint::list_checkpoints(config.checkpoint_folder());

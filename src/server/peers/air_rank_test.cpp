@@ -7,7 +7,7 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr AirRank kCommitted{.key_serial = 2, .lineage = 50};
+constexpr AirRank kCommitted{.key_serial = 2, .lineage = 50, .latest = {50, 50}};
 
 TEST(AirRank, AServerWithTheCurrentKeyOrALaterOneIsFollowed) {
   for (const AirRank heard : {AirRank{}, kCommitted, AirRank{2, 49}}) {
@@ -19,6 +19,22 @@ TEST(AirRank, AServerWithTheCurrentKeyOrALaterOneIsFollowed) {
 TEST(AirRank, AKeyIsRetiredByTheLogOrByTheAir) {
   EXPECT_THAT(why_ignored(1, kCommitted, {}), HasSubstr("key 1 is retired: install key 2"));
   EXPECT_THAT(why_ignored(2, kCommitted, {3, 1}), HasSubstr("key 2 is retired: install key 3"));
+}
+
+TEST(AirRank, AnAbandonedSiteGivesWayHoweverHighItsNumberIs) {
+  const AirRank abandoned = rank_of(2, {10, 90});
+  const AirRank successor = rank_of(2, {50, 60});
+  EXPECT_THAT(why_ignored(2, abandoned, successor), testing::HasSubstr("lineage 60 has been heard"));
+  // If it has sent all the same, terminals that heard it alone follow nothing below its number.
+  const AirRank both = highest_of(abandoned, successor);
+  EXPECT_THAT(why_ignored(2, successor, both), testing::HasSubstr("lineage 90 of an earlier site"));
+  EXPECT_EQ(why_ignored(2, rank_of(2, {50, 91}), both), "");
+}
+
+TEST(AirRank, AsAnEarlierReleaseSavedItIsASiteOfItsOwn) {
+  const Bytes saved{2, 50};
+  Reader in(saved);
+  EXPECT_EQ(read_air_rank(in), rank_of(2, {50, 50}));
 }
 
 TEST(AirRank, AHigherLineageCountsOnlyUnderAKeyThatIsNotRetired) {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <utility>
+
 #include "base/os/checked_file.h"
 
 namespace kestrel::uplink {
@@ -49,8 +51,8 @@ peers::AirRank HighestAir::get() const {
 void HighestAir::raise(peers::AirRank heard) {
   {
     const std::scoped_lock lock(mutex_);
-    if (heard <= highest_) return;
-    highest_ = heard;
+    heard = peers::highest_of(highest_, heard);
+    if (std::exchange(highest_, heard) == heard) return;
   }
   save();
 }

@@ -82,7 +82,7 @@ void Monitor::advance(Instant now) {
 }
 
 void Monitor::take(const wire::Block& block) {
-  if (!block.from_rows) highest_.raise({blocks_.key_serial(), block.label.lineage});
+  if (!block.from_rows) highest_.raise(peers::rank_of(blocks_.key_serial(), block.label.rank()));
   if (!counts(block.label)) return;
   if (block.label.channel == wire::Channel::kReport && count(block)) listeners_.on_heard();
   if (!alone_) pass_on(block);

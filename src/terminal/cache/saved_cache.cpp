@@ -3,12 +3,12 @@
 namespace kestrel::core {
 namespace {
 
-constexpr std::uint64_t kFormatVersion = 3;
+constexpr std::uint64_t kFormatVersion = 4;
 constexpr std::size_t kPieceBytes = 256 * 1024;
 
 }  // namespace
 
-void save_local_cache(FeedId feed, Lineage lineage, const LocalCache& cache,
+void save_local_cache(FeedId feed, Lineage origin, const Ancestor& source, const LocalCache& cache,
                       const std::function<void(ByteView)>& write) {
   Bytes piece;
   Writer out(piece);
@@ -18,7 +18,8 @@ void save_local_cache(FeedId feed, Lineage lineage, const LocalCache& cache,
   };
   out.varint(kFormatVersion);
   out.fixed(feed);
-  out.varint(lineage);
+  out.varint(origin);
+  write_ancestor(out, source);
   write_schema(out, *cache.schema());
   flush();
   cache.reader().each_model([&](const wire::ModelFrame& model) { wire::write_frame(piece, model); });
@@ -43,7 +44,7 @@ std::optional<SavedHeading> read_saved_heading(FeedId feed, ByteView piece) {
   const std::uint64_t format = in.varint();
   if (format > kFormatVersion) throw FormatError("the saved cache is from a later release");
   if (format < kFormatVersion || in.fixed<FeedId>() != feed) return std::nullopt;
-  return SavedHeading{in.varint(), read_schema(in)};
+  return SavedHeading{in.varint(), read_ancestor(in), read_schema(in)};
 }
 
 void restore_piece(ByteView piece, LocalCache& cache) {

@@ -5,11 +5,14 @@
 
 namespace kestrel::core {
 
-void save_local_cache(FeedId feed, Lineage lineage, const LocalCache& cache,
+/// `source` is the lineage that the cache was filled from, as far as it was heard, and `origin` is its
+/// site's.
+void save_local_cache(FeedId feed, Lineage origin, const Ancestor& source, const LocalCache& cache,
                       const std::function<void(ByteView)>& write);
 
 struct SavedHeading {
-  Lineage lineage = 0;
+  Lineage origin = 0;
+  Ancestor source;
   Schema schema;
 };
 

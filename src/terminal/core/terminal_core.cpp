@@ -55,6 +55,7 @@ struct TerminalCore::Parts final : TunerListener {
     last_stamp = {};
     repairs = {};
   }
+  void on_new_lineage() override { reads.abort_pins(); }
   void on_applied(Version version) override { reads.reached(version, *tuner.cache()); }
 
   void on_commit(const Commit& commit, bool after_skip) override {
@@ -466,7 +467,9 @@ std::optional<Remembered> TerminalCore::to_remember(Instant now, FeedTime wall) 
   Remembered remembered{.lineage = parts.tuner.lineage(),
                         .floor = head.time + kFloorLead,
                         .key_serial = parts.tuner.receiver().key_serial(),
-                        .floor_version = head.version + kFloorLeadVersions};
+                        .floor_version = head.version + kFloorLeadVersions,
+                        .origin = parts.tuner.followed().origin(),
+                        .name = parts.tuner.followed().name()};
   parts.clock.remember(remembered, now, wall);
   return remembered;
 }
@@ -474,8 +477,9 @@ std::optional<Remembered> TerminalCore::to_remember(Instant now, FeedTime wall) 
 void TerminalCore::saved(const Remembered& remembered) { parts_->on_disk = remembered; }
 
 void TerminalCore::save_cache(const std::function<void(ByteView)>& write) const {
+  const FollowedLineage& lineage = parts_->tuner.followed();
   if (const LocalCache* cache = parts_->tuner.cache())
-    save_local_cache(parts_->settings.feed, parts_->tuner.lineage(), *cache, write);
+    save_local_cache(parts_->settings.feed, lineage.origin(), lineage.source_of_cache(), *cache, write);
 }
 
 void TerminalCore::restore_cache(ByteView piece) {
@@ -484,8 +488,7 @@ void TerminalCore::restore_cache(ByteView piece) {
   if (stage == Parts::Restore::kIgnoring) return;
   if (stage == Parts::Restore::kNotBegun) {
     std::optional<SavedHeading> heading = read_saved_heading(parts.settings.feed, piece);
-    if (!heading || heading->lineage < parts.tuner.lineage()) return;
-    parts.tuner.raise_lineage(heading->lineage, parts.started);
+    if (!heading || !parts.tuner.follow(heading->origin, heading->source, parts.started)) return;
     parts.tuner.resume(std::move(heading->schema));
   } else {
     restore_piece(piece, *parts.tuner.cache());

@@ -318,6 +318,10 @@ void OpenReads::forget_cache() {
   for (auto& [id, open] : reads_) let_go(open, nullptr);
   trails_.clear(nullptr);
   trail_scans_.clear();
+  abort_pins();
+}
+
+void OpenReads::abort_pins() {
   pins_.forget_time();
   pins_.abort_if([](const Commit&) { return true; }, AbortCause::kNewLineage,
                  "the feed has started a new lineage");

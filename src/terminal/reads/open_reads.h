@@ -35,6 +35,8 @@ class OpenReads {
 
   /// For when the cache has been replaced.
   void forget_cache();
+  /// For when the lineage changes, even if the cache stays.
+  void abort_pins();
 
   [[nodiscard]] Pins& pins() { return pins_; }
   [[nodiscard]] const Pins& pins() const { return pins_; }

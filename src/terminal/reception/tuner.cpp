@@ -30,15 +30,36 @@ Tuner::Tuner(const CoreSettings& settings, const Remembered& remembered, Termina
                  [this](GroupIndex group, RecordId first) {
                    return cache_ ? cache_->pages().as_frame(group, first, recalled_) : std::nullopt;
                  },
-                 [this] { return cache_ && cache_->policy().has_room_for_all(); }}),
+                 [this] { return cache_ && cache_->policy().has_room_for_all(); },
+                 [this](const wire::BlockLabel& label) {
+                   return lineage_.standing_of(label.rank(), label.name) ==
+                          FollowedLineage::Standing::kPresent;
+                 }}),
       on_block_([this](const wire::Block& block) { take_block(block); }),
-      lineage_(remembered.lineage) {}
+      lineage_({remembered.origin, remembered.lineage}, remembered.name) {}
 
-void Tuner::raise_lineage(Lineage lineage, Instant now) {
-  if (lineage <= lineage_) return;
+bool Tuner::follow(Lineage origin, const Ancestor& source, Instant now) {
+  const LineageRank rank{origin, source.lineage};
+  const FollowedLineage::Standing standing = lineage_.standing_of(rank, source.name);
+  if (standing == FollowedLineage::Standing::kIgnored) return false;
+  if (standing == FollowedLineage::Standing::kLater) {
+    lineage_.move_to(rank, source.name, cache_ != nullptr);
+    listener_.on_new_lineage();
+    if (!lineage_.cache_in_doubt()) begin_afresh(now);
+  }
+  lineage_.note(source.last, source.epoch);
+  return true;
+}
+
+void Tuner::begin_afresh(Instant now) {
   reset(now);
-  lineage_ = lineage;
   clock_.begin_lineage();
+}
+
+void Tuner::settle_cache(const wire::BeaconFrame& beacon, Instant now) {
+  if (!lineage_.inherits(beacon.ancestors)) return begin_afresh(now);
+  // The floor may have been saved later than the cache, with a set-back that was not inherited.
+  if (!clock_.heard()) clock_.begin_lineage();
 }
 
 LocalCache& Tuner::resume(Schema schema) {
@@ -60,6 +81,7 @@ void Tuner::reset(Instant now) {
 
 void Tuner::start_again(Instant now) {
   ++contradictions_;
+  if (lineage_.cache_in_doubt()) return settle_cache({}, now);
   reset(now);
 }
 
@@ -88,11 +110,11 @@ void Tuner::set_short_of_time(bool is_short) {
 
 void Tuner::take_block(const wire::Block& block) {
   if (settings_.observer) settings_.observer(block);
-  if (block.label.lineage < lineage_) {
+  const wire::BlockLabel& label = block.label;
+  if (!follow(label.rank().origin, {label.lineage, label.reach, label.name, label.epoch}, block.arrival)) {
     if (!block.from_rows) ++old_lineage_blocks_;
     return;
   }
-  raise_lineage(block.label.lineage, block.arrival);
   // Silence that has ended is still a gap, and the record of events must show it.
   if (block.label.channel == wire::Channel::kReport) check_gap(block.arrival);
   guarded(block.arrival, [&] {
@@ -116,6 +138,7 @@ bool Tuner::take_schema(const wire::SchemaPart& part) {
 }
 
 void Tuner::take_beacon(const wire::BeaconFrame& beacon, Instant arrival) {
+  if (lineage_.cache_in_doubt()) settle_cache(beacon, arrival);
   if (clock_.is_void(beacon.set_back)) return;
   if (!take_schema(beacon.schema)) return;
   cache_->hear_field_counts(beacon);
@@ -134,7 +157,7 @@ void Tuner::take_beacon(const wire::BeaconFrame& beacon, Instant arrival) {
 void Tuner::take_frame(const wire::Frame& frame, const wire::Block& block) {
   if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame)) take_beacon(*beacon, block.arrival);
   // A saved cache may lack fields that the feed has gained.
-  if (!cache_ || beacon_.schema.version == 0) return;
+  if (!cache_ || beacon_.schema.version == 0 || lineage_.cache_in_doubt()) return;
   reports_.take(frame, block);
   if (const auto* model = std::get_if<wire::ModelFrame>(&frame)) take_model(*model, block.arrival);
   if (const auto* window = std::get_if<wire::WindowFrame>(&frame)) cache_->take(*window);

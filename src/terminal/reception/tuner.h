@@ -4,6 +4,7 @@
 #include "format/repair/air_receiver.h"
 #include "format/wire/silent_list.h"
 #include "terminal/cache/local_cache.h"
+#include "terminal/reception/followed_lineage.h"
 #include "terminal/reception/gap_record.h"
 #include "terminal/reception/terminal_clock.h"
 
@@ -15,6 +16,8 @@ class TunerListener {
   virtual ~TunerListener() = default;
   /// The cache is about to be destroyed.
   virtual void on_reset() = 0;
+  /// The terminal has moved to a later lineage, which may yet inherit the cache.
+  virtual void on_new_lineage() = 0;
   /// `after_skip` is true for the first commit of all, and for the first after versions were skipped.
   virtual void on_commit(const Commit& commit, bool after_skip) = 0;
   /// Either section has taken this version. For the first, that follows on_commit().
@@ -54,8 +57,9 @@ class Tuner {
   /// unless it was sized for a larger cache.
   /// Throws FormatError.
   void fit(Instant now, const ReadLoad& reads);
-  /// Moves to this lineage if it is higher, and forgets the cache and the times of the one before.
-  void raise_lineage(Lineage lineage, Instant now);
+  /// Says whether the terminal follows the lineage that `source` is a place in, and moves to it if it is a
+  /// later one. Call before taking anything from there.
+  bool follow(Lineage origin, const Ancestor& source, Instant now);
   /// Starts an empty cache for the present lineage.
   LocalCache& resume(Schema schema);
   /// Drops everything, for when what is held turns out not to be consistent.
@@ -65,9 +69,12 @@ class Tuner {
   [[nodiscard]] LocalCache* cache() const { return cache_.get(); }
   [[nodiscard]] const wire::BeaconFrame& beacon() const { return beacon_; }
   [[nodiscard]] const wire::SilentListReader& silent_publishers() const { return silent_publishers_; }
-  [[nodiscard]] Lineage lineage() const { return lineage_; }
+  [[nodiscard]] Lineage lineage() const { return lineage_.number(); }
+  [[nodiscard]] const FollowedLineage& followed() const { return lineage_; }
   /// Whether a section is at a report that has been applied.
-  [[nodiscard]] bool at_report(Section section) const { return at_report_[section]; }
+  [[nodiscard]] bool at_report(Section section) const {
+    return at_report_[section] && !lineage_.cache_in_doubt();
+  }
   [[nodiscard]] Instant next_version_due() const { return last_report_ + beacon_.report_interval; }
   [[nodiscard]] const repair::AirReceiver& receiver() const { return receiver_; }
   [[nodiscard]] const repair::ReportReceiver& reports() const { return reports_; }
@@ -97,6 +104,10 @@ class Tuner {
   };
 
   void reset(Instant now);
+  /// Forgets the cache and the times of the lineages before.
+  void begin_afresh(Instant now);
+  /// Keeps a cache that is in doubt, or drops it, by the ancestors that the present lineage names.
+  void settle_cache(const wire::BeaconFrame& beacon, Instant now);
   void take_block(const wire::Block& block);
   void take_frame(const wire::Frame& frame, const wire::Block& block);
   /// Says whether the cache now has the schema that this is a part of.
@@ -122,7 +133,7 @@ class Tuner {
   repair::AirReceiver receiver_;
   repair::AirReceiver::OnBlock on_block_;
   Bytes recalled_;
-  Lineage lineage_;
+  FollowedLineage lineage_;
   wire::BeaconFrame beacon_;
   wire::SchemaCollector next_schema_;
   wire::SilentListReader silent_publishers_;

@@ -22,6 +22,8 @@ Bytes encode(const core::Remembered& remembered) {
   out.fixed(remembered.floor_version);
   out.fixed(remembered.set_back.count());
   out.fixed(remembered.borrowed.count());
+  out.fixed(remembered.origin);
+  out.fixed(remembered.name);
   return bytes;
 }
 
@@ -49,6 +51,9 @@ core::Remembered read_floor(const std::filesystem::path& path) {
     if (remembered.set_back < SetBack::zero()) throw FormatError("a clock's figure is out of range");
     remembered.borrowed = read_span(in);
   }
+  if (in.done()) return remembered;  // As releases up to 0.3.0 wrote it.
+  remembered.origin = in.fixed<Lineage>();
+  remembered.name = in.fixed<LineageName>();
   return remembered;
 }
 

@@ -38,7 +38,9 @@ struct Remembered {
   Version floor_version = std::numeric_limits<Version>::max();
   SetBack set_back{};  ///< Of the feed clock that the correction was learnt from.
   Duration
-      borrowed{};  ///< What the air has added to the correction, less the correction if that is positive.
+      borrowed{};      ///< What the air has added to the correction, less the correction if that is positive.
+  Lineage origin = 0;  ///< Of that lineage's site.
+  LineageName name = 0;
 };
 
 using ReadId = std::uint64_t;

@@ -11,7 +11,7 @@ Lineage begin_lineage(const settings::ServerConfig& server, const cluster::LogFo
                       checkpoint::Checkpoint records, sequencer::ServerState state, Lineage above) {
   Lineage known = std::max({above, records.lineage, locked.permitted_lineage()});
   const peers::AirRank heard = uplink::read_highest_air(server);
-  if (peers::supersedes(heard, {state.controls.key_serial, known})) known = heard.lineage;
+  if (heard.key_serial >= state.controls.key_serial) known = std::max(known, heard.lineage);
   for (const checkpoint::CheckpointFile& file : checkpoint::list_checkpoints(server.checkpoint_folder()))
     known = std::max(known, file.lineage);
   records.lineage = cluster::lineage_after(known, os::wall_now());

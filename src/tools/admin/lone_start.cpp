@@ -4,40 +4,32 @@
 #include <spdlog/spdlog.h>
 
 #include "base/os/clock.h"
-#include "server/uplink/listening_thread.h"
-#include "tools/admin/lineage.h"
+#include "server/cluster/log_folder.h"
+#include "server/cluster/new_lineage.h"
+#include "server/sequencer/server_state.h"
+#include "server/uplink/highest_air.h"
 #include "tools/admin/salvage.h"
 #include "tools/admin/unfinished_start.h"
 
 namespace kestrel::admin {
 namespace {
 
-/// The highest air that the server has ever heard, once it has listened for another site.
-peers::AirRank listen_first(const settings::ServerConfig& config, Instant started) {
-  os::sleep_until(started + config.air.link_delay);  // Its own last packets may still be on their way.
-  peers::FoldedLog warnings;
-  uplink::HighestAir highest(uplink::read_highest_air(config), [&](peers::AirRank rank) {
-    return uplink::write_highest_air(config, rank, warnings);
-  });
-  uplink::Monitor monitor(config, highest, {});
-  uplink::AwaitedReport none;
-  const uplink::ListeningThread listening(config.air.monitor, monitor, none);
-  while (!monitor.view().has_listened) os::sleep_until(os::local_now() + std::chrono::milliseconds(10));
-  return highest.get();
-}
-
-/// Leaves the one from which the new lineage comes, so that a run of restarts cannot fill the disk.
-void drop_spare_checkpoints(const settings::ServerConfig& server, const std::filesystem::path& source,
-                            Lineage lineage) {
-  for (const checkpoint::CheckpointFile& file : checkpoint::list_checkpoints(server.checkpoint_folder())) {
-    if (file.lineage != lineage && file.path != source) remove(file.path);
-  }
+/// A generation goes on from its log's last stamp, so only a new log can. It takes the number that the
+/// generation would have had, since the clock's would outrank a site that has replaced this one.
+void start_time_afresh(const settings::ServerConfig& server, const etcd_log::LogState& log,
+                       checkpoint::Checkpoint records) {
+  sequencer::ServerState state = sequencer::decode_server_state(records.server_state);
+  const peers::AirRank heard = uplink::read_highest_air(server);
+  if (std::exchange(state.starts_lineage, true) || heard.latest > log.head.descent().rank) return;
+  records.server_state = sequencer::encode_server_state(state);
+  records.lineage = cluster::lineage_of_next_generation(log, {heard.lineage, heard.latest}, os::wall_now());
+  start_lineage(server, records);
+  spdlog::info("the last version is stamped ahead of the clock, so feed time starts afresh");
 }
 
 }  // namespace
 
 void renew_lone_lineage(const settings::ServerConfig& server) {
-  const Instant started = os::local_now();
   const cluster::LogFolder locked(server.log_folder());
   undo_unfinished_start(server);
   if (server.servers.size() > 1) return;
@@ -50,12 +42,8 @@ void renew_lone_lineage(const settings::ServerConfig& server) {
         fmt::format("the log ends at version {}, and the checkpoint leads to {}: see `kestrel recover`",
                     log->position.head, found.state.store.version()));
   }
-  sequencer::ServerState state = sequencer::decode_server_state(found.state.server_state);
-  if (peers::supersedes(listen_first(server, started), {state.controls.key_serial, found.state.lineage}))
-    return;
-  const Lineage lineage = begin_lineage(server, locked, std::move(found.state), std::move(state), 0);
-  drop_spare_checkpoints(server, found.source, lineage);
-  spdlog::info("going on from version {} as lineage {}", log->position.head, lineage);
+  if (found.state.time > os::wall_now() + kMostClockSkew)
+    start_time_afresh(server, log->state, std::move(found.state));
 }
 
 }  // namespace kestrel::admin

@@ -1,4 +1,4 @@
-// A lone server cannot tell its disk from an old copy, so each of its starts may fork the feed's history.
+// What a server does to its disk before it starts. Most is for a lone one, which no other can help.
 #pragma once
 
 #include "server/settings/server_config.h"
@@ -6,8 +6,9 @@
 namespace kestrel::admin {
 
 /// Call before a server starts. It undoes a restore that was cut short. If the server is its feed's only one,
-/// this moves all that its disk holds, receipts included, to a new lineage, unless another site has
-/// superseded it. Throws InputError if the server is running, or if its checkpoints and its log do not meet.
+/// and its feed time is ahead of its clock, this moves all that its disk holds, receipts included, to a
+/// lineage whose time starts afresh. Throws InputError if the server is running, or if its checkpoints and
+/// its log do not meet.
 void renew_lone_lineage(const settings::ServerConfig& server);
 
 }  // namespace kestrel::admin

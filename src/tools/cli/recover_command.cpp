@@ -20,11 +20,18 @@ bool holds_more(const cluster::LogPosition& other, const admin::Salvage& found) 
   return std::pair(other.branch, other.head) > std::pair(found.state.lineage, version);
 }
 
-/// Recovery discards every other log, so it must not pass over a better one.
+/// Recovery discards every other log, so it must not pass over a better one, or over a later checkpoint.
 void check_others(const settings::ServerConfig& config, const cluster::Roster& roster,
                   const admin::Salvage& found) {
   for (const auto& [name, seat, status] : roster.rows()) {
     if (name == config.name) continue;
+    const cluster::Checkpointed other = status ? status->traces.checkpointed : cluster::Checkpointed();
+    if (other.lineage >= found.state.lineage && other.version > found.state.store.version()) {
+      throw InputError(
+          fmt::format("{} holds a later checkpoint, of version {}. Recover there, or leave it stopped if "
+                      "that cannot be used",
+                      name, other.version));
+    }
     if (!status || !status->position) {
       const bool surveyed = status && status->phase == cluster::Phase::kSurveyed;
       fmt::print("{} {}.\n", name, surveyed ? "has no log" : "has not said what it holds, which may be more");
