@@ -7,5 +7,10 @@ another, B and C acknowledged a write that A lacks, and B came back with an olde
 bytes in both, so any rule that goes on in the first loses an acknowledged write in the second. Only evidence from outside
 the disks could tell them apart, such as a counter in hardware or the operator's word. Five servers ride it out.
 
+**What would mend most of it.** The servers could take a silent third off the voters while two still have a quorum. Every later commit then
+needs both, so one of them that has run without a break holds them all, and could seed with the other's promise. This was only reasoned
+through, and neither modelled nor built. It does nothing if the second restarts before the removal. It also opens an outage that does not
+exist now: a third that was only paused or cut off could no longer come back to make a quorum, when one of the two fails.
+
 **Tests.** `DiskRule.TwoOfThreeGoOnWhenOneOfThemHasRestarted` is a strict expected failure. It must not be made to pass
 without such evidence. `test_one_gone_and_one_restarted_waits_for_confirmation` shows the wait and its cure on real servers.

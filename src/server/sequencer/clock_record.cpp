@@ -18,7 +18,7 @@ ClockRecord read_clock_record(Reader& in) {
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
     const std::string server(in.text());
     record.standings[server] =
-        static_cast<ClockStanding>(in.bounded(static_cast<std::uint64_t>(ClockStanding::kExcused)));
+        static_cast<ClockStanding>(in.bounded(static_cast<std::uint64_t>(ClockStanding::kLevel)));
   }
   return record;
 }

@@ -12,6 +12,7 @@ enum class ClockStanding : std::uint8_t {
   kAgreed,
   kDisputes,  ///< It has never agreed, so it may be the one that is right.
   kExcused,   ///< It left the feed clock while the others stayed, so it is the one that is wrong.
+  kLevel,     ///< It agreed while feed time was not stalled, so it can never be earlier than the last stamp.
 };
 
 struct ClockRecord {

@@ -20,16 +20,20 @@ Duration parts_per_million(Duration span, std::int64_t parts) {
 FeedTime reading_at(Instant now, Duration offset) { return FeedTime(now.time_since_epoch() + offset); }
 Duration offset_of(FeedTime reading, Instant now) { return reading - reading_at(now, {}); }
 
-bool excused(const ClockRecord& record, const ServerClock& clock) {
+bool stands(const ClockRecord& record, const ServerClock& clock, ClockStanding standing) {
   const auto found = record.standings.find(clock.server);
-  return found != record.standings.end() && found->second == ClockStanding::kExcused;
+  return found != record.standings.end() && found->second == standing;
+}
+
+bool has_agreed(ClockStanding standing) {
+  return standing == ClockStanding::kAgreed || standing == ClockStanding::kLevel;
 }
 
 /// Notes that the feed clock has been set to `reading`, with which no clock has agreed yet.
 void begin_afresh(ClockRecord& record, FeedTime reading, Duration doubted_for) {
   record.since = reading;
   record.doubted_until = reading + std::max(doubted_for, Duration::zero());
-  std::erase_if(record.standings, [](const auto& each) { return each.second == ClockStanding::kAgreed; });
+  std::erase_if(record.standings, [](const auto& each) { return has_agreed(each.second); });
 }
 
 }  // namespace
@@ -53,9 +57,28 @@ class FeedClock::Panel {
 
   /// Those that may be right. There is at least one.
   [[nodiscard]] std::vector<ServerClock> witnesses(const ClockRecord& record) const {
+    const auto excused = [&](const ServerClock& clock) {
+      return stands(record, clock, ClockStanding::kExcused);
+    };
+    // Clocks that nothing vouches for cannot overrule a synchronised one.
+    const bool vouched_for = std::ranges::any_of(
+        clocks_, [&](const ServerClock& clock) { return clock.synchronised && !excused(clock); });
     std::vector<ServerClock> found = clocks_;
-    std::erase_if(found, [&](const ServerClock& clock) { return excused(record, clock); });
+    std::erase_if(found, [&](const ServerClock& clock) {
+      return excused(clock) && (vouched_for || !clock.synchronised);
+    });
     return found.empty() ? clocks_ : found;
+  }
+
+  /// At a start, excuses the clocks that have gone back from a stamp which they had reached, unless too few
+  /// have not. `offset` is that stamp's.
+  void excuse_those_before(ClockRecord& record, Duration offset) const {
+    const auto is_before = [&](const ServerClock& clock) { return clock.offset < offset - 2 * kAgreement; };
+    if (clocks_.size() < majority_ + std::ranges::count_if(clocks_, is_before)) return;
+    for (const ServerClock& clock : clocks_) {
+      if (is_before(clock) && stands(record, clock, ClockStanding::kLevel))
+        record.standings[clock.server] = ClockStanding::kExcused;
+    }
   }
 
   /// Back to the earliest witness. Forward only with every witness and a majority, and past no clock.
@@ -67,7 +90,8 @@ class FeedClock::Panel {
     return std::ranges::upper_bound(clocks_, offset, {}, &ServerClock::offset)->offset - offset;
   }
 
-  void update_standings(ClockRecord& record, Duration offset, Instant now) const {
+  void update_standings(ClockRecord& record, Duration offset, FeedTime last_stamp, Instant now) const {
+    const bool stalled = reading_at(now, offset) + kAgreement < last_stamp;
     const auto agrees = [&](const ServerClock& clock) { return abs(clock.offset - offset) <= kAgreement; };
     const bool upheld = abs(pull(offset)) <= kAgreement && std::ranges::any_of(clocks_, agrees);
     // A server that joins a feed that has long kept its time, with a flat battery perhaps, does not stop it.
@@ -76,8 +100,8 @@ class FeedClock::Panel {
     for (const ServerClock& clock : clocks_) {
       ClockStanding& standing = record.standings.try_emplace(clock.server, newcomer).first->second;
       if (agrees(clock)) {
-        standing = ClockStanding::kAgreed;
-      } else if (standing == ClockStanding::kAgreed && upheld) {
+        standing = stalled ? ClockStanding::kAgreed : ClockStanding::kLevel;
+      } else if (has_agreed(standing) && upheld) {
         standing = ClockStanding::kExcused;
       }
     }
@@ -139,7 +163,7 @@ FeedClock::Review FeedClock::review(std::span<const ServerClock> clocks, const C
   const Panel panel(clocks, servers_);
   Review review = continues(committed) ? steer(panel, committed, offset_.value(), now)
                                        : start(panel, committed, last_stamp, now);
-  panel.update_standings(review.record, review.offset, now);
+  panel.update_standings(review.record, review.offset, last_stamp, now);
   review.doubt = panel.doubt(review.record, review.offset, now);
   reviewed_ = {review.offset, review.record.set_back, now};
   return review;
@@ -151,6 +175,7 @@ FeedClock::Review FeedClock::start(const Panel& panel, const ClockRecord& commit
                                    Instant now) const {
   const bool begins_lineage = last_stamp == FeedTime();
   Review review{.record = begins_lineage ? ClockRecord{.set_back = committed.set_back} : committed};
+  panel.excuse_those_before(review.record, offset_of(last_stamp, now));
   review.offset = panel.witnesses(review.record).front().offset;
   const FeedTime reading = reading_at(now, review.offset);
   const Duration back = last_stamp - reading;

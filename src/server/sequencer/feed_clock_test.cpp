@@ -190,7 +190,32 @@ TEST(FeedClock, AFlatBatteryAtARestartOfAllStopsNoPublishing) {
   feed.set({0s, 0s, -24h});
   feed.restart_all(3s);
   feed.run(5min);
-  expect_failure("the time is in doubt", [&] { EXPECT_EQ(feed.doubt, ""); });
+  EXPECT_EQ(feed.doubt, "");
+  EXPECT_EQ(feed.error(), 0s);
+}
+
+TEST(FeedClock, AStampThatHasStalledAheadExcusesNoClockAtARestartOfAll) {
+  SimulatedClocks feed({1h, 1h, 1h});
+  feed.run(5s);
+  feed.set({0s, 0s, 0s});
+  ASSERT_EQ(feed.run(1min), 0s);
+  feed.set({1h, 1h, 0s});
+  feed.restart_all(3s);
+  EXPECT_EQ(feed.run(5min), 0s);
+}
+
+TEST(FeedClock, TheOnlySynchronisedClockIsHeardHoweverLateItJoinsOrIsSet) {
+  for (const bool joins : {true, false}) {
+    SimulatedClocks feed({1h, 1h, 1h});
+    feed.servers[2].up = !joins;
+    ASSERT_EQ(feed.run(200s), 1h);
+    feed.set({1h, 1h, 0s});
+    feed.servers[2].synchronised = true;
+    if (joins) feed.restart(2);
+    EXPECT_EQ(feed.run(5s), 0s);
+    EXPECT_EQ(feed.run(5min), 0s);
+    EXPECT_NE(feed.doubt, "");
+  }
 }
 
 TEST(FeedClock, TheOnlyRightClockIsHeardWhenItJoinsASettledFeed) {
