@@ -1,7 +1,6 @@
 """Faults that are still open, as strict expected failures. Each has a file in journal/bugs."""
 
 import contextlib
-import random
 import socket
 import time
 import tomllib
@@ -9,9 +8,8 @@ import tomllib
 import pytest
 import redis
 
-from harness import DEADLINE_S, SCHEMA
+from harness import DEADLINE_S
 from server_rig import edit_settings, send_batch
-from terminal_daemon import Daemon
 
 
 def known_fault(reason):
@@ -60,23 +58,3 @@ def test_a_stuck_publisher_that_still_pings_is_named(make_feed):
         time.sleep(0.05)
     if named[-10:] != [["quotes"]] * 10:
         pytest.fail("its price is past the deadline, and it is not named")
-
-
-@known_fault("a restart of all servers begins a lineage, so terminals drop their caches")
-def test_a_warm_terminal_reads_an_update_within_ten_seconds_of_a_restart_of_all_servers(make_feed, tmp_path):
-    dice, keys = random.Random(1), [f"K{number}" for number in range(4000)]
-    schema = SCHEMA | {"fields": [*SCHEMA["fields"], {"name": "note", "type": "text", "width": 256}]}
-    records = "symbol,bid,note\n" + "".join(f"{key},1.00,x{dice.randbytes(120).hex()}\n" for key in keys)
-    feed = make_feed(servers=3, schema=schema, records=records, rate=4_000_000)
-    with Daemon(feed, tmp_path / "state") as daemon:
-        assert daemon.call("/v1/read", {"keys": keys, "timeout_ms": 100_000})[0] == 200
-        feed.kill()
-        for server in feed.servers:  # The notes now take over 40 s to air.
-            edit_settings(server, r"^rate_bits_per_s = .*", "rate_bits_per_s = 100_000")
-        feed.start().redis().hset("K0", "bid", "2.00")
-        end = time.monotonic() + 10
-        while (left := end - time.monotonic()) > 0:
-            status, answer = daemon.call("/v1/read", {"keys": keys, "timeout_ms": int(left * 1000) + 1})
-            if status == 200 and answer["records"][0]["values"]["bid"] == "2.00":
-                return
-        pytest.fail(f"no answer with the update in 10 s: {str(answer)[:200]}")

@@ -1,14 +1,16 @@
-"""Histories that fork: a second site, a rehearsal, and a lone server's old disk."""
+"""Histories that fork: a second site, a rehearsal, a lone server's old disk, and a restart of all."""
 
+import random
 import re
 import shutil
+import time
 
 import pytest
 import redis
 
-from harness import Feed, kestrel, wait_until
+from harness import SCHEMA, Feed, kestrel, wait_until
 from one_price import bid_of, read_bid, watching
-from server_rig import Publisher, send_batch
+from server_rig import Publisher, edit_settings, send_batch
 from terminal_daemon import Daemon
 
 
@@ -198,3 +200,22 @@ def test_a_lone_server_keeps_its_receipts_and_few_checkpoints_through_restarts(m
     writer.check(server)
     assert send_batch(server.redis(), writer.name, len(writer.replies) + 1, "NEXT", 1)[1] == 1
     assert len(list((server.data / "checkpoints").iterdir())) <= 2
+
+
+def test_a_warm_terminal_reads_an_update_within_ten_seconds_of_a_restart_of_all_servers(make_feed, tmp_path):
+    dice, keys = random.Random(1), [f"K{number}" for number in range(4000)]
+    schema = SCHEMA | {"fields": [*SCHEMA["fields"], {"name": "note", "type": "text", "width": 256}]}
+    records = "symbol,bid,note\n" + "".join(f"{key},1.00,x{dice.randbytes(120).hex()}\n" for key in keys)
+    feed = make_feed(servers=3, schema=schema, records=records, rate=4_000_000)
+    with Daemon(feed, tmp_path / "state") as daemon:
+        assert daemon.call("/v1/read", {"keys": keys, "timeout_ms": 100_000})[0] == 200
+        feed.kill()
+        for server in feed.servers:  # The notes now take over 40 s to air.
+            edit_settings(server, r"^rate_bits_per_s = .*", "rate_bits_per_s = 100_000")
+        feed.start().redis().hset("K0", "bid", "2.00")
+        end = time.monotonic() + 10
+        while (left := end - time.monotonic()) > 0:
+            status, answer = daemon.call("/v1/read", {"keys": keys, "timeout_ms": int(left * 1000) + 1})
+            if status == 200 and answer["records"][0]["values"]["bid"] == "2.00":
+                return
+        pytest.fail(f"no answer with the update in 10 s: {str(answer)[:200]}")

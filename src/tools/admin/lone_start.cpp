@@ -29,7 +29,7 @@ void start_time_afresh(const settings::ServerConfig& server, const etcd_log::Log
 
 }  // namespace
 
-void renew_lone_lineage(const settings::ServerConfig& server) {
+void prepare_disk(const settings::ServerConfig& server) {
   const cluster::LogFolder locked(server.log_folder());
   undo_unfinished_start(server);
   if (server.servers.size() > 1) return;

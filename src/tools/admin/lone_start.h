@@ -9,6 +9,6 @@ namespace kestrel::admin {
 /// and its feed time is ahead of its clock, this moves all that its disk holds, receipts included, to a
 /// lineage whose time starts afresh. Throws InputError if the server is running, or if its checkpoints and
 /// its log do not meet.
-void renew_lone_lineage(const settings::ServerConfig& server);
+void prepare_disk(const settings::ServerConfig& server);
 
 }  // namespace kestrel::admin

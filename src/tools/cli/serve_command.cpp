@@ -46,7 +46,7 @@ struct Serve {
     keep_freed_memory();
     os::raise_descriptor_limit();
     const settings::ServerConfig config = settings::load_server_config(file);
-    admin::renew_lone_lineage(config);
+    admin::prepare_disk(config);
     node::Server running(config);
     for (int signal = 0; signal != SIGTERM && signal != SIGINT;) {
       running.check();
