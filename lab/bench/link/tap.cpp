@@ -391,7 +391,7 @@ void Tap::read_block(recording::BlockAired block, std::string_view bytes) {
   const std::size_t length = seal.little_endian(4);
   seal.take(1);
   const std::uint64_t flags = seal.little_endian(1);
-  seal.take(flags % 2 * 96 + flags / 2 * 16);
+  seal.take(flags % 2 * 96 + flags / 2 % 2 * 16);
   const std::string_view frame_bytes = seal.take(length);
   std::vector<recording::Event> frames;
   std::vector<std::string_view> reports;

@@ -15,9 +15,9 @@ class BlockEncoder {
   void change_key(const SigningKey& key) { signer_ = BlockSigner(signer_.feed, key); }
   void change_packet_bytes(std::size_t max_packet_bytes);
 
-  /// The payload that fits so many data packets.
-  [[nodiscard]] std::size_t capacity(std::size_t data_packets) const {
-    return data_packets * full_shard_bytes_ - kMostSealBytes;
+  /// The payload that fits so many data packets, in a lineage of that name.
+  [[nodiscard]] std::size_t capacity(std::size_t data_packets, LineageName name) const {
+    return data_packets * full_shard_bytes_ - most_seal_bytes(name);
   }
   [[nodiscard]] std::size_t data_packets(const BlockLabel& label, std::size_t payload_bytes) const;
 

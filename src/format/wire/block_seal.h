@@ -29,8 +29,9 @@ constexpr std::size_t seal_bytes(const BlockLabel& label) {
   return 86 + (label.with_certificate ? sizeof(PublicKey) + sizeof(Signature) : 0) +
          (label.chained ? sizeof(ShortDigest) : 0) + (label.name != 0 ? 3 * sizeof(std::uint64_t) : 0);
 }
-inline constexpr std::size_t kMostSealBytes =
-    seal_bytes({.with_certificate = true, .chained = true, .name = 1});
+constexpr std::size_t most_seal_bytes(LineageName name) {
+  return seal_bytes({.with_certificate = true, .chained = true, .name = name});
+}
 
 /// A block as it claims to be. Nothing in it has been verified. The views point into its bytes.
 struct SealedBlock {

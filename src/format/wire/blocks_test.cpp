@@ -58,7 +58,7 @@ class Blocks : public testing::Test {
   }
 
   [[nodiscard]] std::size_t capacity(std::size_t data_packets) const {
-    return encoder.capacity(data_packets);
+    return encoder.capacity(data_packets, kLabel.name);
   }
 
   std::mt19937 random{7};  // NOLINT(cert-msc32-c,cert-msc51-cpp): repeatable on purpose
@@ -91,7 +91,8 @@ TEST_F(Blocks, ParityAloneIsEnough) {
 }
 
 TEST_F(Blocks, PacketsFitTheLinkAndKeepTheLabel) {
-  const auto datagrams = encoder.encode(kNamedLabel, noise(capacity(2) + sizeof(ShortDigest) + 1), 2);
+  const auto datagrams =
+      encoder.encode(kNamedLabel, noise(encoder.capacity(2, kNamedLabel.name) + sizeof(ShortDigest) + 1), 2);
   EXPECT_THAT(datagrams, testing::Each(testing::SizeIs(1500 - kIpAndUdpHeaderBytes)));
   hear(std::span(datagrams).first(2));
   EXPECT_EQ(std::get<Block>(receiver.receive(datagrams[4], now)).label, kNamedLabel);

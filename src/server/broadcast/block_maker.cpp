@@ -65,18 +65,20 @@ std::size_t BlockMaker::largest_within(double packets) const {
   return data;
 }
 
-std::size_t BlockMaker::capacity(double packets) const { return encoder_.capacity(largest_within(packets)); }
+std::size_t BlockMaker::capacity(double packets) const {
+  return encoder_.capacity(largest_within(packets), label_.name);
+}
 
 double BlockMaker::efficiency(double packets) const {
   const std::size_t data = largest_within(packets);
-  return static_cast<double>(encoder_.capacity(data)) /
+  return static_cast<double>(encoder_.capacity(data, label_.name)) /
          static_cast<double>((data + report_parity_[data]) * packet_bytes_);
 }
 
 double BlockMaker::manifest_air(std::size_t payload_bytes) const {
   const std::size_t data =
       encoder_.data_packets({.with_certificate = true, .name = label_.name}, payload_bytes);
-  const std::size_t packet = packet_bytes_ - shard_bytes() + (wire::kMostSealBytes + payload_bytes) / data;
+  const std::size_t packet = packet_bytes_ - shard_bytes() + (most_seal_bytes() + payload_bytes) / data;
   return static_cast<double>((data + parity_of(wire::Channel::kBulk, data)) * packet);
 }
 

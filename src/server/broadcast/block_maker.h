@@ -29,6 +29,7 @@ class BlockMaker {
   [[nodiscard]] std::uint32_t schema_version() const { return label_.schema_version; }
   [[nodiscard]] Epoch epoch() const { return label_.epoch; }
   [[nodiscard]] Lineage lineage() const { return label_.lineage; }
+  [[nodiscard]] std::size_t most_seal_bytes() const { return wire::most_seal_bytes(label_.name); }
   [[nodiscard]] std::size_t packet_bytes() const { return packet_bytes_; }
   [[nodiscard]] std::size_t shard_bytes() const { return wire::shard_bytes_in(packet_bytes_); }
 

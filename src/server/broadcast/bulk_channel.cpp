@@ -30,7 +30,7 @@ void BulkChannel::plan(double packets_per_second, const wire::ByLane<LanePlan>& 
   plans_ = lanes;
   row_bytes_ = maker.shard_bytes();
   const auto room =
-      static_cast<double>(kManifestPackets * row_bytes_ - wire::kMostSealBytes - kManifestHeadingBytes);
+      static_cast<double>(kManifestPackets * row_bytes_ - maker.most_seal_bytes() - kManifestHeadingBytes);
   run_packets_ =
       std::max(kLeastRunPackets, static_cast<std::size_t>(std::min(packets_per_second * seconds(kLongestRun),
                                                                    room / kManifestEntryBytes)));
