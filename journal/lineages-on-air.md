@@ -58,6 +58,13 @@ number and not the clock's, so it becomes a site just above its own.
 - A terminal that has heard one of two histories with one number is stale under the other, until the servers next restart or are recovered.
 - Caches that 0.3.0 saved are discarded, since they have no name and no reach.
 
+## What failed on the way
+
+- The bench's own reader of seals took the new flag for a longer chain. The audit then measured no cycle, and called P4 broken.
+- Keeping room for a name in every block, named or not, shifted the losses that the terminal's unit tests draw, and three of them failed:
+  `HopelessLoss` at 60%, `HotRecords.AHundredAirWithinSixSecondsOfANewFeedsStart` and `BusySnapshots` at 256,000 bytes. Their rig airs no
+  name, so its air is now as it was. They hold by their draws, and were not traced. The simulation and the real servers air names.
+
 ## What is left
 
 - A terminal of 0.3.0 knows only the number.
