@@ -10,11 +10,11 @@ change to the manual. The verdicts are model-made, and by reading unless a run i
 
 | Check | What it had lost | Now |
 |---|---|---|
-| The audit's "P1 on air" | After a restart of all, it judged nothing until the steady terminal's first answer, however late, nor the last 0.25 s before the stop. | Those batches are due 10 s and two real cycles after the air is back. **That is still looser than 0.3.0's 10 s**, because the product is slower there. The old demand is [a strict expected failure](bugs/reload-after-a-restart-of-all.md). |
+| The audit's "P1 on air" | After a restart of all, it judged nothing until the steady terminal's first answer, however late, nor the last 0.25 s before the stop. | It was first given 10 s and two real cycles. It is now 0.3.0's 10 s again, since [terminals keep their caches](bugs/reload-after-a-restart-of-all.md). |
 | `check_goes_on` in `test_membership.py` | "The same lineage" had become "no lower", which let a single restart or a join drop every cache. | It must stay when a quorum ran on, and rise otherwise. The four tests pass. |
 | `Publishers.WriteOnlyWhatTheyOwn` | The check of who was heard had moved before the last write. | It is also made after it. |
 
-In one audit of 75 s with an early restart of all, the old 10 s applied to only 356 of 1,279 batches. The terminal answered
+While terminals still reloaded, in one audit of 75 s with an early restart of all, the old 10 s applied to only 356 of 1,279 batches. The terminal answered
 54 s after the air was back, and the run ended before the new deadline. So a short audit says little about P1 after such a
 restart. In one of 90 s on a link four times as fast, the new rule judged 305 batches that had gone unjudged, and all were in time.
 A unit test holds it to both sides of its limit. Those runs also showed
@@ -57,7 +57,7 @@ A unit test holds it to both sides of its limit. Those runs also showed
 
 | Change | Do users lose anything? | Stated in |
 |---|---|---|
-| A restart of all, growing to five and `replace --confirm-off` no longer keep the lineage. | **Yes.** Every terminal reloads, and cannot read acknowledged updates meanwhile. | Promises and operations. The wait was missing, and was added. |
+| A restart of all, growing to five and `replace --confirm-off` no longer keep the lineage. | Terminals of 0.3.0 reload. At first every terminal did, which [has been mended](bugs/reload-after-a-restart-of-all.md). | Promises and operations. The wait was missing, and was added. |
 | A server that missed 1 s of versions refuses the writes that waited. | Yes: retries, where there was a delay | Publishing |
 | A batch is limited in whole records, and in the log's time. | Yes: some batches must be split. | Publishing's limits |
 | A new publisher or wider rights need a majority, and a feed that had a publisher stays closed. | A step for the operator | Publishing |
