@@ -47,6 +47,14 @@ void PublisherAccess::take(const settings::ServerConfig& config) {
   }
   open_ = open_ && accounts_.empty();
   forgotten_ = config.forgotten_publishers;
+  list();
+}
+
+void PublisherAccess::list() {
+  sequencer::ListedCredentials::Listings listings;
+  for (const auto& [credential, account] : accounts_)
+    listings[credential] = {account.name, rights_of(account), put_back_.contains(credential)};
+  listed_ = sequencer::ListedCredentials(std::move(listings));
 }
 
 void PublisherAccess::committed(const sequencer::PublisherRoster& roster) {
@@ -57,6 +65,7 @@ void PublisherAccess::committed(const sequencer::PublisherRoster& roster) {
   std::erase_if(put_back_, [&](sequencer::Fingerprint credential) {
     return !sequencer::is_revoked(roster_, credential);
   });
+  list();
   announce();
 }
 
@@ -76,10 +85,7 @@ void PublisherAccess::announce() const {
 
 sequencer::ListedCredentials PublisherAccess::listed() const {
   const std::scoped_lock lock(mutex_);
-  sequencer::ListedCredentials listed;
-  for (const auto& [credential, account] : accounts_)
-    listed[credential] = {account.name, rights_of(account), put_back_.contains(credential)};
-  return listed;
+  return listed_;
 }
 
 void PublisherAccess::update(sequencer::PublisherRoster& roster,

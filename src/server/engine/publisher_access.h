@@ -34,6 +34,7 @@ class PublisherAccess {
 
  private:
   void take(const settings::ServerConfig& config);
+  void list();
   void announce() const;
 
   FeedId feed_;
@@ -42,6 +43,7 @@ class PublisherAccess {
   std::map<sequencer::Fingerprint, resp::PublisherAccount> accounts_;
   bool open_ = true;
   std::set<sequencer::Fingerprint> put_back_;
+  sequencer::ListedCredentials listed_;
   std::vector<std::string> forgotten_;
   sequencer::PublisherRoster roster_;
   Listener listener_;

@@ -49,13 +49,13 @@ bool SharedParts::take_request(sequencer::ForwardRequest request, Instant now) {
   return true;
 }
 
-void SharedParts::take_heartbeat(peers::Heartbeat heartbeat, Instant now) {
+bool SharedParts::take_heartbeat(peers::Heartbeat heartbeat, Instant now) {
   if (std::ranges::count(other_servers(config), heartbeat.name) == 0)
     throw InputError("it knows no other server named " + in_quotes(heartbeat.name));
   highest_air.raise(heartbeat.highest_air);
   learn(heartbeat.lineage, heartbeat.watermark);
   publishers.take(heartbeat, node_status.get().feed_time(now), now);
-  peers.receive(std::move(heartbeat), now);
+  return peers.receive(std::move(heartbeat), now);
 }
 
 void SharedParts::learn(Lineage lineage, const sequencer::DeliveryWatermark& watermark) {

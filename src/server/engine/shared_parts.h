@@ -35,7 +35,8 @@ struct SharedParts {
   /// Takes batches that another server forwards. Says whether this one is the broadcaster of their epoch.
   bool take_request(sequencer::ForwardRequest request, Instant now);
   /// Throws InputError if it is from no other server of this feed.
-  void take_heartbeat(peers::Heartbeat heartbeat, Instant now);
+  /// False if it must be sent again with its credentials whole.
+  bool take_heartbeat(peers::Heartbeat heartbeat, Instant now);
   /// Takes in what another server has heard, and acknowledges the batches that waited for it.
   void learn(Lineage lineage, const sequencer::DeliveryWatermark& watermark);
 

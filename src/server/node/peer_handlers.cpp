@@ -77,8 +77,8 @@ peers::PeerServer::Handlers peer_handlers_of(NodeContext& node, std::function<st
                                                           ByteView arguments) -> Bytes {
     switch (request) {
       case peers::PeerRequest::kHeartbeat:
-        node.take_heartbeat(peers::decode_heartbeat(arguments), os::local_now());
-        return {};
+        return {static_cast<std::uint8_t>(
+            node.take_heartbeat(peers::decode_heartbeat(arguments), os::local_now()))};
       case peers::PeerRequest::kForward:
         return {static_cast<std::uint8_t>(
             node.take_request(sequencer::decode_forward_request(arguments), os::local_now()))};

@@ -1,5 +1,7 @@
 #include "server/peers/heartbeat.h"
 
+#include <algorithm>
+
 #include "base/record/commit.h"
 #include "server/sequencer/timing.h"
 
@@ -7,7 +9,16 @@ namespace kestrel::peers {
 namespace {
 
 void write_time(Writer& out, FeedTime time) { out.signed_varint(time.time_since_epoch().count()); }
-FeedTime read_time(Reader& in) { return FeedTime(Duration(in.signed_varint())); }
+
+// Times and spans are added to one another, so each is kept within reach. A server with a wild one is still
+// heard.
+FeedTime read_time(Reader& in) {
+  return std::clamp(FeedTime(Duration(in.signed_varint())), FeedTime(), kLatestTime);
+}
+Duration read_span(Reader& in) {
+  constexpr Duration kLongest = std::chrono::years(1);
+  return std::clamp(Duration(in.signed_varint()), -kLongest, kLongest);
+}
 
 }  // namespace
 
@@ -33,7 +44,7 @@ Bytes encode_heartbeat(const Heartbeat& heartbeat) {
     out.text(name);
     out.signed_varint(ago.count());
   }
-  sequencer::write_listed(out, heartbeat.credentials);
+  heartbeat.credentials.write(out);
   out.varint(heartbeat.broadcasting ? 1 : 0);
   out.signed_varint(heartbeat.commit_time.count());
   out.varint(heartbeat.synchronised ? 1 : 0);
@@ -53,7 +64,7 @@ Heartbeat decode_heartbeat(ByteView bytes) {
   heartbeat.watermark = sequencer::read_watermark(in);
   heartbeat.newest_heard = in.varint();
   heartbeat.recent_holes = in.bounded<std::uint32_t>();
-  heartbeat.monitor_lag = Duration(in.signed_varint());
+  heartbeat.monitor_lag = read_span(in);
   if (const Version after = in.varint(); after > 0) heartbeat.checkpoint = after - 1;
   heartbeat.key_serial = in.bounded<std::uint32_t>();
   heartbeat.highest_air = read_air_rank(in);
@@ -61,11 +72,11 @@ Heartbeat decode_heartbeat(ByteView bytes) {
   if (in.bounded(1) == 1) heartbeat.feed_time = read_time(in);
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
     const std::string name(in.text());
-    heartbeat.publishers[name] = Duration(in.signed_varint());
+    heartbeat.publishers[name] = read_span(in);
   }
-  heartbeat.credentials = sequencer::read_listed(in);
+  heartbeat.credentials = sequencer::ListedCredentials::read(in);
   heartbeat.broadcasting = in.bounded(1) == 1;
-  heartbeat.commit_time = Duration(in.signed_varint());
+  heartbeat.commit_time = read_span(in);
   heartbeat.synchronised = in.bounded(1) == 1;
   heartbeat.set_back = read_set_back(in);
   heartbeat.reaired = in.varint();
@@ -73,10 +84,16 @@ Heartbeat decode_heartbeat(ByteView bytes) {
   return heartbeat;
 }
 
-void Peers::receive(Heartbeat heartbeat, Instant now) {
+bool Peers::receive(Heartbeat heartbeat, Instant now) {
   const std::scoped_lock lock(mutex_);
+  if (!heartbeat.credentials.whole()) {
+    const auto known = latest_.find(heartbeat.name);
+    if (known == latest_.end() || known->second.first.credentials != heartbeat.credentials) return false;
+    heartbeat.credentials = known->second.first.credentials;
+  }
   auto& latest = latest_[heartbeat.name];
   latest = {std::move(heartbeat), now};
+  return true;
 }
 
 std::vector<Heartbeat> Peers::live(Instant now) const {

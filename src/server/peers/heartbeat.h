@@ -43,7 +43,8 @@ Heartbeat decode_heartbeat(ByteView bytes);
 /// The other servers' latest heartbeats. Safe to call from any thread.
 class Peers {
  public:
-  void receive(Heartbeat heartbeat, Instant now);
+  /// Takes none whose credentials are abridged and new to it, and says whether it took this one.
+  bool receive(Heartbeat heartbeat, Instant now);
   /// Those that are recent, with their clocks moved on to `now`.
   [[nodiscard]] std::vector<Heartbeat> live(Instant now) const;
 

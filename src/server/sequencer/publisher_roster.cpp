@@ -24,6 +24,25 @@ void write_rights(Writer& out, const Rights& rights) {
 
 Rights read_rights(Reader& in) { return {read_names(in), read_names(in)}; }
 
+void write_listings(Writer& out, const ListedCredentials::Listings& listings) {
+  out.varint(listings.size());
+  for (const auto& [credential, listing] : listings) {
+    out.fixed(credential);
+    out.text(listing.publisher);
+    write_rights(out, listing.rights);
+    out.varint(listing.put_back ? 1 : 0);
+  }
+}
+
+ListedCredentials::Listings read_listings(Reader& in) {
+  ListedCredentials::Listings listings;
+  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
+    Listing& listing = listings[in.fixed<Fingerprint>()];
+    listing = {std::string(in.text()), read_rights(in), in.bounded(1) == 1};
+  }
+  return listings;
+}
+
 /// Takes up the name and the rights that a majority give it. Its first name is that of any listing.
 void follow_majority(KnownCredential& known, const std::vector<const Listing*>& listings,
                      std::size_t majority) {
@@ -65,7 +84,7 @@ void update_roster(PublisherRoster& roster, std::span<const ListedCredentials> h
   if (heard.size() < majority) return;
   std::map<Fingerprint, std::vector<const Listing*>> listings;
   for (const ListedCredentials& listed : heard) {
-    for (const auto& [credential, listing] : listed) {
+    for (const auto& [credential, listing] : listed.listings()) {
       listings[credential].push_back(&listing);
       if (listing.put_back && is_revoked(roster, credential)) roster[credential].revoked = false;
     }
@@ -99,23 +118,26 @@ PublisherRoster read_roster(Reader& in, bool with_rights) {
   return roster;
 }
 
-void write_listed(Writer& out, const ListedCredentials& listed) {
-  out.varint(listed.size());
-  for (const auto& [credential, listing] : listed) {
-    out.fixed(credential);
-    out.text(listing.publisher);
-    write_rights(out, listing.rights);
-    out.varint(listing.put_back ? 1 : 0);
-  }
+ListedCredentials::ListedCredentials(Listings listings)
+    : listings_(std::make_shared<Listings>(std::move(listings))) {
+  if (listings_->empty()) return;
+  Bytes bytes;
+  Writer out(bytes);
+  write_listings(out, *listings_);
+  digest_ = short_digest(bytes);
 }
 
-ListedCredentials read_listed(Reader& in) {
-  ListedCredentials listed;
-  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
-    Listing& listing = listed[in.fixed<Fingerprint>()];
-    listing = {std::string(in.text()), read_rights(in), in.bounded(1) == 1};
-  }
-  return listed;
+void ListedCredentials::write(Writer& out) const {
+  out.varint(whole() ? 1 : 0);
+  whole() ? write_listings(out, *listings_) : out.fixed(digest_);
+}
+
+ListedCredentials ListedCredentials::read(Reader& in) {
+  if (in.bounded(1) == 1) return ListedCredentials(read_listings(in));
+  ListedCredentials abridged;
+  abridged.abridge();
+  abridged.digest_ = in.fixed<std::uint64_t>();
+  return abridged;
 }
 
 }  // namespace kestrel::sequencer

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -42,7 +43,30 @@ struct Listing {
 
   bool operator==(const Listing&) const = default;
 };
-using ListedCredentials = std::map<Fingerprint, Listing>;
+
+/// All of one server's. They may take megabytes, so a copy shares them.
+class ListedCredentials {
+ public:
+  using Listings = std::map<Fingerprint, Listing>;
+
+  ListedCredentials() : ListedCredentials(Listings()) {}
+  explicit ListedCredentials(Listings listings);
+
+  /// Only if it is `whole`.
+  [[nodiscard]] const Listings& listings() const { return *listings_; }
+  [[nodiscard]] bool whole() const { return listings_ != nullptr; }
+  /// Leaves only a digest, for a server that has been given them before.
+  void abridge() { listings_.reset(); }
+  bool operator==(const ListedCredentials& other) const { return digest_ == other.digest_; }
+
+  void write(Writer& out) const;
+  /// Throws FormatError.
+  static ListedCredentials read(Reader& in);
+
+ private:
+  std::shared_ptr<const Listings> listings_;
+  std::uint64_t digest_ = 0;
+};
 
 [[nodiscard]] bool is_revoked(const PublisherRoster& roster, Fingerprint credential);
 
@@ -53,9 +77,7 @@ using ListedCredentials = std::map<Fingerprint, Listing>;
 void update_roster(PublisherRoster& roster, std::span<const ListedCredentials> heard, std::size_t servers);
 
 void write_roster(Writer& out, const PublisherRoster& roster);
-void write_listed(Writer& out, const ListedCredentials& listed);
-/// These throw FormatError. `with_rights` is false for what releases up to 0.3.0 wrote.
+/// Throws FormatError. `with_rights` is false for what releases up to 0.3.0 wrote.
 PublisherRoster read_roster(Reader& in, bool with_rights = true);
-ListedCredentials read_listed(Reader& in);
 
 }  // namespace kestrel::sequencer
