@@ -1,5 +1,7 @@
 #include "lab/simulate/hostile_input.h"
 
+#include "server/sequencer/sequencer.h"
+
 namespace kestrel::lab::simulate {
 namespace {
 
@@ -29,6 +31,11 @@ HostileInput::HostileInput(Dice dice) : dice_(dice) {
     add_fields(first_schema_, dice_.chance(0.3) ? kMaxFields : dice_.count(1, kMaxFields));
   if (dice_.chance(0.3)) first_schema_.valuation = noise(dice_.count(1, kMaxValuationBytes));
   if (dice_.chance(0.3)) first_schema_.import = noise(dice_.count(1, kMaxFrameBytes / 4));
+}
+
+HostileInput& HostileInput::widened() {
+  add_fields(first_schema_, kMaxFields);
+  return *this;
 }
 
 std::size_t HostileInput::link_bytes(Duration span) const {
@@ -128,6 +135,23 @@ Batch HostileInput::large_batch(const Schema& schema) {
       case Kind::kReads:
         command.kind = Command::Kind::kRead;
     }
+  }
+  return batch;
+}
+
+Batch HostileInput::laborious_batch(const Schema& schema) {
+  using sequencer::Sequencer;
+  using enum Command::Kind;
+  const Command::Kind kind = dice_.pick({kSet, kSet, kDelete, kRead});
+  const std::size_t values = dice_.chance(0.1) ? Sequencer::kMostEffortInBatch * 11 / 10
+                                               : dice_.count(1, 2 * Sequencer::kMostEffortInVersion);
+  const std::size_t count = std::min<std::size_t>(values / schema.fields.size() + 1, 20'000);
+  const std::size_t step = dice_.pick<std::size_t>({1, kKeySpacing / 2, kKeySpacing});
+  Batch batch;
+  for (std::size_t number = dice_.below(records_) * kKeySpacing; batch.commands.size() < count;
+       number += step) {
+    Command& command = batch.commands.emplace_back(Command{kind, key(number)});
+    if (kind == kSet) command.fields = {{kPrice, std::int64_t{1}}};
   }
   return batch;
 }

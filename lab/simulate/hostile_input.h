@@ -13,6 +13,9 @@ class HostileInput {
  public:
   explicit HostileInput(Dice dice);
 
+  /// Fills the first schema with as many fields as it may have.
+  HostileInput& widened();
+
   [[nodiscard]] const broadcast::AirSettings& air() const { return air_; }
   [[nodiscard]] const Schema& first_schema() const { return first_schema_; }
   std::vector<Row> records();
@@ -23,6 +26,8 @@ class HostileInput {
   Schema grown(Schema schema);
   /// It may be larger than the link allows, and is then rightly rejected.
   Batch large_batch(const Schema& schema);
+  /// Lists, delists or reads so many whole records, in few bytes, that it may pass the limits of effort.
+  Batch laborious_batch(const Schema& schema);
   /// Sets one number of a key that may be listed or not.
   Batch tick();
   /// Lists one new key. All such keys are neighbours, so their page fills.

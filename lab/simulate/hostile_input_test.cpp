@@ -5,6 +5,7 @@
 
 #include "lab/simulate/exchange.h"
 #include "lab/simulate/simulated_terminal.h"
+#include "server/resp/scanner.h"
 #include "server/sequencer/timing.h"
 
 namespace kestrel::lab::simulate {
@@ -17,7 +18,8 @@ constexpr Duration kRecovery = 60s;
 /// Exchange checks all the while that each report airs in time, and that every reply is true and in time.
 class HostileFeed : public testing::TestWithParam<int> {
  protected:
-  HostileFeed() {
+  explicit HostileFeed(bool wide = false)
+      : input(wide ? HostileInput(dice.fork()).widened() : HostileInput(dice.fork())) {
     for (ServerDisk& disk : exchange.cluster().disks) {
       disk.config.publishers = publishers;
       disk.config.publishers.push_back({.name = "writer", .credential = "the writer's"});
@@ -58,7 +60,7 @@ class HostileFeed : public testing::TestWithParam<int> {
   }
 
   Dice dice{static_cast<std::uint64_t>(GetParam()), 0};
-  HostileInput input{dice.fork()};
+  HostileInput input;
   const std::vector<settings::PublisherConfig> publishers = input.publishers();
   const double liveliness = dice.maybe(0.001, 1);
   std::function<Batch()> next_batch = [] { return Batch(); };
@@ -103,6 +105,91 @@ TEST_P(HostileFeed, AcknowledgesAgainAndNeverHandsOver) {
   exchange.check_stores();
 }
 
+/// A SCAN that goes to another server at each call.
+class RovingScan {
+ public:
+  RovingScan(Dice dice, Exchange& exchange) : dice_(dice), exchange_(exchange), scanners_(kMostServers) {
+    std::ranges::copy(exchange.chronicle().keys_with(
+                          "", [](const std::string&) { return true; }, SIZE_MAX, 0),
+                      std::inserter(lasting_, lasting_.end()));
+  }
+
+  /// The keys that the batch may delist are no longer expected.
+  void note(const Batch& batch) {
+    for (const Command& command : batch.commands) {
+      if (command.kind == Command::Kind::kDelete) lasting_.erase(command.key);
+    }
+  }
+
+  void call() {
+    const std::size_t server = dice_.below(exchange_.cluster().servers.size());
+    const store::Store& store = exchange_.cluster().servers[server]->parts().state_machine.store();
+    if (store.version() < version_) return;  // A read waits until its server has caught up.
+    version_ = store.version();
+    request_.count = dice_.pick<std::size_t>({1, 100, 1000, resp::kMaxScanCount});
+    const resp::ScanResult result = scanners_[server].scan(store, request_);
+    seen_.insert(result.keys.begin(), result.keys.end());
+    request_.cursor = result.cursor;
+    if (result.cursor != 0) return;
+    EXPECT_TRUE(std::ranges::includes(std::exchange(seen_, {}), lasting_)) << "a scan missed a lasting key";
+    ++walks_;
+  }
+
+  [[nodiscard]] std::size_t walks() const { return walks_; }
+
+ private:
+  Dice dice_;
+  Exchange& exchange_;
+  std::vector<resp::Scanner> scanners_;
+  /// The longest pattern that matches every key.
+  resp::ScanRequest request_{.pattern = "*[" + std::string(resp::kMaxPatternBytes - 4, 'K') + "]*"};
+  Version version_ = 0;
+  std::set<std::string> lasting_;
+  std::set<std::string> seen_;
+  std::size_t walks_ = 0;
+};
+
+class WideHostileFeed : public HostileFeed {
+ protected:
+  WideHostileFeed() : HostileFeed(/*wide=*/true) {}
+};
+
+TEST_P(WideHostileFeed, BearsRepeatsScansAndSlowDisks) {
+  SCOPED_TRACE(fmt::format("{} bit/s, {} fields, {} servers", input.air().rate_bits_per_second,
+                           input.first_schema().fields.size(), exchange.cluster().servers.size()));
+  expect_acknowledgements();
+  if (GetParam() % 2 == 1) {
+    const Duration commit_time = dice.span(30ms, 400ms);
+    for (Troubles& machine : exchange.cluster().machines) machine.disk = commit_time;
+    run(8s);
+  }
+  RovingScan scan(dice.fork(), exchange);
+  Time next_large = now;
+  next_batch = [&] {
+    if (dice.chance(0.3)) scan.call();
+    if (now < next_large) return input.tick();
+    next_large = now + dice.span(200ms, 4s);
+    const Schema& schema = exchange.chronicle().schema();
+    Batch batch = dice.chance(0.7) ? input.laborious_batch(schema) : input.large_batch(schema);
+    scan.note(batch);
+    if (dice.chance(0.4)) {
+      exchange.publishing().rewind();
+      for (std::size_t left = dice.count(1, 8); left > 0; --left)
+        exchange.publishing().publish(from_writer(batch), now);
+    }
+    return batch;
+  };
+  run(20s);
+  expect_acknowledgements();
+  for (const std::size_t walks = scan.walks(); scan.walks() == walks;) scan.call();
+
+  const Version acknowledged = exchange.publishing().acknowledged();
+  EXPECT_TRUE(run(kOnAirDeadline, [&] { return desk.status(now).version >= acknowledged; }));
+  EXPECT_EQ(exchange.takeovers(), 1);
+  EXPECT_EQ(replies("of unknown outcome"), 0);
+  exchange.check_stores();
+}
+
 /// The environment may ask for a longer run.
 int hostile_seeds() {
   const char* const wanted = std::getenv("KESTREL_HOSTILE_SEEDS");
@@ -110,6 +197,7 @@ int hostile_seeds() {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, HostileFeed, testing::Range(0, hostile_seeds()));
+INSTANTIATE_TEST_SUITE_P(Seeds, WideHostileFeed, testing::Range(0, hostile_seeds()));
 
 TEST(SilentCrowd, LeavesASlowLinkFreeAndIsNamedInAnswers) {
   Dice dice(1, 0);

@@ -39,6 +39,12 @@ void Publishing::publish(Batch batch, Time now) {
   server.parts().submit(connection.stream, std::move(batch), done, server.clock(now));
 }
 
+void Publishing::rewind() {
+  for (Connection& connection : connections_) {
+    if (connection.acknowledged > 0) connection.next = dice_.count(1, connection.acknowledged);
+  }
+}
+
 void Publishing::step(Time now, Duration length) {
   for (const auto& [mark, receipt] : std::exchange(replies_, {})) answered(mark, receipt);
   std::erase_if(unanswered_, [&](Mark mark) {

@@ -19,6 +19,8 @@ class Publishing {
 
   /// Sends it on any connection.
   void publish(Batch batch, Time now);
+  /// Each connection that numbers its batches goes back, and sends acknowledged numbers again.
+  void rewind();
   /// Notes connections that a dead server has dropped, and replies that are overdue.
   void step(Time now, Duration length);
   void forwarded(const sequencer::ForwardRequest& request);
