@@ -144,7 +144,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A starved machine answers almost nothing](bugs/019-starved-machine.md)
 - [Handovers and stalls without a fault](bugs/020-handovers-and-stalls-without-a-fault.md)
 - [An answer warns of an unfinished load that cannot change it](bugs/022-false-warnings-of-a-load.md)
-- [SCAN could miss keys](bugs/023-scan-misses-keys.md)
 - [A stuck publisher that still pings looks live](bugs/024-stuck-publisher-looks-live.md)
 - [Writes are lost between two sites](bugs/027-two-sites.md)
 - [After a restore, writes are acknowledged that terminals ignore](bugs/028-restore-that-terminals-ignore.md)
@@ -171,6 +170,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [The announced cycle was over a quarter too long](bugs/003-cycle-too-long.md)
 - [A legal batch was refused because of its splits](bugs/015-batch-refused-for-its-splits.md)
 - [One known symbol let a wrong file replace the saved portfolio](bugs/021-wrong-file-replaces-portfolio.md)
+- [SCAN could miss keys](bugs/023-scan-misses-keys.md)
 - [A function of thousands of single reads barely advanced](bugs/025-many-small-reads.md)
 - [Old disks lost acknowledged writes unnoticed](bugs/026-old-disks-lose-writes.md)
 - [A restore or a recovery revived a revoked credential](bugs/033-restore-revives-credential.md)
@@ -239,6 +239,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [`backup` waited five minutes on a server that could not write a checkpoint](bugs/backup-waited-for-a-failed-checkpoint.md)
 - [Cents written as `USd` were taken for dollars](bugs/cents-taken-for-dollars.md)
 - [A publisher could get keys deleted that it may not delete](bugs/claims-beyond-rights.md)
+- [`COMMITTED` was sent before the batch had aired](bugs/committed-before-aired.md)
 - [`create` forgot the options for columns that its file lacked](bugs/create-forgets-options.md)
 - [Ctrl-C just before a timeout became `RuntimeError`](bugs/ctrl-c-at-a-timeout.md)
 - [Ctrl-C was lost, or late, when threads shared a transaction or a scan](bugs/ctrl-c-with-shared-reads.md)
@@ -279,6 +280,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [After a restore on a server with little room, the others never started](bugs/restore-on-cramped-disk.md)
 - [A roll in parts deletes a key that was listed again meanwhile](bugs/roll-deletes-a-relisted-key.md)
 - [A pinned valuation used the rules of a later version](bugs/rules-after-a-pin.md)
+- [Every heartbeat carried all the publishers' rights](bugs/rights-in-every-heartbeat.md)
 - [One piece of a whole scan could be 90 MB](bugs/scan-piece-unbounded.md)
 - [Files that said that they were short still deleted](bugs/short-files-still-deleted.md)
 - [A restarted server gave a quiet publisher a new deadline](bugs/silence-forgotten-at-a-restart.md)
@@ -287,6 +289,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Stray quotes hid rows if lines ended with a separator](bugs/stray-quotes-and-trailing-separators.md)
 - [Two stray quotes hid rows from a roll](bugs/stray-quotes.md)
 - [Two threads on one Python scan, or in one transaction, corrupted memory](bugs/threads-in-scan-or-transaction.md)
+- [A failure on most of a server's threads aborted it](bugs/threads-without-a-catch.md)
 - [A ticker that was spelled like a column ended the table](bugs/ticker-like-a-column.md)
 - [The advice for a changed trailer deleted another source's records](bugs/trailer-advice-deleted-another-source.md)
 - [`transact` stayed stale until its deadline after a new lineage](bugs/transact-after-new-lineage.md)
@@ -297,6 +300,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A series from an earlier release never learnt its columns or its trailer](bugs/upgraded-series-never-guarded.md)
 - [A watch's lines grew old in a slow pipe](bugs/watch-behind-a-slow-pipe.md)
 - [Whole files were refused for their titles and trailers](bugs/whole-files-refused.md)
+- [Pipelined new keys on a wide schema were refused](bugs/wide-new-keys-refused.md)
 - [A number 0 under one credential made another's 1 a hole](bugs/zero-across-credentials.md)
 - [One flipped bit in a promise lost acknowledged writes](bugs/damaged-promise.md)
 - [Two starts from copies of one disk can draw the same lineage](bugs/031-same-lineage-twice.md)

@@ -8,5 +8,7 @@ write. If the second try is refused, the caller sees `REFUSED` although the firs
 **Why.** A resent `HSET` is byte for byte a new `HSET` on a new connection, which must be applied. Only the sender can say that two
 are one, and `KESTREL.BATCH` is how it does. The same holds for the tail of a transaction that a client sends without its `MULTI`.
 
-**What to do.** Number the batches. There is no expected failure of its own, since no server could pass it.
-[A delayed write](051-write-after-close.md) has one, with the same effect.
+**What to do.** Number the batches.
+
+**Test.** `test_a_plain_write_that_is_sent_again_applies_once` is a strict expected failure. Its three writes are also those of a
+price that moves and moves back, which must end at the third. So no server could pass it and be right.

@@ -14,8 +14,17 @@ comes too late, which now takes two connections, is told that it was not applied
 been simpler, but would break programs that follow the manual.
 
 **What is left.** If number 1 comes first on a connection that has sent no 0, it starts the sequence, and 0 can never commit.
-Its publisher is told so. Nothing in that batch says where its sequence began, so only forbidding one of the two starts would
-mend it. `test_a_sequence_from_zero_survives_a_change_of_connection` is a strict expected failure.
+Its publisher is told so. `test_a_sequence_from_zero_survives_a_change_of_connection` is a strict expected failure.
+
+**Why that cannot be mended.** When that 1 arrives, the servers have seen just what they would see of a publisher that starts at 1,
+whose batch must commit. A 0 that comes afterwards can only be refused, or applied out of order.
+
+| Other way | Why it fails |
+|---|---|
+| Apply the late 0. | It silently undoes what 1 wrote. A refusal loses nothing that was acknowledged. |
+| Apply it if it shares no key with the later ones. | Terminals have already seen 1 without 0, and each name would need its keys in checkpoints. |
+| Hold every first 1 for a while. | The 0 can be later than any wait, and a `TRYAGAIN` to a 1 would never end for those who start there. |
+| Forbid one of the two starts. | It breaks programs that follow the manual. |
 
 **Cost.** The server's state in a checkpoint is format 3. A connection holds up to 128 KiB of hashes.
 

@@ -25,7 +25,7 @@ so 52,000 of them on one record of 255 texts still deposed two broadcasters. The
 that tester's script shows this, since it is a matter of time alone. And a stream of new keys was halved from the start in
 every version, so that over half were refused on a wide schema. The sequencer now remembers what weight last fitted. That stream is still
 slower than in 0.3.0: of 45,000 new keys of 255 fields, three runs on a very busy machine refused 12,797, none and 16,026 as
-overloaded, and two of 0.3.0 refused none.
+overloaded, and two of 0.3.0 refused none. [That is mended apart](wide-new-keys-refused.md).
 
 **Cost.** Batches past the limit, which sometimes committed before, are rejected. An innocent batch that meets two
 failures within its few seconds is refused, where it used to wait.

@@ -4,6 +4,8 @@ import signal
 import socket
 import time
 
+import pytest
+
 from harness import DEADLINE_S, wait_until
 from server_rig import edit_settings
 
@@ -40,6 +42,20 @@ def test_so_is_one_that_waited_in_the_socket_of_a_paused_server(make_feed):
         time.sleep(0.5)
         server.signal(signal.SIGCONT)
         assert replies.readline().startswith("-REFUSED")
+
+
+@pytest.mark.parametrize("key, reply", [("K0001", b"-REFUSED"), ("K0002", b":0")])
+def test_a_write_that_the_network_held_up_does_not_undo_a_later_one(make_feed, key, reply):
+    first, second, _ = make_feed(servers=3).servers
+    with connect(first) as abandoned:
+        abandoned.sendall(b"PING\r\n")
+        abandoned.recv(100)
+        time.sleep(1)  # The write is on its way, until its publisher gives up and closes the connection.
+        second.redis().hset("K0001", "bid", "3.00")
+        abandoned.sendall(f"HSET {key} bid 2.00\r\n".encode(), socket.MSG_MORE)
+        abandoned.shutdown(socket.SHUT_WR)
+        assert abandoned.recv(100).startswith(reply)
+    assert first.redis().hget("K0001", "bid") == "3.00"
 
 
 def test_a_zero_under_one_credential_says_nothing_of_another(make_feed):

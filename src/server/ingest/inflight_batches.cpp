@@ -47,6 +47,10 @@ std::optional<sequencer::ForwardRequest> InflightBatches::take_request(Instant n
     weight += next->second.submission.weight;
     request.accepted = reading_ + (next->second.accepted - *last_entry_);
     offered_ = next->first;
+    // The end is told again with each batch, since this may be another broadcaster.
+    if (const std::uint64_t stream = next->second.submission.stream;
+        streams_.at(stream).hold_limit == sequencer::kEndedHoldLimit)
+      newly_ended_.insert(stream);
   }
   std::erase_if(newly_ended_, [&](std::uint64_t stream) {
     request.ended.emplace_back(origin_, stream);
@@ -92,7 +96,7 @@ void InflightBatches::settle(const sequencer::Outcome& outcome, Version version,
   const auto open = open_.find(outcome.ticket);
   if (open == open_.end()) return;
   resp::Receipt receipt = sequencer::decode_receipt(outcome.receipt);
-  if (receipt.status != Status::kAcknowledged) {
+  if (receipt.status != Status::kAcknowledged && receipt.code != resp::kCommittedCode) {
     replies.emplace_back(close(open), std::move(receipt));
     return;
   }
@@ -106,8 +110,10 @@ void InflightBatches::heard(Lineage lineage, const sequencer::DeliveryWatermark&
   if (lineage != lineage_) return;
   while (!unheard_.empty() && unheard_.begin()->first <= watermark.heard) {
     auto& [version, batch] = *unheard_.begin();
-    // A repeat waits under its own version, but vouches for the one in its first receipt.
-    const bool unaired = batch.receipt.version <= watermark.given_up && batch.receipt.version > reaired_;
+    // A repeat waits under its own version, but vouches for the one in its first receipt. If that is gone,
+    // it may have been any.
+    const Version vouched = batch.receipt.code.empty() ? batch.receipt.version : watermark.given_up;
+    const bool unaired = vouched <= watermark.given_up && vouched > reaired_;
     if (version <= watermark.given_up || unaired) {
       give_up(batch.stream, std::move(batch.done), kNotHeard, replies);
     } else {

@@ -81,10 +81,20 @@ TEST_F(InflightBatchesTest, TheBroadcasterLetsNoNewConnectionPassOneThatHasEnded
   submit(3);
   forward();
   std::vector<sequencer::Ticket> order;
-  for (const sequencer::Waiting& batch : queue.take(SIZE_MAX, [](const auto&) { return true; }))
+  for (const sequencer::Waiting& batch : queue.take(
+           SIZE_MAX, now, [](const auto&) { return true; }, [](const auto&) { return false; }))
     order.push_back(batch.submission.ticket);
   EXPECT_THAT(order, ElementsAre(1, 2, 3, 4, 5));
   EXPECT_FALSE(inflight.take_request(now));
+}
+
+TEST_F(InflightBatchesTest, TheNextBroadcasterIsToldOfAnEndToo) {
+  apply(1);
+  submit();
+  inflight.hurry(1);
+  offered();
+  apply(2);
+  EXPECT_THAT(inflight.take_request(now).value().ended, ElementsAre(sequencer::Connection{kOrigin, 1}));
 }
 
 TEST_F(InflightBatchesTest, ABatchThatTwoBroadcastersFailedWithIsNotOfferedToAThird) {
@@ -149,6 +159,25 @@ TEST_F(InflightBatchesTest, ARepeatOfABatchThatWasGivenUpWaitsForItsPagesToAir) 
   EXPECT_THAT(repeat(1), ElementsAre(Status::kUnknown));
   inflight.reaired(1);
   EXPECT_THAT(repeat(2), ElementsAre(Status::kAcknowledged));
+}
+
+TEST_F(InflightBatchesTest, ARepeatIsCalledCommittedOnlyOnceItsBatchHasAired) {
+  const auto repeat = [&](sequencer::Ticket ticket) {
+    apply(1);
+    submit();
+    offered();
+    const Bytes too_old = sequencer::encode_receipt(sequencer::refusal(Status::kRejected, "", "COMMITTED"));
+    inflight.applied(
+        {.lineage = 1, .epoch = 1, .commit = {++version}, .outcomes = {{kOrigin, ticket, {}, too_old}}}, now,
+        replies);
+    EXPECT_THAT(answers(), IsEmpty());
+    inflight.heard(1, {version, ticket == 1 ? 0U : 1U}, replies);
+    return answers();
+  };
+  EXPECT_THAT(repeat(1), ElementsAre(Status::kRejected));
+  EXPECT_THAT(repeat(2), ElementsAre(Status::kUnknown)) << "a report was given up";
+  inflight.reaired(1);
+  EXPECT_THAT(repeat(3), ElementsAre(Status::kRejected));
 }
 
 TEST_F(InflightBatchesTest, OffersAgainInOrderWhatTheLastEpochDidNotCommit) {

@@ -16,6 +16,7 @@ class PublisherService final : public resp::FeedService {
   std::unique_ptr<resp::PublishStream> open_stream() override;
   void read(std::function<void(const store::Store*)> reader) override;
   [[nodiscard]] const loads::LoadState& loads() const override { return node_.state_machine.loads(); }
+  [[nodiscard]] Lineage lineage() const override { return node_.state_machine.lineage(); }
   void heard_from(const std::string& publisher, Instant when) override;
 
  private:

@@ -9,6 +9,7 @@
 
 #include "base/os/clock.h"
 #include "server/resp/session.h"
+#include "server/resp/silence_meter.h"
 
 namespace kestrel::resp {
 namespace {
@@ -59,11 +60,25 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void begin() {
     begun_ = true;
     last_exchange_ = last_arrival();
+    silence_ = SilenceMeter(last_exchange_);
     pump();
   }
 
+  /// A publisher that loses its connection sends the same to another server, so no failure may take this one.
+  void contained(const auto& action) {
+    try {
+      if (socket_.is_open()) action();
+    } catch (const std::exception& failure) {
+      shared_.warn(std::string("closing a publisher's connection: ") + failure.what());
+      close();
+    }
+  }
+
   void pump() {
-    if (!socket_.is_open()) return;
+    contained([this] { exchange(); });
+  }
+
+  void exchange() {
     if (may_have_given_up()) session_->give_up_writes();
     session_->advance(sending_.size());
     if (sending_.empty()) {
@@ -77,7 +92,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// A publisher that only closed its sending half keeps getting replies, and one that has gone resets the
   /// connection at the first. So only a wait with no reply leaves doubt.
   bool may_have_given_up() {
-    if (!sending_.empty() || os::local_now() - last_exchange_ <= kLongestWaitAfterClose) return false;
+    return sending_.empty() && os::local_now() - last_exchange_ > kLongestWaitAfterClose &&
+           publisher_has_closed();
+  }
+
+  bool publisher_has_closed() {
     pollfd watched{.fd = socket_.native_handle(), .events = POLLRDHUP};
     return poll(&watched, 1, 0) > 0;
   }
@@ -110,8 +129,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (input_ended_) session_->end_input();
     const Instant arrival = last_arrival();
     last_exchange_ = std::max(last_exchange_, arrival);
+    const Duration silence = silence_.before(arrival);
+    const bool closed = silence > Duration::zero() && publisher_has_closed();
     if (session_->wants_input() && !session_->finished())
-      session_->receive({received_.data(), size}, {arrival, more_waits()});
+      contained([&] {
+        session_->receive({received_.data(), size}, {arrival, more_waits(), silence, closed});
+      });
     pump();
   }
 
@@ -188,6 +211,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Clock::time_point opened_ = Clock::now();
   Clock::time_point last_progress_ = opened_;
   Instant last_exchange_;  ///< When the machine last got bytes from the publisher, or sent it some.
+  SilenceMeter silence_;
   std::optional<Clock::time_point> closing_since_;
 };
 

@@ -26,6 +26,9 @@ struct Receipt {
   std::string code;                    ///< For kRejected, the error's first word if it is not ERR.
 };
 
+/// The code for a repeat of a batch that committed so long ago that its receipt is gone.
+inline constexpr std::string_view kCommittedCode = "COMMITTED";
+
 inline constexpr std::string_view kOutOfTouch = "the server was out of touch while the write waited";
 inline constexpr std::string_view kOffsetChanged = "the feed's utc_offset changed while the write waited";
 inline constexpr std::string_view kCannotVouch = "this server cannot vouch for the latest state just now";
@@ -58,6 +61,8 @@ class FeedService {
   virtual void read(std::function<void(const store::Store*)> reader) = 0;
   /// Only for a `reader` that has been given a store, during its call. It is of the same version.
   [[nodiscard]] virtual const loads::LoadState& loads() const = 0;
+  /// The same for that version's lineage.
+  [[nodiscard]] virtual Lineage lineage() const = 0;
   /// A publisher's PING or write reached this machine at `when`.
   virtual void heard_from(const std::string& publisher, Instant when) = 0;
 };

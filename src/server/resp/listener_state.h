@@ -23,7 +23,7 @@ struct ListenerState {
   std::atomic<std::uint64_t> accepted_connections = 0;
   std::atomic<std::uint64_t> refused_connections = 0;
   std::atomic<std::uint64_t> buffered_bytes = 0;
-  std::atomic<std::uint64_t> waiting_bytes = 0;        ///< Of those, the commands that await the feed.
+  std::atomic<std::uint64_t> waiting_bytes = 0;        ///< The load of the commands that await the feed.
   std::atomic<std::uint64_t> waiting_connections = 0;  ///< Those that have such commands.
   std::atomic<std::uint64_t> commands = 0;
   std::atomic<std::uint64_t> error_replies = 0;

@@ -51,6 +51,7 @@ struct Pipeline::Wakeup {
 struct Pipeline::Entry {
   Work work;
   Survey survey;
+  std::size_t extra_load = 0;
   std::string following;  ///< The replies to the commands after it that needed no waiting.
   Receipt receipt;        ///< The feed's thread fills this and `surveyed`, and then sets `done`.
   std::string surveyed;
@@ -58,9 +59,11 @@ struct Pipeline::Entry {
   std::string denial;  ///< If not empty, the error that stands in for the work's reply.
 
   void read(const store::Store* store) {
-    if (store != nullptr) {
-      receipt = read_keys(*store, work.batch);
-      if (survey) surveyed = survey(*store);
+    try {
+      if (store != nullptr) receipt = read_keys(*store, work.batch);
+      if (store != nullptr && survey) surveyed = survey(*store);
+    } catch (const std::exception& failure) {
+      receipt = {Receipt::Status::kTryAgain, std::string("the read failed: ") + failure.what()};
     }
     done = true;
   }
@@ -75,6 +78,11 @@ void Pipeline::add(Work work, Survey survey) {
   work.bytes += sizeof(Entry) + (survey ? kSurveyBytes : 0);
   waiting_bytes_ += work.bytes;
   Entry& entry = *entries_.emplace_back(std::make_shared<Entry>());
+  if (work.writes()) {
+    const std::size_t load = work.batch.commands.size() * work.schema->fields.size() * kLoadOfField;
+    entry.extra_load = load - std::min(load, work.bytes);
+    extra_load_ += entry.extra_load;
+  }
   entry.work = std::move(work);
   entry.survey = std::move(survey);
 }
@@ -125,6 +133,7 @@ void Pipeline::collect(std::size_t most_output) {
                          : RespWriter(output_).error(entry.denial);
     output_.append(entry.surveyed).append(entry.following);
     waiting_bytes_ -= entry.work.bytes + entry.following.size();
+    extra_load_ -= entry.extra_load;
     entries_.pop_front();
   }
 }

@@ -43,6 +43,8 @@ class Pipeline {
   /// A write's outcome is unknown, so no reply can follow the output so far.
   [[nodiscard]] bool broken() const { return broken_; }
   [[nodiscard]] std::size_t waiting_bytes() const { return waiting_bytes_; }
+  /// The same, with more for the writes that may take longer than their size suggests.
+  [[nodiscard]] std::size_t waiting_load() const { return waiting_bytes_ + extra_load_; }
   [[nodiscard]] std::size_t output_bytes() const { return output_.size(); }
 
  private:
@@ -67,6 +69,7 @@ class Pipeline {
   std::string publisher_;       ///< Of the batches in the stream.
   bool broken_ = false;
   std::size_t waiting_bytes_ = 0;
+  std::size_t extra_load_ = 0;
   std::size_t read_allowance_ = 0;
   std::optional<std::size_t> largest_result_;  ///< Of the reads so far, as a guess at the next.
   std::string output_;

@@ -20,6 +20,9 @@ inline constexpr unsigned kMaxFailedLogins = 5;
 inline constexpr std::size_t kMaxTransactionBytes = 96 * kMebibyte;
 /// A connection is not read while its unanswered commands, or its unsent replies, hold this much.
 inline constexpr std::size_t kPipelineBytes = 64 * kMebibyte;
+/// A write may list or delist its record, which takes time for every field of the schema. So it counts this
+/// much for each, and the million values that may then wait are planned well before any is overdue.
+inline constexpr std::size_t kLoadOfField = kPipelineBytes / 1'000'000;
 /// For all connections together. Past it, each is held to the assured amount.
 inline constexpr std::size_t kMaxBufferedBytes = 256 * kMebibyte;
 inline constexpr std::size_t kAssuredBytes = 128 * std::size_t{1024};

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/asio/ip/tcp.hpp>
+#include <future>
+
 #include "server/resp/test_support.h"
 
 namespace kestrel::resp {
@@ -27,6 +30,25 @@ TEST(RespServer, RefusesUnsafeSettingsBeforeItListens) {
   EXPECT_THAT(refusal_of({.port = 0, .publishers = {{"a", "one"}, {"b", "one"}}}), HasSubstr("of its own"));
   EXPECT_THAT(refusal_of({.port = 0, .tls_certificate = "missing.pem"}),
               HasSubstr("cannot use the certificate"));
+}
+
+TEST(RespServer, AFailureEndsOnlyTheConnectionThatMetIt) {
+  struct FailingFeed : ManualFeed {
+    std::unique_ptr<PublishStream> open_stream() override { throw std::bad_alloc(); }
+  } feed;
+  std::promise<std::string> warning;
+  const RespServer server({.port = 0, .warn = [&](const std::string& text) { warning.set_value(text); }},
+                          feed);
+  const auto reply_to = [&](const std::string& request) {
+    boost::asio::ip::tcp::iostream link("127.0.0.1", std::to_string(server.port()));
+    std::string reply;
+    link << request << std::endl;
+    link >> reply;
+    return reply;
+  };
+  EXPECT_EQ(reply_to("HSET a bid 1"), "");
+  EXPECT_THAT(warning.get_future().get(), testing::HasSubstr("bad_alloc"));
+  EXPECT_EQ(reply_to("PING"), "+PONG");
 }
 
 TEST(RespServer, SaysWhenItsPortIsTaken) {

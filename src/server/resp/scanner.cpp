@@ -12,11 +12,15 @@ namespace {
 
 /// With the id above them, cursors stay below 2^53 up to 20 million records: some clients hold them as
 /// doubles.
-constexpr unsigned kHashBits = 28;
+constexpr unsigned kStampBits = 28;
+constexpr std::uint64_t kStamps = std::uint64_t{1} << kStampBits;
 constexpr std::size_t kRememberedCursors = 16'384;
 
-std::uint64_t cursor_of(RecordId id, std::string_view key) {
-  return (std::uint64_t{id} + 1) << kHashBits | std::hash<std::string_view>()(key) % (1ULL << kHashBits);
+/// It comes round after 77 days of versions. Each lineage counts from a place of its own, since a restore
+/// gives the same versions to other records.
+std::uint64_t stamp_of(Version version, Lineage lineage) {
+  constexpr std::uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+  return (version + (lineage * kGoldenRatio >> (64 - kStampBits))) % kStamps;
 }
 
 /// The keys of the page that are not below `from`, in order, with their slots.
@@ -54,9 +58,9 @@ ScanRequest parse_scan(Words words) {
   return request;
 }
 
-ScanResult Scanner::scan(const store::Store& store, const ScanRequest& request) {
+ScanResult Scanner::scan(const store::Store& store, const ScanRequest& request, Lineage lineage) {
   const std::string_view prefix = glob_prefix(request.pattern);
-  std::optional<std::string> from = std::max(resume_key(store, request.cursor), std::string(prefix));
+  std::optional<std::string> from = std::max(resume_key(store, request.cursor, lineage), std::string(prefix));
   const Glob glob(request.pattern);
   ScanResult result;
   for (std::size_t left = request.count; from && request.wants_hashes;) {
@@ -64,10 +68,10 @@ ScanResult Scanner::scan(const store::Store& store, const ScanRequest& request) 
     const store::PagePointer page = store.page(number);
     for (const auto& [key, slot] : keys_from(*page, *from)) {
       if (!key.starts_with(prefix)) return result;
-      if (left > 0) {
-        --left;
-      } else if (const std::optional<std::uint64_t> cursor = cursor_at(record_id(number, slot), key)) {
-        result.cursor = *cursor;
+      if (left-- == 0) {
+        result.cursor =
+            (std::uint64_t{record_id(number, slot)} + 1) * kStamps + stamp_of(store.version(), lineage);
+        remember(result.cursor, key);
         return result;
       }
       if (glob.matches(key)) result.keys.emplace_back(key);
@@ -77,35 +81,27 @@ ScanResult Scanner::scan(const store::Store& store, const ScanRequest& request) 
   return result;
 }
 
-std::string Scanner::resume_key(const store::Store& store, std::uint64_t cursor) {
+std::string Scanner::resume_key(const store::Store& store, std::uint64_t cursor, Lineage lineage) {
   if (cursor == 0) return {};
-  std::optional<std::string> found;
-  const std::uint64_t place = (cursor >> kHashBits) - 1;
-  if (place < store.page_count() * kSlotsPerPage) {
+  const std::uint64_t place = cursor / kStamps - 1;
+  const Version age = (stamp_of(store.version(), lineage) - cursor) % kStamps;
+  if (place < store.page_count() * kSlotsPerPage && age <= store.version()) {
     const auto id = static_cast<RecordId>(place);
-    const store::PagePointer page = store.page(page_of(id));
-    const Value held = page ? page->columns[kKeyField]->get(slot_of(id)) : Value();
-    const auto* key = std::get_if<std::string>(&held);
-    if (key != nullptr && cursor_of(id, *key) == cursor) found = *key;
+    if (store.held_since(id, store.version() - age))
+      return std::string(store.peek(page_of(id))->key(slot_of(id)));
   }
   const std::scoped_lock lock(mutex_);
   const auto known = keys_by_cursor_.find(cursor);
-  if (known == keys_by_cursor_.end()) return found.value_or("");
-  // They differ if the slot has been given to a key with the same hash. Going on from the lower misses none.
-  return std::min(known->second, found.value_or(known->second));
+  return known == keys_by_cursor_.end() ? "" : known->second;
 }
 
-std::optional<std::uint64_t> Scanner::cursor_at(RecordId id, std::string_view key) {
-  const std::uint64_t cursor = cursor_of(id, key);
+void Scanner::remember(std::uint64_t cursor, std::string_view key) {
   const std::scoped_lock lock(mutex_);
-  const auto [known, added] = keys_by_cursor_.emplace(cursor, key);
-  if (known->second != key) return std::nullopt;
-  if (added) oldest_first_.push_back(cursor);
+  if (keys_by_cursor_.insert_or_assign(cursor, key).second) oldest_first_.push_back(cursor);
   if (oldest_first_.size() > kRememberedCursors) {
     keys_by_cursor_.erase(oldest_first_.front());
     oldest_first_.pop_front();
   }
-  return cursor;
 }
 
 }  // namespace kestrel::resp

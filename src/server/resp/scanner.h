@@ -26,17 +26,16 @@ struct ScanResult {
 };
 
 /// A walk returns every key that is listed throughout it, however records move between pages. A cursor names
-/// the next key by its id and a hash, so any server can resume from it. If that record has since moved or
-/// gone, the scanner remembers the key. If it does not, the walk starts again, which repeats keys but misses
-/// none. Safe to call from any thread.
+/// the next key by its id and the version, so any server can resume from it. If that record has since moved
+/// or gone, the scanner remembers the key. If it does not, the walk starts again, which repeats keys but
+/// misses none. Safe to call from any thread.
 class Scanner {
  public:
-  ScanResult scan(const store::Store& store, const ScanRequest& request);
+  ScanResult scan(const store::Store& store, const ScanRequest& request, Lineage lineage = 0);
 
  private:
-  std::string resume_key(const store::Store& store, std::uint64_t cursor);
-  /// None if that cursor has been given out for another key.
-  std::optional<std::uint64_t> cursor_at(RecordId id, std::string_view key);
+  std::string resume_key(const store::Store& store, std::uint64_t cursor, Lineage lineage);
+  void remember(std::uint64_t cursor, std::string_view key);
 
   std::mutex mutex_;
   std::unordered_map<std::uint64_t, std::string> keys_by_cursor_;

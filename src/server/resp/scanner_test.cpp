@@ -7,7 +7,6 @@
 #include <random>
 #include <set>
 
-#include "expected_failure.h"
 #include "server/resp/glob.h"
 #include "server/resp/test_support.h"
 
@@ -62,7 +61,7 @@ TEST(Scanner, LooksOnlyAtKeysWithThePatternsPrefix) {
   EXPECT_EQ(Scanner().scan(store, {.cursor = 7, .count = 1}).keys, std::vector{key_of(0)});
 }
 
-/// The record at the cursor goes, and a later key with the same cursor takes its slot.
+/// The record at the cursor goes, and a later key with the same short hash takes its slot.
 void walk_past_a_twin(bool changes_server) {
   const auto short_hash = [](const std::string& key) {
     return std::hash<std::string_view>()(key) % (1U << 28U);
@@ -93,8 +92,23 @@ void walk_past_a_twin(bool changes_server) {
 }
 
 TEST(Scanner, MissesNoneWhenAKeyWithTheSameHashTakesTheCursorsSlot) { walk_past_a_twin(false); }
-TEST(Scanner, MissesNoneWhenThatHappensAndTheWalkChangesServer) {
-  expect_failure("a lasting key was missed", [] { walk_past_a_twin(true); });
+TEST(Scanner, MissesNoneWhenThatHappensAndTheWalkChangesServer) { walk_past_a_twin(true); }
+
+TEST(Scanner, GoesOnFromAnotherServersCursorOnlyIfItKnowsWhatTheSlotHeld) {
+  store::Store store = ManualFeed().store;
+  change(store, Command::Kind::kSet, 0, 10, 1);
+  const auto resumes_at = [cursor = Scanner().scan(store, {.count = 4}, 1).cursor](const store::Store& other,
+                                                                                   Lineage lineage) {
+    return Scanner().scan(other, {.cursor = cursor, .count = 1}, lineage).keys.at(0);
+  };
+  change(store, Command::Kind::kSet, 10, 20, 1);
+  EXPECT_EQ(resumes_at(store, 1), key_of(4));
+  EXPECT_EQ(resumes_at(store, 2), key_of(0));
+  auto saved = std::make_shared<store::Page>(*store.page(0));
+  saved->key_tags = {};
+  saved->filled_at = {};
+  EXPECT_EQ(resumes_at({store.schema(), store.version(), {saved}}, 1), key_of(0))
+      << "from a later checkpoint";
 }
 
 bool glob_matches(std::string_view pattern, std::string_view key) { return Glob(pattern).matches(key); }

@@ -26,8 +26,9 @@ Pipeline::Survey survey_for(Verb verb, Words words, const ListenerState& shared,
   }
   if (verb == Verb::kDbsize)
     return [](const store::Store& store) { return fmt::format(":{}\r\n", store.record_count()); };
-  return [scanner = shared.scanner, request = parse_scan(words)](const store::Store& store) {
-    const ScanResult found = scanner->scan(store, request);
+  return [&feed = shared.feed, scanner = shared.scanner,
+          request = parse_scan(words)](const store::Store& store) {
+    const ScanResult found = scanner->scan(store, request, feed.lineage());
     std::string text;
     RespWriter out(text);
     out.array(2);
@@ -77,9 +78,9 @@ void Session::advance(std::size_t unsent) {
   }
   if (starved_ && !arrival_.more_waits) outdated_.reset();
   if (ended_ || pipeline_.broken()) pipeline_.hurry();
-  const std::size_t waiting = pipeline_.waiting_bytes();
   const std::size_t queued = transaction_ ? transaction_->work.bytes : 0;
-  charge(parser_.held_bytes() + queued + waiting + pipeline_.output_bytes() + unsent, waiting);
+  charge(parser_.held_bytes() + queued + pipeline_.waiting_bytes() + pipeline_.output_bytes() + unsent,
+         pipeline_.waiting_load());
 }
 
 std::size_t Session::room() const {
@@ -124,7 +125,7 @@ void Session::run_commands(std::size_t unsent) {
   const std::size_t most = room();
   const std::size_t window = std::min(most, shared_.window());
   std::uint64_t count = 0;
-  while (!starved_ && schema_state_ != CatchUp::State::kWaiting && pipeline_.waiting_bytes() < window &&
+  while (!starved_ && schema_state_ != CatchUp::State::kWaiting && pipeline_.waiting_load() < window &&
          pipeline_.output_bytes() + unsent < most) {
     Words words = std::exchange(awaiting_schema_, {});
     if (words.empty()) words = parser_.next(logged_in() ? kMaxRequestBytes : kMaxLoginRequestBytes);
@@ -213,6 +214,8 @@ void Session::add(Work work) {
   const auto& sequence = work.batch.sequence;
   work.batch.follows_zero =
       sequence && sequence->second == 1 && zero_starts_.has(work.batch.publisher, sequence->first);
+  work.batch.silence = arrival_.silence;
+  work.batch.left_behind = arrival_.closed;
   pipeline_.add(std::move(work));
 }
 

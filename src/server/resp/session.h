@@ -12,6 +12,8 @@ namespace kestrel::resp {
 struct Arrival {
   Instant last;             ///< When this machine last got any from the publisher.
   bool more_waits = false;  ///< The connection already holds more.
+  Duration silence{};       ///< As SilenceMeter gives it.
+  bool closed = false;      ///< They follow a silence, and the publisher has closed its side behind them.
 };
 
 class Session {

@@ -24,6 +24,26 @@ struct Publishing : testing::Test {
   Session session{shared, [] {}};
 };
 
+TEST(Reading, AReadThatFailsIsRefusedAndTheNextIsAnswered) {
+  struct FailingFeed : ManualFeed {
+    [[nodiscard]] Lineage lineage() const override { throw std::bad_alloc(); }
+  } feed;
+  ListenerState shared{.feed = feed};
+  Session session(shared, [] {});
+  EXPECT_THAT(converse(feed, session, "SCAN 0\nDBSIZE\n"),
+              testing::AllOf(StartsWith("-TRYAGAIN"), EndsWith(" :0 ")));
+}
+
+TEST_F(Publishing, FewerWritesWaitForTheFeedWhereRecordsAreWide) {
+  while (feed.store.schema().fields.size() < 60)
+    feed.add_field("f" + std::to_string(feed.store.schema().fields.size()), FieldType::kInt);
+  session.receive(repeated("HSET a bid 1\n", 60'000));
+  session.advance();
+  EXPECT_NEAR(static_cast<double>(feed.waiting.size() * 60), 1e6, 5e4);
+  EXPECT_EQ(say("").size(), 60'000 * std::string(":0 ").size());
+  EXPECT_EQ(shared.waiting_bytes, 0);
+}
+
 TEST_F(Publishing, RepliesAsRedisDoes) {
   EXPECT_EQ(say("HSET a bid 1.5 name Acme\nhset a bid 2e1 blob 0A\nHMSET b bid 3\n"), ":2 :1 +OK ");
   EXPECT_EQ(say("HGETALL a\n"), "*6 $3 bid $5 20.00 $4 name $4 Acme $4 blob $2 0a ");

@@ -3,6 +3,7 @@
 #include <queue>
 
 #include "base/record/assert.h"
+#include "server/sequencer/timing.h"
 
 namespace kestrel::sequencer {
 
@@ -19,30 +20,44 @@ void AdmissionQueue::add(ForwardRequest request, Instant now) {
     last = submission.ticket;
     PublisherQueue& queue = queue_for(submission);
     weight_ += submission.weight;
-    queue.batches.push_back({.submission = std::move(submission), .arrived = now});
+    queue.batches.push_back({.submission = std::move(submission),
+                             .arrived = now,
+                             .place = ++arrivals_,
+                             .accepted = request.accepted});
   }
   for (const auto& [origin, stream] : request.ended) {
+    ended_[{origin, stream}] = now;
     if (const auto found = queues_.find({"", origin, stream}); found != queues_.end())
       found->second.ended = std::min(found->second.ended, ++endings_);
   }
 }
 
-std::vector<Waiting> AdmissionQueue::take(std::size_t room,
-                                          const std::function<bool(const Waiting&)>& accept) {
+bool AdmissionQueue::has_ended(const Waiting& batch) const {
+  return batch.submission.batch->left_behind || ended_.contains(batch.submission.connection());
+}
+
+std::vector<Waiting> AdmissionQueue::take(std::size_t room, Instant now, const Test& accept,
+                                          const Test& held) {
+  std::erase_if(ended_, [&](const auto& at) { return now - at.second > kReceiptDeadline; });
   std::erase_if(queues_, [](const auto& at) { return at.second.batches.empty(); });
+  const bool backed_up = std::ranges::any_of(
+      queues_, [&](const auto& at) { return now - at.second.batches.front().arrived > kEndedHoldLimit; });
   const auto finish = [](const PublisherQueue* queue) {
     return queue->served + queue->batches.front().submission.weight;
   };
   const auto turn = [&](const PublisherQueue* queue) {
     const Waiting& batch = queue->batches.front();
     const bool goes_first = batch.passed_over && batch.air_bytes.value_or(0) <= room;
-    return std::tuple(queue->ended, !goes_first, finish(queue));
+    return std::tuple(backed_up ? 0 : queue->ended, !goes_first, finish(queue));
   };
   const auto later = [&](const PublisherQueue* left, const PublisherQueue* right) {
     return turn(left) > turn(right);
   };
   std::priority_queue<PublisherQueue*, std::vector<PublisherQueue*>, decltype(later)> turns(later);
-  for (auto& [key, queue] : queues_) turns.push(&queue);
+  const auto line_up = [&](PublisherQueue& queue) {
+    if (!queue.batches.empty() && !held(queue.batches.front())) turns.push(&queue);
+  };
+  for (auto& [key, queue] : queues_) line_up(queue);
 
   std::vector<Waiting> taken;
   while (!turns.empty() && accept(turns.top()->batches.front())) {
@@ -52,11 +67,11 @@ std::vector<Waiting> AdmissionQueue::take(std::size_t room,
     queue->served = finish(queue);
     taken.push_back(std::move(queue->batches.front()));
     queue->batches.pop_front();
-    if (!queue->batches.empty()) turns.push(queue);
+    line_up(*queue);
   }
   if (!turns.empty()) turns.top()->batches.front().passed_over = true;
   weight_ -= total_weight(taken);
-  KESTREL_ASSERT(turns.empty() == (weight_ == 0));
+  KESTREL_ASSERT(turns.empty() || weight_ > 0);
   return taken;
 }
 

@@ -1,6 +1,7 @@
 // What a batch may cost the servers, apart from the air.
 #include <gmock/gmock.h>
 
+#include "expected_failure.h"
 #include "server/sequencer/sequencer.h"
 #include "server/store/test_support.h"
 
@@ -55,6 +56,19 @@ class BatchEffort : public testing::Test {
     const Ticket ticket = submit(std::move(batch));
     commit();
     return receipts.at(ticket);
+  }
+
+  /// The store is then one full page, whose records take 9,000 bytes of air.
+  void fill_page_with_noise() {
+    std::string noise(9000, ' ');
+    std::ranges::generate(noise,
+                          [state = 1U]() mutable { return (state = state * 1664525 + 1013904223) >> 24; });
+    store = store_of(kLoadedSlotsPerPage, 2, noise);
+    fill_pages(1);
+    for (std::size_t number = 0; number < kLoadedSlotsPerPage; ++number) {
+      std::ranges::rotate(noise, noise.begin() + 1);
+      answer_to({.commands = {{Command::Kind::kSet, numbered_key(number), {{1, noise}}}}});
+    }
   }
 
   void expect_too_large(Batch batch) {
@@ -155,18 +169,17 @@ TEST_F(BatchEffort, ANewKeyInEachOfManyFullPagesMovesFewRecords) {
 }
 
 TEST_F(BatchEffort, AFullPageTakesAKeyIfAReportHasRoomForOneOfItsRecords) {
-  std::string noise(9000, ' ');
-  std::ranges::generate(noise,
-                        [state = 1U]() mutable { return (state = state * 1664525 + 1013904223) >> 24; });
-  store = store_of(kLoadedSlotsPerPage, 2, noise);
-  fill_pages(1);
-  for (std::size_t number = 0; number < kLoadedSlotsPerPage; ++number) {
-    std::ranges::rotate(noise, noise.begin() + 1);
-    answer_to({.commands = {{Command::Kind::kSet, numbered_key(number), {{1, noise}}}}});
-  }
+  fill_page_with_noise();
   admission = {12'000, 12'000};
   for (const char* key : {"K00000100a", "K00000100b", "K00000100c"})
     EXPECT_EQ(answer_to({.commands = {write_to(key)}}).reason, "") << key;
+}
+
+TEST_F(BatchEffort, AFullPageTakesAKeyThoughNoReportHasRoomForOneOfItsRecords) {
+  fill_page_with_noise();
+  admission = {8000, 8000};
+  expect_failure("bytes of air",
+                 [&] { EXPECT_EQ(answer_to({.commands = {write_to("K00000100a")}}).reason, ""); });
 }
 
 TEST_F(BatchEffort, ABatchThatASlowLogCannotCommitInTimeIsRefusedAtOnce) {

@@ -15,7 +15,7 @@ std::optional<resp::Receipt> answer_to_repeat(const RetryTable& retries, const B
                  "sequence " + std::to_string(key->sequence) +
                      " is too old to repeat: the last one committed is " +
                      std::to_string(retries.last(key->series).value()),
-                 "COMMITTED");
+                 std::string(resp::kCommittedCode));
 }
 
 resp::Receipt answer_to_repeat(const resp::Receipt& first, const Batch& batch) {

@@ -53,21 +53,69 @@ std::vector<Decision> pass_through(BatchGate gate, std::vector<Waiting>& batches
 Proposal Sequencer::proposal(const store::Store& store, const RetryTable& retries, const Admission& admission,
                              Instant now) {
   short_of_room_ = needs_time_ = false;
+  if (!began_) began_ = now;
   Proposal proposal;
   if (admission.closed.empty()) {
-    std::vector<Waiting> batches = choose(admission.room);
+    std::vector<Waiting> batches = choose(admission.room, now);
     std::vector<Decision> refused = pass_through(BatchGate(admission.publishers, store.schema()), batches);
+    refuse_overtaken(batches, refused);
     proposal = fit(std::move(batches), store, retries, admission);
     std::ranges::move(refused, std::back_inserter(proposal.decisions));
   }
   refuse_overdue(proposal, retries, admission, now);
+  account(proposal, now);
   return proposal;
 }
 
-std::vector<Waiting> Sequencer::choose(std::size_t room) {
+bool Sequencer::awaits_log(const Waiting& batch, Instant now) const {
+  return reads_paid_at_ > now &&
+         std::ranges::count(batch.submission.batch->commands, Command::Kind::kRead, &Command::kind) > 0;
+}
+
+bool Sequencer::may_undo(const Waiting& batch) const {
+  const Batch& written = *batch.submission.batch;
+  if (written.sequence) return false;
+  return (written.silence > Duration::zero() && batch.arrived - written.silence < began_) ||
+         written_.overtook(batch);
+}
+
+void Sequencer::refuse_overtaken(std::vector<Waiting>& batches, std::vector<Decision>& refused) const {
+  const auto has_ended = std::bind_front(&AdmissionQueue::has_ended, &waiting_);
+  if (std::ranges::none_of(batches, has_ended)) return;
+  RecentWrites in_version;
+  std::vector<Waiting> kept;
+  for (Waiting& batch : batches) {
+    if (has_ended(batch) && !batch.submission.batch->sequence &&
+        (may_undo(batch) || in_version.overtook(batch))) {
+      refused.push_back(decide(
+          batch,
+          refusal(Status::kTryAgain, "the connection is closed, and the write might undo a later one")));
+    } else {
+      in_version.note(kept.emplace_back(std::move(batch)));
+    }
+  }
+  batches = std::move(kept);
+}
+
+void Sequencer::account(const Proposal& proposal, Instant now) {
+  for (std::size_t at = 0; at < proposal.spent.size(); ++at) {
+    if (proposal.decisions[at].receipt.status == Status::kAcknowledged) written_.note(proposal.spent[at]);
+  }
+  std::size_t bytes_read = 0;
+  for (const Decision& decision : proposal.decisions) bytes_read += bytes_read_by(decision.receipt);
+  reads_paid_at_ = std::max(reads_paid_at_, now - std::chrono::seconds(1)) +
+                   from_seconds(share(bytes_read, kMostBytesReadInSecond));
+}
+
+std::vector<Waiting> Sequencer::choose(std::size_t room, Instant now) {
   std::size_t air = 0;
   std::size_t weight = 0;
-  return waiting_.take(room, [&](const Waiting& batch) {
+  const auto held = [&](const Waiting& batch) {
+    const bool close_may_follow =
+        batch.submission.batch->silence > Duration::zero() && now - batch.arrived < kCloseGrace;
+    return awaits_log(batch, now) || (close_may_follow && written_.overtook(batch));
+  };
+  const auto accept = [&](const Waiting& batch) {
     // The first is tried whatever the estimate, since only coding it tells whether it can ever fit.
     const bool untried_first = weight == 0 && !batch.air_bytes;
     const auto estimate = static_cast<std::size_t>(air_for_weight_ * share(batch.submission.weight, 1));
@@ -77,7 +125,8 @@ std::vector<Waiting> Sequencer::choose(std::size_t room) {
     if (weight > 0 && weight + batch.submission.weight > most_weight_) return false;
     weight += batch.submission.weight;
     return true;
-  });
+  };
+  return waiting_.take(room, now, accept, held);
 }
 
 Proposal Sequencer::fit(std::vector<Waiting> batches, const store::Store& store, const RetryTable& retries,
@@ -165,7 +214,8 @@ void Sequencer::refuse_overdue(Proposal& proposal, const RetryTable& retries, co
   for (const Waiting& batch : waiting_.take_older_than(now - limit, kMostOverdueInVersion)) {
     // A repeat needs no air, so it gets its first reply for as long as the entry has room for that.
     std::optional<resp::Receipt> first;
-    if (bytes <= most_bytes) first = answer_to_repeat(retries, *batch.submission.batch);
+    if (bytes <= most_bytes && !awaits_log(batch, now))
+      first = answer_to_repeat(retries, *batch.submission.batch);
     if (first) {
       bytes += batch.submission.weight + bytes_read_by(*first);
       drop_unasked_rows(*first, *batch.submission.batch);

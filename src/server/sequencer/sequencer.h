@@ -3,6 +3,7 @@
 
 #include "server/sequencer/admission_queue.h"
 #include "server/sequencer/proposal.h"
+#include "server/sequencer/recent_writes.h"
 
 namespace kestrel::sequencer {
 
@@ -25,6 +26,8 @@ class Sequencer {
   /// This bounds a server's memory for one version, and the time that all spend applying it.
   static constexpr std::size_t kMostEffortInBatch = 2'500'000;
   static constexpr std::size_t kMostBytesRead = std::size_t{4} << 20U;
+  /// Values that batches read go through the log, and take no air. This is under half of what trimming frees.
+  static constexpr std::size_t kMostBytesReadInSecond = std::size_t{16} << 20U;
   /// Keeps an entry of refusals as short. All that five servers may hold are still refused in 20 versions.
   static constexpr std::size_t kMostOverdueInVersion = 65'536;
 
@@ -47,7 +50,14 @@ class Sequencer {
     bool fits = false;
   };
 
-  std::vector<Waiting> choose(std::size_t room);
+  std::vector<Waiting> choose(std::size_t room, Instant now);
+  /// Whether it reads, while reads have had their share of the log.
+  [[nodiscard]] bool awaits_log(const Waiting& batch, Instant now) const;
+  /// Whether it is a plain write that may have been sent before one that has been taken since.
+  [[nodiscard]] bool may_undo(const Waiting& batch) const;
+  /// Takes out the batches that may undo a later write, and whose connections have ended.
+  void refuse_overtaken(std::vector<Waiting>& batches, std::vector<Decision>& refused) const;
+  void account(const Proposal& proposal, Instant now);
   Proposal fit(std::vector<Waiting> batches, const store::Store& store, const RetryTable& retries,
                const Admission& admission);
   /// Throws whatever keeps the batches from being planned, coded or read back.
@@ -61,6 +71,9 @@ class Sequencer {
 
   ForEach for_each_;
   AdmissionQueue waiting_;
+  RecentWrites written_;
+  std::optional<Instant> began_;                    ///< Nothing is known of the writes before this.
+  Instant reads_paid_at_ = Instant::min();          ///< When the reads so far will have kept to their rate.
   double air_for_weight_ = 0.5;                     ///< Learned from recent versions.
   std::size_t most_weight_ = kMostWeightInVersion;  ///< Less, after versions that took too much effort.
   bool short_of_room_ = false;

@@ -79,6 +79,94 @@ TEST_F(SequencerTest, ARepeatedSequenceGetsItsFirstReceiptAndAppliesNothing) {
   }
 }
 
+class ClosedConnection : public SequencerTest {
+ protected:
+  ClosedConnection() { pass(1s); }
+
+  void pass(Duration span) {
+    for (const Instant end = now + span; now < end;) commit();
+  }
+  Ticket send(std::uint64_t stream, Batch batch) {
+    const std::size_t weight = weight_of(batch);
+    sequencer.add(
+        {.epoch = 1,
+         .submissions = {{1, ++last_ticket, stream, std::make_shared<Batch>(std::move(batch)), weight}},
+         .accepted = FeedTime(now.time_since_epoch())},
+        now);
+    return last_ticket;
+  }
+  void close(std::uint64_t stream) { sequencer.add({.epoch = 1, .ended = {{1, stream}}}, now); }
+
+  /// Connection 2 writes key A, and 200 ms later `batch` comes on connection 1. Its close comes a version
+  /// later.
+  Status after_another_write(Batch batch, bool closes = true) {
+    send(2, {.commands = {set_bid("A", 3)}});
+    pass(200ms);
+    const Ticket ticket = send(1, std::move(batch));
+    commit();
+    if (closes) close(1);
+    pass(10s);
+    return receipts.at(ticket).status;
+  }
+};
+
+TEST_F(ClosedConnection, ItsHeldUpWriteDoesNotUndoALaterOne) {
+  EXPECT_EQ(after_another_write({.commands = {set_bid("A", 2)}, .silence = 300ms}), Status::kTryAgain);
+  EXPECT_EQ(bid(), Value(3));
+}
+
+TEST_F(ClosedConnection, AWriteThatCanUndoNothingLaterCommits) {
+  const std::vector<Command> same_key{set_bid("A", 2)};
+  for (const Batch& batch :
+       std::vector<Batch>{{.commands = same_key, .silence = 150ms},
+                          {.commands = {set_bid("B", 2)}, .silence = 300ms},
+                          {.publisher = "other", .commands = same_key, .silence = 300ms},
+                          {.sequence = {{"run", 1}}, .commands = same_key, .silence = 300ms}})
+    EXPECT_EQ(after_another_write(batch), Status::kAcknowledged);
+  EXPECT_EQ(after_another_write({.commands = same_key, .silence = 300ms}, false), Status::kAcknowledged);
+}
+
+TEST_F(ClosedConnection, ANewBroadcasterTakesNoWriteOfItThatMayBeOlderThanItsEpoch) {
+  const Ticket ticket = send(1, {.commands = {set_bid("A", 2)}, .silence = 2s, .left_behind = true});
+  commit();
+  EXPECT_EQ(receipts.at(ticket).status, Status::kTryAgain);
+}
+
+TEST_F(ClosedConnection, ItsBacklogNeitherStarvesOthersNorUndoesTheirWrites) {
+  admission.room = 3000;
+  for (int count = 0; count < 60; ++count) send(1, noise("", 200));
+  close(1);
+  const Ticket other = send(2, {.commands = {set_bid("B", 1)}});
+  pass(500ms);
+  ASSERT_TRUE(receipts.contains(other));
+  EXPECT_EQ(receipts.at(other).status, Status::kAcknowledged);
+
+  const Ticket older = send(1, {.commands = {set_bid("A", 2)}});
+  send(3, {.commands = {set_bid("A", 3)}});
+  commit();
+  admission.room = admission.largest;
+  pass(1s);
+  EXPECT_EQ(receipts.at(older).status, Status::kTryAgain);
+  EXPECT_EQ(bid(), Value(3));
+}
+
+TEST_F(SequencerTest, ReadsPutNoMoreInTheLogThanTrimmingFreesAndHoldUpNoOtherPublisher) {
+  submit({.commands = {{Command::Kind::kSet, "A", {{kName, std::string(16'000, 'n')}}}}});
+  Batch reading{.publisher = "reader", .commands = std::vector<Command>(250, {Command::Kind::kRead, "A"})};
+  commit();
+  std::size_t bytes = 0;
+  for (const Instant end = now + 2s; now < end;) {
+    submit(reading);
+    const Ticket write = submit({.publisher = "writer", .commands = {set_bid("B", 1)}});
+    commit();
+    if (!receipts.contains(write)) commit();  // A version that read too much was halved.
+    EXPECT_TRUE(receipts.contains(write));
+    for (const auto& [ticket, receipt] : std::exchange(receipts, {})) bytes += bytes_read_by(receipt);
+  }
+  EXPECT_GT(bytes, 2 * Sequencer::kMostBytesReadInSecond);
+  EXPECT_LT(bytes, 3 * Sequencer::kMostBytesReadInSecond + Sequencer::kMostBytesRead);
+}
+
 TEST_F(SequencerTest, RefusesABatchAfterAHole) {
   submit_numbered(1, 10);
   const Ticket after_hole = submit_numbered(3, 30);

@@ -30,6 +30,8 @@ void write_batch(Writer& out, const Batch& batch) {
   loads::write_load_steps(out, batch.load_steps);
   loads::write_claims(out, batch.claims);
   out.varint(batch.follows_zero ? 1 : 0);
+  out.varint(batch.silence.count());
+  out.varint(batch.left_behind ? 1 : 0);
   out.varint(batch.credential);
   out.varint(batch.rights);
   out.text(batch.utc_offset);
@@ -61,6 +63,8 @@ Batch read_batch(Reader& in) {
   batch.load_steps = loads::read_load_steps(in);
   batch.claims = loads::read_claims(in);
   batch.follows_zero = in.bounded(1) == 1;
+  batch.silence = Duration(in.bounded(INT64_MAX / 4));
+  batch.left_behind = in.bounded(1) == 1;
   batch.credential = in.varint();
   batch.rights = in.varint();
   batch.utc_offset = in.text();

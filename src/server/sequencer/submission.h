@@ -11,6 +11,7 @@ namespace kestrel::sequencer {
 using OriginId = std::uint64_t;
 /// Rises with each batch that one origin accepts.
 using Ticket = std::uint64_t;
+using Connection = std::pair<OriginId, std::uint64_t>;
 
 struct Submission {
   OriginId origin = 0;
@@ -19,9 +20,9 @@ struct Submission {
   std::shared_ptr<const Batch> batch;
   std::size_t weight = 0;  ///< From weight_of.
   bool late = false;       ///< Not sent. The broadcaster sets it, and then refuses the batch.
-};
 
-using Connection = std::pair<OriginId, std::uint64_t>;
+  [[nodiscard]] Connection connection() const { return {origin, stream}; }
+};
 
 /// Submissions of one origin, in ticket order. They may commit in `epoch` and in no other.
 struct ForwardRequest {
@@ -29,7 +30,7 @@ struct ForwardRequest {
   std::vector<Submission> submissions;
   Version seen = 0;   ///< The last that its origin had applied when it made the request.
   FeedTime accepted;  ///< The feed clock when the origin took the last of them, or a little earlier.
-  std::vector<Connection> ended;  ///< Those that have closed since their last batches were passed on.
+  std::vector<Connection> ended;  ///< Those that have closed, and have batches in this request or before it.
 };
 
 /// Marks its submissions if it was held up on its way, or made by a server that was far behind. `head` is the

@@ -24,7 +24,7 @@ Store::Store(Schema schema)
 
 Store::Store(Schema schema, Version version, std::vector<std::shared_ptr<Page>> pages)
     : Store(std::move(schema)) {
-  version_ = version;
+  version_ = first_version_ = version;
   pages_ = std::move(pages);
   require(!pages_.empty() && pages_.back() && pages_.size() <= kMaxPages, "the pages are wrongly numbered");
   std::vector<PageNumber> live;
@@ -69,6 +69,13 @@ std::optional<RecordId> Store::find(std::string_view key) const {
 Row Store::row(RecordId id) const {
   const Page* page = peek(page_of(id));
   return page == nullptr ? Row() : page->row(slot_of(id));
+}
+
+bool Store::held_since(RecordId id, Version version) const {
+  const Page* page = peek(page_of(id));
+  const std::size_t slot = slot_of(id);
+  if (page == nullptr || !page->holds(slot) || version < first_version_ || version > version_) return false;
+  return slot >= page->filled_at.size() || page->filled_at[slot] <= version;
 }
 
 Replaced Store::apply(const Changes& changes, const ForEach& for_each) {
@@ -185,6 +192,8 @@ void Store::list(const Listing& listing) {
   require(key != nullptr && page.range.contains(*key) && !page.find(*key),
           "a key is repeated, or in the wrong page");
   fill_slot(page, slot_of(listing.id), listing.row);
+  page.filled_at.resize(page.slot_count());
+  page.filled_at[slot_of(listing.id)] = version_;
   ++record_count_;
 }
 

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/os/descriptor_limit.h"
+#include "server/node/fatal_failure.h"
 #include "server/node/server.h"
 #include "tools/admin/lone_start.h"
 #include "tools/cli/subcommand.h"
@@ -44,6 +45,7 @@ struct Serve {
   [[nodiscard]] int run() const {
     const sigset_t signals = block_signals();
     keep_freed_memory();
+    node::exit_on_uncaught_failure();
     os::raise_descriptor_limit();
     const settings::ServerConfig config = settings::load_server_config(file);
     admin::prepare_disk(config);
