@@ -159,6 +159,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A pin by time aborts in a fade that repair covers](bugs/108-pin-over-long-fade.md)
 - [The page stayed live for seconds with a large portfolio and a hung terminal](bugs/109-page-live-while-terminal-hangs.md)
 - [A large valuation is older than it says](bugs/large-valuation-older-than-it-says.md)
+- [After reports were given up, a new write is acknowledged before terminals can read it](bugs/new-writes-after-a-give-up.md)
 - [Whole-record pins by time aborted after several new fields](bugs/pins-under-unheard-schemas.md)
 - [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
 - [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
@@ -273,6 +274,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A pinned valuation was given after its snapshot had ended](bugs/pinned-total-after-expiry.md)
 - [A watch through a daemon printed old totals as fresh](bugs/queued-lines-printed-as-fresh.md)
 - [`recover` preferred a checkpoint of a lost branch to the sound log beside it](bugs/recover-took-a-left-branch.md)
+- [Batches that read could fill the log's quota](bugs/reads-fill-the-log.md)
 - [A flood of refusals made entries that could not commit](bugs/refusals-stall-feed.md)
 - [A relative state folder moved with the working directory](bugs/relative-state-folder.md)
 - [A remembered decimal mark misread a file of the other style](bugs/remembered-decimal-mark.md)

@@ -33,14 +33,28 @@ of their ends. And time in the socket of a paused server was not counted, so the
 That tester also measured a cost: behind bulk senders that had closed their sending halves on a full link, 5 of 28 small
 writes were refused, where none was before. That is only on a feed without credentials.
 
-**What is left.** A server cannot tell that a client has given up if the close does not reach it, or if the bytes were
-delayed between the two. And a request that has left a server which is then killed can arrive up to 1 s late. Only
-numbered batches are safe there, as the manual says. A delayed write is byte for byte one that was sent later, so no server
-can mend that part. `test_a_write_that_the_network_held_up_does_not_undo_a_later_one` shows it, as a strict expected failure.
+**A write that the network held up.** A client that gives up closes its connection, and the close travels right behind the delayed
+bytes. So a write that follows a silence of 100 ms may have been sent as that began. The broadcaster remembers who last wrote each of at
+least 400,000 keys. If the connection has ended, and another of the same publisher has written one of the write's keys since then, it is
+refused. Such a write waits 50 ms for the close. A new broadcaster refuses any that may be older than its epoch. Refusing every write that
+comes with a close was dropped, since `slow_program | nc -N` sends just that.
 
-**Cost.** A server that lags by over 1 s refuses writes that it used to delay. The peers' protocol is version 4.
+The same check guards the broadcaster's queue. So ended connections go first only while no batch has waited 300 ms, and no longer
+get others' writes refused on a full link.
+
+**What is left.**
+
+| Case | Why | Expected failure |
+|---|---|---|
+| The close does not come with the write. | The server gets just what it would from a client that waited and then wrote, which must commit. No server can mend that. | `test_a_write_that_the_network_held_up_on_an_open_connection_does_not_undo_a_later_one` |
+| Without credentials, a standby is killed while its writes wait at the broadcaster. A model tester saw 4 of 12 such kills undo a later write. | Nobody says that its connections have ended. No fix was tried. An overtaken write could wait until its origin has been heard from again. | `ClosedConnection.TheBacklogOfAServerThatDiedUndoesNoLaterWrite` |
+
+Nor is a write caught whose whole connection was held up, or whose key the broadcaster has forgotten. Only numbered batches are safe there.
+
+**Cost.** A server that lags by over 1 s refuses writes that it used to delay. The peers' protocol is version 4. The broadcaster
+notes every key that is written, in about 45 MB at most by calculation. Its time was not measured.
 
 **Tests.** In `inflight_batches_test.cpp`: `NothingMoreOfAStreamIsOfferedAfterAnUnknownOutcome` and the four after it. In
 `session_test.cpp`: `WritesThatWaitedWhileTheServerWasOutOfTouchAreRefused` and `AConnectionThatEndsHurriesItsWrites`.
-`SequencerTest.ARequestThatWasHeldUpOnItsWayIsRefused`. `test_closed_connections.py`,
+`SequencerTest.ARequestThatWasHeldUpOnItsWayIsRefused`. `ClosedConnection.*`, `test_closed_connections.py`,
 `TheBroadcasterLetsNoNewConnectionPassOneThatHasEnded` and `APublisherThatNeverPausesIsBelievedAgainAfterWhatCouldHavePiledUp`.

@@ -1,6 +1,6 @@
 # `COMMITTED` was sent before the batch had aired
 
-**Found by** a model tester, who read the code. A unit test then showed it.
+**Found by** a model tester, who read the code. Another showed it on real processes.
 
 **How it showed.** A repeat whose receipt was gone got `-COMMITTED` as soon as its own version had committed. The manual tells its publisher
 to go on, as after an acknowledgement. Yet the first try might be unheard, or in a report that had been given up.

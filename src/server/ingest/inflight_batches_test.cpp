@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "expected_failure.h"
 #include "server/ingest/publisher_watch.h"
 #include "server/sequencer/admission_queue.h"
 #include "server/sequencer/timing.h"
@@ -159,6 +160,15 @@ TEST_F(InflightBatchesTest, ARepeatOfABatchThatWasGivenUpWaitsForItsPagesToAir) 
   EXPECT_THAT(repeat(1), ElementsAre(Status::kUnknown));
   inflight.reaired(1);
   EXPECT_THAT(repeat(2), ElementsAre(Status::kAcknowledged));
+}
+
+TEST_F(InflightBatchesTest, ANewBatchWaitsForThePagesOfReportsThatWereGivenUp) {
+  apply(1);
+  submit();
+  offered();
+  apply(1, {1});
+  inflight.heard(1, {version, 1}, replies);
+  expect_failure("too soon", [&] { EXPECT_NE(answers(), std::vector{Status::kAcknowledged}) << "too soon"; });
 }
 
 TEST_F(InflightBatchesTest, ARepeatIsCalledCommittedOnlyOnceItsBatchHasAired) {

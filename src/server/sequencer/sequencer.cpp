@@ -17,6 +17,10 @@ Decision decide(const Waiting& batch, resp::Receipt receipt) {
       .origin = batch.submission.origin, .ticket = batch.submission.ticket, .receipt = std::move(receipt)};
 }
 
+bool reads(const Waiting& batch) {
+  return std::ranges::count(batch.submission.batch->commands, Command::Kind::kRead, &Command::kind) > 0;
+}
+
 double share(std::size_t part, std::size_t whole) {
   return static_cast<double>(part) / static_cast<double>(std::max<std::size_t>(whole, 1));
 }
@@ -68,8 +72,7 @@ Proposal Sequencer::proposal(const store::Store& store, const RetryTable& retrie
 }
 
 bool Sequencer::awaits_log(const Waiting& batch, Instant now) const {
-  return reads_paid_at_ > now &&
-         std::ranges::count(batch.submission.batch->commands, Command::Kind::kRead, &Command::kind) > 0;
+  return reads_paid_at_ > now && reads(batch);
 }
 
 bool Sequencer::may_undo(const Waiting& batch) const {
@@ -214,8 +217,9 @@ void Sequencer::refuse_overdue(Proposal& proposal, const RetryTable& retries, co
   for (const Waiting& batch : waiting_.take_older_than(now - limit, kMostOverdueInVersion)) {
     // A repeat needs no air, so it gets its first reply for as long as the entry has room for that.
     std::optional<resp::Receipt> first;
-    if (bytes <= most_bytes && !awaits_log(batch, now))
-      first = answer_to_repeat(retries, *batch.submission.batch);
+    // While publishing is closed the log may not be trimmed, so no rows go into it.
+    const bool may_log = admission.closed.empty() ? !awaits_log(batch, now) : !reads(batch);
+    if (bytes <= most_bytes && may_log) first = answer_to_repeat(retries, *batch.submission.batch);
     if (first) {
       bytes += batch.submission.weight + bytes_read_by(*first);
       drop_unasked_rows(*first, *batch.submission.batch);

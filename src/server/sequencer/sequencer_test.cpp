@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "expected_failure.h"
 #include "format/report_codec/section_codec.h"
 #include "server/sequencer/timing.h"
 #include "server/store/test_support.h"
@@ -150,6 +151,29 @@ TEST_F(ClosedConnection, ItsBacklogNeitherStarvesOthersNorUndoesTheirWrites) {
   EXPECT_EQ(bid(), Value(3));
 }
 
+TEST_F(ClosedConnection, TheBacklogOfAServerThatDiedUndoesNoLaterWrite) {
+  admission.room = 3000;
+  for (int count = 0; count < 10; ++count) send(1, noise("", 200));
+  send(1, {.commands = {set_bid("A", 2)}});  // Nobody is left to say that this connection has ended.
+  send(2, {.commands = {set_bid("A", 3)}});
+  pass(2s);
+  expect_failure("it went back", [&] { EXPECT_EQ(bid(), Value(3)) << "it went back"; });
+}
+
+TEST_F(SequencerTest, WhilePublishingIsClosedARepeatPutsNoRowsInTheLog) {
+  const Batch reading{.sequence = {{"run", 1}}, .commands = {set_bid("A", 1), {Command::Kind::kRead, "A"}}};
+  const auto repeat = [&] {
+    const Ticket ticket = submit(reading);
+    for (int version = 0; version < 50; ++version) commit();
+    return receipts.at(ticket).status;
+  };
+  repeat();
+  admission.closed = "no monitor hears the air";
+  EXPECT_EQ(repeat(), Status::kTryAgain);
+  admission.closed.clear();
+  EXPECT_EQ(repeat(), Status::kAcknowledged);
+}
+
 TEST_F(SequencerTest, ReadsPutNoMoreInTheLogThanTrimmingFreesAndHoldUpNoOtherPublisher) {
   submit({.commands = {{Command::Kind::kSet, "A", {{kName, std::string(16'000, 'n')}}}}});
   Batch reading{.publisher = "reader", .commands = std::vector<Command>(250, {Command::Kind::kRead, "A"})};
@@ -212,7 +236,7 @@ TEST_F(SequencerTest, ARepeatTakesNoMoreMemoryThanItsOwnCommandsWould) {
   commit();
   small.push_back(submit_numbered(1, 10));
   commit();
-  admission.closed = "no monitor hears the air";
+  admission.room = 0;
   small.push_back(submit_numbered(1, 10));
   for (int count = 0; count < 20; ++count) submit(large);
   now += kRoomWaitLimit + 1ms;
