@@ -116,7 +116,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [audit-0.3.0](audit-0.3.0.md) | Audit 0.3.0 from outside, and list the checks that it had eased. | Its list, by weakened-checks |
 | [weakened-checks](weakened-checks.md) | Put back each check that had been eased, or say why not. Several then showed faults of the product. | |
 | [cost-of-fixes-0.4.0](cost-of-fixes-0.4.0.md) | Time the fixes beside 0.3.0. The median acknowledgement is about 5% later. | |
-| [changed-tests-0.4.0](changed-tests-0.4.0.md) | Have a second reader judge every changed test and promise. Three checks were tightened. | |
+| [changed-tests-0.4.0](changed-tests-0.4.0.md) | Have a second reader judge every changed test and promise. Three checks were tightened, and a later reading names three more to put back. | |
 | [dependencies](dependencies.md) | Check each assumption against the library's source. | On etcd 3.5, by disk-rule |
 | [workloads](workloads.md) | Freeze workloads that do not happen to fit, so that no design learns one market's shape. | |
 | [grid](grid.md) | Measure 66 cells in simulated time. It showed that 0.2.0 waited over 20 s in a burst. | |
@@ -163,6 +163,15 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Whole-record pins by time aborted after several new fields](bugs/pins-under-unheard-schemas.md)
 - [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
 - [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
+- [A clock that is set right by over 160 s is ignored, and old prices pass as fresh](bugs/corrected-clock-ignored.md)
+- [After a large turnover, `--take-over` keeps every expired key](bugs/take-over-keeps-expired-keys.md)
+- [One read-only disk turns a passing stall into a lasting outage](bugs/read-only-disk-and-a-stall.md)
+- [A server with a full disk says that it is ready, and refuses every write](bugs/ready-with-a-full-disk.md)
+- [`replace --confirm-off` reports a quorum that has just gone](bugs/replace-claims-a-quorum.md)
+- [A running server does not notice damage to its promise file](bugs/promise-damage-unnoticed.md)
+- [Lesser faults of the operator's tools and of the upgrade](bugs/lesser-faults-of-the-tools.md)
+- [A disk that was out of inodes kept every server down, and a very slow one still can](bugs/failing-seeder-kept-all-down.md)
+- [Batches that read could fill the log's quota, and still take etcd past 1 GB](bugs/reads-fill-the-log.md)
 
 ### Mended
 
@@ -250,7 +259,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Many large answers at once had no bound in the daemon](bugs/many-large-answers.md)
 - [Commands could not find a daemon behind an old announcement](bugs/stale-announcement.md)
 - [One failed checkpoint ended all later ones, silently](bugs/failed-checkpoint-ended-all.md)
-- [A disk that was out of inodes kept every server down](bugs/failing-seeder-kept-all-down.md)
 - [A terminal that was tuning in refused a field that the feed had](bugs/field-refused-while-tuning-in.md)
 - [Holdings that were still misread or needlessly doubted](bugs/holdings-still-misread.md)
 - [On slow disks, a flood of batches after a hole stalled the feed](bugs/holes-stalled-the-feed.md)
@@ -274,7 +282,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A pinned valuation was given after its snapshot had ended](bugs/pinned-total-after-expiry.md)
 - [A watch through a daemon printed old totals as fresh](bugs/queued-lines-printed-as-fresh.md)
 - [`recover` preferred a checkpoint of a lost branch to the sound log beside it](bugs/recover-took-a-left-branch.md)
-- [Batches that read could fill the log's quota](bugs/reads-fill-the-log.md)
 - [A flood of refusals made entries that could not commit](bugs/refusals-stall-feed.md)
 - [A relative state folder moved with the working directory](bugs/relative-state-folder.md)
 - [A remembered decimal mark misread a file of the other style](bugs/remembered-decimal-mark.md)

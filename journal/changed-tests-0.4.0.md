@@ -1,7 +1,8 @@
 # The tests that changed for 0.4.0
 
 A model that wrote none of the changes read every line that the existing tests and checkers lost after e6cc970, and every
-change to the manual. The verdicts are model-made, and by reading unless a run is named. This covers the commits up to 4ed120d.
+change to the manual. The verdicts are model-made, and by reading unless a run is named. This covers the commits up to 4ed120d,
+and [a later reading](#the-later-reading) covers those from d6d4e7a6 to 262ab3d9.
 
     git diff e6cc970 HEAD --diff-filter=MD -- '*_test.cpp' tests lab/simulate lab/bench/check
     git diff e6cc970 HEAD -- docs README.md
@@ -72,3 +73,64 @@ A unit test holds it to both sides of its limit. Those runs also showed
 | A slow link refuses a high `design_loss`. More holdings files are asked about. | Yes: such a server no longer starts, and such a file needs an option. | Installing, and terminals |
 | P2 also excepts two starts at which a clock that was put back reads the same. | A little. It was so before, and unsaid, but for three or five servers "the same" is now a tenth of a second. | Promises |
 | An HTTP reader under about 30 kB a second may be cut off. A stop may take 10 s to answer its batches. | No. Both were worse. | The APIs, and operations |
+
+## The later reading
+
+Another model, which wrote none of the changes, read the same two diffs from d6d4e7a6 to 262ab3d9. These verdicts are model-made, and
+by reading alone: nothing was built or run.
+
+### Wrongly loosened
+
+They had not been put back at 262ab3d9.
+
+| Check | What it lost | How to put it back |
+|---|---|---|
+| `test_a_write_that_the_network_held_up_does_not_undo_a_later_one` | It became a plain test with an easier fault: a silence of 1 s, and the close in the write's packet. The old one had no set delay, and [a delay under 100 ms is not caught](bugs/051-write-after-close.md). The new expected failure keeps its connection open, so it is another case. | The old body would now depend on load. Add a unit test, as an expected failure: another write commits within a silence of 50 ms, as `SilenceMeter` gives it, and the held-up write that then comes with its close must be refused. |
+| The audit's "P1 on air", at the last restart in `roll_back_a_lone_server` | That lineage is not marked as continuing, so batches before the terminal's first answer in it are no longer judged. They had 10 s and two cycles. | Call `feed.begin_lineage(continues=True)` there, in `tests/audit/scenarios/disks.py`. |
+| `Blocks.PacketsFitTheLinkAndKeepTheLabel` | It tries only a label with a name. No test of blocks now compares a label without one, as 0.3.0 sends it. | Run its body for `kLabel` and for `kNamedLabel`. |
+
+### Looser, with need
+
+| Check | Why it stands |
+|---|---|
+| "P1 on air" after a restore or an old disk starts at the terminal's first answer, and no longer has 10 s and two cycles. | That is 0.3.0's rule, and P1 is about a terminal that holds the record. The scenarios still demand an answer. |
+| `KnownFault.TheLeastCacheKeepsItsLimitUnderLargeReports` has another feed. | Its old batches are now refused, so it needed smaller ones. The bound is the same, and the link is faster. Nothing called for 6 s in place of 20, and it does not assert that the smaller batches commit. |
+| The weather of `BadWeather.*` begins with the read, and not 20 s before. | That lets it time the reason that the caller is given. All four still fail as expected. A fix should also be tried on the old form. |
+| `Lineage.DiffersBetweenCopies...` and `OfAnAbandonedSiteStaysBelowHoweverSoon...` compare names and ranks, not numbers. | Those are what terminals now go by. Terminals of 0.3.0 keep both faults, as the manual says. |
+| The simulation's `check_trimming`, `Delivery` and `AiredReports` accept what a lineage inherits. | A checkpoint counts only up to the branch, and delivery starts afresh after a restore or old disks. |
+| The simulation's tap keeps its evidence for P5 if a new lineage of the same site reaches further. | A terminal may now keep its cache. The tap is more lenient than the terminal's rule, as it reads no ancestors. Values are still compared exactly. |
+| A lone server may have at most two checkpoints after its restarts, not exactly two. | A start no longer writes one. Its records and receipts are still checked. |
+
+### As strict, or stricter
+
+| Checks | Change |
+|---|---|
+| "P1 on air" through a restart of all, and its unit test | Stricter: 10 s |
+| Expected failures in `test_rolls`, `test_lineages`, `Doubt`, `Scanner` and `FeedClock` that became plain tests, and the warm terminal's | The same inputs and demands, or more |
+| `KnownFault.ASnapshotThatIsTriedAgain...` | An end is demanded, and the limit of eight tries stays an expected failure. |
+| `SkewedLines.LoseNoPacket...` | The flood follows the larger bound, and none may be lost. |
+| `ARepeatTakesNoMoreMemory...` | The same assertions, by a full air. Closed publishing has a test of its own. |
+| `AirRank`, `Damage`, `BatchEffort`, `InflightBatchesTest`, `HostileFeed` and the other tests of `Lineage` | New fields, arguments and helpers, with the same checks or more |
+| Planted bugs | The same faults in moved code. One was replaced, as its code is gone. The abandoned load's has a new test, since a second defence covers the old one's input. |
+| `TestCluster::signal_member` waits until a member has stopped. | Stricter, since the pause is then surely in force. It reaps nothing, and returns if the member has exited. |
+
+Two testers' scripts for [large reports](bugs/102-large-report-passes-cache.md) now end at "split it". They send 3 MB and 3.4 MB to feeds that plan for caches of
+0.5 MB and 1.5 MB. That refusal is a right answer: it changes nothing, says what to do, and is in the manual's limits. But the scripts then measure
+nothing, so they are no passes. Only the simulation tries batches just under the limit.
+
+### What the manual no longer promises
+
+| Change | Do users lose anything? |
+|---|---|
+| Writes at the broadcaster go before later ones "to the same keys, or are refused", where they went before any. | Yes: order across keys, after a close. In return, closed connections starve nobody. Two sentences there promise too much: a killed standby's backlog and a delay under 100 ms are known issues. |
+| A watch in a pipe keeps only its latest line. | Yes: a slow collector loses lines, as the changelog says. "At most one interval" is untrue of [a large valuation](bugs/large-valuation-older-than-it-says.md). |
+| A batch may take a quarter of `terminal_cache_bytes`, and a smaller cache skips a report that it cannot hold. | Yes: feeds that plan for under 16 MiB must split more batches. |
+| Batches may read 16 MiB a second, and the daemon sends 256 MiB of large answers at once. | Yes: waits and retries, in place of a full log or memory |
+| A terminal with two lines may take 22 MB more. | Yes: it was 6 MB. |
+| A `SCAN` cursor lasts 77 days, and keys may repeat after a restart. | Little, and no key is missed any more. |
+| A pinned valuation may abort after changes of the schema. | Yes: a retry, in place of a wrong total |
+| More loads take turns, and one that stands still for 7 s can be overtaken. More files are refused, and more totals are partial. | Yes: waits and options, in place of wrong values |
+| A lone server's disk from before a restore is an abandoned site. | A step for the operator |
+| The README had dropped holdings files that can be read two ways. | [Twelve kinds remain](holdings-doubts.md#what-is-still-assumed), so the line is back. |
+
+The promises about restarts of all, equal lineages and abandoned sites became stronger.
