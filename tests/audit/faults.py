@@ -71,11 +71,12 @@ class ServerFaults:
                 return
             self.inflict(kind)
 
-    def inflict(self, kind: str = "") -> None:
-        """One fault, by default a random one, and the wait for the feed to heal."""
+    def inflict(self, kind: str = "", meanwhile: Callable[[int], object] = lambda victim: None) -> None:
+        """One fault, by default a random one, and the wait for the feed to heal. `meanwhile` runs while the
+        victims are paused or off."""
         kind = kind or self._dice.choice([k for k in SERVER_FAULTS if k not in ("roll back", "mute all")])
         started, victims = time.time(), self._victims(kind)
-        self._strike(kind, victims)
+        self._strike(kind, victims, meanwhile)
         self._recorder.add(Fault(kind, victims, None, started, time.time()))
         self._servers.await_health(f"'{kind}' on {victims}")
 
@@ -88,7 +89,7 @@ class ServerFaults:
         struck = {"kill all": count, "mute all": count, "kill a minority": count // 2}.get(kind, 1)
         return [(first + step) % count for step in range(struck)]
 
-    def _strike(self, kind: str, victims: list[int]) -> None:
+    def _strike(self, kind: str, victims: list[int], meanwhile: Callable[[int], object]) -> None:
         servers, victim, length = self._servers, victims[0], self._dice.choice([0.4, 2, 7])
         if kind in CUTS:
             servers.cut(victim, *CUTS[kind])
@@ -102,6 +103,7 @@ class ServerFaults:
             servers.heal()
         elif kind == "pause":
             servers.signal(victim, signal.SIGSTOP)
+            meanwhile(victim)
             time.sleep(length)
             servers.signal(victim, signal.SIGCONT)
         else:
@@ -112,6 +114,7 @@ class ServerFaults:
                     servers.kill(server)
             time.sleep(max(0.3, length / 3))
             self._tamper(kind, victim)
+            meanwhile(victim)
             for server in victims:
                 servers.start(server)
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from audit.feed import Feed
 from audit.plan import LEAVER
-from audit.scenarios import access, clocks, disks, interfaces, keys, publishing, sites, weather
+from audit.scenarios import absence, access, clocks, disks, interfaces, keys, publishing, sites, weather
 
 
 @dataclass
@@ -49,6 +49,9 @@ SCENARIOS = {
     "flood": Scenario(publishing.overfill_the_air),
     "five": Scenario(disks.replace_two_of_five, servers=5),
     "lone": Scenario(disks.roll_back_a_lone_server, servers=1),
+    "old-disks": Scenario(disks.roll_back_every_disk),
+    "damage": Scenario(disks.damage_one_disk_at_a_time),
+    "absence": Scenario(absence.change_behind_a_paused_server),
     "late-link": Scenario(clocks.delay_the_link),
     "clocks": Scenario(clocks.set_clocks_wrong, fakes_clocks=True),
     "lone-clock": Scenario(clocks.start_alone_an_hour_ahead, servers=1, fakes_clocks=True),

@@ -1,9 +1,13 @@
-"""Two of five servers lost, and a lone server's disk put back."""
+"""Disks that are lost, damaged or put back from copies."""
+import functools
 import shutil
 import time
 
 from audit.faults import copy_over
-from audit.feed import Feed
+from audit.feed import Copy, Feed
+
+# Under a data folder: etcd's database, its write-ahead log, the checkpoints, and the small files.
+FILES_OF_A_DISK = ["**/snap/db", "**/*.wal", "checkpoints/*", "*"]
 
 
 def lose_two(feed: Feed, restart_first: bool) -> None:
@@ -54,5 +58,53 @@ def roll_back_a_lone_server(feed: Feed) -> None:
         time.sleep(8)  # Its versions pass those of the lost branch.
         feed.restart_terminals("old state")
     feed.site.stop(0)
-    feed.begin_lineage()
+    feed.begin_lineage(continues=True)
     feed.await_answers("a lone server's planned restart")
+
+
+def flip_bits(feed: Feed, pattern: str, server: int) -> None:
+    for path in feed.site.data(server).glob(pattern):
+        # Much of a file may be room that was set aside.
+        if path.is_file() and (used := len(path.read_bytes().rstrip(b"\0"))):
+            with path.open("r+b", buffering=0) as file:
+                for place in feed.dice.sample(range(used), min(used, 1 + used // 20_000)):
+                    file.seek(place)
+                    (byte,) = file.read(1)
+                    file.seek(place)
+                    file.write(bytes([byte ^ 1 << feed.dice.randrange(8)]))
+
+
+def damage_one_disk_at_a_time(feed: Feed) -> None:
+    for pattern in FILES_OF_A_DISK:
+        for kind in ("kill", "kill all"):
+            feed.faults.inflict(kind, functools.partial(flip_bits, feed, pattern))
+            feed.await_answers(f"'{kind}' and damage to {pattern}")
+    for _ in range(2):
+        feed.faults.inflict("pause", functools.partial(flip_bits, feed, FILES_OF_A_DISK[0]))
+        feed.await_answers("damage to a running server's database")
+
+
+def roll_back_every_disk(feed: Feed) -> None:
+    """The same copies come back twice, and terminals restart with caches that they saved in a lost branch."""
+    site = feed.site
+    disks = Copy(feed.plan.scratch / "disks", feed.branch, time.time(), 0)
+
+    def copy_disks(_: int) -> None:
+        disks.path.mkdir()
+        for server in site.all:
+            copy_over(site.data(server), disks.path / str(server))
+        disks.ended = time.time()
+
+    feed.faults.inflict("kill all", copy_disks)
+    feed.await_answers("the disks were copied")
+    feed.restart_terminals("stop")
+    for _ in range(2):
+        feed.await_answers("terminals restarted")
+        feed.shut_down()
+        for server in site.all:
+            copy_over(disks.path / str(server), site.data(server))
+        feed.begin_branch(site, disks)
+        feed.await_answers("old disks")
+        time.sleep(8)  # Their versions pass those of the lost branch.
+        feed.restart_terminals("old state")
+    feed.await_answers("terminals restarted")
