@@ -81,7 +81,8 @@ by reading alone: nothing was built or run.
 
 ### Wrongly loosened
 
-They had not been put back at 262ab3d9.
+All three have since been put back as the last column says. The first is
+`ClosedConnection.AWriteThatWasHeldUpOnlyBrieflyUndoesNoLaterOne`.
 
 | Check | What it lost | How to put it back |
 |---|---|---|

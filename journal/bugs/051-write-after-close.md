@@ -49,7 +49,7 @@ get others' writes refused on a full link.
 | The close does not come with the write. | The server gets just what it would from a client that waited and then wrote, which must commit. No server can mend that. | `test_a_write_that_the_network_held_up_on_an_open_connection_does_not_undo_a_later_one` |
 | Without credentials, a standby is killed while its writes wait at the broadcaster. A model tester saw 4 of 12 such kills undo a later write. | Nobody says that its connections have ended. No fix was tried. An overtaken write could wait until its origin has been heard from again. | `ClosedConnection.TheBacklogOfAServerThatDiedUndoesNoLaterWrite` |
 
-A write that is held up for under 100 ms is not caught either, and [no test shows that any more](../changed-tests-0.4.0.md#wrongly-loosened).
+A write that is held up for under 100 ms is not caught either, as the expected failure `AWriteThatWasHeldUpOnlyBrieflyUndoesNoLaterOne` shows.
 Nor is a write caught whose whole connection was held up, or whose key the broadcaster has forgotten. Only numbered batches are safe there.
 
 **Cost.** A server that lags by over 1 s refuses writes that it used to delay. The peers' protocol is version 4. The broadcaster

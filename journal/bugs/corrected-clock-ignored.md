@@ -1,6 +1,6 @@
 # A clock that is set right by over 160 s is ignored, and old prices pass as fresh
 
-**Open.** A model tester found it on real processes, with one process's clocks shifted. No fix was tried, and it has no test. It breaks P4.
+**Open.** A model tester found it on real processes, with one process's clocks shifted. No fix was tried. It breaks P4.
 
 **How it shows.** In both cases a control with 100 s held.
 
@@ -13,3 +13,7 @@
 
 **What might work.** A terminal could follow every step forward, or be stale while it ignores one. The README's advice to restart rests on
 [an earlier fix](ignored-step-hides-late-link.md), and was not run for these cases.
+Either costs what `AWrongStepNeitherStopsARunningTerminalNorHidesALag` and the simulation demand today: that a terminal goes on
+answering after its clock has jumped hours ahead.
+
+**Test.** `TerminalClock.AClockThatIsSetRightShowsALagOfAnyLength` is a strict expected failure for the first case.

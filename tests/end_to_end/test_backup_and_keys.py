@@ -88,6 +88,14 @@ def rotate(feed, file):
     return file
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the link is replaced, and not its target")
+def test_a_rotation_through_a_link_leaves_no_copy_of_the_root_key(make_feed, tmp_path):
+    link = tmp_path / "link.key"
+    link.symlink_to(make_feed().folder / "root.key")
+    kestrel("rotate-key", "--root", link, "--out", tmp_path / "new.key")
+    assert link.is_symlink()
+
+
 def install(key, server):
     shutil.copy(key, server.bundle / "signing.key")
     if server.running():

@@ -504,6 +504,14 @@ def test_draft_fails_if_its_output_is_lost(tmp_path):
         assert subprocess.run([KESTREL, "draft", saved(tmp_path, table(KEYS))], stdout=full).returncode == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a take-over needs half of either side's keys")
+def test_a_take_over_after_most_keys_have_expired_deletes_them(master, tmp_path):
+    survivors = KEYS[60:] + [f"EQ:NEW{n}" for n in range(60)]
+    options = ["--replace", "--take-over", "--max-delete-percent", 90]
+    load(master, saved(tmp_path, table(survivors)), *options)
+    assert listed(master.redis()) == set(survivors)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mark is a range of keys, cut to 8 bytes")
 def test_an_unfinished_load_marks_no_key_that_it_leaves_alone(master, tmp_path):
     master.redis().execute_command("KESTREL.LOAD", "BEGIN", "name", "source", "EQ:00000A", "EQ:00000B")

@@ -91,11 +91,13 @@ TEST_F(Blocks, ParityAloneIsEnough) {
 }
 
 TEST_F(Blocks, PacketsFitTheLinkAndKeepTheLabel) {
-  const auto datagrams =
-      encoder.encode(kNamedLabel, noise(encoder.capacity(2, kNamedLabel.name) + sizeof(ShortDigest) + 1), 2);
-  EXPECT_THAT(datagrams, testing::Each(testing::SizeIs(1500 - kIpAndUdpHeaderBytes)));
-  hear(std::span(datagrams).first(2));
-  EXPECT_EQ(std::get<Block>(receiver.receive(datagrams[4], now)).label, kNamedLabel);
+  for (const BlockLabel& label : {kLabel, kNamedLabel}) {
+    const auto datagrams =
+        encoder.encode(label, noise(encoder.capacity(2, label.name) + sizeof(ShortDigest) + 1), 2);
+    EXPECT_THAT(datagrams, testing::Each(testing::SizeIs(1500 - kIpAndUdpHeaderBytes)));
+    hear(std::span(datagrams).first(2));
+    EXPECT_EQ(std::get<Block>(receiver.receive(datagrams[4], now)).label, label);
+  }
   EXPECT_THROW(encoder.change_packet_bytes(575), InputError);
 }
 

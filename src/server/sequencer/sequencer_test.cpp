@@ -6,6 +6,7 @@
 
 #include "expected_failure.h"
 #include "format/report_codec/section_codec.h"
+#include "server/resp/silence_meter.h"
 #include "server/sequencer/timing.h"
 #include "server/store/test_support.h"
 
@@ -114,6 +115,16 @@ class ClosedConnection : public SequencerTest {
 TEST_F(ClosedConnection, ItsHeldUpWriteDoesNotUndoALaterOne) {
   EXPECT_EQ(after_another_write({.commands = {set_bid("A", 2)}, .silence = 300ms}), Status::kTryAgain);
   EXPECT_EQ(bid(), Value(3));
+}
+
+TEST_F(ClosedConnection, AWriteThatWasHeldUpOnlyBrieflyUndoesNoLaterOne) {
+  resp::SilenceMeter meter(now);
+  send(2, {.commands = {set_bid("A", 3)}});
+  pass(50ms);
+  send(1, {.commands = {set_bid("A", 2)}, .silence = meter.before(now)});
+  close(1);
+  pass(10s);
+  expect_failure("it went back", [&] { EXPECT_EQ(bid(), Value(3)) << "it went back"; });
 }
 
 TEST_F(ClosedConnection, AWriteThatCanUndoNothingLaterCommits) {

@@ -283,6 +283,19 @@ TEST(TerminalClock, AnswersAgainOnceAFeedThatWasAheadWithItIsSetBack) {
   expect_failure("stale until it is set", [&] { EXPECT_TRUE(machine.answers()) << "stale until it is set"; });
 }
 
+TEST(TerminalClock, AClockThatIsSetRightShowsALagOfAnyLength) {
+  const auto answers_once_set = [](Duration lag) {
+    Machine machine(-lag);
+    machine.lag = lag;
+    machine.listen(1min);
+    machine.step_wall(lag);
+    machine.listen(20s);
+    return machine.answers();
+  };
+  EXPECT_FALSE(answers_once_set(100s));
+  expect_failure("lag is hidden", [&] { EXPECT_FALSE(answers_once_set(170s)) << "the lag is hidden"; });
+}
+
 TEST(TerminalClock, DoesNotTakeAnIgnoredStepForTimeLearntFromTheFeed) {
   Machine machine;
   machine.clock->follow({});
