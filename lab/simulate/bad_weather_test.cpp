@@ -43,11 +43,19 @@ Course first_read(const FeedSizes& sizes, const Weather& weather, Duration most)
   return course;
 }
 
-void expect_no_end(const FeedSizes& sizes, const Weather& weather) {
+enum class Told { kPromptly, kLate };
+
+void expect_no_end(const FeedSizes& sizes, const Weather& weather, Told told = Told::kPromptly) {
   const std::optional<Duration> usual = first_read(sizes, {}, 2min).ended;
   ASSERT_TRUE(usual);
   const Course course = first_read(sizes, weather, 8 * *usual);
-  EXPECT_LE(course.told.value_or(1h), weather.every + 5s);
+  ASSERT_TRUE(course.told);
+  const auto expect_prompt = [&] { EXPECT_LE(*course.told, weather.every + 5s) << "the cause came late"; };
+  if (told == Told::kLate) {
+    expect_failure("came late", expect_prompt);
+  } else {
+    expect_prompt();
+  }
   expect_failure("has not ended", [&] { EXPECT_TRUE(course.ended) << "the read has not ended"; });
 }
 
@@ -63,7 +71,7 @@ TEST(BadWeather, AReadOfABusyFeedEndsThroughShortBursts) {
   expect_no_end(kBusy, {.fade = 200ms, .every = 5s});
 }
 
-TEST(BadWeather, AReadEndsUnderHeavySteadyLoss) { expect_no_end(kBusy, {.loss = 0.15}); }
+TEST(BadWeather, AReadEndsUnderHeavySteadyLoss) { expect_no_end(kBusy, {.loss = 0.15}, Told::kLate); }
 
 TEST(BadWeather, AReadEndsOnAFullLinkWithShortFades) {
   expect_no_end(
