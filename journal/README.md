@@ -127,6 +127,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Open, wholly or in part
 
+- [A closed connection's plain write still undoes a later one in three ways](bugs/closed-connections-still-undo.md)
+- [A lone server's old disk is ignored after one start with a slow clock](bugs/old-disk-after-a-flat-battery.md)
 - [Wrong totals that the reader was known not to see](bugs/001-what-the-reader-could-not-see.md)
 - [Reads never end in a storm](bugs/004-reads-in-a-storm.md)
 - [Reads of a busy feed never end in 200 ms bursts of loss](bugs/005-reads-in-short-bursts.md)

@@ -1,0 +1,12 @@
+# A lone server's old disk is ignored after one start with a slow clock
+
+**Open, and new with [the names of sites](../generation-lineages.md).** A model tester found it on real processes. No fix was tried, and it has no test.
+
+**How it shows.** A lone server starts once with its clock 60 s behind, and then with the right one. Its disk is then put back from an
+earlier copy. The server acknowledges writes and is called healthy, but terminals say `old_lineage`, also after a further restart.
+If the clock was never wrong, they follow within a second.
+
+**Cause.** `start_time_afresh` begins a new site without saying so, and the copy then counts as an abandoned one. It also doubles the
+lineage's number, since `lineage_of_next_generation` measures an age from an origin that is not a time.
+
+**What to do.** `kestrel recover` is the documented way back for a disk of an abandoned site. It was not run for this case.
