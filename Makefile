@@ -9,6 +9,8 @@ PYTEST := $(PYTHON) -m pytest -q -rs -n $(TEST_JOBS) --dist loadfile --durations
 # These test the lab, the packages and other programs than `kestrel`, so the sanitizers would add only time.
 # They cannot run at all in `no_descriptors`.
 UNSANITIZED := audit bench demo layering library_use machines_trial no_descriptors packages python_package supervisor_model traders_page
+# Under the sanitizers, this one's terminal keeps up only with cores to spare, so it runs when all else has ended.
+ALONE := tests/end_to_end/test_everything_at_once.py
 
 # These keep the most threads busy, so `make races` runs them.
 THREADED := everything_at_once publisher_access server_restarts takeover terminal_http two_lines
@@ -23,7 +25,7 @@ STAGES_AT_ONCE ?= $(shell (( $$(tools/job-count 3000) >= 16 )) && echo 12 || ech
 sanitized = CC=clang-16 CXX=clang++-16 cmake -S . -B $(1) -G Ninja --log-level=WARNING -DKESTREL_SANITIZE=$(2) && $(NINJA) -C $(1) $(3)
 
 .PHONY: all setup everything test lint tidy unit seeds ioredis end-to-end sanitize sanitized-build sanitized-unit \
-        sanitized-end-to-end fuzz races planted-bugs upgrades release-samples demo package clean
+        sanitized-end-to-end sanitized-alone fuzz races planted-bugs upgrades release-samples demo package clean
 
 all: setup
 	cmake -S . -B build -G Ninja --log-level=WARNING
@@ -37,7 +39,8 @@ everything: setup
 	$(NINJA) -C build
 
 test:
-	$(MAKE) -j$(STAGES_AT_ONCE) --output-sync=target lint unit seeds end-to-end sanitize fuzz tidy
+	$(MAKE) -j$(STAGES_AT_ONCE) --output-sync=target lint unit seeds end-to-end sanitized-unit sanitized-end-to-end fuzz tidy
+	$(MAKE) sanitized-alone
 
 lint: setup
 	tools/lint
@@ -60,6 +63,7 @@ end-to-end: package ioredis
 	$(PYTEST) tests
 
 sanitize: sanitized-unit sanitized-end-to-end
+	$(MAKE) sanitized-alone
 
 sanitized-build: setup
 	$(call sanitized,build/sanitize,$(ADDRESS),kestrel tests)
@@ -68,7 +72,10 @@ sanitized-unit: sanitized-build
 	$(CTEST) --test-dir build/sanitize
 
 sanitized-end-to-end: everything sanitized-build ioredis
-	KESTREL_PROGRAM=$(CURDIR)/build/sanitize/kestrel $(PYTEST) tests $(UNSANITIZED:%=--ignore tests/end_to_end/test_%.py)
+	KESTREL_PROGRAM=$(CURDIR)/build/sanitize/kestrel $(PYTEST) tests --ignore $(ALONE) $(UNSANITIZED:%=--ignore tests/end_to_end/test_%.py)
+
+sanitized-alone: everything sanitized-build
+	KESTREL_PROGRAM=$(CURDIR)/build/sanitize/kestrel $(PYTEST) $(ALONE)
 
 # A build of its own, since the fuzzers' counters would halve the speed of every other test.
 fuzz: setup

@@ -11,3 +11,8 @@ repeated for 0.4.0, so how much is left is not known.
 
 **No expected failure.** The cause is unknown, so there is nothing to script. A test that starved the machine would depend
 on the scheduler, and would starve the tests beside it.
+
+**A whole scan in the sanitized tests.** In two runs of `make test` beside other work, at loads of about 100 and 200 on 32 cores, the cramped
+case of `test_everything_at_once.py` finished no whole scan in 120 s under the sanitizers. On a nearly idle machine it passed 3 of 3, with one or two scans
+in each run aborted, mostly for want of [old values](008-aborts-in-waves.md). The loaded runs did not record why their scans failed. The test is unchanged, and
+its sanitized run now comes after the other stages. The plain one still runs beside them.
