@@ -127,6 +127,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Open, wholly or in part
 
+- [Three faults that were seen once](bugs/seen-once-and-not-traced.md)
 - [A closed connection's plain write still undoes a later one in three ways](bugs/closed-connections-still-undo.md)
 - [Some signs and titles still go unread in rolls and holdings](bugs/signs-and-titles-still-unread.md)
 - [A lone server's old disk is ignored after one start with a slow clock](bugs/old-disk-after-a-flat-battery.md)
