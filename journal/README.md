@@ -127,7 +127,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Open, wholly or in part
 
-- [Three faults that were seen once](bugs/seen-once-and-not-traced.md)
+- [Two faults that were seen once](bugs/seen-once-and-not-traced.md)
 - [A closed connection's plain write still undoes a later one in three ways](bugs/closed-connections-still-undo.md)
 - [Some signs and titles still go unread in rolls and holdings](bugs/signs-and-titles-still-unread.md)
 - [A lone server's old disk is ignored after one start with a slow clock](bugs/old-disk-after-a-flat-battery.md)
@@ -158,6 +158,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Somebody who can send on the link can delay reads](bugs/035-forged-packets-delay-reads.md)
 - [Keys that cannot be withdrawn, and ports without a login](bugs/036-keys-and-open-ports.md)
 - [A closed connection's writes committed over later ones](bugs/051-write-after-close.md)
+- [A pause right after a reply hid the wait of a closed connection's write](bugs/pause-right-after-a-reply.md)
 - [A sequence numbered from 0 lost its first batch](bugs/052-sequence-from-zero.md)
 - [A range watch beyond the cache went dark at the first removals](bugs/100-range-watch-reserve.md)
 - [A pin by time aborts in a fade that repair covers](bugs/108-pin-over-long-fade.md)

@@ -3,15 +3,25 @@
 import signal
 import socket
 import time
+from pathlib import Path
 
 import pytest
 
 from harness import DEADLINE_S, wait_until
-from server_rig import edit_settings
+from server_rig import edit_settings, etcd_of
 
 
 def connect(server):
     return socket.create_connection((server.host, server.port), DEADLINE_S)
+
+
+def pause(server):
+    """A signal only starts the stop, which is over when every thread has met it."""
+    processes = (server.process.pid, etcd_of(server))
+    server.signal(signal.SIGSTOP)
+    for process in processes:
+        threads = Path(f"/proc/{process}/task")
+        wait_until(lambda: all("T (stopped)" in each.read_text() for each in threads.glob("*/status")))
 
 
 def test_a_write_that_waits_behind_a_read_is_refused_once_its_publisher_has_left(make_feed):
@@ -19,7 +29,7 @@ def test_a_write_that_waits_behind_a_read_is_refused_once_its_publisher_has_left
     origin, *others = feed.servers
     with connect(origin) as link:
         for server in others:
-            server.signal(signal.SIGSTOP)
+            pause(server)
         link.sendall(b"HGET K0001 volume\r\nHSET K0001 volume 1\r\n")
         link.shutdown(socket.SHUT_WR)
         time.sleep(1.5)
@@ -35,8 +45,7 @@ def test_so_is_one_that_waited_in_the_socket_of_a_paused_server(make_feed):
         replies = link.makefile()
         link.sendall(b"PING\r\n")
         replies.readline()
-        server.signal(signal.SIGSTOP)
-        time.sleep(0.1)
+        pause(server)
         link.sendall(b"HSET K0001 volume 1\r\n")
         link.shutdown(socket.SHUT_WR)
         time.sleep(0.5)

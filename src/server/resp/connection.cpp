@@ -155,6 +155,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void write() {
+    last_exchange_ = os::local_now();  // Not on completion, which a pause puts off long past the sending.
     auto done = [self = shared_from_this()](const Error& error, std::size_t size) {
       self->on_write(error, size);
     };
@@ -165,7 +166,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void on_write(const Error& error, std::size_t size) {
     if (error) return close();
     last_progress_ = Clock::now();
-    last_exchange_ = os::local_now();
     if (closing_since_) closing_since_ = last_progress_;
     sent_ += size;
     if (sent_ < sending_.size()) return write();
