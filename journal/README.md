@@ -172,7 +172,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [After a large turnover, `--take-over` keeps every expired key](bugs/take-over-keeps-expired-keys.md)
 - [One read-only disk turns a passing stall into a lasting outage](bugs/read-only-disk-and-a-stall.md)
 - [A server with a full disk says that it is ready, and refuses every write](bugs/ready-with-a-full-disk.md)
-- [`replace --confirm-off` reports a quorum that has just gone](bugs/replace-claims-a-quorum.md)
 - [A running server does not notice damage to its promise file](bugs/promise-damage-unnoticed.md)
 - [Lesser faults of the operator's tools and of the upgrade](bugs/lesser-faults-of-the-tools.md)
 - [A disk that was out of inodes kept every server down, and a very slow one still can](bugs/failing-seeder-kept-all-down.md)
@@ -180,6 +179,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [`replace --confirm-off` reported a quorum that had just gone](bugs/replace-claims-a-quorum.md)
+- [Three of five stayed down after two of them restarted together](bugs/removal-without-a-quorum.md)
 - [Sixteen files left a feed unlike themselves](bugs/files-that-spoiled-a-feed.md)
 - [A full cache gave up the block of reports that was arriving](bugs/002-repeat-hides-arriving-block.md)
 - [The announced cycle was over a quarter too long](bugs/003-cycle-too-long.md)

@@ -67,6 +67,18 @@ def test_one_gone_and_one_restarted_waits_for_confirmation(make_feed):
     assert volumes(feed.start()) == {"13"}
 
 
+def test_replace_succeeds_only_with_a_quorum_though_it_has_only_just_gone(make_feed):
+    feed = make_feed(servers=3)
+    first, restarted, gone = feed.servers
+    gone.kill()
+    publish(first, 12)
+    restarted.kill()
+    restarted.start()
+    kestrel("replace", "--config", first.config, gone.name, "--confirm-off")
+    wait_until(lambda: restarted.status().get("ready"), "the restarted server")
+    assert restarted.redis().hget("K0001", "volume") == "12"
+
+
 def lose_two_of_five(make_feed):
     feed = make_feed(servers=5)
     kept, lost = feed.servers[:3], feed.servers[3:]

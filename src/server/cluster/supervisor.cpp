@@ -163,10 +163,8 @@ class Supervisor::Parts {
 
   /// Says whether a write commits, and notes how long it took.
   bool probe() {
-    int copies = 0;
-    const auto marker = etcd_log::EtcdTransaction().put(etcd_log::kMarkerKey, "");
     const Instant began = os::local_now();
-    const bool wrote = member_->client->commit(marker.request(), kProbeTimeout, copies).has_value();
+    const bool wrote = member_->client->probe(kProbeTimeout);
     const Duration took = wrote ? os::local_now() - began : kProbeTimeout;
     std::shift_right(probes_.begin(), probes_.end(), 1);
     probes_.front() = took;

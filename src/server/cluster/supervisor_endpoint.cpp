@@ -4,7 +4,6 @@
 #include "server/cluster/clogged_links.h"
 #include "server/cluster/etcd_process.h"
 #include "server/cluster/supervisor_link.h"
-#include "server/etcd_log/log_layout.h"
 
 namespace kestrel::cluster {
 
@@ -81,7 +80,7 @@ class Service final : public supervision::Supervision::Service {
     return forward(*request, [&](etcd_log::EtcdClient& member) {
       if (!member.remove(request->member(), kMembershipTimeout)) return false;
       // A disk learns that an entry is committed along with the next one.
-      member.transact(etcd_log::EtcdTransaction().put(etcd_log::kMarkerKey, "").request(), kMarkerTimeout);
+      member.probe(kMarkerTimeout);
       return true;
     });
   }
@@ -127,10 +126,12 @@ class Service final : public supervision::Supervision::Service {
     }
   }
 
+  /// A leader outlasts its quorum by a moment. What it said of the members then would be out of date, and a
+  /// change that it took would stay pending in the best log, so that no seed could do without silent servers.
   Status forward(const Request& request, const std::function<bool(etcd_log::EtcdClient&)>& act) {
     return answer(request, [&] {
       const std::shared_ptr<etcd_log::EtcdClient> member = status_.voter();
-      return member && act(*member);
+      return member && member->probe(kMembershipTimeout) && act(*member);
     });
   }
 

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "base/os/clock.h"
+#include "server/etcd_log/log_layout.h"
 #include "server/etcd_log/rpc.h"
 
 namespace kestrel::etcd_log {
@@ -103,6 +104,11 @@ std::optional<etcd::TxnResponse> EtcdClient::commit(const etcd::TxnRequest& requ
     if (race.all_failed()) break;
   }
   return std::nullopt;
+}
+
+bool EtcdClient::probe(Duration timeout) {
+  int copies = 0;
+  return commit(EtcdTransaction().put(kMarkerKey, "").request(), timeout, copies).has_value();
 }
 
 std::optional<etcd::TxnResponse> EtcdClient::transact(const etcd::TxnRequest& request, Duration timeout) {

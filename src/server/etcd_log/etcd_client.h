@@ -25,6 +25,8 @@ class EtcdClient {
   /// A leader that dies swallows what was forwarded to it, so the request is sent again and again until one
   /// copy is answered. It must be safe to repeat. Adds the number of copies to `copies`.
   std::optional<etcd::TxnResponse> commit(const etcd::TxnRequest& request, Duration timeout, int& copies);
+  /// Says whether a write that changes nothing commits.
+  bool probe(Duration timeout);
   /// One copy only.
   std::optional<etcd::TxnResponse> transact(const etcd::TxnRequest& request, Duration timeout);
   /// A learner takes no transaction, so this makes the reads of one in turn, all at one revision.

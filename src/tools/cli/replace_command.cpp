@@ -35,8 +35,7 @@ struct Replace {
       fmt::print("Nothing has been changed. To go ahead, add --confirm-off.\n");
       return 1;
     }
-    if (halted) regain_quorum(settings);
-    for (const std::string& name : names) remove_voter(settings, name);
+    go_on_without_them(settings, halted);
     fmt::print(
         "The log has a quorum. To bring in a replacement, copy the lost server's bundle to a machine with "
         "its\n"
@@ -64,26 +63,32 @@ struct Replace {
         fmt::join(names, " or "));
   }
 
-  static void remove_voter(const cluster::ClusterSettings& settings, const std::string& name) {
-    for (const Instant deadline = os::local_now() + kQuorumPatience; os::local_now() < deadline;) {
-      const cluster::Removal removal = cluster::Roster(settings).remove_voter(name);
-      if (removal == cluster::Removal::kDone) fmt::print("{} no longer counts in the quorum.\n", name);
-      if (removal != cluster::Removal::kUnconfirmed) return;
-      os::sleep_until(os::local_now() + kPollInterval);
-    }
-    throw std::runtime_error(name +
-                             " may still count in the quorum. See `kestrel members`, and run this again");
-  }
-
-  void regain_quorum(const cluster::ClusterSettings& settings) const {
-    for (const Instant deadline = os::local_now() + kQuorumPatience; os::local_now() < deadline;) {
+  /// The quorum may go at any step, so each begins with a new look at the servers.
+  void go_on_without_them(const cluster::ClusterSettings& settings, bool halted) const {
+    std::size_t removed = 0;
+    for (Instant deadline = os::local_now() + kQuorumPatience; os::local_now() < deadline;) {
       cluster::Roster roster(settings);
-      if (roster.has_quorum()) return;
-      for (const std::string& name : names) roster.go_on_without(name);
+      if (!roster.has_quorum()) {
+        if (!std::exchange(halted, true)) explain(halted);
+        for (const std::string& name : names) roster.go_on_without(name);
+      } else if (removed == names.size()) {
+        return;
+      } else if (remove_voter(roster, names[removed])) {
+        ++removed;
+        deadline = os::local_now() + kQuorumPatience;
+        continue;
+      }
       os::sleep_until(os::local_now() + kPollInterval);
     }
     throw std::runtime_error(
-        "the log still has no quorum. `kestrel members` says what each server waits for");
+        "the log has no steady quorum. `kestrel members` says what each server waits for. Then run this "
+        "again");
+  }
+
+  static bool remove_voter(cluster::Roster& roster, const std::string& name) {
+    const cluster::Removal removal = roster.remove_voter(name);
+    if (removal == cluster::Removal::kDone) fmt::print("{} no longer counts in the quorum.\n", name);
+    return removal != cluster::Removal::kUnconfirmed;
   }
 };
 
