@@ -127,10 +127,9 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Open, wholly or in part
 
-- [Two faults that were seen once](bugs/seen-once-and-not-traced.md)
 - [A closed connection's plain write still undoes a later one in three ways](bugs/closed-connections-still-undo.md)
 - [Some signs and titles still go unread in rolls and holdings](bugs/signs-and-titles-still-unread.md)
-- [A lone server's old disk is ignored after one start with a slow clock](bugs/old-disk-after-a-flat-battery.md)
+- [Old disks are ignored after a start with most clocks ahead](bugs/old-disks-after-fast-clocks.md)
 - [Wrong totals that the reader was known not to see](bugs/001-what-the-reader-could-not-see.md)
 - [Reads never end in a storm](bugs/004-reads-in-a-storm.md)
 - [Reads of a busy feed never end in 200 ms bursts of loss](bugs/005-reads-in-short-bursts.md)
@@ -181,6 +180,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 - [`replace --confirm-off` reported a quorum that had just gone](bugs/replace-claims-a-quorum.md)
 - [Three of five stayed down after two of them restarted together](bugs/removal-without-a-quorum.md)
+- [One start with a wrong clock decided later ranks](bugs/old-disk-after-a-flat-battery.md)
+- [A restore that was given up just after its seed drew the wrong advice](bugs/wrong-advice-after-a-seeded-restore.md)
 - [Sixteen files left a feed unlike themselves](bugs/files-that-spoiled-a-feed.md)
 - [A full cache gave up the block of reports that was arriving](bugs/002-repeat-hides-arriving-block.md)
 - [The announced cycle was over a quarter too long](bugs/003-cycle-too-long.md)

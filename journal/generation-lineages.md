@@ -26,7 +26,8 @@ The first generation gets a new lineage too, since the bundles that `create` wro
 | One more than the log's, or a random step | An old copy would come out below a lineage that terminals know, and they would be stale until a restore. |
 | The permit's lineage, plus a hundred-thousandth of the time since | Chosen. The clock orders generations. A created feed always stays below a restore, and a restored one does for 100,000 times the span between the two restores. [A hundredth was too much](bugs/abandoned-site-took-feed.md). |
 
-It also stays below a higher lineage that the seeder has heard. If the clock is behind, the step is random.
+It also stays below a higher lineage that the seeder has heard. The clock is the median of the servers', and if it is behind,
+the step is random, and [too short to pass a right one](bugs/old-disk-after-a-flat-battery.md).
 
 ## What survives
 

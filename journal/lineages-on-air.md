@@ -49,7 +49,7 @@ The servers in turn keep the watermark and the reports across a generation, as 0
 
 It now starts as a cluster does, and no longer rewrites its checkpoint. One case keeps the old way: if its last stamp is ahead
 of its clock, it begins a new log so that feed time starts afresh, as the manual has always said. That log takes a generation's
-number and not the clock's, so it becomes a site just above its own.
+number and stays in its site. At first it became a site of its own, [which was a mistake](bugs/old-disk-after-a-flat-battery.md).
 
 ## The cost
 

@@ -1,19 +1,17 @@
-# A lone server's old disk is ignored after one start with a slow clock
+# One start with a wrong clock decided later ranks
 
-**Open, and new with [the names of sites](../generation-lineages.md).** A model tester found it on real processes. No fix was tried, and it has no test.
+**Found by** a model tester, on real processes. It came with [the names of sites](../lineages-on-air.md).
 
-**How it shows.** A lone server starts once with its clock 60 s behind, and then with the right one. Its disk is then put back from an
-earlier copy. The server acknowledges writes and is called healthy, but terminals say `old_lineage`, also after a further restart.
-If the clock was never wrong, they follow within a second.
+| How it showed | Cause | Fix |
+|---|---|---|
+| A lone server started once with its clock 60 s behind. An earlier copy of its disk then acknowledged writes, and terminals said `old_lineage` for ever. | To start feed time afresh it wrote a permit, and every permit began a site. | That permit names the log that it follows, and is the next generation of the same site. |
+| An abandoned lone site started once 30 days ahead, and took the terminals of its successor for good. | The same. A generation's number became a site's origin. | The same |
+| One seeder of three was once a day behind. After any later rollback of all disks, the new lineage could be below the terminals'. | The random step was sized for microseconds, and was 14 hours of a generation's clock. | The step is at most half of what a right clock gave while the last lineage ran, which its versions show. |
+| By reading: one seeder that is ahead had the same effect, for as long as it had been ahead. | The number came from the seeder's clock alone. | It comes from the median of the supervisors' clocks. |
 
-**Cause.** `start_time_afresh` begins a new site without saying so, and the copy then counts as an abandoned one. It also doubles the
-lineage's number, since `lineage_of_next_generation` measures an age from an origin that is not a time.
+**The options for the step.** A step of 1 never passes the clock either, but two starts from one copy with a slow clock would then always
+share a number, which terminals of 0.3.0 and the names of checkpoints cannot tell apart. With the earned step the chance is one in five
+times the seconds that the copy's lineage had run: 1 in 432,000 after a day, and 1 in 300 after a minute. That is the cost.
 
-**Two more of the kind,** from the same tester.
-
-| How it shows | Cause |
-|---|---|
-| An abandoned lone site starts once with its clock 30 days ahead, while the site that replaced it 4 s later is down. It takes terminals from that site for good. | `start_time_afresh` turns a generation's number into a site's origin. It takes a clock error of 100,000 times the span between the two restores. |
-| Three servers once started with the seeder's clock a day behind. Whenever all disks are later put back, the new lineage can be below the terminals'. They stay at `old_lineage` while writes are acknowledged. | The random step in `new_lineage.cpp` is sized for microseconds, but generations count tenths of a second, so the clock may never catch up. With names on air the step could be 1. |
-
-**What to do.** `kestrel recover` is the documented way back for a disk of an abandoned site. It was not run for this case.
+**The tests.** `test_lineage_clocks.py`, `Lineage.OfAnOldDiskIsAboveAllThatASlowClockHasGiven` and `Lineage.GoesByAClockThatNoMinorityMoves`.
+[One part cannot be mended](old-disks-after-fast-clocks.md).

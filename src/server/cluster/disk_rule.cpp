@@ -94,17 +94,25 @@ ServerSet heard_beyond(const MemberStatuses& statuses, const LogPosition& best) 
   });
 }
 
+/// The server that holds the permit of the best log's site. It is spent only when a log of that site opens.
+std::optional<std::size_t> restored_server(const MemberStatuses& statuses, std::size_t best) {
+  const LogPosition& position = *statuses[best]->position;
+  if (position.generation == 0) return best;
+  const auto found = std::ranges::find_if(
+      statuses, [&](const Heard& each) { return each && each->lineage == position.lineage; });
+  return found == statuses.end() ? std::nullopt : std::optional<std::size_t>(found - statuses.begin());
+}
+
 /// A permit discards every earlier log. If one of those has been open without the permit's server, its
 /// restore may have been given up, and no disk can say which of the two the operator wants. Gives that log's
 /// holder.
-std::optional<std::size_t> went_on_without(MemberStatuses statuses, std::size_t permitted) {
-  const LogPosition permit = *statuses[permitted]->position;
-  if (permit.generation > 0) return std::nullopt;
+std::optional<std::size_t> went_on_without(MemberStatuses statuses, std::size_t permitted, Lineage site) {
   for (Heard& each : statuses) {
     if (each && each->voters.latest.count() < majority_of(statuses.size())) each.reset();
   }
   const std::optional<std::size_t> holder = best_log(statuses);
-  return holder && !statuses[*holder]->voters.latest[permitted] ? holder : std::nullopt;
+  if (!holder || statuses[*holder]->position->lineage == site) return std::nullopt;
+  return statuses[*holder]->voters.latest[permitted] ? std::nullopt : holder;
 }
 
 bool all_answer(const Voters& voters, const MemberStatuses& statuses) {
@@ -207,12 +215,13 @@ Decision DiskRule::decide_seeding(const MemberStatuses& statuses) const {
 
   if (!best) return {Action::kWait, "no server has a log or a permit for one: see `kestrel recover`"};
   const LogPosition& position = *statuses[*best]->position;
-  if (const std::optional<std::size_t> holder = went_on_without(statuses, *best)) {
+  const std::optional<std::size_t> restored = restored_server(statuses, *best);
+  if (const auto holder = restored ? went_on_without(statuses, *restored, position.lineage) : std::nullopt) {
     return {
         Action::kWait,
         fmt::format("{0} has been restored, but the others have gone on without it: to keep their updates, "
                     "empty the `data` folder of {0}, and to discard them, restore on {1}",
-                    names_[*best], names_[*holder])};
+                    names_[*restored], names_[*holder])};
   }
   if (const ServerSet later = checkpointed_beyond(statuses, position); later.any()) {
     return {Action::kWait,

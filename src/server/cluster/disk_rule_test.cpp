@@ -94,6 +94,21 @@ TEST(DiskRule, ARestoreDiscardsNoLogThatHasBeenOpenWithoutItsServer) {
   EXPECT_EQ(at_once({permitted(10), among(0b011), permitted(9)}).action, kSeed);
 }
 
+TEST(DiskRule, NorDoesOneThatHasSeededAndNeverOpened) {
+  const auto of_restore = [](ServerSet voters, Lineage permit) {
+    MemberStatus status = among(voters);
+    status.position->lineage = 9;
+    status.lineage = permit;
+    return status;
+  };
+  EXPECT_THAT(in_the_end({among(0b011), among(0b011), of_restore(0b100, 9)}).reason,
+              HasSubstr("c has been restored, but the others have gone on"));
+  EXPECT_THAT(in_the_end({among(0b011), emptied(), of_restore(0b100, 0)}).reason, HasSubstr("recover` on c"))
+      << "its permit is spent, so it may hold acknowledged updates";
+  EXPECT_EQ(at_once({of_restore(0b011, 0), of_restore(0b011, 0), permitted(9)}).action, kSeed)
+      << "the others went on from that restore";
+}
+
 TEST(DiskRule, AfterADoubleLossALaterCheckpointIsAdvisedBeforeTheBestLog) {
   MemberStatus checkpointed = emptied();
   checkpointed.traces.checkpointed = {1, 2000};

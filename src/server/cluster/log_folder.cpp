@@ -26,27 +26,44 @@ constexpr std::string_view kMemberPrefix = "etcd-";
 /// A member outlives its server by a moment.
 constexpr Duration kLockPatience = std::chrono::seconds(3);
 
-using NumberPair = std::pair<std::uint64_t, std::uint64_t>;
+struct Permit {
+  Lineage lineage = 0;
+  Version version = 0;
+  std::optional<Predecessor> predecessor;
+};
 
-Bytes bytes_of(NumberPair numbers) {
-  Bytes bytes;
+void append_pair(Bytes& bytes, std::uint64_t first, std::uint64_t second) {
   Writer out(bytes);
-  out.varint(numbers.first);
-  out.varint(numbers.second);
-  return bytes;
+  out.varint(first);
+  out.varint(second);
 }
 
 /// A damaged file counts as a lost one, which the rule for disks allows for.
-std::optional<NumberPair> read_pair(const fs::path& file, os::FileFormat format) {
+template <typename Value>
+std::optional<Value> read_if_sound(const fs::path& file, os::FileFormat format, Value (*read)(Reader&)) {
   if (!exists(file)) return std::nullopt;
   try {
     const Bytes bytes = os::read_checked_file(file, format);
     Reader in(bytes);
-    return NumberPair{in.varint(), in.varint()};
+    return read(in);
   } catch (const FormatError& error) {
     spdlog::warn("log: ignoring {}: {}", file.string(), error.what());
     return std::nullopt;
   }
+}
+
+std::optional<Permit> read_permit_file(const fs::path& log_folder) {
+  return read_if_sound<Permit>(log_folder / kPermitName, kPermitFormat, [](Reader& in) {
+    Permit permit{in.varint(), in.varint()};
+    if (!in.done()) permit.predecessor = Predecessor{in.varint(), in.varint()};
+    return permit;
+  });
+}
+
+std::optional<Promise> read_promise_file(const fs::path& log_folder) {
+  return read_if_sound<Promise>(log_folder / kPromiseName, kPromiseFormat, [](Reader& in) {
+    return Promise{in.varint(), in.varint()};
+  });
 }
 
 os::Descriptor claim(const fs::path& folder) {
@@ -99,43 +116,50 @@ bool keep_better(std::optional<StoredLog>& best, std::optional<StoredLog> other)
 
 }  // namespace
 
-void permit_new_log(const fs::path& log_folder, Lineage lineage, Version version) {
+void permit_new_log(const fs::path& log_folder, Lineage lineage, Version version,
+                    const std::optional<Predecessor>& predecessor) {
   os::make_folder(log_folder);
-  os::write_checked_file(log_folder / kPermitName, kPermitFormat, bytes_of({lineage, version}));
+  Bytes bytes;
+  append_pair(bytes, lineage, version);
+  if (predecessor) append_pair(bytes, predecessor->origin, predecessor->generation);
+  os::write_checked_file(log_folder / kPermitName, kPermitFormat, bytes);
 }
 
 Lineage permitted_lineage(const fs::path& log_folder) {
-  return read_pair(log_folder / kPermitName, kPermitFormat).value_or(NumberPair()).first;
+  return read_permit_file(log_folder).value_or(Permit()).lineage;
 }
 
 LogFolder::LogFolder(const fs::path& path) : path_(absolute(path)), lock_(claim(path_)) {}
 
 std::optional<StoredLog> LogFolder::read_permit() const {
-  const auto permit = read_pair(path_ / kPermitName, kPermitFormat);
+  const auto permit = read_permit_file(path_);
   if (!permit) return std::nullopt;
-  const auto [lineage, version] = *permit;
-  StoredLog log{{.lineage = lineage, .head = version, .branch = lineage},
-                {.head = {.version = version, .lineage = lineage, .origin = lineage}, .trimmed = version}};
+  const auto& [lineage, version, predecessor] = *permit;
+  const Lineage origin = predecessor ? predecessor->origin : lineage;
+  StoredLog log{{.lineage = origin,
+                 .generation = predecessor ? predecessor->generation + 1 : 0,
+                 .head = version,
+                 .branch = lineage},
+                {.head = {.version = version, .lineage = lineage, .origin = origin}, .trimmed = version}};
   etcd_log::write_state(log.state, log.pairs);
   etcd_log::EtcdTransaction generation;
-  etcd_log::put_checked(generation, etcd_log::kGenerationKey, etcd_log::spell_number(0));
+  etcd_log::put_checked(generation, etcd_log::kGenerationKey,
+                        etcd_log::spell_number(log.position.generation));
   etcd_log::replay(generation.request(), log.pairs);
   return log;
 }
 
 Lineage LogFolder::permitted_lineage() const { return cluster::permitted_lineage(path_); }
 
-Promise LogFolder::read_promise() const {
-  const auto [generation, founding] = read_pair(path_ / kPromiseName, kPromiseFormat).value_or(NumberPair());
-  return {generation, founding};
-}
+Promise LogFolder::read_promise() const { return read_promise_file(path_).value_or(Promise()); }
 
 bool LogFolder::has_damaged_promise() const {
-  return exists(path_ / kPromiseName) && !read_pair(path_ / kPromiseName, kPromiseFormat);
+  return exists(path_ / kPromiseName) && !read_promise_file(path_);
 }
 
 void LogFolder::write_promise(const Promise& promise) {
-  Bytes bytes = bytes_of({promise.generation, promise.founding});
+  Bytes bytes;
+  append_pair(bytes, promise.generation, promise.founding);
   bytes.resize(kPromiseBytes);
   try {
     os::write_checked_file(path_ / kPromiseName, kPromiseFormat, bytes);

@@ -84,7 +84,7 @@ std::unique_ptr<RunningMember> MemberStarter::seed(const MemberStatuses& statuse
           settings_.members[holder].name + " no longer has the log that it reported");
   // No disk can tell that it is an old copy, so every generation may fork the history.
   if (settings_.heard) {
-    branch(log->state, lineage_of_next_generation(log->state, settings_.heard(), os::wall_now()));
+    branch(log->state, lineage_of_next_generation(log->state, settings_.heard(), middle_clock(statuses)));
     spdlog::info("log: going on from version {} as lineage {}", log->position.head, log->state.head.lineage);
   }
   try {

@@ -14,7 +14,7 @@ namespace kestrel::cluster {
 /// One etcd cluster in the life of a log. Each is seeded from the best log of an earlier one.
 using Generation = std::uint64_t;
 
-/// How far a log on a disk has come. A permit for a new log is generation 0.
+/// How far a log on a disk has come. A permit that begins a site is generation 0.
 struct LogPosition {
   Lineage lineage = 0;  ///< Of the permit with which the log began.
   Generation generation = 0;
@@ -82,6 +82,7 @@ struct MemberStatus {
   std::uint64_t room = UINT64_MAX;  ///< While no member runs: the free bytes on its disk.
   Traces traces;                    ///< Once surveyed.
   bool damaged = false;             ///< Its member holds a damaged entry, and leaves once it can be spared.
+  FeedTime clock;                   ///< Its wall clock's reading.
 };
 
 /// By each server's place in the settings. Empty where a supervisor did not answer.

@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "expected_failure.h"
+
 namespace kestrel::cluster {
 namespace {
 
@@ -44,6 +46,54 @@ TEST(Lineage, OfAGenerationIsAboveThoseThatItsDiskHasForgotten) {
     branch(log, lineage_of_next_generation(log, {}, FeedTime(now)));
   EXPECT_EQ(log.head.ancestors.size(), 3);
   EXPECT_GT(lineage_of_next_generation(copy, {}, FeedTime(1003s)), log.head.lineage);
+}
+
+/// Seeds a generation by `clock`, and has it commit as fast as a feed can.
+void run_generation(etcd_log::LogState& log, FeedTime clock, Duration span) {
+  branch(log, lineage_of_next_generation(log, {}, clock));
+  log.head.version += span / 25ms;
+}
+
+TEST(Lineage, OfAnOldDiskIsAboveAllThatASlowClockHasGiven) {
+  for (const Duration span : {Duration(200ms), Duration(10s), Duration(48h)}) {
+    FeedTime now(500'000h);
+    const etcd_log::LogState copy = log_of(lineage_after(1, now));
+    etcd_log::LogState log = copy;
+    for (const Duration behind : {1s, 0s, 60s, 86'400s, 86'400s, 1'700'000'000s, 0s, 3s, 3s}) {
+      run_generation(log, now - behind, span);
+      now += span;
+      EXPECT_GT(lineage_of_next_generation(copy, {}, now), log.head.lineage);
+    }
+  }
+}
+
+TEST(Lineage, OfAGenerationDiffersBetweenCopiesOfADiskWhenTheClockIsBehind) {
+  etcd_log::LogState log = log_of(1);
+  run_generation(log, FeedTime(1000s), 24h);
+  std::set<Lineage> chosen;
+  for (int start = 0; start < 10; ++start) chosen.insert(lineage_of_next_generation(log, {}, FeedTime(5s)));
+  EXPECT_GT(chosen.size(), 5);
+}
+
+TEST(Lineage, GoesByAClockThatNoMinorityMoves) {
+  const auto reading = [](Duration time) { return MemberStatus{.clock = FeedTime(time)}; };
+  const MemberStatus excused{.excused = true};
+  EXPECT_EQ(middle_clock({reading(900h), reading(5h), reading(5h)}), FeedTime(5h));
+  EXPECT_EQ(middle_clock({reading(0h), reading(900h), reading(5h)}), FeedTime(5h));
+  EXPECT_EQ(middle_clock({reading(900h), excused, reading(5h)}), FeedTime(5h));
+  EXPECT_EQ(middle_clock({reading(900h), std::nullopt, reading(5h), reading(5h), std::nullopt}),
+            FeedTime(5h));
+}
+
+// A start with every clock a day ahead is, to its disks, a start a day later.
+TEST(Lineage, OfAnOldDiskIsAboveOneThatAFastClockHasGiven) {
+  const FeedTime now(500'000h);
+  const etcd_log::LogState copy = log_of(1);
+  etcd_log::LogState log = copy;
+  run_generation(log, now + 24h, 1h);
+  expect_failure("terminals ignore it", [&] {
+    EXPECT_GT(lineage_of_next_generation(copy, {}, now + 1h), log.head.lineage) << "terminals ignore it";
+  });
 }
 
 TEST(Lineage, OfAnAbandonedSiteStaysBelowItsSuccessor) {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/os/clock.h"
 #include "server/etcd_log/etcd_log.h"
 
 namespace kestrel::cluster {
@@ -14,7 +15,9 @@ OwnStatus::OwnStatus(LogFolder& folder) : folder_(folder) {
 
 MemberStatus OwnStatus::get() const {
   const std::scoped_lock lock(mutex_);
-  return status_;
+  MemberStatus status = status_;
+  status.clock = os::wall_now();
+  return status;
 }
 
 std::shared_ptr<etcd_log::EtcdClient> OwnStatus::voter() const {
@@ -137,8 +140,8 @@ void OwnStatus::excuse(std::size_t server, Instant now) {
 }
 
 void OwnStatus::complete(MemberStatuses& statuses, std::size_t self, Instant now) {
+  statuses[self] = get();
   const std::scoped_lock lock(mutex_);
-  statuses[self] = status_;
   std::erase_if(excused_until_,
                 [&](const auto& excuse) { return statuses[excuse.first] || now > excuse.second; });
   if (excused_until_.size() >= majority_of(statuses.size())) return;

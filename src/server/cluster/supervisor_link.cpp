@@ -36,7 +36,8 @@ std::optional<MemberStatus> read_status(const supervision::MemberStatus& message
                       .room = message.room(),
                       .traces = {{message.checkpoint_lineage(), message.checkpoint_version()},
                                  {message.heard_origin(), message.heard_lineage()}},
-                      .damaged = message.damaged()};
+                      .damaged = message.damaged(),
+                      .clock = FeedTime(Duration(message.clock_ns()))};
   if (message.has_position()) status.position = read_position(message.position());
   return status;
 }
@@ -74,6 +75,7 @@ supervision::MemberStatus write_status(const MemberStatus& status) {
   message.set_heard_origin(status.traces.heard.origin);
   message.set_heard_lineage(status.traces.heard.lineage);
   message.set_damaged(status.damaged);
+  message.set_clock_ns(status.clock.time_since_epoch().count());
   message.set_description(status.description);
   if (status.position) write_position(*status.position, *message.mutable_position());
   return message;

@@ -14,8 +14,8 @@
 namespace kestrel::admin {
 namespace {
 
-/// A generation goes on from its log's last stamp, so only a new log can. It takes the number that the
-/// generation would have had, since the clock's would outrank a site that has replaced this one.
+/// A generation goes on from its log's last stamp, so only a new log can. It takes the site and the number
+/// that the generation would have had, so that it ranks as that would have.
 void start_time_afresh(const settings::ServerConfig& server, const etcd_log::LogState& log,
                        checkpoint::Checkpoint records) {
   sequencer::ServerState state = sequencer::decode_server_state(records.server_state);
@@ -23,7 +23,7 @@ void start_time_afresh(const settings::ServerConfig& server, const etcd_log::Log
   if (std::exchange(state.starts_lineage, true) || heard.latest > log.head.descent().rank) return;
   records.server_state = sequencer::encode_server_state(state);
   records.lineage = cluster::lineage_of_next_generation(log, {heard.lineage, heard.latest}, os::wall_now());
-  start_lineage(server, records);
+  start_lineage(server, records, cluster::Predecessor{log.head.origin, log.generation});
   spdlog::info("the last version is stamped ahead of the clock, so feed time starts afresh");
 }
 

@@ -2,7 +2,6 @@
 
 #include "base/os/checked_file.h"
 #include "base/os/file.h"
-#include "server/cluster/permit.h"
 
 namespace kestrel::admin {
 namespace {
@@ -15,7 +14,8 @@ std::filesystem::path note_of(const settings::ServerConfig& server) {
 
 }  // namespace
 
-void start_lineage(const settings::ServerConfig& server, const checkpoint::Checkpoint& checkpoint) {
+void start_lineage(const settings::ServerConfig& server, const checkpoint::Checkpoint& checkpoint,
+                   const std::optional<cluster::Predecessor>& predecessor) {
   const Version version = checkpoint.store.version();
   undo_unfinished_start(server);
   os::make_folder(server.checkpoint_folder());
@@ -24,7 +24,7 @@ void start_lineage(const settings::ServerConfig& server, const checkpoint::Check
   os::write_checked_file(note_of(server), kNoteFormat, note);
   checkpoint::write_checkpoint(
       checkpoint::checkpoint_path(server.checkpoint_folder(), checkpoint.lineage, version), checkpoint);
-  cluster::permit_new_log(server.log_folder(), checkpoint.lineage, version);
+  cluster::permit_new_log(server.log_folder(), checkpoint.lineage, version, predecessor);
   remove(note_of(server));
   os::sync_folder(server.data_folder);
 }

@@ -3,13 +3,15 @@
 #pragma once
 
 #include "server/checkpoint/checkpoint.h"
+#include "server/cluster/permit.h"
 #include "server/settings/server_config.h"
 
 namespace kestrel::admin {
 
 /// Writes the checkpoint, and permits a log that continues it. If this is cut short, it has done both or
 /// neither. The server must be stopped for all of these.
-void start_lineage(const settings::ServerConfig& server, const checkpoint::Checkpoint& checkpoint);
+void start_lineage(const settings::ServerConfig& server, const checkpoint::Checkpoint& checkpoint,
+                   const std::optional<cluster::Predecessor>& predecessor = {});
 
 /// The lineage whose start was cut short before it took effect, if any.
 std::optional<Lineage> unfinished_lineage(const settings::ServerConfig& server);
