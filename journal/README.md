@@ -170,7 +170,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A clock that is set right by over 160 s is ignored, and old prices pass as fresh](bugs/corrected-clock-ignored.md)
 - [After a large turnover, `--take-over` keeps every expired key](bugs/take-over-keeps-expired-keys.md)
 - [One read-only disk turns a passing stall into a lasting outage](bugs/read-only-disk-and-a-stall.md)
-- [A server with a full disk says that it is ready, and refuses every write](bugs/ready-with-a-full-disk.md)
 - [A running server does not notice damage to its promise file](bugs/promise-damage-unnoticed.md)
 - [Lesser faults of the operator's tools and of the upgrade](bugs/lesser-faults-of-the-tools.md)
 - [A disk that was out of inodes kept every server down, and a very slow one still can](bugs/failing-seeder-kept-all-down.md)
@@ -178,6 +177,10 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [A server with a full disk said that it was ready, and refused every write](bugs/ready-with-a-full-disk.md)
+- [`rotate-key` replaced a link with a copy of the root key](bugs/root-key-through-a-link.md)
+- [An interrupted `backup` left a folder behind](bugs/interrupted-backup-left-a-folder.md)
+- [`restore` did not say whom it left revoked](bugs/restore-silent-on-the-revoked.md)
 - [`replace --confirm-off` reported a quorum that had just gone](bugs/replace-claims-a-quorum.md)
 - [Three of five stayed down after two of them restarted together](bugs/removal-without-a-quorum.md)
 - [One start with a wrong clock decided later ranks](bugs/old-disk-after-a-flat-battery.md)

@@ -1,9 +1,15 @@
-# A server with a full disk says that it is ready, and refuses every write
+# A server with a full disk said that it was ready, and refused every write
 
-**Open.** A model tester found it on real servers, in 4 of 4 runs. No fix was tried, and it has no test.
+**Found by** a model tester, on real servers, in 4 of 4 runs.
 
-**How it shows.** The server stayed a standby, with `/ready` at 200, for all of the 40 s watched, at version 53 against 1,636. So a load balancer keeps it.
-Each write waited 4 s and got "no server is broadcasting", while another server was. `kestrel status` exited with 1, although the manual says that one
-full disk leaves the feed healthy.
+**How it showed.** The server stayed a standby, with `/ready` at 200, for all of the 40 s watched, at version 53 against 1,636. So a load balancer kept it.
+Each write waited 4 s and was refused. `kestrel status` exited with 1, although the manual said that one full disk leaves the feed healthy.
 
-**Cause.** Its member of the log stops, so it applies nothing. Why it stays ready was not traced.
+**Cause.** Ready meant only that the server had once caught up. One whose member of the log has stopped applies nothing, and nor does one that is cut off.
+
+**Fix.** `/ready` gives 503 once the server has applied no version for as long as it holds a write, whatever the reason. `kestrel status` was right, since the
+feed has lost a server. The manual had meant a nearly full disk, and now says so.
+
+**Cost.** While no server broadcasts, all of them give 503. They refuse writes then anyway.
+
+**Test.** `test_a_server_that_applies_no_versions_turns_a_load_balancer_away`.

@@ -6,8 +6,9 @@ import signal
 import pytest
 import redis
 
-from harness import kestrel, wait_until
+from harness import KESTREL, kestrel, wait_until
 from one_price import bid_of, read_bid, watching
+from rig.programs import running
 from server_rig import standbys
 
 
@@ -88,12 +89,28 @@ def rotate(feed, file):
     return file
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the link is replaced, and not its target")
 def test_a_rotation_through_a_link_leaves_no_copy_of_the_root_key(make_feed, tmp_path):
     link = tmp_path / "link.key"
     link.symlink_to(make_feed().folder / "root.key")
     kestrel("rotate-key", "--root", link, "--out", tmp_path / "new.key")
     assert link.is_symlink()
+    assert (
+        "serial 3" in kestrel("rotate-key", "--root", link.resolve(), "--out", tmp_path / "next.key").stdout
+    )
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
+def test_an_interrupted_backup_leaves_nothing(make_feed, tmp_path, number):
+    feed = make_feed(servers=3)
+    for server in feed.servers:
+        server.signal(signal.SIGSTOP)
+    folder = tmp_path / "backups"
+    folder.mkdir()
+    with running(KESTREL, "backup", "--config", feed.servers[0].config, folder / "monday") as backup:
+        wait_until(lambda: any(folder.iterdir()), "the backup to begin")
+        backup.send_signal(number)
+        assert backup.wait() != 0
+    assert not any(folder.iterdir())
 
 
 def install(key, server):

@@ -130,7 +130,8 @@ def test_a_restore_with_old_settings_revives_no_credential(
         refusal = kestrel(*restore, check=False)
         assert refusal.returncode != 0 and "--publishers" in refusal.stderr
     restore += ["--publishers", "kept" if backup_is_older and disk_is_older else "kept,gone"]
-    assert "stay good: kept\n" in kestrel(*restore).stdout
+    said = kestrel(*restore).stdout
+    assert "stay good: kept\n" in said and "need new ones: gone\n" in said
     feed.start()
     assert (admits(feed, server, "kept"), admits(feed, server, "gone")) == (True, False)
     assert server.status()["silent_publishers"] == ["gone"]

@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import tomllib
+import urllib.error
 import urllib.request
 
 import pytest
@@ -37,6 +38,23 @@ def test_status_names_every_server_and_the_broadcaster(cluster):
     assert fetch(cluster.servers[0], "/ready") == "ready\n"
 
 
+def test_a_server_that_applies_no_versions_turns_a_load_balancer_away(make_feed):
+    def is_ready():
+        try:
+            return fetch(cut_off, "/ready") == "ready\n"
+        except urllib.error.HTTPError as refusal:
+            assert refusal.code == 503
+            return False
+
+    cut_off, *others = make_feed(servers=3).servers
+    for server in others:
+        server.signal(signal.SIGSTOP)
+    wait_until(lambda: not is_ready(), "the refusal")
+    for server in others:
+        server.signal(signal.SIGCONT)
+    wait_until(is_ready, "the return")
+
+
 def test_status_of_a_stopped_feed_says_so(make_feed):
     done = kestrel("status", make_feed(start=False).servers[0].config, check=False)
     assert done.returncode == 1
@@ -54,7 +72,7 @@ def test_the_alert_rules_and_the_manual_name_real_metrics(cluster):
 
 def test_every_server_shows_the_repair_history_and_page_budget_on_air(cluster):
     def shows_history(server):
-        return server.status()["air"]["history_versions"] >= 40
+        return (server.status()["air"]["history_versions"] or 0) >= 40  # Null until it hears who broadcasts.
 
     for server in cluster.servers:
         wait_until(lambda: shows_history(server), "old versions on air")

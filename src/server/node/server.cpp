@@ -71,6 +71,12 @@ struct Server::Parts {
 
   status::Report report() { return own_report(node, supervisor.describe(), resp_server.counters()); }
 
+  /// One that is cut off, or whose member has stopped, only holds writes and then refuses them.
+  bool serves_publishers() {
+    const failover::NodeStatus status = node.node_status.get();
+    return status.ready() && os::local_now() - status.applied_at < sequencer::kHoldLimit;
+  }
+
   std::string status_text() {
     const status::Report own = report();
     return status::to_text(status::server_status(own, peer_reports.with(own)));
@@ -88,7 +94,7 @@ struct Server::Parts {
   status::PeerReports peer_reports{config};
   status::StatusServer status_server{
       {config.listen_host, config.self().status_port},
-      {[this] { return node.node_status.get().ready(); }, [this] { return status_text(); }}};
+      {[this] { return serves_publishers(); }, [this] { return status_text(); }}};
   BackgroundTasks background_tasks{node};
   Engine engine{connect_access()};
 };

@@ -125,7 +125,7 @@ PeerClient::PeerClient(const settings::ServerConfig& config, const settings::Ser
 PeerClient::~PeerClient() = default;
 PeerClient::PeerClient(PeerClient&& other) noexcept = default;
 
-Bytes PeerClient::ask(PeerRequest kind, ByteView arguments, Duration timeout) {
+Bytes PeerClient::ask(PeerRequest kind, ByteView arguments, Duration timeout, const std::stop_token& stop) {
   Bytes body{static_cast<std::uint8_t>(kind)};
   Writer(body).raw(arguments);
   const Envelope request = envelope_of(connection_->feed, body);
@@ -137,6 +137,7 @@ Bytes PeerClient::ask(PeerRequest kind, ByteView arguments, Duration timeout) {
   } else {
     grpc::ClientContext context;
     context.set_deadline(etcd_log::rpc_deadline(timeout));
+    const std::stop_callback cancel(stop, [&] { context.TryCancel(); });
     connection_->check(connection_->stub->Ask(&context, request, &answer));
   }
   return {answer.body().begin(), answer.body().end()};

@@ -32,8 +32,8 @@ class PeerClient {
   ~PeerClient();
   PeerClient(PeerClient&& other) noexcept;
 
-  /// Throws PeerError.
-  Bytes ask(PeerRequest kind, ByteView arguments, Duration timeout);
+  /// Throws PeerError. `stop` ends any request but a heartbeat or forwarded batches.
+  Bytes ask(PeerRequest kind, ByteView arguments, Duration timeout, const std::stop_token& stop = {});
   /// Copies the peer's newest checkpoint into `folder`, unchecked. Throws PeerError or std::system_error.
   checkpoint::CheckpointFile fetch_checkpoint(const std::filesystem::path& folder,
                                               const std::stop_token& stop = {});

@@ -17,16 +17,18 @@ constexpr Duration kAnswerTimeout = std::chrono::seconds(5);
 constexpr Duration kCheckpointTimeout = std::chrono::minutes(10);
 
 std::filesystem::path fetch_fresh_checkpoint(const settings::ServerConfig& config,
-                                             const std::filesystem::path& folder) {
+                                             const std::filesystem::path& folder,
+                                             const std::stop_token& stop) {
   std::string reasons;
   for (const settings::ServerAddress& address : config.servers) {
     try {
       peers::PeerClient client(config, address);
       // A paused server should cost a few seconds, and not the time that a checkpoint may take.
-      client.ask(peers::PeerRequest::kStatus, {}, kAnswerTimeout);
-      client.ask(peers::PeerRequest::kCheckpointNow, {}, kCheckpointTimeout);
-      return client.fetch_checkpoint(folder).path;
+      client.ask(peers::PeerRequest::kStatus, {}, kAnswerTimeout, stop);
+      client.ask(peers::PeerRequest::kCheckpointNow, {}, kCheckpointTimeout, stop);
+      return client.fetch_checkpoint(folder, stop).path;
     } catch (const peers::PeerError& error) {
+      if (stop.stop_requested()) throw std::runtime_error("interrupted, so nothing was saved");
       reasons += fmt::format("\n  {}", error.what());
     }
   }
@@ -45,10 +47,11 @@ void require_current_key(const settings::ServerConfig& server, std::uint32_t cur
 
 }  // namespace
 
-checkpoint::Checkpoint take_backup(const settings::ServerConfig& config, const std::filesystem::path& file) {
+checkpoint::Checkpoint take_backup(const settings::ServerConfig& config, const std::filesystem::path& file,
+                                   const std::stop_token& stop) {
   const std::filesystem::path folder = absolute(file).parent_path();
   const os::ScratchFolder scratch(folder);
-  const std::filesystem::path fetched = fetch_fresh_checkpoint(config, scratch.path());
+  const std::filesystem::path fetched = fetch_fresh_checkpoint(config, scratch.path(), stop);
   checkpoint::Checkpoint backup = read_backup(fetched, config.feed);
   permissions(fetched, static_cast<std::filesystem::perms>(os::kPrivateFile));
   rename(fetched, file);

@@ -1,6 +1,8 @@
 // Takes a backup of a running feed, and starts a feed again from one. A backup is a checkpoint file.
 #pragma once
 
+#include <stop_token>
+
 #include "server/checkpoint/checkpoint.h"
 #include "server/peers/air_rank.h"
 #include "server/settings/server_config.h"
@@ -8,7 +10,8 @@
 namespace kestrel::admin {
 
 /// Writes a checked copy of all that was committed before the call, from the first server that can give it.
-checkpoint::Checkpoint take_backup(const settings::ServerConfig& config, const std::filesystem::path& file);
+checkpoint::Checkpoint take_backup(const settings::ServerConfig& config, const std::filesystem::path& file,
+                                   const std::stop_token& stop);
 
 /// Reads a backup or a checkpoint whole. Throws InputError if it is damaged or belongs to another feed.
 checkpoint::Checkpoint read_backup(const std::filesystem::path& file, FeedId feed);

@@ -151,11 +151,13 @@ FeedId create_feed(const fs::path& folder, NewFeed feed) {
 }
 
 wire::SigningKey next_signing_key(const fs::path& root_file, std::uint32_t above) {
+  // Replacing a link would leave a copy of the secret in its place, and the old serial in the real file.
+  const fs::path real_file = fs::weakly_canonical(fs::absolute(root_file));
   // Two at once would give out one serial twice, and could put each other's half-written file in its place.
-  const os::Descriptor lock = os::lock_folder(fs::absolute(root_file).parent_path());
+  const os::Descriptor lock = os::lock_folder(real_file.parent_path());
   settings::RootKey root = settings::read_root_key(root_file);
   root.last_serial = std::max(root.last_serial, above) + 1;
-  os::write_file(root_file, as_bytes(settings::root_key_text(root)), os::kPrivateFile);
+  os::write_file(real_file, as_bytes(settings::root_key_text(root)), os::kPrivateFile);
   return wire::certify(root.seed, root.feed, wire::random_seed(), root.last_serial);
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "server/settings/key_files.h"
 #include "tools/admin/restored_credentials.h"
 
@@ -28,8 +30,16 @@ void LineageFlags::declare(CLI::App& app) {
 std::string LineageFlags::settle_credentials(const settings::ServerConfig& config,
                                              checkpoint::Checkpoint& state) const {
   const std::vector<std::string> names = admin::settle_credentials(config, state, publishers_);
-  if (names.empty()) return "";
-  return fmt::format("These publishers' credentials in the settings stay good: {}\n", fmt::join(names, ", "));
+  std::vector<std::string> revoked;
+  for (const settings::PublisherConfig& publisher : config.publishers) {
+    if (std::ranges::count(names, publisher.name) == 0) revoked.push_back(publisher.name);
+  }
+  const auto line = [](std::string_view fate, const std::vector<std::string>& those) {
+    if (those.empty()) return std::string();
+    return fmt::format("These publishers' credentials in the settings {}: {}\n", fate,
+                       fmt::join(those, ", "));
+  };
+  return line("stay good", names) + line("are revoked, so they need new ones", revoked);
 }
 
 peers::AirRank LineageFlags::heard(const settings::ServerConfig& config,

@@ -18,8 +18,8 @@ class LineageFlags {
   [[nodiscard]] peers::AirRank heard(const settings::ServerConfig& config,
                                      const std::filesystem::path& config_file) const;
 
-  /// Revokes, in `state`, every credential but those of the publishers that the operator has named. Gives a
-  /// line that says who is left. Throws InputError if they had to be named.
+  /// Revokes, in `state`, every credential but those of the publishers that the operator has named. Gives
+  /// lines that say who is left and who is not. Throws InputError if they had to be named.
   std::string settle_credentials(const settings::ServerConfig& config, checkpoint::Checkpoint& state) const;
 
  private:
