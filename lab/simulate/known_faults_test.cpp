@@ -10,15 +10,18 @@ namespace kestrel::lab::simulate {
 namespace {
 
 TEST(KnownFault, TheLeastCacheKeepsItsLimitUnderLargeReports) {
-  // The first are larger than the cache allows, and the others as large, or larger than a link's interval.
+  // The first are larger than the cache allows, and must be rejected. The others must commit: they are as
+  // large as it allows, or larger than a link's interval.
   for (const std::size_t updates : {400, 140, 70}) {
     NoisyFeed feed(
         {.records = 7000, .record_bytes = 400, .updates_per_batch = updates, .bits_per_second = 40'000'000});
     const core::ReadId watch = feed.desk.open({.keys = {NoisyFeed::key_of(1)}, .watch = true});
-    for (; feed.now < 6s; feed.step()) {
+    for (; feed.now < 20s; feed.step()) {
       feed.desk.ask(watch, feed.now);
       ASSERT_LE(feed.desk.status(feed.now).cache_bytes, kLeastCacheBytes) << "with batches of " << updates;
     }
+    Tally replies = feed.exchange.publishing().tally();
+    EXPECT_GE(replies[updates == 400 ? "batches too large" : "batches acknowledged"], 200U) << updates;
     feed.sizes.updates_per_batch = 0;
     EXPECT_TRUE(feed.await({.keys = {NoisyFeed::key_of(1)}}));
   }
