@@ -240,6 +240,14 @@ void CachePolicy::close_holes(Instant now) {
   pages_.compact();
 }
 
+void CachePolicy::halve_least_rings(std::size_t excess) {
+  constexpr std::size_t kHalf = kLeastRingBytes / kSections.size() / 2;
+  std::size_t spare = 0;
+  for (const ReportRing& ring : rings_) spare += ring.memory_bytes() - std::min(ring.memory_bytes(), kHalf);
+  if (spare < excess) return;
+  for (const Section section : {kOtherSection, kFirstSection}) cut(section, Keep::kNothing, kHalf);
+}
+
 void CachePolicy::give_up(Saving saving, std::size_t bytes, Instant now) {
   budget_ = memory_bytes() - std::min(bytes, memory_bytes());
   switch (saving) {
@@ -273,6 +281,8 @@ void CachePolicy::give_up(Saving saving, std::size_t bytes, Instant now) {
       return;
     case Saving::kOldValues:
       return old_values_.shrink_to(old_values_.memory_bytes() - std::min(bytes, old_values_.memory_bytes()));
+    case Saving::kLeastRings:
+      return halve_least_rings(bytes);
     default:
       return;
   }

@@ -81,6 +81,7 @@ class CachePolicy {
   void drop_spare_old_values();
   void give_up_holds(Section section);
   void close_holes(Instant now);
+  void halve_least_rings(std::size_t excess);
 
   const Layout& layout_;
   const PageReader& reader_;

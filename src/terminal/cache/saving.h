@@ -32,6 +32,8 @@ enum class Saving : std::uint8_t {
   kArrivingPackets,
   /// The old values of open snapshots, which then abort.
   kOldValues,
+  /// Up to half of the reports that are always kept, where that is enough.
+  kLeastRings,
   kCount
 };
 
