@@ -167,7 +167,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Whole-record pins by time aborted after several new fields](bugs/pins-under-unheard-schemas.md)
 - [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
 - [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
-- [A clock that is set right by over 160 s is ignored, and old prices pass as fresh](bugs/corrected-clock-ignored.md)
 - [After a large turnover, `--take-over` keeps every expired key](bugs/take-over-keeps-expired-keys.md)
 - [One read-only disk turns a passing stall into a lasting outage](bugs/read-only-disk-and-a-stall.md)
 - [A running server does not notice damage to its promise file](bugs/promise-damage-unnoticed.md)
@@ -275,6 +274,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Some popular keys missed the first turns of the hot disk](bugs/hot-records-at-the-start.md)
 - [A server that hung as a learner kept every other out](bugs/hung-learner-kept-others-out.md)
 - [An ignored step of the clock was saved, and hid a late link](bugs/ignored-step-hides-late-link.md)
+- [A clock that was set right by over 160 s was ignored, and old prices passed as fresh](bugs/corrected-clock-ignored.md)
+- [The reports that are always kept took a small cache past its limit](bugs/least-ring-passed-the-limit.md)
 - [After Ctrl-C, a Python scan gave a piece of any age as fresh](bugs/interrupted-piece-too-old.md)
 - [An interrupted take-over stranded its expired keys](bugs/interrupted-take-over.md)
 - [A long interval kept a total on the screen after the air stopped](bugs/interval-hides-staleness.md)

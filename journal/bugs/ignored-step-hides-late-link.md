@@ -12,4 +12,6 @@ a right one on a late link.
 **Cost.** A terminal that restarts with its clock still over 160 s fast is stale with `clock_skew` until the clock is
 set. After a step back that has been undone, it still needs `--trust-clock`.
 
-**Test.** `TerminalClock.AnIgnoredStepHidesNoLagAfterARestartWhetherOrNotItWasUndone`.
+A step forward is [now always followed](corrected-clock-ignored.md), so this concerns only one that comes just before a save.
+
+**Test.** `TerminalClock.AStepThatComesJustBeforeASaveIsNoCorrection` and `TerminalClock.AnIgnoredStepHidesNoLagAfterARestartWhetherOrNotItWasUndone`.

@@ -47,8 +47,11 @@ core::ReadId SimulatedTerminal::open(const core::Query& query) {
 core::Outcome SimulatedTerminal::ask(core::ReadId read, Time now) {
   core::Outcome outcome = core_->answer(read, local(now));
   pass_on_events();
-  if (const auto* answer = std::get_if<core::CoreAnswer>(&outcome))
+  if (const auto* answer = std::get_if<core::CoreAnswer>(&outcome)) {
     auditor_.check(reads_.at(read), *answer, now);
+    require(wall_step_ <= kMaxSnapshotAge || !is_ahead(now),
+            "P4: an answer while the clock says that it is old");
+  }
   return outcome;
 }
 
@@ -63,8 +66,18 @@ core::PinId SimulatedTerminal::pin(const core::PinStart& start, Time now) {
   return id;
 }
 
+bool SimulatedTerminal::is_ahead(Time now) const {
+  return wall(now) - (kBeginning + now) > 2 * kMaxSnapshotAge;
+}
+
 void SimulatedTerminal::pass_on_events() {
   for (const core::CoreEvent& event : core_->take_events()) auditor_.told(event);
+}
+
+void SimulatedTerminal::step_wall(Duration step, Time now) {
+  clocks.wall_error -= std::exchange(wall_step_, step);
+  core_->observe_wall_clock(local(now), wall(now) + std::max(step, Duration::zero()), std::nullopt);
+  clocks.wall_error += step;
 }
 
 void SimulatedTerminal::save_cache() {
@@ -84,6 +97,7 @@ void SimulatedTerminal::choose_disk(Disk disk) {
 void SimulatedTerminal::restart(Disk disk, Time now) {
   choose_disk(disk);
   writing_.reset();
+  wall_step_ = {};
   reads_.clear();
   booted_ = Instant(dice_.span(5s, 1000h)) - drifted(now);
   core_ = std::make_unique<core::TerminalCore>(settings_, written_.back(), local(now), wall(now));

@@ -31,6 +31,10 @@ class SimulatedTerminal {
   void close(core::ReadId read);
   core::PinId pin(const core::PinStart& start, Time now);
 
+  /// Puts back the last step, and makes this one. The core is not shown a step back, since P4 does not cover
+  /// a slow clock with a late link.
+  void step_wall(Duration step, Time now);
+
   void save_cache();
   /// Loses every read and pin, and a write that was under way. The last saved cache is restored, if any.
   void restart(Disk disk, Time now);
@@ -48,6 +52,8 @@ class SimulatedTerminal {
   [[nodiscard]] Duration drifted(Time now) const { return now + from_seconds(seconds(now) * clocks.drift); }
   [[nodiscard]] Instant local(Time now) const { return booted_ + drifted(now); }
   [[nodiscard]] FeedTime wall(Time now) const { return kBeginning + drifted(now) + clocks.wall_error; }
+  /// Whether the wall clock is ahead even of a feed whose own clocks are fast.
+  [[nodiscard]] bool is_ahead(Time now) const;
   void choose_disk(Disk disk);
   void pass_on_events();
 
@@ -55,6 +61,7 @@ class SimulatedTerminal {
   core::CoreSettings settings_;
   Auditor auditor_;
   Instant booted_;
+  Duration wall_step_{};  ///< Still to be put back.
   std::unique_ptr<core::TerminalCore> core_;
   std::map<core::ReadId, core::Query> reads_;
   std::vector<core::Remembered> written_{core::Remembered{}};  ///< All that the disk has held.

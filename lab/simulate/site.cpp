@@ -38,6 +38,10 @@ void Site::step(const std::vector<Bytes>& air, Time now) {
   if (now < paused_until_ || now < next_turn_) return;
   next_turn_ = now + dice_.up_to(30ms);
   if (restart_with_) restart(now);
+  if (wall_wrong_until_ && (healed_ || now >= *wall_wrong_until_)) {
+    desk_.step_wall({}, now);
+    wall_wrong_until_.reset();
+  }
   if (healed_ && !std::exchange(insisted_, true)) trader_.insist(now);
   // A caller may get in ahead of the socket or the timers, after a pause too.
   if (dice_.chance(0.3)) trader_.follow_up(now);
@@ -79,8 +83,10 @@ void Site::start_mishap(Time now, const Narrator& tell) {
     replay_delay_ = 1s + 2 * length;
     tell("replays", fmt::format("{:.2f} s late", seconds(replay_delay_)));
   } else if (draw == 6) {
-    desk_.clocks.wall_error += dice_.pick({1, -1}) * dice_.span(1s, 10h);
-    tell("wall clock steps", "");
+    const Duration step = dice_.pick({1, -1}) * dice_.span(1s, 10h);
+    desk_.step_wall(step, now);
+    wall_wrong_until_ = now + length;
+    tell("wall clock steps", fmt::format("by {:.2f} s, for {}", seconds(step), lasting));
   } else if (draw == 7) {
     desk_.save_cache();
     tell("caches saved", "");

@@ -41,6 +41,7 @@ class Site {
   InFlight in_flight_;
   std::deque<std::pair<Time, Bytes>> socket_;
   std::size_t socket_packets_;
+  std::optional<Time> wall_wrong_until_;
   Time paused_until_{};
   Time starved_until_{};
   std::size_t starved_packets_ = 0;  ///< The most that it then takes in a turn.

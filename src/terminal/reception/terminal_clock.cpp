@@ -51,18 +51,23 @@ void TerminalClock::observe_wall(Instant now, FeedTime wall, std::optional<Durat
   if (proved_ && (stepped || !error_)) proved_ = std::min(*proved_, reading);
   own_ = wall_ = reading;
   borrowed_ = {};
+  leap_ = {};
   error_ = error;
 }
 
 void TerminalClock::follow_step(Duration wall) {
+  if (2 * (wall_ - wall) > leap_.wall) take_back_leap();
   const Duration step = wall - wall_;
+  if (std::chrono::abs(step) < kLeastStep) return;
   // A step on the scale of the correction means that somebody has set the clock, which voids the correction.
-  const Duration wanted = 2 * std::chrono::abs(step) > std::chrono::abs(own_ - wall_) ? wall : own_ + step;
-  if (agreed_) {
-    // Going back further would hide a late link. Going forward may reveal one, but not one of any length.
-    const Duration air = proved_.value_or(own_);
-    if (wanted < air - allowance_ - bound_ || wanted > air + kMaxSnapshotAge) return;
+  Duration wanted = 2 * std::chrono::abs(step) > std::chrono::abs(own_ - wall_) ? wall : own_ + step;
+  if (agreed_ && wanted < proved_.value_or(own_) - allowance_ - bound_) {
+    // Going back that far would hide a late link. A step forward may reveal one, so it is always followed.
+    if (step < Duration::zero()) return;
+    wanted = own_ + step;
   }
+  if (step > Duration::zero())
+    leap_ = {leap_.wall + step, leap_.own + wanted - own_, leap_.borrowed + borrowed_};
   if (proved_) {
     const Duration drifted = std::min(positive(*proved_ - wanted), allowance_);
     *proved_ -= drifted;
@@ -73,6 +78,13 @@ void TerminalClock::follow_step(Duration wall) {
   borrowed_ = {};
 }
 
+void TerminalClock::take_back_leap() {
+  wall_ -= leap_.wall;
+  own_ -= leap_.own;
+  borrowed_ += leap_.borrowed;
+  leap_ = {};
+}
+
 void TerminalClock::observe_air(FeedTime stamped, Instant arrival, Duration oldest) {
   note_silence(arrival);
   const Duration seen = offset_of(stamped + link_delay_, arrival);
@@ -80,6 +92,7 @@ void TerminalClock::observe_air(FeedTime stamped, Instant arrival, Duration olde
   sample_.quickest = quickest;
   proved_ = std::max(seen, proved_.value_or(seen));
   compare_with_air(oldest);
+  if (std::chrono::abs(skew()) <= bound_) leap_ = {};
   if (agreed_) allowance_ = std::min(allowance_, offset() - seen);
   if (arrival - sample_.began < kSampleSpan) return;
   if (agreed_) follow_drift(offset() - quickest, arrival, oldest);
@@ -166,8 +179,9 @@ Duration TerminalClock::doubt() const {
 }
 
 void TerminalClock::remember(Remembered& remembered, Instant now, FeedTime wall) const {
-  // The next start cannot tell whether an ignored step has been undone, so it must have the later time of the
-  // two. A correction for a step forward would hide a late link from a clock that had been mended.
+  // The next start cannot tell whether a step that has not been followed was undone, so it must have the
+  // later time of the two. A correction for a step forward would hide a late link from a clock that had been
+  // mended.
   const Duration reading = offset_of(wall, now);
   remembered.clock_correction = own_ - (reading - wall_ >= kLeastStep ? wall_ : reading);
   remembered.drift_allowance = allowance_;

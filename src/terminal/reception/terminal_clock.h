@@ -50,10 +50,18 @@ class TerminalClock {
     std::optional<Duration> quickest;
   };
 
+  /// What steps forward have changed since the air last bore the clock out. They may be wrong, and put back.
+  struct Leap {
+    Duration wall{};
+    Duration own{};
+    Duration borrowed{};
+  };
+
   [[nodiscard]] Duration offset() const { return std::max(own_, proved_.value_or(own_)); }
   [[nodiscard]] FeedTime feed_time(Instant now) const { return FeedTime(now.time_since_epoch() + offset()); }
   void forget_air();
   void follow_step(Duration wall);
+  void take_back_leap();
   void note_silence(Instant arrival);
   void compare_with_air(Duration oldest);
   void follow_drift(Duration lateness, Instant now, Duration oldest);
@@ -66,7 +74,7 @@ class TerminalClock {
   std::optional<Duration> error_;
   std::optional<SetBack> set_back_;  ///< The greatest of this lineage.
   // These three are offsets: a time less the local clock, which never steps.
-  Duration wall_;                   ///< The wall clock, without any step that has been ignored.
+  Duration wall_;                   ///< The wall clock, without any step back that was ignored.
   Duration own_;                    ///< The wall clock, corrected for its drift.
   std::optional<Duration> proved_;  ///< The quickest stamp, corrected likewise.
   Duration allowance_;              ///< How much of a disagreement with the air may be drift.
@@ -74,6 +82,7 @@ class TerminalClock {
       borrowed_{};  ///< What the air has added to the correction, less the correction if that is positive.
   Duration lateness_{};  ///< Of the last sample.
   Sample sample_;
+  Leap leap_;
   bool agreed_ = false;
 };
 

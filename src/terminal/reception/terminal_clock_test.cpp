@@ -45,6 +45,13 @@ class Machine {
     }
   }
 
+  /// As for a virtual machine whose boot clock stands still.
+  void pause(Duration span) {
+    now += span;
+    step_wall(span);
+    clock->observe_wall(local_, wall(), std::nullopt);
+  }
+
   void step_wall(Duration step) { wall_offset_ += step; }
   [[nodiscard]] FeedTime wall() const { return FeedTime(local_.time_since_epoch() + wall_offset_); }
   [[nodiscard]] double age() const { return seconds(clock->age(head, local_)); }
@@ -166,10 +173,71 @@ TEST(TerminalClock, ACorrectionRevealsTheLagThatASlowClockHid) {
   EXPECT_FALSE(machine.answers());
 }
 
-TEST(TerminalClock, AWrongStepNeitherStopsARunningTerminalNorHidesALag) {
+TEST(TerminalClock, AWrongStepForwardStopsATerminalOnlyUntilItIsPutBack) {
+  for (const Duration error : {0s, 3s, 30s, -3s, -30s, -780s}) {
+    for (const Duration step : {12s, 100s, 170s, 500s, 36'000s}) {
+      for (const int steps : {1, 2}) {
+        SCOPED_TRACE(testing::Message() << seconds(error) << ' ' << seconds(step) << ' ' << steps);
+        Machine machine(error);
+        machine.remembered.clock_correction = -error;
+        machine.restart();
+        machine.listen(10s);
+        for (int taken = 0; taken < steps; ++taken) {
+          machine.step_wall(step);
+          machine.listen(5min);
+          EXPECT_GE(machine.age(), seconds(step + std::min(error, Duration::zero())) - 0.1);
+        }
+        machine.step_wall(-steps * step);
+        machine.listen(1s);
+        EXPECT_TRUE(machine.answers());
+        EXPECT_NEAR(machine.age(), 0, 0.2);
+      }
+    }
+  }
+}
+
+TEST(TerminalClock, AStepForwardNeedNotBePutBackExactlyAndThenHidesNoLag) {
+  for (const Duration too_far : {1s, 5s, 3600s}) {
+    Machine machine;
+    machine.listen(10s);
+    machine.step_wall(1h);
+    machine.listen(10s);
+    EXPECT_FALSE(machine.answers());
+    machine.step_wall(-1h - too_far);
+    machine.listen(1s);
+    EXPECT_TRUE(machine.answers()) << seconds(too_far);
+    machine.lag = 14s;
+    machine.listen(1s);
+    EXPECT_NEAR(machine.age(), 14, 0.01) << seconds(too_far);
+  }
+}
+
+TEST(TerminalClock, APauseThatOnlyTheWallClockCountsShowsAsAgeAtOnce) {
+  for (const Duration correction : {0s, 600s}) {
+    for (const Duration pause : {100s, 170s, 400s, 36'000s}) {
+      Machine machine(-correction);
+      machine.remembered.clock_correction = correction;
+      machine.restart();
+      machine.listen(10s);
+      machine.pause(pause);
+      EXPECT_FALSE(machine.answers()) << seconds(correction) << ' ' << seconds(pause);
+      machine.listen(1s);
+      EXPECT_TRUE(machine.answers()) << seconds(correction) << ' ' << seconds(pause);
+    }
+  }
+}
+
+TEST(TerminalClock, AStepThatComesJustBeforeASaveIsNoCorrection) {
+  TerminalClock clock({}, {}, Instant(), FeedTime());
+  Remembered remembered;
+  clock.remember(remembered, Instant(), FeedTime(170s));
+  EXPECT_EQ(remembered.clock_correction, 0s);
+}
+
+TEST(TerminalClock, AWrongStepBackNeitherStopsARunningTerminalNorHidesALag) {
   Machine machine;
   machine.listen(10s);
-  for (const Duration step : {1h, -2h, 1h}) {
+  for (const Duration step : {-1h, -1h, 2h}) {
     machine.step_wall(step);
     machine.listen(1s);
     EXPECT_TRUE(machine.answers());
@@ -292,8 +360,7 @@ TEST(TerminalClock, AClockThatIsSetRightShowsALagOfAnyLength) {
     machine.listen(20s);
     return machine.answers();
   };
-  EXPECT_FALSE(answers_once_set(100s));
-  expect_failure("lag is hidden", [&] { EXPECT_FALSE(answers_once_set(170s)) << "the lag is hidden"; });
+  for (const Duration lag : {100s, 170s, 36'000s}) EXPECT_FALSE(answers_once_set(lag)) << seconds(lag);
 }
 
 TEST(TerminalClock, DoesNotTakeAnIgnoredStepForTimeLearntFromTheFeed) {
