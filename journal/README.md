@@ -176,6 +176,12 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [A new publisher got the receipts of a forgotten one](bugs/forgotten-publishers-receipts.md)
+- [A restore left a credential that only the other servers listed](bugs/restore-missed-a-credential.md)
+- [One server's settings kept a credential, or revived it](bugs/one-server-decided-on-a-credential.md)
+- [A server that was upgraded late stopped the whole feed](bugs/late-upgrade-barred-the-feed.md)
+- [`recover` as root left a feed that did not start](bugs/recover-as-root.md)
+- [Another feed's data folder destroyed the good logs](bugs/data-of-another-feed.md)
 - [A server with a full disk said that it was ready, and refused every write](bugs/ready-with-a-full-disk.md)
 - [`rotate-key` replaced a link with a copy of the root key](bugs/root-key-through-a-link.md)
 - [An interrupted `backup` left a folder behind](bugs/interrupted-backup-left-a-folder.md)

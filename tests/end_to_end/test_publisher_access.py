@@ -135,3 +135,21 @@ def test_a_restore_with_old_settings_revives_no_credential(
     feed.start()
     assert (admits(feed, server, "kept"), admits(feed, server, "gone")) == (True, False)
     assert server.status()["silent_publishers"] == ["gone"]
+
+
+@pytest.mark.parametrize("disk", ["kept", "lost"])
+def test_a_restore_revokes_a_credential_that_only_other_servers_list(make_feed, tmp_path, disk):
+    feed = make_feed(*TWO_PUBLISHERS, servers=3, start=False)
+    first, backup = feed.servers[0], tmp_path / "feed.backup"
+    shutil.copy(next(first.data.rglob("*.checkpoint")), backup)
+    feed.start()
+    client(feed, first, "gone").hset("K0001", "bid", 1)
+    feed.kill()
+    edit_settings(first, r'^\[\[publishers\]\]\nname = "gone"\ncredential = .*\n', "")
+    if disk == "lost":
+        shutil.rmtree(first.data)
+    kestrel("restore", "--config", first.config, backup, "--publishers", "kept")
+    feed.start()
+    for server in feed.servers:
+        client(feed, server, "kept").hset("K0001", "bid", 2)
+        assert not admits(feed, server, "gone")

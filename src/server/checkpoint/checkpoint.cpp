@@ -69,6 +69,12 @@ Checkpoint read_checkpoint(const std::filesystem::path& file, const ForEach& for
   return decode_checkpoint([&] { return reader.next(); }, expand, for_each);
 }
 
+FeedId read_feed_of(const std::filesystem::path& file) {
+  os::CheckedFileReader reader(file, kFormat);
+  const Bytes heading = expand(reader.next().value_or(ByteView()));
+  return Reader(heading).fixed<FeedId>();
+}
+
 std::filesystem::path checkpoint_path(const std::filesystem::path& folder, Lineage lineage, Version version) {
   return folder / fmt::format("{0:0{2}}-{1:0{2}}.checkpoint", lineage, version, kDigits);
 }

@@ -43,6 +43,8 @@ inline void write_checkpoint(const std::filesystem::path& file, const Checkpoint
 }
 /// Throws FormatError if the file is damaged, and std::system_error if it cannot be read.
 Checkpoint read_checkpoint(const std::filesystem::path& file, const ForEach& for_each = nullptr);
+/// Reads only its first piece, and throws likewise.
+FeedId read_feed_of(const std::filesystem::path& file);
 
 /// A checkpoint in a server's folder, as its name describes it.
 struct CheckpointFile {

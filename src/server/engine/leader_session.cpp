@@ -146,7 +146,7 @@ sequencer::Controls LeaderSession::wanted_controls(std::span<const peers::Heartb
   std::vector<sequencer::ListedCredentials> listed;
   for (const peers::Heartbeat& heartbeat : heartbeats) listed.push_back(heartbeat.credentials);
   // The batches of a heavy proposal were judged by the roster as it is, so that stays until they commit.
-  if (!heavy_proposal_) node_.access.update(controls.publishers, listed);
+  if (!heavy_proposal_) node_.access.update(controls, listed);
   return controls;
 }
 

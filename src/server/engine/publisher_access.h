@@ -6,7 +6,7 @@
 #include <set>
 
 #include "server/resp/resp_settings.h"
-#include "server/sequencer/publisher_roster.h"
+#include "server/sequencer/controls.h"
 #include "server/settings/server_config.h"
 
 namespace kestrel::engine {
@@ -21,14 +21,15 @@ class PublisherAccess {
   /// `listener` is given the accounts whenever they may have changed, unless the feed is open to anybody.
   /// It is open only until this server's settings or the committed roster name a publisher.
   void tell(Listener listener);
-  /// Takes the publishers afresh. Adding a revoked credential to a running server's settings puts it back.
+  /// Takes the publishers afresh. Adding a revoked credential to a running server's settings is a vote to put
+  /// it back.
   void reload(const settings::ServerConfig& config);
   void committed(const sequencer::PublisherRoster& roster);
 
   /// For the other servers.
   [[nodiscard]] sequencer::ListedCredentials listed() const;
   /// Makes the changes that the broadcaster is to commit.
-  void update(sequencer::PublisherRoster& roster, std::span<const sequencer::ListedCredentials> heard) const;
+  void update(sequencer::Controls& controls, std::span<const sequencer::ListedCredentials> heard) const;
   /// Those whose values may remain in the feed, though they can no longer change them.
   [[nodiscard]] std::set<std::string> removed() const;
 

@@ -30,7 +30,7 @@ struct ThreeServers : testing::Test {
     std::vector<sequencer::ListedCredentials> heard;
     heard.reserve(in_touch.size());
     for (const std::size_t server : in_touch) heard.push_back(servers[server].listed());
-    servers[in_touch.front()].update(roster, heard);
+    servers[in_touch.front()].update(controls, heard);
     Bytes bytes;
     Writer out(bytes);
     sequencer::write_roster(out, roster);
@@ -55,7 +55,8 @@ struct ThreeServers : testing::Test {
   }
 
   std::deque<PublisherAccess> servers;
-  sequencer::PublisherRoster roster;
+  sequencer::Controls controls;
+  sequencer::PublisherRoster& roster = controls.publishers;
 };
 
 TEST_F(ThreeServers, AServerThatMissedARevocationCannotUndoIt) {
@@ -80,12 +81,31 @@ TEST_F(ThreeServers, ServersThatHaveYetToHearOfACredentialDoNotRevokeIt) {
 
 TEST_F(ThreeServers, TheOperatorCanPutACredentialBackOnce) {
   remove_b_while_the_third_is_away();
-  servers[2].reload(settings({"a"}));
-  servers[2].reload(settings({"a", "b"}));
-  commit({0, 2});
-  EXPECT_THAT(admitted_by(2), ElementsAre("a", "b"));
+  for (const std::size_t server : {0, 1}) servers[server].reload(settings({"a", "b"}));
   commit({0, 1});
+  EXPECT_THAT(admitted_by(2), ElementsAre("a", "b"));
+  remove_b_while_the_third_is_away();
   commit({0, 2});
+  EXPECT_THAT(admitted_by(2), ElementsAre("a"));
+}
+
+TEST_F(ThreeServers, AServerThatMissedAPuttingBackCannotUndoTheNextRevocation) {
+  remove_b_while_the_third_is_away();
+  servers[2].reload(settings({"a"}));
+  for (PublisherAccess& server : servers) server.reload(settings({"a", "b"}));
+  const sequencer::ListedCredentials of_the_paused = servers[2].listed();
+  commit({0, 1});
+  remove_b_while_the_third_is_away();
+  for (const PublisherAccess& other :
+       {PublisherAccess(settings({"a"})), PublisherAccess(settings({"a", "b"}))}) {
+    servers[0].update(controls, std::array{other.listed(), of_the_paused});
+    EXPECT_TRUE(sequencer::is_revoked(roster, sequencer::fingerprint_of(7, "b")));
+  }
+}
+
+TEST_F(ThreeServers, OneServerThatStillListsACredentialDoesNotKeepIt) {
+  for (const std::size_t server : {0, 1}) servers[server].reload(settings({"a"}));
+  commit({2, 0, 1});
   EXPECT_THAT(admitted_by(2), ElementsAre("a"));
 }
 

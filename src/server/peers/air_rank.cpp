@@ -11,18 +11,27 @@ void write_air_rank(Writer& out, const AirRank& rank) {
   out.varint(rank.lineage);
   out.varint(rank.latest.origin);
   out.varint(rank.latest.lineage);
+  out.varint(rank.guessed ? 1 : 0);
 }
 
 AirRank read_air_rank(Reader& in) {
   AirRank rank{.key_serial = in.bounded<std::uint32_t>(), .lineage = in.varint()};
-  // The files of releases up to 0.3.0 end here, and each of their lineages was a site of its own.
-  rank.latest = in.done() ? LineageRank{rank.lineage, rank.lineage} : LineageRank{in.varint(), in.varint()};
+  // The files of releases up to 0.3.0 end here.
+  if (in.done()) return {rank.key_serial, rank.lineage, {rank.lineage, rank.lineage}, true};
+  rank.latest = {in.varint(), in.varint()};
+  rank.guessed = in.bounded(1) == 1;
   return rank;
 }
 
 AirRank highest_of(const AirRank& one, const AirRank& other) {
   if (one.key_serial != other.key_serial) return one.key_serial > other.key_serial ? one : other;
-  return {one.key_serial, std::max(one.lineage, other.lineage), std::max(one.latest, other.latest)};
+  const auto is_within = [](const AirRank& guess, const AirRank& named) {
+    return guess.guessed && !named.guessed && guess.latest.lineage <= named.latest.lineage;
+  };
+  const bool other_is_later = is_within(one, other) || (!is_within(other, one) && one.latest < other.latest);
+  AirRank highest = other_is_later ? other : one;
+  highest.lineage = std::max(one.lineage, other.lineage);
+  return highest;
 }
 
 bool supersedes(const AirRank& heard, const AirRank& committed) {

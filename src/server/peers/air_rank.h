@@ -14,6 +14,9 @@ struct AirRank {
   std::uint32_t key_serial = 0;
   Lineage lineage = 0;  ///< The highest number.
   LineageRank latest;   ///< The highest of the latest site.
+  /// A release up to 0.3.0 saved only the number. That counts as a site of its own, until a named one has
+  /// reached it and so shows that it was one of its lineages.
+  bool guessed = false;
 
   bool operator==(const AirRank&) const = default;
 };

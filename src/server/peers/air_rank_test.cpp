@@ -31,10 +31,24 @@ TEST(AirRank, AnAbandonedSiteGivesWayHoweverHighItsNumberIs) {
   EXPECT_EQ(why_ignored(2, rank_of(2, {50, 91}), both), "");
 }
 
-TEST(AirRank, AsAnEarlierReleaseSavedItIsASiteOfItsOwn) {
-  const Bytes saved{2, 50};
+AirRank read_from(const Bytes& saved) {
   Reader in(saved);
-  EXPECT_EQ(read_air_rank(in), rank_of(2, {50, 50}));
+  return read_air_rank(in);
+}
+
+TEST(AirRank, AsAnEarlierReleaseSavedItIsASiteOfItsOwnUntilANamedSiteReachesItsNumber) {
+  Bytes passed_on;
+  Writer out(passed_on);
+  write_air_rank(out, read_from({2, 50}));
+  for (const AirRank& saved : {read_from({2, 50}), read_from(passed_on)}) {
+    EXPECT_EQ(saved.lineage, 50);
+    EXPECT_EQ(saved.latest, (LineageRank{50, 50}));
+    const AirRank below = rank_of(2, {10, 49});
+    EXPECT_THAT(why_ignored(2, below, highest_of(below, saved)), HasSubstr("use the other site"));
+    const AirRank same = rank_of(2, {10, 50});
+    EXPECT_EQ(highest_of(same, saved), same);
+    EXPECT_EQ(highest_of(saved, same), same);
+  }
 }
 
 TEST(AirRank, AHigherLineageCountsOnlyUnderAKeyThatIsNotRetired) {

@@ -3,7 +3,14 @@
 namespace kestrel::sequencer {
 namespace {
 
-enum Tag : std::uint8_t { kEnd, kKeySerial, kPublishersWithoutRights, kClocks, kPublishers };
+enum Tag : std::uint8_t {
+  kEnd,
+  kKeySerial,
+  kPublishersWithoutRights,
+  kClocks,
+  kPublishers,
+  kRefusesStrangers
+};
 
 }  // namespace
 
@@ -20,6 +27,7 @@ void write_controls(Writer& out, const Controls& controls) {
     out.varint(kClocks);
     write_clock_record(out, controls.clocks);
   }
+  if (controls.refuses_strangers) out.varint(kRefusesStrangers);
   out.varint(kEnd);
 }
 
@@ -40,6 +48,9 @@ Controls read_controls(Reader& in) {
         break;
       case kClocks:
         controls.clocks = read_clock_record(in);
+        break;
+      case kRefusesStrangers:
+        controls.refuses_strangers = true;
         break;
       default:
         throw FormatError("it holds a control that only a later release knows");

@@ -11,6 +11,8 @@ struct Controls {
   std::uint32_t key_serial = 0;  ///< Signing keys below this are retired.
   PublisherRoster publishers;
   ClockRecord clocks;
+  /// A restore has named who is left, and the other servers' settings have yet to be held to that.
+  bool refuses_strangers = false;
 
   bool operator==(const Controls&) const = default;
 };

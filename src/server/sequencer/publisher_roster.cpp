@@ -84,15 +84,23 @@ void update_roster(PublisherRoster& roster, std::span<const ListedCredentials> h
   if (heard.size() < majority) return;
   std::map<Fingerprint, std::vector<const Listing*>> listings;
   for (const ListedCredentials& listed : heard) {
-    for (const auto& [credential, listing] : listed.listings()) {
-      listings[credential].push_back(&listing);
-      if (listing.put_back && is_revoked(roster, credential)) roster[credential].revoked = false;
-    }
+    for (const auto& [credential, listing] : listed.listings()) listings[credential].push_back(&listing);
   }
-  for (auto& [credential, known] : roster) known.revoked = known.revoked || !listings.contains(credential);
+  for (auto& [credential, known] : roster) {
+    const std::vector<const Listing*>& all = listings[credential];
+    known.revoked = known.revoked ? std::cmp_less(std::ranges::count_if(all, &Listing::put_back), majority)
+                                  : heard.size() - all.size() >= majority;
+  }
   for (const auto& [credential, all] : listings) {
     if (all.size() >= majority && !is_revoked(roster, credential))
       follow_majority(roster[credential], all, majority);
+  }
+}
+
+void revoke_strangers(PublisherRoster& roster, std::span<const ListedCredentials> heard) {
+  for (const ListedCredentials& listed : heard) {
+    for (const auto& [credential, listing] : listed.listings())
+      roster.try_emplace(credential, KnownCredential{.revoked = true});
   }
 }
 

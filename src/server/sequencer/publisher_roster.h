@@ -71,10 +71,12 @@ class ListedCredentials {
 [[nodiscard]] bool is_revoked(const PublisherRoster& roster, Fingerprint credential);
 
 /// `heard` has a list for each server that is in touch.
-/// A credential joins the roster when a majority of `servers` list it, and is revoked when a majority are
-/// heard and none lists it. The two overlap, so a server that has yet to be told of a new credential cannot
-/// revoke it. Its rights change when a majority list the same.
+/// A credential joins the roster when a majority of `servers` list it, is revoked when a majority omit it,
+/// and returns when a majority have put it back. Its rights change when a majority list the same. So no one
+/// server's old settings decide anything.
 void update_roster(PublisherRoster& roster, std::span<const ListedCredentials> heard, std::size_t servers);
+/// Adds, as revoked, every listed credential that the roster lacks.
+void revoke_strangers(PublisherRoster& roster, std::span<const ListedCredentials> heard);
 
 void write_roster(Writer& out, const PublisherRoster& roster);
 /// Throws FormatError. `with_rights` is false for what releases up to 0.3.0 wrote.

@@ -78,6 +78,14 @@ void RetryTable::remember(const RetryKey& key, const Bytes& receipt) {
   while (bytes_ > kMostBytes) drop_oldest_of_greediest();
 }
 
+void RetryTable::forget(std::string_view publisher) {
+  std::erase_if(series_, [&](const auto& named) {
+    if (publisher_in(named.first) != publisher) return false;
+    bytes_ -= named.second.bytes;
+    return true;
+  });
+}
+
 void RetryTable::add(Series& series, ByteView receipt, std::uint64_t place) {
   series.receipts.push_back({{receipt.begin(), receipt.end()}, place});
   series.bytes += cost_of(receipt);

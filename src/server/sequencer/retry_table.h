@@ -29,6 +29,8 @@ class RetryTable {
 
   /// A `key` that is not the next of its series starts it afresh.
   void remember(const RetryKey& key, const Bytes& receipt);
+  /// Drops all its series, so that a later publisher of that name starts afresh.
+  void forget(std::string_view publisher);
 
   void write(Writer& out) const;
   /// `with_places` is false for what releases up to 0.3.0 wrote.

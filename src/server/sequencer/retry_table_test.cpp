@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "server/sequencer/server_state.h"
+
 namespace kestrel::sequencer {
 namespace {
 
@@ -24,6 +26,25 @@ TEST(RetryTable, OnePublishersManyBytesDoNotPushAnothersOut) {
   for (std::size_t series = 0; series < 400; ++series) table.remember(key("greedy", series), Bytes(100'000));
   EXPECT_LE(table.bytes(), RetryTable::kMostBytes);
   EXPECT_NE(table.receipt(key("modest", 0)), nullptr);
+}
+
+TEST(RetryTable, APublishersSeriesOutlastItsCredentialsButNotItsBeingForgotten) {
+  ServerState state;
+  const auto commit = [&](const PublisherRoster& roster) {
+    Entry entry;
+    entry.controls = {.publishers = roster};
+    state.apply(entry);
+  };
+  commit({{1, {"r"}}, {9, {"rr"}}});
+  for (const char* publisher : {"r", "rr"}) state.retries.remember(key(publisher, 0), Bytes(10));
+  const std::size_t of_both = state.retries.bytes();
+  commit({{1, {"", true}}, {2, {"r"}}, {9, {"rr"}}});
+  commit({{1, {"", true}}, {2, {"r", true}}, {9, {"rr"}}});
+  EXPECT_TRUE(state.retries.committed(key("r", 0)));
+  commit({{1, {"", true}}, {2, {"", true}}, {9, {"rr"}}});
+  EXPECT_FALSE(state.retries.committed(key("r", 0)));
+  EXPECT_TRUE(state.retries.committed(key("rr", 0)));
+  EXPECT_EQ(state.retries.bytes(), of_both / 2);
 }
 
 TEST(RetryTable, ACopySharesItsReceiptsAndKeepsThemWhateverFollows) {

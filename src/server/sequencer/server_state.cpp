@@ -1,9 +1,20 @@
 #include "server/sequencer/server_state.h"
 
+#include <set>
+
 namespace kestrel::sequencer {
 namespace {
 
 constexpr std::uint8_t kServerStateFormat = 3;
+
+std::set<std::string> forgotten_between(const PublisherRoster& before, const PublisherRoster& after) {
+  std::set<std::string> names;
+  for (const auto& [credential, known] : after) {
+    if (known.publisher.empty() && before.contains(credential)) names.insert(before.at(credential).publisher);
+  }
+  for (const auto& [credential, known] : after) names.erase(known.publisher);
+  return names;
+}
 
 }  // namespace
 
@@ -11,7 +22,11 @@ void ServerState::apply(const Entry& entry) {
   starts_lineage = false;
   if (!entry.commit.silent_part) silent_publishers = entry.commit.silent_publishers;
   if (entry.silent_publishers) silent_publishers = *entry.silent_publishers;
-  if (entry.controls) controls = *entry.controls;
+  if (entry.controls) {
+    for (const std::string& name : forgotten_between(controls.publishers, entry.controls->publishers))
+      retries.forget(name);
+    controls = *entry.controls;
+  }
   for (const Outcome& outcome : entry.outcomes) {
     if (outcome.remember) retries.remember(*outcome.remember, outcome.receipt);
   }

@@ -63,6 +63,7 @@ std::vector<std::string> settle_credentials(const settings::ServerConfig& server
         fmt::join(names, ",")));
   }
   for (auto& [credential, known] : roster) known.revoked = !accepted.contains(credential);
+  state.controls.refuses_strangers = confirmed || !roster.empty();
   backup.server_state = sequencer::encode_server_state(state);
   return names;
 }

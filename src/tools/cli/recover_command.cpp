@@ -5,6 +5,7 @@
 #include "server/cluster/roster.h"
 #include "server/peers/part_settings.h"
 #include "tools/admin/backup.h"
+#include "tools/admin/data_folder.h"
 #include "tools/admin/salvage.h"
 #include "tools/cli/lineage_flags.h"
 #include "tools/cli/subcommand.h"
@@ -68,6 +69,7 @@ struct Recover {
 
   [[nodiscard]] int run() const {
     const settings::ServerConfig config = settings::load_server_config(file);
+    admin::check_data_folder(config);
     const cluster::Roster roster(peers::cluster_settings_of(config));
     if (roster.has_quorum()) {
       throw InputError(

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "tools/admin/backup.h"
+#include "tools/admin/data_folder.h"
 #include "tools/admin/restored_credentials.h"
 #include "tools/cli/lineage_flags.h"
 #include "tools/cli/subcommand.h"
@@ -24,6 +25,7 @@ struct Restore {
 
   [[nodiscard]] int run() const {
     const settings::ServerConfig config = settings::load_server_config(config_file);
+    admin::check_data_folder(config);
     checkpoint::Checkpoint backup =
         (rehearsal ? admin::read_backup_for_rehearsal : admin::read_backup)(backup_file, config.feed);
     const peers::AirRank heard = flags.heard(config, config_file);

@@ -7,6 +7,7 @@
 #include "base/os/descriptor_limit.h"
 #include "server/node/fatal_failure.h"
 #include "server/node/server.h"
+#include "tools/admin/data_folder.h"
 #include "tools/admin/lone_start.h"
 #include "tools/cli/subcommand.h"
 
@@ -48,6 +49,7 @@ struct Serve {
     node::exit_on_uncaught_failure();
     os::raise_descriptor_limit();
     const settings::ServerConfig config = settings::load_server_config(file);
+    admin::claim_data_folder(config);
     admin::prepare_disk(config);
     node::Server running(config);
     for (int signal = 0; signal != SIGTERM && signal != SIGINT;) {
