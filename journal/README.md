@@ -101,6 +101,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [schema-changes](schema-changes.md) | Rebuild a feed under its old identity, so that terminals need no new file. | |
 | [importing](importing.md) | Refuse what has two readings, and load by comparing with the feed. A load resumes with no saved state. | Its ledger, by unfinished-loads |
 | [unfinished-loads](unfinished-loads.md) | Make a load one version, or mark each answer. One roll had given 108 unmarked mixed answers, and now gives none. | |
+| [roll-doubts](roll-doubts.md) | Hold a file against its source's earlier files and the feed's values, in place of lists of words. | |
 | [roll-ownership](roll-ownership.md) | Let a roll delete only keys that its own series listed. A doubt keeps them, or refuses the roll. | |
 
 ## Checking and measuring
@@ -128,7 +129,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 ### Open, wholly or in part
 
 - [A closed connection's plain write still undoes a later one in three ways](bugs/closed-connections-still-undo.md)
-- [Some signs and titles still go unread in rolls and holdings](bugs/signs-and-titles-still-unread.md)
+- [Some signs and titles still go unread in holdings](bugs/signs-and-titles-still-unread.md)
 - [Old disks are ignored after a start with most clocks ahead](bugs/old-disks-after-fast-clocks.md)
 - [Wrong totals that the reader was known not to see](bugs/001-what-the-reader-could-not-see.md)
 - [Reads never end in a storm](bugs/004-reads-in-a-storm.md)
@@ -167,7 +168,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Whole-record pins by time aborted after several new fields](bugs/pins-under-unheard-schemas.md)
 - [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
 - [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
-- [After a large turnover, `--take-over` keeps every expired key](bugs/take-over-keeps-expired-keys.md)
 - [One read-only disk turns a passing stall into a lasting outage](bugs/read-only-disk-and-a-stall.md)
 - [A running server does not notice damage to its promise file](bugs/promise-damage-unnoticed.md)
 - [Lesser faults of the operator's tools and of the upgrade](bugs/lesser-faults-of-the-tools.md)
@@ -313,6 +313,12 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A lossy line spoilt a perfect one that was behind it](bugs/skewed-lines.md)
 - [A second bundle's old ledger claimed keys that RESP had listed again](bugs/stale-bundle-ledger.md)
 - [Stray quotes hid rows if lines ended with a separator](bugs/stray-quotes-and-trailing-separators.md)
+- [After a large turnover, `--take-over` kept every expired key](bugs/take-over-keeps-expired-keys.md)
+- [Rolls never deleted the keys that a plain load had added](bugs/additions-never-expired.md)
+- [A roll deleted under a line that said, in new words, that its file was partial](bugs/roll-under-a-new-line.md)
+- [A usual line's number stopped a whole file's roll](bugs/usual-number-stopped-a-roll.md)
+- [Prices were stored as 1.00 when most rows were shifted](bugs/most-rows-shifted.md)
+- [Pence were stored as pounds under `Prices (GBp)`](bugs/unit-in-a-title.md)
 - [Two stray quotes hid rows from a roll](bugs/stray-quotes.md)
 - [Two threads on one Python scan, or in one transaction, corrupted memory](bugs/threads-in-scan-or-transaction.md)
 - [A failure on most of a server's threads aborted it](bugs/threads-without-a-catch.md)

@@ -14,7 +14,7 @@ A key that is wrongly kept is reported and can be deleted tomorrow. One that is 
 | A table of series beside the ledger | It needs a bound and a way to forget. |
 | **The columns or a name, in an id of 64 bits** | Chosen. It costs 4 bytes a key, or 8 MB at 2 million, and the servers know nothing of it. |
 
-The same id has 8 bits for the first words of the series' trailer. Keeping those in the schema would have served only the first
+The same id has 23 bits for [the lines round the series' table](roll-doubts.md). Keeping those in the schema would have served only the first
 file's source, and would have counted against the 4,096 bytes of remembered options.
 
 ## Who owns a key that two sources have

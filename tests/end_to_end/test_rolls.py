@@ -198,7 +198,7 @@ def test_a_roll_deletes_nothing_unless_it_has_read_the_whole_file(make_feed, tmp
     feed = make_feed(schema=SCHEMA, records=saved(tmp_path, table(KEYS, end=trailer)))
     for end, message in [
         ("", "does not end with the trailer"),
-        ("Please try again in a few minutes\n", "does not end with the trailer"),
+        ("Please try again in a few minutes\n", "line 101: 'Please try again"),
         ("Record count: 100\n" + trailer, "line 101 counts 100"),
         (f"\nSymbol,Reason,Since\n{KEYS[-1]},halted,today\n" + trailer, "line 103 was passed over"),
     ]:
@@ -209,7 +209,7 @@ def test_a_roll_deletes_nothing_unless_it_has_read_the_whole_file(make_feed, tmp
     roll(feed, tmp_path, table(KEYS[:-2]), "--trust-file", "--take-over")
     roll(feed, tmp_path, table(KEYS[:-3]))
     assert (
-        "no known trailer"
+        "line 98 is not understood"
         in roll(feed, tmp_path, table(KEYS[:-4], end="Please try again in a few minutes\n")).stderr
     )
     assert listed(feed.redis()) == set(KEYS[:-3])
@@ -504,12 +504,37 @@ def test_draft_fails_if_its_output_is_lost(tmp_path):
         assert subprocess.run([KESTREL, "draft", saved(tmp_path, table(KEYS))], stdout=full).returncode == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a take-over needs half of either side's keys")
 def test_a_take_over_after_most_keys_have_expired_deletes_them(master, tmp_path):
     survivors = KEYS[60:] + [f"EQ:NEW{n}" for n in range(60)]
     options = ["--replace", "--take-over", "--max-delete-percent", 90]
     load(master, saved(tmp_path, table(survivors)), *options)
     assert listed(master.redis()) == set(survivors)
+
+
+def test_a_roll_deletes_the_keys_that_a_plain_load_added_once_it_has_had_them(master, tmp_path):
+    added = MANY[100:105]
+    load(master, saved(tmp_path, table(added)))
+    load(master, saved(tmp_path, table(PAIRS)))
+    roll(master, tmp_path, table(KEYS + added + PAIRS[:1]))
+    roll(master, tmp_path, table(KEYS[1:] + added[2:]))
+    assert listed(master.redis()) == {*KEYS[1:], *added[2:], *PAIRS}
+
+
+def test_a_roll_takes_no_keys_from_a_series_that_has_been_rolled(master, tmp_path):
+    load(master, saved(tmp_path, table(PAIRS)))
+    roll(master, tmp_path, table(PAIRS[1:]))
+    roll(master, tmp_path, table(KEYS + PAIRS[1:]))
+    roll(master, tmp_path, table(KEYS + PAIRS[2:]))
+    assert listed(master.redis()) == {*KEYS, *PAIRS[1:]}
+
+
+def test_additions_that_outnumber_their_series_leave_no_expired_key_behind(master, tmp_path):
+    added = [f"EQ:NEW{n}" for n in range(60)]
+    load(master, saved(tmp_path, table(added)))
+    assert "--take-over" in roll(master, tmp_path, table(KEYS[60:] + added)).stderr
+    roll(master, tmp_path, table(KEYS[60:] + added), "--take-over", "--max-delete-percent", 90)
+    roll(master, tmp_path, table(KEYS[61:] + added[1:]))
+    assert listed(master.redis()) == {*KEYS[61:], *added[1:]}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mark is a range of keys, cut to 8 bytes")

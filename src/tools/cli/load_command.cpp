@@ -60,7 +60,7 @@ struct Load {
            "The file follows those that listed most of its keys, so their keys and its own are this source's")
         ->needs(replace);
     app.add_flag("--new-ending", options.new_ending,
-                 "This source's files end as this one does from now on, with its trailer or with none")
+                 "This source's files have this one's titles, remarks and trailer from now on")
         ->needs(replace);
     app.add_option("--prefix", options.prefixes, "Delete only keys that start with this. May be repeated")
         ->allow_extra_args(false)

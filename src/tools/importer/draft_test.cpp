@@ -251,7 +251,7 @@ TEST_F(Draft, KnowsATrailerWhateverItsDateAndNotByASubtotal) {
   const std::string table = "symbol,bid\nAAA,1\nBBB,2\n";
   drafted(table);
   const auto trailer = [&](const char* end) {
-    return read_records(saved(table + end), schema).passed_over.trailer();
+    return read_records(saved(table + end), schema).passed_over.surroundings().outline();
   };
   EXPECT_EQ(trailer("Generated Mon Feb 24 18:00:01 2025"), trailer("Generated Tue Feb 25 18:00:02 2025"));
   EXPECT_EQ(trailer("Created February 28 2025"), trailer("Created March 3 2025"));
@@ -300,21 +300,6 @@ TEST_F(Draft, DoubtsARememberedMarkBetweenTabs) {
   EXPECT_THAT(read("symbol\tx\tn\nAAA\t1.230\t1\n"), HasSubstr("--decimal-mark"));
   EXPECT_THAT(read("symbol\tx\tn\nAAA\t1\t1,000\n"), HasSubstr("--decimal-mark"));
   EXPECT_EQ(read("symbol\tx\tn\nAAA\t1.230\t1\nBBB\t1,5\t1\n"), "AAA 1230.000 1 / BBB 1.500 1");
-}
-
-TEST_F(Draft, TakesANumberThatNothingExplainsForAPossibleCount) {
-  const std::string table = "symbol,bid\nAAA,1.5\nBBB,2.5\n";
-  drafted(table);
-  const auto doubt = [&](const std::string& text) {
-    return read_records(saved(text), schema).passed_over.line_counting_more(6).value_or(0);
-  };
-  for (const char* end : {"Total: 3", "Total: 300", "Lignes : 3", "Ende der Datei mit 3 Zeilen"})
-    EXPECT_EQ(doubt(table + end), 4) << end;
-  EXPECT_EQ(doubt("Zeilen: 3\n" + table), 1);
-  for (const char* end :
-       {"Total: 2", "Total: 4", "Batch: 4711", "Created 3 March 2025", "Total: 4\nCCC,7\nTotal: 7"})
-    EXPECT_EQ(doubt(table + end), 0) << end;
-  EXPECT_EQ(doubt("The big 5\n" + table), 0);
 }
 
 TEST_F(Draft, SeesTimesInAnotherUnitBesideOddOnes) {

@@ -14,22 +14,23 @@ namespace {
 
 /// A longer line is prose, whose numbers count nothing.
 constexpr std::size_t kLongestStatement = 80;
+constexpr std::size_t kMostBytesRead = 400;
 
 /// The filled cells, in small letters. Empty if they are too long for a statement about the file.
-std::string statement_of(const csv::TableRow& row) {
+std::string statement_of(const csv::TableRow& row, std::size_t longest = kLongestStatement) {
   // A sentence with no quotes round it falls into cells at the comma of "1,000".
   static const std::regex kSplitNumber(R"(.*[A-Za-z].* \d{1,3},\d{3}\b.*)");
   std::string text;
   std::string_view before;
   for (const std::string_view cell : row.cells) {
     if (!csv::is_filled(cell)) continue;
-    if (csv::trimmed(cell).size() > kLongestStatement) return {};
+    if (csv::trimmed(cell).size() > longest) return {};
     const bool goes_on = std::regex_match(fmt::format("{},{}", before, csv::trimmed(cell)), kSplitNumber) &&
                          before.find(',') == std::string::npos;
     if (!text.empty()) text += goes_on ? ',' : ' ';
     before = csv::trimmed(cell);
     text += before;
-    if (text.size() > kLongestStatement) return {};
+    if (text.size() > longest) return {};
   }
   std::ranges::transform(text, text.begin(),
                          [](unsigned char it) { return it == '_' ? ' ' : std::tolower(it); });
@@ -93,69 +94,50 @@ bool reports_failure(const csv::TableRow& row) {
          std::regex_search(std::regex_replace(statement_of(row), kHarmless, ""), kWords);
 }
 
-/// Up to two, and before any figure, weekday or month, so that they are the same every day. Figures alone
-/// give "0".
-std::string first_words(std::string_view cell) {
-  static const std::regex kFromDate(
-      fmt::format(R"( ?\b({}|(mon|tues?|wed(nes)?|thu(rs)?|fri|sat(ur)?|sun)(day)?)\b.*)", kMonths));
-  const std::string words = std::regex_replace(
-      csv::bare_name(cell.substr(0, std::min(cell.find_first_of(":=0123456789"), kLongestStatement))),
-      kFromDate, "");
-  return words.empty() ? "0" : words.substr(0, words.find(' ', words.find(' ') + 1));
-}
-
 }  // namespace
 
 void PassedOver::add_record() {
   ++records_;
-  trailer_.clear();
-  strange_ending_.reset();
-  figures_.add_record();
-  for (auto& [line, words] : open_remarks_) {
-    strange_remark_ = strange_remark_.value_or(line);
-    strange_words_.insert(std::move(words));
-  }
-  open_remarks_.clear();
+  surroundings_.add_record();
 }
 
 void PassedOver::add_heading(const csv::TableRow& row) {
-  add_cells(row);
   read_units(row);
-  read_count(row);
-  if (reports_failure(row)) open_remarks_[row.line] = first_words(first_cell(row));
+  add_units(row);
 }
 
-void PassedOver::add_title(const csv::TableRow& row) {
+void PassedOver::add_units(const csv::TableRow& row) {
   add_cells(row);
-  read_units(row);
-  read_ending(row, false);
+  read_line(row);
 }
 
 void PassedOver::add_remark(const csv::TableRow& row) {
   add_cells(row);
   read_units(row);
-  if (!read_ending(row, false)) open_remarks_[row.line] = first_words(first_cell(row));
+  read_ending(row);
 }
 
 void PassedOver::read_units(const csv::TableRow& row) {
   static const std::regex kUnit(
-      R"(\b(?:in|units?:?|currency:?) +(pence|pennies|cents|paise|agorot|thousands|millions|billions|lakhs|lacs|crores|'?000'?s?|gbx|gbp|zac|zar|ila|ils|usx|usd|eur|inr|pounds|dollars|euros)\b)",
+      R"((?:\b(?:in|units?:?|currency:?) +|[(\[] *)(pence|pennies|cents|paise|agorot|thousands|millions|billions|lakhs|lacs|crores|'?000'?s?|gbx|gbp|zac|zar|ila|ils|usx|usd|eur|inr|pounds|dollars|euros)\b)",
       std::regex::icase);
-  constexpr std::size_t kMostBytesRead = 400;
+  static const std::regex kMinorUnit(R"(\b(pence|GB[pXx]|ZAc|USd)\b)");
   const std::string text = fmt::to_string(fmt::join(row.cells, " ")).substr(0, kMostBytesRead);
-  for (std::sregex_iterator it(text.begin(), text.end(), kUnit); it != std::sregex_iterator(); ++it)
-    units_.emplace(it->str(1), row.line);
+  for (const std::regex* unit : {&kUnit, &kMinorUnit}) {
+    for (std::sregex_iterator it(text.begin(), text.end(), *unit); it != std::sregex_iterator(); ++it)
+      units_.emplace(it->str(1), row.line);
+  }
 }
 
-std::string PassedOver::trailer() const {
-  return strange_words_.empty() ? trailer_ : fmt::format("{}\n{}", trailer_, fmt::join(strange_words_, "\n"));
-}
+void PassedOver::add_footer(const csv::TableRow& row) { read_ending(row); }
 
-void PassedOver::add_footer(const csv::TableRow& row) { read_ending(row, true); }
-
-void PassedOver::add_other_table(const csv::TableRow& row) {
+void PassedOver::add_other_table(const csv::TableRow& row, bool is_header) {
   add_cells(row);
-  if (is_lone(row)) read_ending(row, true);
+  if (is_lone(row)) {
+    read_ending(row);
+  } else if (is_header) {
+    surroundings_.add_line(row, {});
+  }
 }
 
 void PassedOver::add_cells(const csv::TableRow& row) {
@@ -168,7 +150,17 @@ void PassedOver::add_cells(const csv::TableRow& row) {
   if (const std::size_t end = cell.find_first_of(",;|\t"); end != std::string::npos) add(cell.substr(0, end));
 }
 
-bool PassedOver::read_count(const csv::TableRow& row) {
+void PassedOver::read_line(const csv::TableRow& row) {
+  static const std::regex kDuration(R"(\b\d+ ?(m?s|sec|(milli)?seconds?)\b)");
+  static const std::regex kAll(R"((^| )(\d+)/\2(?![\d/]))");
+  const std::string text = without_dates(statement_of(row, kMostBytesRead));
+  // A share such as 3/3 says that none is missing.
+  const std::string counts = std::regex_replace(std::regex_replace(text, kDuration, ""), kAll, "$1 0");
+  surroundings_.add_line(row, whole_numbers_in(counts));
+  read_count(row);
+}
+
+void PassedOver::read_count(const csv::TableRow& row) {
   static const std::regex kSomeOf(R"(\b(\d[\d,.']*) of (\d[\d,.']*)|\bpage \d+ ?/ ?\d+)");
   static const std::regex kPeriod(R"(\b(day|week|month|quarter|session) \d+ of \d+)");
   const std::string text = std::regex_replace(without_dates(statement_of(row)), kPeriod, "");
@@ -179,36 +171,17 @@ bool PassedOver::read_count(const csv::TableRow& row) {
     missing_pages_.reset();
     if (numbers.size() == 2 && numbers[0] < numbers[1])
       missing_pages_ = fmt::format("line {} says {}", row.line, in_quotes(parts.str()));
-    return true;
+    return;
   }
   std::vector<std::uint64_t> numbers = whole_numbers_in(text);
-  if (numbers.empty()) return false;
-  if (!states_count(text)) {
-    static const std::regex kCopyright(R"((copyright|©|\(c\)).*)");
-    static const std::regex kLabelled(R"([:=] *\d|^[\d,.']+ )");
-    static const std::regex kTotal(R"((grand )?(totals?|sum|summe|gesamt)\W*[\d,.']+)");
-    figures_.add(
-        {.line = row.line,
-         .numbers = whole_numbers_in(std::regex_replace(text, kCopyright, "")),
-         .is_labelled = !is_lone(row) || is_label(first_cell(row)) || std::regex_search(text, kLabelled),
-         .is_total = std::regex_match(text, kTotal)});
-    return false;
-  }
+  if (numbers.empty() || !states_count(text)) return;
   counts_.push_back({row.line, std::move(numbers), text.find("lines") != std::string::npos, records_});
-  return true;
 }
 
-bool PassedOver::read_ending(const csv::TableRow& row, bool is_expected) {
-  const bool counts = read_count(row);
+void PassedOver::read_ending(const csv::TableRow& row) {
+  read_line(row);
   if (!failure_ && reports_failure(row))
     failure_ = fmt::format("line {} reads like an error message: {}", row.line, in_quotes(first_cell(row)));
-  const std::string words = first_words(first_cell(row));
-  // Any section may end with a total, so what follows one says more about the end of the file.
-  if (trailer_.empty() || trailer_.find("total") != std::string::npos) trailer_ = words;
-  // A note may say anything.
-  const bool is_usual = counts || (is_label(first_cell(row)) && words != "note");
-  if (!strange_ending_ && !is_expected && !is_usual) strange_ending_ = row.line;
-  return is_usual;
 }
 
 std::optional<std::string> PassedOver::sign_of_a_cut() const {

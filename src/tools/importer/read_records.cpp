@@ -171,6 +171,7 @@ ImportedFile read_table(const std::filesystem::path& file, const Schema& schema,
     table->add_values(schema, values);
   });
   imported.passed_over = table->passed_over();
+  imported.has_spare_cells = table->has_spare_cells();
   ImportOptions with_units = given;
   with_units.units = check_units(*table, reader.number_columns());
   imported.options = options_to_json(schema, with_units, *table);

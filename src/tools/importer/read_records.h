@@ -14,6 +14,7 @@ struct ImportedFile {
   std::vector<FieldIndex> fields;  ///< Those that the file has a column for, beside the key.
   std::size_t bad_rows = 0;        ///< Left out, as the options allowed.
   PassedOver passed_over;
+  bool has_spare_cells = false;    ///< Its rows have empty cells beyond the columns.
   bool is_trusted = false;         ///< The options say that nothing is missing from it.
   std::string options;             ///< Those that it was read with, for Schema::import.
   std::vector<std::string> notes;  ///< What was passed over, for the person who runs the import.

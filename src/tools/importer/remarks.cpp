@@ -57,6 +57,8 @@ bool is_suspect(const csv::TableRow& row, std::size_t first) {
 
 }  // namespace
 
+bool is_label_word(std::string_view word) { return std::ranges::count(kLabelWords, word) > 0; }
+
 bool is_label(std::string_view cell) {
   const std::size_t end = cell.find_first_of(":=0123456789");
   if (end != std::string::npos && (end == 0 || (cell[end] > '/' && cell[end] <= '9' && cell[end - 1] != ' ')))
@@ -64,10 +66,9 @@ bool is_label(std::string_view cell) {
   const std::string_view label = cell.substr(0, end);
   if (label.size() < 3 || label.size() > kLongestLabel) return false;
   const std::string bare = csv::bare_name(label);
-  const auto is_known = [](std::string_view word) { return std::ranges::count(kLabelWords, word) > 0; };
-  if (!is_known(std::string_view(bare).substr(0, bare.find(' ')))) return false;
+  if (!is_label_word(std::string_view(bare).substr(0, bare.find(' ')))) return false;
   std::istringstream words(bare);
-  return std::all_of(std::istream_iterator<std::string>(words), {}, is_known);
+  return std::all_of(std::istream_iterator<std::string>(words), {}, is_label_word);
 }
 
 bool is_lone(const csv::TableRow& row) {

@@ -5,6 +5,8 @@
 
 namespace kestrel::importer {
 
+/// One in small letters that trailers and totals are made of.
+bool is_label_word(std::string_view word);
 /// Its words, up to any colon or number, are all those of trailers and totals.
 bool is_label(std::string_view cell);
 

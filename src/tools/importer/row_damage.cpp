@@ -31,6 +31,17 @@ bool hides_rows(const csv::TableRow& row, char separator, std::size_t columns) {
   });
 }
 
+bool has_split_number(const csv::TableRow& row) {
+  const auto is_figure = [](std::string_view text) {
+    return !text.empty() && text.find_first_not_of("0123456789") == std::string::npos;
+  };
+  const auto are_halves = [&](std::string_view first, std::string_view second) {
+    return first.size() <= 3 && is_figure(first) && second.starts_with('0') && second.find('.') == 3 &&
+           is_figure(second.substr(0, 3)) && is_figure(second.substr(4));
+  };
+  return std::ranges::adjacent_find(row.cells, are_halves) != row.cells.end();
+}
+
 std::size_t usual_width(std::span<const csv::StoredRow> rows) {
   std::map<std::size_t, std::size_t> counts{{0, 0}};
   for (const csv::StoredRow& row : rows) ++counts[row.cells.size()];

@@ -8,6 +8,9 @@ namespace kestrel::importer {
 /// Two stray quotes make one cell of the lines between them, with all of their separators.
 bool hides_rows(const csv::TableRow& row, char separator, std::size_t columns);
 
+/// Two cells such as 1 and 010.50, which nobody writes but as the halves of one number.
+bool has_split_number(const csv::TableRow& row);
+
 /// The commonest number of cells, and of two that are as common the lesser.
 std::size_t usual_width(std::span<const csv::StoredRow> rows);
 

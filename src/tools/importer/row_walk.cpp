@@ -36,9 +36,7 @@ std::size_t walk_rows(TableFile& table, std::size_t max_bad_rows, std::vector<st
                                    : "Mend them, or leave them out with --max-bad-rows";
     throw InputError(fmt::format("bad rows ({}):{}\n{}", bad.count(), bad.lines(), advice));
   }
-  if (const std::optional<std::string> sign = table.passed_over().sign_of_a_cut();
-      sign && !table.options().trusted)
-    throw InputError(*sign + ", so the file may be cut short. If it is whole, give --trust-file");
+  table.check_end();
   notes.insert(notes.begin(), table.notes().begin(), table.notes().end());
   if (bad.count() > 0) notes.push_back(fmt::format("Left out bad rows ({}):{}", bad.count(), bad.lines()));
   return bad.count();

@@ -115,7 +115,7 @@ void TableFile::pass_units() {
   held_.pop_front();
   note(fmt::format("Passed over line {}, which goes on with the header: {}", units_.line,
                    shown(units_.view())));
-  passed_over_.add_heading(units_.view());
+  passed_over_.add_units(units_.view());
 }
 
 void TableFile::note(std::string text) {
@@ -161,7 +161,7 @@ const csv::TableRow* TableFile::next_record() {
         return nullptr;
       }
       if (following != nullptr && sense != RowSense::kRemark && is_title(*row)) {
-        passed_over_.add_title(*row);
+        passed_over_.add_remark(*row);
         note(fmt::format("Passed over line {}, which is a title: {}", row->line, shown(*row)));
         continue;
       }
@@ -251,10 +251,11 @@ void TableFile::pass_other_table(const csv::StoredRow& header) {
   const std::string place =
       fmt::format("below what looks like another table's header, on line {}", header.line);
   bool heads_rows = false;
-  passed_over_.add_other_table(header.view());
+  passed_over_.add_other_table(header.view(), true);
   while (const csv::TableRow* row = next_before_footer()) {
+    if (row->line == header.line) continue;
     passed_over_.add_other_table(*row);
-    if (row->line == header.line || is_lone(*row) || is_label(csv::trimmed(row->cells[0]))) continue;
+    if (is_lone(*row) || is_label(csv::trimmed(row->cells[0]))) continue;
     const bool fits_other = !may_be_record && extent_of(*row) <= extent;
     if (is_section || (has_records_shape(*row) && !fits_other)) doubt_passing(*row, place);
     heads_rows = true;
@@ -316,7 +317,7 @@ void TableFile::check_footer() {
   }
 }
 
-void TableFile::check_row(const csv::TableRow& row) const {
+void TableFile::check_row(const csv::TableRow& row) {
   if (row.misquoted) throw InputError("a quote is out of place or never closed");
   if (!options_.trusted && has_zero_byte(row))
     throw InputError(
@@ -328,14 +329,32 @@ void TableFile::check_row(const csv::TableRow& row) const {
     throw InputError(fmt::format("the row that starts {} has {} cells, and the header has {}",
                                  in_quotes(row.cells[0]), row.cells.size(), columns().size()));
   }
-  if (row.cells.size() > most_cells_ && !is_lone(row) && !options_.trusted) {
+  const bool is_split = row.cells.size() > columns().size() && separator() == ',' && has_split_number(row);
+  if ((row.cells.size() > most_cells_ || is_split) && !is_lone(row) && !options_.trusted) {
     throw InputError(
-        fmt::format("the row that starts {} has more cells than the others, so a separator in a value may "
+        fmt::format("the row that starts {} has more cells than the {}, so a separator in a value may "
                     "have shifted them. If not, give --trust-file",
-                    in_quotes(row.cells[0])));
+                    in_quotes(row.cells[0]), is_split ? "header" : "others"));
   }
   if (!doubt_.empty())
     throw InputError(fmt::format("{} looks like {}. If it is a record, give --all-rows", shown(row), doubt_));
+  if (!is_lone(row)) line_by_width_.try_emplace(row.cells.size(), row.line);
+}
+
+bool TableFile::has_spare_cells() const {
+  return !line_by_width_.empty() && line_by_width_.rbegin()->first > columns().size();
+}
+
+void TableFile::check_end() const {
+  if (options_.trusted) return;
+  if (const std::optional<std::string> sign = passed_over_.sign_of_a_cut())
+    throw InputError(*sign + ", so the file may be cut short. If it is whole, give --trust-file");
+  // The rows that were shifted may be the most.
+  if (line_by_width_.size() < 2) return;
+  throw InputError(
+      fmt::format("line {} has more cells than line {}, so a separator in a value may have shifted them. If "
+                  "not, give --trust-file",
+                  line_by_width_.rbegin()->second, line_by_width_.begin()->second));
 }
 
 }  // namespace kestrel::importer

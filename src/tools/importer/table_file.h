@@ -33,7 +33,11 @@ class TableFile : public TableColumns {
   /// Takes what the row last given was read as, since it may bear out a total.
   void add_values(const Schema& schema, const Row& values) { passed_over_.add_values(schema, values); }
   /// Throws InputError if the row last given may be no record, lacks a cell for a column, or has more.
-  void check_row(const csv::TableRow& row) const;
+  void check_row(const csv::TableRow& row);
+  /// After the last row. Throws InputError if the file may be cut short, or its records differ in width.
+  void check_end() const;
+  /// Its records have empty cells beyond the columns.
+  [[nodiscard]] bool has_spare_cells() const;
 
  private:
   void hold(std::size_t rows);
@@ -67,6 +71,7 @@ class TableFile : public TableColumns {
   PassedOver passed_over_;
   std::size_t most_cells_ = 0;  ///< That a record may have, with the empty ones at its end.
   std::size_t widest_ = 0;      ///< The most cells that a record has had, up to its last filled one.
+  std::map<std::size_t, std::uint64_t> line_by_width_;  ///< The first good record with so many cells.
   std::deque<csv::StoredRow> held_;
   csv::StoredRow given_;
   csv::TableRow view_;

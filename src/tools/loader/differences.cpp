@@ -4,6 +4,7 @@
 
 #include "server/resp/resp_limits.h"
 #include "server/resp/resp_writer.h"
+#include "tools/loader/magnitudes.h"
 
 namespace kestrel::loader {
 namespace {
@@ -57,7 +58,10 @@ class Comparison {
     compared_ = end;
   }
 
-  std::vector<RecordToWrite> take_writes() { return std::move(writes_); }
+  std::vector<RecordToWrite> take_writes() {
+    if (!file_.is_trusted) magnitudes_.check();
+    return std::move(writes_);
+  }
 
  private:
   [[nodiscard]] std::size_t end_of_request(std::size_t start) const {
@@ -71,6 +75,7 @@ class Comparison {
     for (std::size_t at = 0; at < file_.fields.size(); ++at) {
       const FieldIndex field = file_.fields[at];
       const Value live = parse_value(schema_.fields[field], values[1 + at].text().value_or(""));
+      magnitudes_.add(index, field, live, row[field]);
       if (live != row[field]) write.air_bytes += air_bytes_for(live, row[field]);
     }
     if (write.air_bytes == 0) return;
@@ -80,6 +85,7 @@ class Comparison {
 
   const Schema& schema_;
   const importer::ImportedFile& file_;
+  Magnitudes magnitudes_{schema_, file_};
   std::string field_names_;
   std::size_t keys_in_request_ = 1;
   std::size_t asked_ = 0;

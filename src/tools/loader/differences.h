@@ -21,6 +21,7 @@ struct Differences {
 };
 
 /// The file's records that are new, or that differ in a field for which the file has a column.
+/// Throws InputError if its numbers seem to be in another unit than the feed's.
 std::vector<RecordToWrite> find_writes(FeedLink& link, const Schema& schema,
                                        const importer::ImportedFile& file);
 

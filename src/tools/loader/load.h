@@ -13,7 +13,7 @@ struct LoadOptions {
   bool delete_others = false;  ///< And every other key that it lacks.
   std::string source;       ///< The name of the file's series. Without one, its columns and keys must tell.
   bool take_over = false;   ///< The file's keys, and the series that had most of them, become this source's.
-  bool new_ending = false;  ///< The source's files end as this one does from now on.
+  bool new_ending = false;  ///< The source's files have this one's titles, remarks and trailer from now on.
   std::vector<std::string> prefixes;  ///< Those of the keys that may be deleted. Empty means all.
   double max_delete_percent = 20;
   /// Of the link's rate. Without it, a load takes all that one batch may, or else goes at the usual pace.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/record/text.h"
+#include "tools/loader/new_keys.h"
 #include "tools/loader/ownership.h"
 #include "tools/loader/series_choice.h"
 
@@ -37,12 +38,15 @@ class RollPlanner {
         (!differences_.deletes.empty() || std::ranges::count(is_new_, false) > 0))
       refuse_unknown_source("the feed has no ledger yet of who listed its keys");
     const SeriesId earlier = named_ ? choice.of_named_source() : choice.for_roll();
-    // A series from an earlier release learns its columns and its ending from this file.
+    // A series from an earlier release learns its columns and its outline from this file.
     const SeriesParts before = SeriesParts::of(earlier);
     const bool renews = options_.new_ending || before.kind == SeriesParts::kNoKind;
-    plan_.series = renews ? SeriesParts{fresh_.kind, fresh_.trailer, before.number}.id() : earlier;
+    plan_.series =
+        renews ? SeriesParts{.kind = fresh_.kind, .outline = fresh_.outline, .number = before.number}.id()
+               : earlier;
+    if (!named_) additions_ = choice.additions();
     keep_if(differences_, [&](const std::string& key) {
-      const SeriesId series = roll_.ledger.series_of(key);
+      const SeriesId series = series_of(key);
       return series != earlier && series != plan_.series;
     });
     if (!named_) check_deletes_are_alike(earlier);
@@ -50,18 +54,25 @@ class RollPlanner {
     plan_.taken_over.assign(differences_.deletes.begin(), differences_.deletes.end());
     for (std::size_t index = 0; index < roll_.keys.size(); ++index) {
       const std::string_view key = roll_.keys[index];
-      if (!is_new_[index] && scope_.has(key) && has_older_id(key)) plan_.taken_over.push_back(key);
+      if (!is_new_[index] && scope_.has(key) && joins_series(key)) plan_.taken_over.push_back(key);
     }
     return earlier;
   }
 
-  /// Whether the key is in the roll's series as that was called before it learnt its columns or its ending.
-  [[nodiscard]] bool has_older_id(std::string_view key) const {
+  [[nodiscard]] SeriesId series_of(std::string_view key) const {
+    return as_rolled(roll_.ledger.series_of(key));
+  }
+
+  /// Whether a key of the file is the source's under another id: a plain load added it, or the series has
+  /// since learnt its columns or its outline.
+  [[nodiscard]] bool joins_series(std::string_view key) const {
     const SeriesId series = roll_.ledger.series_of(key);
     const SeriesParts its = SeriesParts::of(series);
     const SeriesParts own = SeriesParts::of(plan_.series);
-    return series != kNoSeries && series != plan_.series && its.number == own.number &&
-           (its.kind == own.kind || (!named_ && its.kind == SeriesParts::kNoKind));
+    if (series == kNoSeries || series == plan_.series) return false;
+    return additions_.contains(as_rolled(series)) ||
+           (its.number == own.number &&
+            (its.kind == own.kind || (!named_ && its.kind == SeriesParts::kNoKind)));
   }
 
   /// A series' first file may have held the records of several sources.
@@ -91,7 +102,7 @@ class RollPlanner {
           roll_.ledger.started() ? std::set<std::string>() : unlike_deletes(Likeness::kSameValues);
       keep_if(differences_, [&](const std::string& key) {
         if (!roll_.ledger.started()) return unlike.contains(key);
-        const SeriesId series = roll_.ledger.series_of(key);
+        const SeriesId series = series_of(key);
         return series == kNoSeries || (series != earlier && series != own && series != plan_.series);
       });
     }
@@ -114,35 +125,19 @@ class RollPlanner {
       if (const std::optional<std::uint64_t> line = passed.line_with(key))
         refuse(fmt::format("line {} was passed over, and may be the record of {}", *line, in_quotes(key)));
     }
-    // The missing records may have been new ones too.
-    if (const std::optional<std::uint64_t> line =
-            passed.line_counting_more(2 * (passed.records() + differences_.deletes.size()))) {
-      refuse(fmt::format(
-          "line {} has a number that is no column's sum, and may count more records than the file's {}",
-          *line, passed.records()));
-    }
+    if (const auto doubt = doubt_of_new_keys(roll_.schema, roll_.file, is_new_, differences_.deletes))
+      refuse(*doubt);
+    if (options_.new_ending) return;
     const SeriesParts before = SeriesParts::of(earlier);
     const bool is_known = before.kind != SeriesParts::kNoKind;
-    if (options_.new_ending || (is_known && before.trailer == fresh_.trailer)) return;
-    if (const std::optional<std::uint64_t> line = passed.strange_remark()) {
-      refuse(fmt::format("the remark on line {} is not understood, and the file's remarks and trailer are "
-                         "not those of its source's files, so it may lack records",
-                         *line),
-             ", or --new-ending to expect them from now on");
-    }
-    if (is_known && before.trailer != SeriesParts::kNoTrailer) {
-      refuse("the file does not end with the trailer that its source's files have, so it may be cut short",
-             ", or --new-ending to expect this ending from now on");
-    }
-    if (const std::optional<std::uint64_t> line = passed.strange_ending()) {
-      refuse(fmt::format("line {} is no record and no known trailer, so the file may be cut short", *line),
-             ", or --new-ending to expect this ending from now on");
-    }
+    if (const auto doubt = passed.surroundings().doubt(is_known ? before.outline : importer::Outline()))
+      refuse(*doubt, ", or --new-ending to expect this file's titles, remarks and trailer from now on");
   }
 
   [[noreturn]] static void refuse(std::string_view doubt, std::string_view more = "") {
-    throw InputError(
-        fmt::format("nothing was changed: {}. If every record was read, give --trust-file{}", doubt, more));
+    throw InputError(fmt::format(
+        "nothing was changed: {}\nThe file may lack records. If every one was read, give --trust-file{}",
+        doubt, more));
   }
 
   /// A later roll deletes what this one wrote only within the series and the scope. Of the other keys it must
@@ -153,7 +148,7 @@ class RollPlanner {
     for (std::size_t index = 0; index < roll_.keys.size(); ++index) {
       const std::string_view key = roll_.keys[index];
       const bool is_own =
-          is_new_[index] || takes_over() || roll_.ledger.series_of(key) == plan_.series || has_older_id(key);
+          is_new_[index] || takes_over() || roll_.ledger.series_of(key) == plan_.series || joins_series(key);
       plan_.own_keys += is_own && !is_new_[index] && scope_.has(key) ? 1 : 0;
       if (is_own && scope_.has(key)) continue;
       plan_.reach += loads::key_hash(key);
@@ -168,6 +163,7 @@ class RollPlanner {
   RollScope scope_{roll_.link, roll_.file.records, options_.prefixes};
   SeriesParts fresh_ = SeriesParts::of(roll_.schema, roll_.file, options_.source);
   std::vector<bool> is_new_ = std::vector<bool>(roll_.keys.size());
+  std::set<SeriesId> additions_;
   RollPlan plan_;
 };
 

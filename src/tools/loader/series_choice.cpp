@@ -18,10 +18,16 @@ SeriesChoice::SeriesChoice(const FeedLedger& ledger, const SeriesParts& fresh,
                            std::span<const std::string_view> keys, std::span<const std::string> lacking)
     : fresh_(fresh), keys_(keys.size()) {
   std::map<SeriesId, Overlap> by_series;
-  for (const std::string_view key : keys) ++by_series[ledger.series_of(key)].shared;
-  for (const std::string& key : lacking) ++by_series[ledger.series_of(key)].lacking;
-  for (const auto& [series, size] : ledger.sizes())
-    overlaps_.push_back({series, size, by_series[series].shared, by_series[series].lacking});
+  for (const std::string_view key : keys) ++by_series[as_rolled(ledger.series_of(key))].shared;
+  for (const std::string& key : lacking) ++by_series[as_rolled(ledger.series_of(key))].lacking;
+  for (const auto& [series, size] : ledger.sizes()) {
+    Overlap& overlap = by_series[as_rolled(series)];
+    overlap.series = as_rolled(series);
+    overlap.size += size;
+    overlap.is_rolled = overlap.is_rolled || series == overlap.series;
+  }
+  by_series.erase(kNoSeries);
+  for (const auto& [series, overlap] : by_series) overlaps_.push_back(overlap);
   std::ranges::stable_sort(overlaps_, std::greater(), &Overlap::shared);
 }
 
@@ -36,8 +42,16 @@ bool SeriesChoice::may_be_of_kind(const Overlap& overlap) const {
 }
 
 SeriesId SeriesChoice::new_series() const {
+  constexpr std::uint32_t kNumbers = 1U << SeriesParts::kNumberBits;
+  std::set<std::uint32_t> taken;
+  for (const Overlap& overlap : overlaps_) {
+    if (const SeriesParts its = SeriesParts::of(overlap.series); its.kind == fresh_.kind)
+      taken.insert(its.number);
+  }
+  if (taken.size() == kNumbers)
+    throw InputError("nothing was changed: too many series have these columns, so give --source NAME");
   SeriesParts parts = fresh_;
-  while (std::ranges::count(overlaps_, parts.id(), &Overlap::series) > 0) ++parts.number;
+  while (taken.contains(parts.number)) parts.number = (parts.number + 1) % kNumbers;
   return parts.id();
 }
 
@@ -47,32 +61,69 @@ SeriesId SeriesChoice::of_named_source() const {
   return found == overlaps_.end() ? fresh_.id() : found->series;
 }
 
-SeriesId SeriesChoice::for_load() const {
+bool SeriesChoice::is_addition(const Overlap& overlap) const {
+  return !overlap.is_rolled && may_be_of_kind(overlap) && 2 * overlap.shared >= overlap.size;
+}
+
+std::set<SeriesId> SeriesChoice::additions() const {
+  std::set<SeriesId> found;
+  for (const Overlap& overlap : overlaps_) {
+    if (is_addition(overlap)) found.insert(overlap.series);
+  }
+  return found;
+}
+
+const SeriesChoice::Overlap* SeriesChoice::own() const {
+  // A short list that has other keys too is more likely another source's than what is left of this one.
+  return closest([&](const Overlap& it) {
+    return may_be_of_kind(it) && has_most_keys(it) && (it.lacking <= it.shared || it.shared == keys_);
+  });
+}
+
+const SeriesChoice::Overlap* SeriesChoice::outgrown() const {
+  constexpr std::size_t kOneKeyIn = 10;
+  const Overlap* found = own();
+  if (found == nullptr || found->is_rolled) return nullptr;
+  return closest([&](const Overlap& it) {
+    return it.is_rolled && may_be_of_kind(it) && it.lacking > 0 && kOneKeyIn * it.shared >= keys_;
+  });
+}
+
+const SeriesChoice::Overlap* SeriesChoice::included() const {
   // A file that has a whole series and as many keys again is a longer list from the same source.
-  const Overlap* found = closest([&](const Overlap& it) {
+  return closest([&](const Overlap& it) {
     return may_be_of_kind(it) && (has_most_keys(it) ? 2 * it.shared >= it.size : it.shared == it.size);
   });
-  return found == nullptr ? new_series() : found->series;
+}
+
+bool SeriesChoice::is_doubtful(const Overlap& overlap) const {
+  return overlap.lacking > 0 && (may_be_of_kind(overlap) || has_most_keys(overlap));
+}
+
+SeriesId SeriesChoice::for_load() const {
+  const Overlap* found = included();
+  SeriesParts parts = SeriesParts::of(found == nullptr ? new_series() : found->series);
+  parts.is_added = found == nullptr || !found->is_rolled;
+  return parts.id();
 }
 
 SeriesId SeriesChoice::for_roll() const {
-  // A short list that has other keys too is more likely another source's than what is left of this one.
-  const auto is_own = [&](const Overlap& it) {
-    return may_be_of_kind(it) && has_most_keys(it) && (it.lacking <= it.shared || it.shared == keys_);
-  };
-  if (const Overlap* own = closest(is_own)) return own->series;
-  const Overlap* doubtful =
-      closest([&](const Overlap& it) { return it.lacking > 0 && (may_be_of_kind(it) || has_most_keys(it)); });
-  if (doubtful == nullptr) return for_load();
+  const Overlap* found = outgrown();
+  if (found == nullptr && own() != nullptr) return own()->series;
+  if (found == nullptr) found = closest([&](const Overlap& it) { return is_doubtful(it); });
+  if (found == nullptr) return as_rolled(for_load());
   refuse_unknown_source(fmt::format(
-      "{} of the file's {} keys were listed by {}, which also listed {} that it lacks", doubtful->shared,
-      keys_, may_be_of_kind(*doubtful) ? "one series of files" : "files with other columns or a named source",
-      doubtful->lacking));
+      "{} of the file's {} keys were listed by {}, which also listed {} that it lacks", found->shared, keys_,
+      may_be_of_kind(*found) ? "one series of files" : "files with other columns or a named source",
+      found->lacking));
 }
 
 SeriesId SeriesChoice::to_take_over() const {
-  const Overlap* found =
-      closest([&](const Overlap& it) { return has_most_keys(it) || 2 * it.shared >= it.size; });
+  const Overlap* found = outgrown();
+  if (found == nullptr) {
+    found = closest(
+        [&](const Overlap& it) { return has_most_keys(it) || 2 * it.shared >= it.size || is_doubtful(it); });
+  }
   return found == nullptr ? kNoSeries : found->series;
 }
 
@@ -80,7 +131,7 @@ SeriesId SeriesChoice::after_taking_over(bool named) const {
   if (named) return fresh_.id();
   const SeriesParts old = SeriesParts::of(to_take_over());
   // If the fresh series exists, these very keys and columns began it, as in a take-over that was cut short.
-  return old.kind == fresh_.kind && old.trailer == fresh_.trailer ? old.id() : fresh_.id();
+  return old.kind == fresh_.kind && old.outline == fresh_.outline ? old.id() : fresh_.id();
 }
 
 }  // namespace kestrel::loader

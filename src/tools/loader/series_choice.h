@@ -1,6 +1,8 @@
 // Finds the series that a file continues, or says that it is in doubt.
 #pragma once
 
+#include <set>
+
 #include "tools/loader/feed_ledger.h"
 #include "tools/loader/series_id.h"
 
@@ -17,13 +19,18 @@ class SeriesChoice {
   /// The series of the named source.
   [[nodiscard]] SeriesId of_named_source() const;
   /// For a load that deletes nothing: a series of the file's kind, if the file has most of its keys.
+  /// Its id says `is_added` unless it has been rolled.
   [[nodiscard]] SeriesId for_load() const;
   /// The series of the file's kind that has most of the file's keys. If there is none, and choosing another
   /// would delete keys, it throws InputError.
   [[nodiscard]] SeriesId for_roll() const;
 
-  /// The series of any kind that has most of the file's keys, or whose keys the file mostly has. It may be
-  /// none.
+  /// The series of the file's kind that only plain loads have made, and whose keys the file mostly has. They
+  /// were additions to the file's source.
+  [[nodiscard]] std::set<SeriesId> additions() const;
+
+  /// The closest series that has most of the file's keys, whose keys the file mostly has, or for which
+  /// `for_roll` advises a take-over. It may be none.
   [[nodiscard]] SeriesId to_take_over() const;
   /// The series that gets the keys which are taken over.
   [[nodiscard]] SeriesId after_taking_over(bool named) const;
@@ -34,12 +41,21 @@ class SeriesChoice {
     std::size_t size = 0;
     std::size_t shared = 0;   ///< Its keys that the file has.
     std::size_t lacking = 0;  ///< Its keys that a roll of it would delete.
+    bool is_rolled = false;   ///< Not all of its keys are `is_added`.
   };
 
   /// The first that shares keys with the file and fits.
   [[nodiscard]] const Overlap* closest(const std::function<bool(const Overlap&)>& fits) const;
   [[nodiscard]] bool may_be_of_kind(const Overlap& overlap) const;
   [[nodiscard]] bool has_most_keys(const Overlap& overlap) const { return 2 * overlap.shared >= keys_; }
+  [[nodiscard]] bool is_addition(const Overlap& overlap) const;
+  [[nodiscard]] bool is_doubtful(const Overlap& overlap) const;
+  /// These may be null. The first is the series that a roll continues.
+  [[nodiscard]] const Overlap* own() const;
+  /// If only plain loads have made that one, the rolled series that they may have been additions to.
+  [[nodiscard]] const Overlap* outgrown() const;
+  /// The series that a plain load continues.
+  [[nodiscard]] const Overlap* included() const;
   [[nodiscard]] SeriesId new_series() const;
 
   SeriesParts fresh_;

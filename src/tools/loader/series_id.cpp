@@ -1,20 +1,18 @@
 #include "tools/loader/series_id.h"
 
-#include <algorithm>
+#include <bit>
 
 #include "server/loads/key_ledger.h"
 
 namespace kestrel::loader {
 namespace {
 
-constexpr unsigned kNumberBits = 24;
-constexpr unsigned kKindShift = 32;
-constexpr std::uint32_t kNumberMask = (1U << kNumberBits) - 1;
-
-template <typename Part>
-Part other_than_zero(std::uint64_t hash) {
-  return static_cast<Part>(1 + hash % std::numeric_limits<Part>::max());
-}
+constexpr unsigned kOutlineShift = SeriesParts::kNumberBits;
+constexpr SeriesId kTrailerBit = SeriesId{1} << (kOutlineShift + importer::Outline::kBits);
+constexpr SeriesId kAddedBit = kTrailerBit << 1U;
+constexpr unsigned kKindShift = std::bit_width(kAddedBit);
+constexpr std::uint32_t kNumberMask = (1U << SeriesParts::kNumberBits) - 1;
+constexpr std::uint32_t kMostKind = std::numeric_limits<SeriesId>::max() >> kKindShift;
 
 }  // namespace
 
@@ -25,22 +23,29 @@ std::uint64_t hash_of_keys(const importer::RecordSet& records) {
 }
 
 SeriesParts SeriesParts::of(SeriesId series) {
-  return {static_cast<std::uint32_t>(series >> kKindShift), static_cast<std::uint8_t>(series >> kNumberBits),
-          static_cast<std::uint32_t>(series & kNumberMask)};
+  return {.kind = static_cast<std::uint32_t>(series >> kKindShift),
+          .is_added = (series & kAddedBit) != 0,
+          .outline = {static_cast<std::uint32_t>((series & (kTrailerBit - 1)) >> kOutlineShift),
+                      (series & kTrailerBit) != 0},
+          .number = static_cast<std::uint32_t>(series & kNumberMask)};
 }
 
 SeriesParts SeriesParts::of(const Schema& schema, const importer::ImportedFile& file,
                             std::string_view source) {
   std::uint64_t columns = 0;
   for (const FieldIndex field : file.fields) columns += loads::key_hash(schema.fields[field].name);
-  const std::string trailer = file.passed_over.trailer();
-  return {other_than_zero<std::uint32_t>(source.empty() ? columns : ~loads::key_hash(source)),
-          trailer.empty() ? kNoTrailer : other_than_zero<std::uint8_t>(loads::key_hash(trailer)),
-          source.empty() ? static_cast<std::uint32_t>(hash_of_keys(file.records) & kNumberMask) : 0};
+  const std::uint64_t kind = source.empty() ? columns : ~loads::key_hash(source);
+  return {
+      .kind = static_cast<std::uint32_t>(1 + kind % kMostKind),
+      .outline = file.passed_over.surroundings().outline(),
+      .number = source.empty() ? static_cast<std::uint32_t>(hash_of_keys(file.records) & kNumberMask) : 0};
 }
 
 SeriesId SeriesParts::id() const {
-  return SeriesId{kind} << kKindShift | SeriesId{trailer} << kNumberBits | (number & kNumberMask);
+  return SeriesId{kind} << kKindShift | (is_added ? kAddedBit : 0) | (outline.has_trailer ? kTrailerBit : 0) |
+         SeriesId{outline.hash} << kOutlineShift | (number & kNumberMask);
 }
+
+SeriesId as_rolled(SeriesId series) { return series & ~kAddedBit; }
 
 }  // namespace kestrel::loader

@@ -10,11 +10,13 @@ namespace kestrel::loader {
 /// its other parts mean nothing.
 struct SeriesParts {
   static constexpr std::uint32_t kNoKind = 0;
-  static constexpr std::uint8_t kNoTrailer = 0;
+  static constexpr unsigned kNumberBits = 18;
 
-  std::uint32_t kind = kNoKind;       ///< A hash of the source's name, or else of its files' columns.
-  std::uint8_t trailer = kNoTrailer;  ///< A hash of the words that follow the last record.
-  std::uint32_t number = 0;           ///< 24 bits, which tell the series of one kind apart.
+  std::uint32_t kind = kNoKind;  ///< A hash of the source's name, or else of its files' columns.
+  /// A plain load listed the key, and no roll of the series has had it. The series is the same either way.
+  bool is_added = false;
+  importer::Outline outline;  ///< That of the series' whole files.
+  std::uint32_t number = 0;   ///< It tells the series of one kind apart.
 
   static SeriesParts of(SeriesId series);
   /// For a series that starts with this file. `source` is empty unless the source has a name.
@@ -22,6 +24,9 @@ struct SeriesParts {
 
   [[nodiscard]] SeriesId id() const;
 };
+
+/// The id without `is_added`.
+SeriesId as_rolled(SeriesId series);
 
 /// The same for any order of the records.
 std::uint64_t hash_of_keys(const importer::RecordSet& records);

@@ -1,0 +1,74 @@
+// The lines above, among and below a file's records, as they can be compared with another day's.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/record/schema.h"
+#include "base/record/value.h"
+#include "tools/importer/wording.h"
+
+namespace kestrel::importer {
+
+/// What is remembered of a whole file's surroundings. The default is that of a file with none.
+struct Outline {
+  static constexpr unsigned kBits = 22;
+
+  /// Of the lines' words, and of which of their numbers are zero, count the records or sum a column.
+  std::uint32_t hash = 0;
+  bool has_trailer = false;
+
+  bool operator==(const Outline&) const = default;
+};
+
+/// No list of words can tell which lines say that a file is incomplete. So every line counts, except a label
+/// whose numbers the records bear out.
+class Surroundings {
+ public:
+  /// These take the file's rows in order. `numbers` are the line's whole numbers outside dates.
+  void add_line(const csv::TableRow& row, std::vector<std::uint64_t> numbers);
+  void add_record();
+  void add_values(const Schema& schema, const Row& values);
+
+  [[nodiscard]] Outline outline() const;
+  /// Why this may not be a whole file of a source whose files have the `usual` outline.
+  [[nodiscard]] std::optional<std::string> doubt(const Outline& usual) const;
+
+ private:
+  struct Line {
+    std::uint64_t records_above = 0;
+    std::vector<std::uint64_t> numbers;
+    std::vector<std::uint64_t> loose;  ///< Those that are no column's sum so far, or since the last line.
+    std::size_t exact_sums = 0;        ///< How many of its cells end in such a sum, to the last digit.
+  };
+  /// The lines with one wording.
+  struct Group {
+    std::uint64_t first_line = 0;
+    std::string shown;
+    Wording::Kind kind = Wording::Kind::kUnknown;
+    std::vector<Line> lines;
+  };
+  /// What a group adds to the hash.
+  struct Share {
+    const Group* group = nullptr;
+    std::uint64_t hash = 0;
+    /// Each may be added too, since the usual files may lack what holds today by chance.
+    std::vector<std::uint64_t> alternatives;
+  };
+
+  [[nodiscard]] bool counts_section(const Line& line, std::uint64_t number) const;
+  [[nodiscard]] bool is_borne_out(const std::string& words, const Line& line) const;
+  [[nodiscard]] std::set<std::string> facts_of(const Line& line) const;
+  [[nodiscard]] Share share_of(const std::string& words, const Group& group) const;
+  [[nodiscard]] std::uint64_t trailer_hash() const;
+
+  std::map<std::string, Group> groups_;
+  std::optional<std::string> trailer_;  ///< The words of the last line, if it is below the last record.
+  std::uint64_t records_ = 0;
+  std::uint64_t lines_ = 0;
+  std::set<std::uint64_t> section_starts_{0};  ///< As numbers of records.
+  std::vector<double> sums_;
+  std::vector<double> section_sums_;
+};
+
+}  // namespace kestrel::importer

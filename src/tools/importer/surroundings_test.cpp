@@ -1,0 +1,93 @@
+#include "tools/importer/surroundings.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "tools/importer/row_walk.h"
+#include "tools/importer/table_file.h"
+
+namespace kestrel::importer {
+namespace {
+
+using testing::HasSubstr;
+
+/// In `layout`, each @ stands for ten records with a bid of 2.
+Surroundings around(std::string_view layout) {
+  const Schema schema = schema_from_json(
+      R"({"key": "symbol", "fields": [{"name": "symbol", "type": "text"}, {"name": "bid", "type": "int"}]})");
+  std::string text;
+  int records = 0;
+  for (const char letter : layout) {
+    if (letter == '@' && records == 0) text += "symbol,bid\n";
+    for (int left = letter == '@' ? 10 : 0; left > 0; --left) text += fmt::format("K{},2\n", ++records);
+    if (letter != '@') text += letter;
+  }
+  TableFile table(csv::whole_text(text), {.separator = ',', .trusted = true}, {"symbol", "bid"});
+  std::vector<std::string> notes;
+  walk_rows(table, 0, notes, [&](const csv::TableRow& /*row*/) {
+    table.add_values(schema, {"K", std::int64_t{2}});
+  });
+  return table.passed_over().surroundings();
+}
+
+std::string doubt(std::string_view usual, std::string_view today) {
+  return around(today).doubt(around(usual).outline()).value_or("");
+}
+
+using Days = std::initializer_list<std::pair<std::string_view, std::string_view>>;
+
+TEST(Surroundings, AreTheSameWithOtherDatesNumbersAndCodes) {
+  for (const auto& [usual, today] : Days{
+           {"@@@Generated in 31 ms", "@@Generated in 1.2 seconds"},
+           {"Report no: 56\n@@@", "Report no: 57\n@@"},
+           {"Report no: 19\n@@@", "Report no: 20\n@@"},
+           {"Report 19\n@@@", "Report 20\n@@"},
+           {"Prices of 30 instruments\n@@@", "Prices of 20 instruments\n@@"},
+           {"@@@Zeilen: 32", "@@Zeilen: 22"},
+           {"Prices for Friday 7 March 2025 9:00 AM EST\n@@@",
+            "Prices for Monday 10 March 2025 1:00 PM EDT\n@@"},
+           {"Kurse vom Freitag 28. Februar 2025\n@@@", "Kurse vom Montag 3. März 2025\n@@"},
+           {"2025年2月28日の終値\n@@@", "2025年3月3日の終値\n@@"},
+           {"Run: 9f1c2a7e-abcd-4e11\n@@@", "Run: e0b1d2c3-77a1-face\n@@"},
+           {"Notowania z 28 lutego 2025\n@@@", "Notowania z 3 marca 2025\n@@"},
+           {"@@@@@@Total,120.00", "@@@@@Total,100.00"},
+           {"@@@@@@Total,120.00", "@@@@Total,80.00"},
+           {"Positionen per 28.Feb.2022\n@@@", "Positionen per 01.März2022\n@@"},
+           {"Warnings: 2\n@@@", "Warnings: 0\n@@"},
+           {"@Page 1 of 3\n@Page 2 of 3\n@Page 3 of 3", "@Page 1 of 2\n@Page 2 of 2"},
+           {"@@@", "As of 2025-02-25\n@@Record count: 20\nTotal: 40\nEnd of file"},
+           {"@@@", "@Fixed income\n@"},
+       })
+    EXPECT_EQ(doubt(usual, today), "") << today;
+}
+
+TEST(Surroundings, DifferByAWordOrByWhatANumberSays) {
+  for (const auto& [usual, today] : Days{
+           {"Full extract\n@@@", "Partial extract\n@@"},
+           {"Prices (GBP)\n@@@", "Prices (GBp)\n@@"},
+           {"Prices of 30 instruments\n@@@", "Prices of 30 instruments\n@@"},
+           {"@@@Zeilen: 32", "@@Zeilen: 32"},
+           {"@@@Total: 60", "@@Total: 60"},
+           {"Asked 30 and sent 30\n@@@", "Asked 30 and sent 20\n@@"},
+           {"Skipped: 0\n@@@", "Skipped: 10\n@@"},
+           {"Status: 200\n@@@", "Status: 206\n@@"},
+           {"Coverage: 100%\n@@@", "Coverage: 67%\n@@"},
+           {"@@Fixed income\n@", "@@"},
+           {"@@@Subtotal: 60\nEnd of file", "@@Subtotal: 40"},
+           {"@@@End of file", "@@"},
+           {"@@@", "@End of data\n@"},
+           {"Venues: 3/3\n@@@", "Venues: 2/3\n@@"},
+           {"@@@@@@Total,120.00", "@@@@@Total,120.00"},
+           {"@@@", "@@\nStatus,Reason,Since\nlate,none,today"},
+           {"2025年2月28日の終値\n@@@", "2025年3月3日の一部\n@@"},
+       })
+    EXPECT_NE(doubt(usual, today), "") << today;
+}
+
+TEST(Surroundings, NameTheOneLineThatIsNew) {
+  for (const char* line : {"Total: 21", "Total: 300", "Lignes : 21", "Ende der Datei mit 21 Zeilen"})
+    EXPECT_THAT(doubt("Prices\n@@@", fmt::format("Prices\n@@{}", line)), HasSubstr("line 23 is not")) << line;
+}
+
+}  // namespace
+}  // namespace kestrel::importer

@@ -1,0 +1,143 @@
+#include "tools/importer/wording.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "base/csv/column_name.h"
+#include "base/csv/header.h"
+#include "tools/importer/remarks.h"
+
+namespace kestrel::importer {
+namespace {
+
+// A word that these lists lack can only cause a needless doubt.
+constexpr std::string_view kCalendar =
+    "january february march april may june july august september october november december "
+    "jan feb mar apr jun jul aug sep sept oct nov dec monday tuesday wednesday thursday friday saturday "
+    "sunday mon tue tues wed thu thur thurs fri sat sun "
+    "januar februar märz mai juni juli oktober dezember mrz mär okt dez montag dienstag mittwoch donnerstag "
+    "freitag samstag sonntag mo di mi do fr sa so "
+    "janvier février mars avril juin juillet août septembre octobre novembre décembre janv févr avr juil déc "
+    "lundi mardi mercredi jeudi vendredi samedi dimanche "
+    "enero febrero marzo abril mayo junio julio agosto septiembre octubre noviembre diciembre ene abr ago "
+    "dic "
+    "lunes martes miércoles jueves viernes sábado domingo "
+    "gennaio febbraio aprile maggio giugno luglio settembre ottobre dicembre lunedì martedì mercoledì "
+    "giovedì venerdì sabato domenica "
+    "janeiro fevereiro março maio junho julho setembro outubro novembro dezembro segunda terça quarta quinta "
+    "sexta januari februari maart mei augustus maandag dinsdag woensdag donderdag vrijdag zaterdag zondag "
+    "måndag tisdag onsdag torsdag fredag mandag tirsdag 月 火 水 木 金 土 日";
+constexpr std::string_view kAfterTimes =
+    "am pm ms s sec secs second seconds millisecond milliseconds min mins minute minutes kb mb gb "
+    "utc gmt bst cet cest eet eest mez mesz est edt cst cdt mst mdt pst pdt aest aedt nzst nzdt";
+
+std::set<std::string_view> words_in(std::string_view text) {
+  std::set<std::string_view> words;
+  for (std::size_t end = 0; !text.empty(); text.remove_prefix(std::min(end + 1, text.size()))) {
+    end = std::min(text.find(' '), text.size());
+    words.insert(text.substr(0, end));
+  }
+  return words;
+}
+
+bool is_of_calendar(std::string_view folded) {
+  static const std::set<std::string_view> kWords = words_in(kCalendar);
+  return kWords.contains(folded);
+}
+
+bool is_digit(char letter) { return letter >= '0' && letter <= '9'; }
+bool is_ascii(unsigned char byte) { return byte < 0x80; }
+bool is_in_word(unsigned char byte) { return std::isalnum(byte) != 0 || !is_ascii(byte); }
+
+/// Takes a line's words in order.
+class WordingBuilder {
+ public:
+  /// `before` and `after` are the characters next to the word, or spaces.
+  void add(std::string_view word, char before, char after) {
+    static const std::set<std::string_view> kTimeWords = words_in(kAfterTimes);
+    const std::string folded = csv::folded_name(word);
+    const bool has_digit = std::ranges::any_of(word, is_digit);
+    const bool is_hex = folded.find_first_not_of("abcdef") == std::string::npos;
+    // The figures of "Status: 200" and "100%" say that all is well, and others do not.
+    const bool is_verdict = (word == "100" && after == '%') ||
+                            (word.size() <= 3 && (last_ == "status" || last_ == "code" || last_ == "http"));
+    // Whatever stands between a day and a year is a month.
+    if (word.size() == 4 && word.starts_with("20") && after_day_ && words_since_day_ == 1) {
+      words_.resize(*after_day_);
+      in_figures_ = true;
+    }
+    ++words_since_day_;
+    if (has_digit && !is_verdict) {
+      add_figure(word);
+      after_day_ = word.size() <= 2 ? std::optional(words_.size()) : std::nullopt;
+      words_since_day_ = 0;
+    } else if (is_of_calendar(folded) || (in_figures_ && kTimeWords.contains(folded)) ||
+               (is_hex && (before == '-' || after == '-'))) {
+      add_mask();
+    } else {
+      add_word(word, folded);
+    }
+    last_ = folded;
+  }
+
+  Wording finish() && {
+    using Kind = Wording::Kind;
+    // A row of dots may stand for what was left out.
+    const Kind kind = words_.empty() ? Kind::kUnknown
+                      : is_label_    ? Kind::kLabel
+                      : is_section_  ? Kind::kSection
+                                     : Kind::kUnknown;
+    return {std::move(words_), kind};
+  }
+
+ private:
+  void add_figure(std::string_view word) {
+    is_section_ = false;
+    if (std::ranges::all_of(word, is_ascii)) {
+      is_label_ = is_label_ && is_digit(word.front());
+      return add_mask();
+    }
+    // Some scripts put no spaces round a number.
+    std::string letters(word);
+    std::erase_if(letters, is_digit);
+    if (is_of_calendar(csv::folded_name(letters))) return add_mask();
+    add_word(letters, letters);
+  }
+
+  void add_mask() {
+    if (!std::exchange(in_figures_, true)) words_ += "# ";
+  }
+
+  void add_word(std::string_view word, std::string_view folded) {
+    words_.append(word) += ' ';
+    in_figures_ = false;
+    is_label_ = is_label_ && is_label_word(folded) && folded != "page";
+    is_section_ = is_section_ && csv::is_section_word(folded);
+  }
+
+  std::string words_;
+  std::string last_;
+  std::optional<std::size_t> after_day_;  ///< Where in `words_` the last figure ends, if it may be a day.
+  std::size_t words_since_day_ = 0;
+  bool in_figures_ = false;
+  bool is_label_ = true;
+  bool is_section_ = true;
+};
+
+}  // namespace
+
+Wording Wording::of(const csv::TableRow& row) {
+  WordingBuilder builder;
+  for (const std::string_view cell : row.cells) {
+    const std::string_view text = csv::trimmed(cell);
+    for (auto start = std::ranges::find_if(text, is_in_word); start != text.end();) {
+      const auto end = std::find_if_not(start, text.end(), is_in_word);
+      builder.add({start, end}, start == text.begin() ? ' ' : start[-1], end == text.end() ? ' ' : *end);
+      start = std::find_if(end, text.end(), is_in_word);
+    }
+  }
+  return std::move(builder).finish();
+}
+
+}  // namespace kestrel::importer

@@ -1,0 +1,70 @@
+#include "tools/loader/magnitudes.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "base/record/text.h"
+#include "tools/importer/units.h"
+
+namespace kestrel::loader {
+namespace {
+
+/// A value is about a power of ten times another if it is within this factor of that.
+constexpr double kDaysMove = 2;
+/// Fewer different values may be placeholders, or splits.
+constexpr std::size_t kLeastValues = 3;
+/// The share of a column that must have moved, and that must have moved or stayed.
+constexpr double kLeastMoved = 0.05;
+constexpr double kLeastExplained = 0.85;
+
+}  // namespace
+
+void Magnitudes::add(std::size_t index, FieldIndex field, const Value& live, const Value& given) {
+  const auto* before = std::get_if<std::int64_t>(&live);
+  const auto* after = std::get_if<std::int64_t>(&given);
+  if (!importer::has_unit(schema_.fields[field]) || before == nullptr || after == nullptr || *before == 0 ||
+      *after == 0)
+    return;
+  Column& column = columns_[field];
+  ++column.compared;
+  const double ratio = static_cast<double>(*after) / static_cast<double>(*before);
+  if (ratio >= 1 / kDaysMove && ratio <= kDaysMove) ++column.steady;
+  if (ratio < 0 || (ratio > 0.1 && ratio < 10)) return;
+  const double digits = std::log10(ratio);
+  const auto power = static_cast<int>(std::lround(digits));
+  if (std::abs(power) < 2 || std::abs(digits - power) > std::log10(kDaysMove)) return;
+  Move& move = column.moves[power];
+  if (move.count++ == 0) std::tie(move.example, move.example_was) = std::pair(index, *before);
+  if (move.live.size() < kLeastValues) move.live.insert(*before);
+  if (move.given.size() < kLeastValues) move.given.insert(*after);
+}
+
+bool Magnitudes::is_change_of_unit(const Column& column, int power) const {
+  const Move& move = column.moves.at(power);
+  const auto share = [&](std::size_t count) {
+    return static_cast<double>(count) / static_cast<double>(column.compared);
+  };
+  // What is left of numbers that were split may be 1 in every row.
+  const bool differ = (file_.has_spare_cells && power == -3) ||
+                      (move.live.size() == kLeastValues && move.given.size() == kLeastValues);
+  return differ && share(move.count) >= kLeastMoved && share(move.count + column.steady) >= kLeastExplained;
+}
+
+void Magnitudes::check() const {
+  for (const FieldIndex index : file_.fields) {
+    const Field& field = schema_.fields[index];
+    for (const auto& [power, move] : columns_[index].moves) {
+      if (!is_change_of_unit(columns_[index], power)) continue;
+      throw InputError(fmt::format(
+          "nothing was changed: {} values of {} are about {:.0f} times {} than the feed's, so they may be in "
+          "another unit or split at a separator. Line {} has {} for {}, and the feed {}. If they are right, "
+          "give --trust-file",
+          move.count, in_quotes(field.name), std::pow(10, std::abs(power)), power > 0 ? "larger" : "smaller",
+          file_.records.line(move.example), format_value(field, file_.records.row(move.example)[index]),
+          in_quotes(file_.records.key(move.example)), format_value(field, move.example_was)));
+    }
+  }
+}
+
+}  // namespace kestrel::loader

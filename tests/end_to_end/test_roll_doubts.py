@@ -1,0 +1,116 @@
+"""A day's file is held against its source's earlier ones, and against the values in the feed."""
+
+import itertools
+import json
+import random
+
+import pytest
+
+from harness import kestrel
+from test_importing import load, saved
+from test_rolls import listed, roll
+
+KEYS = ["".join(letters) for letters in itertools.product("BCDFG", "AEIO", "KLMNP")][:40]
+HEADER = "Symbol,Close,Prev,Dividend\n"
+
+
+def prices(keys, close=lambda n: f"{900 + n}.25", end=""):
+    rows = [f"{key},{close(n)},{890 + n}.50,{'1.25' if n == 9 else ''}{end}\n" for n, key in enumerate(keys)]
+    return HEADER + "".join(rows)
+
+
+def amid(line, text):
+    return text.replace(KEYS[20], f"{line}\n{KEYS[20]}")
+
+
+@pytest.fixture
+def feed_of(make_feed, tmp_path):
+    def make(text):
+        file = saved(tmp_path, text)
+        return make_feed(schema=json.loads(kestrel("draft", file).stdout), records=file)
+
+    return make
+
+
+@pytest.mark.parametrize("place", ["above", "amid", "below"])
+def test_no_new_line_lets_a_roll_delete(feed_of, tmp_path, place):
+    feed, short = feed_of(prices(KEYS)), prices(KEYS[:36])
+    for line in [
+        "Partial extract",
+        "Prices of 40 instruments",
+        "Service unavailable",
+        "Teillieferung",
+        "数据不完整",
+        "has_more: true",
+        "Total: 38",
+        "Page 1",
+        "...",
+    ]:
+        text = {"above": f"{line}\n{short}", "amid": amid(line, short), "below": f"{short}{line}\n"}[place]
+        assert roll(feed, tmp_path, text).returncode == 1, line
+    assert listed(feed.redis()) == set(KEYS)
+
+
+def test_a_refusal_names_the_new_line_and_is_settled_once(feed_of, tmp_path):
+    feed = feed_of("Closing prices\n" + prices(KEYS))
+    titles = "Closing prices\nOfficial list\n"
+    assert roll(feed, tmp_path, titles + prices(KEYS)).returncode == 0
+    refusal = roll(feed, tmp_path, titles + prices(KEYS[:39])).stderr
+    assert "line 2 is not understood" in refusal and "--new-ending" in refusal
+    roll(feed, tmp_path, titles + prices(KEYS[:39]), "--new-ending")
+    roll(feed, tmp_path, titles + prices(KEYS[:38]))
+    assert listed(feed.redis()) == set(KEYS[:38])
+
+
+def test_the_usual_lines_may_have_other_dates_and_numbers(feed_of, tmp_path):
+    feed = feed_of(f"Report no: 56 of Monday 24 February 2025\n{prices(KEYS)}Generated in 31 ms\n")
+    roll(feed, tmp_path, f"Report no: 57 of Tuesday 4 March 2025\n{prices(KEYS[:38])}Generated in 52 ms\n")
+    assert listed(feed.redis()) == set(KEYS[:38])
+
+
+def test_a_row_that_may_be_a_message_or_a_damaged_key_stops_a_roll(feed_of, tmp_path):
+    names = [f"Index of {key}" for key in KEYS[:-1]] + ["00700"]
+    feed = feed_of(prices(names))
+    for text, doubt in [
+        (prices([*names[1:-1], "700"]), "may be the record of '00700'"),
+        (prices(names[1:]).replace(names[20], f"Try again,,,\n{names[20]}"), "may be a message"),
+        (prices(names[1:-1]).replace(names[20], f"ERROR,,,\n{names[20]}"), "may be a message"),
+    ]:
+        assert doubt in roll(feed, tmp_path, text).stderr
+    assert listed(feed.redis()) == set(names)
+    roll(feed, tmp_path, prices(names[1:-1]) + "NEWCO,,,\n")
+    assert listed(feed.redis()) == {*names[1:-1], "NEWCO"}
+
+
+def test_no_share_of_split_numbers_is_stored(feed_of, tmp_path):
+    feed = feed_of(prices(KEYS))
+    for thousand, every in itertools.product(["1,010.50", "1,210.50"], [1, 2, 3, 40]):
+        rows = [
+            f"{key},{thousand if every == 1 or n % every else '960.25'},950.25,\n"
+            for n, key in enumerate(KEYS)
+        ]
+        done = load(feed, saved(tmp_path, HEADER + "".join(rows)), check=False)
+        assert done.returncode == 1 and "separator" in done.stderr, (thousand, every)
+    load(feed, saved(tmp_path, prices(KEYS, lambda n: f"{1000 + n}.50", end=",")))
+    assert feed.redis().hget(KEYS[1], "Close") == "1001.50"
+
+
+def test_another_unit_is_seen_in_the_values_whatever_the_file_calls_it(feed_of, tmp_path):
+    feed = feed_of(prices(KEYS))
+    for close in [lambda n: f"{910 + n}25", lambda n: f"9.{n:02}", lambda n: f"{900 + n}{'25' * (n < 5)}"]:
+        text = "Kurse (Rp.)\n" + prices(KEYS, close)
+        assert "about 100 times" in load(feed, saved(tmp_path, text), check=False).stderr
+    assert feed.redis().hget(KEYS[1], "Close") == "901.25"
+    load(feed, saved(tmp_path, text), "--trust-file")
+    assert feed.redis().hget(KEYS[1], "Close") == "90125.00"
+
+
+def test_values_that_each_move_in_their_own_way_are_loaded(feed_of, tmp_path):
+    draw = random.Random(1)
+
+    def volumes():
+        return "Symbol,Volume\n" + "".join(f"{key},{int(10 ** draw.uniform(0, 7))}\n" for key in KEYS)
+
+    feed = feed_of(volumes())
+    for _ in range(10):
+        load(feed, saved(tmp_path, volumes()))
