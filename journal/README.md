@@ -168,10 +168,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Whole-record pins by time aborted after several new fields](bugs/pins-under-unheard-schemas.md)
 - [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
 - [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
-- [One read-only disk turns a passing stall into a lasting outage](bugs/read-only-disk-and-a-stall.md)
-- [A running server does not notice damage to its promise file](bugs/promise-damage-unnoticed.md)
 - [Lesser faults of the operator's tools and of the upgrade](bugs/lesser-faults-of-the-tools.md)
-- [A disk that was out of inodes kept every server down, and a very slow one still can](bugs/failing-seeder-kept-all-down.md)
 - [Batches that read could fill the log's quota, and still take etcd past 1 GB](bugs/reads-fill-the-log.md)
 
 ### Mended
@@ -186,6 +183,9 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [`rotate-key` replaced a link with a copy of the root key](bugs/root-key-through-a-link.md)
 - [An interrupted `backup` left a folder behind](bugs/interrupted-backup-left-a-folder.md)
 - [`restore` did not say whom it left revoked](bugs/restore-silent-on-the-revoked.md)
+- [A disk that was out of inodes, or very slow, kept every server down](bugs/failing-seeder-kept-all-down.md)
+- [A running server did not notice damage to its promise file](bugs/promise-damage-unnoticed.md)
+- [One read-only disk turned a passing stall into a lasting outage](bugs/read-only-disk-and-a-stall.md)
 - [`replace --confirm-off` reported a quorum that had just gone](bugs/replace-claims-a-quorum.md)
 - [Three of five stayed down after two of them restarted together](bugs/removal-without-a-quorum.md)
 - [One start with a wrong clock decided later ranks](bugs/old-disk-after-a-flat-battery.md)

@@ -1,8 +1,13 @@
-# A running server does not notice damage to its promise file
+# A running server did not notice damage to its promise file
 
-**Open.** A model tester saw it in two random runs, with no script of its own and no control. No fix was tried, and it has no test.
+**Found by** a model tester, in two random runs.
 
-**How it shows.** The feed says that it is healthy while damage adds up. At the next seed [each such disk counts as a lost log](damaged-promise.md), although
-its log is sound. The runs ended with the advice to run `kestrel recover`, with three of five and two of three disks damaged. That is more than P6 assumes.
+**How it showed.** The feed said that it was healthy while damage added up. At the next seed [each such disk counted as a lost log](damaged-promise.md), although
+its log was sound. The runs ended with the advice to run `kestrel recover`, with three of five and two of three disks damaged.
 
-**Cause.** The damage counts only when the supervisor surveys its disk. Nothing reports or rewrites the file while the server runs.
+**The cause.** The file was read only at a start and at a survey, though a running server knows its promise.
+
+**The fix.** It reads the file each second, and writes it again if it differs. One that was damaged before the start still counts as a lost log, since nobody
+knows what it said. Damage below the page cache shows only once that page has been dropped. The cost is those reads.
+
+**The tests.** `PromiseOnDisk.IsWrittenAgainIfItIsDamagedOrRemovedWhileItsServerRuns` and `PromiseOnDisk.StaysDamagedIfNobodyKnowsWhatItWas`.

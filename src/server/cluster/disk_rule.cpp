@@ -24,6 +24,9 @@ bool leads(const Heard& status) { return can_write(status) && !status->follows; 
 bool is_clogged(const Heard& status) { return status && status->clogged; }
 bool holds_on(const Heard& status) { return status && status->holds_on; }
 bool is_cramped(const Heard& status) { return status && status->room < kRoomToStart; }
+bool is_slow(const Heard& status) { return status && status->disk == Disk::kSlow; }
+bool is_unwritable(const Heard& status) { return status && status->disk == Disk::kUnwritable; }
+bool keeps_promises(const Heard& status) { return status && !status->excused && !is_unwritable(status); }
 bool is_busy(const Heard& status) { return status && status->phase != Phase::kSurveyed; }
 
 template <typename Test>
@@ -33,11 +36,13 @@ ServerSet those(const MemberStatuses& statuses, Test test) {
   return servers;
 }
 
+/// A slow disk goes last, since it would keep the one seat for a learner, and then be needed for each commit.
 std::optional<std::size_t> goes_before(const MemberStatuses& statuses, std::size_t self) {
+  const auto turn_of = [&](std::size_t server) { return std::pair(is_slow(statuses[server]), server); };
   for (std::size_t server = 0; server < statuses.size(); ++server) {
     const Heard& other = statuses[server];
-    if (!other || other->excused || is_cramped(other) || other->phase == Phase::kVoting) continue;
-    if (server < self || other->phase == Phase::kStarting) return server;
+    if (!keeps_promises(other) || is_cramped(other) || other->phase == Phase::kVoting) continue;
+    if (turn_of(server) < turn_of(self) || other->phase == Phase::kStarting) return server;
   }
   return std::nullopt;
 }
@@ -53,12 +58,16 @@ std::optional<std::size_t> best_log(const MemberStatuses& statuses) {
   return best;
 }
 
-/// The one that holds the best log, unless only another has room for two write-ahead files and a copy of it.
+/// The one that holds the best log, unless another's disk is fitter: it takes writes, has room for two
+/// write-ahead files and a copy of that log, and is not slow.
 std::size_t seeder_of(const MemberStatuses& statuses, std::size_t best) {
   const std::uint64_t needed = 2 * (kRoomToStart + statuses[best]->position->bytes);
-  const auto has_room = [&](const Heard& each) { return each && !each->excused && each->room >= needed; };
-  const auto first = std::ranges::find_if(statuses, has_room);
-  return has_room(statuses[best]) || first == statuses.end() ? best : first - statuses.begin();
+  const auto fitness = [&](const Heard& each) {
+    const bool has_room = keeps_promises(each) && each->room >= needed;
+    return std::tuple(keeps_promises(each), has_room, has_room && !is_slow(each));
+  };
+  const auto fittest = std::ranges::max_element(statuses, {}, fitness);
+  return fitness(statuses[best]) == fitness(*fittest) ? best : fittest - statuses.begin();
 }
 
 ServerSet lost_logs(const MemberStatuses& statuses, const LogPosition& best) {
@@ -185,6 +194,7 @@ Decision DiskRule::decide_outage(const MemberStatuses& statuses, Instant now) {
 Decision DiskRule::decide_joining(const MemberStatuses& statuses, Instant now) {
   if (is_cramped(statuses[self_]))
     return {Action::kWait, "its disk has no room for the log: free some space"};
+  if (is_unwritable(statuses[self_])) return {Action::kWait, "its disk takes no writes: repair it"};
   const auto leader = std::ranges::find_if(statuses, leads);
   if (leader == statuses.end()) return {Action::kWait, kLeaderOutOfReach};
   const std::size_t sponsor = leader - statuses.begin();
@@ -198,7 +208,7 @@ Decision DiskRule::decide_joining(const MemberStatuses& statuses, Instant now) {
       return {Action::kWait, fmt::format("waiting for {} to drop a dead connection", names_of(clogged))};
     }
   } else if (const auto first = goes_before(statuses, self_)) {
-    if (endure(Trouble::kNotOurTurn, now) < kTurnPatience) {
+    if (endure(Trouble::kNotOurTurn, now) < (is_slow(statuses[self_]) ? kSlowTurnPatience : kTurnPatience)) {
       return {Action::kWait, fmt::format("waiting for {} to join first", names_[*first])};
     }
   }
@@ -212,6 +222,9 @@ Decision DiskRule::decide_seeding(const MemberStatuses& statuses) const {
     return wait_for(silent, "answer");
   if (const ServerSet busy = those(statuses, is_busy); busy.any())
     return wait_for(busy, "start a log, or to stop");
+  // As when servers are excused, a new generation must be promised on a majority of the disks.
+  if (those(statuses, keeps_promises).count() < majority_of(statuses.size()))
+    return wait_for(those(statuses, is_unwritable), "get a disk that takes writes");
 
   if (!best) return {Action::kWait, "no server has a log or a permit for one: see `kestrel recover`"};
   const LogPosition& position = *statuses[*best]->position;

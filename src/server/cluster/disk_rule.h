@@ -30,6 +30,8 @@ class DiskRule {
   static constexpr Duration kLaggingPatience = std::chrono::seconds(5);
   /// etcd takes one learner at a time. A supervisor gives way to others for this long.
   static constexpr Duration kTurnPatience = std::chrono::seconds(8);
+  /// With a slow disk, it does for this long.
+  static constexpr Duration kSlowTurnPatience = std::chrono::seconds(30);
   /// etcd gives up a clogged link by itself within this long.
   static constexpr Duration kClogPatience = std::chrono::seconds(15);
 

@@ -150,6 +150,41 @@ TEST(DiskRule, AFullDiskNeitherJoinsNorHoldsUpAJoiner) {
   EXPECT_EQ(at_once(statuses, 1).action, kJoin);
 }
 
+MemberStatus on(Disk disk, MemberStatus status) {
+  status.disk = disk;
+  return status;
+}
+
+TEST(DiskRule, AnotherSeedsFromTheBestLogIfItsDiskIsSlowOrTakesNoWrites) {
+  for (const Disk disk : {Disk::kSlow, Disk::kUnwritable}) {
+    const MemberStatuses statuses{on(disk, holding(1, 2, 9)), holding(1, 2, 3), emptied()};
+    EXPECT_THAT(at_once(statuses, 0).reason, HasSubstr("waiting for b"));
+    EXPECT_EQ(at_once(statuses, 1).action, kSeed);
+    EXPECT_EQ(at_once(statuses, 1).sponsor, 0);
+  }
+  const MemberStatus slow = on(Disk::kSlow, holding(1, 2, 3));
+  EXPECT_EQ(at_once({slow, slow, slow}).action, kSeed);
+}
+
+TEST(DiskRule, ASeedNeedsAMajorityOfDisksThatKeepItsPromise) {
+  const MemberStatus sound = holding(1, 2, 3);
+  const MemberStatus unwritable = on(Disk::kUnwritable, sound);
+  const MemberStatus excused{.phase = Phase::kSurveyed, .excused = true};
+  EXPECT_EQ(at_once({sound, sound, sound, unwritable, unwritable}).action, kSeed);
+  for (const MemberStatus& third : {unwritable, excused})
+    EXPECT_THAT(at_once({sound, unwritable, third}).reason, HasSubstr("to get a disk that takes writes"));
+}
+
+TEST(DiskRule, ASlowDiskJoinsLastAndOneThatTakesNoWritesNever) {
+  const MemberStatuses slow{on(Disk::kSlow, stopped()), stopped(), writing()};
+  EXPECT_EQ(at_once(slow, 0).action, kWait);
+  EXPECT_EQ(at_once(slow, 1).action, kJoin);
+  EXPECT_EQ(in_the_end(slow, 0).action, kJoin);
+  const MemberStatuses unwritable{on(Disk::kUnwritable, stopped()), stopped(), writing()};
+  EXPECT_THAT(in_the_end(unwritable, 0).reason, HasSubstr("takes no writes"));
+  EXPECT_EQ(at_once(unwritable, 1).action, kJoin);
+}
+
 TEST(DiskRule, JoinersTakeTurnsButNobodyWaitsForEver) {
   EXPECT_EQ(at_once({stopped(), stopped(), writing()}, 1).action, kWait);
   EXPECT_EQ(in_the_end({stopped(), stopped(), writing()}, 1).action, kJoin);
@@ -259,7 +294,8 @@ TEST(DiskRule, ARestoredServerDoesNotJoinTheOldLineage) {
 TEST(OwnStatus, APromiseNeedsTheSameStopAndOutlivesTheProcess) {
   const os::ScratchFolder scratch;
   LogFolder folder(scratch.path());
-  OwnStatus own(folder);
+  PromiseKeeper keeper(folder);
+  OwnStatus own(folder, keeper);
   own.surveyed({});
   const std::uint64_t earlier = own.get().stop;
   own.stopped();
@@ -271,7 +307,7 @@ TEST(OwnStatus, APromiseNeedsTheSameStopAndOutlivesTheProcess) {
   EXPECT_FALSE(own.begin_seeding(1));
   EXPECT_TRUE(own.begin_seeding(2));
   EXPECT_FALSE(own.promise(own.get().stop, {3}));
-  EXPECT_EQ(OwnStatus(folder).get().promise.generation, 2);
+  EXPECT_EQ(PromiseKeeper(folder).get().generation, 2);
 }
 
 }  // namespace

@@ -74,7 +74,7 @@ std::unique_ptr<RunningMember> MemberStarter::seed(const MemberStatuses& statuse
   // If all are still in the stops that they reported, there was an instant at which no member ran.
   for (std::size_t server = 0; server < statuses.size(); ++server) {
     if (!statuses[server] || statuses[server]->excused) continue;
-    require(links_.obtain_promise(server, statuses[server]->stop, promise),
+    require(links_.obtain_promise(server, *statuses[server], promise),
             settings_.members[server].name + " did not agree to a new generation");
   }
   require(status_.begin_seeding(promise.generation), "another server is starting a later generation");
@@ -90,10 +90,12 @@ std::unique_ptr<RunningMember> MemberStarter::seed(const MemberStatuses& statuse
   try {
     return launch_alone(program, std::move(*log), promise.generation);
   } catch (const std::runtime_error&) {
-    seed_failed_at_ = os::local_now();
+    note_failed_seed();
     throw;
   }
 }
+
+void MemberStarter::note_failed_seed() { seed_failed_at_ = os::local_now(); }
 
 bool MemberStarter::failed_to_seed_lately() const {
   return seed_failed_at_ && os::local_now() - *seed_failed_at_ < kRestAfterFailedSeed;

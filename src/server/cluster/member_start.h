@@ -33,6 +33,8 @@ class MemberStarter {
   std::unique_ptr<RunningMember> seed(const MemberStatuses& statuses, std::size_t holder,
                                       const Promise& promise);
   std::unique_ptr<RunningMember> join(const MemberStatuses& statuses, std::size_t sponsor);
+  /// Call too if the member that it seeded stops before the log has opened.
+  void note_failed_seed();
   /// Whether its own member has just failed it in a seed, as on a disk that has space but takes no writes.
   [[nodiscard]] bool failed_to_seed_lately() const;
 

@@ -61,6 +61,15 @@ enum class Phase : std::uint8_t {
 struct Promise {
   Generation generation = 0;  ///< No seed may use this number again, or a lower one.
   Lineage founding = 0;       ///< It saw this lineage begin, and has never voted since. It has lost nothing.
+
+  bool operator==(const Promise&) const = default;
+};
+
+/// How a disk took the last write of its promise.
+enum class Disk : std::uint8_t {
+  kSound,
+  kSlow,
+  kUnwritable,  ///< The write failed or hangs. Its log can still be read, and its promise may be forgotten.
 };
 
 struct MemberStatus {
@@ -83,6 +92,7 @@ struct MemberStatus {
   Traces traces;                    ///< Once surveyed.
   bool damaged = false;             ///< Its member holds a damaged entry, and leaves once it can be spared.
   FeedTime clock;                   ///< Its wall clock's reading.
+  Disk disk = Disk::kSound;
 };
 
 /// By each server's place in the settings. Empty where a supervisor did not answer.

@@ -7,8 +7,7 @@
 
 namespace kestrel::cluster {
 
-OwnStatus::OwnStatus(LogFolder& folder) : folder_(folder) {
-  status_.promise = folder.read_promise();
+OwnStatus::OwnStatus(LogFolder& folder, PromiseKeeper& keeper) : folder_(folder), keeper_(keeper) {
   status_.description = "starting";
   stopped();
 }
@@ -16,6 +15,8 @@ OwnStatus::OwnStatus(LogFolder& folder) : folder_(folder) {
 MemberStatus OwnStatus::get() const {
   const std::scoped_lock lock(mutex_);
   MemberStatus status = status_;
+  status.promise = keeper_.get();
+  status.disk = keeper_.disk();
   status.clock = os::wall_now();
   return status;
 }
@@ -36,9 +37,9 @@ void OwnStatus::stopped() {
   const std::scoped_lock lock(mutex_);
   voter_ = nullptr;
   last_seen_joining_.reset();
-  status_ = {
-      .stop = etcd_log::unique_number(), .promise = status_.promise, .description = status_.description};
+  status_ = {.stop = etcd_log::unique_number(), .description = status_.description};
   status_.lineage = folder_.permitted_lineage();
+  keeper_.try_disk();
 }
 
 void OwnStatus::surveyed(const std::optional<LogPosition>& position, const Voters& voters,
@@ -59,25 +60,21 @@ void OwnStatus::note_room(std::uint64_t bytes) {
   status_.room = bytes;
 }
 
-bool OwnStatus::promise(std::uint64_t stop, const Promise& promise) {
-  const std::scoped_lock lock(mutex_);
+bool OwnStatus::promise(std::uint64_t stop, const Promise& promise, bool may_forget) {
+  std::unique_lock lock(mutex_);
   if (status_.phase != Phase::kSurveyed || status_.stop != stop) return false;
-  if (promise.generation <= status_.promise.generation) return false;
-  const Promise made{promise.generation, std::max(promise.founding, status_.promise.founding)};
-  try {
-    store(made);
-  } catch (const std::system_error& error) {
-    // Only a disk that counts as a missing log may forget a promise.
-    if (status_.position) throw;
-    spdlog::warn("log: keeping a promise in memory only: {}", error.what());
-    status_.promise = made;
-  }
+  const Promise last = keeper_.get();
+  if (promise.generation <= last.generation) return false;
+  const PromiseKeeper::Ticket ticket =
+      keeper_.set({promise.generation, std::max(promise.founding, last.founding)});
+  lock.unlock();
+  if (!may_forget) keeper_.await_stored(ticket);
   return true;
 }
 
 bool OwnStatus::begin_seeding(Generation generation) {
   const std::scoped_lock lock(mutex_);
-  if (status_.promise.generation != generation) return false;
+  if (keeper_.get().generation != generation) return false;
   status_.phase = Phase::kStarting;
   return true;
 }
@@ -95,9 +92,8 @@ bool OwnStatus::hangs(Instant now) const {
 }
 
 void OwnStatus::prepare_to_vote() {
-  const std::scoped_lock lock(mutex_);
-  // Even if that changes nothing, since a disk that is full later can only overwrite the file.
-  store({status_.promise.generation, 0});
+  // It is starting, so it makes no other promise meanwhile.
+  keeper_.await_stored(keeper_.set({keeper_.get().generation, 0}));
 }
 
 void OwnStatus::voting(std::shared_ptr<etcd_log::EtcdClient> member, Lineage lineage,
@@ -148,11 +144,6 @@ void OwnStatus::complete(MemberStatuses& statuses, std::size_t self, Instant now
   for (const auto& [server, until] : excused_until_) {
     statuses[server] = {.phase = Phase::kSurveyed, .excused = true};
   }
-}
-
-void OwnStatus::store(const Promise& promise) {
-  folder_.write_promise(promise);
-  status_.promise = promise;
 }
 
 }  // namespace kestrel::cluster

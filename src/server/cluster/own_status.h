@@ -5,14 +5,14 @@
 #include <map>
 #include <mutex>
 
-#include "server/cluster/log_folder.h"
+#include "server/cluster/promise_keeper.h"
 #include "server/etcd_log/etcd_client.h"
 
 namespace kestrel::cluster {
 
 class OwnStatus {
  public:
-  explicit OwnStatus(LogFolder& folder);
+  OwnStatus(LogFolder& folder, PromiseKeeper& keeper);
 
   [[nodiscard]] MemberStatus get() const;
   /// Null unless it votes.
@@ -26,9 +26,9 @@ class OwnStatus {
   /// Reads the disk again. Gives nothing unless it is surveyed.
   [[nodiscard]] std::optional<StoredLog> surveyed_log() const;
   void note_room(std::uint64_t bytes);
-  /// Agrees if it has been stopped ever since it reported `stop` and the number is new. Throws if it has a
-  /// log and cannot keep that on disk.
-  bool promise(std::uint64_t stop, const Promise& promise);
+  /// Agrees if it has been stopped ever since it reported `stop` and the number is new. Unless it
+  /// `may_forget`, it waits for its disk, and throws if that fails.
+  bool promise(std::uint64_t stop, const Promise& promise, bool may_forget = false);
   /// Refuses if another seeder has obtained a later promise.
   bool begin_seeding(Generation generation);
   /// Call as it begins to join, and for as long as it is not held up in that.
@@ -54,9 +54,8 @@ class OwnStatus {
   void complete(MemberStatuses& statuses, std::size_t self, Instant now);
 
  private:
-  void store(const Promise& promise);
-
   LogFolder& folder_;
+  PromiseKeeper& keeper_;
   mutable std::mutex mutex_;
   MemberStatus status_;
   std::atomic<bool> copy_doubted_ = false;

@@ -41,7 +41,8 @@ TEST(Roster, DoesNotTakeASlowServerForOneThatIsOff) {
 TEST(Excuse, EndsWithTheOutage) {
   const os::ScratchFolder scratch;
   LogFolder folder(scratch.path());
-  OwnStatus status(folder);
+  PromiseKeeper keeper(folder);
+  OwnStatus status(folder, keeper);
   const auto third_is_excused = [&] {
     MemberStatuses statuses(3);
     status.complete(statuses, 0, Instant());

@@ -44,11 +44,13 @@ class Supervisor::Parts {
   explicit Parts(ClusterSettings settings)
       : settings_(std::move(settings)),
         folder_(settings_.folder),
-        status_(folder_),
+        keeper_(folder_),
+        status_(folder_, keeper_),
         links_(settings_),
         endpoint_(settings_, status_),
         rule_(names_of(settings_), settings_.self),
         log_(slot_),
+        starter_(settings_, folder_, links_, status_, stopping_.get_token()),
         thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
   etcd_log::ReplicatedLog& log() { return log_; }
@@ -56,18 +58,16 @@ class Supervisor::Parts {
 
  private:
   void run(const std::stop_token& stop) {
-    MemberStarter starter(settings_, folder_, links_, status_, stop);
+    const std::stop_callback end_start(stop, [this] { stopping_.request_stop(); });
     while (!stop.stop_requested()) {
       Duration rest = kPauseAfterFailure;
       try {
         if (member_) {
           check_member();
         } else {
-          // Enough room to join is too little to be chosen as the seeder while another server has more.
-          status_.note_room(
-              std::min(folder_.make_room(), starter.failed_to_seed_lately() ? kRoomToStart : UINT64_MAX));
+          check_disk();
         }
-        act(starter);
+        act();
         const bool calm = open_ && status_.get().writes && log_.commit_time() <= etcd_log::kSlowCommit;
         rest = calm ? kCalmInterval : kBusyInterval;
       } catch (const std::runtime_error& error) {
@@ -80,7 +80,7 @@ class Supervisor::Parts {
     stop_member();
   }
 
-  void act(MemberStarter& starter) {
+  void act() {
     // A member that can write has nothing to learn from the others.
     MemberStatuses statuses =
         status_.get().writes ? MemberStatuses(settings_.members.size()) : links_.ask_all();
@@ -97,17 +97,42 @@ class Supervisor::Parts {
       case Decision::Action::kSurvey:
         return survey();
       case Decision::Action::kJoin:
-        return adopt(starter.join(statuses, decision.sponsor));
+        return adopt(starter_.join(statuses, decision.sponsor));
       case Decision::Action::kSeed:
-        return adopt(starter.seed(statuses, decision.sponsor, decision.promise));
+        seeding_ = true;
+        return adopt(starter_.seed(statuses, decision.sponsor, decision.promise));
     }
   }
 
+  /// A disk that takes no writes may fail in any other way too, and must not hold the others up for that.
+  bool use_disk(const std::function<void()>& use) {
+    try {
+      use();
+      return true;
+    } catch (const std::system_error&) {
+      if (keeper_.disk() != Disk::kUnwritable) throw;
+      return false;
+    }
+  }
+
+  void check_disk() {
+    if (unread_ && keeper_.disk() != Disk::kUnwritable) stop_member();
+    // Enough room to join is too little to be chosen as the seeder while another server has more.
+    const std::uint64_t most = starter_.failed_to_seed_lately() ? kRoomToStart : UINT64_MAX;
+    use_disk([&] { status_.note_room(std::min(folder_.make_room(), most)); });
+  }
+
   void survey() {
+    keeper_.await_trial();
+    unread_ = !use_disk([&] { report_log(); });
+    if (unread_) status_.surveyed({});
+  }
+
+  void report_log() {
     const std::optional<StoredLog> best = folder_.best_log();
     // A disk that has forgotten what it promised the others counts as a missing one, like any that is
     // damaged.
-    const bool forgetful = settings_.members.size() > 1 && folder_.has_damaged_promise();
+    const bool forgetful = settings_.members.size() > 1 && keeper_.has_forgotten();
     const Traces traces{settings_.newest_checkpoint(),
                         settings_.heard ? settings_.heard().latest : LineageRank()};
     if (!best || forgetful) return status_.surveyed({}, {}, traces);
@@ -202,7 +227,8 @@ class Supervisor::Parts {
 
   void stop_member() {
     slot_.set(nullptr);
-    open_ = false;
+    if (std::exchange(seeding_, false) && member_ && !open_) starter_.note_failed_seed();
+    open_ = unread_ = false;
     member_.reset();
     status_.stopped();
   }
@@ -225,14 +251,19 @@ class Supervisor::Parts {
 
   const ClusterSettings settings_;
   LogFolder folder_;
+  PromiseKeeper keeper_;
   OwnStatus status_;
   SupervisorLinks links_;
   SupervisorEndpoint endpoint_;
   DiskRule rule_;
+  std::stop_source stopping_;
   etcd_log::MemberSlot slot_;
   etcd_log::EtcdLog log_;
   std::unique_ptr<RunningMember> member_;
-  bool open_ = false;  ///< The server has been given the member.
+  MemberStarter starter_;
+  bool seeding_ = false;  ///< The member began as a seeder.
+  bool open_ = false;     ///< The server has been given the member.
+  bool unread_ = false;   ///< The disk failed its survey, and is reported as empty.
   std::array<Duration, 4>
       probes_{};  ///< Newest first. On a starved machine, one or two may be quick by luck.
   Version next_scrubbed_ = 0;

@@ -37,7 +37,8 @@ class Service final : public supervision::Supervision::Service {
 
   Status Promise(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
     return answer(*request, [&] {
-      return status_.promise(request->stop(), {request->generation(), request->founding()});
+      return status_.promise(request->stop(), {request->generation(), request->founding()},
+                             request->may_forget());
     });
   }
 

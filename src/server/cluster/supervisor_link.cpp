@@ -22,22 +22,24 @@ LogPosition read_position(const supervision::MemberStatus::Position& at) {
 
 std::optional<MemberStatus> read_status(const supervision::MemberStatus& message) {
   if (message.phase() > static_cast<std::uint32_t>(Phase::kVoting)) return std::nullopt;
-  MemberStatus status{.phase = static_cast<Phase>(message.phase()),
-                      .writes = message.writes(),
-                      .lineage = message.lineage(),
-                      .stop = message.stop(),
-                      .promise = {message.promised(), message.founding()},
-                      .description = message.description(),
-                      .clogged = message.clogged(),
-                      .follows = message.follows(),
-                      .holds_on = message.holds_on(),
-                      .voters = {message.latest_voters(), message.earlier_voters(), message.change_pending()},
-                      .etcd_minor = message.etcd_minor(),
-                      .room = message.room(),
-                      .traces = {{message.checkpoint_lineage(), message.checkpoint_version()},
-                                 {message.heard_origin(), message.heard_lineage()}},
-                      .damaged = message.damaged(),
-                      .clock = FeedTime(Duration(message.clock_ns()))};
+  MemberStatus status{
+      .phase = static_cast<Phase>(message.phase()),
+      .writes = message.writes(),
+      .lineage = message.lineage(),
+      .stop = message.stop(),
+      .promise = {message.promised(), message.founding()},
+      .description = message.description(),
+      .clogged = message.clogged(),
+      .follows = message.follows(),
+      .holds_on = message.holds_on(),
+      .voters = {message.latest_voters(), message.earlier_voters(), message.change_pending()},
+      .etcd_minor = message.etcd_minor(),
+      .room = message.room(),
+      .traces = {{message.checkpoint_lineage(), message.checkpoint_version()},
+                 {message.heard_origin(), message.heard_lineage()}},
+      .damaged = message.damaged(),
+      .clock = FeedTime(Duration(message.clock_ns())),
+      .disk = static_cast<Disk>(std::min(message.disk(), static_cast<std::uint32_t>(Disk::kUnwritable)))};
   if (message.has_position()) status.position = read_position(message.position());
   return status;
 }
@@ -75,6 +77,7 @@ supervision::MemberStatus write_status(const MemberStatus& status) {
   message.set_heard_origin(status.traces.heard.origin);
   message.set_heard_lineage(status.traces.heard.lineage);
   message.set_damaged(status.damaged);
+  message.set_disk(static_cast<std::uint32_t>(status.disk));
   message.set_clock_ns(status.clock.time_since_epoch().count());
   message.set_description(status.description);
   if (status.position) write_position(*status.position, *message.mutable_position());
@@ -126,9 +129,11 @@ std::optional<MemberStatus> SupervisorLinks::ask(std::size_t server, Duration ti
   return message ? read_status(*message) : std::nullopt;
 }
 
-bool SupervisorLinks::obtain_promise(std::size_t server, std::uint64_t stop, const Promise& promise) {
+bool SupervisorLinks::obtain_promise(std::size_t server, const MemberStatus& reported,
+                                     const Promise& promise) {
   supervision::Request request = links_[server].envelope;
-  request.set_stop(stop);
+  request.set_stop(reported.stop);
+  request.set_may_forget(reported.disk == Disk::kUnwritable);
   request.set_generation(promise.generation);
   request.set_founding(promise.founding);
   return etcd_log::call(*links_[server].stub, &Stub::Promise, request, kChangeTimeout).has_value();

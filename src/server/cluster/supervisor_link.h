@@ -26,7 +26,7 @@ class SupervisorLinks {
   /// Asks all at once.
   MemberStatuses ask_all();
   std::optional<MemberStatus> ask(std::size_t server, Duration timeout = kAskTimeout);
-  bool obtain_promise(std::size_t server, std::uint64_t stop, const Promise& promise);
+  bool obtain_promise(std::size_t server, const MemberStatus& reported, const Promise& promise);
   /// The best log on that server's disk, without its members.
   std::optional<StoredLog> read_log(std::size_t server, const std::stop_token& stop);
   bool excuse(std::size_t server, std::size_t absent);
