@@ -129,7 +129,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 ### Open, wholly or in part
 
 - [A closed connection's plain write still undoes a later one in three ways](bugs/closed-connections-still-undo.md)
-- [Some signs and titles still go unread in holdings](bugs/signs-and-titles-still-unread.md)
 - [Old disks are ignored after a start with most clocks ahead](bugs/old-disks-after-fast-clocks.md)
 - [Wrong totals that the reader was known not to see](bugs/001-what-the-reader-could-not-see.md)
 - [Reads never end in a storm](bugs/004-reads-in-a-storm.md)
@@ -275,6 +274,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Commands could not find a daemon behind an old announcement](bugs/stale-announcement.md)
 - [One failed checkpoint ended all later ones, silently](bugs/failed-checkpoint-ended-all.md)
 - [A terminal that was tuning in refused a field that the feed had](bugs/field-refused-while-tuning-in.md)
+- [Signs and descriptions in holdings went unread](bugs/holdings-marks-and-descriptions.md)
 - [Holdings that were still misread or needlessly doubted](bugs/holdings-still-misread.md)
 - [On slow disks, a flood of batches after a hole stalled the feed](bugs/holes-stalled-the-feed.md)
 - [Some popular keys missed the first turns of the hot disk](bugs/hot-records-at-the-start.md)

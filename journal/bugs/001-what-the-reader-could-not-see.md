@@ -8,5 +8,6 @@ unknown column only between the rows of one symbol.
 - So is a column of two or three unknown codes, which may be sides, and a number under an unknown header, which may be a second quantity.
 - So is a list of trades that closes more than it opens.
 - So is a bond or an option, known by its class, name, symbol or cost, with no multiplier anywhere.
+- So is a bond known only by its ISIN, its CUSIP, its description or a round nominal amount. We had wrongly listed that as beyond telling.
 
-What remains cannot be told from a right file, and is shown in [the design](../holdings-doubts.md). The tests are in `doubt_test.cpp`.
+What remains cannot be told from a right file, and is shown in [the design](../holdings-doubts.md). The tests are in `doubt_test.cpp` and `tests/holdings`.

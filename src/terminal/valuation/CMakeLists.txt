@@ -1,1 +1,4 @@
 kestrel_part(valuation LINKS kestrel_csv kestrel_runtime)
+if(TARGET valuation_test)
+  target_compile_definitions(valuation_test PRIVATE KESTREL_HOLDINGS="${PROJECT_SOURCE_DIR}/tests/holdings")
+endif()

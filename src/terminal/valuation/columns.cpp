@@ -207,9 +207,10 @@ void find_descriptions(const Header& names, ColumnMap& layout) {
                                     "securitytype", "sectype", "instrumenttype", "producttype"});
   layout.exchange = names.first({"exchange", "listingexchange", "exch", "börse"});
   layout.type = names.first({"type", "positiontype"});
-  layout.market_currency =
-      names.first({"marketcurrency", "marktwährung", "localcurrency", "localccy", "tradingcurrency",
-                   "pricecurrency", "listingcurrency", "quotecurrency", "instrumentcurrency"});
+  layout.market_currency = names.first(
+      {"marketcurrency", "marktwährung", "localcurrency", "localccy", "tradingcurrency", "pricecurrency",
+       "listingcurrency", "quotecurrency", "instrumentcurrency", "securitycurrency", "tradecurrency",
+       "marketpricecurrency", "pricecurrencycode", "localcurrencycode", "priceccy"});
   layout.currency = names.first({"currency", "währung", "ccy", "crncy", "curr", "cur", "currencycode",
                                  "currencyprimary", "valuta", "devise", "divisa", "moneda"});
   layout.rate = names.first({"fxrate", "exchangerate", "fxratetobase", "fx", "wechselkurs", "devisenkurs"});
@@ -379,7 +380,7 @@ bool heads_activity(const csv::StoredRow& header) {
   return names.first({"transactiontype", "transcode", "activitytype", "activitydate", "transactiondate",
                       "rundate", "timeplaced", "exectime", "proceeds", "orderid", "tradeid", "netamount"}) ||
          (!names.value() && names.first({"timeinforce", "tif", "limitprice", "goodtill"})) ||
-         (!names.value() && !names.price() &&
+         (!names.value() && !names.price() && std::ranges::none_of(header.cells, names_cost) &&
           names.first({"exdate", "exdividenddate", "paydate", "paymentdate", "recorddate"})) ||
          (names.first({"action"}) && names.first({"date", "tradedate", "datetime", "time"}));
 }

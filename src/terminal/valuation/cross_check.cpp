@@ -27,6 +27,10 @@ constexpr double kMostMove = 8;
 /// A factor that is this near to a round one is taken to be it.
 constexpr double kMostRounding = 1.002;
 constexpr double kHalfCent = 0.005;
+/// A line that is described as another security is the feed's after all if their prices are this near.
+constexpr double kMostLikeness = 1.25;
+/// Most bonds are priced within this factor of 100 percent.
+constexpr double kFarthestFromPar = 1.7;
 
 double times_apart(double left, double right) { return std::max(left / right, right / left); }
 
@@ -60,6 +64,7 @@ class Comparison {
           "--ignore-columns '{}'",
           stated_.unread_columns);
     }
+    if (std::string reason = identity_doubt(); !reason.empty()) return reason;
     if (is_borne_out()) return {};
     if (lacks_multiplier())
       return "a contract or a bond, and neither the feed nor the file gives its multiplier";
@@ -84,7 +89,34 @@ class Comparison {
 
  private:
   [[nodiscard]] bool lacks_multiplier() const {
-    return !position_.multiplier && (stated_.is_contract || cost_shows_multiplier());
+    const bool is_assumed = position_.multiplier_is_missing && multiplier_ == 1 && !stated_.multiplier;
+    const bool is_near_par = stated_.may_be_nominal && times_apart(price_, 100) < kFarthestFromPar;
+    return (!position_.multiplier || is_assumed) &&
+           (stated_.is_contract || is_near_par || cost_shows_multiplier());
+  }
+
+  [[nodiscard]] std::string identity_doubt() const {
+    const bool is_abroad = !stated_.home_currency.empty() && stated_.currency.empty() && !currency_.empty() &&
+                           stated_.home_currency != (currency_ == "GBX" ? "GBP" : currency_);
+    if ((stated_.identity_question.empty() && !is_abroad) || shows_identity()) return {};
+    if (!stated_.identity_question.empty()) return stated_.identity_question;
+    return fmt::format("the feed's {} is in {}, and this exchange trades in {}. Give an alias",
+                       position_.holding->key, currency_, stated_.home_currency);
+  }
+
+  /// A bond's price in percent may well be near its issuer's share's, so only its value counts.
+  [[nodiscard]] bool shows_identity() const {
+    const double most = stated_.names_other_security ? kMostLikeness : kMostRise;
+    const auto is_worth = [&](double size) { return times_apart(value_ * rate_, size) < most; };
+    if (stated_.value) return stated_.price ? is_near_price(*stated_.price, most) : is_worth(*stated_.value);
+    const auto is_either = [&](double size) {
+      return is_worth(size) || (!stated_.is_contract && is_near_price(size, most));
+    };
+    return (stated_.price && !stated_.is_contract && is_near_price(*stated_.price, most)) ||
+           (stated_.cost && !stated_.names_other_security && is_either(*stated_.cost)) ||
+           std::ranges::any_of(stated_.unread, [&](const UnreadFigure& figure) {
+             return !figure.is_whole && std::ranges::any_of(figure.sizes, is_either);
+           });
   }
 
   /// A currency that is only guessed must not explain what a multiplier would explain as well.

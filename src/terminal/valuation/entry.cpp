@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <set>
+#include <utility>
 
 #include "base/record/basics.h"
 #include "base/record/text.h"
@@ -44,8 +45,7 @@ bool is_note(const Entry& entry) {
 Role role_of(const Entry& entry) {
   const valuation::Holding& holding = entry.holding;
   const ColumnMap& layout = *entry.layout;
-  if (const std::string_view cell = entry.row->cell(layout.filter); !is_blank(cell) && cell != layout.wanted)
-    return Role::kNote;
+  if (entry.is_filtered_out()) return Role::kNote;
   const bool priced = entry.quantity && is_money(entry.cell(layout.price));
   if (labels_total(holding.symbol)) {
     // In capitals, TOTAL and SUM are tickers too.
@@ -212,6 +212,17 @@ bool value_contradicts_quantity(const Entry& entry, const Figures& figures, cons
          !mentions(text_of(*entry.row), {"future", "futures", "fut"});
 }
 
+/// A multiplier that is no positive number may be a side, or a size in words. A share's may be 0.
+void doubt_unread_multiplier(Entry& entry) {
+  const std::string_view cell = entry.cell(entry.layout->multiplier);
+  const valuation::Stated& stated = entry.holding.stated;
+  if (is_zero(cell) || stated.multiplier ||
+      (stated.value && cell.find_first_of("-(") == std::string_view::npos))
+    return;
+  entry.doubt(fmt::format("its multiplier is no positive number. Mend it, or give --ignore-columns '{}'",
+                          entry.layout->to_ignore({*entry.layout->multiplier})));
+}
+
 /// A row cannot be the total of a symbol that no other row has, whatever its account is called.
 void keep_sole_rows(std::span<Entry> entries) {
   std::set<std::string_view> held;
@@ -233,6 +244,8 @@ void Entry::doubt(std::string_view reason) {
   holding.doubt = fmt::format("{}: {}", reason, in_quotes(text_of(*row)));
   takes_alias = false;
 }
+
+bool Entry::may_be_face_value() const { return quantity && std::fmod(quantity->approximate(), 1000) == 0; }
 
 std::optional<valuation::Amount> worth_of(const Entry& entry, const Figures& figures) {
   if (entry.value || !entry.quantity) return entry.value;
@@ -281,10 +294,15 @@ void read_entries(const Table& table, const Figures& figures, std::vector<Entry>
   const Identifier identifier(table, figures);
   std::string_view section = table.title != nullptr ? table.title->cell(0) : "";
   bool among_trades = false;
+  bool after_line = false;
   for (Entry& entry : added) {
     if (entry.row->cells.size() == 1 && words_of(entry.row->cell(0)).size() <= 3)
       among_trades = labels_activity(entry.row->cell(0));
-    if (entry.role == Role::kNote && labels_section(text_of(*entry.row))) section = entry.row->cells.back();
+    // A heading straight below that of the shorts is within it.
+    const bool is_within = !std::exchange(after_line, entry.role != Role::kNote) && labels_shorts(section);
+    if (entry.role == Role::kNote && labels_section(text_of(*entry.row)) &&
+        (!is_within || mentions(text_of(*entry.row), {"long"})))
+      section = entry.row->cells.back();
     if (entry.role != Role::kHolding && entry.role != Role::kPerhapsTotal) continue;
     entry.holding.stated.figure_columns = figure_columns;
     identifier.identify(entry, section);
@@ -293,6 +311,7 @@ void read_entries(const Table& table, const Figures& figures, std::vector<Entry>
       entry.doubt(fmt::format("its value does not fit its quantity. Mend one, or give --ignore-columns '{}'",
                               table.layout.to_ignore({*table.layout.value})));
     }
+    doubt_unread_multiplier(entry);
     doubt_rival_quantities(entry);
     apply_side(entry, section);
     if (among_trades) entry.doubt("it may be a trade");

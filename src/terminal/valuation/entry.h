@@ -2,6 +2,7 @@
 #pragma once
 
 #include "terminal/valuation/figures.h"
+#include "terminal/valuation/wording.h"
 
 namespace kestrel::holdings_file {
 
@@ -33,6 +34,13 @@ struct Entry {
   }
   [[nodiscard]] bool is_counted() const {
     return (role == Role::kHolding || role == Role::kPerhapsTotal) && quantity;
+  }
+  /// Bonds are mostly held in round thousands.
+  [[nodiscard]] bool may_be_face_value() const;
+  /// By --only.
+  [[nodiscard]] bool is_filtered_out() const {
+    const std::string_view group = row->cell(layout->filter);
+    return !is_blank(group) && group != layout->wanted;
   }
   /// Leaves the line unvalued, whatever the aliases say, and shows its text.
   void doubt(std::string_view reason);

@@ -50,14 +50,21 @@ Figures::Figures(const std::vector<Table>& tables, const std::string& option) {
   }
   Witnesses quantities;
   Witnesses amounts;
+  Witnesses rest;
   for (const Table& table : tables) {
     if (table.kind != Table::Kind::kHoldings) continue;
+    std::vector<std::size_t> others;
+    for (std::size_t column = 0; column < table.layout.header.cells.size(); ++column) {
+      if (column == table.layout.cost || names_weight(table.layout.header.cell(column)))
+        others.push_back(column);
+    }
     for (const csv::StoredRow& row : table.rows) {
       for (std::size_t column = 0; column < row.cells.size(); ++column) {
         if (table.layout.counts(column)) quantities.hear(row, std::string(without_unit(row.cell(column))));
       }
       for (const Column column : {table.layout.price, table.layout.value})
         amounts.hear(row, without_currency(row.cell(column)));
+      for (const std::size_t column : others) rest.hear(row, without_currency(row.cell(column)));
     }
   }
   if (quantities.point && quantities.comma) {
@@ -66,6 +73,7 @@ Figures::Figures(const std::vector<Table>& tables, const std::string& option) {
                                  quantities.comma->line, in_quotes(quantities.comma->text)));
   }
   mark_ = quantities.mark() ? quantities.mark() : amounts.mark();
+  if (!amounts.point && !amounts.comma && !mark_) mark_ = rest.mark();
 }
 
 valuation::Amount Figures::exact(const csv::StoredRow& row, std::size_t column, std::string_view role) const {

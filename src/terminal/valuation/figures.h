@@ -12,8 +12,8 @@ bool is_money(std::string_view text);
 
 class Figures {
  public:
-  /// Takes the mark from `option`, else from the quantities, else from the prices and values. Throws
-  /// InputError if the quantities contradict each other.
+  /// Takes the mark from `option`, else from the quantities, else from the prices and values, else from the
+  /// costs and weights. Throws InputError if the quantities contradict each other.
   Figures(const std::vector<Table>& tables, const std::string& option);
 
   /// For what enters a total. Throws InputError, rather than guess, if the number could be read two ways.

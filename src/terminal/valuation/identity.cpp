@@ -5,6 +5,7 @@
 #include <regex>
 
 #include "base/record/limits.h"
+#include "terminal/valuation/description.h"
 #include "terminal/valuation/wording.h"
 
 namespace kestrel::holdings_file {
@@ -42,16 +43,52 @@ bool is_named_cash(const valuation::Holding& holding) {
          squeezed(holding.name) == squeezed(holding.symbol) + "cash";
 }
 
-/// Money that could be spent or borrowed is not money held.
+/// Money that could be spent or borrowed, or that was once there, is not money held.
 bool is_allowance(std::string_view label) {
   return mentions(
-      label, {"available", "settled", "power", "withdraw", "withdrawal", "withdrawable", "dividend", "flow"});
+      label, {"available", "settled", "power", "withdraw", "withdrawal", "withdrawable", "dividend", "flow",
+              "opening", "beginning", "starting", "previous", "prior", "minimum", "required", "target"});
 }
 
 /// An ISIN or a CUSIP, under which a report may list the options on a share too.
 bool is_security_number(const std::string& symbol) {
   static const std::regex number(R"([A-Z]{2}[A-Z0-9]{9}\d|[A-Z0-9]\d{2}[A-Z0-9]{5}\d)");
   return (symbol.size() == 9 || symbol.size() == 12) && std::regex_match(symbol, number);
+}
+
+/// A CUSIP numbers an issuer's shares and letters its debts, and the ISINs of Eurobonds start with XS.
+bool is_number_of_debt(const std::string& symbol) {
+  if (!is_security_number(symbol)) return false;
+  if (symbol.size() == 9) return !is_number(symbol.substr(6, 2)) && has_digit(symbol.substr(0, 1));
+  return symbol.starts_with("XS") ||
+         ((symbol.starts_with("US") || symbol.starts_with("CA")) && !is_number(symbol.substr(8, 2)));
+}
+
+/// Under a header that says so, or beside a bare number with nothing to show that it is a share's.
+bool may_be_nominal(const Entry& entry) {
+  const ColumnMap& layout = *entry.layout;
+  const std::string_view heading = layout.heading(layout.quantity);
+  const bool is_bare = entry.holding.name.empty() && entry.cell(layout.asset_class).empty() &&
+                       entry.cell(layout.type).empty() &&
+                       !mentions(layout.header.cell(layout.quantity), {"shares", "units", "anzahl"}) &&
+                       heading != "stück";
+  return entry.may_be_face_value() &&
+         (heading.starts_with("nominal") || (is_bare && is_security_number(entry.holding.symbol)));
+}
+
+/// Nothing in the amount's own sign need say that it is owed.
+bool may_be_owed(const Entry& entry) {
+  const ColumnMap& layout = *entry.layout;
+  for (std::size_t column = 0; column < entry.row->cells.size(); ++column) {
+    const std::string_view cell = entry.cell(column);
+    if (layout.meaning(column) == Meaning::kHolder && words_of(cell).size() > 1) continue;
+    if (mentions(cell, {"debit", "loan", "owed", "borrowed", "overdraft", "overdrawn", "payable", "liability",
+                        "liabilities", "soll", "kredit", "débit", "découvert"}) ||
+        ((column == layout.side || !layout.understands(column)) &&
+         is_one_of(squeezed(cell), {"s", "d", "db", "dr"})))
+      return true;
+  }
+  return false;
 }
 
 /// Whether it ends as an option's does, with a date, a strike, and a put or a call.
@@ -90,16 +127,6 @@ std::string contract_terms(const Entry& entry, std::string_view section) {
   return terms;
 }
 
-bool has_coupon_cell(const Entry& entry) {
-  const std::vector<std::string>& headings = entry.layout->headings;
-  for (std::size_t column = 0; column < headings.size(); ++column) {
-    if (is_one_of(headings[column], {"coupon", "coupon%", "couponrate", "kupon"}) &&
-        has_digit(entry.cell(column)) && !is_zero(entry.cell(column)))
-      return true;
-  }
-  return false;
-}
-
 bool is_contract(const Entry& entry, std::string_view section) {
   const ColumnMap& layout = *entry.layout;
   const std::string& symbol = entry.holding.symbol;
@@ -108,15 +135,10 @@ bool is_contract(const Entry& entry, std::string_view section) {
     return labels_contract(kind) || (has_digit(symbol) && labels_debt(kind));
   };
   const std::string& name = entry.holding.name;
-  const bool has_coupon =
-      has_digit(symbol) &&
-      (((name.find('%') != std::string::npos || (has_digit(name) && mentions(name, {"due"}))) &&
-        !labels_plain_holding(name)) ||
-       has_coupon_cell(entry));
   const bool counts_contracts = std::ranges::any_of(entry.row->cells, [](const std::string& cell) {
     return (cell.ends_with("ontracts") || cell.ends_with("ontract")) && words_of(cell).size() <= 2;
   });
-  return has_coupon || counts_contracts || (has_digit(name) && labels_contract(name)) ||
+  return counts_contracts || is_number_of_debt(symbol) || (has_digit(name) && labels_contract(name)) ||
          says_so(entry.cell(layout.asset_class)) || says_so(entry.cell(layout.type)) ||
          (has_digit(symbol) && labels_section(section) && !mentions(section, {"and"}) && says_so(section)) ||
          // India's options, which end with CE or PE, are held in units and not in contracts.
@@ -161,7 +183,12 @@ void Identifier::identify(Entry& entry, std::string_view section) const {
   } else {
     settle(holding, Kind::kInstrument, symbol);
     holding.stated.is_contract = is_contract(entry, section);
+    holding.stated.may_be_nominal = may_be_nominal(entry);
+    holding.stated.home_currency = home_currency(entry.cell(entry.layout->exchange));
+    question_section(entry, section);
   }
+  if (holding.kind == Kind::kCash && entry.quantity->positive() && may_be_owed(entry))
+    entry.doubt("this cash may be owed. Write it with a minus, or reword the row");
 }
 
 void Identifier::identify_without_quantity(Entry& entry) const {

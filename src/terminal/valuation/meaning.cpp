@@ -144,6 +144,11 @@ bool names_quote(std::string_view header_cell) {
                    "last", "mark", "ltp", "nav", "vwap", "geld", "brief", "vortag"});
 }
 
+bool names_sign(std::string_view header_cell) {
+  return mentions(header_cell, {"sign", "vorzeichen", "signe", "segno", "signo", "teken", "sinal", "dir"}) ||
+         is_one_of(squeezed(header_cell), {"long", "islong"});
+}
+
 bool names_state(std::string_view header_cell) {
   return mentions(header_cell, {"lent"}) ||
          has_stem(header_cell,

@@ -38,6 +38,9 @@ bool names_weight(std::string_view header_cell);
 /// Whether the header names one of a day's prices without the word, as Bid and Open do.
 bool names_quote(std::string_view header_cell);
 
+/// Whether the header names a sign, or asks whether a line is long.
+bool names_sign(std::string_view header_cell);
+
 /// Whether the header limits a quantity to what is in some state, such as available or pledged.
 bool names_state(std::string_view header_cell);
 

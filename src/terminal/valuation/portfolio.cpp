@@ -11,6 +11,7 @@
 #include "base/record/limits.h"
 #include "base/record/text.h"
 #include "terminal/valuation/reconcile.h"
+#include "terminal/valuation/remarks.h"
 #include "terminal/valuation/surroundings.h"
 #include "terminal/valuation/titles.h"
 #include "terminal/valuation/unread.h"
@@ -60,6 +61,10 @@ void apply_alias(holdings_file::Entry& entry, const Aliases& aliases) {
   if (!cash && !holdings_file::is_number(entry.cell(entry.layout->quantity))) return;
   holding.doubt.clear();
   holding.stated.currency.clear();
+  holding.stated.home_currency.clear();
+  if (by_name) {
+    holding.stated.identity_question.clear();
+  }
   holding.kind = cash ? Holding::Kind::kCash : Holding::Kind::kInstrument;
   holding.key = cash ? holdings_file::currency_code(alias->second.substr(kCashAlias.size())) : alias->second;
 }
@@ -171,6 +176,7 @@ Portfolio read_holdings(csv::TextSource source, const HoldingsOptions& options, 
   std::vector<holdings_file::Entry> entries = reconciled_entries(tables, figures, sheet, has_line_end);
   RowDoubts qualifying = qualifying_rows(sheet);
   check_weights(entries, figures, qualifying);
+  doubt_remarks(tables, entries, qualifying);
   const KnownFigures known(entries, figures);
   for (holdings_file::Entry& entry : entries) {
     if (entry.role == holdings_file::Entry::Role::kHolding) {

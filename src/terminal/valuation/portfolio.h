@@ -41,7 +41,14 @@ struct Stated {
   bool is_contract = false;  ///< Or a bond, so a multiplier of 1 cannot be assumed.
   std::string question;
   std::vector<UnreadFigure> unread;
-  std::string unread_columns;  ///< For --ignore-columns.
+  std::string unread_columns;   ///< For --ignore-columns.
+  bool may_be_nominal = false;  ///< A bond's number and face value could be written so.
+
+  // The line may be another security than the feed has under its symbol, unless its price or value is the
+  // feed's.
+  std::string identity_question;
+  bool names_other_security = false;  ///< So that a rough likeness is not enough.
+  std::string home_currency;          ///< Of its exchange.
 };
 
 struct Holding {

@@ -274,6 +274,20 @@ void doubt_two_securities(const Group& group) {
   }
 }
 
+/// Two equal rows are two lots, but a list of several symbols does not repeat as a whole by chance.
+void doubt_second_copy(const Group& counted) {
+  const auto first = std::span(counted).first(counted.size() / 2);
+  const auto second = std::span(counted).subspan(first.size());
+  const auto cells = [](const Entry* entry) -> const std::vector<std::string>& { return entry->row->cells; };
+  const auto differs = [&](const Entry* entry) { return entry->holding.symbol != first[0]->holding.symbol; };
+  if (first.empty() || first[0]->layout != counted.back()->layout ||
+      !std::ranges::equal(first, second, {}, cells, cells) || std::ranges::none_of(first, differs) ||
+      first[0]->row + counted.size() - 1 != counted.back()->row)
+    return;
+  for (Entry* entry : second)
+    entry->doubt("the list repeats from here. Delete one copy, or give each its account");
+}
+
 void doubt_position(const Group& group, const Titles& titles) {
   std::string doubt = titles.doubt(group);
   if (doubt.empty() && group.size() > 1) doubt = column_doubt(group);
@@ -299,6 +313,7 @@ void doubt_repeats(std::span<Entry> entries, const Sheet& sheet) {
     return !entry->is_counted() || !entry->takes_alias ||
            (entry->holding.symbol.empty() && entry->holding.key.empty());
   });
+  doubt_second_copy(counted);
   for (const auto& [position, group] : grouped(counted, position_of)) {
     for (const auto& [name, rows] : by_name(group)) doubt_position(rows, titles);
   }

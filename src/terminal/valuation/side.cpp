@@ -58,7 +58,7 @@ Side side_of(std::string_view cell) {
 Side side_in_column(std::string_view cell) {
   const std::string word = squeezed(cell);
   if (word == "s" || cell == "-1") return Side::kShort;
-  if (word == "l" || word == "1") return Side::kLong;
+  if (word == "l" || cell == "1" || cell == "+1") return Side::kLong;
   return word == "b" ? Side::kBuy : side_of(cell);
 }
 
@@ -80,7 +80,8 @@ bool hints_short(const Entry& entry, std::size_t column) {
     if (is_one_of(words.front(), {"sold", "verkauf"})) return true;
     if (column == layout.name) return false;
     if (words.size() > 1)
-      return labels_shorts(entry.cell(column)) || mentions(entry.cell(column), {"sold", "closed", "exited"});
+      return labels_shorts(entry.cell(column)) ||
+             mentions(entry.cell(column), {"sold", "closed", "exited", "owed"});
   }
   if (entry.cell(column).find_first_of("-(") == 0 && !is_zero(words.back() + words.front()) &&
       (mentions(layout.header.cell(column),
@@ -92,8 +93,8 @@ bool hints_short(const Entry& entry, std::size_t column) {
   if (is_one_of(layout.heading(column), {"short", "isshort", "shortquantity", "shortqty"}))
     return !is_one_of(words.front(), {"no", "n", "false"}) && !is_zero(entry.cell(column));
   return side_of(entry.cell(column)) == Side::kShort ||
-         (words.size() == 2 && labels_shorts(entry.cell(column)) &&
-          !mentions(layout.heading(column), {"sector", "industry"})) ||
+         ((words.size() <= 2 || layout.meaning(column) == Meaning::kHolder) &&
+          labels_shorts(entry.cell(column)) && !mentions(layout.heading(column), {"sector", "industry"})) ||
          (column == layout.possible_side && is_one_of(words.front(), {"s", "cr"})) ||
          (std::ranges::count(words, Side::kSell, side_of_word) > 0 &&
           !mentions(entry.cell(column), {"for", "wash"}));
@@ -125,8 +126,10 @@ bool hints_no_longer_held(const Entry& entry, std::size_t column) {
           column != entry.layout->price_date && has_digit(word) && !is_zero(word)) ||
          (is_one_of(heading, {"closed", "sold"}) && !is_one_of(word, {"no", "n", "false", "0"})) ||
          (column != entry.layout->name &&
-          is_one_of(word, {"closed", "expired", "cancelled", "canceled", "rejected", "unvested", "watchlist",
-                           "working", "unfilled"}));
+          is_one_of(word, {"closed",         "expired", "cancelled", "canceled", "rejected", "unvested",
+                           "watchlist",      "working", "unfilled",  "wishlist", "watch",    "watching",
+                           "watchonly",      "tobuy",   "notheld",   "notowned", "former",   "exited",
+                           "transferredout", "void",    "deleted"}));
 }
 
 Side read_side_column(Entry& entry) {
@@ -134,12 +137,18 @@ Side read_side_column(Entry& entry) {
   const Side side = side_in_column(cell);
   valuation::Amount& quantity = *entry.quantity;
   entry.closes = closes_position(cell);
-  if (side == Side::kShort || side == Side::kSell) {
+  if (side == Side::kSell && quantity.positive() && entry.layout->heading(*entry.layout->side) == "action" &&
+      entry.layout->has(Meaning::kMarket)) {
+    entry.doubt(
+        fmt::format("beside the market's figures, this action may be advice. Head the column Side, or give "
+                    "--ignore-columns '{}'",
+                    entry.layout->to_ignore({*entry.layout->side})));
+  } else if (side == Side::kShort || side == Side::kSell) {
     if (quantity.positive()) quantity = -quantity;
   } else if (side != Side::kUnknown) {
     if (quantity.sign() < 0) entry.doubt("long, but the quantity is negative");
-  } else if ((cell == "-" || !squeezed(entry.cell(entry.layout->side)).empty()) && quantity.sign() != 0 &&
-             entry.holding.kind != valuation::Holding::Kind::kCash) {
+  } else if ((is_one_of(cell, {"-", "–", "?"}) || !is_one_of(entry.cell(entry.layout->side), {"", "+"})) &&
+             quantity.sign() != 0 && entry.holding.kind != valuation::Holding::Kind::kCash) {
     entry.doubt("the side " + in_quotes(cell) + " is neither long nor short");
   }
   return side;

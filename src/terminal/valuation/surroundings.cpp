@@ -34,7 +34,17 @@ std::size_t start_of_amount(std::string_view cell) {
   return is_money(amount) && (has_cents || !currency_in(cell).empty()) ? space : 0;
 }
 
-/// As in "40 positions" and "Holdings (40)".
+/// As in "$1.2M".
+bool is_abridged(std::string_view cell) {
+  const std::string text = without_currency(cell);
+  const std::size_t end = text.find_last_of("0123456789") + 1;
+  return is_number(text.substr(0, end)) &&
+         is_one_of(squeezed(text.substr(end)),
+                   {"k", "m", "mn", "mio", "million", "b", "bn", "billion", "cr", "dr"});
+}
+
+}  // namespace
+
 std::optional<double> count_in(std::string_view cell) {
   constexpr std::size_t kLongest = 120;
   static const std::regex count(
@@ -45,8 +55,6 @@ std::optional<double> count_in(std::string_view cell) {
   if (cell.size() > kLongest || !std::regex_search(cell.begin(), cell.end(), match, count)) return {};
   return std::stod(match[match[1].matched ? 1 : 2]);
 }
-
-}  // namespace
 
 KnownFigures::KnownFigures(std::span<const Entry> entries, const Figures& figures) : figures_(figures) {
   std::map<std::pair<int, std::string_view>, double> sums;
@@ -75,7 +83,9 @@ KnownFigures::KnownFigures(std::span<const Entry> entries, const Figures& figure
 }
 
 bool KnownFigures::explains(std::string_view label, std::string_view cell) const {
-  if (!is_money(cell) || squeezed(label) == "asof") return true;
+  if (!is_money(cell))
+    return !is_abridged(cell) || labels_statistic(label) || !(labels_total(label) || names_value(label));
+  if (squeezed(label) == "asof") return true;
   const std::optional<valuation::Amount> amount = figures_.money(cell);
   // An account's number has no cents and no currency.
   const bool is_identifier =
@@ -129,6 +139,10 @@ RowDoubts qualifying_rows(const Sheet& sheet) {
       std::regex::icase);
   static const std::regex excerpt(
       R"(\btop (\d+|ten|five) (holdings|positions)|\b(\d+) of (?!\3\b)\d+ (rows|results|positions|holdings)|)"
+      R"(\b(top|largest|biggest|major|selected|partial|sample) (holdings|positions|list|extract)\b|\bexcerpt\b|)"
+      R"(\b(sector|equities|stocks|shares|etfs|funds) only\b|\bonly the first\b|^changes in\b|^(\.\.\.|…)$|)"
+      R"(\b(failed|timed out|error occurred|next page|rest of (this|the) list)\b|)"
+      R"(^filters?( applied)?[:,]+ ?(?!all\b|none\b|no\b)\w|)"
       R"(\b(showing|displaying) (?:\d+ ?(?:-|to) ?)?(\d+) of (?!\6\b)\d+|)"
       R"(\b(truncated|filtered|continued on|more (rows|results|positions|holdings))\b|)"
       R"(\b(rows|positions|holdings) (are |were )?(not shown|not listed|omitted|hidden)\b)",

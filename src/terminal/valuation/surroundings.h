@@ -26,6 +26,9 @@ class KnownFigures {
   double rounding_ = 0.005;
 };
 
+/// As in "40 positions" and "Holdings (40)".
+std::optional<double> count_in(std::string_view cell);
+
 /// The titles and notes which say that the holdings are scaled, or only a part of the whole, each with the
 /// reason to doubt it.
 RowDoubts qualifying_rows(const Sheet& sheet);

@@ -8,6 +8,7 @@
 #include "base/record/basics.h"
 #include "base/record/text.h"
 #include "terminal/valuation/figures.h"
+#include "terminal/valuation/vocabulary.h"
 #include "terminal/valuation/wording.h"
 
 namespace kestrel::holdings_file {
@@ -36,6 +37,10 @@ bool heads_other_table(Rows sheet, std::size_t index) {
   const csv::StoredRow& row = sheet[index];
   if (labels_total(row.cell(0)) || std::ranges::any_of(row.cells, is_number)) return false;
   return heads_activity(row) || heads_amounts(row) ||
+         std::ranges::any_of(row.cells,
+                             [](const std::string& cell) {
+                               return is_one_of(cell, {"Symbol", "Code"});
+                             }) ||
          (row.after_blank && csv::names_above_values(sheet, index) > 0);
 }
 
@@ -133,14 +138,15 @@ class LaterTables {
   void judge(Table& table) {
     const bool repeats = first_.header != nullptr && repeats_first(table);
     if ((lists_activity(table) && !lists_activity(first_)) || (!repeats && is_dated_dealing(table))) {
-      table.kind = Kind::kUnrelated;
+      table.kind = may_be_held(table, repeats) ? Kind::kUnknown : Kind::kUnrelated;
     } else if (repeats) {
       table.layout = first_.layout;
       table.kind = is_set_aside(table) ? Kind::kUnknown : Kind::kHoldings;
     } else if (heads_holdings(*table.header, {})) {
       table.kind = adds_holdings(table) ? Kind::kHoldings : Kind::kUnknown;
     } else {
-      const bool describes = has_heading(table, {"symbol", "code"}) && !heads_amounts(*table.header);
+      const bool describes = has_heading(table, {"symbol", "code"}) && !heads_amounts(*table.header) &&
+                             has_only_reference_numbers(table);
       table.kind = describes ? Kind::kUnrelated : Kind::kUnknown;
     }
     if (table.kind == Kind::kHoldings) note_symbols(table);
@@ -149,6 +155,30 @@ class LaterTables {
  private:
   [[nodiscard]] bool repeats_first(const Table& table) const {
     return std::ranges::equal(table.header->cells, first_.header->cells, {}, heading_of, heading_of);
+  }
+
+  /// Trades have no market value, and Dividends may as well be a kind of share.
+  static bool may_be_held(const Table& table, bool repeats) {
+    const std::string_view title = table.title == nullptr ? "" : table.title->cell(0);
+    if (labels_activity(title) && !mentions(title, {"dividends"})) return false;
+    return repeats || (heads_holdings(*table.header, {}) &&
+                       has_heading(table, {"marketvalue", "currentvalue", "positionvalue", "mktval"}));
+  }
+
+  /// Any other number may be a quantity.
+  static bool has_only_reference_numbers(const Table& table) {
+    for (std::size_t column = 0; column < table.header->cells.size(); ++column) {
+      const std::string_view header = table.header->cell(column);
+      const bool describes =
+          (is_plain_header(header) && (names_detail(header) || meaning_of(header) == Meaning::kFigure ||
+                                       meaning_of(header) == Meaning::kMarket)) ||
+          mentions(header, {"multiplier", "strike", "expiry", "maturity", "month"});
+      if (!describes && std::ranges::any_of(table.rows, [&](const csv::StoredRow& row) {
+            return is_money(row.cell(column));
+          }))
+        return false;
+    }
+    return true;
   }
 
   static bool is_set_aside(const Table& table) {
@@ -163,7 +193,14 @@ class LaterTables {
   }
 
   static bool is_dated_dealing(const Table& table) {
-    return is_dated(table) && has_heading(table, {"side", "buysell", "bs", "type", "commission", "amount"}) &&
+    const auto is_dealing = [](const csv::StoredRow& row) {
+      return mentions(text_of(row), {"buy", "sell", "bought", "sold", "dividend", "deposit", "withdrawal",
+                                     "interest", "fee", "transfer"});
+    };
+    return is_dated(table) &&
+           (has_heading(table, {"side", "buysell", "bs", "commission", "amount"}) ||
+            (has_heading(table, {"type"}) &&
+             (table.rows.empty() || std::ranges::any_of(table.rows, is_dealing)))) &&
            !has_heading(table, {"marketvalue", "value", "currentvalue"}) &&
            std::ranges::none_of(table.rows, [](auto& row) {
              return mentions(text_of(row), {"long", "short", "balance"});

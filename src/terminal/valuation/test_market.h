@@ -13,10 +13,14 @@ inline constexpr std::string_view kRules =
 
 inline Record quote(const std::string& key) {
   const std::map<std::string, std::vector<Cell>> market = {
-      {"AAA", {10, "USD", 1}},    {"BBB", {20, "USD", 1}},   {"EEE", {5, "EUR", 1}},
-      {"000001", {3, "USD", 1}},  {"TOTAL", {50, "USD", 1}}, {"AAA240621C10", {2, "USD", 100}},
-      {"BOND29", {98, "USD", 1}}, {"NA", {7, "USD", 1}},     {"JJJ", {2500, "JPY", 1}},
-      {"JGB30", {98, "JPY", 1}}};
+      {"AAA", {10, "USD", 1}},          {"BBB", {20, "USD", 1}},
+      {"EEE", {5, "EUR", 1}},           {"000001", {3, "USD", 1}},
+      {"TOTAL", {50, "USD", 1}},        {"AAA240621C10", {2, "USD", 100}},
+      {"BOND29", {98, "USD", 1}},       {"NA", {7, "USD", 1}},
+      {"JJJ", {2500, "JPY", 1}},        {"JGB30", {98, "JPY", 1}},
+      {"CCC", {100, "USD", 1}},         {"BBB.WS", {2, "USD", 1}},
+      {"459200KC4", {95, "USD", 1}},    {"DE0001102580", {92, "EUR", 1}},
+      {"DE0007000001", {100, "EUR", 1}}};
   const auto found = market.find(key);
   return found == market.end() ? Record{key} : Record{key, true, found->second};
 }

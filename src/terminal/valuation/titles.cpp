@@ -27,7 +27,8 @@ void judge(const csv::StoredRow& row, bool sets_apart, Question& question) {
   constexpr std::size_t kLongestTitle = 120;
   const std::string text = text_of(row);
   if (text.size() > kLongestTitle || question.is_about_side) return;
-  const bool says_short = labels_shorts(text) && !is_sentence(text);
+  const bool says_short = (labels_shorts(text) || squeezed(text).ends_with("notyetpurchased")) &&
+                          !is_sentence(text) && std::ranges::none_of(row.cells, is_zero_amount);
   if (!says_short &&
       (is_remark(text) || std::ranges::any_of(row.cells, is_money) || is_plain_title(text) ||
        (row.cells.size() > 1 && std::ranges::all_of(row.cells | std::views::drop(1), is_blank))))

@@ -257,11 +257,32 @@ void settle_possible_totals(std::span<Entry> entries, const Figures& figures) {
   }
 }
 
+/// A file's only total, with no name of a group, is what its owner takes it to be worth. Cash may follow it.
+bool leaves_out_rows_below(std::span<const Entry> entries, std::size_t index) {
+  const Entry& total = entries[index];
+  const auto is_line = [&](const Entry& entry) {
+    return entry.layout == total.layout && entry.is_counted() && entry.quantity->sign() != 0 &&
+           entry.holding.kind == valuation::Holding::Kind::kInstrument;
+  };
+  const auto names_group = [](const std::string& cell) {
+    return !is_blank(cell) && !is_money(cell) && !cell.ends_with('%') &&
+           !is_one_of(squeezed(cell), {"total", "totals", "grandtotal", "portfoliototal", "totalportfolio",
+                                       "totalvalue", "summe", "gesamt", "totaal", "totale"});
+  };
+  const auto below = entries.subspan(index + 1);
+  const auto heading = std::ranges::find_if(below, [](const Entry& entry) {
+    return entry.role == Role::kNote && labels_section(text_of(*entry.row));
+  });
+  return std::ranges::none_of(total.row->cells, names_group) &&
+         std::ranges::any_of(entries.first(index), is_line) && std::any_of(below.begin(), heading, is_line);
+}
+
 void check_labelled_totals(std::span<Entry> entries, const Figures& figures) {
   const Ledger ledger(entries, figures);
   const bool lists_cash = std::ranges::any_of(entries, [](const Entry& entry) {
     return entry.role == Role::kHolding && labels_cash(text_of(*entry.row));
   });
+  const bool is_sole = std::ranges::count(entries, Role::kTotal, &Entry::role) == 1;
   std::set<std::string> known;
   for (const Entry& entry : entries) {
     if (entry.role != Role::kHolding || !entry.layout->account) continue;
@@ -283,6 +304,8 @@ void check_labelled_totals(std::span<Entry> entries, const Figures& figures) {
       entry.doubt(fmt::format(
           "the file's lines do not add up to this total in column {}. If it does not matter, delete the row",
           entry.layout->spell({*column}, "")));
+    } else if (is_sole && leaves_out_rows_below(entries, index)) {
+      entry.doubt("the rows below are not in this total. If they are held, delete it");
     } else if (!confirmed && !is_plainly_total(entry)) {
       entry.doubt("a total or a holding");
     }

@@ -9,6 +9,7 @@
 #include "base/csv/plain_number.h"
 #include "base/record/text.h"
 #include "terminal/valuation/gains.h"
+#include "terminal/valuation/marks.h"
 #include "terminal/valuation/unread_words.h"
 #include "terminal/valuation/wording.h"
 
@@ -110,12 +111,20 @@ void doubt_mirrored(Entry& entry, const std::vector<Unread>& columns, const Figu
   if (!entry.quantity->positive() || entry.shows_side || entry.layout->lists_trades) return;
   for (const Unread& unread : columns) {
     const std::string_view cell = entry.cell(unread.column);
-    if (unread.is_understood || cell.find_first_of("-(") == std::string_view::npos) continue;
+    if (cell.find_first_of("-(−") == std::string_view::npos) continue;
     const std::optional<valuation::Amount> amount = figures.money(cell);
-    if (!amount || (-*amount != entry.quantity && -*amount != entry.value)) continue;
-    entry.doubt(fmt::format(
-        "its quantity or value stands with a minus too. Write its quantity so, or give --ignore-columns '{}'",
-        entry.layout->to_ignore({unread.column})));
+    if (!amount || amount->sign() >= 0) continue;
+    const ColumnMap& layout = *entry.layout;
+    const bool is_signed_worth =
+        unread.column == layout.price
+            ? !entry.holding.stated.is_contract
+            : unread.is_understood && layout.meaning(unread.column) == Meaning::kMarket;
+    if (!is_signed_worth && (-*amount != entry.quantity || unread.is_understood) && -*amount != entry.value)
+      continue;
+    entry.doubt(
+        fmt::format("its quantity, price or value stands with a minus. Write its quantity so, or give "
+                    "--ignore-columns '{}'",
+                    entry.layout->to_ignore({unread.column})));
   }
 }
 
@@ -207,9 +216,10 @@ void question_unread(std::span<Entry> entries, const Figures& figures, const csv
     width = std::max(width, entry.row->cells.size());
     if (entry.holding.kind == valuation::Holding::Kind::kInstrument) lines.push_back(&entry);
   }
+  if (!lines.empty()) check_gains(lines, figures);
+  doubt_signs(entries, width);
   if (lines.empty()) return;
   const ColumnMap& layout = *lines[0]->layout;
-  check_gains(lines, figures);
   const std::vector<Unread> unread = unread_columns(layout, width);
   for (Entry* entry : lines) {
     doubt_mirrored(*entry, unread, figures);

@@ -6,6 +6,8 @@
 #include <set>
 
 #include "base/record/text.h"
+#include "terminal/valuation/description.h"
+#include "terminal/valuation/marks.h"
 #include "terminal/valuation/wording.h"
 
 namespace kestrel::holdings_file {
@@ -49,6 +51,16 @@ bool holds_names(const Lines& lines, std::size_t column) {
   return symbols.size() > kMostCodes || 2 * alike > symbols.size();
 }
 
+/// Programs write a side as 0, 1, -1 or 2.
+bool is_small_code(std::string_view cell) {
+  if (const std::size_t mark = cell.find_first_of(".,"); mark != std::string_view::npos) {
+    if (!is_zero(cell.substr(mark))) return false;
+    cell = cell.substr(0, mark);
+    return is_one_of(cell, {"1", "-1", "+1"});
+  }
+  return is_one_of(cell, {"0", "1", "2", "-1", "+1", "(1)", "−1"});
+}
+
 /// Two or three short words, or four abbreviations, that divide the rows could be long and short, or bought
 /// and sold.
 bool holds_codes(const Lines& lines, std::size_t column) {
@@ -58,17 +70,17 @@ bool holds_codes(const Lines& lines, std::size_t column) {
     const std::string_view cell = entry->cell(column);
     codes.insert(cell);
     longest = std::max(longest, cell.size());
-    if (codes.size() > (longest > 3 ? 3U : 4U) ||
-        (has_digit(cell) && !is_one_of(cell, {"0", "1", "-1", "+1"})))
-      return false;
+    if (codes.size() > (longest > 3 ? 3U : 4U) || (has_digit(cell) && !is_small_code(cell))) return false;
   }
+  if (codes.size() == 1)
+    return is_one_of(*codes.begin(), {"S", "SS"}) ||
+           (*codes.begin() == "-1" && names_sign(lines[0]->layout->header.cell(column)));
   const bool among_styles = holds_styles(lines, column);
-  return codes.size() > 1 && !holds_names(lines, column) &&
-         std::ranges::any_of(codes, [&](std::string_view code) {
-           return !code.empty() && words_of(code).size() <= 3 && !is_plain(code, among_styles) &&
-                  !labels_contract(code) && !labels_debt(code) && currency_in(code).empty() &&
-                  !names_pieces(code);
-         });
+  return !holds_names(lines, column) && std::ranges::any_of(codes, [&](std::string_view code) {
+    return !code.empty() && (words_of(code).size() <= 3 || lines.size() > codes.size() + 1) &&
+           !is_plain(code, among_styles) && !labels_contract(code) && !labels_debt(code) &&
+           currency_in(code).empty() && !names_pieces(code);
+  });
 }
 
 /// One word stands beside the negative quantities, and another beside the rest.
@@ -79,24 +91,43 @@ bool repeats_signs(const Lines& lines, std::size_t column) {
   return shorts.size() == 1 && longs.size() == 1 && shorts != longs;
 }
 
-/// A file that writes its shorts with a minus, or whose values add up to its total, has no hidden side.
+/// A spreadsheet adds up unsigned values as readily as signed ones, so a total does not excuse these.
+bool looks_like_sides(const Lines& lines, std::size_t column) {
+  const auto is_letter = [&](const Entry* entry) { return entry->cell(column).size() == 1; };
+  return names_sign(lines[0]->layout->header.cell(column)) ||
+         (std::ranges::all_of(lines, is_letter) && !holds_flags(lines, column));
+}
+
+/// Sides or a minus show that no side is hidden, but not that every row is held. A total that adds up
+/// shows that.
 void doubt_codes(std::span<const Entry> entries, const Lines& lines, Columns columns) {
   const ColumnMap& layout = *lines[0]->layout;
-  if (layout.side || std::ranges::any_of(entries, [](const Entry& entry) {
-        return entry.role == Entry::Role::kTotal
-                   ? entry.value.has_value()
-                   : entry.holding.kind == valuation::Holding::Kind::kInstrument && entry.quantity &&
-                         entry.quantity->sign() < 0;
-      }))
-    return;
-  std::erase_if(columns, [&](std::size_t column) { return !holds_codes(lines, column); });
+  const bool has_total = std::ranges::any_of(
+      entries, [](const Entry& entry) { return entry.role == Entry::Role::kTotal && entry.value; });
+  const bool has_sides = layout.side || std::ranges::any_of(lines, [](const Entry* entry) {
+                           return entry->quantity->sign() < 0;
+                         });
+  const auto is_flag = [&](std::size_t column) {
+    return !has_total && holds_flags(lines, column) && !repeats_signs(lines, column);
+  };
+  const auto may_be_side = [&](std::size_t column) {
+    return !has_sides && holds_codes(lines, column) && (!has_total || looks_like_sides(lines, column));
+  };
+  std::erase_if(columns, [&](std::size_t column) { return !is_flag(column) && !may_be_side(column); });
   if (columns.empty()) return;
   const std::string reason = fmt::format(
       "the codes under {} may tell longs from shorts, or what is held. Choose rows with --only, or give "
       "--ignore-columns '{}'",
       layout.spell(columns, ", "), layout.to_ignore(columns));
+  // Most exports that give gains have flags too, so there it takes a header that asks whether a row is held.
+  const bool asks_if_held = std::ranges::any_of(columns, [&](std::size_t column) {
+    return mentions(
+        layout.header.cell(column),
+        {"active", "open", "own", "owned", "held", "holding", "current", "live", "include", "included",
+         "exclude", "archived", "deleted", "vested", "purchased", "bought", "aktiv", "offen"});
+  });
   for (Entry* entry : lines) {
-    if (!entry->shows_side) entry->doubt(reason);
+    if (asks_if_held || !entry->shows_side) entry->doubt(reason);
   }
 }
 
@@ -119,6 +150,7 @@ bool is_understood(const Entry& entry, std::size_t column, bool among_styles) {
   const bool is_comment = layout.header.cell(column).empty() && words_of(cell).size() > 2 && !has_digit(cell);
   // Numbers are held against the feed's price and value.
   return is_money(cell) || is_comment || is_identifier(cell) || is_common_currency(currency_code(cell)) ||
+         without_currency(cell).empty() ||
          (names_pieces(cell) && !mentions(cell, {"contract", "contracts"})) ||
          (cell.ends_with('%') && is_zero(cell.substr(0, cell.size() - 1))) ||
          (layout.lists_trades &&
@@ -134,21 +166,88 @@ bool describes_too_much(const Lines& lines, std::size_t column) {
   return std::ranges::all_of(lines, is_letters) || std::ranges::any_of(lines, is_contract);
 }
 
+/// A header vouches only for what it announces. One that announces amounts or dates says nothing of the codes
+/// below it, and none explains what stands against Long.
+bool belies_header(const Lines& lines, std::size_t column) {
+  const ColumnMap& layout = *lines[0]->layout;
+  const std::string_view header = layout.header.cell(column);
+  const Meaning meaning = layout.meaning(column);
+  const auto is_long = [&](const Entry* entry) { return squeezed(entry->cell(column)) == "long"; };
+  if (meaning != Meaning::kRemark && meaning != Meaning::kHolder && !mentions(header, {"tax"}) &&
+      std::ranges::any_of(lines, is_long))
+    return true;
+  if (meaning == Meaning::kHolder || meaning == Meaning::kRemark || names_detail(header) ||
+      mentions(header, {"source", "method", "dividend", "dividends", "div"}) ||
+      std::ranges::any_of(lines, [&](const Entry* entry) { return has_digit(entry->cell(column)); }))
+    return false;
+  return holds_flags(lines, column) || (meaning != Meaning::kPurchase && holds_codes(lines, column));
+}
+
+bool heads_descriptions(const ColumnMap& layout, std::size_t column) {
+  const std::string_view header = layout.header.cell(column);
+  const std::string letters = squeezed(header);
+  return column == layout.name || (!layout.uses(column) && layout.meaning(column) == Meaning::kUnknown &&
+                                   !mentions(header, {"type", "class", "id", "currency", "country", "sector",
+                                                      "industry", "exchange"}) &&
+                                   (letters.ends_with("name") || letters.ends_with("description") ||
+                                    letters.ends_with("bezeichnung") ||
+                                    mentions(header, {"company", "issuer", "security", "instrument", "desc",
+                                                      "nom", "nombre", "titolo", "libellé"})));
+}
+
+/// An account on paper is a portfolio like any other, but it does not add to a real one.
+void doubt_imagined(const Lines& lines, std::size_t column) {
+  const auto is_imagined = [&](const Entry* entry) { return labels_imagined(entry->cell(column)); };
+  if (std::ranges::all_of(lines, is_imagined)) return;
+  for (Entry* entry : lines) {
+    if (!is_imagined(entry)) continue;
+    entry->doubt(fmt::format("it may not be held. Choose rows with --only, or give --ignore-columns '{}'",
+                             entry->layout->to_ignore({column})));
+  }
+}
+
+/// Any text may say what a line is, even under a header that is understood.
+void question_identities(const Lines& lines, std::size_t column) {
+  const ColumnMap& layout = *lines[0]->layout;
+  const Meaning meaning = layout.meaning(column);
+  if (column == layout.key || column == layout.filter || meaning == Meaning::kIgnored ||
+      layout.counts(column))
+    return;
+  if (meaning == Meaning::kHolder) {
+    doubt_imagined(lines, column);
+    return;
+  }
+  const auto is_text = [&](const Entry* entry) {
+    return !is_money(entry->cell(column)) && entry->cell(column).find_first_of("0123456789") != 0;
+  };
+  const bool describes = heads_descriptions(layout, column) ||
+                         (layout.is_unknown(column) && !layout.uses(column) &&
+                          std::ranges::all_of(lines, is_text) && holds_names(lines, column));
+  for (Entry* entry : lines) (describes ? question_description : question_kind)(*entry, column);
+}
+
 }  // namespace
 
 void question_words(std::span<const Entry> entries, const Lines& lines, std::size_t width) {
   const ColumnMap& layout = *lines[0]->layout;
   Columns coded;
   std::map<Entry*, Columns> unread;
+  for (std::size_t column = 0; column < width; ++column) question_identities(lines, column);
   for (std::size_t column = 0; column < width; ++column) {
     const bool is_kind = (column == layout.asset_class || column == layout.type) && column != layout.side &&
                          column != layout.filter;
-    if (!is_kind && (layout.uses(column) || layout.meaning(column) == Meaning::kIgnored ||
+    const bool is_used =
+        layout.uses(column) && (std::ranges::count(layout.rival_quantities, column) == 0 ||
+                                layout.meaning(column) != Meaning::kCount || column == layout.filter);
+    if (!is_kind && (is_used || layout.meaning(column) == Meaning::kIgnored ||
                      (layout.understands(column) && !layout.header.cell(column).empty() &&
-                      !describes_too_much(lines, column))))
+                      !describes_too_much(lines, column) && !belies_header(lines, column))))
       continue;
     const auto is_index = [](const Entry* entry) { return is_number(entry->cell(0)); };
-    if (column == 0 && layout.header.cell(0).empty() && std::ranges::all_of(lines, is_index)) continue;
+    if (column == 0 && std::ranges::all_of(lines, is_index) &&
+        (layout.header.cell(0).empty() ||
+         (lines.size() == 2 && lines[0]->cell(0) == "1" && lines[1]->cell(0) == "2")))
+      continue;
     if (column != layout.asset_class) coded.push_back(column);
     if (!is_kind && (repeats_signs(lines, column) || holds_names(lines, column))) continue;
     const bool among_styles = holds_styles(lines, column);

@@ -44,8 +44,10 @@ class Pricer {
     if (currency_) position.currency = to_text(record.cells[*currency_]);
     if (position.currency.empty()) position.currency = rules_.default_currency;
     if (multiplier_) position.multiplier = Amount::of(record.cells[*multiplier_]);
-    if (!position.multiplier || !position.multiplier->positive())
+    if (!position.multiplier || !position.multiplier->positive()) {
       position.multiplier = rules_.default_multiplier;
+      position.multiplier_is_missing = multiplier_.has_value();
+    }
     if (!position.price) {
       position.problem = "no price";
     } else if (multiplier_ && !position.multiplier) {

@@ -12,6 +12,7 @@ struct Position {
   std::optional<Amount> price;
   std::string price_field;
   std::optional<Amount> multiplier;
+  bool multiplier_is_missing = false;  ///< The feed has a field for it, and the default stands in.
   std::string currency;
   std::optional<Amount> value;  ///< In `currency`. Without it, `problem` says why.
   std::string problem;

@@ -158,4 +158,56 @@ bool is_plain_title(std::string_view title) {
           !mentions(title, {"securities", "list", "stock", "stocks", "shares"}));
 }
 
+bool is_plain_remark(std::string_view text) {
+  static const Words words = words_in(
+      "quantity quantities qty are is shown rounded decimal decimals places reflect based subject may "
+      "include includes fractional settled unsettled trades trade settlement change note");
+  return std::ranges::all_of(
+      words_of(text), [](const std::string& word) { return words.contains(word) || is_title_word(word); });
+}
+
+bool is_legal_form(std::string_view word) {
+  static const Words words = words_in(
+      "inc incorporated corp corporation co company ltd limited plc llc lp ag se kgaa gmbh sa nv spa ab asa "
+      "oyj");
+  return words.contains(word);
+}
+
+bool describes_share(const std::string& word) {
+  static const Words words = words_in(
+      "iii class ser series new the del delaware maryland com cmn ord shs ordinaries npv par value nominal "
+      "reg "
+      "registered bearer "
+      "capital voting vtg non subordinate sub restricted unit units partner partners partnership interest "
+      "interests beneficial "
+      "representing represents rep repr reps each one two three four five ten spon spons sponsored "
+      "unsponsored unsp ads adrs "
+      "american depository receipts registry york cdi holding holdings hldg hldgs group grp international "
+      "intl company "
+      "namens inhaber stamm vorzug vorzüge vzo stück nom nam port fpo genussschein aktien aktie ordinaire "
+      "ordinarie eur usd gbp gbx chf "
+      "cad publ");
+  // Some lists cut their names short.
+  const auto next = words.lower_bound(word);
+  return word.size() <= 2 || has_digit(word) || (next != words.end() && next->starts_with(word)) ||
+         is_made_of(word, {&words, &header_words()}) || !home_currency(word).empty() ||
+         labels_plain_holding(word);
+}
+
+bool introduces_par_value(const std::string& word) {
+  const bool is_currency = is_common_currency(currency_code(word.substr(0, 3))) &&
+                           (word.size() == 3 || has_digit(word.substr(3, 1)));
+  return is_currency || is_one_of(word, {"ord", "ordinary", "common", "com", "stock", "shares",     "shs",
+                                         "par", "npv",      "dl",     "eo",  "ls",    "sf",         "rs",
+                                         "fv",  "adr",      "ads",    "gdr", "each",  "depositary", "rep"});
+}
+
+bool is_fund_house(std::string_view word) {
+  static const Words words = words_in(
+      "vanguard ishares ishs ishsiii spdr invesco schwab fidelity pimco proshares direxion wisdomtree vaneck "
+      "xtrackers amundi lyxor "
+      "dimensional dfa avantis nuveen franklin jpmorgan blackrock dodge janus ipath bmo betashares total");
+  return words.contains(word);
+}
+
 }  // namespace kestrel::holdings_file

@@ -12,5 +12,18 @@ bool is_plain_header(std::string_view header_cell);
 
 /// Whether a title says only whose holdings these are, of what kind, and of when.
 bool is_plain_title(std::string_view title);
+/// Whether a note on the quantities says only when or how exactly they were counted.
+bool is_plain_remark(std::string_view text);
+
+// These take one word of a security's name, in small letters.
+
+/// Inc, plc or AG, with which an issuer's name ends.
+bool is_legal_form(std::string_view word);
+/// Whether it may follow that in the name of an ordinary share.
+bool describes_share(const std::string& word);
+/// Whether the figures after it are a share's par value, or the number of shares in a receipt.
+bool introduces_par_value(const std::string& word);
+/// A fund's name may leave out that it is one, and start with one of these.
+bool is_fund_house(std::string_view word);
 
 }  // namespace kestrel::holdings_file

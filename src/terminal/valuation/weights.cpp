@@ -16,8 +16,13 @@ constexpr double kMostUnlisted = 2;
 
 class WeightSum {
  public:
-  void add(const std::optional<valuation::Amount>& weight, const Entry& entry) {
+  void add(const std::optional<valuation::Amount>& weight, const Entry& entry, const Figures& figures) {
     ++lines_;
+    const bool is_cash = entry.holding.kind == valuation::Holding::Kind::kCash;
+    const std::optional<valuation::Amount> worth =
+        is_cash && !entry.value ? entry.quantity : worth_of(entry, figures);
+    has_worths_ = has_worths_ && worth;
+    if (worth) (weight ? weighted_worth_ : other_worth_) += std::abs(worth->approximate());
     if (!weight) {
       has_gaps_ = true;
       return;
@@ -37,13 +42,24 @@ class WeightSum {
       const double slack = whole * kMostUnlisted / 100 + std::min(rounding, whole / 10);
       return std::abs(net_ - whole) <= slack || std::abs(gross_ - whole) <= slack;
     };
-    return gross_ == 0 || is_near(100) || is_near(1) || (has_gaps_ && net_ < 100);
+    return gross_ == 0 || is_near(100) || is_near(1) || (has_gaps_ && net_ < 100 && gaps_may_fill());
   }
 
   [[nodiscard]] double net() const { return net_; }
   [[nodiscard]] std::size_t lines() const { return lines_; }
 
  private:
+  /// Only roughly, since the lines may be in several currencies.
+  [[nodiscard]] bool gaps_may_fill() const {
+    constexpr double kLeastShare = 0.8;
+    if (!has_worths_ || weighted_worth_ == 0) return true;
+    const double whole = gross_ * (1 + other_worth_ / weighted_worth_);
+    return whole > 100 * kLeastShare || (gross_ <= 1 && whole > kLeastShare);
+  }
+
+  double weighted_worth_ = 0;
+  double other_worth_ = 0;
+  bool has_worths_ = true;
   double net_ = 0;
   double gross_ = 0;
   std::size_t lines_ = 0;
@@ -73,8 +89,8 @@ void check_weights(std::span<Entry> entries, const Figures& figures, RowDoubts& 
     std::string_view cell = entry.cell(column);
     if (cell.ends_with('%')) cell.remove_suffix(1);
     const std::optional<valuation::Amount> weight = figures.money(csv::trimmed(cell));
-    all.add(weight, entry);
-    accounts[{layout, entry.cell(layout->account)}].add(weight, entry);
+    all.add(weight, entry, figures);
+    accounts[{layout, entry.cell(layout->account)}].add(weight, entry, figures);
     if (!weight) continue;
     weights.emplace_back(&entry, std::abs(weight->approximate()));
     if (first == nullptr) first = &entry;

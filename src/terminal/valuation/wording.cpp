@@ -111,6 +111,8 @@ bool has_digit(std::string_view text) { return text.find_first_of("0123456789") 
 
 bool is_zero(std::string_view text) { return text.find_first_not_of("0.,") == std::string_view::npos; }
 
+bool is_zero_amount(std::string_view text) { return has_digit(text) && is_zero(without_currency(text)); }
+
 bool looks_like_ticker(std::string_view text) {
   return std::ranges::any_of(text, is_capital) && std::ranges::none_of(text, is_small) &&
          text.find(' ') == std::string_view::npos && !text.starts_with('#');
@@ -149,16 +151,30 @@ bool labels_section(std::string_view text) {
 
 bool labels_contract(std::string_view text) {
   return !mentions(text, {"etf", "etfs", "fund", "funds"}) &&
-         mentions(text, {"option", "options", "opt",     "optstk",   "optidx",       "fop",
-                         "call",   "calls",   "put",     "puts",     "future",       "futures",
-                         "fut",    "futstk",  "futidx",  "forward",  "forwards",     "fwd",
-                         "swap",   "swaps",   "warrant", "warrants", "optionsschein"});
+         mentions(text, {"option", "options", "opt",      "optstk",   "optidx",       "fop",   "call",
+                         "calls",  "put",     "puts",     "future",   "futures",      "fut",   "futstk",
+                         "futidx", "forward", "forwards", "fwd",      "swap",         "swaps", "cfd",
+                         "cfds",   "leaps",   "warrant",  "warrants", "optionsschein"});
 }
 
 bool labels_debt(std::string_view text) {
-  return !mentions(text, {"etf", "etfs", "fund", "funds"}) &&
-         mentions(text, {"bond", "bonds", "note", "notes", "bill", "bills", "fixed", "anleihe", "anleihen",
-                         "obligation", "obbligazione"});
+  const auto is_debt = [](const std::string& word) {
+    return word.ends_with("anleihe") ||
+           is_one_of(word,
+                     {"bond",         "bonds",        "note",     "notes",      "nt",          "nts",
+                      "bill",         "bills",        "fixed",    "debenture",  "debentures",  "frn",
+                      "mtn",          "perp",         "anleihen", "obligation", "obligations", "obligatie",
+                      "obbligazione", "obbligazioni", "bono",     "bonos"});
+  };
+  return !mentions(text, {"etf", "etfs", "fund", "funds"}) && std::ranges::any_of(words_of(text), is_debt);
+}
+
+bool labels_other_security(std::string_view word) {
+  return word.ends_with("zertifikat") ||
+         is_one_of(word,
+                   {"wt",          "wts",     "wrt",      "rt",    "rts",         "right",     "rights",
+                    "droits",      "diritti", "derechos", "pfd",   "pref",        "preferred", "preference",
+                    "convertible", "cvr",     "bsa",      "turbo", "certificate", "rsu",       "rsus"});
 }
 
 bool is_account_word(std::string_view word) {
@@ -170,18 +186,22 @@ bool is_account_word(std::string_view word) {
 bool labels_plain_holding(std::string_view text) {
   if (mentions(text, {"etf", "etfs", "etc", "etn", "etp", "fund", "funds", "fonds", "reit", "trust"}))
     return true;
-  return std::ranges::all_of(words_of(text), [](const std::string& word) {
-    return is_account_word(word) ||
-           is_one_of(word, {"equity", "equities", "eq", "stock", "stocks", "stk", "share", "shares", "sh",
-                            "common", "cs", "ordinary", "preferred"}) ||
-           is_one_of(word, {"adr", "gdr", "depositary", "receipt", "aktie", "aktien", "action", "actions",
-                            "azione", "azioni", "acciones", "aandelen"}) ||
-           is_one_of(word, {"us", "domestic", "foreign", "international", "global", "emerging", "developed",
-                            "markets"}) ||
-           is_one_of(word, {"large", "mid", "small", "cap", "growth", "value", "core", "real", "estate"}) ||
-           is_one_of(word, {"crypto", "cryptocurrency", "commodity", "money", "market", "mf", "and"}) ||
-           is_one_of(word, {"summary", "lot", "position", "holding", "open", "active", "held"});
-  });
+  const std::vector<std::string> words = words_of(text);
+  // A mark has no words, and none that is known.
+  return words.empty() == text.empty() && std::ranges::all_of(words, [](const std::string& word) {
+           return is_account_word(word) ||
+                  is_one_of(word, {"equity", "equities", "eq", "stock", "stocks", "stk", "share", "shares",
+                                   "sh", "common", "cs", "ordinary", "preferred"}) ||
+                  is_one_of(word, {"adr", "gdr", "depositary", "receipt", "aktie", "aktien", "action",
+                                   "actions", "azione", "azioni", "acciones", "aandelen"}) ||
+                  is_one_of(word, {"us", "domestic", "foreign", "international", "global", "emerging",
+                                   "developed", "markets"}) ||
+                  is_one_of(word,
+                            {"large", "mid", "small", "cap", "growth", "value", "core", "real", "estate"}) ||
+                  is_one_of(word,
+                            {"crypto", "cryptocurrency", "commodity", "money", "market", "mf", "and"}) ||
+                  is_one_of(word, {"summary", "lot", "position", "holding", "open", "active", "held"});
+         });
 }
 
 bool labels_unheld(std::string_view text) {
@@ -193,10 +213,18 @@ bool labels_unheld(std::string_view text) {
                    "former", "geschlossene", "verkaufte", "clôturées", "fermées", "cerradas", "chiuse"});
 }
 
+bool labels_imagined(std::string_view text) {
+  constexpr std::size_t kMostWords = 4;
+  return words_of(text).size() <= kMostWords && !mentions(text, {"date", "retirement"}) &&
+         mentions(text,
+                  {"model", "paper", "demo", "simulated", "virtual", "hypothetical", "proposed", "planned",
+                   "target", "benchmark", "wish", "wishlist", "ideas", "watching", "musterdepot"});
+}
+
 bool labels_shorts(std::string_view text) {
-  return mentions(text, {"short", "shorts", "written", "leerverkauf", "leerverkäufe", "courtes", "vendeuses",
-                         "cortas", "corte", "korte"}) &&
-         !mentions(text, {"long", "term", "duration", "maturity", "dated", "bond", "etf", "fund"});
+  return mentions(text, {"short", "shorts", "shrt", "written", "borrowed", "liabilities", "leerverkauf",
+                         "leerverkäufe", "courtes", "vendeuses", "cortas", "corte", "korte"}) &&
+         !mentions(text, {"long", "assets", "term", "duration", "maturity", "dated", "bond", "etf", "fund"});
 }
 
 bool mentions_positions(std::string_view text) {
@@ -241,6 +269,25 @@ std::string moment_in(std::string_view text) {
        ++match)
     moment += match->str() + " ";
   return moment;
+}
+
+std::string_view home_currency(std::string_view exchange) {
+  const auto is = [words = words_of(exchange)](Choices names) {
+    return !words.empty() && is_one_of(words[0], names);
+  };
+  if (is({"nyse", "xnys", "xnas", "nasdaqgs", "arca", "amex"}) || squeezed(exchange) == "nasdaq")
+    return "USD";
+  if (is({"lse", "lon", "xlon", "london"})) return "GBP";
+  if (is({"xetra", "xetr", "etr", "ibis", "fra", "frankfurt", "euronext", "epa", "xpar", "paris", "ams",
+          "xams", "amsterdam", "bit", "xmil", "milan", "bme", "xmad", "madrid"}))
+    return "EUR";
+  if (is({"tsx", "tsxv", "xtse", "toronto"})) return "CAD";
+  if (is({"asx", "xasx"})) return "AUD";
+  if (is({"six", "swx", "xswx"})) return "CHF";
+  if (is({"hkex", "hkg", "sehk", "xhkg"})) return "HKD";
+  if (is({"nse", "bse", "xnse"})) return "INR";
+  if (is({"tyo", "xtks", "tokyo"})) return "JPY";
+  return is({"jse", "xjse"}) ? "ZAR" : "";
 }
 
 bool is_common_currency(std::string_view text) {

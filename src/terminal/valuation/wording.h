@@ -21,6 +21,8 @@ bool is_blank(std::string_view cell);
 bool has_digit(std::string_view text);
 /// Has no digit but 0, and no letter.
 bool is_zero(std::string_view text);
+/// An amount of nothing, in any currency.
+bool is_zero_amount(std::string_view text);
 /// One word with no small letters.
 bool looks_like_ticker(std::string_view text);
 
@@ -37,12 +39,17 @@ bool labels_section(std::string_view text);
 bool labels_contract(std::string_view text);
 /// Names a bond or the like, which is often priced in percent.
 bool labels_debt(std::string_view text);
+/// A word in small letters for what an issuer has besides its shares, bonds and options: a right or a
+/// preferred share.
+bool labels_other_security(std::string_view word);
 /// A word in small letters for a kind of account, a side or a tax term.
 bool is_account_word(std::string_view word);
 /// Names only what is held outright and priced by the unit, or the kind of account or row that has it.
 bool labels_plain_holding(std::string_view text);
 /// As a title, says that its rows are not held.
 bool labels_unheld(std::string_view text);
+/// Names a portfolio that exists only on paper.
+bool labels_imagined(std::string_view text);
 /// Speaks of short positions, and not of a term or a fund.
 bool labels_shorts(std::string_view text);
 /// Has the word for positions, which most of Europe's languages share.
@@ -56,6 +63,8 @@ bool is_remark(std::string_view text);
 /// The dates in a title, and its words such as "opening" and "March". Empty if it has none.
 std::string moment_in(std::string_view text);
 
+/// The currency that most of an exchange's listings trade in. Empty if the exchange is not known.
+std::string_view home_currency(std::string_view exchange);
 /// Whether it is the code of a widely traded currency, in capitals.
 bool is_common_currency(std::string_view text);
 /// In capitals, except for a minor unit such as USd. Pence, written GBp, become GBX.

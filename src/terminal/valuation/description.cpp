@@ -1,0 +1,237 @@
+#include "terminal/valuation/description.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <regex>
+#include <sstream>
+
+#include "base/record/text.h"
+#include "terminal/valuation/vocabulary.h"
+#include "terminal/valuation/wording.h"
+
+namespace kestrel::holdings_file {
+namespace {
+
+constexpr std::size_t kLongestName = 200;
+
+/// From the least doubtful to the most.
+enum class Reading : std::uint8_t { kShare, kUnknown, kOtherUnit, kContract };
+
+/// A name in its two parts: the issuer, up to its legal form, and what is said of the security after that.
+class Name {
+ public:
+  Name(std::string_view text, const Entry& entry)
+      : text_(text.substr(0, kLongestName)),
+        symbol_(squeezed(entry.holding.symbol)),
+        words_(words_of(text_)),
+        is_face_value_(entry.may_be_face_value()) {
+    for (std::size_t at = 1; at < words_.size(); ++at) {
+      if (is_legal_form(words_[at])) tail_ = at + 1;
+    }
+    const bool has_funds_ticker = symbol_.size() == 5 && symbol_.ends_with('x');
+    says_fund_ = has_funds_ticker || has({"etns", "etf", "etfs", "etn", "etp", "etc", "fund", "funds", "fd",
+                                          "fonds", "ucits", "sicav"});
+    is_fund_ = says_fund_ ||
+               has({"index", "idx", "portfolio", "admiral", "retirement", "aggregate", "lifestrategy"}) ||
+               (tail_ == 0 && !words_.empty() && is_fund_house(words_[0]));
+  }
+
+  [[nodiscard]] Reading reading() const {
+    Reading reading = has_terms() ? Reading::kContract : Reading::kShare;
+    for (std::size_t at = 0; at < words_.size(); ++at) reading = std::max(reading, reading_of(at));
+    return reading;
+  }
+
+  /// Whether it spells a bond out, and does not only have figures.
+  [[nodiscard]] bool is_debt() const {
+    return text_.find('%') != std::string_view::npos || labels_debt(text_) || has({"due"}) || is_face_value_;
+  }
+
+  [[nodiscard]] bool is_fund() const { return is_fund_; }
+
+  /// A fund may be called Short, but a company is not.
+  [[nodiscard]] bool says_not_long() const {
+    return !is_fund_ && !words_.empty() && !has({"long"}) &&
+           (is_one_of(words_.back(), {"closed", "borrowed", "watchlist"}) || has({"sold", "unvested"}) ||
+            (labels_shorts(text_) && (tail_ > 0 || words_.back() == "short" || has({"position", "sale"}))));
+  }
+
+  /// Whether a warrant, a right or a preferred share has a ticker of its own, as BBB.WS and BBB-PA are.
+  [[nodiscard]] bool has_own_ticker(const std::string& symbol) const {
+    static const std::regex ending(R"(.+[-./ ](W|WS|WT|R|RT)([-./ ]?[A-C])?|[A-Z]{4}(W|WS|R)|.+[+^])");
+    static const std::regex preferred(R"(.+([-/ ]PR?|\.PR|PR|[$^p])[-./ ]?[A-Z]?|[A-Z]{4}[MNOP])");
+    return (has({"warrant", "warrants", "wt", "wts", "right", "rights", "rt", "rts"}) &&
+            std::regex_match(symbol, ending)) ||
+           (has({"pfd", "pref", "preferred", "preference"}) && std::regex_match(symbol, preferred));
+  }
+
+ private:
+  [[nodiscard]] bool has(Choices words) const {
+    return std::ranges::any_of(words_, [&](const std::string& word) { return is_one_of(word, words); });
+  }
+
+  /// Future, Bill and Preferred also start the names of companies.
+  [[nodiscard]] bool is_issuers(std::size_t at) const {
+    if (at > 0) return at < tail_;
+    return words_.size() > 1 &&
+           !is_one_of(words_[0], {"call", "put", "cfd", "anleihe", "obligation", "obbligazione", "bono"}) &&
+           words_[1] != symbol_ && !is_one_of(words_[1], {"on", "auf", "sur", "due"}) &&
+           !is_number(words_[1]);
+  }
+
+  [[nodiscard]] Reading reading_of(std::size_t at) const {
+    const std::string& word = words_[at];
+    if (word == symbol_) return Reading::kShare;
+    if (word.starts_with("warrant") && !word.starts_with("warranty")) return Reading::kOtherUnit;
+    if (word.starts_with("optionsschein") || word.starts_with("bezugsrecht")) return Reading::kOtherUnit;
+    const bool ends_as_option =
+        at + 1 == words_.size() && is_one_of(word, {"call", "put", "calls", "puts"}) && !has({"covered"});
+    if (ends_as_option) return Reading::kContract;
+    if (is_issuers(at) || says_fund_) return Reading::kShare;
+    if (labels_contract(word)) return is_fund_ && !has({"index"}) ? Reading::kShare : Reading::kContract;
+    if (is_fund_) return Reading::kShare;
+    if (labels_debt(word)) return Reading::kContract;
+    if (labels_other_security(word)) return Reading::kOtherUnit;
+    return at < tail_ || has_plain_tail() || describes_share(word) ? Reading::kShare : Reading::kUnknown;
+  }
+
+  /// The issuer's name may go on, as in "Corp of America", and a share that is called one may say where it is
+  /// from.
+  [[nodiscard]] bool has_plain_tail() const {
+    // A second line is a comment, in which only the words that are known count.
+    return tail_ == 0 || words_[tail_] == "of" || text_.find_first_of("\n\t<") != std::string_view::npos ||
+           has({"common", "ordinary", "ord", "adr", "ads"}) || (has({"american"}) && has({"shares"}));
+  }
+
+  /// A coupon, a maturity or a strike. A name may have one whole number, and a share its par value.
+  [[nodiscard]] bool has_terms() const {
+    static const std::regex date(
+        R"(\b\d\d?[-/.]\d\d?[-/.]\d\d|\b\d\d?/\d\d\b|\b20[2-9]\d[01]\d[0-3]\d\b|)"
+        R"((\b|\d)(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(uary|ruary|ch|il|e|y|ust|t?ember|ober)?[-.' ]{0,2}\d)",
+        std::regex::icase);
+    if (!has_digit(text_)) return false;
+    const bool is_dated = std::regex_search(text_.begin(), text_.end(), date);
+    const bool has_coupon = text_.find('%') != std::string_view::npos;
+    if (is_fund_) return is_dated && (has({"call", "put"}) || (has_coupon && !says_fund_));
+    if (is_dated || has_coupon) return true;
+    std::size_t figures = 0;
+    std::istringstream stream{std::string(text_)};
+    std::string token;
+    for (stream >> token; stream >> token;) {
+      if (std::ranges::any_of(words_of(token), introduces_par_value)) break;
+      if (token.size() > 2 && token.find_first_of("CP") == 0 && is_number(token.substr(1))) return true;
+      if (token.find_first_of("0123456789$") != 0) continue;
+      const bool is_whole = token.find_first_of("./$¼½¾") >= token.size() - 1;
+      const bool is_strike = token.size() > 2 && (token.ends_with('C') || token.ends_with('P'));
+      const bool is_maturity = is_face_value_ && token.size() == 4 && token.starts_with("20");
+      if (!is_whole || is_strike || is_maturity) return true;
+      ++figures;
+    }
+    return figures > 1 && (is_face_value_ || words_[0] == symbol_);
+  }
+
+  std::string_view text_;
+  std::string symbol_;
+  std::vector<std::string> words_;
+  std::size_t tail_ = 0;
+  bool is_face_value_;
+  bool says_fund_ = false;
+  bool is_fund_ = false;
+};
+
+/// A contract's or a bond's symbol has digits, but so has a listing such as 7203.T.
+bool may_be_issuers(const std::string& symbol) {
+  return !has_digit(symbol) || is_number(symbol.substr(0, symbol.find('.')));
+}
+
+/// `remedy` is what settles it besides an alias.
+void question(Entry& entry, std::string_view text, const std::string& remedy, Reading reading) {
+  valuation::Stated& stated = entry.holding.stated;
+  if (!may_be_issuers(entry.holding.symbol) || stated.names_other_security) return;
+  stated.names_other_security = reading != Reading::kUnknown;
+  stated.identity_question =
+      fmt::format("by {}, this may be another security than the feed's {}. Give an alias by name, or {}",
+                  in_quotes(text), entry.holding.symbol, remedy);
+}
+
+std::string ignoring(const Entry& entry, std::size_t column) {
+  return fmt::format("--ignore-columns '{}'", entry.layout->to_ignore({column}));
+}
+
+/// A fund of bonds is classed under Bonds or Fixed Income too, but is seldom held in round thousands.
+bool classes_as_bond(const Entry& entry, std::string_view text, bool is_type) {
+  const bool may_be_fund = !entry.may_be_face_value() &&
+                           !mentions(text, {"corporate", "convertible", "senior", "due"}) &&
+                           !has_digit(text) && (!is_type || mentions(text, {"bonds", "fixed"}));
+  return labels_debt(text) && !may_be_fund;
+}
+
+/// A note may speak of a good call, or of the future.
+bool classes_as_contract(const Entry& entry, std::size_t column) {
+  const std::string_view cell = entry.cell(column);
+  return labels_contract(cell) &&
+         (entry.layout->meaning(column) != Meaning::kRemark || has_digit(cell) ||
+          words_of(cell).size() == 1 || mentions(cell, {"option", "options", "warrants", "futures"}));
+}
+
+/// A share has no coupon, earns no interest and moves one for one with itself.
+bool is_figure_of_contract(const Entry& entry, std::size_t column) {
+  const std::string_view cell = entry.cell(column);
+  const std::string_view heading = entry.layout->heading(column);
+  if (cell.find_first_of("123456789") == std::string_view::npos) return false;
+  if (heading == "delta")
+    return cell.starts_with("0") || cell.starts_with("-0") ||
+           (cell.starts_with('-') && entry.quantity->positive());
+  return heading.starts_with("coupon") || heading.starts_with("kupon") || heading.starts_with("accruedint") ||
+         is_one_of(heading, {"stückzinsen", "ytm", "ytm%", "yieldtomaturity", "cleanprice", "price%", "kurs%",
+                             "kursin%"});
+}
+
+}  // namespace
+
+void question_description(Entry& entry, std::size_t column) {
+  if (entry.cell(column).empty()) return;
+  const Name name(entry.cell(column), entry);
+  if (name.says_not_long() && entry.quantity->positive()) {
+    entry.doubt("it may be short or sold. Write its quantity with a minus, or give " +
+                ignoring(entry, column));
+    return;
+  }
+  const Reading reading = name.reading();
+  if (reading == Reading::kShare || name.has_own_ticker(entry.holding.symbol)) return;
+  // What has a symbol of its own is known for a contract by that, or by its class.
+  if (reading == Reading::kContract && (name.is_debt() || may_be_issuers(entry.holding.symbol)))
+    entry.holding.stated.is_contract = true;
+  question(entry, entry.cell(column), ignoring(entry, column), reading);
+}
+
+void question_kind(Entry& entry, std::size_t column) {
+  const std::string_view cell = entry.cell(column);
+  const std::string& symbol = entry.holding.symbol;
+  const bool by_figure = is_figure_of_contract(entry, column);
+  if (!by_figure && (cell.size() < 3 || cell.size() > kLongestName || is_money(cell))) return;
+  // A longer text may be a plan, or a class that has shares too.
+  const bool is_about_line = words_of(cell).size() <= 2 || cell.find('%') != std::string_view::npos ||
+                             mentions(cell, {"due", "exp", "strike", "these"});
+  const bool is_contract =
+      by_figure ||
+      (is_about_line && (classes_as_contract(entry, column) ||
+                         classes_as_bond(entry, cell, entry.layout->heading(column).ends_with("type"))));
+  const bool is_preferred = is_about_line && mentions(cell, {"preferred", "preference"}) &&
+                            !Name(cell, entry).has_own_ticker(symbol);
+  if ((!is_contract && !is_preferred) || Name(entry.holding.name, entry).is_fund()) return;
+  if (is_contract) entry.holding.stated.is_contract = true;
+  question(entry, by_figure ? entry.layout->header.cell(column) : cell, ignoring(entry, column),
+           labels_contract(cell) ? Reading::kContract : Reading::kUnknown);
+}
+
+void question_section(Entry& entry, std::string_view section) {
+  if (!labels_section(section) || mentions(section, {"and"}) || !classes_as_bond(entry, section, false) ||
+      Name(entry.holding.name, entry).is_fund())
+    return;
+  entry.holding.stated.is_contract = true;
+  question(entry, section, "delete that heading", Reading::kUnknown);
+}
+
+}  // namespace kestrel::holdings_file

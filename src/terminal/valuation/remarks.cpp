@@ -1,0 +1,159 @@
+#include "terminal/valuation/remarks.h"
+
+#include <algorithm>
+#include <regex>
+#include <set>
+
+#include "terminal/valuation/surroundings.h"
+#include "terminal/valuation/vocabulary.h"
+#include "terminal/valuation/wording.h"
+
+namespace kestrel::holdings_file {
+namespace {
+
+using Role = Entry::Role;
+
+/// A longer text is a disclaimer, which speaks of everything that a reader might do.
+constexpr std::size_t kLongestRemark = 160;
+
+constexpr std::string_view kExcerpt = "the file may have only some of the holdings";
+
+bool is_amount(std::string_view cell) { return is_money(cell) && !is_zero_amount(cell); }
+
+/// A sentence may only explain how shorts are written, or use a word such as "written" in its plain sense.
+bool speaks_of_shorts(std::string_view text) {
+  return labels_shorts(text) && !mentions(text, {"minus", "negative", "parentheses", "brackets"}) &&
+         (!is_sentence(text) || mentions(text, {"short", "shorts"}));
+}
+
+bool speaks_of_omission(std::string_view text) {
+  const std::string letters = squeezed(text);
+  const bool omits = std::ranges::any_of(
+      Choices{"exclud", "notinclud", "notshow", "notlist", "omit", "nichtenthalten", "noninclus"},
+      [&](std::string_view part) { return letters.find(part) != std::string::npos; });
+  return omits && (labels_contract(text) || labels_cash(text) || mentions_positions(text) ||
+                   mentions(text, {"holdings", "accounts", "assets", "securities", "shares", "stocks",
+                                   "bonds", "funds", "derivatives", "loan", "loans"}));
+}
+
+/// As in "Plus 200 shares at the bank." A limit of insurance is no holding.
+bool speaks_of_holding(std::string_view text) {
+  static const std::regex count(R"((^|\s)\d[\d,.]* (shares|units|contracts|[A-Z]{2,5} (at|in|held))\b)");
+  static const std::regex amount(R"((\$|€|£|USD ?|EUR ?|GBP ?)[1-9])");
+  if (!has_digit(text) || text.starts_with('#') || !is_remark(text)) return false;
+  return std::regex_search(text.begin(), text.end(), count) ||
+         (labels_cash(text) && !mentions(text, {"sipc", "fdic", "insured", "protected", "protection"}) &&
+          std::regex_search(text.begin(), text.end(), amount));
+}
+
+class Remarks {
+ public:
+  explicit Remarks(std::span<const Entry> entries) {
+    for (const Entry& entry : entries) {
+      if (!entry.is_counted()) continue;
+      ++lines_;
+      last_ = entry.row;
+      numbers_rows_ = numbers_rows_ || (is_number(entry.cell(0)) && entry.layout->account != 0);
+      for (const Column column : {entry.layout->account, entry.layout->asset_class}) {
+        if (!entry.cell(column).empty()) groups_.insert(entry.cell(column));
+      }
+      if (entry.holding.kind == valuation::Holding::Kind::kCash) continue;
+      ++instruments_;
+      has_shorts_ = has_shorts_ || entry.quantity->sign() < 0;
+    }
+  }
+
+  /// Each of these gives the reason for a doubt, or nothing.
+  [[nodiscard]] std::string_view of_any(const csv::StoredRow& row, const csv::StoredRow* header) const {
+    const bool is_nil =
+        std::ranges::any_of(row.cells, is_money) && std::ranges::none_of(row.cells, is_amount);
+    for (std::size_t column = 0; column < row.cells.size(); ++column) {
+      const std::string_view cell = row.cells[column];
+      if (cell.size() > kLongestRemark) continue;
+      const bool has_nil = is_nil || is_zero_amount(row.cell(column + 1));
+      const bool says_short = (speaks_of_shorts(cell) && !has_nil) ||
+                              (header != nullptr && is_amount(cell) && labels_shorts(header->cell(column)));
+      if (says_short && !has_shorts_)
+        return "it speaks of shorts, and no quantity is negative. Write them with a minus, or delete this "
+               "row";
+      if ((speaks_of_omission(cell) && !has_nil) || speaks_of_holding(cell)) return kExcerpt;
+      if (is_remark(cell) && mentions(cell, {"quantity", "quantities", "qty"}) && !is_plain_remark(cell))
+        return "this note on the quantities is not understood. If they are as written, delete it";
+    }
+    return {};
+  }
+
+  [[nodiscard]] std::string_view of_row_in_table(const Entry& entry) const {
+    const auto says_unheld = [&](const std::string& cell) {
+      return (labels_unheld(cell) || labels_imagined(cell)) && !groups_.contains(cell) &&
+             !mentions(cell, {"gain", "gains", "profit", "p", "pnl"});
+    };
+    if (std::ranges::any_of(entry.row->cells, says_unheld) &&
+        (entry.role == Role::kTotal || entry.row < last_))
+      return "the rows that it speaks of may not be held. If they are, delete it";
+    // A row with figures is a note only once they have been found to add up.
+    if (entry.role == Role::kNote && !entry.quantity && !entry.value) {
+      const std::string text = text_of(*entry.row);
+      if (text.size() <= kLongestRemark && entry.row->cells.size() > 1 && is_sentence(text) &&
+          speaks_of_holding(text))
+        return kExcerpt;
+      if (miscounts(text)) return "it counts other rows than the file has. If none is missing, delete it";
+      if (is_unknown_heading(entry, text))
+        return "this heading is not understood. If the rows below are held as they are written, delete it";
+    }
+    return of_any(*entry.row, nullptr);
+  }
+
+ private:
+  /// A trailer is a number alone, and may count the header and itself.
+  [[nodiscard]] bool miscounts(const std::string& text) const {
+    constexpr std::size_t kLongestCount = 5;
+    if (const std::optional<double> count = count_in(text)) return count != lines_ && count != instruments_;
+    if (numbers_rows_ || !is_number(text) || groups_.contains(text)) return false;
+    if (text.find_first_not_of("0123456789") != std::string::npos) return true;
+    return text.size() <= kLongestCount && (std::stod(text) < lines_ || std::stod(text) > lines_ + 2);
+  }
+
+  /// A cell alone in the column of accounts or classes is one of them only if the other rows leave that
+  /// column to it, or have it too.
+  [[nodiscard]] bool is_unknown_heading(const Entry& entry, const std::string& text) const {
+    return entry.row < last_ && !groups_.empty() && !groups_.contains(text) && !is_remark(text) &&
+           !labels_section(text) && !is_plain_title(text);
+  }
+
+  std::set<std::string_view> groups_;
+  const csv::StoredRow* last_ = nullptr;
+  double lines_ = 0;
+  double instruments_ = 0;
+  bool has_shorts_ = false;
+  bool numbers_rows_ = false;
+};
+
+}  // namespace
+
+void doubt_remarks(const std::vector<Table>& tables, std::span<const Entry> entries, RowDoubts& doubts) {
+  // A line that is in doubt for good is the better place to start, and often has the same cause.
+  if (std::ranges::any_of(
+          entries, [](const Entry& entry) { return entry.role == Role::kHolding && !entry.takes_alias; }))
+    return;
+  const Remarks remarks(entries);
+  const auto note = [&](const csv::StoredRow& row, std::string_view reason) {
+    if (!reason.empty()) doubts.try_emplace(&row, reason);
+  };
+  const bool are_several = std::ranges::count(tables, Table::Kind::kHoldings, &Table::kind) > 1;
+  for (const Table& table : tables) {
+    if (table.kind == Table::Kind::kTitles) {
+      for (const csv::StoredRow& row : table.rows) note(row, remarks.of_any(row, table.header));
+    }
+    if (table.kind != Table::Kind::kHoldings || table.title == nullptr) continue;
+    note(*table.title, remarks.of_any(*table.title, nullptr));
+    if (are_several && labels_imagined(table.title->cell(0)))
+      note(*table.title, "the rows below may not be held. If they are, delete this title");
+  }
+  for (const Entry& entry : entries) {
+    if ((entry.role == Role::kNote || entry.role == Role::kTotal) && !entry.is_filtered_out())
+      note(*entry.row, remarks.of_row_in_table(entry));
+  }
+}
+
+}  // namespace kestrel::holdings_file

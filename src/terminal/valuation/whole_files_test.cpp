@@ -1,0 +1,49 @@
+// The files in tests/holdings. Each starts with a line "== what it is => its true total", where "?" is a
+// total that the feed cannot give. All were written for this test.
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "terminal/valuation/test_market.h"
+
+namespace kestrel::valuation {
+namespace {
+
+struct File {
+  std::string name;
+  std::string total;
+  std::string text;
+
+  [[nodiscard]] std::string value() const {
+    return worth(text, {}, "", R"({"price": "last", "currency": "currency"})");
+  }
+};
+
+std::vector<File> files_in(const std::string& collection) {
+  std::vector<File> files;
+  std::ifstream stream(KESTREL_HOLDINGS "/" + collection);
+  for (std::string line; std::getline(stream, line);) {
+    if (const std::size_t arrow = line.find(" => "); line.starts_with("== ")) {
+      files.push_back({line.substr(3, arrow - 3), line.substr(arrow + 4)});
+    } else {
+      files.back().text += line + "\n";
+    }
+  }
+  EXPECT_FALSE(files.empty());
+  return files;
+}
+
+TEST(WholeFiles, ThatAreOrdinaryAreComplete) {
+  for (const File& file : files_in("ordinary.txt")) EXPECT_EQ(file.value(), file.total) << file.name;
+}
+
+TEST(WholeFiles, ThatAreTrickyAreRightOrInDoubt) {
+  for (const File& file : files_in("tricky.txt")) {
+    EXPECT_THAT(file.value(), testing::AnyOf(file.total, testing::ContainsRegex("line |refused")))
+        << file.name;
+    EXPECT_THAT(file.value(), testing::Not(testing::HasSubstr("not in the feed"))) << file.name;
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::valuation
