@@ -172,6 +172,9 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [A command outlasted its `--timeout` if its daemon hung](bugs/timeout-with-a-hung-daemon.md)
+- [A slow reader kept the daemon from stopping](bugs/slow-reader-held-up-a-stop.md)
+- [`transact` failed if its function caught a refusal](bugs/transact-caught-refusal.md)
 - [A new publisher got the receipts of a forgotten one](bugs/forgotten-publishers-receipts.md)
 - [A restore left a credential that only the other servers listed](bugs/restore-missed-a-credential.md)
 - [One server's settings kept a credential, or revived it](bugs/one-server-decided-on-a-credential.md)

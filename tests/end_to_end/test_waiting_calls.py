@@ -173,6 +173,16 @@ def test_a_command_ends_at_its_deadline(start, name):
     assert start(name, "--timeout", str(SHORT_S)).wait(DEADLINE_S) == 3
 
 
+@pytest.mark.parametrize("start", ["through_a_daemon"], indirect=True)
+def test_a_command_ends_at_its_deadline_though_its_daemon_hangs(start, daemon):
+    daemon.process.send_signal(signal.SIGSTOP)
+    try:
+        commands = [start(name, "--timeout", str(SHORT_S)) for name in with_deadlines(COMMANDS)]
+        assert {command.wait(DEADLINE_S) for command in commands} == {3}
+    finally:
+        daemon.process.send_signal(signal.SIGCONT)
+
+
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM], ids=["ctrl_c", "sigterm"])
 @pytest.mark.parametrize("name", COMMANDS)
 def test_a_command_ends_on_a_signal(start, name, number):

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <future>
+
 #include "base/http/http_server.h"
 #include "base/os/waits.h"
 
@@ -17,18 +19,22 @@ struct Fetched {
   std::vector<std::string> lines;
 };
 
+Service service_of(decltype(Service::handle) handle) {
+  return {.handle = std::move(handle),
+          .check_head = [](const HttpRequest&) {},
+          .reply_to_failure =
+              [](const auto&) {
+                return Reply{"failed", 400};
+              },
+          .max_connections = 1,
+          .max_body_bytes = 100,
+          .idle_timeout = kLong};
+}
+
 Fetched fetch_from(
     decltype(Service::handle) handle, HttpRequest request = {"GET", "/"}, Duration patience = kLong,
     std::size_t most_lines = SIZE_MAX, const std::function<void()>& after_line = [] {}) {
-  const HttpServer server({"127.0.0.1", 0}, {.handle = std::move(handle),
-                                             .check_head = [](const HttpRequest&) {},
-                                             .reply_to_failure =
-                                                 [](const auto&) {
-                                                   return Reply{"failed", 400};
-                                                 },
-                                             .max_connections = 1,
-                                             .max_body_bytes = 100,
-                                             .idle_timeout = kLong});
+  const HttpServer server({"127.0.0.1", 0}, service_of(std::move(handle)));
   Fetched fetched;
   fetched.whole = fetch_lines(server.address(), std::move(request), patience, [&](const std::string& line) {
     fetched.lines.push_back(line);
@@ -72,6 +78,24 @@ TEST(HttpClient, AReaderThatIsSlowButSteadyIsNotCutOff) {
   });
   EXPECT_TRUE(fetched.whole);
   EXPECT_EQ(fetched.lines.size(), kLines);
+}
+
+TEST(HttpClient, ASlowReaderDoesNotKeepItsServerFromStopping) {
+  constexpr int kLinesInAMinute = 600;
+  std::optional<HttpServer> server;
+  server.emplace(config::HostPort{"127.0.0.1", 0}, service_of([](const HttpRequest&, Caller&) {
+                   Reply reply;
+                   for (int line = 0; line < 3000; ++line) reply.body += std::string(10'000, 'x') + "\n";
+                   return reply;
+                 }));
+  std::future<void> stopped;
+  int lines = 0;
+  fetch_lines(server->address(), {"GET", "/"}, kLong, [&](const std::string&) {
+    if (!stopped.valid()) stopped = std::async(std::launch::async, [&] { server.reset(); });
+    return stopped.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready &&
+           ++lines < kLinesInAMinute;
+  });
+  EXPECT_LT(lines, kLinesInAMinute);
 }
 
 TEST(HttpClient, AReaderMayPauseOverAnAnswerThatItsSocketHolds) {

@@ -64,6 +64,7 @@ HttpConnection::~HttpConnection() {
 
 void HttpConnection::stop() {
   stop_.request_stop();
+  stopping_ = true;
   if (!answering_) stream_.close();
 }
 
@@ -194,7 +195,8 @@ void HttpConnection::close_if_unread() {
   int queued = 0;
   ioctl(stream_.socket().native_handle(), SIOCOUTQ, &queued);
   const auto now = std::chrono::steady_clock::now();
-  if (std::exchange(queued_bytes_, queued) != queued || !writing_) last_taken_ = now;
+  const bool taken = std::exchange(queued_bytes_, queued) != queued;
+  if ((taken && !stopping_) || !writing_) last_taken_ = now;
   if (now - last_taken_ > kWriteTimeout) stream_.close();
 }
 
@@ -239,7 +241,7 @@ asio::awaitable<void> HttpConnection::write_body(std::string text, bool more) {
   while (!serializer.is_done()) {
     if (!stream_.socket().is_open()) throw std::runtime_error("the connection is closed");
     answering_ ? stream_.expires_never() : stream_.expires_after(kWriteTimeout);
-    last_taken_ = std::chrono::steady_clock::now();
+    if (!stopping_) last_taken_ = std::chrono::steady_clock::now();
     writing_ = true;
     const error_code error = std::get<0>(co_await http::async_write_some(stream_, serializer, with_error()));
     writing_ = false;

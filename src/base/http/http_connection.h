@@ -31,7 +31,7 @@ class HttpConnection final : public Caller, public std::enable_shared_from_this<
   HttpConnection& operator=(const HttpConnection&) = delete;
   ~HttpConnection() override;
 
-  /// Cancels the request under way, and closes after its reply.
+  /// Cancels the request under way, and closes after its reply, or once that has taken kWriteTimeout.
   void stop();
 
   // These two are for the worker thread.
@@ -70,6 +70,7 @@ class HttpConnection final : public Caller, public std::enable_shared_from_this<
   std::size_t body_limit_ = 0;  ///< Of the request that is being read.
   bool answering_ = false;      ///< From a whole request until the end of its reply.
   bool writing_ = false;
+  bool stopping_ = false;
   int queued_bytes_ = 0;  ///< In the socket, when it was last looked at.
   std::chrono::steady_clock::time_point last_taken_;
   bool head_only_ = false;  ///< The method is HEAD, so the reply has no body.

@@ -64,6 +64,33 @@ TEST_F(Endings, AFunctionRunsAgainIfANewLineageBeginsAfterItsLastRead) {
   expect_bids_at(followed, stamp.version);
 }
 
+TEST_F(Endings, AFunctionMayCatchARefusalAndGoOn) {
+  // The first call begins before the terminal knows the fields, so its refusal comes late.
+  for (const bool refused_first : {true, false, true}) {
+    int refusals = runs = 0;
+    const auto try_a_field = [&](Transaction& reads) {
+      try {
+        reads.read({{numbered_key(3)}, std::vector<std::string>{"absent"}});
+      } catch (const Refused&) {
+        ++refusals;
+      }
+    };
+    const Stamp stamp = terminal.transact(
+        [&](Transaction& reads) {
+          if (++runs > 40) throw std::runtime_error("it spins");
+          if (refused_first) try_a_field(reads);
+          followed = reads.read(moving_bids());
+          if (!refused_first) try_a_field(reads);
+          if (refusals > 1) return;
+          wait_for_version(terminal, followed.stamp.version + 1);
+          read_on_another_thread();
+        },
+        kPatience);
+    EXPECT_GT(refusals, 1);
+    expect_bids_at(followed, stamp.version);
+  }
+}
+
 TEST_F(Endings, AFunctionMayReadOnManyThreads) {
   warm_up();
   std::vector<Answer> answers;

@@ -117,6 +117,9 @@ bool FunctionTransaction::run_once(const std::function<void(Transaction&)>& func
 const Answer& FunctionTransaction::read(const Request& request) {
   const std::lock_guard lock(reading_);
   if (missed_) throw Miss{};
+  for (const auto& [refused, reason] : refusals_) {
+    if (refused == request) throw Refused(reason);
+  }
   const bool first = steps_.empty();
   if (next_step_ == steps_.size() || steps_[next_step_].request != request) {
     // The old read is let go after the new one has opened, so that the records that they share stay in hand.
@@ -125,10 +128,23 @@ const Answer& FunctionTransaction::read(const Request& request) {
     step = {request, std::move(opened), std::nullopt, step.changes + 1, step.tried_pinned};
   }
   Step& step = steps_[next_step_];
-  missed_ = !step.answer && !fill(step, first);
+  try {
+    missed_ = !step.answer && !fill(step, first);
+  } catch (const Refused& refusal) {
+    note_refusal(next_step_, refusal);
+    throw;
+  }
   if (missed_) throw Miss{};
   ++next_step_;
   return step.answer.value();
+}
+
+void FunctionTransaction::note_refusal(std::size_t step, const Refused& refusal) {
+  refusals_.emplace_back(steps_[step].request, refusal.what());
+  // The function holds the answers of earlier steps, which erasing would move.
+  std::move(steps_.begin() + static_cast<std::ptrdiff_t>(step) + 1, steps_.end(),
+            steps_.begin() + static_cast<std::ptrdiff_t>(step));
+  steps_.pop_back();
 }
 
 bool FunctionTransaction::fill(Step& step, bool first) {
@@ -162,7 +178,12 @@ Attempt<std::monostate> FunctionTransaction::refill(std::size_t count, Duration 
       if (std::holds_alternative<core::Pending>(outcomes.back())) return;
     }
   });
-  if (const auto* pending = std::get_if<core::Pending>(&outcomes.back())) return to_progress(*pending);
+  try {
+    if (const auto* pending = std::get_if<core::Pending>(&outcomes.back())) return to_progress(*pending);
+  } catch (const Refused& refusal) {
+    note_refusal(count - outcomes.size(), refusal);
+    return std::monostate{};
+  }
   for (Step& step : steps_) step.answer.reset();
   for (std::size_t index = 0; index < count; ++index, outcomes.pop_back()) {
     Step& step = steps_[index];

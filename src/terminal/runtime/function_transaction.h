@@ -28,6 +28,9 @@ class FunctionTransaction final : public Transaction {
     bool tried_pinned = false;
   };
 
+  /// A refused read is no step, since the function may catch that and go on. Later runs meet the same
+  /// refusal.
+  void note_refusal(std::size_t step, const Refused& refusal);
   /// Whether the function ran to its end without a miss.
   bool run_once(const std::function<void(Transaction&)>& function);
   /// Whether the step could be answered at the version of those before it.
@@ -51,6 +54,7 @@ class FunctionTransaction final : public Transaction {
   AnswerOrder::Lock& leaving_;
   std::mutex reading_;  ///< The function may read on many threads.
   std::deque<Step> steps_;
+  std::vector<std::pair<Request, std::string>> refusals_;
   std::size_t next_step_ = 0;
   bool missed_ = false;
   std::size_t waiting_step_ = 0;  ///< The one at which this run had to wait for the air, if not the first.

@@ -18,6 +18,8 @@ namespace {
 /// A watch sends a line at least once a second, and a call that waits sends more.
 constexpr Duration kWatchPatience = std::chrono::seconds(5);
 constexpr Duration kCallPatience = std::chrono::seconds(30);
+/// The daemon keeps a call's deadline, and may then still be spelling a large answer.
+constexpr Duration kPatiencePastDeadline = std::chrono::seconds(3);
 
 std::string in_milliseconds(Duration span) {
   return std::to_string(std::clamp(span, Duration{}, http::kMaxTimeout) / std::chrono::milliseconds(1));
@@ -61,10 +63,13 @@ std::string DaemonClient::ask(DaemonCall call, const Wait& wait, std::optional<T
 void DaemonClient::ask(DaemonCall call, const Wait& wait, std::optional<Timestamp> at,
                        const std::function<void(const std::string&)>& take) const {
   call.query.emplace_back("progress", "1");
-  call.query.emplace_back("timeout_ms", in_milliseconds(wait.deadline - Wait::Clock::now()));
+  const Duration left = wait.deadline - Wait::Clock::now();
+  call.query.emplace_back("timeout_ms", in_milliseconds(left));
   if (at) call.query.emplace_back("at_ns", to_text(*at));
   std::optional<Progress> last;
-  post(std::move(call), kCallPatience, [&](const std::string& line) {
+  const Duration patience =
+      std::clamp(left, Duration{}, kCallPatience - kPatiencePastDeadline) + kPatiencePastDeadline;
+  const bool whole = post(std::move(call), patience, [&](const std::string& line) {
     last = progress_from_json(line);
     if (last->readiness == Readiness::kLive) {
       take(line);
@@ -73,6 +78,8 @@ void DaemonClient::ask(DaemonCall call, const Wait& wait, std::optional<Timestam
     }
     return true;
   });
+  if (!whole && Wait::Clock::now() < wait.deadline) throw InputError(silence());
+  if (!whole) throw Unavailable({Readiness::kWaiting, Cause::kCollecting, silence()});
   if (last.value().readiness != Readiness::kLive) throw Unavailable(last.value());
 }
 
@@ -81,7 +88,7 @@ void DaemonClient::follow(DaemonCall call, Duration interval,
   os::catch_stop_signals();
   call.query.emplace_back("interval_ms", in_milliseconds(interval));
   bool behind = false;
-  post(std::move(call), kWatchPatience, [&](const std::string& line) {
+  const bool whole = post(std::move(call), kWatchPatience, [&](const std::string& line) {
     if (line.empty()) return !os::stop_requested();
     if (Progress progress = progress_from_json(line); progress.readiness != Readiness::kLive) {
       take({std::move(progress), line});
@@ -95,9 +102,14 @@ void DaemonClient::follow(DaemonCall call, Duration interval,
     }
     return !os::stop_requested();
   });
+  if (!whole && !os::stop_requested()) throw InputError(silence());
 }
 
-void DaemonClient::post(DaemonCall call, Duration patience,
+std::string DaemonClient::silence() const {
+  return fmt::format("the daemon at {} is not answering", address_.to_string());
+}
+
+bool DaemonClient::post(DaemonCall call, Duration patience,
                         const std::function<bool(const std::string&)>& take) const {
   http::HttpRequest request{
       .method = "POST",
@@ -105,8 +117,7 @@ void DaemonClient::post(DaemonCall call, Duration patience,
       .query = std::move(call.query),
       .headers = {{"content-type", call.content_type}, {"kestrel-feed", config::feed_id_text(feed_)}},
       .body = std::move(call.body)};
-  if (!http::fetch_lines(address_, std::move(request), patience, take) && !os::stop_requested())
-    throw InputError(fmt::format("the daemon at {} is not answering", address_.to_string()));
+  return http::fetch_lines(address_, std::move(request), patience, take);
 }
 
 }  // namespace kestrel::cli

@@ -35,8 +35,9 @@ class DaemonClient {
   void follow(DaemonCall call, Duration interval, const std::function<void(const DaemonUpdate&)>& take) const;
 
  private:
-  /// Passes on each line of the reply, until it ends or `take` gives false.
-  void post(DaemonCall call, Duration patience, const std::function<bool(const std::string&)>& take) const;
+  /// Passes on each line of the reply, until it ends or `take` gives false. Says whether it came whole.
+  bool post(DaemonCall call, Duration patience, const std::function<bool(const std::string&)>& take) const;
+  [[nodiscard]] std::string silence() const;
 
   config::HostPort address_;
   FeedId feed_;

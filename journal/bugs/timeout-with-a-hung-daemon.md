@@ -1,0 +1,11 @@
+# A command outlasted its `--timeout` if its daemon hung
+
+**Found by** a model tester, who paused the daemon.
+
+**How it showed.** `read --timeout 2` and `value --timeout 2` took 30 s, and exited with 1 in place of 3.
+
+**Cause.** The command left its deadline to the daemon, and bore 30 s of silence whatever that was.
+
+**Fix.** It bears silence only for its timeout and 3 s more, in which a daemon may still be spelling a large answer. It then exits with 3.
+
+**Test.** `test_a_command_ends_at_its_deadline_though_its_daemon_hangs`.
