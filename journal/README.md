@@ -102,6 +102,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [importing](importing.md) | Refuse what has two readings, and load by comparing with the feed. A load resumes with no saved state. | Its ledger, by unfinished-loads |
 | [unfinished-loads](unfinished-loads.md) | Make a load one version, or mark each answer. One roll had given 108 unmarked mixed answers, and now gives none. | |
 | [roll-doubts](roll-doubts.md) | Hold a file against its source's earlier files and the feed's values, in place of lists of words. | |
+| [load-leads](load-leads.md) | Four leads on loads were tried, and showed no bug. | |
 | [roll-ownership](roll-ownership.md) | Let a roll delete only keys that its own series listed. A doubt keeps them, or refuses the roll. | |
 
 ## Checking and measuring
@@ -167,7 +168,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Whole-record pins by time aborted after several new fields](bugs/pins-under-unheard-schemas.md)
 - [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
 - [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
-- [Lesser faults of the operator's tools and of the upgrade](bugs/lesser-faults-of-the-tools.md)
 - [Batches that read could fill the log's quota, and still take etcd past 1 GB](bugs/reads-fill-the-log.md)
 
 ### Mended
@@ -322,6 +322,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A usual line's number stopped a whole file's roll](bugs/usual-number-stopped-a-roll.md)
 - [Prices were stored as 1.00 when most rows were shifted](bugs/most-rows-shifted.md)
 - [Pence were stored as pounds under `Prices (GBp)`](bugs/unit-in-a-title.md)
+- [A loader of another release failed with no useful message](bugs/loader-of-another-release.md)
+- [A sound zip that was written to a pipe was called cut short](bugs/zip-from-a-pipe.md)
 - [Two stray quotes hid rows from a roll](bugs/stray-quotes.md)
 - [Two threads on one Python scan, or in one transaction, corrupted memory](bugs/threads-in-scan-or-transaction.md)
 - [A failure on most of a server's threads aborted it](bugs/threads-without-a-catch.md)

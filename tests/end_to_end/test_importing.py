@@ -147,6 +147,23 @@ def test_a_short_or_damaged_file_deletes_nothing(feed, tmp_path):
     assert feed.redis().dbsize() == 1000
 
 
+class Pipe(io.BytesIO):
+    def seek(self, *_):
+        raise OSError("a pipe has no places")
+
+
+@pytest.mark.parametrize("method", ["STORED", "DEFLATED", "BZIP2", "LZMA"])
+def test_a_zip_that_was_written_to_a_pipe_is_read_only_if_it_is_whole(tmp_path, method):
+    pipe = Pipe()
+    with zipfile.ZipFile(pipe, "w", getattr(zipfile, f"ZIP_{method}")) as archive:
+        archive.writestr("records.csv", RECORDS)
+    packed, plain = pipe.getvalue(), kestrel("draft", saved(tmp_path, RECORDS)).stdout
+    assert kestrel("draft", saved(tmp_path, packed)).stdout == plain
+    half = len(packed) // 2
+    for damaged in (packed[:half], packed[:half] + bytes([packed[half] ^ 1]) + packed[half + 1 :]):
+        assert kestrel("draft", saved(tmp_path, damaged), check=False).returncode == 1
+
+
 def slow_load(feed, tmp_path, bid):
     """Starts a load that takes some seconds, and returns once it has begun to publish."""
     file = saved(tmp_path, "symbol,bid\n" + "".join(f"K{n:04},{bid}\n" for n in range(1, 3001)))

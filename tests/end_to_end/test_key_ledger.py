@@ -3,9 +3,11 @@
 import shutil
 
 import pytest
+import redis
 
 from harness import ROOT, Feed, kestrel, wait_until
 from test_importing import load, saved
+from test_rolls import intercepted
 
 KEYS = [f"K{n:04}" for n in range(1, 1001)]
 EXPIRING = [f"EXPIRING{n}" for n in range(89)]
@@ -96,7 +98,9 @@ def ledger_of(feed):
 def test_a_roll_imports_its_bundles_ledger(upgraded, tmp_path):
     file = file_of(tmp_path, KEYS[10:])
     assert "9 to delete" in load(upgraded, file, "--replace", "--dry-run").stdout
-    assert upgraded.redis().execute_command("KESTREL.LEDGER", 0) == "" and ledger_of(upgraded).exists()
+    assert (
+        upgraded.redis().execute_command("KESTREL.LEDGER", "PIECE", 0) == "" and ledger_of(upgraded).exists()
+    )
     load(upgraded, file, "--replace")
     assert listed(upgraded) == {*KEYS[10:], "NEW"} and not ledger_of(upgraded).exists()
 
@@ -150,3 +154,15 @@ def test_a_damaged_ledger_deletes_nothing(upgraded, tmp_path):
     done = load(upgraded, file_of(tmp_path, KEYS[10:]), "--replace", check=False)
     assert done.returncode == 1 and "damaged" in done.stderr
     assert upgraded.redis().exists("K0001")
+
+
+def test_a_loader_of_an_earlier_release_is_told_to_upgrade(feed):
+    with pytest.raises(redis.ResponseError, match="upgrade it"):
+        feed.redis().execute_command("KESTREL.LEDGER", 0)
+
+
+def test_a_load_names_the_release_of_servers_that_are_too_old(feed, tmp_path):
+    info = b"# Server\r\nkestrel_version:0.3.0\r\n"
+    with intercepted(feed, lambda _: b"$%d\r\n%b\r\n" % (len(info), info), b"INFO") as address:
+        done = kestrel("load", file_of(tmp_path, KEYS), "--server", address, "--patience", 0, check=False)
+    assert done.returncode == 1 and "the servers run release '0.3.0'" in done.stderr

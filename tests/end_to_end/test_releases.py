@@ -145,6 +145,9 @@ def test_status_names_a_server_that_does_not_know_this_releases_calls(feed):
     swapped.write_text(server.config.read_text().replace("[[servers]]\n", f"[[servers]]\n{ports}"))
     done = kestrel("status", swapped, check=False)
     assert done.returncode == 1 and "s1 runs a release that cannot work with this one" in done.stdout
+    assert "No server is broadcasting" not in done.stdout
+    done = kestrel("members", swapped, check=False)
+    assert done.returncode == 1 and "s1 runs a release" in done.stderr and "NO quorum" not in done.stdout
 
 
 @pytest.mark.parametrize("release", RELEASES, ids=lambda release: release.name)

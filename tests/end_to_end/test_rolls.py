@@ -140,7 +140,8 @@ def test_a_refused_load_claims_no_key(shared, tmp_path):
 def ledger(client):
     ask = client.connection_pool.get_connection("KESTREL.LEDGER")
     return [
-        ask.send_command("KESTREL.LEDGER", n) or ask.read_response(disable_decoding=True) for n in range(16)
+        ask.send_command("KESTREL.LEDGER", "PIECE", n) or ask.read_response(disable_decoding=True)
+        for n in range(16)
     ]
 
 

@@ -23,11 +23,13 @@ constexpr std::size_t kPieceBytes = 256 * std::size_t{1024};
 struct Input {
   TextSource source;
   std::optional<std::string> failure;
+  std::optional<std::string_view> first;  ///< A piece that has been taken from the source already.
 
   static la_ssize_t read(archive* /*reader*/, void* self, const void** start) {
     Input& input = *static_cast<Input*>(self);
     try {
-      const std::string_view piece = input.source();
+      const std::string_view piece = input.first ? *input.first : input.source();
+      input.first.reset();
       *start = piece.data();
       return std::ssize(piece);
     } catch (const InputError& error) {
@@ -43,7 +45,7 @@ class Unpacker {
     archive_read_support_format_zip(archive_.get());
     archive_read_support_format_raw(archive_.get());
     archive_read_support_format_empty(archive_.get());
-    if (archive_read_open(archive_.get(), &input_, nullptr, Input::read, nullptr) != ARCHIVE_OK) fail();
+    if (open() != ARCHIVE_OK) fail();
     ended_ = !next_member();
   }
 
@@ -52,14 +54,37 @@ class Unpacker {
     const la_ssize_t size = archive_read_data(archive_.get(), piece_.data(), piece_.size());
     if (size < 0 || input_.failure) fail();
     total_ += static_cast<std::uint64_t>(size);
-    if (total_ > kMaxTableBytes)
-      throw InputError(fmt::format("the file passes {} GiB", kMaxTableBytes >> 30U));
+    check_size(total_);
     ended_ = size == 0;
     if (ended_ && next_member()) throw InputError("the zip holds several files: unpack the one to be read");
     return {piece_.data(), static_cast<std::size_t>(size)};
   }
 
  private:
+  /// A zip that was written to a pipe has its members' sizes only at its end, so a zip is held whole.
+  int open() {
+    std::string_view piece;
+    try {
+      piece = input_.source();
+      for (const bool is_zip = piece.starts_with("PK\3\4"); is_zip && !piece.empty();
+           piece = input_.source()) {
+        check_size(zip_.size() + piece.size());
+        zip_ += piece;
+      }
+    } catch (const InputError& error) {
+      input_.failure = error.what();
+      return ARCHIVE_FATAL;
+    }
+    if (!zip_.empty()) return archive_read_open_memory(archive_.get(), zip_.data(), zip_.size());
+    input_.first = piece;
+    return archive_read_open(archive_.get(), &input_, nullptr, Input::read, nullptr);
+  }
+
+  static void check_size(std::uint64_t bytes) {
+    if (bytes > kMaxTableBytes)
+      throw InputError(fmt::format("the file passes {} GiB", kMaxTableBytes >> 30U));
+  }
+
   /// Passes over folders and what macOS adds.
   bool next_member() {
     for (archive_entry* entry = nullptr;;) {
@@ -83,6 +108,7 @@ class Unpacker {
   }
 
   Input input_;
+  std::string zip_;
   std::unique_ptr<archive, decltype(&archive_read_free)> archive_{archive_read_new(), archive_read_free};
   std::string piece_ = std::string(kPieceBytes, '\0');
   std::uint64_t total_ = 0;

@@ -99,10 +99,7 @@ class PeerClient::Connection {
     conversation.reset();
     if (status.error_code() == grpc::FAILED_PRECONDITION)
       throw PeerError(name_ + ": " + status.error_message());
-    if (status.error_code() == grpc::UNIMPLEMENTED) {
-      throw PeerError(name_ +
-                      " runs a release that cannot work with this one: stop every server, then start them");
-    }
+    if (status.error_code() == grpc::UNIMPLEMENTED) throw PeerError(name_ + std::string(kOtherRelease));
     if (const Instant now = os::local_now(); now - reconnected_ > kReconnectInterval) {
       etcd_log::reconnect_now(*channel_);
       reconnected_ = now;

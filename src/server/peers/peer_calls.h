@@ -19,6 +19,10 @@ enum class PeerRequest : std::uint8_t {
   kCheckpointNow,  ///< Answers once it holds a checkpoint with all that was committed before the call.
 };
 
+/// A PeerError ends with this if the server does not know this release's calls.
+inline constexpr std::string_view kOtherRelease =
+    " runs a release that cannot work with this one: stop every server, then start them";
+
 /// The other server did not answer, or refused with a reason.
 class PeerError : public std::runtime_error {
  public:

@@ -29,7 +29,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"kestrel.load", Verb::kLoad, kWrite, -3, 0,
      "Mark the batch as part of a load, or enter keys in the ledger"},
     {"kestrel.loads", Verb::kLoads, kSurvey, 1, 0, "List the unfinished loads"},
-    {"kestrel.ledger", Verb::kLedger, kSurvey, 2, 0, "Give a piece of the key ledger"},
+    {"kestrel.ledger", Verb::kLedger, kSurvey, -2, 0, "Give a piece of the key ledger"},
     {"kestrel.schema", Verb::kSchema, kLocal, 1, 0, "Give the schema as JSON"},
     {"discard", Verb::kDiscard, kTransaction, 1, 0, "Abandon the batch"},
     {"hello", Verb::kHello, kLogin, -1, 0, "Choose the protocol version, and authenticate"},

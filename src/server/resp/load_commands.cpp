@@ -195,10 +195,19 @@ LoadSurvey load_survey(Verb verb, Words words, const PublisherAccount& account,
     const auto publisher = is_unlimited(account) ? std::nullopt : std::optional(account.name);
     return [publisher](const loads::LoadState& state) { return list_loads(state.unfinished, publisher); };
   }
+  const bool is_piece = is_named(words[1], "piece");
+  if (words.size() != (is_piece ? 3 : 2)) refuse_arity("kestrel.ledger");
   if (is_named(words[1], "turns")) return list_turns;
   if (is_named(words[1], "prefixes"))
     return [text = list_prefixes(account, accounts)](const loads::LoadState&) { return text; };
-  const std::uint64_t piece = parse_count(words[1], "the piece");
+  // A loader of 0.3.0 names only a number. It would misread the piece, and enter keys before they are listed.
+  if (!is_piece) {
+    throw InputError(
+        "KESTREL.LEDGER takes PIECE, TURNS or PREFIXES. If this is `kestrel load` of 0.3.0, upgrade it to "
+        "the "
+        "servers' release");
+  }
+  const std::uint64_t piece = parse_count(words[2], "the piece");
   if (piece >= loads::KeyLedger::kPieces)
     throw InputError(fmt::format("the ledger's pieces are 0 to {}", loads::KeyLedger::kPieces - 1));
   return [piece](const loads::LoadState& state) { return ledger_piece(state.ledger, piece); };

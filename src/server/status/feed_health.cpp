@@ -8,6 +8,7 @@
 
 #include "base/record/limits.h"
 #include "base/record/text.h"
+#include "server/peers/peer_calls.h"
 
 namespace kestrel::status {
 namespace {
@@ -66,7 +67,7 @@ void check_loads(const Report* broadcaster, Problems& problems) {
 
 /// Empty if the server could take over now, and the log could spare another.
 std::string trouble_of(const Report& report, const Report* broadcaster) {
-  if (!answers(report)) return "does not answer";
+  if (!answers(report)) return runs_other_release(report) ? "runs another release" : "does not answer";
   const std::string member = text_at(report.at("log"), "member");
   if (member != "voting") return "does not vote in the log: " + member;
   if (report.at("role") == "starting") return "is starting";
@@ -115,6 +116,10 @@ Report missing_report(const std::string& name, const std::string& error) {
   return {{"name", name}, {"reachable", false}, {"ready", false}, {"role", nullptr}, {"error", error}};
 }
 
+bool runs_other_release(const Report& report) {
+  return report.value("error", "").ends_with(peers::kOtherRelease);
+}
+
 const Report* broadcaster_among(const std::vector<Report>& reports) {
   const auto rank = [](const Report& report) { return std::pair(report.at("lineage"), report.at("epoch")); };
   const Report* latest = nullptr;
@@ -128,7 +133,11 @@ const Report* broadcaster_among(const std::vector<Report>& reports) {
 Problems feed_problems(const std::vector<Report>& reports) {
   const Report* broadcaster = broadcaster_among(reports);
   Problems problems;
-  check_air(broadcaster, problems);
+  if (broadcaster == nullptr && std::ranges::any_of(reports, runs_other_release)) {
+    problems.emplace_back("Only the servers' own release can tell whether one of them is broadcasting.");
+  } else {
+    check_air(broadcaster, problems);
+  }
   check_refusals(reports, problems);
   check_feed_time(reports, problems);
   check_loads(broadcaster, problems);

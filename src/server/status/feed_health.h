@@ -13,6 +13,9 @@ using Report = nlohmann::ordered_json;
 /// Stands for the report of a server that did not answer.
 Report missing_report(const std::string& name, const std::string& error);
 
+/// Such a server cannot say how it is, and may well be working.
+bool runs_other_release(const Report& report);
+
 /// The report of the broadcaster with the latest epoch. Null if there is none.
 const Report* broadcaster_among(const std::vector<Report>& reports);
 

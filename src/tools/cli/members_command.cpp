@@ -5,6 +5,7 @@
 
 #include "server/cluster/roster.h"
 #include "server/peers/part_settings.h"
+#include "server/status/server_reports.h"
 #include "tools/cli/subcommand.h"
 
 namespace kestrel::cli {
@@ -36,6 +37,13 @@ void print_table(const Json& members) {
   }
 }
 
+/// The supervisors of another release seem silent, though they may have a quorum.
+void refuse_other_release(const settings::ServerConfig& config) {
+  for (const status::Report& report : status::gather_reports(config)) {
+    if (status::runs_other_release(report)) throw InputError(report["error"].get<std::string>());
+  }
+}
+
 struct Members {
   std::filesystem::path file;
   bool json = false;
@@ -47,7 +55,10 @@ struct Members {
   }
 
   [[nodiscard]] int run() const {
-    const cluster::Roster roster(peers::cluster_settings_of(settings::load_server_config(file)));
+    const settings::ServerConfig config = settings::load_server_config(file);
+    const cluster::Roster roster(peers::cluster_settings_of(config));
+    if (std::ranges::none_of(roster.rows(), [](const auto& row) { return row.status.has_value(); }))
+      refuse_other_release(config);
     Json members = Json::array();
     for (const cluster::Roster::Row& row : roster.rows()) members.push_back(describe(row));
     if (json) {

@@ -20,7 +20,7 @@ static_assert(kKeysInBatch <= resp::kMaxLedgerKeys);
 
 FeedLedger::FeedLedger(FeedLink& link, bool dry_run) : link_(link), dry_run_(dry_run) {
   for (std::size_t piece = 0; piece < loads::KeyLedger::kPieces; ++piece) {
-    link.ask({"KESTREL.LEDGER", std::to_string(piece)}, [&](ReplyReader& replies) {
+    link.ask({"KESTREL.LEDGER", "PIECE", std::to_string(piece)}, [&](ReplyReader& replies) {
       const Reply reply = replies.next();
       Reader in(as_bytes(reply.text().value_or("")));
       if (!in.done()) copy_.read_piece(in);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <cstring>
 
 #include "base/record/text.h"
 #include "server/resp/request_parser.h"
@@ -15,6 +16,8 @@
 namespace kestrel::loader {
 namespace {
 
+/// Earlier servers have no turns, and another ledger.
+constexpr const char* kLeastRelease = "0.4.0";
 constexpr std::size_t kKeysShown = 5;
 /// A load with a pace of its own is tried as one batch only if it takes no longer at that pace.
 constexpr Duration kLongestPacedBatch = std::chrono::seconds(1);
@@ -27,13 +30,16 @@ std::string ask_text(FeedLink& link, std::string_view command) {
   return text;
 }
 
-double air_bytes_per_second(FeedLink& link) {
-  constexpr std::string_view kName = "air_bits_per_second:";
+std::string ask_info(FeedLink& link, std::string_view name) {
   const std::string info = ask_text(link, "INFO");
-  const std::size_t at = info.find(kName);
-  if (at == std::string::npos) throw FormatError("the server does not state the rate of its air");
-  const std::string_view rest = std::string_view(info).substr(at + kName.size());
-  return static_cast<double>(resp::parse_count(rest.substr(0, rest.find('\r')), "the air's rate")) / 8;
+  const std::size_t at = info.find(fmt::format("\n{}:", name));
+  if (at == std::string::npos) throw FormatError(fmt::format("the server does not state its {}", name));
+  const std::size_t start = at + name.size() + 2;
+  return info.substr(start, info.find('\r', start) - start);
+}
+
+double air_bytes_per_second(FeedLink& link) {
+  return static_cast<double>(resp::parse_count(ask_info(link, "air_bits_per_second"), "the air's rate")) / 8;
 }
 
 void add_key(LoadSummary::Keys& keys, std::string_view key) {
@@ -63,7 +69,16 @@ void guard_deletes(const Differences& differences, std::size_t own_keys, double 
 }
 
 FeedLink open_link(const FeedAccess& access, const Notes& on_note) {
-  return {access, [on_note](std::string_view cause) { on_note(fmt::format("Trying again: {}", cause)); }};
+  FeedLink link(access,
+                [on_note](std::string_view cause) { on_note(fmt::format("Trying again: {}", cause)); });
+  const std::string release = ask_info(link, "kestrel_version");
+  if (strverscmp(release.c_str(), kLeastRelease) < 0) {
+    throw InputError(fmt::format(
+        "nothing was changed: the servers run release {}, and this loader needs {} or later. Restart them on "
+        "the new release, or load with theirs",
+        in_quotes(release), kLeastRelease));
+  }
+  return link;
 }
 
 void take_bundle_ledger(FeedLink& link, FeedLedger& ledger, const LoadOptions& options,
