@@ -184,6 +184,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A server with a full disk said that it was ready, and refused every write](bugs/ready-with-a-full-disk.md)
 - [`rotate-key` replaced a link with a copy of the root key](bugs/root-key-through-a-link.md)
 - [An interrupted `backup` left a folder behind](bugs/interrupted-backup-left-a-folder.md)
+- [`backup` hung for five minutes when the quorum went](bugs/backup-waited-for-a-version.md)
 - [`restore` did not say whom it left revoked](bugs/restore-silent-on-the-revoked.md)
 - [A disk that was out of inodes, or very slow, kept every server down](bugs/failing-seeder-kept-all-down.md)
 - [A running server did not notice damage to its promise file](bugs/promise-damage-unnoticed.md)

@@ -2,11 +2,12 @@
 
 import shutil
 import signal
+import time
 
 import pytest
 import redis
 
-from harness import KESTREL, kestrel, wait_until
+from harness import DEADLINE_S, KESTREL, kestrel, wait_until
 from one_price import bid_of, read_bid, watching
 from rig.programs import running
 from server_rig import standbys
@@ -111,6 +112,25 @@ def test_an_interrupted_backup_leaves_nothing(make_feed, tmp_path, number):
         backup.send_signal(number)
         assert backup.wait() != 0
     assert not any(folder.iterdir())
+
+
+def test_a_backup_ends_if_the_quorum_goes_before_its_checkpoint_begins(make_feed, tmp_path):
+    first, *others = make_feed(servers=3).servers
+    slowly = ["--trace=rename", "--inject=rename:delay_enter=5s", "--output=/dev/null"]
+    backup = (KESTREL, "backup", "--config", first.config)
+    with running(
+        "strace", "--follow-forks", f"--attach={first.process.pid}", *slowly, log=tmp_path / "trace"
+    ):
+        wait_until(lambda: "attached" in (tmp_path / "trace").read_text(), "the slow disk")
+        with running(*backup, tmp_path / "earlier"):
+            wait_until(
+                lambda: any((first.data / "checkpoints").glob("*.partial")), "a checkpoint to be in the way"
+            )
+            with running(*backup, tmp_path / "later") as later:
+                time.sleep(1)  # If the server has not been asked by then, it refuses at once.
+                for server in others:
+                    server.kill()
+                assert (later.wait(DEADLINE_S) == 0) == (tmp_path / "later").exists()
 
 
 def install(key, server):

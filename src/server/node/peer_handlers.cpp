@@ -55,8 +55,11 @@ void checkpoint_now(NodeContext& node) {
   const Instant deadline = os::local_now() + std::chrono::minutes(5);
   while (node.own_heartbeat(node.gauges()).checkpoint < wanted) {
     if (node.checkpoints.failures() > failures) throw InputError("it cannot write a checkpoint");
-    if (os::local_now() > deadline || !node.node_status.get().ready())
-      throw InputError("it wrote no checkpoint");
+    const failover::NodeStatus status = node.node_status.get();
+    // A checkpoint begins only as a version is applied.
+    if (node.checkpoint_wanted && os::local_now() - status.applied_at > sequencer::kHoldLimit)
+      throw InputError("it applies no versions");
+    if (os::local_now() > deadline || !status.ready()) throw InputError("it wrote no checkpoint");
     os::sleep_until(os::local_now() + std::chrono::milliseconds(20));
   }
 }
