@@ -10,9 +10,9 @@ version of the schema. The broadcaster drops a schema that is replaced before it
 followed. 0.3.0 skips that tail, so the air stays format 3. Airing every schema whole would not cover fades, and a count
 in the schema or in each commit would change the log and the checkpoints.
 
-**Cost.** Two or three bytes of each beacon for each change that added fields, of which there are at most 62, until the
-server restarts. A terminal still aborts such a read if it heard the version's report but neither its schema nor a later
-one from that broadcaster, and the successor was started after that version.
+**Cost.** Two or three bytes of each beacon for each change that added fields, of which there are at most 62, until all
+servers restart. A server that has restarted takes the counts from the beacons that it overhears. A terminal still aborts such a read if it heard the
+version's report but neither its schema nor a later one from that broadcaster, and the successor was started after that version and never heard the broadcaster.
 
 **Test.** `OwnVersion.ASnapshotUnderASchemaThatWasNeverHeardHasItsOwnFields` and
-`Frames.ABeaconMayEndWithCountsOfFieldsInOrder`.
+`Frames.ABeaconMayEndWithCountsOfFieldsInOrder`, and `BeaconSource.AStandbyThatStartedLaterLearnsTheCountsOfEarlierFields`.

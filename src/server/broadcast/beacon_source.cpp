@@ -45,7 +45,12 @@ void BeaconSource::change_ancestors(const std::vector<Ancestor>& ancestors) {
 }
 
 void BeaconSource::overheard(const wire::BeaconFrame& beacon) {
-  if (beacon.schema.version == schema_.version && beacon.schema.size == schema_.size) aired(beacon.schema);
+  if (beacon.schema.version != schema_.version || beacon.schema.size != schema_.size) return;
+  aired(beacon.schema);
+  const std::vector<wire::FieldCount>& counts = beacon.field_counts;
+  if (!counts.empty() && !field_counts_.empty() &&
+      counts.front().schema_version < field_counts_.front().schema_version)
+    field_counts_ = counts;
 }
 
 void BeaconSource::aired(const wire::SchemaPart& part) {

@@ -14,7 +14,8 @@ class BeaconSource {
   void change_ancestors(const std::vector<Ancestor>& ancestors);
   /// Makes the next beacon due at once.
   void hasten() { due_ = {}; }
-  /// A standby follows the sender's place in the schema, so that a takeover does not hurry it again.
+  /// A standby follows the sender's place in the schema, so that a takeover does not hurry it again. It also
+  /// takes the counts of fields from before its own start.
   void overheard(const wire::BeaconFrame& beacon);
 
   [[nodiscard]] bool due(Instant now) const { return now >= due_; }
