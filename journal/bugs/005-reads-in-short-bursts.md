@@ -1,12 +1,31 @@
-# Reads of a busy feed never end in 200 ms bursts of loss (open)
+# Reads of a busy feed never end in 200 ms bursts of loss (partly fixed)
 
 **Found by** the grid, on `sealed`.
 
-**Cause.** By the earlier work, reports leave repair so little air and memory that some bursts are not mended, and each of those makes a read start its turn again. It was not traced anew.
+**The small case.** A feed of 1 Mbit/s with the least cache, whose reports take half of the link, lost 200 ms in every 5 s. Nearly every burst was a gap
+that was given up, so a read of 100 records did not end in 600 s. At 7% steady loss it took 232 s, against 23 s at 1%. The manual promises both.
 
-**What was tried.** No fix was attempted in this round. [That work](../report-rows.md) has the figures.
+**Causes,** by a trace of each gap that was given up.
 
-**Test.** `BadWeather.AReadOfABusyFeedEndsThroughShortBursts` is a strict expected failure. It is a small feed at 1 Mbit/s with the least cache, and not the grid's own cell. It loses 200 ms in every 5 s.
-The same read ends at 1% steady loss, and here it has not ended after eight times as long.
+| Cause | Now |
+|---|---|
+| Unless first reads waited over 17 s, the window was a fourteenth of the cache: 0.3 s of reports. | It is at least 2 s of them, up to 4 MB. |
+| At 45% of the least cache, the window left no room for models and arriving packets. The terminal dropped its start, and had to solve for that too. | It is at most half of what is left after 100,000 bytes. |
+| Reports stayed in their blocks unless the window held eight, so a few lost packets cost 0.3 s of reports. | Four are enough, and a block takes at most a sixteenth of the cache, in place of an eighth. |
 
-**The caller is told** from the first gap that is given up, and no longer only from the third. In the test that is 7 s after the weather and the read begin.
+**What was tried,** one run of 150 s each, with bursts every 5 s.
+
+| Change | The read |
+|---|---|
+| The longer window alone | Did not end, and nor did it at 7% loss |
+| With rows from four blocks on | Did not end. At 7% it ended in 40 s. |
+| With that, a shorter hold for blocks, or blocks of a sixteenth or a twenty-fourth | Did not end, but once at 150 s |
+| A window of 27% of the cache, rows from three blocks on, and blocks of an eighth | Did not end |
+| The same with blocks of a twenty-fourth | Ended in 24 s, but publishers got 37% of the link in place of 48% |
+| A least window for a quiet second section | No fewer gaps were given up, so it was dropped |
+| **The three changes above** | Ended in 24 to 31 s in six runs, and in 24 to 38 s at 7% in three |
+
+**Cost.** In that feed publishers get 44 to 45% of the link in place of 48%. Only feeds that plan for under 6 MB have smaller blocks. A busy feed that plans for under 56 MB may keep up to 4 MB of
+reports in place of pages.
+
+**Tests.** `BadWeather.AReadOfABusyFeedEndsThroughShortBursts` was an expected failure. `AReadEndsAtTheMostSteadyLossThatTheManualAllows` is new.

@@ -9,6 +9,6 @@
 **Test.** `BadWeather.AReadEndsUnderHeavySteadyLoss` is a strict expected failure. It is a small feed at 1 Mbit/s with the least cache, and not the grid's own cell. It loses 15% of the packets.
 The same read ends at 1% steady loss, and here it has not ended after eight times as long.
 
-**The caller is told** from the first gap that is given up, and no longer only from the third. In the test that was 5 s after the weather and the read began.
-Once the other changes of 0.4.0 were merged it was 7.3 s, past the test's limit of 6 s. Which change did that was not traced. Under steady
-loss the first such gap comes by chance, so nothing bounds the wait. The limit stands, as a second strict expected failure in the same test.
+**The caller is told** from the first gap that is given up. That took 7.3 s in the test, past its limit of 6 s. The gap had been given up after 2.4 s, but the read
+said so only while the terminal was live, which in such loss it seldom is. It now says so during the next gap too, and the test's limit holds.
+With a cache of 64 MB the same read ended in 48 s.

@@ -1,12 +1,9 @@
-# Reads starve on a full, slow link with fades (open)
+# Reads starved on a full, slow link with fades
 
 **Found by** the tests of admission, at 4 Mbit/s.
 
-**Cause.** By the earlier work, a full link leaves pages and repair only their least shares, so a turn is long and a short fade may not be mended. It was not traced anew.
+**Cause and fix.** At 4 Mbit/s with a cache of 64 MB it no longer showed: a read of 500 records ended in 56 s with a fade of 200 ms every 3.1 s, and in 55 s with one of 50 ms
+every 2 s. It did in the least cache at 1 Mbit/s, where the repair window held 0.3 s of reports. [The changes for short bursts](005-reads-in-short-bursts.md) mend that.
+The read did not end in 600 s, and now ends in 7.2 s in three runs of three.
 
-**What was tried.** No fix was attempted in this round. [That work](../admission.md) has the figures.
-
-**Test.** `BadWeather.AReadEndsOnAFullLinkWithShortFades` is a strict expected failure. It is a small feed at 1 Mbit/s with the least cache, and not the grid's own cell. Publishers offer more than the link carries, and it loses 200 ms in every 3.1 s.
-The same read ends at 1% steady loss, and here it has not ended after eight times as long.
-
-**The caller is told** from the first gap that is given up, and no longer only from the third. In the test that is 3 s after the weather and the read begin.
+**Test.** `BadWeather.AReadEndsOnAFullLinkWithShortFades` was an expected failure.

@@ -16,7 +16,7 @@ With batches held to a quarter of the cache, a cache of 256,000 bytes still held
 | A least cache of 1 MB | Not built. It would refuse settings of 0.3.0 that work. |
 | The servers keep to the planned cache, and only a smaller one skips | Chosen. |
 
-**Fix.** A batch may take a quarter of `terminal_cache_bytes` on air, and a block of reports an eighth. A larger batch is told to split.
+**Fix.** A batch may take a quarter of `terminal_cache_bytes` on air, and a block of reports an eighth, which is [now a sixteenth](005-reads-in-short-bursts.md). A larger batch is told to split.
 A terminal that is over its limit after every other saving gives up an arriving report of over a third of its cache. That is an ordinary
 gap, and its reads say that the cache had no room.
 

@@ -19,6 +19,23 @@ TEST(SlowReports, AFewSlowPagesAreAnnouncedAtMostAQuarterTooLongAfterAnOverload)
   feed.exchange.cycles().check_announcements();
 }
 
+// The announcement lags, but by too little to end a new snapshot within a turn.
+TEST(GrowingCycle, ASnapshotOutlivesTheRealTurnThatBeginsWithIt) {
+  for (const Time pinned_at : {4s, 20s}) {
+    // A turn carries 2 MB. It takes over 16 s at the lower rate, which is the rate from the pin on.
+    NoisyFeed feed(
+        {.records = 10'000, .record_bytes = 200, .bits_per_second = 3'000'000, .cache_bytes = 8'000'000});
+    feed.run(pinned_at);
+    core::Query query{.keys = {NoisyFeed::key_of(1)}, .pin = feed.desk.pin({}, feed.now)};
+    feed.exchange.change_rate(1'000'000);
+    ASSERT_TRUE(feed.await(query));
+    ASSERT_LT(feed.desk.status(feed.now).cycle, 16s);
+    feed.run(25s);
+    EXPECT_GT(feed.desk.status(feed.now).cycle, 16s);
+    EXPECT_TRUE(feed.await(query)) << seconds(pinned_at);
+  }
+}
+
 TEST(FirstTurn, TheAnnouncedCycleCoversIt) {
   // One turn carries 1 MB at 1 Mbit/s, and so takes over 8 s.
   NoisyFeed feed({.records = 5000, .record_bytes = 200, .bits_per_second = 1'000'000});

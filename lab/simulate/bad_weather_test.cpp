@@ -1,4 +1,4 @@
-// Reads that end in a clear sky, and have not ended after several times as long in bad weather.
+// First reads in bad weather: they end where repair can keep up, and elsewhere say promptly why they do not.
 #include <gtest/gtest.h>
 
 #include "expected_failure.h"
@@ -43,19 +43,19 @@ Course first_read(const FeedSizes& sizes, const Weather& weather, Duration most)
   return course;
 }
 
-enum class Told { kPromptly, kLate };
+/// The manual allows two more turns of the disks.
+void expect_end(const FeedSizes& sizes, const Weather& weather) {
+  const std::optional<Duration> usual = first_read(sizes, {}, 2min).ended;
+  ASSERT_TRUE(usual);
+  EXPECT_TRUE(first_read(sizes, weather, 3 * *usual).ended);
+}
 
-void expect_no_end(const FeedSizes& sizes, const Weather& weather, Told told = Told::kPromptly) {
+void expect_no_end(const FeedSizes& sizes, const Weather& weather) {
   const std::optional<Duration> usual = first_read(sizes, {}, 2min).ended;
   ASSERT_TRUE(usual);
   const Course course = first_read(sizes, weather, 8 * *usual);
   ASSERT_TRUE(course.told);
-  const auto expect_prompt = [&] { EXPECT_LE(*course.told, weather.every + 5s) << "the cause came late"; };
-  if (told == Told::kLate) {
-    expect_failure("came late", expect_prompt);
-  } else {
-    expect_prompt();
-  }
+  EXPECT_LE(*course.told, weather.every + 5s) << "the cause came late";
   expect_failure("has not ended", [&] { EXPECT_TRUE(course.ended) << "the read has not ended"; });
 }
 
@@ -67,16 +67,15 @@ TEST(BadWeather, AReadEndsThoughFadesOutlastRepairInEveryTurn) {
   expect_no_end(kBusy, {.fade = 3s, .every = 15s});
 }
 
-TEST(BadWeather, AReadOfABusyFeedEndsThroughShortBursts) {
-  expect_no_end(kBusy, {.fade = 200ms, .every = 5s});
-}
+TEST(BadWeather, AReadOfABusyFeedEndsThroughShortBursts) { expect_end(kBusy, {.fade = 200ms, .every = 5s}); }
 
-TEST(BadWeather, AReadEndsUnderHeavySteadyLoss) { expect_no_end(kBusy, {.loss = 0.15}, Told::kLate); }
+TEST(BadWeather, AReadEndsAtTheMostSteadyLossThatTheManualAllows) { expect_end(kBusy, {.loss = 0.07}); }
+
+TEST(BadWeather, AReadEndsUnderHeavySteadyLoss) { expect_no_end(kBusy, {.loss = 0.15}); }
 
 TEST(BadWeather, AReadEndsOnAFullLinkWithShortFades) {
-  expect_no_end(
-      {.records = 1000, .record_bytes = 200, .updates_per_batch = 100, .bits_per_second = 1'000'000},
-      {.fade = 200ms, .every = 3100ms});
+  expect_end({.records = 1000, .record_bytes = 200, .updates_per_batch = 100, .bits_per_second = 1'000'000},
+             {.fade = 200ms, .every = 3100ms});
 }
 
 // Repair's window is sized for the planned cache. This one cannot hold it, so light loss is past repair.

@@ -99,9 +99,10 @@ struct Broadcaster::Parts {
   [[nodiscard]] std::size_t most_report_bytes() const {
     return std::min(settings.terminal_cache_bytes / 4, kMaxReportBytes);
   }
+  /// A burst of loss takes whole blocks, so the window of a small cache must have room for several.
   [[nodiscard]] double most_block_packets() const {
     return std::max(
-        static_cast<double>(most_report_bytes()) / 2 / static_cast<double>(settings.max_packet_bytes),
+        static_cast<double>(most_report_bytes()) / 4 / static_cast<double>(settings.max_packet_bytes),
         kLeastBlockPackets);
   }
 

@@ -37,12 +37,22 @@ constexpr double kGust = 1.5;
 /// A terminal with no room for the market is filled with the last seconds of the air. It keeps the reports
 /// and the pages, which are about this share of the link, and the window may reach back as far.
 constexpr double kKeptShareOfLink = 0.87;
+/// In a small cache the windows hold this much of the reports, up to so many bytes, if the ring has room.
+/// That is what it takes to mend a burst of loss at the least speeds.
+constexpr double kLeastWindowSeconds = 2;
+constexpr double kMostOfLeastWindow = 4e6;
 /// Of the ring, the rest is for the equations.
 constexpr double kWindowsShareOfRing = 0.9;
+/// What any terminal needs besides, for models and what is arriving. It drops a window that leaves no room
+/// for that, and can then mend nothing.
+constexpr std::size_t kWorkingBytes = 100'000;
 constexpr double kMostWindowBytes = kReplayableBytes * 0.9;
 /// Air is spare if the pages turn this often without it. A feed that small has the shortest cycle, so its
 /// snapshots have the least time to wait for repair.
 constexpr Duration kAmpleTurn = kMinCycle / 2;
+/// Where a snapshot's life is hardly longer than the window, repair must be quick or a pin dies in a fade
+/// that it covers. It then has this share of the link, even if the pages could use it.
+constexpr double kShareForShortLives = 0.06;
 /// Spare air repairs a whole window in this time. A terminal takes about as long to notice that a fade is
 /// over.
 constexpr double kQuickestRepairSeconds = 0.25;
@@ -69,9 +79,11 @@ double usual_window_bytes(const AirSettings& settings, const RepairLoad& load) {
   const std::size_t cache = settings.terminal_cache_bytes;
   const double kept =
       std::min(static_cast<double>(cache) / (load.link * kKeptShareOfLink), seconds(settings.repair_window));
-  const double ring = lasting_wait(load) > settings.repair_window ? total(load.lasting) * kept : 0;
-  return std::max(static_cast<double>(most_repair_window_bytes(cache)),
-                  std::min(ring, kWindowsShareOfRing * static_cast<double>(most_ring_bytes(cache))));
+  const double ring = std::max(lasting_wait(load) > settings.repair_window ? total(load.lasting) * kept : 0,
+                               std::min(total(load.lasting) * kLeastWindowSeconds, kMostOfLeastWindow));
+  const double most = std::min(kWindowsShareOfRing * static_cast<double>(most_ring_bytes(cache)),
+                               static_cast<double>(most_ring_bytes(cache - std::min(cache, kWorkingBytes))));
+  return std::max(static_cast<double>(most_repair_window_bytes(cache)), std::min(ring, most));
 }
 
 BySection<double> window_bytes(const AirSettings& settings, const RepairLoad& load,
@@ -107,6 +119,13 @@ double reserved_speed(const AirSettings& settings, const RepairLoad& load) {
   const double reports = total(load.reports);
   const double full = std::min(reports * kReservedSpeed, load.link * settings.repair_share);
   return std::clamp(kReserveOnset * full - (load.link - reports), 0.0, full) / (reports + 1);
+}
+
+/// Whether a pin could grow too old in a fade as long as the window, or in its repair at the usual speeds.
+bool has_short_lives(const AirSettings& settings, const RepairLoad& load) {
+  const double turn = load.market_bytes / std::max(load.link - total(load.reports), 1.0);
+  const double slower = std::min(settings.first_repair_speed, settings.other_repair_speed);
+  return 2 * turn < seconds(settings.repair_window) * (1 + 1 / slower);
 }
 
 /// Raises the two sections' air towards the quickest repair, as long as together they stay within `most`.
@@ -156,7 +175,9 @@ BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad&
   for (const Section section : kSections)
     air[section] =
         std::max({least[section] + air[section], load.link * kLeastShare, load.reports[section] * reserved});
-  add_spare_air(std::min(most, left - load.market_bytes / seconds(kAmpleTurn)), settings, load, air);
+  const double spare = std::max(left - load.market_bytes / seconds(kAmpleTurn),
+                                has_short_lives(settings, load) ? load.link * kShareForShortLives : 0);
+  add_spare_air(std::min(most, spare), settings, load, air);
 
   const BySection<double> memory = window_bytes(settings, load, air);
   BySection<RepairPlan> plans;

@@ -71,14 +71,15 @@ TEST(RepairPlan, KeepsPricesQuickHoweverLongWholeRecordsWait) {
   EXPECT_LT(plans[kOtherSection].bytes_per_second, reports[kOtherSection] * 0.25);
 }
 
-TEST(RepairPlan, TakesMoreOnlyFromAirThatThePagesLeaveIdle) {
+TEST(RepairPlan, TakesMoreOnlyFromAirThatThePagesLeaveIdleOrWherePinsAreShortLived) {
   const AirSettings settings;
   const auto air_beside = [&](double market_bytes) {
     return air_of(
         plan_repair(settings, {.link = kLink, .reports = {5e4, 1e4}, .market_bytes = market_bytes}));
   };
-  EXPECT_EQ(air_beside(kLink * seconds(kMinCycle)), air_beside(INFINITY));
-  EXPECT_GT(air_beside(kLink), air_beside(INFINITY));
+  EXPECT_EQ(air_beside(kLink * seconds(settings.repair_window)), air_beside(INFINITY));
+  EXPECT_NEAR(air_beside(kLink * seconds(kMinCycle)), kLink * 0.06, 1);
+  EXPECT_GT(air_beside(kLink), air_beside(kLink * seconds(kMinCycle)));
   EXPECT_LE(air_beside(0), kLink * settings.repair_share + 1);
 }
 

@@ -10,7 +10,7 @@ constexpr std::size_t kMostRowsInBlock = 6;
 /// Rows rely on the sums of later blocks, and on a terminal's keeping those of earlier ones. So where the
 /// window is sized for a cache with no room for this many, reports stay in their blocks, whose parity needs
 /// nothing else.
-constexpr std::size_t kLeastBlocksInWindow = 8;
+constexpr std::size_t kLeastBlocksInWindow = 4;
 /// A section that is less than this share of a row stays in the block even then, and so needs no sums.
 constexpr double kSmallSection = 0.25;
 /// About what a frame adds to a report. On a slow link that is a good part of a small one.

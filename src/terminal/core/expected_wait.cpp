@@ -112,7 +112,7 @@ Pending describe_losing() {
 }
 
 Pending describe_gap(std::optional<Duration> repair_time, const wire::BeaconFrame& beacon, PageLoss loss) {
-  const std::string cause = loss.scattered >= kNotableLoss ? blame(loss) : "";
+  const std::string cause = loss.total >= kNotableLoss ? blame(loss) : "";
   const char* cure = repair_time ? "repairing it from the air" : "waiting for it, or else reloading";
   return {.condition = Condition::kGap,
           .reason = fmt::format("a version was missed{}: {}", cause, cure),

@@ -4,6 +4,20 @@
 namespace kestrel::terminal_testing {
 namespace {
 
+TEST(LongFade, APinByTimeOutlivesOneThatEndsASecondAndAHalfBeforeItsLifeDoes) {
+  Rig rig(noisy_store(kRecords, 100), 16'000'000, 2'000'000);
+  rig.loss = 0;
+  tick_prices(rig, 25);
+  rig.run(60s);
+  const Duration allowed = rig.status().oldest_allowed;
+  ASSERT_GT(allowed, 14s);
+  const core::ReadId read =
+      rig.terminal->open({.keys = {numbered_key(1)}, .pin = rig.pin({rig.wall() + 1s})});
+  rig.run(900ms);
+  rig.black_out(std::min<Duration>(allowed - 1500ms, 16s));
+  EXPECT_TRUE(rig.await(read, 10s)) << rig.pending.reason;
+}
+
 // A terminal knows only the announced cycle, and has to assume that it is a quarter too long.
 TEST(LongFade, APinByTimeLastsTwoRealCyclesWhileRepairCoversTheFade) {
   Rig rig(noisy_store(kRecords, 60), 16'000'000, 2'000'000);

@@ -215,9 +215,13 @@ TEST_F(Snapshots, SeeNoLaterListingOrRemovalFromLaterPages) {
 
 TEST_F(Snapshots, NeedOldKeysOnlyWhereKeysHaveComeOrGone) {
   stop_history();
+  // Wherever the disk stands, no page may come that was coded before the pin.
+  rig.drops = [](ByteView datagram) { return !wire::is_report_packet(datagram); };
   pin_cold();
   reshape();
-  rig.run(3s);
+  rig.run(1s);
+  rig.drops = [](ByteView) { return false; };
+  rig.run(2s);
   EXPECT_EQ(route_of({.keys = {numbered_key(5000) + "?"}}, 6s), Route::kRing) << rig.pending.reason;
   EXPECT_EQ(route_of({.prefix = "", .limit = 300, .after = numbered_key(5000), .fields = {{"bid"}}}, 3s),
             Route::kRing)
