@@ -135,10 +135,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Reads never end in a storm](bugs/004-reads-in-a-storm.md)
 - [Reads of a busy feed never end in 200 ms bursts of loss](bugs/005-reads-in-short-bursts.md)
 - [A thousand terminals overload one machine](bugs/006-crowd-of-a-thousand.md)
-- [A snapshot that is tried again never finishes in the least cache](bugs/007-retries-never-finish.md)
 - [Snapshots abort in waves when old values outgrow their share](bugs/008-aborts-in-waves.md)
 - [Reads may never end past the loss that FEC covers](bugs/010-reads-past-the-fec.md)
-- [Reads starve on a full, slow link with fades](bugs/011-reads-on-a-full-link.md)
 - [A full page refused new keys for ever on a slow link](bugs/012-full-page-on-a-slow-link.md)
 - [New reports stay off the air for over 10 s after a storm at the monitors](bugs/013-new-reports-behind-a-replay.md)
 - [The announced cycle is too short while the real one grows](bugs/014-cycle-lags.md)
@@ -286,6 +284,10 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [An ignored step of the clock was saved, and hid a late link](bugs/ignored-step-hides-late-link.md)
 - [A clock that was set right by over 160 s was ignored, and old prices passed as fresh](bugs/corrected-clock-ignored.md)
 - [The reports that are always kept took a small cache past its limit](bugs/least-ring-passed-the-limit.md)
+- [After a restart of all servers, a pin at a past time got a version of the present](bugs/past-pin-after-a-restart.md)
+- [A prefix watch that fits was refused when keys in it were removed](bugs/watch-refused-for-its-reserve.md)
+- [A snapshot that is tried again never finished in the least cache](bugs/007-retries-never-finish.md)
+- [Reads starved on a full, slow link with fades](bugs/011-reads-on-a-full-link.md)
 - [After Ctrl-C, a Python scan gave a piece of any age as fresh](bugs/interrupted-piece-too-old.md)
 - [An interrupted take-over stranded its expired keys](bugs/interrupted-take-over.md)
 - [A long interval kept a total on the screen after the air stopped](bugs/interval-hides-staleness.md)

@@ -1,4 +1,4 @@
-# A snapshot that is tried again never finishes in the least cache (partly fixed)
+# A snapshot that is tried again never finished in the least cache
 
 **Found by** the simulation, in seed 913164, and then scripted: two steps of 60 records of 824 bytes, a cache of 256 KB, and a link of 750 kbit/s.
 All eight tries abort with "the snapshot's old versions have left the air".
@@ -19,7 +19,16 @@ after about 5 s, so eight tries are spent before the last has come.
 
 **Cost.** While a snapshot is being tried again, its records may evict twice as many pages.
 
-**What is left.** The early tries are wasted, and steps whose records pass two thirds of the cache still need old values. A retry that took its version only
-once its whole trail was in hand should need fewer. That was not built.
+**The wasted tries.** `with_snapshot` now waits between two tries until the steps that two of them have asked for are in hand. The scripted case takes 6 tries in
+place of 11. It ended 95 s after its start in place of 71 s, and after 51 s before [the air of small caches changed](005-reads-in-short-bursts.md) in the same work. Each is one run.
 
-**Test.** `KnownFault.ASnapshotThatIsTriedAgainWithTheSameStepsFinishesInTheLeastCache` demands an end within ten cycles. Its limit of eight tries is still a strict expected failure.
+| Option | Why not |
+|---|---|
+| The next try's first read waits | A read with a short wait of its own would throw where it used to answer. |
+| Wait after every abort | Steps that ask for new keys each time would wait a turn for nothing. Links that move would move further meanwhile, so each step is awaited only once. |
+
+The wait ends at twice a snapshot's life, or at half of the call's remaining time.
+
+**What is left.** Steps whose records pass two thirds of the cache, or whose keys differ in every try, still need [old values](008-aborts-in-waves.md).
+
+**Test.** `KnownFault.ASnapshotThatIsTriedAgainWithTheSameStepsFinishesInTheLeastCache` demands an end within ten cycles and eight tries.

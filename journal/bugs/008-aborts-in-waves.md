@@ -13,4 +13,5 @@
 with a p99 of 14.1 s in place of 10.4. After a burst, pages lack the old values' share for longer, and a new snapshot's old values wait behind the queue.
 
 **What is left.** Old values that need over a fifth of the link for long, as on `sealed` or in a tenfold burst, are still given up. There the reports take so much of the air
-that no share could carry them all and keep the cycle turning. [The expected failure of the least cache](007-retries-never-finish.md) shows it.
+that no share could carry them all and keep the cycle turning. `with_snapshot` [then ends by its retries](007-retries-never-finish.md).
+`KnownFault.ASnapshotNeedsNoSecondTryThoughOldValuesNeedOverAFifthOfTheAir` is a strict expected failure for the first try.

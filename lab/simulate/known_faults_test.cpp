@@ -48,7 +48,8 @@ TEST(KnownFault, ACacheBelowTheFeedsPlanPassesAReportThatItCannotHoldAndSaysSo) 
   EXPECT_TRUE(was_told);
 }
 
-/// How many tries a snapshot of two steps takes where no old values air, if it finishes within ten cycles.
+/// How many tries with_snapshot takes for two steps where no old values air, if it finishes within ten
+/// cycles.
 std::optional<int> tries_in_the_least_cache() {
   NoisyFeed feed({.records = 555, .record_bytes = 824, .updates_per_batch = 4, .bits_per_second = 750'000});
   feed.run(40s);
@@ -61,6 +62,7 @@ std::optional<int> tries_in_the_least_cache() {
     const core::PinId pin = feed.desk.pin({.with_first_answer = true}, feed.now);
     for (core::Query& step : steps) step.pin = pin;
     if (feed.await(steps[0]) && feed.await(steps[1])) return tries;
+    while (feed.desk.retry_should_wait(pin, feed.now)) feed.run(50ms);
     feed.desk.core().unpin(pin);
   }
   return std::nullopt;
@@ -69,7 +71,12 @@ std::optional<int> tries_in_the_least_cache() {
 TEST(KnownFault, ASnapshotThatIsTriedAgainWithTheSameStepsFinishesInTheLeastCache) {
   const std::optional<int> tries = tries_in_the_least_cache();
   ASSERT_TRUE(tries) << "every try aborted";
-  expect_failure("too many tries", [&] { EXPECT_LE(*tries, 8) << "too many tries"; });
+  EXPECT_LE(*tries, 8);
+}
+
+TEST(KnownFault, ASnapshotNeedsNoSecondTryThoughOldValuesNeedOverAFifthOfTheAir) {
+  const std::optional<int> tries = tries_in_the_least_cache();
+  expect_failure("it aborted", [&] { EXPECT_EQ(tries, 1) << "it aborted"; });
 }
 
 // A second line repeats a packet just after a stray one of another block, and then memory runs short.

@@ -30,6 +30,7 @@ class SimulatedTerminal {
   core::Outcome ask(core::ReadId read, Time now);
   void close(core::ReadId read);
   core::PinId pin(const core::PinStart& start, Time now);
+  bool retry_should_wait(core::PinId pin, Time now) { return core_->retry_should_wait(pin, local(now)); }
 
   /// Puts back the last step, and makes this one. The core is not shown a step back, since P4 does not cover
   /// a slow clock with a late link.

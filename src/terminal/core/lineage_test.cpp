@@ -111,6 +111,27 @@ TEST_P(Lineages, ACacheStaysOnlyIfAllThatWasHeardIsInherited) {
   }
 }
 
+TEST(Lineage, APastTimeIsMissedAtEveryMomentOfARestartThatKeepsTheCache) {
+  History feed(kFirst, "first");
+  const FeedTime past = feed.wall() - 200ms;
+  ASSERT_TRUE(feed.read_first(5s));
+  feed.run(500ms);
+  feed.go_on_as({{10, 21}, 2, {{20, feed.store.version(), 1, 1}}}, 2);
+  // Pages name the new lineage before any of its reports has come.
+  feed.drops = [](ByteView datagram) { return wire::is_report_packet(datagram); };
+  feed.run_until([&] { return feed.status().lineage == 21; });
+  const core::PinId in_doubt = feed.pin({past});
+  const core::PinId to_come = feed.pin({feed.wall()});
+  feed.drops = [](ByteView) { return false; };
+  feed.run_until([&] { return feed.status().all_groups_live; });
+  ASSERT_FALSE(feed.dropped_cache());
+  for (const core::PinId pin : {in_doubt, feed.pin({past})}) {
+    EXPECT_FALSE(feed.read({.keys = {numbered_key(0)}, .pin = pin}, 1s));
+    EXPECT_EQ(feed.pending.abort_cause, core::AbortCause::kTimeMissed);
+  }
+  EXPECT_TRUE(feed.read({.keys = {numbered_key(0)}, .pin = to_come}, 1s)) << feed.pending.reason;
+}
+
 TEST(Lineage, ACacheInDoubtServesNothingAndIsSavedAsOfItsOwnLineage) {
   History first(kFirst, "first");
   History fork({.rank = {10, 21}, .name = 2}, "fork");

@@ -95,6 +95,23 @@ TEST_F(UncachedRange, StaysLiveThroughMoreRemovalsThanItsReserve) {
   });
 }
 
+TEST(RangeWatch, ThatFitsIsNotRefusedForTheReserveThatRemovalsCallFor) {
+  // The first market fits the cache, and the second does not.
+  for (const std::size_t name_bytes : {0, 250}) {
+    Rig rig(noisy_store(kRecords, name_bytes));
+    rig.loss = 0;
+    rig.run(20s);
+    const core::ReadId watch =
+        rig.terminal->open({.prefix = "K", .limit = 5500, .fields = {{"bid"}}, .watch = true});
+    ASSERT_TRUE(rig.await(watch, 30s)) << rig.pending.reason;
+    std::vector<Command> removals;
+    for (const std::string& key : keys_from(0, 3000)) removals.push_back(delete_key(key));
+    rig.commit_now(removals);
+    for (int second = 0; second < 5; ++second, rig.run(1s))
+      ASSERT_TRUE(rig.await(watch, 30s)) << name_bytes << ": " << rig.pending.reason;
+  }
+}
+
 TEST(RangeWatch, OfLargeRecordsGivesUpItsSpareOnesBeforeItIsRefused) {
   constexpr std::size_t kCacheBytes = 600'000;
   Rig rig(noisy_store(600, 4000), kCacheBytes);

@@ -258,17 +258,17 @@ struct TerminalCore::Parts final : TunerListener {
     const auto has_skipped = [&](Section section) {
       return repairs[section].has_skipped(tuner.beacon().cycle, now);
     };
-    if (has_skipped(kFirstSection) || (all_groups && has_skipped(kOtherSection))) {
-      if (pending.condition == Condition::kCollecting)
-        pending.reason += ", after a fade or packet loss that outlasted repair";
-      pending.reason += cache_advice();
-    }
+    const bool skipped = has_skipped(kFirstSection) || (all_groups && has_skipped(kOtherSection));
+    const std::string advice = skipped ? cache_advice() : "";
+    const std::string setback = skipped ? ", after a fade or packet loss that outlasted repair" + advice : "";
+    pending.reason += pending.condition == Condition::kCollecting ? setback : advice;
     // A gap, or a short silence, is then only a symptom.
     const bool symptom = !hindered || hindered->condition == Condition::kGap ||
                          (hindered->condition == Condition::kNoSignal && !signal.trouble(now));
     if (pending.condition == Condition::kWeakSignal && !in_hand && symptom) return pending;
     if (hindered) {
       std::tie(pending.condition, pending.reason) = std::tie(hindered->condition, hindered->reason);
+      if (reloads && !in_hand) pending.reason += setback;
       pending.expected_wait = hindered->condition == Condition::kWeakSignal
                                   ? Duration()
                                   : std::max(pending.expected_wait, hindered->expected_wait);
@@ -452,6 +452,16 @@ PinId TerminalCore::pin(PinStart start, Instant now) {
   if (at_once) parts.reads.pins().find(id)->version = cache->head();
   parts.tend_pins(now);
   return id;
+}
+
+bool TerminalCore::retry_should_wait(PinId pin, Instant now) {
+  Parts& parts = *parts_;
+  const Pin* tried = parts.reads.pins().find(pin);
+  LocalCache* cache = parts.heard_cache();
+  if (cache == nullptr || tried == nullptr || !tried->version) return false;
+  // The next try may go another way, so it waits no longer than this one could have lived, and as long again.
+  return parts.clock.age(tried->version->reading(), now) < 2 * parts.oldest_allowed() &&
+         parts.reads.is_gathering(pin, *cache);
 }
 
 void TerminalCore::unpin(PinId pin) { parts_->reads.pins().remove(pin); }

@@ -50,6 +50,9 @@ class TerminalCore {
 
   /// A snapshot. Its version is no older than any that the terminal has returned so far.
   PinId pin(PinStart start, Instant now);
+  /// Whether the next try of a snapshot that has aborted had better wait, because records that its steps keep
+  /// lacking are still coming in. Hold its pin meanwhile.
+  [[nodiscard]] bool retry_should_wait(PinId pin, Instant now);
   void unpin(PinId pin);
 
   /// What to save, if it is time to. Answers are held back unless saved() has covered them.

@@ -39,6 +39,14 @@ bool CurrentRead::give_up_spare() {
   return true;
 }
 
+bool CurrentRead::halve_reserve() {
+  const std::size_t size = std::min(reserve_.size(), most_reserve_);
+  if (size == 0) return false;
+  most_reserve_ = size / 2;
+  scanned_at_.reset();
+  return true;
+}
+
 void CurrentRead::rescan(LocalCache& cache) {
   TrackedKeys& keys = cache.tracked().keys();
   const Version version = cache.ring(kFirstSection).head();
@@ -53,7 +61,7 @@ void CurrentRead::rescan(LocalCache& cache) {
   removed_ = (std::exchange(was_in_hand_, false) ? 0 : removed_) + static_cast<std::size_t>(removed);
   reserve_wanted_ = std::clamp(2 * removed_, reserve_wanted_, std::max(limit, kSlotsPerPage));
 
-  const std::size_t held = limit + reserve_size(cache);
+  const std::size_t held = limit + std::min(reserve_size(cache), most_reserve_);
   KeyRange range = range_of(query());
   KeyScan scan = cache.scan(range, held + 1, version);
   more_ = scan.keys.size() > limit;

@@ -19,6 +19,7 @@ class CurrentRead final : public Read {
   void add_needs(TrackedKeys::Needs& needs) const override;
   [[nodiscard]] std::size_t memory_bytes() const override;
   bool give_up_spare() override;
+  bool halve_reserve() override;
 
  private:
   using Entry = TrackedKeys::Entry;
@@ -34,10 +35,11 @@ class CurrentRead final : public Read {
   /// The keys just past a scan's limit. They move into the answer as earlier keys are removed, and a read
   /// that only then began to collect them might never have all its records at once.
   std::vector<Entry*> reserve_;
-  std::size_t reserve_wanted_ = 0;  ///< As removals have shown.
-  bool keeps_spare_ = true;         ///< Whether a watch may hold a reserve before any removal calls for one.
-  std::size_t removed_ = 0;         ///< The keys that have left the answer since it was last in hand.
-  bool was_in_hand_ = false;        ///< Since the last scan.
+  std::size_t reserve_wanted_ = 0;       ///< As removals have shown.
+  std::size_t most_reserve_ = SIZE_MAX;  ///< As far as the cache has been found to have room.
+  bool keeps_spare_ = true;   ///< Whether a watch may hold a reserve before any removal calls for one.
+  std::size_t removed_ = 0;   ///< The keys that have left the answer since it was last in hand.
+  bool was_in_hand_ = false;  ///< Since the last scan.
   std::optional<TrackedKeys::SubscriptionId> subscription_;
   std::vector<Entry*> unfetched_;  ///< Those that the cached pages have not been asked for, in key order.
   std::size_t fetched_ = 0;

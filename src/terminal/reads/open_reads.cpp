@@ -258,6 +258,17 @@ void OpenReads::narrow_keys(LocalCache& cache) {
   cache.tracked().keys().narrow(std::move(needs));
 }
 
+bool OpenReads::halve_reserves(LocalCache& cache) {
+  bool halved = false;
+  for (auto& [id, open] : reads_) {
+    if (!open.read->halve_reserve()) continue;
+    work(open, cache);
+    halved = true;
+  }
+  cache.tracked().keys().shed(0);
+  return halved;
+}
+
 void OpenReads::refuse_excess(LocalCache& cache, Instant now) {
   const auto over = [](std::size_t bytes, std::size_t most) { return bytes - std::min(bytes, most); };
   // A read's records are its caller's for a moment. A watch's stay, and take the place of pages.
@@ -274,6 +285,7 @@ void OpenReads::refuse_excess(LocalCache& cache, Instant now) {
     cache.tracked().items().forget_earlier();
     cache.tracked().keys().shed(0);
     narrow_keys(cache);
+    if (watch_excess() + excess() > 0 && halve_reserves(cache)) continue;
     refused = refuse_some(cache, true, watch_excess(), most_bytes_) ||
               refuse_some(cache, false, excess(), 0) || refuse_some(cache, true, excess(), 0);
     if (!refused && watch_excess() > 0) next_weighing_ = now + kWeighingInterval;
@@ -318,11 +330,12 @@ void OpenReads::forget_cache() {
   for (auto& [id, open] : reads_) let_go(open, nullptr);
   trails_.clear(nullptr);
   trail_scans_.clear();
+  pins_.forget_time();
   abort_pins();
 }
 
 void OpenReads::abort_pins() {
-  pins_.forget_time();
+  pins_.begin_lineage();
   pins_.abort_if([](const Commit&) { return true; }, AbortCause::kNewLineage,
                  "the feed has started a new lineage");
 }

@@ -42,6 +42,7 @@ class OpenReads {
   [[nodiscard]] const Pins& pins() const { return pins_; }
   /// Whether a pinned read has waited in vain for old values that have left the air.
   [[nodiscard]] bool outlived(ReadId id, Instant now) const;
+  [[nodiscard]] bool is_gathering(PinId pin, LocalCache& cache) { return trails_.is_gathering(pin, cache); }
   [[nodiscard]] std::uint64_t completions() const { return completions_; }
   /// How many tracked keys belong to reads that are not watches.
   [[nodiscard]] std::size_t unwatched_keys() const { return unwatched_keys_; }
@@ -87,6 +88,8 @@ class OpenReads {
   /// `allowed`. Returns whether it refused any.
   bool refuse_some(LocalCache& cache, bool watch, std::size_t excess, std::size_t allowed);
   void refuse_as_too_large(Open& open, LocalCache& cache);
+  /// No read is refused for keys that any holds past its limit. Returns whether there were some.
+  bool halve_reserves(LocalCache& cache);
   void refuse_as_crowded(Open& open, LocalCache& cache);
   /// Refuses a large read whose growth takes the decoded copies of all reads past the largest answer.
   void recount_or_refuse(Open& open, LocalCache& cache);

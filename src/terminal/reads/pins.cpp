@@ -54,7 +54,7 @@ PinId Pins::add(PinStart start, const ReportRing* ring, Version floor, const wir
   const bool passed = *start.time <= latest_;
   const std::optional<Commit> named = ring != nullptr ? version_at(*ring, *start.time) : std::nullopt;
   if (!passed && !(named && named->time == *start.time)) return last_id_;
-  if (named && named->version >= floor) {
+  if (named && named->version >= std::max(floor, first_)) {
     pin.version = with_all_silent(*named, *ring, silent);
   } else {
     pin.aborted = missed();
@@ -69,6 +69,7 @@ Pin* Pins::find(PinId id) {
 
 void Pins::committed(const Commit& commit, bool after_skip) {
   latest_ = commit.reading();
+  first_ = std::min(first_, commit.version);
   for (auto& [id, pin] : pins_) {
     if (pin.version || pin.aborted || !pin.start.time || !has_reached(commit, *pin.start.time)) continue;
     // A later version would give this terminal other numbers than the rest, which defeats naming a time.

@@ -32,8 +32,10 @@ class Pins {
 
   /// Call with each commit that is applied. `after_skip` says that the one before it is not known.
   void committed(const Commit& commit, bool after_skip);
-  /// Call when the commits so far say nothing of the next ones' times, as in a new lineage.
+  /// Call when the cache is dropped, since the commits so far then say nothing of the next ones' times.
   void forget_time() { latest_ = {}; }
+  /// Call when the lineage changes. The ring may stay, but its versions so far can no longer be pinned.
+  void begin_lineage() { first_ = std::numeric_limits<Version>::max(); }
   /// Aborts the pins that have a version, and for which `test` holds.
   void abort_if(const std::function<bool(const Commit&)>& test, AbortCause cause, const char* reason);
 
@@ -45,7 +47,8 @@ class Pins {
  private:
   std::map<PinId, Pin> pins_;
   PinId last_id_ = 0;
-  FeedTime latest_;  ///< The feed clock at the last commit. The ring may have let that one go.
+  Version first_ = 0;  ///< The first that was applied in this lineage.
+  FeedTime latest_;    ///< The feed clock at the last commit. The ring may have let that one go.
 };
 
 }  // namespace kestrel::core

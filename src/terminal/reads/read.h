@@ -52,6 +52,8 @@ class Read {
   virtual void detach(LocalCache* cache) = 0;
   /// Has the next work() let go of records that it holds only in case. Returns whether there are any.
   virtual bool give_up_spare() { return false; }
+  /// The same for half of all that it holds past its limit, even if it may then have to wait for them.
+  virtual bool halve_reserve() { return false; }
   /// Whether it has all its records.
   [[nodiscard]] virtual bool in_hand(LocalCache& cache) = 0;
   /// Whether it has come to be in hand since the last call.

@@ -68,6 +68,7 @@ bool Trails::keep(Step step, const Query& query, Room room, LocalCache& cache) {
   auto kept = replaced_by(unpinned, step.number, trail.steps);
   if (kept != trail.steps.end() && kept->second.read->query() == unpinned) {
     kept->second.asked = ++asked_;
+    kept->second.repeated |= kept->second.pin != query.pin;
     return kept->second.read->work(cache);
   }
 
@@ -79,15 +80,28 @@ bool Trails::keep(Step step, const Query& query, Room room, LocalCache& cache) {
   if (kept != trail.steps.end()) keys -= keys_of(kept->second.read->query());
   if (keys > trail.most_keys(room)) return false;
   // The records that the two share stay in hand.
-  std::unique_ptr<CurrentRead> before =
-      kept != trail.steps.end() ? std::move(trail.steps.extract(kept).mapped().read) : nullptr;
-  kept = trail.steps.emplace(step.number, Kept{std::make_unique<CurrentRead>(std::move(unpinned)), ++asked_});
+  Kept before = kept != trail.steps.end() ? std::move(trail.steps.extract(kept).mapped()) : Kept();
+  const bool is_like = before.read && is_much_like(unpinned, before.read->query());
+  kept = trail.steps.emplace(step.number, Kept{std::make_unique<CurrentRead>(std::move(unpinned)), ++asked_,
+                                               query.pin.value(), is_like, is_like && before.gathered});
   trail.keys += keys_of(query);
   keys_ += keys_of(query);
   const bool more = kept->second.read->work(cache);
-  if (before) let_go(trail, std::move(before), &cache);
+  if (before.read) let_go(trail, std::move(before.read), &cache);
   fit(room, cache);
   return more;
+}
+
+bool Trails::is_gathering(PinId pin, LocalCache& cache) {
+  const auto next = next_steps_.find(pin);
+  const auto trail = next != next_steps_.end() ? trails_.find(next->second.trail) : trails_.end();
+  if (trail == trails_.end()) return false;
+  bool gathering = false;
+  for (auto& [number, kept] : trail->second.steps) {
+    kept.gathered = kept.gathered || kept.read->in_hand(cache);
+    gathering |= kept.repeated && !kept.gathered;
+  }
+  return gathering;
 }
 
 void Trails::end(Step step, bool answered) {

@@ -35,6 +35,9 @@ class Trails {
   /// Has a step track a query's records from now on, if there is room. Does a little of that work, and
   /// returns whether more is left.
   bool keep(Step step, const Query& query, Room room, LocalCache& cache);
+  /// Whether another try of this snapshot would only abort too: two have asked for the same step, and its
+  /// records have yet to be all in hand.
+  [[nodiscard]] bool is_gathering(PinId pin, LocalCache& cache);
   /// Call as the read closes.
   void end(Step step, bool answered);
 
@@ -56,6 +59,9 @@ class Trails {
   struct Kept {
     std::unique_ptr<CurrentRead> read;
     std::uint64_t asked = 0;  ///< Its place in the order in which steps were last asked for.
+    PinId pin = 0;            ///< Of the snapshot that first asked for it.
+    bool repeated = false;    ///< Two snapshots have asked for it, or for one much like it.
+    bool gathered = false;    ///< It has been in hand. Waiting again would only let more of its keys move.
   };
   /// By number. Snapshots that begin alike may go on differently, so a number may have several.
   using Steps = std::multimap<std::size_t, Kept>;

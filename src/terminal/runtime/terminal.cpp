@@ -31,6 +31,19 @@ std::shared_ptr<Snapshot::Inner> pin_at_first_answer(const std::shared_ptr<Share
   return std::make_shared<Snapshot::Inner>(state, core::PinStart{.with_first_answer = true});
 }
 
+/// The records that the aborted try lacked may come in first, for up to half of the time that is left.
+void await_next_try(const Snapshot::Inner& aborted, Wait::Clock::time_point resume, const Wait& wait) {
+  const auto latest = resume + (wait.deadline - resume) / 2;
+  const auto should_wait = [&](core::TerminalCore& core, Instant now) {
+    return core.retry_should_wait(aborted.pin, now);
+  };
+  runtime::Waiter(aborted.state->notifier, wait).until([&]() -> runtime::Attempt<std::monostate> {
+    const auto now = Wait::Clock::now();
+    if (now >= latest || (now >= resume && !aborted.state->core.use(should_wait))) return std::monostate{};
+    return Progress{Readiness::kWaiting, Cause::kCollecting, "the snapshot aborted, and is starting again"};
+  });
+}
+
 /// The core collects finished jobs and starts the next only in a drain, so each job ends by asking for one.
 Executor background_executor(SharedState& state) {
   return [&demand = state.notifier.demand(),
@@ -180,19 +193,15 @@ Snapshot Terminal::pin(std::optional<Timestamp> time) {
 
 void Terminal::with_snapshot(const std::function<void(const Snapshot&)>& function, const Wait& wait) {
   for (;;) {
+    const std::shared_ptr<Snapshot::Inner> pin = pin_at_first_answer(inner_->state);
     try {
-      const std::shared_ptr<Snapshot::Inner> pin = pin_at_first_answer(inner_->state);
       const runtime::EnclosingWait::Scope bounded(pin->enclosing, wait);
       return function(Snapshot(pin));
     } catch (const Aborted&) {
       // The function may be aborting by itself, through a snapshot of its own, so this must not spin.
       const auto resume = Wait::Clock::now() + kPauseAfterAbort;
       if (resume >= wait.deadline) throw;
-      runtime::Waiter(inner_->state->notifier, wait).until([&]() -> runtime::Attempt<std::monostate> {
-        if (Wait::Clock::now() >= resume) return std::monostate{};
-        return Progress{Readiness::kWaiting, Cause::kCollecting,
-                        "the snapshot aborted, and is starting again"};
-      });
+      await_next_try(*pin, resume, wait);
     }
   }
 }
