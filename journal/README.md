@@ -173,6 +173,10 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A command outlasted its `--timeout` if its daemon hung](bugs/timeout-with-a-hung-daemon.md)
 - [A slow reader kept the daemon from stopping](bugs/slow-reader-held-up-a-stop.md)
 - [`transact` failed if its function caught a refusal](bugs/transact-caught-refusal.md)
+- [A restore that was given up with `replace` still won with three servers](bugs/replaced-restore-won-with-three.md)
+- [The advice and `recover` passed over a checkpoint of a later lineage](bugs/later-lineage-with-a-lower-version.md)
+- [A restore below the others' lineage was dropped without a word](bugs/restore-without-effect.md)
+- [Cutting servers from the settings lost acknowledged updates](bugs/shrinking-lost-writes.md)
 - [A new publisher got the receipts of a forgotten one](bugs/forgotten-publishers-receipts.md)
 - [A restore left a credential that only the other servers listed](bugs/restore-missed-a-credential.md)
 - [One server's settings kept a credential, or revived it](bugs/one-server-decided-on-a-credential.md)

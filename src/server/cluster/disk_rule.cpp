@@ -77,19 +77,29 @@ ServerSet lost_logs(const MemberStatuses& statuses, const LogPosition& best) {
   });
 }
 
+/// Whether those servers, with the voters that the settings no longer name, could have committed alone.
+bool were_a_quorum(ServerSet servers, const Voters& voters) {
+  const auto is_quorum_of = [&](ServerSet all) {
+    return (servers & all).count() + voters.unlisted >= majority_of(all.count() + voters.unlisted);
+  };
+  return voters.latest.none() || is_quorum_of(voters.latest) || is_quorum_of(voters.earlier);
+}
+
 /// The first commit that the best log lacks would have been made by a quorum of that log's voters. A later
 /// generation would have needed a majority of all servers.
 bool may_have_held_more(ServerSet lost, const Voters& voters, std::size_t servers) {
-  const auto is_quorum_of = [&](ServerSet all) { return (lost & all).count() >= majority_of(all.count()); };
-  return lost.count() > 1 && (lost.count() >= majority_of(servers) || voters.latest.none() ||
-                              is_quorum_of(voters.latest) || is_quorum_of(voters.earlier));
+  return lost.count() + voters.unlisted > 1 &&
+         (lost.count() >= majority_of(servers) || were_a_quorum(lost, voters));
 }
 
-/// Only committed versions are checkpointed, so the best log is an old one.
+/// Only committed versions are checkpointed, so the best log is an old one. But beside a sound log, a later
+/// lineage that was never heard may be all that is left of a start that 0.3.0 did not finish.
 ServerSet checkpointed_beyond(const MemberStatuses& statuses, const LogPosition& best) {
   return those(statuses, [&](const Heard& each) {
-    return each && each->traces.checkpointed.lineage >= best.branch &&
-           each->traces.checkpointed.version > best.head;
+    if (!each) return false;
+    const auto& [newest, heard] = each->traces;
+    return newest > Checkpointed{best.branch, best.head} &&
+           (newest.version > best.head || !each->position || heard.lineage >= newest.lineage);
   });
 }
 
@@ -124,8 +134,22 @@ std::optional<std::size_t> went_on_without(MemberStatuses statuses, std::size_t 
   return statuses[*holder]->voters.latest[permitted] ? std::nullopt : holder;
 }
 
+/// Whether it holds a restore's permit below that site, which it did not see begin. That may be an old
+/// permit, or a new one from a disk and a clock that knew nothing of the site.
+bool is_restored_below(const Heard& status, Lineage site) {
+  return status && status->lineage > kFirstLineage && status->lineage < site &&
+         status->promise.founding < site;
+}
+
+Decision restore_again(std::string_view names, std::string_view lineage) {
+  return {Action::kWait,
+          fmt::format("{} has been restored below the others' lineage: restore there again with "
+                      "`--above-lineage {}`, or empty its `data` folder to give that up",
+                      names, lineage)};
+}
+
 bool all_answer(const Voters& voters, const MemberStatuses& statuses) {
-  return !voters.pending && voters.latest.count() >= kVotersToStandAlone &&
+  return !voters.pending && voters.unlisted == 0 && voters.latest.count() >= kVotersToStandAlone &&
          (voters.latest & those(statuses, is_silent)).none();
 }
 
@@ -203,6 +227,8 @@ Decision DiskRule::decide_joining(const MemberStatuses& statuses, Instant now) {
                                        "To give the restore up instead, empty this server's `data` folder",
                                        names_[sponsor])};
   }
+  if (is_restored_below(statuses[self_], statuses[sponsor]->lineage))
+    return restore_again(names_[self_], "THEIRS");
   if (const ServerSet clogged = those(statuses, is_clogged); clogged.any()) {
     if (endure(Trouble::kClogged, now) < kClogPatience) {
       return {Action::kWait, fmt::format("waiting for {} to drop a dead connection", names_of(clogged))};
@@ -236,6 +262,10 @@ Decision DiskRule::decide_seeding(const MemberStatuses& statuses) const {
                     "empty the `data` folder of {0}, and to discard them, restore on {1}",
                     names_[*restored], names_[*holder])};
   }
+  const ServerSet below =
+      those(statuses, [&](const Heard& each) { return is_restored_below(each, position.lineage); });
+  if (below.any() && position.generation > 0)
+    return restore_again(names_of(below, " or "), std::to_string(position.branch));
   if (const ServerSet later = checkpointed_beyond(statuses, position); later.any()) {
     return {Action::kWait,
             fmt::format("the best log ends at version {}, and a checkpoint holds later updates: "
@@ -244,6 +274,12 @@ Decision DiskRule::decide_seeding(const MemberStatuses& statuses) const {
   }
   const ServerSet lost = lost_logs(statuses, position);
   if (may_have_held_more(lost, statuses[*best]->voters, statuses.size())) {
+    if (statuses[*best]->voters.unlisted > 0) {
+      return {Action::kWait,
+              fmt::format("servers that the settings no longer name may hold later updates: put them back in "
+                          "[[servers]], or run `kestrel recover` on {}",
+                          names_[*best])};
+    }
     return {Action::kWait, fmt::format("{} have lost their logs, so acknowledged updates may be gone: run "
                                        "`kestrel recover` on {}",
                                        names_of(lost, " and "), names_[*best])};

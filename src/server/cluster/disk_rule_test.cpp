@@ -116,6 +116,49 @@ TEST(DiskRule, AfterADoubleLossALaterCheckpointIsAdvisedBeforeTheBestLog) {
               HasSubstr("`kestrel recover` on b"));
 }
 
+TEST(DiskRule, ACheckpointOfALaterLineageIsLaterWhateverItsVersion) {
+  MemberStatus old = holding(1, 2, 3);
+  old.position->head = 600;
+  old.position->branch = 20;
+  MemberStatus checkpointed = emptied();
+  checkpointed.traces.checkpointed = {500, 100};
+  EXPECT_THAT(at_once({emptied(), checkpointed, old}).reason, HasSubstr("`kestrel recover` on b"));
+  EXPECT_THAT(at_once({old, checkpointed, old}).reason, HasSubstr("`kestrel recover` on b"));
+  checkpointed.position = old.position;
+  EXPECT_EQ(at_once({old, checkpointed, old}).action, kSeed) << "that lineage never began";
+  checkpointed.traces.heard = {500, 500};
+  EXPECT_THAT(at_once({old, checkpointed, old}).reason, HasSubstr("`kestrel recover` on b"));
+}
+
+TEST(DiskRule, ARestoreBelowTheOthersSiteIsNeverDroppedUnseen) {
+  const MemberStatus later = holding(1, 2, 3, 9);
+  MemberStatus running = writing();
+  running.lineage = 9;
+  MemberStatus restored = permitted(5);
+  restored.lineage = 5;
+  for (const MemberStatus& other : {later, running})
+    EXPECT_THAT(in_the_end({restored, other, other}).reason, HasSubstr("a has been restored below"));
+  EXPECT_EQ(at_once({permitted(9), restored, restored}).action, kSeed) << "each server was restored";
+  restored.promise.founding = 9;
+  EXPECT_EQ(at_once({restored, running, running}).action, kJoin);
+  EXPECT_EQ(at_once({MemberStatus{.lineage = kFirstLineage}, running, running}).action, kJoin);
+}
+
+TEST(DiskRule, VotersThatTheSettingsNoLongerNameCountAsLost) {
+  const auto with_unlisted = [](ServerSet listed, std::uint32_t unlisted) {
+    MemberStatus status = among(listed);
+    status.voters.unlisted = unlisted;
+    return status;
+  };
+  const MemberStatus of_five = with_unlisted(0b111, 2);
+  const MemberStatus of_three = with_unlisted(0b100, 2);
+  EXPECT_EQ(at_once({of_five, of_five, of_five}).action, kSeed);
+  for (const MemberStatuses& statuses :
+       {MemberStatuses{with_unlisted(0b1, 4)}, MemberStatuses{of_three, of_three, of_three},
+        MemberStatuses{of_five, of_five, emptied()}})
+    EXPECT_THAT(at_once(statuses).reason, HasSubstr("put them back"));
+}
+
 TEST(DiskRule, AFailingMemberStopsOnlyAfterUnbrokenTrouble) {
   for (const MemberStatuses& trouble :
        {MemberStatuses{failing(), stopped(), failing()}, MemberStatuses{failing(), writing(), kSilent}}) {

@@ -211,6 +211,10 @@ void LogFolder::keep_only(const fs::path& member_folder) {
   for (const fs::path& folder : member_folders()) {
     if (folder != member_folder) remove_all(folder);
   }
+  drop_permit();
+}
+
+void LogFolder::drop_permit() {
   remove(path_ / kPermitName);
   os::sync_folder(path_);
 }

@@ -18,6 +18,7 @@ class LogFolder {
 
   /// Zero without a permit.
   [[nodiscard]] Lineage permitted_lineage() const;
+  void drop_permit();
   [[nodiscard]] Promise read_promise() const;
   [[nodiscard]] bool has_damaged_promise() const;
   void write_promise(const Promise& promise);

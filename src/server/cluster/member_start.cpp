@@ -22,6 +22,8 @@ constexpr Duration kProgressPatience = seconds(90);
 constexpr Duration kSponsorPatience = seconds(1);
 constexpr Duration kLearnerPatience = seconds(5);
 constexpr Duration kRestAfterFailedSeed = seconds(10);
+/// A member that may be alive is removed only if this many vote, so that no voter is ever left alone.
+constexpr std::ptrdiff_t kVotersToSpareOne = 3;
 
 void require(bool done, std::string_view failure) {
   if (!done) throw std::runtime_error(std::string(failure));
@@ -58,14 +60,20 @@ std::size_t count_voters(const etcd::MemberListResponse& members) {
 
 Voters voters_of(const StoredMembers& members, const ClusterSettings& settings) {
   Voters voters{.pending = members.pending};
-  for (std::size_t server = 0; server < settings.members.size(); ++server) {
-    for (const etcd::Member& member : members.list.members()) {
-      if (member.is_learner() || !belongs_to(member, settings, server)) continue;
+  for (const etcd::Member& member : members.list.members()) {
+    if (member.is_learner()) continue;
+    bool listed = false;
+    for (std::size_t server = 0; server < settings.members.size(); ++server) {
+      if (!belongs_to(member, settings, server)) continue;
+      listed = true;
       voters.latest[server] = voters.latest[server] || member.id() != members.leaving;
       voters.earlier[server] = voters.earlier[server] || member.id() != members.promoted;
     }
+    // One without a name may be a server that has moved.
+    if (!listed && !member.name().empty()) ++voters.unlisted;
   }
-  return (voters.latest | voters.earlier).count() == count_voters(members.list) ? voters : Voters();
+  const bool known = (voters.latest | voters.earlier).count() + voters.unlisted == count_voters(members.list);
+  return known ? voters : Voters{.unlisted = voters.unlisted};
 }
 
 std::unique_ptr<RunningMember> MemberStarter::seed(const MemberStatuses& statuses, std::size_t holder,

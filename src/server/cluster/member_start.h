@@ -67,7 +67,5 @@ const etcd::Member* find_member(const etcd::MemberListResponse& members, const C
                                 std::size_t server);
 std::size_t count_voters(const etcd::MemberListResponse& members);
 Voters voters_of(const StoredMembers& members, const ClusterSettings& settings);
-/// A member that may be alive is removed only if this many vote, so that no voter is ever left alone.
-inline constexpr std::ptrdiff_t kVotersToSpareOne = 3;
 
 }  // namespace kestrel::cluster

@@ -14,6 +14,9 @@ namespace kestrel::cluster {
 /// One etcd cluster in the life of a log. Each is seeded from the best log of an earlier one.
 using Generation = std::uint64_t;
 
+/// Of a feed that succeeds no other.
+inline constexpr Lineage kFirstLineage = 1;
+
 /// How far a log on a disk has come. A permit that begins a site is generation 0.
 struct LogPosition {
   Lineage lineage = 0;  ///< Of the permit with which the log began.
@@ -32,6 +35,8 @@ struct LogPosition {
 struct Checkpointed {
   Lineage lineage = 0;
   Version version = 0;
+
+  auto operator<=>(const Checkpointed&) const = default;
 };
 
 /// What a disk holds besides its log, and which can show that every log is an old one.
@@ -46,8 +51,9 @@ using ServerSet = std::bitset<5>;
 /// Empty if unknown.
 struct Voters {
   ServerSet latest;
-  ServerSet earlier;     ///< Before the last change, unless that is known to have taken effect.
-  bool pending = false;  ///< That change is not known to be committed.
+  ServerSet earlier;           ///< Before the last change, unless that is known to have taken effect.
+  bool pending = false;        ///< That change is not known to be committed.
+  std::uint32_t unlisted = 0;  ///< How many more there are, whom the settings no longer name.
 };
 
 enum class Phase : std::uint8_t {

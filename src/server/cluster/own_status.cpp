@@ -92,6 +92,8 @@ bool OwnStatus::hangs(Instant now) const {
 }
 
 void OwnStatus::prepare_to_vote() {
+  // Only the promise shows that this permit was given up for a later one.
+  if (folder_.permitted_lineage() < keeper_.get().founding) folder_.drop_permit();
   // It is starting, so it makes no other promise meanwhile.
   keeper_.await_stored(keeper_.set({keeper_.get().generation, 0}));
 }

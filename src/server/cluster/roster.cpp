@@ -53,7 +53,7 @@ Removal Roster::remove_voter(const std::string& name) {
   const std::size_t server = find_silent(name);
   if (!calls_->members) return Removal::kUnconfirmed;
   const etcd::Member* member = find_member(*calls_->members, settings_, server);
-  if (member == nullptr || std::cmp_less_equal(count_voters(*calls_->members), kVotersToSpareOne))
+  if (member == nullptr || count_voters(*calls_->members) <= majority_of(rows_.size()))
     return Removal::kNotNeeded;
   return calls_->links.remove_member(calls_->sponsor, member->id()) ? Removal::kDone : Removal::kUnconfirmed;
 }

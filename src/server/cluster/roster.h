@@ -33,7 +33,8 @@ class Roster {
 
   /// These three throw InputError unless the server is one of the feed's and is silent when asked again.
   [[nodiscard]] std::size_t find_silent(const std::string& name) const;
-  /// Takes it off the voters, if it is one and three others remain.
+  /// Takes it off the voters, if it is one and a majority of the servers remain. The log then shows that the
+  /// others have gone on without it.
   Removal remove_voter(const std::string& name);
   /// Lets the others seed a generation as if it had come back with an empty disk. It must really be off.
   void go_on_without(const std::string& name);

@@ -32,7 +32,8 @@ std::optional<MemberStatus> read_status(const supervision::MemberStatus& message
       .clogged = message.clogged(),
       .follows = message.follows(),
       .holds_on = message.holds_on(),
-      .voters = {message.latest_voters(), message.earlier_voters(), message.change_pending()},
+      .voters = {message.latest_voters(), message.earlier_voters(), message.change_pending(),
+                 message.unlisted_voters()},
       .etcd_minor = message.etcd_minor(),
       .room = message.room(),
       .traces = {{message.checkpoint_lineage(), message.checkpoint_version()},
@@ -70,6 +71,7 @@ supervision::MemberStatus write_status(const MemberStatus& status) {
   message.set_latest_voters(status.voters.latest.to_ulong());
   message.set_earlier_voters(status.voters.earlier.to_ulong());
   message.set_change_pending(status.voters.pending);
+  message.set_unlisted_voters(status.voters.unlisted);
   message.set_etcd_minor(status.etcd_minor);
   message.set_room(status.room);
   message.set_checkpoint_lineage(status.traces.checkpointed.lineage);

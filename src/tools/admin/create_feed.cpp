@@ -20,7 +20,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Lineage kFirstLineage = 1;
 constexpr std::string_view kServerFile = "server.toml";
 
 void check_publishers_fields(const NewFeed& feed) {
@@ -104,7 +103,7 @@ class FeedWriter {
   NewFeed feed_;
   settings::RootKey root_;
   wire::SigningKey signing_key_;
-  Lineage lineage_ = kFirstLineage;
+  Lineage lineage_ = cluster::kFirstLineage;
   Bytes server_state_;
   wire::KeySeed peer_key_ = wire::random_seed();
   std::optional<cluster::CertifiedKey> authority_;

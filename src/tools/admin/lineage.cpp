@@ -9,7 +9,8 @@ namespace kestrel::admin {
 
 Lineage begin_lineage(const settings::ServerConfig& server, const cluster::LogFolder& locked,
                       checkpoint::Checkpoint records, sequencer::ServerState state, Lineage above) {
-  Lineage known = std::max({above, records.lineage, locked.permitted_lineage()});
+  Lineage known =
+      std::max({above, records.lineage, locked.permitted_lineage(), locked.read_promise().founding});
   const peers::AirRank heard = uplink::read_highest_air(server);
   if (heard.key_serial >= state.controls.key_serial) known = std::max(known, heard.lineage);
   for (const checkpoint::CheckpointFile& file : checkpoint::list_checkpoints(server.checkpoint_folder()))

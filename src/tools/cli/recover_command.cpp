@@ -27,7 +27,7 @@ void check_others(const settings::ServerConfig& config, const cluster::Roster& r
   for (const auto& [name, seat, status] : roster.rows()) {
     if (name == config.name) continue;
     const cluster::Checkpointed other = status ? status->traces.checkpointed : cluster::Checkpointed();
-    if (other.lineage >= found.state.lineage && other.version > found.state.store.version()) {
+    if (other > cluster::Checkpointed{found.state.lineage, found.state.store.version()}) {
       throw InputError(
           fmt::format("{} holds a later checkpoint, of version {}. Recover there, or leave it stopped if "
                       "that cannot be used",

@@ -1,0 +1,62 @@
+"""Starts that would pass over acknowledged updates, or over a restore, wait for the operator."""
+
+import shutil
+
+from harness import kestrel, wait_until
+from server_rig import Publisher, edit_settings
+from test_old_disks import log_of
+
+
+def start_all(feed):
+    for server in feed.servers:
+        server.start()
+
+
+def check_asks(feed, words):
+    start_all(feed)
+    wait_until(lambda: words in log_of(feed.servers[0]) or feed.healthy(), "the question")
+    assert words in log_of(feed.servers[0])
+
+
+def test_a_restore_is_given_up_by_replacing_its_server_while_the_others_run(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    first, _, restored = feed.servers
+    kestrel("backup", "--config", first.config, tmp_path / "backup")
+    restored.stop()
+    kestrel("restore", "--config", restored.config, tmp_path / "backup")
+    kestrel("replace", restored.name, "--config", first.config, "--confirm-off")
+    writer = Publisher([first])
+    writer.advance()
+    writer.stop()
+    feed.kill()
+    check_asks(feed, "have gone on without it")
+    restored.kill()
+    shutil.rmtree(restored.data)
+    writer.check(feed.start().servers[0])
+
+
+def test_a_restore_below_the_others_lineage_is_not_dropped(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    first, restore = feed.servers[0], ("restore", tmp_path / "backup", "--config")
+    kestrel("backup", "--config", first.config, tmp_path / "backup")
+    feed.kill()
+    for server in feed.servers[1:]:  # The later of two restores wins, and the earlier is forgotten.
+        kestrel(*restore, server.config, "--above-lineage", 2**52)
+    feed.start().redis().hset("K0001", "bid", "2.00")
+    feed.kill()
+    shutil.rmtree(first.data)
+    kestrel(*restore, first.config)
+    check_asks(feed, "s1 has been restored below")
+    above = log_of(first).split("--above-lineage ")[1].split("`")[0]
+    first.kill()
+    kestrel(*restore, first.config, "--above-lineage", above)
+    assert feed.start().redis().hget("K0001", "bid") == "1.00"
+
+
+def test_a_server_does_not_go_on_alone_once_the_others_are_cut_from_its_settings(make_feed):
+    feed = make_feed(servers=3)
+    feed.kill()
+    del feed.servers[1:]
+    for name in ("s2", "s3"):
+        edit_settings(feed.servers[0], rf'^\[\[servers\]\]\nname = "{name}"\n(?:(?!\[).*\n)*', "")
+    check_asks(feed, "put them back")
