@@ -160,6 +160,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A sequence numbered from 0 lost its first batch](bugs/052-sequence-from-zero.md)
 - [A range watch beyond the cache went dark at the first removals](bugs/100-range-watch-reserve.md)
 - [A pin by time aborts in a fade that repair covers](bugs/108-pin-over-long-fade.md)
+- [Watches take a small cache past its limit](bugs/watches-pass-a-small-cache.md)
 - [The page stayed live for seconds with a large portfolio and a hung terminal](bugs/109-page-live-while-terminal-hangs.md)
 - [A large valuation is older than it says](bugs/large-valuation-older-than-it-says.md)
 - [After reports were given up, a new write is acknowledged before terminals can read it](bugs/new-writes-after-a-give-up.md)

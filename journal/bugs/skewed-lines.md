@@ -21,6 +21,10 @@ at 40 Mbit/s, and reads took 11 to 18 s in place of 1. Now an overflow passes ev
 
 That left the fault wherever the skew was over 0.6 s at 40 Mbit/s, so the bound is now 22 MB, which is the 4 s that are matched.
 
+A third tester found two faults of the hold. It began with a silence of one skew, so a fade of 1 s that had been repaired cost up to 4 s more without an answer.
+The delay now grows by three quarters of a second each second, so lines take up to 5 s longer to come level. And once the slower line fell over 4 s behind, its copies
+counted as the quicker's loss, which held that back for good. Now the skew is forgotten when both lines carry packets and none match.
+
 **Cost.** Answers are older by the skew meanwhile, and say so. Up to 22 MB of packets wait, outside the cache, and a terminal with two
 lines hashes each report packet. The loss shows only when the slower line reaches it, so a gap may still be abandoned as it begins.
 

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 
 /// Lines that are closer than this are as good as level.
 constexpr Duration kLeastSkew = 20ms;
+/// How much later than usual a copy may come.
+constexpr Duration kSkewJitter = 500ms;
 /// Parity and repair mend less loss than this sooner than a slower line would.
 constexpr double kHeavyLoss = 0.08;
 /// About how many packets each mean remembers.
@@ -21,9 +23,11 @@ constexpr std::size_t kMostSightings = 16'384;
 
 }  // namespace
 
-Duration LineAligner::delay_of(std::uint8_t line) const {
+Duration LineAligner::delay_of(std::uint8_t line, Instant arrival) const {
   if (!skew_ || reports_.latest >= held_until_ || reports_.latest < overflowed_until_) return {};
-  return std::max(line == 0 ? *skew_ : -*skew_, Duration::zero());
+  // The delay grows gradually, since all of it at once would be a silence.
+  const Duration reached = (arrival - held_from_) * 3 / 4;
+  return std::max(std::min(line == 0 ? *skew_ : -*skew_, reached), Duration::zero());
 }
 
 void LineAligner::take(const Packet& packet, const PacketSink& sink) {
@@ -33,7 +37,7 @@ void LineAligner::take(const Packet& packet, const PacketSink& sink) {
   queue.latest = std::max(queue.latest, arrival);
   if (of_reports)
     fresh_.push_back({std::hash<std::string_view>()(as_text(packet.bytes)), arrival, packet.line});
-  if (delay_of(packet.line) == Duration::zero()) return sink(packet);
+  if (delay_of(packet.line, arrival) == Duration::zero()) return sink(packet);
   if (reports_.bytes + pages_.bytes + sizeof(Held) + packet.bytes.size() > kMostHeldBytes) {
     // The slower line may lack what was dropped here.
     overflowed_until_ = arrival + kHoldFor;
@@ -56,10 +60,20 @@ void LineAligner::compare(const Sighting& sighting) {
   } else if (first->second.line != sighting.line) {
     const Duration skew = sign * std::clamp(sighting.arrival - first->second.arrival, -kMostSkew, kMostSkew);
     skew_ = skew_ ? *skew_ + (skew - *skew_) / kPacketsInSkew : skew;
+    unmatched_since_.reset();
   }
-  if (!skew_ || sign * *skew_ < kLeastSkew) return;
+  if (!skew_) return;
+  if (sign * *skew_ < kLeastSkew) {
+    if (is_new && !unmatched_since_) unmatched_since_ = sighting.arrival;
+    return;
+  }
+  // Both lines carry packets and none match, so they are too far apart, and nothing has been lost.
+  if (unmatched_since_ && sighting.arrival - *unmatched_since_ > sign * *skew_ + kSkewJitter)
+    return skew_.reset();
   loss_ += ((is_new ? 1 : 0) - loss_) / kPacketsInLoss;
-  if (loss_ > kHeavyLoss) held_until_ = sighting.arrival + kHoldFor;
+  if (loss_ <= kHeavyLoss) return;
+  if (sighting.arrival >= held_until_) held_from_ = sighting.arrival;
+  held_until_ = sighting.arrival + kHoldFor;
 }
 
 void LineAligner::release(const PacketSink& sink) {
@@ -72,7 +86,7 @@ void LineAligner::pass_on_due(const PacketSink& sink) {
   for (Queue* queue : {&reports_, &pages_}) {
     for (; !queue->packets.empty(); queue->packets.pop_front()) {
       const Held& held = queue->packets.front();
-      const Instant due = held.arrival + delay_of(held.line);
+      const Instant due = held.arrival + delay_of(held.line, held.arrival);
       if (due > queue->latest) break;
       sink({held.bytes, to_boot_time(due), held.line});
       queue->bytes -= sizeof(Held) + held.bytes.size();

@@ -47,7 +47,7 @@ class LineAligner {
 
   void compare(const Sighting& sighting);
   void pass_on_due(const PacketSink& sink);
-  [[nodiscard]] Duration delay_of(std::uint8_t line) const;
+  [[nodiscard]] Duration delay_of(std::uint8_t line, Instant arrival) const;
 
   Queue reports_;
   Queue pages_;
@@ -56,6 +56,8 @@ class LineAligner {
   std::deque<Sighting> seen_in_order_;
   std::optional<Duration> skew_;  ///< How far line 1 is behind line 0.
   double loss_ = 0;               ///< The share of the slower line's recent packets that the quicker lacked.
+  std::optional<Instant> unmatched_since_;  ///< The quicker line's first packet since the last match.
+  Instant held_from_;
   Instant held_until_;
   Instant overflowed_until_;
 };

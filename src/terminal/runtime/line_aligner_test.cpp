@@ -37,6 +37,14 @@ class SkewedLines : public testing::TestWithParam<std::uint8_t> {
     return passed;
   }
 
+  /// How long the terminal is without an answer in that span.
+  Duration stale_within(Duration span) {
+    Duration stale{};
+    for (const Instant end = rig.now + span; rig.now < end; rig.run(50ms))
+      stale += rig.status().condition == core::Condition::kLive ? 0ms : 50ms;
+    return stale;
+  }
+
   Rig rig{noisy_store(kRecords, 40), 700'000};
   Duration skew = 1s;
   double quick_loss = 0;
@@ -74,6 +82,27 @@ TEST_P(SkewedLines, AreAsQuickAsTheQuickerUnlessItHasLatelyLostMuch) {
   rig.run(LineAligner::kHoldFor + 10s);
   EXPECT_LT(rig.status().age, skew / 2);
   EXPECT_EQ(rig.status().gaps_abandoned, abandoned);
+}
+
+TEST_P(SkewedLines, BeginAHoldWithoutASilence) {
+  skew = 3500ms;
+  rig.run(10s);
+  quick_loss = 1;
+  rig.run(1s);
+  quick_loss = 0;
+  rig.run_until([&] { return rig.status().condition == core::Condition::kLive; });
+  EXPECT_EQ(stale_within(15s), 0s);
+  EXPECT_GE(rig.status().age, skew);
+}
+
+TEST_P(SkewedLines, HoldNothingForALineThatFallsTooFarBehindToBeMatched) {
+  skew = 3s;
+  rig.run(10s);
+  for (const Duration later : {6s, 20s}) {
+    skew = later;
+    EXPECT_EQ(stale_within(later + 5s), 0s);
+    EXPECT_LT(rig.status().age, 500ms);
+  }
 }
 
 TEST_P(SkewedLines, LoseNoPacketForWantOfRoomToHoldIt) {
