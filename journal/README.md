@@ -77,6 +77,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [sequencing](sequencing.md) | Put every batch's outcome in the log. Through 16 takeovers, none of 27,370 batches was left in doubt. | |
 | [admission](admission.md) | Admit batches by the bytes that really air. That ended five ways for legal input to stop the feed or starve a publisher. | |
 | [front-door](front-door.md) | Keep many batches in flight on a connection: 134,000 plain writes a second, where waiting for each gives 40. | |
+| [closed-connections](closed-connections.md) | A batch overwrites another connection's write only if its own connection was open after that was sent. | |
 | [takeover](takeover.md) | Make sending a lease of 300 ms. Failover takes about 0.6 s and keeps the cycle's place. | Its bookmark, by flat-disks |
 | [replicated-log](replicated-log.md) | Keep the log in etcd, and resend every 70 ms. Losing its leader costs 0.3 s, and not etcd's timeout of 5 s. | |
 | [disk-rule](disk-rule.md) | Trust no disk at any start, so that a rolled-back disk cannot lose acknowledged writes. | |
@@ -129,7 +130,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Open, wholly or in part
 
-- [A closed connection's plain write still undoes a later one in three ways](bugs/closed-connections-still-undo.md)
 - [Old disks are ignored after a start with most clocks ahead](bugs/old-disks-after-fast-clocks.md)
 - [Wrong totals that the reader was known not to see](bugs/001-what-the-reader-could-not-see.md)
 - [Reads never end in a storm](bugs/004-reads-in-a-storm.md)
@@ -184,6 +184,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A server that was upgraded late stopped the whole feed](bugs/late-upgrade-barred-the-feed.md)
 - [`recover` as root left a feed that did not start](bugs/recover-as-root.md)
 - [Another feed's data folder destroyed the good logs](bugs/data-of-another-feed.md)
+- [A closed connection's plain write still undid a later one in five ways](bugs/closed-connections-still-undo.md)
 - [A server with a full disk said that it was ready, and refused every write](bugs/ready-with-a-full-disk.md)
 - [`rotate-key` replaced a link with a copy of the root key](bugs/root-key-through-a-link.md)
 - [An interrupted `backup` left a folder behind](bugs/interrupted-backup-left-a-folder.md)

@@ -33,24 +33,11 @@ of their ends. And time in the socket of a paused server was not counted, so the
 That tester also measured a cost: behind bulk senders that had closed their sending halves on a full link, 5 of 28 small
 writes were refused, where none was before. That is only on a feed without credentials.
 
-**A write that the network held up.** A client that gives up closes its connection, and the close travels right behind the delayed
-bytes. So a write that follows a silence of 100 ms may have been sent as that began. The broadcaster remembers who last wrote each of at
-least 400,000 keys. If the connection has ended, and another of the same publisher has written one of the write's keys since then, it is
-refused. Such a write waits 50 ms for the close. A new broadcaster refuses any that may be older than its epoch. Refusing every write that
-comes with a close was dropped, since `slow_program | nc -N` sends just that.
+**A write that the network held up** was first caught by the silence before it, which left [five ways through](closed-connections-still-undo.md).
+[One rule at the broadcaster](../closed-connections.md) has replaced that and the fourth row.
 
-The same check guards the broadcaster's queue. So ended connections go first only while no batch has waited 300 ms, and no longer
-get others' writes refused on a full link.
-
-**What is left.**
-
-| Case | Why | Expected failure |
-|---|---|---|
-| The close does not come with the write. | The server gets just what it would from a client that waited and then wrote, which must commit. No server can mend that. | `test_a_write_that_the_network_held_up_on_an_open_connection_does_not_undo_a_later_one` |
-| Without credentials, a standby is killed while its writes wait at the broadcaster. A model tester saw 4 of 12 such kills undo a later write. | Nobody says that its connections have ended. No fix was tried. An overtaken write could wait until its origin has been heard from again. | `ClosedConnection.TheBacklogOfAServerThatDiedUndoesNoLaterWrite` |
-
-A write that is held up for under 100 ms is not caught either, as the expected failure `AWriteThatWasHeldUpOnlyBrieflyUndoesNoLaterOne` shows.
-Nor is a write caught whose whole connection was held up, or whose key the broadcaster has forgotten. Only numbered batches are safe there.
+**What is left.** If the close does not come with the write, the server gets just what it would from a client that waited and then wrote, which must
+commit. No server can mend that. `test_a_write_that_the_network_held_up_on_an_open_connection_does_not_undo_a_later_one` is a strict expected failure.
 
 **Cost.** A server that lags by over 1 s refuses writes that it used to delay. The peers' protocol is version 4. The broadcaster
 notes every key that is written, in about 45 MB at most by calculation. Its time was not measured.

@@ -32,6 +32,7 @@ void Publishing::publish(Batch batch, Time now) {
   batch.commands.push_back({Command::Kind::kDelete, fmt::format("{}{}", kMarkPrefix, mark)});
   unanswered_.insert(mark);
   SimulatedServer& server = *cluster_.servers[connection.server];
+  batch.received = batch.open_until = server.clock(now);
   // A dying process gives its receipts to nobody.
   const auto done = [this, mark, at = connection.server](resp::Receipt receipt) {
     if (cluster_.servers[at]) replies_.emplace_back(mark, std::move(receipt));

@@ -235,7 +235,7 @@ void SimulatedServer::forward_batches() {
 }
 
 bool SimulatedServer::deliver(const sequencer::ForwardRequest& request, std::size_t to) {
-  if (to == index_) return parts_.leader_inbox.offer(request);
+  if (to == index_) return parts_.leader_inbox.offer(request, clock());
   const auto taken = std::make_shared<bool>(false);
   const bool answered = ask(to, [taken, bytes = encode_forward_request(request)](SimulatedServer& peer) {
     *taken = peer.parts_.take_request(sequencer::decode_forward_request(bytes), peer.clock());

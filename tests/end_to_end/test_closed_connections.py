@@ -53,18 +53,46 @@ def test_so_is_one_that_waited_in_the_socket_of_a_paused_server(make_feed):
         assert replies.readline().startswith("-REFUSED")
 
 
-@pytest.mark.parametrize("key, reply", [("K0001", b"-REFUSED"), ("K0002", b":0")])
-def test_a_write_that_the_network_held_up_does_not_undo_a_later_one(make_feed, key, reply):
-    first, second, _ = make_feed(servers=3).servers
-    with connect(first) as abandoned:
+def send_with_close(link, commands):
+    """The kernel holds the bytes back, so that both travel in one segment."""
+    link.sendall(commands, socket.MSG_MORE)
+    link.shutdown(socket.SHUT_WR)
+
+
+@pytest.mark.parametrize("other", [0, 1])
+def test_a_write_that_the_network_held_up_does_not_undo_a_later_one(make_feed, other):
+    servers = make_feed(servers=3).servers
+    with connect(servers[0]) as abandoned:
         abandoned.sendall(b"PING\r\n")
         abandoned.recv(100)
-        time.sleep(1)  # The write is on its way, until its publisher gives up and closes the connection.
-        second.redis().hset("K0001", "bid", "3.00")
-        abandoned.sendall(f"HSET {key} bid 2.00\r\n".encode(), socket.MSG_MORE)
-        abandoned.shutdown(socket.SHUT_WR)
-        assert abandoned.recv(100).startswith(reply)
-    assert first.redis().hget("K0001", "bid") == "3.00"
+        # The write is on its way, until its publisher gives up, closes the connection and writes again.
+        servers[other].redis().hset("K0001", "bid", "3.00")
+        send_with_close(abandoned, b"HSET K0001 bid 2.00\r\n")
+        assert abandoned.recv(100).startswith(b"-REFUSED")
+    assert servers[0].redis().hget("K0001", "bid") == "3.00"
+
+
+def test_one_that_waits_behind_reads_does_not_either(make_feed):
+    (server,) = make_feed().servers
+    with connect(server) as abandoned:
+        send_with_close(abandoned, b"HSET K0002 bid 1\r\nDBSIZE\r\n" * 3 + b"HSET K0001 bid 2.00\r\n")
+        server.redis().hset("K0001", "bid", "3.00")
+        abandoned.makefile().read()
+    assert server.redis().hget("K0001", "bid") == "3.00"
+
+
+def test_a_write_that_comes_with_its_close_commits_if_it_undoes_nothing_later(make_feed):
+    (server,) = make_feed().servers
+
+    def reply_unless_stalled():
+        server.redis().hset("K0001", "bid", "1.00")
+        with connect(server) as link:
+            server.redis().hset("K0002", "bid", "3.00")
+            send_with_close(link, b"HSET K0001 bid 2.00\r\n")
+            reply = link.recv(200)
+        return b"while the write waited" not in reply and b"no server is" not in reply and reply
+
+    assert wait_until(reply_unless_stalled) == b":0\r\n"
 
 
 def test_a_zero_under_one_credential_says_nothing_of_another(make_feed):

@@ -39,9 +39,9 @@ struct Batch {
   std::vector<LoadStep> load_steps;
   std::vector<KeyClaim> claims;
   bool follows_zero = false;  ///< Its connection has sent number 0 of its name, so it cannot be the first.
-  /// How long its connection had been silent before it came, if noticeably. It may have been held up so long.
-  Duration silence{};
-  bool left_behind = false;  ///< Its connection was already closed when it came after such a silence.
+  // By the local clock of the server that took the batch.
+  Instant received;    ///< When it reached that machine, so it was sent no later.
+  Instant open_until;  ///< Its publisher had certainly not closed its connection by then.
 
   // What the server that took the batch relied on. Its view may be old, so the broadcaster checks each.
   std::uint64_t credential = 0;  ///< The fingerprint of the publisher's. Zero on a feed without credentials.

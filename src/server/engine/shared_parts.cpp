@@ -36,14 +36,15 @@ SharedParts::SharedParts(const settings::ServerConfig& settings, Host host)
       highest_air(host.highest_air, std::move(host.write_highest_air)),
       monitor(config, highest_air, listeners_for(*this)) {}
 
-void SharedParts::submit(std::uint64_t stream, Batch batch, ingest::InflightBatches::Done done, Instant now) {
+void SharedParts::submit(std::uint64_t stream, Batch batch, ingest::InflightBatches::Done done, Instant now,
+                         const resp::ClosedTest& closed) {
   if (!batch.publisher.empty()) publishers.count_writes(batch);
-  forwarder.submit(stream, std::move(batch), std::move(done), now);
+  forwarder.submit(stream, std::move(batch), std::move(done), now, closed);
 }
 
 bool SharedParts::take_request(sequencer::ForwardRequest request, Instant now) {
   sequencer::mark_if_late(request, node_status.get().version, transmitter.report_interval());
-  if (!leader_inbox.offer(request)) return false;
+  if (!leader_inbox.offer(request, now)) return false;
   // The heartbeat that tells of a batch can come later than the batch's acknowledgement.
   publishers.take(request, node_status.get().feed_time(now), now);
   return true;

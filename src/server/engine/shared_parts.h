@@ -31,7 +31,8 @@ struct SharedParts {
   SharedParts(const settings::ServerConfig& settings, Host host);
 
   /// Takes a publisher's batch. `stream` stands for its connection.
-  void submit(std::uint64_t stream, Batch batch, ingest::InflightBatches::Done done, Instant now);
+  void submit(std::uint64_t stream, Batch batch, ingest::InflightBatches::Done done, Instant now,
+              const resp::ClosedTest& closed = nullptr);
   /// Takes batches that another server forwards. Says whether this one is the broadcaster of their epoch.
   bool take_request(sequencer::ForwardRequest request, Instant now);
   /// Throws InputError if it is from no other server of this feed.

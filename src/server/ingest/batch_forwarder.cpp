@@ -43,10 +43,11 @@ void BatchForwarder::abandon(const std::string& reason) {
   });
 }
 
-void BatchForwarder::submit(std::uint64_t stream, Batch batch, InflightBatches::Done done, Instant now) {
+void BatchForwarder::submit(std::uint64_t stream, Batch batch, InflightBatches::Done done, Instant now,
+                            const resp::ClosedTest& closed) {
   update([&](InflightBatches::Replies& replies) {
     if (closed_.empty()) {
-      inflight_.submit(stream, std::move(batch), std::move(done), now, replies);
+      inflight_.submit(stream, std::move(batch), std::move(done), now, replies, closed);
     } else {
       replies.emplace_back(std::move(done), sequencer::refusal(resp::Receipt::Status::kTryAgain, closed_));
     }
@@ -107,12 +108,16 @@ BatchForwarder::Counters BatchForwarder::counters() const {
 BatchForwarder::Forwarding BatchForwarder::forward(const Deliver& deliver, Instant now) {
   std::unique_lock lock(mutex_);
   // Later batches must not pass one that was not delivered, for as long as it can still commit.
-  if (!undelivered_ || !inflight_.awaits(*undelivered_)) undelivered_ = inflight_.take_request(now);
+  if (!undelivered_ || !inflight_.awaits(*undelivered_)) {
+    undelivered_ = inflight_.take_request(now);
+    if (undelivered_) undelivered_->follows_answer = std::exchange(answered_, false);
+  }
   if (!undelivered_) return Forwarding::kIdle;
   const std::string broadcaster = inflight_.broadcaster();
   lock.unlock();
   if (!deliver(*undelivered_, broadcaster)) return Forwarding::kFailed;
   undelivered_.reset();
+  answered_ = true;
   return Forwarding::kDelivered;
 }
 

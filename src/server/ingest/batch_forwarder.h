@@ -26,7 +26,8 @@ class BatchForwarder {
   /// Closes, and answers those already taken at once.
   void abandon(const std::string& reason);
 
-  void submit(std::uint64_t stream, Batch batch, InflightBatches::Done done, Instant now);
+  void submit(std::uint64_t stream, Batch batch, InflightBatches::Done done, Instant now,
+              const resp::ClosedTest& closed);
   /// As InflightBatches::hurry and lapses.
   void hurry(std::uint64_t stream);
   [[nodiscard]] std::uint64_t lapses() const { return lapses_; }
@@ -48,7 +49,7 @@ class BatchForwarder {
       std::function<bool(const sequencer::ForwardRequest& request, const std::string& broadcaster)>;
   enum class Forwarding : std::uint8_t { kIdle, kDelivered, kFailed };
   /// Offers the next request to the broadcaster. It is for one thread alone, which may sleep while this is
-  /// idle until request_wakeup() is notified.
+  /// idle until request_wakeup() is notified. `now` must have been read since the last call returned.
   Forwarding forward(const Deliver& deliver, Instant now);
   os::Wakeup& request_wakeup() { return request_wakeup_; }
 
@@ -71,6 +72,7 @@ class BatchForwarder {
   Counters counters_;
   Instant expired_;
   std::optional<sequencer::ForwardRequest> undelivered_;
+  bool answered_ = false;  ///< The last request that was made has been delivered.
   std::atomic<Version> reaired_ = 0;
   std::atomic<std::uint64_t> lapses_ = 0;
   std::atomic<Instant> last_lapse_{};

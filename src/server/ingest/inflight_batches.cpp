@@ -16,7 +16,8 @@ constexpr const char* kBroken = "the outcome of an earlier write on this connect
 
 }  // namespace
 
-void InflightBatches::submit(std::uint64_t stream, Batch batch, Done done, Instant now, Replies& replies) {
+void InflightBatches::submit(std::uint64_t stream, Batch batch, Done done, Instant now, Replies& replies,
+                             const resp::ClosedTest& closed) {
   const std::size_t weight = sequencer::weight_of(batch);
   if (size() >= kMostBatches || weight_ >= kMostWeight) {
     replies.emplace_back(std::move(done),
@@ -24,7 +25,7 @@ void InflightBatches::submit(std::uint64_t stream, Batch batch, Done done, Insta
     return;
   }
   weight_ += weight;
-  ++streams_[stream].open;
+  if (streams_[stream].open++ == 0) streams_[stream].closed = closed;
   streams_[stream].last = last_ticket_ + 1;
   sequencer::Submission submission{origin_, ++last_ticket_, stream, std::make_shared<Batch>(std::move(batch)),
                                    weight};
@@ -40,7 +41,17 @@ void InflightBatches::hurry(std::uint64_t stream) {
 
 std::optional<sequencer::ForwardRequest> InflightBatches::take_request(Instant now) {
   if (!last_entry_ || now - *last_entry_ > kTakeoverTimeout) return std::nullopt;
-  sequencer::ForwardRequest request{.epoch = epoch_, .seen = version_};
+  if (open_.empty() || (open_.rbegin()->first <= offered_ && !word_due_ && newly_ended_.empty()))
+    return std::nullopt;
+  made_ = std::max(now, made_ + Duration(1));
+  sequencer::ForwardRequest request{.epoch = epoch_,
+                                    .seen = version_,
+                                    .origin = origin_,
+                                    .made = made_,
+                                    .first_open = open_.begin()->first};
+  for (auto& [number, stream] : streams_) {
+    if (stream.closed && stream.closed()) hurry(number);
+  }
   std::size_t weight = 0;
   for (auto next = open_.upper_bound(offered_); next != open_.end() && weight < kRequestWeight; ++next) {
     request.submissions.push_back(next->second.submission);
@@ -53,10 +64,10 @@ std::optional<sequencer::ForwardRequest> InflightBatches::take_request(Instant n
       newly_ended_.insert(stream);
   }
   std::erase_if(newly_ended_, [&](std::uint64_t stream) {
-    request.ended.emplace_back(origin_, stream);
+    request.ended.push_back(stream);
     return streams_.at(stream).last <= offered_;
   });
-  if (request.submissions.empty() && request.ended.empty()) return std::nullopt;
+  word_due_ = !request.submissions.empty();
   return request;
 }
 
@@ -78,6 +89,7 @@ void InflightBatches::applied(const sequencer::Entry& entry, Instant now, Replie
     if (outcome.origin == origin_) settle(outcome, entry.commit.version, replies);
   }
   last_entry_ = now;
+  word_due_ = true;
   if (!entry.successor.empty()) {
     last_entry_.reset();
     offered_ = 0;

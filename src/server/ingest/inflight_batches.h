@@ -27,11 +27,13 @@ class InflightBatches {
 
   explicit InflightBatches(sequencer::OriginId origin) : origin_(origin) {}
 
-  void submit(std::uint64_t stream, Batch batch, Done done, Instant now, Replies& replies);
+  void submit(std::uint64_t stream, Batch batch, Done done, Instant now, Replies& replies,
+              const resp::ClosedTest& closed = nullptr);
   /// The stream's connection has ended, so its batches are held only briefly.
   void hurry(std::uint64_t stream);
   /// The next batches for broadcaster(). Gives nothing while the log stands still, so that they stay
-  /// refusable.
+  /// refusable. While the broadcaster has some, a request also follows each that had any, and each entry, to
+  /// say which connections are still open.
   std::optional<sequencer::ForwardRequest> take_request(Instant now);
   /// Whether a request that could not be delivered is still worth sending.
   [[nodiscard]] bool awaits(const sequencer::ForwardRequest& request) const;
@@ -69,6 +71,7 @@ class InflightBatches {
     Duration hold_limit = sequencer::kHoldLimit;
     sequencer::Ticket last = 0;
     bool broken = false;
+    resp::ClosedTest closed;
   };
   using OpenBatches = std::map<sequencer::Ticket, Open>;
 
@@ -89,6 +92,8 @@ class InflightBatches {
   Epoch epoch_ = 0;
   std::string broadcaster_;
   std::optional<Instant> last_entry_;  ///< None if its epoch is known to have ended.
+  Instant made_;                       ///< The last request.
+  bool word_due_ = false;              ///< A request is to be made even if it has no batch.
   Version reaired_ = 0;
   std::size_t weight_ = 0;
   std::uint64_t lapses_ = 0;

@@ -19,7 +19,7 @@ constexpr sequencer::OriginId kOrigin = 77;
 
 class InflightBatchesTest : public testing::Test {
  protected:
-  void submit(std::uint64_t stream = 1) { inflight.submit(stream, {}, nullptr, now, replies); }
+  void submit(std::uint64_t stream = 1) { inflight.submit(stream, {.received = now}, nullptr, now, replies); }
 
   /// Applies empty versions that were made `apart`, taking `each` over each.
   void follow(int versions, Duration apart, Duration each, Epoch epoch = 1) {
@@ -70,7 +70,9 @@ TEST_F(InflightBatchesTest, TheBroadcasterLetsNoNewConnectionPassOneThatHasEnded
   sequencer::AdmissionQueue queue;
   const auto forward = [&] {
     const Bytes bytes = sequencer::encode_forward_request(inflight.take_request(now).value());
-    queue.add(sequencer::decode_forward_request(bytes), now);
+    sequencer::ForwardRequest request = sequencer::decode_forward_request(bytes);
+    request.arrived = now += 1ms;
+    queue.add(std::move(request), now);
   };
   apply(1);
   for (int count = 0; count < 3; ++count) submit(1);
@@ -79,6 +81,7 @@ TEST_F(InflightBatchesTest, TheBroadcasterLetsNoNewConnectionPassOneThatHasEnded
   forward();
   submit(2);
   inflight.hurry(2);
+  now += 1ms;
   submit(3);
   forward();
   std::vector<sequencer::Ticket> order;
@@ -86,6 +89,7 @@ TEST_F(InflightBatchesTest, TheBroadcasterLetsNoNewConnectionPassOneThatHasEnded
            SIZE_MAX, now, [](const auto&) { return true; }, [](const auto&) { return false; }))
     order.push_back(batch.submission.ticket);
   EXPECT_THAT(order, ElementsAre(1, 2, 3, 4, 5));
+  EXPECT_THAT(inflight.take_request(now).value().ended, IsEmpty());
   EXPECT_FALSE(inflight.take_request(now));
 }
 
@@ -95,7 +99,7 @@ TEST_F(InflightBatchesTest, TheNextBroadcasterIsToldOfAnEndToo) {
   inflight.hurry(1);
   offered();
   apply(2);
-  EXPECT_THAT(inflight.take_request(now).value().ended, ElementsAre(sequencer::Connection{kOrigin, 1}));
+  EXPECT_THAT(inflight.take_request(now).value().ended, ElementsAre(1));
 }
 
 TEST_F(InflightBatchesTest, ABatchThatTwoBroadcastersFailedWithIsNotOfferedToAThird) {

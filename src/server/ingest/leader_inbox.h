@@ -24,7 +24,8 @@ class LeaderInbox {
   }
   void close() { open(0); }
 
-  bool offer(sequencer::ForwardRequest request) {
+  bool offer(sequencer::ForwardRequest request, Instant now) {
+    request.arrived = now;
     const std::scoped_lock lock(mutex_);
     if (epoch_ == 0 || request.epoch != epoch_) return false;
     work_.requests.push_back(std::move(request));

@@ -23,7 +23,7 @@ void forward_batches(NodeContext& node, std::map<std::string, peers::PeerClient>
                      const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "kestrel-forward");
   const auto deliver = [&](const sequencer::ForwardRequest& request, const std::string& broadcaster) {
-    if (broadcaster == node.config.name) return node.leader_inbox.offer(request);
+    if (broadcaster == node.config.name) return node.leader_inbox.offer(request, os::local_now());
     const auto peer = peers.find(broadcaster);
     if (peer == peers.end()) return false;
     try {

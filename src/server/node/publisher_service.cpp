@@ -8,16 +8,18 @@ namespace {
 
 class Stream final : public resp::PublishStream {
  public:
-  Stream(NodeContext& node, std::uint64_t number) : node_(node), number_(number) {}
+  Stream(NodeContext& node, std::uint64_t number, resp::ClosedTest closed)
+      : node_(node), number_(number), closed_(std::move(closed)) {}
 
   void submit(Batch batch, std::function<void(resp::Receipt)> done) override {
-    node_.submit(number_, std::move(batch), std::move(done), os::local_now());
+    node_.submit(number_, std::move(batch), std::move(done), os::local_now(), closed_);
   }
   void hurry() override { node_.forwarder.hurry(number_); }
 
  private:
   NodeContext& node_;
   std::uint64_t number_;
+  resp::ClosedTest closed_;
 };
 
 }  // namespace
@@ -34,8 +36,8 @@ std::uint64_t PublisherService::air_bits_per_second() const {
   return node_.transmitter.rate_bits_per_second();
 }
 
-std::unique_ptr<resp::PublishStream> PublisherService::open_stream() {
-  return std::make_unique<Stream>(node_, ++streams_);
+std::unique_ptr<resp::PublishStream> PublisherService::open_stream(resp::ClosedTest closed) {
+  return std::make_unique<Stream>(node_, ++streams_, std::move(closed));
 }
 
 void PublisherService::heard_from(const std::string& publisher, Instant when) {

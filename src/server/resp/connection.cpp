@@ -1,15 +1,12 @@
 #include "server/resp/connection.h"
 
-#include <netinet/tcp.h>
-#include <poll.h>
-
 #include <boost/asio/post.hpp>
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
 
 #include "base/os/clock.h"
+#include "server/resp/dated_socket.h"
 #include "server/resp/session.h"
-#include "server/resp/silence_meter.h"
 
 namespace kestrel::resp {
 namespace {
@@ -43,8 +40,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
       });
     };
     Error ignored;
-    session_ =
-        std::make_unique<Session>(shared_, wake, socket_.remote_endpoint(ignored).address().to_string());
+    const std::string host = socket_.tcp().remote_endpoint(ignored).address().to_string();
+    session_ = std::make_unique<Session>(shared_, wake, host, socket_.closed_test());
     watch();
     if (!tls_) return begin();
     tls_->async_handshake(asio::ssl::stream_base::server, [self = shared_from_this()](const Error& error) {
@@ -59,15 +56,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void begin() {
     begun_ = true;
-    last_exchange_ = last_arrival();
-    silence_ = SilenceMeter(last_exchange_);
+    last_exchange_ = socket_.last_arrival();
     pump();
   }
 
   /// A publisher that loses its connection sends the same to another server, so no failure may take this one.
   void contained(const auto& action) {
     try {
-      if (socket_.is_open()) action();
+      if (socket_.tcp().is_open()) action();
     } catch (const std::exception& failure) {
       shared_.warn(std::string("closing a publisher's connection: ") + failure.what());
       close();
@@ -92,13 +88,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// A publisher that only closed its sending half keeps getting replies, and one that has gone resets the
   /// connection at the first. So only a wait with no reply leaves doubt.
   bool may_have_given_up() {
-    return sending_.empty() && os::local_now() - last_exchange_ > kLongestWaitAfterClose &&
-           publisher_has_closed();
-  }
-
-  bool publisher_has_closed() {
-    pollfd watched{.fd = socket_.native_handle(), .events = POLLRDHUP};
-    return poll(&watched, 1, 0) > 0;
+    return sending_.empty() && os::local_now() - last_exchange_ > kLongestWaitAfterClose && socket_.closed();
   }
 
   /// Closing with input unread would reset the connection and could destroy the last replies. So it says that
@@ -108,7 +98,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (!sending_.empty()) return;
     if (input_ended_) return close();
     Error ignored;
-    socket_.shutdown(Socket::shutdown_send, ignored);
+    socket_.tcp().shutdown(Socket::shutdown_send, ignored);
     read();
   }
 
@@ -127,31 +117,21 @@ class Connection : public std::enable_shared_from_this<Connection> {
     last_progress_ = Clock::now();
     input_ended_ = static_cast<bool>(error);
     if (input_ended_) session_->end_input();
-    const Instant arrival = last_arrival();
+    const Instant arrival = socket_.last_arrival();
     last_exchange_ = std::max(last_exchange_, arrival);
-    const Duration silence = silence_.before(arrival);
-    const bool closed = silence > Duration::zero() && publisher_has_closed();
     if (session_->wants_input() && !session_->finished())
       contained([&] {
-        session_->receive({received_.data(), size}, {arrival, more_waits(), silence, closed});
+        session_->receive({received_.data(), size},
+                          {arrival, more_waits(), socket_.received(), socket_.open_until()});
       });
     pump();
-  }
-
-  /// By the kernel's account, since input may have waited long for a server that was paused.
-  Instant last_arrival() {
-    const Instant now = os::local_now();
-    tcp_info info{};
-    socklen_t size = sizeof info;
-    getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
-    return now - std::chrono::milliseconds(info.tcpi_last_data_recv);
   }
 
   bool more_waits() {
     SSL* tls = tls_ ? tls_->native_handle() : nullptr;
     if (tls != nullptr && (SSL_pending(tls) > 0 || BIO_ctrl_pending(SSL_get_rbio(tls)) > 0)) return true;
     Error ignored;
-    return socket_.available(ignored) > 0;
+    return socket_.tcp().available(ignored) > 0;
   }
 
   void write() {
@@ -177,7 +157,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void watch() {
     timer_.expires_after(kWatchInterval);
     timer_.async_wait([self = shared_from_this()](const Error& error) {
-      if (error || !self->socket_.is_open()) return;
+      if (error || !self->socket_.tcp().is_open()) return;
       if (self->overdue()) return self->close();
       self->watch();
       if (self->begun_) self->pump();  // An idle connection must notice a revocation too.
@@ -192,13 +172,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void close() {
-    Error ignored;
-    socket_.close(ignored);
+    socket_.close();
     timer_.cancel();
   }
 
-  Socket socket_;
-  std::optional<asio::ssl::stream<Socket&>> tls_;
+  DatedSocket socket_;
+  std::optional<asio::ssl::stream<DatedSocket&>> tls_;
   asio::steady_timer timer_;
   ListenerState& shared_;
   std::unique_ptr<Session> session_;
@@ -211,7 +190,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Clock::time_point opened_ = Clock::now();
   Clock::time_point last_progress_ = opened_;
   Instant last_exchange_;  ///< When the machine last got bytes from the publisher, or sent it some.
-  SilenceMeter silence_;
   std::optional<Clock::time_point> closing_since_;
 };
 

@@ -33,6 +33,9 @@ inline constexpr std::string_view kOutOfTouch = "the server was out of touch whi
 inline constexpr std::string_view kOffsetChanged = "the feed's utc_offset changed while the write waited";
 inline constexpr std::string_view kCannotVouch = "this server cannot vouch for the latest state just now";
 
+/// Whether a connection has been closed by now. It may be called from any thread, for as long as it is kept.
+using ClosedTest = std::function<bool()>;
+
 /// One connection's writes. Those of one publisher commit in the order submitted, though a refused one is
 /// skipped.
 class PublishStream {
@@ -55,7 +58,7 @@ class FeedService {
   [[nodiscard]] virtual std::uint64_t lapses() const = 0;
   /// When it last found that.
   [[nodiscard]] virtual Instant last_lapse() const = 0;
-  virtual std::unique_ptr<PublishStream> open_stream() = 0;
+  virtual std::unique_ptr<PublishStream> open_stream(ClosedTest closed) = 0;
   /// Calls `reader` once, from any thread, with a store that holds every batch acknowledged before this
   /// call, or with null if this server cannot vouch for that. The store is good for that call alone.
   virtual void read(std::function<void(const store::Store*)> reader) = 0;

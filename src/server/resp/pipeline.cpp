@@ -69,8 +69,8 @@ struct Pipeline::Entry {
   }
 };
 
-Pipeline::Pipeline(FeedService& feed, std::function<void()> wake)
-    : feed_(feed), wakeup_(std::make_shared<Wakeup>()) {
+Pipeline::Pipeline(FeedService& feed, std::function<void()> wake, ClosedTest closed)
+    : feed_(feed), closed_(std::move(closed)), wakeup_(std::make_shared<Wakeup>()) {
   wakeup_->wake = std::move(wake);
 }
 
@@ -175,7 +175,7 @@ bool Pipeline::admit_to_stream(const Work& work) {
 }
 
 void Pipeline::submit(const std::shared_ptr<Entry>& entry) {
-  if (!stream_) stream_ = feed_.open_stream();
+  if (!stream_) stream_ = feed_.open_stream(closed_);
   stream_->submit(std::move(entry->work.batch), [entry, wakeup = wakeup_](Receipt receipt) {
     entry->receipt = std::move(receipt);
     entry->done = true;

@@ -20,7 +20,7 @@ class Pipeline {
   using Survey = std::function<std::string(const store::Store&)>;
 
   /// `wake` is called from any thread when `advance` has something to do, even after the pipeline is gone.
-  Pipeline(FeedService& feed, std::function<void()> wake);
+  Pipeline(FeedService& feed, std::function<void()> wake, ClosedTest closed);
   ~Pipeline() { hurry(); }
   Pipeline(const Pipeline&) = delete;
   Pipeline& operator=(const Pipeline&) = delete;
@@ -61,6 +61,7 @@ class Pipeline {
   void read_store();
 
   FeedService& feed_;
+  ClosedTest closed_;
   std::unique_ptr<PublishStream> stream_;
   std::shared_ptr<Wakeup> wakeup_;
   std::deque<std::shared_ptr<Entry>> entries_;

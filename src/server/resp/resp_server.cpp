@@ -10,6 +10,7 @@
 #include "base/http/asio.h"
 #include "server/resp/access.h"
 #include "server/resp/connection.h"
+#include "server/resp/dated_socket.h"
 
 namespace kestrel::resp {
 namespace {
@@ -65,6 +66,7 @@ class RespServer::Listener {
                                    settings.port, error.code().message()));
     }
     fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
+    DatedSocket::stamp_arrivals(acceptor_.native_handle());
     port_ = acceptor_.local_endpoint().port();
     accept();
     run(accepting_);

@@ -34,7 +34,7 @@ TEST(RespServer, RefusesUnsafeSettingsBeforeItListens) {
 
 TEST(RespServer, AFailureEndsOnlyTheConnectionThatMetIt) {
   struct FailingFeed : ManualFeed {
-    std::unique_ptr<PublishStream> open_stream() override { throw std::bad_alloc(); }
+    std::unique_ptr<PublishStream> open_stream(ClosedTest /*closed*/) override { throw std::bad_alloc(); }
   } feed;
   std::promise<std::string> warning;
   const RespServer server({.port = 0, .warn = [&](const std::string& text) { warning.set_value(text); }},

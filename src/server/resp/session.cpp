@@ -41,11 +41,11 @@ Pipeline::Survey survey_for(Verb verb, Words words, const ListenerState& shared,
 
 }  // namespace
 
-Session::Session(ListenerState& shared, std::function<void()> wake, std::string host)
+Session::Session(ListenerState& shared, std::function<void()> wake, std::string host, ClosedTest closed)
     : shared_(shared),
       client_(shared, std::move(host)),
       catch_up_(shared.feed, wake),
-      pipeline_(shared.feed, std::move(wake)),
+      pipeline_(shared.feed, std::move(wake), std::move(closed)),
       lapses_(shared.feed.lapses()) {}
 
 Session::~Session() { charge(0, 0); }
@@ -214,8 +214,8 @@ void Session::add(Work work) {
   const auto& sequence = work.batch.sequence;
   work.batch.follows_zero =
       sequence && sequence->second == 1 && zero_starts_.has(work.batch.publisher, sequence->first);
-  work.batch.silence = arrival_.silence;
-  work.batch.left_behind = arrival_.closed;
+  work.batch.received = arrival_.received;
+  work.batch.open_until = arrival_.open_until;
   pipeline_.add(std::move(work));
 }
 

@@ -12,14 +12,15 @@ namespace kestrel::resp {
 struct Arrival {
   Instant last;             ///< When this machine last got any from the publisher.
   bool more_waits = false;  ///< The connection already holds more.
-  Duration silence{};       ///< As SilenceMeter gives it.
-  bool closed = false;      ///< They follow a silence, and the publisher has closed its side behind them.
+  Instant received;         ///< As a batch has these two.
+  Instant open_until;
 };
 
 class Session {
  public:
   /// `wake` is called from any thread when `advance` has something to do, even after the session is gone.
-  Session(ListenerState& shared, std::function<void()> wake, std::string host = {});
+  Session(ListenerState& shared, std::function<void()> wake, std::string host = {},
+          ClosedTest closed = nullptr);
   ~Session();
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;

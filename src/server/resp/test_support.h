@@ -16,7 +16,9 @@ class ManualFeed : public FeedService {
   [[nodiscard]] std::uint64_t air_bits_per_second() const override { return 1'000'000; }
   [[nodiscard]] std::uint64_t lapses() const override { return lapse_count; }
   [[nodiscard]] Instant last_lapse() const override { return lapsed_at; }
-  std::unique_ptr<PublishStream> open_stream() override { return std::make_unique<Stream>(*this); }
+  std::unique_ptr<PublishStream> open_stream(ClosedTest /*closed*/) override {
+    return std::make_unique<Stream>(*this);
+  }
   void read(std::function<void(const store::Store*)> reader) override {
     readers.push_back(std::move(reader));
   }

@@ -14,55 +14,86 @@ std::size_t total_weight(const std::vector<Waiting>& batches) {
 }
 
 void AdmissionQueue::add(ForwardRequest request, Instant now) {
+  Origin& origin = origins_[request.origin];
+  origin.clock.take(request);
+  origin.heard = now;
+  origin.first_open = std::max(origin.first_open, request.first_open);
   for (Submission& submission : request.submissions) {
-    Ticket& last = last_tickets_[submission.origin];
-    if (submission.ticket <= last) continue;
-    last = submission.ticket;
+    if (submission.ticket <= origin.last_ticket) continue;
+    origin.last_ticket = submission.ticket;
     PublisherQueue& queue = queue_for(submission);
     weight_ += submission.weight;
-    queue.batches.push_back({.submission = std::move(submission),
-                             .arrived = now,
-                             .place = ++arrivals_,
-                             .accepted = request.accepted});
+    const Instant latest = std::min(origin.clock.latest(submission.batch->received), request.arrived);
+    queue.batches.push_back(
+        {.submission = std::move(submission), .arrived = now, .latest = latest, .forwarded = request.made});
   }
-  for (const auto& [origin, stream] : request.ended) {
-    ended_[{origin, stream}] = now;
-    if (const auto found = queues_.find({"", origin, stream}); found != queues_.end())
-      found->second.ended = std::min(found->second.ended, ++endings_);
-  }
+  for (const std::uint64_t stream : request.ended) ended_[{request.origin, stream}] = now;
 }
 
 bool AdmissionQueue::has_ended(const Waiting& batch) const {
-  return batch.submission.batch->left_behind || ended_.contains(batch.submission.connection());
+  return ended_.contains(batch.submission.connection()) ||
+         batch.submission.ticket < origins_.at(batch.submission.origin).first_open;
+}
+
+Moment AdmissionQueue::open_until(const Waiting& batch) const {
+  const Instant time = batch.submission.batch->open_until;
+  return {time, origins_.at(batch.submission.origin).clock.earliest(time)};
+}
+
+Moment AdmissionQueue::last_word(const Waiting& batch) const {
+  const OriginClock& clock = origins_.at(batch.submission.origin).clock;
+  return {clock.made(), clock.earliest(clock.made())};
+}
+
+Instant AdmissionQueue::origin_heard(const Waiting& batch) const {
+  return origins_.at(batch.submission.origin).heard;
+}
+
+Instant AdmissionQueue::horizon(Instant now) const {
+  const bool backed_up = std::ranges::any_of(
+      queues_, [&](const auto& at) { return now - at.second.batches.front().arrived > kEndedHoldLimit; });
+  Instant horizon = Instant::max();
+  for (const auto& [key, queue] : queues_) {
+    const Waiting& first = queue.batches.front();
+    if (!first.submission.batch->publisher.empty()) continue;
+    if (!has_ended(first)) {
+      horizon = std::min(horizon, last_word(first).earliest.value_or(Instant::min()));
+    } else if (!backed_up) {
+      horizon = Instant::min();
+    }
+  }
+  return horizon;
 }
 
 std::vector<Waiting> AdmissionQueue::take(std::size_t room, Instant now, const Test& accept,
                                           const Test& held) {
   std::erase_if(ended_, [&](const auto& at) { return now - at.second > kReceiptDeadline; });
   std::erase_if(queues_, [](const auto& at) { return at.second.batches.empty(); });
-  const bool backed_up = std::ranges::any_of(
-      queues_, [&](const auto& at) { return now - at.second.batches.front().arrived > kEndedHoldLimit; });
+  const Instant any_order_until = horizon(now);
   const auto finish = [](const PublisherQueue* queue) {
     return queue->served + queue->batches.front().submission.weight;
   };
   const auto turn = [&](const PublisherQueue* queue) {
     const Waiting& batch = queue->batches.front();
     const bool goes_first = batch.passed_over && batch.air_bytes.value_or(0) <= room;
-    return std::tuple(backed_up ? 0 : queue->ended, !goes_first, finish(queue));
+    return std::tuple(std::max(batch.latest, any_order_until), !goes_first, finish(queue));
   };
   const auto later = [&](const PublisherQueue* left, const PublisherQueue* right) {
     return turn(left) > turn(right);
   };
   std::priority_queue<PublisherQueue*, std::vector<PublisherQueue*>, decltype(later)> turns(later);
   const auto line_up = [&](PublisherQueue& queue) {
-    if (!queue.batches.empty() && !held(queue.batches.front())) turns.push(&queue);
+    if (!queue.batches.empty()) turns.push(&queue);
   };
   for (auto& [key, queue] : queues_) line_up(queue);
 
   std::vector<Waiting> taken;
-  while (!turns.empty() && accept(turns.top()->batches.front())) {
+  while (!turns.empty()) {
     PublisherQueue* queue = turns.top();
+    const bool waits = held(queue->batches.front());
+    if (!waits && !accept(queue->batches.front())) break;
     turns.pop();
+    if (waits) continue;
     served_ = std::max(served_, queue->served);
     queue->served = finish(queue);
     taken.push_back(std::move(queue->batches.front()));

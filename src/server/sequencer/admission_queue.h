@@ -5,17 +5,23 @@
 #include <functional>
 #include <map>
 
-#include "server/sequencer/submission.h"
+#include "server/sequencer/origin_clock.h"
 
 namespace kestrel::sequencer {
 
 struct Waiting {
   Submission submission;
   Instant arrived;
-  std::uint64_t place = 0;               ///< Among all that have arrived.
-  FeedTime accepted;                     ///< As its request has it.
+  Instant latest;                        ///< It was sent no later than this, by the broadcaster's clock.
+  Instant forwarded;                     ///< When its request was made, by its origin's clock.
   std::optional<std::size_t> air_bytes;  ///< Known once it has been coded alone and did not fit.
   bool passed_over = false;              ///< Its turn has come, but the version was too full for it.
+};
+
+/// A time at a batch's origin.
+struct Moment {
+  Instant at_origin;
+  std::optional<Instant> earliest;  ///< The broadcaster's clock showed no less then, if that is known yet.
 };
 
 std::size_t total_weight(const std::vector<Waiting>& batches);
@@ -31,9 +37,10 @@ class AdmissionQueue {
 
   /// Takes batches in fair order for as long as `accept` agrees. One that was passed over goes first,
   /// unless it is known to need more than `room`. Otherwise a trickle of small batches, each of them ahead of
-  /// a large one that must go alone, would keep that waiting for ever. Before even that goes what is left of
-  /// a nameless connection that has ended, since any other may be its publisher's next, but only
-  /// while no batch has waited long. A queue is passed over from the first batch that is `held`.
+  /// a large one that must go alone, would keep that waiting for ever. Any nameless connection may be
+  /// another's next, so a batch passes one that was sent earlier only if that one's connection has looked
+  /// open since, or has closed and a batch has waited long. A queue is passed over from the first batch that
+  /// is `held`.
   std::vector<Waiting> take(std::size_t room, Instant now, const Test& accept, const Test& held);
   /// Undoes the end of the last take().
   void put_back(std::vector<Waiting> batches);
@@ -42,6 +49,12 @@ class AdmissionQueue {
 
   /// Whether its connection is known to have ended.
   [[nodiscard]] bool has_ended(const Waiting& batch) const;
+  /// When its connection was certainly still open.
+  [[nodiscard]] Moment open_until(const Waiting& batch) const;
+  /// When its origin last said which connections had ended.
+  [[nodiscard]] Moment last_word(const Waiting& batch) const;
+  /// When that reached the broadcaster.
+  [[nodiscard]] Instant origin_heard(const Waiting& batch) const;
   [[nodiscard]] std::size_t weight() const { return weight_; }
 
  private:
@@ -49,17 +62,22 @@ class AdmissionQueue {
   struct PublisherQueue {
     std::uint64_t served = 0;
     std::deque<Waiting> batches;
-    std::uint64_t ended = UINT64_MAX;  ///< Its place among the connections that have.
+  };
+  struct Origin {
+    Ticket last_ticket = 0;
+    Ticket first_open = 0;
+    OriginClock clock;
+    Instant heard;
   };
 
   PublisherQueue& queue_for(const Submission& submission);
+  /// Batches that were sent until then may go in any order.
+  [[nodiscard]] Instant horizon(Instant now) const;
 
   std::map<QueueKey, PublisherQueue> queues_;
-  std::map<OriginId, Ticket> last_tickets_;
+  std::map<OriginId, Origin> origins_;
   std::uint64_t served_ = 0;  ///< Where a queue that was idle starts, so that it has saved up nothing.
   std::size_t weight_ = 0;
-  std::uint64_t endings_ = 0;
-  std::uint64_t arrivals_ = 0;
   std::map<Connection, Instant>
       ended_;  ///< When each was last said to have, for as long as a batch may wait.
 };

@@ -42,7 +42,10 @@ class BatchEffort : public testing::Test {
  protected:
   Ticket submit(Batch batch) {
     const std::size_t weight = weight_of(batch);
-    sequencer.add({1, {{1, ++last_ticket, 1, std::make_shared<Batch>(std::move(batch)), weight}}}, {});
+    sequencer.add({.epoch = 1,
+                   .submissions = {{1, ++last_ticket, 1, std::make_shared<Batch>(std::move(batch)), weight}},
+                   .origin = 1},
+                  {});
     return last_ticket;
   }
 

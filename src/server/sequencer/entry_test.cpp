@@ -105,8 +105,8 @@ TEST(ForwardRequest, ComesBackAsItWasWritten) {
                     {set_bid("A", -1), delete_key("B")},
                     {{LoadStep::Kind::kClear, "day", "roll", LoadScope("A", "B", {}), 3, true}},
                     {{7, {"A", "B"}}}};
-  const ForwardRequest request =
-      decode_forward_request(encode_forward_request({4, {{1, 2, 3, std::make_shared<Batch>(batch), 0}}}));
+  const ForwardRequest request = decode_forward_request(encode_forward_request(
+      {.epoch = 4, .submissions = {{1, 2, 3, std::make_shared<Batch>(batch), 0}}, .origin = 1}));
   ASSERT_EQ(request.submissions.size(), 1);
   const Submission& submission = request.submissions[0];
   EXPECT_EQ(std::tuple(request.epoch, submission.origin, submission.ticket, submission.stream),

@@ -12,33 +12,55 @@ std::size_t hash_of(const Batch& batch, const Command& command) {
 
 }  // namespace
 
-void RecentWrites::note(const Waiting& batch) {
-  for (const Command& command : batch.submission.batch->commands) {
-    if (command.kind == Command::Kind::kRead) continue;
-    if (generations_[0].size() == kKeys) {
-      generations_[1] = std::exchange(generations_[0], {});
-      generations_[0].reserve(kKeys);
-    }
-    generations_[0][hash_of(*batch.submission.batch, command)] = {batch.submission.connection(), batch.place,
-                                                                  batch.accepted};
-  }
+bool RecentWrites::Write::may_follow(const Waiting& batch, const Moment& since) const {
+  if (latest == Instant::min() || connection == batch.submission.connection()) return false;
+  if (connection.first == batch.submission.origin) return received > since.at_origin;
+  return !since.earliest || latest > *since.earliest;
 }
 
-bool RecentWrites::overtook(const Waiting& batch) const {
+void RecentWrites::Latest::add(const Write& write) {
+  Write& replaced = writes[write.connection == writes[0].connection ? 0 : 1];
+  if (write.latest >= replaced.latest) replaced = write;
+  if (writes[1].latest > writes[0].latest) std::swap(writes[0], writes[1]);
+}
+
+void RecentWrites::note(const Waiting& batch) {
   const Batch& written = *batch.submission.batch;
-  return std::ranges::any_of(written.commands, [&](const Command& command) {
-    const Write* last = command.kind == Command::Kind::kRead ? nullptr : find(hash_of(written, command));
-    if (last == nullptr || last->connection == batch.submission.connection()) return false;
-    return last->place > batch.place ||
-           (written.silence > Duration::zero() && last->accepted > batch.accepted - written.silence);
+  const Write write{batch.submission.connection(), written.received, batch.latest};
+  if (generations_[0].by_key.size() >= kKeys) forget_older();
+  for (const Command& command : written.commands) {
+    if (command.kind == Command::Kind::kRead) continue;
+    // A write that was sent earlier may be of other fields, and must not hide the later one.
+    Write& last = generations_[0].by_key[hash_of(written, command)];
+    if (write.latest >= last.latest) last = write;
+  }
+  generations_[0].by_publisher[written.publisher].add(write);
+}
+
+void RecentWrites::forget_older() {
+  for (const auto& [publisher, latest] : generations_[1].by_publisher) {
+    for (const Write& write : latest.writes) forgotten_[publisher].add(write);
+  }
+  generations_[1] = std::exchange(generations_[0], {});
+  generations_[0].by_key.reserve(kKeys);
+}
+
+bool RecentWrites::written_after(const Waiting& batch, const Moment& since) const {
+  const Batch& written = *batch.submission.batch;
+  return std::ranges::any_of(generations_, [&](const Generation& generation) {
+    return std::ranges::any_of(written.commands, [&](const Command& command) {
+      if (command.kind == Command::Kind::kRead) return false;
+      const auto last = generation.by_key.find(hash_of(written, command));
+      return last != generation.by_key.end() && last->second.may_follow(batch, since);
+    });
   });
 }
 
-const RecentWrites::Write* RecentWrites::find(std::size_t key_hash) const {
-  for (const auto& generation : generations_) {
-    if (const auto found = generation.find(key_hash); found != generation.end()) return &found->second;
-  }
-  return nullptr;
+bool RecentWrites::forgotten_after(const Waiting& batch, const Moment& since) const {
+  const auto latest = forgotten_.find(batch.submission.batch->publisher);
+  return latest != forgotten_.end() && std::ranges::any_of(latest->second.writes, [&](const Write& write) {
+           return write.may_follow(batch, since);
+         });
 }
 
 }  // namespace kestrel::sequencer

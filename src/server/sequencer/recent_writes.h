@@ -16,19 +16,36 @@ class RecentWrites {
   static constexpr std::size_t kKeys = 400'000;
 
   void note(const Waiting& batch);
-  /// Whether another connection of its publisher has written one of its keys, and may have sent that later.
-  [[nodiscard]] bool overtook(const Waiting& batch) const;
+  /// Whether another connection of its publisher has written one of its keys, and may have sent that after
+  /// `since`.
+  [[nodiscard]] bool written_after(const Waiting& batch, const Moment& since) const;
+  /// The same for the writes whose keys are forgotten, which may have been any.
+  [[nodiscard]] bool forgotten_after(const Waiting& batch, const Moment& since) const;
 
  private:
   struct Write {
     Connection connection;
-    std::uint64_t place = 0;
-    FeedTime accepted;
+    Instant received;  ///< By its origin's clock.
+    Instant latest = Instant::min();
+
+    /// Whether it is of another connection than `batch`, and may have been sent after `since`.
+    [[nodiscard]] bool may_follow(const Waiting& batch, const Moment& since) const;
+  };
+  /// A publisher's latest write, and the latest through any other connection than that one.
+  struct Latest {
+    std::array<Write, 2> writes;
+
+    void add(const Write& write);
+  };
+  struct Generation {
+    absl::flat_hash_map<std::size_t, Write> by_key;
+    std::map<std::string, Latest> by_publisher;
   };
 
-  [[nodiscard]] const Write* find(std::size_t key_hash) const;
+  void forget_older();
 
-  std::array<absl::flat_hash_map<std::size_t, Write>, 2> generations_;  ///< The newer comes first.
+  std::array<Generation, 2> generations_;  ///< The newer comes first.
+  std::map<std::string, Latest> forgotten_;
 };
 
 }  // namespace kestrel::sequencer

@@ -12,6 +12,8 @@ namespace {
 
 using Status = resp::Receipt::Status;
 
+constexpr std::string_view kMightUndo = "the connection is closed, and the write might undo a later one";
+
 Decision decide(const Waiting& batch, resp::Receipt receipt) {
   return {
       .origin = batch.submission.origin, .ticket = batch.submission.ticket, .receipt = std::move(receipt)};
@@ -40,8 +42,7 @@ std::vector<Waiting> split_off(std::vector<Waiting>& batches, double fraction) {
 }
 
 /// Takes out the batches that the gate refuses.
-std::vector<Decision> pass_through(BatchGate gate, std::vector<Waiting>& batches) {
-  std::vector<Decision> refused;
+void pass_through(BatchGate gate, std::vector<Waiting>& batches, std::vector<Decision>& refused) {
   for (Waiting& batch : batches) {
     if (std::optional<resp::Receipt> receipt = gate.check(batch.submission)) {
       refused.push_back(decide(batch, std::move(*receipt)));
@@ -49,7 +50,6 @@ std::vector<Decision> pass_through(BatchGate gate, std::vector<Waiting>& batches
     }
   }
   std::erase_if(batches, [](const Waiting& batch) { return !batch.submission.batch; });
-  return refused;
 }
 
 }  // namespace
@@ -57,12 +57,12 @@ std::vector<Decision> pass_through(BatchGate gate, std::vector<Waiting>& batches
 Proposal Sequencer::proposal(const store::Store& store, const RetryTable& retries, const Admission& admission,
                              Instant now) {
   short_of_room_ = needs_time_ = false;
-  if (!began_) began_ = now;
+  closed_connections_.begin_version(now);
   Proposal proposal;
   if (admission.closed.empty()) {
-    std::vector<Waiting> batches = choose(admission.room, now);
-    std::vector<Decision> refused = pass_through(BatchGate(admission.publishers, store.schema()), batches);
-    refuse_overtaken(batches, refused);
+    std::vector<Decision> refused;
+    std::vector<Waiting> batches = choose(admission.room, retries, now, refused);
+    pass_through(BatchGate(admission.publishers, store.schema()), batches, refused);
     proposal = fit(std::move(batches), store, retries, admission);
     std::ranges::move(refused, std::back_inserter(proposal.decisions));
   }
@@ -75,34 +75,10 @@ bool Sequencer::awaits_log(const Waiting& batch, Instant now) const {
   return reads_paid_at_ > now && reads(batch);
 }
 
-bool Sequencer::may_undo(const Waiting& batch) const {
-  const Batch& written = *batch.submission.batch;
-  if (written.sequence) return false;
-  return (written.silence > Duration::zero() && batch.arrived - written.silence < began_) ||
-         written_.overtook(batch);
-}
-
-void Sequencer::refuse_overtaken(std::vector<Waiting>& batches, std::vector<Decision>& refused) const {
-  const auto has_ended = std::bind_front(&AdmissionQueue::has_ended, &waiting_);
-  if (std::ranges::none_of(batches, has_ended)) return;
-  RecentWrites in_version;
-  std::vector<Waiting> kept;
-  for (Waiting& batch : batches) {
-    if (has_ended(batch) && !batch.submission.batch->sequence &&
-        (may_undo(batch) || in_version.overtook(batch))) {
-      refused.push_back(decide(
-          batch,
-          refusal(Status::kTryAgain, "the connection is closed, and the write might undo a later one")));
-    } else {
-      in_version.note(kept.emplace_back(std::move(batch)));
-    }
-  }
-  batches = std::move(kept);
-}
-
 void Sequencer::account(const Proposal& proposal, Instant now) {
   for (std::size_t at = 0; at < proposal.spent.size(); ++at) {
-    if (proposal.decisions[at].receipt.status == Status::kAcknowledged) written_.note(proposal.spent[at]);
+    if (proposal.decisions[at].receipt.status == Status::kAcknowledged)
+      closed_connections_.committed(proposal.spent[at]);
   }
   std::size_t bytes_read = 0;
   for (const Decision& decision : proposal.decisions) bytes_read += bytes_read_by(decision.receipt);
@@ -110,13 +86,17 @@ void Sequencer::account(const Proposal& proposal, Instant now) {
                    from_seconds(share(bytes_read, kMostBytesReadInSecond));
 }
 
-std::vector<Waiting> Sequencer::choose(std::size_t room, Instant now) {
+std::vector<Waiting> Sequencer::choose(std::size_t room, const RetryTable& retries, Instant now,
+                                       std::vector<Decision>& refused) {
   std::size_t air = 0;
   std::size_t weight = 0;
+  using enum ClosedConnections::Verdict;
+  ClosedConnections::Verdict verdict = kMayCommit;
+  std::vector<ClosedConnections::Verdict> verdicts;
   const auto held = [&](const Waiting& batch) {
-    const bool close_may_follow =
-        batch.submission.batch->silence > Duration::zero() && now - batch.arrived < kCloseGrace;
-    return awaits_log(batch, now) || (close_may_follow && written_.overtook(batch));
+    if (awaits_log(batch, now)) return true;
+    verdict = closed_connections_.judge(batch, waiting_, retries, now);
+    return verdict == kWaits;
   };
   const auto accept = [&](const Waiting& batch) {
     // The first is tried whatever the estimate, since only coding it tells whether it can ever fit.
@@ -127,9 +107,21 @@ std::vector<Waiting> Sequencer::choose(std::size_t room, Instant now) {
     if (short_of_room_ && !untried_first) return false;
     if (weight > 0 && weight + batch.submission.weight > most_weight_) return false;
     weight += batch.submission.weight;
+    if (verdict == kMayCommit) closed_connections_.chosen(batch);
+    verdicts.push_back(verdict);
     return true;
   };
-  return waiting_.take(room, now, accept, held);
+  std::vector<Waiting> batches;
+  for (std::size_t at = 0; Waiting & batch : waiting_.take(room, now, accept, held)) {
+    const ClosedConnections::Verdict its = verdicts[at++];
+    if (its == kMayCommit) {
+      batches.push_back(std::move(batch));
+    } else {
+      refused.push_back(decide(
+          batch, refusal(Status::kTryAgain, std::string(its == kClosed ? kMightUndo : resp::kOutOfTouch))));
+    }
+  }
+  return batches;
 }
 
 Proposal Sequencer::fit(std::vector<Waiting> batches, const store::Store& store, const RetryTable& retries,

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "server/sequencer/admission_queue.h"
+#include "server/sequencer/closed_connections.h"
 #include "server/sequencer/proposal.h"
-#include "server/sequencer/recent_writes.h"
 
 namespace kestrel::sequencer {
 
@@ -50,13 +50,11 @@ class Sequencer {
     bool fits = false;
   };
 
-  std::vector<Waiting> choose(std::size_t room, Instant now);
+  /// Those that might undo a later write go to `refused`.
+  std::vector<Waiting> choose(std::size_t room, const RetryTable& retries, Instant now,
+                              std::vector<Decision>& refused);
   /// Whether it reads, while reads have had their share of the log.
   [[nodiscard]] bool awaits_log(const Waiting& batch, Instant now) const;
-  /// Whether it is a plain write that may have been sent before one that has been taken since.
-  [[nodiscard]] bool may_undo(const Waiting& batch) const;
-  /// Takes out the batches that may undo a later write, and whose connections have ended.
-  void refuse_overtaken(std::vector<Waiting>& batches, std::vector<Decision>& refused) const;
   void account(const Proposal& proposal, Instant now);
   Proposal fit(std::vector<Waiting> batches, const store::Store& store, const RetryTable& retries,
                const Admission& admission);
@@ -71,8 +69,7 @@ class Sequencer {
 
   ForEach for_each_;
   AdmissionQueue waiting_;
-  RecentWrites written_;
-  std::optional<Instant> began_;                    ///< Nothing is known of the writes before this.
+  ClosedConnections closed_connections_;
   Instant reads_paid_at_ = Instant::min();          ///< When the reads so far will have kept to their rate.
   double air_for_weight_ = 0.5;                     ///< Learned from recent versions.
   std::size_t most_weight_ = kMostWeightInVersion;  ///< Less, after versions that took too much effort.

@@ -4,9 +4,7 @@
 
 #include <random>
 
-#include "expected_failure.h"
 #include "format/report_codec/section_codec.h"
-#include "server/resp/silence_meter.h"
 #include "server/sequencer/timing.h"
 #include "server/store/test_support.h"
 
@@ -22,7 +20,10 @@ class SequencerTest : public testing::Test {
  protected:
   Ticket submit(Batch batch) {
     const std::size_t weight = weight_of(batch);
-    sequencer.add({1, {{1, ++last_ticket, 1, std::make_shared<Batch>(std::move(batch)), weight}}}, now);
+    sequencer.add({.epoch = 1,
+                   .submissions = {{1, ++last_ticket, 1, std::make_shared<Batch>(std::move(batch)), weight}},
+                   .origin = 1},
+                  now);
     return last_ticket;
   }
 
@@ -79,96 +80,6 @@ TEST_F(SequencerTest, ARepeatedSequenceGetsItsFirstReceiptAndAppliesNothing) {
     EXPECT_EQ(std::tuple(receipt.status, receipt.version, receipt.position),
               std::tuple(Status::kAcknowledged, 1, 1));
   }
-}
-
-class ClosedConnection : public SequencerTest {
- protected:
-  ClosedConnection() { pass(1s); }
-
-  void pass(Duration span) {
-    for (const Instant end = now + span; now < end;) commit();
-  }
-  Ticket send(std::uint64_t stream, Batch batch) {
-    const std::size_t weight = weight_of(batch);
-    sequencer.add(
-        {.epoch = 1,
-         .submissions = {{1, ++last_ticket, stream, std::make_shared<Batch>(std::move(batch)), weight}},
-         .accepted = FeedTime(now.time_since_epoch())},
-        now);
-    return last_ticket;
-  }
-  void close(std::uint64_t stream) { sequencer.add({.epoch = 1, .ended = {{1, stream}}}, now); }
-
-  /// Connection 2 writes key A, and 200 ms later `batch` comes on connection 1. Its close comes a version
-  /// later.
-  Status after_another_write(Batch batch, bool closes = true) {
-    send(2, {.commands = {set_bid("A", 3)}});
-    pass(200ms);
-    const Ticket ticket = send(1, std::move(batch));
-    commit();
-    if (closes) close(1);
-    pass(10s);
-    return receipts.at(ticket).status;
-  }
-};
-
-TEST_F(ClosedConnection, ItsHeldUpWriteDoesNotUndoALaterOne) {
-  EXPECT_EQ(after_another_write({.commands = {set_bid("A", 2)}, .silence = 300ms}), Status::kTryAgain);
-  EXPECT_EQ(bid(), Value(3));
-}
-
-TEST_F(ClosedConnection, AWriteThatWasHeldUpOnlyBrieflyUndoesNoLaterOne) {
-  resp::SilenceMeter meter(now);
-  send(2, {.commands = {set_bid("A", 3)}});
-  pass(50ms);
-  send(1, {.commands = {set_bid("A", 2)}, .silence = meter.before(now)});
-  close(1);
-  pass(10s);
-  expect_failure("it went back", [&] { EXPECT_EQ(bid(), Value(3)) << "it went back"; });
-}
-
-TEST_F(ClosedConnection, AWriteThatCanUndoNothingLaterCommits) {
-  const std::vector<Command> same_key{set_bid("A", 2)};
-  for (const Batch& batch :
-       std::vector<Batch>{{.commands = same_key, .silence = 150ms},
-                          {.commands = {set_bid("B", 2)}, .silence = 300ms},
-                          {.publisher = "other", .commands = same_key, .silence = 300ms},
-                          {.sequence = {{"run", 1}}, .commands = same_key, .silence = 300ms}})
-    EXPECT_EQ(after_another_write(batch), Status::kAcknowledged);
-  EXPECT_EQ(after_another_write({.commands = same_key, .silence = 300ms}, false), Status::kAcknowledged);
-}
-
-TEST_F(ClosedConnection, ANewBroadcasterTakesNoWriteOfItThatMayBeOlderThanItsEpoch) {
-  const Ticket ticket = send(1, {.commands = {set_bid("A", 2)}, .silence = 2s, .left_behind = true});
-  commit();
-  EXPECT_EQ(receipts.at(ticket).status, Status::kTryAgain);
-}
-
-TEST_F(ClosedConnection, ItsBacklogNeitherStarvesOthersNorUndoesTheirWrites) {
-  admission.room = 3000;
-  for (int count = 0; count < 60; ++count) send(1, noise("", 200));
-  close(1);
-  const Ticket other = send(2, {.commands = {set_bid("B", 1)}});
-  pass(500ms);
-  ASSERT_TRUE(receipts.contains(other));
-  EXPECT_EQ(receipts.at(other).status, Status::kAcknowledged);
-
-  const Ticket older = send(1, {.commands = {set_bid("A", 2)}});
-  send(3, {.commands = {set_bid("A", 3)}});
-  commit();
-  admission.room = admission.largest;
-  pass(1s);
-  EXPECT_EQ(receipts.at(older).status, Status::kTryAgain);
-  EXPECT_EQ(bid(), Value(3));
-}
-
-TEST_F(ClosedConnection, TheBacklogOfAServerThatDiedUndoesNoLaterWrite) {
-  admission.room = 3000;
-  for (int count = 0; count < 10; ++count) send(1, noise("", 200));
-  send(1, {.commands = {set_bid("A", 2)}});  // Nobody is left to say that this connection has ended.
-  send(2, {.commands = {set_bid("A", 3)}});
-  pass(2s);
-  expect_failure("it went back", [&] { EXPECT_EQ(bid(), Value(3)) << "it went back"; });
 }
 
 TEST_F(SequencerTest, WhilePublishingIsClosedARepeatPutsNoRowsInTheLog) {
@@ -262,8 +173,10 @@ TEST_F(SequencerTest, ARepeatTakesNoMoreMemoryThanItsOwnCommandsWould) {
 }
 
 TEST_F(SequencerTest, ARequestSentTwiceCountsOnce) {
-  const ForwardRequest request{1,
-                               {{5, 1, 1, std::make_shared<Batch>(Batch{.commands = {set_bid("A", 1)}}), 9}}};
+  const ForwardRequest request{
+      .epoch = 1,
+      .submissions = {{5, 1, 1, std::make_shared<Batch>(Batch{.commands = {set_bid("A", 1)}}), 9}},
+      .origin = 5};
   sequencer.add(request, now);
   commit();
   sequencer.add(request, now);
@@ -273,8 +186,8 @@ TEST_F(SequencerTest, ARequestSentTwiceCountsOnce) {
 TEST_F(SequencerTest, ARequestThatWasHeldUpOnItsWayIsRefused) {
   const auto arrive = [&](std::int64_t bid, Version missed) {
     const auto batch = std::make_shared<Batch>(Batch{.commands = {set_bid("A", bid)}});
-    ForwardRequest request =
-        decode_forward_request(encode_forward_request({1, {{1, ++last_ticket, 1, batch}}, 1000}));
+    ForwardRequest request = decode_forward_request(encode_forward_request(
+        {.epoch = 1, .submissions = {{1, ++last_ticket, 1, batch}}, .seen = 1000, .origin = 1}));
     mark_if_late(request, 1000 + missed, 25ms);
     sequencer.add(request, now);
     commit();

@@ -10,6 +10,11 @@ namespace {
 constexpr std::uint64_t kKeepsListing = 4;  ///< Added to a command's kind.
 static_assert(static_cast<std::uint64_t>(Command::Kind::kRead) == kKeepsListing - 1);
 
+void write_instant(Writer& out, Instant time) {
+  out.varint(std::max(time.time_since_epoch(), Duration::zero()).count());
+}
+Instant read_instant(Reader& in) { return Instant(Duration(in.bounded(INT64_MAX / 4))); }
+
 void write_batch(Writer& out, const Batch& batch) {
   out.text(batch.publisher);
   out.varint(batch.sequence ? 1 : 0);
@@ -30,8 +35,8 @@ void write_batch(Writer& out, const Batch& batch) {
   loads::write_load_steps(out, batch.load_steps);
   loads::write_claims(out, batch.claims);
   out.varint(batch.follows_zero ? 1 : 0);
-  out.varint(batch.silence.count());
-  out.varint(batch.left_behind ? 1 : 0);
+  write_instant(out, batch.received);
+  write_instant(out, batch.open_until);
   out.varint(batch.credential);
   out.varint(batch.rights);
   out.text(batch.utc_offset);
@@ -63,8 +68,8 @@ Batch read_batch(Reader& in) {
   batch.load_steps = loads::read_load_steps(in);
   batch.claims = loads::read_claims(in);
   batch.follows_zero = in.bounded(1) == 1;
-  batch.silence = Duration(in.bounded(INT64_MAX / 4));
-  batch.left_behind = in.bounded(1) == 1;
+  batch.received = read_instant(in);
+  batch.open_until = read_instant(in);
   batch.credential = in.varint();
   batch.rights = in.varint();
   batch.utc_offset = in.text();
@@ -106,13 +111,13 @@ Bytes encode_forward_request(const ForwardRequest& request) {
   out.varint(request.epoch);
   out.varint(request.seen);
   out.signed_varint(request.accepted.time_since_epoch().count());
+  out.fixed(request.origin);
+  write_instant(out, request.made);
+  out.varint(request.follows_answer ? 1 : 0);
   out.varint(request.ended.size());
-  for (const auto& [origin, stream] : request.ended) {
-    out.fixed(origin);
-    out.varint(stream);
-  }
+  for (const std::uint64_t stream : request.ended) out.varint(stream);
+  out.varint(request.first_open);
   for (const Submission& submission : request.submissions) {
-    out.fixed(submission.origin);
     out.varint(submission.ticket);
     out.varint(submission.stream);
     write_batch(out, *submission.batch);
@@ -126,11 +131,14 @@ ForwardRequest decode_forward_request(ByteView bytes) {
   request.epoch = in.bounded<Epoch>();
   request.seen = in.varint();
   request.accepted = FeedTime(Duration(in.signed_varint()));
-  for (auto left = in.bounded(in.remaining()); left > 0; --left)
-    request.ended.push_back(Connection{in.fixed<OriginId>(), in.varint()});
+  request.origin = in.fixed<OriginId>();
+  request.made = read_instant(in);
+  request.follows_answer = in.bounded(1) == 1;
+  for (auto left = in.bounded(in.remaining()); left > 0; --left) request.ended.push_back(in.varint());
+  request.first_open = in.varint();
   while (!in.done()) {
     Submission& submission = request.submissions.emplace_back();
-    submission.origin = in.fixed<OriginId>();
+    submission.origin = request.origin;
     submission.ticket = in.varint();
     submission.stream = in.varint();
     submission.batch = std::make_shared<const Batch>(read_batch(in));

@@ -30,7 +30,14 @@ struct ForwardRequest {
   std::vector<Submission> submissions;
   Version seen = 0;   ///< The last that its origin had applied when it made the request.
   FeedTime accepted;  ///< The feed clock when the origin took the last of them, or a little earlier.
-  std::vector<Connection> ended;  ///< Those that have closed, and have batches in this request or before it.
+  OriginId origin = 0;
+  Instant made;                 ///< By the origin's clock. It rises with each request.
+  bool follows_answer = false;  ///< The request before it had been taken, and the answer had come.
+  /// Closed streams that have batches here, or before it. All that no request has named looked open at
+  /// `made`.
+  std::vector<std::uint64_t> ended;
+  Ticket first_open = 0;  ///< The origin has given up any earlier batch, and closed its connection.
+  Instant arrived;        ///< Not sent. The broadcaster sets it.
 };
 
 /// Marks its submissions if it was held up on its way, or made by a server that was far behind. `head` is the

@@ -9,7 +9,7 @@ namespace kestrel::sequencer {
 inline constexpr Duration kHoldLimit = std::chrono::seconds(4);
 /// The same once its connection has ended, since its publisher may be sending it again elsewhere.
 inline constexpr Duration kEndedHoldLimit = kTakeoverTimeout;
-/// A write that would undo another after a silence waits this long, to see whether its connection has ended.
+/// A write that may have been held up while another committed waits this long, for a close that trails it.
 inline constexpr Duration kCloseGrace = std::chrono::milliseconds(50);
 /// A server that has missed the versions of this long was out of touch. Its publishers may have given up and
 /// written through another, so the writes that waited meanwhile are refused.

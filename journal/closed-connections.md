@@ -1,0 +1,49 @@
+# What a closed connection may still write
+
+A publisher gives up on a connection, closes it, and writes a newer price through another. The older write must not commit afterwards.
+
+## The rule
+
+**A batch commits over another connection's write to the same key only if its own connection was open after that write was sent.**
+`ClosedConnections` judges it as each batch is chosen. It needs no knowledge of where the batch waited.
+
+| Needed | Where it comes from |
+|---|---|
+| The latest that the other write was sent | The kernel's stamp on its arrival (`DatedSocket`). |
+| When a closed connection was last open | Its handshake, or the sending of the last reply that the publisher's machine acknowledged, if no close had come by then. Input without a close is no evidence, since the network may deliver it in parts. |
+| When an open one was | Its origin polls the socket as it makes each request. While it has batches out, it makes one after each entry, and one after each that had batches. A batch waits for that word, and is refused if none comes for 1 s. |
+| One time for two servers | `OriginClock` bounds the difference of their local clocks from the order of requests and answers. No wall clock is used between servers. Writes through one server are compared exactly. |
+| Writes that the broadcaster never saw, or has forgotten | They count as having been to every key. |
+
+Nameless connections have a queue each, so a newer write could pass an older one for ever, and always leave it something to wait for. So one passes
+another only once that one's connection has looked open since. A dead server's backlog therefore goes first.
+
+No threshold decides whether a known close is honoured. Those that remain bound a wait, or cover what no rule can: a close that trails its write gets 50 ms,
+and a server that was out of touch for 1 s refuses what waited, even on open connections.
+
+## Options
+
+None of the others was built, so they have no figures.
+
+| Option | Why not |
+|---|---|
+| Refuse every write of a closed connection. | `echo HSET ... \| nc -N` is ordinary use. |
+| Stamp writes on arrival, and let the later stamp win. | A write that the network held up arrives last. |
+| Refuse whatever is overtaken, open or not. | Two live writers of one key would refuse each other. |
+| Compare versions, or the feed clock. | A version is 25 ms long, and a standby sees it late. A script that sends each write on a new connection would lose its newest. |
+| Date input by `TCP_INFO` alone. | Its tick of up to 10 ms cannot tell such a script from a publisher that gives up at once. |
+| Compare fields, not keys. | It takes an entry for each field that is written. |
+
+## Cost
+
+- A server makes up to twice as many requests while it has unanswered batches, and polls each of their sockets for each.
+- Each written key is looked up, as well as noted.
+- A write that races another connection's to the same key, through another server, may wait one more version. After 50 ms without a reply on its connection, it waits 50 ms.
+- A closed connection's batch is refused in some cases where it was in fact the later: if the same key was written since its last round trip, or under
+  about one round trip between servers before it, or if the broadcaster has changed since. That now includes numbered batches, but never a repeat.
+
+## What is left
+
+A write that arrives well ahead of its close, or through a proxy that takes the replies and holds the writes, is byte for byte a new write on an open connection.
+So is [one that is sent again](bugs/032-plain-writes-apply-twice.md). The kernel dates a handshake only to 10 ms, so a connection that is opened, written, closed and
+overtaken within that, while its server is too busy to accept it and the network holds the write, passes for the later.

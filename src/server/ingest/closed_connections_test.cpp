@@ -1,0 +1,355 @@
+// The servers' forwarders and the broadcaster's sequencer together, in virtual time.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "format/report_codec/section_codec.h"
+#include "server/ingest/batch_forwarder.h"
+#include "server/sequencer/sequencer.h"
+#include "server/store/test_support.h"
+
+namespace kestrel::ingest {
+namespace {
+
+using namespace std::chrono_literals;
+using namespace store_testing;
+using Status = resp::Receipt::Status;
+
+class ClosedConnection : public testing::Test {
+ protected:
+  struct Server {
+    BatchForwarder forwarder;
+    Duration clock_offset;
+    bool cut = false;  ///< From the broadcaster, though it still follows the log.
+  };
+  struct Link {
+    Server* server;
+    std::uint64_t stream;
+    Instant open_until;
+    bool closed = false;
+  };
+  using Reply = std::shared_ptr<std::optional<Status>>;
+
+  ClosedConnection() {
+    for (Server& server : servers) server.forwarder.open();
+    pass(1s);
+  }
+
+  Link& connect(std::size_t server) {
+    Link& link = links.emplace_back(Link{&servers.at(server), links.size(), now});
+    now += 1us;
+    return link;
+  }
+
+  /// `received` is when it reached the server's machine, if it has waited there since.
+  Reply send(Link& link, Batch batch, std::optional<Instant> received = {}) {
+    const Duration offset = link.server->clock_offset;
+    batch.publisher = batch.publisher.empty() ? publisher : batch.publisher;
+    batch.received = received.value_or(now) + offset;
+    batch.open_until = link.open_until + offset;
+    auto reply = std::make_shared<std::optional<Status>>();
+    link.server->forwarder.submit(
+        link.stream, std::move(batch), [reply](const resp::Receipt& receipt) { *reply = receipt.status; },
+        now + offset, [&link] { return link.closed; });
+    now += 1us;
+    return reply;
+  }
+  Reply write(Link& link, std::int64_t bid, const std::string& key = "A") {
+    return send(link, {.commands = {set_bid(key, bid)}});
+  }
+  /// About a version of a link that is full.
+  Reply write_noise(Link& link) {
+    Batch batch;
+    while (batch.commands.size() < 200)
+      batch.commands.push_back(set_bid(numbered_key(random() % 5000), static_cast<std::int64_t>(random())));
+    return send(link, std::move(batch));
+  }
+
+  void pass(Duration span) {
+    for (const Instant end = now + span; now < end;) {
+      now += 1ms;
+      for (Server& server : servers) forward(server);
+      if (now - committed_at >= 25ms) commit();
+    }
+  }
+
+  void forward(Server& server) {
+    const auto deliver = [&](const sequencer::ForwardRequest& sent, const std::string& /*broadcaster*/) {
+      if (server.cut) return false;
+      sequencer::ForwardRequest request = sequencer::decode_forward_request(encode_forward_request(sent));
+      request.arrived = now;
+      sequencer->add(std::move(request), now);
+      return true;
+    };
+    server.forwarder.forward(deliver, now + server.clock_offset);
+  }
+
+  void commit() {
+    committed_at = now;
+    sequencer::Proposal proposal = sequencer->proposal(store, retries, admission, now);
+    Changes changes;
+    report_codec::decode_report(store.schema(), proposal.changes, changes);
+    store.apply(changes);
+    const sequencer::Entry entry{.lineage = 1,
+                                 .epoch = epoch,
+                                 .commit = {.version = store.version()},
+                                 .outcomes = std::move(proposal).outcomes_at(store.version())};
+    for (const sequencer::Outcome& outcome : entry.outcomes) {
+      if (outcome.remember) retries.remember(*outcome.remember, outcome.receipt);
+    }
+    for (Server& server : servers) {
+      server.forwarder.applied(entry, now + server.clock_offset);
+      server.forwarder.heard(1, {store.version(), 0});
+      server.forwarder.settle(now + server.clock_offset);
+    }
+  }
+
+  /// The publisher gives up, and its newer bid of 3 is acknowledged through that server.
+  void move_on(Link& old, std::size_t server) {
+    old.closed = true;
+    const Reply newer = write(connect(server), 3);
+    for (int waited = 0; waited < 3000 && !*newer; ++waited) pass(1ms);
+    ASSERT_EQ(*newer, Status::kAcknowledged);
+  }
+
+  Value bid(const std::string& key = "A") { return store.row(store.find(key).value()).at(kBid); }
+
+  std::deque<Link> links;
+  std::array<Server, 3> servers{
+      {{BatchForwarder(1), 0h}, {BatchForwarder(2), 5h}, {BatchForwarder(3), -30min}}};
+  store::Store store = loaded_store(5000);
+  sequencer::RetryTable retries;
+  std::optional<sequencer::Sequencer> sequencer{std::in_place};
+  sequencer::Admission admission{100'000, 100'000};
+  std::string publisher;
+  Epoch epoch = 1;
+  Instant now{1h};
+  Instant committed_at;
+  std::mt19937_64 random{1};  // NOLINT(cert-msc*): a test must repeat
+};
+
+TEST_F(ClosedConnection, ItsHeldUpWriteDoesNotUndoALaterOne) {
+  for (const std::size_t other : {1, 2}) {
+    for (const Duration delay : {0ms, 1ms, 50ms, 300ms, 20'000ms}) {
+      Link& old = connect(1);
+      move_on(old, other);
+      pass(delay);
+      const Reply held_up = write(old, 2);
+      pass(1s);
+      EXPECT_EQ(*held_up, Status::kTryAgain);
+      EXPECT_EQ(bid(), Value(3));
+    }
+  }
+}
+
+TEST_F(ClosedConnection, NorDoesOneThatCommitsInTheSameVersion) {
+  for (publisher = ""; publisher.size() < 2; publisher += 'p') {
+    Link& old = connect(1);
+    old.closed = true;
+    write(connect(2), 3);
+    pass(3ms);
+    write(old, 2);
+    pass(1s);
+    EXPECT_EQ(bid(), Value(3));
+  }
+}
+
+TEST_F(ClosedConnection, NorANumberedOneThoughARepeatGetsItsFirstReply) {
+  const auto numbered = [](std::uint64_t number) {
+    return Batch{.sequence = {{"run", number}}, .commands = {set_bid("A", 2)}};
+  };
+  Link& old = connect(1);
+  send(old, numbered(1));
+  pass(100ms);
+  move_on(old, 2);
+  const Reply repeat = send(old, numbered(1));
+  const Reply next = send(old, numbered(2));
+  pass(1s);
+  EXPECT_EQ(*repeat, Status::kAcknowledged);
+  EXPECT_EQ(*next, Status::kTryAgain);
+  EXPECT_EQ(bid(), Value(3));
+}
+
+TEST_F(ClosedConnection, NorOneWhoseCloseComesAVersionBehindIt) {
+  Link& old = connect(1);
+  write(connect(2), 3);
+  pass(200ms);
+  write(old, 2);
+  pass(30ms);
+  servers[1].forwarder.hurry(old.stream);
+  pass(1s);
+  EXPECT_EQ(bid(), Value(3));
+}
+
+TEST_F(ClosedConnection, NorOneThatWasForwardedBeforeTheCloseAndHeldUpBetweenTheServers) {
+  for (const Duration cut : {0ms, 700ms}) {
+    Link& old = connect(1);
+    servers[1].cut = true;
+    write(old, 2);
+    pass(5ms);
+    move_on(old, 2);
+    pass(cut);
+    servers[1].cut = false;
+    pass(1s);
+    EXPECT_EQ(bid(), Value(3));
+  }
+}
+
+TEST_F(ClosedConnection, NorOneWhoseServerIsNeverHeardAgain) {
+  Link& old = connect(1);
+  servers[1].cut = true;
+  write(old, 2);
+  pass(5ms);
+  move_on(old, 2);
+  servers[1].cut = false;
+  pass(1ms);
+  servers[1].cut = true;
+  const Reply next = write(connect(0), 4, "B");
+  pass(2s);
+  EXPECT_EQ(bid(), Value(3));
+  EXPECT_EQ(*next, Status::kAcknowledged);
+}
+
+TEST_F(ClosedConnection, TheBacklogOfAServerThatDiedUndoesNoLaterWrite) {
+  admission.room = 3000;
+  Link& old = connect(1);
+  for (int count = 0; count < 10; ++count) write_noise(old);
+  write(old, 2);
+  pass(5ms);
+  servers[1].cut = true;
+  move_on(old, 2);
+  pass(2s);
+  EXPECT_EQ(bid(), Value(3));
+}
+
+TEST_F(ClosedConnection, NorDoesThatOfOneThatGaveItsBatchesUp) {
+  admission.room = 3000;
+  Link& old = connect(1);
+  for (int count = 0; count < 20; ++count) write_noise(old);
+  write(old, 2);
+  pass(5ms);
+  servers[1].forwarder.abandon("the server is catching up");
+  servers[1].forwarder.open();
+  for (int count = 0; count < 20; ++count) write_noise(connect(1));
+  move_on(old, 2);
+  pass(2s);
+  EXPECT_EQ(bid(), Value(3));
+}
+
+TEST_F(ClosedConnection, ItsBacklogNeitherStarvesOthersNorUndoesTheirWrites) {
+  admission.room = 3000;
+  Link& old = connect(1);
+  for (int count = 0; count < 60; ++count) write_noise(old);
+  old.closed = true;
+  const Reply other = write(connect(2), 1, "B");
+  pass(500ms);
+  EXPECT_EQ(*other, Status::kAcknowledged);
+
+  const Reply older = write(old, 2);
+  move_on(old, 2);
+  admission.room = admission.largest;
+  pass(1s);
+  EXPECT_EQ(*older, Status::kTryAgain);
+  EXPECT_EQ(bid(), Value(3));
+}
+
+TEST_F(ClosedConnection, ANewBroadcasterTakesNoWriteOfItThatMayBeOlderThanItsEpoch) {
+  Link& old = connect(1);
+  move_on(old, 2);
+  sequencer.emplace();
+  ++epoch;
+  pass(100ms);
+  const Reply held_up = write(old, 2);
+  pass(1s);
+  EXPECT_EQ(*held_up, Status::kTryAgain);
+}
+
+TEST_F(ClosedConnection, NorIsItLetInOnceTheKeyHasBeenForgotten) {
+  Link& old = connect(1);
+  move_on(old, 2);
+  Link& busy = connect(2);
+  for (std::size_t key = 0; key < 3 * sequencer::RecentWrites::kKeys; pass(25ms)) {
+    Batch batch;
+    while (batch.commands.size() < 20'000) batch.commands.push_back(delete_key(std::to_string(key++)));
+    send(busy, std::move(batch));
+  }
+  busy.closed = true;
+  const Reply held_up = write(old, 2);
+  const Reply own = write(busy, 2, "B");
+  pass(1s);
+  EXPECT_EQ(*held_up, Status::kTryAgain);
+  EXPECT_EQ(*own, Status::kAcknowledged) << "a connection's own writes are no rivals";
+}
+
+TEST_F(ClosedConnection, AWriteThatCanUndoNothingLaterCommits) {
+  Link& old = connect(1);
+  move_on(old, 2);
+  const Reply other_key = write(old, 2, "B");
+  const Reply other_publisher = send(old, {.publisher = "other", .commands = {set_bid("A", 2)}});
+  pass(1s);
+  EXPECT_EQ(*other_key, Status::kAcknowledged);
+  EXPECT_EQ(*other_publisher, Status::kAcknowledged);
+}
+
+TEST_F(ClosedConnection, WritesThatEachCloseTheirConnectionAtOnceAllCommitInOrder) {
+  for (const bool one_server : {true, false}) {
+    std::vector<Reply> replies;
+    for (std::int64_t count = 1; count <= 50; ++count) {
+      Link& link = connect(one_server ? 1 : count % 3);
+      replies.push_back(write(link, count));
+      link.closed = true;
+      if (!one_server) pass(3ms);
+    }
+    pass(1s);
+    for (const Reply& reply : replies) EXPECT_EQ(*reply, Status::kAcknowledged);
+    EXPECT_EQ(bid(), Value(50));
+  }
+}
+
+TEST_F(ClosedConnection, OpenOnesThatShareAKeyAreNeitherRefusedNorStarved) {
+  admission.room = 3000;
+  Link& heavy = connect(1);
+  Link& light = connect(2);
+  std::vector<Reply> replies;
+  for (int count = 0; count < 25; ++count) {
+    replies.push_back(write_noise(heavy));
+    replies.push_back(write(heavy, 1));
+  }
+  Reply first;
+  for (int count = 0; count < 200; ++count, pass(5ms)) {
+    replies.push_back(write(light, 2));
+    if (count == 0) first = replies.back();
+    EXPECT_TRUE(count < 30 || *first) << "the light one waits behind the backlog";
+  }
+  pass(1s);
+  for (const Reply& reply : replies) EXPECT_EQ(*reply, Status::kAcknowledged);
+}
+
+TEST(OriginClock, BoundsTheOtherClockWhateverIsLateOrSentTwice) {
+  constexpr Duration kOffset = 7h;
+  sequencer::OriginClock clock;
+  const auto take = [&](Duration made, Duration transit, bool follows) {
+    clock.take(
+        {.made = Instant(made), .follows_answer = follows, .arrived = Instant(made + kOffset + transit)});
+  };
+  const auto expect_within = [&](Duration time, Duration truth, Duration error) {
+    using testing::AllOf, testing::Ge, testing::Le;
+    EXPECT_THAT(clock.earliest(Instant(time)).value(), AllOf(Le(Instant(truth)), Ge(Instant(truth - error))));
+    EXPECT_THAT(clock.latest(Instant(time)), AllOf(Ge(Instant(truth)), Le(Instant(truth + error))));
+  };
+  take(1000ms, 1ms, true);
+  EXPECT_FALSE(clock.earliest(Instant(1s)));
+  take(1002ms, 1ms, true);
+  take(1002ms, 90ms, true);
+  take(1100ms, 700ms, true);
+  take(1200ms, 601ms, false);
+  expect_within(1s, 1s + kOffset, 2ms);
+
+  // The origin's clock stands still for a minute.
+  take(2000ms, 60s + 1ms, true);
+  take(2002ms, 60s + 1ms, true);
+  expect_within(2s, 62s + kOffset, 2ms);
+}
+
+}  // namespace
+}  // namespace kestrel::ingest

@@ -1,0 +1,112 @@
+#include "server/resp/dated_socket.h"
+
+#include <linux/sockios.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/os/clock.h"
+
+namespace kestrel::resp {
+namespace {
+
+/// The most that a time in TCP_INFO can be out by.
+constexpr Duration kTick = std::chrono::milliseconds(10);
+
+Instant time_of(int socket, std::uint32_t tcp_info::*age) {
+  const Instant now = os::local_now();
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return now - std::chrono::milliseconds(info.*age);
+}
+
+std::optional<FeedTime> stamp_of(const msghdr& message) {
+  const cmsghdr* control = CMSG_FIRSTHDR(&message);
+  if (control == nullptr || control->cmsg_type != SCM_TIMESTAMPNS) return std::nullopt;
+  timespec stamp{};
+  std::memcpy(&stamp, CMSG_DATA(control), sizeof stamp);
+  return FeedTime(std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec));
+}
+
+}  // namespace
+
+void DatedSocket::stamp_arrivals(int listener) {
+  constexpr int kOn = 1;
+  setsockopt(listener, SOL_SOCKET, SO_TIMESTAMPNS, &kOn, sizeof kOn);
+}
+
+DatedSocket::DatedSocket(Socket socket) : socket_(std::move(socket)) {
+  state_->descriptor = socket_.native_handle();
+  // It may have waited long for a server that was paused. Nothing has been sent since the handshake.
+  const Instant opened = time_of(socket_.native_handle(), &tcp_info::tcpi_last_data_sent);
+  open_until_ = std::min(opened + kTick, os::local_now());
+}
+
+void DatedSocket::close() {
+  const std::scoped_lock lock(state_->mutex);
+  state_->descriptor = -1;
+  Error ignored;
+  socket_.close(ignored);
+}
+
+bool DatedSocket::State::closed() {
+  const std::scoped_lock lock(mutex);
+  pollfd watched{.fd = descriptor, .events = POLLRDHUP};
+  return descriptor < 0 || poll(&watched, 1, 0) > 0;
+}
+
+Instant DatedSocket::last_arrival() {
+  return time_of(socket_.native_handle(), &tcp_info::tcpi_last_data_recv);
+}
+
+std::size_t DatedSocket::receive(boost::asio::mutable_buffer into, Error& error) {
+  iovec bytes{into.data(), into.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr message{
+      .msg_iov = &bytes, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+  const ssize_t size = recvmsg(socket_.native_handle(), &message, MSG_DONTWAIT);
+  if (size <= 0) {
+    error = size == 0 ? boost::asio::error::eof : Error(errno, boost::system::system_category());
+    return 0;
+  }
+  note_arrival(stamp_of(message));
+  review_sendings();
+  return static_cast<std::size_t>(size);
+}
+
+void DatedSocket::note_arrival(std::optional<FeedTime> stamp) {
+  const Duration age = stamp ? os::wall_now() - *stamp : Duration::zero();
+  const Instant now = os::local_now();
+  // The stamp is exact, but by the wall clock, which may have been set since.
+  const Instant roughly = last_arrival();
+  const Instant latest = roughly + kTick + (os::local_now() - now);  // This thread may have been held up.
+  Error ignored;
+  const Instant earliest = socket_.available(ignored) > 0 ? received_ : std::max(received_, roughly - kTick);
+  const bool first = received_ == Instant();
+  received_ = std::max(earliest, std::min({now - age, latest, now}));
+  if (first) open_until_ = std::min(open_until_, received_);
+}
+
+void DatedSocket::note_sending() {
+  const Instant now = os::local_now();
+  // A publisher that has closed only its sending half takes replies too.
+  if (closed()) return;
+  if (untaken_.size() == 2) untaken_.pop_back();
+  untaken_.push_back({now, written_});
+}
+
+void DatedSocket::review_sendings() {
+  int waiting = 0;
+  if (untaken_.empty() || ioctl(socket_.native_handle(), SIOCOUTQ, &waiting) != 0) return;
+  // `written_` lacks a sending whose completion has not run yet, which only understates what was taken.
+  while (!untaken_.empty() && untaken_.front().first_byte + static_cast<std::uint64_t>(waiting) < written_) {
+    open_until_ = untaken_.front().began;
+    untaken_.erase(untaken_.begin());
+  }
+}
+
+}  // namespace kestrel::resp

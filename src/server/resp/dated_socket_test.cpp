@@ -1,0 +1,104 @@
+#include "server/resp/dated_socket.h"
+
+#include <gmock/gmock.h>
+#include <poll.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/write.hpp>
+
+#include "base/os/clock.h"
+
+namespace kestrel::resp {
+namespace {
+
+namespace asio = boost::asio;
+using namespace std::chrono_literals;
+using asio::ip::tcp;
+
+class DatedSocketTest : public testing::Test {
+ protected:
+  DatedSocketTest() {
+    DatedSocket::stamp_arrivals(listener.native_handle());
+    publisher.connect(listener.local_endpoint());
+  }
+
+  void await(short event) {
+    pollfd watched{.fd = socket->tcp().native_handle(), .events = event};
+    ASSERT_EQ(poll(&watched, 1, 60'000), 1);
+  }
+  void read_byte() {
+    char byte = 0;
+    socket->async_read_some(asio::buffer(&byte, 1), [](auto /*error*/, std::size_t /*size*/) {});
+    run();
+  }
+  void reply() {
+    socket->async_write_some(asio::buffer("+", 1), [](auto /*error*/, std::size_t /*size*/) {});
+    run();
+  }
+  void run() {
+    context.restart();
+    context.run();
+  }
+
+  asio::io_context context;
+  tcp::acceptor listener{context, {asio::ip::address_v4::loopback(), 0}};
+  tcp::socket publisher{context};
+  std::optional<DatedSocket> socket;
+};
+
+TEST_F(DatedSocketTest, WhatWaitedForAPausedServerIsDatedFromItsArrival) {
+  asio::write(publisher, asio::buffer("x", 1));
+  publisher.close();
+  const Instant resumed = os::local_now() + 2s;
+  os::sleep_until(resumed);
+  socket.emplace(listener.accept());
+  read_byte();
+  EXPECT_LT(socket->received(), resumed - 1s);
+  EXPECT_LE(socket->open_until(), socket->received());
+  EXPECT_TRUE(socket->closed());
+}
+
+TEST_F(DatedSocketTest, AReplyThatThePublisherTookShowsThatItWasOpen) {
+  socket.emplace(listener.accept());
+  asio::write(publisher, asio::buffer("x", 1));
+  read_byte();
+  const Instant before = os::local_now();
+  reply();
+  const Instant after = os::local_now();
+  char byte = 0;
+  publisher.read_some(asio::buffer(&byte, 1));
+  asio::write(publisher, asio::buffer("x", 1));
+  read_byte();
+  EXPECT_THAT(socket->open_until(), testing::AllOf(testing::Ge(before), testing::Le(after)));
+}
+
+TEST_F(DatedSocketTest, OneThatWasSentAfterItsCloseDoesNot) {
+  socket.emplace(listener.accept());
+  asio::write(publisher, asio::buffer("xx", 2));
+  publisher.shutdown(tcp::socket::shutdown_send);
+  await(POLLRDHUP);
+  const Instant closed = os::local_now();
+  reply();
+  char byte = 0;
+  publisher.read_some(asio::buffer(&byte, 1));
+  os::sleep_until(os::local_now() + 250ms);  // Its machine may put off saying that it has the reply.
+  read_byte();
+  EXPECT_LT(socket->open_until(), closed);
+}
+
+TEST_F(DatedSocketTest, NorDoesInputThatComesWithoutTheClose) {
+  socket.emplace(listener.accept());
+  const Instant accepted = os::local_now();
+  for (int count = 0; count < 2; ++count) {
+    asio::write(publisher, asio::buffer("x", 1));
+    read_byte();
+  }
+  EXPECT_LE(socket->open_until(), accepted);
+  const std::function<bool()> closed = socket->closed_test();
+  EXPECT_FALSE(closed());
+  socket.reset();
+  EXPECT_TRUE(closed());
+}
+
+}  // namespace
+}  // namespace kestrel::resp

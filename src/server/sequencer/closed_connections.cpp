@@ -1,0 +1,62 @@
+#include "server/sequencer/closed_connections.h"
+
+#include <algorithm>
+
+#include "server/sequencer/repeats.h"
+#include "server/sequencer/timing.h"
+
+namespace kestrel::sequencer {
+namespace {
+
+using enum ClosedConnections::Verdict;
+
+bool changes_records(const Batch& batch, const RetryTable& retries) {
+  if (const std::optional<RetryKey> key = retry_key_of(batch); key && retries.committed(*key)) return false;
+  return std::ranges::any_of(batch.commands,
+                             [](const Command& command) { return command.kind != Command::Kind::kRead; });
+}
+
+}  // namespace
+
+void ClosedConnections::begin_version(Instant now) {
+  if (!began_) began_ = now;
+  chosen_ = {};
+  waiting_from_ = Instant::max();
+}
+
+ClosedConnections::Verdict ClosedConnections::judge(const Waiting& batch, const AdmissionQueue& queue,
+                                                    const RetryTable& retries, Instant now) {
+  if (!changes_records(*batch.submission.batch, retries)) return kMayCommit;
+  const bool nameless = batch.submission.batch->publisher.empty();
+  if (nameless && batch.latest > waiting_from_) return kWaits;
+  const Verdict verdict = queue.has_ended(batch) ? judge_closed(batch, queue) : judge_open(batch, queue, now);
+  if (verdict != kWaits) return verdict;
+  if (now - queue.origin_heard(batch) > kMostLag) return kUnvouched;
+  if (nameless) waiting_from_ = batch.latest;
+  return kWaits;
+}
+
+ClosedConnections::Verdict ClosedConnections::judge_closed(const Waiting& batch,
+                                                           const AdmissionQueue& queue) const {
+  const Moment open = queue.open_until(batch);
+  const bool unknown = open.earliest < began_ || committed_.forgotten_after(batch, open);
+  if (!unknown && !written_after(batch, open)) return kMayCommit;
+  // The request that follows its own ties the two clocks closer, which may clear it.
+  return queue.last_word(batch).at_origin == batch.forwarded ? kWaits : kClosed;
+}
+
+ClosedConnections::Verdict ClosedConnections::judge_open(const Waiting& batch, const AdmissionQueue& queue,
+                                                         Instant now) const {
+  const Batch& written = *batch.submission.batch;
+  // A connection that is kept busy has a round trip in every version, and never waits for this.
+  const bool close_may_trail = written.received - written.open_until > kCloseGrace &&
+                               now - batch.arrived < kCloseGrace &&
+                               committed_.written_after(batch, queue.open_until(batch));
+  return close_may_trail || written_after(batch, queue.last_word(batch)) ? kWaits : kMayCommit;
+}
+
+bool ClosedConnections::written_after(const Waiting& batch, const Moment& since) const {
+  return committed_.written_after(batch, since) || chosen_.written_after(batch, since);
+}
+
+}  // namespace kestrel::sequencer

@@ -1,0 +1,41 @@
+// The rule that keeps what a closed connection left behind from undoing what its publisher wrote next.
+#pragma once
+
+#include "server/sequencer/recent_writes.h"
+#include "server/sequencer/retry_table.h"
+
+namespace kestrel::sequencer {
+
+/// A batch commits over another connection's write to the same key only if its own connection was still open
+/// after that write was sent. Where the batch waited meanwhile, and for how long, makes no difference.
+///
+/// A connection that has closed was open until its last round trip. One that has not was open until its
+/// origin's last word. journal/closed-connections.md has the reasons.
+class ClosedConnections {
+ public:
+  enum class Verdict : std::uint8_t {
+    kMayCommit,
+    kWaits,      ///< For its origin's next word.
+    kClosed,     ///< It might undo a later write.
+    kUnvouched,  ///< So it might, and its origin has fallen silent.
+  };
+
+  void begin_version(Instant now);
+  /// For each batch in the order of the version.
+  Verdict judge(const Waiting& batch, const AdmissionQueue& queue, const RetryTable& retries, Instant now);
+  void chosen(const Waiting& batch) { chosen_.note(batch); }
+  void committed(const Waiting& batch) { committed_.note(batch); }
+
+ private:
+  [[nodiscard]] Verdict judge_closed(const Waiting& batch, const AdmissionQueue& queue) const;
+  [[nodiscard]] Verdict judge_open(const Waiting& batch, const AdmissionQueue& queue, Instant now) const;
+  [[nodiscard]] bool written_after(const Waiting& batch, const Moment& since) const;
+
+  RecentWrites committed_;
+  RecentWrites chosen_;           ///< For this version.
+  std::optional<Instant> began_;  ///< Nothing is known of the writes before this.
+  /// Nameless batches that were sent after one that waits would only give it more to wait for.
+  Instant waiting_from_ = Instant::max();
+};
+
+}  // namespace kestrel::sequencer
