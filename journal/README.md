@@ -163,7 +163,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Watches take a small cache past its limit](bugs/watches-pass-a-small-cache.md)
 - [The page stayed live for seconds with a large portfolio and a hung terminal](bugs/109-page-live-while-terminal-hangs.md)
 - [A large valuation is older than it says](bugs/large-valuation-older-than-it-says.md)
-- [After reports were given up, a new write is acknowledged before terminals can read it](bugs/new-writes-after-a-give-up.md)
 - [Whole-record pins by time aborted after several new fields](bugs/pins-under-unheard-schemas.md)
 - [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
 - [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
@@ -184,6 +183,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A server that was upgraded late stopped the whole feed](bugs/late-upgrade-barred-the-feed.md)
 - [`recover` as root left a feed that did not start](bugs/recover-as-root.md)
 - [Another feed's data folder destroyed the good logs](bugs/data-of-another-feed.md)
+- [After reports were given up, a new write was acknowledged before terminals could read it](bugs/new-writes-after-a-give-up.md)
 - [A closed connection's plain write still undid a later one in five ways](bugs/closed-connections-still-undo.md)
 - [A server with a full disk said that it was ready, and refused every write](bugs/ready-with-a-full-disk.md)
 - [`rotate-key` replaced a link with a copy of the root key](bugs/root-key-through-a-link.md)

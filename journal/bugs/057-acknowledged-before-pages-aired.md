@@ -15,7 +15,7 @@ shortest cycle has passed on air, it tells the others in its heartbeats.
 
 **On the way.** Without the shortest cycle, a feed of one record was ready within 5 s of the blackout, which an existing
 test forbids. That margin is right, since terminals need beacons and models too. The figure is not in the log, because
-any broadcaster can establish it again.
+any broadcaster can establish it again. [It is now](new-writes-after-a-give-up.md).
 
 **Cost.** A takeover during the sweep starts it again on the successor, so such a retry can wait one more cycle.
 

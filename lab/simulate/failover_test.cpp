@@ -293,7 +293,7 @@ TEST(FailoverSimulation, AfterABlackoutTooLongForRepairEveryReportIsReplayed) {
     EXPECT_EQ(server->parts().monitor.view().watermark.given_up, 0);
 }
 
-TEST(FailoverSimulation, AfterALongBlackoutRepeatsWaitForOneCycleOfAir) {
+TEST(FailoverSimulation, AfterALongBlackoutBatchesWaitForOneCycleOfAir) {
   Cluster cluster({}, 1);
   cluster.run(5s);
   cluster.servers.storm(1, cluster.now + 7min);
@@ -301,9 +301,18 @@ TEST(FailoverSimulation, AfterALongBlackoutRepeatsWaitForOneCycleOfAir) {
   const Version given_up = cluster.servers.servers[0]->parts().monitor.view().watermark.given_up;
   ASSERT_GT(given_up, 0);
   EXPECT_GT(cluster.refusals(), 0);
-  const auto reaired = [&](const auto& server) { return server->parts().forwarder.reaired() >= given_up; };
+  const auto reaired = [&](const auto& server) {
+    return server->parts().monitor.view().watermark.reaired >= given_up;
+  };
+  const auto taken = [&] {
+    Tally tally = cluster.exchange.publishing().tally();
+    return std::pair(tally["batches acknowledged"],
+                     cluster.exchange.chronicle().row("A", cluster.exchange.chronicle().head()));
+  };
+  const auto before = taken();
   cluster.run(5s);
   EXPECT_TRUE(std::ranges::none_of(cluster.servers.servers, reaired));
+  EXPECT_EQ(taken(), before);
   EXPECT_LT(cluster.run_until(160s, [&] { return std::ranges::all_of(cluster.servers.servers, reaired); }),
             5s);
   expect_steady(cluster, 100ms);

@@ -160,7 +160,6 @@ void ServerCore::enter_lineage(Instant now) {
   clock_ = sequencer::FeedClock(node_.config.servers.size());
   status_.feed_offset.reset();
   status_.stamp_lead = {};
-  status_.reaired = 0;
   publish_status(now);
   node_.monitor.listen_for(node_.state_machine.lineage());
 }
@@ -175,7 +174,7 @@ void ServerCore::decide(const Gauges& gauges, bool log_has_news) {
     status_.role = failover::Role::kStandby;
     open_or_bar_forwarder();
   }
-  review_reairing(heartbeats, now);
+  review_reairing(heartbeats.back().watermark, now);
   if (const std::uint64_t rate = node_.transmitter.rate_bits_per_second(); rate != rate_)
     failover_.value().link_slowed(static_cast<double>(std::exchange(rate_, rate)) /
                                   static_cast<double>(rate));
@@ -193,16 +192,12 @@ void ServerCore::decide(const Gauges& gauges, bool log_has_news) {
   }
 }
 
-void ServerCore::review_reairing(std::span<const peers::Heartbeat> heartbeats, Instant now) {
-  for (const peers::Heartbeat& heartbeat : heartbeats)
-    status_.reaired = std::max(status_.reaired, heartbeat.reaired);
-  const Version given_up = heartbeats.back().watermark.given_up;
-  if (session_ && given_up > status_.reaired && given_up <= node_.state_machine.version()) {
-    node_.transmitter.with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
-      if (broadcaster.has_reaired(given_up, now)) status_.reaired = given_up;
-    });
-  }
-  node_.forwarder.reaired(status_.reaired);
+void ServerCore::review_reairing(sequencer::DeliveryWatermark watermark, Instant now) {
+  if (!session_ || !watermark.awaits_pages() || watermark.given_up > node_.state_machine.version()) return;
+  node_.transmitter.with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
+    if (broadcaster.has_reaired(watermark.given_up, now)) watermark.reaired = watermark.given_up;
+  });
+  node_.learn(node_.state_machine.lineage(), watermark);
 }
 
 failover::Observation ServerCore::observe(std::span<const peers::Heartbeat> heartbeats) {

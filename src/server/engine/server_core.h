@@ -60,7 +60,7 @@ class ServerCore {
 
   void decide(const Gauges& gauges, bool log_has_news);
   /// Only a sender knows when its pages have aired. The others take its word.
-  void review_reairing(std::span<const peers::Heartbeat> heartbeats, Instant now);
+  void review_reairing(sequencer::DeliveryWatermark watermark, Instant now);
   failover::Observation observe(std::span<const peers::Heartbeat> heartbeats);
   /// All but a claim or an append.
   void carry_out(const failover::Effects& effects);

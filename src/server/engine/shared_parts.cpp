@@ -88,7 +88,6 @@ peers::Heartbeat SharedParts::own_heartbeat(const Gauges& gauges) const {
           .commit_time = gauges.commit_time,
           .synchronised = gauges.synchronised,
           .set_back = status.set_back,
-          .reaired = status.reaired,
           .catching_up = status.role < failover::Role::kStandby && gauges.log_reachable && !gauges.disk_full};
 }
 

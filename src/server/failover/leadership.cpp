@@ -69,6 +69,7 @@ void Leadership::excuse_lapse(Instant now) {
 
 std::string Leadership::refusal(const Observation& seen, Instant now) const {
   if (link_.unheard_for(now) > sequencer::kUnheardLimit) return "no monitor hears the air";
+  if (seen.watermark.awaits_pages()) return "reports were given up, and not every page has aired again";
   if (seen.quota_used > kMostQuotaUsed) return "the log is near its quota: checkpoints are failing";
   const auto full =
       std::ranges::count(seen.peers, true, &ServerView::disk_full) + (seen.self.disk_full ? 1 : 0);

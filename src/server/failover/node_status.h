@@ -30,8 +30,7 @@ struct NodeStatus {
   Epoch epoch = 0;
   std::string broadcaster;  ///< Of the last entry applied.
   Version version = 0;
-  Version base = 0;     ///< The version of the checkpoint that it started from.
-  Version reaired = 0;  ///< The reports that were given up have aired with their pages, up to this one.
+  Version base = 0;  ///< The version of the checkpoint that it started from.
   Instant applied_at;
   std::size_t records = 0;
   std::vector<std::string> silent_publishers;

@@ -36,7 +36,6 @@ void BatchForwarder::close(const std::string& reason) {
 void BatchForwarder::abandon(const std::string& reason) {
   update([&](InflightBatches::Replies& replies) {
     closed_ = reason;
-    reaired_ = 0;
     inflight_.abandon(reason, replies);
     const std::scoped_lock lock(news_mutex_);
     news_ = {};
@@ -90,7 +89,6 @@ void BatchForwarder::settle(Instant now) {
     for (const auto& [entry, applied_at] : news.entries) inflight_.applied(entry, applied_at, replies);
     if (inflight_.lapses() != lapses_) last_lapse_ = now;
     counters_.recent.advance(now);
-    inflight_.reaired(reaired_);
     inflight_.heard(news.lineage, news.watermark, replies);
     if (now - expired_ >= sequencer::kHeartbeatInterval) {
       inflight_.expire(now, replies);

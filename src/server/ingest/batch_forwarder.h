@@ -36,9 +36,6 @@ class BatchForwarder {
   /// These two leave the work to settle(). The first blocks if that is far behind.
   void applied(sequencer::Entry entry, Instant now);
   void heard(Lineage lineage, const sequencer::DeliveryWatermark& watermark);
-  /// As InflightBatches::reaired.
-  void reaired(Version version) { reaired_ = version; }
-  [[nodiscard]] Version reaired() const { return reaired_; }
 
   /// Gives the receipts that are due. Call when news_wakeup() is notified, and every kHeartbeatInterval.
   void settle(Instant now);
@@ -73,7 +70,6 @@ class BatchForwarder {
   Instant expired_;
   std::optional<sequencer::ForwardRequest> undelivered_;
   bool answered_ = false;  ///< The last request that was made has been delivered.
-  std::atomic<Version> reaired_ = 0;
   std::atomic<std::uint64_t> lapses_ = 0;
   std::atomic<Instant> last_lapse_{};
 

@@ -14,6 +14,10 @@ constexpr unsigned kMostBroadcastersLost = 2;
 constexpr const char* kNotHeard = "the batch was committed, but no monitor heard it on the air in time";
 constexpr const char* kBroken = "the outcome of an earlier write on this connection is unknown";
 
+bool claims_commit(const resp::Receipt& receipt) {
+  return receipt.status == Status::kAcknowledged || receipt.code == resp::kCommittedCode;
+}
+
 }  // namespace
 
 void InflightBatches::submit(std::uint64_t stream, Batch batch, Done done, Instant now, Replies& replies,
@@ -108,7 +112,9 @@ void InflightBatches::settle(const sequencer::Outcome& outcome, Version version,
   const auto open = open_.find(outcome.ticket);
   if (open == open_.end()) return;
   resp::Receipt receipt = sequencer::decode_receipt(outcome.receipt);
-  if (receipt.status != Status::kAcknowledged && receipt.code != resp::kCommittedCode) {
+  // A number that is out of turn is told which is next, and so that the one before it has committed.
+  const bool out_of_turn = receipt.status == Status::kRejected && open->second.submission.batch->sequence;
+  if (!claims_commit(receipt) && !out_of_turn) {
     replies.emplace_back(close(open), std::move(receipt));
     return;
   }
@@ -122,12 +128,8 @@ void InflightBatches::heard(Lineage lineage, const sequencer::DeliveryWatermark&
   if (lineage != lineage_) return;
   while (!unheard_.empty() && unheard_.begin()->first <= watermark.heard) {
     auto& [version, batch] = *unheard_.begin();
-    // A repeat waits under its own version, but vouches for the one in its first receipt. If that is gone,
-    // it may have been any.
-    const Version vouched = batch.receipt.code.empty() ? batch.receipt.version : watermark.given_up;
-    const bool unaired = vouched <= watermark.given_up && vouched > reaired_;
-    if (version <= watermark.given_up || unaired) {
-      give_up(batch.stream, std::move(batch.done), kNotHeard, replies);
+    if (version <= watermark.given_up || watermark.awaits_pages()) {
+      give_up(batch, replies);
     } else {
       replies.emplace_back(std::move(batch.done), std::move(batch.receipt));
     }
@@ -143,9 +145,14 @@ void InflightBatches::expire(Instant now, Replies& replies) {
   }
   std::erase_if(unheard_, [&](auto& at) {
     const bool late = now - at.second.accepted > sequencer::kReceiptDeadline;
-    if (late) give_up(at.second.stream, at.second.done, kNotHeard, replies);
+    if (late) give_up(at.second, replies);
     return late;
   });
+}
+
+void InflightBatches::give_up(const Unheard& batch, Replies& replies) {
+  if (claims_commit(batch.receipt)) return give_up(batch.stream, batch.done, kNotHeard, replies);
+  replies.emplace_back(batch.done, sequencer::refusal(Status::kTryAgain, "no monitor hears the air"));
 }
 
 void InflightBatches::give_up(std::uint64_t stream, Done done, const char* reason, Replies& replies) {
@@ -178,7 +185,8 @@ void InflightBatches::refuse_held(Instant now, Replies& replies) {
 
 void InflightBatches::abandon(const std::string& reason, Replies& replies) {
   for (auto& [version, batch] : unheard_) {
-    replies.emplace_back(std::move(batch.done), sequencer::refusal(Status::kUnknown, reason));
+    const Status status = claims_commit(batch.receipt) ? Status::kUnknown : Status::kTryAgain;
+    replies.emplace_back(std::move(batch.done), sequencer::refusal(status, reason));
   }
   unheard_.clear();
   while (!open_.empty()) {

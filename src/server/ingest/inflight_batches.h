@@ -41,8 +41,6 @@ class InflightBatches {
   /// Call for every entry, in order.
   void applied(const sequencer::Entry& entry, Instant now, Replies& replies);
   void heard(Lineage lineage, const sequencer::DeliveryWatermark& watermark, Replies& replies);
-  /// The reports that were given up have aired with their pages, up to this version.
-  void reaired(Version version) { reaired_ = version; }
   void expire(Instant now, Replies& replies);
   /// Answers every batch at once. For when entries are skipped, or the server stops.
   void abandon(const std::string& reason, Replies& replies);
@@ -78,6 +76,8 @@ class InflightBatches {
   Done close(OpenBatches::iterator open);
   /// Answers a batch whose outcome is unknown, which makes the server close its connection.
   void give_up(std::uint64_t stream, Done done, const char* reason, Replies& replies);
+  /// The same for one whose reply waited for the air in vain, unless that was a refusal.
+  void give_up(const Unheard& batch, Replies& replies);
   /// Refuses those of the batches that no epoch holds which may wait no longer.
   void refuse_held(Instant now, Replies& replies);
   void settle(const sequencer::Outcome& outcome, Version version, Replies& replies);
@@ -94,7 +94,6 @@ class InflightBatches {
   std::optional<Instant> last_entry_;  ///< None if its epoch is known to have ended.
   Instant made_;                       ///< The last request.
   bool word_due_ = false;              ///< A request is to be made even if it has no batch.
-  Version reaired_ = 0;
   std::size_t weight_ = 0;
   std::uint64_t lapses_ = 0;
   ReplayMeter replay_;

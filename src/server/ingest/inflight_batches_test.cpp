@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "expected_failure.h"
 #include "server/ingest/publisher_watch.h"
 #include "server/sequencer/admission_queue.h"
 #include "server/sequencer/timing.h"
@@ -64,6 +63,7 @@ class InflightBatchesTest : public testing::Test {
   Instant now{1h};
   FeedTime stamp{1h};
   Version version = 0;
+  Version reaired = 0;
 };
 
 TEST_F(InflightBatchesTest, TheBroadcasterLetsNoNewConnectionPassOneThatHasEnded) {
@@ -158,11 +158,11 @@ TEST_F(InflightBatchesTest, ARepeatOfABatchThatWasGivenUpWaitsForItsPagesToAir) 
     inflight.applied(
         {.lineage = 1, .epoch = 1, .commit = {++version}, .outcomes = {{kOrigin, ticket, {}, first_receipt}}},
         now, replies);
-    inflight.heard(1, {version, 1}, replies);
+    inflight.heard(1, {version, 1, reaired}, replies);
     return answers();
   };
   EXPECT_THAT(repeat(1), ElementsAre(Status::kUnknown));
-  inflight.reaired(1);
+  reaired = 1;
   EXPECT_THAT(repeat(2), ElementsAre(Status::kAcknowledged));
 }
 
@@ -172,7 +172,26 @@ TEST_F(InflightBatchesTest, ANewBatchWaitsForThePagesOfReportsThatWereGivenUp) {
   offered();
   apply(1, {1});
   inflight.heard(1, {version, 1}, replies);
-  expect_failure("too soon", [&] { EXPECT_NE(answers(), std::vector{Status::kAcknowledged}) << "too soon"; });
+  EXPECT_THAT(answers(), ElementsAre(Status::kUnknown));
+}
+
+TEST_F(InflightBatchesTest, TheNextNumberIsNamedOnlyOnceThoseBeforeItHaveAired) {
+  const auto after_hole = [&](sequencer::Ticket ticket) {
+    apply(1);
+    inflight.submit(1, {.sequence = {{"run", 9}}}, nullptr, now, replies);
+    offered();
+    const Bytes hole = sequencer::encode_receipt(sequencer::refusal(Status::kRejected, "the next one is 5"));
+    inflight.applied(
+        {.lineage = 1, .epoch = 1, .commit = {++version}, .outcomes = {{kOrigin, ticket, {}, hole}}}, now,
+        replies);
+    EXPECT_THAT(answers(), IsEmpty());
+  };
+  after_hole(1);
+  inflight.heard(1, {version, 0}, replies);
+  EXPECT_THAT(answers(), ElementsAre(Status::kRejected));
+  after_hole(2);
+  now += sequencer::kReceiptDeadline + 1ms;
+  EXPECT_THAT(answers(), ElementsAre(Status::kTryAgain));
 }
 
 TEST_F(InflightBatchesTest, ARepeatIsCalledCommittedOnlyOnceItsBatchHasAired) {
@@ -185,12 +204,12 @@ TEST_F(InflightBatchesTest, ARepeatIsCalledCommittedOnlyOnceItsBatchHasAired) {
         {.lineage = 1, .epoch = 1, .commit = {++version}, .outcomes = {{kOrigin, ticket, {}, too_old}}}, now,
         replies);
     EXPECT_THAT(answers(), IsEmpty());
-    inflight.heard(1, {version, ticket == 1 ? 0U : 1U}, replies);
+    inflight.heard(1, {version, ticket == 1 ? 0U : 1U, reaired}, replies);
     return answers();
   };
   EXPECT_THAT(repeat(1), ElementsAre(Status::kRejected));
   EXPECT_THAT(repeat(2), ElementsAre(Status::kUnknown)) << "a report was given up";
-  inflight.reaired(1);
+  reaired = 1;
   EXPECT_THAT(repeat(3), ElementsAre(Status::kRejected));
 }
 

@@ -49,7 +49,6 @@ Bytes encode_heartbeat(const Heartbeat& heartbeat) {
   out.signed_varint(heartbeat.commit_time.count());
   out.varint(heartbeat.synchronised ? 1 : 0);
   out.varint(heartbeat.set_back.count());
-  out.varint(heartbeat.reaired);
   out.varint(heartbeat.catching_up ? 1 : 0);
   return bytes;
 }
@@ -79,7 +78,6 @@ Heartbeat decode_heartbeat(ByteView bytes) {
   heartbeat.commit_time = read_span(in);
   heartbeat.synchronised = in.bounded(1) == 1;
   heartbeat.set_back = read_set_back(in);
-  heartbeat.reaired = in.varint();
   heartbeat.catching_up = in.bounded(1) == 1;
   return heartbeat;
 }

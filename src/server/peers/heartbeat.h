@@ -29,7 +29,6 @@ struct Heartbeat {
   Duration commit_time{};     ///< Of a small write through that member, lately.
   bool synchronised = false;  ///< The kernel's word on `wall`.
   SetBack set_back{};         ///< Of `feed_time`.
-  Version reaired = 0;        ///< As in its status.
   bool catching_up = false;   ///< It reaches the log, and needs the entries after some checkpoint.
   Duration age{};             ///< Not sent. Peers::live fills it in.
 

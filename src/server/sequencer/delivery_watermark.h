@@ -11,10 +11,15 @@ namespace kestrel::sequencer {
 struct DeliveryWatermark {
   Version heard = 0;     ///< Every report after `given_up`, up to this one, has reached a monitor.
   Version given_up = 0;  ///< Nothing is claimed for reports up to this one. Never above `heard`.
+  /// Every item has aired again since the reports up to this one were given up. Never above `given_up`.
+  Version reaired = 0;
 
+  /// Terminals that have lost nothing may still lack pages, so no new value is sure to reach them.
+  [[nodiscard]] bool awaits_pages() const { return given_up > reaired; }
   void merge(const DeliveryWatermark& other) {
     heard = std::max(heard, other.heard);
     given_up = std::max(given_up, other.given_up);
+    reaired = std::max(reaired, other.reaired);
   }
   bool operator==(const DeliveryWatermark&) const = default;
 };
@@ -22,12 +27,14 @@ struct DeliveryWatermark {
 inline void write_watermark(Writer& out, const DeliveryWatermark& watermark) {
   out.varint(watermark.heard);
   out.varint(watermark.given_up);
+  out.varint(watermark.reaired);
 }
 
-inline DeliveryWatermark read_watermark(Reader& in) {
+inline DeliveryWatermark read_watermark(Reader& in, bool with_reaired = true) {
   DeliveryWatermark watermark;
   watermark.heard = in.varint();
   watermark.given_up = in.bounded<Version>(watermark.heard);
+  if (with_reaired) watermark.reaired = in.bounded<Version>(watermark.given_up);
   return watermark;
 }
 

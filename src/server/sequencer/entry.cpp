@@ -113,7 +113,7 @@ Entry decode_entry(ByteView bytes) {
   entry.epoch = in.bounded<Epoch>();
   entry.broadcaster = in.text();
   entry.successor = in.text();
-  entry.watermark = read_watermark(in);
+  entry.watermark = read_watermark(in, format >= 4);
   if (in.bounded(1) == 1) entry.schema = read_schema(in);
   entry.commit = read_commit(in);
   entry.outcomes = read_outcomes(in);

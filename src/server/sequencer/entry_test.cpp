@@ -22,7 +22,7 @@ Entry sample_entry() {
       .epoch = 3,
       .broadcaster = "s1",
       .successor = "s2",
-      .watermark = {6, 1},
+      .watermark = {6, 2, 1},
       .schema = quote_schema(),
       .commit = {7, FeedTime(9s), 1, true, {"pricer"}, {1, 2, 3}, {}, 2s, 5s},
       .outcomes = {{11, 500, RetryKey{"series", 4}, encode_receipt(read)},
@@ -62,8 +62,10 @@ TEST(Entry, OfFormatOneChangesNoControl) {
   entry.bookmark.clear();
   entry.signs_of_life.clear();
   entry.loads = {};
+  entry.watermark.reaired = 0;
   Bytes bytes = encode_entry(entry);
   bytes.front() = 1;
+  bytes.erase(bytes.begin() + 11);  // It did not say what had aired again.
   bytes.resize(bytes.size() - 6);
   EXPECT_EQ(decode_entry(bytes), entry);
 }
@@ -128,7 +130,7 @@ TEST(Heartbeat, TellsACheckpointAtVersionZeroFromNone) {
   heartbeat.commit_time = 120ms;
   heartbeat.synchronised = true;
   heartbeat.set_back = 3s;
-  heartbeat.reaired = 77;
+  heartbeat.watermark = {79, 78, 77};
   heartbeat.feed_time = FeedTime(4s);
   EXPECT_EQ(peers::decode_heartbeat(peers::encode_heartbeat(heartbeat)), heartbeat);
 }
