@@ -333,6 +333,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Pence were stored as pounds under `Prices (GBp)`](bugs/unit-in-a-title.md)
 - [A loader of another release failed with no useful message](bugs/loader-of-another-release.md)
 - [A sound zip that was written to a pipe was called cut short](bugs/zip-from-a-pipe.md)
+- [A file that was cut within a row's last cell looked whole](bugs/cut-within-the-last-cell.md)
 - [Two stray quotes hid rows from a roll](bugs/stray-quotes.md)
 - [Two threads on one Python scan, or in one transaction, corrupted memory](bugs/threads-in-scan-or-transaction.md)
 - [A failure on most of a server's threads aborted it](bugs/threads-without-a-catch.md)

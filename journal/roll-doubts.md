@@ -13,9 +13,9 @@ what is the same as before, and everything else is a doubt. A word that its list
 | The last accepted file's lines | `Status: PARTIAL` would be learnt on a day with nothing to delete, and trusted on the next. |
 | **A hash of the first file's lines in the series' id, changed only by `--new-ending`** | Chosen. The servers know nothing of it. |
 
-The hash has 22 bits. It is a sum over the lines' wordings, so a single new line can be named by leaving each out in turn. It also sums
+The hash has 21 bits. It is a sum over the lines' wordings, so a single new line can be named by leaving each out in turn. It also sums
 facts about their numbers: that one counts the records or a section, sums a column, or is zero. A fact of the first file must hold again.
-One that holds only today is chance, so up to two may be left out. Two different files agree once in 4 million times for each combination that is
+One that holds only today is chance, so up to two may be left out. Two different files agree once in 2 million times for each combination that is
 tried, of which there are usually 1 to 7 and at most 301.
 
 The id's other parts shrank to make room: 22 bits for the columns or the name, and 18 to tell like series apart.
@@ -39,7 +39,8 @@ The files were model-written, with 200 records and the titles and trailers of ex
 | Sound values, with noise of up to two powers of ten | 22 | None |
 | Spoilt values | 30 | 5 were loaded: all values times 10, 0.1, 25 or -1, and 2% of them times 100. |
 
-Eight more layouts need `--footer-rows` from their first file on, and were not counted.
+In 176 rolls of 30 simulated sources, with additions between them, one was refused: its first report's number had been within a few of its
+count. Serial numbers now count nothing. Eight more layouts need `--footer-rows` from their first file on, and were not counted.
 
 ## What it cannot tell
 

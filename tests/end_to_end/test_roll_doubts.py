@@ -82,6 +82,22 @@ def test_a_row_that_may_be_a_message_or_a_damaged_key_stops_a_roll(feed_of, tmp_
     assert listed(feed.redis()) == {*names[1:-1], "NEWCO"}
 
 
+def test_a_file_that_was_cut_within_a_row_deletes_and_spoils_nothing(feed_of, tmp_path):
+    def closes(keys, decimals=".25"):
+        return "Symbol,Close\n" + "".join(f"{key},950{decimals}\n" for key in keys)
+
+    feed = feed_of(closes(KEYS))
+    for lost in range(2, 8):
+        assert "cut short" in load(feed, saved(tmp_path, closes(KEYS)[:-lost]), check=False).stderr
+    assert "no line break" in roll(feed, tmp_path, closes(KEYS[:36], "")[:-2]).stderr
+    assert listed(feed.redis()) == set(KEYS) and feed.redis().hget(KEYS[35], "Close") == "950.25"
+    assert roll(feed, tmp_path, closes(KEYS[1:], "")[:-1]).returncode == 0
+    assert roll(feed, tmp_path, closes(KEYS[1:39])[:-1]).returncode == 0
+    roll(feed, tmp_path, closes(KEYS[1:39], "")[:-1], "--new-ending")
+    roll(feed, tmp_path, closes(KEYS[1:38], "")[:-1])
+    assert listed(feed.redis()) == set(KEYS[1:38])
+
+
 def test_no_share_of_split_numbers_is_stored(feed_of, tmp_path):
     feed = feed_of(prices(KEYS))
     for thousand, every in itertools.product(["1,010.50", "1,210.50"], [1, 2, 3, 40]):

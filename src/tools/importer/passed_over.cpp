@@ -151,11 +151,13 @@ void PassedOver::add_cells(const csv::TableRow& row) {
 }
 
 void PassedOver::read_line(const csv::TableRow& row) {
-  static const std::regex kDuration(R"(\b\d+ ?(m?s|sec|(milli)?seconds?)\b)");
+  // Durations, serial numbers, offsets from UTC, and codes such as checksums
+  static const std::regex kNoCount(
+      R"(\b\d+ ?(m?s|sec|(milli)?seconds?)\b|\b(no|nr|id|seq|sequence)\W+\d+(?![\w-])|[+-]\d{4}\b|(utc|gmt)[+-]\d+|\b[0-9a-f]{8}(-[0-9a-f]{4,12}){4}|\w*(\d[a-z]+\d|[a-z]\d+[a-z])\w*)");
   static const std::regex kAll(R"((^| )(\d+)/\2(?![\d/]))");
   const std::string text = without_dates(statement_of(row, kMostBytesRead));
   // A share such as 3/3 says that none is missing.
-  const std::string counts = std::regex_replace(std::regex_replace(text, kDuration, ""), kAll, "$1 0");
+  const std::string counts = std::regex_replace(std::regex_replace(text, kNoCount, ""), kAll, "$1 0");
   surroundings_.add_line(row, whole_numbers_in(counts));
   read_count(row);
 }

@@ -26,6 +26,9 @@ class PassedOver {
   void add_cells(const csv::TableRow& row);
   void add_values(const Schema& schema, const Row& values) { surroundings_.add_values(schema, values); }
 
+  /// The last line has no line break.
+  void end_open() { surroundings_.end_open(); }
+
   [[nodiscard]] std::uint64_t records() const { return records_; }
   /// The units that titles and remarks give the file's numbers, each with its line.
   [[nodiscard]] const std::map<std::string, std::uint64_t>& units() const { return units_; }

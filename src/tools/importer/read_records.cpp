@@ -172,6 +172,7 @@ ImportedFile read_table(const std::filesystem::path& file, const Schema& schema,
   });
   imported.passed_over = table->passed_over();
   imported.has_spare_cells = table->has_spare_cells();
+  imported.is_last_row_whole = table->row_ends().is_last_whole();
   ImportOptions with_units = given;
   with_units.units = check_units(*table, reader.number_columns());
   imported.options = options_to_json(schema, with_units, *table);

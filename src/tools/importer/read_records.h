@@ -15,6 +15,7 @@ struct ImportedFile {
   std::size_t bad_rows = 0;        ///< Left out, as the options allowed.
   PassedOver passed_over;
   bool has_spare_cells = false;    ///< Its rows have empty cells beyond the columns.
+  bool is_last_row_whole = false;  ///< The other rows show that, even if it has no line break.
   bool is_trusted = false;         ///< The options say that nothing is missing from it.
   std::string options;             ///< Those that it was read with, for Schema::import.
   std::vector<std::string> notes;  ///< What was passed over, for the person who runs the import.

@@ -1,7 +1,6 @@
 #include "tools/importer/row_damage.h"
 
 #include <algorithm>
-#include <map>
 
 namespace kestrel::importer {
 namespace {
@@ -51,6 +50,28 @@ std::size_t usual_width(std::span<const csv::StoredRow> rows) {
 bool has_zero_byte(const csv::TableRow& row) {
   return std::ranges::any_of(row.cells,
                              [](std::string_view cell) { return cell.find('\0') != std::string::npos; });
+}
+
+void RowEnds::add(const csv::TableRow& row) {
+  const std::string_view cell = csv::trimmed(row.cells.back());
+  const std::size_t mark = cell.find_last_not_of("0123456789");
+  const bool has_decimals = mark != std::string::npos && (cell[mark] == '.' || cell[mark] == ',');
+  last_ = cell.empty() ? -1 : static_cast<int>(has_decimals ? cell.size() - mark - 1 : 0);
+  last_line_ = row.line;
+  ++counts_[last_];
+}
+
+std::optional<std::uint64_t> RowEnds::short_last() const {
+  constexpr std::size_t kLeastAlike = 10;
+  const bool is_short = counts_.size() == 2 && counts_.begin()->first == last_ &&
+                        counts_.begin()->second == 1 && counts_.rbegin()->second >= kLeastAlike;
+  return is_short ? std::optional(last_line_) : std::nullopt;
+}
+
+bool RowEnds::is_last_whole() const {
+  if (last_ == 0) return false;
+  const auto commonest = std::ranges::max_element(counts_, {}, &decltype(counts_)::value_type::second);
+  return last_ == (last_ > 0 ? counts_.rbegin()->first : commonest->first);
 }
 
 }  // namespace kestrel::importer

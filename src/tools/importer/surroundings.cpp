@@ -19,6 +19,8 @@ constexpr std::size_t kMostAlternatives = 24;
 /// Beyond this many wordings, no single one is sought as the new one.
 constexpr std::size_t kMostSearched = 100;
 constexpr std::string_view kSumsColumn = "sums a column";
+/// A smaller number is near some sum by chance.
+constexpr int kLeastSum = 10;
 constexpr double kExactly = 0.001;
 
 std::uint64_t hash_of(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
@@ -27,9 +29,9 @@ bool is_among(double number, const std::vector<double>& sums, double tolerance) 
   return std::ranges::any_of(sums, [&](double sum) { return std::abs(std::abs(sum) - number) < tolerance; });
 }
 
-/// A total may be rounded, but a small number is near some sum by chance.
+/// A total may be rounded.
 bool is_among(std::uint64_t number, const std::vector<double>& sums) {
-  return is_among(static_cast<double>(number), sums, number < 10 ? kExactly : 1);
+  return is_among(static_cast<double>(number), sums, number < kLeastSum ? kExactly : 1);
 }
 
 /// The amount at the end of a cell, or else zero.
@@ -72,7 +74,8 @@ void Surroundings::add_line(const csv::TableRow& row, std::vector<std::uint64_t>
   for (const std::string_view cell : row.cells) {
     const double amount = amount_in(cell);
     const double tolerance = kExactly + amount * 1e-13;  // Floats add with a little noise.
-    if (amount > 0 && (is_among(amount, sums_, tolerance) || is_among(amount, section_sums_, tolerance)))
+    if (amount >= kLeastSum &&
+        (is_among(amount, sums_, tolerance) || is_among(amount, section_sums_, tolerance)))
       ++line.exact_sums;
   }
   section_sums_.clear();
@@ -158,7 +161,7 @@ std::uint64_t Surroundings::trailer_hash() const { return trailer_ ? hash_of(*tr
 Outline Surroundings::outline() const {
   std::uint64_t hash = trailer_hash();
   for (const auto& [words, group] : groups_) hash += share_of(words, group).hash;
-  return {static_cast<std::uint32_t>(hash & kHashMask), trailer_.has_value()};
+  return {static_cast<std::uint32_t>(hash & kHashMask), trailer_.has_value(), ends_open_};
 }
 
 std::optional<std::string> Surroundings::doubt(const Outline& usual) const {

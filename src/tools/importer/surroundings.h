@@ -12,11 +12,12 @@ namespace kestrel::importer {
 
 /// What is remembered of a whole file's surroundings. The default is that of a file with none.
 struct Outline {
-  static constexpr unsigned kBits = 22;
+  static constexpr unsigned kBits = 21;
 
   /// Of the lines' words, and of which of their numbers are zero, count the records or sum a column.
   std::uint32_t hash = 0;
   bool has_trailer = false;
+  bool ends_open = false;  ///< The last line is a record, and has no line break.
 
   bool operator==(const Outline&) const = default;
 };
@@ -29,6 +30,7 @@ class Surroundings {
   void add_line(const csv::TableRow& row, std::vector<std::uint64_t> numbers);
   void add_record();
   void add_values(const Schema& schema, const Row& values);
+  void end_open() { ends_open_ = !trailer_; }
 
   [[nodiscard]] Outline outline() const;
   /// Why this may not be a whole file of a source whose files have the `usual` outline.
@@ -64,6 +66,7 @@ class Surroundings {
 
   std::map<std::string, Group> groups_;
   std::optional<std::string> trailer_;  ///< The words of the last line, if it is below the last record.
+  bool ends_open_ = false;
   std::uint64_t records_ = 0;
   std::uint64_t lines_ = 0;
   std::set<std::uint64_t> section_starts_{0};  ///< As numbers of records.

@@ -6,7 +6,6 @@
 
 #include "base/record/basics.h"
 #include "base/record/text.h"
-#include "tools/importer/row_damage.h"
 #include "tools/importer/table_start.h"
 
 namespace kestrel::importer {
@@ -26,14 +25,23 @@ std::string shown(const csv::TableRow& row) {
   return in_quotes(first == row.cells.end() ? "" : *first);
 }
 
+csv::TextSource noting_last_byte(csv::TextSource source, std::shared_ptr<char> last) {
+  return [source = std::move(source), last = std::move(last)] {
+    const std::string_view piece = source();
+    if (!piece.empty()) *last = piece.back();
+    return piece;
+  };
+}
+
 }  // namespace
 
 TableFile::TableFile(csv::TextSource source, ImportOptions options,
                      const std::vector<std::string>& known_names)
     : options_(std::move(options)),
-      reader_(
-          options_.encoding.empty() ? std::move(source) : csv::decoded(std::move(source), options_.encoding),
-          options_.separator),
+      reader_(noting_last_byte(options_.encoding.empty() ? std::move(source)
+                                                         : csv::decoded(std::move(source), options_.encoding),
+                               last_byte_),
+              options_.separator),
       padded_(options_.trim),
       passed_over_(options_.key_columns.size() > 1 ? options_.key_joiner.value_or(":") : "") {
   hold(csv::kRowsSearchedForHeader);
@@ -339,14 +347,22 @@ void TableFile::check_row(const csv::TableRow& row) {
   if (!doubt_.empty())
     throw InputError(fmt::format("{} looks like {}. If it is a record, give --all-rows", shown(row), doubt_));
   if (!is_lone(row)) line_by_width_.try_emplace(row.cells.size(), row.line);
+  row_ends_.add(row);
 }
 
 bool TableFile::has_spare_cells() const {
   return !line_by_width_.empty() && line_by_width_.rbegin()->first > columns().size();
 }
 
-void TableFile::check_end() const {
+void TableFile::check_end() {
+  if (*last_byte_ != '\n' && *last_byte_ != '\r') passed_over_.end_open();
   if (options_.trusted) return;
+  if (const auto line = row_ends_.short_last(); line && passed_over_.surroundings().outline().ends_open) {
+    throw InputError(fmt::format(
+        "line {} has no line break, and ends sooner than the others, so the file may be cut short. If it is "
+        "whole, give --trust-file",
+        *line));
+  }
   if (const std::optional<std::string> sign = passed_over_.sign_of_a_cut())
     throw InputError(*sign + ", so the file may be cut short. If it is whole, give --trust-file");
   // The rows that were shifted may be the most.

@@ -7,6 +7,7 @@
 #include "tools/importer/import_options.h"
 #include "tools/importer/passed_over.h"
 #include "tools/importer/remarks.h"
+#include "tools/importer/row_damage.h"
 #include "tools/importer/table_columns.h"
 
 namespace kestrel::importer {
@@ -35,9 +36,10 @@ class TableFile : public TableColumns {
   /// Throws InputError if the row last given may be no record, lacks a cell for a column, or has more.
   void check_row(const csv::TableRow& row);
   /// After the last row. Throws InputError if the file may be cut short, or its records differ in width.
-  void check_end() const;
+  void check_end();
   /// Its records have empty cells beyond the columns.
   [[nodiscard]] bool has_spare_cells() const;
+  [[nodiscard]] const RowEnds& row_ends() const { return row_ends_; }
 
  private:
   void hold(std::size_t rows);
@@ -60,6 +62,7 @@ class TableFile : public TableColumns {
   bool ends_table(const csv::TableRow& header, bool titled);
 
   ImportOptions options_;
+  std::shared_ptr<char> last_byte_ = std::make_shared<char>('\n');  ///< Of the text so far.
   csv::RowReader reader_;
   bool padded_;
   csv::StoredRow units_;
@@ -69,6 +72,7 @@ class TableFile : public TableColumns {
   csv::TableBody body_ahead_{{}};  ///< As it will be after the first rows.
   RemarkFinder remarks_;
   PassedOver passed_over_;
+  RowEnds row_ends_;
   std::size_t most_cells_ = 0;  ///< That a record may have, with the empty ones at its end.
   std::size_t widest_ = 0;      ///< The most cells that a record has had, up to its last filled one.
   std::map<std::size_t, std::uint64_t> line_by_width_;  ///< The first good record with so many cells.

@@ -58,19 +58,20 @@ class WordingBuilder {
     static const std::set<std::string_view> kTimeWords = words_in(kAfterTimes);
     const std::string folded = csv::folded_name(word);
     const bool has_digit = std::ranges::any_of(word, is_digit);
-    const bool is_hex = folded.find_first_not_of("abcdef") == std::string::npos;
+    const bool is_hex = word.size() >= 4 && folded.find_first_not_of("abcdef") == std::string::npos;
     // The figures of "Status: 200" and "100%" say that all is well, and others do not.
     const bool is_verdict = (word == "100" && after == '%') ||
                             (word.size() <= 3 && (last_ == "status" || last_ == "code" || last_ == "http"));
     // Whatever stands between a day and a year is a month.
-    if (word.size() == 4 && word.starts_with("20") && after_day_ && words_since_day_ == 1) {
+    if (word.size() == 4 && word.starts_with("20") && after != '-' && after != '/' && after_day_ &&
+        words_since_day_ == 1) {
       words_.resize(*after_day_);
       in_figures_ = true;
     }
     ++words_since_day_;
     if (has_digit && !is_verdict) {
       add_figure(word);
-      after_day_ = word.size() <= 2 ? std::optional(words_.size()) : std::nullopt;
+      after_day_ = word.size() <= 2 && before != ':' ? std::optional(words_.size()) : std::nullopt;
       words_since_day_ = 0;
     } else if (is_of_calendar(folded) || (in_figures_ && kTimeWords.contains(folded)) ||
                (is_hex && (before == '-' || after == '-'))) {
@@ -80,6 +81,8 @@ class WordingBuilder {
     }
     last_ = folded;
   }
+
+  void end_cell() { after_day_.reset(); }
 
   Wording finish() && {
     using Kind = Wording::Kind;
@@ -136,6 +139,7 @@ Wording Wording::of(const csv::TableRow& row) {
       builder.add({start, end}, start == text.begin() ? ' ' : start[-1], end == text.end() ? ' ' : *end);
       start = std::find_if(end, text.end(), is_in_word);
     }
+    builder.end_cell();
   }
   return std::move(builder).finish();
 }

@@ -129,9 +129,23 @@ class RollPlanner {
       refuse(*doubt);
     if (options_.new_ending) return;
     const SeriesParts before = SeriesParts::of(earlier);
-    const bool is_known = before.kind != SeriesParts::kNoKind;
-    if (const auto doubt = passed.surroundings().doubt(is_known ? before.outline : importer::Outline()))
+    const importer::Outline usual =
+        before.kind == SeriesParts::kNoKind ? importer::Outline() : before.outline;
+    if (const auto doubt = passed.surroundings().doubt(usual))
       refuse(*doubt, ", or --new-ending to expect this file's titles, remarks and trailer from now on");
+    if (fresh_.outline.ends_open && !usual.ends_open && !roll_.file.is_last_row_whole && may_lack_end()) {
+      refuse("the last row has no line break, as its source's files have, so it may have been cut",
+             ", or --new-ending to expect none from now on");
+    }
+  }
+
+  /// A sorted file that was cut lacks keys beyond its last.
+  [[nodiscard]] bool may_lack_end() const {
+    const importer::RecordSet& records = roll_.file.records;
+    for (std::size_t index = 1; index < records.size(); ++index) {
+      if (records.line(index) < records.line(index - 1)) return true;
+    }
+    return roll_.keys.empty() || std::ranges::max(differences_.deletes) > roll_.keys.back();
   }
 
   [[noreturn]] static void refuse(std::string_view doubt, std::string_view more = "") {

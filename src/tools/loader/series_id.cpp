@@ -8,7 +8,8 @@ namespace kestrel::loader {
 namespace {
 
 constexpr unsigned kOutlineShift = SeriesParts::kNumberBits;
-constexpr SeriesId kTrailerBit = SeriesId{1} << (kOutlineShift + importer::Outline::kBits);
+constexpr SeriesId kOpenBit = SeriesId{1} << (kOutlineShift + importer::Outline::kBits);
+constexpr SeriesId kTrailerBit = kOpenBit << 1U;
 constexpr SeriesId kAddedBit = kTrailerBit << 1U;
 constexpr unsigned kKindShift = std::bit_width(kAddedBit);
 constexpr std::uint32_t kNumberMask = (1U << SeriesParts::kNumberBits) - 1;
@@ -25,8 +26,8 @@ std::uint64_t hash_of_keys(const importer::RecordSet& records) {
 SeriesParts SeriesParts::of(SeriesId series) {
   return {.kind = static_cast<std::uint32_t>(series >> kKindShift),
           .is_added = (series & kAddedBit) != 0,
-          .outline = {static_cast<std::uint32_t>((series & (kTrailerBit - 1)) >> kOutlineShift),
-                      (series & kTrailerBit) != 0},
+          .outline = {static_cast<std::uint32_t>((series & (kOpenBit - 1)) >> kOutlineShift),
+                      (series & kTrailerBit) != 0, (series & kOpenBit) != 0},
           .number = static_cast<std::uint32_t>(series & kNumberMask)};
 }
 
@@ -43,7 +44,8 @@ SeriesParts SeriesParts::of(const Schema& schema, const importer::ImportedFile& 
 
 SeriesId SeriesParts::id() const {
   return SeriesId{kind} << kKindShift | (is_added ? kAddedBit : 0) | (outline.has_trailer ? kTrailerBit : 0) |
-         SeriesId{outline.hash} << kOutlineShift | (number & kNumberMask);
+         (outline.ends_open ? kOpenBit : 0) | SeriesId{outline.hash} << kOutlineShift |
+         (number & kNumberMask);
 }
 
 SeriesId as_rolled(SeriesId series) { return series & ~kAddedBit; }
