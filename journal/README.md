@@ -161,8 +161,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A range watch beyond the cache went dark at the first removals](bugs/100-range-watch-reserve.md)
 - [A pin by time aborts in a fade that repair covers](bugs/108-pin-over-long-fade.md)
 - [Watches take a small cache past its limit](bugs/watches-pass-a-small-cache.md)
-- [The page stayed live for seconds with a large portfolio and a hung terminal](bugs/109-page-live-while-terminal-hangs.md)
-- [A large valuation is older than it says](bugs/large-valuation-older-than-it-says.md)
 - [Whole-record pins by time aborted after several new fields](bugs/pins-under-unheard-schemas.md)
 - [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
 - [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
@@ -308,6 +306,12 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A PING that had waited revived a dead publisher](bugs/old-ping-revives-publisher.md)
 - [An open MULTI wrote into another field after a restore](bugs/open-multi-across-restore.md)
 - [A range at a pinned time, or several large reads at once, took a gigabyte](bugs/pinned-range-unbounded.md)
+- [The page stayed live for seconds with a large portfolio and a hung terminal](bugs/109-page-live-while-terminal-hangs.md)
+- [A large valuation was older than it said](bugs/large-valuation-older-than-it-says.md)
+- [A valuation took the rules of a later version](bugs/valuation-by-later-rules.md)
+- [A pinned valuation gave no total when its names were late](bugs/pinned-total-lost-for-names.md)
+- [A watch through a daemon ended when its reader paused](bugs/watch-ends-when-its-reader-pauses.md)
+- [Totals could not be converted to pence](bugs/totals-in-pence.md)
 - [A pinned valuation was given after its snapshot had ended](bugs/pinned-total-after-expiry.md)
 - [A watch through a daemon printed old totals as fresh](bugs/queued-lines-printed-as-fresh.md)
 - [`recover` preferred a checkpoint of a lost branch to the sound log beside it](bugs/recover-took-a-left-branch.md)

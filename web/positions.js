@@ -5,13 +5,18 @@ import { children, element, grouped, money, setText } from "./text.js";
 import { converter, orderedTotals } from "./totals.js";
 
 const SPARE_ROWS = 10;
+const STEP_ROWS = 4000; // A longer list is sorted in steps, between which the page answers its user.
+const STEPS_MS = 20;
 const TEXT_COLUMNS = ["symbol", "matched_name", "name"];
 const MONEY_COLUMNS = ["value", "weight"]; // These compare only within one total.
 const collator = new Intl.Collator(undefined, { numeric: true });
 
 let positions = null; // Null while there is nothing to be trusted.
+let count = 0; // Of the positions that `listed` is for.
 let totals = [];
-let listed = []; // Positions, and the titles of their groups.
+let listed = []; // The places of positions, and the totals that head their groups. It may lag behind the numbers.
+let sorting = null; // The steps that are left of making the next list.
+let sortAgain = false;
 let view = { column: "weight", descending: true, filter: "", ...JSON.parse(sessionStorage.view ?? "{}") };
 const moves = new Map(); // By line: the last price, and which way it last moved.
 
@@ -92,8 +97,10 @@ function fillTitle(row, title) {
   row.className = "group";
 }
 
-function titleOf(total) {
-  if (!total) return "Not valued";
+function titleOf({ heads }) {
+  if (!heads) return "Not valued";
+  const total = totals.find(({ currency }) => currency === heads.currency);
+  if (!total) return "";
   const count = total.positions === 1 ? "1 position" : `${grouped(String(total.positions))} positions`;
   return `${total.currency ?? "No currency"} · ${count} · ${money(total.value, total.currency)}`;
 }
@@ -107,26 +114,67 @@ function draw() {
   const shown = listed.slice(first, first + Math.ceil(table.clientHeight / height) + 2 * SPARE_ROWS);
   rows.style.paddingTop = `${first * height}px`;
   children(rows, shown.length, () => box("row")).forEach((row, index) =>
-    (typeof shown[index] === "string" ? fillTitle : fillRow)(row, shown[index]),
+    typeof shown[index] === "number" ? fillRow(row, positions[shown[index]]) : fillTitle(row, titleOf(shown[index])),
   );
+}
+
+function compare(left, right) {
+  return left.rank - right.rank || left.group - right.group || compareKeys(left.key, right.key);
+}
+
+function* merged(left, right) {
+  const all = [];
+  let [l, r] = [0, 0];
+  while (l < left.length && r < right.length) {
+    all.push(compare(left[l], right[r]) <= 0 ? left[l++] : right[r++]);
+    if (all.length % STEP_ROWS === 0) yield;
+  }
+  return all.concat(left.slice(l), right.slice(r));
+}
+
+/** Makes the list for one valuation. It yields between steps, and not at all for a short one. */
+function* listing(all, heads) {
+  const filter = view.filter.trim().toLowerCase();
+  const inGroups = heads.length > 1 && MONEY_COLUMNS.includes(view.column);
+  const describe = (position, place) => {
+    const group = inGroups ? position.group ?? heads.length : 0;
+    return { place, group, rank: closeness(position, filter), key: sortKey(position) };
+  };
+  function* sorted(start, end) {
+    if (end - start <= STEP_ROWS) {
+      const part = all.slice(start, end).map((position, index) => describe(position, start + index));
+      return part.filter(({ rank }) => rank < Infinity).sort(compare);
+    }
+    const middle = Math.floor((start + end) / 2);
+    const left = yield* sorted(start, middle);
+    yield;
+    return yield* merged(left, yield* sorted(middle, end));
+  }
+  const found = yield* sorted(0, all.length);
+  listed = found.flatMap(({ place, group }, index) =>
+    inGroups && group !== found[index - 1]?.group ? [{ heads: heads[group] }, place] : place,
+  );
+  setText(element("shown"), filter ? `${found.length} of ${all.length}` : "");
+}
+
+function goOn(steps, until) {
+  if (steps !== sorting) return;
+  do {
+    if (!steps.next().done) continue;
+    sorting = null;
+    draw();
+    if (sortAgain) list();
+    return;
+  } while (performance.now() < until);
+  setTimeout(() => goOn(steps, performance.now() + STEPS_MS));
 }
 
 function list() {
   for (const button of element("headings").querySelectorAll("button"))
     button.parentNode.ariaSort = button.name === view.column ? (view.descending ? "descending" : "ascending") : null;
-  if (!positions) return;
-  const filter = view.filter.trim().toLowerCase();
-  const inGroups = totals.length > 1 && MONEY_COLUMNS.includes(view.column);
-  const groupOf = (position) => (inGroups ? position.group ?? totals.length : 0);
-  const found = positions
-    .map((position) => ({ position, rank: closeness(position, filter), group: groupOf(position), key: sortKey(position) }))
-    .filter(({ rank }) => rank < Infinity)
-    .sort((left, right) => left.rank - right.rank || left.group - right.group || compareKeys(left.key, right.key));
-  listed = found.flatMap(({ position, group }, index) =>
-    inGroups && group !== found[index - 1]?.group ? [titleOf(totals[group]), position] : position,
-  );
-  setText(element("shown"), filter ? `${found.length} of ${positions.length}` : "");
-  draw();
+  sortAgain = false;
+  sorting = positions && listing(positions, totals);
+  if (sorting) goOn(sorting, 0);
 }
 
 function changeView(change) {
@@ -139,10 +187,15 @@ function changeView(change) {
 export function showPositions(valuation) {
   totals = orderedTotals(valuation);
   weigh(valuation);
+  if (valuation.positions.length !== count) [listed, sorting] = [[], null];
   positions = valuation.positions;
+  count = positions.length;
   element("positions").hidden = false;
   element("table").classList.toggle("named", positions.some((position) => position.name));
-  list();
+  // Until its turn to be sorted, a valuation is shown in the order of the one before.
+  if (sorting) sortAgain = true;
+  else list();
+  if (sorting) draw();
 }
 
 /** Takes the numbers away. The table keeps its height, so the scroll and the focus stay where they are. */
@@ -154,6 +207,7 @@ export function hidePositions() {
 export function forgetPositions() {
   hidePositions();
   moves.clear();
+  count = 0;
   element("filter").value = "";
   changeView({ filter: "" });
   element("positions").hidden = true;

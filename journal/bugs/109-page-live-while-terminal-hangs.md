@@ -4,8 +4,9 @@ A model tester paused the terminal under 100,000 holdings, and the page stayed l
 and the page could not tell that from a hang. With over 25,000 positions it now asks `/v1/status` every half second while it waits, and hides
 the numbers if that is stale or takes half a second. The cost is those requests, and a moment's staleness on a machine too busy to answer.
 
-A click still takes seconds with that many holdings, since every line is parsed and sorted on the page's one thread. That is open. The cure is to move the
-parsing and the list to a worker, which was not tried: it shows no wrong number. `test_a_click_holds_the_page_up_no_longer_for_more_holdings` is its
-expected failure, and counts the positions that a click looks at.
+A click also took seconds with that many holdings, since the whole list was sorted at once on the page's thread, and again for each line. A list of over
+4,000 is now sorted in steps of 20 ms. Meanwhile the latest numbers are shown in the earlier order. A worker was rejected, since each line would have to
+be copied back from it. The page still parses each line in one step.
+The tests are `test_a_click_holds_the_page_up_no_longer_for_more_holdings` and `test_a_long_list_is_sorted_in_the_end_and_always_shows_the_latest_numbers`.
 
-Test: `test_a_long_valuation_does_not_hide_a_terminal_that_hangs`, with a stand-in for the socket. It was not timed on a real hang.
+The test of the hang is `test_a_long_valuation_does_not_hide_a_terminal_that_hangs`, with a stand-in for the socket. It was not timed on a real hang.

@@ -14,6 +14,7 @@ import time
 import pytest
 
 from harness import DEADLINE_S, SCHEMA, kestrel, wait_until
+from lines import carrying_air, terminal_on
 from rig import programs
 from terminal_daemon import Daemon, next_update
 
@@ -61,12 +62,12 @@ def test_a_name_is_of_the_same_version_as_its_price(feed, served, tmp_path):
             next_update(watch.stdout, lambda update, number=number: shows(update, number))
 
 
-def with_slow_names(make_feed):
+def with_slow_names(make_feed, *options):
     dice = random.Random(1)
     names = {f"K{n:05}": dice.randbytes(60).hex() for n in range(15_000)}  # These take seconds to air.
     records = "symbol,last,currency,name\n" + "".join(f"{key},1,USD,{name}\n" for key, name in names.items())
     fields = [field | {"width": 120} if field["name"] == "name" else field for field in NAMED["fields"]]
-    return make_feed(schema=NAMED | {"fields": fields}, records=records, rate=1_000_000), names
+    return make_feed(*options, schema=NAMED | {"fields": fields}, records=records, rate=1_000_000), names
 
 
 def test_a_pinned_valuation_waits_for_names(make_feed, tmp_path):
@@ -94,6 +95,86 @@ def test_a_pinned_valuation_is_not_given_once_its_terminal_is_stale(make_feed, t
     # Only one that had all its names before the outage may be given.
     assert status in (200, 409, 503), valuation
     assert status != 200 or all(position["matched_name"] for position in valuation["positions"])
+
+
+def test_a_pinned_valuation_goes_without_names_that_do_not_air_in_time(make_feed, tmp_path):
+    feed, names = with_slow_names(make_feed, "--cache-bytes", 600_000)
+    held = "".join(f"{key},1\n" for key in list(names)[::500])
+    thinned, chance = threading.Event(), random.Random(1)
+
+    def forward(packet, out):
+        if packet and not (thinned.is_set() and packet[16] == 1 and chance.random() < 0.7):
+            out.sendto(packet, ("127.0.0.1", 7811))
+
+    config = terminal_on([("127.0.0.1", 7811)], feed, tmp_path / "thin")
+    with carrying_air(feed, forward), Daemon(feed, tmp_path / "state", config) as daemon:
+        with daemon.open("/v1/value/watch?names=0&interval_ms=3600000", held) as prices:
+            next_update(prices, is_live)
+            thinned.set()
+            status, valuation = daemon.call(f"/v1/value?at_ns={time.time_ns() + 2 * 10**9}", held)
+    assert status == 200 and valuation["totals"][0]["value"] == "30.00", valuation
+
+
+def test_a_valuation_has_the_rules_of_its_own_version(make_feed, tmp_path):
+    """A large batch keeps the new price's report waiting, while beacons announce the new rule."""
+    feed, _ = with_slow_names(make_feed)
+    (tmp_path / "rule.json").write_text(json.dumps({"valuation": {"price": ["bid"], "currency": "currency"}}))
+    feed.redis().hset("K00000", mapping={"last": 20, "bid": 1})
+    with Daemon(feed, tmp_path / "state") as daemon:
+        seen = set()
+
+        def values_by(field):
+            _, valuation = daemon.call("/v1/value?names=0", "K00000,100\n")
+            seen.add(valuation["totals"][0]["value"])
+            return valuation["positions"][0]["price_field"] == field
+
+        wait_until(lambda: values_by("last") and "2000.00" in seen, "the first price")
+        seen.clear()
+        batch, dice = feed.redis().pipeline().hset("K00000", "bid", 20), random.Random(2)
+        for number in range(1, 2000):
+            batch.hset(f"K{number:05}", "name", dice.randbytes(60).hex())
+
+        def publish():
+            sender = threading.Thread(target=batch.execute)
+            sender.start()
+            wait_until(lambda: feed.redis().hget("K00000", "bid") in ("20.00", b"20.00"), "the commit")
+            kestrel("schema", "--config", feed.servers[0].config, "--apply", tmp_path / "rule.json")
+            sender.join()
+
+        publisher = threading.Thread(target=publish)
+        publisher.start()
+        wait_until(lambda: values_by("bid"), "the new rule")
+        publisher.join()
+    assert seen == {"2000.00"}
+
+
+def test_a_watch_outlasts_a_reader_that_pauses_on_a_long_line(served, tmp_path):
+    def sockets():
+        return [file for file in pathlib.Path(f"/proc/{watch.pid}/fd").iterdir() if file.is_socket()]
+
+    def is_cut_off():
+        inodes = {str(file.stat().st_ino) for file in sockets()}
+        table = [line.split() for line in pathlib.Path("/proc/net/tcp").read_text().splitlines()]
+        ends = {(row[1], row[2]) for row in table if row[3] == "01"}
+        return not any(row[9] in inodes and (row[2], row[1]) in ends for row in table)
+
+    holdings = "".join(f"K{n % 1000 + 1:04},{n + 1}\n" for n in range(5000))
+    with watching(tmp_path, holdings, *served, "--no-names") as watch:
+        next_update(watch.stdout, is_live)
+        wait_until(is_cut_off, "the daemon to hang up")
+        resumed = time.time_ns()
+        next_update(watch.stdout, lambda update: is_live(update) and int(update["time_ns"]) > resumed)
+        watch.stdout.peek(1)
+        watch.terminate()
+        watch.wait(DEADLINE_S)
+
+
+def test_totals_can_be_had_in_pence(make_feed, tmp_path):
+    schema = SCHEMA | {"valuation": SCHEMA["valuation"] | {"rate_key": "{from}{to}"}}
+    feed = make_feed(schema=schema, records="symbol,last,currency\nA,2,USD\nB,50,GBp\nUSDGBp,80,GBp\n")
+    (tmp_path / "held.csv").write_text("A,1\nB,1\n")
+    options = ["--config", feed.terminal_config, "--state", tmp_path, "--currency", "GBp"]
+    assert kestrel("value", tmp_path / "held.csv", *options).stdout.startswith("Total 210.00 GBp\n")
 
 
 def test_a_stopped_command_does_not_print_what_queued_up_as_fresh(served, tmp_path):

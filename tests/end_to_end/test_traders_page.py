@@ -348,9 +348,6 @@ def test_a_long_valuation_does_not_hide_a_terminal_that_hangs(page):
     assert states == ["live", "stale"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a click sorts every holding on the page's thread"
-)
 def test_a_click_holds_the_page_up_no_longer_for_more_holdings(page):
     """Counts the positions that are looked at before the click returns, which no machine's speed changes."""
     looked_at = page.browser.execute_async_script(
@@ -370,6 +367,34 @@ def test_a_click_holds_the_page_up_no_longer_for_more_holdings(page):
     """
     )
     assert looked_at < 10_000
+
+
+def test_a_long_list_is_sorted_in_the_end_and_always_shows_the_latest_numbers(page):
+    meanwhile, finally_ = page.browser.execute_async_script(
+        """
+        const done = arguments[0];
+        import("/positions.js").then(async ({ showPositions }) => {
+          const show = (price) => showPositions({
+            positions: Array.from({ length: 20000 }, (_, line) => ({
+              line, symbol: `K${(line * 7919 + 5) % 20000}`,
+              quantity: "1", price, value: "1", currency: "USD",
+            })),
+            totals: [{ currency: "USD", value: "20000", positions: 20000 }], conversions: [],
+          });
+          const column = (n) =>
+            [...document.querySelectorAll("#rows .row")].map((row) => row.children[n].textContent);
+          const until = async (test) => { while (!test()) await new Promise((go) => setTimeout(go, 10)); };
+          show("1");
+          await until(() => column(0).length > 0);
+          document.querySelector("#headings [name=symbol]").click();
+          show("2");
+          const prices = [...new Set(column(4))];
+          await until(() => column(0)[0] === "K0");
+          done([prices, column(0).slice(0, 5)]);
+        });
+    """
+    )
+    assert meanwhile == ["2"] and finally_ == ["K0", "K1", "K2", "K3", "K4"]
 
 
 def test_a_file_that_is_still_waiting_outlasts_a_reload(page, feed):

@@ -70,7 +70,7 @@ class Bug:
 
 def read_bugs() -> list[Bug]:
     """Each file is named for a promise."""
-    files = (file for file in sorted(tree_files()) if file.match("planted_bugs/P*.toml"))
+    files = (file for file in sorted(tree_files()) if file.match("planted_bugs/*.toml"))
     return [Bug(file.stem, **bug) for file in files for bug in tomllib.loads(source_of(file))["bug"]]
 
 

@@ -48,6 +48,12 @@ Reply reply_to_failure(const std::exception_ptr& failure) {
   }
 }
 
+Reply dated(Reply live) {
+  const auto now = (os::local_now() - Instant()) / std::chrono::nanoseconds(1);
+  live.body.insert(live.body.size() - 1, fmt::format("{}{}\"", kSentMember, now));
+  return live;
+}
+
 void stream(Caller& caller, const Terminal& terminal, Duration interval, const NextUpdate& next) {
   const std::stop_token stop = caller.stop_token();
   bool sent_live = false;
@@ -64,10 +70,7 @@ void stream(Caller& caller, const Terminal& terminal, Duration interval, const N
       const Instant now = os::local_now();
       sent_live = update->body.starts_with(R"({"state":"live",)");
       due = now + (sent_live ? interval : std::min(interval, kHeartbeat));
-      if (sent_live)
-        update->body.insert(
-            update->body.size() - 1,
-            fmt::format("{}{}\"", kSentMember, (now - Instant()) / std::chrono::nanoseconds(1)));
+      if (sent_live) *update = dated(std::move(*update));
     }
     caller.send_line(update ? std::move(update->body) : "");
   }

@@ -16,6 +16,7 @@ using NextUpdate = std::function<std::optional<Reply>(const Wait&)>;
 /// A stream's live line ends with this member and then `"}`. It has the machine's boot clock, so that a
 /// reader can tell how long the line waited for it.
 inline constexpr std::string_view kSentMember = R"(,"sent_ns":")";
+Reply dated(Reply live);
 
 /// Sends each update as a line, at most one answer in each `interval`, and an empty line in each second
 /// without. The interval is cut short when the terminal goes stale. It ends only by throwing.

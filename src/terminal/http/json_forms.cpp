@@ -104,18 +104,20 @@ void write_position(std::string& out, const valuation::Position& position) {
   out += '}';
 }
 
-/// The object, with one more member that lists the items.
+/// The stamped object, with one more member that lists the items. Its age is taken last.
 template <class Item, class Write>
-std::string with_list(const Json& object, std::string_view name, const std::vector<Item>& items,
+std::string with_list(Json object, const Stamp& stamp, std::string_view name, const std::vector<Item>& items,
                       const Write& write) {
-  std::string out = one_line(object);
-  out.back() = ',';
-  out.append("\"").append(name).append("\":[");
+  std::string out;
+  out.append(",\"").append(name).append("\":[");
   for (const Item& item : items) {
     if (&item != items.data()) out += ',';
     write(out, item);
   }
   out += "]}";
+  object["age_ms"] = milliseconds(valuation::age_now(stamp));
+  const std::string head = one_line(object);
+  out.insert(0, head, 0, head.size() - 1);
   return out;
 }
 
@@ -131,7 +133,7 @@ std::string to_json(const Answer& answer, bool changes_only) {
   labels.reserve(answer.fields.size());
   for (const FieldInfo& field : answer.fields)
     labels.push_back((labels.empty() ? "" : ",") + one_line(field.name) + ":");
-  return with_list(json, "records", answer.records,
+  return with_list(std::move(json), answer.stamp, "records", answer.records,
                    [&](std::string& out, const Record& record) { write_record(out, record, labels); });
 }
 
@@ -161,7 +163,7 @@ std::string to_json(const valuation::Valuation& valuation, const valuation::Port
                                    {"rate", or_null(conversion.rate)},
                                    {"problem", or_null(conversion.problem)}});
   }
-  return with_list(json, "positions", valuation.positions, write_position);
+  return with_list(std::move(json), valuation.stamp, "positions", valuation.positions, write_position);
 }
 
 std::string to_json(const FeedInfo& feed) {

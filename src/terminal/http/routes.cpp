@@ -41,6 +41,12 @@ void refuse_pin(const Timing& timing) {
   if (timing.at) throw InputError("a watch follows the newest version, so it takes no at_ns");
 }
 
+/// A reply that follows its progress is a stream too.
+Reply last_line(Reply live, const Timing& timing) {
+  if (timing.progress) return dated(std::move(live));
+  return live;
+}
+
 Wait wait_for(const Timing& timing, Caller& caller) {
   Wait wait(timing.timeout, caller.stop_token());
   if (timing.progress)
@@ -96,8 +102,9 @@ Reply Routes::read(const ReadCall& call, Caller& caller) {
   if (call.delivery == Delivery::kChanges) throw InputError("only a watch can deliver changes");
   if (call.all) return scan_all(call, caller);
   const Wait wait = wait_for(call.timing, caller);
-  return reply_with(call.timing.at ? terminal_.pin(call.timing.at).read(call.request, wait)
-                                   : terminal_.read(call.request, wait));
+  return last_line(reply_with(call.timing.at ? terminal_.pin(call.timing.at).read(call.request, wait)
+                                             : terminal_.read(call.request, wait)),
+                   call.timing);
 }
 
 Reply Routes::scan_all(const ReadCall& call, Caller& caller) {
@@ -126,7 +133,7 @@ void Routes::watch(const ReadCall& call, Caller& caller) {
 
 Reply Routes::value(ValueCall call, Caller& caller) {
   valuation::Valuer valuer(terminal_, std::move(call.portfolio), std::move(call.options));
-  return {to_json(valuer.value(wait_for(call.timing, caller)), valuer.portfolio())};
+  return last_line({to_json(valuer.value(wait_for(call.timing, caller)), valuer.portfolio())}, call.timing);
 }
 
 void Routes::watch_value(ValueCall call, Caller& caller) {

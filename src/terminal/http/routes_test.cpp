@@ -1,5 +1,6 @@
 #include "terminal/http/routes.h"
 
+#include "terminal/http/json_forms.h"
 #include "terminal/runtime/test_feed.h"
 
 namespace kestrel::client_testing {
@@ -28,6 +29,15 @@ TEST(Routes, LargeAnswersThatClientsHaveNotTakenShareOneBound) {
   EXPECT_EQ(ask("/v1/read", 1).status, 200);
   unsent.pop_back();
   EXPECT_EQ(ask("/v1/read", 10).status, 200);
+}
+
+TEST(JsonForms, AnAgeHasTheTimeSinceTheTerminalGaveTheAnswer) {
+  const Stamp stamp{.age = std::chrono::seconds(1), .given = BootClock::now() - std::chrono::seconds(4)};
+  for (const std::string& line :
+       {http::to_json(Answer{.stamp = stamp}), http::to_json(valuation::Valuation{.stamp = stamp}, {})}) {
+    constexpr std::string_view kAge = R"("age_ms":)";
+    EXPECT_GE(std::stod(line.substr(line.find(kAge) + kAge.size())), 5000) << line;
+  }
 }
 
 }  // namespace

@@ -25,7 +25,8 @@ class Name {
       : text_(text.substr(0, kLongestName)),
         symbol_(squeezed(entry.holding.symbol)),
         words_(words_of(text_)),
-        is_face_value_(entry.may_be_face_value()) {
+        is_face_value_(entry.may_be_face_value()),
+        is_numbered_(is_security_number(entry.holding.symbol)) {
     for (std::size_t at = 1; at < words_.size(); ++at) {
       if (is_legal_form(words_[at])) tail_ = at + 1;
     }
@@ -45,7 +46,8 @@ class Name {
 
   /// Whether it spells a bond out, and does not only have figures.
   [[nodiscard]] bool is_debt() const {
-    return text_.find('%') != std::string_view::npos || labels_debt(text_) || has({"due"}) || is_face_value_;
+    return text_.find('%') != std::string_view::npos || labels_debt(text_) || has({"due"}) ||
+           (is_face_value_ && is_numbered_);
   }
 
   [[nodiscard]] bool is_fund() const { return is_fund_; }
@@ -136,6 +138,7 @@ class Name {
   std::vector<std::string> words_;
   std::size_t tail_ = 0;
   bool is_face_value_;
+  bool is_numbered_;
   bool says_fund_ = false;
   bool is_fund_ = false;
 };

@@ -50,12 +50,6 @@ bool is_allowance(std::string_view label) {
               "opening", "beginning", "starting", "previous", "prior", "minimum", "required", "target"});
 }
 
-/// An ISIN or a CUSIP, under which a report may list the options on a share too.
-bool is_security_number(const std::string& symbol) {
-  static const std::regex number(R"([A-Z]{2}[A-Z0-9]{9}\d|[A-Z0-9]\d{2}[A-Z0-9]{5}\d)");
-  return (symbol.size() == 9 || symbol.size() == 12) && std::regex_match(symbol, number);
-}
-
 /// A CUSIP numbers an issuer's shares and letters its debts, and the ISINs of Eurobonds start with XS.
 bool is_number_of_debt(const std::string& symbol) {
   if (!is_security_number(symbol)) return false;

@@ -7,6 +7,7 @@
 #include <set>
 #include <span>
 
+#include "base/record/basics.h"
 #include "base/record/text.h"
 #include "terminal/valuation/cross_check.h"
 #include "terminal/valuation/wording.h"
@@ -171,9 +172,10 @@ Totals convert(const Totals& totals, const std::string& currency,
                std::vector<Conversion>& conversions) {
   Totals converted;
   for (const auto& [from, total] : totals) {
-    const std::optional<Amount> rate = holdings_file::currency_code(from) == currency
-                                           ? std::nullopt
-                                           : conversions.emplace_back(conversion_from(from)).rate;
+    const std::optional<Amount> rate =
+        holdings_file::currency_code(from) == holdings_file::currency_code(currency)
+            ? std::nullopt
+            : conversions.emplace_back(conversion_from(from)).rate;
     Amount value = total.value;
     if (rate) value *= *rate;
     add(converted, rate ? currency : from, value, total.positions);
@@ -182,6 +184,10 @@ Totals convert(const Totals& totals, const std::string& currency,
 }
 
 }  // namespace
+
+Duration age_now(const Stamp& stamp) {
+  return stamp.age + (stamp.given == BootTime() ? Duration() : BootClock::now() - stamp.given);
+}
 
 Valuation value_portfolio(const Portfolio& portfolio, const PricingRules& rules, const Answer& answer,
                           const std::string& currency) {

@@ -44,6 +44,9 @@ struct Valuation {
   [[nodiscard]] bool partial() const { return unvalued > 0 || stamp.unfinished_load; }
 };
 
+/// The age with the time since the terminal gave the answer, which valuing or spelling a large one takes.
+std::chrono::nanoseconds age_now(const Stamp& stamp);
+
 /// `answer` has the rules' fields for each instrument in order, and then for any rates. With a `currency`,
 /// totals are converted to it where the answer has a rate.
 Valuation value_portfolio(const Portfolio& portfolio, const PricingRules& rules, const Answer& answer,

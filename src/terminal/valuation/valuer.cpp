@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/csv/header.h"
+#include "base/record/limits.h"
 #include "terminal/valuation/wording.h"
 
 namespace kestrel::valuation {
@@ -22,7 +23,9 @@ std::vector<std::string> instrument_keys(const Portfolio& portfolio) {
 
 Valuer::Valuer(Terminal& terminal, Portfolio portfolio, ValuerOptions options)
     : terminal_(terminal), portfolio_(std::move(portfolio)), options_(std::move(options)) {
-  options_.currency = holdings_file::currency_code(csv::trimmed(options_.currency));
+  // A rate's key has the currency as the feed spells it, which for pence may be GBp.
+  options_.currency = std::string(csv::trimmed(options_.currency));
+  if (options_.currency != "GBp") options_.currency = holdings_file::currency_code(options_.currency);
   if (options_.at) snapshot_ = terminal_.pin(options_.at);
 }
 
@@ -40,13 +43,18 @@ auto Valuer::under_current_rules(const Wait& wait, const auto& read) {
 
 Valuation Valuer::value(const Wait& wait) {
   follow_rules(wait);
+  if (snapshot_) return value_pinned(wait);
   const auto read = [&] {
     std::optional<Answer> named = read_with_names(wait);
     return named ? std::move(*named) : prices_.value().read(wait);
   };
   for (;;) {
-    const Answer answer = snapshot_ ? read_under_own_rules(wait) : under_current_rules(wait, read);
-    if (std::optional<Valuation> valuation = complete(answer)) return std::move(*valuation);
+    const Answer answer = under_current_rules(wait, read);
+    if (!has_own_rules(answer)) {
+      await_news(wait);
+    } else if (std::optional<Valuation> valuation = complete(answer)) {
+      return std::move(*valuation);
+    }
   }
 }
 
@@ -62,6 +70,7 @@ std::optional<ValuationUpdate> Valuer::next(const Wait& wait) {
     follow_rules(wait);
     while (std::optional<WatchUpdate> update = under_current_rules(wait, read)) {
       if (!update->answer) return ValuationUpdate{update->progress};
+      if (!has_own_rules(*update->answer)) continue;
       if (std::optional<Valuation> valuation = complete(*update->answer))
         return ValuationUpdate{update->progress, std::move(valuation)};
     }
@@ -74,13 +83,27 @@ std::optional<ValuationUpdate> Valuer::next(const Wait& wait) {
 bool Valuer::follow_rules(const Wait& wait) { return take_rules(terminal_.feed(wait)); }
 
 bool Valuer::take_rules(FeedInfo feed) {
-  if (feed_ && feed.valuation == feed_->valuation && feed.fields == feed_->fields) return false;
+  const bool are_same = feed_ && feed.valuation == feed_->valuation && feed.fields == feed_->fields;
+  if (!are_same) ruled_schemas_.clear();
+  ruled_schemas_.insert(feed.schema_version);
+  if (are_same) return false;
   feed_.reset();
   rules_ = pricing_rules(feed, options_.prices);
   request_ = {.keys = instrument_keys(portfolio_), .fields = rules_.fields()};
   start_watches();
   feed_ = std::move(feed);
   return true;
+}
+
+bool Valuer::has_own_rules(const Answer& answer) const {
+  return ruled_schemas_.contains(answer.stamp.schema_version);
+}
+
+void Valuer::await_news(const Wait& wait) {
+  const Progress progress{Readiness::kWaiting, Cause::kCollecting,
+                          "waiting for the version at which the feed's schema changed"};
+  if (wait.on_progress) wait.on_progress(progress);
+  if (Wait::Clock::now() >= wait.deadline || !prices_.value().next(wait)) throw Unavailable(progress);
 }
 
 std::optional<Valuation> Valuer::complete(const Answer& answer) {
@@ -150,7 +173,7 @@ Answer Valuer::read_under_own_rules(const Wait& wait) {
   };
   for (note_schema();;) {
     try {
-      Answer answer = read_pinned(noting);
+      Answer answer = snapshot_.value().read(request_, noting);
       note_schema();
       const auto own = schemas_.find(answer.stamp.schema_version);
       if (own == schemas_.end()) {
@@ -165,24 +188,34 @@ Answer Valuer::read_under_own_rules(const Wait& wait) {
   }
 }
 
-Answer Valuer::read_pinned(const Wait& wait) {
+Valuation Valuer::value_pinned(const Wait& wait) {
   // The numbers come first, so that the pinned version is not missed for the names.
-  Answer numbers = snapshot_.value().read(request_, wait);
-  if (!with_names_) return numbers;
-  const auto without_names = [&] {
-    // A read of no keys throws if the snapshot has ended meanwhile, or if the terminal is not live.
-    numbers.stamp.age = snapshot_.value().read({.fields = request_.fields}, wait).stamp.age;
-    return std::move(numbers);
+  std::optional<Valuation> valuation;
+  while (!valuation) valuation = complete(read_under_own_rules(wait));
+  if (!with_names_) return std::move(*valuation);
+  std::optional<Answer> last = read_pinned_names(valuation->stamp, wait);
+  // A read of no keys throws if the snapshot has ended meanwhile, or if the terminal is not live.
+  if (!last) last = snapshot_.value().read({.fields = request_.fields}, wait);
+  if (!last->records.empty()) add_names(*last, *valuation);
+  valuation->stamp.age = last->stamp.age;
+  valuation->stamp.given = last->stamp.given;
+  return std::move(*valuation);
+}
+
+std::optional<Answer> Valuer::read_pinned_names(const Stamp& stamp, const Wait& wait) try {
+  Wait shorter = wait;
+  shorter.on_progress = [&](const Progress& progress) {
+    // This is over a cycle, which may grow meanwhile, and leaves time to answer before the snapshot ends.
+    if (age_now(stamp) > oldest_snapshot(terminal_.status().cycle) * 7 / 8) throw Unavailable(progress);
+    if (wait.on_progress) wait.on_progress(progress);
   };
-  try {
-    return snapshot_.value().read(request_with_names(), wait);
-  } catch (const Unavailable&) {
-    return without_names();
-  } catch (const Aborted&) {
-    return without_names();
-  } catch (const Refused&) {
-    return without_names();
-  }
+  return snapshot_.value().read(request_with_names(), shorter);
+} catch (const Unavailable&) {
+  return {};
+} catch (const Aborted&) {
+  return {};
+} catch (const Refused&) {
+  return {};
 }
 
 void Valuer::add_names(const Answer& answer, Valuation& valuation) const {

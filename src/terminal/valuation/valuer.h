@@ -1,6 +1,8 @@
 // Keeps a portfolio in hand on a terminal, and values it on request.
 #pragma once
 
+#include <set>
+
 #include "kestrel/terminal.h"
 #include "terminal/valuation/valuation.h"
 
@@ -26,7 +28,7 @@ class Valuer {
 
   [[nodiscard]] const Portfolio& portfolio() const { return portfolio_; }
 
-  /// Waits for the names too, but goes without them at the deadline, or once a pinned version is too old.
+  /// Waits for the names too, but goes without them at the deadline, or before a pinned version is too old.
   Valuation value(const Wait& wait);
   /// As Watch::next. Numbers never wait for names.
   std::optional<ValuationUpdate> next(const Wait& wait);
@@ -38,6 +40,10 @@ class Valuer {
   bool take_rules(FeedInfo feed);
   /// Calls `read` until the rules are the same after it as before.
   auto under_current_rules(const Wait& wait, const auto& read);
+  /// A schema can overtake the reports before it, so an answer may be of a version with earlier rules.
+  [[nodiscard]] bool has_own_rules(const Answer& answer) const;
+  /// Waits for a later version. Throws Unavailable at the deadline.
+  void await_news(const Wait& wait);
   /// Gives nothing if the answer showed that more rates are needed. They are then asked for.
   std::optional<Valuation> complete(const Answer& answer);
   /// Says whether any were missing.
@@ -49,7 +55,9 @@ class Valuer {
   /// Under the rules of the pinned version itself. Throws Aborted if those were never seen.
   Answer read_under_own_rules(const Wait& wait);
   void note_schema();
-  Answer read_pinned(const Wait& wait);
+  Valuation value_pinned(const Wait& wait);
+  /// Nothing if they cannot be had in good time.
+  std::optional<Answer> read_pinned_names(const Stamp& stamp, const Wait& wait);
   void add_names(const Answer& answer, Valuation& valuation) const;
 
   Terminal& terminal_;
@@ -59,7 +67,8 @@ class Valuer {
   std::optional<FeedInfo> feed_;               ///< What `rules_` came from.
   std::map<std::uint32_t, FeedInfo> schemas_;  ///< Those seen while a pin was read, by version.
   PricingRules rules_;
-  Request request_;  ///< The instruments, then the rates.
+  std::set<std::uint32_t> ruled_schemas_;  ///< The versions of the schema that were seen to have them.
+  Request request_;                        ///< The instruments, then the rates.
   std::optional<Watch> prices_;
   std::optional<Watch> with_names_;
 };

@@ -118,6 +118,11 @@ bool looks_like_ticker(std::string_view text) {
          text.find(' ') == std::string_view::npos && !text.starts_with('#');
 }
 
+bool is_security_number(const std::string& symbol) {
+  static const std::regex number(R"([A-Z]{2}[A-Z0-9]{9}\d|[A-Z0-9]\d{2}[A-Z0-9]{5}\d)");
+  return (symbol.size() == 9 || symbol.size() == 12) && std::regex_match(symbol, number);
+}
+
 bool labels_total(std::string_view text) {
   const std::vector<std::string> words = words_of(text);
   const auto is_total = [](std::string_view word) {

@@ -25,6 +25,8 @@ bool is_zero(std::string_view text);
 bool is_zero_amount(std::string_view text);
 /// One word with no small letters.
 bool looks_like_ticker(std::string_view text);
+/// An ISIN or a CUSIP.
+bool is_security_number(const std::string& symbol);
 
 /// Starts or ends with a word such as "total".
 bool labels_total(std::string_view text);

@@ -133,7 +133,8 @@ TextRow header_of(const Answer& answer) {
 }
 
 std::string describe(const Stamp& stamp, bool dated) {
-  std::string text = fmt::format("version {}, {:.0f} ms old", stamp.version, 1000 * seconds(stamp.age));
+  std::string text =
+      fmt::format("version {}, {:.0f} ms old", stamp.version, 1000 * seconds(valuation::age_now(stamp)));
   if (dated) text += ", committed at " + utc_text(stamp.time);
   if (stamp.unfinished_load) text += ", MAY MIX OLD AND NEW RECORDS (a load is unfinished)";
   if (stamp.silent_publishers.empty()) return text;
@@ -179,8 +180,9 @@ std::string describe(const valuation::Valuation& valuation, const valuation::Por
   for (const valuation::Position& position : valuation.positions) {
     if (position.value && rows.size() <= most_rows) rows.push_back(row_of(position));
   }
-  return summarise(valuation, dated, "\n") + cautions(valuation, portfolio) + "\n" +
-         table(std::move(rows), "<>>><<<");
+  // The summary comes last, so that its age has the time that the rest took.
+  const std::string rest = cautions(valuation, portfolio) + "\n" + table(std::move(rows), "<>>><<<");
+  return summarise(valuation, dated, "\n") + rest;
 }
 
 std::string as_screen(std::string_view text) {

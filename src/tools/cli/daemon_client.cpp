@@ -21,28 +21,31 @@ constexpr Duration kCallPatience = std::chrono::seconds(30);
 /// The daemon keeps a call's deadline, and may then still be spelling a large answer.
 constexpr Duration kPatiencePastDeadline = std::chrono::seconds(3);
 
+/// A line that waits longer has been kept waiting by this command.
+constexpr Duration kMostWait = std::chrono::seconds(1);
+
 std::string in_milliseconds(Duration span) {
   return std::to_string(std::clamp(span, Duration{}, http::kMaxTimeout) / std::chrono::milliseconds(1));
+}
+
+/// How long ago the daemon sent a live line, which loses its date. Nothing if it has none.
+std::optional<Duration> take_wait(std::string& line) {
+  constexpr std::size_t kLongestEnd = 64;
+  const std::size_t sent = line.find(http::kSentMember, line.size() - std::min(line.size(), kLongestEnd));
+  if (sent == std::string::npos) return {};
+  const Instant then = Instant() + Duration(std::stoll(line.substr(sent + http::kSentMember.size())));
+  line.replace(sent, std::string::npos, "}");
+  return std::max(os::local_now() - then, Duration{});
 }
 
 /// Adds the time that a live line waited in the socket to its age. Gives nothing if that was so long that the
 /// feed may have gone stale meanwhile. A long line is allowed the time that it takes to carry.
 std::optional<std::string> aged(std::string line) {
-  constexpr std::string_view kAgeMember = R"("age_ms":)";
-  constexpr Duration kMostWait = std::chrono::seconds(1);
   constexpr Duration kWaitPerByte = std::chrono::nanoseconds(50);
-  const std::size_t sent = line.rfind(http::kSentMember);
-  if (sent == std::string::npos)
-    throw InputError("the daemon does not date its lines. Is it of another release?");
-  const Duration waited = std::max(
-      os::local_now() - (Instant() + Duration(std::stoll(line.substr(sent + http::kSentMember.size())))),
-      Duration{});
-  if (waited > kMostWait + kWaitPerByte * static_cast<std::int64_t>(line.size())) return {};
-  line.replace(sent, std::string::npos, "}");
-  const std::size_t age = line.find(kAgeMember) + kAgeMember.size();
-  const std::size_t size = line.find(',', age) - age;
-  return line.replace(age, size,
-                      fmt::format("{:.3f}", std::stod(line.substr(age, size)) + 1000 * seconds(waited)));
+  const std::optional<Duration> waited = take_wait(line);
+  if (!waited) throw InputError("the daemon does not date its lines. Is it of another release?");
+  if (*waited > kMostWait + kWaitPerByte * static_cast<std::int64_t>(line.size())) return {};
+  return older_by(std::move(line), *waited);
 }
 
 }  // namespace
@@ -72,7 +75,9 @@ void DaemonClient::ask(DaemonCall call, const Wait& wait, std::optional<Timestam
   const bool whole = post(std::move(call), patience, [&](const std::string& line) {
     last = progress_from_json(line);
     if (last->readiness == Readiness::kLive) {
-      take(line);
+      std::string answer = line;
+      const Duration waited = take_wait(answer).value_or(Duration{});
+      take(older_by(std::move(answer), waited));
     } else if (wait.on_progress) {
       wait.on_progress(*last);
     }
@@ -88,21 +93,28 @@ void DaemonClient::follow(DaemonCall call, Duration interval,
   os::catch_stop_signals();
   call.query.emplace_back("interval_ms", in_milliseconds(interval));
   bool behind = false;
-  const bool whole = post(std::move(call), kWatchPatience, [&](const std::string& line) {
+  bool held_up = false;
+  const auto take_line = [&](const std::string& line) {
     if (line.empty()) return !os::stop_requested();
     if (Progress progress = progress_from_json(line); progress.readiness != Readiness::kLive) {
       take({std::move(progress), line});
     } else if (std::optional<std::string> answer = aged(line)) {
       behind = false;
+      const Instant begun = os::local_now();
       take({std::move(progress), std::move(*answer)});
+      held_up = os::local_now() - begun > kMostWait;
     } else if (!std::exchange(behind, true)) {
+      held_up = true;
       take({{Readiness::kWaiting, Cause::kContended,
              "this command fell behind its daemon, and is catching up"},
             ""});
     }
     return !os::stop_requested();
-  });
-  if (!whole && !os::stop_requested()) throw InputError(silence());
+  };
+  // The daemon hangs up on a reader that takes nothing, as this command does while its own reader pauses.
+  while (!post(call, kWatchPatience, take_line) && !os::stop_requested()) {
+    if (!std::exchange(held_up, false)) throw InputError(silence());
+  }
 }
 
 std::string DaemonClient::silence() const {

@@ -1,5 +1,6 @@
 #include "tools/cli/daemon_replies.h"
 
+#include <fmt/format.h>
 #include <simdjson.h>
 
 #include "base/record/basics.h"
@@ -38,11 +39,13 @@ Duration span_in(Json milliseconds) {
 
 Timestamp time_in(Json json) { return Timestamp(Duration(std::stoll(text_in(json)))); }
 
-Stamp stamp_in(Json json) {
+/// `received` is when the line had the age that it states.
+Stamp stamp_in(Json json, BootTime received) {
   Stamp stamp{count_in(json["lineage"]), count_in(json["version"]), time_in(json["time_ns"]),
               span_in(json["age_ms"])};
   for (const Json name : JsonList(json["silent_publishers"]))
     stamp.silent_publishers.push_back(text_in(name));
+  stamp.given = received;
   // A daemon of an earlier release does not state this.
   const auto loading = json["unfinished_load"];
   stamp.unfinished_load = loading.is_bool() && bool(loading);
@@ -100,9 +103,18 @@ Progress progress_from_json(const std::string& text) {
           count_in(json["records_wanted"]), span_in(json["expected_wait_ms"])};
 }
 
+std::string older_by(std::string line, std::chrono::nanoseconds span) {
+  constexpr std::string_view kAgeMember = R"("age_ms":)";
+  const std::size_t age = line.find(kAgeMember) + kAgeMember.size();
+  const std::size_t size = line.find(',', age) - age;
+  line.replace(age, size, fmt::format("{:.3f}", std::stod(line.substr(age, size)) + 1000 * seconds(span)));
+  return line;
+}
+
 Answer answer_from_json(const std::string& text) {
+  const BootTime received = BootClock::now();
   const Json json = parse(text);
-  Answer answer{.stamp = stamp_in(json), .more = json["more"]};
+  Answer answer{.stamp = stamp_in(json, received), .more = json["more"]};
   for (const Json field : JsonList(json["fields"])) answer.fields.push_back(field_in(field));
   const JsonList records = json["records"];
   answer.records.reserve(records.size());
@@ -111,8 +123,9 @@ Answer answer_from_json(const std::string& text) {
 }
 
 valuation::Valuation valuation_from_json(const std::string& text, const valuation::Portfolio& portfolio) {
+  const BootTime received = BootClock::now();
   const Json json = parse(text);
-  valuation::Valuation valuation{.stamp = stamp_in(json), .unvalued = count_in(json["unvalued"])};
+  valuation::Valuation valuation{.stamp = stamp_in(json, received), .unvalued = count_in(json["unvalued"])};
   for (const Json total : JsonList(json["totals"])) {
     valuation.totals.push_back(
         {text_in(total["currency"]), amount_in(total["value"]).value(), count_in(total["positions"])});

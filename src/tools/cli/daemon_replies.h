@@ -8,6 +8,8 @@ namespace kestrel::cli {
 
 /// Live for an answer or a valuation. Throws InputError with the reason for a failure.
 Progress progress_from_json(const std::string& text);
+/// A live line with this added to its age.
+std::string older_by(std::string line, std::chrono::nanoseconds span);
 /// Each cell that has a value is its text.
 Answer answer_from_json(const std::string& text);
 /// `portfolio` is the one that was valued.

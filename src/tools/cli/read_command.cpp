@@ -49,7 +49,10 @@ struct Read {
 
   [[nodiscard]] std::string text_of(const Answer& answer) const {
     if (flags.json) return http::to_json(answer);
-    if (!flags.csv) return summarise(answer, flags.dated()) + table_of(answer);
+    if (!flags.csv) {
+      const std::string table = table_of(answer);  // First, so that the age has the time that it took.
+      return summarise(answer, flags.dated()) + table;
+    }
     std::cerr << summarise(answer, flags.dated()) << '\n';
     return to_csv(answer);
   }

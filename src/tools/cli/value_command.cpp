@@ -72,8 +72,9 @@ struct ValuePortfolio {
     if (!update.valuation) return flags.text_of(update.progress);
     if (flags.json) return http::to_json(*update.valuation, portfolio);
     if (flags.csv) {
+      std::string rows = to_csv(*update.valuation);
       std::cerr << summarise(*update.valuation, flags.dated()) << '\n';
-      return to_csv(*update.valuation);
+      return rows;
     }
     if (!flags.watch) return describe(*update.valuation, portfolio, flags.dated());
     return flags.fills_screen() ? describe(*update.valuation, portfolio, flags.dated(), kMostScreenRows)
@@ -100,9 +101,12 @@ struct ValuePortfolio {
       return flags.json ? json : text_of({.valuation = valuation_from_json(json, portfolio)}, portfolio);
     };
     if (flags.watch) return flags.until_stopped(daemon, daemon_call(), format);
-    return flags.once([&](const Wait& wait) {
+    return flags.in_pieces([&](const Wait& wait, const AnswerFlags::Print& print) {
       const std::string json = daemon.ask(daemon_call(), wait, options.at);
-      return std::pair(format(json), valuation_from_json(json, portfolio).partial() ? kPartialStatus : 0);
+      const valuation::ValuationUpdate update{.valuation = valuation_from_json(json, portfolio)};
+      print(flags.json ? older_by(json, BootClock::now() - update.valuation->stamp.given)
+                       : text_of(update, portfolio));
+      return update.valuation->partial() ? kPartialStatus : 0;
     });
   }
 

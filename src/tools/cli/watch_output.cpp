@@ -8,20 +8,37 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <climits>
 #include <iostream>
 
+#include "base/os/stop_signal.h"
 #include "base/record/basics.h"
 
 namespace kestrel::cli {
 namespace {
 
-void write_out(std::string_view text) {
-  if (!(std::cout << text << std::flush)) throw InputError("the output is closed");
-}
-
 mode_t kind_of_output() {
   struct stat status {};
   return fstat(STDOUT_FILENO, &status) == 0 ? status.st_mode & S_IFMT : 0;
+}
+
+/// A pipe or a socket that polls as writable takes a piece of PIPE_BUF without blocking, so a reader that has
+/// paused cannot keep a signal from ending the command.
+void write_out(std::string_view text) {
+  constexpr int kGlanceMs = 100;
+  const mode_t kind = kind_of_output();
+  const bool may_block = kind == S_IFIFO || kind == S_IFSOCK;
+  while (!text.empty()) {
+    pollfd room{.fd = STDOUT_FILENO, .events = POLLOUT};
+    if (may_block && poll(&room, 1, kGlanceMs) <= 0) {
+      if (os::stop_requested() && poll(&room, 1, kGlanceMs) == 0)
+        throw InputError("interrupted while the output was not being read");
+      continue;
+    }
+    const std::string_view piece = text.substr(0, may_block ? PIPE_BUF : text.size());
+    if (!(std::cout << piece << std::flush)) throw InputError("the output is closed");
+    text.remove_prefix(piece.size());
+  }
 }
 
 /// None if the reader has gone, so that the next write finds that out.
