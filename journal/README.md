@@ -281,6 +281,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [One failed checkpoint ended all later ones, silently](bugs/failed-checkpoint-ended-all.md)
 - [A terminal that was tuning in refused a field that the feed had](bugs/field-refused-while-tuning-in.md)
 - [Signs and descriptions in holdings went unread](bugs/holdings-marks-and-descriptions.md)
+- [The reading of descriptions and remarks was too narrow, and too wide](bugs/holdings-after-the-third-pass.md)
 - [Holdings that were still misread or needlessly doubted](bugs/holdings-still-misread.md)
 - [On slow disks, a flood of batches after a hole stalled the feed](bugs/holes-stalled-the-feed.md)
 - [Some popular keys missed the first turns of the hot disk](bugs/hot-records-at-the-start.md)

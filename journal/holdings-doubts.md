@@ -96,7 +96,7 @@ These are still passed over, and cannot change a total.
 
 We wrote 46 ordinary files and 74 tricky ones before the change, all model-labelled. The tricky ones were aimed at the list above, and 72 had a wrong
 total that was called complete. 4 ordinary ones were refused or partial. A further 116 probes then passed about 60 times, and 105 ordinary ones drew 45
-questions. We mended most of both, and the rest are below. `tests/holdings` has 50 and 87 files, and all are right or in doubt as they should be. They
+questions. We mended most of both, and the rest are below. The 50 and 87 files that we kept in `tests/holdings` are all right or in doubt as they should be. They
 shaped the rules, so they overstate how well new files will do. Of 362 variants of six, none gave a wrong complete total.
 
 The cost is a question where a file has no prices and an odd name, such as `US Aggregate Bond`, or has no gains or total and an unknown column of
@@ -114,6 +114,7 @@ one of them, or ask both. The first meaning is by far the more common. Where a w
 | `CCC,5000`, or an ISIN with 2,500, and no multiplier in the feed | Units | A nominal amount, priced in percent |
 | `CCC Sprinter`: a name with no legal form, figure or known word | A company, as `CVS Health` is | A certificate |
 | `BND,Bonds,100` | A fund of bonds | 100 bonds of that issuer |
+| A preferred share within 25% of the price of its ticker | It has that ticker | It is listed under its issuer's |
 | `Gamma ADR` under the ticker of a share | What the feed has under it | Its receipt |
 | A sector, a style, a country or a rating of two codes | Just that | Sides under a misleading header |
 | Two symbols, each under its own date | Two purchases | Two days' statements |

@@ -67,11 +67,11 @@ class Header {
   [[nodiscard]] Columns quantities(const std::string& option) const {
     if (!option.empty()) return chosen(summands(option).front());
     const Columns counts =
-        all({"quantity",       "qty",           "shares",   "sharesheld",  "units",  "unitsheld",
-             "position",       "nominal",       "nominale", "netquantity", "netqty", "quantityheld",
-             "numberofshares", "noofshares",    "anzahl",   "menge",       "stück",  "stückzahl",
-             "aantal",         "quantité",      "quantità", "cantidad",    "stk",    "stknominale",
-             "stücknominale",  "totalquantity", "totalqty"});
+        all({"quantity",       "qty",          "shares",        "sharesheld",  "units",  "unitsheld",
+             "position",       "nominal",      "nominale",      "netquantity", "netqty", "quantityheld",
+             "numberofshares", "noofshares",   "anzahl",        "menge",       "stück",  "stückzahl",
+             "aantal",         "quantité",     "quantità",      "cantidad",    "stk",    "stknominale",
+             "stücknominale",  "stücknominal", "totalquantity", "totalqty"});
     // An amount is money, unless the money has columns of its own.
     return counts.empty() && price() && value() ? all({"amount"}) : counts;
   }

@@ -202,9 +202,14 @@ class Comparison {
   /// A share may have risen a hundredfold, but what has a number for a symbol is more likely a bond or an
   /// option.
   [[nodiscard]] bool cost_shows_multiplier() const {
-    return stated_.cost && holdings_file::has_digit(position_.holding->key) &&
-           !is_near_price(*stated_.cost, kMostMove) &&
-           times_apart(times_apart(value_ * rate_, *stated_.cost), 100) < kNear;
+    if (!stated_.cost || is_near_price(*stated_.cost, kMostMove)) return false;
+    const double apart = times_apart(times_apart(value_ * rate_, *stated_.cost), 100);
+    // A bond under its issuer's ticker is in round thousands, and cost about as many dollars.
+    const double units = std::abs(position_.holding->quantity.approximate());
+    return holdings_file::has_digit(position_.holding->key)
+               ? apart < kNear
+               : std::fmod(units, 1000) == 0 && times_apart(units, *stated_.cost) < kMostDrift &&
+                     times_apart(price_, 1) > kMostMove;
   }
 
   [[nodiscard]] bool is_near_price(double price, double most) const {

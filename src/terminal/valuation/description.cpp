@@ -35,7 +35,8 @@ class Name {
                                           "fonds", "ucits", "sicav"});
     is_fund_ = says_fund_ ||
                has({"index", "idx", "portfolio", "admiral", "retirement", "aggregate", "lifestrategy"}) ||
-               (tail_ == 0 && !words_.empty() && is_fund_house(words_[0]));
+               (tail_ == 0 && !words_.empty() && is_fund_house(words_[0]) &&
+                !has({"chase", "frn", "mtn", "nt", "notes", "pfd"}));
   }
 
   [[nodiscard]] Reading reading() const {
@@ -52,11 +53,17 @@ class Name {
 
   [[nodiscard]] bool is_fund() const { return is_fund_; }
 
+  [[nodiscard]] bool is_company() const { return tail_ > 0 && !is_fund_; }
+
   /// A fund may be called Short, but a company is not.
   [[nodiscard]] bool says_not_long() const {
-    return !is_fund_ && !words_.empty() && !has({"long"}) &&
-           (is_one_of(words_.back(), {"closed", "borrowed", "watchlist"}) || has({"sold", "unvested"}) ||
-            (labels_shorts(text_) && (tail_ > 0 || words_.back() == "short" || has({"position", "sale"}))));
+    if (words_.empty() || has({"long"})) return false;
+    const bool is_remark =
+        has({"position", "sale"}) || squeezed(text_.substr(text_.find_last_of("(-") + 1)) == "short";
+    return is_one_of(words_.back(), {"closed", "borrowed", "watchlist"}) || has({"sold", "unvested"}) ||
+           (has({"short"}) && is_remark) ||
+           (labels_shorts(text_) && !is_fund_ &&
+            (tail_ > 0 || words_.back() == "short" || words_[0] == "short"));
   }
 
   /// Whether a warrant, a right or a preferred share has a ticker of its own, as BBB.WS and BBB-PA are.
@@ -73,13 +80,14 @@ class Name {
     return std::ranges::any_of(words_, [&](const std::string& word) { return is_one_of(word, words); });
   }
 
-  /// Future, Bill and Preferred also start the names of companies.
+  /// A few words for securities are also in the names of companies.
   [[nodiscard]] bool is_issuers(std::size_t at) const {
-    if (at > 0) return at < tail_;
-    return words_.size() > 1 &&
-           !is_one_of(words_[0], {"call", "put", "cfd", "anleihe", "obligation", "obbligazione", "bono"}) &&
-           words_[1] != symbol_ && !is_one_of(words_[1], {"on", "auf", "sur", "due"}) &&
-           !is_number(words_[1]);
+    if (!is_one_of(words_[at], {"future", "forward", "option", "bill", "bond", "note", "fixed", "preferred",
+                                "right", "turbo", "swap", "perpetual", "cvr"}))
+      return false;
+    if (at > 0) return at < tail_ && !has({"senior", "call", "put"});
+    return words_.size() > 1 && words_[1] != symbol_ && !is_number(words_[1]) &&
+           !is_one_of(words_[1], {"on", "auf", "sur", "due", "long", "short", "bull", "bear"});
   }
 
   [[nodiscard]] Reading reading_of(std::size_t at) const {
@@ -87,14 +95,17 @@ class Name {
     if (word == symbol_) return Reading::kShare;
     if (word.starts_with("warrant") && !word.starts_with("warranty")) return Reading::kOtherUnit;
     if (word.starts_with("optionsschein") || word.starts_with("bezugsrecht")) return Reading::kOtherUnit;
-    const bool ends_as_option =
-        at + 1 == words_.size() && is_one_of(word, {"call", "put", "calls", "puts"}) && !has({"covered"});
-    if (ends_as_option) return Reading::kContract;
+    const bool is_at_an_end = at == 0 || at + 1 == words_.size();
+    if (is_at_an_end && is_one_of(word, {"call", "put", "calls", "puts"}) && !has({"covered"}))
+      return Reading::kContract;
     if (is_issuers(at) || says_fund_) return Reading::kShare;
     if (labels_contract(word)) return is_fund_ && !has({"index"}) ? Reading::kShare : Reading::kContract;
     if (is_fund_) return Reading::kShare;
-    if (labels_debt(word)) return Reading::kContract;
-    if (labels_other_security(word)) return Reading::kOtherUnit;
+    if (labels_debt(word) || is_one_of(word, {"unsecured", "subordinated", "perpetual", "at1"}))
+      return Reading::kContract;
+    const bool is_series_of_receipts =
+        is_one_of(word, {"dep", "depositary"}) && has({"ser", "series"}) && !has({"american", "adr", "ads"});
+    if (labels_other_security(word) || is_series_of_receipts) return Reading::kOtherUnit;
     return at < tail_ || has_plain_tail() || describes_share(word) ? Reading::kShare : Reading::kUnknown;
   }
 
@@ -112,11 +123,19 @@ class Name {
         R"(\b\d\d?[-/.]\d\d?[-/.]\d\d|\b\d\d?/\d\d\b|\b20[2-9]\d[01]\d[0-3]\d\b|)"
         R"((\b|\d)(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(uary|ruary|ch|il|e|y|ust|t?ember|ober)?[-.' ]{0,2}\d)",
         std::regex::icase);
+    static const std::regex strike(R"(\d\d(\.\d+)? ?[CP]$)");
+    // What follows these is a day of purchase, or a par value such as 20/21.
+    static const std::regex end(R"(\b(bought|purchased|acquired|since|ord|ordinary)\b)", std::regex::icase);
     if (!has_digit(text_)) return false;
-    const bool is_dated = std::regex_search(text_.begin(), text_.end(), date);
+    std::cmatch match;
+    const char* const last =
+        std::regex_search(text_.begin(), text_.end(), match, end) ? match[0].first : text_.end();
+    const bool is_dated = std::regex_search(text_.begin(), last, date);
+    const bool has_strike = std::regex_search(text_.begin(), last, strike);
     const bool has_coupon = text_.find('%') != std::string_view::npos;
-    if (is_fund_) return is_dated && (has({"call", "put"}) || (has_coupon && !says_fund_));
-    if (is_dated || has_coupon) return true;
+    if (is_fund_) return is_dated && (has_strike || has({"call", "put"}) || (has_coupon && !says_fund_));
+    if (is_dated || has_coupon || (has_strike && words_.size() > 2 && is_number(words_[words_.size() - 2])))
+      return true;
     std::size_t figures = 0;
     std::istringstream stream{std::string(text_)};
     std::string token;
@@ -164,10 +183,17 @@ std::string ignoring(const Entry& entry, std::size_t column) {
 
 /// A fund of bonds is classed under Bonds or Fixed Income too, but is seldom held in round thousands.
 bool classes_as_bond(const Entry& entry, std::string_view text, bool is_type) {
-  const bool may_be_fund = !entry.may_be_face_value() &&
+  if (!labels_debt(text) || (mentions(text, {"fixed"}) && !mentions(text, {"income", "interest"})))
+    return false;
+  const bool may_be_fund = !entry.may_be_face_value() && !Name(entry.holding.name, entry).is_company() &&
                            !mentions(text, {"corporate", "convertible", "senior", "due"}) &&
                            !has_digit(text) && (!is_type || mentions(text, {"bonds", "fixed"}));
-  return labels_debt(text) && !may_be_fund;
+  return !may_be_fund;
+}
+
+bool mixes_classes(std::string_view text) {
+  return mentions(text, {"stocks", "shares", "equities"}) ||
+         (mentions(text, {"equity"}) && mentions(text, {"and"}));
 }
 
 /// A note may speak of a good call, or of the future.
@@ -184,8 +210,8 @@ bool is_figure_of_contract(const Entry& entry, std::size_t column) {
   const std::string_view heading = entry.layout->heading(column);
   if (cell.find_first_of("123456789") == std::string_view::npos) return false;
   if (heading == "delta")
-    return cell.starts_with("0") || cell.starts_with("-0") ||
-           (cell.starts_with('-') && entry.quantity->positive());
+    return !cell.ends_with('%') && (cell.starts_with("0") || cell.starts_with("-0") ||
+                                    (cell.starts_with('-') && entry.quantity->positive()));
   return heading.starts_with("coupon") || heading.starts_with("kupon") || heading.starts_with("accruedint") ||
          is_one_of(heading, {"stückzinsen", "ytm", "ytm%", "yieldtomaturity", "cleanprice", "price%", "kurs%",
                              "kursin%"});
@@ -214,23 +240,30 @@ void question_kind(Entry& entry, std::size_t column) {
   const std::string& symbol = entry.holding.symbol;
   const bool by_figure = is_figure_of_contract(entry, column);
   if (!by_figure && (cell.size() < 3 || cell.size() > kLongestName || is_money(cell))) return;
-  // A longer text may be a plan, or a class that has shares too.
-  const bool is_about_line = words_of(cell).size() <= 2 || cell.find('%') != std::string_view::npos ||
-                             mentions(cell, {"due", "exp", "strike", "these"});
+  // A longer note may be a plan, and a class may have shares too.
+  const bool is_note = entry.layout->meaning(column) == Meaning::kRemark;
+  const bool is_about_line = is_note
+                                 ? words_of(cell).size() <= 2 || cell.find('%') != std::string_view::npos ||
+                                       mentions(cell, {"due", "exp", "strike", "these"}) ||
+                                       (has_digit(cell) && mentions(cell, {"calls", "puts"}) &&
+                                        !mentions(cell, {"sell", "selling", "write", "covered"}))
+                                 : !mixes_classes(cell);
   const bool is_contract =
       by_figure ||
       (is_about_line && (classes_as_contract(entry, column) ||
                          classes_as_bond(entry, cell, entry.layout->heading(column).ends_with("type"))));
   const bool is_preferred = is_about_line && mentions(cell, {"preferred", "preference"}) &&
                             !Name(cell, entry).has_own_ticker(symbol);
-  if ((!is_contract && !is_preferred) || Name(entry.holding.name, entry).is_fund()) return;
+  if (!is_contract && !is_preferred) return;
+  // A fund is classed by what it holds, but there are options on funds too.
+  if (Name(entry.holding.name, entry).is_fund() && !(is_note && labels_contract(cell))) return;
   if (is_contract) entry.holding.stated.is_contract = true;
   question(entry, by_figure ? entry.layout->header.cell(column) : cell, ignoring(entry, column),
            labels_contract(cell) ? Reading::kContract : Reading::kUnknown);
 }
 
 void question_section(Entry& entry, std::string_view section) {
-  if (!labels_section(section) || mentions(section, {"and"}) || !classes_as_bond(entry, section, false) ||
+  if (!labels_section(section) || mixes_classes(section) || !classes_as_bond(entry, section, false) ||
       Name(entry.holding.name, entry).is_fund())
     return;
   entry.holding.stated.is_contract = true;

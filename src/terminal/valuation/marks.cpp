@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "terminal/valuation/vocabulary.h"
 #include "terminal/valuation/wording.h"
 
 namespace kestrel::holdings_file {
@@ -18,6 +19,7 @@ bool is_plus(std::string_view cell) { return is_one_of(cell, {"+", "(+)", "'+"})
 bool holds_signs(std::span<const Entry> entries, std::size_t column) {
   const ColumnMap& layout = *entries[0].layout;
   const std::string_view header = layout.header.cell(column);
+  if (mentions(header, {"tick", "trend"})) return false;
   bool is_sign = names_sign(header) || (!layout.price && !header.empty() &&
                                         header.find_first_not_of("+-/ ±") == std::string_view::npos);
   for (const Entry& entry : entries) {
@@ -60,7 +62,8 @@ bool holds_flags(const Lines& lines, std::size_t column) {
     const std::string_view cell = entry->cell(column);
     if (cell.empty() || is_flag(cell)) {
       flags.insert(cell);
-    } else if (!has_digit(cell) || is_money(cell) || moment_in(cell).empty()) {
+    } else if (!has_digit(cell) || is_money(cell) || moment_in(cell).empty() ||
+               is_plain_header(entry->layout->header.cell(column))) {
       return false;
     } else if (!entry->holding.stated.is_contract) {
       flags.insert("a date");

@@ -76,19 +76,20 @@ Meaning meaning_of(std::string_view header_cell) {
 
 bool names_detail(std::string_view header_cell) {
   return has_stem(
-      header_cell,
-      {"isin",       "cusip",      "sedol",      "wkn",         "figi",      "ric",      "conid",
-       "id",         "identifier", "ticket",     "ref",         "reference", "symbol",   "ticker",
-       "name",       "nom",        "nombre",     "description", "company",   "issuer",   "titolo",
-       "libellé",    "sector",     "sektor",     "secteur",     "settore",   "industry", "branche",
-       "country",    "land",       "pays",       "region",      "location",  "standort", "exchange",
-       "market",     "mercato",    "venue",      "currency",    "date",      "datum",    "time",
-       "fecha",      "year",       "updated",    "rating",      "rank",      "style",    "theme",
-       "tag",        "tags",       "beta",       "eps",         "pe",        "volume",   "high",
-       "low",        "cap",        "duration",   "coupon",      "delta",     "gamma",    "theta",
-       "vega",       "ytd",        "gewichtung", "allocation",  "reinvest",  "drip",     "phone",
-       "zip",        "category",   "kategorie",  "group",       "stop",      "target",   "basis",
-       "marginable", "taxable",    "frequency"});
+             header_cell,
+             {"isin",       "cusip",      "sedol",      "wkn",         "figi",      "ric",      "conid",
+              "id",         "identifier", "ticket",     "ref",         "reference", "symbol",   "ticker",
+              "name",       "nom",        "nombre",     "description", "company",   "issuer",   "titolo",
+              "libellé",    "sector",     "sektor",     "secteur",     "settore",   "industry", "branche",
+              "country",    "land",       "pays",       "region",      "location",  "standort", "exchange",
+              "market",     "mercato",    "venue",      "currency",    "date",      "datum",    "time",
+              "fecha",      "year",       "updated",    "rating",      "rank",      "style",    "theme",
+              "tag",        "tags",       "beta",       "eps",         "pe",        "volume",   "high",
+              "low",        "cap",        "duration",   "coupon",      "delta",     "gamma",    "theta",
+              "vega",       "ytd",        "gewichtung", "allocation",  "reinvest",  "drip",     "phone",
+              "zip",        "category",   "kategorie",  "group",       "stop",      "target",   "basis",
+              "marginable", "taxable",    "frequency",  "trend"}) ||
+         mentions(header_cell, {"tick"});
 }
 
 bool names_price_or_value(std::string_view header_cell) {

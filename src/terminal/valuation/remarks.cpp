@@ -20,27 +20,59 @@ constexpr std::string_view kExcerpt = "the file may have only some of the holdin
 
 bool is_amount(std::string_view cell) { return is_money(cell) && !is_zero_amount(cell); }
 
-/// A sentence may only explain how shorts are written, or use a word such as "written" in its plain sense.
+/// A sentence may be a general warning, or explain how shorts are written. It must point at rows to count.
 bool speaks_of_shorts(std::string_view text) {
-  return labels_shorts(text) && !mentions(text, {"minus", "negative", "parentheses", "brackets"}) &&
-         (!is_sentence(text) || mentions(text, {"short", "shorts"}));
+  if (!labels_shorts(text) || mentions(text, {"minus", "negative", "parentheses", "brackets"})) return false;
+  if (!is_sentence(text) && !text.ends_with('.')) return true;
+  return mentions(text, {"short", "shorts"}) &&
+         mentions(text, {"below", "above", "following", "these", "all", "held", "sold", "is", "are"}) &&
+         !mentions(text, {"may", "risk", "risks"});
 }
 
-bool speaks_of_omission(std::string_view text) {
-  const std::string letters = squeezed(text);
+/// The star or the "(a)" that a footnote starts with.
+std::string_view mark_of(std::string_view text) {
+  const std::string_view mark =
+      text.substr(0, text.starts_with('*') ? text.find_first_not_of('*') : text.find(' '));
+  return mark.size() <= 3 && !mark.empty() && (mark.starts_with('*') || mark.ends_with(')') || mark == "†")
+             ? mark
+             : "";
+}
+
+/// Of holdings, and not of a figure that no total has, such as a cost.
+bool speaks_of_omission(std::string_view sentence) {
+  const std::string letters = squeezed(sentence);
   const bool omits = std::ranges::any_of(
-      Choices{"exclud", "notinclud", "notshow", "notlist", "omit", "nichtenthalten", "noninclus"},
+      Choices{"exclud", "notinclud", "notshow", "notlist", "omit", "hidden", "unavailable", "couldnot",
+              "unableto", "missing", "nichtenthalten", "noninclus"},
       [&](std::string_view part) { return letters.find(part) != std::string::npos; });
-  return omits && (labels_contract(text) || labels_cash(text) || mentions_positions(text) ||
-                   mentions(text, {"holdings", "accounts", "assets", "securities", "shares", "stocks",
-                                   "bonds", "funds", "derivatives", "loan", "loans"}));
+  return omits &&
+         !mentions(sentence, {"cost", "gain", "gains", "change", "interest", "yield", "return", "returns",
+                              "performance", "price", "prices", "pending", "may"}) &&
+         (labels_contract(sentence) || labels_cash(sentence) || mentions_positions(sentence) ||
+          mentions(sentence, {"holdings", "accounts", "assets", "securities", "shares", "stocks", "bonds",
+                              "funds", "derivatives", "loan", "loans"}));
+}
+
+/// A disclaimer is the same for everybody, so only a sentence about the reader's own holdings counts.
+bool tells_of_omission(std::string_view text) {
+  if (text.size() <= kLongestRemark) return speaks_of_omission(text);
+  for (std::size_t start = 0, end = 0; start < text.size(); start = end + 1) {
+    end = std::min(text.find(". ", start), text.size());
+    const std::string_view sentence = text.substr(start, end - start);
+    if (mentions(sentence, {"your"}) && mentions(sentence, {"positions", "holdings"}) &&
+        speaks_of_omission(sentence))
+      return true;
+  }
+  return false;
 }
 
 /// As in "Plus 200 shares at the bank." A limit of insurance is no holding.
 bool speaks_of_holding(std::string_view text) {
   static const std::regex count(R"((^|\s)\d[\d,.]* (shares|units|contracts|[A-Z]{2,5} (at|in|held))\b)");
   static const std::regex amount(R"((\$|€|£|USD ?|EUR ?|GBP ?)[1-9])");
-  if (!has_digit(text) || text.starts_with('#') || !is_remark(text)) return false;
+  if (!has_digit(text) || text.starts_with('#') || !is_remark(text) ||
+      mentions(text, {"represents", "equals", "per", "covered", "up"}))
+    return false;
   return std::regex_search(text.begin(), text.end(), count) ||
          (labels_cash(text) && !mentions(text, {"sipc", "fdic", "insured", "protected", "protection"}) &&
           std::regex_search(text.begin(), text.end(), amount));
@@ -50,6 +82,7 @@ class Remarks {
  public:
   explicit Remarks(std::span<const Entry> entries) {
     for (const Entry& entry : entries) {
+      has_total_ = has_total_ || (entry.role == Role::kTotal && entry.value);
       if (!entry.is_counted()) continue;
       ++lines_;
       last_ = entry.row;
@@ -60,6 +93,8 @@ class Remarks {
       if (entry.holding.kind == valuation::Holding::Kind::kCash) continue;
       ++instruments_;
       has_shorts_ = has_shorts_ || entry.quantity->sign() < 0;
+      has_values_ = has_values_ && entry.value;
+      if (entry.quantity->positive()) longs_.push_back(&entry);
     }
   }
 
@@ -69,15 +104,17 @@ class Remarks {
         std::ranges::any_of(row.cells, is_money) && std::ranges::none_of(row.cells, is_amount);
     for (std::size_t column = 0; column < row.cells.size(); ++column) {
       const std::string_view cell = row.cells[column];
-      if (cell.size() > kLongestRemark) continue;
       const bool has_nil = is_nil || is_zero_amount(row.cell(column + 1));
+      // A total that adds up is what the file's owner is told that it is worth.
+      if (!has_total_ && !has_nil && tells_of_omission(cell)) return kExcerpt;
+      if (cell.size() > kLongestRemark) continue;
       const bool says_short = (speaks_of_shorts(cell) && !has_nil) ||
                               (header != nullptr && is_amount(cell) && labels_shorts(header->cell(column)));
-      if (says_short && !has_shorts_)
-        return "it speaks of shorts, and no quantity is negative. Write them with a minus, or delete this "
-               "row";
-      if ((speaks_of_omission(cell) && !has_nil) || speaks_of_holding(cell)) return kExcerpt;
-      if (is_remark(cell) && mentions(cell, {"quantity", "quantities", "qty"}) && !is_plain_remark(cell))
+      if (says_short && (!has_shorts_ || points_at_long(row, cell)))
+        return "it speaks of shorts that have no minus. Write them with one, or delete this row";
+      if (speaks_of_holding(cell)) return kExcerpt;
+      if (!has_values_ && is_remark(cell) && mentions(cell, {"quantity", "quantities", "qty"}) &&
+          !is_plain_remark(cell))
         return "this note on the quantities is not understood. If they are as written, delete it";
     }
     return {};
@@ -105,6 +142,19 @@ class Remarks {
   }
 
  private:
+  /// As a footnote does by its mark, a sentence by a symbol, and a total by standing below.
+  [[nodiscard]] bool points_at_long(const csv::StoredRow& row, std::string_view text) const {
+    const std::string_view mark = mark_of(text);
+    const bool is_total = labels_total(text);
+    const std::string spaced = " " + std::string(text) + " ";
+    return std::ranges::any_of(longs_, [&](const Entry* entry) {
+      const auto has_mark = [&](const std::string& cell) { return !mark.empty() && cell.ends_with(mark); };
+      return (is_total && entry->row + 1 == &row) || std::ranges::any_of(entry->row->cells, has_mark) ||
+             (entry->holding.symbol.size() > 1 &&
+              spaced.find(" " + entry->holding.symbol + " ") != std::string::npos);
+    });
+  }
+
   /// A trailer is a number alone, and may count the header and itself.
   [[nodiscard]] bool miscounts(const std::string& text) const {
     constexpr std::size_t kLongestCount = 5;
@@ -125,7 +175,10 @@ class Remarks {
   const csv::StoredRow* last_ = nullptr;
   double lines_ = 0;
   double instruments_ = 0;
+  std::vector<const Entry*> longs_;
   bool has_shorts_ = false;
+  bool has_total_ = false;
+  bool has_values_ = true;
   bool numbers_rows_ = false;
 };
 

@@ -81,7 +81,7 @@ bool hints_short(const Entry& entry, std::size_t column) {
     if (column == layout.name) return false;
     if (words.size() > 1)
       return labels_shorts(entry.cell(column)) ||
-             mentions(entry.cell(column), {"sold", "closed", "exited", "owed"});
+             mentions(entry.cell(column), {"sold", "closed", "exited", "owed", "unvested", "vesting"});
   }
   if (entry.cell(column).find_first_of("-(") == 0 && !is_zero(words.back() + words.front()) &&
       (mentions(layout.header.cell(column),

@@ -64,17 +64,20 @@ bool is_small_code(std::string_view cell) {
 /// Two or three short words, or four abbreviations, that divide the rows could be long and short, or bought
 /// and sold.
 bool holds_codes(const Lines& lines, std::size_t column) {
+  const std::string_view header = lines[0]->layout->header.cell(column);
   std::set<std::string_view> codes;
   std::size_t longest = 0;
   for (const Entry* entry : lines) {
     const std::string_view cell = entry->cell(column);
     codes.insert(cell);
     longest = std::max(longest, cell.size());
-    if (codes.size() > (longest > 3 ? 3U : 4U) || (has_digit(cell) && !is_small_code(cell))) return false;
+    if (codes.size() > (longest > 3 ? 3U : 4U) ||
+        (has_digit(cell) && (!is_small_code(cell) ||
+                             (cell == "2" && mentions(header, {"risk", "tier", "level", "rank", "score"})))))
+      return false;
   }
   if (codes.size() == 1)
-    return is_one_of(*codes.begin(), {"S", "SS"}) ||
-           (*codes.begin() == "-1" && names_sign(lines[0]->layout->header.cell(column)));
+    return is_one_of(*codes.begin(), {"S", "SS"}) || (*codes.begin() == "-1" && names_sign(header));
   const bool among_styles = holds_styles(lines, column);
   return !holds_names(lines, column) && std::ranges::any_of(codes, [&](std::string_view code) {
     return !code.empty() && (words_of(code).size() <= 3 || lines.size() > codes.size() + 1) &&

@@ -58,7 +58,8 @@ const Words& header_words() {
       "no nr num number id row line sno srno sr isin cusip sedol wkn figi ric conid identifier ticket ref "
       "reference symbol ticker name long full description security instrument stock fund company issuer "
       "underlying sector sub gics industry country region location venue listing primary rating ratings "
-      "analyst morningstar esg risk score rank style theme tags category group beta eps pe ratio earnings "
+      "reviewed review tick trend analyst morningstar esg risk score rank style theme tags "
+      "category group beta eps pe ratio earnings "
       "volume vol cap capitalization sharesoutstanding duration delta gamma theta vega reinvest capital drip "
       "phone zip stop limit alert method asset code source frequency added modified created first website  "
       "url link marginable taxable note notes comment comments memo remark remarks "
@@ -161,7 +162,8 @@ bool is_plain_title(std::string_view title) {
 bool is_plain_remark(std::string_view text) {
   static const Words words = words_in(
       "quantity quantities qty are is shown rounded decimal decimals places reflect based subject may "
-      "include includes fractional settled unsettled trades trade settlement change note");
+      "include includes fractional settled unsettled trades trade settlement change note reinvested "
+      "dividends previous two three four negative short");
   return std::ranges::all_of(
       words_of(text), [](const std::string& word) { return words.contains(word) || is_title_word(word); });
 }
@@ -184,7 +186,9 @@ bool describes_share(const std::string& word) {
       "unsponsored unsp ads adrs "
       "american depository receipts registry york cdi holding holdings hldg hldgs group grp international "
       "intl company "
-      "namens inhaber stamm vorzug vorzüge vzo stück nom nam port fpo genussschein aktien aktie ordinaire "
+      "namens inhaber stamm vorzug vorzüge vzo stück nom nam naam namen vink vna ptn port fpo genussschein "
+      "aktien "
+      "aktie ordinaire "
       "ordinarie eur usd gbp gbx chf "
       "cad publ");
   // Some lists cut their names short.
@@ -197,9 +201,10 @@ bool describes_share(const std::string& word) {
 bool introduces_par_value(const std::string& word) {
   const bool is_currency = is_common_currency(currency_code(word.substr(0, 3))) &&
                            (word.size() == 3 || has_digit(word.substr(3, 1)));
-  return is_currency || is_one_of(word, {"ord", "ordinary", "common", "com", "stock", "shares",     "shs",
-                                         "par", "npv",      "dl",     "eo",  "ls",    "sf",         "rs",
-                                         "fv",  "adr",      "ads",    "gdr", "each",  "depositary", "rep"});
+  return is_currency ||
+         is_one_of(word, {"ord", "ordinary", "common", "com",  "stock",      "shares", "shs", "par",
+                          "npv", "dl",       "eo",     "ls",   "sf",         "rs",     "re",  "fv",
+                          "adr", "ads",      "gdr",    "each", "depositary", "rep"});
 }
 
 bool is_fund_house(std::string_view word) {

@@ -176,10 +176,10 @@ bool labels_debt(std::string_view text) {
 
 bool labels_other_security(std::string_view word) {
   return word.ends_with("zertifikat") ||
-         is_one_of(word,
-                   {"wt",          "wts",     "wrt",      "rt",    "rts",         "right",     "rights",
-                    "droits",      "diritti", "derechos", "pfd",   "pref",        "preferred", "preference",
-                    "convertible", "cvr",     "bsa",      "turbo", "certificate", "rsu",       "rsus"});
+         is_one_of(word, {"wt",        "wts",         "wrt",         "rt",       "rts", "right",
+                          "rights",    "droits",      "diritti",     "derechos", "pfd", "pref",
+                          "preferred", "preference",  "convertible", "cvr",      "cdr", "bsa",
+                          "turbo",     "certificate", "rsu",         "rsus"});
 }
 
 bool is_account_word(std::string_view word) {
