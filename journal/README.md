@@ -164,10 +164,10 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Whole-record pins by time aborted after several new fields](bugs/pins-under-unheard-schemas.md)
 - [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
 - [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
-- [Batches that read could fill the log's quota, and still take etcd past 1 GB](bugs/reads-fill-the-log.md)
 
 ### Mended
 
+- [Batches that read could fill the log's quota, and took etcd past 1 GB](bugs/reads-fill-the-log.md)
 - [A command outlasted its `--timeout` if its daemon hung](bugs/timeout-with-a-hung-daemon.md)
 - [A slow reader kept the daemon from stopping](bugs/slow-reader-held-up-a-stop.md)
 - [`transact` failed if its function caught a refusal](bugs/transact-caught-refusal.md)

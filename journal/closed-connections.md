@@ -42,6 +42,17 @@ None of the others was built, so they have no figures.
 - A closed connection's batch is refused in some cases where it was in fact the later: if the same key was written since its last round trip, or under
   about one round trip between servers before it, or if the broadcaster has changed since. That now includes numbered batches, but never a repeat.
 
+On three servers and a busy machine, one run each. A chain is 30 writes of one key, each on a new connection that closes at once, and was sent ten times.
+
+| | Before | After |
+|---|---|---|
+| Write, close, and write elsewhere with no delay: undone, of 150 | 75 | 0 |
+| A chain through one server: refused of 300, and chains that ended on an older value | 11, and 2 | 3, and 0 |
+| Through each server in turn, 5 ms apart | 0, and 0 | 0, and 0 |
+| The same with no pause, so that they race | 4, and 3 | 197, and 8 |
+| Three pipelines, on the same keys and on their own: writes a second, none refused | 379,000 and 332,000 | 356,000 and 317,000 |
+| Six connections that each wait for their reply, on one key | 24.9 ms | 24.9 ms |
+
 ## What is left
 
 A write that arrives well ahead of its close, or through a proxy that takes the replies and holds the writes, is byte for byte a new write on an open connection.

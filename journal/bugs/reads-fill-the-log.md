@@ -13,6 +13,15 @@ trimming frees about 40. With no fault, and on a busy machine, the old code reac
 
 **Cost.** Batches that read more than that wait, and after 3 s are refused for now.
 
-**Not mended.** Under such batches etcd took up to 2.4 GB, since it keeps over 5,000 of its own entries of 256 KiB. The tester's run of ten minutes was not repeated.
+**etcd's memory.** Under such batches etcd still took up to 2.4 GB, since it keeps 5,000 to 6,000 of its own entries, each of up to 256 KiB. `LogThinner` now
+puts empty writes among large entries, so that they average 48 KiB. On a lone server, with three connections whose batches each read 3.8 MB, in one run of 160 s each:
 
-**Tests.** `SequencerTest.WhilePublishingIsClosedARepeatPutsNoRowsInTheLog` and `ReadsPutNoMoreInTheLogThanTrimmingFreesAndHoldUpNoOtherPublisher`.
+| | Peak resident | Of which not files, at the end | Batches acknowledged |
+|---|---|---|---|
+| Before | 1,718 MB | 1,242 MB | 703 |
+| After | 729 MB | 399 MB | 703 |
+
+Smaller pieces would have cost more commits for each entry, and a lower rate of reads would have refused batches that work today. The cost is 32 small writes,
+sent together, for each 1.5 MB over that average, which a full link of 40 Mbit/s also passes. A member that lags then needs a snapshot sooner. The tester's run of ten minutes was not repeated.
+
+**Tests.** `OneMember.SmallWritesArePutAmongLargeOnes`, `SequencerTest.WhilePublishingIsClosedARepeatPutsNoRowsInTheLog` and `ReadsPutNoMoreInTheLogThanTrimmingFreesAndHoldUpNoOtherPublisher`.

@@ -54,6 +54,19 @@ TEST_F(OneMember, ARepeatMeetsItsOwnSuccess) {
   EXPECT_EQ(log().take_over(1, 2, "b", kTestPatience), kRefused) << "that was an earlier process";
 }
 
+TEST_F(OneMember, SmallWritesArePutAmongLargeOnes) {
+  etcd_log::EtcdClient member(cluster().member_folder(0));
+  const auto has_filler = [&] {
+    auto found = member.transact(
+        etcd_log::EtcdTransaction().read({std::string(etcd_log::kFillerKey)}).request(), kTestPatience);
+    return found && !etcd_log::take_pairs(*found).empty();
+  };
+  cluster().append(0, 1, 3);
+  EXPECT_FALSE(has_filler());
+  ASSERT_EQ(append(1, 4, test_entry(4, 9'000'000)), kCommitted);
+  EXPECT_TRUE(eventually(has_filler));
+}
+
 TEST_F(OneMember, EntriesOfEverySizeArriveWholeAndSurviveACrash) {
   const std::vector<std::size_t> sizes{
       0, 1, etcd_log::kPieceBytes, etcd_log::kPieceBytes + 1, 2 * etcd_log::kPieceBytes, 9'000'000, 5};

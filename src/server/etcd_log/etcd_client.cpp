@@ -50,16 +50,16 @@ class Race {
     const gpr_timespec deadline = rpc_deadline(timeout);
     void* tag = nullptr;
     bool ok = false;
-    while (!all_failed() && queue_.AsyncNext(&tag, &ok, deadline) == grpc::CompletionQueue::GOT_EVENT) {
+    while (!all_ended() && queue_.AsyncNext(&tag, &ok, deadline) == grpc::CompletionQueue::GOT_EVENT) {
       Copy& copy = *static_cast<Copy*>(tag);
+      ++ended_;
       if (copy.status.ok()) return std::move(copy.response);
-      ++failed_;
     }
     return std::nullopt;
   }
 
   [[nodiscard]] std::size_t sent() const { return copies_.size(); }
-  [[nodiscard]] bool all_failed() const { return failed_ == copies_.size(); }
+  [[nodiscard]] bool all_ended() const { return ended_ == copies_.size(); }
 
  private:
   struct Copy {
@@ -71,7 +71,7 @@ class Race {
 
   grpc::CompletionQueue queue_;
   std::deque<Copy> copies_;
-  std::size_t failed_ = 0;
+  std::size_t ended_ = 0;
 };
 
 }  // namespace
@@ -101,7 +101,7 @@ std::optional<etcd::TxnResponse> EtcdClient::commit(const etcd::TxnRequest& requ
     ++copies;
     if (large || race.sent() > kPromptCopies) interval *= 2;
     if (auto response = race.await(std::min(interval, left))) return response;
-    if (race.all_failed()) break;
+    if (race.all_ended()) break;
   }
   return std::nullopt;
 }
@@ -109,6 +109,13 @@ std::optional<etcd::TxnResponse> EtcdClient::commit(const etcd::TxnRequest& requ
 bool EtcdClient::probe(Duration timeout) {
   int copies = 0;
   return commit(EtcdTransaction().put(kMarkerKey, "").request(), timeout, copies).has_value();
+}
+
+void EtcdClient::write_fillers(std::size_t count, Duration timeout) {
+  Race race;
+  while (race.sent() < count) race.send(pairs_, EtcdTransaction().put(kFillerKey, "").request(), timeout);
+  while (race.await(timeout)) {
+  }
 }
 
 std::optional<etcd::TxnResponse> EtcdClient::transact(const etcd::TxnRequest& request, Duration timeout) {

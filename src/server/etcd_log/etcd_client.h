@@ -27,6 +27,8 @@ class EtcdClient {
   std::optional<etcd::TxnResponse> commit(const etcd::TxnRequest& request, Duration timeout, int& copies);
   /// Says whether a write that changes nothing commits.
   bool probe(Duration timeout);
+  /// Makes so many such writes at once, and waits for them.
+  void write_fillers(std::size_t count, Duration timeout);
   /// One copy only.
   std::optional<etcd::TxnResponse> transact(const etcd::TxnRequest& request, Duration timeout);
   /// A learner takes no transaction, so this makes the reads of one in turn, all at one revision.

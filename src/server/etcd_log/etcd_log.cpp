@@ -22,7 +22,7 @@ std::uint64_t unique_number() {
   return std::uniform_int_distribution<std::uint64_t>(1)(device);
 }
 
-EtcdLog::EtcdLog(MemberSlot& slot) : slot_(slot), claim_(unique_number()), follower_(slot) {}
+EtcdLog::EtcdLog(MemberSlot& slot) : slot_(slot), claim_(unique_number()), follower_(slot), thinner_(slot) {}
 
 /// Each member judges the conditions by its own database. One that misreads it refuses a write that the
 /// others take, and is left at a place that they have passed, where it alone would take the next claim. So a
@@ -76,6 +76,7 @@ LogResult EtcdLog::append(Epoch epoch, Version version, ByteView entry, Duration
     const std::optional<Outcome> outcome = commit(transaction, os::local_now() + timeout);
     if (!outcome) return LogResult::kUnknown;
     if (!outcome->succeeded) return judge_append(*outcome, version, label);
+    thinner_.wrote(transaction.request().ByteSizeLong());
   }
   return LogResult::kCommitted;
 }

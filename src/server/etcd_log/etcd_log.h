@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/etcd_log/log_follower.h"
+#include "server/etcd_log/log_thinner.h"
 
 namespace kestrel::etcd_log {
 
@@ -43,6 +44,7 @@ class EtcdLog final : public ReplicatedLog {
   std::atomic<Duration> commit_time_{};
   std::atomic<bool> reachable_ = false;
   LogFollower follower_;
+  LogThinner thinner_;
 };
 
 /// Not zero, and not repeated by any process.

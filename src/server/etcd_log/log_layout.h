@@ -26,6 +26,7 @@ inline constexpr std::string_view kHeadKey = "state/head";
 inline constexpr std::string_view kTrimmedKey = "state/trimmed";
 inline constexpr std::string_view kPulseKey = "news/pulse";  ///< Written with each takeover and each piece.
 inline constexpr std::string_view kMarkerKey = "marker";
+inline constexpr std::string_view kFillerKey = "filler";  ///< See LogThinner.
 
 inline KeySpan state_keys() { return {"state/", "state0"}; }
 /// The entries and the pulse: all that followers watch.
