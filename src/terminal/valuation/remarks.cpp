@@ -1,8 +1,10 @@
 #include "terminal/valuation/remarks.h"
 
 #include <algorithm>
+#include <iterator>
 #include <regex>
 #include <set>
+#include <sstream>
 
 #include "terminal/valuation/surroundings.h"
 #include "terminal/valuation/vocabulary.h"
@@ -15,6 +17,7 @@ using Role = Entry::Role;
 
 /// A longer text is a disclaimer, which speaks of everything that a reader might do.
 constexpr std::size_t kLongestRemark = 160;
+constexpr std::size_t kLongestMark = 3;
 
 constexpr std::string_view kExcerpt = "the file may have only some of the holdings";
 
@@ -33,7 +36,8 @@ bool speaks_of_shorts(std::string_view text) {
 std::string_view mark_of(std::string_view text) {
   const std::string_view mark =
       text.substr(0, text.starts_with('*') ? text.find_first_not_of('*') : text.find(' '));
-  return mark.size() <= 3 && !mark.empty() && (mark.starts_with('*') || mark.ends_with(')') || mark == "†")
+  return mark.size() <= kLongestMark && !mark.empty() &&
+                 (mark.starts_with('*') || mark.ends_with(')') || mark == "†")
              ? mark
              : "";
 }
@@ -94,7 +98,7 @@ class Remarks {
       ++instruments_;
       has_shorts_ = has_shorts_ || entry.quantity->sign() < 0;
       has_values_ = has_values_ && entry.value;
-      if (entry.quantity->positive()) longs_.push_back(&entry);
+      if (entry.quantity->positive()) note_long(entry);
     }
   }
 
@@ -144,15 +148,22 @@ class Remarks {
  private:
   /// As a footnote does by its mark, a sentence by a symbol, and a total by standing below.
   [[nodiscard]] bool points_at_long(const csv::StoredRow& row, std::string_view text) const {
-    const std::string_view mark = mark_of(text);
-    const bool is_total = labels_total(text);
-    const std::string spaced = " " + std::string(text) + " ";
-    return std::ranges::any_of(longs_, [&](const Entry* entry) {
-      const auto has_mark = [&](const std::string& cell) { return !mark.empty() && cell.ends_with(mark); };
-      return (is_total && entry->row + 1 == &row) || std::ranges::any_of(entry->row->cells, has_mark) ||
-             (entry->holding.symbol.size() > 1 &&
-              spaced.find(" " + entry->holding.symbol + " ") != std::string::npos);
+    if ((labels_total(text) && below_longs_.contains(&row)) || marks_of_longs_.contains(mark_of(text)))
+      return true;
+    std::istringstream stream{std::string(text)};
+    return std::any_of(std::istream_iterator<std::string>(stream), {}, [&](const std::string& word) {
+      return word.size() > 1 && long_symbols_.contains(word);
     });
+  }
+
+  void note_long(const Entry& entry) {
+    below_longs_.insert(entry.row + 1);
+    long_symbols_.insert(entry.holding.symbol);
+    for (const std::string_view cell : entry.row->cells) {
+      if (cell.empty() || (!cell.ends_with('*') && !cell.ends_with(')') && !cell.ends_with("†"))) continue;
+      for (std::size_t size = 1; size <= std::min(kLongestMark, cell.size()); ++size)
+        marks_of_longs_.insert(cell.substr(cell.size() - size));
+    }
   }
 
   /// A trailer is a number alone, and may count the header and itself.
@@ -175,7 +186,9 @@ class Remarks {
   const csv::StoredRow* last_ = nullptr;
   double lines_ = 0;
   double instruments_ = 0;
-  std::vector<const Entry*> longs_;
+  std::set<const csv::StoredRow*> below_longs_;
+  std::set<std::string_view> long_symbols_;
+  std::set<std::string_view> marks_of_longs_;
   bool has_shorts_ = false;
   bool has_total_ = false;
   bool has_values_ = true;
