@@ -168,6 +168,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 ### Mended
 
 - [Batches that read could fill the log's quota, and took etcd past 1 GB](bugs/reads-fill-the-log.md)
+- [A server that the others did not list became a voter](bugs/unlisted-server-voted.md)
+- [A new lineage's replay voided a terminal's floor](bugs/replay-below-the-floor.md)
 - [A command outlasted its `--timeout` if its daemon hung](bugs/timeout-with-a-hung-daemon.md)
 - [A slow reader kept the daemon from stopping](bugs/slow-reader-held-up-a-stop.md)
 - [`transact` failed if its function caught a refusal](bugs/transact-caught-refusal.md)

@@ -65,8 +65,8 @@ had agreed with is the wrong one, and so is one without NTP among a majority wit
 forget it. What remains is a start of all servers, without NTP, with one clock newly wrong. That used to work and now refuses,
 naming the clock.
 
-A server that joins a feed over 2 minutes old is excused unheard. That can overrule the only right clock, but otherwise a
-replacement with a flat battery would take every terminal down.
+A server that joined a feed over 2 minutes old was at first excused unheard, lest a flat battery take every terminal down. That could
+overrule the only right clock, so [it now has a say](bugs/017-wrong-server-clocks.md) unless it reads a date before this program.
 
 The least trial, 7 s, is under P1's 10 s, so that a batch acknowledged just before a correction is still read in time.
 

@@ -12,5 +12,8 @@ needs both, so one of them that has run without a break holds them all, and coul
 through, and neither modelled nor built. It does nothing if the second restarts before the removal. It also opens an outage that does not
 exist now: a third that was only paused or cut off could no longer come back to make a quorum, when one of the two fails.
 
+A planned restart has other evidence. B could put a random number on its disk as it stops, and leave it in A's memory, since no older copy can show
+that number. That too was only reasoned through. It is a new step in the rule that the models do not have, and does nothing for a crash.
+
 **Tests.** `DiskRule.TwoOfThreeGoOnWhenOneOfThemHasRestarted` is a strict expected failure. It must not be made to pass
 without such evidence. `test_one_gone_and_one_restarted_waits_for_confirmation` shows the wait and its cure on real servers.

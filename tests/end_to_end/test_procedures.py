@@ -8,6 +8,7 @@ import pytest
 from harness import Feed, Server, kestrel, wait_until
 from server_rig import edit_settings, members, send_batch
 from terminal_daemon import Daemon
+from test_old_disks import log_of
 
 
 @pytest.fixture
@@ -55,8 +56,14 @@ def test_growing_from_three_servers_to_five(feed, tmp_path):
             copy_bundle(feed, first, feed.folder / name, host)
             config = feed.folder / name / "server.toml"
             config.write_text(config.read_text().replace('name = "s1"', f'name = "{name}"', 1))
-        stop(feed.servers)
-        feed.servers += [Server(feed.folder / name) for name in added]
+        running, early = feed.servers[:], Server(feed.folder / "s4")
+        feed.servers += [early, Server(feed.folder / "s5")]
+        early.start()
+        wait_until(
+            lambda: any(word in log_of(early) for word in ("runs with other", "voting")), "its verdict"
+        )
+        assert "runs with other [[servers]]" in log_of(early)
+        stop([*running, early])
         feed.start()
         assert [member["seat"] for member in members(first)["members"]] == ["voter"] * 5
 

@@ -32,4 +32,10 @@ struct ClusterSettings {
   std::function<Checkpointed()> newest_checkpoint = [] { return Checkpointed(); };
 };
 
+inline std::vector<std::string> names_of(const ClusterSettings& settings) {
+  std::vector<std::string> names;
+  for (const MemberAddress& member : settings.members) names.push_back(member.name);
+  return names;
+}
+
 }  // namespace kestrel::cluster

@@ -26,12 +26,6 @@ constexpr Duration kCallTimeout = std::chrono::milliseconds(500);
 /// If every disk is slow, etcd's leadership goes round once in this time.
 constexpr Duration kYieldInterval = std::chrono::seconds(30);
 
-std::vector<std::string> names_of(const ClusterSettings& settings) {
-  std::vector<std::string> names;
-  for (const MemberAddress& member : settings.members) names.push_back(member.name);
-  return names;
-}
-
 bool is_sound_voter(const std::optional<MemberStatus>& status) {
   return status && status->writes && !status->damaged;
 }
@@ -85,10 +79,11 @@ class Supervisor::Parts {
     MemberStatuses statuses =
         status_.get().writes ? MemberStatuses(settings_.members.size()) : links_.ask_all();
     status_.complete(statuses, settings_.self, os::local_now());
+    const std::string dispute = silence_other_lists(statuses);
     const Decision decision = rule_.decide(statuses, os::local_now());
     status_.hold_on(decision.holds_on);
     const bool gathering = statuses[settings_.self]->writes && !open_;
-    status_.describe(gathering ? "waiting for a majority to join" : decision.reason);
+    status_.describe(gathering ? "waiting for a majority to join" : decision.reason + dispute);
     switch (decision.action) {
       case Decision::Action::kWait:
         return;
@@ -102,6 +97,22 @@ class Supervisor::Parts {
         seeding_ = true;
         return adopt(starter_.seed(statuses, decision.sponsor, decision.promise));
     }
+  }
+
+  /// Servers whose lists differ count different majorities, so they must share no log. Gives words to add
+  /// for the operator.
+  std::string silence_other_lists(MemberStatuses& statuses) const {
+    std::string dispute;
+    for (std::size_t server = 0; server < statuses.size(); ++server) {
+      const std::optional<MemberStatus>& other = statuses[server];
+      if (server == settings_.self || !other || other->excused || other->servers == names_of(settings_))
+        continue;
+      statuses[server].reset();
+      dispute =
+          fmt::format(". {} runs with other [[servers]]: make the lists the same, and restart every server",
+                      settings_.members[server].name);
+    }
+    return dispute;
   }
 
   /// A disk that takes no writes may fail in any other way too, and must not hold the others up for that.

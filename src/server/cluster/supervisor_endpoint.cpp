@@ -22,7 +22,7 @@ class Service final : public supervision::Supervision::Service {
   Service(const ClusterSettings& settings, OwnStatus& status)
       : feed_(settings.feed),
         name_(settings.members[settings.self].name),
-        servers_(settings.members.size()),
+        servers_(names_of(settings)),
         member_port_(settings.members[settings.self].member_port),
         status_(status) {}
 
@@ -30,6 +30,7 @@ class Service final : public supervision::Supervision::Service {
     return answer(*request, [&] {
       MemberStatus status = status_.get();
       status.clogged = status.writes && has_clogged_link(member_port_);
+      status.servers = servers_;
       *reply = write_status(status);
       return !status_.hangs(os::local_now());
     });
@@ -62,7 +63,7 @@ class Service final : public supervision::Supervision::Service {
 
   Status Excuse(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
     return answer(*request, [&] {
-      if (request->absent() >= servers_) return false;
+      if (request->absent() >= servers_.size()) return false;
       status_.excuse(request->absent(), os::local_now());
       return true;
     });
@@ -138,7 +139,7 @@ class Service final : public supervision::Supervision::Service {
 
   FeedId feed_;
   std::string name_;
-  std::size_t servers_;
+  std::vector<std::string> servers_;
   std::uint16_t member_port_;
   OwnStatus& status_;
 };

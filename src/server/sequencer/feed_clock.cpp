@@ -12,6 +12,9 @@ using std::chrono::abs;
 
 /// How fast a standby's estimate may fall: the slew, plus two oscillators that are each 100 ppm off.
 constexpr std::int64_t kMostDrift = FeedClock::kMostSlew + 200;
+/// Before this program was written. A flat battery sets a clock back to its maker's date, or to 1970.
+constexpr FeedTime kEarliestRightTime{
+    std::chrono::sys_days(std::chrono::year(2025) / 1 / 1).time_since_epoch()};
 
 Duration parts_per_million(Duration span, std::int64_t parts) {
   return std::max(span, Duration::zero()) / 1000 * parts / 1000;
@@ -94,10 +97,10 @@ class FeedClock::Panel {
     const bool stalled = reading_at(now, offset) + kAgreement < last_stamp;
     const auto agrees = [&](const ServerClock& clock) { return abs(clock.offset - offset) <= kAgreement; };
     const bool upheld = abs(pull(offset)) <= kAgreement && std::ranges::any_of(clocks_, agrees);
-    // A server that joins a feed that has long kept its time, with a flat battery perhaps, does not stop it.
-    const bool settled = reading_at(now, offset) - record.since >= kMostTrial;
-    const ClockStanding newcomer = settled ? ClockStanding::kAgreed : ClockStanding::kDisputes;
     for (const ServerClock& clock : clocks_) {
+      // A clock that is new to the feed may be the only right one, however late it comes.
+      const bool is_reset = reading_at(now, clock.offset) < kEarliestRightTime;
+      const ClockStanding newcomer = is_reset ? ClockStanding::kAgreed : ClockStanding::kDisputes;
       ClockStanding& standing = record.standings.try_emplace(clock.server, newcomer).first->second;
       if (agrees(clock)) {
         standing = stalled ? ClockStanding::kAgreed : ClockStanding::kLevel;

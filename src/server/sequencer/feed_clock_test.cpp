@@ -4,7 +4,6 @@
 
 #include <random>
 
-#include "expected_failure.h"
 #include "server/sequencer/simulated_clocks.h"
 
 namespace kestrel::sequencer {
@@ -172,7 +171,7 @@ TEST(FeedClock, ASynchronisedMajorityOutranksTheRest) {
   EXPECT_EQ(feed.doubt, "");
 }
 
-TEST(FeedClock, AStartWaitsForTheLastClockWhichHasASayUntilTheFeedHasSettled) {
+TEST(FeedClock, AStartWaitsForTheLastClockWhichHasASayHoweverLateItComes) {
   for (const Duration late : {10s, 200s}) {
     SimulatedClocks feed({0s, 0s, -1h});
     feed.servers[2].up = false;
@@ -180,8 +179,20 @@ TEST(FeedClock, AStartWaitsForTheLastClockWhichHasASayUntilTheFeedHasSettled) {
     EXPECT_EQ(feed.last.time, FeedTime());
     EXPECT_EQ(feed.run(late), 0s);
     feed.restart(2);
-    EXPECT_EQ(feed.run(3s), late < FeedClock::kMostTrial ? -1h : 0h);
-    EXPECT_EQ(feed.doubt.empty(), late > FeedClock::kMostTrial);
+    EXPECT_EQ(feed.run(3s), -1h);
+    EXPECT_NE(feed.doubt, "");
+  }
+}
+
+TEST(FeedClock, AClockThatJoinsLateStopsNothingIfItCannotBeRight) {
+  for (const bool others_have_ntp : {false, true}) {
+    SimulatedClocks feed({0s, 0s, others_have_ntp ? -1h : -500'000h});
+    feed.servers[0].synchronised = feed.servers[1].synchronised = others_have_ntp;
+    feed.servers[2].up = false;
+    feed.run(200s);
+    feed.restart(2);
+    EXPECT_EQ(feed.run(5min), 0s);
+    EXPECT_EQ(feed.doubt, "");
   }
 }
 
@@ -223,10 +234,8 @@ TEST(FeedClock, TheOnlyRightClockIsHeardWhenItJoinsASettledFeed) {
   feed.servers[2].up = false;
   feed.run(200s);
   feed.restart(2);
-  const Duration error = feed.run(5min);
-  expect_failure("batches commit", [&] {
-    EXPECT_TRUE(error <= 0s || !feed.doubt.empty()) << "batches commit by a clock that is an hour ahead";
-  });
+  EXPECT_EQ(feed.run(5min), 0s);
+  EXPECT_NE(feed.doubt, "");
 }
 
 TEST(FeedClock, AStandbyIgnoresEntriesThatArriveLate) {

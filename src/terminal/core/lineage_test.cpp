@@ -132,6 +132,28 @@ TEST(Lineage, APastTimeIsMissedAtEveryMomentOfARestartThatKeepsTheCache) {
   EXPECT_TRUE(feed.read({.keys = {numbered_key(0)}, .pin = to_come}, 1s)) << feed.pending.reason;
 }
 
+TEST(Lineage, ItsReplayOfInheritedVersionsTakesNoTerminalBackBelowItsFloor) {
+  History feed(kFirst, "first");
+  feed.run(5s);
+  ASSERT_TRUE(feed.read_first(10s));
+  const SavedCache cache = feed.save_cache();
+  const Version cached = feed.store.version();
+  feed.traffic = [&] { return std::vector{set_name(numbered_key(1), noise(feed.random, 15000))}; };
+  feed.run(6s);
+  const Version returned = feed.read_first(5s).value().version;
+  feed.broadcaster.stand_down();
+  feed.broadcaster.continue_as({{10, 21}, 2, {{20, feed.store.version(), 1, 1}}});
+  feed.broadcaster.take_over(2, cached - 3, feed.now);
+
+  // Its clock is slow by as much as its link is late, so only the floor can tell.
+  feed.terminal =
+      std::make_unique<core::TerminalCore>(feed.settings, feed.remembered, feed.now - 9s, feed.wall() - 9s);
+  for (const Bytes& piece : cache) feed.terminal->restore_cache(piece);
+  feed.run_until([&] { return feed.status().condition == core::Condition::kLive; });
+  EXPECT_GE(feed.status().version, returned);
+  EXPECT_GE(feed.read({.keys = {numbered_key(0)}, .pin = feed.pin()}, 20s).value().version, returned);
+}
+
 TEST(Lineage, ACacheInDoubtServesNothingAndIsSavedAsOfItsOwnLineage) {
   History first(kFirst, "first");
   History fork({.rank = {10, 21}, .name = 2}, "fork");

@@ -71,6 +71,9 @@ struct TerminalCore::Parts final : TunerListener {
   [[nodiscard]] bool past_start(const Commit& commit, Duration within = {}) const {
     const bool past_floor = tuner.lineage() > at_start.lineage || commit.time + within > at_start.floor ||
                             commit.version > at_start.floor_version;
+    // A new lineage airs its ancestor's last reports again, and its number says nothing of those.
+    const std::vector<Ancestor>& ancestors = tuner.beacon().ancestors;
+    if (!ancestors.empty() && commit.version < ancestors.back().last) return false;
     return past_floor && commit.reading() + within > clock.earliest_answer();
   }
 
