@@ -341,6 +341,11 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A loader of another release failed with no useful message](bugs/loader-of-another-release.md)
 - [A sound zip that was written to a pipe was called cut short](bugs/zip-from-a-pipe.md)
 - [A file that was cut within a row's last cell looked whole](bugs/cut-within-the-last-cell.md)
+- [A file that was cut straight below a section's heading deleted that section](bugs/cut-below-a-heading.md)
+- [A count or a total that was not recognised on the first day was never checked](bugs/figures-never-checked.md)
+- [A changed title went unread if the roll deleted nothing](bugs/changed-title-without-deletes.md)
+- [An error message passed for a new listing, and a new listing for a message](bugs/message-or-new-listing.md)
+- [What held by chance on a source's first day refused its later rolls](bugs/chance-facts-refused-rolls.md)
 - [Two stray quotes hid rows from a roll](bugs/stray-quotes.md)
 - [Two threads on one Python scan, or in one transaction, corrupted memory](bugs/threads-in-scan-or-transaction.md)
 - [A failure on most of a server's threads aborted it](bugs/threads-without-a-catch.md)

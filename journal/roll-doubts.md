@@ -14,7 +14,7 @@ what is the same as before, and everything else is a doubt. A word that its list
 | **A hash of the first file's lines in the series' id, changed only by `--new-ending`** | Chosen. The servers know nothing of it. |
 
 The hash has 21 bits. It is a sum over the lines' wordings, so a single new line can be named by leaving each out in turn. It also sums
-facts about their numbers: that one counts the records or a section, sums a column, or is zero. A fact of the first file must hold again.
+facts about their numbers: that one counts the records or a section, sums a column, or is zero, and that a title has records below it. A fact of the first file must hold again.
 One that holds only today is chance, so up to two may be left out. Two different files agree once in 2 million times for each combination that is
 tried, of which there are usually 1 to 7 and at most 301.
 

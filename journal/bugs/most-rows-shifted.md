@@ -6,9 +6,9 @@
 
 **Cause.** The commonest width was taken for the right one.
 
-**Fix.** All records must have one width. If all are wider than the header, a half such as `010.50` refuses the file, and so do
+**Fix.** All records must have one width, unless nothing can have shifted. If all are wider than the header, a half such as `010.50` refuses the file, and so do
 [values that are a thousandth of the feed's](../roll-doubts.md).
 
-**Cost.** A file in which only some records end with a spare separator needs `--trust-file`.
+**Cost.** A file in which only some records end with a spare separator may need `--trust-file`.
 
 **Test.** `test_no_share_of_split_numbers_is_stored`.

@@ -82,6 +82,41 @@ def test_a_row_that_may_be_a_message_or_a_damaged_key_stops_a_roll(feed_of, tmp_
     assert listed(feed.redis()) == {*names[1:-1], "NEWCO"}
 
 
+def test_a_new_listing_without_a_price_is_no_message(feed_of, tmp_path):
+    names = [f"{key} US Equity" for key in KEYS]
+    feed = feed_of(prices(names))
+    for last in ("ERROR,,429,\n", "Busy,,429,\n"):
+        assert "may be a message" in roll(feed, tmp_path, prices(names[:36]) + last).stderr
+    roll(feed, tmp_path, prices(names[1:]) + "BAA US Equity,,,\nBAK.WS,,,\n")
+    assert listed(feed.redis()) == {*names[1:], "BAA US Equity", "BAK.WS"}
+
+
+def test_a_changed_title_stops_a_roll_that_deletes_nothing(feed_of, tmp_path):
+    feed, later = feed_of("Live prices in CHF\n" + prices(KEYS)), prices(KEYS, lambda n: "999.25")
+    assert "mean something else" in roll(feed, tmp_path, "Test prices in CHF\n" + later).stderr
+    assert "'SEK'" in load(feed, saved(tmp_path, "Prices in SEK\n" + later), check=False).stderr
+    assert feed.redis().hget(KEYS[0], "Close") == "900.25"
+
+
+def test_the_total_of_an_ignored_column_is_checked(make_feed, tmp_path):
+    def volumes(keys, total):
+        return "Symbol,Close,Volume\n" + "".join(f"{key},1.5,700\n" for key in keys) + f"Total,,{total}\n"
+
+    file, options = saved(tmp_path, volumes(KEYS, 28000)), ["--ignore-columns", "Volume"]
+    feed = make_feed(schema=json.loads(kestrel("draft", file, *options).stdout), records=file)
+    assert roll(feed, tmp_path, volumes(KEYS[:36], 28000)).returncode == 1
+    assert roll(feed, tmp_path, volumes(KEYS[:36], 25200)).returncode == 0
+
+
+def test_some_rows_may_end_with_a_spare_separator_where_nothing_can_have_shifted(feed_of, tmp_path):
+    def closes(price):
+        return "Symbol,Close\n" + "".join(f"{key},{price}{',' * (n < 16)}\n" for n, key in enumerate(KEYS))
+
+    feed = feed_of(closes("1.25"))
+    load(feed, saved(tmp_path, closes("1.50")))
+    assert feed.redis().hget(KEYS[0], "Close") == "1.50"
+
+
 def test_a_file_that_was_cut_within_a_row_deletes_and_spoils_nothing(feed_of, tmp_path):
     def closes(keys, decimals=".25"):
         return "Symbol,Close\n" + "".join(f"{key},950{decimals}\n" for key in keys)
@@ -119,6 +154,13 @@ def test_another_unit_is_seen_in_the_values_whatever_the_file_calls_it(feed_of, 
     assert feed.redis().hget(KEYS[1], "Close") == "901.25"
     load(feed, saved(tmp_path, text), "--trust-file")
     assert feed.redis().hget(KEYS[1], "Close") == "90125.00"
+
+
+def test_a_few_values_in_another_unit_stand_out_from_a_steady_column(feed_of, tmp_path):
+    keys = [f"K{n:03}" for n in range(400)]
+    feed = feed_of(prices(keys))
+    text = prices(keys, lambda n: f"{900 + n}{'25' if n < 12 else '.25'}")
+    assert "12 values" in load(feed, saved(tmp_path, text), check=False).stderr
 
 
 def test_values_that_each_move_in_their_own_way_are_loaded(feed_of, tmp_path):

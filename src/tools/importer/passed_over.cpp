@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <regex>
 
 #include "base/csv/column_name.h"
@@ -20,6 +21,8 @@ constexpr std::size_t kMostBytesRead = 400;
 std::string statement_of(const csv::TableRow& row, std::size_t longest = kLongestStatement) {
   // A sentence with no quotes round it falls into cells at the comma of "1,000".
   static const std::regex kSplitNumber(R"(.*[A-Za-z].* \d{1,3},\d{3}\b.*)");
+  static const std::regex kSpacedThousands(
+      "(^|[ :=(])(\\d{1,3})(?: |\u00a0|\u202f)(\\d{3})((?: |\u00a0|\u202f)(\\d{3}))?(?![\\w.,/:-])");
   std::string text;
   std::string_view before;
   for (const std::string_view cell : row.cells) {
@@ -29,7 +32,7 @@ std::string statement_of(const csv::TableRow& row, std::size_t longest = kLonges
                          before.find(',') == std::string::npos;
     if (!text.empty()) text += goes_on ? ',' : ' ';
     before = csv::trimmed(cell);
-    text += before;
+    text += std::regex_replace(std::string(before), kSpacedThousands, "$1$2$3$5");
     if (text.size() > longest) return {};
   }
   std::ranges::transform(text, text.begin(),
@@ -68,6 +71,24 @@ std::string without_dates(const std::string& text) {
   return std::regex_replace(text, kDate, "date");
 }
 
+/// The whole numbers that may count records, or those that are missing. A form that is not left out here can
+/// only cause a needless doubt.
+std::vector<std::uint64_t> possible_counts(const std::string& text) {
+  constexpr auto kOthers = std::to_array<std::string_view>({
+      R"(\b\d+ ?(m?s|sec|(milli)?seconds?)\b)",              // A duration
+      R"(\b(no|nr|id|seq|sequence)\W+\d+(?![\w-])|\bv\d+)",  // A serial number
+      R"([+-]\d{4}\b|(utc|gmt)[+-]\d+)",                     // An offset
+      R"(\b\d\d?\.? (de )?[^\d ]+ (de )?20\d\d\b(?![-/]))",  // A date in any language
+      R"((copyright|©|\(c\))\W*20\d\d)",
+      R"(\b[0-9a-f]{8}(-[0-9a-f]{4,12}){4}|\w*(\d[a-z]+\d|[a-z]\d+[a-z])\w*)",  // A checksum
+      R"(\b(new|(de)?list(ed|ings?)|added|expired|(un)?change[ds]?|advanc\w+|declin\w+|halt(ed|s)|suspended|highs|lows|splits)( today)?\W+0(?![\w.,]))",  // A quiet day's zero
+  });
+  static const std::regex kNoCount(fmt::to_string(fmt::join(kOthers, "|")));
+  // A share such as 3/3 or 100% says that none is missing.
+  static const std::regex kAll(R"((^| )((\d+)/\3(?![\d/])|100([.,]0+)? ?%))");
+  return whole_numbers_in(std::regex_replace(std::regex_replace(text, kNoCount, ""), kAll, "$1 0"));
+}
+
 /// A word for records stands next to a number, or labels it. Those that merely share a line count nothing.
 bool states_count(const std::string& text) {
   constexpr std::string_view kRows = R"(records|rows|lines|entries|items|(row|record)\(s\))";
@@ -82,7 +103,8 @@ bool states_count(const std::string& text) {
   return std::regex_search(std::regex_replace(text, kOtherCount, "other"), kCount);
 }
 
-/// What a web server or a program writes in place of the rest of a file.
+}  // namespace
+
 bool reports_failure(const csv::TableRow& row) {
   static const std::regex kMarkup(R"(^(<[!?/a-z]|\{ *"))");
   static const std::regex kWords(
@@ -93,8 +115,6 @@ bool reports_failure(const csv::TableRow& row) {
   return std::regex_search(start, kMarkup) ||
          std::regex_search(std::regex_replace(statement_of(row), kHarmless, ""), kWords);
 }
-
-}  // namespace
 
 void PassedOver::add_record() {
   ++records_;
@@ -108,7 +128,7 @@ void PassedOver::add_heading(const csv::TableRow& row) {
 
 void PassedOver::add_units(const csv::TableRow& row) {
   add_cells(row);
-  read_line(row);
+  read_line(row, true);
 }
 
 void PassedOver::add_remark(const csv::TableRow& row) {
@@ -121,9 +141,11 @@ void PassedOver::read_units(const csv::TableRow& row) {
   static const std::regex kUnit(
       R"((?:\b(?:in|units?:?|currency:?) +|[(\[] *)(pence|pennies|cents|paise|agorot|thousands|millions|billions|lakhs|lacs|crores|'?000'?s?|gbx|gbp|zac|zar|ila|ils|usx|usd|eur|inr|pounds|dollars|euros)\b)",
       std::regex::icase);
+  static const std::regex kCurrency(
+      R"((?:\b(?:[Ii]n|IN|[Cc]urrency:?) +|[(\[] *)(AED|ARS|AUD|BRL|CAD|CHF|CLP|CNH|CNY|COP|CZK|DKK|EGP|HKD|HUF|IDR|ISK|JPY|KRW|KWD|MXN|MYR|NGN|NOK|NZD|PHP|PKR|PLN|QAR|RON|RUB|SAR|SEK|SGD|THB|TRY|TWD|VND)\b)");
   static const std::regex kMinorUnit(R"(\b(pence|GB[pXx]|ZAc|USd)\b)");
   const std::string text = fmt::to_string(fmt::join(row.cells, " ")).substr(0, kMostBytesRead);
-  for (const std::regex* unit : {&kUnit, &kMinorUnit}) {
+  for (const std::regex* unit : {&kUnit, &kCurrency, &kMinorUnit}) {
     for (std::sregex_iterator it(text.begin(), text.end(), *unit); it != std::sregex_iterator(); ++it)
       units_.emplace(it->str(1), row.line);
   }
@@ -136,7 +158,7 @@ void PassedOver::add_other_table(const csv::TableRow& row, bool is_header) {
   if (is_lone(row)) {
     read_ending(row);
   } else if (is_header) {
-    surroundings_.add_line(row, {});
+    surroundings_.add_line(row, {}, false);
   }
 }
 
@@ -150,15 +172,8 @@ void PassedOver::add_cells(const csv::TableRow& row) {
   if (const std::size_t end = cell.find_first_of(",;|\t"); end != std::string::npos) add(cell.substr(0, end));
 }
 
-void PassedOver::read_line(const csv::TableRow& row) {
-  // Durations, serial numbers, offsets from UTC, and codes such as checksums
-  static const std::regex kNoCount(
-      R"(\b\d+ ?(m?s|sec|(milli)?seconds?)\b|\b(no|nr|id|seq|sequence)\W+\d+(?![\w-])|[+-]\d{4}\b|(utc|gmt)[+-]\d+|\b[0-9a-f]{8}(-[0-9a-f]{4,12}){4}|\w*(\d[a-z]+\d|[a-z]\d+[a-z])\w*)");
-  static const std::regex kAll(R"((^| )(\d+)/\2(?![\d/]))");
-  const std::string text = without_dates(statement_of(row, kMostBytesRead));
-  // A share such as 3/3 says that none is missing.
-  const std::string counts = std::regex_replace(std::regex_replace(text, kNoCount, ""), kAll, "$1 0");
-  surroundings_.add_line(row, whole_numbers_in(counts));
+void PassedOver::read_line(const csv::TableRow& row, bool is_heading) {
+  surroundings_.add_line(row, possible_counts(without_dates(statement_of(row, kMostBytesRead))), is_heading);
   read_count(row);
 }
 
@@ -181,7 +196,7 @@ void PassedOver::read_count(const csv::TableRow& row) {
 }
 
 void PassedOver::read_ending(const csv::TableRow& row) {
-  read_line(row);
+  read_line(row, false);
   if (!failure_ && reports_failure(row))
     failure_ = fmt::format("line {} reads like an error message: {}", row.line, in_quotes(first_cell(row)));
 }

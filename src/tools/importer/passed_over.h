@@ -10,6 +10,9 @@
 
 namespace kestrel::importer {
 
+/// What a web server or a program writes in place of the rest of a file.
+bool reports_failure(const csv::TableRow& row);
+
 class PassedOver {
  public:
   /// `key_joiner` is empty unless a key is made of several cells.
@@ -26,6 +29,7 @@ class PassedOver {
   void add_cells(const csv::TableRow& row);
   void add_values(const Schema& schema, const Row& values) { surroundings_.add_values(schema, values); }
 
+  void add_ignored(std::size_t column, std::string_view cell) { surroundings_.add_ignored(column, cell); }
   /// The last line has no line break.
   void end_open() { surroundings_.end_open(); }
 
@@ -48,7 +52,7 @@ class PassedOver {
   };
 
   void read_units(const csv::TableRow& row);
-  void read_line(const csv::TableRow& row);
+  void read_line(const csv::TableRow& row, bool is_heading);
   void read_count(const csv::TableRow& row);
   /// For a line below the header.
   void read_ending(const csv::TableRow& row);

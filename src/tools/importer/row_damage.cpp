@@ -20,6 +20,14 @@ bool holds_rows(std::string_view cell, char separator, std::ptrdiff_t between_ce
   return breaks > 0 && (has_whole_row || std::ranges::count(cell, separator) == breaks * between_cells);
 }
 
+bool may_be_halves(std::string_view first, std::string_view second) {
+  constexpr std::string_view kDigits = "0123456789";
+  const std::size_t figures = first.size() - (first.find_last_not_of(kDigits) + 1);
+  return figures > 0 && figures <= 3 && first.find('.') == std::string::npos &&
+         std::min(second.find_first_not_of(kDigits), second.size()) == 3 &&
+         (second.size() == 3 || second[3] == '.');
+}
+
 }  // namespace
 
 bool hides_rows(const csv::TableRow& row, char separator, std::size_t columns) {
@@ -31,12 +39,15 @@ bool hides_rows(const csv::TableRow& row, char separator, std::size_t columns) {
 }
 
 bool has_split_number(const csv::TableRow& row) {
-  const auto is_figure = [](std::string_view text) {
-    return !text.empty() && text.find_first_not_of("0123456789") == std::string::npos;
+  const auto are_sure = [](std::string_view first, std::string_view second) {
+    return second.starts_with('0') && second.find('.') == 3 && may_be_halves(first, second);
   };
-  const auto are_halves = [&](std::string_view first, std::string_view second) {
-    return first.size() <= 3 && is_figure(first) && second.starts_with('0') && second.find('.') == 3 &&
-           is_figure(second.substr(0, 3)) && is_figure(second.substr(4));
+  return std::ranges::adjacent_find(row.cells, are_sure) != row.cells.end();
+}
+
+bool may_be_split(const csv::TableRow& row) {
+  const auto are_halves = [](std::string_view first, std::string_view second) {
+    return may_be_halves(first, second) || (second.starts_with(' ') && csv::is_filled(second));
   };
   return std::ranges::adjacent_find(row.cells, are_halves) != row.cells.end();
 }

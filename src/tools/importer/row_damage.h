@@ -13,6 +13,9 @@ bool hides_rows(const csv::TableRow& row, char separator, std::size_t columns);
 /// Two cells such as 1 and 010.50, which nobody writes but as the halves of one number.
 bool has_split_number(const csv::TableRow& row);
 
+/// Two cells that could be the halves of a number, or of a name such as "Apple, Inc".
+bool may_be_split(const csv::TableRow& row);
+
 /// The commonest number of cells, and of two that are as common the lesser.
 std::size_t usual_width(std::span<const csv::StoredRow> rows);
 

@@ -4,9 +4,10 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <charconv>
 #include <cmath>
 
+#include "base/csv/header.h"
+#include "base/record/limits.h"
 #include "base/record/text.h"
 #include "tools/importer/problem_list.h"
 
@@ -18,30 +19,21 @@ constexpr std::uint32_t kHashMask = (1U << Outline::kBits) - 1;
 constexpr std::size_t kMostAlternatives = 24;
 /// Beyond this many wordings, no single one is sought as the new one.
 constexpr std::size_t kMostSearched = 100;
-constexpr std::string_view kSumsColumn = "sums a column";
-/// A smaller number is near some sum by chance.
-constexpr int kLeastSum = 10;
-constexpr double kExactly = 0.001;
+/// A smaller number is some column's sum by chance.
+constexpr double kLeastSum = 10;
+constexpr std::size_t kShortestCode = 9;
 
 std::uint64_t hash_of(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
 
-bool is_among(double number, const std::vector<double>& sums, double tolerance) {
-  return std::ranges::any_of(sums, [&](double sum) { return std::abs(std::abs(sum) - number) < tolerance; });
-}
+std::string count_fact(std::uint64_t more) { return fmt::format("counts the records and {}", more); }
 
-/// A total may be rounded.
-bool is_among(std::uint64_t number, const std::vector<double>& sums) {
-  return is_among(static_cast<double>(number), sums, number < kLeastSum ? kExactly : 1);
-}
-
-/// The amount at the end of a cell, or else zero.
-double amount_in(std::string_view cell) {
-  cell = csv::trimmed(cell);
-  std::string digits(cell.substr(cell.find_last_not_of("0123456789,.") + 1));
-  std::erase(digits, ',');
-  double amount = 0;
-  std::from_chars(digits.data(), digits.data() + digits.size(), amount);
-  return amount;
+void add_codes(std::string_view cell, std::vector<std::string>& codes) {
+  constexpr std::string_view kDigits = "0123456789";
+  for (std::size_t start = cell.find_first_of(kDigits); start != std::string::npos;) {
+    const std::size_t end = std::min(cell.find_first_not_of(kDigits, start), cell.size());
+    if (end - start >= kShortestCode) codes.emplace_back(cell.substr(start, end - start));
+    start = cell.find_first_of(kDigits, end);
+  }
 }
 
 /// With up to two of the alternatives.
@@ -58,7 +50,7 @@ bool can_reach(std::uint32_t wanted, std::uint64_t hash, std::vector<std::uint64
 
 }  // namespace
 
-void Surroundings::add_line(const csv::TableRow& row, std::vector<std::uint64_t> numbers) {
+void Surroundings::add_line(const csv::TableRow& row, std::vector<std::uint64_t> numbers, bool is_heading) {
   Wording wording = Wording::of(row);
   Group& group = groups_[wording.words];
   if (group.lines.empty()) {
@@ -67,40 +59,52 @@ void Surroundings::add_line(const csv::TableRow& row, std::vector<std::uint64_t>
     group = {row.line, in_quotes(fmt::to_string(fmt::join(cells, " "))), wording.kind};
   }
   if (wording.kind == Wording::Kind::kUnknown) group.kind = wording.kind;
-  Line& line = group.lines.emplace_back(Line{records_, std::move(numbers)});
-  std::ranges::copy_if(line.numbers, std::back_inserter(line.loose), [&](std::uint64_t number) {
-    return !is_among(number, sums_) && !is_among(number, section_sums_);
-  });
+  Line& line = group.lines.emplace_back(Line{
+      .records_above = records_, .numbers = std::move(numbers), .is_heading = is_heading, .place = ++lines_});
+  std::ranges::copy_if(line.numbers, std::back_inserter(line.loose),
+                       [&](std::uint64_t number) { return !is_sum(static_cast<double>(number)); });
   for (const std::string_view cell : row.cells) {
-    const double amount = amount_in(cell);
-    const double tolerance = kExactly + amount * 1e-13;  // Floats add with a little noise.
-    if (amount >= kLeastSum &&
-        (is_among(amount, sums_, tolerance) || is_among(amount, section_sums_, tolerance)))
-      ++line.exact_sums;
+    const std::vector<double> amounts = amounts_in(cell);
+    line.sums +=
+        std::ranges::any_of(amounts, [&](double it) { return it >= kLeastSum && is_sum(it); }) ? 1 : 0;
+    if (cell.ends_with(".00") || cell.ends_with(".0"))
+      std::ranges::copy(amounts, std::back_inserter(line.amounts));
+    add_codes(cell, line.codes);
   }
   section_sums_.clear();
   section_starts_.insert(records_);
-  ++lines_;
+  last_line_ = row.line;
   if (records_ > 0) trailer_ = std::move(wording.words);
 }
 
 void Surroundings::add_record() {
   ++records_;
+  above_records_.insert(lines_);
   trailer_.reset();
 }
 
 void Surroundings::add_values(const Schema& schema, const Row& values) {
-  sums_.resize(values.size());
-  section_sums_.resize(values.size());
   for (std::size_t field = 0; field < values.size(); ++field) {
     const auto* number = std::get_if<std::int64_t>(&values[field]);
     if (number == nullptr) continue;
-    auto amount = static_cast<double>(*number);
-    for (auto digits = schema.fields[field].scale; digits > 0; --digits) amount /= 10;
-    sums_[field] += amount;
-    section_sums_[field] += amount;
+    double step = 1;
+    for (auto digits = schema.fields[field].scale; digits > 0; --digits) step /= 10;
+    for (ColumnSums* sums : {&sums_, &section_sums_})
+      sums->add(field, static_cast<double>(*number) * step, step);
   }
 }
+
+void Surroundings::add_ignored(std::size_t column, std::string_view cell) {
+  if (!csv::is_value(cell)) return;
+  const std::vector<double> amounts = amounts_in(cell);
+  if (amounts.empty()) return;
+  constexpr double kCent = 0.01;
+  const double amount = csv::trimmed(cell).starts_with('-') ? -amounts.front() : amounts.front();
+  for (ColumnSums* sums : {&sums_, &section_sums_})
+    sums->add(kMaxFields + column, amount, amount == std::floor(amount) ? 1 : kCent);
+}
+
+bool Surroundings::is_sum(double amount) const { return sums_.has(amount) || section_sums_.has(amount); }
 
 bool Surroundings::counts_section(const Line& line, std::uint64_t number) const {
   const auto at = section_starts_.find(line.records_above);
@@ -113,7 +117,7 @@ bool Surroundings::is_borne_out(const std::string& words, const Line& line) cons
   // Records cannot follow an "End of data".
   if (words.find('#') == std::string::npos && line.records_above < records_) return false;
   return std::ranges::all_of(line.loose, [&](std::uint64_t number) {
-    return number == records_ || counts_section(line, number) || is_among(number, sums_);
+    return number == records_ || counts_section(line, number) || sums_.has(static_cast<double>(number));
   });
 }
 
@@ -125,14 +129,19 @@ std::set<std::string> Surroundings::facts_of(const Line& line) const {
   for (const std::uint64_t number : line.numbers) {
     if (number == 0) {
       add("is zero");
-    } else if (number >= records_ && number - records_ <= lines_ + 1) {
-      // A count may take in the header and the lines round the table.
-      add(fmt::format("counts the records and {}", number - records_));
+    } else if (number >= records_ && number <= std::max(records_ + lines_ + 1, last_line_)) {
+      // A count may take in the header, blank lines and those round the table.
+      add(count_fact(number - records_));
     } else if (counts_section(line, number)) {
       add("counts a section");
     }
   }
-  if (line.exact_sums > 0) add(std::string(kSumsColumn));
+  if (std::ranges::count(line.amounts, static_cast<double>(records_)) > 0) add("counts with decimals");
+  const auto ends_in_count = [&](const std::string& code) {
+    return code.ends_with(fmt::format("0{}", records_));
+  };
+  if (std::ranges::any_of(line.codes, ends_in_count)) add("counts in a code");
+  for (std::size_t sum = 0; sum < line.sums; ++sum) add("sums a column");
   return facts;
 }
 
@@ -142,17 +151,30 @@ Surroundings::Share Surroundings::share_of(const std::string& words, const Group
       group.kind == Wording::Kind::kLabel &&
       std::ranges::all_of(group.lines, [&](const Line& line) { return is_borne_out(words, line); });
   Share share = is_harmless ? Share{&group, 0, {hash}} : Share{&group, hash};
-  if (group.kind == Wording::Kind::kSection) share.alternatives.push_back(-hash);
   std::set<std::string> facts = facts_of(group.lines.front());
   for (const Line& line : group.lines) {
     const std::set<std::string> own = facts_of(line);
     std::erase_if(facts, [&](const std::string& fact) { return !own.contains(fact); });
   }
+  // A harmless label's counts are checked anyway.
+  if (is_harmless) std::erase_if(facts, [](const std::string& fact) { return !fact.starts_with("sums"); });
+  const auto has_records = [&](const Line& line) {
+    return line.is_heading || above_records_.contains(line.place);
+  };
+  if (!group.lines.back().is_heading && std::ranges::all_of(group.lines, has_records))
+    facts.insert("heads records");
   for (const std::string& fact : facts) {
-    if (is_harmless && fact != kSumsColumn) continue;
     share.hash += hash_of(words + fact);
     share.alternatives.push_back(-hash_of(words + fact));
   }
+  // What counted the records may be a name, as in "DAX 40". A file with a few more is not short.
+  const auto is_passed = [&](std::uint64_t number) {
+    return number < records_ && 10 * number >= 9 * records_;
+  };
+  if (std::ranges::any_of(group.lines.front().numbers, is_passed))
+    share.alternatives.push_back(hash_of(words + count_fact(0)));
+  // These lines may be new altogether.
+  if (is_harmless || group.kind == Wording::Kind::kSection) share.alternatives.push_back(-share.hash);
   return share;
 }
 
@@ -164,30 +186,47 @@ Outline Surroundings::outline() const {
   return {static_cast<std::uint32_t>(hash & kHashMask), trailer_.has_value(), ends_open_};
 }
 
+Surroundings::Tally Surroundings::tally(const Outline& usual) const {
+  Tally tally{.hash = usual.has_trailer ? trailer_hash() : 0};
+  for (const auto& [words, group] : groups_) {
+    const Share& share = tally.shares.emplace_back(share_of(words, group));
+    tally.hash += share.hash;
+    std::ranges::copy(share.alternatives, std::back_inserter(tally.alternatives));
+  }
+  std::ranges::sort(tally.shares, {}, [](const Share& share) { return share.group->first_line; });
+  return tally;
+}
+
+const Surroundings::Group* Surroundings::new_group(const Tally& tally, const Outline& usual) {
+  if (tally.shares.size() > kMostSearched) return nullptr;
+  const auto found = std::ranges::find_if(tally.shares, [&](const Share& share) {
+    return can_reach(usual.hash, tally.hash - share.hash, tally.alternatives);
+  });
+  return found == tally.shares.end() ? nullptr : found->group;
+}
+
+bool Surroundings::is_reworded(const Outline& usual) const {
+  const Tally all = tally(usual);
+  const auto is_unknown = [](const Share& share) { return share.group->kind == Wording::Kind::kUnknown; };
+  return usual.hash != 0 && std::ranges::any_of(all.shares, is_unknown) &&
+         !can_reach(usual.hash, all.hash, all.alternatives) && new_group(all, usual) == nullptr;
+}
+
 std::optional<std::string> Surroundings::doubt(const Outline& usual) const {
   if (usual.has_trailer && !trailer_)
     return "the file does not end with the trailer that its source's files have";
-  std::vector<Share> shares;
-  std::uint64_t hash = usual.has_trailer ? trailer_hash() : 0;
-  std::vector<std::uint64_t> alternatives;
-  for (const auto& [words, group] : groups_) {
-    const Share& share = shares.emplace_back(share_of(words, group));
-    hash += share.hash;
-    alternatives.insert(alternatives.end(), share.alternatives.begin(), share.alternatives.end());
+  const Tally all = tally(usual);
+  if (can_reach(usual.hash, all.hash, all.alternatives)) return std::nullopt;
+  if (all.shares.empty()) return "the file lacks the titles or remarks that its source's files have";
+  if (const Group* group = new_group(all, usual)) {
+    return fmt::format("line {} is not understood, and its source's files have no such line: {}",
+                       group->first_line, group->shown);
   }
-  if (can_reach(usual.hash, hash, alternatives)) return std::nullopt;
-  if (shares.empty()) return "the file lacks the titles or remarks that its source's files have";
-  std::ranges::sort(shares, {}, [](const Share& share) { return share.group->first_line; });
   ProblemList lines;
-  for (const Share& share : shares) {
-    if (shares.size() <= kMostSearched && can_reach(usual.hash, hash - share.hash, alternatives)) {
-      return fmt::format("line {} is not understood, and its source's files have no such line: {}",
-                         share.group->first_line, share.group->shown);
-    }
-    lines.add(share.group->first_line, share.group->shown);
-  }
-  return "the lines round the table are not those of its source's files, or a number in them no longer "
-         "counts the records, sums a column or is zero:" +
+  for (const Share& share : all.shares) lines.add(share.group->first_line, share.group->shown);
+  return "the lines round the table are not those of its source's files, or one no longer counts the "
+         "records, "
+         "sums a column, is zero or heads a section:" +
          lines.lines();
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/record/schema.h"
 #include "base/record/value.h"
+#include "tools/importer/column_sums.h"
 #include "tools/importer/wording.h"
 
 namespace kestrel::importer {
@@ -27,21 +28,29 @@ struct Outline {
 class Surroundings {
  public:
   /// These take the file's rows in order. `numbers` are the line's whole numbers outside dates.
-  void add_line(const csv::TableRow& row, std::vector<std::uint64_t> numbers);
+  void add_line(const csv::TableRow& row, std::vector<std::uint64_t> numbers, bool is_heading);
   void add_record();
   void add_values(const Schema& schema, const Row& values);
+  /// For a column that fills no field.
+  void add_ignored(std::size_t column, std::string_view cell);
   void end_open() { ends_open_ = !trailer_; }
 
   [[nodiscard]] Outline outline() const;
   /// Why this may not be a whole file of a source whose files have the `usual` outline.
   [[nodiscard]] std::optional<std::string> doubt(const Outline& usual) const;
+  /// Whether it has unknown words in place of the usual ones, and not just beside them.
+  [[nodiscard]] bool is_reworded(const Outline& usual) const;
 
  private:
   struct Line {
     std::uint64_t records_above = 0;
     std::vector<std::uint64_t> numbers;
     std::vector<std::uint64_t> loose;  ///< Those that are no column's sum so far, or since the last line.
-    std::size_t exact_sums = 0;        ///< How many of its cells end in such a sum, to the last digit.
+    std::size_t sums = 0;              ///< How many of its cells end in such a sum.
+    std::vector<double> amounts;       ///< Those with decimals.
+    std::vector<std::string> codes;  ///< Its long runs of figures, in which fields of fixed width may stand.
+    bool is_heading = false;
+    std::uint64_t place = 0;  ///< Among the lines, from 1.
   };
   /// The lines with one wording.
   struct Group {
@@ -58,6 +67,17 @@ class Surroundings {
     std::vector<std::uint64_t> alternatives;
   };
 
+  /// The hash of the whole file, to be held against a usual one.
+  struct Tally {
+    std::vector<Share> shares;  ///< In the order of their lines.
+    std::uint64_t hash = 0;
+    std::vector<std::uint64_t> alternatives;
+  };
+
+  [[nodiscard]] Tally tally(const Outline& usual) const;
+  /// The group without which the file would be as usual, or null.
+  [[nodiscard]] static const Group* new_group(const Tally& tally, const Outline& usual);
+  [[nodiscard]] bool is_sum(double amount) const;
   [[nodiscard]] bool counts_section(const Line& line, std::uint64_t number) const;
   [[nodiscard]] bool is_borne_out(const std::string& words, const Line& line) const;
   [[nodiscard]] std::set<std::string> facts_of(const Line& line) const;
@@ -70,8 +90,10 @@ class Surroundings {
   std::uint64_t records_ = 0;
   std::uint64_t lines_ = 0;
   std::set<std::uint64_t> section_starts_{0};  ///< As numbers of records.
-  std::vector<double> sums_;
-  std::vector<double> section_sums_;
+  std::uint64_t last_line_ = 0;
+  std::set<std::uint64_t> above_records_;  ///< The places of the lines that a record follows.
+  ColumnSums sums_;
+  ColumnSums section_sums_;
 };
 
 }  // namespace kestrel::importer

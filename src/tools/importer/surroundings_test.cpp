@@ -58,6 +58,14 @@ TEST(Surroundings, AreTheSameWithOtherDatesNumbersAndCodes) {
            {"Run: 550e8400-e29b-0abc-a716-446655440000\n@@@",
             "Run: f47ac10b-face-4372-a567-0e02b2c3d479\n@@"},
            {"Made 18:00:00 +0000\n@@@", "Made 18:00:00 +0100\n@@"},
+           {"New listings today: 0\n@@@", "New listings today: 2\n@@"},
+           {"Kurse vom 30. Mai 2025\n@@@", "Kurse vom 2. Juni 2025\n@@"},
+           {"Stand 30 April 2025\n@@@", "Stand 2 Mai 2025\n@@"},
+           {"Run at 11:58 p.m.\n@@@", "Run at 12:03 a.m.\n@@"},
+           {"2月24日 星期一\n@@@", "2月25日 星期二\n@@"},
+           {"@Expiry: 27-Feb-2025\n@Expiry: 27-Mar-2025\n@", "@Expiry: 27-Mar-2025\n@"},
+           {"Index of 90\n@@@@@@@@@", "Index of 90\n@@@@@@@@@@"},
+           {"@@@", "@@Total,40,40,40"},
            {"Warnings: 2\n@@@", "Warnings: 0\n@@"},
            {"@Page 1 of 3\n@Page 2 of 3\n@Page 3 of 3", "@Page 1 of 2\n@Page 2 of 2"},
            {"@@@", "As of 2025-02-25\n@@Record count: 20\nTotal: 40\nEnd of file"},
@@ -76,6 +84,13 @@ TEST(Surroundings, DifferByAWordOrByWhatANumberSays) {
            {"Asked 30 and sent 30\n@@@", "Asked 30 and sent 20\n@@"},
            {"18:00 FINAL 2025-02-24\n@@@", "18:00 DRAFT 2025-02-25\n@@"},
            {"HDR-F-20250224\n@@@", "HDR-D-20250225\n@@"},
+           {"@Expiry: 27-Feb-2025\n@Expiry: 27-Mar-2025\n@", "@Expiry: 27-Feb-2025\n@Expiry: 27-Mar-2025"},
+           {"@Bonds\n@Equities\n@", "@Bonds\nEquities\n@"},
+           {"@@symbol,bid\n@", "@@symbol,bid"},
+           {"\n\n@@@\n\nZeilen: 36", "\n\n@@\n\nZeilen: 36"},
+           {"@@@Total,\"60,00\"", "@@Total,\"60,00\""},
+           {"Made by HDR2025022400000030\n@@@", "Made by HDR2025022500000030\n@@"},
+           {"Coverage: 100.0%\n@@@", "Coverage: 90.0%\n@@"},
            {"Skipped: 0\n@@@", "Skipped: 10\n@@"},
            {"Status: 200\n@@@", "Status: 206\n@@"},
            {"Coverage: 100%\n@@@", "Coverage: 67%\n@@"},
@@ -89,6 +104,27 @@ TEST(Surroundings, DifferByAWordOrByWhatANumberSays) {
            {"2025年2月28日の終値\n@@@", "2025年3月3日の一部\n@@"},
        })
     EXPECT_NE(doubt(usual, today), "") << today;
+}
+
+TEST(Surroundings, KnowACountWithSpacesInIt) {
+  for (const std::string space : {" ", "\u202f"}) {
+    const std::string title = "Nombre de valeurs : 1" + space + "200\n";
+    EXPECT_NE(doubt(title + std::string(120, '@'), title + std::string(110, '@')), "");
+  }
+}
+
+TEST(Surroundings, AreRewordedOnlyIfAUsualLineHasGivenWayToAnother) {
+  const Outline usual = around("Volume in shares\n@@").outline();
+  EXPECT_TRUE(around("Volume in lots\n@@").is_reworded(usual));
+  for (const char* today : {"@@", "Volume in shares\n@@", "Corrected\nVolume in shares\n@@"})
+    EXPECT_FALSE(around(today).is_reworded(usual)) << today;
+}
+
+TEST(ColumnSums, AllowForTheRoundingOfTheirValues) {
+  ColumnSums sums;
+  for (int row = 0; row < 39; ++row) sums.add(1, 2.56, 0.01);
+  EXPECT_TRUE(sums.has(100.01));
+  EXPECT_FALSE(sums.has(102.4));
 }
 
 TEST(Surroundings, NameTheOneLineThatIsNew) {

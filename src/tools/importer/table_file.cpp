@@ -140,6 +140,9 @@ const csv::TableRow* TableFile::next() {
   const csv::TableRow* row = next_record();
   if (row == nullptr) return nullptr;
   passed_over_.add_record();
+  for (std::size_t column = 0; column < std::min(row->cells.size(), columns().size()); ++column) {
+    if (ignores(column)) passed_over_.add_ignored(column, row->cells[column]);
+  }
   widest_ = std::max(widest_, extent_of(*row));
   return row;
 }
@@ -150,6 +153,8 @@ const csv::TableRow* TableFile::next_record() {
     const csv::RowKind kind = classify(body_, *row);
     if (kind == csv::RowKind::kRepeatedHeader) {
       note(fmt::format("Passed over line {}, which repeats the header", row->line));
+      const csv::StoredRow* following = look_ahead(row);
+      if (following == nullptr || following->cells == given_.cells) passed_over_.add_other_table(*row, true);
       continue;
     }
     if (options_.all_rows) return row;
@@ -338,7 +343,8 @@ void TableFile::check_row(const csv::TableRow& row) {
                                  in_quotes(row.cells[0]), row.cells.size(), columns().size()));
   }
   const bool is_split = row.cells.size() > columns().size() && separator() == ',' && has_split_number(row);
-  if ((row.cells.size() > most_cells_ || is_split) && !is_lone(row) && !options_.trusted) {
+  if (((row.cells.size() > most_cells_ && may_be_split(row)) || is_split) && !is_lone(row) &&
+      !options_.trusted) {
     throw InputError(
         fmt::format("the row that starts {} has more cells than the {}, so a separator in a value may "
                     "have shifted them. If not, give --trust-file",
@@ -346,12 +352,15 @@ void TableFile::check_row(const csv::TableRow& row) {
   }
   if (!doubt_.empty())
     throw InputError(fmt::format("{} looks like {}. If it is a record, give --all-rows", shown(row), doubt_));
-  if (!is_lone(row)) line_by_width_.try_emplace(row.cells.size(), row.line);
   row_ends_.add(row);
+  if (is_lone(row)) return;
+  Width& width = widths_.try_emplace(row.cells.size(), Width{row.line}).first->second;
+  width.may_be_split = width.may_be_split || (row.cells.size() > columns().size() && may_be_split(row));
+  width.lacks_last = width.lacks_last || !csv::is_filled(row.cells[columns().size() - 1]);
 }
 
 bool TableFile::has_spare_cells() const {
-  return !line_by_width_.empty() && line_by_width_.rbegin()->first > columns().size();
+  return !widths_.empty() && widths_.rbegin()->first > columns().size();
 }
 
 void TableFile::check_end() {
@@ -366,11 +375,16 @@ void TableFile::check_end() {
   if (const std::optional<std::string> sign = passed_over_.sign_of_a_cut())
     throw InputError(*sign + ", so the file may be cut short. If it is whole, give --trust-file");
   // The rows that were shifted may be the most.
-  if (line_by_width_.size() < 2) return;
+  if (widths_.size() < 2) return;
+  const auto is_split = [](const auto& width) { return width.second.may_be_split; };
+  // A shift pushes an empty last cell beyond the columns.
+  if (!widths_.begin()->second.lacks_last &&
+      std::none_of(std::next(widths_.begin()), widths_.end(), is_split))
+    return;
   throw InputError(
       fmt::format("line {} has more cells than line {}, so a separator in a value may have shifted them. If "
                   "not, give --trust-file",
-                  line_by_width_.rbegin()->second, line_by_width_.begin()->second));
+                  widths_.rbegin()->second.first_line, widths_.begin()->second.first_line));
 }
 
 }  // namespace kestrel::importer

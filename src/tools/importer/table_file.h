@@ -42,6 +42,13 @@ class TableFile : public TableColumns {
   [[nodiscard]] const RowEnds& row_ends() const { return row_ends_; }
 
  private:
+  /// The good records with one number of cells.
+  struct Width {
+    std::uint64_t first_line = 0;
+    bool may_be_split = false;
+    bool lacks_last = false;  ///< One leaves the last column empty.
+  };
+
   void hold(std::size_t rows);
   void take_header(const csv::StoredRow& header);
   void pass_units();
@@ -73,9 +80,9 @@ class TableFile : public TableColumns {
   RemarkFinder remarks_;
   PassedOver passed_over_;
   RowEnds row_ends_;
-  std::size_t most_cells_ = 0;  ///< That a record may have, with the empty ones at its end.
-  std::size_t widest_ = 0;      ///< The most cells that a record has had, up to its last filled one.
-  std::map<std::size_t, std::uint64_t> line_by_width_;  ///< The first good record with so many cells.
+  std::size_t most_cells_ = 0;           ///< That a record may have, with the empty ones at its end.
+  std::size_t widest_ = 0;               ///< The most cells that a record has had, up to its last filled one.
+  std::map<std::size_t, Width> widths_;  ///< By the number of cells.
   std::deque<csv::StoredRow> held_;
   csv::StoredRow given_;
   csv::TableRow view_;

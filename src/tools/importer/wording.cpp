@@ -27,9 +27,10 @@ constexpr std::string_view kCalendar =
     "giovedì venerdì sabato domenica "
     "janeiro fevereiro março maio junho julho setembro outubro novembro dezembro segunda terça quarta quinta "
     "sexta januari februari maart mei augustus maandag dinsdag woensdag donderdag vrijdag zaterdag zondag "
-    "måndag tisdag onsdag torsdag fredag mandag tirsdag 月 火 水 木 金 土 日";
+    "måndag tisdag onsdag torsdag fredag mandag tirsdag 月 火 水 木 金 土 日 "
+    "월 화 수 목 금 poniedziałek wtorek środa czwartek piątek";
 constexpr std::string_view kAfterTimes =
-    "am pm ms s sec secs second seconds millisecond milliseconds min mins minute minutes kb mb gb "
+    "am pm a p m ms s sec secs second seconds millisecond milliseconds min mins minute minutes kb mb gb "
     "utc gmt bst cet cest eet eest mez mesz est edt cst cdt mst mdt pst pdt aest aedt nzst nzdt";
 
 std::set<std::string_view> words_in(std::string_view text) {
@@ -43,7 +44,8 @@ std::set<std::string_view> words_in(std::string_view text) {
 
 bool is_of_calendar(std::string_view folded) {
   static const std::set<std::string_view> kWords = words_in(kCalendar);
-  return kWords.contains(folded);
+  return kWords.contains(folded) || folded.starts_with("星期") || folded.ends_with("曜日") ||
+         folded.ends_with("요일");
 }
 
 bool is_digit(char letter) { return letter >= '0' && letter <= '9'; }
@@ -59,9 +61,8 @@ class WordingBuilder {
     const std::string folded = csv::folded_name(word);
     const bool has_digit = std::ranges::any_of(word, is_digit);
     const bool is_hex = word.size() >= 4 && folded.find_first_not_of("abcdef") == std::string::npos;
-    // The figures of "Status: 200" and "100%" say that all is well, and others do not.
-    const bool is_verdict = (word == "100" && after == '%') ||
-                            (word.size() <= 3 && (last_ == "status" || last_ == "code" || last_ == "http"));
+    // The figures of "Status: 200" say that all is well, and others do not.
+    const bool is_verdict = word.size() <= 3 && (last_ == "status" || last_ == "code" || last_ == "http");
     // Whatever stands between a day and a year is a month.
     if (word.size() == 4 && word.starts_with("20") && after != '-' && after != '/' && after_day_ &&
         words_since_day_ == 1) {

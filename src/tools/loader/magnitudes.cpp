@@ -17,6 +17,8 @@ constexpr std::size_t kLeastValues = 3;
 /// The share of a column that must have moved, and that must have moved or stayed.
 constexpr double kLeastMoved = 0.05;
 constexpr double kLeastExplained = 0.85;
+/// A smaller share is enough if it is this many times the values that moved otherwise.
+constexpr std::size_t kLeastApart = 10;
 
 }  // namespace
 
@@ -48,7 +50,9 @@ bool Magnitudes::is_change_of_unit(const Column& column, int power) const {
   // What is left of numbers that were split may be 1 in every row.
   const bool differ = (file_.has_spare_cells && power == -3) ||
                       (move.live.size() == kLeastValues && move.given.size() == kLeastValues);
-  return differ && share(move.count) >= kLeastMoved && share(move.count + column.steady) >= kLeastExplained;
+  const std::size_t others = column.compared - column.steady - move.count;
+  const bool stands_out = share(move.count) >= kLeastMoved || move.count > kLeastApart * (others + 1);
+  return differ && stands_out && share(move.count + column.steady) >= kLeastExplained;
 }
 
 void Magnitudes::check() const {

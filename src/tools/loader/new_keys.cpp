@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <iterator>
+#include <set>
+#include <sstream>
 
 #include "base/csv/column_name.h"
 #include "base/record/text.h"
@@ -17,43 +20,80 @@ std::string loose_key(std::string_view key) {
   return loose.erase(0, loose.find_first_not_of('0'));
 }
 
-/// How the keys that are listed already stand in the file.
-struct ListedKeys {
-  std::size_t longest = 0;
-  std::uint64_t last_line = 0;
-  bool are_sorted = true;
+std::vector<std::string> words_of(std::string_view key) {
+  std::istringstream words{std::string(key)};
+  return {std::istream_iterator<std::string>(words), {}};
+}
 
-  ListedKeys(const importer::RecordSet& records, const std::vector<bool>& is_new) {
-    for (std::size_t index = 0; index < records.size(); ++index) {
-      if (is_new[index]) continue;
-      longest = std::max(longest, records.key(index).size());
-      are_sorted = are_sorted && records.line(index) > last_line;
-      last_line = std::max(last_line, records.line(index));
+/// Tells a message from a new listing, by the rows whose keys are listed already.
+class Messages {
+ public:
+  /// The arguments must outlive it.
+  Messages(const Schema& schema, const importer::ImportedFile& file, const std::vector<bool>& is_new,
+           const std::vector<std::string>& lacking)
+      : records_(file.records), lacking_(lacking), fields_(file.fields) {
+    const auto is_no_number = [&](FieldIndex field) { return !importer::has_unit(schema.fields[field]); };
+    if (!std::ranges::all_of(fields_, is_no_number)) std::erase_if(fields_, is_no_number);
+    always_filled_ = fields_;
+    for (std::size_t index = 0; index < records_.size(); ++index) {
+      if (!is_new[index]) learn(index);
     }
   }
+
+  [[nodiscard]] bool may_be_one(std::size_t index) const {
+    const Row row = records_.row(index);
+    const auto is_empty = [&](FieldIndex field) { return !has_value(row[field]); };
+    const bool has_gaps = std::ranges::any_of(always_filled_, is_empty) ||
+                          (!fields_.empty() && std::ranges::all_of(fields_, is_empty));
+    return has_gaps && (is_unlike_keys(records_.key(index)) || is_out_of_place(index));
+  }
+
+ private:
+  void learn(std::size_t index) {
+    const std::string_view key = records_.key(index);
+    longest_ = std::max(longest_, key.size());
+    if (key.find(' ') != std::string::npos)
+      std::ranges::copy(words_of(key), std::inserter(words_, words_.end()));
+    are_sorted_ = are_sorted_ && (listed_.empty() || records_.line(index) > records_.line(listed_.back()));
+    listed_.push_back(index);
+    if (always_filled_.empty()) return;
+    const Row row = records_.row(index);
+    std::erase_if(always_filled_, [&](FieldIndex field) { return !has_value(row[field]); });
+  }
+
+  [[nodiscard]] bool is_unlike_keys(std::string_view key) const {
+    constexpr std::size_t kLongestSuffix = 3;
+    const std::vector<std::string> words = words_of(key);
+    const bool is_phrase =
+        words.size() > 1 && std::ranges::any_of(key, [](char it) { return it >= 'a' && it <= 'z'; });
+    if (std::ranges::any_of(words, [&](const std::string& word) { return words_.contains(word); }))
+      return false;
+    const bool is_word = std::ranges::all_of(key, [](unsigned char it) { return std::isalpha(it) != 0; });
+    return is_phrase || (is_word && key.size() > longest_ + kLongestSuffix) ||
+           importer::reports_failure({.cells = {key}});
+  }
+
+  /// In a sorted file, it breaks the order, and stands among the rows or in place of the last ones.
+  [[nodiscard]] bool is_out_of_place(std::size_t index) const {
+    if (!are_sorted_ || listed_.empty()) return false;
+    const auto below = std::ranges::upper_bound(listed_, records_.line(index), {},
+                                                [&](std::size_t it) { return records_.line(it); });
+    if (below == std::ranges::upper_bound(listed_, index)) return false;
+    // New listings may come first or last.
+    if (below != listed_.end()) return below != listed_.begin();
+    return std::ranges::count_if(
+               lacking_, [&](const std::string& key) { return key > records_.key(listed_.back()); }) > 1;
+  }
+
+  const importer::RecordSet& records_;
+  const std::vector<std::string>& lacking_;
+  std::vector<FieldIndex> fields_;  ///< Those of numbers, if the file has any.
+  std::vector<FieldIndex> always_filled_;
+  std::vector<std::size_t> listed_;
+  std::set<std::string> words_;  ///< Of the keys that have several.
+  std::size_t longest_ = 0;
+  bool are_sorted_ = true;
 };
-
-/// A message fills no column of numbers, and no column at all of a file that has none.
-bool lacks_values(const Schema& schema, const importer::ImportedFile& file, std::size_t index) {
-  const Row row = file.records.row(index);
-  const auto is_number = [&](FieldIndex field) { return importer::has_unit(schema.fields[field]); };
-  const bool has_numbers = std::ranges::any_of(file.fields, is_number);
-  return !file.fields.empty() && std::ranges::none_of(file.fields, [&](FieldIndex field) {
-    return has_value(row[field]) && (!has_numbers || is_number(field));
-  });
-}
-
-bool is_unlike_keys(const importer::RecordSet& records, std::size_t index, const ListedKeys& listed) {
-  const std::string_view key = records.key(index);
-  const bool is_phrase = key.find(' ') != std::string::npos &&
-                         std::ranges::any_of(key, [](char it) { return it >= 'a' && it <= 'z'; });
-  const std::uint64_t line = records.line(index);
-  const bool is_in_order = (index == 0 || records.line(index - 1) < line) &&
-                           (index + 1 == records.size() || records.line(index + 1) > line);
-  // New listings may follow a sorted list.
-  return is_phrase || key.size() > listed.longest + 1 ||
-         (listed.are_sorted && !is_in_order && line < listed.last_line);
-}
 
 }  // namespace
 
@@ -61,7 +101,8 @@ std::optional<std::string> doubt_of_new_keys(const Schema& schema, const importe
                                              const std::vector<bool>& is_new,
                                              const std::vector<std::string>& lacking) {
   const importer::RecordSet& records = file.records;
-  const ListedKeys listed(records, is_new);
+  if (std::ranges::count(is_new, true) == 0) return std::nullopt;
+  const Messages messages(schema, file, is_new, lacking);
   std::map<std::string, std::string_view> by_loose_key;
   for (const std::string& key : lacking) by_loose_key.emplace(loose_key(key), key);
   for (std::size_t index = 0; index < records.size(); ++index) {
@@ -71,7 +112,7 @@ std::optional<std::string> doubt_of_new_keys(const Schema& schema, const importe
       return fmt::format("line {} has the key {}, which may be the record of {}", records.line(index),
                          in_quotes(key), in_quotes(found->second));
     }
-    if (is_unlike_keys(records, index, listed) && lacks_values(schema, file, index)) {
+    if (messages.may_be_one(index)) {
       return fmt::format("line {} lacks values, and may be a message and no new key: {}", records.line(index),
                          in_quotes(key));
     }

@@ -12,6 +12,9 @@
 namespace kestrel::loader {
 namespace {
 
+constexpr std::string_view kOrNewEnding =
+    ", or --new-ending to expect this file's titles, remarks and trailer from now on";
+
 class RollPlanner {
  public:
   RollPlanner(const Roll& roll, Differences& differences) : roll_(roll), differences_(differences) {
@@ -24,7 +27,12 @@ class RollPlanner {
       keep_if(differences_, [&](const std::string& key) { return !scope_.has(key); });
     const SeriesChoice choice(roll_.ledger, fresh_, roll_.keys, differences_.deletes);
     const SeriesId earlier = takes_over() ? take_over(choice) : go_on(choice);
-    if (!differences_.deletes.empty()) check_file_is_whole(earlier);
+    if (!roll_.file.is_trusted) {
+      const SeriesParts before = SeriesParts::of(earlier);
+      const importer::Outline usual =
+          before.kind == SeriesParts::kNoKind ? importer::Outline() : before.outline;
+      differences_.deletes.empty() ? check_meaning(usual) : check_file_is_whole(usual);
+    }
     measure_reach();
     return std::move(plan_);
   }
@@ -118,9 +126,19 @@ class RollPlanner {
     return unlike_records(roll_.link, roll_.schema, roll_.file, differences_.deletes, likeness);
   }
 
-  void check_file_is_whole(SeriesId earlier) const {
+  /// A title that has changed may give the values another meaning.
+  void check_meaning(const importer::Outline& usual) const {
+    const importer::Surroundings& around = roll_.file.passed_over.surroundings();
+    if (options_.new_ending || std::ranges::all_of(differences_.writes, &RecordToWrite::is_new) ||
+        !around.is_reworded(usual))
+      return;
+    throw InputError(fmt::format(
+        "nothing was changed: {}\nIts values may mean something else. If they do not, give --trust-file{}",
+        around.doubt(usual).value_or(""), kOrNewEnding));
+  }
+
+  void check_file_is_whole(const importer::Outline& usual) const {
     const importer::PassedOver& passed = roll_.file.passed_over;
-    if (roll_.file.is_trusted) return;
     for (const std::string& key : differences_.deletes) {
       if (const std::optional<std::uint64_t> line = passed.line_with(key))
         refuse(fmt::format("line {} was passed over, and may be the record of {}", *line, in_quotes(key)));
@@ -128,11 +146,7 @@ class RollPlanner {
     if (const auto doubt = doubt_of_new_keys(roll_.schema, roll_.file, is_new_, differences_.deletes))
       refuse(*doubt);
     if (options_.new_ending) return;
-    const SeriesParts before = SeriesParts::of(earlier);
-    const importer::Outline usual =
-        before.kind == SeriesParts::kNoKind ? importer::Outline() : before.outline;
-    if (const auto doubt = passed.surroundings().doubt(usual))
-      refuse(*doubt, ", or --new-ending to expect this file's titles, remarks and trailer from now on");
+    if (const auto doubt = passed.surroundings().doubt(usual)) refuse(*doubt, kOrNewEnding);
     if (fresh_.outline.ends_open && !usual.ends_open && !roll_.file.is_last_row_whole && may_lack_end()) {
       refuse("the last row has no line break, as its source's files have, so it may have been cut",
              ", or --new-ending to expect none from now on");
