@@ -6,7 +6,8 @@
 
 **Cause.** Receipts are kept by the publisher's name, and nothing dropped them.
 
-**Fix.** They are dropped with the entry that forgets the publisher's last credential. Keeping them by credential would have let a batch apply twice when its publisher gets a
+**Fix.** They are dropped with the entry that gives the forgotten name to a new credential. The first fix dropped them at the forgetting, which one server's
+file decides. Another model tester then undid the removal, and a numbered batch applied twice, in 3 of 3 runs. Keeping them by credential would have let a batch apply twice when its publisher gets a
 new one. The manual had said "credentials" where it meant publishers. It costs nothing.
 
-**Test.** `RetryTable.APublishersSeriesOutlastItsCredentialsButNotItsBeingForgotten`.
+**Test.** `RetryTable.APublishersSeriesOutlastItsCredentialsButDoNotPassToANewOneOfItsName`.

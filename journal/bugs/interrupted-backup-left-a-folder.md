@@ -7,6 +7,6 @@
 **Cause.** The signal ended the process before the folder's owner could remove it.
 
 **Fix.** The command catches both signals, cancels its call to the server and fails with "interrupted". If the file has already come whole, it
-finishes the backup instead, which can take the seconds that reading it back needs. SIGKILL still leaves the folder.
+finishes the backup instead, which can take the seconds that reading it back needs. Other signals, such as SIGKILL and SIGHUP, still leave the folder.
 
 **Test.** `test_an_interrupted_backup_leaves_nothing`.

@@ -7,9 +7,11 @@
 | A credential was deleted on all three servers, but one failed to reread its file. The credential still wrote through that one, and the status looked as after a revocation. | It was revoked only if no server that was heard listed it. |
 | A credential was put back and revoked again while one server was paused. When that resumed, the credential was good again. | One server's word was enough to put it back, and its word was old. |
 
-**Fix.** Every change to the roster takes a majority: to admit, to revoke, to put back and to change rights. The majority that revoked a credential shares a server with
-any that puts it back, so somebody must have added it since.
+**Fix.** Every change to the roster takes a majority: to admit, to revoke, to put back and to change rights. The word that puts a credential back names the revocation that it undoes.
 
-**Cost.** Putting a credential back takes SIGHUP on a majority of the servers, not on one.
+**What failed on the way.** The first fix wanted that word from a majority. A server that had never omitted the credential could not give it, so another model
+tester could not undo a mistake as the manual says, in 3 of 3 runs.
 
-**Tests.** `ThreeServers.OneServerThatStillListsACredentialDoesNotKeepIt` and `ThreeServers.AServerThatMissedAPuttingBackCannotUndoTheNextRevocation`.
+**Cost.** Putting a credential back takes a majority that lists it, where one server was enough.
+
+**Tests.** `ThreeServers.AServerThatNeverOmittedACredentialCountsWhenItIsPutBack`, `ThreeServers.OneServerThatStillListsACredentialDoesNotKeepIt` and `ThreeServers.AServerThatMissedAPuttingBackCannotUndoTheNextRevocation`.

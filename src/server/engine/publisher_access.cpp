@@ -40,7 +40,7 @@ void PublisherAccess::take(const settings::ServerConfig& config) {
   for (resp::PublisherAccount& account : peers::resp_settings_of(config).publishers) {
     const sequencer::Fingerprint credential = sequencer::fingerprint_of(feed_, account.credential);
     if (!before.contains(credential) && sequencer::is_revoked(roster_, credential))
-      put_back_.insert(credential);
+      put_back_[credential] = roster_.at(credential).returns;
     account.fingerprint = credential;
     account.rights_digest = sequencer::digest_of(rights_of(account));
     accounts_[credential] = std::move(account);
@@ -52,8 +52,10 @@ void PublisherAccess::take(const settings::ServerConfig& config) {
 
 void PublisherAccess::list() {
   sequencer::ListedCredentials::Listings listings;
-  for (const auto& [credential, account] : accounts_)
-    listings[credential] = {account.name, rights_of(account), put_back_.contains(credential)};
+  for (const auto& [credential, account] : accounts_) {
+    listings[credential] = {account.name, rights_of(account)};
+    if (put_back_.contains(credential)) listings[credential].put_back = put_back_.at(credential);
+  }
   listed_ = sequencer::ListedCredentials(std::move(listings));
 }
 
@@ -62,8 +64,9 @@ void PublisherAccess::committed(const sequencer::PublisherRoster& roster) {
   if (roster == roster_) return;
   roster_ = roster;
   open_ = open_ && roster_.empty();
-  std::erase_if(put_back_, [&](sequencer::Fingerprint credential) {
-    return !sequencer::is_revoked(roster_, credential);
+  std::erase_if(put_back_, [&](const auto& put_back) {
+    return !sequencer::is_revoked(roster_, put_back.first) ||
+           roster_.at(put_back.first).returns != put_back.second;
   });
   list();
   announce();

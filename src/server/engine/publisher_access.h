@@ -21,8 +21,8 @@ class PublisherAccess {
   /// `listener` is given the accounts whenever they may have changed, unless the feed is open to anybody.
   /// It is open only until this server's settings or the committed roster name a publisher.
   void tell(Listener listener);
-  /// Takes the publishers afresh. Adding a revoked credential to a running server's settings is a vote to put
-  /// it back.
+  /// Takes the publishers afresh. Adding a revoked credential to a running server's settings puts it back,
+  /// once a majority list it.
   void reload(const settings::ServerConfig& config);
   void committed(const sequencer::PublisherRoster& roster);
 
@@ -43,7 +43,7 @@ class PublisherAccess {
   mutable std::mutex mutex_;
   std::map<sequencer::Fingerprint, resp::PublisherAccount> accounts_;
   bool open_ = true;
-  std::set<sequencer::Fingerprint> put_back_;
+  std::map<sequencer::Fingerprint, std::uint64_t> put_back_;  ///< As in a Listing.
   sequencer::ListedCredentials listed_;
   std::vector<std::string> forgotten_;
   sequencer::PublisherRoster roster_;

@@ -103,6 +103,15 @@ TEST_F(ThreeServers, AServerThatMissedAPuttingBackCannotUndoTheNextRevocation) {
   }
 }
 
+TEST_F(ThreeServers, AServerThatNeverOmittedACredentialCountsWhenItIsPutBack) {
+  remove_b_while_the_third_is_away();
+  servers[1].reload(settings({"a", "b"}));
+  commit({0, 1});
+  EXPECT_THAT(admitted_by(1), ElementsAre("a"));
+  commit({2, 1});
+  EXPECT_THAT(admitted_by(1), ElementsAre("a", "b"));
+}
+
 TEST_F(ThreeServers, OneServerThatStillListsACredentialDoesNotKeepIt) {
   for (const std::size_t server : {0, 1}) servers[server].reload(settings({"a"}));
   commit({2, 0, 1});

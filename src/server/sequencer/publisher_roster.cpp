@@ -30,7 +30,7 @@ void write_listings(Writer& out, const ListedCredentials::Listings& listings) {
     out.fixed(credential);
     out.text(listing.publisher);
     write_rights(out, listing.rights);
-    out.varint(listing.put_back ? 1 : 0);
+    out.varint(listing.put_back ? *listing.put_back + 1 : 0);
   }
 }
 
@@ -38,7 +38,8 @@ ListedCredentials::Listings read_listings(Reader& in) {
   ListedCredentials::Listings listings;
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
     Listing& listing = listings[in.fixed<Fingerprint>()];
-    listing = {std::string(in.text()), read_rights(in), in.bounded(1) == 1};
+    listing = {std::string(in.text()), read_rights(in)};
+    if (const std::uint64_t put_back = in.varint(); put_back > 0) listing.put_back = put_back - 1;
   }
   return listings;
 }
@@ -88,8 +89,12 @@ void update_roster(PublisherRoster& roster, std::span<const ListedCredentials> h
   }
   for (auto& [credential, known] : roster) {
     const std::vector<const Listing*>& all = listings[credential];
-    known.revoked = known.revoked ? std::cmp_less(std::ranges::count_if(all, &Listing::put_back), majority)
-                                  : heard.size() - all.size() >= majority;
+    const bool put_back = std::ranges::count(all, std::optional(known.returns), &Listing::put_back) > 0;
+    if (known.revoked && put_back && all.size() >= majority) {
+      known.revoked = false;
+      ++known.returns;
+    }
+    known.revoked = known.revoked || heard.size() - all.size() >= majority;
   }
   for (const auto& [credential, all] : listings) {
     if (all.size() >= majority && !is_revoked(roster, credential))
@@ -109,7 +114,7 @@ void write_roster(Writer& out, const PublisherRoster& roster) {
   for (const auto& [credential, known] : roster) {
     out.fixed(credential);
     out.text(known.publisher);
-    out.varint(known.revoked ? 1 : 0);
+    out.varint(2 * known.returns + (known.revoked ? 1 : 0));
     out.varint(known.rights ? 1 : 0);
     if (known.rights) write_rights(out, *known.rights);
   }
@@ -120,7 +125,9 @@ PublisherRoster read_roster(Reader& in, bool with_rights) {
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
     KnownCredential& known = roster[in.fixed<Fingerprint>()];
     known.publisher = in.text();
-    known.revoked = in.bounded(1) == 1;
+    const std::uint64_t turns = in.varint();
+    known.revoked = turns % 2 == 1;
+    known.returns = turns / 2;
     if (with_rights && in.bounded(1) == 1) known.rights = read_rights(in);
   }
   return roster;

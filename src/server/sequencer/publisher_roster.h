@@ -29,6 +29,7 @@ struct KnownCredential {
   std::string publisher;  ///< Empty once the operator has said that none of its values remain.
   bool revoked = false;
   std::optional<Rights> rights;  ///< The last on which a majority of the servers agreed, if they ever have.
+  std::uint64_t returns = 0;     ///< How often it has been put back, which tells its revocations apart.
 
   bool operator==(const KnownCredential&) const = default;
 };
@@ -39,7 +40,8 @@ using PublisherRoster = std::map<Fingerprint, KnownCredential>;
 struct Listing {
   std::string publisher;
   Rights rights;
-  bool put_back = false;  ///< It is revoked, and the operator has just added it again.
+  /// The operator has added it again, while it was revoked after this many returns.
+  std::optional<std::uint64_t> put_back;
 
   bool operator==(const Listing&) const = default;
 };
@@ -72,8 +74,8 @@ class ListedCredentials {
 
 /// `heard` has a list for each server that is in touch.
 /// A credential joins the roster when a majority of `servers` list it, is revoked when a majority omit it,
-/// and returns when a majority have put it back. Its rights change when a majority list the same. So no one
-/// server's old settings decide anything.
+/// and returns when a majority list it and one has put it back since. Its rights change when a majority list
+/// the same. So no one server's old settings decide anything.
 void update_roster(PublisherRoster& roster, std::span<const ListedCredentials> heard, std::size_t servers);
 /// Adds, as revoked, every listed credential that the roster lacks.
 void revoke_strangers(PublisherRoster& roster, std::span<const ListedCredentials> heard);

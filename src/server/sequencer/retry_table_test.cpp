@@ -28,7 +28,7 @@ TEST(RetryTable, OnePublishersManyBytesDoNotPushAnothersOut) {
   EXPECT_NE(table.receipt(key("modest", 0)), nullptr);
 }
 
-TEST(RetryTable, APublishersSeriesOutlastItsCredentialsButNotItsBeingForgotten) {
+TEST(RetryTable, APublishersSeriesOutlastItsCredentialsButDoNotPassToANewOneOfItsName) {
   ServerState state;
   const auto commit = [&](const PublisherRoster& roster) {
     Entry entry;
@@ -42,6 +42,10 @@ TEST(RetryTable, APublishersSeriesOutlastItsCredentialsButNotItsBeingForgotten) 
   commit({{1, {"", true}}, {2, {"r", true}}, {9, {"rr"}}});
   EXPECT_TRUE(state.retries.committed(key("r", 0)));
   commit({{1, {"", true}}, {2, {"", true}}, {9, {"rr"}}});
+  commit({{1, {"", true}}, {2, {"r"}}, {9, {"rr"}}});
+  EXPECT_TRUE(state.retries.committed(key("r", 0))) << "it was forgotten by mistake, and put back";
+  commit({{1, {"", true}}, {2, {"", true}}, {9, {"rr"}}});
+  commit({{1, {"", true}}, {2, {"", true}}, {3, {"r"}}, {9, {"rr"}}});
   EXPECT_FALSE(state.retries.committed(key("r", 0)));
   EXPECT_TRUE(state.retries.committed(key("rr", 0)));
   EXPECT_EQ(state.retries.bytes(), of_both / 2);

@@ -1,5 +1,6 @@
 #include "server/sequencer/server_state.h"
 
+#include <algorithm>
 #include <set>
 
 namespace kestrel::sequencer {
@@ -7,12 +8,15 @@ namespace {
 
 constexpr std::uint8_t kServerStateFormat = 3;
 
-std::set<std::string> forgotten_between(const PublisherRoster& before, const PublisherRoster& after) {
+/// The names that new credentials bring, any of which may have been a forgotten publisher's.
+std::set<std::string> names_used_afresh(const PublisherRoster& before, const PublisherRoster& after) {
   std::set<std::string> names;
+  if (std::ranges::none_of(before, [](const auto& each) { return each.second.publisher.empty(); }))
+    return names;
   for (const auto& [credential, known] : after) {
-    if (known.publisher.empty() && before.contains(credential)) names.insert(before.at(credential).publisher);
+    if (!before.contains(credential)) names.insert(known.publisher);
   }
-  for (const auto& [credential, known] : after) names.erase(known.publisher);
+  for (const auto& [credential, known] : before) names.erase(known.publisher);
   return names;
 }
 
@@ -23,7 +27,7 @@ void ServerState::apply(const Entry& entry) {
   if (!entry.commit.silent_part) silent_publishers = entry.commit.silent_publishers;
   if (entry.silent_publishers) silent_publishers = *entry.silent_publishers;
   if (entry.controls) {
-    for (const std::string& name : forgotten_between(controls.publishers, entry.controls->publishers))
+    for (const std::string& name : names_used_afresh(controls.publishers, entry.controls->publishers))
       retries.forget(name);
     controls = *entry.controls;
   }
