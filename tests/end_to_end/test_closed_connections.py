@@ -72,6 +72,21 @@ def test_a_write_that_the_network_held_up_does_not_undo_a_later_one(make_feed, o
     assert servers[0].redis().hget("K0001", "bid") == "3.00"
 
 
+def test_nor_does_one_that_was_held_up_with_the_end_of_its_handshake(make_feed):
+    (server,) = make_feed().servers
+    other = server.redis()
+    other.ping()
+    with socket.socket() as abandoned:
+        # This option keeps the handshake's last packet back, for the first data to carry.
+        abandoned.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)
+        abandoned.settimeout(DEADLINE_S)
+        abandoned.connect((server.host, server.port))
+        time.sleep(0.03)  # The kernel dates a handshake only to a tick.
+        other.hset("K0001", "bid", "3.00")
+        send_with_close(abandoned, b"HSET K0001 bid 2.00\r\n")
+        assert abandoned.recv(100).startswith(b"-REFUSED")
+
+
 def test_one_that_waits_behind_reads_does_not_either(make_feed):
     (server,) = make_feed().servers
     with connect(server) as abandoned:

@@ -108,7 +108,10 @@ BatchForwarder::Forwarding BatchForwarder::forward(const Deliver& deliver, Insta
   // Later batches must not pass one that was not delivered, for as long as it can still commit.
   if (!undelivered_ || !inflight_.awaits(*undelivered_)) {
     undelivered_ = inflight_.take_request(now);
-    if (undelivered_) undelivered_->follows_answer = std::exchange(answered_, false);
+    if (undelivered_) {
+      undelivered_->follows_answer = std::exchange(answered_, false);
+      undelivered_->since_answer = now - std::min(now, std::exchange(answered_at_, Instant::max()));
+    }
   }
   if (!undelivered_) return Forwarding::kIdle;
   const std::string broadcaster = inflight_.broadcaster();

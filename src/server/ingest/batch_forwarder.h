@@ -48,6 +48,9 @@ class BatchForwarder {
   /// Offers the next request to the broadcaster. It is for one thread alone, which may sleep while this is
   /// idle until request_wakeup() is notified. `now` must have been read since the last call returned.
   Forwarding forward(const Deliver& deliver, Instant now);
+  /// That thread may say when it had the answer to a delivery, which ties its clock closer to the
+  /// broadcaster's.
+  void answered_at(Instant time) { answered_at_ = time; }
   os::Wakeup& request_wakeup() { return request_wakeup_; }
 
   struct Counters {
@@ -70,6 +73,7 @@ class BatchForwarder {
   Instant expired_;
   std::optional<sequencer::ForwardRequest> undelivered_;
   bool answered_ = false;  ///< The last request that was made has been delivered.
+  Instant answered_at_ = Instant::max();
   std::atomic<std::uint64_t> lapses_ = 0;
   std::atomic<Instant> last_lapse_{};
 

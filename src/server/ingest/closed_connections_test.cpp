@@ -154,6 +154,18 @@ TEST_F(ClosedConnection, NorDoesOneThatCommitsInTheSameVersion) {
   }
 }
 
+TEST_F(ClosedConnection, NorOneThatFollowsAnotherOfItsOwnToTheSameKey) {
+  Link& old = connect(1);
+  write(connect(2), 3);
+  pass(200ms);
+  send(old, {.commands = {{Command::Kind::kSet, "A", {{kName, "came without the close"}}}}});
+  pass(200ms);
+  old.closed = true;
+  write(old, 2);
+  pass(1s);
+  EXPECT_EQ(bid(), Value(3));
+}
+
 TEST_F(ClosedConnection, NorANumberedOneThoughARepeatGetsItsFirstReply) {
   const auto numbered = [](std::uint64_t number) {
     return Batch{.sequence = {{"run", number}}, .commands = {set_bid("A", 2)}};

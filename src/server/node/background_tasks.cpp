@@ -38,6 +38,7 @@ void forward_batches(NodeContext& node, std::map<std::string, peers::PeerClient>
   while (!stop.stop_requested()) {
     const Instant began = os::local_now();
     const ingest::BatchForwarder::Forwarding done = node.forwarder.forward(deliver, began);
+    if (done == kDelivered) node.forwarder.answered_at(os::local_now());
     if (done == kIdle) node.forwarder.request_wakeup().wait(stop, sequencer::kHeartbeatInterval);
     if (done != kIdle)
       os::sleep_until(done == kDelivered ? began + kGatherTime : os::local_now() + kRetryPause);

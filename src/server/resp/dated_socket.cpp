@@ -16,12 +16,22 @@ namespace {
 /// The most that a time in TCP_INFO can be out by.
 constexpr Duration kTick = std::chrono::milliseconds(10);
 
-Instant time_of(int socket, std::uint32_t tcp_info::*age) {
-  const Instant now = os::local_now();
+/// More than the sockets at both ends hold.
+constexpr std::uint64_t kMostBacklogBytes = std::uint64_t{16} << 20U;
+
+tcp_info info_of(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return now - std::chrono::milliseconds(info.*age);
+  return info;
+}
+
+/// From this machine's answer to the publisher's first packet, until the next one came.
+Duration handshake_of(const tcp_info& info) {
+  // An answer that was sent again is not timed. The first waits a second, and each after it twice as long.
+  const std::uint32_t repeats = std::min(info.tcpi_total_retrans, 8U);
+  return repeats > 0 ? std::chrono::seconds(2U << repeats)
+                     : Duration(std::chrono::microseconds(info.tcpi_rtt));
 }
 
 std::optional<FeedTime> stamp_of(const msghdr& message) {
@@ -42,8 +52,11 @@ void DatedSocket::stamp_arrivals(int listener) {
 DatedSocket::DatedSocket(Socket socket) : socket_(std::move(socket)) {
   state_->descriptor = socket_.native_handle();
   // It may have waited long for a server that was paused. Nothing has been sent since the handshake.
-  const Instant opened = time_of(socket_.native_handle(), &tcp_info::tcpi_last_data_sent);
-  open_until_ = std::min(opened + kTick, os::local_now());
+  const Instant now = os::local_now();
+  const tcp_info info = info_of(socket_.native_handle());
+  const Instant established = now - std::chrono::milliseconds(info.tcpi_last_data_sent);
+  handshake_ = handshake_of(info);
+  open_until_ = std::min(established + kTick, now) - handshake_;
 }
 
 void DatedSocket::close() {
@@ -60,7 +73,8 @@ bool DatedSocket::State::closed() {
 }
 
 Instant DatedSocket::last_arrival() {
-  return time_of(socket_.native_handle(), &tcp_info::tcpi_last_data_recv);
+  const Instant now = os::local_now();
+  return now - std::chrono::milliseconds(info_of(socket_.native_handle()).tcpi_last_data_recv);
 }
 
 std::size_t DatedSocket::receive(boost::asio::mutable_buffer into, Error& error) {
@@ -75,6 +89,7 @@ std::size_t DatedSocket::receive(boost::asio::mutable_buffer into, Error& error)
   }
   note_arrival(stamp_of(message));
   review_sendings();
+  review_backlog(static_cast<std::size_t>(size));
   return static_cast<std::size_t>(size);
 }
 
@@ -88,13 +103,21 @@ void DatedSocket::note_arrival(std::optional<FeedTime> stamp) {
   const Instant earliest = socket_.available(ignored) > 0 ? received_ : std::max(received_, roughly - kTick);
   const bool first = received_ == Instant();
   received_ = std::max(earliest, std::min({now - age, latest, now}));
-  if (first) open_until_ = std::min(open_until_, received_);
+  if (first) open_until_ = std::min(open_until_, received_ - handshake_);
+}
+
+void DatedSocket::review_backlog(std::size_t bytes_read) {
+  read_since_mark_ += bytes_read;
+  if (read_since_mark_ < kMostBacklogBytes) return;
+  open_until_ = std::max(open_until_, std::exchange(mark_, os::local_now()));
+  read_since_mark_ = 0;
 }
 
 void DatedSocket::note_sending() {
   const Instant now = os::local_now();
-  // A publisher that has closed only its sending half takes replies too.
-  if (closed()) return;
+  // A publisher that has closed only its sending half takes replies too, and its close may wait behind input.
+  Error ignored;
+  if (socket_.available(ignored) > 0 || closed()) return;
   if (untaken_.size() == 2) untaken_.pop_back();
   untaken_.push_back({now, written_});
 }
@@ -104,7 +127,7 @@ void DatedSocket::review_sendings() {
   if (untaken_.empty() || ioctl(socket_.native_handle(), SIOCOUTQ, &waiting) != 0) return;
   // `written_` lacks a sending whose completion has not run yet, which only understates what was taken.
   while (!untaken_.empty() && untaken_.front().first_byte + static_cast<std::uint64_t>(waiting) < written_) {
-    open_until_ = untaken_.front().began;
+    open_until_ = std::max(open_until_, untaken_.front().began);
     untaken_.erase(untaken_.begin());
   }
 }

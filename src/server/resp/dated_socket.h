@@ -67,7 +67,7 @@ class DatedSocket {
   /// When any last did, read or not, to within a tick of the kernel.
   [[nodiscard]] Instant last_arrival();
   /// The publisher had not closed it by then. Seeing no close does not show that, since the network may hold
-  /// one up. The handshake does, and so does a reply that its machine took.
+  /// one up. The handshake does, and so does a reply that its machine took while no input waited.
   [[nodiscard]] Instant open_until() const { return open_until_; }
   /// Whether either side has closed it, as far as this machine knows.
   [[nodiscard]] bool closed() const { return state_->closed(); }
@@ -90,13 +90,18 @@ class DatedSocket {
 
   std::size_t receive(boost::asio::mutable_buffer into, Error& error);
   void note_arrival(std::optional<FeedTime> stamp);
+  /// A publisher that goes on to send more than any backlog had not closed its connection.
+  void review_backlog(std::size_t bytes_read);
   void note_sending();
   void review_sendings();
 
   Socket socket_;
   std::shared_ptr<State> state_ = std::make_shared<State>();
+  Duration handshake_{};
   Instant open_until_;
   Instant received_;
+  Instant mark_;
+  std::uint64_t read_since_mark_ = 0;
   std::uint64_t written_ = 0;
   std::vector<Sending> untaken_;  ///< The oldest and the newest, at most.
 };

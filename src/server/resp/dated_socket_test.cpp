@@ -86,6 +86,20 @@ TEST_F(DatedSocketTest, OneThatWasSentAfterItsCloseDoesNot) {
   EXPECT_LT(socket->open_until(), closed);
 }
 
+TEST_F(DatedSocketTest, NorDoesOneThatWasSentWhileInputWaitedWithPerhapsACloseBehindIt) {
+  socket.emplace(listener.accept());
+  asio::write(publisher, asio::buffer("x", 1));
+  await(POLLIN);
+  const Instant before = os::local_now();
+  reply();
+  char byte = 0;
+  publisher.read_some(asio::buffer(&byte, 1));
+  asio::write(publisher, asio::buffer("x", 1));
+  read_byte();
+  read_byte();
+  EXPECT_LT(socket->open_until(), before);
+}
+
 TEST_F(DatedSocketTest, NorDoesInputThatComesWithoutTheClose) {
   socket.emplace(listener.accept());
   const Instant accepted = os::local_now();

@@ -13,7 +13,8 @@ class OriginClock {
     if (most_ && request.made <= made_) return;  // It was sent twice, or was held up.
     const Duration most = request.arrived - request.made;
     std::optional<Duration> least;
-    if (most_ && request.follows_answer) least = arrived_ - request.made;
+    if (most_ && request.follows_answer)
+      least = arrived_ - request.made + request.since_answer - request.since_answer / kDriftOneIn;
     const Duration drift = drift_in(request.made);
     // The earlier bounds may be closer. They are void if a clock has stood still.
     if (most_ && least.value_or(Duration::min()) <= *most_ + drift && (!least_ || *least_ - drift <= most)) {
@@ -38,7 +39,9 @@ class OriginClock {
 
  private:
   /// A kernel slews its clock by at most 500 in a million, so two differ by twice that.
-  [[nodiscard]] Duration drift_in(Instant time) const { return std::chrono::abs(made_ - time) / 1000; }
+  static constexpr int kDriftOneIn = 1000;
+
+  [[nodiscard]] Duration drift_in(Instant time) const { return std::chrono::abs(made_ - time) / kDriftOneIn; }
 
   Instant made_;
   Instant arrived_;

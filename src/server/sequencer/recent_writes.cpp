@@ -30,9 +30,7 @@ void RecentWrites::note(const Waiting& batch) {
   if (generations_[0].by_key.size() >= kKeys) forget_older();
   for (const Command& command : written.commands) {
     if (command.kind == Command::Kind::kRead) continue;
-    // A write that was sent earlier may be of other fields, and must not hide the later one.
-    Write& last = generations_[0].by_key[hash_of(written, command)];
-    if (write.latest >= last.latest) last = write;
+    generations_[0].by_key[hash_of(written, command)].add(write);
   }
   generations_[0].by_publisher[written.publisher].add(write);
 }
@@ -58,9 +56,7 @@ bool RecentWrites::written_after(const Waiting& batch, const Moment& since) cons
 
 bool RecentWrites::forgotten_after(const Waiting& batch, const Moment& since) const {
   const auto latest = forgotten_.find(batch.submission.batch->publisher);
-  return latest != forgotten_.end() && std::ranges::any_of(latest->second.writes, [&](const Write& write) {
-           return write.may_follow(batch, since);
-         });
+  return latest != forgotten_.end() && latest->second.may_follow(batch, since);
 }
 
 }  // namespace kestrel::sequencer

@@ -31,14 +31,17 @@ class RecentWrites {
     /// Whether it is of another connection than `batch`, and may have been sent after `since`.
     [[nodiscard]] bool may_follow(const Waiting& batch, const Moment& since) const;
   };
-  /// A publisher's latest write, and the latest through any other connection than that one.
+  /// The latest of some writes, and the latest through any other connection than that one.
   struct Latest {
     std::array<Write, 2> writes;
 
     void add(const Write& write);
+    [[nodiscard]] bool may_follow(const Waiting& batch, const Moment& since) const {
+      return writes[0].may_follow(batch, since) || writes[1].may_follow(batch, since);
+    }
   };
   struct Generation {
-    absl::flat_hash_map<std::size_t, Write> by_key;
+    absl::flat_hash_map<std::size_t, Latest> by_key;
     std::map<std::string, Latest> by_publisher;
   };
 

@@ -117,6 +117,7 @@ Bytes encode_forward_request(const ForwardRequest& request) {
   out.varint(request.ended.size());
   for (const std::uint64_t stream : request.ended) out.varint(stream);
   out.varint(request.first_open);
+  out.varint(request.since_answer.count());
   for (const Submission& submission : request.submissions) {
     out.varint(submission.ticket);
     out.varint(submission.stream);
@@ -136,6 +137,7 @@ ForwardRequest decode_forward_request(ByteView bytes) {
   request.follows_answer = in.bounded(1) == 1;
   for (auto left = in.bounded(in.remaining()); left > 0; --left) request.ended.push_back(in.varint());
   request.first_open = in.varint();
+  request.since_answer = Duration(in.bounded(INT64_MAX / 4));
   while (!in.done()) {
     Submission& submission = request.submissions.emplace_back();
     submission.origin = request.origin;

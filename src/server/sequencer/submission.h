@@ -36,8 +36,9 @@ struct ForwardRequest {
   /// Closed streams that have batches here, or before it. All that no request has named looked open at
   /// `made`.
   std::vector<std::uint64_t> ended;
-  Ticket first_open = 0;  ///< The origin has given up any earlier batch, and closed its connection.
-  Instant arrived;        ///< Not sent. The broadcaster sets it.
+  Ticket first_open = 0;    ///< The origin has given up any earlier batch, and closed its connection.
+  Duration since_answer{};  ///< At least so long had passed since that answer, at `made`.
+  Instant arrived;          ///< Not sent. The broadcaster sets it.
 };
 
 /// Marks its submissions if it was held up on its way, or made by a server that was far behind. `head` is the
