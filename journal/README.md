@@ -133,7 +133,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Old disks are ignored after a start with most clocks ahead](bugs/old-disks-after-fast-clocks.md)
 - [Wrong totals that the reader was known not to see](bugs/001-what-the-reader-could-not-see.md)
 - [Reads never end in a storm](bugs/004-reads-in-a-storm.md)
-- [Reads of a busy feed never end in 200 ms bursts of loss](bugs/005-reads-in-short-bursts.md)
 - [A thousand terminals overload one machine](bugs/006-crowd-of-a-thousand.md)
 - [Snapshots abort in waves when old values outgrow their share](bugs/008-aborts-in-waves.md)
 - [Reads may never end past the loss that FEC covers](bugs/010-reads-past-the-fec.md)
@@ -294,6 +293,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [After a restart of all servers, a pin at a past time got a version of the present](bugs/past-pin-after-a-restart.md)
 - [A prefix watch that fits was refused when keys in it were removed](bugs/watch-refused-for-its-reserve.md)
 - [A snapshot that is tried again never finished in the least cache](bugs/007-retries-never-finish.md)
+- [Reads of a busy feed never ended in 200 ms bursts of loss](bugs/005-reads-in-short-bursts.md)
 - [Reads starved on a full, slow link with fades](bugs/011-reads-on-a-full-link.md)
 - [After Ctrl-C, a Python scan gave a piece of any age as fresh](bugs/interrupted-piece-too-old.md)
 - [An interrupted take-over stranded its expired keys](bugs/interrupted-take-over.md)

@@ -1,4 +1,4 @@
-# Reads of a busy feed never end in 200 ms bursts of loss (partly fixed)
+# Reads of a busy feed never ended in 200 ms bursts of loss
 
 **Found by** the grid, on `sealed`.
 
@@ -28,4 +28,19 @@ that was given up, so a read of 100 records did not end in 600 s. At 7% steady l
 **Cost.** In that feed publishers get 44 to 45% of the link in place of 48%. Only feeds that plan for under 6 MB have smaller blocks. A busy feed that plans for under 56 MB may keep up to 4 MB of
 reports in place of pages.
 
-**Tests.** `BadWeather.AReadOfABusyFeedEndsThroughShortBursts` was an expected failure. `AReadEndsAtTheMostSteadyLossThatTheManualAllows` is new.
+**`sealed` at full size** had another cause. The bursts come at random, and a sum is of use only once there are as many as all the rows that are missing. At the least speed
+of 0.12, a run of bursts kept that from happening for 18 s about once in 240 s, and the gap was then given up. A read needs over 150 s without that. The least speed is now 0.2.
+These are single runs of the grid's cell with two terminals and 100 reads.
+
+| Least speed | Such gaps given up | Whole records: median, p99 | From power-on | Watch, p99 | Announced cycle |
+|---|---|---|---|---|---|
+| 0.12 | 4 | 163, 371 s | Past the grid's patience | 2.4 s | 186 s |
+| 0.2, with a patience of 800 s | None | 167, 500 s | 416 s | 0.68 s | 197 s |
+
+Every read ended at 0.2, but the p99 was worse in this pair, since lost pages still cost whole turns. At the grid's usual patience it shows as "never". The turn is about 6% longer
+on `sealed`. Its other cells were not run again.
+
+**What is left.** A terminal that is short of memory also drops the window of a quiet second section, and then gives up that section's gaps. No read needed that section in these runs.
+
+**Tests.** `BadWeather.AReadOfABusyFeedEndsThroughShortBursts` was an expected failure. `AReadEndsAtTheMostSteadyLossThatTheManualAllows` is new, and so is
+`RepairPlan.OutrunsARunOfBurstsHoweverLongFirstReadsWait`.

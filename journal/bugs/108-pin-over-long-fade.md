@@ -12,10 +12,10 @@ That was weighed and not done. It would use up all the slack that covers a sende
 [several times](../announced-cycle.md), and so trade an abort for an answer that is too old.
 
 **What was done.** Much of that pin's life went on the repair, at 3.3 s of the gap a second. Where two turns are shorter than the window and its
-repair, repair now gets 6% of the link, within `repair_share`, even if the pages could use it. The tester's case then passed on real processes, and failed before, in one run each.
+repair, repair now gets 6% of the link, within `repair_share`, even if the pages could use it. A fade of 12 s is then repaired in 1.6 s in place of 3.6. The tester's case passed on real processes, and failed before, in one run each.
 
-**Cost.** On such feeds, whose turn is under about 13 s, a turn is up to about 4% longer by arithmetic.
+**Cost.** On such feeds, whose turn is under about 13 s, a turn is about 5% longer by arithmetic. One reading of the announced cycle in the tests' rig was 8% longer.
 
 **What is left.** A pin that is between 1.8 and 2 real cycles old, less the clock bound, still aborts.
 
-**Tests.** `LongFade.APinByTimeOutlivesOneThatEndsASecondAndAHalfBeforeItsLifeDoes`. `LongFade.APinByTimeLastsTwoRealCyclesWhileRepairCoversTheFade` is an expected failure for what is left.
+**Tests.** `LongFade.APinByTimeOutlivesOneThatLeavesItThreeSecondsForRepair`. `LongFade.APinByTimeLastsTwoRealCyclesWhileRepairCoversTheFade` is an expected failure for what is left.

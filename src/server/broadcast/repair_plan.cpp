@@ -17,7 +17,7 @@ constexpr double kShareOfTheRestForBursts = 0.5;
 constexpr double kHalvingWaitSeconds = 5;
 // A report that is never mended costs every read all that it has collected. So however long first reads wait,
 // repair outruns what bursts of loss take, and mends a few blocks together before they leave the window.
-constexpr double kLeastSpeed = 0.12;
+constexpr double kLeastSpeed = 0.2;
 constexpr double kLeastBlocksMended = 3;
 /// Prices wait for nothing but repair, so their section keeps this speed, within this share of the link.
 constexpr double kLeastFirstSpeed = 0.8;

@@ -61,7 +61,9 @@ TEST(RepairPlan, DoesNotGiveWayToTheWaitsOfAGust) {
       .link = kLink, .reports = {2e5, 1.8e6}, .first_read_wait = 10s, .lasting = {1e5, 9e5}};
   RepairLoad gust = load;
   gust.usual_reports = 4e5;
-  EXPECT_GT(air_of(plan_repair({}, gust)), 1.5 * air_of(plan_repair({}, load)));
+  const double share = kLink * AirSettings().repair_share;
+  EXPECT_GT(air_of(plan_repair({}, gust)), 0.9 * share);
+  EXPECT_LT(air_of(plan_repair({}, load)), 0.67 * share);
 }
 
 TEST(RepairPlan, KeepsPricesQuickHoweverLongWholeRecordsWait) {
@@ -121,6 +123,13 @@ TEST(RepairPlan, UsesTheRingThatTerminalsKeepAnyway) {
   const BySection<double> reports{1e3, 1.8e6};
   const RepairPlan plan = plan_repair({}, {kLink, reports, 150s, 25ms, reports})[kOtherSection];
   EXPECT_GT(static_cast<double>(plan.window_bytes) / reports[kOtherSection], 8);
+}
+
+// Bursts of 200 ms every 5 s take 4% of the reports on average, but they come at random.
+TEST(RepairPlan, OutrunsARunOfBurstsHoweverLongFirstReadsWait) {
+  const BySection<double> reports{1.8e6, 1e3};
+  const RepairPlan plan = plan_repair({}, {kLink, reports, 150s, 25ms, reports})[kFirstSection];
+  EXPECT_GE(plan.bytes_per_second, 4.5 * 0.04 * reports[kFirstSection]);
 }
 
 TEST(RepairPlan, CanMendTwoLostReportsHoweverLongFirstReadsWait) {

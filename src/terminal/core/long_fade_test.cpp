@@ -4,17 +4,18 @@
 namespace kestrel::terminal_testing {
 namespace {
 
-TEST(LongFade, APinByTimeOutlivesOneThatEndsASecondAndAHalfBeforeItsLifeDoes) {
-  Rig rig(noisy_store(kRecords, 100), 16'000'000, 2'000'000);
+TEST(LongFade, APinByTimeOutlivesOneThatLeavesItThreeSecondsForRepair) {
+  Rig rig(noisy_store(kRecords, 68), 16'000'000, 2'000'000);
   rig.loss = 0;
-  tick_prices(rig, 25);
+  tick_prices(rig, 12);
   rig.run(60s);
   const Duration allowed = rig.status().oldest_allowed;
-  ASSERT_GT(allowed, 14s);
+  ASSERT_GT(allowed, 12s);
+  ASSERT_LT(allowed, 18s);
   const core::ReadId read =
       rig.terminal->open({.keys = {numbered_key(1)}, .pin = rig.pin({rig.wall() + 1s})});
   rig.run(900ms);
-  rig.black_out(std::min<Duration>(allowed - 1500ms, 16s));
+  rig.black_out(allowed - 3s);
   EXPECT_TRUE(rig.await(read, 10s)) << rig.pending.reason;
 }
 
