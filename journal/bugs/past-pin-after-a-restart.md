@@ -9,6 +9,8 @@ such a pin. It was not once [caches were inherited](reload-after-a-restart-of-al
 **The same mistake elsewhere.** Once the new lineage's first report had come, a past time could name a version of the old one that was still in the ring. The floor
 of returned versions counts only within a lineage, so that version could be earlier than one already returned.
 
+On real processes that pin aborted by luck, as `too_old` and blaming the servers' clock, which another model tester reported. It is now `time_missed`.
+
 **Fix.** The time is forgotten only with the cache, and a pin takes no version from before the first that was applied in the present lineage.
 
 **Cost.** None.

@@ -113,9 +113,12 @@ TEST_P(Lineages, ACacheStaysOnlyIfAllThatWasHeardIsInherited) {
 
 TEST(Lineage, APastTimeIsMissedAtEveryMomentOfARestartThatKeepsTheCache) {
   History feed(kFirst, "first");
-  const FeedTime past = feed.wall() - 200ms;
+  const FeedTime past = feed.wall() - 201ms;  // It is no version's own stamp.
   ASSERT_TRUE(feed.read_first(5s));
   feed.run(500ms);
+  // With nothing left to replay, the next report is the new lineage's own.
+  feed.run_until([&] { return feed.status().version == feed.store.version(); });
+  const FeedTime last = feed.status().time;
   feed.go_on_as({{10, 21}, 2, {{20, feed.store.version(), 1, 1}}}, 2);
   // Pages name the new lineage before any of its reports has come.
   feed.drops = [](ByteView datagram) { return wire::is_report_packet(datagram); };
@@ -125,7 +128,7 @@ TEST(Lineage, APastTimeIsMissedAtEveryMomentOfARestartThatKeepsTheCache) {
   feed.drops = [](ByteView) { return false; };
   feed.run_until([&] { return feed.status().all_groups_live; });
   ASSERT_FALSE(feed.dropped_cache());
-  for (const core::PinId pin : {in_doubt, feed.pin({past})}) {
+  for (const core::PinId pin : {in_doubt, feed.pin({past}), feed.pin({last})}) {
     EXPECT_FALSE(feed.read({.keys = {numbered_key(0)}, .pin = pin}, 1s));
     EXPECT_EQ(feed.pending.abort_cause, core::AbortCause::kTimeMissed);
   }
