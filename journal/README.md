@@ -166,6 +166,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [Seven faults in the first fixes to starts and restores](bugs/starts-after-the-first-fixes.md)
 - [Batches that read could fill the log's quota, and took etcd past 1 GB](bugs/reads-fill-the-log.md)
 - [A server that the others did not list became a voter](bugs/unlisted-server-voted.md)
 - [A new lineage's replay voided a terminal's floor](bugs/replay-below-the-floor.md)

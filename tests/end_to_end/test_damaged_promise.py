@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import wait_until
+from harness import kestrel, wait_until
 from server_rig import members
 
 
@@ -18,3 +18,15 @@ def test_a_damaged_promise_counts_as_a_missing_log(make_feed):
         server.start()
     wait_until(lambda: feed.healthy() or "s1 and s2 have lost their logs" in sound.log.read_text())
     assert not feed.healthy()
+
+
+def test_a_damaged_promise_does_not_hide_a_restore(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    first = feed.servers[0]
+    kestrel("backup", "--config", first.config, tmp_path / "backup")
+    feed.redis().hset("K0001", "bid", "2.00")
+    feed.kill()
+    promise = first.data / "log" / "promise"
+    promise.write_bytes(promise.read_bytes()[:-1])
+    kestrel("restore", "--config", first.config, tmp_path / "backup")
+    assert feed.start().redis().hget("K0001", "bid") == "1.00"

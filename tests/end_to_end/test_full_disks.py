@@ -103,3 +103,24 @@ def test_the_others_start_from_a_restore_on_a_server_with_no_room_for_a_log(make
         server.start()
     wait_until(lambda: others[0].status().get("ready"), "the others to go on")
     assert others[0].redis().hget("K0001", "bid") == "2.00"
+
+
+def test_the_others_go_on_beside_a_disk_that_comes_back_read_only(make_feed, small_disk):
+    inside, _, enter = small_disk
+    feed = make_feed(servers=3, start=False)
+    broken, *others = feed.servers
+    move_data(broken, small_disk)
+    broken.start(*enter)
+    feed.start().redis().hset("K0001", "bid", "2.00")
+    feed.kill()
+    remount = [*enter, "mount", "-o", "remount,ro", inside]
+    wait_until(lambda: subprocess.run(remount, check=False).returncode == 0, "its member to have ended")
+    broken.start(*enter)
+    for server in others:
+        server.start()
+    wait_until(lambda: others[0].status().get("ready") or not broken.running(), "the others to go on")
+    assert broken.running()
+    later = Publisher([others[0]], "later")
+    later.advance()
+    later.stop()
+    assert others[0].redis().hget("K0001", "bid") == "2.00"

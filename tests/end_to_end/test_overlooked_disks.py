@@ -3,7 +3,7 @@
 import shutil
 
 from harness import kestrel, wait_until
-from server_rig import Publisher, edit_settings
+from server_rig import Publisher, edit_settings, members
 from test_old_disks import log_of
 
 
@@ -60,3 +60,14 @@ def test_a_server_does_not_go_on_alone_once_the_others_are_cut_from_its_settings
     for name in ("s2", "s3"):
         edit_settings(feed.servers[0], rf'^\[\[servers\]\]\nname = "{name}"\n(?:(?!\[).*\n)*', "")
     check_asks(feed, "put them back")
+
+
+def test_replace_fails_if_too_few_would_be_left_to_take_the_server_off(make_feed):
+    feed = make_feed(servers=5)
+    replace = ("replace", "--confirm-off", "--config", feed.servers[0].config)
+    for server in feed.servers[3:]:
+        server.stop()
+        kestrel(*replace, server.name)
+    feed.servers[2].stop()
+    wait_until(lambda: members(feed.servers[0])["quorum"], "the two to write")
+    assert "s3 still counts" in kestrel(*replace, "s3", check=False).stderr

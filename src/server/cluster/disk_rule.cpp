@@ -108,6 +108,10 @@ ServerSet checkpointed_beyond(const MemberStatuses& statuses, const LogPosition&
 ServerSet heard_beyond(const MemberStatuses& statuses, const LogPosition& best) {
   const bool all_read = (those(statuses, is_silent) | those(statuses, is_excused)).none();
   return those(statuses, [&](const Heard& each) {
+    // Release 0.3.0 saved only a number, which then stands for a site too, unless the log has reached it.
+    if (each && each->traces.heard.origin == each->traces.heard.lineage &&
+        each->traces.heard.lineage <= best.branch)
+      return false;
     return each && each->traces.heard > LineageRank{best.lineage, best.branch} &&
            (each->traces.heard.origin == best.lineage || !all_read);
   });
@@ -126,11 +130,15 @@ std::optional<std::size_t> restored_server(const MemberStatuses& statuses, std::
 /// restore may have been given up, and no disk can say which of the two the operator wants. Gives that log's
 /// holder.
 std::optional<std::size_t> went_on_without(MemberStatuses statuses, std::size_t permitted, Lineage site) {
+  const Checkpointed restored = statuses[permitted]->restored;
   for (Heard& each : statuses) {
     if (each && each->voters.latest.count() < majority_of(statuses.size())) each.reset();
   }
   const std::optional<std::size_t> holder = best_log(statuses);
-  if (!holder || statuses[*holder]->position->lineage == site) return std::nullopt;
+  if (!holder) return std::nullopt;
+  // A log that ends before the restored state has been left behind, and has nothing to lose.
+  const LogPosition& held = *statuses[*holder]->position;
+  if (held.lineage == site || Checkpointed{held.branch, held.head} < restored) return std::nullopt;
   return statuses[*holder]->voters.latest[permitted] ? std::nullopt : holder;
 }
 
@@ -146,6 +154,13 @@ Decision restore_again(std::string_view names, std::string_view lineage) {
           fmt::format("{} has been restored below the others' lineage: restore there again with "
                       "`--above-lineage {}`, or empty its `data` folder to give that up",
                       names, lineage)};
+}
+
+Lineage highest_branch(const MemberStatuses& statuses) {
+  Lineage highest = 0;
+  for (const Heard& each : statuses)
+    highest = std::max(highest, each && each->position ? each->position->branch : 0);
+  return highest;
 }
 
 bool all_answer(const Voters& voters, const MemberStatuses& statuses) {
@@ -267,6 +282,9 @@ Decision DiskRule::decide_seeding(const MemberStatuses& statuses) const {
   if (below.any() && position.generation > 0)
     return restore_again(names_of(below, " or "), std::to_string(position.branch));
   if (const ServerSet later = checkpointed_beyond(statuses, position); later.any()) {
+    if (const Lineage highest = highest_branch(statuses);
+        position.generation == 0 && position.lineage > kFirstLineage && highest > position.branch)
+      return restore_again(names_[*best], std::to_string(highest));
     return {Action::kWait,
             fmt::format("the best log ends at version {}, and a checkpoint holds later updates: "
                         "run `kestrel recover` on {}",

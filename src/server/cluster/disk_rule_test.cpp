@@ -94,6 +94,18 @@ TEST(DiskRule, ARestoreDiscardsNoLogThatHasBeenOpenWithoutItsServer) {
   EXPECT_EQ(at_once({permitted(10), among(0b011), permitted(9)}).action, kSeed);
 }
 
+TEST(DiskRule, ARecoveryDiscardsALogThatEndsBeforeIt) {
+  MemberStatus stale = among(0b011);
+  stale.position->branch = 20;
+  stale.position->head = 100;
+  MemberStatus recovered = permitted(900);
+  for (const auto& [state, action] :
+       {std::pair(Checkpointed{20, 130}, kSeed), {{21, 130}, kSeed}, {{20, 99}, kWait}}) {
+    recovered.restored = state;
+    EXPECT_EQ(at_once({emptied(), stale, recovered}, 2).action, action);
+  }
+}
+
 TEST(DiskRule, NorDoesOneThatHasSeededAndNeverOpened) {
   const auto of_restore = [](ServerSet voters, Lineage permit) {
     MemberStatus status = among(voters);
@@ -142,6 +154,26 @@ TEST(DiskRule, ARestoreBelowTheOthersSiteIsNeverDroppedUnseen) {
   restored.promise.founding = 9;
   EXPECT_EQ(at_once({restored, running, running}).action, kJoin);
   EXPECT_EQ(at_once({MemberStatus{.lineage = kFirstLineage}, running, running}).action, kJoin);
+}
+
+TEST(DiskRule, ARestoreBelowTheOthersGenerationIsNotAdvisedAway) {
+  MemberStatus other = among(0b111);
+  other.position->branch = 20;
+  other.traces.checkpointed = {20, 300};
+  MemberStatus restored = permitted(5);
+  restored.position->branch = 5;
+  EXPECT_THAT(at_once({restored, other, other}).reason, HasSubstr("`--above-lineage 20`"));
+}
+
+TEST(DiskRule, ANumberThatAnEarlierReleaseHeardIsNoLaterSiteIfTheLogHasReachedIt) {
+  MemberStatus current = holding(1, 2, 3);
+  current.position->branch = 20;
+  MemberStatus upgraded = current;
+  const MemberStatus excused{.phase = Phase::kSurveyed, .excused = true};
+  for (const Lineage heard : {20, 21}) {
+    upgraded.traces.heard = {heard, heard};
+    EXPECT_EQ(at_once({current, excused, upgraded}).action, heard == 20 ? kSeed : kWait);
+  }
 }
 
 TEST(DiskRule, VotersThatTheSettingsNoLongerNameCountAsLost) {

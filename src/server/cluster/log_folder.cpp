@@ -29,7 +29,7 @@ constexpr Duration kLockPatience = std::chrono::seconds(3);
 struct Permit {
   Lineage lineage = 0;
   Version version = 0;
-  std::optional<Predecessor> predecessor;
+  Predecessor predecessor;
 };
 
 void append_pair(Bytes& bytes, std::uint64_t first, std::uint64_t second) {
@@ -55,7 +55,7 @@ std::optional<Value> read_if_sound(const fs::path& file, os::FileFormat format, 
 std::optional<Permit> read_permit_file(const fs::path& log_folder) {
   return read_if_sound<Permit>(log_folder / kPermitName, kPermitFormat, [](Reader& in) {
     Permit permit{in.varint(), in.varint()};
-    if (!in.done()) permit.predecessor = Predecessor{in.varint(), in.varint()};
+    if (!in.done()) permit.predecessor = {in.varint(), in.varint(), in.varint()};
     return permit;
   });
 }
@@ -68,7 +68,8 @@ std::optional<Promise> read_promise_file(const fs::path& log_folder) {
 
 os::Descriptor claim(const fs::path& folder) {
   os::make_folder(folder);
-  permissions(folder, fs::perms::owner_all);  // This is what guards the member's socket.
+  // This is what guards the member's socket. A disk that is read-only must still give its log.
+  if (status(folder).permissions() != fs::perms::owner_all) permissions(folder, fs::perms::owner_all);
   const Instant deadline = os::local_now() + kLockPatience;
   while (true) {
     try {
@@ -117,11 +118,12 @@ bool keep_better(std::optional<StoredLog>& best, std::optional<StoredLog> other)
 }  // namespace
 
 void permit_new_log(const fs::path& log_folder, Lineage lineage, Version version,
-                    const std::optional<Predecessor>& predecessor) {
+                    const Predecessor& predecessor) {
   os::make_folder(log_folder);
   Bytes bytes;
   append_pair(bytes, lineage, version);
-  if (predecessor) append_pair(bytes, predecessor->origin, predecessor->generation);
+  append_pair(bytes, predecessor.origin, predecessor.generation);
+  Writer(bytes).varint(predecessor.source);
   os::write_checked_file(log_folder / kPermitName, kPermitFormat, bytes);
 }
 
@@ -135,9 +137,10 @@ std::optional<StoredLog> LogFolder::read_permit() const {
   const auto permit = read_permit_file(path_);
   if (!permit) return std::nullopt;
   const auto& [lineage, version, predecessor] = *permit;
-  const Lineage origin = predecessor ? predecessor->origin : lineage;
+  const bool begins_site = predecessor.origin == 0;
+  const Lineage origin = begins_site ? lineage : predecessor.origin;
   StoredLog log{{.lineage = origin,
-                 .generation = predecessor ? predecessor->generation + 1 : 0,
+                 .generation = begins_site ? 0 : predecessor.generation + 1,
                  .head = version,
                  .branch = lineage},
                 {.head = {.version = version, .lineage = lineage, .origin = origin}, .trimmed = version}};
@@ -150,6 +153,11 @@ std::optional<StoredLog> LogFolder::read_permit() const {
 }
 
 Lineage LogFolder::permitted_lineage() const { return cluster::permitted_lineage(path_); }
+
+Checkpointed LogFolder::permitted_state() const {
+  const Permit permit = read_permit_file(path_).value_or(Permit());
+  return {permit.predecessor.source, permit.version};
+}
 
 Promise LogFolder::read_promise() const { return read_promise_file(path_).value_or(Promise()); }
 

@@ -18,6 +18,9 @@ class LogFolder {
 
   /// Zero without a permit.
   [[nodiscard]] Lineage permitted_lineage() const;
+  /// The state that the permit goes on from.
+  [[nodiscard]] Checkpointed permitted_state() const;
+  [[nodiscard]] std::optional<StoredLog> read_permit() const;
   void drop_permit();
   [[nodiscard]] Promise read_promise() const;
   [[nodiscard]] bool has_damaged_promise() const;
@@ -37,7 +40,7 @@ class LogFolder {
 
  private:
   void drop_failed_attempts();
-  [[nodiscard]] std::optional<StoredLog> read_permit() const;
+
   /// Oldest first.
   [[nodiscard]] std::vector<std::filesystem::path> member_folders() const;
 

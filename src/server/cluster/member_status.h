@@ -99,6 +99,7 @@ struct MemberStatus {
   bool damaged = false;             ///< Its member holds a damaged entry, and leaves once it can be spared.
   FeedTime clock;                   ///< Its wall clock's reading.
   Disk disk = Disk::kSound;
+  Checkpointed restored;             ///< The state that its permit goes on from.
   std::vector<std::string> servers;  ///< The names in its settings, in their order.
 };
 

@@ -2,6 +2,8 @@
 
 #include <random>
 
+#include "base/record/limits.h"
+
 namespace kestrel::cluster {
 namespace {
 
@@ -50,7 +52,10 @@ Lineage lineage_of_next_generation(const etcd_log::LogState& log, const HeardLin
   const Lineage age = std::max(microseconds_of(now), head.origin) - head.origin;
   const bool abandoned = heard.latest.origin > head.origin;
   const Lineage known = abandoned ? head.lineage : std::max(head.lineage, heard.highest);
-  return above(known, head.origin + age / kGenerationSlowdown, known == head.lineage ? step_earned(head) : 1);
+  // No clock orders the generations of a site that begins in the future, and its first has earned no step.
+  const bool unordered = head.ancestors.empty() && microseconds_of(now + kMostClockSkew) < head.origin;
+  const Lineage earned = known == head.lineage ? step_earned(head) : 1;
+  return above(known, head.origin + age / kGenerationSlowdown, unordered ? kLongestRandomStep : earned);
 }
 
 FeedTime middle_clock(const MemberStatuses& statuses) {

@@ -75,6 +75,14 @@ TEST(Lineage, OfAGenerationDiffersBetweenCopiesOfADiskWhenTheClockIsBehind) {
   EXPECT_GT(chosen.size(), 5);
 }
 
+TEST(Lineage, DiffersBetweenCopiesOfARestoreThatIsAheadOfTheClock) {
+  const etcd_log::LogState log = log_of(lineage_after(1, FeedTime(500'024h)));
+  std::set<Lineage> chosen;
+  for (int start = 0; start < 10; ++start)
+    chosen.insert(lineage_of_next_generation(log, {}, FeedTime(500'000h)));
+  EXPECT_GT(chosen.size(), 5);
+}
+
 TEST(Lineage, GoesByAClockThatNoMinorityMoves) {
   const auto reading = [](Duration time) { return MemberStatus{.clock = FeedTime(time)}; };
   const MemberStatus excused{.excused = true};

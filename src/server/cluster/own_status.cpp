@@ -39,6 +39,7 @@ void OwnStatus::stopped() {
   last_seen_joining_.reset();
   status_ = {.stop = etcd_log::unique_number(), .description = status_.description};
   status_.lineage = folder_.permitted_lineage();
+  status_.restored = folder_.permitted_state();
   keeper_.try_disk();
 }
 

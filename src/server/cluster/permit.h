@@ -7,17 +7,18 @@
 
 namespace kestrel::cluster {
 
-/// The log that a new one follows as its next generation, if it stays in that log's site.
+/// What a new log comes from.
 struct Predecessor {
-  Lineage origin = 0;
+  Lineage origin = 0;  ///< Of the log that it follows as its next generation. Zero if it begins a site.
   Generation generation = 0;
+  Lineage source = 0;  ///< Of the state that was restored or recovered.
 };
 
 /// Lets a log of this lineage begin, with its head at `version` and epoch 0, once every server is up. One
 /// server's folder is enough. The permit is spent when that server first joins the lineage. Logs of lower
 /// lineages, on any server, are then discarded.
 void permit_new_log(const std::filesystem::path& log_folder, Lineage lineage, Version version,
-                    const std::optional<Predecessor>& predecessor = {});
+                    const Predecessor& predecessor = {});
 /// Zero without a permit.
 Lineage permitted_lineage(const std::filesystem::path& log_folder);
 

@@ -140,13 +140,13 @@ class Supervisor::Parts {
   }
 
   void report_log() {
-    const std::optional<StoredLog> best = folder_.best_log();
     // A disk that has forgotten what it promised the others counts as a missing one, like any that is
-    // damaged.
+    // damaged. Its permit is the operator's word, and still holds.
     const bool forgetful = settings_.members.size() > 1 && keeper_.has_forgotten();
+    const std::optional<StoredLog> best = forgetful ? folder_.read_permit() : folder_.best_log();
     const Traces traces{settings_.newest_checkpoint(),
                         settings_.heard ? settings_.heard().latest : LineageRank()};
-    if (!best || forgetful) return status_.surveyed({}, {}, traces);
+    if (!best) return status_.surveyed({}, {}, traces);
     status_.surveyed(best->position, voters_of(best->members, settings_), traces);
   }
 

@@ -42,6 +42,7 @@ std::optional<MemberStatus> read_status(const supervision::MemberStatus& message
       .clock = FeedTime(Duration(message.clock_ns())),
       .disk = static_cast<Disk>(std::min(message.disk(), static_cast<std::uint32_t>(Disk::kUnwritable)))};
   status.servers.assign(message.servers().begin(), message.servers().end());
+  status.restored = {message.restored_lineage(), message.restored_version()};
   if (message.has_position()) status.position = read_position(message.position());
   return status;
 }
@@ -83,6 +84,8 @@ supervision::MemberStatus write_status(const MemberStatus& status) {
   message.set_disk(static_cast<std::uint32_t>(status.disk));
   message.set_clock_ns(status.clock.time_since_epoch().count());
   message.mutable_servers()->Assign(status.servers.begin(), status.servers.end());
+  message.set_restored_lineage(status.restored.lineage);
+  message.set_restored_version(status.restored.version);
   message.set_description(status.description);
   if (status.position) write_position(*status.position, *message.mutable_position());
   return message;

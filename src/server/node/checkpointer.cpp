@@ -19,7 +19,8 @@ Checkpointer::Checkpointer(const settings::ServerConfig& config, peers::FoldedLo
     : config_(config), warnings_(warnings), for_each_(std::move(for_each)) {
   os::make_folder(config_.checkpoint_folder());
   for (const auto& file : std::filesystem::directory_iterator(config_.checkpoint_folder())) {
-    if (file.path().extension() == ".partial") std::filesystem::remove(file.path());
+    std::error_code read_only;
+    if (file.path().extension() == ".partial") std::filesystem::remove(file.path(), read_only);
   }
 }
 

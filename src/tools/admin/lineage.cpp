@@ -15,10 +15,10 @@ Lineage begin_lineage(const settings::ServerConfig& server, const cluster::LogFo
   if (heard.key_serial >= state.controls.key_serial) known = std::max(known, heard.lineage);
   for (const checkpoint::CheckpointFile& file : checkpoint::list_checkpoints(server.checkpoint_folder()))
     known = std::max(known, file.lineage);
-  records.lineage = cluster::lineage_after(known, os::wall_now());
+  const Lineage source = std::exchange(records.lineage, cluster::lineage_after(known, os::wall_now()));
   state.starts_lineage = true;
   records.server_state = sequencer::encode_server_state(state);
-  start_lineage(server, records);
+  start_lineage(server, records, {.source = source});
   return records.lineage;
 }
 

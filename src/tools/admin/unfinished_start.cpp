@@ -15,7 +15,7 @@ std::filesystem::path note_of(const settings::ServerConfig& server) {
 }  // namespace
 
 void start_lineage(const settings::ServerConfig& server, const checkpoint::Checkpoint& checkpoint,
-                   const std::optional<cluster::Predecessor>& predecessor) {
+                   const cluster::Predecessor& predecessor) {
   const Version version = checkpoint.store.version();
   undo_unfinished_start(server);
   os::make_folder(server.checkpoint_folder());
@@ -48,7 +48,7 @@ void undo_unfinished_start(const settings::ServerConfig& server) {
     remove(file.path);
     os::sync_folder(server.checkpoint_folder());
   }
-  if (remove(note_of(server))) os::sync_folder(server.data_folder);
+  if (exists(note_of(server)) && remove(note_of(server))) os::sync_folder(server.data_folder);
 }
 
 }  // namespace kestrel::admin

@@ -88,6 +88,16 @@ struct Replace {
   static bool remove_voter(cluster::Roster& roster, const std::string& name) {
     const cluster::Removal removal = roster.remove_voter(name);
     if (removal == cluster::Removal::kDone) fmt::print("{} no longer counts in the quorum.\n", name);
+    if (removal == cluster::Removal::kNotNeeded) {
+      const auto& rows = roster.rows();
+      const auto running =
+          std::ranges::count_if(rows, [](const auto& row) { return row.status.has_value(); });
+      if (rows[roster.find_silent(name)].seat == "voter" &&
+          std::cmp_less(running, cluster::majority_of(rows.size()))) {
+        throw InputError(fmt::format(
+            "{} still counts, since too few others run. Start a replacement, and run this again", name));
+      }
+    }
     return removal != cluster::Removal::kUnconfirmed;
   }
 };
