@@ -62,12 +62,12 @@ def test_a_name_is_of_the_same_version_as_its_price(feed, served, tmp_path):
             next_update(watch.stdout, lambda update, number=number: shows(update, number))
 
 
-def with_slow_names(make_feed, *options):
+def with_slow_names(make_feed, *options, rate=1_000_000):
     dice = random.Random(1)
     names = {f"K{n:05}": dice.randbytes(60).hex() for n in range(15_000)}  # These take seconds to air.
     records = "symbol,last,currency,name\n" + "".join(f"{key},1,USD,{name}\n" for key, name in names.items())
     fields = [field | {"width": 120} if field["name"] == "name" else field for field in NAMED["fields"]]
-    return make_feed(*options, schema=NAMED | {"fields": fields}, records=records, rate=1_000_000), names
+    return make_feed(*options, schema=NAMED | {"fields": fields}, records=records, rate=rate), names
 
 
 def test_a_pinned_valuation_waits_for_names(make_feed, tmp_path):
@@ -98,7 +98,8 @@ def test_a_pinned_valuation_is_not_given_once_its_terminal_is_stale(make_feed, t
 
 
 def test_a_pinned_valuation_goes_without_names_that_do_not_air_in_time(make_feed, tmp_path):
-    feed, names = with_slow_names(make_feed, "--cache-bytes", 600_000)
+    # The answer is due in the last eighth of the snapshot's life, which is over 5 s at this rate.
+    feed, names = with_slow_names(make_feed, "--cache-bytes", 600_000, rate=500_000)
     held = "".join(f"{key},1\n" for key in list(names)[::500])
     thinned, chance = threading.Event(), random.Random(1)
 
@@ -111,7 +112,8 @@ def test_a_pinned_valuation_goes_without_names_that_do_not_air_in_time(make_feed
         with daemon.open("/v1/value/watch?names=0&interval_ms=3600000", held) as prices:
             next_update(prices, is_live)
             thinned.set()
-            status, valuation = daemon.call(f"/v1/value?at_ns={time.time_ns() + 2 * 10**9}", held)
+            soon = time.time_ns() + 5 * 10**9
+            status, valuation = daemon.call(f"/v1/value?at_ns={soon}&timeout_ms=110000", held)
     assert status == 200 and valuation["totals"][0]["value"] == "30.00", valuation
 
 
@@ -154,7 +156,7 @@ def test_a_watch_outlasts_a_reader_that_pauses_on_a_long_line(served, tmp_path):
 
     def is_cut_off():
         inodes = {str(file.stat().st_ino) for file in sockets()}
-        table = [line.split() for line in pathlib.Path("/proc/net/tcp").read_text().splitlines()]
+        table = [line.split() for line in pathlib.Path(f"/proc/{watch.pid}/net/tcp").read_text().splitlines()]
         ends = {(row[1], row[2]) for row in table if row[3] == "01"}
         return not any(row[9] in inodes and (row[2], row[1]) in ends for row in table)
 

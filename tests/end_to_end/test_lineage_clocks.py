@@ -29,8 +29,8 @@ def run_once_with_first_clock_wrong(feed, offset, folder):
         server.start()
     for server in feed.servers:
         wait_until(lambda each=server: each.status().get("role") in ("standby", "broadcaster"), "its log")
-    version = first.status()["version"]
-    wait_until(lambda: first.status()["version"] > version, "a stamp by these clocks")
+    version = wait_until(first.status)["version"]
+    wait_until(lambda: first.status().get("version", 0) > version, "a stamp by these clocks")
     feed.kill()
 
 
@@ -45,7 +45,7 @@ def test_terminals_follow_old_disks_after_a_start_with_one_wrong_clock(make_feed
     feed.kill()
     put_disks_back(feed, tmp_path / "copies")
     feed.start().redis().hset("K0001", "bid", "2.00")
-    assert int(feed.servers[0].status()["lineage"]) > heard
+    assert int(wait_until(feed.servers[0].status)["lineage"]) > heard
     assert bid_of(read_bid(feed, state)) == "2.00"
 
 
