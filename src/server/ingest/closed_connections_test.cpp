@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "expected_failure.h"
 #include "format/report_codec/section_codec.h"
 #include "server/ingest/batch_forwarder.h"
 #include "server/sequencer/sequencer.h"
@@ -301,6 +302,20 @@ TEST_F(ClosedConnection, AWriteThatCanUndoNothingLaterCommits) {
   pass(1s);
   EXPECT_EQ(*other_key, Status::kAcknowledged);
   EXPECT_EQ(*other_publisher, Status::kAcknowledged);
+}
+
+TEST_F(ClosedConnection, SoDoesOneThatMeetsATakeover) {
+  Link& link = connect(1);
+  const Reply reply = write(link, 2);
+  link.closed = true;
+  sequencer.emplace();
+  ++epoch;
+  servers[1].cut = true;
+  pass(30ms);
+  servers[1].cut = false;
+  pass(1s);
+  ASSERT_TRUE(*reply);
+  expect_failure("it is refused", [&] { EXPECT_EQ(*reply, Status::kAcknowledged) << "it is refused"; });
 }
 
 TEST_F(ClosedConnection, WritesThatEachCloseTheirConnectionAtOnceAllCommitInOrder) {
