@@ -172,3 +172,16 @@ def test_values_that_each_move_in_their_own_way_are_loaded(feed_of, tmp_path):
     feed = feed_of(volumes())
     for _ in range(10):
         load(feed, saved(tmp_path, volumes()))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a number that never counted may change freely")
+def test_a_roll_deletes_nothing_that_a_usual_line_says_was_omitted(feed_of, tmp_path):
+    feed = feed_of(prices(KEYS) + "Omitted: 1\n")
+    roll(feed, tmp_path, prices(KEYS[:36]) + "Omitted: 5\n")
+    assert listed(feed.redis()) == set(KEYS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any new word is a doubt")
+def test_a_whole_file_rolls_though_its_title_names_another_user(feed_of, tmp_path):
+    feed = feed_of("Exported by alice\n" + prices(KEYS))
+    assert roll(feed, tmp_path, "Exported by bob\n" + prices(KEYS[:39])).returncode == 0

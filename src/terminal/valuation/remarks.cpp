@@ -72,7 +72,8 @@ bool tells_of_omission(std::string_view text) {
 
 /// As in "Plus 200 shares at the bank." A limit of insurance is no holding.
 bool speaks_of_holding(std::string_view text) {
-  static const std::regex count(R"((^|\s)\d[\d,.]* (shares|units|contracts|[A-Z]{2,5} (at|in|held))\b)");
+  static const std::regex count(R"((^|\s)\d[\d,.]* (shares|units|contracts|[A-Z]{2,5} (at|in|held))\b|)"
+                                R"(\b([Ss]hort|[Ll]ong) \d[\d,.]* [A-Z]{1,5}\b)");
   static const std::regex amount(R"((\$|€|£|USD ?|EUR ?|GBP ?)[1-9])");
   if (!has_digit(text) || text.starts_with('#') || !is_remark(text) ||
       mentions(text, {"represents", "equals", "per", "covered", "up"}))

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "expected_failure.h"
 #include "terminal/valuation/test_market.h"
 
 namespace kestrel::valuation {
@@ -43,6 +44,16 @@ TEST(WholeFiles, ThatAreTrickyAreRightOrInDoubt) {
         << file.name;
     EXPECT_THAT(file.value(), testing::Not(testing::HasSubstr("not in the feed"))) << file.name;
   }
+}
+
+TEST(WholeFiles, AShortThatOnlyASentenceListsIsInDoubt) {
+  const File file{.text = "Symbol,Quantity\nAAA,100\nBBB,-50\n\nThe account is also short 30 CCC.\n"};
+  EXPECT_THAT(file.value(), testing::HasSubstr("line 5"));
+}
+
+TEST(WholeFiles, ABondUnderItsIssuersTickerIsNotValuedAsShares) {
+  const File file{.text = "Symbol,Asset Class,Quantity\nAAA,Equity,100\nBBB,Fixed Income,2500\n"};
+  expect_failure("as a fund", [&] { EXPECT_NE(file.value(), "51000 USD") << "as a fund of bonds would be"; });
 }
 
 }  // namespace
