@@ -49,8 +49,8 @@ TEST(KnownFault, ACacheBelowTheFeedsPlanPassesAReportThatItCannotHoldAndSaysSo) 
 }
 
 /// How many tries with_snapshot takes for two steps where no old values air, if it finishes within ten
-/// cycles.
-std::optional<int> tries_in_the_least_cache() {
+/// cycles. A program that pins by itself does not wait between tries.
+std::optional<int> tries_in_the_least_cache(bool waits_between = true) {
   NoisyFeed feed({.records = 555, .record_bytes = 824, .updates_per_batch = 4, .bits_per_second = 750'000});
   feed.run(40s);
   std::array<core::Query, 2> steps;
@@ -62,7 +62,7 @@ std::optional<int> tries_in_the_least_cache() {
     const core::PinId pin = feed.desk.pin({.with_first_answer = true}, feed.now);
     for (core::Query& step : steps) step.pin = pin;
     if (feed.await(steps[0]) && feed.await(steps[1])) return tries;
-    while (feed.desk.retry_should_wait(pin, feed.now)) feed.run(50ms);
+    while (waits_between && feed.desk.retry_should_wait(pin, feed.now)) feed.run(50ms);
     feed.desk.core().unpin(pin);
   }
   return std::nullopt;
@@ -72,6 +72,7 @@ TEST(KnownFault, ASnapshotThatIsTriedAgainWithTheSameStepsFinishesInTheLeastCach
   const std::optional<int> tries = tries_in_the_least_cache();
   ASSERT_TRUE(tries) << "every try aborted";
   EXPECT_LE(*tries, 8);
+  EXPECT_TRUE(tries_in_the_least_cache(false)) << "every try that came at once aborted";
 }
 
 TEST(KnownFault, ASnapshotNeedsNoSecondTryThoughOldValuesNeedOverAFifthOfTheAir) {

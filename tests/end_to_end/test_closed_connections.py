@@ -96,13 +96,15 @@ def test_one_that_waits_behind_reads_does_not_either(make_feed):
     assert server.redis().hget("K0001", "bid") == "3.00"
 
 
-def test_a_write_that_comes_with_its_close_commits_if_it_undoes_nothing_later(make_feed):
-    (server,) = make_feed().servers
+@pytest.mark.parametrize("count", [1, 3])
+def test_a_write_that_comes_with_its_close_commits_if_it_undoes_nothing_later(make_feed, quiet_disk, count):
+    servers = make_feed(servers=count, place=quiet_disk).servers
+    server = servers[0]
 
     def reply_unless_stalled():
         server.redis().hset("K0001", "bid", "1.00")
         with connect(server) as link:
-            server.redis().hset("K0002", "bid", "3.00")
+            servers[-1].redis().hset("K0002", "bid", "3.00")
             send_with_close(link, b"HSET K0001 bid 2.00\r\n")
             reply = link.recv(200)
         return b"while the write waited" not in reply and b"no server is" not in reply and reply
