@@ -156,7 +156,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Somebody who can send on the link can delay reads](bugs/035-forged-packets-delay-reads.md)
 - [Keys that cannot be withdrawn, and ports without a login](bugs/036-keys-and-open-ports.md)
 - [A closed connection's writes committed over later ones](bugs/051-write-after-close.md)
-- [A pause right after a reply hid the wait of a closed connection's write](bugs/pause-right-after-a-reply.md)
 - [A sequence numbered from 0 lost its first batch](bugs/052-sequence-from-zero.md)
 - [A range watch beyond the cache went dark at the first removals](bugs/100-range-watch-reserve.md)
 - [A pin by time aborts in a fade that repair covers](bugs/108-pin-over-long-fade.md)
@@ -164,6 +163,9 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Whole-record pins by time aborted after several new fields](bugs/pins-under-unheard-schemas.md)
 - [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
 - [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
+- [The reading of descriptions and remarks was too narrow, and too wide](bugs/holdings-after-the-third-pass.md)
+- [A count or a total that was not recognised on the first day was never checked](bugs/figures-never-checked.md)
+- [What held by chance on a source's first day refused its later rolls](bugs/chance-facts-refused-rolls.md)
 
 ### Mended
 
@@ -284,7 +286,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [One failed checkpoint ended all later ones, silently](bugs/failed-checkpoint-ended-all.md)
 - [A terminal that was tuning in refused a field that the feed had](bugs/field-refused-while-tuning-in.md)
 - [Signs and descriptions in holdings went unread](bugs/holdings-marks-and-descriptions.md)
-- [The reading of descriptions and remarks was too narrow, and too wide](bugs/holdings-after-the-third-pass.md)
 - [Holdings that were still misread or needlessly doubted](bugs/holdings-still-misread.md)
 - [On slow disks, a flood of batches after a hole stalled the feed](bugs/holes-stalled-the-feed.md)
 - [Some popular keys missed the first turns of the hot disk](bugs/hot-records-at-the-start.md)
@@ -344,10 +345,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A sound zip that was written to a pipe was called cut short](bugs/zip-from-a-pipe.md)
 - [A file that was cut within a row's last cell looked whole](bugs/cut-within-the-last-cell.md)
 - [A file that was cut straight below a section's heading deleted that section](bugs/cut-below-a-heading.md)
-- [A count or a total that was not recognised on the first day was never checked](bugs/figures-never-checked.md)
 - [A changed title went unread if the roll deleted nothing](bugs/changed-title-without-deletes.md)
 - [An error message passed for a new listing, and a new listing for a message](bugs/message-or-new-listing.md)
-- [What held by chance on a source's first day refused its later rolls](bugs/chance-facts-refused-rolls.md)
 - [Two stray quotes hid rows from a roll](bugs/stray-quotes.md)
 - [Two threads on one Python scan, or in one transaction, corrupted memory](bugs/threads-in-scan-or-transaction.md)
 - [A failure on most of a server's threads aborted it](bugs/threads-without-a-catch.md)
@@ -371,6 +370,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A restore that was given up won at a later restart of all](bugs/given-up-restore-won-later.md)
 - [The audit finds the announced cycle too long after a restart of all servers](bugs/announced-cycle-after-a-restart-of-all.md)
 - [After a double loss, the advice passed over a later checkpoint](bugs/recover-passed-over-a-checkpoint.md)
+- [A pause right after a reply hid the wait of a closed connection's write](bugs/pause-right-after-a-reply.md)
 
 ## Measurements of earlier releases
 

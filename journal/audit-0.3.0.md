@@ -92,7 +92,7 @@ which lacks the fix, kept P2 too. The unit test is the evidence for the fix.
 
 ## Tests and checkers that changed
 
-These are judged by reading, but where a mutation is named.
+These are judged by reading, but where a mutation is named. A later review found more, which [the weakened checks](weakened-checks.md) list.
 
 ### Weaker
 

@@ -2,7 +2,7 @@
 
 A model that wrote none of the changes read every line that the existing tests and checkers lost after e6cc970, and every
 change to the manual. The verdicts are model-made, and by reading unless a run is named. This covers the commits up to 4ed120d,
-and [a later reading](#the-later-reading) covers those from d6d4e7a6 to 262ab3d9.
+and [a later reading](#the-later-reading) covers those from d6d4e7a6 to 262ab3d9. [The last reading](#the-last-reading) covers the rest.
 
     git diff e6cc970 HEAD --diff-filter=MD -- '*_test.cpp' tests lab/simulate lab/bench/check
     git diff e6cc970 HEAD -- docs README.md
@@ -135,3 +135,70 @@ nothing, so they are no passes. Only the simulation tries batches just under the
 | The README had dropped holdings files that can be read two ways. | [Twelve kinds remain](holdings-doubts.md#what-is-still-assumed), so the line is back. |
 
 The promises about restarts of all, equal lineages and abandoned sites became stronger.
+
+## The last reading
+
+A third model, which wrote none of the product's changes, read the same two diffs and the Makefile from 4ed120d to d6d4e7a6, and from
+262ab3d9 to 83cc2e6c. These verdicts are model-made, and by reading unless a run is named. The planted bugs were not run.
+
+### Looser without need, and tightened
+
+| Check | What it had lost | Now |
+|---|---|---|
+| `KnownFault.ASnapshotThatIsTriedAgain...` | It waited between tries, as `with_snapshot` does. So nothing demanded an end for a program that pins again at once. | It demands both, and passes. |
+| The write that comes with its close and undoes nothing | It had moved from three servers to one, so the other write never came through another server. | It runs on both, and passed 6 of 6 runs. |
+
+### Looser or reversed, with need
+
+| Check | Why it stands |
+|---|---|
+| `TerminalClock.AWrongStepNeitherStops...` no longer demands answers with the clock an hour ahead. | A terminal cannot tell that step from a clock that is set right beside a late link, so the demand broke P4. Steps back keep the old checks. |
+| `FeedClock.AStartWaitsForTheLastClock...` no longer demands that a clock which joins after 200 s is ignored. | Another test demanded the opposite of the same readings. Stopping is the safe one. The cases that can be told apart have a new test. |
+| `ThreeServers.TheOperatorCanPutACredentialBackOnce` puts it back on two servers. | One server's word was the bug. It still checks that the next revocation holds. |
+| `ClosedConnection.AWriteThatCanUndoNothingLaterCommits` lost a numbered batch and a short silence, and its end-to-end form tries again after a refusal for a stall. | Both batches could undo a later write, and other tests now demand their refusal. A refusal for a conflict still fails the test. The open connection has its own test. |
+| `RepairPlan.DoesNotGiveWayToTheWaitsOfAGust` implies a ratio of 1.34, where it demanded 1.5. | Repair's least speed rose from 0.12 to 0.2, which raises the smaller figure. The gust's own air is now held to nine tenths of the share. |
+| `RepairPlan.TakesMoreOnlyFromAir...` allows more repair at a turn of 5 s. | That is the fix for pins in fades. It demands exactly 6% there, and nothing extra at 17 s. |
+| `Draft.TakesANumberThatNothingExplains...` is gone. | `Surroundings.*` doubts the same totals and counts. A new line such as `Batch: 4711`, which had to pass, now stops a roll once. |
+| The sanitized `test_everything_at_once.py` runs alone. | Its checks are the same, but it no longer meets the other stages' load. The plain run still does. |
+| The test of exhausted descriptors runs without the sanitizers. | They need descriptors of their own. Its body is unchanged. |
+
+### As strict, or stricter
+
+| Checks | Change |
+|---|---|
+| Two of `BadWeather.*`, which were expected failures | Stricter: an end within three times the usual wait, not eight |
+| The other expected failures that became plain tests | The same inputs, and the same demands or more |
+| `KnownFault.TheLeastCacheKeepsItsLimit...`, `Blocks.PacketsFitTheLink...`, and the audit's last restart of a lone server | Put back as the later reading asked |
+| The held-up write, and the paused server's | Stricter: no silence of 1 s, and a wait for the pause in place of a sleep |
+| The rest of `ClosedConnection.*` | The same stories on real forwarders, with more delays |
+| The simulation's steps of a terminal's clock | Each is put back, but those forward now reach the core, with a check of P4. Before, none did. |
+| `AfterALongBlackout...`, `TheBroadcasterLetsNoNewConnectionPass...`, `AirRank.AsAnEarlierRelease...`, growing to five, and a restore with old settings | More checks |
+| `Snapshots.NeedOldKeysOnly...` | The same routes, wherever the disk stands |
+| The status's `history_versions` may be null while the test waits. | The same figure must come. |
+| The earlier releases' `time_reads.cpp` may print either of two forms. | Each release prints one, and both are matched whole. |
+| Messages of rolls, `KESTREL.LEDGER PIECE`, and new fields and arguments in fixtures | The same files, refusals and results |
+| Planted bugs | The same faults in moved code, and more of them |
+
+### Margins of the new tests
+
+The valuation that goes without names had 2.6 s to answer before its snapshot ended. In two runs the announced cycle moved by up to 7% between
+samples, and a fall of that size would take over half of the margin. It now runs at half the rate, which doubles the margin and takes 50 s. The tests of
+lineages wait for a slow status. The watch with a paused reader looks for its sockets in its own network, since a worker's main thread may be in another.
+The new real-time unit tests passed 6 to 30 times each, and those of closed connections and starts twice, crowded onto two cores. None of that was under the sanitizers.
+
+### What the manual no longer promises
+
+| Change | Do users lose anything? |
+|---|---|
+| A closed connection's batch is refused whenever it might undo a later write. | Yes: a write that is sent and closed at once [is refused more often](bugs/write-and-close-refused.md). The changelog lacked the step, and now has it. |
+| After reports are given up, publishing is refused for a cycle. | Yes: time. Those writes were acknowledged before terminals could read them. |
+| A wrong step of a terminal's clock over 160 s ahead makes it stale. | Yes: time, in place of old prices that seem fresh |
+| A clock that joins a feed late has a say. | Yes: without NTP, a new server's wrong clock stops publishing. |
+| A majority revokes a credential or puts it back, and a restore revokes those that only other servers list. | Steps for the operator. Revocation is stronger. |
+| A batch's name belongs to its publisher, not its credential. | No. The words now say what the product did. |
+| A past pin does not work across a new lineage. | A little. The rule is 0.3.0's, but a restart of all servers now begins a lineage. |
+| `value --at` gives up names in the last eighth of its snapshot. | No. It gave no total then. |
+| A wholly full disk makes the feed unhealthy. | No. Only the words changed. |
+| Repair takes more air in short cycles and far beyond the cache. | Yes: turns are 6 to 8% longer. The README's figures did not say so, and now do. |
+| More rolls and loads are refused, and more totals are partial. A roll may take up and later delete keys that a plain load added. | Yes: options, some of them every day, in place of wrong deletes and totals |
+| Servers whose lists differ share no log. | No. That could lose updates. |

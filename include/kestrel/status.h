@@ -128,7 +128,7 @@ class Aborted : public TerminalError {
   AbortCause cause_;
 };
 
-/// Waiting will not help: an unknown field, more than the cache can hold, or bad settings.
+/// It fails until its cause changes: an unknown field, more than the cache can hold, or bad settings.
 class Refused : public TerminalError {
  public:
   using TerminalError::TerminalError;

@@ -12,5 +12,6 @@ width if no two cells could be halves of one value and no row leaves its last co
 
 **What stays.** A line whose words change daily, such as a user's name, `up` and `down`, or a signature in base 64, needs `--new-ending` each
 day. Nothing tells it from `Status: PARTIAL`. Any other chance fact costs one refusal.
+`test_a_whole_file_rolls_though_its_title_names_another_user` is a strict expected failure.
 
 **Tests.** `Surroundings.AreTheSameWithOtherDatesNumbersAndCodes` and `test_some_rows_may_end_with_a_spare_separator_where_nothing_can_have_shifted`.

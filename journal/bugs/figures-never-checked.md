@@ -11,5 +11,6 @@ with a decimal comma, a rounded total, and the total of an ignored column.
 every line, have spaces or decimals, or end a long code.
 
 **What stays.** A number that neither counts the records nor is zero says nothing, so `Omitted: 1` may become `Omitted: 5`.
+`test_a_roll_deletes_nothing_that_a_usual_line_says_was_omitted` is a strict expected failure.
 
 **Tests.** `Surroundings.*`, `ColumnSums.AllowForTheRoundingOfTheirValues` and `test_the_total_of_an_ignored_column_is_checked`.

@@ -20,4 +20,4 @@ Four of the tester's files are still wrong and complete. Two have a preferred sh
 2,500 of a ticker under `Bonds` with no name or price. They have the bytes of an ordinary
 file: a preferred share with a ticker of its own, and a fund of bonds.
 
-The tests are `WholeFiles.*`.
+The tests are `WholeFiles.*`. `ABondUnderItsIssuersTickerIsNotValuedAsShares` is a strict expected failure for what is left.

@@ -14,4 +14,4 @@ records and deletes together is let pass, unless its line is a bare total. A sen
 The cost: a source whose trailer has an unrelated number of about its size needs `--trust-file` on each day that deletes. A short title such as
 `Service unavailable` among the records cannot be told from `US Equities`, and still passes. Tests:
 `test_a_bare_total_that_counts_more_records_stops_a_roll`, `test_a_count_in_unknown_words_stops_a_roll_although_the_trailer_is_the_usual`,
-`test_a_new_sentence_among_the_records_stops_a_roll` and `Draft.TakesANumberThatNothingExplainsForAPossibleCount`.
+and `test_a_new_sentence_among_the_records_stops_a_roll`. [The comparison with a source's earlier files](../roll-doubts.md) has since replaced `LooseFigures`.

@@ -151,7 +151,7 @@ class Aborted(Error):
 
 
 class Refused(Error, ValueError):
-    """Waiting will not help: an unknown field, more than the cache can hold, or bad settings."""
+    """It fails until its cause changes: an unknown field, more than the cache can hold, or bad settings."""
 
 
 class Miss(BaseException):
