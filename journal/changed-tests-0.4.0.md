@@ -184,7 +184,7 @@ A third model, which wrote none of the product's changes, read the same two diff
 The valuation that goes without names had 2.6 s to answer before its snapshot ended. In two runs the announced cycle moved by up to 7% between
 samples, and a fall of that size would take over half of the margin. It now runs at half the rate, which doubles the margin and takes 50 s. The tests of
 lineages wait for a slow status. The watch with a paused reader looks for its sockets in its own network, since a worker's main thread may be in another.
-The new real-time unit tests passed 6 to 30 times each, and those of closed connections and starts twice, crowded onto two cores. None of that was under the sanitizers.
+The new real-time unit tests passed 4 to 30 times each, and the end-to-end tests of closed connections and overlooked disks twice, crowded onto two cores. None of that was under the sanitizers.
 
 ### What the manual no longer promises
 
