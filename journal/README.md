@@ -159,7 +159,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A sequence numbered from 0 lost its first batch](bugs/052-sequence-from-zero.md)
 - [A range watch beyond the cache went dark at the first removals](bugs/100-range-watch-reserve.md)
 - [A pin by time aborts in a fade that repair covers](bugs/108-pin-over-long-fade.md)
-- [Watches take a small cache past its limit](bugs/watches-pass-a-small-cache.md)
+- [What fresh seeds found in small caches](bugs/fresh-seeds-in-small-caches.md)
+- [Core tests passed by their draws, on air without a lineage's name](bugs/rig-without-a-name.md)
 - [Whole-record pins by time aborted after several new fields](bugs/pins-under-unheard-schemas.md)
 - [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
 - [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
@@ -169,6 +170,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [Watches took a small cache past its limit](bugs/watches-pass-a-small-cache.md)
 - [Seven faults in the first fixes to starts and restores](bugs/starts-after-the-first-fixes.md)
 - [Batches that read could fill the log's quota, and took etcd past 1 GB](bugs/reads-fill-the-log.md)
 - [A server that the others did not list became a voter](bugs/unlisted-server-voted.md)

@@ -62,8 +62,8 @@ number and stays in its site. At first it became a site of its own, [which was a
 
 - The bench's own reader of seals took the new flag for a longer chain. The audit then measured no cycle, and called P4 broken.
 - Keeping room for a name in every block, named or not, shifted the losses that the terminal's unit tests draw, and three of them failed:
-  `HopelessLoss` at 60%, `HotRecords.AHundredAirWithinSixSecondsOfANewFeedsStart` and `BusySnapshots` at 256,000 bytes. Their rig airs no
-  name, so its air is now as it was. They hold by their draws, and were not traced. The simulation and the real servers air names.
+  `HopelessLoss` at 60%, `HotRecords.AHundredAirWithinSixSecondsOfANewFeedsStart` and `BusySnapshots` at 256,000 bytes. They held by their draws.
+  Their rig [now airs a name too](bugs/rig-without-a-name.md).
 
 ## What is left
 

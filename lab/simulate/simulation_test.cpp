@@ -182,6 +182,23 @@ TEST(Tap, CountsAsNewestNoReportThatCameBeforeTheFirstBeacon) {
   EXPECT_EQ(hear(8, false), 8);
 }
 
+TEST(Tap, TakesAPartOfAReportForNewsOnlyIfItHasNewBytes) {
+  Tap tap;
+  wire::BlockEncoder encoder{kFeed, signing_key(1), 1500};
+  const auto hear = [&](std::uint32_t at, std::size_t size, Time now) {
+    Bytes payload;
+    const Bytes bytes(size);
+    wire::write_frame(payload, wire::BeaconFrame{.cycle = 5s});
+    wire::write_frame(payload, wire::ReportFrame{{.row_bytes = 1000}, kFirstSection, 1, 0, 900, at, bytes});
+    tap.hear(encoder.encode({.lineage = 1, .with_certificate = true}, payload, 0).front(), now);
+    return tap.last_news();
+  };
+  EXPECT_EQ(hear(0, 500, 1s), 1s);
+  EXPECT_EQ(hear(0, 500, 2s), 1s);
+  EXPECT_EQ(hear(200, 300, 3s), 1s);
+  EXPECT_EQ(hear(0, 600, 4s), 4s);
+}
+
 TEST(ReloadEvidence, CountsAVersionFromBeforeAStartAsLostUnlessTheSavedCacheHadIt) {
   const auto heard = [](Version first, Version last, std::shared_ptr<const ReloadEvidence> saved) {
     auto evidence = std::make_shared<ReloadEvidence>(std::move(saved));

@@ -36,7 +36,7 @@ void Tap::note(const wire::Block& block, Time arrival) {
     whole_.clear();
     whole_since_beacon_.clear();
     newest_report_ = newest_named_ = 0;
-    parts_begun_.clear();
+    announced_.clear();
     beacon_time_.reset();
     // Where a terminal may have kept its cache, the evidence sides with it.
     if (block.label.origin != origin_ || block.label.reach <= reach_) evidence_ = ReloadEvidence();
@@ -69,8 +69,12 @@ bool Tap::is_news(const wire::Frame& frame) {
   }
   const auto* report = std::get_if<wire::ReportFrame>(&frame);
   if (report == nullptr || report->version <= known || !beacon_time_) return false;
-  parts_begun_.erase(parts_begun_.begin(), parts_begun_.lower_bound({known, kFirstSection, 0}));
-  return parts_begun_.emplace(report->version, report->section, report->at).second;
+  announced_.erase(announced_.begin(), announced_.lower_bound(known));
+  // A successor may cut a report into other parts.
+  boost::icl::interval_set<std::size_t>& bytes = announced_[report->version][report->section];
+  const std::size_t before = bytes.size();
+  bytes.add(boost::icl::interval<std::size_t>::right_open(report->at, report->end()));
+  return bytes.size() > before;
 }
 
 void Tap::note(const wire::ReportFrame& report, Epoch epoch) {

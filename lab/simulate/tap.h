@@ -37,7 +37,7 @@ class Tap {
   /// behind the rows of its own block does not count yet, and nor does any before a beacon. Without a schema
   /// a terminal makes nothing of a report.
   [[nodiscard]] Version newest_report() const { return newest_report_; }
-  /// When a beacon last named a new version, or a new part came of a report that is not whole yet.
+  /// When a beacon last named a new version, or a block told of new bytes of a report that is not whole yet.
   [[nodiscard]] Time last_news() const { return last_news_; }
   /// As the newest beacon announced it.
   [[nodiscard]] Duration cycle() const { return cycle_; }
@@ -100,8 +100,9 @@ class Tap {
   std::set<Version> whole_;
   std::set<Version> whole_since_beacon_;
   Time last_news_{};
-  Version newest_named_ = 0;                                           ///< By a beacon.
-  std::set<std::tuple<Version, Section, std::uint32_t>> parts_begun_;  ///< Of reports after the newest.
+  Version newest_named_ = 0;  ///< By a beacon.
+  /// The bytes that blocks have carried or announced of reports after the newest.
+  std::map<Version, BySection<boost::icl::interval_set<std::size_t>>> announced_;
   Version newest_report_ = 0;
   std::optional<std::pair<SetBack, FeedTime>> beacon_time_;
   Duration cycle_{};

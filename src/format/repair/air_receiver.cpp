@@ -158,7 +158,7 @@ void AirReceiver::shrink(std::size_t bytes, Instant now) {
   }
   for (LaneDecoder& lane : lanes_) lane.give_up_beyond(room_for(lane.solving_bytes()));
   // A lost block of reports costs a gap, which is worse than what a lane had yet to solve.
-  blocks_.shrink(room_for(blocks_.memory_bytes()), now);
+  blocks_.shrink(room_for(blocks_.memory_bytes()), now, wire::Spared::kNewReports);
   if (memory_bytes() > bytes) vouchers_.shed(0);
   for (LaneDecoder& lane : lanes_) lane.stop_running_beyond(room_for(lane.running_bytes()));
   for (LaneDecoder& lane : lanes_) {
@@ -168,6 +168,10 @@ void AirReceiver::shrink(std::size_t bytes, Instant now) {
     if (lane != last_lane_ && lanes_[lane].solving_bytes() > wire::kLargeFrameBytes)
       lanes_[lane].drop_arriving_frame();
   }
+}
+
+void AirReceiver::drop_new_reports(std::size_t bytes, Instant now) {
+  blocks_.shrink(blocks_.memory_bytes() - std::min(bytes, blocks_.memory_bytes()), now);
 }
 
 std::size_t AirReceiver::memory_bytes() const {

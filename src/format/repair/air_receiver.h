@@ -36,8 +36,11 @@ class AirReceiver {
 
   /// Gives up blocks that can no longer complete.
   void expire(Instant now) { blocks_.expire(now); }
-  /// Gives up on repair until the receiver takes at most `bytes`, or has only what is arriving.
+  /// Gives up on repair until the receiver takes at most `bytes`, or has only what is arriving and
+  /// the unfinished blocks of new reports.
   void shrink(std::size_t bytes, Instant now);
+  /// Frees up to `bytes` by giving up those blocks.
+  void drop_new_reports(std::size_t bytes, Instant now);
   /// Frees up to `bytes` by giving up on the oldest rows that the lanes of pages have lost.
   void drop_backlog(std::size_t bytes);
   /// While it is set, only the usual loss is mended, since more costs a hundred times as much for each row.

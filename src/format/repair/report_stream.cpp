@@ -141,7 +141,8 @@ void ReportStream::pass_hopeless_holes(Instant now) {
 
 bool ReportStream::give_up(const Patience& patience, Instant now) {
   while (!starts_.empty() && starts_.begin()->second.position <= cursor_) starts_.erase(starts_.begin());
-  if (starts_.empty() || next()) return false;
+  // A whole report that has not been taken waits for the other section's, or for a schema.
+  if (starts_.empty() || (next() && !patience.out_of_memory)) return false;
   const auto [resumes, size, noticed] = starts_.begin()->second;
   const Duration waited = now - std::max(noticed, advanced_);
   const Duration followed = taken_ == 0 ? Duration() : advanced_ - began_;

@@ -54,7 +54,7 @@ class ReportStream {
   /// When it last gave up on a hole.
   [[nodiscard]] Instant given_up_at() const { return given_up_at_; }
   /// Stops waiting for what next() lacks if it is time to, and says whether it did. Later holes that are past
-  /// repair go with it.
+  /// repair go with it. Out of memory, it also gives up a whole report that has not been taken.
   bool give_up(const Patience& patience, Instant now);
 
   /// The whole size of the newest report of which a part has come, or zero once that has been taken.

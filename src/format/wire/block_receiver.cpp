@@ -121,9 +121,9 @@ void BlockReceiver::expire(Instant now) {
   counters_.blocks_lost = collector_.blocks_lost();
 }
 
-void BlockReceiver::shrink(std::size_t bytes, Instant now) {
+void BlockReceiver::shrink(std::size_t bytes, Instant now, Spared spared) {
   given_ = Bytes();
-  collector_.shrink(bytes - std::min(bytes, held_bytes_), now);
+  collector_.shrink(bytes - std::min(bytes, held_bytes_), now, spared);
 }
 
 std::size_t BlockReceiver::memory_bytes() const {

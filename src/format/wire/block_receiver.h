@@ -63,8 +63,8 @@ class BlockReceiver {
 
   /// Gives up blocks that can no longer complete.
   void expire(Instant now);
-  /// Gives up more, until the receiver takes at most `bytes` or has only the blocks that are arriving.
-  void shrink(std::size_t bytes, Instant now);
+  /// Gives up more, until the receiver takes at most `bytes` or has only the blocks that are spared.
+  void shrink(std::size_t bytes, Instant now, Spared spared = Spared::kArriving);
 
   [[nodiscard]] std::uint32_t key_serial() const { return key_serial_; }
   [[nodiscard]] std::size_t memory_bytes() const;

@@ -63,6 +63,7 @@ std::optional<JoinedBlock> ShardCollector::add(const AirPacket& packet, Instant 
 }
 
 void ShardCollector::settle(BlockId block, Instant now) {
+  if (channel_of(block) == Channel::kReport) last_report_ = block;
   if (settled_.insert(block).second) settled_in_order_.emplace_back(now, block);
   if (settled_.size() > kMaxSettledBlocks) forget_oldest_settled();
 }
@@ -74,13 +75,30 @@ void ShardCollector::expire(Instant now) {
     forget_oldest_settled();
 }
 
-void ShardCollector::shrink(std::size_t bytes, Instant now) {
+bool ShardCollector::is_new_report(BlockId block) const {
+  if (channel_of(block) != Channel::kReport) return false;
+  if (!last_report_ || epoch_of(block) != epoch_of(*last_report_)) return true;
+  // The numbers wrap round.
+  return number_of(block - *last_report_) < number_of(*last_report_ - block);
+}
+
+void ShardCollector::shrink(std::size_t bytes, Instant now, Spared spared) {
   // One manifest's parity goes out among the data of the next.
   for (const auto& [channel, arriving] : {std::pair(Channel::kBulk, 2), std::pair(Channel::kReport, 1)}) {
     const auto channel_is = [](const OpenBlock& block) { return channel_of(block.id); };
-    for (; memory_bytes() > bytes && std::ranges::count(open_, channel, channel_is) > arriving;
-         ++blocks_lost_)
-      close(std::ranges::find(open_, channel, channel_is));
+    auto idle = std::ranges::count(open_, channel, channel_is) - arriving;
+    for (auto block = open_.begin(); idle > 0 && memory_bytes() > bytes;) {
+      const bool counts = channel_is(*block) == channel;
+      if (counts) --idle;
+      if (!counts || (spared == Spared::kNewReports && is_new_report(block->id))) {
+        ++block;
+        continue;
+      }
+      const auto place = block - open_.begin();
+      close(block);
+      ++blocks_lost_;
+      block = open_.begin() + place;
+    }
   }
   if (open_.size() * 4 < open_.capacity()) open_.shrink_to_fit();
   while (memory_bytes() > bytes && !settled_.empty() && now - settled_in_order_.front().first > kPatience)

@@ -15,6 +15,13 @@ struct JoinedBlock {
   bool repaired = false;
 };
 
+/// The blocks that a receiver keeps however short of memory it is.
+enum class Spared : std::uint8_t {
+  kArriving,
+  /// Those too, which follow the last whole block of reports. Nothing else has told of their versions yet.
+  kNewReports,
+};
+
 /// Packets are not yet verified here, so none of them moves a window or says what comes next.
 /// A false one can spoil the block that it names or push out the largest or idlest block, and no more.
 class ShardCollector {
@@ -31,8 +38,8 @@ class ShardCollector {
   void settle(BlockId block, Instant now);
 
   void expire(Instant now);
-  /// Gives up the idlest blocks until the rest take at most `bytes`, apart from those that are arriving.
-  void shrink(std::size_t bytes, Instant now);
+  /// Gives up the idlest blocks until the rest take at most `bytes`, apart from those that are spared.
+  void shrink(std::size_t bytes, Instant now, Spared spared);
 
   /// Blocks of which some packets came, but too few.
   [[nodiscard]] std::uint64_t blocks_lost() const { return blocks_lost_; }
@@ -52,12 +59,14 @@ class ShardCollector {
   static JoinedBlock join(OpenBlock block);
   OpenBlock close(OpenBlocks::iterator block);
   void forget_oldest_settled();
+  [[nodiscard]] bool is_new_report(BlockId block) const;
 
   OpenBlocks open_;  ///< From the idlest.
   std::size_t held_shards_ = 0;
   std::size_t held_bytes_ = 0;
   std::unordered_set<BlockId> settled_;
   std::deque<std::pair<Instant, BlockId>> settled_in_order_;
+  std::optional<BlockId> last_report_;  ///< That was settled.
   std::uint64_t blocks_lost_ = 0;
 };
 

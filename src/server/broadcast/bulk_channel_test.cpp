@@ -354,6 +354,25 @@ TEST_F(Bulk, GivesUpWhatItHasYetToSolveBeforeABlockOfReports) {
   EXPECT_EQ(receiver.counters().report_blocks, before + 1);
 }
 
+TEST_F(Bulk, KeepsAnUnfinishedBlockOfReportsToTheLastUnlessALaterOneHasCome) {
+  send(5s);
+  const auto block = [&] { return maker.seal(wire::Channel::kReport, Bytes(4000), true).datagrams; };
+  const auto finishes = [&](const std::vector<Bytes>& packets) {
+    const std::uint64_t before = receiver.counters().report_blocks;
+    for (const Bytes& packet : std::span(packets).subspan(1, 2)) hear(packet);
+    return receiver.counters().report_blocks > before;
+  };
+  const std::array blocks{block(), block(), block(), block(), block()};
+  for (const std::vector<Bytes>& packets : blocks) hear(packets.front());
+  ASSERT_TRUE(finishes(blocks[1]));
+  receiver.shrink(0, now);
+  EXPECT_TRUE(finishes(blocks[2]));
+  receiver.drop_new_reports(SIZE_MAX, now);
+  EXPECT_FALSE(finishes(blocks[3]));
+  EXPECT_TRUE(finishes(blocks[4]));
+  EXPECT_FALSE(finishes(blocks[0]));
+}
+
 TEST_F(Bulk, ForgedRowsAndSumsChangeNothing) {
   send(10s, [&](const Bytes& datagram) {
     auto packet = std::get<wire::AirPacket>(wire::read_packet(datagram));

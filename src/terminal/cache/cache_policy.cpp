@@ -275,7 +275,7 @@ void CachePolicy::give_up(Saving saving, std::size_t bytes, Instant now) {
       return;
     case Saving::kLatestReports:
       // Where the models alone pass the bound, a shorter ring would only starve the reads.
-      if (reader_.memory_bytes() > cache_bytes_) return;
+      if (models_pass_limit()) return;
       for (const Section section : {kOtherSection, kFirstSection})
         cut(section, Keep::kNothing, kLeastRingBytes / kSections.size());
       return;

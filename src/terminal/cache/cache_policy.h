@@ -55,6 +55,8 @@ class CachePolicy {
   [[nodiscard]] std::size_t memory_bytes() const;
   /// Whether the market's pages are smaller than the cache.
   [[nodiscard]] bool has_room_for_all() const { return groups_with_room() == layout_.all_groups(); }
+  /// Whether no saving can bring the terminal within its limit.
+  [[nodiscard]] bool models_pass_limit() const { return reader_.memory_bytes() > cache_bytes_; }
   [[nodiscard]] bool lacks_pages(GroupSet groups) const;
   [[nodiscard]] bool has_lately_evicted(Instant now) const;
 

@@ -34,6 +34,9 @@ enum class Saving : std::uint8_t {
   kOldValues,
   /// Up to half of the reports that are always kept, where that is enough.
   kLeastRings,
+  /// Unfinished blocks of reports that no whole one has overtaken. Without them a terminal goes on answering
+  /// from before versions that have reached it, until it hears of a later one.
+  kNewReports,
   kCount
 };
 

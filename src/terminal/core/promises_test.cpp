@@ -123,7 +123,8 @@ TEST(Contradiction, DropsTheCacheButNotTheLastVersionReturned) {
 
   wire::BlockEncoder faulty(Rig::kFeed, wire::certify(rig.root, Rig::kFeed, wire::KeySeed{2}, 1), 1500);
   const Bytes no_frame(20, 0xFF);
-  rig.terminal->receive(faulty.encode({.epoch = 9, .lineage = 1}, no_frame, 0).front(), rig.now);
+  const wire::BlockLabel label{.epoch = 9, .lineage = 1, .name = Rig::kLineageName, .origin = 1};
+  rig.terminal->receive(faulty.encode(label, no_frame, 0).front(), rig.now);
   ASSERT_EQ(rig.terminal->status(rig.now).contradictions, 1U);
   for (const auto& [aired, datagram] : missed) rig.terminal->receive(datagram, rig.now);
   const Version replayed = rig.terminal->status(rig.now).version;

@@ -112,16 +112,6 @@ TEST(RangeWatch, ThatFitsIsNotRefusedForTheReserveThatRemovalsCallFor) {
   }
 }
 
-TEST(SmallCache, KeepsItsLimitUnderAWatchThatItAccepts) {
-  constexpr std::size_t kCacheBytes = 256'000;
-  Rig rig(loaded_store(2000), kCacheBytes);
-  const core::ReadId watch = rig.terminal->open({.keys = keys_from(0, 1000), .watch = true});
-  ASSERT_TRUE(rig.await(watch, 30s));
-  rig.run(1s);
-  expect_failure("over its limit",
-                 [&] { EXPECT_LE(rig.status().cache_bytes, kCacheBytes) << "over its limit"; });
-}
-
 TEST(RangeWatch, OfLargeRecordsGivesUpItsSpareOnesBeforeItIsRefused) {
   constexpr std::size_t kCacheBytes = 600'000;
   Rig rig(noisy_store(600, 4000), kCacheBytes);

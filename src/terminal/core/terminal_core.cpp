@@ -87,11 +87,14 @@ struct TerminalCore::Parts final : TunerListener {
 
   /// Why the terminal is not at the newest version on air.
   [[nodiscard]] Pending reception_trouble(Instant now, bool all_groups) const {
-    const std::optional<Pending> trouble = signal.trouble(now);
+    const bool is_losing =
+        repairs[kFirstSection].is_losing() || (all_groups && repairs[kOtherSection].is_losing());
+    // The same loss keeps its name through the seconds in which no report comes whole.
+    const std::optional<Pending> trouble =
+        signal.trouble(now, is_losing ? std::optional(describe_losing()) : std::nullopt);
     if (trouble && (trouble->condition != Condition::kNoSignal || now - started > kPatienceAtStart))
       return *trouble;
-    if (repairs[kFirstSection].is_losing() || (all_groups && repairs[kOtherSection].is_losing()))
-      return describe_losing();
+    if (is_losing) return describe_losing();
     if (clock.heard() && tuner.silent(now))
       return {Condition::kNoSignal, "no new version has come for too long"};
     if (tuner.outdated(now)) return {Condition::kUnknownFormat, kNewerCoding};
@@ -197,11 +200,20 @@ struct TerminalCore::Parts final : TunerListener {
     return {reads.memory_bytes(), reads.unwatched_keys(), !reads.pins().empty()};
   }
 
+  /// Watches are the last to give way.
+  void fit(Instant now) {
+    for (bool freed = true; freed;) {
+      tuner.fit(now, read_load());
+      const std::size_t bytes = tuner.memory_bytes(read_load());
+      freed = bytes > settings.cache_bytes && heard_cache() != nullptr &&
+              reads.make_room(*heard_cache(), bytes - settings.cache_bytes);
+    }
+  }
+
   /// A watch takes its memory between two batches of packets, and so do the records that a closed read
   /// leaves.
   void make_room(Instant now) {
-    if (const ReadLoad load = read_load(); tuner.memory_bytes(load) > settings.cache_bytes)
-      tuner.fit(now, load);
+    if (tuner.memory_bytes(read_load()) > settings.cache_bytes) fit(now);
   }
 
   bool work(ReadId id, Instant now) {
@@ -367,7 +379,7 @@ void TerminalCore::advance(Instant now) {
   parts.tend_pins(now);
   parts.resetting_on_bad_data(now, [&] {
     if (LocalCache* cache = parts.heard_cache()) parts.reads.maintain(*cache, parts.tuner.beacon(), now);
-    parts.tuner.fit(now, parts.read_load());
+    parts.fit(now);
   });
 }
 

@@ -42,6 +42,7 @@ inline Command set_name(std::string key, std::string name) {
 class Rig {
  public:
   static constexpr FeedId kFeed = 7;
+  static constexpr LineageName kLineageName = 1;
 
   explicit Rig(store::Store initial, std::size_t cache_bytes = 4'000'000, std::uint64_t rate = 4'000'000)
       : store(std::move(initial)),
@@ -49,6 +50,7 @@ class Rig {
         broadcaster(kFeed, 1, wire::certify(root, kFeed, wire::KeySeed{2}, 1),
                     {.rate_bits_per_second = rate, .terminal_cache_bytes = cache_bytes}, store,
                     [](const auto& job) { job(); }) {
+    broadcaster.continue_as({.rank = {1, 1}, .name = kLineageName});
     broadcaster.take_over(1, 0, now);
     power_on();
   }

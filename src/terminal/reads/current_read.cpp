@@ -47,6 +47,15 @@ bool CurrentRead::halve_reserve() {
   return true;
 }
 
+void CurrentRead::trim_reserve(LocalCache& cache, std::size_t size) {
+  if (reserve_.size() <= size) return;
+  std::vector<Entry*> reserve(reserve_.begin(), reserve_.begin() + static_cast<std::ptrdiff_t>(size));
+  for (const std::vector<Entry*>* kept : {&entries_, &reserve}) {
+    for (const Entry* entry : *kept) cache.tracked().keys().hold(entry->first, choice()->groups);
+  }
+  hold(cache, entries_, std::move(reserve));
+}
+
 void CurrentRead::rescan(LocalCache& cache) {
   TrackedKeys& keys = cache.tracked().keys();
   const Version version = cache.ring(kFirstSection).head();
@@ -66,7 +75,8 @@ void CurrentRead::rescan(LocalCache& cache) {
   KeyScan scan = cache.scan(range, held + 1, version);
   more_ = scan.keys.size() > limit;
   set_scan_needs({std::move(scan.pages), more_ ? std::nullopt : scan.resume});
-  if (scan_needs().key) return;
+  // A cache that is short of room is the likeliest to lack the pages of keys.
+  if (scan_needs().key) return trim_reserve(cache, held - limit);
   if (scan.keys.size() > held) {
     range.upper = scan.keys[held].first;
     scan.keys.resize(held);

@@ -27,6 +27,7 @@ class CurrentRead final : public Read {
   /// Takes over keys that have been held for it, and releases those that it had.
   void hold(LocalCache& cache, std::vector<Entry*> entries, std::vector<Entry*> reserve = {});
   [[nodiscard]] std::size_t reserve_size(LocalCache& cache) const;
+  void trim_reserve(LocalCache& cache, std::size_t size);
   void rescan(LocalCache& cache);
   /// Follows the listings in this range from now on, or in none.
   void subscribe(TrackedKeys& keys, std::optional<KeyRange> range);

@@ -23,6 +23,8 @@ constexpr std::size_t kMostFieldsNamed = 4 * kMaxFields;
 constexpr std::size_t kLeastAnswerBytes = 64'000'000;
 /// A read within this part of the largest answer is not refused for what other reads have decoded.
 constexpr std::size_t kSmallReadDivisor = 16;
+/// Watches within this part of the cache stay whatever is arriving, since that will soon have passed.
+constexpr std::size_t kSafeWatchesDivisor = 4;
 
 /// What trails usually may track: a small share of a large cache, and a few portfolios in a small one.
 constexpr std::size_t trail_bytes(std::size_t most_bytes) {
@@ -281,15 +283,30 @@ void OpenReads::refuse_excess(LocalCache& cache, Instant now) {
     return over(bytes, 2 * most_bytes_);
   };
   for (bool refused = true; refused && watch_excess() + excess() > 0;) {
-    trails_.clear(&cache);
-    cache.tracked().items().forget_earlier();
-    cache.tracked().keys().shed(0);
-    narrow_keys(cache);
-    if (watch_excess() + excess() > 0 && halve_reserves(cache)) continue;
+    if (free_spare(cache)) continue;
     refused = refuse_some(cache, true, watch_excess(), most_bytes_) ||
               refuse_some(cache, false, excess(), 0) || refuse_some(cache, true, excess(), 0);
     if (!refused && watch_excess() > 0) next_weighing_ = now + kWeighingInterval;
   }
+}
+
+bool OpenReads::make_room(LocalCache& cache, std::size_t excess) {
+  const std::size_t watched = watched_bytes(cache);
+  const std::size_t safe = cache.capacity() / kSafeWatchesDivisor;
+  if (watched <= safe || cache.policy().models_pass_limit()) return false;
+  if (free_spare(cache)) return true;
+  // The count is a mean over all records, so it may blame watches for the large records of other reads.
+  const std::size_t allowed = unwatched_keys_ > 0 ? watched - std::min(watched, excess) : 0;
+  return refuse_some(cache, true, excess, std::max(safe, allowed));
+}
+
+bool OpenReads::free_spare(LocalCache& cache) {
+  const std::size_t before = cache.tracked().memory_bytes();
+  trails_.clear(&cache);
+  cache.tracked().items().forget_earlier();
+  cache.tracked().keys().shed(0);
+  narrow_keys(cache);
+  return cache.tracked().memory_bytes() < before || halve_reserves(cache);
 }
 
 void OpenReads::maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Instant now) {

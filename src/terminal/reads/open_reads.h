@@ -28,6 +28,10 @@ class OpenReads {
   /// as it stands, and so need no old values for it.
   void reached(Version version, LocalCache& cache);
 
+  /// For a terminal that is `excess` bytes over its limit with nothing else to give up. Large watches give up
+  /// their reserves, or else some are refused. Returns whether that freed anything.
+  bool make_room(LocalCache& cache, std::size_t excess);
+
   /// The most that one answer's values may take.
   [[nodiscard]] std::size_t answer_bytes() const;
   /// Refuses a read for passing that.
@@ -90,6 +94,8 @@ class OpenReads {
   void refuse_as_too_large(Open& open, LocalCache& cache);
   /// No read is refused for keys that any holds past its limit. Returns whether there were some.
   bool halve_reserves(LocalCache& cache);
+  /// Lets go of what no read has asked for, and last of reserves. Returns whether there was any.
+  bool free_spare(LocalCache& cache);
   void refuse_as_crowded(Open& open, LocalCache& cache);
   /// Refuses a large read whose growth takes the decoded copies of all reads past the largest answer.
   void recount_or_refuse(Open& open, LocalCache& cache);

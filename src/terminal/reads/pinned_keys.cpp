@@ -129,7 +129,9 @@ bool PinnedKeys::rewind_scan(const LocalCache& cache) {
 }
 
 void PinnedKeys::hold_scanned(LocalCache& cache) {
-  for (const auto& [key, id] : late_scan_->first.keys)
+  // A scan gives whole pages.
+  const auto& keys = late_scan_->first.keys;
+  for (const auto& [key, id] : std::span(keys).first(std::min(keys.size(), limit_ + 1 - places_.size())))
     scanned_.push_back(&cache.tracked().keys().hold(key, groups_));
   cache.tracked().fetch(scanned_);
 }

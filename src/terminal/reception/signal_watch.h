@@ -28,8 +28,9 @@ class SignalWatch {
     seen_old_lineage_ = old_lineage;
   }
 
-  /// Nothing if the line seems sound.
-  [[nodiscard]] std::optional<Pending> trouble(Instant now) const {
+  /// Nothing if the line seems sound. `if_weak` is for a line whose packets are too few to make reports.
+  [[nodiscard]] std::optional<Pending> trouble(Instant now,
+                                               const std::optional<Pending>& if_weak = {}) const {
     const auto lately = [&](Instant when) {
       return when != Instant() && now - when < std::chrono::seconds(3);
     };
@@ -59,7 +60,8 @@ class SignalWatch {
     // A sender that stops leaves its last blocks unfinished, and that is no sign of a weak signal.
     if (lately(own_packet_) && loses_blocks &&
         own_packet_ - std::max(report_block_, first_block_) > std::chrono::seconds(1))
-      return Pending{Condition::kNoSignal, "the signal is too weak: packet loss is spoiling every report"};
+      return if_weak.value_or(
+          Pending{Condition::kNoSignal, "the signal is too weak: packet loss is spoiling every report"});
     if (lately(own_packet_)) return std::nullopt;
     if (lately(damaged_))
       return Pending{Condition::kNoSignal, "no signal: only foreign traffic is on this line"};

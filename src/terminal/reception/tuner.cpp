@@ -261,7 +261,9 @@ void Tuner::advance(Instant now, const ReadLoad& reads) {
           patience_for(section, beacon_, reports_, settings_.cache_bytes, reads), now))
         apply_reports(now);
     }
-    if (gap(now) != Gap::kNone) skip_until_it_fits(now, reads);
+    // Reports also pile up behind a hole before a section has begun, which is no gap.
+    if (gap(now) != Gap::kNone || !std::ranges::all_of(begun_, std::identity()))
+      skip_until_it_fits(now, reads);
   });
 }
 
@@ -294,6 +296,8 @@ void Tuner::give_up(Saving saving, std::size_t bytes, Instant now) {
   if (saving == Saving::kArrivingPackets) {
     reports_.shed();
     receiver_.shrink(receiver_.memory_bytes() - std::min(bytes, receiver_.memory_bytes()), now);
+  } else if (saving == Saving::kNewReports) {
+    receiver_.drop_new_reports(bytes, now);
   } else if (cache_ && saving == Saving::kPageRepair) {
     if (!cache_->policy().lacks_pages(cache_->layout().all_groups())) receiver_.drop_backlog(bytes);
   } else if (cache_) {
