@@ -17,7 +17,7 @@ Seeds shift with the air, so each holds only for its commit.
 | 5001178, 5001890 | Over the limit | A range watch let go of its reserve only at a scan that succeeded, and a full cache lacks the pages for one. | The reserve is cut at once. | `SmallCache.GivesUpTheReserveOfAWatchThoughItLacksThePagesOfItsKeys` |
 | 5100253 | Over the limit | A reserve of a third of the cache was never asked to give way. | [Watches give way last](watches-pass-a-small-cache.md). | See there. |
 | 5100725 | Over the limit | While no report of the first section came whole, the other's whole ones piled up with no bound: 585 KB after 30 s in the test. | Out of memory, a stream also gives up whole reports that wait. | `SmallCache.KeepsItsLimitWhileNoReportOfTheFirstSectionArrives` |
-| 5201170 | Over the limit | Reports behind a hole were skipped for memory only in a gap, and tuning in is none. | They are skipped before a section has begun too. | Only the seed, which passed with the fix. A scripted try passed without it too, and was dropped. |
+| 5201170 | Over the limit | Reports behind a hole were skipped for memory only in a gap, and tuning in is none. | They are skipped before a section has begun too. | `SmallCache.KeepsItsLimitWhileItCannotTuneIn` |
 | 5200877 | A small read was refused | A pinned range that waited for old keys collected every record of their page: 212 of them, 800 KB. | It collects no more than its limit. | `SmallCache.RefusesNoPinnedRangeForTheKeysPastItsLimitOnTheSamePage` |
 
 **The cost.** Unfinished or forged blocks of reports can displace sums and old values in a full cache, until a later block is whole or for 4 s.

@@ -38,18 +38,20 @@ TEST(SmallCache, KeepsAWatchThatFitsAndRefusesOneThatWouldTakeItPastItsLimit) {
 }
 
 TEST(SmallCache, GivesUpTheReserveOfAWatchThoughItLacksThePagesOfItsKeys) {
-  Rig rig(noisy_store(3000, 700), 1'000'000);
+  Rig rig(noisy_store(3000, 280), 500'000);
   rig.loss = 0;
   tick_prices(rig);
   const core::ReadId range = rig.terminal->open({.prefix = "K", .limit = 3, .watch = true});
   ASSERT_TRUE(rig.await(range, 30s));
   rig.run(20s);
-  rig.black_out(60s);
+  rig.black_out(20s);
   rig.drops = [](ByteView datagram) { return channel_of(datagram) == wire::Channel::kBulk; };
   rig.run(5s);
   ASSERT_FALSE(rig.await(range, 0s));
-  const core::ReadId keys = rig.terminal->open(watch_of(1600));
+  const core::ReadId keys = rig.terminal->open(watch_of(1100));
   rig.await(keys, 2s);
+  EXPECT_NE(rig.pending.condition, core::Condition::kRefused);
+  rig.await(range, 0s);
   EXPECT_NE(rig.pending.condition, core::Condition::kRefused);
 }
 
@@ -66,17 +68,28 @@ TEST(SmallCache, RefusesNoPinnedRangeForTheKeysPastItsLimitOnTheSamePage) {
   EXPECT_NE(rig.pending.condition, core::Condition::kRefused);
 }
 
-// The other section's reports are whole, and wait for those of the first.
-TEST(SmallCache, KeepsItsLimitWhileNoReportOfTheFirstSectionArrives) {
-  Rig rig(loaded_store(2000), kCacheBytes);
-  rig.loss = 0;
-  rename_too(rig, 8, 200, 2000);
-  wire::BlockReceiver relay(Rig::kFeed, rig.settings.root_key, 0);
-  wire::BlockEncoder encoder(Rig::kFeed, wire::certify(rig.root, Rig::kFeed, wire::KeySeed{2}, 1), 1500);
+/// Stands between the rig's broadcaster and its terminal, and can leave out the reports of the first section.
+/// The other section's then wait for them.
+class FirstSectionFilter {
+ public:
+  explicit FirstSectionFilter(Rig& rig)
+      : rig_(rig),
+        receiver_(Rig::kFeed, rig.settings.root_key, 0),
+        encoder_(Rig::kFeed, wire::certify(rig.root, Rig::kFeed, wire::KeySeed{2}, 1), 1500) {
+    rig.loss = 0;
+    rig.drops = [](ByteView datagram) {
+      const bool is_row = std::get<wire::AirPacket>(wire::read_packet(datagram)).shape.data == 0;
+      return channel_of(datagram) == wire::Channel::kRepair ||
+             (channel_of(datagram) == wire::Channel::kReport && !is_row);
+    };
+    rig.tap = [this](ByteView datagram) { relay(datagram); };
+  }
+
   bool withholds = false;
-  rig.drops = [](ByteView datagram) { return channel_of(datagram) != wire::Channel::kBulk; };
-  rig.tap = [&](ByteView datagram) {
-    const wire::Received received = relay.receive(datagram, rig.now);
+
+ private:
+  void relay(ByteView datagram) {
+    const wire::Received received = receiver_.receive(datagram, rig_.now);
     const auto* block = std::get_if<wire::Block>(&received);
     if (block == nullptr || block->label.channel != wire::Channel::kReport) return;
     Bytes payload;
@@ -86,14 +99,34 @@ TEST(SmallCache, KeepsItsLimitWhileNoReportOfTheFirstSectionArrives) {
       if (!withholds || report == nullptr || report->section != kFirstSection)
         wire::write_frame(payload, frame);
     }
-    for (const Bytes& packet : encoder.encode(block->label, payload, 0))
-      rig.terminal->receive(packet, rig.now);
-  };
+    for (const Bytes& packet : encoder_.encode(block->label, payload, 0))
+      rig_.terminal->receive(packet, rig_.now);
+  }
+
+  Rig& rig_;
+  wire::BlockReceiver receiver_;
+  wire::BlockEncoder encoder_;
+};
+
+TEST(SmallCache, KeepsItsLimitWhileNoReportOfTheFirstSectionArrives) {
+  Rig rig(loaded_store(2000), kCacheBytes);
+  rename_too(rig, 8, 200, 2000);
+  FirstSectionFilter filter(rig);
   rig.run(5s);
-  withholds = true;
+  filter.withholds = true;
   EXPECT_LE(most_held(rig, 30s), kCacheBytes);
-  withholds = false;
+  filter.withholds = false;
   EXPECT_TRUE(rig.read({.keys = rig.some_keys(10, 2000)}, 30s)) << rig.pending.reason;
+}
+
+TEST(SmallCache, KeepsItsLimitWhileItCannotTuneIn) {
+  Rig rig(loaded_store(2000), 4'000'000, 20'000'000);
+  rig.settings.cache_bytes = kCacheBytes;
+  rig.power_on();
+  rename_too(rig, 200, 200, 2000);
+  FirstSectionFilter filter(rig);
+  filter.withholds = true;
+  EXPECT_LE(most_held(rig, 3s), kCacheBytes);
 }
 
 }  // namespace
