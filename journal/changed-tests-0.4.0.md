@@ -139,7 +139,7 @@ The promises about restarts of all, equal lineages and abandoned sites became st
 ## The last reading
 
 A third model, which wrote none of the product's changes, read the same two diffs and the Makefile from 4ed120d to d6d4e7a6, and from
-262ab3d9 to 83cc2e6c. These verdicts are model-made, and by reading unless a run is named. The planted bugs were not run.
+262ab3d9 to 232a023a. These verdicts are model-made, and by reading unless a run is named. The planted bugs were not run.
 
 ### Looser without need, and tightened
 
@@ -159,6 +159,9 @@ A third model, which wrote none of the product's changes, read the same two diff
 | `RepairPlan.DoesNotGiveWayToTheWaitsOfAGust` implies a ratio of 1.34, where it demanded 1.5. | Repair's least speed rose from 0.12 to 0.2, which raises the smaller figure. The gust's own air is now held to nine tenths of the share. |
 | `RepairPlan.TakesMoreOnlyFromAir...` allows more repair at a turn of 5 s. | That is the fix for pins in fades. It demands exactly 6% there, and nothing extra at 17 s. |
 | `Draft.TakesANumberThatNothingExplains...` is gone. | `Surroundings.*` doubts the same totals and counts. A new line such as `Batch: 4711`, which had to pass, now stops a roll once. |
+| `BusySnapshots` at 256,000 bytes lost its fades, which became a strict expected failure. | The rig now airs a lineage's name, as servers do, and the test had [passed by its draws](bugs/rig-without-a-name.md). That is an open bug, and the README lists it. The expected failure has 100 fades, so it does not rest on one draw. It failed as expected in 3 of 3 runs. |
+| The simulation's P5 takes new bytes of a report for news, where it took a new start of a part. | A successor's longer part is new, so the old rule blamed a right answer. A repeat that is cut differently no longer counts, which is stricter. |
+| `SmallCache.KeepsItsLimitUnderAWatchThatItAccepts` no longer demands that its watch of 1,000 keys is accepted. | That watch cannot fit. Its successor demands the limit at every step, the refusal, and that a watch of 300 stays. |
 | The sanitized `test_everything_at_once.py` runs alone. | Its checks are the same, but it no longer meets the other stages' load. The plain run still does. |
 | The test of exhausted descriptors runs without the sanitizers. | They need descriptors of their own. Its body is unchanged. |
 
@@ -173,6 +176,7 @@ A third model, which wrote none of the product's changes, read the same two diff
 | The rest of `ClosedConnection.*` | The same stories on real forwarders, with more delays |
 | The simulation's steps of a terminal's clock | Each is put back, but those forward now reach the core, with a check of P4. Before, none did. |
 | `AfterALongBlackout...`, `TheBroadcasterLetsNoNewConnectionPass...`, `AirRank.AsAnEarlierRelease...`, growing to five, and a restore with old settings | More checks |
+| `BusyWeather` goes on past its minute until it has five gaps. | The same five gaps, and none may be abandoned over a longer time |
 | `Snapshots.NeedOldKeysOnly...` | The same routes, wherever the disk stands |
 | The status's `history_versions` may be null while the test waits. | The same figure must come. |
 | The earlier releases' `time_reads.cpp` may print either of two forms. | Each release prints one, and both are matched whole. |
@@ -201,4 +205,5 @@ The new real-time unit tests passed 4 to 30 times each, and the end-to-end tests
 | A wholly full disk makes the feed unhealthy. | No. Only the words changed. |
 | Repair takes more air in short cycles and far beyond the cache. | Yes: turns are 6 to 8% longer. The README's figures did not say so, and now do. |
 | More rolls and loads are refused, and more totals are partial. A roll may take up and later delete keys that a plain load added. | Yes: options, some of them every day, in place of wrong deletes and totals |
+| A watch of over a quarter of the cache may be refused to keep the limit. | Yes: the least cache may refuse a watch of 500 records, which 0.3.0 took by passing its limit. The changelog has the step. |
 | Servers whose lists differ share no log. | No. That could lose updates. |
