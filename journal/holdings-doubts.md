@@ -113,8 +113,9 @@ one of them, or ask both. The first meaning is by far the more common. Where a w
 | A purchase of 10 and a sale of 4 | 6 | The end of a longer history |
 | `CCC,5000`, or an ISIN with 2,500, and no multiplier in the feed | Units | A nominal amount, priced in percent |
 | `CCC Sprinter`: a name with no legal form, figure or known word | A company, as `CVS Health` is | A certificate |
+| `Recibo Gamma Inc`: an unknown word before the issuer | A company, as `Walt Disney Co` is | A receipt |
 | `BND,Bonds,100` | A fund of bonds | 100 bonds of that issuer |
-| A preferred share within 25% of the price of its ticker | It has that ticker | It is listed under its issuer's |
+| A preferred share within 25% of the price of its ticker, or 2% if it names a series and the ticker is short | It has that ticker | It is listed under its issuer's |
 | `Gamma ADR` under the ticker of a share | What the feed has under it | Its receipt |
 | A sector, a style, a country or a rating of two codes | Just that | Sides under a misleading header |
 | Two symbols, each under its own date | Two purchases | Two days' statements |

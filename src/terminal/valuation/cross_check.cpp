@@ -29,8 +29,14 @@ constexpr double kMostRounding = 1.002;
 constexpr double kHalfCent = 0.005;
 /// A line that is described as another security is the feed's after all if their prices are this near.
 constexpr double kMostLikeness = 1.25;
+/// A preferred share's price moves little, and many shares cost about as much.
+constexpr double kMostLikenessOfSeries = 1.02;
 /// Most bonds are priced within this factor of 100 percent.
 constexpr double kFarthestFromPar = 1.7;
+/// Within this factor of 100 percent, a bond's price could be its issuer's share's by chance.
+constexpr double kUsualFromPar = 1.2;
+/// A price that is this near is the feed's own.
+constexpr double kSamePrice = 1.05;
 
 double times_apart(double left, double right) { return std::max(left / right, right / left); }
 
@@ -88,11 +94,16 @@ class Comparison {
   }
 
  private:
+  [[nodiscard]] bool is_fund_by_price() const {
+    return stated_.may_be_fund && !stated_.names_other_security && stated_.price &&
+           times_apart(*stated_.price, 100) > kUsualFromPar && is_near_price(*stated_.price, kSamePrice);
+  }
+
   [[nodiscard]] bool lacks_multiplier() const {
     const bool is_assumed = position_.multiplier_is_missing && multiplier_ == 1 && !stated_.multiplier;
     const bool is_near_par = stated_.may_be_nominal && times_apart(price_, 100) < kFarthestFromPar;
     return (!position_.multiplier || is_assumed) &&
-           (stated_.is_contract || is_near_par || cost_shows_multiplier());
+           ((stated_.is_contract && !is_fund_by_price()) || is_near_par || cost_shows_multiplier());
   }
 
   [[nodiscard]] std::string identity_doubt() const {
@@ -106,13 +117,15 @@ class Comparison {
 
   /// A bond's price in percent may well be near its issuer's share's, so only its value counts.
   [[nodiscard]] bool shows_identity() const {
-    const double most = stated_.names_other_security ? kMostLikeness : kMostRise;
+    const double likeness = stated_.is_preferred_series ? kMostLikenessOfSeries : kMostLikeness;
+    const double most = stated_.names_other_security ? likeness : kMostRise;
     const auto is_worth = [&](double size) { return times_apart(value_ * rate_, size) < most; };
     if (stated_.value) return stated_.price ? is_near_price(*stated_.price, most) : is_worth(*stated_.value);
     const auto is_either = [&](double size) {
       return is_worth(size) || (!stated_.is_contract && is_near_price(size, most));
     };
-    return (stated_.price && !stated_.is_contract && is_near_price(*stated_.price, most)) ||
+    return is_fund_by_price() ||
+           (stated_.price && !stated_.is_contract && is_near_price(*stated_.price, most)) ||
            (stated_.cost && !stated_.names_other_security && is_either(*stated_.cost)) ||
            std::ranges::any_of(stated_.unread, [&](const UnreadFigure& figure) {
              return !figure.is_whole && std::ranges::any_of(figure.sizes, is_either);

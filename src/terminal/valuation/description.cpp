@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <regex>
 #include <sstream>
 
@@ -14,6 +15,7 @@ namespace kestrel::holdings_file {
 namespace {
 
 constexpr std::size_t kLongestName = 200;
+constexpr double kLeastFaceValue = 1000;
 
 /// From the least doubtful to the most.
 enum class Reading : std::uint8_t { kShare, kUnknown, kOtherUnit, kContract };
@@ -35,12 +37,14 @@ class Name {
                                           "fonds", "ucits", "sicav"});
     is_fund_ = says_fund_ ||
                has({"index", "idx", "portfolio", "admiral", "retirement", "aggregate", "lifestrategy"}) ||
-               (tail_ == 0 && !words_.empty() && is_fund_house(words_[0]) &&
-                !has({"chase", "frn", "mtn", "nt", "notes", "pfd"}));
+               (tail_ == 0 && !words_.empty() &&
+                (is_fund_brand(words_[0]) || spans_maturities() ||
+                 (is_fund_house(words_[0]) && !has({"chase", "frn", "mtn", "nt", "notes", "pfd"}))));
   }
 
   [[nodiscard]] Reading reading() const {
     Reading reading = has_terms() ? Reading::kContract : Reading::kShare;
+    if (follows_symbol()) reading = std::max(reading, Reading::kOtherUnit);
     for (std::size_t at = 0; at < words_.size(); ++at) reading = std::max(reading, reading_of(at));
     return reading;
   }
@@ -75,9 +79,40 @@ class Name {
            (has({"pfd", "pref", "preferred", "preference"}) && std::regex_match(symbol, preferred));
   }
 
+  /// One of several preferred shares nearly always has a longer ticker than its issuer's. Its price may be
+  /// the share's by chance.
+  [[nodiscard]] bool is_series_under_short_ticker() const {
+    return symbol_.size() <= 3 && !has_digit(symbol_) && !is_fund_ &&
+           has({"pfd", "pref", "preferred", "preference"}) && has({"ser", "series"});
+  }
+
  private:
   [[nodiscard]] bool has(Choices words) const {
     return std::ranges::any_of(words_, [&](const std::string& word) { return is_one_of(word, words); });
+  }
+
+  /// One bond has one maturity, and a fund of them has "20+ Year", "1-3 Month" or "Short-Term".
+  [[nodiscard]] bool spans_maturities() const {
+    static const std::regex span(R"(\d(\+|-\d\d?) ?(year|yr|month))", std::regex::icase);
+    if (is_face_value_) return false;
+    return (has({"term"}) && has({"short", "intermediate", "long"}) && has({"bond"})) ||
+           (has_digit(text_) && std::regex_search(text_.begin(), text_.end(), span));
+  }
+
+  /// A geared fund is named for the ticker that it follows. Its own stands first, or is set apart.
+  [[nodiscard]] bool follows_symbol() const {
+    static const std::regex gearing(
+        R"(\b(\d(\.\d+)?x|leveraged?|inverse|bull|bear|ultra\w*|short|option|covered|buffer)\b)",
+        std::regex::icase);
+    if (words_.empty() || words_[0] == symbol_ || !has({symbol_})) return false;
+    std::istringstream stream{std::string(text_)};
+    bool follows_word = false;
+    for (std::string token; stream >> token;) {
+      if (follows_word && looks_like_ticker(token) && !token.starts_with('(') && squeezed(token) == symbol_)
+        return std::regex_search(text_.begin(), text_.end(), gearing);
+      follows_word = !words_of(token).empty() && !token.ends_with(':');
+    }
+    return false;
   }
 
   /// A few words for securities are also in the names of companies.
@@ -94,6 +129,7 @@ class Name {
     const std::string& word = words_[at];
     if (word == symbol_) return Reading::kShare;
     if (word.starts_with("warrant") && !word.starts_with("warranty")) return Reading::kOtherUnit;
+    if (names_wrapper(word)) return Reading::kOtherUnit;
     if (word.starts_with("optionsschein") || word.starts_with("bezugsrecht")) return Reading::kOtherUnit;
     const bool is_at_an_end = at == 0 || at + 1 == words_.size();
     if (is_at_an_end && is_one_of(word, {"call", "put", "calls", "puts"}) && !has({"covered"}))
@@ -185,10 +221,21 @@ std::string ignoring(const Entry& entry, std::size_t column) {
 bool classes_as_bond(const Entry& entry, std::string_view text, bool is_type) {
   if (!labels_debt(text) || (mentions(text, {"fixed"}) && !mentions(text, {"income", "interest"})))
     return false;
-  const bool may_be_fund = !entry.may_be_face_value() && !Name(entry.holding.name, entry).is_company() &&
-                           !mentions(text, {"corporate", "convertible", "senior", "due"}) &&
-                           !has_digit(text) && (!is_type || mentions(text, {"bonds", "fixed"}));
+  const double units = std::abs(entry.quantity->approximate());
+  const bool is_class = mentions(text, {"bonds", "fixed", "treasuries", "gilts", "munis"});
+  const bool has_issuer = mentions(text, {"corporate", "convertible"}) &&
+                          (!is_class || units >= kLeastFaceValue || !entry.holding.name.empty());
+  const bool is_round = units >= kLeastFaceValue && std::fmod(units, kLeastFaceValue / 2) == 0;
+  const bool may_be_fund = !is_round && !has_issuer && !Name(entry.holding.name, entry).is_company() &&
+                           !mentions(text, {"senior", "due"}) && !has_digit(text) && (!is_type || is_class);
   return !may_be_fund;
+}
+
+/// `by_class` says that the evidence is only a word for bonds, which their funds stand under too.
+void note_contract(Entry& entry, bool by_class) {
+  valuation::Stated& stated = entry.holding.stated;
+  stated.may_be_fund = by_class && entry.holding.name.empty() && (stated.may_be_fund || !stated.is_contract);
+  stated.is_contract = true;
 }
 
 bool mixes_classes(std::string_view text) {
@@ -196,12 +243,14 @@ bool mixes_classes(std::string_view text) {
          (mentions(text, {"equity"}) && mentions(text, {"and"}));
 }
 
-/// A note may speak of a good call, or of the future.
+/// A note may speak of a good call, of the future, or of the options that the shares came from.
 bool classes_as_contract(const Entry& entry, std::size_t column) {
   const std::string_view cell = entry.cell(column);
-  return labels_contract(cell) &&
-         (entry.layout->meaning(column) != Meaning::kRemark || has_digit(cell) ||
-          words_of(cell).size() == 1 || mentions(cell, {"option", "options", "warrants", "futures"}));
+  if (!labels_contract(cell)) return false;
+  if (entry.layout->meaning(column) != Meaning::kRemark || has_digit(cell)) return true;
+  const std::vector<std::string> words = words_of(cell);
+  return !is_one_of(words[0], {"from", "exercised", "assigned"}) &&
+         (words.size() == 1 || mentions(cell, {"option", "options", "warrants", "futures"}));
 }
 
 /// A share has no coupon, earns no interest and moves one for one with itself.
@@ -231,11 +280,12 @@ void question_description(Entry& entry, std::size_t column) {
   if (reading == Reading::kShare || name.has_own_ticker(entry.holding.symbol)) return;
   // What has a symbol of its own is known for a contract by that, or by its class.
   if (reading == Reading::kContract && (name.is_debt() || may_be_issuers(entry.holding.symbol)))
-    entry.holding.stated.is_contract = true;
+    note_contract(entry, false);
+  if (name.is_series_under_short_ticker()) entry.holding.stated.is_preferred_series = true;
   question(entry, entry.cell(column), ignoring(entry, column), reading);
 }
 
-void question_kind(Entry& entry, std::size_t column) {
+void question_kind(Entry& entry, std::size_t column, bool has_two_kinds) {
   const std::string_view cell = entry.cell(column);
   const std::string& symbol = entry.holding.symbol;
   const bool by_figure = is_figure_of_contract(entry, column);
@@ -250,14 +300,15 @@ void question_kind(Entry& entry, std::size_t column) {
                                  : !mixes_classes(cell);
   const bool is_contract =
       by_figure ||
-      (is_about_line && (classes_as_contract(entry, column) ||
+      (is_about_line && (classes_as_contract(entry, column) || (has_two_kinds && labels_debt(cell)) ||
                          classes_as_bond(entry, cell, entry.layout->heading(column).ends_with("type"))));
   const bool is_preferred = is_about_line && mentions(cell, {"preferred", "preference"}) &&
                             !Name(cell, entry).has_own_ticker(symbol);
   if (!is_contract && !is_preferred) return;
   // A fund is classed by what it holds, but there are options on funds too.
   if (Name(entry.holding.name, entry).is_fund() && !(is_note && labels_contract(cell))) return;
-  if (is_contract) entry.holding.stated.is_contract = true;
+  if (is_contract)
+    note_contract(entry, !by_figure && !has_two_kinds && !has_digit(cell) && !labels_contract(cell));
   question(entry, by_figure ? entry.layout->header.cell(column) : cell, ignoring(entry, column),
            labels_contract(cell) ? Reading::kContract : Reading::kUnknown);
 }
@@ -266,7 +317,7 @@ void question_section(Entry& entry, std::string_view section) {
   if (!labels_section(section) || mixes_classes(section) || !classes_as_bond(entry, section, false) ||
       Name(entry.holding.name, entry).is_fund())
     return;
-  entry.holding.stated.is_contract = true;
+  note_contract(entry, true);
   question(entry, section, "delete that heading", Reading::kUnknown);
 }
 

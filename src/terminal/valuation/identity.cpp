@@ -66,8 +66,11 @@ bool may_be_nominal(const Entry& entry) {
                        entry.cell(layout.type).empty() &&
                        !mentions(layout.header.cell(layout.quantity), {"shares", "units", "anzahl"}) &&
                        heading != "stück";
+  const std::string& symbol = entry.holding.symbol;
+  // These have a CUSIP within, which tells.
+  const bool is_american = symbol.starts_with("US") || symbol.starts_with("CA");
   return entry.may_be_face_value() &&
-         (heading.starts_with("nominal") || (is_bare && is_security_number(entry.holding.symbol)));
+         (heading.starts_with("nominal") || (is_bare && is_security_number(symbol) && !is_american));
 }
 
 /// Nothing in the amount's own sign need say that it is owed.

@@ -19,7 +19,7 @@ bool is_plus(std::string_view cell) { return is_one_of(cell, {"+", "(+)", "'+"})
 bool holds_signs(std::span<const Entry> entries, std::size_t column) {
   const ColumnMap& layout = *entries[0].layout;
   const std::string_view header = layout.header.cell(column);
-  if (mentions(header, {"tick", "trend"})) return false;
+  if (mentions(header, {"tick", "trend"}) || names_attribute(header)) return false;
   bool is_sign = names_sign(header) || (!layout.price && !header.empty() &&
                                         header.find_first_not_of("+-/ ±") == std::string_view::npos);
   for (const Entry& entry : entries) {

@@ -89,7 +89,19 @@ bool names_detail(std::string_view header_cell) {
               "vega",       "ytd",        "gewichtung", "allocation",  "reinvest",  "drip",     "phone",
               "zip",        "category",   "kategorie",  "group",       "stop",      "target",   "basis",
               "marginable", "taxable",    "frequency",  "trend"}) ||
-         mentions(header_cell, {"tick"});
+         mentions(header_cell, {"tick"}) || names_attribute(header_cell);
+}
+
+bool names_attribute(std::string_view header_cell) {
+  const std::vector<std::string> words = words_of(header_cell);
+  if (words.empty() || mentions_positions(header_cell) ||
+      mentions(header_cell, {"side", "long", "short", "direction", "trade"}))
+    return false;
+  // The words before these say whose opinion it is, or of what.
+  return is_one_of(words.back(), {"rating", "ratings", "grade", "rank", "score", "conviction", "consensus",
+                                  "recommendation", "freq", "frequency"}) ||
+         is_one_of(squeezed(header_cell), {"isa", "sipp", "esg", "hedged", "currencyhedged", "washsale",
+                                           "alert", "alerts", "board", "updown", "favorite", "favourite"});
 }
 
 bool names_price_or_value(std::string_view header_cell) {

@@ -25,6 +25,8 @@ Meaning meaning_of(std::string_view header_cell);
 /// Whether the header names what describes an instrument or a row, and cannot change what is held: an
 /// identifier, a sector, a date or a market statistic.
 bool names_detail(std::string_view header_cell);
+/// Those of them that are somebody's opinion of an instrument, or a quality of it that is kept as a code.
+bool names_attribute(std::string_view header_cell);
 /// Whether the header may name what a line or one unit of it is worth now.
 bool names_price_or_value(std::string_view header_cell);
 /// Those of them that are the value of a whole line.

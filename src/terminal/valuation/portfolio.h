@@ -48,7 +48,9 @@ struct Stated {
   // feed's.
   std::string identity_question;
   bool names_other_security = false;  ///< So that a rough likeness is not enough.
-  std::string home_currency;          ///< Of its exchange.
+  bool is_preferred_series = false;   ///< Nor is a near one.
+  bool may_be_fund = false;   ///< Only its class says that it is a bond, so the feed's own price is enough.
+  std::string home_currency;  ///< Of its exchange.
 };
 
 struct Holding {

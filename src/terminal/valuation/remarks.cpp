@@ -42,19 +42,61 @@ std::string_view mark_of(std::string_view text) {
              : "";
 }
 
-/// Of holdings, and not of a figure that no total has, such as a cost.
+/// What can be missing without a change to the total.
+bool names_accessory(std::string_view word) {
+  return is_one_of(
+      word, {"cost",      "gain",        "gains",     "change",   "interest",   "yield",       "return",
+             "returns",   "performance", "price",     "prices",   "quote",      "quotes",      "pending",
+             "unsettled", "accrued",     "dividends", "percent",  "percentage", "percentages", "numbers",
+             "fees",      "commissions", "services",  "features", "protection", "insurance",   "coverage",
+             "sipc",      "fdic",        "ratings",   "research", "closed"});
+}
+
+bool names_holdings(const std::string& word) {
+  return labels_contract(word) || labels_cash(word) || mentions_positions(word) ||
+         is_one_of(word, {"holding", "holdings",    "account", "accounts", "assets", "securities",  "shares",
+                          "stocks",  "equities",    "bonds",   "funds",    "etfs",   "derivatives", "loan",
+                          "loans",   "investments", "crypto",  "ira",      "isa",    "pension"});
+}
+
+/// The first thing that a sentence names is what it is about: "Prices of funds" and "Fund prices", but "Funds
+/// with no price". Holdings may also lack a figure, or be left out of one.
+bool is_about_holdings(std::string_view sentence) {
+  const std::vector<std::string> words = words_of(sentence);
+  bool is_about = mentions(sentence, {"money"}) && labels_cash(sentence);
+  for (std::size_t at = 0; at < words.size(); ++at) {
+    const std::string_view next = at + 1 < words.size() ? std::string_view(words[at + 1]) : "";
+    if (names_accessory(words[at]) &&
+        (at == 0 || !is_about ||
+         is_one_of(words[at - 1], {"exclude", "excludes", "include", "missing", "from"})))
+      return false;
+    if (words[at] == "zero" && is_one_of(next, {"quantity", "balance", "shares"})) return false;
+    is_about = is_about || (names_holdings(words[at]) && !names_accessory(next) && next != "number");
+  }
+  return is_about;
+}
+
+/// No export has what another firm holds, and what only a total leaves out for want of a price has its row.
+bool is_about_scope(std::string_view sentence) {
+  if (has_digit(sentence) || mentions(sentence, {"some", "unavailable", "available", "could", "unable"}))
+    return false;
+  return mentions(sentence, {"elsewhere", "away", "external"}) ||
+         squeezed(sentence).find("outsideassets") != std::string::npos ||
+         (mentions(sentence, {"other"}) &&
+          mentions(sentence, {"institutions", "firms", "brokers", "banks"})) ||
+         (mentions(sentence, {"unpriced"}) && mentions(sentence, {"total", "totals", "value"}));
+}
+
+/// A total that adds up is no excuse, since it lacks the same holdings.
 bool speaks_of_omission(std::string_view sentence) {
   const std::string letters = squeezed(sentence);
   const bool omits = std::ranges::any_of(
-      Choices{"exclud", "notinclud", "notshow", "notlist", "omit", "hidden", "unavailable", "couldnot",
-              "unableto", "missing", "nichtenthalten", "noninclus"},
+      Choices{"exclud", "notinclud", "notshow", "notlist", "notdisplay", "notload", "notavailable",
+              "notreported", "notexported", "leftout", "incomplete", "omit", "hidden", "unavailable",
+              "couldnot", "unableto", "missing", "nichtenthalten", "noninclus"},
       [&](std::string_view part) { return letters.find(part) != std::string::npos; });
-  return omits &&
-         !mentions(sentence, {"cost", "gain", "gains", "change", "interest", "yield", "return", "returns",
-                              "performance", "price", "prices", "pending", "may"}) &&
-         (labels_contract(sentence) || labels_cash(sentence) || mentions_positions(sentence) ||
-          mentions(sentence, {"holdings", "accounts", "assets", "securities", "shares", "stocks", "bonds",
-                              "funds", "derivatives", "loan", "loans"}));
+  const bool is_general = mentions(sentence, {"may"}) && !mentions(sentence, {"your"});
+  return omits && !is_general && is_about_holdings(sentence) && !is_about_scope(sentence);
 }
 
 /// A disclaimer is the same for everybody, so only a sentence about the reader's own holdings counts.
@@ -63,7 +105,7 @@ bool tells_of_omission(std::string_view text) {
   for (std::size_t start = 0, end = 0; start < text.size(); start = end + 1) {
     end = std::min(text.find(". ", start), text.size());
     const std::string_view sentence = text.substr(start, end - start);
-    if (mentions(sentence, {"your"}) && mentions(sentence, {"positions", "holdings"}) &&
+    if (mentions(sentence, {"your", "some"}) && mentions(sentence, {"positions", "holdings", "accounts"}) &&
         speaks_of_omission(sentence))
       return true;
   }
@@ -87,7 +129,6 @@ class Remarks {
  public:
   explicit Remarks(std::span<const Entry> entries) {
     for (const Entry& entry : entries) {
-      has_total_ = has_total_ || (entry.role == Role::kTotal && entry.value);
       if (!entry.is_counted()) continue;
       ++lines_;
       last_ = entry.row;
@@ -97,7 +138,7 @@ class Remarks {
       }
       if (entry.holding.kind == valuation::Holding::Kind::kCash) continue;
       ++instruments_;
-      has_shorts_ = has_shorts_ || entry.quantity->sign() < 0;
+      if (entry.quantity->sign() < 0) short_symbols_.insert(entry.holding.symbol);
       has_values_ = has_values_ && entry.value;
       if (entry.quantity->positive()) note_long(entry);
     }
@@ -110,12 +151,11 @@ class Remarks {
     for (std::size_t column = 0; column < row.cells.size(); ++column) {
       const std::string_view cell = row.cells[column];
       const bool has_nil = is_nil || is_zero_amount(row.cell(column + 1));
-      // A total that adds up is what the file's owner is told that it is worth.
-      if (!has_total_ && !has_nil && tells_of_omission(cell)) return kExcerpt;
+      if (!has_nil && tells_of_omission(cell)) return kExcerpt;
       if (cell.size() > kLongestRemark) continue;
       const bool says_short = (speaks_of_shorts(cell) && !has_nil) ||
                               (header != nullptr && is_amount(cell) && labels_shorts(header->cell(column)));
-      if (says_short && (!has_shorts_ || points_at_long(row, cell)))
+      if (says_short && (short_symbols_.empty() || points_at_long(row, cell)))
         return "it speaks of shorts that have no minus. Write them with one, or delete this row";
       if (speaks_of_holding(cell)) return kExcerpt;
       if (!has_values_ && is_remark(cell) && mentions(cell, {"quantity", "quantities", "qty"}) &&
@@ -153,7 +193,9 @@ class Remarks {
       return true;
     std::istringstream stream{std::string(text)};
     return std::any_of(std::istream_iterator<std::string>(stream), {}, [&](const std::string& word) {
-      return word.size() > 1 && long_symbols_.contains(word);
+      const bool is_unlisted = looks_like_ticker(word) && !short_symbols_.contains(word) &&
+                               !is_common_currency(word) && has_digit(text) && is_sentence(text);
+      return word.size() > 1 && (long_symbols_.contains(word) || is_unlisted);
     });
   }
 
@@ -190,8 +232,7 @@ class Remarks {
   std::set<const csv::StoredRow*> below_longs_;
   std::set<std::string_view> long_symbols_;
   std::set<std::string_view> marks_of_longs_;
-  bool has_shorts_ = false;
-  bool has_total_ = false;
+  std::set<std::string_view> short_symbols_;
   bool has_values_ = true;
   bool numbers_rows_ = false;
 };

@@ -43,6 +43,31 @@ bool is_abridged(std::string_view cell) {
                    {"k", "m", "mn", "mio", "million", "b", "bn", "billion", "cr", "dr"});
 }
 
+/// The settings below a row that says only "Filters": names above their values, or each beside its own. This
+/// gives the first row that lets less than everything through.
+const csv::StoredRow* narrowing_filter(std::span<const csv::StoredRow> below, std::uint64_t line) {
+  const auto narrows = [](std::string_view name, std::string_view value) {
+    return !is_blank(value) && !mentions(value, {"all", "any", "none", "no"}) &&
+           !mentions(name, {"sort", "sorted", "order", "view", "date", "currency"});
+  };
+  const auto has_number = [](const csv::StoredRow& row) { return std::ranges::any_of(row.cells, is_number); };
+  for (std::size_t at = 0; at + 1 < below.size() && below[at].line == line + 1 + at; ++at) {
+    const csv::StoredRow& row = below[at];
+    const csv::StoredRow& next = below[at + 1];
+    const bool is_last = next.line != row.line + 1;
+    if (!is_last && has_number(next)) break;  // The table's own header.
+    if (is_last || row.cell(2).empty()) {
+      if (narrows(row.cell(0), row.cell(1))) return &row;
+      continue;
+    }
+    for (std::size_t column = 0; column < next.cells.size(); ++column) {
+      if (narrows(row.cell(column), next.cell(column))) return &next;
+    }
+    break;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 std::optional<double> count_in(std::string_view cell) {
@@ -158,13 +183,19 @@ RowDoubts qualifying_rows(const Sheet& sheet) {
       pages.insert(std::stoul(match[1]));
       last_page = {std::stoul(match[2]), &row};
     }
+    if (is_one_of(squeezed(text), {"filter", "filters", "filtersapplied", "appliedfilters", "activefilters",
+                                   "filtercriteria"})) {
+      if (const auto* filter = narrowing_filter({&row + 1, sheet.data() + sheet.size()}, row.line))
+        rows[filter] = "this filter may leave holdings out. If it does not, delete this row";
+    }
     if (row.cells.size() > 3) continue;
     if (std::regex_search(text, scale))
       rows[&row] = "the figures may not be in single units. If the quantities are, delete this row";
     if (has_digit(text) && !currency_in(text).empty() && is_remark(text) &&
         mentions(text, {"loan", "debit", "owed", "borrowed"}))
       rows[&row] = "a debt that no line lists";
-    if (std::regex_search(text, excerpt)) rows[&row] = "the file has only some of the holdings";
+    if (std::regex_search(text, excerpt) && !squeezed(text).starts_with("closedpositionsare"))
+      rows[&row] = "the file has only some of the holdings";
   }
   if (pages.size() < last_page.first) rows[last_page.second] = "the file lacks some of its pages";
   return rows;

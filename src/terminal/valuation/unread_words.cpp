@@ -175,9 +175,13 @@ bool belies_header(const Lines& lines, std::size_t column) {
   const ColumnMap& layout = *lines[0]->layout;
   const std::string_view header = layout.header.cell(column);
   const Meaning meaning = layout.meaning(column);
+  const auto has = [&](std::string_view code) {
+    return std::ranges::any_of(lines, [&](const Entry* entry) { return entry->cell(column) == code; });
+  };
   const auto is_long = [&](const Entry* entry) { return squeezed(entry->cell(column)) == "long"; };
   if (meaning != Meaning::kRemark && meaning != Meaning::kHolder && !mentions(header, {"tax"}) &&
-      std::ranges::any_of(lines, is_long))
+      (std::ranges::any_of(lines, is_long) ||
+       (has("L") && has("S") && !mentions(header, {"cap", "style"}) && holds_codes(lines, column))))
     return true;
   if (meaning == Meaning::kHolder || meaning == Meaning::kRemark || names_detail(header) ||
       mentions(header, {"source", "method", "dividend", "dividends", "div"}) ||
@@ -226,7 +230,18 @@ void question_identities(const Lines& lines, std::size_t column) {
   const bool describes = heads_descriptions(layout, column) ||
                          (layout.is_unknown(column) && !layout.uses(column) &&
                           std::ranges::all_of(lines, is_text) && holds_names(lines, column));
-  for (Entry* entry : lines) (describes ? question_description : question_kind)(*entry, column);
+  if (describes) {
+    for (Entry* entry : lines) question_description(*entry, column);
+    return;
+  }
+  std::map<std::string_view, std::set<bool>> kinds;
+  if (column == layout.asset_class || column == layout.type) {
+    for (const Entry* entry : lines) kinds[entry->holding.symbol].insert(labels_debt(entry->cell(column)));
+  }
+  for (Entry* entry : lines) {
+    const auto found = kinds.find(entry->holding.symbol);
+    question_kind(*entry, column, found != kinds.end() && found->second.size() > 1);
+  }
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <set>
 #include <sstream>
 
+#include "terminal/valuation/meaning.h"
 #include "terminal/valuation/wording.h"
 
 namespace kestrel::holdings_file {
@@ -130,7 +131,7 @@ bool is_plain_header(std::string_view header_cell) {
     return is_made_of(word, {&header_words()}) ||
            (word == "short" && mentions(header_cell, {"term", "name"}));
   };
-  return header_words().contains(squeezed(header_cell)) ||
+  return header_words().contains(squeezed(header_cell)) || names_attribute(header_cell) ||
          std::ranges::all_of(words_of(header_cell), is_known);
 }
 
@@ -190,7 +191,7 @@ bool describes_share(const std::string& word) {
       "aktien "
       "aktie ordinaire "
       "ordinarie eur usd gbp gbx chf "
-      "cad publ");
+      "cad publ solicited unsolicited payer");
   // Some lists cut their names short.
   const auto next = words.lower_bound(word);
   return word.size() <= 2 || has_digit(word) || (next != words.end() && next->starts_with(word)) ||
@@ -209,9 +210,20 @@ bool introduces_par_value(const std::string& word) {
 
 bool is_fund_house(std::string_view word) {
   static const Words words = words_in(
-      "vanguard ishares ishs ishsiii spdr invesco schwab fidelity pimco proshares direxion wisdomtree vaneck "
-      "xtrackers amundi lyxor "
-      "dimensional dfa avantis nuveen franklin jpmorgan blackrock dodge janus ipath bmo betashares total");
+      "invesco schwab fidelity wisdomtree amundi nuveen franklin jpmorgan blackrock dodge janus bmo total");
+  return words.contains(word) || is_fund_brand(word);
+}
+
+bool is_fund_brand(std::string_view word) {
+  static const Words words = words_in(
+      "vanguard ishares ishs ishsiii spdr pimco proshares direxion vaneck xtrackers lyxor dimensional dfa "
+      "avantis ipath betashares");
+  return words.contains(word);
+}
+
+bool names_wrapper(std::string_view word) {
+  static const Words words =
+      words_in("cedear cedears bdr bdrs drn cdr nvdr tokenized tokenised xstock xstocks dshare dshares");
   return words.contains(word);
 }
 

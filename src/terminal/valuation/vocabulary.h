@@ -26,4 +26,9 @@ bool introduces_par_value(const std::string& word);
 /// A fund's name may leave out that it is one, and start with one of these.
 bool is_fund_house(std::string_view word);
 
+/// Those of them that have no shares or debts under their own name.
+bool is_fund_brand(std::string_view word);
+/// Whether it names what stands for a share or a fund in another market, at a ratio of its own.
+bool names_wrapper(std::string_view word);
+
 }  // namespace kestrel::holdings_file

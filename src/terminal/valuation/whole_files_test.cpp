@@ -52,8 +52,28 @@ TEST(WholeFiles, AShortThatOnlyASentenceListsIsInDoubt) {
 }
 
 TEST(WholeFiles, ABondUnderItsIssuersTickerIsNotValuedAsShares) {
-  const File file{.text = "Symbol,Asset Class,Quantity\nAAA,Equity,100\nBBB,Fixed Income,2500\n"};
-  expect_failure("as a fund", [&] { EXPECT_NE(file.value(), "51000 USD") << "as a fund of bonds would be"; });
+  const File file{.text = "Symbol,Asset Class,Quantity\nAAA,Equity,100\nBBB,Fixed Income,250\n"};
+  expect_failure("as a fund", [&] { EXPECT_NE(file.value(), "6000 USD") << "as a fund of bonds would be"; });
+}
+
+TEST(WholeFiles, AReceiptThatAnUnknownWordNamesIsNotValuedAsShares) {
+  const File file{.text = "Symbol,Name,Quantity\nCCC,Recibo Gamma Inc,40\n"};
+  expect_failure("as a company", [&] { EXPECT_NE(file.value(), "4000 USD") << "as a company's name"; });
+}
+
+TEST(WholeFiles, APreferredShareAtItsIssuersPriceIsNotValuedAsThatShare) {
+  const File file{.text = "Symbol,Name,Quantity,Price\nBBB,Beta Inc Pfd Ser C,10,20.10\n"};
+  expect_failure("of its own",
+                 [&] { EXPECT_NE(file.value(), "200 USD") << "as if with a ticker of its own"; });
+}
+
+TEST(WholeFiles, WhatCouldBeABondOrAPreferredShareNeedsNoFigures) {
+  for (const char* text :
+       {"Symbol,Quantity,Type / AAA,10,Stock / BBB,10,Bond",
+        "Symbol,Quantity,Category / BBB,10,Preferred Stock",
+        "Symbol,Quantity,Asset Class / BBB,1000,Fixed Income", "Symbol,Name,Nominal / CCC,Gamma Corp,1000"}) {
+    expect_failure("line", [&] { EXPECT_THAT(File{.text = text}.value(), testing::EndsWith(" USD")); });
+  }
 }
 
 }  // namespace

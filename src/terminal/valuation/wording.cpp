@@ -165,21 +165,21 @@ bool labels_contract(std::string_view text) {
 bool labels_debt(std::string_view text) {
   const auto is_debt = [](const std::string& word) {
     return word.ends_with("anleihe") ||
-           is_one_of(word,
-                     {"bond",         "bonds",        "note",     "notes",      "nt",          "nts",
-                      "bill",         "bills",        "fixed",    "debenture",  "debentures",  "frn",
-                      "mtn",          "perp",         "anleihen", "obligation", "obligations", "obligatie",
-                      "obbligazione", "obbligazioni", "bono",     "bonos"});
+           is_one_of(word, {"bond",       "bonds",       "note",       "notes",        "nt",
+                            "nts",        "bill",        "bills",      "fixed",        "debenture",
+                            "debentures", "frn",         "mtn",        "perp",         "anleihen",
+                            "obligation", "obligations", "obligatie",  "obbligazione", "obbligazioni",
+                            "bono",       "bonos",       "treasuries", "gilts",        "munis"});
   };
   return !mentions(text, {"etf", "etfs", "fund", "funds"}) && std::ranges::any_of(words_of(text), is_debt);
 }
 
 bool labels_other_security(std::string_view word) {
   return word.ends_with("zertifikat") ||
-         is_one_of(word, {"wt",        "wts",         "wrt",         "rt",       "rts", "right",
-                          "rights",    "droits",      "diritti",     "derechos", "pfd", "pref",
-                          "preferred", "preference",  "convertible", "cvr",      "cdr", "bsa",
-                          "turbo",     "certificate", "rsu",         "rsus"});
+         is_one_of(word,
+                   {"wt",          "wts",     "wrt",      "rt",    "rts",         "right",     "rights",
+                    "droits",      "diritti", "derechos", "pfd",   "pref",        "preferred", "preference",
+                    "convertible", "cvr",     "bsa",      "turbo", "certificate", "rsu",       "rsus"});
 }
 
 bool is_account_word(std::string_view word) {
