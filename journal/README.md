@@ -351,6 +351,11 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A changed title went unread if the roll deleted nothing](bugs/changed-title-without-deletes.md)
 - [An error message passed for a new listing, and a new listing for a message](bugs/message-or-new-listing.md)
 - [Two stray quotes hid rows from a roll](bugs/stray-quotes.md)
+- [A roll deleted a listing that had moved to another source](bugs/roll-deletes-a-moved-listing.md)
+- [Short files had the outline of whole ones](bugs/short-files-with-the-usual-outline.md)
+- [A file that was cut within a whole number stored its first figures](bugs/whole-number-cut.md)
+- [Whole exports were refused that release 0.3.0 took](bugs/whole-exports-refused.md)
+- [After a roll with `--prefix`, expired keys stayed for good](bugs/prefix-split-a-series.md)
 - [Two threads on one Python scan, or in one transaction, corrupted memory](bugs/threads-in-scan-or-transaction.md)
 - [A failure on most of a server's threads aborted it](bugs/threads-without-a-catch.md)
 - [A ticker that was spelled like a column ended the table](bugs/ticker-like-a-column.md)

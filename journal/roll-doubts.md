@@ -18,7 +18,8 @@ facts about their numbers: that one counts the records or a section, sums a colu
 One that holds only today is chance, so up to two may be left out. Two different files agree once in 2 million times for each combination that is
 tried, of which there are usually 1 to 7 and at most 301.
 
-The id's other parts shrank to make room: 22 bits for the columns or the name, and 18 to tell like series apart.
+The id's other parts shrank to make room: 19 bits for the columns or the name, and 14 to tell like series apart.
+Another 7 name [a second source that lists the key](bugs/roll-deletes-a-moved-listing.md).
 
 ## The values
 

@@ -23,6 +23,9 @@ The one that listed it. If the last roll owned it, a file of traded instruments 
 If both had to drop it, nothing would be deleted once a source had stopped. The price is that a contract which a live publisher lists
 before the master file does is not deleted when it expires. The roll reports such keys, and `--take-over` gives them to it.
 
+That rule alone [deleted a listing that had moved](bugs/roll-deletes-a-moved-listing.md). A key that its owner drops now goes to a second source
+whose last roll had it, if that source's keys are mostly its own.
+
 ## What nothing can tell
 
 - `create` from equities and currencies in one file, and then a roll of the equities with the same columns, is byte for byte a day on

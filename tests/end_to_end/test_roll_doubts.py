@@ -174,6 +174,70 @@ def test_values_that_each_move_in_their_own_way_are_loaded(feed_of, tmp_path):
         load(feed, saved(tmp_path, volumes()))
 
 
+def test_the_stump_of_a_row_is_no_trailer(make_feed, tmp_path):
+    def report(keys):
+        return "Date|Symbol|Volume\n" + "".join(f"20250224|{key}|700\n" for key in keys)
+
+    file = saved(tmp_path, report(KEYS) + "40\n")
+    schema = kestrel("draft", file, "--key", "Symbol", "--footer-rows", 1).stdout
+    feed = make_feed(schema=json.loads(schema), records=file)
+    assert roll(feed, tmp_path, report(KEYS[:36]) + "20250224|").returncode == 1
+    assert roll(feed, tmp_path, report(KEYS[:36]) + "36\n").returncode == 0
+
+
+def test_a_trailer_that_a_source_has_gained_is_expected_from_then_on(feed_of, tmp_path):
+    feed = feed_of(prices(KEYS))
+    assert roll(feed, tmp_path, prices(KEYS[1:]) + "Record count: 39\n").returncode == 0
+    assert "trailer" in roll(feed, tmp_path, prices(KEYS[1:36])).stderr
+    roll(feed, tmp_path, prices(KEYS[2:]) + "Record count: 38\n")
+    assert listed(feed.redis()) == set(KEYS[2:])
+
+
+def test_a_take_over_learns_no_new_line(feed_of, tmp_path):
+    feed, titles = feed_of("Closing prices\n" + prices(KEYS)), "Closing prices\nPARTIAL FILE\n"
+    assert roll(feed, tmp_path, titles + prices(KEYS), "--source", "x", "--take-over").returncode == 0
+    assert "PARTIAL FILE" in roll(feed, tmp_path, titles + prices(KEYS[:36]), "--source", "x").stderr
+    assert listed(feed.redis()) == set(KEYS)
+
+
+def test_a_whole_number_that_was_cut_is_not_stored(feed_of, tmp_path):
+    def volumes(volume):
+        return "Symbol,Volume\n" + "".join(
+            f"{key},{volume // (1 + n % 9 * 40)}\n" for n, key in enumerate(KEYS)
+        )
+
+    feed = feed_of(volumes(754000))
+    for options in ([], ["--replace"], ["--replace", "--new-ending"]):
+        assert "cut short" in load(feed, saved(tmp_path, volumes(755000)[:-2]), *options, check=False).stderr
+    load(feed, saved(tmp_path, volumes(755000)[:-1]))
+    assert feed.redis().hget(KEYS[-1], "Volume") == "6239"
+    load(feed, saved(tmp_path, f"Symbol,Volume\n{KEYS[-1]},5"))
+    assert feed.redis().hget(KEYS[-1], "Volume") == "5"
+
+
+def test_a_trailer_may_sum_a_column(feed_of, tmp_path):
+    def fails(keys, total):
+        rows = "".join(f"{key}|700\n" for key in keys) + f"Trailer record count {len(keys)}\n"
+        return f"SYMBOL|FAILS\n{rows}Trailer total quantity of shares {total}\n"
+
+    feed = feed_of(fails(KEYS, 28000))
+    assert roll(feed, tmp_path, fails(KEYS[:36], 28000)).returncode == 1
+    assert roll(feed, tmp_path, fails(KEYS[:36], 25200)).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a file that an editor has saved")
+def test_a_roll_deletes_nothing_if_its_file_was_cut_just_before_a_line_break(feed_of, tmp_path):
+    feed = feed_of(prices(KEYS))
+    roll(feed, tmp_path, prices(KEYS[:36])[:-1])
+    assert listed(feed.redis()) == set(KEYS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a section's title counts as any other line")
+def test_a_whole_file_rolls_though_one_of_its_sections_has_gone(feed_of, tmp_path):
+    feed = feed_of(amid("Bonds", prices(KEYS)).replace(KEYS[19], f"Rights\n{KEYS[19]}"))
+    assert roll(feed, tmp_path, amid("Bonds", prices(KEYS[:19] + KEYS[20:]))).returncode == 0
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a number that never counted may change freely")
 def test_a_roll_deletes_nothing_that_a_usual_line_says_was_omitted(feed_of, tmp_path):
     feed = feed_of(prices(KEYS) + "Omitted: 1\n")

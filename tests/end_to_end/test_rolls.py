@@ -538,6 +538,56 @@ def test_additions_that_outnumber_their_series_leave_no_expired_key_behind(maste
     assert listed(master.redis()) == {*KEYS[61:], *added[1:]}
 
 
+@pytest.mark.parametrize("named", [False, True])
+def test_a_key_is_deleted_only_when_neither_of_its_sources_lists_it(master, tmp_path, named):
+    def rolls(source, keys, *options):
+        done = roll(master, tmp_path, table(keys), *(["--source", source] if named else []), *options)
+        assert done.returncode == 0, done.stderr
+        return listed(master.redis())
+
+    others = [f"EQ:B{n}" for n in range(50)]
+    moved, back, both = KEYS[:3]
+    rolls("a", KEYS, "--take-over")
+    rolls("b", others)
+    rolls("b", [*others, moved, back, both])
+    rolls("a", KEYS)
+    assert rolls("b", [*others, moved, both]) == {*KEYS, *others}
+    for _ in range(2):
+        assert rolls("a", KEYS[3:]) == {*KEYS[3:], *others, moved, both}
+    assert rolls("b", [*others, moved]) == {*KEYS[3:], *others, moved}
+    assert rolls("b", others) == {*KEYS[3:], *others}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a file is taken to give only values")
+def test_a_key_stays_for_a_source_whose_keys_are_mostly_anothers(master, tmp_path):
+    roll(master, tmp_path, table([*KEYS[:20], "EQ:OWN"]), "--source", "small")
+    roll(master, tmp_path, table(KEYS[1:]))
+    assert master.redis().exists(KEYS[0])
+
+
+def test_additions_that_outnumber_a_prefix_leave_no_expired_key_behind(make_feed, tmp_path):
+    feed = make_feed(schema=SCHEMA, records=saved(tmp_path, table(KEYS + PAIRS[:4])))
+    load(feed, saved(tmp_path, table(PAIRS[4:])))
+    for pairs in (PAIRS, PAIRS[1:-1]):
+        roll(feed, tmp_path, table(pairs), "--prefix", "FX:")
+    assert listed(feed.redis()) == {*KEYS, *PAIRS[1:-1]}
+
+
+def test_a_new_ending_under_one_prefix_does_not_split_the_series(make_feed, tmp_path):
+    feed = make_feed(schema=SCHEMA, records=saved(tmp_path, table(KEYS + PAIRS)))
+    roll(feed, tmp_path, "Official list\n" + table(KEYS + PAIRS), "--prefix", "EQ:", "--new-ending")
+    roll(feed, tmp_path, "Official list\n" + table(KEYS + PAIRS[2:]))
+    assert listed(feed.redis()) == {*KEYS, *PAIRS[2:]}
+
+
+def test_a_named_source_may_start_with_an_addition(master, tmp_path):
+    load(master, saved(tmp_path, "New listings\n" + table(PAIRS[:2])), "--source", "fx")
+    for pairs in (PAIRS, PAIRS[1:]):
+        done = roll(master, tmp_path, "Daily fixings\n" + table(pairs, value=2), "--source", "fx")
+        assert done.returncode == 0, done.stderr
+    assert listed(master.redis()) == {*KEYS, *PAIRS[1:]}
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mark is a range of keys, cut to 8 bytes")
 def test_an_unfinished_load_marks_no_key_that_it_leaves_alone(master, tmp_path):
     master.redis().execute_command("KESTREL.LOAD", "BEGIN", "name", "source", "EQ:00000A", "EQ:00000B")

@@ -46,16 +46,22 @@ std::string_view first_cell(const csv::TableRow& row) {
 }
 
 /// Without those of dates, times, decimals and stamps such as 20250224.
-std::vector<std::uint64_t> whole_numbers_in(const std::string& text) {
-  static const std::regex kFigures(R"(\d+([-/:.,']\d+)*)");
+std::vector<Figure> figures_in(const std::string& text) {
+  static const std::regex kFigures(R"((?:([a-z]+) ?[:=] ?)?(\d+([-/:.,']\d+)*))");
   static const std::regex kWhole(R"(0*\d{1,7}|\d{1,3}([.,']\d{3}){1,2})");
-  std::vector<std::uint64_t> numbers;
+  std::vector<Figure> figures;
   for (std::sregex_iterator it(text.begin(), text.end(), kFigures); it != std::sregex_iterator(); ++it) {
-    std::string digits = it->str();
+    std::string digits = it->str(2);
     if (!std::regex_match(digits, kWhole)) continue;
     std::erase_if(digits, [](unsigned char letter) { return std::isdigit(letter) == 0; });
-    numbers.push_back(std::stoull(digits));
+    figures.push_back({std::stoull(digits), it->str(1)});
   }
+  return figures;
+}
+
+std::vector<std::uint64_t> whole_numbers_in(const std::string& text) {
+  std::vector<std::uint64_t> numbers;
+  std::ranges::transform(figures_in(text), std::back_inserter(numbers), &Figure::number);
   return numbers;
 }
 
@@ -73,20 +79,20 @@ std::string without_dates(const std::string& text) {
 
 /// The whole numbers that may count records, or those that are missing. A form that is not left out here can
 /// only cause a needless doubt.
-std::vector<std::uint64_t> possible_counts(const std::string& text) {
+std::vector<Figure> possible_counts(const std::string& text) {
   constexpr auto kOthers = std::to_array<std::string_view>({
-      R"(\b\d+ ?(m?s|sec|(milli)?seconds?)\b)",              // A duration
-      R"(\b(no|nr|id|seq|sequence)\W+\d+(?![\w-])|\bv\d+)",  // A serial number
+      R"(\b\d+ ?(m?s|sec|(milli)?seconds?)\b)",  // A duration
+      R"(\b((report|list|notice|edition|statement|document|export|extract|session|file|run|batch|issue|serial|bulletin|circular|settlement|job|ref|reference|version|account|bericht|lauf)\W+(no|nr)|id|seq|sequence|seq\w*\W+(no|nr))\W+\d+(?![\w-])|\bv\d+)",  // A serial number
       R"([+-]\d{4}\b|(utc|gmt)[+-]\d+)",                     // An offset
       R"(\b\d\d?\.? (de )?[^\d ]+ (de )?20\d\d\b(?![-/]))",  // A date in any language
       R"((copyright|©|\(c\))\W*20\d\d)",
       R"(\b[0-9a-f]{8}(-[0-9a-f]{4,12}){4}|\w*(\d[a-z]+\d|[a-z]\d+[a-z])\w*)",  // A checksum
-      R"(\b(new|(de)?list(ed|ings?)|added|expired|(un)?change[ds]?|advanc\w+|declin\w+|halt(ed|s)|suspended|highs|lows|splits)( today)?\W+0(?![\w.,]))",  // A quiet day's zero
+      R"(\b(new|(de)?list(ed|ings?)|added|expired|(un)?change[ds]?|advanc\w+|declin\w+|halt(ed|s)|suspended|highs|lows|splits|bid|ask|size|volume)( today)?\W+0(?![\w.,]))",  // A quiet day's zero
   });
   static const std::regex kNoCount(fmt::to_string(fmt::join(kOthers, "|")));
   // A share such as 3/3 or 100% says that none is missing.
   static const std::regex kAll(R"((^| )((\d+)/\3(?![\d/])|100([.,]0+)? ?%))");
-  return whole_numbers_in(std::regex_replace(std::regex_replace(text, kNoCount, ""), kAll, "$1 0"));
+  return figures_in(std::regex_replace(std::regex_replace(text, kNoCount, ""), kAll, "$1 0"));
 }
 
 /// A word for records stands next to a number, or labels it. Those that merely share a line count nothing.
@@ -96,7 +102,7 @@ bool states_count(const std::string& text) {
       "record|symbols|tickers|instruments|securities|contracts|holdings|positions|constituents|stocks|"
       "results";
   static const std::regex kCount(fmt::format(
-      R"(\b(trailer|trl|eof|anzahl)\b|\d ((data|detail|total) )?({0})|\b({0}|\w*count|end of file|(total|no\.? of|number of) ({1}))([a-z ()]*[:=]|( (in|of|the|this|file|report|total|is|sent|found|written|\w+ed))*)\W*\d)",
+      R"(\b(trailer|trl|eof|anzahl)\b(?!\D*\b(quantity|shares|amount|value|volume|sum|hash|checksum)\b)|\d ((data|detail|total) )?({0})|\b({0}|\w*count|end of file|(total|no\.? of|number of) ({1}))([a-z ()]*[:=]|( (in|of|the|this|file|report|total|is|sent|found|written|\w+ed))*)\W*\d)",
       kRows, kThings));
   static const std::regex kOtherCount(
       R"(\b(ac|dis)count|\b(error|warning|reject|column|field|page|share|issuer|day) ?count)");

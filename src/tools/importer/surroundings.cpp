@@ -21,11 +21,15 @@ constexpr std::size_t kMostAlternatives = 24;
 constexpr std::size_t kMostSearched = 100;
 /// A smaller number is some column's sum by chance.
 constexpr double kLeastSum = 10;
+/// So many sets of new lines are tried for a roll that deletes nothing. One in 256 rewordings then passes.
+constexpr std::size_t kMostSets = 8192;
 constexpr std::size_t kShortestCode = 9;
 
 std::uint64_t hash_of(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
 
-std::string count_fact(std::uint64_t more) { return fmt::format("counts the records and {}", more); }
+std::string count_fact(const Figure& figure, std::uint64_t more) {
+  return fmt::format("counts the records and {} as {}", more, figure.name);
+}
 
 void add_codes(std::string_view cell, std::vector<std::string>& codes) {
   constexpr std::string_view kDigits = "0123456789";
@@ -48,9 +52,23 @@ bool can_reach(std::uint32_t wanted, std::uint64_t hash, std::vector<std::uint64
   return false;
 }
 
+/// With any of the changes, the fewest first, until kMostSets have been tried.
+bool can_reach_with_many(std::uint32_t wanted, std::uint64_t hash,
+                         const std::vector<std::uint64_t>& changes) {
+  std::vector<std::pair<std::uint64_t, std::size_t>> sets{
+      {hash, 0}};  // Each has its sum and its next change.
+  for (std::size_t at = 0; at < sets.size(); ++at) {
+    const auto [sum, first] = sets[at];
+    if ((sum & kHashMask) == wanted) return true;
+    for (std::size_t next = first; next < changes.size() && sets.size() < kMostSets; ++next)
+      sets.emplace_back(sum + changes[next], next + 1);
+  }
+  return false;
+}
+
 }  // namespace
 
-void Surroundings::add_line(const csv::TableRow& row, std::vector<std::uint64_t> numbers, bool is_heading) {
+void Surroundings::add_line(const csv::TableRow& row, std::vector<Figure> figures, bool is_heading) {
   Wording wording = Wording::of(row);
   Group& group = groups_[wording.words];
   if (group.lines.empty()) {
@@ -60,9 +78,10 @@ void Surroundings::add_line(const csv::TableRow& row, std::vector<std::uint64_t>
   }
   if (wording.kind == Wording::Kind::kUnknown) group.kind = wording.kind;
   Line& line = group.lines.emplace_back(Line{
-      .records_above = records_, .numbers = std::move(numbers), .is_heading = is_heading, .place = ++lines_});
-  std::ranges::copy_if(line.numbers, std::back_inserter(line.loose),
-                       [&](std::uint64_t number) { return !is_sum(static_cast<double>(number)); });
+      .records_above = records_, .figures = std::move(figures), .is_heading = is_heading, .place = ++lines_});
+  for (const Figure& figure : line.figures) {
+    if (!is_sum(static_cast<double>(figure.number))) line.loose.push_back(figure.number);
+  }
   for (const std::string_view cell : row.cells) {
     const std::vector<double> amounts = amounts_in(cell);
     line.sums +=
@@ -126,12 +145,13 @@ std::set<std::string> Surroundings::facts_of(const Line& line) const {
   const auto add = [&](std::string fact) {
     while (!facts.insert(fact).second) fact += " again";
   };
-  for (const std::uint64_t number : line.numbers) {
+  for (const Figure& figure : line.figures) {
+    const std::uint64_t number = figure.number;
     if (number == 0) {
-      add("is zero");
+      add("is zero as " + figure.name);
     } else if (number >= records_ && number <= std::max(records_ + lines_ + 1, last_line_)) {
       // A count may take in the header, blank lines and those round the table.
-      add(count_fact(number - records_));
+      add(count_fact(figure, number - records_));
     } else if (counts_section(line, number)) {
       add("counts a section");
     }
@@ -156,8 +176,17 @@ Surroundings::Share Surroundings::share_of(const std::string& words, const Group
     const std::set<std::string> own = facts_of(line);
     std::erase_if(facts, [&](const std::string& fact) { return !own.contains(fact); });
   }
-  // A harmless label's counts are checked anyway.
-  if (is_harmless) std::erase_if(facts, [](const std::string& fact) { return !fact.starts_with("sums"); });
+  // A harmless label's counts are checked anyway, but the stump of a row may pass for a trailer without one.
+  const auto is_idle = [&](const std::string& fact) {
+    return !fact.starts_with("sums") && (words != trailer_ || !fact.starts_with(count_fact({}, 0)));
+  };
+  if (is_harmless) std::erase_if(facts, is_idle);
+  // In any language, the first of three pages has a 1 and a 3.
+  const std::vector<Figure>& first = group.lines.front().figures;
+  const auto is_first_of_all = [&](const Figure& one, const Figure& next) {
+    return one.number == 1 && next.number == group.lines.size();
+  };
+  if (std::ranges::adjacent_find(first, is_first_of_all) != first.end()) facts.insert("has every page");
   const auto has_records = [&](const Line& line) {
     return line.is_heading || above_records_.contains(line.place);
   };
@@ -168,11 +197,9 @@ Surroundings::Share Surroundings::share_of(const std::string& words, const Group
     share.alternatives.push_back(-hash_of(words + fact));
   }
   // What counted the records may be a name, as in "DAX 40". A file with a few more is not short.
-  const auto is_passed = [&](std::uint64_t number) {
-    return number < records_ && 10 * number >= 9 * records_;
-  };
-  if (std::ranges::any_of(group.lines.front().numbers, is_passed))
-    share.alternatives.push_back(hash_of(words + count_fact(0)));
+  const auto passed = std::ranges::find_if(
+      first, [&](const Figure& it) { return it.number < records_ && 10 * it.number >= 9 * records_; });
+  if (passed != first.end()) share.alternatives.push_back(hash_of(words + count_fact(*passed, 0)));
   // These lines may be new altogether.
   if (is_harmless || group.kind == Wording::Kind::kSection) share.alternatives.push_back(-share.hash);
   return share;
@@ -184,6 +211,13 @@ Outline Surroundings::outline() const {
   std::uint64_t hash = trailer_hash();
   for (const auto& [words, group] : groups_) hash += share_of(words, group).hash;
   return {static_cast<std::uint32_t>(hash & kHashMask), trailer_.has_value(), ends_open_};
+}
+
+Outline Surroundings::with_new_trailer(const Outline& usual) const {
+  if (usual.has_trailer || !trailer_ || doubt(usual)) return usual;
+  const std::uint64_t hash = usual.hash + trailer_hash() + share_of(*trailer_, groups_.at(*trailer_)).hash;
+  const Outline learnt{static_cast<std::uint32_t>(hash & kHashMask), true, false};
+  return doubt(learnt) ? usual : learnt;
 }
 
 Surroundings::Tally Surroundings::tally(const Outline& usual) const {
@@ -208,8 +242,14 @@ const Surroundings::Group* Surroundings::new_group(const Tally& tally, const Out
 bool Surroundings::is_reworded(const Outline& usual) const {
   const Tally all = tally(usual);
   const auto is_unknown = [](const Share& share) { return share.group->kind == Wording::Kind::kUnknown; };
-  return usual.hash != 0 && std::ranges::any_of(all.shares, is_unknown) &&
-         !can_reach(usual.hash, all.hash, all.alternatives) && new_group(all, usual) == nullptr;
+  if (usual.hash == 0 || std::ranges::none_of(all.shares, is_unknown) ||
+      can_reach(usual.hash, all.hash, all.alternatives) || new_group(all, usual) != nullptr)
+    return false;
+  std::vector<std::uint64_t> without;
+  for (const Share& share : all.shares) {
+    if (share.hash != 0) without.push_back(-share.hash);
+  }
+  return !can_reach_with_many(usual.hash, all.hash, without);
 }
 
 std::optional<std::string> Surroundings::doubt(const Outline& usual) const {

@@ -23,12 +23,18 @@ struct Outline {
   bool operator==(const Outline&) const = default;
 };
 
+/// A whole number in a line, outside its dates.
+struct Figure {
+  std::uint64_t number = 0;
+  std::string name;  ///< The "limit" of "limit=100" or "limit: 100". It may be empty.
+};
+
 /// No list of words can tell which lines say that a file is incomplete. So every line counts, except a label
 /// whose numbers the records bear out.
 class Surroundings {
  public:
-  /// These take the file's rows in order. `numbers` are the line's whole numbers outside dates.
-  void add_line(const csv::TableRow& row, std::vector<std::uint64_t> numbers, bool is_heading);
+  /// These take the file's rows in order.
+  void add_line(const csv::TableRow& row, std::vector<Figure> figures, bool is_heading);
   void add_record();
   void add_values(const Schema& schema, const Row& values);
   /// For a column that fills no field.
@@ -36,6 +42,8 @@ class Surroundings {
   void end_open() { ends_open_ = !trailer_; }
 
   [[nodiscard]] Outline outline() const;
+  /// The `usual` outline, with this file's trailer if it had none and this one is beyond doubt.
+  [[nodiscard]] Outline with_new_trailer(const Outline& usual) const;
   /// Why this may not be a whole file of a source whose files have the `usual` outline.
   [[nodiscard]] std::optional<std::string> doubt(const Outline& usual) const;
   /// Whether it has unknown words in place of the usual ones, and not just beside them.
@@ -44,7 +52,7 @@ class Surroundings {
  private:
   struct Line {
     std::uint64_t records_above = 0;
-    std::vector<std::uint64_t> numbers;
+    std::vector<Figure> figures;
     std::vector<std::uint64_t> loose;  ///< Those that are no column's sum so far, or since the last line.
     std::size_t sums = 0;              ///< How many of its cells end in such a sum.
     std::vector<double> amounts;       ///< Those with decimals.

@@ -70,6 +70,13 @@ TEST(Surroundings, AreTheSameWithOtherDatesNumbersAndCodes) {
            {"@Page 1 of 3\n@Page 2 of 3\n@Page 3 of 3", "@Page 1 of 2\n@Page 2 of 2"},
            {"@@@", "As of 2025-02-25\n@@Record count: 20\nTotal: 40\nEnd of file"},
            {"@@@", "@Fixed income\n@"},
+           {"Seite 1 von 1\n@@@", "Seite 1 von 2\n@\nSeite 2 von 2\n@"},
+           {"HDR,EODFULL20250224\n@@@", "HDR,EODFULL20250225\n@@"},
+           {"Made 20250228FEB\n@@@", "Made 20250303MAR\n@@"},
+           {"Pazartesi Bülten\n@@@", "Çarşamba Bülten\n@@"},
+           {"Saham Senin\n@@@", "Saham Selasa\n@@"},
+           {"Index closed down 0.5%\n@@@", "Index closed up 0.3%\n@@"},
+           {"Index Bid: 0\n@@@", "Index Bid: 5950.1\n@@"},
        })
     EXPECT_EQ(doubt(usual, today), "") << today;
 }
@@ -92,6 +99,13 @@ TEST(Surroundings, DifferByAWordOrByWhatANumberSays) {
            {"Made by HDR2025022400000030\n@@@", "Made by HDR2025022500000030\n@@"},
            {"Coverage: 100.0%\n@@@", "Coverage: 90.0%\n@@"},
            {"Skipped: 0\n@@@", "Skipped: 10\n@@"},
+           {"Skipped: 0 Late: 2\n@@@", "Skipped: 10 Late: 0\n@@"},
+           {"found=10 limit=20\n@", "found=25 limit=20\n@@"},
+           {"Seite 1 von 1\n@@@", "Seite 1 von 2\n@@"},
+           {"Page 1 of 1\n@@@", "Page 2 of 2\n@@"},
+           {"Securities No: 30\n@@@", "Securities No: 30\n@@"},
+           {"HDR,EODFULL20250224\n@@@", "HDR,EODDELTA20250225\n@@"},
+           {"Feed up\n@@@", "Feed down\n@@"},
            {"Status: 200\n@@@", "Status: 206\n@@"},
            {"Coverage: 100%\n@@@", "Coverage: 67%\n@@"},
            {"@@Fixed income\n@", "@@"},
@@ -116,7 +130,8 @@ TEST(Surroundings, KnowACountWithSpacesInIt) {
 TEST(Surroundings, AreRewordedOnlyIfAUsualLineHasGivenWayToAnother) {
   const Outline usual = around("Volume in shares\n@@").outline();
   EXPECT_TRUE(around("Volume in lots\n@@").is_reworded(usual));
-  for (const char* today : {"@@", "Volume in shares\n@@", "Corrected\nVolume in shares\n@@"})
+  for (const char* today : {"@@", "Volume in shares\n@@", "Corrected\nVolume in shares\n@@",
+                            "Corrected\nClosed next week\nVolume in shares\n@@"})
     EXPECT_FALSE(around(today).is_reworded(usual)) << today;
 }
 

@@ -28,7 +28,12 @@ constexpr std::string_view kCalendar =
     "janeiro fevereiro março maio junho julho setembro outubro novembro dezembro segunda terça quarta quinta "
     "sexta januari februari maart mei augustus maandag dinsdag woensdag donderdag vrijdag zaterdag zondag "
     "måndag tisdag onsdag torsdag fredag mandag tirsdag 月 火 水 木 金 土 日 "
-    "월 화 수 목 금 poniedziałek wtorek środa czwartek piątek";
+    "월 화 수 목 금 poniedziałek wtorek środa czwartek piątek "
+    "pazartesi salı çarşamba perşembe cuma cumartesi pazar senin selasa rabu kamis jumat sabtu minggu isnin "
+    "khamis jumaat "
+    "maanantai tiistai keskiviikko torstai perjantai pondělí úterý středa čtvrtek pátek hétfő kedd szerda "
+    "csütörtök péntek "
+    "понедельник вторник среда четверг пятница";
 constexpr std::string_view kAfterTimes =
     "am pm a p m ms s sec secs second seconds millisecond milliseconds min mins minute minutes kb mb gb "
     "utc gmt bst cet cest eet eest mez mesz est edt cst cdt mst mdt pst pdt aest aedt nzst nzdt";
@@ -48,6 +53,12 @@ bool is_of_calendar(std::string_view folded) {
          folded.ends_with("요일");
 }
 
+bool is_after_time(std::string_view folded) {
+  static const std::set<std::string_view> kWords = words_in(kAfterTimes);
+  return kWords.contains(folded);
+}
+
+bool is_hex(std::string_view folded) { return folded.find_first_not_of("abcdef") == std::string::npos; }
 bool is_digit(char letter) { return letter >= '0' && letter <= '9'; }
 bool is_ascii(unsigned char byte) { return byte < 0x80; }
 bool is_in_word(unsigned char byte) { return std::isalnum(byte) != 0 || !is_ascii(byte); }
@@ -57,30 +68,33 @@ class WordingBuilder {
  public:
   /// `before` and `after` are the characters next to the word, or spaces.
   void add(std::string_view word, char before, char after) {
-    static const std::set<std::string_view> kTimeWords = words_in(kAfterTimes);
     const std::string folded = csv::folded_name(word);
     const bool has_digit = std::ranges::any_of(word, is_digit);
-    const bool is_hex = word.size() >= 4 && folded.find_first_not_of("abcdef") == std::string::npos;
     // The figures of "Status: 200" say that all is well, and others do not.
     const bool is_verdict = word.size() <= 3 && (last_ == "status" || last_ == "code" || last_ == "http");
     // Whatever stands between a day and a year is a month.
     if (word.size() == 4 && word.starts_with("20") && after != '-' && after != '/' && after_day_ &&
         words_since_day_ == 1) {
       words_.resize(*after_day_);
+      before_sign_.reset();
       in_figures_ = true;
     }
     ++words_since_day_;
+    const std::size_t start = words_.size();
     if (has_digit && !is_verdict) {
+      // In "down 0.5%" the word is the number's sign.
+      if (before_sign_) words_.replace(*before_sign_, std::string::npos, "up ");
       add_figure(word);
       after_day_ = word.size() <= 2 && before != ':' ? std::optional(words_.size()) : std::nullopt;
       words_since_day_ = 0;
-    } else if (is_of_calendar(folded) || (in_figures_ && kTimeWords.contains(folded)) ||
-               (is_hex && (before == '-' || after == '-'))) {
+    } else if (is_of_calendar(folded) || (in_figures_ && is_after_time(folded)) ||
+               (word.size() >= 4 && is_hex(folded) && (before == '-' || after == '-'))) {
       add_mask();
     } else {
       add_word(word, folded);
     }
     last_ = folded;
+    before_sign_ = folded == "up" || folded == "down" ? std::optional(start) : std::nullopt;
   }
 
   void end_cell() { after_day_.reset(); }
@@ -100,6 +114,7 @@ class WordingBuilder {
     is_section_ = false;
     if (std::ranges::all_of(word, is_ascii)) {
       is_label_ = is_label_ && is_digit(word.front());
+      add_words_beside_stamp(word);
       return add_mask();
     }
     // Some scripts put no spaces round a number.
@@ -107,6 +122,20 @@ class WordingBuilder {
     std::erase_if(letters, is_digit);
     if (is_of_calendar(csv::folded_name(letters))) return add_mask();
     add_word(letters, letters);
+  }
+
+  /// The letters of EODFULL20250224 are a word. Those of a code without so many figures in a row are none.
+  void add_words_beside_stamp(std::string_view word) {
+    constexpr std::size_t kLeastFigures = 6;
+    if (std::ranges::search_n(word, kLeastFigures, true, {}, is_digit).empty()) return;
+    for (auto start = std::ranges::find_if_not(word, is_digit); start != word.end();) {
+      const auto end = std::find_if(start, word.end(), is_digit);
+      const std::string_view letters(start, end);
+      const std::string folded = csv::folded_name(letters);
+      if (letters.size() >= 3 && !is_hex(folded) && !is_of_calendar(folded) && !is_after_time(folded))
+        add_word(letters, folded);
+      start = std::find_if_not(end, word.end(), is_digit);
+    }
   }
 
   void add_mask() {
@@ -122,7 +151,8 @@ class WordingBuilder {
 
   std::string words_;
   std::string last_;
-  std::optional<std::size_t> after_day_;  ///< Where in `words_` the last figure ends, if it may be a day.
+  std::optional<std::size_t> after_day_;    ///< Where in `words_` the last figure ends, if it may be a day.
+  std::optional<std::size_t> before_sign_;  ///< Where the last word starts, if it is "up" or "down".
   std::size_t words_since_day_ = 0;
   bool in_figures_ = false;
   bool is_label_ = true;

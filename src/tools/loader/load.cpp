@@ -9,6 +9,7 @@
 #include "server/resp/request_parser.h"
 #include "tools/loader/batch_sender.h"
 #include "tools/loader/bundle_ledger.h"
+#include "tools/loader/last_row.h"
 #include "tools/loader/ownership.h"
 #include "tools/loader/roll_plan.h"
 #include "tools/loader/series_choice.h"
@@ -147,7 +148,9 @@ class Attempt {
   void compare() {
     differences_.writes = find_writes(link_, schema_, file_);
     const bool imports = std::filesystem::exists(options_.bundle_ledger);
-    if (!imports && !options_.replace && std::ranges::none_of(differences_.writes, &RecordToWrite::is_new))
+    const std::optional<std::string> cut = doubt_of_last_row(link_, schema_, file_);
+    if (!imports && !options_.replace && !cut &&
+        std::ranges::none_of(differences_.writes, &RecordToWrite::is_new))
       return;
     FeedLedger& ledger = ledger_.emplace(link_, options_.dry_run);
     if (imports && ledger.started()) {
@@ -164,14 +167,18 @@ class Attempt {
     } else if (ledger.started()) {
       const SeriesChoice choice(ledger, SeriesParts::of(schema_, file_, options_.source), keys_, {});
       plan_.series = options_.source.empty() ? choice.for_load() : choice.of_named_source();
+      plan_.usual = SeriesParts::of(plan_.series).known_outline();
     }
+    if (cut && plan_.usual && !plan_.usual->ends_open) throw InputError(*cut);
   }
 
   /// This comes before the records, so that the next roll knows the keys that one cut short has yet to
   /// delete. Only a roll starts a ledger, since nothing else knows all of a file's keys.
   void enter_keys() {
     if (!options_.replace || !ledger_) return;
-    ledger_->enter(plan_.series, plan_.taken_over);
+    // With the deletes first, a take-over that is cut short and run again still finds them.
+    ledger_->enter(plan_.series, {differences_.deletes.begin(), differences_.deletes.end()});
+    for (const auto& [series, keys] : plan_.moves) ledger_->enter(series, keys);
     ledger_->start();
   }
 
@@ -217,8 +224,8 @@ class Attempt {
   Differences differences_;
   BatchNumbers numbers_;
   LoadSummary::Keys kept_;            ///< The deletes that the servers passed over.
-  std::optional<FeedLedger> ledger_;  ///< Fetched only if keys may come or go.
-  RollPlan plan_;                     ///< Any other load has only a series.
+  std::optional<FeedLedger> ledger_;  ///< Fetched only if keys may come or go, or the file may be cut.
+  RollPlan plan_;                     ///< Any other load has only a series and its outline.
 };
 
 }  // namespace

@@ -26,58 +26,106 @@ class RollPlanner {
     if (!options_.delete_others)
       keep_if(differences_, [&](const std::string& key) { return !scope_.has(key); });
     const SeriesChoice choice(roll_.ledger, fresh_, roll_.keys, differences_.deletes);
-    const SeriesId earlier = takes_over() ? take_over(choice) : go_on(choice);
+    takes_over() ? take_over(choice) : go_on(choice);
     if (!roll_.file.is_trusted) {
-      const SeriesParts before = SeriesParts::of(earlier);
-      const importer::Outline usual =
-          before.kind == SeriesParts::kNoKind ? importer::Outline() : before.outline;
-      differences_.deletes.empty() ? check_meaning(usual) : check_file_is_whole(usual);
+      const importer::Outline usual = plan_.usual.value_or(importer::Outline());
+      differences_.deletes.empty() && released_.empty() ? check_meaning(usual) : check_file_is_whole(usual);
     }
     measure_reach();
+    plan_moves();
     return std::move(plan_);
   }
 
  private:
   [[nodiscard]] bool takes_over() const { return options_.take_over || options_.delete_others; }
 
-  /// These two return the series that the source had before.
-  SeriesId go_on(const SeriesChoice& choice) {
+  void go_on(const SeriesChoice& choice) {
     if (!named_ && !roll_.ledger.started() &&
         (!differences_.deletes.empty() || std::ranges::count(is_new_, false) > 0))
       refuse_unknown_source("the feed has no ledger yet of who listed its keys");
-    const SeriesId earlier = named_ ? choice.of_named_source() : choice.for_roll();
-    // A series from an earlier release learns its columns and its outline from this file.
+    const SeriesId earlier = named_ ? as_rolled(choice.of_named_source()) : choice.for_roll();
     const SeriesParts before = SeriesParts::of(earlier);
-    const bool renews = options_.new_ending || before.kind == SeriesParts::kNoKind;
-    plan_.series =
-        renews ? SeriesParts{.kind = fresh_.kind, .outline = fresh_.outline, .number = before.number}.id()
-               : earlier;
-    if (!named_) additions_ = choice.additions();
+    // A series from an earlier release learns its columns and its outline from this file.
+    SeriesParts after{.kind = fresh_.kind, .number = before.number};
     keep_if(differences_, [&](const std::string& key) {
-      const SeriesId series = series_of(key);
-      return series != earlier && series != plan_.series;
+      return !is_same_source(series_of(key), earlier) && !is_same_source(series_of(key), after.id());
     });
+    // A few additions do not show what a source's whole files are like.
+    const bool is_first = named_ && choice.outgrows(earlier) && differences_.deletes.empty();
+    plan_.usual = is_first ? fresh_.outline : before.known_outline();
+    after.outline = next_outline();
+    plan_.series = after.id();
+    if (!named_) additions_ = choice.additions();
+    release_shared_keys(earlier);
     if (!named_) check_deletes_are_alike(earlier);
-    // As in a take-over, the deletes come first.
-    plan_.taken_over.assign(differences_.deletes.begin(), differences_.deletes.end());
+  }
+
+  /// A line that is not understood becomes a usual one only on the operator's word.
+  [[nodiscard]] importer::Outline next_outline() const {
+    if (options_.new_ending || !plan_.usual || (takes_over() && roll_.file.is_trusted)) return fresh_.outline;
+    return roll_.file.passed_over.surroundings().with_new_trailer(*plan_.usual);
+  }
+
+  /// A key that another source's last roll had too goes to that source, and is not deleted.
+  void release_shared_keys(SeriesId earlier) {
+    std::map<std::uint32_t, SeriesId> guests;
+    for (const auto& [series, size] : roll_.ledger.sizes()) {
+      if (SeriesParts::of(series).is_added || is_same_source(series, earlier) ||
+          is_same_source(series, plan_.series))
+        continue;
+      const auto [guest, is_first] = guests.emplace(guest_tag(series), as_rolled(series));
+      // Of two sources with one tag, neither is certainly the key's.
+      if (!is_first && !is_same_source(guest->second, series)) guest->second = kNoSeries;
+    }
+    keep_if(differences_, [&](const std::string& key) {
+      const auto guest = guests.find(guest_of(key));
+      if (guest == guests.end()) return false;
+      if (guest->second != kNoSeries) released_.emplace(key, guest->second);
+      return true;
+    });
+  }
+
+  [[nodiscard]] std::uint32_t guest_of(std::string_view key) const {
+    return SeriesParts::of(roll_.ledger.series_of(key)).guest;
+  }
+
+  void plan_moves() {
+    const auto move = [&](std::string_view key, SeriesId series) {
+      if (series != roll_.ledger.series_of(key)) plan_.moves[series].push_back(key);
+    };
+    const std::uint32_t tag = guest_tag(plan_.series);
+    // A file that mostly has others' keys gives them values, and does not say that they are listed.
+    const bool lists = own_in_file_ >= plan_.foreign_keys;
     for (std::size_t index = 0; index < roll_.keys.size(); ++index) {
       const std::string_view key = roll_.keys[index];
-      if (!is_new_[index] && scope_.has(key) && joins_series(key)) plan_.taken_over.push_back(key);
+      if (is_new_[index] || !scope_.has(key)) continue;
+      const SeriesId series = roll_.ledger.series_of(key);
+      if (takes_over() || joins_series(key)) {
+        move(key, with_guest(plan_.series, guest_of(key)));
+      } else if (lists && series != kNoSeries) {
+        move(key, with_guest(series, tag));
+      }
     }
-    return earlier;
+    for (const std::string& key : differences_.kept) {
+      if (const auto found = released_.find(key); found != released_.end()) {
+        move(key, found->second);
+      } else if (guest_of(key) == tag && scope_.has(key) && !joins_series(key)) {
+        move(key, with_guest(roll_.ledger.series_of(key), 0));
+      }
+    }
   }
 
   [[nodiscard]] SeriesId series_of(std::string_view key) const {
     return as_rolled(roll_.ledger.series_of(key));
   }
 
-  /// Whether a key of the file is the source's under another id: a plain load added it, or the series has
-  /// since learnt its columns or its outline.
+  /// Whether a key of the file is the source's, perhaps under another id: a plain load added it, or the
+  /// series has since learnt its columns or its outline.
   [[nodiscard]] bool joins_series(std::string_view key) const {
     const SeriesId series = roll_.ledger.series_of(key);
     const SeriesParts its = SeriesParts::of(series);
     const SeriesParts own = SeriesParts::of(plan_.series);
-    if (series == kNoSeries || series == plan_.series) return false;
+    if (series == kNoSeries) return false;
     return additions_.contains(as_rolled(series)) ||
            (its.number == own.number &&
             (its.kind == own.kind || (!named_ && its.kind == SeriesParts::kNoKind)));
@@ -101,25 +149,24 @@ class RollPlanner {
         fmt::format("the file lacks {}, whose record is unlike its rows", in_quotes(*unlike.begin())));
   }
 
-  SeriesId take_over(const SeriesChoice& choice) {
+  void take_over(const SeriesChoice& choice) {
     const SeriesId earlier = choice.to_take_over();
-    const SeriesId own = named_ ? choice.of_named_source() : earlier;
-    plan_.series = choice.after_taking_over(named_);
+    const SeriesId own = named_ ? as_rolled(choice.of_named_source()) : earlier;
+    plan_.usual = SeriesParts::of(earlier).known_outline();
+    SeriesParts after = SeriesParts::of(choice.after_taking_over(named_));
+    after.outline = next_outline();
+    plan_.series = after.id();
     if (!options_.delete_others) {
       const std::set<std::string> unlike =
           roll_.ledger.started() ? std::set<std::string>() : unlike_deletes(Likeness::kSameValues);
       keep_if(differences_, [&](const std::string& key) {
         if (!roll_.ledger.started()) return unlike.contains(key);
         const SeriesId series = series_of(key);
-        return series == kNoSeries || (series != earlier && series != own && series != plan_.series);
+        return series == kNoSeries || (!is_same_source(series, earlier) && !is_same_source(series, own) &&
+                                       !is_same_source(series, plan_.series));
       });
+      release_shared_keys(earlier);
     }
-    // The deletes come first, so that a roll which is cut short and run again still finds them.
-    plan_.taken_over.assign(differences_.deletes.begin(), differences_.deletes.end());
-    for (std::size_t index = 0; index < roll_.keys.size(); ++index) {
-      if (!is_new_[index] && scope_.has(roll_.keys[index])) plan_.taken_over.push_back(roll_.keys[index]);
-    }
-    return earlier;
   }
 
   std::set<std::string> unlike_deletes(Likeness likeness) {
@@ -159,7 +206,8 @@ class RollPlanner {
     for (std::size_t index = 1; index < records.size(); ++index) {
       if (records.line(index) < records.line(index - 1)) return true;
     }
-    return roll_.keys.empty() || std::ranges::max(differences_.deletes) > roll_.keys.back();
+    return roll_.keys.empty() || differences_.deletes.empty() ||
+           std::ranges::max(differences_.deletes) > roll_.keys.back();
   }
 
   [[noreturn]] static void refuse(std::string_view doubt, std::string_view more = "") {
@@ -175,10 +223,12 @@ class RollPlanner {
     plan_.reach = scope_.hash() + plan_.series + (options_.delete_others ? 1 : 0);
     for (std::size_t index = 0; index < roll_.keys.size(); ++index) {
       const std::string_view key = roll_.keys[index];
-      const bool is_own =
-          is_new_[index] || takes_over() || roll_.ledger.series_of(key) == plan_.series || joins_series(key);
+      const bool is_own = is_new_[index] || takes_over() || joins_series(key);
       plan_.own_keys += is_own && !is_new_[index] && scope_.has(key) ? 1 : 0;
-      if (is_own && scope_.has(key)) continue;
+      if (is_own && scope_.has(key)) {
+        ++own_in_file_;
+        continue;
+      }
       plan_.reach += loads::key_hash(key);
       plan_.foreign_keys += scope_.has(key) ? 1 : 0;
     }
@@ -192,6 +242,8 @@ class RollPlanner {
   SeriesParts fresh_ = SeriesParts::of(roll_.schema, roll_.file, options_.source);
   std::vector<bool> is_new_ = std::vector<bool>(roll_.keys.size());
   std::set<SeriesId> additions_;
+  std::map<std::string, SeriesId> released_;  ///< The kept keys that go to another source.
+  std::size_t own_in_file_ = 0;
   RollPlan plan_;
 };
 

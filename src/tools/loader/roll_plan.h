@@ -19,8 +19,9 @@ struct Roll {
 
 struct RollPlan {
   SeriesId series = kNoSeries;
-  /// The listed keys that move to the series, before any record changes.
-  std::vector<std::string_view> taken_over;
+  std::optional<importer::Outline> usual;  ///< That of the source's earlier files.
+  /// The listed keys that get another id in the ledger, before any record changes.
+  std::map<SeriesId, std::vector<std::string_view>> moves;
   /// Two rolls have the same reach only if each overwrites or deletes all that the other may write or delete.
   std::uint64_t reach = 0;
   std::size_t own_keys = 0;      ///< The series' live keys in the roll's scope, with the deletes.

@@ -24,7 +24,7 @@ SeriesChoice::SeriesChoice(const FeedLedger& ledger, const SeriesParts& fresh,
     Overlap& overlap = by_series[as_rolled(series)];
     overlap.series = as_rolled(series);
     overlap.size += size;
-    overlap.is_rolled = overlap.is_rolled || series == overlap.series;
+    overlap.is_rolled = overlap.is_rolled || !SeriesParts::of(series).is_added;
   }
   by_series.erase(kNoSeries);
   for (const auto& [series, overlap] : by_series) overlaps_.push_back(overlap);
@@ -58,7 +58,14 @@ SeriesId SeriesChoice::new_series() const {
 SeriesId SeriesChoice::of_named_source() const {
   const auto found = std::ranges::find(overlaps_, fresh_.kind,
                                        [](const Overlap& it) { return SeriesParts::of(it.series).kind; });
-  return found == overlaps_.end() ? fresh_.id() : found->series;
+  SeriesParts parts = found == overlaps_.end() ? fresh_ : SeriesParts::of(found->series);
+  parts.is_added = found == overlaps_.end() || !found->is_rolled;
+  return parts.id();
+}
+
+bool SeriesChoice::outgrows(SeriesId series) const {
+  const auto found = std::ranges::find(overlaps_, series, &Overlap::series);
+  return found != overlaps_.end() && !found->is_rolled && 2 * found->size <= keys_;
 }
 
 bool SeriesChoice::is_addition(const Overlap& overlap) const {
@@ -80,12 +87,13 @@ const SeriesChoice::Overlap* SeriesChoice::own() const {
   });
 }
 
-const SeriesChoice::Overlap* SeriesChoice::outgrown() const {
+const SeriesChoice::Overlap* SeriesChoice::outgrown(bool lacks_keys) const {
   constexpr std::size_t kOneKeyIn = 10;
   const Overlap* found = own();
   if (found == nullptr || found->is_rolled) return nullptr;
   return closest([&](const Overlap& it) {
-    return it.is_rolled && may_be_of_kind(it) && it.lacking > 0 && kOneKeyIn * it.shared >= keys_;
+    return it.is_rolled && may_be_of_kind(it) && (it.lacking > 0) == lacks_keys &&
+           kOneKeyIn * it.shared >= keys_;
   });
 }
 
@@ -108,8 +116,11 @@ SeriesId SeriesChoice::for_load() const {
 }
 
 SeriesId SeriesChoice::for_roll() const {
-  const Overlap* found = outgrown();
-  if (found == nullptr && own() != nullptr) return own()->series;
+  const Overlap* found = outgrown(true);
+  if (found == nullptr && own() != nullptr) {
+    const Overlap* whole = outgrown(false);
+    return whole != nullptr ? whole->series : own()->series;
+  }
   if (found == nullptr) found = closest([&](const Overlap& it) { return is_doubtful(it); });
   if (found == nullptr) return as_rolled(for_load());
   refuse_unknown_source(fmt::format(
@@ -119,7 +130,7 @@ SeriesId SeriesChoice::for_roll() const {
 }
 
 SeriesId SeriesChoice::to_take_over() const {
-  const Overlap* found = outgrown();
+  const Overlap* found = outgrown(true);
   if (found == nullptr) {
     found = closest(
         [&](const Overlap& it) { return has_most_keys(it) || 2 * it.shared >= it.size || is_doubtful(it); });

@@ -16,8 +16,10 @@ class SeriesChoice {
   SeriesChoice(const FeedLedger& ledger, const SeriesParts& fresh, std::span<const std::string_view> keys,
                std::span<const std::string> lacking);
 
-  /// The series of the named source.
+  /// The series of the named source. Its id says `is_added` unless it has been rolled.
   [[nodiscard]] SeriesId of_named_source() const;
+  /// Whether only plain loads have made this series, and the file is at least twice as long.
+  [[nodiscard]] bool outgrows(SeriesId series) const;
   /// For a load that deletes nothing: a series of the file's kind, if the file has most of its keys.
   /// Its id says `is_added` unless it has been rolled.
   [[nodiscard]] SeriesId for_load() const;
@@ -53,7 +55,8 @@ class SeriesChoice {
   /// These may be null. The first is the series that a roll continues.
   [[nodiscard]] const Overlap* own() const;
   /// If only plain loads have made that one, the rolled series that they may have been additions to.
-  [[nodiscard]] const Overlap* outgrown() const;
+  /// `lacks_keys` says whether the file lacks any of its keys that the roll could delete.
+  [[nodiscard]] const Overlap* outgrown(bool lacks_keys) const;
   /// The series that a plain load continues.
   [[nodiscard]] const Overlap* included() const;
   [[nodiscard]] SeriesId new_series() const;

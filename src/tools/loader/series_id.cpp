@@ -11,7 +11,9 @@ constexpr unsigned kOutlineShift = SeriesParts::kNumberBits;
 constexpr SeriesId kOpenBit = SeriesId{1} << (kOutlineShift + importer::Outline::kBits);
 constexpr SeriesId kTrailerBit = kOpenBit << 1U;
 constexpr SeriesId kAddedBit = kTrailerBit << 1U;
-constexpr unsigned kKindShift = std::bit_width(kAddedBit);
+constexpr unsigned kGuestShift = std::bit_width(kAddedBit);
+constexpr std::uint32_t kMostGuest = 127;
+constexpr unsigned kKindShift = kGuestShift + std::bit_width(kMostGuest);
 constexpr std::uint32_t kNumberMask = (1U << SeriesParts::kNumberBits) - 1;
 constexpr std::uint32_t kMostKind = std::numeric_limits<SeriesId>::max() >> kKindShift;
 
@@ -25,6 +27,7 @@ std::uint64_t hash_of_keys(const importer::RecordSet& records) {
 
 SeriesParts SeriesParts::of(SeriesId series) {
   return {.kind = static_cast<std::uint32_t>(series >> kKindShift),
+          .guest = static_cast<std::uint32_t>(series >> kGuestShift) & kMostGuest,
           .is_added = (series & kAddedBit) != 0,
           .outline = {static_cast<std::uint32_t>((series & (kOpenBit - 1)) >> kOutlineShift),
                       (series & kTrailerBit) != 0, (series & kOpenBit) != 0},
@@ -43,11 +46,29 @@ SeriesParts SeriesParts::of(const Schema& schema, const importer::ImportedFile& 
 }
 
 SeriesId SeriesParts::id() const {
-  return SeriesId{kind} << kKindShift | (is_added ? kAddedBit : 0) | (outline.has_trailer ? kTrailerBit : 0) |
-         (outline.ends_open ? kOpenBit : 0) | SeriesId{outline.hash} << kOutlineShift |
-         (number & kNumberMask);
+  return SeriesId{kind} << kKindShift | SeriesId{guest} << kGuestShift | (is_added ? kAddedBit : 0) |
+         (outline.has_trailer ? kTrailerBit : 0) | (outline.ends_open ? kOpenBit : 0) |
+         SeriesId{outline.hash} << kOutlineShift | (number & kNumberMask);
 }
 
-SeriesId as_rolled(SeriesId series) { return series & ~kAddedBit; }
+SeriesId as_rolled(SeriesId series) { return with_guest(series, 0) & ~kAddedBit; }
+
+SeriesId with_guest(SeriesId series, std::uint32_t guest) {
+  SeriesParts parts = SeriesParts::of(series);
+  parts.guest = guest;
+  return parts.id();
+}
+
+std::uint32_t guest_tag(SeriesId series) {
+  const SeriesParts parts = SeriesParts::of(series);
+  return 1 + (parts.kind + parts.number) % kMostGuest;
+}
+
+bool is_same_source(SeriesId one, SeriesId other) {
+  const SeriesParts its = SeriesParts::of(one);
+  const SeriesParts others = SeriesParts::of(other);
+  if (its.kind == SeriesParts::kNoKind) return as_rolled(one) == as_rolled(other);
+  return its.kind == others.kind && its.number == others.number;
+}
 
 }  // namespace kestrel::loader
