@@ -131,7 +131,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 ### Open, wholly or in part
 
 - [Omissions, receipts and filters went unread, and funds were taken for bonds](bugs/holdings-omissions-and-funds.md)
-- [A write that closes its connection at once is refused more often than it need be](bugs/write-and-close-refused.md)
 - [Old disks are ignored after a start with most clocks ahead](bugs/old-disks-after-fast-clocks.md)
 - [Wrong totals that the reader was known not to see](bugs/001-what-the-reader-could-not-see.md)
 - [Reads never end in a storm](bugs/004-reads-in-a-storm.md)
@@ -190,6 +189,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [`recover` as root left a feed that did not start](bugs/recover-as-root.md)
 - [Another feed's data folder destroyed the good logs](bugs/data-of-another-feed.md)
 - [After reports were given up, a new write was acknowledged before terminals could read it](bugs/new-writes-after-a-give-up.md)
+- [A write that closes its connection at once was refused more often than it need be](bugs/write-and-close-refused.md)
 - [A closed connection's plain write still undid a later one in five ways](bugs/closed-connections-still-undo.md)
 - [A server with a full disk said that it was ready, and refused every write](bugs/ready-with-a-full-disk.md)
 - [`rotate-key` replaced a link with a copy of the root key](bugs/root-key-through-a-link.md)

@@ -4,7 +4,7 @@ A publisher gives up on a connection, closes it, and writes a newer price throug
 
 ## The rule
 
-**A batch commits over another connection's write to the same key only if its own connection was open after that write was sent.**
+**A batch commits over another connection's write to the same field only if its own connection was open after that write was sent.**
 `ClosedConnections` judges it as each batch is chosen. It needs no knowledge of where the batch waited.
 
 | Needed | Where it comes from |
@@ -13,7 +13,8 @@ A publisher gives up on a connection, closes it, and writes a newer price throug
 | When a closed connection was last open | Its handshake, or the sending of the last reply that the publisher's machine acknowledged, if no close had come by then and no input waited. Or a time since which 16 MiB have come, more than any backlog. Input without a close is no evidence, since the network may deliver it in parts. |
 | When an open one was | Its origin polls the socket as it makes each request. While it has batches out, it makes one after each entry, and one after each that had batches. A batch waits for that word, and is refused if none comes for 1 s. |
 | One time for two servers | `OriginClock` bounds the difference of their local clocks from the order of requests and answers. No wall clock is used between servers. Writes through one server are compared exactly. |
-| Writes that the broadcaster never saw, or has forgotten | They count as having been to every key. |
+| Writes before the broadcaster took over | [Each entry has their footprints](bugs/write-and-close-refused.md). |
+| Writes that it never saw, or has forgotten | They count as having been to every key. |
 
 Nameless connections have a queue each, so a newer write could pass an older one for ever, and always leave it something to wait for. So one passes
 another only once that one's connection has looked open since. A dead server's backlog therefore goes first.
@@ -32,15 +33,15 @@ None of the others was built, so they have no figures.
 | Refuse whatever is overtaken, open or not. | Two live writers of one key would refuse each other. |
 | Compare versions, or the feed clock. | A version is 25 ms long, and a standby sees it late. A script that sends each write on a new connection would lose its newest. |
 | Date input by `TCP_INFO` alone. | Its tick of up to 10 ms cannot tell such a script from a publisher that gives up at once. |
-| Compare fields, not keys. | It takes an entry for each field that is written. |
+| Keep a note for each field. | A wide record would take dozens. A note has a mask of fields instead. |
 
 ## Cost
 
 - A server makes up to twice as many requests while it has unanswered batches, and polls each of their sockets for each.
-- Each written key is looked up, as well as noted. The notes take about 150 MB at most by calculation, where they took 45.
+- Each written key is looked up, as well as noted. The notes take about 190 MB at most by calculation, where they took 45.
 - A write that races another connection's to the same key, through another server, may wait one more version. After 50 ms without a reply on its connection, it waits 50 ms.
-- A closed connection's batch is refused in some cases where it was in fact the later: if the same key was written since its last round trip, or under
-  about one round trip between servers before it, or if the broadcaster has changed since. That now includes numbered batches, but never a repeat.
+- A closed connection's batch is refused in some cases where it was in fact the later: if the same field was written since its last round trip, or under
+  about one round trip between servers before it. That now includes numbered batches, but never a repeat.
 
 On three servers and a busy machine, one run each. A chain is 30 writes of one key, each on a new connection that closes at once, and was sent ten times.
 

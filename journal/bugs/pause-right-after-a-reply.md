@@ -11,3 +11,5 @@ the server's core. So the pause fell between the sending and its completion, and
 With equal priorities, 0 of 15.
 
 **Fix.** The time is noted before the sending. Then 0 of 10 committed. The tests also wait until a paused server has really stopped.
+
+**Test.** `DatedSocketTest.ButOnlyUntilItsSendingIfTheServerPausesBeforeTheCompletion` holds the completion back, and so needs no busy machine.

@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import DEADLINE_S, wait_until
-from server_rig import edit_settings, etcd_of
+from harness import DEADLINE_S, kestrel, wait_until
+from server_rig import edit_settings, etcd_of, standbys
 
 
 def connect(server):
@@ -110,6 +110,25 @@ def test_a_write_that_comes_with_its_close_commits_if_it_undoes_nothing_later(ma
         return b"while the write waited" not in reply and b"no server is" not in reply and reply
 
     assert wait_until(reply_unless_stalled) == b":0\r\n"
+
+
+def test_a_new_broadcaster_knows_which_fields_were_written_before_it(make_feed, quiet_disk):
+    feed = make_feed(servers=3, place=quiet_disk)
+    server = feed.servers[0]
+
+    def other_field_commits():
+        with connect(server) as same, connect(server) as other:
+            for link in (same, other):
+                link.sendall(b"PING\r\n")
+                link.recv(100)
+            server.redis().hset("K0001", "volume", 100)  # It changes nothing, and must stand all the same.
+            kestrel("handover", server.config, "--to", standbys(feed)[0].name)
+            send_with_close(same, b"HSET K0001 volume 1\r\n")
+            assert same.recv(200).startswith(b"-REFUSED")
+            send_with_close(other, b"HSET K0001 bid 2.00\r\n")
+            return other.recv(200) == b":0\r\n"
+
+    wait_until(other_field_commits)  # A server that stalls refuses what waited.
 
 
 def test_a_zero_under_one_credential_says_nothing_of_another(make_feed):

@@ -40,11 +40,12 @@ std::vector<sequencer::ServerClock> clocks_in_touch(std::span<const peers::Heart
 
 }  // namespace
 
-LeaderSession::LeaderSession(SharedParts& node, Epoch epoch, sequencer::FeedClock& clock)
+LeaderSession::LeaderSession(SharedParts& node, Epoch epoch, sequencer::FeedClock& clock,
+                             sequencer::LoggedWrites earlier)
     : node_(node),
       epoch_(epoch),
       clock_(clock),
-      sequencer_(node.for_each),
+      sequencer_(node.for_each, std::move(earlier)),
       silent_list_(node.state_machine.silent_publishers()) {
   node_.monitor.sending_in(epoch);
   node_.leader_inbox.open(epoch);
@@ -101,7 +102,9 @@ std::optional<sequencer::Entry> LeaderSession::finish(Instant now) {
   }
   Draft draft = *std::exchange(draft_, std::nullopt);
   sequencer::Entry& entry = draft.entry;
+  entry.footprints.emplace();
   if (draft.proposal) {
+    entry.footprints = std::move(draft.proposal->footprints);
     entry.commit.changes = std::move(draft.proposal->changes);
     if (!entry.commit.changes.empty()) changes_ = std::move(draft.proposal->decoded);
     if (entry.commit.changes.size() >= kLeastBytesFreedApart)

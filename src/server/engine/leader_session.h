@@ -12,7 +12,7 @@ namespace kestrel::engine {
 /// Used by the server's core alone. Sending stops when it is destroyed.
 class LeaderSession {
  public:
-  LeaderSession(SharedParts& node, Epoch epoch, sequencer::FeedClock& clock);
+  LeaderSession(SharedParts& node, Epoch epoch, sequencer::FeedClock& clock, sequencer::LoggedWrites earlier);
   ~LeaderSession();
   LeaderSession(const LeaderSession&) = delete;
   LeaderSession& operator=(const LeaderSession&) = delete;

@@ -116,6 +116,7 @@ void ServerCore::join(Instant now) {
   }
   const uplink::Monitor::View before = node_.monitor.view();
   state_machine.continue_as(marker_->descent());
+  logged_writes_.reached(state_machine.lineage(), state_machine.version(), now);
   enter_lineage(now);
   // Terminals keep their caches, so they wait for what an ancestor committed and did not air.
   if (marker_->continues(before.lineage, before.watermark.heard))
@@ -218,7 +219,7 @@ void ServerCore::carry_out(const failover::Effects& effects) {
     spdlog::info("broadcasting from version {}, in epoch {}", node_.state_machine.version() + 1,
                  *effects.lead);
     ++status_.takeovers;
-    session_.emplace(node_, *effects.lead, clock_);
+    session_.emplace(node_, *effects.lead, clock_, logged_writes_);
   }
   if (effects.give_up) node_.learn(node_.state_machine.lineage(), *effects.give_up);
   if (effects.send_after) session_.value().send_after(*effects.send_after);
@@ -323,6 +324,7 @@ void ServerCore::apply(Passing passing, Instant alive_at) {
 
 void ServerCore::finish_applying(const Gauges& gauges) {
   auto [entry, entry_bytes, took, began, decoded] = std::exchange(applied_, std::nullopt).value();
+  logged_writes_.applied(entry, gauges.now);
   node_.learn(entry.lineage, entry.watermark);
   effects_.checkpoint = checkpoints_.applied(node_.state_machine, entry_bytes, entry.watermark.heard,
                                              node_.checkpoint_wanted, gauges);

@@ -86,6 +86,7 @@ class ServerCore {
   failover::NodeStatus status_;
   sequencer::FeedClock clock_;
   CheckpointPlan checkpoints_;
+  sequencer::LoggedWrites logged_writes_;
 
   std::uint64_t rate_ =
       node_.transmitter.rate_bits_per_second();  ///< By which `failover_` times the reports.

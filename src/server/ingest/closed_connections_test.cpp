@@ -3,7 +3,6 @@
 
 #include <random>
 
-#include "expected_failure.h"
 #include "format/report_codec/section_codec.h"
 #include "server/ingest/batch_forwarder.h"
 #include "server/sequencer/sequencer.h"
@@ -33,7 +32,14 @@ class ClosedConnection : public testing::Test {
 
   ClosedConnection() {
     for (Server& server : servers) server.forwarder.open();
+    take_over();
     pass(1s);
+  }
+
+  void take_over() {
+    logged.reached(1, store.version(), now);
+    sequencer.emplace(nullptr, logged);
+    ++epoch;
   }
 
   Link& connect(std::size_t server) {
@@ -57,6 +63,9 @@ class ClosedConnection : public testing::Test {
   }
   Reply write(Link& link, std::int64_t bid, const std::string& key = "A") {
     return send(link, {.commands = {set_bid(key, bid)}});
+  }
+  Reply write_name(Link& link) {
+    return send(link, {.commands = {{Command::Kind::kSet, "A", {{kName, "a"}}}}});
   }
   /// About a version of a link that is full.
   Reply write_noise(Link& link) {
@@ -91,10 +100,13 @@ class ClosedConnection : public testing::Test {
     Changes changes;
     report_codec::decode_report(store.schema(), proposal.changes, changes);
     store.apply(changes);
+    const std::vector<sequencer::Footprint> footprints = proposal.footprints;
     const sequencer::Entry entry{.lineage = 1,
                                  .epoch = epoch,
                                  .commit = {.version = store.version()},
-                                 .outcomes = std::move(proposal).outcomes_at(store.version())};
+                                 .outcomes = std::move(proposal).outcomes_at(store.version()),
+                                 .footprints = footprints};
+    if (follows_log) logged.applied(entry, now);
     for (const sequencer::Outcome& outcome : entry.outcomes) {
       if (outcome.remember) retries.remember(*outcome.remember, outcome.receipt);
     }
@@ -120,10 +132,12 @@ class ClosedConnection : public testing::Test {
       {{BatchForwarder(1), 0h}, {BatchForwarder(2), 5h}, {BatchForwarder(3), -30min}}};
   store::Store store = loaded_store(5000);
   sequencer::RetryTable retries;
-  std::optional<sequencer::Sequencer> sequencer{std::in_place};
+  std::optional<sequencer::Sequencer> sequencer;
+  sequencer::LoggedWrites logged;
+  bool follows_log = true;  ///< Of the server that takes over next.
   sequencer::Admission admission{100'000, 100'000};
   std::string publisher;
-  Epoch epoch = 1;
+  Epoch epoch = 0;
   Instant now{1h};
   Instant committed_at;
   std::mt19937_64 random{1};  // NOLINT(cert-msc*): a test must repeat
@@ -269,8 +283,7 @@ TEST_F(ClosedConnection, ItsBacklogNeitherStarvesOthersNorUndoesTheirWrites) {
 TEST_F(ClosedConnection, ANewBroadcasterTakesNoWriteOfItThatMayBeOlderThanItsEpoch) {
   Link& old = connect(1);
   move_on(old, 2);
-  sequencer.emplace();
-  ++epoch;
+  take_over();
   pass(100ms);
   const Reply held_up = write(old, 2);
   pass(1s);
@@ -281,7 +294,7 @@ TEST_F(ClosedConnection, NorIsItLetInOnceTheKeyHasBeenForgotten) {
   Link& old = connect(1);
   move_on(old, 2);
   Link& busy = connect(2);
-  for (std::size_t key = 0; key < 3 * sequencer::RecentWrites::kKeys; pass(25ms)) {
+  for (std::size_t key = 0; key < 3 * sequencer::RecentWrites::kNotes; pass(25ms)) {
     Batch batch;
     while (batch.commands.size() < 20'000) batch.commands.push_back(delete_key(std::to_string(key++)));
     send(busy, std::move(batch));
@@ -308,14 +321,104 @@ TEST_F(ClosedConnection, SoDoesOneThatMeetsATakeover) {
   Link& link = connect(1);
   const Reply reply = write(link, 2);
   link.closed = true;
-  sequencer.emplace();
-  ++epoch;
   servers[1].cut = true;
+  write(connect(2), 3, "B");
+  write_name(connect(2));
+  pass(60ms);
+  take_over();
   pass(30ms);
   servers[1].cut = false;
   pass(1s);
-  ASSERT_TRUE(*reply);
-  expect_failure("it is refused", [&] { EXPECT_EQ(*reply, Status::kAcknowledged) << "it is refused"; });
+  EXPECT_EQ(*reply, Status::kAcknowledged);
+}
+
+TEST_F(ClosedConnection, SoDoesOneBesideALiveWriterOfAnotherField) {
+  write(connect(0), 1);
+  pass(100ms);
+  Link& link = connect(1);
+  Link& live = connect(2);
+  for (int count = 0; count < 4; ++count, pass(25ms)) write_name(live);
+  const Reply reply = write(link, 2);
+  link.closed = true;
+  for (int count = 0; count < 8; ++count, pass(25ms)) write_name(live);
+  EXPECT_EQ(*reply, Status::kAcknowledged);
+}
+
+TEST_F(ClosedConnection, ItNeitherUndoesADeleteNorDeletesALaterWrite) {
+  for (const bool takeover : {false, true}) {
+    for (const bool deletes : {false, true}) {
+      const Batch set{.commands = {set_bid("A", 2)}};
+      const Batch removal{.commands = {delete_key("A")}};
+      Link& old = connect(1);
+      old.closed = true;
+      send(connect(2), deletes ? set : removal);
+      pass(100ms);
+      if (takeover) take_over();
+      pass(100ms);
+      send(old, deletes ? removal : set);
+      pass(1s);
+      EXPECT_EQ(store.find("A").has_value(), deletes);
+    }
+  }
+}
+
+TEST_F(ClosedConnection, ALaterWriteThatChangedNothingStandsAcrossATakeover) {
+  write(connect(0), 3);
+  pass(100ms);
+  Link& old = connect(1);
+  move_on(old, 2);
+  take_over();
+  pass(100ms);
+  write(old, 2);
+  pass(1s);
+  EXPECT_EQ(bid(), Value(3));
+}
+
+TEST_F(ClosedConnection, SoDoesOneThatTheNewBroadcasterHasFromACheckpoint) {
+  Link& old = connect(1);
+  follows_log = false;
+  move_on(old, 2);
+  follows_log = true;
+  pass(100ms);
+  take_over();
+  pass(100ms);
+  write(old, 2);
+  pass(1s);
+  EXPECT_EQ(bid(), Value(3));
+}
+
+TEST_F(ClosedConnection, SoDoesOneAmongTooManyToLogOrToRemember) {
+  constexpr std::size_t kMost = sequencer::kMostFootprintsOfPublisher;
+  for (const auto& [writes, versions] : {std::pair<std::size_t, std::size_t>(kMost + 1, 1),
+                                         {kMost - 1, 3 * sequencer::LoggedWrites::kFootprints / kMost}}) {
+    Link& old = connect(1);
+    old.closed = true;
+    Link& busy = connect(2);
+    Batch batch{.commands = {set_bid("A", 3)}};
+    for (std::size_t key = 0; key + 1 < writes * versions; pass(100ms)) {
+      while (batch.commands.size() < writes) batch.commands.push_back(delete_key(std::to_string(key++)));
+      send(busy, std::exchange(batch, {}));
+    }
+    take_over();
+    pass(100ms);
+    write(old, 2);
+    pass(1s);
+    EXPECT_EQ(bid(), Value(3));
+  }
+}
+
+TEST(RecentWrites, MissesNoFieldOfAKeyThatIsWrittenInManyWays) {
+  const auto write = [](std::uint64_t stream, FieldIndex field, Instant sent) {
+    const Batch batch{.commands = {{Command::Kind::kSet, "A", {{field, Value(1)}}}}, .received = sent};
+    return sequencer::Waiting{.submission = {.stream = stream, .batch = std::make_shared<Batch>(batch)},
+                              .latest = sent};
+  };
+  sequencer::RecentWrites writes;
+  for (FieldIndex field = 1; field < 40; ++field) writes.note(write(field, field, Instant(field * 1s)));
+  for (FieldIndex field = 1; field <= 40; ++field) {
+    const Instant open(field * 1s - 1ms);
+    EXPECT_EQ(writes.written_after(write(0, field, open), {open, open}), field < 40) << field;
+  }
 }
 
 TEST_F(ClosedConnection, WritesThatEachCloseTheirConnectionAtOnceAllCommitInOrder) {

@@ -72,6 +72,20 @@ TEST_F(DatedSocketTest, AReplyThatThePublisherTookShowsThatItWasOpen) {
   EXPECT_THAT(socket->open_until(), testing::AllOf(testing::Ge(before), testing::Le(after)));
 }
 
+TEST_F(DatedSocketTest, ButOnlyUntilItsSendingIfTheServerPausesBeforeTheCompletion) {
+  socket.emplace(listener.accept());
+  const Instant before = os::local_now();
+  socket->async_write_some(asio::buffer("+", 1), [](auto /*error*/, std::size_t /*size*/) {});
+  char byte = 0;
+  publisher.read_some(asio::buffer(&byte, 1));
+  const Instant paused = os::local_now();
+  os::sleep_until(paused + 1ms);
+  run();
+  asio::write(publisher, asio::buffer("x", 1));
+  read_byte();
+  EXPECT_THAT(socket->open_until(), testing::AllOf(testing::Ge(before), testing::Le(paused)));
+}
+
 TEST_F(DatedSocketTest, OneThatWasSentAfterItsCloseDoesNot) {
   socket.emplace(listener.accept());
   asio::write(publisher, asio::buffer("xx", 2));

@@ -18,8 +18,7 @@ bool changes_records(const Batch& batch, const RetryTable& retries) {
 
 }  // namespace
 
-void ClosedConnections::begin_version(Instant now) {
-  if (!began_) began_ = now;
+void ClosedConnections::begin_version() {
   chosen_ = {};
   waiting_from_ = Instant::max();
 }
@@ -39,7 +38,8 @@ ClosedConnections::Verdict ClosedConnections::judge(const Waiting& batch, const 
 ClosedConnections::Verdict ClosedConnections::judge_closed(const Waiting& batch,
                                                            const AdmissionQueue& queue) const {
   const Moment open = queue.open_until(batch);
-  const bool unknown = open.earliest < began_ || committed_.forgotten_after(batch, open);
+  const bool unknown = !open.earliest || earlier_.written_after(*batch.submission.batch, *open.earliest) ||
+                       committed_.forgotten_after(batch, open);
   if (!unknown && !written_after(batch, open)) return kMayCommit;
   // The request that follows its own ties the two clocks closer, which may clear it.
   return queue.last_word(batch).at_origin == batch.forwarded ? kWaits : kClosed;

@@ -1,13 +1,14 @@
 // The rule that keeps what a closed connection left behind from undoing what its publisher wrote next.
 #pragma once
 
+#include "server/sequencer/logged_writes.h"
 #include "server/sequencer/recent_writes.h"
 #include "server/sequencer/retry_table.h"
 
 namespace kestrel::sequencer {
 
-/// A batch commits over another connection's write to the same key only if its own connection was still open
-/// after that write was sent. Where the batch waited meanwhile, and for how long, makes no difference.
+/// A batch commits over another connection's write to the same field only if its own connection was still
+/// open after that write was sent. Where the batch waited meanwhile, and for how long, makes no difference.
 ///
 /// A connection that has closed was open until its last round trip. One that has not was open until its
 /// origin's last word. journal/closed-connections.md has the reasons.
@@ -20,7 +21,9 @@ class ClosedConnections {
     kUnvouched,  ///< So it might, and its origin has fallen silent.
   };
 
-  void begin_version(Instant now);
+  explicit ClosedConnections(LoggedWrites earlier) : earlier_(std::move(earlier)) {}
+
+  void begin_version();
   /// For each batch in the order of the version.
   Verdict judge(const Waiting& batch, const AdmissionQueue& queue, const RetryTable& retries, Instant now);
   void chosen(const Waiting& batch) { chosen_.note(batch); }
@@ -31,9 +34,9 @@ class ClosedConnections {
   [[nodiscard]] Verdict judge_open(const Waiting& batch, const AdmissionQueue& queue, Instant now) const;
   [[nodiscard]] bool written_after(const Waiting& batch, const Moment& since) const;
 
+  LoggedWrites earlier_;  ///< Before this epoch.
   RecentWrites committed_;
-  RecentWrites chosen_;           ///< For this version.
-  std::optional<Instant> began_;  ///< Nothing is known of the writes before this.
+  RecentWrites chosen_;  ///< For this version.
   /// Nameless batches that were sent after one that waits would only give it more to wait for.
   Instant waiting_from_ = Instant::max();
 };

@@ -9,6 +9,8 @@ constexpr std::uint8_t kEntryFormat = 4;
 constexpr std::uint64_t kNewOrigin = 1;
 constexpr std::uint64_t kRemembered = 2;
 constexpr std::uint64_t kSameReceipt = 4;
+constexpr std::uint64_t kHasSilentPublishers = 1;
+constexpr std::uint64_t kHasFootprints = 2;
 /// Refusals come in long runs with one reason. A longer receipt is always spelled, so no entry unpacks
 /// hugely.
 constexpr std::size_t kLongestSameReceipt = 256;
@@ -57,6 +59,24 @@ std::vector<Outcome> read_outcomes(Reader& in) {
   return outcomes;
 }
 
+void write_footprints(Writer& out, const std::vector<Footprint>& footprints) {
+  out.varint(footprints.size());
+  for (const Footprint& footprint : footprints) {
+    out.fixed(footprint.key);
+    out.varint(footprint.fields == kWholeRecord ? 0 : footprint.fields);
+  }
+}
+
+std::vector<Footprint> read_footprints(Reader& in) {
+  std::vector<Footprint> footprints;
+  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
+    const auto key = in.fixed<std::uint32_t>();
+    const FieldMask fields = in.varint();
+    footprints.push_back({key, fields == 0 ? kWholeRecord : fields});
+  }
+  return footprints;
+}
+
 void write_result(Writer& out, const CommandResult& result) {
   out.varint(std::uint64_t{result.count} * 2 + (result.row.empty() ? 0 : 1));
   if (result.row.empty()) return;
@@ -96,8 +116,9 @@ Bytes encode_entry(const Entry& entry) {
     out.signed_varint(ago.count());
   }
   loads::write_load_changes(out, entry.loads);
-  out.varint(entry.silent_publishers ? 1 : 0);
+  out.varint((entry.silent_publishers ? kHasSilentPublishers : 0) | (entry.footprints ? kHasFootprints : 0));
   if (entry.silent_publishers) write_names(out, *entry.silent_publishers);
+  if (entry.footprints) write_footprints(out, *entry.footprints);
   return bytes;
 }
 
@@ -128,7 +149,9 @@ Entry decode_entry(ByteView bytes) {
   }
   if (format >= 3) {
     entry.loads = loads::read_load_changes(in);
-    if (in.bounded(1) == 1) entry.silent_publishers = read_names(in);
+    const std::uint64_t flags = in.bounded(kHasSilentPublishers | kHasFootprints);
+    if ((flags & kHasSilentPublishers) != 0) entry.silent_publishers = read_names(in);
+    if ((flags & kHasFootprints) != 0) entry.footprints = read_footprints(in);
   }
   if (!in.done()) throw FormatError("a log entry has bytes after its end");
   return entry;

@@ -7,6 +7,7 @@
 #include "server/resp/feed_service.h"
 #include "server/sequencer/controls.h"
 #include "server/sequencer/delivery_watermark.h"
+#include "server/sequencer/footprint.h"
 #include "server/sequencer/submission.h"
 
 namespace kestrel::sequencer {
@@ -45,6 +46,8 @@ struct Entry {
   loads::LoadChanges loads;
   /// All of the silent publishers, if they have changed and the commit names only a part of them.
   std::optional<std::vector<std::string>> silent_publishers;
+  /// What its batches wrote, for the next broadcaster. Older entries do not say.
+  std::optional<std::vector<Footprint>> footprints;
 
   bool operator==(const Entry&) const = default;
 };

@@ -34,7 +34,8 @@ Entry sample_entry() {
       .signs_of_life = {{"pricer", 3ms}},
       .loads = {loads::UnfinishedLoads{{"day", "files", "roll", LoadScope("A", "B", {}), 2, FeedTime(8s)}},
                 {{7, {1, UINT64_MAX}}},
-                {{255, 3}}}};
+                {{255, 3}}},
+      .footprints = {{{7, 6}, {UINT32_MAX, kWholeRecord}}}};
 }
 
 TEST(Entry, ComesBackAsItWasWritten) {
@@ -62,6 +63,7 @@ TEST(Entry, OfFormatOneChangesNoControl) {
   entry.bookmark.clear();
   entry.signs_of_life.clear();
   entry.loads = {};
+  entry.footprints.reset();
   entry.watermark.reaired = 0;
   Bytes bytes = encode_entry(entry);
   bytes.front() = 1;

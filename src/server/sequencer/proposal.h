@@ -23,6 +23,7 @@ struct Proposal {
   Changes decoded;  ///< As every server will read them.
   std::vector<Decision> decisions;
   loads::LoadChanges loads;
+  std::vector<Footprint> footprints;
   std::vector<Waiting> spent;  ///< Its batches, which take long enough to free for that to be done later.
 
   [[nodiscard]] std::vector<Outcome> outcomes_at(Version version) &&;

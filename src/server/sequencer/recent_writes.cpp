@@ -5,10 +5,7 @@
 namespace kestrel::sequencer {
 namespace {
 
-std::size_t hash_of(const Batch& batch, const Command& command) {
-  constexpr std::size_t kOdd = 31;
-  return std::hash<std::string>()(command.key) * kOdd + std::hash<std::string>()(batch.publisher);
-}
+constexpr std::size_t kMostNotesOfKey = 8;
 
 }  // namespace
 
@@ -27,12 +24,25 @@ void RecentWrites::Latest::add(const Write& write) {
 void RecentWrites::note(const Waiting& batch) {
   const Batch& written = *batch.submission.batch;
   const Write write{batch.submission.connection(), written.received, batch.latest};
-  if (generations_[0].by_key.size() >= kKeys) forget_older();
+  if (generations_[0].notes >= kNotes) forget_older();
   for (const Command& command : written.commands) {
     if (command.kind == Command::Kind::kRead) continue;
-    generations_[0].by_key[hash_of(written, command)].add(write);
+    note_for(hash_of(written.publisher, command.key), fields_written(command)).latest.add(write);
   }
   generations_[0].by_publisher[written.publisher].add(write);
+}
+
+RecentWrites::Note& RecentWrites::note_for(std::uint64_t key, FieldMask fields) {
+  Notes& notes = generations_[0].by_key[key];
+  if (auto* found = std::ranges::find(notes, fields, &Note::fields); found != notes.end()) return *found;
+  if (notes.size() < kMostNotesOfKey) {
+    ++generations_[0].notes;
+    return notes.emplace_back(Note{fields});
+  }
+  std::ranges::sort(notes, {}, [](const Note& note) { return note.latest.writes[0].latest; });
+  notes[1].fields |= notes[0].fields;
+  for (const Write& write : notes[0].latest.writes) notes[1].latest.add(write);
+  return notes[0] = {fields};
 }
 
 void RecentWrites::forget_older() {
@@ -40,7 +50,7 @@ void RecentWrites::forget_older() {
     for (const Write& write : latest.writes) forgotten_[publisher].add(write);
   }
   generations_[1] = std::exchange(generations_[0], {});
-  generations_[0].by_key.reserve(kKeys);
+  generations_[0].by_key.reserve(kNotes);
 }
 
 bool RecentWrites::written_after(const Waiting& batch, const Moment& since) const {
@@ -48,8 +58,10 @@ bool RecentWrites::written_after(const Waiting& batch, const Moment& since) cons
   return std::ranges::any_of(generations_, [&](const Generation& generation) {
     return std::ranges::any_of(written.commands, [&](const Command& command) {
       if (command.kind == Command::Kind::kRead) return false;
-      const auto last = generation.by_key.find(hash_of(written, command));
-      return last != generation.by_key.end() && last->second.may_follow(batch, since);
+      const auto notes = generation.by_key.find(hash_of(written.publisher, command.key));
+      return notes != generation.by_key.end() && std::ranges::any_of(notes->second, [&](const Note& note) {
+               return note.latest.may_follow(batch, since) && (note.fields & fields_written(command)) != 0;
+             });
     });
   });
 }

@@ -1,23 +1,26 @@
-// Who last wrote each key, so that what a closed connection left behind undoes nothing later.
+// Who last wrote each field, so that what a closed connection left behind undoes nothing later.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <array>
 
 #include "server/sequencer/admission_queue.h"
+#include "server/sequencer/footprint.h"
 
 namespace kestrel::sequencer {
 
 /// Publishers are kept apart, and all that have no name count as one.
 class RecentWrites {
  public:
-  /// It remembers at least so many keys, and at most twice as many.
-  static constexpr std::size_t kKeys = 400'000;
+  /// It remembers at least so many notes, and at most twice as many. A key has a note for each set of its
+  /// fields that is written.
+  static constexpr std::size_t kNotes = 400'000;
 
   void note(const Waiting& batch);
-  /// Whether another connection of its publisher has written one of its keys, and may have sent that after
-  /// `since`.
+  /// Whether another connection of its publisher has written one of the same fields, and may have sent that
+  /// after `since`.
   [[nodiscard]] bool written_after(const Waiting& batch, const Moment& since) const;
   /// The same for the writes whose keys are forgotten, which may have been any.
   [[nodiscard]] bool forgotten_after(const Waiting& batch, const Moment& since) const;
@@ -40,11 +43,19 @@ class RecentWrites {
       return writes[0].may_follow(batch, since) || writes[1].may_follow(batch, since);
     }
   };
+  struct Note {
+    FieldMask fields = 0;
+    Latest latest;
+  };
+  using Notes = absl::InlinedVector<Note, 1>;
   struct Generation {
-    absl::flat_hash_map<std::size_t, Latest> by_key;
+    absl::flat_hash_map<std::uint64_t, Notes> by_key;
+    std::size_t notes = 0;
     std::map<std::string, Latest> by_publisher;
   };
 
+  /// The note for those fields. Where a key has too many, its two oldest become one.
+  Note& note_for(std::uint64_t key, FieldMask fields);
   void forget_older();
 
   std::array<Generation, 2> generations_;  ///< The newer comes first.

@@ -57,7 +57,7 @@ void pass_through(BatchGate gate, std::vector<Waiting>& batches, std::vector<Dec
 Proposal Sequencer::proposal(const store::Store& store, const RetryTable& retries, const Admission& admission,
                              Instant now) {
   short_of_room_ = needs_time_ = false;
-  closed_connections_.begin_version(now);
+  closed_connections_.begin_version();
   Proposal proposal;
   if (admission.closed.empty()) {
     std::vector<Decision> refused;
@@ -75,11 +75,14 @@ bool Sequencer::awaits_log(const Waiting& batch, Instant now) const {
   return reads_paid_at_ > now && reads(batch);
 }
 
-void Sequencer::account(const Proposal& proposal, Instant now) {
+void Sequencer::account(Proposal& proposal, Instant now) {
+  std::vector<const Batch*> committed;
   for (std::size_t at = 0; at < proposal.spent.size(); ++at) {
-    if (proposal.decisions[at].receipt.status == Status::kAcknowledged)
-      closed_connections_.committed(proposal.spent[at]);
+    if (proposal.decisions[at].receipt.status != Status::kAcknowledged) continue;
+    closed_connections_.committed(proposal.spent[at]);
+    committed.push_back(proposal.spent[at].submission.batch.get());
   }
+  proposal.footprints = footprints_of(committed);
   std::size_t bytes_read = 0;
   for (const Decision& decision : proposal.decisions) bytes_read += bytes_read_by(decision.receipt);
   reads_paid_at_ = std::max(reads_paid_at_, now - std::chrono::seconds(1)) +

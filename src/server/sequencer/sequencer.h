@@ -31,7 +31,9 @@ class Sequencer {
   /// Keeps an entry of refusals as short. All that five servers may hold are still refused in 20 versions.
   static constexpr std::size_t kMostOverdueInVersion = 65'536;
 
-  explicit Sequencer(ForEach for_each = nullptr) : for_each_(std::move(for_each)) {}
+  /// `earlier` are the writes before its epoch.
+  explicit Sequencer(ForEach for_each = nullptr, LoggedWrites earlier = {})
+      : for_each_(std::move(for_each)), closed_connections_(std::move(earlier)) {}
 
   void add(ForwardRequest request, Instant now) { waiting_.add(std::move(request), now); }
   [[nodiscard]] std::size_t waiting_weight() const { return waiting_.weight(); }
@@ -55,7 +57,7 @@ class Sequencer {
                               std::vector<Decision>& refused);
   /// Whether it reads, while reads have had their share of the log.
   [[nodiscard]] bool awaits_log(const Waiting& batch, Instant now) const;
-  void account(const Proposal& proposal, Instant now);
+  void account(Proposal& proposal, Instant now);
   Proposal fit(std::vector<Waiting> batches, const store::Store& store, const RetryTable& retries,
                const Admission& admission);
   /// Throws whatever keeps the batches from being planned, coded or read back.

@@ -1,0 +1,47 @@
+#include "server/sequencer/footprint.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/record/schema.h"
+#include "server/loads/key_ledger.h"
+
+namespace kestrel::sequencer {
+
+std::uint64_t hash_of(std::string_view publisher, std::string_view key) {
+  constexpr std::uint64_t kOdd = 31;
+  return loads::key_hash(key) * kOdd + loads::key_hash(publisher);
+}
+
+FieldMask fields_written(const Command& command) {
+  if (command.kind == Command::Kind::kRead) return 0;
+  FieldMask fields = 0;
+  bool gives_value = false;
+  for (const auto& [field, value] : command.fields) {
+    if (field == kKeyField) continue;
+    fields |= FieldMask{1} << (field % 64U);
+    gives_value = gives_value || has_value(value);
+  }
+  return command.kind == Command::Kind::kSet && gives_value ? fields : kWholeRecord;
+}
+
+std::vector<Footprint> footprints_of(const std::vector<const Batch*>& batches) {
+  std::map<std::string_view, std::vector<Footprint>> by_publisher;
+  for (const Batch* batch : batches) {
+    std::vector<Footprint>& own = by_publisher[batch->publisher];
+    for (const Command& command : batch->commands) {
+      if (own.size() > kMostFootprintsOfPublisher) break;
+      if (command.kind != Command::Kind::kRead) own.push_back(Footprint::of(batch->publisher, command));
+    }
+  }
+  std::vector<Footprint> all;
+  for (auto& [publisher, own] : by_publisher) {
+    if (own.size() > kMostFootprintsOfPublisher) own = {Footprint::of_any_key(publisher)};
+    all.insert(all.end(), own.begin(), own.end());
+  }
+  std::ranges::sort(all);
+  all.erase(std::unique(all.begin(), all.end()), all.end());
+  return all;
+}
+
+}  // namespace kestrel::sequencer

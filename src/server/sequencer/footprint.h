@@ -1,0 +1,43 @@
+// What a command writes, in a few bytes.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/record/batch.h"
+
+namespace kestrel::sequencer {
+
+/// Fields that are 64 apart share a bit.
+using FieldMask = std::uint64_t;
+inline constexpr FieldMask kWholeRecord = ~FieldMask{0};
+
+/// The same in every build. Keys that share one only seem to conflict.
+std::uint64_t hash_of(std::string_view publisher, std::string_view key);
+/// A write that gives no field a value may list or delist its key, so it counts as the whole record. A read
+/// has none.
+FieldMask fields_written(const Command& command);
+
+/// A write as the log has it, whether or not it changed anything.
+struct Footprint {
+  std::uint32_t key = 0;
+  FieldMask fields = 0;
+
+  static Footprint of(std::string_view publisher, const Command& command) {
+    return {static_cast<std::uint32_t>(hash_of(publisher, command.key)), fields_written(command)};
+  }
+  /// It stands for any write of the publisher, since no key is empty.
+  static Footprint of_any_key(std::string_view publisher) {
+    return {static_cast<std::uint32_t>(hash_of(publisher, "")), kWholeRecord};
+  }
+
+  auto operator<=>(const Footprint&) const = default;
+};
+
+/// A publisher that has more writes in one version is logged as having written any key.
+inline constexpr std::size_t kMostFootprintsOfPublisher = 512;
+
+/// Those of one version's batches, sorted and without repeats.
+std::vector<Footprint> footprints_of(const std::vector<const Batch*>& batches);
+
+}  // namespace kestrel::sequencer
