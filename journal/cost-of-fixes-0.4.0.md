@@ -19,5 +19,26 @@ Release 0.3.0 and commit 855027a ran alternately, three times each, on an otherw
 The median acknowledgement is about 5% later. The first and third runs of 855027a waited 7 and 10 s in all for the host's
 processors, and no other run waited 1 s, so those two overstate the cost.
 
-That commit has the fixes on a publisher's way to the log, and the log's checksums. It lacks the later ones to recoding,
-old values and the announced cycle. Those have not been timed, and nor has `burst`.
+That commit has the fixes on a publisher's way to the log, and the log's checksums.
+
+## With the later fixes
+
+Release 0.3.0 and commit 83cc2e6c ran in the same way. That commit adds the fixes to recoding, old values, repair, lineages and closed connections.
+
+    build/kestrel-lab generate wide --out wide --terminals 12 --seconds 70 --tail-seconds 5
+    build/kestrel-lab generate burst --out burst --terminals 12 --seconds 90 --tail-seconds 15
+
+| Figure, in the order of the runs | `wide`, 0.3.0 | `wide`, 83cc2e6c | `burst`, 0.3.0 | `burst`, 83cc2e6c |
+|---|---|---|---|---|
+| Acknowledgement, median, ms | 23.0, 23.6, 21.6 | 23.6, 22.4, 23.3 | 25.7, 26.6, 27.1 | 26.9, 25.6, 26.6 |
+| Acknowledgement, p99, ms | 42, 41, 38 | 42, 44, 42 | 61, 61, 60 | 69, 83, 113 |
+| Until readable, p99, ms | 51, 51, 49 | 53, 55, 53 | 73, 75, 72 | 93, 119, 142 |
+| The slowest first read of whole records, ms | 13, 12, 13 | 12, 11, 16 | 26, 23, 25 | 25, 26, 22 |
+| A server's share of a core | 0.83, 0.91, 0.86 | 0.99, 0.96, 0.96 | 1.19, 1.17, 1.20 | 1.24, 1.28, 1.33 |
+| A server's memory, MB | 897, 885, 872 | 990, 997, 997 | 1,001, 1,004, 1,027 | 1,110, 1,158, 1,141 |
+| A terminal's share of a core, % | 3.0, 3.3, 3.2 | 3.4, 3.4, 3.4 | 11.0, 11.7, 11.7 | 10.8, 11.1, 11.6 |
+| Broken promises, in about 200 answers a run | None | None | None | None |
+
+A server takes about 110 to 140 MB more, and a tenth more of a core. In a burst, the slowest updates become readable 20 to 70 ms later. Which fix costs
+that was not traced. The runs are short, with only 4 first reads of whole records on `wide` and 13 on `burst`. The second run of 0.3.0 and the third of
+83cc2e6c each waited 4 s for the host's processors. The later comparison of closed connections' writes by field, which lengthens log entries, is not timed.

@@ -8,4 +8,6 @@
 
 **Fix.** It bears silence only for its timeout and 3 s more, in which a daemon may still be spelling a large answer. It then exits with 3.
 
+**Cost.** A daemon is silent while it parses holdings. With `--timeout 1` and 100,000 lines on a busy machine, a model tester saw the command give up on a sound daemon in 1 of 3 runs.
+
 **Test.** `test_a_command_ends_at_its_deadline_though_its_daemon_hangs`.

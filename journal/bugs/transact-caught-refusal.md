@@ -8,4 +8,11 @@
 
 **Fix.** A refused request is remembered for the call, and is no step. Only the function ever meets the refusal, also if it comes late, as on a terminal that is tuning in. It costs nothing.
 
-**Test.** `Endings.AFunctionMayCatchARefusalAndGoOn`.
+**What failed on the way.** The first fix gave two wrong answers, which another model tester found.
+
+| How it showed | Cause | Now |
+|---|---|---|
+| A function saw values of two versions in 9 of 10 calls, when a watch crowded out one of its reads between runs. | The refusal returned before the steps were answered again, and an answer that a step already held was not checked. | The steps are answered again. Every answer's version is checked as the function gets it. |
+| A function was told "no such field" at a version that had it, in 3 of 3 calls. | A refusal was remembered across `add-field`. | A run commits only if the terminal had reached its version's schema before each refusal. That can cost one more run. |
+
+**Tests.** `Endings.AFunctionMayCatchARefusalAndGoOn`, and `test_transactions.py`, whose two tests fail on the first fix.

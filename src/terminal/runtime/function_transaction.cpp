@@ -26,6 +26,10 @@ Progress moved_on() {
   return {Readiness::kWaiting, Cause::kCollecting, "the function's reads are not all in hand at one version"};
 }
 
+std::pair<std::uint64_t, std::uint32_t> schema_of(const Stamp& stamp) {
+  return {stamp.lineage, stamp.schema_version};
+}
+
 Unavailable cannot_keep_up(const std::string& why) {
   return Unavailable({Readiness::kWaiting, Cause::kContended,
                       why + ", and later answers have left this terminal, so it may not finish at an older "
@@ -117,8 +121,8 @@ bool FunctionTransaction::run_once(const std::function<void(Transaction&)>& func
 const Answer& FunctionTransaction::read(const Request& request) {
   const std::lock_guard lock(reading_);
   if (missed_) throw Miss{};
-  for (const auto& [refused, reason] : refusals_) {
-    if (refused == request) throw Refused(reason);
+  for (const Refusal& refusal : refusals_) {
+    if (refusal.request == request) throw Refused(refusal.reason);
   }
   const bool first = steps_.empty();
   if (next_step_ == steps_.size() || steps_[next_step_].request != request) {
@@ -134,13 +138,17 @@ const Answer& FunctionTransaction::read(const Request& request) {
     note_refusal(next_step_, refusal);
     throw;
   }
+  if (!missed_ && position_of(step.answer.value().stamp) != position_of(stamp_)) {
+    missed_ = true;
+    later_step_ = next_step_;
+  }
   if (missed_) throw Miss{};
   ++next_step_;
   return step.answer.value();
 }
 
 void FunctionTransaction::note_refusal(std::size_t step, const Refused& refusal) {
-  refusals_.emplace_back(steps_[step].request, refusal.what());
+  refusals_.push_back({steps_[step].request, refusal.what(), schema_of(stamp_)});
   // The function holds the answers of earlier steps, which erasing would move.
   std::move(steps_.begin() + static_cast<std::ptrdiff_t>(step) + 1, steps_.end(),
             steps_.begin() + static_cast<std::ptrdiff_t>(step));
@@ -161,11 +169,11 @@ bool FunctionTransaction::fill(Step& step, bool first) {
   }
   step.answer = to_answer(std::get<core::CoreAnswer>(std::move(outcome)), step.request.prefix);
   if (first) stamp_ = step.answer->stamp;
-  if (position_of(step.answer->stamp) != position_of(stamp_)) later_step_ = next_step_;
-  return position_of(step.answer->stamp) == position_of(stamp_);
+  return true;
 }
 
 Attempt<std::monostate> FunctionTransaction::refill(std::size_t count, Duration reservation) {
+  if (steps_.empty()) return std::monostate{};
   const auto lock = state_.order.lock();
   if (state_.order.reserved_by_another() || (reservation > Duration{} && !state_.order.may_reserve()))
     return contended();
@@ -182,7 +190,8 @@ Attempt<std::monostate> FunctionTransaction::refill(std::size_t count, Duration 
     if (const auto* pending = std::get_if<core::Pending>(&outcomes.back())) return to_progress(*pending);
   } catch (const Refused& refusal) {
     note_refusal(count - outcomes.size(), refusal);
-    return std::monostate{};
+    waiting_step_ = 0;
+    return moved_on();
   }
   for (Step& step : steps_) step.answer.reset();
   for (std::size_t index = 0; index < count; ++index, outcomes.pop_back()) {
@@ -196,6 +205,8 @@ Attempt<std::monostate> FunctionTransaction::refill(std::size_t count, Duration 
 }
 
 Attempt<Stamp> FunctionTransaction::commit() {
+  const auto is_outdated = [&](const Refusal& refusal) { return refusal.schema != schema_of(stamp_); };
+  if (std::erase_if(refusals_, is_outdated) > 0) return moved_on();
   AnswerOrder::Lock lock = state_.order.lock();
   if (state_.order.reserved_by_another()) return contended();
   Stamp stamp = stamp_;

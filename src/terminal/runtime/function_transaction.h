@@ -28,12 +28,19 @@ class FunctionTransaction final : public Transaction {
     bool tried_pinned = false;
   };
 
+  struct Refusal {
+    Request request;
+    std::string reason;
+    /// The terminal had reached this schema by then. A later one may have the field that was missing.
+    std::pair<std::uint64_t, std::uint32_t> schema;
+  };
+
   /// A refused read is no step, since the function may catch that and go on. Later runs meet the same
   /// refusal.
   void note_refusal(std::size_t step, const Refused& refusal);
   /// Whether the function ran to its end without a miss.
   bool run_once(const std::function<void(Transaction&)>& function);
-  /// Whether the step could be answered at the version of those before it.
+  /// Whether the step could be answered.
   bool fill(Step& step, bool first);
   /// Answers the first `count` steps at one version, and leaves the others without an answer.
   Attempt<std::monostate> refill(std::size_t count, Duration reservation);
@@ -54,7 +61,7 @@ class FunctionTransaction final : public Transaction {
   AnswerOrder::Lock& leaving_;
   std::mutex reading_;  ///< The function may read on many threads.
   std::deque<Step> steps_;
-  std::vector<std::pair<Request, std::string>> refusals_;
+  std::vector<Refusal> refusals_;
   std::size_t next_step_ = 0;
   bool missed_ = false;
   std::size_t waiting_step_ = 0;  ///< The one at which this run had to wait for the air, if not the first.
