@@ -183,6 +183,10 @@ A third model, which wrote none of the product's changes, read the same two diff
 | Messages of rolls, `KESTREL.LEDGER PIECE`, and new fields and arguments in fixtures | The same files, refusals and results |
 | Planted bugs | The same faults in moved code, and more of them |
 
+A model that had not written them also read the margins below, and the tests that changed in ed0a5e63, 56033ef0 and 64582dda. All are as strict. The bond's
+expected failure took another input, since its first was mended and became a plain case. The promise for closed connections now speaks of a key's field, which
+loses nothing: a write to another field undoes nothing.
+
 ### Margins of the new tests
 
 The valuation that goes without names had 2.6 s to answer before its snapshot ended. In two runs the announced cycle moved by up to 7% between

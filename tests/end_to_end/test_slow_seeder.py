@@ -2,8 +2,16 @@
 
 import shutil
 
+import pytest
+
 from harness import wait_until
 from server_rig import Publisher
+
+
+def start_on_a_very_slow_disk(server):
+    syncs = "fsync,fdatasync"
+    tracer = ["strace", "--daemonize", "--follow-forks", "--seccomp-bpf", "--output=/dev/null"]
+    server.start(*tracer, f"--trace={syncs}", f"--inject={syncs}:delay_exit=900ms")
 
 
 def test_the_others_go_on_from_the_best_log_on_a_very_slow_disk(make_feed, quiet_disk):
@@ -16,9 +24,7 @@ def test_the_others_go_on_from_the_best_log_on_a_very_slow_disk(make_feed, quiet
     feed.kill()
     shutil.rmtree(emptied.data / "log")
 
-    syncs = "fsync,fdatasync"
-    tracer = ["strace", "--daemonize", "--follow-forks", "--seccomp-bpf", "--output=/dev/null"]
-    slow.start(*tracer, f"--trace={syncs}", f"--inject={syncs}:delay_exit=900ms")
+    start_on_a_very_slow_disk(slow)
     emptied.start()
     lagging.start()
     wait_until(
@@ -28,3 +34,10 @@ def test_the_others_go_on_from_the_best_log_on_a_very_slow_disk(make_feed, quiet
     later.advance()
     later.stop()
     writer.check(lagging)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it never starts")
+def test_a_feed_whose_only_disk_is_very_slow_comes_on_air(make_feed, quiet_disk):
+    (server,) = make_feed(place=quiet_disk, start=False).servers
+    start_on_a_very_slow_disk(server)
+    wait_until(lambda: server.status().get("on_air"), "the air", deadline_s=60)

@@ -152,7 +152,7 @@ bool is_restored_below(const Heard& status, Lineage site) {
 Decision restore_again(std::string_view names, std::string_view lineage) {
   return {Action::kWait,
           fmt::format("{} has been restored below the others' lineage: restore there again with "
-                      "`--above-lineage {}`, or empty its `data` folder to give that up",
+                      "`--above-lineage {}`, or stop it and empty its `data` folder to give that up",
                       names, lineage)};
 }
 
@@ -238,9 +238,10 @@ Decision DiskRule::decide_joining(const MemberStatuses& statuses, Instant now) {
   if (leader == statuses.end()) return {Action::kWait, kLeaderOutOfReach};
   const std::size_t sponsor = leader - statuses.begin();
   if (statuses[sponsor]->lineage < statuses[self_]->lineage) {
-    return {Action::kWait, fmt::format("{} still runs an older lineage: stop every server, then start them. "
-                                       "To give the restore up instead, empty this server's `data` folder",
-                                       names_[sponsor])};
+    return {Action::kWait,
+            fmt::format("{} still runs an older lineage: stop every server, then start them. "
+                        "To give the restore up instead, stop this server and empty its `data` folder",
+                        names_[sponsor])};
   }
   if (is_restored_below(statuses[self_], statuses[sponsor]->lineage))
     return restore_again(names_[self_], "THEIRS");
@@ -274,7 +275,7 @@ Decision DiskRule::decide_seeding(const MemberStatuses& statuses) const {
     return {
         Action::kWait,
         fmt::format("{0} has been restored, but the others have gone on without it: to keep their updates, "
-                    "empty the `data` folder of {0}, and to discard them, restore on {1}",
+                    "stop {0} and empty its `data` folder, and to discard them, restore on {1}",
                     names_[*restored], names_[*holder])};
   }
   const ServerSet below =
