@@ -74,6 +74,8 @@ struct TerminalStatus {
   std::chrono::nanoseconds clock_skew{};
   std::vector<Reading> readings;
   std::vector<std::string> warnings;  ///< Things to fix, such as a small socket buffer or a failing disk.
+  /// The age at which a snapshot ends. The doubt about the clock has been taken off.
+  std::chrono::nanoseconds oldest_allowed{};
 
   /// Throws Refused if there is no such reading.
   [[nodiscard]] std::uint64_t reading(std::string_view name) const;

@@ -7,3 +7,7 @@ Now the prices and rates come first, and the wait for names ends at seven eighth
 start, and lost names that would have come, because the announced cycle grew meanwhile. The cost is the names that come in the last eighth.
 
 Test: `test_a_pinned_valuation_goes_without_names_that_do_not_air_in_time`.
+
+A second model tester still got no total in 6 of 6 runs. A snapshot's life is shorter by the doubt about the clock, 2 s by default, and in a short cycle that is
+more than the eighth. The status now has the core's own `oldest_allowed`, and the wait ends at seven eighths of that. The cost is the names that come in those 2 s.
+The test is `PinnedValuation.GivesUpItsNamesBeforeItsSnapshotEndsThoughTheClockIsInDoubt`.

@@ -25,6 +25,9 @@ A third tester found two faults of the hold. It began with a silence of one skew
 The delay now grows by three quarters of a second each second, so lines take up to 5 s longer to come level. And once the slower line fell over 4 s behind, its copies
 counted as the quicker's loss, which held that back for good. Now the skew is forgotten when both lines carry packets and none match.
 
+A fourth found a silence of 2.5 s after the slower line had faded during a hold. Its first packets matched none, so the skew was forgotten, and the next match
+brought the whole delay back at once. Now the delay grows from nothing whenever the skew is learnt anew (`SkewedLines.ResumeAHoldWithoutASilenceAfterTheSlowerHasFaded`).
+
 **Cost.** Answers are older by the skew meanwhile, and say so. Up to 22 MB of packets wait, outside the cache, and a terminal with two
 lines hashes each report packet. The loss shows only when the slower line reaches it, so a gap may still be abandoned as it begins.
 

@@ -6,6 +6,10 @@
 
 **Fix.** Before any read is refused, all reserves are halved until the reads fit or none is left.
 
-**Cost.** A reserve that has been cut does not grow past that size again, so later removals may make that watch wait for the air.
+**Cost.** A reserve that has been cut does not grow past that size while the cache stays as crowded, so removals may make that watch wait for the air.
 
 **Test.** `RangeWatch.ThatFitsIsNotRefusedForTheReserveThatRemovalsCallFor`, with the market in the cache and beyond it.
+
+**What the fix broke.** A second model tester showed that one read, refused as too large, took every reserve for good. A watch of 20 keys then waited 8.5 s after each
+removal. Reserves now come back once the open reads hold at most half of what they held at the cut, which is checked every 2 s. Giving them back at any lesser fall was
+rejected, since a watch that only just fits would collect and drop its reserve over and over. The test is `RangeWatch.RegainsItsReserveOnceTheReadThatTookItIsRefused`.

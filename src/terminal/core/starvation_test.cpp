@@ -95,6 +95,31 @@ TEST_F(UncachedRange, StaysLiveThroughMoreRemovalsThanItsReserve) {
   });
 }
 
+TEST(RangeWatch, RegainsItsReserveOnceTheReadThatTookItIsRefused) {
+  Rig rig(noisy_store(3000, 1000), 600'000);
+  rig.loss = 0;
+  rig.run(20s);
+  const core::ReadId watch = rig.terminal->open({.prefix = "K", .limit = 20, .watch = true});
+  ASSERT_TRUE(rig.await(watch, 60s)) << rig.pending.reason;
+  const auto remove = [&](std::size_t first, std::size_t count) {
+    std::vector<Command> removals;
+    for (const std::string& key : keys_from(first, count)) removals.push_back(delete_key(key));
+    rig.commit_now(removals);
+    rig.run(300ms);
+  };
+  // These records are too large for a reserve that no removal has called for.
+  remove(0, 15);
+  ASSERT_TRUE(rig.await(watch, 60s)) << rig.pending.reason;
+  ASSERT_FALSE(rig.read({.keys = keys_from(1000, 1500)}, 60s));
+  ASSERT_EQ(rig.pending.condition, core::Condition::kRefused) << rig.pending.reason;
+  rig.run(2 * rig.status().cycle);
+  for (std::size_t first = 15; first < 95; first += 10) {
+    remove(first, 10);
+    ASSERT_TRUE(rig.await(watch, 0s)) << first << ": " << rig.pending.reason;
+    rig.run(rig.status().cycle);
+  }
+}
+
 TEST(RangeWatch, ThatFitsIsNotRefusedForTheReserveThatRemovalsCallFor) {
   // The first market fits the cache, and the second does not.
   for (const std::size_t name_bytes : {0, 250}) {

@@ -47,6 +47,14 @@ bool CurrentRead::halve_reserve() {
   return true;
 }
 
+bool CurrentRead::regain_reserve() {
+  if (keeps_spare_ && most_reserve_ == SIZE_MAX) return false;
+  keeps_spare_ = true;
+  most_reserve_ = SIZE_MAX;
+  scanned_at_.reset();
+  return true;
+}
+
 void CurrentRead::trim_reserve(LocalCache& cache, std::size_t size) {
   if (reserve_.size() <= size) return;
   std::vector<Entry*> reserve(reserve_.begin(), reserve_.begin() + static_cast<std::ptrdiff_t>(size));

@@ -20,6 +20,7 @@ class CurrentRead final : public Read {
   [[nodiscard]] std::size_t memory_bytes() const override;
   bool give_up_spare() override;
   bool halve_reserve() override;
+  bool regain_reserve() override;
 
  private:
   using Entry = TrackedKeys::Entry;

@@ -267,8 +267,23 @@ bool OpenReads::halve_reserves(LocalCache& cache) {
     work(open, cache);
     halved = true;
   }
+  if (halved) asked_at_cut_ = std::max(asked_at_cut_, asked_bytes());
   cache.tracked().keys().shed(0);
   return halved;
+}
+
+void OpenReads::regain_reserves(LocalCache& cache) {
+  if (asked_at_cut_ == 0 || asked_bytes() > asked_at_cut_ / 2) return;
+  asked_at_cut_ = 0;
+  for (auto& [id, open] : reads_) {
+    if (open.read->regain_reserve()) work(open, cache);
+  }
+}
+
+std::size_t OpenReads::asked_bytes() const {
+  std::size_t bytes = 0;
+  for (const auto& [id, open] : reads_) bytes += open.read->record_bytes() + open.read->memory_bytes();
+  return bytes;
 }
 
 void OpenReads::refuse_excess(LocalCache& cache, Instant now) {
@@ -316,6 +331,10 @@ void OpenReads::maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Ins
   cache.tracked().catch_up();
   trails_.maintain(cache, pins_, now, beacon.cycle);
   if (std::exchange(trail_scans_, trails_.scan_needs()) != trail_scans_) protect_scans(cache);
+  if (now - reserves_weighed_ >= kSweepInterval) {
+    reserves_weighed_ = now;
+    regain_reserves(cache);
+  }
   const bool is_crowded = watched_bytes(cache) > cache.capacity() / 3;
   for (auto& [id, open] : reads_) {
     // A scan of the newest version is redone only when it is asked for its answer, or to free its spare keys.

@@ -94,6 +94,10 @@ class OpenReads {
   void refuse_as_too_large(Open& open, LocalCache& cache);
   /// No read is refused for keys that any holds past its limit. Returns whether there were some.
   bool halve_reserves(LocalCache& cache);
+  /// Gives reserves back once the reads that crowded them out have ended. Those that only just fit stay cut.
+  void regain_reserves(LocalCache& cache);
+  /// What all reads hold, without their reserves.
+  [[nodiscard]] std::size_t asked_bytes() const;
   /// Lets go of what no read has asked for, and last of reserves. Returns whether there was any.
   bool free_spare(LocalCache& cache);
   void refuse_as_crowded(Open& open, LocalCache& cache);
@@ -109,6 +113,8 @@ class OpenReads {
   std::size_t unwatched_keys_ = 0;
   std::size_t watch_bytes_ = 0;
   std::size_t copied_bytes_ = 0;  ///< What reads have decoded for their answers.
+  std::size_t asked_at_cut_ = 0;  ///< The most asked_bytes() for which reserves are now cut.
+  Instant reserves_weighed_;
   Instant maintained_;
   Instant swept_;
   Instant narrowed_;

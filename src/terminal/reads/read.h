@@ -54,6 +54,8 @@ class Read {
   virtual bool give_up_spare() { return false; }
   /// The same for half of all that it holds past its limit, even if it may then have to wait for them.
   virtual bool halve_reserve() { return false; }
+  /// Has the next work() undo both. Returns whether there is anything to undo.
+  virtual bool regain_reserve() { return false; }
   /// Whether it has all its records.
   [[nodiscard]] virtual bool in_hand(LocalCache& cache) = 0;
   /// Whether it has come to be in hand since the last call.

@@ -59,6 +59,8 @@ void LineAligner::compare(const Sighting& sighting) {
     seen_in_order_.push_back(sighting);
   } else if (first->second.line != sighting.line) {
     const Duration skew = sign * std::clamp(sighting.arrival - first->second.arrival, -kMostSkew, kMostSkew);
+    // Nothing is held while the skew is unknown, so a hold that is still on must grow again from nothing.
+    if (!skew_) held_from_ = sighting.arrival;
     skew_ = skew_ ? *skew_ + (skew - *skew_) / kPacketsInSkew : skew;
     unmatched_since_.reset();
   }

@@ -16,8 +16,8 @@ class SkewedLines : public testing::TestWithParam<std::uint8_t> {
     rig.drops = [](ByteView) { return true; };
     rig.tap = [this](ByteView datagram) {
       if (!std::bernoulli_distribution(quick_loss)(rig.random)) arrive(datagram, GetParam());
-      on_slow_line_.emplace_back(rig.now + skew, Bytes(datagram.begin(), datagram.end()));
-      for (; on_slow_line_.front().first <= rig.now; on_slow_line_.pop_front())
+      if (!slow_fades) on_slow_line_.emplace_back(rig.now + skew, Bytes(datagram.begin(), datagram.end()));
+      for (; !on_slow_line_.empty() && on_slow_line_.front().first <= rig.now; on_slow_line_.pop_front())
         arrive(on_slow_line_.front().second, 1 - GetParam());
       aligner_.release(to_queue_);
       merged_.empty_into([&](ByteView bytes, Instant arrival) { rig.terminal->receive(bytes, arrival); });
@@ -48,6 +48,7 @@ class SkewedLines : public testing::TestWithParam<std::uint8_t> {
   Rig rig{noisy_store(kRecords, 40), 700'000};
   Duration skew = 1s;
   double quick_loss = 0;
+  bool slow_fades = false;
 
  private:
   void arrive(ByteView datagram, std::uint8_t line) {
@@ -92,6 +93,24 @@ TEST_P(SkewedLines, BeginAHoldWithoutASilence) {
   quick_loss = 0;
   rig.run_until([&] { return rig.status().condition == core::Condition::kLive; });
   EXPECT_EQ(stale_within(15s), 0s);
+  EXPECT_GE(rig.status().age, skew);
+}
+
+TEST_P(SkewedLines, ResumeAHoldWithoutASilenceAfterTheSlowerHasFaded) {
+  skew = 3s;
+  rig.run(10s);
+  quick_loss = 1;
+  rig.run(1s);
+  quick_loss = 0;
+  rig.run(9s);
+  slow_fades = true;
+  rig.run(5s);
+  // The slower line comes back with packets that match none.
+  slow_fades = false;
+  quick_loss = 1;
+  rig.run(100ms);
+  quick_loss = 0;
+  EXPECT_LT(stale_within(15s), 500ms);
   EXPECT_GE(rig.status().age, skew);
 }
 

@@ -208,7 +208,8 @@ TerminalStatus to_status(const core::CoreStatus& status) {
                     .unfinished_load = status.unfinished_load},
           .cycle = status.cycle,
           .clock_skew = status.clock_skew,
-          .readings = readings_of(status)};
+          .readings = readings_of(status),
+          .oldest_allowed = status.oldest_allowed};
 }
 
 Progress to_progress(const core::Pending& pending) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/csv/header.h"
-#include "base/record/limits.h"
 #include "terminal/valuation/wording.h"
 
 namespace kestrel::valuation {
@@ -20,6 +19,8 @@ std::vector<std::string> instrument_keys(const Portfolio& portfolio) {
 }
 
 }  // namespace
+
+Duration latest_for_names(const TerminalStatus& status) { return status.oldest_allowed * 7 / 8; }
 
 Valuer::Valuer(Terminal& terminal, Portfolio portfolio, ValuerOptions options)
     : terminal_(terminal), portfolio_(std::move(portfolio)), options_(std::move(options)) {
@@ -205,8 +206,8 @@ Valuation Valuer::value_pinned(const Wait& wait) {
 std::optional<Answer> Valuer::read_pinned_names(const Stamp& stamp, const Wait& wait) try {
   Wait shorter = wait;
   shorter.on_progress = [&](const Progress& progress) {
-    // This is over a cycle, which may grow meanwhile, and leaves time to answer before the snapshot ends.
-    if (age_now(stamp) > oldest_snapshot(terminal_.status().cycle) * 7 / 8) throw Unavailable(progress);
+    // The cycle may grow meanwhile.
+    if (age_now(stamp) > latest_for_names(terminal_.status())) throw Unavailable(progress);
     if (wait.on_progress) wait.on_progress(progress);
   };
   return snapshot_.value().read(request_with_names(), shorter);

@@ -20,6 +20,9 @@ struct ValuationUpdate {
   std::optional<Valuation> valuation;
 };
 
+/// The age of a pinned version at which its names are given up, which leaves time to answer before it ends.
+Duration latest_for_names(const TerminalStatus& status);
+
 /// For one thread at a time. The terminal outlives it, and it outlives its valuations. Its calls throw what
 /// the terminal's do, and InputError if the feed's rules cannot be used.
 class Valuer {
