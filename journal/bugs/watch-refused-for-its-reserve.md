@@ -13,3 +13,6 @@
 **What the fix broke.** A second model tester showed that one read, refused as too large, took every reserve for good. A watch of 20 keys then waited 8.5 s after each
 removal. Reserves now come back once the open reads hold at most half of what they held at the cut, which is checked every 2 s. Giving them back at any lesser fall was
 rejected, since a watch that only just fits would collect and drop its reserve over and over. The test is `RangeWatch.RegainsItsReserveOnceTheReadThatTookItIsRefused`.
+
+**What is left.** In the tester's case, 2 of 8 removals still waited 1.2 to 1.3 s, in 3 of 3 runs. Without the refused read none waited over 0.1 s. The cause was not found,
+and no test shows it. The waits come after every 40 keys, so the watch may get back only the 30 that removals had called for, and not its spare keys.
