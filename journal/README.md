@@ -130,6 +130,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Open, wholly or in part
 
+- [Some rolls and holdings are still misread after the last fixes](bugs/files-after-the-last-fixes.md)
 - [Very slow disks on every server, and a forgotten restore, hold up a start](bugs/slow-disks-and-old-permits.md)
 - [Omissions, receipts and filters went unread, and funds were taken for bonds](bugs/holdings-omissions-and-funds.md)
 - [Old disks are ignored after a start with most clocks ahead](bugs/old-disks-after-fast-clocks.md)

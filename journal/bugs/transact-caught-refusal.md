@@ -13,6 +13,7 @@
 | How it showed | Cause | Now |
 |---|---|---|
 | A function saw values of two versions in 9 of 10 calls, when a watch crowded out one of its reads between runs. | The refusal returned before the steps were answered again, and an answer that a step already held was not checked. | The steps are answered again. Every answer's version is checked as the function gets it. |
-| A function was told "no such field" at a version that had it, in 3 of 3 calls. | A refusal was remembered across `add-field`. | A run commits only if the terminal had reached its version's schema before each refusal. That can cost one more run. |
+| A function was told "no such field" at a version that had it, in 3 of 3 calls. | A refusal was remembered across `add-field`. | A run gets an answer only if the terminal had heard that version's schema before each refusal. |
+| The next fix checked that only as the run ended, so the function could still see both (7 of 7), and a refused first read always cost a second run. | It dated a refusal by the run's stamp, which the first read has yet to give. | It is dated by the terminal's own schema, and checked at every read. |
 
-**Tests.** `Endings.AFunctionMayCatchARefusalAndGoOn`, and `test_transactions.py`, whose two tests fail on the first fix.
+**Tests.** `Endings.AFunctionMayCatchARefusalAndGoOn`, and `test_transactions.py`, whose tests fail on the earlier fixes.

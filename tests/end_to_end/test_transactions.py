@@ -40,9 +40,29 @@ def test_a_missing_field_is_not_missed_at_a_version_that_has_it(make_feed, tmp_p
             if splitter.ident is None:
                 splitter.start()
                 splitter.join()
-            return lot * reads.read(["A"], ["n"]).records["A"]["n"]
+            whole = lot * reads.read(["A"], ["n"]).records["A"]["n"]
+            assert whole == 100, "even a run that does not count sees one version"
+            return whole
 
         assert terminal.transact(amount, timeout=DEADLINE_S)[0] == 100
+
+
+def test_a_caught_refusal_costs_no_second_run(make_feed, tmp_path):
+    feed, runs = make_feed(schema=SCHEMA, records="symbol,n,text\nA,100,\n"), []
+
+    def count_runs(reads):
+        runs.append(1)
+        with contextlib.suppress(library.Refused):
+            reads.read(["A"], ["lot"])
+        return reads.read(["A"], ["n"])
+
+    def takes_one_run():
+        runs.clear()
+        terminal.transact(count_runs, timeout=DEADLINE_S)
+        return len(runs) == 1
+
+    with library.Terminal(feed.terminal_config, state_folder=tmp_path) as terminal:
+        wait_until(takes_one_run, "a call of one run")
 
 
 def test_a_read_that_is_crowded_out_between_runs_mixes_no_versions(make_feed, tmp_path):

@@ -26,10 +26,6 @@ Progress moved_on() {
   return {Readiness::kWaiting, Cause::kCollecting, "the function's reads are not all in hand at one version"};
 }
 
-std::pair<std::uint64_t, std::uint32_t> schema_of(const Stamp& stamp) {
-  return {stamp.lineage, stamp.schema_version};
-}
-
 Unavailable cannot_keep_up(const std::string& why) {
   return Unavailable({Readiness::kWaiting, Cause::kContended,
                       why + ", and later answers have left this terminal, so it may not finish at an older "
@@ -142,23 +138,38 @@ const Answer& FunctionTransaction::read(const Request& request) {
     missed_ = true;
     later_step_ = next_step_;
   }
+  missed_ = missed_ || drop_outdated_refusals();
   if (missed_) throw Miss{};
   ++next_step_;
   return step.answer.value();
 }
 
 void FunctionTransaction::note_refusal(std::size_t step, const Refused& refusal) {
-  refusals_.push_back({steps_[step].request, refusal.what(), schema_of(stamp_)});
+  refusals_.push_back({steps_[step].request, refusal.what(), heard_});
   // The function holds the answers of earlier steps, which erasing would move.
   std::move(steps_.begin() + static_cast<std::ptrdiff_t>(step) + 1, steps_.end(),
             steps_.begin() + static_cast<std::ptrdiff_t>(step));
   steps_.pop_back();
 }
 
+bool FunctionTransaction::drop_outdated_refusals() {
+  const auto is_outdated = [&](const Refusal& refusal) {
+    return refusal.heard.lineage != stamp_.lineage || refusal.heard.schema < stamp_.schema_version;
+  };
+  return std::erase_if(refusals_, is_outdated) > 0;
+}
+
+core::Outcome FunctionTransaction::answer(core::TerminalCore& core, const Step& step, Instant now) {
+  core::Outcome outcome = core.answer(step.read->id(), now);
+  if (std::holds_alternative<core::Pending>(outcome) && core.schema())
+    heard_ = {core.status(now).lineage, core.schema()->version};
+  return outcome;
+}
+
 bool FunctionTransaction::fill(Step& step, bool first) {
   core::Outcome outcome = state_.core.use([&](core::TerminalCore& core, Instant now) {
     if (first) taken_ = Taken(core, now);
-    return core.answer(step.read->id(), now);
+    return answer(core, step, now);
   });
   if (const auto* pending = std::get_if<core::Pending>(&outcome)) {
     waiting_for_ = to_progress(*pending);  // Throws if the read is refused.
@@ -182,7 +193,7 @@ Attempt<std::monostate> FunctionTransaction::refill(std::size_t count, Duration 
     taken_ = Taken(core, now);
     // The last step is the likeliest to be missing, and asking about it is cheap while it is.
     for (std::size_t left = count; left > 0; --left) {
-      outcomes.push_back(core.answer(steps_[left - 1].read->id(), now));
+      outcomes.push_back(answer(core, steps_[left - 1], now));
       if (std::holds_alternative<core::Pending>(outcomes.back())) return;
     }
   });
@@ -205,8 +216,6 @@ Attempt<std::monostate> FunctionTransaction::refill(std::size_t count, Duration 
 }
 
 Attempt<Stamp> FunctionTransaction::commit() {
-  const auto is_outdated = [&](const Refusal& refusal) { return refusal.schema != schema_of(stamp_); };
-  if (std::erase_if(refusals_, is_outdated) > 0) return moved_on();
   AnswerOrder::Lock lock = state_.order.lock();
   if (state_.order.reserved_by_another()) return contended();
   Stamp stamp = stamp_;

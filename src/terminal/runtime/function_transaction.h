@@ -28,16 +28,24 @@ class FunctionTransaction final : public Transaction {
     bool tried_pinned = false;
   };
 
+  /// The terminal's lineage and newest schema.
+  struct Heard {
+    Lineage lineage = 0;
+    std::uint32_t schema = 0;
+  };
+
   struct Refusal {
     Request request;
     std::string reason;
-    /// The terminal had reached this schema by then. A later one may have the field that was missing.
-    std::pair<std::uint64_t, std::uint32_t> schema;
+    Heard heard;  ///< A later schema may have the field that was missing.
   };
 
   /// A refused read is no step, since the function may catch that and go on. Later runs meet the same
   /// refusal.
   void note_refusal(std::size_t step, const Refused& refusal);
+  /// Drops the refusals that may not hold at this run's version, and says whether there were any.
+  bool drop_outdated_refusals();
+  core::Outcome answer(core::TerminalCore& core, const Step& step, Instant now);
   /// Whether the function ran to its end without a miss.
   bool run_once(const std::function<void(Transaction&)>& function);
   /// Whether the step could be answered.
@@ -62,6 +70,7 @@ class FunctionTransaction final : public Transaction {
   std::mutex reading_;  ///< The function may read on many threads.
   std::deque<Step> steps_;
   std::vector<Refusal> refusals_;
+  Heard heard_;  ///< When a step last had no answer.
   std::size_t next_step_ = 0;
   bool missed_ = false;
   std::size_t waiting_step_ = 0;  ///< The one at which this run had to wait for the air, if not the first.

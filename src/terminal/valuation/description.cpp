@@ -308,7 +308,9 @@ void question_kind(Entry& entry, std::size_t column, bool has_two_kinds) {
   // A fund is classed by what it holds, but there are options on funds too.
   if (Name(entry.holding.name, entry).is_fund() && !(is_note && labels_contract(cell))) return;
   if (is_contract)
-    note_contract(entry, !by_figure && !has_two_kinds && !has_digit(cell) && !labels_contract(cell));
+    note_contract(entry,
+                  !by_figure && !has_two_kinds && !has_digit(cell) && !labels_contract(cell) &&
+                      !(entry.may_be_face_value() && mentions(cell, {"corporate", "convertible", "senior"})));
   question(entry, by_figure ? entry.layout->header.cell(column) : cell, ignoring(entry, column),
            labels_contract(cell) ? Reading::kContract : Reading::kUnknown);
 }
