@@ -172,6 +172,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [A given-up restore of another site's backup won at the next start of all](bugs/given-up-restore-from-another-site.md)
+- [The bench called every restart of all servers a broken promise](bugs/bench-and-new-lineages.md)
 - [Watches took a small cache past its limit](bugs/watches-pass-a-small-cache.md)
 - [Seven faults in the first fixes to starts and restores](bugs/starts-after-the-first-fixes.md)
 - [Batches that read could fill the log's quota, and took etcd past 1 GB](bugs/reads-fill-the-log.md)

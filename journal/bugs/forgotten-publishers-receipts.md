@@ -7,7 +7,8 @@
 **Cause.** Receipts are kept by the publisher's name, and nothing dropped them.
 
 **Fix.** They are dropped with the entry that gives the forgotten name to a new credential. The first fix dropped them at the forgetting, which one server's
-file decides. Another model tester then undid the removal, and a numbered batch applied twice, in 3 of 3 runs. Keeping them by credential would have let a batch apply twice when its publisher gets a
+file decides. Another model tester then undid the removal, and a numbered batch applied twice, in 3 of 3 runs. A third tester found that a publisher that was renamed
+to the forgotten name still got them, so a renaming drops them too. Keeping them by credential would have let a batch apply twice when its publisher gets a
 new one. The manual had said "credentials" where it meant publishers. It costs nothing.
 
 **Test.** `RetryTable.APublishersSeriesOutlastItsCredentialsButDoNotPassToANewOneOfItsName`.

@@ -18,6 +18,22 @@ def check_asks(feed, words):
     assert words in log_of(feed.servers[0])
 
 
+def test_a_given_up_restore_of_a_later_sites_backup_does_not_win(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    first, _, restored = feed.servers
+    kestrel("backup", "--config", first.config, tmp_path / "backup")
+    restored.stop()
+    kestrel("restore", "--config", restored.config, tmp_path / "backup")
+    shutil.copy(max((restored.data / "checkpoints").iterdir()), tmp_path / "later")
+    kestrel("restore", "--config", restored.config, tmp_path / "later")
+    kestrel("replace", restored.name, "--config", first.config, "--confirm-off")
+    writer = Publisher([first])
+    writer.advance()
+    writer.stop()
+    feed.kill()
+    check_asks(feed, "have gone on without it")
+
+
 def test_a_restore_is_given_up_by_replacing_its_server_while_the_others_run(make_feed, tmp_path):
     feed = make_feed(servers=3)
     first, _, restored = feed.servers

@@ -14,11 +14,11 @@ AirRecord::AirRecord(const std::filesystem::path& tap_log, recording::Time start
     : meter_(start) {
   recording::BlockAired carrier;
   const auto add_block = [&](const recording::BlockAired& aired) {
-    if (lineage_ != 0 && aired.lineage != lineage_) {
+    if (!lineages_.empty() && aired.lineage < lineages_.rbegin()->first) {
       findings.broke(Promise::kNoRewind, aired.at,
-                     fmt::format("the air changed to lineage {}", aired.lineage));
+                     fmt::format("the air went back to lineage {}", aired.lineage));
     }
-    lineage_ = aired.lineage;
+    lineages_.try_emplace(aired.lineage, aired.at);
     meter_.on_air(aired.at, aired.epoch);
     if (aired.at >= start && aired.epoch > epoch_ && epoch_ != 0) ++takeovers_;
     epoch_ = std::max(epoch_, aired.epoch);
@@ -59,6 +59,24 @@ AirRecord::AirRecord(const std::filesystem::path& tap_log, recording::Time start
                    fmt::format("a cycle of {:.1f} s was announced, and the real one was {:.1f} s",
                                seconds(worst_announcement_.cycle), seconds(worst_announcement_.real)));
   }
+}
+
+void AirRecord::judge_lineages(std::span<const recording::FaultMade> faults, Findings& findings) const {
+  std::optional<recording::Time> before;
+  for (const auto& begun : lineages_) {
+    const auto explains = [&](const recording::FaultMade& fault) {
+      return fault.lost_all && fault.at > before && fault.at < begun.second;
+    };
+    if (before && std::ranges::none_of(faults, explains))
+      findings.broke(Promise::kNoRewind, begun.second,
+                     fmt::format("the air changed to lineage {}", begun.first));
+    before = begun.second;
+  }
+}
+
+recording::Time AirRecord::began(std::uint64_t lineage) const {
+  const auto found = lineages_.find(lineage);
+  return found == lineages_.end() ? recording::Time::max() : found->second;
 }
 
 AirRecord::Block& AirRecord::block(std::uint32_t number) {

@@ -21,7 +21,11 @@ class AirRecord {
   /// `start`.
   AirRecord(const std::filesystem::path& tap_log, recording::Time start, Findings& findings);
 
-  [[nodiscard]] std::uint64_t lineage() const { return lineage_; }
+  /// Each lineage but the first needs a stop of all servers since the one before began. Their versions are
+  /// judged as one history.
+  void judge_lineages(std::span<const recording::FaultMade> faults, Findings& findings) const;
+  /// When it first aired, or Time::max().
+  [[nodiscard]] recording::Time began(std::uint64_t lineage) const;
   /// When the whole of a version's report had aired, or could be rebuilt from repair. Or Time::max().
   [[nodiscard]] recording::Time aired(std::uint64_t version) const;
   /// When any of it, or of a later one, first aired. It had been committed by then. Or Time::max().
@@ -87,7 +91,7 @@ class AirRecord {
                   Findings& findings);
   [[nodiscard]] static bool keeps(const Block& block, std::uint32_t packets, const Losses& losses);
 
-  std::uint64_t lineage_ = 0;
+  std::map<std::uint64_t, recording::Time> lineages_;
   std::vector<Block> blocks_;
   absl::flat_hash_map<workload::Digest, Packet> packets_;
   std::map<std::pair<std::uint64_t, std::uint32_t>, Section> sections_;  ///< By version and number.

@@ -81,6 +81,7 @@ Result check_run(const std::filesystem::path& workload, const recording::RunFold
   Findings findings(conduct.run.from);
   const workload::LinkProfile link = workload::read_link_profile(workload);
   const AirRecord air(run.tap_log(), conduct.run.from, findings);
+  air.judge_lineages(conduct.faults, findings);
   const PublishingRecord publishing(run.publisher_log(), air, findings);
   if (!publishing.all_known())
     conduct.troubles.push_back({conduct.run.to, "some batches never got an outcome"});

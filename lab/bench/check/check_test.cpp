@@ -187,7 +187,7 @@ class CheckTest : public testing::Test {
       recording::EventWriter log(file);
       for (const recording::Event& event : events) log.write(event);
     };
-    save(run.run_log(), {recording::RunStarted{kStart}, recording::RunEnded{at(kVersions)}});
+    save(run.run_log(), conduct);
     save(run.tap_log(), tap);
     save(run.publisher_log(), publisher);
     save(run.terminal(0, "plan"), plan);
@@ -203,6 +203,7 @@ class CheckTest : public testing::Test {
 
   os::ScratchFolder folder;
   std::vector<recording::Event> tap, publisher, plan, terminal;
+  std::vector<recording::Event> conduct{recording::RunStarted{kStart}, recording::RunEnded{at(kVersions)}};
   std::uint32_t asks = 0;
   std::uint32_t repairs = 0;
 };
@@ -579,6 +580,22 @@ TEST_F(CheckTest, PassesAGapThatWasAdmittedAndRevalidated) {
                                    recording::Readable{at(44), 44}});
   answer_prices(50.5, 50);
   EXPECT_EQ(check()["violations"], 0);
+}
+
+TEST_F(CheckTest, AllowsOneHigherLineageForEachStopOfAllServers) {
+  const auto begin = [&](std::uint32_t block, double second, std::uint64_t lineage) {
+    tap.emplace_back(recording::BlockAired{.block = kApart + block, .at = at(second), .lineage = lineage});
+  };
+  begin(0, kVersions + 2, 5);
+  conduct.emplace_back(recording::FaultMade{at(kVersions + 1), "one is killed", true});
+  expect_only("P6");
+  conduct.emplace_back(recording::FaultMade{at(kVersions + 1), "all are killed", false, true});
+  EXPECT_EQ(check()["violations"], 0);
+  for (const std::uint64_t next : {1, 6}) {
+    begin(1, kVersions + 3, next);
+    expect_only("P6");
+    tap.pop_back();
+  }
 }
 
 TEST_F(CheckTest, CatchesAnUpdateThatAServerLost) {

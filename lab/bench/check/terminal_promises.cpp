@@ -52,7 +52,7 @@ class Judge {
 
   void age(const recording::Answered& answer) {
     const recording::Time committed = evidence_.publishing.committed_by(answer.version);
-    if (answer.lineage != evidence_.air.lineage() || committed > answer.at + 1s) {
+    if (std::max(evidence_.air.began(answer.lineage), committed) > answer.at + 1s) {
       broke(Promise::kOneVersion, answer, "no such version had aired");
       return;
     }

@@ -11,7 +11,7 @@ namespace kestrel::cluster {
 struct Predecessor {
   Lineage origin = 0;  ///< Of the log that it follows as its next generation. Zero if it begins a site.
   Generation generation = 0;
-  Lineage source = 0;  ///< Of the state that was restored or recovered.
+  Lineage source = 0;  ///< Of the state that was recovered. Zero for a backup's.
 };
 
 /// Lets a log of this lineage begin, with its head at `version` and epoch 0, once every server is up. One

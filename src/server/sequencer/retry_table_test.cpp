@@ -49,6 +49,9 @@ TEST(RetryTable, APublishersSeriesOutlastItsCredentialsButDoNotPassToANewOneOfIt
   EXPECT_FALSE(state.retries.committed(key("r", 0)));
   EXPECT_TRUE(state.retries.committed(key("rr", 0)));
   EXPECT_EQ(state.retries.bytes(), of_both / 2);
+  commit({{3, {"r"}}, {9, {"", true}}});
+  commit({{3, {"rr"}}, {9, {"", true}}});
+  EXPECT_FALSE(state.retries.committed(key("rr", 0))) << "nor to one that is renamed";
 }
 
 TEST(RetryTable, ACopySharesItsReceiptsAndKeepsThemWhateverFollows) {

@@ -8,13 +8,14 @@ namespace {
 
 constexpr std::uint8_t kServerStateFormat = 3;
 
-/// The names that new credentials bring, any of which may have been a forgotten publisher's.
+/// The names that new or renamed credentials bring, any of which may have been a forgotten publisher's.
 std::set<std::string> names_used_afresh(const PublisherRoster& before, const PublisherRoster& after) {
   std::set<std::string> names;
   if (std::ranges::none_of(before, [](const auto& each) { return each.second.publisher.empty(); }))
     return names;
   for (const auto& [credential, known] : after) {
-    if (!before.contains(credential)) names.insert(known.publisher);
+    if (!before.contains(credential) || !before.at(credential).publisher.empty())
+      names.insert(known.publisher);
   }
   for (const auto& [credential, known] : before) names.erase(known.publisher);
   return names;

@@ -28,7 +28,7 @@ struct Restore {
     admin::check_data_folder(config);
     checkpoint::Checkpoint backup =
         (rehearsal ? admin::read_backup_for_rehearsal : admin::read_backup)(backup_file, config.feed);
-    const peers::AirRank heard = flags.heard(config, config_file);
+    peers::AirRank heard = flags.heard(config, config_file);
     if (heard.key_serial == 0) {
       throw InputError(
           "a backup cannot know whether the signing key has changed since. Give the feed's root.key as "
@@ -37,6 +37,8 @@ struct Restore {
     }
     if (!rehearsal) admin::keep_revocations_on_disk(config, backup);
     const std::string accepted = rehearsal ? "" : flags.settle_credentials(config, backup);
+    // A backup may be another site's, so its lineage cannot show that any log here has been left behind.
+    heard.lineage = std::max(heard.lineage, std::exchange(backup.lineage, 0));
     const Lineage lineage = admin::restore(config, backup, heard);
     fmt::print("Restored {} records at version {} to {}, as lineage {}\n", backup.store.record_count(),
                backup.store.version(), config.name, lineage);
