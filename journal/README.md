@@ -130,6 +130,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Open, wholly or in part
 
+- [Batches that read could fill the log's quota, and took etcd past 1 GB](bugs/reads-fill-the-log.md)
+- [A given-up restore of another site's backup won at the next start of all](bugs/given-up-restore-from-another-site.md)
 - [Some rolls and holdings are still misread after the last fixes](bugs/files-after-the-last-fixes.md)
 - [Very slow disks on every server, and a forgotten restore, hold up a start](bugs/slow-disks-and-old-permits.md)
 - [Omissions, receipts and filters went unread, and funds were taken for bonds](bugs/holdings-omissions-and-funds.md)
@@ -172,11 +174,9 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
-- [A given-up restore of another site's backup won at the next start of all](bugs/given-up-restore-from-another-site.md)
 - [The bench called every restart of all servers a broken promise](bugs/bench-and-new-lineages.md)
 - [Watches took a small cache past its limit](bugs/watches-pass-a-small-cache.md)
 - [Seven faults in the first fixes to starts and restores](bugs/starts-after-the-first-fixes.md)
-- [Batches that read could fill the log's quota, and took etcd past 1 GB](bugs/reads-fill-the-log.md)
 - [A server that the others did not list became a voter](bugs/unlisted-server-voted.md)
 - [A new lineage's replay voided a terminal's floor](bugs/replay-below-the-floor.md)
 - [A command outlasted its `--timeout` if its daemon hung](bugs/timeout-with-a-hung-daemon.md)

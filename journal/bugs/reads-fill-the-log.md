@@ -25,3 +25,5 @@ Smaller pieces would have cost more commits for each entry, and a lower rate of 
 sent together, for each 1.5 MB over that average, which a full link of 40 Mbit/s also passes. A member that lags then needs a snapshot sooner. The tester's run of ten minutes was not repeated.
 
 **Tests.** `OneMember.SmallWritesArePutAmongLargeOnes`, `SequencerTest.WhilePublishingIsClosedARepeatPutsNoRowsInTheLog` and `ReadsPutNoMoreInTheLogThanTrimmingFreesAndHoldUpNoOtherPublisher`.
+
+**Still open.** A model tester then measured 0.7 GB when calm, 1.2 GB after single kills and 2.3 GB under repeated faults. It was not traced, and has no test.

@@ -2,9 +2,11 @@
 
 import shutil
 
+import pytest
+
 from harness import kestrel, wait_until
 from server_rig import Publisher, edit_settings, members
-from test_old_disks import log_of
+from test_old_disks import log_of, recover
 
 
 def start_all(feed):
@@ -28,6 +30,26 @@ def test_a_given_up_restore_of_a_later_sites_backup_does_not_win(make_feed, tmp_
     kestrel("restore", "--config", restored.config, tmp_path / "later")
     kestrel("replace", restored.name, "--config", first.config, "--confirm-off")
     writer = Publisher([first])
+    writer.advance()
+    writer.stop()
+    feed.kill()
+    check_asks(feed, "have gone on without it")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the second takes the first's lineage for a history"
+)
+def test_a_recovery_that_was_run_twice_and_given_up_does_not_win(make_feed):
+    feed = make_feed(servers=3)
+    *others, recovered = feed.servers
+    feed.kill()
+    recover(recovered)
+    recover(recovered)
+    for server in others:
+        server.start()
+    wait_until(lambda: all(log_of(server) for server in others), "the others")
+    kestrel("replace", recovered.name, "--config", others[0].config, "--confirm-off")
+    writer = Publisher(others[:1])
     writer.advance()
     writer.stop()
     feed.kill()
