@@ -24,7 +24,7 @@ recording::Time find_origin(const AirMap& air, const check::AirRecord& tapped, D
     const recording::Time aired = tapped.aired(version);
     if (aired != recording::Time::max()) origin = std::max(origin, aired + delay - at);
   }
-  if (origin == recording::Time() || tapped.began(air.lineage) == recording::Time::max())
+  if (origin == recording::Time() || tapped.last_lineage() != air.lineage)
     throw InputError("the air was not recorded in this run");
   return origin;
 }

@@ -7,6 +7,8 @@ namespace kestrel::lab::check {
 namespace {
 
 constexpr std::uint32_t kPacketNumbers = 1U << 24U;
+/// A fault is recorded just before it is made, and blocks may be on their way then.
+constexpr Duration kTimeToFallSilent = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -14,11 +16,12 @@ AirRecord::AirRecord(const std::filesystem::path& tap_log, recording::Time start
     : meter_(start) {
   recording::BlockAired carrier;
   const auto add_block = [&](const recording::BlockAired& aired) {
-    if (!lineages_.empty() && aired.lineage < lineages_.rbegin()->first) {
+    if (aired.lineage < last_lineage()) {
       findings.broke(Promise::kNoRewind, aired.at,
                      fmt::format("the air went back to lineage {}", aired.lineage));
     }
-    lineages_.try_emplace(aired.lineage, aired.at);
+    Lineage& lineage = lineages_.try_emplace(aired.lineage, Lineage{aired.at, aired.at}).first->second;
+    lineage.ended = std::max(lineage.ended, aired.at);
     meter_.on_air(aired.at, aired.epoch);
     if (aired.at >= start && aired.epoch > epoch_ && epoch_ != 0) ++takeovers_;
     epoch_ = std::max(epoch_, aired.epoch);
@@ -62,21 +65,24 @@ AirRecord::AirRecord(const std::filesystem::path& tap_log, recording::Time start
 }
 
 void AirRecord::judge_lineages(std::span<const recording::FaultMade> faults, Findings& findings) const {
-  std::optional<recording::Time> before;
-  for (const auto& begun : lineages_) {
+  const Lineage* before = nullptr;
+  for (const auto& next : lineages_) {
     const auto explains = [&](const recording::FaultMade& fault) {
-      return fault.lost_all && fault.at > before && fault.at < begun.second;
+      return fault.lost_all && fault.at > std::max(before->began, before->ended - kTimeToFallSilent) &&
+             fault.at < next.second.began;
     };
-    if (before && std::ranges::none_of(faults, explains))
-      findings.broke(Promise::kNoRewind, begun.second,
-                     fmt::format("the air changed to lineage {}", begun.first));
-    before = begun.second;
+    if (before != nullptr && std::ranges::none_of(faults, explains))
+      findings.broke(Promise::kNoRewind, next.second.began,
+                     fmt::format("the air changed to lineage {}", next.first));
+    before = &next.second;
   }
 }
 
-recording::Time AirRecord::began(std::uint64_t lineage) const {
+bool AirRecord::is_of_lineage(std::uint64_t version, std::uint64_t lineage, recording::Time time) const {
   const auto found = lineages_.find(lineage);
-  return found == lineages_.end() ? recording::Time::max() : found->second;
+  if (found == lineages_.end() || found->second.began > time) return false;
+  const auto next = std::next(found);
+  return next == lineages_.end() || first_seen(version) < next->second.began;
 }
 
 AirRecord::Block& AirRecord::block(std::uint32_t number) {

@@ -21,11 +21,14 @@ class AirRecord {
   /// `start`.
   AirRecord(const std::filesystem::path& tap_log, recording::Time start, Findings& findings);
 
-  /// Each lineage but the first needs a stop of all servers since the one before began. Their versions are
+  /// Each lineage but the first needs a stop of all servers that ended the one before. Their versions are
   /// judged as one history.
   void judge_lineages(std::span<const recording::FaultMade> faults, Findings& findings) const;
-  /// When it first aired, or Time::max().
-  [[nodiscard]] recording::Time began(std::uint64_t lineage) const;
+  [[nodiscard]] std::uint64_t last_lineage() const {
+    return lineages_.empty() ? 0 : lineages_.rbegin()->first;
+  }
+  /// Whether the lineage had aired by then, and the version is not one of a later lineage.
+  [[nodiscard]] bool is_of_lineage(std::uint64_t version, std::uint64_t lineage, recording::Time time) const;
   /// When the whole of a version's report had aired, or could be rebuilt from repair. Or Time::max().
   [[nodiscard]] recording::Time aired(std::uint64_t version) const;
   /// When any of it, or of a later one, first aired. It had been committed by then. Or Time::max().
@@ -56,6 +59,11 @@ class AirRecord {
   void describe(Result& result) const;
 
  private:
+  /// When its first block and its last aired.
+  struct Lineage {
+    recording::Time began;
+    recording::Time ended;
+  };
   struct Block {
     recording::BlockAired aired{.at = recording::Time::max()};
     std::uint32_t packets = 0;  ///< Distinct ones.
@@ -91,7 +99,7 @@ class AirRecord {
                   Findings& findings);
   [[nodiscard]] static bool keeps(const Block& block, std::uint32_t packets, const Losses& losses);
 
-  std::map<std::uint64_t, recording::Time> lineages_;
+  std::map<std::uint64_t, Lineage> lineages_;
   std::vector<Block> blocks_;
   absl::flat_hash_map<workload::Digest, Packet> packets_;
   std::map<std::pair<std::uint64_t, std::uint32_t>, Section> sections_;  ///< By version and number.

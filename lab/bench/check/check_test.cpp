@@ -582,20 +582,70 @@ TEST_F(CheckTest, PassesAGapThatWasAdmittedAndRevalidated) {
   EXPECT_EQ(check()["violations"], 0);
 }
 
-TEST_F(CheckTest, AllowsOneHigherLineageForEachStopOfAllServers) {
-  const auto begin = [&](std::uint32_t block, double second, std::uint64_t lineage) {
-    tap.emplace_back(recording::BlockAired{.block = kApart + block, .at = at(second), .lineage = lineage});
-  };
-  begin(0, kVersions + 2, 5);
-  conduct.emplace_back(recording::FaultMade{at(kVersions + 1), "one is killed", true});
-  expect_only("P6");
-  conduct.emplace_back(recording::FaultMade{at(kVersions + 1), "all are killed", false, true});
+/// All servers are killed after version 50, and lineage 5 begins with version 51.
+class TwoLineages : public CheckTest {
+ protected:
+  TwoLineages() {
+    for (recording::Event& event : tap) {
+      auto* block = std::get_if<recording::BlockAired>(&event);
+      if (block != nullptr && block->at >= at(51)) block->lineage = 5;
+    }
+    conduct.emplace_back(recording::FaultMade{at(50.7), "all are killed", false, true});
+  }
+
+  recording::FaultMade& stop() { return std::get<recording::FaultMade>(conduct.back()); }
+  void under(std::uint64_t lineage) { std::get<recording::Answered>(terminal.back()).lineage = lineage; }
+};
+
+TEST_F(TwoLineages, PassAnswersFromEach) {
+  answer_prices(51.5, 50);
+  answer_prices(52.5, 52);
+  under(5);
   EXPECT_EQ(check()["violations"], 0);
+}
+
+TEST_F(TwoLineages, NeedAStopOfAllServers) {
+  stop().lost_all = false;
+  expect_only("P6");
+}
+
+TEST_F(TwoLineages, AreNotExplainedByAStopThatTheFirstOutlived) {
+  stop().at = at(40);
+  expect_only("P6");
+}
+
+TEST_F(TwoLineages, AreFollowedByNoOtherWithoutAStop) {
   for (const std::uint64_t next : {1, 6}) {
-    begin(1, kVersions + 3, next);
+    tap.emplace_back(recording::BlockAired{.block = kApart, .at = at(kVersions + 1), .lineage = next});
     expect_only("P6");
     tap.pop_back();
   }
+}
+
+TEST_F(TwoLineages, DoNotShareTheSecondsVersions) {
+  answer_prices(51.5, 51);
+  expect_only("P2");
+}
+
+TEST_F(TwoLineages, GiveNoAnswerBeforeTheyAir) {
+  answer_prices(50.9, 50);
+  under(5);
+  expect_only("P2");
+}
+
+TEST_F(TwoLineages, LetNoTerminalGoBackToTheFirst) {
+  answer_prices(51.2, 50);
+  under(5);
+  answer_prices(51.6, 50);
+  expect_only("P3");
+}
+
+TEST_F(TwoLineages, LetNoPinMoveToTheSecond) {
+  const recording::Ask pinned = ask(50, 0, recording::Purpose::kPinned);
+  answer(pinned, 50.5, 50, {quote("A", 100)}, recording::Step::kFirst);
+  answer(pinned, 52, 50, {quote("B", 200)}, recording::Step::kSecond);
+  under(5);
+  expect_only("P2");
 }
 
 TEST_F(CheckTest, CatchesAnUpdateThatAServerLost) {

@@ -12,6 +12,18 @@ constexpr Duration kOneDrain = 250ms;
 /// Blocks are spread over time, and may be completed this long after the tap could read them.
 constexpr Duration kLongestBlock = 4s;
 
+/// A run's lineages continue one history, so neither number may ever fall.
+struct Moment {
+  std::uint64_t lineage = 0;
+  std::uint64_t version = 0;
+
+  bool operator==(const Moment&) const = default;
+};
+
+Moment highest(Moment one, Moment other) {
+  return {std::max(one.lineage, other.lineage), std::max(one.version, other.version)};
+}
+
 class Judge {
  public:
   Judge(const TerminalRecord& terminal, const Evidence& evidence, Findings& findings)
@@ -21,38 +33,39 @@ class Judge {
         losses_(evidence.air.losses(terminal.dropped)) {}
 
   void order() {
-    std::vector<std::pair<recording::Time, std::uint64_t>>
-        floors;  // Every answer raises it, a pinned one too.
+    std::vector<std::pair<recording::Time, Moment>> floors;  // Every answer raises it, a pinned one too.
     std::vector<const recording::Answered*> answers;
     for (const Life& life : terminal_.lives) {
       for (const recording::Answered& answer : life.answers) answers.push_back(&answer);
     }
     std::ranges::sort(answers, {}, [](const recording::Answered* answer) {
-      return std::pair(made_at(*answer), answer->version);
+      return std::tuple(made_at(*answer), answer->version, answer->lineage);
     });
-    std::map<std::pair<recording::Purpose, std::uint32_t>, std::uint64_t> pins;
+    std::map<std::pair<recording::Purpose, std::uint32_t>, Moment> pins;
     for (const recording::Answered* answer : answers) {
+      const Moment moment{answer->lineage, answer->version};
       if (answer->step == recording::Step::kSecond) {
-        if (pins[{answer->ask.purpose, answer->ask.id}] != answer->version)
+        if (pins[{answer->ask.purpose, answer->ask.id}] != moment)
           broke(Promise::kOneVersion, *answer, "its pin moved");
         continue;
       }
       const recording::Time from = answer->step == recording::Step::kWhole ? made_at(*answer) : answer->began;
       const auto later =
-          std::ranges::upper_bound(floors, from, {}, &std::pair<recording::Time, std::uint64_t>::first);
-      const std::uint64_t floor = later == floors.begin() ? 0 : std::prev(later)->second;
-      if (answer->version < floor)
-        broke(Promise::kNeverBackwards, *answer, fmt::format("it had already answered from {}", floor));
-      if (floors.empty() || answer->version > floors.back().second)
-        floors.emplace_back(made_at(*answer), answer->version);
-      if (answer->step == recording::Step::kFirst)
-        pins[{answer->ask.purpose, answer->ask.id}] = answer->version;
+          std::ranges::upper_bound(floors, from, {}, &std::pair<recording::Time, Moment>::first);
+      const Moment floor = later == floors.begin() ? Moment() : std::prev(later)->second;
+      if (highest(moment, floor) != moment) {
+        broke(Promise::kNeverBackwards, *answer,
+              fmt::format("it had already answered from {} of lineage {}", floor.version, floor.lineage));
+      }
+      floors.emplace_back(made_at(*answer), floors.empty() ? moment : highest(moment, floors.back().second));
+      if (answer->step == recording::Step::kFirst) pins[{answer->ask.purpose, answer->ask.id}] = moment;
     }
   }
 
   void age(const recording::Answered& answer) {
     const recording::Time committed = evidence_.publishing.committed_by(answer.version);
-    if (std::max(evidence_.air.began(answer.lineage), committed) > answer.at + 1s) {
+    if (!evidence_.air.is_of_lineage(answer.version, answer.lineage, answer.at) ||
+        committed > answer.at + 1s) {
       broke(Promise::kOneVersion, answer, "no such version had aired");
       return;
     }

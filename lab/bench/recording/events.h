@@ -23,7 +23,7 @@ struct FaultMade {
   Time at;
   std::string description;
   bool lost_broadcaster = false;  ///< And left a majority to take over.
-  bool lost_all = false;
+  bool lost_all = false;          ///< Every server was stopped.
 };
 /// Every server answers reads again.
 struct ServersBack {

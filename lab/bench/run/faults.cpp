@@ -86,21 +86,22 @@ Duration Faults::draw_span(double least_seconds, double most_seconds) {
   return from_seconds(least_seconds * std::pow(most_seconds / least_seconds, exponent));
 }
 
-void Faults::announce(const std::string& what, const Group& group, bool silences) {
+void Faults::announce(const std::string& what, const Group& group, Effect effect) {
   const bool all = group.size() == stage_.servers().size();
   const bool on_air = recording::now() - stage_.link().last_carried() < std::chrono::milliseconds(300);
   std::vector<std::string> names;
   for (const std::size_t server : group) {
     names.push_back(fmt::format("server {}{}", server + 1, server == broadcaster() ? " (broadcaster)" : ""));
   }
-  const bool hits_broadcaster = silences && on_air && !all && std::ranges::count(group, broadcaster()) > 0;
+  const bool hits_broadcaster =
+      effect != Effect::kNone && on_air && !all && std::ranges::count(group, broadcaster()) > 0;
   stage_.record(recording::FaultMade{recording::now(), fmt::format("{}: {}", what, fmt::join(names, ", ")),
-                                     hits_broadcaster, all});
+                                     hits_broadcaster, all && effect == Effect::kStops});
 }
 
 void Faults::kill(const Group& group) {
   const Duration down = draw_span(0.2, 8);
-  announce(fmt::format("killed for {:.1f} s", seconds(down)), group);
+  announce(fmt::format("killed for {:.1f} s", seconds(down)), group, Effect::kStops);
   for (const std::size_t server : group) stage_.servers().process(server)->signal_group(SIGKILL);
   for (const std::size_t server : group) stage_.servers().kill(server);
   stage_.pass(down);
@@ -116,7 +117,7 @@ void Faults::kill_all() {
 void Faults::kill_etcd() {
   const std::size_t server = draw(2) == 0 ? broadcaster() : draw(stage_.servers().size());
   const auto members = stage_.servers().process(server)->children();
-  announce("etcd member killed", {server});
+  announce("etcd member killed", {server}, Effect::kStops);
   for (const pid_t member : members) ::kill(member, SIGKILL);
   stage_.pass(std::chrono::seconds(2));
 }
@@ -180,7 +181,7 @@ void Faults::cut_all_from_air() {
 void Faults::deafen_monitor() {
   const Duration span = draw_span(1, 10);
   const Group group = minority();
-  announce(fmt::format("monitor deaf for {:.1f} s", seconds(span)), group, false);
+  announce(fmt::format("monitor deaf for {:.1f} s", seconds(span)), group, Effect::kNone);
   unsigned deaf = 0;
   for (const std::size_t server : group) deaf |= 1U << server;
   stage_.link().cut(0, deaf);
@@ -253,10 +254,10 @@ void Faults::roll_back_disk() {
     announce("paused, to fall behind", {laggard});
     servers.process(laggard)->signal_group(SIGSTOP);
     stage_.pass(std::chrono::seconds(4));
-    announce("paused, as the last with every write", {witness}, false);
+    announce("paused, as the last with every write", {witness}, Effect::kNone);
     servers.process(witness)->signal_group(SIGSTOP);
   }
-  announce("killed, and its disk rolled back", {victim}, !with_laggard);
+  announce("killed, and its disk rolled back", {victim}, with_laggard ? Effect::kNone : Effect::kStops);
   servers.kill(victim);
   fs::remove_all(data);
   fs::rename(old, data);
@@ -269,7 +270,7 @@ void Faults::roll_back_disk() {
 
 void Faults::empty_disk() {
   const std::size_t victim = draw(stage_.servers().size());
-  announce("killed, and its disk emptied", {victim});
+  announce("killed, and its disk emptied", {victim}, Effect::kStops);
   stage_.servers().kill(victim);
   fs::remove_all(stage_.servers().data_folder(victim));
   stage_.servers().start(victim);

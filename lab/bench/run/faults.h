@@ -49,7 +49,9 @@ class Faults {
   void kill(const Group& group);
   void pause(const Group& group);
   void cut(const Group& group, bool outward, bool inward);
-  void announce(const std::string& what, const Group& group, bool silences = true);
+  /// What a fault does to a broadcaster that it hits.
+  enum class Effect : std::uint8_t { kNone, kSilences, kStops };
+  void announce(const std::string& what, const Group& group, Effect effect = Effect::kSilences);
 
   [[nodiscard]] std::size_t broadcaster() const { return stage_.link().last_sender(); }
   Group minority();
