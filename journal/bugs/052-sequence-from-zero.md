@@ -13,22 +13,30 @@ number 1. A marked batch cannot start a series. The table of receipts also keeps
 comes too late, which now takes two connections, is told that it was not applied. Forbidding 0 or 1 as a start would have
 been simpler, but would break programs that follow the manual.
 
-**What is left.** If number 1 comes first on a connection that has sent no 0, it starts the sequence, and 0 can never commit.
-Its publisher is told so. `test_a_sequence_from_zero_survives_a_change_of_connection` is a strict expected failure.
-
-**Why that cannot be mended.** When that 1 arrives, the servers have seen just what they would see of a publisher that starts at 1,
-whose batch must commit. A 0 that comes afterwards can only be refused, or applied out of order.
+**A 1 that comes first on another connection** must commit, since the servers have seen just what they would see of a publisher that starts at 1.
+The 0 was then refused for good. Now the broadcaster notes which fields each series has written since its 1 (`LateZeros`), and commits the late 0
+without them. The records end as they would have in order. Terminals have seen 1 without 0 meanwhile, as they did before.
 
 | Other way | Why it fails |
 |---|---|
-| Apply the late 0. | It silently undoes what 1 wrote. A refusal loses nothing that was acknowledged. |
-| Apply it if it shares no key with the later ones. | Terminals have already seen 1 without 0, and each name would need its keys in checkpoints. |
+| Apply the late 0 whole. | It silently undoes what 1 wrote. |
+| Apply it only if it shares no key with the later ones. | The usual 0 is an opening image, and the usual 1 a tick in it. |
+| Use the footprints in the log, which every server has. | They do not name the series, and fold fields and keys together. A false match would drop a write unseen. |
+| Remember for the whole feed that a 0 was seen. | It misses a 0 that is still on its way, and bars a name whose next user starts at 1. |
 | Hold every first 1 for a while. | The 0 can be later than any wait, and a `TRYAGAIN` to a 1 would never end for those who start there. |
 | Forbid one of the two starts. | It breaks programs that follow the manual. |
 
-**Cost.** The server's state in a checkpoint is format 3. A connection holds up to 128 KiB of hashes.
+**What is left.** The notes are the broadcaster's own, and bounded. After a takeover, or 65,536 keys, the 0 is refused as before, and its publisher is told
+that it was not applied. Carrying the notes over a takeover needs them in every entry and checkpoint, and was not built. A 0 with `KESTREL.LOAD` is refused too, though
+no loader sends one. `LateZero.CommitsThoughTheBroadcasterHasChangedSinceNumberOne` is a strict expected failure.
 
-**Tests.** `Publishing.NumberOneSaysWhetherItsConnectionHasSentAZero`,
+**Which answers say that a number committed.** Only its first reply and `COMMITTED` do, and both need the number to lie between its series' first and last.
+Where the feed no longer knows, as for a name that it has forgotten, the refusal names both possibilities.
+
+**Cost.** The server's state in a checkpoint is format 3. A connection holds up to 128 KiB of hashes. The broadcaster's notes take about 30 MB at most by calculation,
+and one more lookup for each numbered write while they are kept. That time was not measured.
+
+**Tests.** `LateZero.*`, `test_a_sequence_from_zero_survives_a_change_of_connection`, `Publishing.NumberOneSaysWhetherItsConnectionHasSentAZero`,
 `SequencerTest.NumberOneWaitsForAZeroThatItsConnectionHasSent` and `WithoutItsReceiptANumberIsCalledCommittedOnlyIfItWas`.
 
 **After an upgrade.** A model tester found that a number 0 which 0.3.0 had committed, and whose receipt was gone, was told that

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import DEADLINE_S, kestrel, wait_until
-from server_rig import edit_settings, etcd_of, standbys
+from server_rig import edit_settings, etcd_of, send_batch, standbys
 
 
 def connect(server):
@@ -141,3 +141,12 @@ def test_a_zero_under_one_credential_says_nothing_of_another(make_feed):
     with connect(server) as link:
         link.sendall((batch.format("a", "a" * 32, 0) + batch.format("b", "b" * 32, 1) + "QUIT\r\n").encode())
         assert [line for line in link.makefile() if line.startswith("-")] == []
+
+
+def test_a_sequence_from_zero_survives_a_change_of_connection(make_feed):
+    server = make_feed().servers[0]
+    second = send_batch(server.redis(), "run", 1, "SECOND", 1)
+    first = send_batch(server.redis(), "run", 0, "FIRST", 1)
+    assert send_batch(server.redis(), "run", 1, "SECOND", 2) == second
+    assert send_batch(server.redis(), "run", 0, "FIRST", 2) == first
+    assert [server.redis().hget(key, "volume") for key in ("FIRST", "SECOND")] == ["1", "1"]

@@ -1,15 +1,13 @@
 """Faults that are still open, as strict expected failures. Each has a file in journal/bugs."""
 
-import contextlib
 import socket
 import time
 import tomllib
 
 import pytest
-import redis
 
 from harness import DEADLINE_S
-from server_rig import edit_settings, send_batch
+from server_rig import edit_settings
 
 
 def known_fault(reason):
@@ -36,18 +34,6 @@ def test_a_plain_write_that_is_sent_again_applies_once(make_feed):
     server.redis().hset("K0001", "bid", "2.00")  # The first client's library connects and sends it again.
     if server.redis().hget("K0001", "bid") != "3.00":
         pytest.fail("it applied again, after another client's write")
-
-
-@known_fault("number 1 is taken for the start of a sequence whose 0 went by another connection")
-def test_a_sequence_from_zero_survives_a_change_of_connection(make_feed):
-    server = make_feed().servers[0]
-    with contextlib.suppress(redis.ResponseError):
-        send_batch(server.redis(), "run", 1, "SECOND", 1)
-    with contextlib.suppress(redis.ResponseError):
-        send_batch(server.redis(), "run", 0, "FIRST", 1)
-    send_batch(server.redis(), "run", 1, "SECOND", 1)
-    if not server.redis().exists("FIRST"):
-        pytest.fail("batch 1 committed, and batch 0 never can")
 
 
 @known_fault("a PING is a sign of life, whatever has become of the publisher's source")

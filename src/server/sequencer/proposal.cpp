@@ -67,46 +67,81 @@ std::size_t ProposalBuilder::add(std::span<const Waiting> batches) {
 }
 
 void ProposalBuilder::decide(const Submission& submission, std::vector<CommandResult>* planned) {
+  const Batch& batch = *submission.batch;
   Decision decision{.origin = submission.origin, .ticket = submission.ticket};
-  const std::optional<RetryKey> key = retry_key_of(*submission.batch);
-  if (std::optional<resp::Receipt> answer = key ? out_of_turn(*key, *submission.batch) : std::nullopt) {
-    decision.receipt = std::move(*answer);
+  const std::optional<RetryKey> key = retry_key_of(batch);
+  if (std::optional<resp::Receipt> first = key ? repeat(*key, batch) : std::nullopt) {
+    decision.receipt = std::move(*first);
   } else {
-    if (planned != nullptr) ledger_.take(*submission.batch, *planned);
-    decision.receipt = planned != nullptr ? acknowledge(std::move(*planned)) : plan(*submission.batch);
+    if (key && !follows(key->sequence, last_in(key->series), batch.follows_zero)) {
+      decision.receipt = plan_out_of_turn(*key, batch);
+    } else {
+      if (planned != nullptr) ledger_.take(batch, *planned);
+      decision.receipt = planned != nullptr ? acknowledge(std::move(*planned)) : plan(batch);
+    }
     if (key && decision.receipt.status == Status::kAcknowledged) {
       sequenced_[key->series][key->sequence] = decisions_.size();
       decision.remember = key;
     }
   }
   bytes_read_ += bytes_read_by(decision.receipt);
-  if (key && !decision.remember) drop_unasked_rows(decision.receipt, *submission.batch);
+  if (key && !decision.remember) drop_unasked_rows(decision.receipt, batch);
   decisions_.push_back(std::move(decision));
+  decided_.push_back(&batch);
 }
 
 std::optional<std::uint64_t> ProposalBuilder::last_in(const std::string& series) const {
   const auto decided = sequenced_.find(series);
-  return decided != sequenced_.end() ? decided->second.rbegin()->first : retries_.last(series);
+  const std::optional<std::uint64_t> committed = retries_.last(series);
+  return decided == sequenced_.end() ? committed
+                                     : std::max(committed.value_or(0), decided->second.rbegin()->first);
 }
 
-std::optional<resp::Receipt> ProposalBuilder::out_of_turn(const RetryKey& key, const Batch& batch) const {
+std::optional<resp::Receipt> ProposalBuilder::repeat(const RetryKey& key, const Batch& batch) const {
   if (std::optional<resp::Receipt> first = answer_to_repeat(retries_, batch)) return first;
-  if (const auto series = sequenced_.find(key.series); series != sequenced_.end()) {
-    const auto repeated = series->second.find(key.sequence);
-    if (repeated != series->second.end())
-      return answer_to_repeat(decisions_[repeated->second].receipt, batch);
-  }
+  const auto series = sequenced_.find(key.series);
+  if (series == sequenced_.end() || !series->second.contains(key.sequence)) return std::nullopt;
+  return answer_to_repeat(decisions_[series->second.at(key.sequence)].receipt, batch);
+}
+
+resp::Receipt ProposalBuilder::plan_out_of_turn(const RetryKey& key, const Batch& batch) {
   const std::optional<std::uint64_t> last = last_in(key.series);
-  if (follows(key.sequence, last, batch.follows_zero)) return std::nullopt;
-  // These leave out the batch's own number, so that a run of them is one receipt in the log.
-  if (last && key.sequence <= *last) {
-    return refusal(Status::kRejected,
-                   "the sequence was not applied, as this name began after it, or is too old "
-                   "for an upgraded feed to tell: the next one is " +
-                       std::to_string(*last + 1));
+  if (key.sequence == 0 && batch.load_steps.empty() && batch.claims.empty()) {
+    if (const std::optional<LaterWrites> later = written_from_one(key.series))
+      return plan_before(*later, batch);
   }
+  // These leave out the batch's own number, so that a run of them is one receipt in the log.
+  std::string reason = "the sequence comes after a hole";
+  if (!last) reason += ", unless its name has been forgotten";
+  if (last && key.sequence <= *last)
+    reason =
+        "the sequence was not applied, as this name began after it, or is too old for an upgraded feed to "
+        "tell";
   const std::string expected = last ? std::to_string(*last + 1) : batch.follows_zero ? "0" : "0 or 1";
-  return refusal(Status::kRejected, "the sequence comes after a hole: the next one is " + expected);
+  return refusal(Status::kRejected, reason + ": the next one is " + expected);
+}
+
+std::optional<LaterWrites> ProposalBuilder::written_from_one(const std::string& series) const {
+  LaterWrites writes;
+  if (retries_.last(series)) {
+    const LaterWrites* committed = late_zeros_.written_from_one(series);
+    if (committed == nullptr) return std::nullopt;
+    writes = *committed;
+  }
+  if (const auto decided = sequenced_.find(series); decided != sequenced_.end()) {
+    for (const auto& [sequence, place] : decided->second) writes.add(*decided_[place]);
+  }
+  return writes;
+}
+
+resp::Receipt ProposalBuilder::plan_before(const LaterWrites& later, const Batch& batch) {
+  resp::Receipt receipt = plan(later.remainder_of(batch, store_.schema().fields.size()));
+  for (std::size_t at = 0; at < receipt.results.size(); ++at) {
+    // A deletion counts keys, though it may have become a clearing of fields.
+    std::uint32_t& count = receipt.results[at].count;
+    if (batch.commands[at].kind == Command::Kind::kDelete) count = std::min(count, 1U);
+  }
+  return receipt;
 }
 
 resp::Receipt ProposalBuilder::plan(const Batch& batch) {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "server/sequencer/admission_queue.h"
+#include "server/sequencer/late_zeros.h"
 #include "server/sequencer/ledger_draft.h"
 #include "server/sequencer/repeats.h"
 #include "server/store/planner.h"
@@ -29,16 +30,17 @@ struct Proposal {
   [[nodiscard]] std::vector<Outcome> outcomes_at(Version version) &&;
 };
 
-/// The store, the table and the loads must outlive it, and not change meanwhile. Any call may throw
-/// TooMuchEffort.
+/// The store, the tables, the loads and the batches must outlive it, and not change meanwhile. Any call may
+/// throw TooMuchEffort.
 class ProposalBuilder {
  public:
   static constexpr std::size_t kMostReadsInBatch = 10'000;
 
-  ProposalBuilder(const store::Store& store, const RetryTable& retries, const loads::LoadState& loads,
-                  const ForEach& for_each, std::size_t most_effort)
+  ProposalBuilder(const store::Store& store, const RetryTable& retries, const LateZeros& late_zeros,
+                  const loads::LoadState& loads, const ForEach& for_each, std::size_t most_effort)
       : store_(store),
         retries_(retries),
+        late_zeros_(late_zeros),
         for_each_(for_each),
         planner_(store, for_each, most_effort),
         unfinished_(loads.unfinished),
@@ -60,8 +62,13 @@ class ProposalBuilder {
   void decide(const Submission& submission, std::vector<CommandResult>* planned);
   /// The last that has committed, or is decided here.
   [[nodiscard]] std::optional<std::uint64_t> last_in(const std::string& series) const;
-  /// The answer to a batch that is not the next of its series.
-  [[nodiscard]] std::optional<resp::Receipt> out_of_turn(const RetryKey& key, const Batch& batch) const;
+  /// The answer to a batch whose number has committed, or is acknowledged here.
+  [[nodiscard]] std::optional<resp::Receipt> repeat(const RetryKey& key, const Batch& batch) const;
+  /// For any other that is not the next of its series.
+  resp::Receipt plan_out_of_turn(const RetryKey& key, const Batch& batch);
+  /// All that a series which began at 1 has written, here too, if that is known.
+  [[nodiscard]] std::optional<LaterWrites> written_from_one(const std::string& series) const;
+  resp::Receipt plan_before(const LaterWrites& later, const Batch& batch);
   resp::Receipt plan(const Batch& batch);
   /// Throws InputError, and then the batch has no effect.
   std::vector<CommandResult> take(const Batch& batch);
@@ -71,6 +78,7 @@ class ProposalBuilder {
 
   const store::Store& store_;
   const RetryTable& retries_;
+  const LateZeros& late_zeros_;
   ForEach for_each_;
   store::Planner planner_;
   loads::UnfinishedLoads unfinished_;  ///< After the batches so far.
@@ -78,6 +86,7 @@ class ProposalBuilder {
   LedgerDraft ledger_;
   loads::LoadChanges load_changes_;
   std::vector<Decision> decisions_;
+  std::vector<const Batch*> decided_;                                      ///< The batch of each.
   std::map<std::string, std::map<std::uint64_t, std::size_t>> sequenced_;  ///< Places in `decisions_`.
   std::uint32_t position_ = 0;
   std::size_t bytes_read_ = 0;

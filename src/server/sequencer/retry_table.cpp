@@ -67,12 +67,16 @@ const Bytes* RetryTable::receipt(const RetryKey& key) const {
 void RetryTable::remember(const RetryKey& key, const Bytes& receipt) {
   const auto [at, added] = series_.try_emplace(key.series);
   Series& series = at->second;
-  if (added || key.sequence != series.last + 1) series.first = key.sequence;
-  // An entry of format 1 may start afresh a series that its writer had forgotten, and this table has not.
-  while (!series.receipts.empty() && key.sequence != series.last + 1) drop_oldest(series);
-  series.last = key.sequence;
   series.used_at = ++uses_;
-  add(series, receipt, uses_);
+  if (key.sequence == 0 && series.first == 1) {
+    put_first(series, receipt);
+  } else {
+    if (added || key.sequence != series.last + 1) series.first = key.sequence;
+    // An entry of format 1 may start afresh a series that its writer had forgotten, and this table has not.
+    while (!series.receipts.empty() && key.sequence != series.last + 1) drop_oldest(series);
+    series.last = key.sequence;
+    add(series, receipt, uses_);
+  }
   if (series.receipts.size() > kMostReceiptsInSeries) drop_oldest(series);
   if (series_.size() > kMostSeries) forget_idlest_series();
   while (bytes_ > kMostBytes) drop_oldest_of_greediest();
@@ -90,6 +94,14 @@ void RetryTable::add(Series& series, ByteView receipt, std::uint64_t place) {
   series.receipts.push_back({{receipt.begin(), receipt.end()}, place});
   series.bytes += cost_of(receipt);
   bytes_ += cost_of(receipt);
+}
+
+void RetryTable::put_first(Series& series, ByteView receipt) {
+  series.first = 0;
+  if (series.receipts.size() < series.last) return;  // Receipts are consecutive, and that of 1 is gone.
+  const ReceiptQueue later = std::exchange(series.receipts, {});
+  add(series, receipt, later[0].place);
+  for (std::size_t at = 0; at < later.size(); ++at) series.receipts.push_back(later[at]);
 }
 
 void RetryTable::drop_oldest(Series& series) {

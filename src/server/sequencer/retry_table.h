@@ -27,7 +27,7 @@ class RetryTable {
   [[nodiscard]] const Bytes* receipt(const RetryKey& key) const;
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
 
-  /// A `key` that is not the next of its series starts it afresh.
+  /// A `key` that is not the next of its series starts it afresh, but for a 0 where the series began at 1.
   void remember(const RetryKey& key, const Bytes& receipt);
   /// Drops all its series, so that a later publisher of that name starts afresh.
   void forget(std::string_view publisher);
@@ -46,6 +46,7 @@ class RetryTable {
   };
 
   void add(Series& series, ByteView receipt, std::uint64_t place);
+  void put_first(Series& series, ByteView receipt);
   void drop_oldest(Series& series);
   void forget_idlest_series();
   void drop_oldest_of_greediest();

@@ -81,6 +81,8 @@ void Sequencer::account(Proposal& proposal, Instant now) {
     if (proposal.decisions[at].receipt.status != Status::kAcknowledged) continue;
     closed_connections_.committed(proposal.spent[at]);
     committed.push_back(proposal.spent[at].submission.batch.get());
+    if (const std::optional<RetryKey>& key = proposal.decisions[at].remember)
+      late_zeros_.committed(key->series, *committed.back());
   }
   proposal.footprints = footprints_of(committed);
   std::size_t bytes_read = 0;
@@ -157,7 +159,7 @@ Proposal Sequencer::fit(std::vector<Waiting> batches, const store::Store& store,
 Sequencer::Trial Sequencer::try_out(const std::vector<Waiting>& batches, const store::Store& store,
                                     const RetryTable& retries, const Admission& admission) {
   const bool alone = batches.size() == 1 && !admission.hurried;
-  ProposalBuilder builder(store, retries, admission.loads, for_each_,
+  ProposalBuilder builder(store, retries, late_zeros_, admission.loads, for_each_,
                           alone ? kMostEffortInBatch : kMostEffortInVersion);
   for (std::span<const Waiting> rest = batches; !rest.empty() && builder.bytes_read() <= kMostBytesRead;)
     rest = rest.subspan(builder.add(rest));
