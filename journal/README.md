@@ -150,7 +150,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A starved machine answers almost nothing](bugs/019-starved-machine.md)
 - [Handovers and stalls without a fault](bugs/020-handovers-and-stalls-without-a-fault.md)
 - [An answer warns of an unfinished load that cannot change it](bugs/022-false-warnings-of-a-load.md)
-- [A stuck publisher that still pings looks live](bugs/024-stuck-publisher-looks-live.md)
 - [Writes are lost between two sites](bugs/027-two-sites.md)
 - [After a restore, writes are acknowledged that terminals ignore](bugs/028-restore-that-terminals-ignore.md)
 - [All the servers' clocks are wrong alike](bugs/029-all-server-clocks-wrong.md)
@@ -174,6 +173,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [A stuck publisher that still pinged looked live](bugs/024-stuck-publisher-looked-live.md)
 - [The bench called every restart of all servers a broken promise](bugs/bench-and-new-lineages.md)
 - [Watches took a small cache past its limit](bugs/watches-pass-a-small-cache.md)
 - [Seven faults in the first fixes to starts and restores](bugs/starts-after-the-first-fixes.md)

@@ -1,24 +1,24 @@
-# A stuck publisher that still pings looks live
+# A stuck publisher that still pinged looked live
 
-**Open.** It comes from the project's own notes.
+**Found by** the project's own notes.
 
-**How it shows.** A publisher's source freezes while its connection goes on sending `PING`. Answers give its old prices with
-a fresh age, and do not name it as silent.
+**How it showed.** A publisher's source froze while its connection went on sending `PING`. Answers gave its old prices with
+a fresh age, and did not name it as silent.
 
-**Cause.** A `PING` is a sign of life, so that a quiet market raises no alarm. A stuck publisher and one with nothing to say
-send the same bytes.
+**Cause.** Every `PING` was a sign of life, so that a quiet market raised no alarm. But client libraries and pools send `PING` by themselves, to test
+a connection. A stuck publisher and one with nothing to say sent the same bytes, so no rule at the server alone could tell them apart.
 
-**Why no server can mend it.** Take two runs in which a publisher writes once and then only pings. In one its market is quiet, and
-in the other its source has frozen. The servers get the same input, so they name it in both runs or in neither. The manual has
-promised since 0.2.0 that they do not name it in the first. These were considered:
+**Fix.** The two now send different bytes. Only a write or `PING ALIVE` counts, and no library sends that unasked.
 
-| Rule | Why it fails |
+| Other rule | Why not |
 |---|---|
-| Only writes count. | Every quiet publisher that follows the manual is named, and its terminals' totals become partial. |
+| Only writes count. | A quiet publisher could not show that it is alive. |
+| A command of its own | 0.3.0 would refuse it, so publishers and servers would have to change at one moment. It takes `PING ALIVE` already. |
 | A `PING` counts only on a connection that has written. | A stuck publisher's has. A healthy one that has reconnected in a quiet hour has not. |
 | Learn how often it writes. | The close of a market looks like a freeze. |
-| A second deadline, for writes alone | It works only where the operator knows the longest quiet spell. There, not pinging does the same today. |
+| A second deadline, for writes alone | It works only where the operator knows the longest quiet spell. |
 
-**What to do.** Send `PING` only when the source has shown that it is alive, and turn off the client library's own health checks.
+**Cost.** A publisher that follows 0.3.0's manual must change one command, as the changelog says. Until it does, it is named as silent in quiet spells, which errs
+on the safe side. A program that sends `PING ALIVE` from a timer, without looking at its source, still looks live.
 
-**Test.** `test_a_stuck_publisher_that_still_pings_is_named` is a strict expected failure.
+**Tests.** `test_a_stuck_publisher_that_still_pings_is_named` and `Access.APingOrAWriteIsASignOfLifeFromWhenItArrived`.

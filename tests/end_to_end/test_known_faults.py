@@ -1,13 +1,10 @@
 """Faults that are still open, as strict expected failures. Each has a file in journal/bugs."""
 
 import socket
-import time
-import tomllib
 
 import pytest
 
 from harness import DEADLINE_S
-from server_rig import edit_settings
 
 
 def known_fault(reason):
@@ -34,21 +31,3 @@ def test_a_plain_write_that_is_sent_again_applies_once(make_feed):
     server.redis().hset("K0001", "bid", "2.00")  # The first client's library connects and sends it again.
     if server.redis().hget("K0001", "bid") != "3.00":
         pytest.fail("it applied again, after another client's write")
-
-
-@known_fault("a PING is a sign of life, whatever has become of the publisher's source")
-def test_a_stuck_publisher_that_still_pings_is_named(make_feed):
-    feed = make_feed("--publisher", "quotes", start=False)
-    server = feed.servers[0]
-    edit_settings(server, '^name = "quotes"', 'name = "quotes"\nsilence_deadline_ms = 2000')
-    (publisher,) = tomllib.loads(server.config.read_text())["publishers"]
-    client = feed.start().redis(username="quotes", password=publisher["credential"])
-    client.hset("K0001", "bid", "2.00")
-    # On this link, 35 versions take 3.5 s or more.
-    end, named = server.status()["version"] + 35, []
-    while (status := server.status())["version"] < end or len(named) < 10:
-        client.ping()
-        named.append(status["silent_publishers"])
-        time.sleep(0.05)
-    if named[-10:] != [["quotes"]] * 10:
-        pytest.fail("its price is past the deadline, and it is not named")

@@ -46,7 +46,7 @@ def test_a_feed_that_has_lost_its_last_publisher_is_still_closed_after_a_restart
         server.redis().hset("K0001", "bid", 2)
 
 
-@pytest.mark.parametrize("waiting", ["PING", "HSET K0001 bid 1"])
+@pytest.mark.parametrize("waiting", ["PING ALIVE", "HSET K0001 bid 1"])
 def test_what_waited_at_a_paused_server_neither_commits_nor_revives_its_publisher(make_feed, waiting):
     feed = make_feed("--publisher", "quotes", "--publisher", "desk", servers=3, start=False)
     for server in feed.servers:
@@ -75,6 +75,6 @@ def test_what_waited_at_a_paused_server_neither_commits_nor_revives_its_publishe
             wait_until(lambda: other.status()["silent_publishers"] == ["quotes"], "its silence")
         finally:
             paused.process.send_signal(signal.SIGCONT)
-        assert replies.readline().startswith((b"+PONG", b"-REFUSED"))
+        assert replies.readline().startswith((b"$5", b"-REFUSED"))
         assert not pass_versions(30)
     assert float(desk.hget("K0001", "bid")) == 2

@@ -158,4 +158,9 @@ def test_a_silent_publisher_shows_in_answers_until_it_speaks_to_any_server(make_
 
     credential = tomllib.loads(feed.servers[0].config.read_text())["publishers"][0]["credential"]
     client = standbys(feed)[0].redis(username="pricer", password=credential)
-    wait_until(lambda: client.ping() and feed.broadcaster().status()["silent_publishers"] == [])
+
+    def is_heard():
+        client.execute_command("PING", "ALIVE")
+        return feed.broadcaster().status()["silent_publishers"] == []
+
+    wait_until(is_heard)

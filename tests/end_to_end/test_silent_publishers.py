@@ -1,5 +1,8 @@
 """A silent publisher is named in the answers that it could change, and in no others."""
 
+import time
+import tomllib
+
 import pytest
 
 from harness import wait_until
@@ -52,3 +55,19 @@ def test_a_transaction_names_those_of_all_its_reads(terminal):
         lambda reads: [reads.read([key], ["bid"]) for key in ("K0100", "K0200", "K0001")]
     )
     assert stamp.silent_publishers == ["both", "keys"]
+
+
+def test_a_stuck_publisher_that_still_pings_is_named(make_feed):
+    feed = make_feed("--publisher", "quotes", start=False)
+    server = feed.servers[0]
+    edit_settings(server, '^name = "quotes"', 'name = "quotes"\nsilence_deadline_ms = 2000')
+    (publisher,) = tomllib.loads(server.config.read_text())["publishers"]
+    client = feed.start().redis(username="quotes", password=publisher["credential"])
+    client.hset("K0001", "bid", "2.00")
+    # On this link, 35 versions take 3.5 s or more.
+    end, named = server.status()["version"] + 35, []
+    while (status := server.status())["version"] < end or len(named) < 10:
+        client.ping()
+        named.append(status["silent_publishers"])
+        time.sleep(0.05)
+    assert named[-10:] == [["quotes"]] * 10

@@ -99,9 +99,11 @@ TEST_F(Access, APingOrAWriteIsASignOfLifeFromWhenItArrived) {
     say("");
     return seconds(feed.heard["quotes"].time_since_epoch());
   };
-  EXPECT_EQ(heard_after("AUTH one\nPING\n", 1), 1);
+  EXPECT_EQ(heard_after("AUTH one\nPING ALIVE\n", 1), 1);
   EXPECT_EQ(heard_after("HSET a bid 1\n", 2), 2);
   EXPECT_EQ(heard_after("HGET a bid\n", 3), 2);
+  EXPECT_EQ(heard_after("PING\nPING health-check\nMULTI\nPING\nEXEC\n", 4), 2);
+  EXPECT_EQ(heard_after("ping alive\n", 5), 5);
 }
 
 }  // namespace

@@ -66,7 +66,7 @@ class FeedService {
   [[nodiscard]] virtual const loads::LoadState& loads() const = 0;
   /// The same for that version's lineage.
   [[nodiscard]] virtual Lineage lineage() const = 0;
-  /// A publisher's PING or write reached this machine at `when`.
+  /// A publisher's PING ALIVE or write reached this machine at `when`.
   virtual void heard_from(const std::string& publisher, Instant when) = 0;
 };
 

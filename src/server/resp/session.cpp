@@ -184,7 +184,8 @@ void Session::await_schema(Words words) {
 void Session::run(Words words) {
   const CommandSpec& spec = find_command(words);
   if (!logged_in() && spec.role != Role::kLogin) throw CodedError(std::string(kNoAuth));
-  if (spec.verb == Verb::kPing) note_sign_of_life();
+  // Client libraries send a bare PING by themselves, whatever has become of the publisher's source.
+  if (spec.verb == Verb::kPing && words.size() == 2 && is_named(words[1], "alive")) note_sign_of_life();
   if (spec.verb == Verb::kBatch) zero_starts_.note(client_.account()->name, words);
   if (spec.verb == Verb::kSchema && schema_ && schema_state_ != CatchUp::State::kCurrent)
     return await_schema(words);
