@@ -141,7 +141,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A thousand terminals overload one machine](bugs/006-crowd-of-a-thousand.md)
 - [Snapshots abort in waves when old values outgrow their share](bugs/008-aborts-in-waves.md)
 - [Reads may never end past the loss that FEC covers](bugs/010-reads-past-the-fec.md)
-- [A full page refused new keys for ever on a slow link](bugs/012-full-page-on-a-slow-link.md)
 - [New reports stay off the air for over 10 s after a storm at the monitors](bugs/013-new-reports-behind-a-replay.md)
 - [The announced cycle is too short while the real one grows](bugs/014-cycle-lags.md)
 - [A terminal with a fast clock is stale until somebody sets it](bugs/016-stale-until-clock-is-set.md)
@@ -173,6 +172,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [A full page refused new keys for ever on a slow link](bugs/012-full-page-on-a-slow-link.md)
 - [A stuck publisher that still pinged looked live](bugs/024-stuck-publisher-looked-live.md)
 - [The bench called every restart of all servers a broken promise](bugs/bench-and-new-lineages.md)
 - [Watches took a small cache past its limit](bugs/watches-pass-a-small-cache.md)

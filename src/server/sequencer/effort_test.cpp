@@ -1,7 +1,6 @@
 // What a batch may cost the servers, apart from the air.
 #include <gmock/gmock.h>
 
-#include "expected_failure.h"
 #include "server/sequencer/sequencer.h"
 #include "server/store/test_support.h"
 
@@ -181,8 +180,35 @@ TEST_F(BatchEffort, AFullPageTakesAKeyIfAReportHasRoomForOneOfItsRecords) {
 TEST_F(BatchEffort, AFullPageTakesAKeyThoughNoReportHasRoomForOneOfItsRecords) {
   fill_page_with_noise();
   admission = {8000, 8000};
-  expect_failure("bytes of air",
-                 [&] { EXPECT_EQ(answer_to({.commands = {write_to("K00000100a")}}).reason, ""); });
+  const Row first = store.row(store.find(numbered_key(0)).value());
+  const Ticket ticket = submit({.commands = {write_to("K00000100a")}});
+  admission.room = 7999;
+  commit();
+  EXPECT_EQ(store.page_count(), 1) << "the move must wait until reports have no backlog";
+  admission.room = 8000;
+  commit();
+  EXPECT_EQ(store.record_count(), kSlotsPerPage);
+  commit();
+  EXPECT_EQ(receipts.at(ticket).status, Status::kAcknowledged);
+  EXPECT_EQ(store.record_count(), kSlotsPerPage + 1);
+  EXPECT_EQ(store.row(store.find(numbered_key(0)).value()), first);
+}
+
+TEST_F(BatchEffort, AFullPageTakesARecordThatFitsAReportOnlyAlone) {
+  fill_page_with_noise();
+  const Value noise = store.row(store.find(numbered_key(0)).value()).at(1);
+  std::string other = std::get<std::string>(noise);
+  std::ranges::reverse(other);
+  admission = {12'000, 12'000};
+  const Ticket fits = submit({.commands = {{.key = "K00000100a", .fields = {{1, other}}}}});
+  commit();
+  commit();
+  EXPECT_EQ(receipts.at(fits).status, Status::kAcknowledged);
+  admission = {8000, 8000};
+  const Ticket never = submit({.commands = {{.key = "K00000100b", .fields = {{1, other}}}}});
+  commit();
+  commit();
+  EXPECT_EQ(receipts.at(never).status, Status::kRejected);
 }
 
 TEST_F(BatchEffort, ABatchThatASlowLogCannotCommitInTimeIsRefusedAtOnce) {

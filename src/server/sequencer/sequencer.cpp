@@ -41,6 +41,17 @@ std::vector<Waiting> split_off(std::vector<Waiting>& batches, double fraction) {
   return rest;
 }
 
+/// Null if the batch lists none, or several. Its publisher can split such a batch.
+const std::string* only_new_key(const Batch& batch, const store::Store& store) {
+  const std::string* key = nullptr;
+  for (const Command& command : batch.commands) {
+    if (command.kind != Command::Kind::kSet || store.find(command.key)) continue;
+    if (key != nullptr && *key != command.key) return nullptr;
+    key = &command.key;
+  }
+  return key;
+}
+
 /// Takes out the batches that the gate refuses.
 void pass_through(BatchGate gate, std::vector<Waiting>& batches, std::vector<Decision>& refused) {
   for (Waiting& batch : batches) {
@@ -144,6 +155,10 @@ Proposal Sequencer::fit(std::vector<Waiting> batches, const store::Store& store,
         return std::move(trial.proposal);
       }
       short_of_room_ = trial.air > admission.room;
+      if (batches.size() == 1 && trial.air > admission.largest) {
+        if (std::optional<Proposal> move = move_first(batches.front(), store, admission))
+          return std::move(*move);
+      }
       if (batches.size() == 1) return turn_away(std::move(batches.front()), trial, admission);
       if (short_of_room_) kept = kSafety * share(admission.room, trial.air);
     } catch (const std::exception& failure) {
@@ -174,6 +189,22 @@ Sequencer::Trial Sequencer::try_out(const std::vector<Waiting>& batches, const s
   // Changes that were committed and cannot be read would stop every server at every start.
   if (trial.fits) report_codec::decode_report(store.schema(), changes, trial.proposal.decoded, for_each_);
   return trial;
+}
+
+std::optional<Proposal> Sequencer::move_first(Waiting batch, const store::Store& store,
+                                              const Admission& admission) {
+  const std::string* key = only_new_key(*batch.submission.batch, store);
+  const std::optional<Changes> move = key != nullptr ? store::room_for(store, *key) : std::nullopt;
+  if (!move) return std::nullopt;
+  Proposal proposal{.changes = report_codec::encode_report(store.schema(), *move, {}, for_each_)};
+  report_codec::decode_report(store.schema(), proposal.changes, proposal.decoded, for_each_);
+  // One record may be larger than the largest report. No reply waits for it, and nothing is admitted behind
+  // it until the backlog allows.
+  const std::size_t air = std::min(proposal.changes.size(), admission.largest);
+  short_of_room_ = air > admission.room;
+  batch.air_bytes = short_of_room_ ? std::optional(air) : std::nullopt;
+  waiting_.put_back({std::move(batch)});
+  return short_of_room_ ? Proposal() : std::move(proposal);
 }
 
 Proposal Sequencer::turn_away(Waiting batch, const Trial& trial, const Admission& admission) {

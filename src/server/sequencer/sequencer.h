@@ -63,7 +63,10 @@ class Sequencer {
   /// Throws whatever keeps the batches from being planned, coded or read back.
   Trial try_out(const std::vector<Waiting>& batches, const store::Store& store, const RetryTable& retries,
                 const Admission& admission);
-  /// For a batch that does not fit even alone.
+  /// For a batch that no report has room for beside the record that its new key displaces. That moves in a
+  /// version of its own, while the batch waits. Gives nothing if the batch is not of that kind.
+  std::optional<Proposal> move_first(Waiting batch, const store::Store& store, const Admission& admission);
+  /// For any other that does not fit even alone.
   Proposal turn_away(Waiting batch, const Trial& trial, const Admission& admission);
   /// For one whose trial failed even alone.
   Proposal turn_away(Waiting batch, const std::exception& failure, const Admission& admission);

@@ -112,4 +112,14 @@ Plan Planner::plan(std::size_t largest_report) const {
   return plan;
 }
 
+std::optional<Changes> room_for(const Store& store, const std::string& key) {
+  Placement placement(store, 0, Effort(SIZE_MAX), [&](RecordId id) { return store.row(id); });
+  placement.list({key});
+  Changes changes = placement.finish();
+  if (changes.removals.empty()) return std::nullopt;
+  std::erase_if(changes.listings,
+                [&](const Listing& listing) { return listing.row[kKeyField] == Value(key); });
+  return changes;
+}
+
 }  // namespace kestrel::store

@@ -39,4 +39,7 @@ class Planner {
   std::unique_ptr<Parts> parts_;
 };
 
+/// The fewest moves after which that new key can be listed without any, if it needs some.
+std::optional<Changes> room_for(const Store& store, const std::string& key);
+
 }  // namespace kestrel::store
