@@ -81,6 +81,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [takeover](takeover.md) | Make sending a lease of 300 ms. Failover takes about 0.6 s and keeps the cycle's place. | Its bookmark, by flat-disks |
 | [replicated-log](replicated-log.md) | Keep the log in etcd, and resend every 70 ms. Losing its leader costs 0.3 s, and not etcd's timeout of 5 s. | |
 | [disk-rule](disk-rule.md) | Trust no disk at any start, so that a rolled-back disk cannot lose acknowledged writes. | |
+| [restore-consent](restore-consent.md) | Let a restore discard only what had been acknowledged when its command ran, and keep a copy of that. | |
 | [feed-time](feed-time.md) | Keep a clock that can go back, under a stamp that cannot. A feed recovers from wrong clocks by itself. | |
 | [keys-and-sites](keys-and-sites.md) | Remember the highest key and lineage, so that a server which terminals would ignore refuses writes. | |
 | [lone-server-forks](lone-server-forks.md) | Begin a lineage at each start of a lone server, so that an old disk never mixes two histories. | |
@@ -131,7 +132,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 ### Open, wholly or in part
 
 - [Batches that read could fill the log's quota, and took etcd past 1 GB](bugs/reads-fill-the-log.md)
-- [A given-up restore of another site's backup won at the next start of all](bugs/given-up-restore-from-another-site.md)
 - [Some rolls and holdings are still misread after the last fixes](bugs/files-after-the-last-fixes.md)
 - [Very slow disks on every server, and a forgotten restore, hold up a start](bugs/slow-disks-and-old-permits.md)
 - [Omissions, receipts and filters went unread, and funds were taken for bonds](bugs/holdings-omissions-and-funds.md)
@@ -380,6 +380,9 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A restart of all servers makes every terminal reload](bugs/reload-after-a-restart-of-all.md)
 - [Servers started from a log that they knew to be outdated](bugs/start-from-an-outdated-log.md)
 - [A restore that was given up won at a later restart of all](bugs/given-up-restore-won-later.md)
+- [A given-up restore of another site's backup won at the next start of all](bugs/given-up-restore-from-another-site.md)
+- [An old permit outranked a history that had gone on](bugs/old-permit-outranked-later-updates.md)
+- [A server whose restore was done again elsewhere could not join](bugs/superseded-permit-kept-its-server-out.md)
 - [The audit finds the announced cycle too long after a restart of all servers](bugs/announced-cycle-after-a-restart-of-all.md)
 - [After a double loss, the advice passed over a later checkpoint](bugs/recover-passed-over-a-checkpoint.md)
 - [A pause right after a reply hid the wait of a closed connection's write](bugs/pause-right-after-a-reply.md)

@@ -10,8 +10,6 @@
 
 **Cost.** After a restore, the servers ask which history to keep even if the log that went on without that server is older than the backup.
 
-**Still open.** The same happens, in 2 of 2 runs, if `recover` is run twice: the second names the lineage of the first, which never ran. `begin_lineage` could keep
-the earlier permit's source when the state comes from that permit. That was not tried. The expected failure is `test_a_recovery_that_was_run_twice_and_given_up_does_not_win`.
-With only three of five voting, `replace` says that nothing can be lost and then fails. If the operator goes on regardless, the restore wins too. That has no test.
+**Later.** The same happened if `recover` was run twice, or with three of five voting. [One rule](old-permit-outranked-later-updates.md) took the place of this fix.
 
 **Test.** `test_a_given_up_restore_of_a_later_sites_backup_does_not_win`.

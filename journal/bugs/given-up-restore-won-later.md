@@ -15,7 +15,6 @@ empty that server's folder, or restore on one of the log's voters.
 
 **The cost.** A restore on a server that is not among the old log's voters must be repeated on one that is, unless the others' disks are empty.
 
-**What stays.** A restore on a voter wins at the next start of all, however long the others have run on meanwhile, unless it is [replaced](replaced-restore-won-with-three.md).
-That server's status now also says how to give it up.
+**What stayed.** A restore on a voter won at the next start of all, however long the others had run on meanwhile, until [one rule](old-permit-outranked-later-updates.md) took the place of this fix.
 
 **The tests.** `test_a_restore_that_was_given_up_discards_no_later_writes` and `DiskRule.ARestoreDiscardsNoLogThatHasBeenOpenWithoutItsServer`.

@@ -5,8 +5,7 @@
 | How it showed | What is known |
 |---|---|
 | Three servers at 200 ms a sync took no write in 70 s, and one at 700 ms took none. | Not traced. Each was one run on a busy machine. Before the fixes for slow disks, the three took a write after 52 s, and the lone one none. |
-| A server was restored and died before its start. The restore was done again elsewhere. Once it had returned, one other server's restart stopped all. | Its old permit keeps it from joining, so the others have no server to spare. Seen once. Its message has `THEIRS` in place of the lineage. |
 
-The advice to empty `data` did not say to stop the server first, and now does.
+[The forgotten restore](superseded-permit-kept-its-server-out.md) is mended.
 
 **Test.** The first has the expected failure `test_a_feed_whose_only_disk_is_very_slow_comes_on_air`.

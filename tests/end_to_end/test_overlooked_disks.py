@@ -2,8 +2,6 @@
 
 import shutil
 
-import pytest
-
 from harness import kestrel, wait_until
 from server_rig import Publisher, edit_settings, members
 from test_old_disks import log_of, recover
@@ -36,9 +34,6 @@ def test_a_given_up_restore_of_a_later_sites_backup_does_not_win(make_feed, tmp_
     check_asks(feed, "have gone on without it")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the second takes the first's lineage for a history"
-)
 def test_a_recovery_that_was_run_twice_and_given_up_does_not_win(make_feed):
     feed = make_feed(servers=3)
     *others, recovered = feed.servers
@@ -54,6 +49,60 @@ def test_a_recovery_that_was_run_twice_and_given_up_does_not_win(make_feed):
     writer.stop()
     feed.kill()
     check_asks(feed, "have gone on without it")
+    recovered.kill()
+    recover(recovered)
+    assert not feed.start().redis().exists(writer.key(len(writer.replies)))
+
+
+def test_a_restore_beside_running_servers_discards_no_later_update_unasked(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    first, _, restored = feed.servers
+    kestrel("backup", "--config", first.config, tmp_path / "backup")
+    restored.stop()
+    kestrel("restore", "--config", restored.config, tmp_path / "backup")
+    first.redis().hset("K0001", "bid", "2.00")
+    feed.kill()
+    check_asks(feed, "have gone on without it")
+    restored.kill()
+    kestrel("restore", "--config", restored.config, tmp_path / "backup")
+    assert feed.start().redis().hget("K0001", "bid") == "1.00"
+
+
+def test_what_a_restore_discards_can_be_recovered(make_feed, tmp_path):
+    feed = make_feed()
+    (server,) = feed.servers
+    kestrel("backup", "--config", server.config, tmp_path / "backup")
+    feed.redis().hset("K0001", "bid", "2.00")
+    feed.kill()
+    kestrel("restore", "--config", server.config, tmp_path / "backup")
+    assert feed.start().redis().hget("K0001", "bid") == "1.00"
+    for name in ("second", "third"):  # Each checkpoint removes an older one.
+        kestrel("backup", "--config", server.config, tmp_path / name)
+    feed.kill()
+    (kept,) = (server.data.rename(tmp_path / "restored") / "discarded").iterdir()
+    kept.rename(server.data)
+    recover(server)
+    assert feed.start().redis().hget("K0001", "bid") == "2.00"
+
+
+def test_a_restored_server_joins_the_restore_that_was_done_in_its_place(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    first, second, absent = feed.servers
+    kestrel("backup", "--config", first.config, tmp_path / "backup")
+    feed.kill()
+    for server in (absent, first):
+        kestrel("restore", "--config", server.config, tmp_path / "backup")
+    for server in (first, second):
+        server.start()
+    wait_until(lambda: log_of(first) and log_of(second), "the others")
+    kestrel("replace", absent.name, "--config", first.config, "--confirm-off")
+    writer = Publisher([first])
+    writer.advance()
+    writer.stop()
+    absent.start()
+    wait_until(lambda: feed.healthy() or "restored below" in log_of(absent), "it to join")
+    assert "restored below" not in log_of(absent)
+    writer.check(absent)
 
 
 def test_a_restore_is_given_up_by_replacing_its_server_while_the_others_run(make_feed, tmp_path):
@@ -100,12 +149,20 @@ def test_a_server_does_not_go_on_alone_once_the_others_are_cut_from_its_settings
     check_asks(feed, "put them back")
 
 
-def test_replace_fails_if_too_few_would_be_left_to_take_the_server_off(make_feed):
+def test_replace_fails_if_too_few_would_be_left_to_take_the_server_off(make_feed, tmp_path):
     feed = make_feed(servers=5)
+    kestrel("backup", "--config", feed.servers[0].config, tmp_path / "backup")
     replace = ("replace", "--confirm-off", "--config", feed.servers[0].config)
     for server in feed.servers[3:]:
         server.stop()
         kestrel(*replace, server.name)
     feed.servers[2].stop()
     wait_until(lambda: members(feed.servers[0])["quorum"], "the two to write")
-    assert "s3 still counts" in kestrel(*replace, "s3", check=False).stderr
+    kestrel("restore", "--config", feed.servers[2].config, tmp_path / "backup")
+    refusal = kestrel(*replace, "s3", check=False)
+    assert "s3 still counts" in refusal.stderr and "nothing can be lost" not in refusal.stdout
+    writer = Publisher(feed.servers[:1])
+    writer.advance()
+    writer.stop()
+    feed.kill()
+    check_asks(feed, "have gone on without it")

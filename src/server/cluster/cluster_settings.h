@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/record/basics.h"
+#include "base/record/bytes.h"
 #include "server/cluster/certificates.h"
 #include "server/cluster/member_status.h"
 
@@ -19,17 +20,31 @@ struct MemberAddress {
   std::uint16_t supervisor_port = 0;  ///< The other supervisors, and the operator's commands.
 };
 
+struct StoredCheckpoint {
+  Checkpointed state;
+  std::filesystem::path path;
+};
+
+struct EntryGist {
+  FeedTime stamp;
+  bool updates = true;  ///< It may have acknowledged something.
+};
+
 struct ClusterSettings {
   FeedId feed = 0;
-  std::vector<MemberAddress> members;  ///< One, three or five, in the same order on every server.
-  std::size_t self = 0;                ///< This server's place among them.
-  std::string listen_host;             ///< Empty listens on this server's own host.
-  std::filesystem::path folder;        ///< For the log alone.
+  std::vector<MemberAddress> members;    ///< One, three or five, in the same order on every server.
+  std::size_t self = 0;                  ///< This server's place among them.
+  std::string listen_host;               ///< Empty listens on this server's own host.
+  std::filesystem::path folder;          ///< For the log alone.
+  std::filesystem::path discard_folder;  ///< For what a restore discards.
   PeerCertificates certificates;
   /// What the server has heard on the air. A log without this has no terminals, and keeps its lineage through
   /// every generation.
   std::function<HeardLineages()> heard;
-  std::function<Checkpointed()> newest_checkpoint = [] { return Checkpointed(); };
+  /// Newest first.
+  std::function<std::vector<StoredCheckpoint>()> checkpoints = [] { return std::vector<StoredCheckpoint>(); };
+  /// Throws FormatError.
+  std::function<EntryGist(ByteView)> read_entry = [](ByteView /*entry*/) { return EntryGist(); };
 };
 
 inline std::vector<std::string> names_of(const ClusterSettings& settings) {

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "server/cluster/rival_sites.h"
+
 namespace kestrel::cluster {
 
 namespace {
@@ -97,7 +99,7 @@ bool may_have_held_more(ServerSet lost, const Voters& voters, std::size_t server
 ServerSet checkpointed_beyond(const MemberStatuses& statuses, const LogPosition& best) {
   return those(statuses, [&](const Heard& each) {
     if (!each) return false;
-    const auto& [newest, heard] = each->traces;
+    const auto& [newest, heard, logs] = each->traces;
     return newest > Checkpointed{best.branch, best.head} &&
            (newest.version > best.head || !each->position || heard.lineage >= newest.lineage);
   });
@@ -117,42 +119,17 @@ ServerSet heard_beyond(const MemberStatuses& statuses, const LogPosition& best) 
   });
 }
 
-/// The server that holds the permit of the best log's site. It is spent only when a log of that site opens.
-std::optional<std::size_t> restored_server(const MemberStatuses& statuses, std::size_t best) {
-  const LogPosition& position = *statuses[best]->position;
-  if (position.generation == 0) return best;
-  const auto found = std::ranges::find_if(
-      statuses, [&](const Heard& each) { return each && each->lineage == position.lineage; });
-  return found == statuses.end() ? std::nullopt : std::optional<std::size_t>(found - statuses.begin());
+ServerSet restored_below(const MemberStatuses& statuses, const MemberStatus& best) {
+  ServerSet servers;
+  for (std::size_t server = 0; server < statuses.size(); ++server)
+    servers[server] = is_restored_below(statuses, server, best.position->lineage, best.voters.latest);
+  return servers;
 }
 
-/// A permit discards every earlier log. If one of those has been open without the permit's server, its
-/// restore may have been given up, and no disk can say which of the two the operator wants. Gives that log's
-/// holder.
-std::optional<std::size_t> went_on_without(MemberStatuses statuses, std::size_t permitted, Lineage site) {
-  const Checkpointed restored = statuses[permitted]->restored;
-  for (Heard& each : statuses) {
-    if (each && each->voters.latest.count() < majority_of(statuses.size())) each.reset();
-  }
-  const std::optional<std::size_t> holder = best_log(statuses);
-  if (!holder) return std::nullopt;
-  // A log that ends before the restored state has been left behind, and has nothing to lose.
-  const LogPosition& held = *statuses[*holder]->position;
-  if (held.lineage == site || Checkpointed{held.branch, held.head} < restored) return std::nullopt;
-  return statuses[*holder]->voters.latest[permitted] ? std::nullopt : holder;
-}
-
-/// Whether it holds a restore's permit below that site, which it did not see begin. That may be an old
-/// permit, or a new one from a disk and a clock that knew nothing of the site.
-bool is_restored_below(const Heard& status, Lineage site) {
-  return status && status->lineage > kFirstLineage && status->lineage < site &&
-         status->promise.founding < site;
-}
-
-Decision restore_again(std::string_view names, std::string_view lineage) {
+Decision restore_again(std::string_view names, Lineage lineage) {
   return {Action::kWait,
           fmt::format("{} has been restored below the others' lineage: restore there again with "
-                      "`--above-lineage {}`, or stop it and empty its `data` folder to give that up",
+                      "`--above-lineage {}`, or stop it and move its `data` folder away to give that up",
                       names, lineage)};
 }
 
@@ -240,11 +217,11 @@ Decision DiskRule::decide_joining(const MemberStatuses& statuses, Instant now) {
   if (statuses[sponsor]->lineage < statuses[self_]->lineage) {
     return {Action::kWait,
             fmt::format("{} still runs an older lineage: stop every server, then start them. "
-                        "To give the restore up instead, stop this server and empty its `data` folder",
+                        "To give the restore up instead, stop this server and move its `data` folder away",
                         names_[sponsor])};
   }
-  if (is_restored_below(statuses[self_], statuses[sponsor]->lineage))
-    return restore_again(names_[self_], "THEIRS");
+  if (is_restored_below(statuses, self_, statuses[sponsor]->lineage, statuses[sponsor]->voters.latest))
+    return restore_again(names_[self_], statuses[sponsor]->branch);
   if (const ServerSet clogged = those(statuses, is_clogged); clogged.any()) {
     if (endure(Trouble::kClogged, now) < kClogPatience) {
       return {Action::kWait, fmt::format("waiting for {} to drop a dead connection", names_of(clogged))};
@@ -270,22 +247,21 @@ Decision DiskRule::decide_seeding(const MemberStatuses& statuses) const {
 
   if (!best) return {Action::kWait, "no server has a log or a permit for one: see `kestrel recover`"};
   const LogPosition& position = *statuses[*best]->position;
-  const std::optional<std::size_t> restored = restored_server(statuses, *best);
-  if (const auto holder = restored ? went_on_without(statuses, *restored, position.lineage) : std::nullopt) {
+  if (const std::optional<Rivalry> rivalry = find_rivalry(statuses, *best)) {
     return {
         Action::kWait,
-        fmt::format("{0} has been restored, but the others have gone on without it: to keep their updates, "
-                    "stop {0} and empty its `data` folder, and to discard them, restore on {1}",
-                    names_[*restored], names_[*holder])};
+        fmt::format("{0} has been restored to version {1}, but the others have gone on without it, and {2} "
+                    "holds a log up to version {3}. To keep that log, stop {0} and move its `data` folder "
+                    "away. To discard it, stop only {0}, and repeat `kestrel restore` or `kestrel recover` "
+                    "there",
+                    names_[rivalry->restored], position.head, names_[rivalry->holder], rivalry->head)};
   }
-  const ServerSet below =
-      those(statuses, [&](const Heard& each) { return is_restored_below(each, position.lineage); });
-  if (below.any() && position.generation > 0)
-    return restore_again(names_of(below, " or "), std::to_string(position.branch));
+  const ServerSet below = restored_below(statuses, *statuses[*best]);
+  if (below.any() && position.generation > 0) return restore_again(names_of(below, " or "), position.branch);
   if (const ServerSet later = checkpointed_beyond(statuses, position); later.any()) {
     if (const Lineage highest = highest_branch(statuses);
         position.generation == 0 && position.lineage > kFirstLineage && highest > position.branch)
-      return restore_again(names_[*best], std::to_string(highest));
+      return restore_again(names_[*best], highest);
     return {Action::kWait,
             fmt::format("the best log ends at version {}, and a checkpoint holds later updates: "
                         "run `kestrel recover` on {}",

@@ -32,6 +32,16 @@ MemberStatus among(ServerSet voters, ServerSet promoted = {}) {
   return status;
 }
 
+/// Each reports its best log as the only one on its disk, with no update since any restore.
+MemberStatuses with_logs(MemberStatuses statuses) {
+  for (std::optional<MemberStatus>& each : statuses) {
+    if (each->position && each->position->generation > 0)
+      each->traces.logs = {{*each->position, each->voters.latest}};
+    each->clock = each->consent.given = FeedTime(std::chrono::hours(1));
+  }
+  return statuses;
+}
+
 DiskRule rule_for(std::size_t self) { return {{"a", "b", "c", "d", "e"}, self}; }
 Decision at_once(const MemberStatuses& statuses, std::size_t self = 0) {
   return rule_for(self).decide(statuses, kStart);
@@ -86,12 +96,12 @@ TEST(DiskRule, ARestoreDiscardsNoLogThatHasBeenOpenWithoutItsServer) {
   MemberStatus failed_seed = among(0b001);
   failed_seed.position->generation = 2;
   for (const MemberStatus& first : {among(0b011), failed_seed, emptied()}) {
-    const Decision decision = in_the_end({first, among(0b011), permitted(9)}, 2);
+    const Decision decision = in_the_end(with_logs({first, among(0b011), permitted(9)}), 2);
     EXPECT_EQ(decision.action, kWait);
-    EXPECT_THAT(decision.reason, HasSubstr("c has been restored, but the others have gone on"));
+    EXPECT_THAT(decision.reason, HasSubstr("c has been restored to version 0, but the others have gone on"));
   }
-  EXPECT_EQ(at_once({failed_seed, among(0b111), permitted(9)}, 2).action, kSeed);
-  EXPECT_EQ(at_once({permitted(10), among(0b011), permitted(9)}).action, kSeed);
+  EXPECT_EQ(at_once(with_logs({failed_seed, among(0b111), permitted(9)}), 2).action, kSeed);
+  EXPECT_EQ(at_once(with_logs({permitted(10), among(0b011), permitted(9)})).action, kSeed);
 }
 
 TEST(DiskRule, ARecoveryDiscardsALogThatEndsBeforeIt) {
@@ -99,10 +109,12 @@ TEST(DiskRule, ARecoveryDiscardsALogThatEndsBeforeIt) {
   stale.position->branch = 20;
   stale.position->head = 100;
   MemberStatus recovered = permitted(900);
-  for (const auto& [state, action] :
-       {std::pair(Checkpointed{20, 130}, kSeed), {{21, 130}, kSeed}, {{20, 99}, kWait}}) {
-    recovered.restored = state;
-    EXPECT_EQ(at_once({emptied(), stale, recovered}, 2).action, action);
+  for (const auto& [seen, action] : {std::pair(LogPosition{1, 1, 2, 3, 130}, kSeed),
+                                     {{1, 2, 1, 1, 130}, kSeed},
+                                     {{1, 1, 2, 3, 99}, kWait},
+                                     {{5, 2, 2, 3, 130}, kWait}}) {
+    recovered.consent.seen = {seen};
+    EXPECT_EQ(at_once(with_logs({emptied(), stale, recovered}), 2).action, action);
   }
 }
 
@@ -113,11 +125,12 @@ TEST(DiskRule, NorDoesOneThatHasSeededAndNeverOpened) {
     status.lineage = permit;
     return status;
   };
-  EXPECT_THAT(in_the_end({among(0b011), among(0b011), of_restore(0b100, 9)}).reason,
-              HasSubstr("c has been restored, but the others have gone on"));
-  EXPECT_THAT(in_the_end({among(0b011), emptied(), of_restore(0b100, 0)}).reason, HasSubstr("recover` on c"))
+  EXPECT_THAT(in_the_end(with_logs({among(0b011), among(0b011), of_restore(0b100, 9)})).reason,
+              HasSubstr("c has been restored to version 0, but the others have gone on"));
+  EXPECT_THAT(in_the_end(with_logs({among(0b011), emptied(), of_restore(0b100, 0)})).reason,
+              HasSubstr("recover` on c"))
       << "its permit is spent, so it may hold acknowledged updates";
-  EXPECT_EQ(at_once({of_restore(0b011, 0), of_restore(0b011, 0), permitted(9)}).action, kSeed)
+  EXPECT_EQ(at_once(with_logs({of_restore(0b011, 0), of_restore(0b011, 0), permitted(9)})).action, kSeed)
       << "the others went on from that restore";
 }
 

@@ -5,9 +5,13 @@
 #include <sys/statvfs.h>
 
 #include <algorithm>
+#include <fstream>
+#include <map>
+#include <set>
 
 #include "base/os/checked_file.h"
 #include "base/os/clock.h"
+#include "server/cluster/new_lineage.h"
 #include "server/cluster/permit.h"
 
 namespace kestrel::cluster {
@@ -23,6 +27,7 @@ constexpr std::size_t kPromiseBytes = 20;
 constexpr std::string_view kPermitName = "permit";
 constexpr std::string_view kPromiseName = "promise";
 constexpr std::string_view kMemberPrefix = "etcd-";
+constexpr std::string_view kSitePrefix = "site-";
 /// A member outlives its server by a moment.
 constexpr Duration kLockPatience = std::chrono::seconds(3);
 
@@ -30,12 +35,29 @@ struct Permit {
   Lineage lineage = 0;
   Version version = 0;
   Predecessor predecessor;
+  Consent consent;
 };
 
 void append_pair(Bytes& bytes, std::uint64_t first, std::uint64_t second) {
   Writer out(bytes);
   out.varint(first);
   out.varint(second);
+}
+
+void write_consent(Writer out, const Consent& consent) {
+  out.varint(consent.given.time_since_epoch().count());
+  out.varint(consent.log_ran ? 1 : 0);
+  for (const LogPosition& seen : consent.seen) {
+    for (const std::uint64_t number : {seen.lineage, seen.generation, seen.term, seen.index, seen.head})
+      out.varint(number);
+  }
+}
+
+Consent read_consent(Reader& in) {
+  Consent consent{.given = FeedTime(Duration(in.varint())), .log_ran = in.varint() != 0};
+  while (!in.done())
+    consent.seen.push_back({in.varint(), in.varint(), in.varint(), in.varint(), in.varint()});
+  return consent;
 }
 
 /// A damaged file counts as a lost one, which the rule for disks allows for.
@@ -55,7 +77,10 @@ std::optional<Value> read_if_sound(const fs::path& file, os::FileFormat format, 
 std::optional<Permit> read_permit_file(const fs::path& log_folder) {
   return read_if_sound<Permit>(log_folder / kPermitName, kPermitFormat, [](Reader& in) {
     Permit permit{in.varint(), in.varint()};
-    if (!in.done()) permit.predecessor = {in.varint(), in.varint(), in.varint()};
+    if (!in.done()) permit.predecessor = {in.varint(), in.varint()};
+    if (!in.done()) in.varint();  // Unused.
+    if (!in.done()) permit.consent = read_consent(in);
+    if (permit.consent.given == FeedTime()) permit.consent.given = time_of(permit.lineage);
     return permit;
   });
 }
@@ -92,13 +117,14 @@ std::optional<StoredLog> read_member(const fs::path& folder, LogFolder::Accept a
   return std::nullopt;
 }
 
-void sync_tree(const fs::path& folder) {
-  for (const auto& item : fs::recursive_directory_iterator(folder)) {
-    if (!item.is_regular_file() && !item.is_directory()) continue;
-    if (fsync(os::open_for_reading(item.path()).get()) != 0)
-      os::throw_errno("cannot sync " + item.path().string());
+/// A member's folder names its site once its log has opened, which saves reading that log at each start.
+std::optional<Lineage> site_of(const fs::path& member) {
+  for (const auto& item : fs::directory_iterator(member)) {
+    const std::string name = item.path().filename();
+    if (name.starts_with(kSitePrefix)) return std::strtoull(name.c_str() + kSitePrefix.size(), nullptr, 10);
   }
-  os::sync_folder(folder);
+  const std::optional<StoredLog> log = read_member(member, LogFolder::Accept::kDamagedToo);
+  return log ? std::optional(log->position.lineage) : std::nullopt;
 }
 
 std::uint64_t room_in(const fs::path& folder) {
@@ -117,13 +143,23 @@ bool keep_better(std::optional<StoredLog>& best, std::optional<StoredLog> other)
 
 }  // namespace
 
+void sync_tree(const fs::path& folder) {
+  for (const auto& item : fs::recursive_directory_iterator(folder)) {
+    if (!item.is_regular_file() && !item.is_directory()) continue;
+    if (fsync(os::open_for_reading(item.path()).get()) != 0)
+      os::throw_errno("cannot sync " + item.path().string());
+  }
+  os::sync_folder(folder);
+}
+
 void permit_new_log(const fs::path& log_folder, Lineage lineage, Version version,
-                    const Predecessor& predecessor) {
+                    const Predecessor& predecessor, const Consent& consent) {
   os::make_folder(log_folder);
   Bytes bytes;
   append_pair(bytes, lineage, version);
   append_pair(bytes, predecessor.origin, predecessor.generation);
-  Writer(bytes).varint(predecessor.source);
+  Writer(bytes).varint(0);
+  write_consent(Writer(bytes), consent);
   os::write_checked_file(log_folder / kPermitName, kPermitFormat, bytes);
 }
 
@@ -136,7 +172,7 @@ LogFolder::LogFolder(const fs::path& path) : path_(absolute(path)), lock_(claim(
 std::optional<StoredLog> LogFolder::read_permit() const {
   const auto permit = read_permit_file(path_);
   if (!permit) return std::nullopt;
-  const auto& [lineage, version, predecessor] = *permit;
+  const auto& [lineage, version, predecessor, consent] = *permit;
   const bool begins_site = predecessor.origin == 0;
   const Lineage origin = begins_site ? lineage : predecessor.origin;
   StoredLog log{{.lineage = origin,
@@ -154,10 +190,7 @@ std::optional<StoredLog> LogFolder::read_permit() const {
 
 Lineage LogFolder::permitted_lineage() const { return cluster::permitted_lineage(path_); }
 
-Checkpointed LogFolder::permitted_state() const {
-  const Permit permit = read_permit_file(path_).value_or(Permit());
-  return {permit.predecessor.source, permit.version};
-}
+Consent LogFolder::consent() const { return read_permit_file(path_).value_or(Permit()).consent; }
 
 Promise LogFolder::read_promise() const { return read_promise_file(path_).value_or(Promise()); }
 
@@ -177,23 +210,45 @@ void LogFolder::write_promise(const Promise& promise) {
   }
 }
 
-std::optional<StoredLog> LogFolder::best_log(Accept accept) const {
+std::optional<StoredLog> LogFolder::best_log(Accept accept,
+                                             const std::function<void(const StoredLog&)>& visit) const {
   std::optional<StoredLog> best = read_permit();
-  for (const fs::path& folder : member_folders()) keep_better(best, read_member(folder, accept));
+  for (const fs::path& folder : member_folders()) {
+    std::optional<StoredLog> log = read_member(folder, accept);
+    if (log && visit) visit(*log);
+    keep_better(best, std::move(log));
+  }
   return best;
+}
+
+std::vector<fs::path> LogFolder::members_of_other_sites(const fs::path& own, Lineage site) const {
+  std::vector<fs::path> folders = member_folders();
+  std::erase_if(folders, [&](const fs::path& folder) {
+    return folder == own || site_of(folder).value_or(site) == site;
+  });
+  return folders;
 }
 
 void LogFolder::drop_failed_attempts() {
   const std::vector<fs::path> used = member_folders();
   if (used.size() <= 1) return;
-  fs::path kept = used.front();
-  std::optional<StoredLog> best;
+  // A restore that has not opened may yet be given up, so its log does not take the place of another site's.
+  std::map<Lineage, std::pair<LogPosition, fs::path>> best;
   for (const fs::path& folder : used) {
-    if (keep_better(best, read_member(folder, Accept::kSoundOnly))) kept = folder;
+    const std::optional<StoredLog> log = read_member(folder, Accept::kSoundOnly);
+    if (!log) continue;
+    auto& [position, holder] = best[log->position.lineage];
+    if (holder.empty() || log->position.rank() > position.rank())
+      best[log->position.lineage] = {log->position, folder};
   }
-  if (best) sync_tree(kept);  // A killed member's last writes may still be in memory only.
+  std::set<fs::path> kept;
+  for (const auto& [site, log] : best) kept.insert(log.second);
+  if (kept.size() == used.size()) return;
+  for (const fs::path& folder : kept)
+    sync_tree(folder);  // A killed member's last writes may still be in memory only.
+  if (kept.empty()) kept.insert(used.front());
   for (const fs::path& folder : used) {
-    if (folder != kept) remove_all(folder);
+    if (!kept.contains(folder)) remove_all(folder);
   }
 }
 
@@ -213,7 +268,8 @@ fs::path LogFolder::make_member_folder() {
   return folder;
 }
 
-void LogFolder::keep_only(const fs::path& member_folder) {
+void LogFolder::keep_only(const fs::path& member_folder, Lineage site) {
+  const std::ofstream mark(member_folder / fmt::format("{}{}", kSitePrefix, site));
   // etcd syncs its files, but not every folder that names them.
   for (const char* part : {"member/snap", "member", "."}) os::sync_folder(member_folder / part);
   for (const fs::path& folder : member_folders()) {

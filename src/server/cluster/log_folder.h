@@ -2,10 +2,15 @@
 // No member ever starts in a used folder. An old one is kept, to be read, until a new one is whole.
 #pragma once
 
+#include <functional>
+
 #include "base/os/descriptor.h"
 #include "server/cluster/stored_log.h"
 
 namespace kestrel::cluster {
+
+/// Makes all that is in a folder survive a power loss.
+void sync_tree(const std::filesystem::path& folder);
 
 class LogFolder {
  public:
@@ -18,8 +23,7 @@ class LogFolder {
 
   /// Zero without a permit.
   [[nodiscard]] Lineage permitted_lineage() const;
-  /// The state that the permit goes on from.
-  [[nodiscard]] Checkpointed permitted_state() const;
+  [[nodiscard]] Consent consent() const;
   [[nodiscard]] std::optional<StoredLog> read_permit() const;
   void drop_permit();
   [[nodiscard]] Promise read_promise() const;
@@ -27,16 +31,20 @@ class LogFolder {
   void write_promise(const Promise& promise);
 
   enum class Accept : std::uint8_t { kSoundOnly, kDamagedToo };
-  /// A permit counts as a log without entries.
-  [[nodiscard]] std::optional<StoredLog> best_log(Accept accept = Accept::kSoundOnly) const;
+  /// A permit counts as a log without entries. `visit` is shown each member's.
+  [[nodiscard]] std::optional<StoredLog> best_log(
+      Accept accept = Accept::kSoundOnly, const std::function<void(const StoredLog&)>& visit = nullptr) const;
+  /// The folders, other than `own`, whose logs did not begin with that site.
+  [[nodiscard]] std::vector<std::filesystem::path> members_of_other_sites(const std::filesystem::path& own,
+                                                                          Lineage site) const;
 
   /// Gives the free bytes on the disk, or zero if it takes no more files. If they are few, it first drops
   /// what failed attempts have left.
   std::uint64_t make_room();
-  /// First drops what failed attempts have left, apart from the best log.
+  /// First drops what failed attempts have left, apart from the best log of each site.
   std::filesystem::path make_member_folder();
   /// Call once that member holds the whole log. Spends the permit.
-  void keep_only(const std::filesystem::path& member_folder);
+  void keep_only(const std::filesystem::path& member_folder, Lineage site);
 
  private:
   void drop_failed_attempts();

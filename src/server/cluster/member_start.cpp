@@ -116,8 +116,9 @@ std::unique_ptr<RunningMember> MemberStarter::launch_alone(const EtcdProgram& pr
   auto member = std::make_unique<RunningMember>(
       settings_, folder_, EtcdLaunch{program, folder_.make_member_folder(), alone, url, true});
   await(*member, "elect itself", {}, [](const etcd::StatusResponse& status) { return status.leader() != 0; });
+  const Lineage site = log.state.head.origin;
   copy_log(*member, std::move(log), generation);
-  status_.prepare_to_vote();
+  status_.prepare_to_vote(site);
   return member;
 }
 
@@ -151,7 +152,7 @@ std::unique_ptr<RunningMember> MemberStarter::join(const MemberStatuses& statuse
   auto member = std::make_unique<RunningMember>(
       settings_, folder_, EtcdLaunch{program, folder, list_for_launch(enrolment->added()), urls});
   await_sound_copy(*member, sponsor, enrolment->committed_index());
-  status_.prepare_to_vote();
+  status_.prepare_to_vote(statuses[sponsor]->lineage);
   await(*member, "be promoted", sponsor, [&](const etcd::StatusResponse& status) {
     if (status.is_learner()) links_.promote_member(sponsor, enrolment->added().member().id());
     return !status.is_learner();

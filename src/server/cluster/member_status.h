@@ -39,12 +39,6 @@ struct Checkpointed {
   auto operator<=>(const Checkpointed&) const = default;
 };
 
-/// What a disk holds besides its log, and which can show that every log is an old one.
-struct Traces {
-  Checkpointed checkpointed;  ///< The newest.
-  LineageRank heard;          ///< The latest that the server has heard on the air.
-};
-
 /// By each server's place in the settings.
 using ServerSet = std::bitset<5>;
 
@@ -54,6 +48,34 @@ struct Voters {
   ServerSet earlier;           ///< Before the last change, unless that is known to have taken effect.
   bool pending = false;        ///< That change is not known to be committed.
   std::uint32_t unlisted = 0;  ///< How many more there are, whom the settings no longer name.
+};
+
+/// The last entry of a log that may have acknowledged something. Most entries of a quiet feed do not.
+struct LastUpdate {
+  Version version = 0;
+  FeedTime time;
+};
+
+/// A log in a member's folder, which a restore would discard.
+struct HeldLog {
+  LogPosition position;
+  ServerSet voters;
+  LastUpdate updated;
+};
+
+/// What a disk holds besides its best log, and which can show that the best of all logs must not go on.
+struct Traces {
+  Checkpointed checkpointed;  ///< The newest.
+  LineageRank heard;          ///< The latest that the server has heard on the air.
+  std::vector<HeldLog> logs;  ///< Every sound one, also if a permit outranks it.
+};
+
+/// What the operator agreed to lose, by running the command that wrote a permit.
+struct Consent {
+  FeedTime given;  ///< By that server's clock.
+  std::vector<LogPosition>
+      seen;              ///< The logs that the command found, on its disk and on those that answered.
+  bool log_ran = false;  ///< One of them was still taking writes.
 };
 
 enum class Phase : std::uint8_t {
@@ -90,7 +112,7 @@ struct MemberStatus {
   bool follows = false;  ///< Another member is etcd's leader.
   /// It votes, and has not yet found that every server answers and none can write.
   bool holds_on = false;
-  Voters voters;                 ///< Once surveyed, by that log. While its writes fail, by its member.
+  Voters voters;                 ///< Once surveyed, by that log. While it leads or fails, by its member.
   std::uint32_t etcd_minor = 0;  ///< Its member runs this etcd 3.x.
   bool excused =
       false;  ///< It is silent, and the operator vouches that it is off. It counts as an empty disk.
@@ -99,7 +121,8 @@ struct MemberStatus {
   bool damaged = false;             ///< Its member holds a damaged entry, and leaves once it can be spared.
   FeedTime clock;                   ///< Its wall clock's reading.
   Disk disk = Disk::kSound;
-  Checkpointed restored;             ///< The state that its permit goes on from.
+  Consent consent;                   ///< Of its permit.
+  Lineage branch = 0;                ///< While it votes: the lineage that its log has on air.
   std::vector<std::string> servers;  ///< The names in its settings, in their order.
 };
 

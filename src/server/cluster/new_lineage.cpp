@@ -47,6 +47,10 @@ Lineage lineage_after(Lineage known, FeedTime now) {
   return above(known, microseconds_of(now), kLongestRandomStep);
 }
 
+FeedTime time_of(Lineage site) {
+  return FeedTime(std::chrono::microseconds(std::min(site, microseconds_of(FeedTime::max()))));
+}
+
 Lineage lineage_of_next_generation(const etcd_log::LogState& log, const HeardLineages& heard, FeedTime now) {
   const etcd_log::LogHead& head = log.head;
   const Lineage age = std::max(microseconds_of(now), head.origin) - head.origin;

@@ -39,7 +39,7 @@ void OwnStatus::stopped() {
   last_seen_joining_.reset();
   status_ = {.stop = etcd_log::unique_number(), .description = status_.description};
   status_.lineage = folder_.permitted_lineage();
-  status_.restored = folder_.permitted_state();
+  status_.consent = folder_.consent();
   keeper_.try_disk();
 }
 
@@ -92,26 +92,30 @@ bool OwnStatus::hangs(Instant now) const {
   return status_.phase == Phase::kStarting && last_seen_joining_ && now - *last_seen_joining_ > kLongestStep;
 }
 
-void OwnStatus::prepare_to_vote() {
-  // Only the promise shows that this permit was given up for a later one.
-  if (folder_.permitted_lineage() < keeper_.get().founding) folder_.drop_permit();
+void OwnStatus::prepare_to_vote(Lineage site) {
+  // Once it votes, nothing shows that this permit was given up for a later one.
+  if (const Lineage permitted = folder_.permitted_lineage(); permitted != 0 && permitted < site)
+    folder_.drop_permit();
   // It is starting, so it makes no other promise meanwhile.
   keeper_.await_stored(keeper_.set({keeper_.get().generation, 0}));
 }
 
-void OwnStatus::voting(std::shared_ptr<etcd_log::EtcdClient> member, Lineage lineage,
+void OwnStatus::voting(std::shared_ptr<etcd_log::EtcdClient> member, LineageRank log,
                        std::uint32_t etcd_minor) {
   const std::scoped_lock lock(mutex_);
   voter_ = std::move(member);
   status_.phase = Phase::kVoting;
-  status_.lineage = lineage;
+  status_.lineage = log.origin;
+  status_.branch = log.lineage;
+  status_.traces.logs.clear();
   status_.position.reset();
   status_.holds_on = true;
   status_.etcd_minor = etcd_minor;
 }
 
-void OwnStatus::wrote(bool follows) {
+void OwnStatus::wrote(bool follows, const Voters& voters) {
   const std::scoped_lock lock(mutex_);
+  status_.voters = voters;
   status_.writes = true;
   status_.follows = follows;
   excused_until_.clear();  // While it writes it asks nobody, so it would not hear them come back.

@@ -37,9 +37,9 @@ class OwnStatus {
   /// would keep every other server out.
   [[nodiscard]] bool hangs(Instant now) const;
   /// From here on its disk may hold acknowledged entries, so losing it is a loss.
-  void prepare_to_vote();
-  void voting(std::shared_ptr<etcd_log::EtcdClient> member, Lineage lineage, std::uint32_t etcd_minor);
-  void wrote(bool follows);
+  void prepare_to_vote(Lineage site);
+  void voting(std::shared_ptr<etcd_log::EtcdClient> member, LineageRank log, std::uint32_t etcd_minor);
+  void wrote(bool follows, const Voters& voters = {});
   void failed_to_write(const Voters& voters);
   void hold_on(bool holds_on);
   void note_damage(bool damaged);

@@ -11,14 +11,14 @@ namespace kestrel::cluster {
 struct Predecessor {
   Lineage origin = 0;  ///< Of the log that it follows as its next generation. Zero if it begins a site.
   Generation generation = 0;
-  Lineage source = 0;  ///< Of the state that was recovered. Zero for a backup's.
 };
 
 /// Lets a log of this lineage begin, with its head at `version` and epoch 0, once every server is up. One
 /// server's folder is enough. The permit is spent when that server first joins the lineage. Logs of lower
-/// lineages, on any server, are then discarded.
+/// lineages, on any server, are then set aside, if `consent` covers them. Without one, the lineage stands for
+/// the time at which it was given.
 void permit_new_log(const std::filesystem::path& log_folder, Lineage lineage, Version version,
-                    const Predecessor& predecessor = {});
+                    const Predecessor& predecessor = {}, const Consent& consent = {});
 /// Zero without a permit.
 Lineage permitted_lineage(const std::filesystem::path& log_folder);
 

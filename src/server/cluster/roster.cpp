@@ -40,6 +40,16 @@ bool Roster::has_quorum() const {
   return calls_->members && count_voters(*calls_->members) >= majority_of(rows_.size());
 }
 
+MemberStatuses Roster::statuses() const {
+  MemberStatuses statuses;
+  for (const Row& row : rows_) statuses.push_back(row.status);
+  return statuses;
+}
+
+std::optional<LogPosition> Roster::running_log() {
+  return calls_->members ? calls_->links.read_head(calls_->sponsor) : std::nullopt;
+}
+
 std::size_t Roster::find_silent(const std::string& name) const {
   const auto row = std::ranges::find(rows_, name, &Row::name);
   if (row == rows_.end()) throw InputError("the feed has no server called " + name);

@@ -31,6 +31,10 @@ class Roster {
   /// Enough servers vote, and can write, for the feed to use the log.
   [[nodiscard]] bool has_quorum() const;
 
+  [[nodiscard]] MemberStatuses statuses() const;
+  /// How far the log has come by now. Gives nothing without a quorum.
+  std::optional<LogPosition> running_log();
+
   /// These three throw InputError unless the server is one of the feed's and is silent when asked again.
   [[nodiscard]] std::size_t find_silent(const std::string& name) const;
   /// Takes it off the voters, if it is one and a majority of the servers remain. The log then shows that the

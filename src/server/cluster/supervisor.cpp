@@ -7,6 +7,7 @@
 
 #include "base/os/clock.h"
 #include "base/os/waits.h"
+#include "server/cluster/discards.h"
 #include "server/cluster/disk_rule.h"
 #include "server/cluster/member_start.h"
 #include "server/cluster/supervisor_endpoint.h"
@@ -28,6 +29,21 @@ constexpr Duration kYieldInterval = std::chrono::seconds(30);
 
 bool is_sound_voter(const std::optional<MemberStatus>& status) {
   return status && status->writes && !status->damaged;
+}
+
+/// If no entry that is kept has an update, the last one that was trimmed may have.
+LastUpdate last_update(const StoredLog& log, const ClusterSettings& settings) {
+  LastUpdate last{log.position.head, FeedTime::max()};
+  try {
+    for (; const std::optional<Bytes> entry = log.entry(last.version); --last.version) {
+      const EntryGist gist = settings.read_entry(*entry);
+      last.time = gist.stamp;
+      if (gist.updates) break;
+    }
+  } catch (const FormatError&) {
+    // An entry that cannot be read may hold anything.
+  }
+  return last;
 }
 
 }  // namespace
@@ -143,9 +159,15 @@ class Supervisor::Parts {
     // A disk that has forgotten what it promised the others counts as a missing one, like any that is
     // damaged. Its permit is the operator's word, and still holds.
     const bool forgetful = settings_.members.size() > 1 && keeper_.has_forgotten();
-    const std::optional<StoredLog> best = forgetful ? folder_.read_permit() : folder_.best_log();
-    const Traces traces{settings_.newest_checkpoint(),
-                        settings_.heard ? settings_.heard().latest : LineageRank()};
+    Traces traces{.heard = settings_.heard ? settings_.heard().latest : LineageRank()};
+    if (const auto checkpoints = settings_.checkpoints(); !checkpoints.empty())
+      traces.checkpointed = checkpoints[0].state;
+    std::optional<StoredLog> best =
+        folder_.best_log(LogFolder::Accept::kSoundOnly, [&](const StoredLog& log) {
+          traces.logs.push_back(
+              {log.position, voters_of(log.members, settings_).latest, last_update(log, settings_)});
+        });
+    if (forgetful) best = folder_.read_permit();
     if (!best) return status_.surveyed({}, {}, traces);
     status_.surveyed(best->position, voters_of(best->members, settings_), traces);
   }
@@ -154,27 +176,31 @@ class Supervisor::Parts {
     member_ = std::move(member);
     const std::optional<etcd_log::LogState> state = etcd_log::read_sound_state(*member_->client);
     if (!state) throw std::runtime_error("the new member does not answer");
-    status_.voting(member_->client, state->head.origin, member_->etcd_minor);
+    head_ = state->head;
+    status_.voting(member_->client, head_.descent().rank, member_->etcd_minor);
     check_member();
   }
 
   void check_member() {
     if (!member_->process.is_running()) throw std::runtime_error("the member has ended");
     if (slot_.holds_damage()) throw std::runtime_error("the member's database is damaged");
-    if (!probe()) {
-      const auto members = member_->client->members(kCallTimeout).value_or(etcd::MemberListResponse());
-      return status_.failed_to_write(voters_of({members}, settings_));
-    }
+    if (!probe()) return status_.failed_to_write(voters());
     etcd_log::read_sound_state(*member_->client);
     scrub();
     const auto status = member_->client->status(kProbeTimeout);
-    status_.wrote(!status || status->leader() != status->header().member_id());
+    const bool leads = status && status->leader() == status->header().member_id();
+    status_.wrote(!leads, leads ? voters() : Voters());
     if (status) log_.note_bytes_in_use(status->bytes_in_use());
     if (!open_) open_if_replicated();
-    if (status && status->leader() == status->header().member_id()) {
+    if (leads) {
       yield_if_slow();
       yield_if_doubted();
     }
+  }
+
+  Voters voters() {
+    return voters_of({member_->client->members(kCallTimeout).value_or(etcd::MemberListResponse())},
+                     settings_);
   }
 
   /// Damage that nobody reads would cost this log at the next stop. The entry may soon be trimmed, so the
@@ -231,9 +257,10 @@ class Supervisor::Parts {
   void open_if_replicated() {
     const auto members = member_->client->members(kProbeTimeout);
     if (!members || count_voters(*members) < majority_of(settings_.members.size())) return;
+    keep_discards(settings_, folder_, member_->folder, head_);
     open_ = true;
     slot_.set(member_->client);
-    folder_.keep_only(member_->folder);
+    folder_.keep_only(member_->folder, head_.origin);
   }
 
   void stop_member() {
@@ -271,6 +298,7 @@ class Supervisor::Parts {
   etcd_log::MemberSlot slot_;
   etcd_log::EtcdLog log_;
   std::unique_ptr<RunningMember> member_;
+  etcd_log::LogHead head_;  ///< Of the member's log, when it began to vote.
   MemberStarter starter_;
   bool seeding_ = false;  ///< The member began as a seeder.
   bool open_ = false;     ///< The server has been given the member.

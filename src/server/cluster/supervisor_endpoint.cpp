@@ -4,6 +4,7 @@
 #include "server/cluster/clogged_links.h"
 #include "server/cluster/etcd_process.h"
 #include "server/cluster/supervisor_link.h"
+#include "server/etcd_log/member_reads.h"
 
 namespace kestrel::cluster {
 
@@ -75,6 +76,21 @@ class Service final : public supervision::Supervision::Service {
       const auto members = member.members(kMembershipTimeout);
       if (members) *reply = *members;
       return members.has_value();
+    });
+  }
+
+  Status ReadHead(ServerContext* /*context*/, const Request* request,
+                  supervision::MemberStatus::Position* reply) override {
+    return forward(*request, [&](etcd_log::EtcdClient& member) {
+      const std::optional<etcd_log::LogState> state = etcd_log::read_sound_state(member);
+      if (!state) return false;
+      const etcd_log::LogHead& head = state->head;
+      write_position({.lineage = head.origin,
+                      .generation = state->generation,
+                      .head = head.version,
+                      .branch = head.lineage},
+                     *reply);
+      return true;
     });
   }
 

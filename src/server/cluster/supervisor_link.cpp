@@ -20,6 +20,13 @@ LogPosition read_position(const supervision::MemberStatus::Position& at) {
   return {at.lineage(), at.generation(), at.term(), at.index(), at.head(), at.branch(), at.bytes()};
 }
 
+void write_held_log(const HeldLog& log, supervision::MemberStatus::HeldLog& message) {
+  write_position(log.position, *message.mutable_position());
+  message.set_voters(log.voters.to_ulong());
+  message.set_updated_version(log.updated.version);
+  message.set_updated_ns(log.updated.time.time_since_epoch().count());
+}
+
 std::optional<MemberStatus> read_status(const supervision::MemberStatus& message) {
   if (message.phase() > static_cast<std::uint32_t>(Phase::kVoting)) return std::nullopt;
   MemberStatus status{
@@ -42,7 +49,14 @@ std::optional<MemberStatus> read_status(const supervision::MemberStatus& message
       .clock = FeedTime(Duration(message.clock_ns())),
       .disk = static_cast<Disk>(std::min(message.disk(), static_cast<std::uint32_t>(Disk::kUnwritable)))};
   status.servers.assign(message.servers().begin(), message.servers().end());
-  status.restored = {message.restored_lineage(), message.restored_version()};
+  status.branch = message.branch();
+  status.consent = {.given = FeedTime(Duration(message.consent_ns())), .log_ran = message.consent_log_ran()};
+  for (const auto& seen : message.consent_seen()) status.consent.seen.push_back(read_position(seen));
+  for (const auto& log : message.logs()) {
+    status.traces.logs.push_back({read_position(log.position()),
+                                  log.voters(),
+                                  {log.updated_version(), FeedTime(Duration(log.updated_ns()))}});
+  }
   if (message.has_position()) status.position = read_position(message.position());
   return status;
 }
@@ -84,8 +98,11 @@ supervision::MemberStatus write_status(const MemberStatus& status) {
   message.set_disk(static_cast<std::uint32_t>(status.disk));
   message.set_clock_ns(status.clock.time_since_epoch().count());
   message.mutable_servers()->Assign(status.servers.begin(), status.servers.end());
-  message.set_restored_lineage(status.restored.lineage);
-  message.set_restored_version(status.restored.version);
+  message.set_branch(status.branch);
+  message.set_consent_ns(status.consent.given.time_since_epoch().count());
+  message.set_consent_log_ran(status.consent.log_ran);
+  for (const LogPosition& seen : status.consent.seen) write_position(seen, *message.add_consent_seen());
+  for (const HeldLog& log : status.traces.logs) write_held_log(log, *message.add_logs());
   message.set_description(status.description);
   if (status.position) write_position(*status.position, *message.mutable_position());
   return message;
@@ -170,6 +187,12 @@ bool SupervisorLinks::excuse(std::size_t server, std::size_t absent) {
 
 std::optional<etcd::MemberListResponse> SupervisorLinks::list_members(std::size_t server) {
   return etcd_log::call(*links_[server].stub, &Stub::ListMembers, links_[server].envelope, kChangeTimeout);
+}
+
+std::optional<LogPosition> SupervisorLinks::read_head(std::size_t server) {
+  const auto head =
+      etcd_log::call(*links_[server].stub, &Stub::ReadHead, links_[server].envelope, kChangeTimeout);
+  return head ? std::optional(read_position(*head)) : std::nullopt;
 }
 
 bool SupervisorLinks::remove_member(std::size_t server, etcd_log::MemberId member) {

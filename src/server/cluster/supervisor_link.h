@@ -32,6 +32,8 @@ class SupervisorLinks {
   bool excuse(std::size_t server, std::size_t absent);
 
   std::optional<etcd::MemberListResponse> list_members(std::size_t server);
+  /// How far the running log has come, without its term and index.
+  std::optional<LogPosition> read_head(std::size_t server);
   bool remove_member(std::size_t server, etcd_log::MemberId member);
   std::optional<supervision::Enrolment> add_learner(std::size_t server, const std::string& peer_url);
   bool doubt_copy(std::size_t server);

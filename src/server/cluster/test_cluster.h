@@ -115,6 +115,7 @@ class TestCluster {
     ClusterSettings settings = base_;
     settings.self = server;
     settings.folder = folder(server);
+    settings.discard_folder = folder(server) / "discarded";
     return settings;
   }
 

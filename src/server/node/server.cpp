@@ -11,6 +11,7 @@
 #include "server/node/publisher_service.h"
 #include "server/node/status_report.h"
 #include "server/peers/part_settings.h"
+#include "server/sequencer/entry.h"
 #include "server/sequencer/timing.h"
 #include "server/settings/fixed_settings.h"
 #include "server/settings/peer_key.h"
@@ -40,11 +41,16 @@ cluster::ClusterSettings supervisor_settings(const settings::ServerConfig& confi
     const peers::AirRank heard = uplink::read_highest_air(config);
     return HeardLineages{heard.lineage, heard.latest};
   };
-  settings.newest_checkpoint = [&config] {
-    const std::vector<checkpoint::CheckpointFile> files =
-        checkpoint::list_checkpoints(config.checkpoint_folder());
-    return files.empty() ? cluster::Checkpointed()
-                         : cluster::Checkpointed{files[0].lineage, files[0].version};
+  settings.discard_folder = config.data_folder / "discarded";
+  settings.checkpoints = [&config] {
+    std::vector<cluster::StoredCheckpoint> files;
+    for (const checkpoint::CheckpointFile& file : checkpoint::list_checkpoints(config.checkpoint_folder()))
+      files.push_back({{file.lineage, file.version}, file.path});
+    return files;
+  };
+  settings.read_entry = [](ByteView bytes) {
+    const sequencer::Entry entry = sequencer::decode_entry(bytes);
+    return cluster::EntryGist{entry.commit.time, !entry.outcomes.empty() || entry.schema.has_value()};
   };
   return settings;
 }

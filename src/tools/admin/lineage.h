@@ -9,7 +9,7 @@
 namespace kestrel::admin {
 
 /// Has the server go on from `records` and `state`, under a lineage above `above` and any that its disk
-/// knows. Gives that lineage.
+/// or the other servers' logs know. Gives that lineage.
 Lineage begin_lineage(const settings::ServerConfig& server, const cluster::LogFolder& locked,
                       checkpoint::Checkpoint records, sequencer::ServerState state, Lineage above);
 

@@ -15,7 +15,7 @@ std::filesystem::path note_of(const settings::ServerConfig& server) {
 }  // namespace
 
 void start_lineage(const settings::ServerConfig& server, const checkpoint::Checkpoint& checkpoint,
-                   const cluster::Predecessor& predecessor) {
+                   const cluster::Predecessor& predecessor, const cluster::Consent& consent) {
   const Version version = checkpoint.store.version();
   undo_unfinished_start(server);
   os::make_folder(server.checkpoint_folder());
@@ -24,7 +24,7 @@ void start_lineage(const settings::ServerConfig& server, const checkpoint::Check
   os::write_checked_file(note_of(server), kNoteFormat, note);
   checkpoint::write_checkpoint(
       checkpoint::checkpoint_path(server.checkpoint_folder(), checkpoint.lineage, version), checkpoint);
-  cluster::permit_new_log(server.log_folder(), checkpoint.lineage, version, predecessor);
+  cluster::permit_new_log(server.log_folder(), checkpoint.lineage, version, predecessor, consent);
   remove(note_of(server));
   os::sync_folder(server.data_folder);
 }

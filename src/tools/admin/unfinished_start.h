@@ -11,7 +11,7 @@ namespace kestrel::admin {
 /// Writes the checkpoint, and permits a log that continues it. If this is cut short, it has done both or
 /// neither. The server must be stopped for all of these.
 void start_lineage(const settings::ServerConfig& server, const checkpoint::Checkpoint& checkpoint,
-                   const cluster::Predecessor& predecessor = {});
+                   const cluster::Predecessor& predecessor = {}, const cluster::Consent& consent = {});
 
 /// The lineage whose start was cut short before it took effect, if any.
 std::optional<Lineage> unfinished_lineage(const settings::ServerConfig& server);

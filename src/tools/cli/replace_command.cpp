@@ -29,6 +29,7 @@ struct Replace {
     const cluster::ClusterSettings settings = peers::cluster_settings_of(settings::load_server_config(file));
     const cluster::Roster roster(settings);
     check_names(roster);
+    check_enough_run(roster);
     const bool halted = !roster.has_quorum();
     explain(halted);
     if (!confirmed) {
@@ -54,6 +55,21 @@ struct Replace {
     }
   }
 
+  /// A silent voter can complete a majority of the servers, while too few run to take it off.
+  void check_enough_run(const cluster::Roster& roster) const {
+    const auto& rows = roster.rows();
+    const auto running = std::ranges::count_if(rows, [](const auto& row) { return row.status.has_value(); });
+    if (!roster.has_quorum() || std::cmp_greater_equal(running, cluster::majority_of(rows.size()))) return;
+    const auto voters = std::ranges::count(rows, "voter", &cluster::Roster::Row::seat);
+    for (const auto& row : rows) {
+      if (row.seat != "voter" || std::ranges::count(names, row.name) == 0 ||
+          std::cmp_greater(voters, cluster::majority_of(rows.size())))
+        continue;
+      throw InputError(fmt::format(
+          "{} still counts, since too few others run. Start a replacement, and run this again", row.name));
+    }
+  }
+
   void explain(bool halted) const {
     if (!halted) return fmt::print("The others have a quorum, so nothing can be lost.\n");
     fmt::print(
@@ -68,6 +84,7 @@ struct Replace {
     std::size_t removed = 0;
     for (Instant deadline = os::local_now() + kQuorumPatience; os::local_now() < deadline;) {
       cluster::Roster roster(settings);
+      check_enough_run(roster);
       if (!roster.has_quorum()) {
         if (!std::exchange(halted, true)) explain(halted);
         for (const std::string& name : names) roster.go_on_without(name);
@@ -88,17 +105,10 @@ struct Replace {
   static bool remove_voter(cluster::Roster& roster, const std::string& name) {
     const cluster::Removal removal = roster.remove_voter(name);
     if (removal == cluster::Removal::kDone) fmt::print("{} no longer counts in the quorum.\n", name);
-    if (removal == cluster::Removal::kNotNeeded) {
-      const auto& rows = roster.rows();
-      const auto running =
-          std::ranges::count_if(rows, [](const auto& row) { return row.status.has_value(); });
-      if (rows[roster.find_silent(name)].seat == "voter" &&
-          std::cmp_less(running, cluster::majority_of(rows.size()))) {
-        throw InputError(fmt::format(
-            "{} still counts, since too few others run. Start a replacement, and run this again", name));
-      }
-    }
-    return removal != cluster::Removal::kUnconfirmed;
+    // A voter that cannot be spared yet can be once the server that is joining has joined.
+    if (removal == cluster::Removal::kNotNeeded)
+      return roster.rows()[roster.find_silent(name)].seat != "voter";
+    return removal == cluster::Removal::kDone;
   }
 };
 

@@ -37,14 +37,13 @@ struct Restore {
     }
     if (!rehearsal) admin::keep_revocations_on_disk(config, backup);
     const std::string accepted = rehearsal ? "" : flags.settle_credentials(config, backup);
-    // A backup may be another site's, so its lineage cannot show that any log here has been left behind.
-    heard.lineage = std::max(heard.lineage, std::exchange(backup.lineage, 0));
     const Lineage lineage = admin::restore(config, backup, heard);
     fmt::print("Restored {} records at version {} to {}, as lineage {}\n", backup.store.record_count(),
                backup.store.version(), config.name, lineage);
     fmt::print("{}", accepted);
     fmt::print(
-        "Stop any server that still runs, then start them all. Updates after that version will be gone\n");
+        "Stop any server that still runs, then start them all. Updates after that version will be gone.\n"
+        "If another is acknowledged from now on, the servers will ask for this command again\n");
     return 0;
   }
 };

@@ -1,0 +1,55 @@
+#include "server/cluster/discards.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/os/file.h"
+
+namespace kestrel::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Nothing writes to these files again, so a link is as good as a copy, and needs no room.
+void keep_file(const fs::path& file, const fs::path& kept) {
+  fs::create_directories(kept.parent_path());
+  std::error_code failed;
+  if (equivalent(file, kept, failed)) return;
+  remove(kept);
+  create_hard_link(file, kept, failed);
+  if (failed) copy_file(file, kept);
+}
+
+void keep_member(const fs::path& member, const fs::path& kept) {
+  if (!exists(member / "member")) return;
+  for (const auto& item : fs::recursive_directory_iterator(member / "member")) {
+    // etcd allocates its next write-ahead file in advance, under that extension.
+    if (item.is_regular_file() && item.path().extension() != ".tmp")
+      keep_file(item.path(), kept / item.path().lexically_relative(member));
+  }
+}
+
+}  // namespace
+
+void keep_discards(const ClusterSettings& settings, const LogFolder& folder, const fs::path& own_member,
+                   const etcd_log::LogHead& head) {
+  const std::vector<fs::path> members = folder.members_of_other_sites(own_member, head.origin);
+  std::vector<StoredCheckpoint> checkpoints = settings.checkpoints();
+  std::erase_if(checkpoints, [&](const StoredCheckpoint& each) {
+    const auto [lineage, version] = each.state;
+    return lineage >= head.origin &&
+           (members.empty() || lineage == head.origin || head.continues(lineage, version));
+  });
+  if (members.empty() && checkpoints.empty()) return;
+
+  const fs::path kept = settings.discard_folder / fmt::format("for-{}", head.origin);
+  os::make_folder(kept);
+  permissions(kept, fs::perms::owner_all);
+  for (const fs::path& member : members) keep_member(member, kept / "log" / member.filename());
+  for (const StoredCheckpoint& each : checkpoints)
+    keep_file(each.path, kept / "checkpoints" / each.path.filename());
+  sync_tree(kept);
+  spdlog::warn("log: this disk holds a history that the feed does not go on from. It is kept in {}",
+               kept.string());
+}
+
+}  // namespace kestrel::cluster
