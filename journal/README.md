@@ -103,9 +103,10 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [schema-changes](schema-changes.md) | Rebuild a feed under its old identity, so that terminals need no new file. | |
 | [importing](importing.md) | Refuse what has two readings, and load by comparing with the feed. A load resumes with no saved state. | Its ledger, by unfinished-loads |
 | [unfinished-loads](unfinished-loads.md) | Make a load one version, or mark each answer. One roll had given 108 unmarked mixed answers, and now gives none. | |
-| [roll-doubts](roll-doubts.md) | Hold a file against its source's earlier files and the feed's values, in place of lists of words. | |
+| [roll-doubts](roll-doubts.md) | Hold a file against its source's earlier files and the feed's values, in place of lists of words. | Its ids, by roll-memory |
 | [load-leads](load-leads.md) | Four leads on loads were tried, and showed no bug. | |
-| [roll-ownership](roll-ownership.md) | Let a roll delete only keys that its own series listed. A doubt keeps them, or refuses the roll. | |
+| [roll-memory](roll-memory.md) | Keep the set of series for each key, and a note of each source's files, in place of bits in one id. | |
+| [roll-ownership](roll-ownership.md) | Let a roll delete only keys that its own series listed. A doubt keeps them, or refuses the roll. | Its ids, by roll-memory |
 
 ## Checking and measuring
 
@@ -167,11 +168,14 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
 - [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
 - [The reading of descriptions and remarks was too narrow, and too wide](bugs/holdings-after-the-third-pass.md)
-- [A count or a total that was not recognised on the first day was never checked](bugs/figures-never-checked.md)
-- [What held by chance on a source's first day refused its later rolls](bugs/chance-facts-refused-rolls.md)
 
 ### Mended
 
+- [A count or a total that was not recognised on the first day was never checked](bugs/figures-never-checked.md)
+- [What held by chance on a source's first day refused its later rolls](bugs/chance-facts-refused-rolls.md)
+- [A roll deleted a key that another source still listed](bugs/roll-deletes-a-shared-key.md)
+- [Rolls deleted under limits, pages and omissions, and after a cut between rows](bugs/short-files-that-looked-usual.md)
+- [Whole files were refused for a name, a code, a weekday or a section](bugs/whole-files-refused.md)
 - [A full page refused new keys for ever on a slow link](bugs/012-full-page-on-a-slow-link.md)
 - [A stuck publisher that still pinged looked live](bugs/024-stuck-publisher-looked-live.md)
 - [The bench called every restart of all servers a broken promise](bugs/bench-and-new-lineages.md)

@@ -10,7 +10,7 @@ with a decimal comma, a rounded total, and the total of an ignored column.
 **Fix.** Amounts are read with either decimal mark, and may differ from a sum by its values' rounding. Ignored columns are summed too. A count may take in
 every line, have spaces or decimals, or end a long code.
 
-**What stays.** A number that neither counts the records nor is zero says nothing, so `Omitted: 1` may become `Omitted: 5`.
-`test_a_roll_deletes_nothing_that_a_usual_line_says_was_omitted` is a strict expected failure.
+**What stayed.** A number that neither counted the records nor was zero said nothing, so `Omitted: 1` could become `Omitted: 5`.
+[That is mended](short-files-that-looked-usual.md).
 
 **Tests.** `Surroundings.*`, `ColumnSums.AllowForTheRoundingOfTheirValues` and `test_the_total_of_an_ignored_column_is_checked`.

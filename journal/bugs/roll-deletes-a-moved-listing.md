@@ -21,7 +21,6 @@ gives it to that source, which deletes it in its turn.
 name in place of 22, and 14 for like series in place of 18, so a take-over joins a given series of its columns once in 16,384 times.
 Two sources share a tag once in 127 times: a key with that tag is then kept, and either may remove the tag.
 
-**What stays.** A key remembers only its latest second source. A file whose keys are mostly others' tags none, since closing prices would otherwise
-keep every expired contract a day longer: `test_a_key_stays_for_a_source_whose_keys_are_mostly_anothers` is expected to fail.
+**What stayed.** A key remembered only its latest second source, and a file whose keys were mostly others' tagged none. [Sets have replaced the tags](roll-deletes-a-shared-key.md).
 
 **Test.** `test_a_key_is_deleted_only_when_neither_of_its_sources_lists_it`.

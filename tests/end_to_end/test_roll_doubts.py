@@ -127,7 +127,7 @@ def test_a_file_that_was_cut_within_a_row_deletes_and_spoils_nothing(feed_of, tm
     assert "no line break" in roll(feed, tmp_path, closes(KEYS[:36], "")[:-2]).stderr
     assert listed(feed.redis()) == set(KEYS) and feed.redis().hget(KEYS[35], "Close") == "950.25"
     assert roll(feed, tmp_path, closes(KEYS[1:], "")[:-1]).returncode == 0
-    assert roll(feed, tmp_path, closes(KEYS[1:39])[:-1]).returncode == 0
+    assert "no line break" in roll(feed, tmp_path, closes(KEYS[1:39])[:-1]).stderr
     roll(feed, tmp_path, closes(KEYS[1:39], "")[:-1], "--new-ending")
     roll(feed, tmp_path, closes(KEYS[1:38], "")[:-1])
     assert listed(feed.redis()) == set(KEYS[1:38])
@@ -225,27 +225,87 @@ def test_a_trailer_may_sum_a_column(feed_of, tmp_path):
     assert roll(feed, tmp_path, fails(KEYS[:36], 25200)).returncode == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a file that an editor has saved")
 def test_a_roll_deletes_nothing_if_its_file_was_cut_just_before_a_line_break(feed_of, tmp_path):
     feed = feed_of(prices(KEYS))
     roll(feed, tmp_path, prices(KEYS[:36])[:-1])
     assert listed(feed.redis()) == set(KEYS)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a section's title counts as any other line")
 def test_a_whole_file_rolls_though_one_of_its_sections_has_gone(feed_of, tmp_path):
     feed = feed_of(amid("Bonds", prices(KEYS)).replace(KEYS[19], f"Rights\n{KEYS[19]}"))
     assert roll(feed, tmp_path, amid("Bonds", prices(KEYS[:19] + KEYS[20:]))).returncode == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a number that never counted may change freely")
 def test_a_roll_deletes_nothing_that_a_usual_line_says_was_omitted(feed_of, tmp_path):
     feed = feed_of(prices(KEYS) + "Omitted: 1\n")
     roll(feed, tmp_path, prices(KEYS[:36]) + "Omitted: 5\n")
     assert listed(feed.redis()) == set(KEYS)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any new word is a doubt")
 def test_a_whole_file_rolls_though_its_title_names_another_user(feed_of, tmp_path):
     feed = feed_of("Exported by alice\n" + prices(KEYS))
     assert roll(feed, tmp_path, "Exported by bob\n" + prices(KEYS[:39])).returncode == 0
+
+
+def test_a_last_row_without_a_line_break_may_have_a_smaller_number_before_its_last(feed_of, tmp_path):
+    feed = feed_of(prices(KEYS))
+    load(feed, saved(tmp_path, prices(KEYS, lambda n: "9.25" if n == 39 else "901.25")[:-1]))
+    assert feed.redis().hget(KEYS[-1], "Close") == "9.25"
+
+
+def test_a_source_whose_keys_expire_here_and_there_does_not_lose_its_last_ones(feed_of, tmp_path):
+    keys = [f"{n * 37 % 100:04}" for n in range(100)]
+    feed = feed_of(prices(keys))
+    for gone in (10, 40, 70):
+        del keys[gone]
+        assert roll(feed, tmp_path, prices(keys)).returncode == 0
+    assert "may have been cut" in roll(feed, tmp_path, prices(keys[:-6])).stderr
+    roll(feed, tmp_path, prices(keys[:-6]), "--trust-file")
+    assert listed(feed.redis()) == set(keys[:-6])
+
+
+def test_a_sorted_file_may_lose_its_last_family_of_keys(feed_of, tmp_path):
+    family = [f"ZYDUS25{month}{side}" for month in ("APR", "MAR") for side in ("CE", "PE")]
+    feed = feed_of(prices(KEYS + family))
+    roll(feed, tmp_path, prices(KEYS))
+    assert listed(feed.redis()) == set(KEYS)
+
+
+def test_a_number_that_has_been_steady_may_not_rise_as_keys_go(feed_of, tmp_path):
+    def day(keys, absent):
+        return f"Niet geleverd: {absent}\n" + prices(keys)
+
+    feed = feed_of(day(KEYS, 2))
+    for gone in (1, 2):
+        assert roll(feed, tmp_path, day(KEYS[gone:], 2)).returncode == 0
+    assert "has 5 for the earlier 2" in roll(feed, tmp_path, day(KEYS[7:], 5)).stderr
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it has the bytes of a day on which they expired"
+)
+def test_a_roll_deletes_nothing_if_a_new_sources_numbered_keys_were_cut_between_rows(feed_of, tmp_path):
+    keys = [f"K{n:03}" for n in range(100)]
+    feed = feed_of(prices(keys))
+    roll(feed, tmp_path, prices(keys[:95]))
+    assert listed(feed.redis()) == set(keys)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a serial number")
+def test_a_roll_deletes_nothing_that_unknown_words_say_was_one_more_omitted(feed_of, tmp_path):
+    feed = feed_of("Niet geleverd: 2\n" + prices(KEYS))
+    roll(feed, tmp_path, "Niet geleverd: 3\n" + prices(KEYS[1:]))
+    assert listed(feed.redis()) == set(KEYS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells the word from PARTIAL")
+def test_a_whole_file_rolls_though_its_title_has_another_unknown_word(feed_of, tmp_path):
+    feed = feed_of("Desk: Tokyo\n" + prices(KEYS))
+    assert roll(feed, tmp_path, "Desk: London\n" + prices(KEYS[1:])).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only factors from 100 up are taken for a unit")
+def test_a_file_whose_prices_are_all_tenfold_is_refused(feed_of, tmp_path):
+    feed = feed_of(prices(KEYS))
+    load(feed, saved(tmp_path, prices(KEYS, lambda n: f"{900 + n}2.50")), check=False)
+    assert feed.redis().hget(KEYS[0], "Close") == "900.25"

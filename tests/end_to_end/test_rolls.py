@@ -199,7 +199,7 @@ def test_a_roll_deletes_nothing_unless_it_has_read_the_whole_file(make_feed, tmp
     feed = make_feed(schema=SCHEMA, records=saved(tmp_path, table(KEYS, end=trailer)))
     for end, message in [
         ("", "does not end with the trailer"),
-        ("Please try again in a few minutes\n", "line 101: 'Please try again"),
+        ("Please try again in a few minutes\n", "line 101 is not understood"),
         ("Record count: 100\n" + trailer, "line 101 counts 100"),
         (f"\nSymbol,Reason,Since\n{KEYS[-1]},halted,today\n" + trailer, "line 103 was passed over"),
     ]:
@@ -558,7 +558,6 @@ def test_a_key_is_deleted_only_when_neither_of_its_sources_lists_it(master, tmp_
     assert rolls("b", others) == {*KEYS[3:], *others}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a file is taken to give only values")
 def test_a_key_stays_for_a_source_whose_keys_are_mostly_anothers(master, tmp_path):
     roll(master, tmp_path, table([*KEYS[:20], "EQ:OWN"]), "--source", "small")
     roll(master, tmp_path, table(KEYS[1:]))

@@ -41,24 +41,44 @@ struct LoadStep {
 using SeriesId = std::uint64_t;
 inline constexpr SeriesId kNoSeries = 0;
 
-/// Asks that keys be given to a series. Only those that are listed after the batch's commands are.
+/// The series that list one key, the earliest first.
+using Listers = std::vector<SeriesId>;
+
+/// Asks for a change to the key ledger. It holds only for keys that are listed after the batch's commands.
 struct KeyClaim {
+  enum class Kind : std::uint8_t {
+    kOwn,  ///< The series alone lists the keys, or with `from` it takes that one's place.
+    /// It names no keys, and the batch acts for the series: that gets the keys which the batch lists, and a
+    /// delete passes over a key that is not that series' alone.
+    kFor,
+    kJoin,   ///< The series lists the keys too. It passes over those that no series lists.
+    kLeave,  ///< The series no longer lists the keys. It passes over those that no other series lists.
+    kNote,   ///< Its one key, if it has any, is the prefix of a SeriesNote.
+  };
   SeriesId series = kNoSeries;
   std::vector<std::string> keys;
   std::optional<SeriesId> from;  ///< It passes over keys that are not in this series, which may be none.
-  /// It names no keys, and the batch acts for the series: that gets the keys which the batch lists, and a
-  /// delete passes over a key that is not in it.
-  bool is_for_batch = false;
+  Kind kind = Kind::kOwn;
+  std::string note;  ///< For kNote.
 
   bool operator==(const KeyClaim&) const = default;
 };
 
-/// Gives keys to a series in the key ledger, or to none.
+/// Says which series list some keys in the key ledger. There may be none.
 struct LedgerChange {
-  SeriesId series = kNoSeries;
+  Listers listers;
   std::vector<std::uint64_t> key_hashes;
 
   bool operator==(const LedgerChange&) const = default;
+};
+
+/// What a loader remembers of the files that give a series its keys under a prefix.
+struct SeriesNote {
+  SeriesId series = kNoSeries;
+  std::string prefix;
+  std::string text;
+
+  bool operator==(const SeriesNote&) const = default;
 };
 
 }  // namespace record

@@ -35,19 +35,33 @@ std::vector<std::uint64_t> read_hashes(Reader& in) {
 
 std::uint64_t key_hash(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
 
-std::size_t KeyLedger::Bucket::place_of(std::uint64_t hash) const {
-  return static_cast<std::size_t>(std::ranges::lower_bound(hashes, hash) - hashes.begin());
+Listers after_claim(Listers listers, const KeyClaim& claim) {
+  const auto has = [&](SeriesId series) { return std::ranges::count(listers, series) > 0; };
+  if (claim.kind == KeyClaim::Kind::kJoin) {
+    const std::size_t told = listers.size() - (has(kUntoldSeries) ? 1 : 0);
+    const SeriesId joining = told < kMostListers ? claim.series : kUntoldSeries;
+    if (!listers.empty() && !has(claim.series) && !has(joining)) listers.push_back(joining);
+  } else if (claim.kind == KeyClaim::Kind::kLeave) {
+    if (listers.size() > 1) std::erase(listers, claim.series);
+  } else if (!claim.from || (claim.from == kNoSeries && listers.empty())) {
+    listers = {claim.series};
+  } else if (has(*claim.from) && claim.from != claim.series && claim.from != kUntoldSeries) {
+    std::erase(listers, claim.series);
+    std::ranges::replace(listers, *claim.from, claim.series);
+  }
+  return listers;
 }
 
-bool KeyLedger::Bucket::has_at(std::size_t place, std::uint64_t hash) const {
-  return place < hashes.size() && hashes[place] == hash;
+std::pair<std::ptrdiff_t, std::ptrdiff_t> KeyLedger::Bucket::places_of(std::uint64_t hash) const {
+  const auto [start, end] = std::ranges::equal_range(hashes, hash);
+  return {start - hashes.begin(), end - hashes.begin()};
 }
 
-SeriesId KeyLedger::series_of(std::uint64_t hash) const {
-  if (!started()) return kNoSeries;
+std::span<const SeriesId> KeyLedger::listers_of(std::uint64_t hash) const {
+  if (!started()) return {};
   const Bucket& bucket = *buckets_[bucket_of(hash)];
-  const std::size_t place = bucket.place_of(hash);
-  return bucket.has_at(place, hash) ? bucket.series[place] : kNoSeries;
+  const auto [start, end] = bucket.places_of(hash);
+  return {bucket.series.begin() + start, bucket.series.begin() + end};
 }
 
 std::map<SeriesId, std::size_t> KeyLedger::sizes() const {
@@ -64,28 +78,21 @@ void KeyLedger::start() {
 
 void KeyLedger::apply(const LedgerChange& change) {
   start();
-  for (const std::uint64_t hash : change.key_hashes)
-    change.series == kNoSeries ? forget(hash) : assign(hash, change.series);
+  for (const std::uint64_t hash : change.key_hashes) assign(hash, change.listers);
 }
 
-void KeyLedger::assign(std::uint64_t hash, SeriesId series) {
+void KeyLedger::assign(std::uint64_t hash, std::span<const SeriesId> listers) {
   Bucket& bucket = unshare(buckets_[bucket_of(hash)]);
-  const std::size_t place = bucket.place_of(hash);
-  if (bucket.has_at(place, hash)) {
-    bucket.series[place] = series;
-    return;
-  }
-  bucket.hashes.insert(bucket.hashes.begin() + static_cast<std::ptrdiff_t>(place), hash);
-  bucket.series.insert(bucket.series.begin() + static_cast<std::ptrdiff_t>(place), series);
+  const auto [start, end] = bucket.places_of(hash);
+  const auto without = [first = start, last = end](auto& numbers) {
+    return numbers.erase(numbers.begin() + first, numbers.begin() + last);
+  };
+  bucket.hashes.insert(without(bucket.hashes), listers.size(), hash);
+  bucket.series.insert(without(bucket.series), listers.begin(), listers.end());
 }
 
 void KeyLedger::forget(std::uint64_t hash) {
-  if (!started()) return;
-  Bucket& bucket = unshare(buckets_[bucket_of(hash)]);
-  const std::size_t place = bucket.place_of(hash);
-  if (!bucket.has_at(place, hash)) return;
-  bucket.hashes.erase(bucket.hashes.begin() + static_cast<std::ptrdiff_t>(place));
-  bucket.series.erase(bucket.series.begin() + static_cast<std::ptrdiff_t>(place));
+  if (started()) assign(hash, {});
 }
 
 void KeyLedger::write_piece(std::size_t piece, Writer& out) const {
@@ -101,8 +108,13 @@ void KeyLedger::write_piece(std::size_t piece, Writer& out) const {
 void KeyLedger::read_piece(Reader& in, bool has_short_ids) {
   start();
   for (std::vector<std::uint64_t> run = read_hashes(in); !run.empty(); run = read_hashes(in)) {
-    for (const std::uint64_t hash : run)
-      assign(hash, has_short_ids ? in.fixed<std::uint32_t>() : in.fixed<SeriesId>());
+    Listers listers;
+    for (std::size_t at = 0; at < run.size(); ++at) {
+      listers.push_back(has_short_ids ? in.fixed<std::uint32_t>() : in.fixed<SeriesId>());
+      if (at + 1 < run.size() && run[at + 1] == run[at]) continue;
+      assign(run[at], listers);
+      listers.clear();
+    }
   }
 }
 
@@ -112,7 +124,8 @@ void write_claims(Writer& out, const std::vector<KeyClaim>& claims) {
     out.varint(claim.series);
     out.varint(claim.keys.size());
     for (const std::string& key : claim.keys) out.text(key);
-    out.varint(claim.is_for_batch ? 1 : 0);
+    out.varint(static_cast<std::uint64_t>(claim.kind));
+    if (claim.kind == KeyClaim::Kind::kNote) out.text(claim.note);
     out.varint(claim.from ? 1 : 0);
     if (claim.from) out.varint(*claim.from);
   }
@@ -123,7 +136,8 @@ std::vector<KeyClaim> read_claims(Reader& in) {
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
     KeyClaim& claim = claims.emplace_back(KeyClaim{in.varint()});
     for (auto keys = in.bounded(in.remaining()); keys > 0; --keys) claim.keys.emplace_back(in.text());
-    claim.is_for_batch = in.bounded(1) == 1;
+    claim.kind = static_cast<KeyClaim::Kind>(in.bounded(static_cast<std::uint64_t>(KeyClaim::Kind::kNote)));
+    if (claim.kind == KeyClaim::Kind::kNote) claim.note = in.text();
     if (in.bounded(1) == 1) claim.from = in.varint();
   }
   return claims;
@@ -132,15 +146,20 @@ std::vector<KeyClaim> read_claims(Reader& in) {
 void write_ledger_changes(Writer& out, const std::vector<LedgerChange>& changes) {
   out.varint(changes.size());
   for (const LedgerChange& change : changes) {
-    out.varint(change.series);
+    out.varint(change.listers.size());
+    for (const SeriesId series : change.listers) out.varint(series);
     write_hashes(out, change.key_hashes);
   }
 }
 
-std::vector<LedgerChange> read_ledger_changes(Reader& in) {
+std::vector<LedgerChange> read_ledger_changes(Reader& in, bool has_sets) {
   std::vector<LedgerChange> changes;
-  for (auto left = in.bounded(in.remaining()); left > 0; --left)
-    changes.push_back({in.varint(), read_hashes(in)});
+  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
+    Listers listers(has_sets ? in.bounded(kMostListers + 1) : 1);
+    for (SeriesId& series : listers) series = in.varint();
+    std::erase(listers, kNoSeries);
+    changes.push_back({std::move(listers), read_hashes(in)});
+  }
   return changes;
 }
 

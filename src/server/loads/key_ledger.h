@@ -5,13 +5,28 @@
 #include <memory>
 
 #include "base/record/load_step.h"
+#include "server/loads/series_notes.h"
 
 namespace kestrel::loads {
 
 /// The ledger knows a key by these 64 bits.
 std::uint64_t key_hash(std::string_view key);
 
-/// Gives each key one series at most. It is part of the committed state, and never airs. A copy is cheap,
+/// A key has at most this many series, and then kUntoldSeries, which stands for all further ones.
+inline constexpr std::size_t kMostListers = 8;
+inline constexpr SeriesId kUntoldSeries = UINT64_MAX;
+
+struct LedgerChanges {
+  std::vector<LedgerChange> keys;
+  std::vector<SeriesNote> notes;
+
+  bool operator==(const LedgerChanges&) const = default;
+};
+
+/// What the claim makes of the series of a listed key that it names.
+Listers after_claim(Listers listers, const KeyClaim& claim);
+
+/// Knows the series that list each key. It is part of the committed state, and never airs. A copy is cheap,
 /// since it shares what neither has changed.
 class KeyLedger {
  public:
@@ -21,13 +36,16 @@ class KeyLedger {
   /// A feed from an earlier release has no ledger until the first change to it, and so knows nothing of any
   /// key.
   [[nodiscard]] bool started() const { return !buckets_.empty(); }
-  [[nodiscard]] SeriesId series_of(std::uint64_t hash) const;
+  /// Valid until the ledger changes.
+  [[nodiscard]] std::span<const SeriesId> listers_of(std::uint64_t hash) const;
   /// The number of keys in each series that has any.
   [[nodiscard]] std::map<SeriesId, std::size_t> sizes() const;
+  [[nodiscard]] const SeriesNotes& notes() const { return notes_; }
 
   /// From now on a key that is not in the ledger is known not to come from a file.
   void start();
   void apply(const LedgerChange& change);
+  void apply(const SeriesNote& note) { notes_.apply(note); }
   /// For a key that is no longer listed. Whoever lists it next owns it.
   void forget(std::uint64_t hash);
 
@@ -38,19 +56,20 @@ class KeyLedger {
   void read_piece(Reader& in, bool has_short_ids = false);
 
  private:
-  /// The hashes that share their highest bits, in order. A bucket is short, so a change moves little.
+  /// The hashes that share their highest bits, in order, each once for each of its series. A bucket is short,
+  /// so a change moves little.
   struct Bucket {
     std::vector<std::uint64_t> hashes;
     std::vector<SeriesId> series;
 
-    /// Where the hash is, or would go.
-    [[nodiscard]] std::size_t place_of(std::uint64_t hash) const;
-    [[nodiscard]] bool has_at(std::size_t place, std::uint64_t hash) const;
+    /// Where the hash starts and ends, or would go.
+    [[nodiscard]] std::pair<std::ptrdiff_t, std::ptrdiff_t> places_of(std::uint64_t hash) const;
   };
 
-  void assign(std::uint64_t hash, SeriesId series);
+  void assign(std::uint64_t hash, std::span<const SeriesId> listers);
 
   std::vector<std::shared_ptr<const Bucket>> buckets_;
+  SeriesNotes notes_;
 };
 
 void write_ledger_changes(Writer& out, const std::vector<LedgerChange>& changes);
@@ -58,6 +77,7 @@ void write_claims(Writer& out, const std::vector<KeyClaim>& claims);
 /// These throw FormatError.
 std::vector<KeyClaim> read_claims(Reader& in);
 std::vector<std::uint64_t> read_hashes(Reader& in);  ///< A count, and that many.
-std::vector<LedgerChange> read_ledger_changes(Reader& in);
+/// Without `has_sets`, each change has one series, which may be none.
+std::vector<LedgerChange> read_ledger_changes(Reader& in, bool has_sets);
 
 }  // namespace kestrel::loads

@@ -11,7 +11,7 @@ namespace kestrel::loads {
 /// What one version's batches do to that state.
 struct LoadChanges {
   std::optional<UnfinishedLoads> unfinished;  ///< All of them, if any has changed.
-  std::vector<LedgerChange> ledger;
+  LedgerChanges ledger;
   Turns turns;  ///< Those that were taken.
 
   bool operator==(const LoadChanges&) const = default;

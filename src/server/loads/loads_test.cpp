@@ -83,15 +83,25 @@ TEST(UnfinishedLoads, AreBounded) {
   EXPECT_EQ(copied({loads}).unfinished, loads);
 }
 
+Listers listers_of(const KeyLedger& ledger, std::uint64_t hash) {
+  const std::span<const SeriesId> listers = ledger.listers_of(hash);
+  return {listers.begin(), listers.end()};
+}
+
 TEST(KeyLedger, AgreesWithAMapAndSurvivesBeingWritten) {
   std::mt19937 random(1);
   const auto any_hash = [&] { return key_hash(std::to_string(random() % 30'000)); };
   LoadState state;
-  std::map<std::uint64_t, SeriesId> model;
+  std::map<std::uint64_t, Listers> model;
   for (int round = 0; round < 200; ++round) {
-    LedgerChange change{static_cast<SeriesId>(1 + random() % 3)};
-    while (change.key_hashes.size() < 300) model[change.key_hashes.emplace_back(any_hash())] = change.series;
-    state.ledger.apply(change);
+    LedgerChange change{{1 + random() % 3}};
+    for (SeriesId more = 4 + random() % 3; more > 4; --more) change.listers.push_back(more);
+    while (change.key_hashes.size() < 300) model[change.key_hashes.emplace_back(any_hash())] = change.listers;
+    Bytes bytes;
+    Writer out(bytes);
+    write_load_changes(out, {.ledger = {.keys = {change}}});
+    Reader in(bytes);
+    state.apply(read_load_changes(in));
     for (int count = 0; count < 100; ++count) {
       const std::uint64_t hash = any_hash();
       model.erase(hash);
@@ -102,16 +112,16 @@ TEST(KeyLedger, AgreesWithAMapAndSurvivesBeingWritten) {
   EXPECT_EQ(ledger.sizes()[1] + ledger.sizes()[2] + ledger.sizes()[3], model.size());
   for (int key = 0; key < 30'000; ++key) {
     const std::uint64_t hash = key_hash(std::to_string(key));
-    ASSERT_EQ(ledger.series_of(hash), model[hash]);
+    ASSERT_EQ(listers_of(ledger, hash), model[hash]);
   }
 }
 
 TEST(KeyLedger, ACopyKeepsItsOwnVersion) {
   KeyLedger ledger;
-  ledger.apply({1, {10, 11}});
+  ledger.apply(LedgerChange{{1}, {10, 11}});
   const KeyLedger snapshot = ledger;
   ledger.forget(10);
-  ledger.apply({2, {11, 12}});
+  ledger.apply(LedgerChange{{2}, {11, 12}});
   EXPECT_EQ(snapshot.sizes()[1], 2);
   EXPECT_EQ(snapshot.sizes()[2], 0);
   EXPECT_EQ(ledger.sizes()[2], 2);
@@ -119,8 +129,8 @@ TEST(KeyLedger, ACopyKeepsItsOwnVersion) {
 
 TEST(KeyLedger, KeepsLongIdsAndReadsShortOnes) {
   LoadState state;
-  state.ledger.apply({UINT64_MAX, {10}});
-  EXPECT_EQ(copied(state).ledger.series_of(10), UINT64_MAX);
+  state.ledger.apply(LedgerChange{{UINT64_MAX}, {10}});
+  EXPECT_EQ(listers_of(copied(state).ledger, 10), Listers{UINT64_MAX});
   Bytes bytes;
   Writer out(bytes);
   for (const int number : {0, 1, 1}) out.varint(number);  // No loads, the older form, and a run of one key.
@@ -128,14 +138,60 @@ TEST(KeyLedger, KeepsLongIdsAndReadsShortOnes) {
   out.fixed(std::uint32_t{7});
   for (std::size_t piece = 0; piece < KeyLedger::kPieces; ++piece) out.varint(0);
   Reader in(bytes);
-  EXPECT_EQ(read_load_state(in).ledger.series_of(10), 7);
+  EXPECT_EQ(listers_of(read_load_state(in).ledger, 10), Listers{7});
   EXPECT_TRUE(in.done());
+}
+
+TEST(KeyLedger, ReadsAStateAndChangesWithoutSetsOrNotes) {
+  Bytes bytes;
+  Writer out(bytes);
+  for (const int number : {0, 3, 0, 2}) out.varint(number);  // No loads, long ids, no turns, and two keys.
+  for (const std::uint64_t number : {10, 11, 7, 7}) out.fixed(number);
+  for (std::size_t piece = 0; piece < KeyLedger::kPieces; ++piece) out.varint(0);
+  for (const int number : {0, 2, 0, 1}) out.varint(number);  // No flags, and two changes: a key to no series,
+  out.fixed(std::uint64_t{11});
+  for (const int number : {8, 1}) out.varint(number);  // and one to series 8.
+  out.fixed(std::uint64_t{12});
+  Reader in(bytes);
+  LoadState state = read_load_state(in);
+  state.apply(read_load_changes(in));
+  EXPECT_TRUE(in.done());
+  EXPECT_EQ(listers_of(state.ledger, 10), Listers{7});
+  EXPECT_EQ(listers_of(state.ledger, 11), Listers{});
+  EXPECT_EQ(listers_of(state.ledger, 12), Listers{8});
+}
+
+TEST(KeyLedger, AKeyWithTooManySeriesIsNeverLeftToOne) {
+  using enum KeyClaim::Kind;
+  EXPECT_EQ(after_claim({}, {.series = 1, .kind = kJoin}), Listers{});
+  Listers listers{1};
+  for (SeriesId series = 1; series <= 20; ++series)
+    listers = after_claim(listers, {.series = series, .kind = kJoin});
+  EXPECT_EQ(listers, (Listers{1, 2, 3, 4, 5, 6, 7, 8, kUntoldSeries}));
+  for (SeriesId series = 1; series <= 20; ++series)
+    listers = after_claim(listers, {.series = series, .kind = kLeave});
+  EXPECT_EQ(listers, Listers{kUntoldSeries});
+  EXPECT_EQ(after_claim({1}, {.series = 1, .kind = kLeave}), Listers{1});
+  EXPECT_EQ(after_claim({1, 2, 3}, {.series = 3, .from = 1}), (Listers{3, 2}));
+  EXPECT_EQ(after_claim({1, 2}, {.series = 3, .from = kNoSeries}), (Listers{1, 2}));
+}
+
+TEST(SeriesNotes, AreBoundedAndSurviveBeingWritten) {
+  for (const std::size_t bytes : {std::size_t{1}, SeriesNotes::kMostNoteBytes}) {
+    LoadState state;
+    for (SeriesId series = 1; series <= 2 * SeriesNotes::kMostNotes; ++series)
+      state.ledger.apply(SeriesNote{series, "EQ:", std::string(bytes, 'n')});
+    state.apply({.ledger = {.notes = {{1, "EQ:", ""}, {2, "EQ:", "x"}}}});
+    const SeriesNotes notes = copied(state).ledger.notes();
+    EXPECT_EQ(notes.all().size() + 1, std::min(SeriesNotes::kMostNotes, SeriesNotes::kMostBytes / bytes));
+    EXPECT_EQ(notes.of(2), (std::vector<SeriesNote>{{2, "EQ:", "x"}}));
+  }
 }
 
 TEST(KeyLedger, AnEmptyOneDiffersFromNone) {
   LoadState state;
   EXPECT_FALSE(copied(state).ledger.started());
-  state.ledger.apply({});
+  state.ledger.apply(LedgerChange());
   EXPECT_TRUE(copied(state).ledger.started());
 }
 

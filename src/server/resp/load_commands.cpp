@@ -63,9 +63,9 @@ LoadStep parse_step(const Schema& schema, Words words) {
     step.kind = Kind::kClear;
     if (words.size() == 4) step.batches = parse_count(words[3], "the count of batches");
   } else {
-    throw InputError(
-        fmt::format("unknown subcommand {}: use BEGIN, PART, END, CLEAR, TURN, HOLD, OWN, MOVE or FOR",
-                    in_quotes(words[1])));
+    throw InputError(fmt::format(
+        "unknown subcommand {}: use BEGIN, PART, END, CLEAR, TURN, HOLD, OWN, MOVE, JOIN, LEAVE, NOTE or FOR",
+        in_quotes(words[1])));
   }
   return step;
 }
@@ -84,14 +84,32 @@ void confine(KeyClaim& claim, const PublisherAccount& account) {
   const WriteScope own{.key_prefixes = account.key_prefixes};
   std::erase_if(claim.keys,
                 [&](const std::string& key) { return !account.fields.empty() || !own.has_key(key); });
-  claim.is_for_batch = claim.is_for_batch && account.fields.empty();
+  if (claim.kind == KeyClaim::Kind::kFor && !account.fields.empty()) claim.kind = KeyClaim::Kind::kOwn;
 }
 
-KeyClaim parse_claim(Words words) {
-  KeyClaim claim{parse_count(words[2], "the series")};
+std::optional<KeyClaim::Kind> kind_of_claim(std::string_view word) {
+  using enum KeyClaim::Kind;
+  if (is_named(word, "own") || is_named(word, "move")) return kOwn;
+  if (is_named(word, "for")) return kFor;
+  if (is_named(word, "join")) return kJoin;
+  if (is_named(word, "leave")) return kLeave;
+  return is_named(word, "note") ? std::optional(kNote) : std::nullopt;
+}
+
+KeyClaim parse_claim(KeyClaim::Kind kind, Words words) {
+  KeyClaim claim{.series = parse_count(words[2], "the series"), .kind = kind};
   if (claim.series == kNoSeries) throw InputError("the series must be 1 or more");
-  claim.is_for_batch = is_named(words[1], "for");
-  if (claim.is_for_batch) expect_words(words, 3, 3);
+  if (kind == KeyClaim::Kind::kFor) expect_words(words, 3, 3);
+  if (kind == KeyClaim::Kind::kNote) {
+    expect_words(words, 5, 5);
+    if (words[3].size() > kMaxKeyBytes || words[4].size() > loads::SeriesNotes::kMostNoteBytes) {
+      throw InputError(fmt::format("a note has at most {} bytes, and its prefix {}",
+                                   loads::SeriesNotes::kMostNoteBytes, kMaxKeyBytes));
+    }
+    claim.keys.emplace_back(words[3]);
+    claim.note = words[4];
+    return claim;
+  }
   if (is_named(words[1], "move")) {
     expect_words(words, 4, SIZE_MAX);
     claim.from = parse_count(words[3], "the series");
@@ -105,8 +123,9 @@ KeyClaim parse_claim(Words words) {
 void check_size(const Batch& batch) {
   if (batch.load_steps.size() + batch.claims.size() > kMaxLoadCommands)
     throw InputError(fmt::format("a batch may have at most {} KESTREL.LOAD commands", kMaxLoadCommands));
-  if (std::ranges::count_if(batch.claims, &KeyClaim::is_for_batch) > 1)
-    throw InputError("a batch has at most one KESTREL.LOAD FOR");
+  if (std::ranges::count(batch.claims, KeyClaim::Kind::kFor, &KeyClaim::kind) > 1 ||
+      std::ranges::count(batch.claims, KeyClaim::Kind::kNote, &KeyClaim::kind) > 1)
+    throw InputError("a batch has at most one KESTREL.LOAD FOR, and one NOTE");
   std::size_t keys = 0;
   for (const KeyClaim& claim : batch.claims) keys += claim.keys.size();
   if (keys > kMaxLedgerKeys)
@@ -167,13 +186,22 @@ std::string ledger_piece(const loads::KeyLedger& ledger, std::size_t piece) {
   return text;
 }
 
+std::string list_notes(const loads::LoadState& state) {
+  Bytes bytes;
+  Writer notes_out(bytes);
+  loads::write_notes(notes_out, state.ledger.notes().all());
+  std::string text;
+  RespWriter(text).bulk(as_text(bytes));
+  return text;
+}
+
 }  // namespace
 
 void add_load_command(Work& work, Words words, const PublisherAccount& account) {
-  if (is_named(words[1], "own") || is_named(words[1], "move") || is_named(words[1], "for")) {
-    KeyClaim& claim = work.batch.claims.emplace_back(parse_claim(words));
+  if (const std::optional<KeyClaim::Kind> kind = kind_of_claim(words[1])) {
+    KeyClaim& claim = work.batch.claims.emplace_back(parse_claim(*kind, words));
     confine(claim, account);
-    work.bytes += sizeof claim;
+    work.bytes += sizeof claim + claim.note.size();
     for (const std::string& key : claim.keys) work.bytes += sizeof(std::string) + key.size();
   } else {
     constexpr std::size_t kBytesForATurn = 48;
@@ -198,12 +226,14 @@ LoadSurvey load_survey(Verb verb, Words words, const PublisherAccount& account,
   const bool is_piece = is_named(words[1], "piece");
   if (words.size() != (is_piece ? 3 : 2)) refuse_arity("kestrel.ledger");
   if (is_named(words[1], "turns")) return list_turns;
+  if (is_named(words[1], "notes")) return list_notes;
   if (is_named(words[1], "prefixes"))
     return [text = list_prefixes(account, accounts)](const loads::LoadState&) { return text; };
   // A loader of 0.3.0 names only a number. It would misread the piece, and enter keys before they are listed.
   if (!is_piece) {
     throw InputError(
-        "KESTREL.LEDGER takes PIECE, TURNS or PREFIXES. If this is `kestrel load` of 0.3.0, upgrade it to "
+        "KESTREL.LEDGER takes PIECE, NOTES, TURNS or PREFIXES. If this is `kestrel load` of 0.3.0, upgrade "
+        "it to "
         "the "
         "servers' release");
   }

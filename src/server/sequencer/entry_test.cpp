@@ -33,7 +33,7 @@ Entry sample_entry() {
       .bookmark = {4, 5},
       .signs_of_life = {{"pricer", 3ms}},
       .loads = {loads::UnfinishedLoads{{"day", "files", "roll", LoadScope("A", "B", {}), 2, FeedTime(8s)}},
-                {{7, {1, UINT64_MAX}}},
+                {.keys = {{{7, 8}, {1, UINT64_MAX}}}, .notes = {{7, "EQ:", "note"}}},
                 {{255, 3}}},
       .footprints = {{{7, 6}, {UINT32_MAX, kWholeRecord}}}};
 }

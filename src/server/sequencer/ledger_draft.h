@@ -15,19 +15,19 @@ class LedgerDraft {
   /// Both must outlive it, and not change meanwhile.
   LedgerDraft(const store::Store& store, const loads::KeyLedger& ledger) : store_(store), ledger_(ledger) {}
 
-  /// If the batch acts for a series and deletes keys that are not in it: a copy in which those deletes do
+  /// If the batch acts for a series and deletes keys that are not its alone: a copy in which those deletes do
   /// nothing.
   [[nodiscard]] std::optional<Batch> without_foreign_deletes(const Batch& batch) const;
   /// For a batch that commits, with the results of its commands.
   void take(const Batch& batch, std::span<const CommandResult> results);
   /// They name only listed keys, so the ledger cannot outgrow the store. Applying a version forgets the keys
   /// that it delists.
-  [[nodiscard]] std::vector<LedgerChange> changes() const;
+  [[nodiscard]] loads::LedgerChanges changes() const;
 
  private:
   struct Standing {
     bool listed = false;
-    SeriesId series = kNoSeries;
+    Listers listers;
   };
 
   [[nodiscard]] Standing standing_of(std::string_view key) const;
@@ -35,6 +35,7 @@ class LedgerDraft {
   const store::Store& store_;
   const loads::KeyLedger& ledger_;
   std::map<std::uint64_t, Standing> changed_;  ///< By the key's hash.
+  std::vector<SeriesNote> notes_;
   bool has_claims_ = false;
 };
 

@@ -91,7 +91,7 @@ std::size_t weight_of(const Batch& batch) {
   }
   for (const LoadStep& step : batch.load_steps) weight += sizeof step + kBytesForEachPart * step.turns.size();
   for (const KeyClaim& claim : batch.claims) {
-    weight += sizeof claim.series;
+    weight += sizeof claim.series + claim.note.size();
     for (const std::string& key : claim.keys) weight += sizeof(std::uint64_t) + key.size();
   }
   return weight;

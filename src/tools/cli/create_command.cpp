@@ -84,10 +84,11 @@ struct Create {
   [[nodiscard]] store::Store initial_store(std::size_t cache_bytes, loads::KeyLedger& ledger) const {
     const Market market = read_market(std::string(as_text(os::read_file(schema_file))), records_file,
                                       import_options, cache_bytes);
-    LedgerChange first_series{market.series};
+    LedgerChange first_series{{market.note.series}};
     for (std::size_t index = 0; index < market.records.size(); ++index)
       first_series.key_hashes.push_back(loads::key_hash(market.records.key(index)));
     ledger.apply(first_series);
+    ledger.apply(market.note);
     return market.build_store();
   }
 

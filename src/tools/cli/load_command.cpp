@@ -28,7 +28,7 @@ void print_plan(const loader::LoadSummary& summary) {
   print_keys("to list", summary.listed);
   print_keys("to change", summary.changed);
   print_keys("to delete", summary.deleted);
-  if (summary.kept.count > 0) print_keys("kept, as not from this file's earlier loads", summary.kept);
+  if (summary.kept.count > 0) print_keys("kept, as others list them", summary.kept);
   fmt::print("{:>9} unchanged\nThat takes about {:.0f} s of air at this pace\n", summary.unchanged,
              seconds(summary.air_time));
   std::ignore = std::fflush(stdout);

@@ -10,7 +10,7 @@ namespace kestrel::cli {
 struct Market {
   Schema schema;  ///< With its groups chosen, and the options for its files.
   importer::RecordSet records;
-  SeriesId series = kNoSeries;  ///< The one that the file starts.
+  SeriesNote note;  ///< Of the series that the file starts.
 
   [[nodiscard]] store::Store build_store() const;
 };

@@ -251,7 +251,7 @@ TEST_F(Draft, KnowsATrailerWhateverItsDateAndNotByASubtotal) {
   const std::string table = "symbol,bid\nAAA,1\nBBB,2\n";
   drafted(table);
   const auto trailer = [&](const char* end) {
-    return read_records(saved(table + end), schema).passed_over.surroundings().outline();
+    return read_records(saved(table + end), schema).passed_over.surroundings().outline().trailer;
   };
   EXPECT_EQ(trailer("Generated Mon Feb 24 18:00:01 2025"), trailer("Generated Tue Feb 25 18:00:02 2025"));
   EXPECT_EQ(trailer("Created February 28 2025"), trailer("Created March 3 2025"));

@@ -45,16 +45,33 @@ std::string_view first_cell(const csv::TableRow& row) {
   return first == row.cells.end() ? "" : csv::trimmed(*first);
 }
 
+/// `label` is the text since the figure before, and `rest` all that follows.
+Figure labelled(std::uint64_t number, const std::string& label, const std::string& rest) {
+  // A word that the first list lacks can only cause a needless doubt. The second only adds to other signs.
+  static const std::regex kStatistic(
+      R"(\b(new|(de)?list(ed|ings?)|added|expir(ed|ies)|(un)?change[ds]?|advanc\w+|declin\w+|halt(ed|s)|suspended|highs|lows|splits|bid|ask|size|volume)( today)?\W+$)");
+  static const std::regex kLoss(
+      R"(\b(omi[st]|skip|missing|exclu|reject|fail|error|dropped|invalid|unavailable|withheld|remaining|not |fehl|ausgelassen))");
+  static const std::regex kLimit(R"(\b(limit|max(imum)?( \w+)?|per page|page ?size)\W+$)");
+  const bool is_loss = std::regex_search(label, kLoss) ||
+                       std::regex_search(rest.substr(0, rest.find_first_of(",;:=0123456789")), kLoss);
+  return {number, !is_loss && std::regex_search(label, kStatistic), is_loss,
+          std::regex_search(label, kLimit)};
+}
+
 /// Without those of dates, times, decimals and stamps such as 20250224.
 std::vector<Figure> figures_in(const std::string& text) {
-  static const std::regex kFigures(R"((?:([a-z]+) ?[:=] ?)?(\d+([-/:.,']\d+)*))");
+  static const std::regex kFigures(R"(\d+([-/:.,']\d+)*)");
   static const std::regex kWhole(R"(0*\d{1,7}|\d{1,3}([.,']\d{3}){1,2})");
   std::vector<Figure> figures;
   for (std::sregex_iterator it(text.begin(), text.end(), kFigures); it != std::sregex_iterator(); ++it) {
-    std::string digits = it->str(2);
+    std::string digits = it->str();
     if (!std::regex_match(digits, kWhole)) continue;
     std::erase_if(digits, [](unsigned char letter) { return std::isdigit(letter) == 0; });
-    figures.push_back({std::stoull(digits), it->str(1)});
+    // What follows a labelled figure is the next one's label.
+    const std::string label = it->prefix();
+    const bool has_label = label.find_first_of(":=") != std::string::npos;
+    figures.push_back(labelled(std::stoull(digits), label, has_label ? "" : it->suffix().str()));
   }
   return figures;
 }
@@ -87,7 +104,6 @@ std::vector<Figure> possible_counts(const std::string& text) {
       R"(\b\d\d?\.? (de )?[^\d ]+ (de )?20\d\d\b(?![-/]))",  // A date in any language
       R"((copyright|©|\(c\))\W*20\d\d)",
       R"(\b[0-9a-f]{8}(-[0-9a-f]{4,12}){4}|\w*(\d[a-z]+\d|[a-z]\d+[a-z])\w*)",  // A checksum
-      R"(\b(new|(de)?list(ed|ings?)|added|expired|(un)?change[ds]?|advanc\w+|declin\w+|halt(ed|s)|suspended|highs|lows|splits|bid|ask|size|volume)( today)?\W+0(?![\w.,]))",  // A quiet day's zero
   });
   static const std::regex kNoCount(fmt::to_string(fmt::join(kOthers, "|")));
   // A share such as 3/3 or 100% says that none is missing.
@@ -105,7 +121,7 @@ bool states_count(const std::string& text) {
       R"(\b(trailer|trl|eof|anzahl)\b(?!\D*\b(quantity|shares|amount|value|volume|sum|hash|checksum)\b)|\d ((data|detail|total) )?({0})|\b({0}|\w*count|end of file|(total|no\.? of|number of) ({1}))([a-z ()]*[:=]|( (in|of|the|this|file|report|total|is|sent|found|written|\w+ed))*)\W*\d)",
       kRows, kThings));
   static const std::regex kOtherCount(
-      R"(\b(ac|dis)count|\b(error|warning|reject|column|field|page|share|issuer|day) ?count)");
+      R"(\b(ac|dis)count|\b(error|warning|reject|column|field|page|share|issuer|day) ?count|\bmax(imum)?\W+(of )?(rows|records|results|items)|\b(rows|records|results|items) per page)");
   return std::regex_search(std::regex_replace(text, kOtherCount, "other"), kCount);
 }
 
@@ -179,7 +195,10 @@ void PassedOver::add_cells(const csv::TableRow& row) {
 }
 
 void PassedOver::read_line(const csv::TableRow& row, bool is_heading) {
-  surroundings_.add_line(row, possible_counts(without_dates(statement_of(row, kMostBytesRead))), is_heading);
+  static const std::regex kPage(
+      R"(\b(page|seite|p(a|á)gin|sid[ae]|stron|part|teil|chunk)|页|頁|ページ|\d (of|von|de|di|van|av|af|sur|z|из) \d)");
+  const std::string text = without_dates(statement_of(row, kMostBytesRead));
+  surroundings_.add_line(row, possible_counts(text), is_heading, std::regex_search(text, kPage));
   read_count(row);
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "tools/importer/outline_doubts.h"
 #include "tools/importer/row_walk.h"
 #include "tools/importer/table_file.h"
 
@@ -30,8 +31,21 @@ Surroundings around(std::string_view layout) {
   return table.passed_over().surroundings();
 }
 
+/// As a feed gives it back.
+Outline remembered(const Outline& outline) {
+  Bytes bytes;
+  Writer out(bytes);
+  outline.write(out);
+  Reader in(bytes);
+  return Outline::read(in);
+}
+
+/// The keys that today's file lacks are the last ones.
 std::string doubt(std::string_view usual, std::string_view today) {
-  return around(today).doubt(around(usual).outline()).value_or("");
+  const Outline before = remembered(around(usual).outline());
+  const Outline now = around(today).outline();
+  const std::uint64_t dropped = before.records - std::min(before.records, now.records);
+  return doubt_of_outline(now, before, {dropped, dropped}).value_or("");
 }
 
 using Days = std::initializer_list<std::pair<std::string_view, std::string_view>>;
@@ -129,10 +143,10 @@ TEST(Surroundings, KnowACountWithSpacesInIt) {
 
 TEST(Surroundings, AreRewordedOnlyIfAUsualLineHasGivenWayToAnother) {
   const Outline usual = around("Volume in shares\n@@").outline();
-  EXPECT_TRUE(around("Volume in lots\n@@").is_reworded(usual));
+  EXPECT_TRUE(rewording(around("Volume in lots\n@@").outline(), usual));
   for (const char* today : {"@@", "Volume in shares\n@@", "Corrected\nVolume in shares\n@@",
                             "Corrected\nClosed next week\nVolume in shares\n@@"})
-    EXPECT_FALSE(around(today).is_reworded(usual)) << today;
+    EXPECT_FALSE(rewording(around(today).outline(), usual)) << today;
 }
 
 TEST(ColumnSums, AllowForTheRoundingOfTheirValues) {

@@ -25,10 +25,12 @@ std::string shown(const csv::TableRow& row) {
   return in_quotes(first == row.cells.end() ? "" : *first);
 }
 
-csv::TextSource noting_last_byte(csv::TextSource source, std::shared_ptr<char> last) {
-  return [source = std::move(source), last = std::move(last)] {
+csv::TextSource noting_end(csv::TextSource source, std::shared_ptr<bool> ends_open) {
+  return [source = std::move(source), ends_open = std::move(ends_open), has_feeds = false]() mutable {
     const std::string_view piece = source();
-    if (!piece.empty()) *last = piece.back();
+    has_feeds = has_feeds || piece.find('\n') != std::string::npos;
+    // Where lines end with a line feed, a carriage return is half a line break.
+    if (!piece.empty()) *ends_open = piece.back() != '\n' && (piece.back() != '\r' || has_feeds);
     return piece;
   };
 }
@@ -38,9 +40,9 @@ csv::TextSource noting_last_byte(csv::TextSource source, std::shared_ptr<char> l
 TableFile::TableFile(csv::TextSource source, ImportOptions options,
                      const std::vector<std::string>& known_names)
     : options_(std::move(options)),
-      reader_(noting_last_byte(options_.encoding.empty() ? std::move(source)
-                                                         : csv::decoded(std::move(source), options_.encoding),
-                               last_byte_),
+      reader_(noting_end(options_.encoding.empty() ? std::move(source)
+                                                   : csv::decoded(std::move(source), options_.encoding),
+                         ends_open_),
               options_.separator),
       padded_(options_.trim),
       passed_over_(options_.key_columns.size() > 1 ? options_.key_joiner.value_or(":") : "") {
@@ -364,9 +366,9 @@ bool TableFile::has_spare_cells() const {
 }
 
 void TableFile::check_end() {
-  if (*last_byte_ != '\n' && *last_byte_ != '\r') passed_over_.end_open();
+  if (*ends_open_) passed_over_.end_open();
   if (options_.trusted) return;
-  if (const auto line = row_ends_.short_last(); line && passed_over_.surroundings().outline().ends_open) {
+  if (const auto line = row_ends_.short_last(); line && passed_over_.surroundings().ends_open()) {
     throw InputError(fmt::format(
         "line {} has no line break, and ends sooner than the others, so the file may be cut short. If it is "
         "whole, give --trust-file",

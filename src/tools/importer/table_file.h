@@ -69,7 +69,7 @@ class TableFile : public TableColumns {
   bool ends_table(const csv::TableRow& header, bool titled);
 
   ImportOptions options_;
-  std::shared_ptr<char> last_byte_ = std::make_shared<char>('\n');  ///< Of the text so far.
+  std::shared_ptr<bool> ends_open_ = std::make_shared<bool>();  ///< The text so far lacks a last line break.
   csv::RowReader reader_;
   bool padded_;
   csv::StoredRow units_;

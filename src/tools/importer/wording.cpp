@@ -58,6 +58,28 @@ bool is_after_time(std::string_view folded) {
   return kWords.contains(folded);
 }
 
+/// Whether a person's name or a random code follows the word.
+bool leads_to_name(std::string_view last, std::string_view folded, char after) {
+  static const std::set<std::string_view> kMade = words_in(
+      "exported generated created prepared requested run downloaded printed produced made saved extracted "
+      "erstellt exportiert généré exporté generado");
+  static const std::set<std::string_view> kBy = words_in("by von par por");
+  static const std::set<std::string_view> kLabels = words_in(
+      "user username userid author operator login benutzer utilisateur usuario "
+      "checksum hash md5 sha1 sha256 sha512 signature etag token");
+  static const std::set<std::string_view> kRuns =
+      words_in("user request run job trace correlation session transaction query export download");
+  return (kBy.contains(folded) && kMade.contains(last)) ||
+         ((folded == "id" || folded == "name") && kRuns.contains(last) &&
+          (folded == "id" || last == "user")) ||
+         (kLabels.contains(folded) && after != ' ');
+}
+
+bool is_capitalised(std::string_view word) {
+  return std::isupper(static_cast<unsigned char>(word.front())) != 0 &&
+         std::ranges::none_of(word.substr(1), [](unsigned char letter) { return std::isupper(letter) != 0; });
+}
+
 bool is_hex(std::string_view folded) { return folded.find_first_not_of("abcdef") == std::string::npos; }
 bool is_digit(char letter) { return letter >= '0' && letter <= '9'; }
 bool is_ascii(unsigned char byte) { return byte < 0x80; }
@@ -66,9 +88,15 @@ bool is_in_word(unsigned char byte) { return std::isalnum(byte) != 0 || !is_asci
 /// Takes a line's words in order.
 class WordingBuilder {
  public:
-  /// `before` and `after` are the characters next to the word, or spaces.
+  /// `before` and `after` are the characters next to the word, or at a cell's ends a space and a comma.
   void add(std::string_view word, char before, char after) {
     const std::string folded = csv::folded_name(word);
+    if (is_in_name(word, before)) {
+      is_label_ = is_section_ = false;
+      after_name_ = after;
+      return add_mask();
+    }
+    name_ = leads_to_name(last_, folded, after) ? Name::kNext : Name::kNone;
     const bool has_digit = std::ranges::any_of(word, is_digit);
     // The figures of "Status: 200" say that all is well, and others do not.
     const bool is_verdict = word.size() <= 3 && (last_ == "status" || last_ == "code" || last_ == "http");
@@ -97,7 +125,10 @@ class WordingBuilder {
     before_sign_ = folded == "up" || folded == "down" ? std::optional(start) : std::nullopt;
   }
 
-  void end_cell() { after_day_.reset(); }
+  void end_cell() {
+    after_day_.reset();
+    if (name_ != Name::kNext) name_ = Name::kNone;
+  }
 
   Wording finish() && {
     using Kind = Wording::Kind;
@@ -110,6 +141,20 @@ class WordingBuilder {
   }
 
  private:
+  enum class Name : std::uint8_t { kNone, kNext, kAfterFirstName, kBegun };
+
+  /// A name goes on over punctuation without a space, and from a first name to a surname.
+  bool is_in_name(std::string_view word, char before) {
+    if (name_ == Name::kNone) return false;
+    if (name_ == Name::kNext) {
+      name_ = is_capitalised(word) ? Name::kAfterFirstName : Name::kBegun;
+      return true;
+    }
+    if (before != ' ') return before != '(' && before != '[';
+    return std::exchange(name_, Name::kBegun) == Name::kAfterFirstName && after_name_ == ' ' &&
+           is_capitalised(word);
+  }
+
   void add_figure(std::string_view word) {
     is_section_ = false;
     if (std::ranges::all_of(word, is_ascii)) {
@@ -154,6 +199,8 @@ class WordingBuilder {
   std::optional<std::size_t> after_day_;    ///< Where in `words_` the last figure ends, if it may be a day.
   std::optional<std::size_t> before_sign_;  ///< Where the last word starts, if it is "up" or "down".
   std::size_t words_since_day_ = 0;
+  Name name_ = Name::kNone;
+  char after_name_ = ' ';
   bool in_figures_ = false;
   bool is_label_ = true;
   bool is_section_ = true;
@@ -167,7 +214,7 @@ Wording Wording::of(const csv::TableRow& row) {
     const std::string_view text = csv::trimmed(cell);
     for (auto start = std::ranges::find_if(text, is_in_word); start != text.end();) {
       const auto end = std::find_if_not(start, text.end(), is_in_word);
-      builder.add({start, end}, start == text.begin() ? ' ' : start[-1], end == text.end() ? ' ' : *end);
+      builder.add({start, end}, start == text.begin() ? ' ' : start[-1], end == text.end() ? ',' : *end);
       start = std::find_if(end, text.end(), is_in_word);
     }
     builder.end_cell();

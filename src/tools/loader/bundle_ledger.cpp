@@ -20,7 +20,7 @@ loads::KeyLedger read_ledger(const std::filesystem::path& file) {
     Reader in(bytes);
     loads::KeyLedger ledger;
     for (auto series = in.bounded<std::uint32_t>(); series != kNoSeries; --series)
-      ledger.apply({series, loads::read_hashes(in)});
+      ledger.apply(LedgerChange{{series}, loads::read_hashes(in)});
     return ledger;
   } catch (const FormatError& error) {
     throw InputError(fmt::format("{} is damaged ({}): copy it from another bundle, or remove it",
@@ -50,14 +50,17 @@ std::size_t import_bundle_ledger(const std::filesystem::path& file, FeedLink& li
   const loads::KeyLedger old = read_ledger(file);
   const std::vector<std::string> live = live_keys(link, {});
   std::map<SeriesId, std::vector<std::string_view>> by_series;
-  for (const std::string& key : live) by_series[old.series_of(loads::key_hash(key))].push_back(key);
-  by_series.erase(kNoSeries);
+  for (const std::string& key : live) {
+    for (const SeriesId series : old.listers_of(loads::key_hash(key))) by_series[series].push_back(key);
+  }
   std::size_t entered = 0;
   for (auto& [old_series, keys] : by_series) {
     const SeriesId series = series_for(keys, ledger);
     std::erase_if(keys, [&](std::string_view key) { return ledger.series_of(key) != kNoSeries; });
     entered += keys.size();
-    ledger.enter(series, std::move(keys));
+    LedgerMoves moves;
+    for (const std::string_view key : keys) ledger.plan(moves, key, {series});
+    ledger.enter(moves);
   }
   ledger.start();
   return entered;

@@ -8,6 +8,9 @@
 
 namespace kestrel::loader {
 
+/// Keys by the series that they have, and those that they should have.
+using LedgerMoves = std::map<std::pair<Listers, Listers>, std::vector<std::string_view>>;
+
 /// A series is the successive files of one source.
 class FeedLedger {
  public:
@@ -15,22 +18,28 @@ class FeedLedger {
   FeedLedger(FeedLink& link, bool dry_run);
 
   [[nodiscard]] bool started() const { return copy_.started(); }
+  /// The earliest first.
+  [[nodiscard]] Listers listers_of(std::string_view key) const;
+  /// The earliest, or none.
   [[nodiscard]] SeriesId series_of(std::string_view key) const;
   [[nodiscard]] std::map<SeriesId, std::size_t> sizes() const { return copy_.sizes(); }
+  [[nodiscard]] const loads::SeriesNotes& notes() const { return copy_.notes(); }
 
   /// From now on the feed has a ledger, even if it has no key.
   void start();
-  /// Commits listed keys to the series, in their order. The servers pass over a key that has meanwhile left
-  /// the series which it has in this copy.
-  void enter(SeriesId series, std::vector<std::string_view> keys);
+  /// Adds a listed key to the moves, unless it has these series already.
+  void plan(LedgerMoves& moves, std::string_view key, Listers wanted) const;
+  /// Commits only the differences, so what others have meanwhile done to a key stays.
+  void enter(const LedgerMoves& moves);
+  void keep(const SeriesNote& note);
+  /// Removes the notes of series that have no keys, if room is getting short.
+  void drop_idle_notes();
 
  private:
-  /// Takes as many keys as one batch should have, and gives its commands.
-  std::vector<std::string> take_moves(SeriesId series, std::span<const std::string_view>& keys) const;
-
   FeedLink& link_;
   bool dry_run_;
   loads::KeyLedger copy_;
+  std::multimap<std::uint32_t, SeriesId> by_tag_;  ///< The rolled series, by PackedId::tag.
 };
 
 }  // namespace kestrel::loader

@@ -6,7 +6,7 @@
 
 namespace kestrel::loader {
 
-/// The refusal, if the last row has no line break and one of its numbers has fewer figures than the feed's.
+/// The refusal, if the last row has no line break and its last number has fewer figures than the feed's.
 /// It holds only for a source whose files end with a line break.
 std::optional<std::string> doubt_of_last_row(FeedLink& link, const Schema& schema,
                                              const importer::ImportedFile& file);

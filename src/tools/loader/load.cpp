@@ -12,7 +12,6 @@
 #include "tools/loader/last_row.h"
 #include "tools/loader/ownership.h"
 #include "tools/loader/roll_plan.h"
-#include "tools/loader/series_choice.h"
 
 namespace kestrel::loader {
 namespace {
@@ -126,11 +125,20 @@ class Attempt {
     compare();
     listener_.on_plan(summarize(differences_, file_.records, pace_));
     if (plan_.foreign_keys > 0) {
+      listener_.on_note(fmt::format(
+          "Others listed {} of the file's keys, so no roll of this source deletes them while they do. "
+          "If this source replaces theirs, --take-over takes their keys and deletes those that "
+          "the file lacks",
+          plan_.foreign_keys));
+    }
+    if (plan_.doubt) {
       listener_.on_note(
-          fmt::format("Others listed {} of the file's keys, so no roll of this source deletes them. "
-                      "If this source replaces theirs, --take-over takes their keys and deletes those that "
-                      "the file lacks",
-                      plan_.foreign_keys));
+          fmt::format("This source goes on listing {} keys that the file lacks and others list: {}",
+                      plan_.released, *plan_.doubt));
+    } else if (plan_.released > 0) {
+      listener_.on_note(fmt::format(
+          "Other sources still list {} keys that this one has dropped. The last to drop one deletes it",
+          plan_.released));
     }
     guard_deletes(differences_, plan_.own_keys, options_.max_delete_percent);
     if (options_.dry_run) return;
@@ -149,9 +157,6 @@ class Attempt {
     differences_.writes = find_writes(link_, schema_, file_);
     const bool imports = std::filesystem::exists(options_.bundle_ledger);
     const std::optional<std::string> cut = doubt_of_last_row(link_, schema_, file_);
-    if (!imports && !options_.replace && !cut &&
-        std::ranges::none_of(differences_.writes, &RecordToWrite::is_new))
-      return;
     FeedLedger& ledger = ledger_.emplace(link_, options_.dry_run);
     if (imports && ledger.started()) {
       // It may name keys that have since been deleted, and listed again by somebody else.
@@ -165,21 +170,21 @@ class Attempt {
     if (options_.replace) {
       plan_ = plan_roll({link_, schema_, file_, keys_, options_, ledger}, differences_);
     } else if (ledger.started()) {
-      const SeriesChoice choice(ledger, SeriesParts::of(schema_, file_, options_.source), keys_, {});
-      plan_.series = options_.source.empty() ? choice.for_load() : choice.of_named_source();
-      plan_.usual = SeriesParts::of(plan_.series).known_outline();
+      plan_ = plan_plain_load({link_, schema_, file_, keys_, options_, ledger}, differences_);
     }
-    if (cut && plan_.usual && !plan_.usual->ends_open) throw InputError(*cut);
+    if (cut && plan_.usually_ends_open == false) throw InputError(*cut);
   }
 
   /// This comes before the records, so that the next roll knows the keys that one cut short has yet to
   /// delete. Only a roll starts a ledger, since nothing else knows all of a file's keys.
   void enter_keys() {
-    if (!options_.replace || !ledger_) return;
+    if (!ledger_) return;
+    if (options_.replace) ledger_->drop_idle_notes();
+    if (plan_.note) ledger_->keep(*plan_.note);
     // With the deletes first, a take-over that is cut short and run again still finds them.
-    ledger_->enter(plan_.series, {differences_.deletes.begin(), differences_.deletes.end()});
-    for (const auto& [series, keys] : plan_.moves) ledger_->enter(series, keys);
-    ledger_->start();
+    ledger_->enter(plan_.deleted_moves);
+    ledger_->enter(plan_.moves);
+    if (options_.replace) ledger_->start();
   }
 
   [[nodiscard]] LoadMarks marks_for(const std::filesystem::path& path,
@@ -224,8 +229,8 @@ class Attempt {
   Differences differences_;
   BatchNumbers numbers_;
   LoadSummary::Keys kept_;            ///< The deletes that the servers passed over.
-  std::optional<FeedLedger> ledger_;  ///< Fetched only if keys may come or go, or the file may be cut.
-  RollPlan plan_;                     ///< Any other load has only a series and its outline.
+  std::optional<FeedLedger> ledger_;  ///< Fetched after the records have been compared.
+  RollPlan plan_;
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <regex>
 
 #include "base/csv/column_name.h"
+#include "base/record/limits.h"
 #include "server/loads/key_ledger.h"
 
 namespace kestrel::loader {
@@ -81,6 +82,14 @@ RollScope::RollScope(FeedLink& link, const importer::RecordSet& records, std::ve
 bool RollScope::has(std::string_view key) const {
   return (prefixes_.empty() || has_any_prefix(key, prefixes_)) && has_any_prefix(key, own_) &&
          !has_any_prefix(key, others_);
+}
+
+std::string RollScope::note_prefix(const importer::RecordSet& records) const {
+  std::string prefix = prefixes_.empty() ? std::string(namespace_of(records)) : std::ranges::min(prefixes_);
+  if (own_.empty() || has_any_prefix(prefix, own_)) return prefix.substr(0, kMaxKeyBytes);
+  const auto used = std::ranges::find_if(
+      own_, [&](const std::string& own) { return records.size() > 0 && records.key(0).starts_with(own); });
+  return used == own_.end() ? own_.front() : *used;
 }
 
 std::uint64_t RollScope::hash() const {

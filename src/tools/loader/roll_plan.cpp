@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/record/text.h"
+#include "tools/loader/file_memory.h"
 #include "tools/loader/new_keys.h"
 #include "tools/loader/ownership.h"
 #include "tools/loader/series_choice.h"
@@ -13,13 +14,41 @@ namespace kestrel::loader {
 namespace {
 
 constexpr std::string_view kOrNewEnding =
-    ", or --new-ending to expect this file's titles, remarks and trailer from now on";
+    ", or --new-ending to expect this file's titles, remarks and ending from now on";
+
+/// The memories that may describe the series' files under the prefix, the likeliest first.
+std::vector<FileMemory> memories_of(const FeedLedger& ledger, SeriesId series, const std::string& prefix) {
+  const std::vector<SeriesNote> notes = ledger.notes().of(as_rolled(series));
+  std::vector<const SeriesNote*> chosen;
+  // They come in order, so the nearest that takes in the prefix comes before those within it.
+  for (const SeriesNote& note : notes) {
+    if (prefix.starts_with(note.prefix)) chosen.clear();
+    if (prefix.starts_with(note.prefix) || note.prefix.starts_with(prefix)) chosen.push_back(&note);
+  }
+  if (chosen.empty() && !notes.empty()) chosen.push_back(&notes.front());
+  std::vector<FileMemory> memories;
+  for (const SeriesNote* note : chosen) {
+    if (std::optional<FileMemory> memory = FileMemory::from_note(note->text))
+      memories.push_back(std::move(*memory));
+  }
+  if (!memories.empty() || SeriesParts::of(series).kind == SeriesParts::kNoKind) return memories;
+  for (const auto& [id, size] : ledger.sizes()) {
+    const PackedId packed = PackedId::of(id);
+    if (as_rolled(id) == as_rolled(series) && !packed.had_lines)
+      return {{.outline = {.ends_open = packed.ended_open}}};
+  }
+  return memories;
+}
+
+std::vector<bool> new_records(const Roll& roll, const Differences& differences) {
+  std::vector<bool> is_new(roll.keys.size());
+  for (const RecordToWrite& write : differences.writes) is_new[write.index] = write.is_new;
+  return is_new;
+}
 
 class RollPlanner {
  public:
-  RollPlanner(const Roll& roll, Differences& differences) : roll_(roll), differences_(differences) {
-    for (const RecordToWrite& write : differences.writes) is_new_[write.index] = write.is_new;
-  }
+  RollPlanner(const Roll& roll, Differences& differences) : roll_(roll), differences_(differences) {}
 
   RollPlan plan() && {
     find_deletes(roll_.link, roll_.file.records, options_.prefixes, differences_);
@@ -27,10 +56,7 @@ class RollPlanner {
       keep_if(differences_, [&](const std::string& key) { return !scope_.has(key); });
     const SeriesChoice choice(roll_.ledger, fresh_, roll_.keys, differences_.deletes);
     takes_over() ? take_over(choice) : go_on(choice);
-    if (!roll_.file.is_trusted) {
-      const importer::Outline usual = plan_.usual.value_or(importer::Outline());
-      differences_.deletes.empty() && released_.empty() ? check_meaning(usual) : check_file_is_whole(usual);
-    }
+    judge_file(choice);
     measure_reach();
     plan_moves();
     return std::move(plan_);
@@ -43,96 +69,74 @@ class RollPlanner {
     if (!named_ && !roll_.ledger.started() &&
         (!differences_.deletes.empty() || std::ranges::count(is_new_, false) > 0))
       refuse_unknown_source("the feed has no ledger yet of who listed its keys");
-    const SeriesId earlier = named_ ? as_rolled(choice.of_named_source()) : choice.for_roll();
-    const SeriesParts before = SeriesParts::of(earlier);
-    // A series from an earlier release learns its columns and its outline from this file.
-    SeriesParts after{.kind = fresh_.kind, .number = before.number};
-    keep_if(differences_, [&](const std::string& key) {
-      return !is_same_source(series_of(key), earlier) && !is_same_source(series_of(key), after.id());
-    });
-    // A few additions do not show what a source's whole files are like.
-    const bool is_first = named_ && choice.outgrows(earlier) && differences_.deletes.empty();
-    plan_.usual = is_first ? fresh_.outline : before.known_outline();
-    after.outline = next_outline();
-    plan_.series = after.id();
-    if (!named_) additions_ = choice.additions();
-    release_shared_keys(earlier);
-    if (!named_) check_deletes_are_alike(earlier);
+    earlier_ = named_ ? as_rolled(choice.of_named_source()) : choice.for_roll();
+    // A series from an earlier release learns its columns from this file.
+    plan_.series = SeriesParts::of(earlier_).of_kind(fresh_.kind).id();
+    own_ = {earlier_, plan_.series};
+    if (!named_) absorbed_ = choice.additions();
+    keep_others_keys();
+    if (!named_) check_deletes_are_alike();
   }
 
-  /// A line that is not understood becomes a usual one only on the operator's word.
-  [[nodiscard]] importer::Outline next_outline() const {
-    if (options_.new_ending || !plan_.usual || (takes_over() && roll_.file.is_trusted)) return fresh_.outline;
-    return roll_.file.passed_over.surroundings().with_new_trailer(*plan_.usual);
-  }
-
-  /// A key that another source's last roll had too goes to that source, and is not deleted.
-  void release_shared_keys(SeriesId earlier) {
-    std::map<std::uint32_t, SeriesId> guests;
-    for (const auto& [series, size] : roll_.ledger.sizes()) {
-      if (SeriesParts::of(series).is_added || is_same_source(series, earlier) ||
-          is_same_source(series, plan_.series))
-        continue;
-      const auto [guest, is_first] = guests.emplace(guest_tag(series), as_rolled(series));
-      // Of two sources with one tag, neither is certainly the key's.
-      if (!is_first && !is_same_source(guest->second, series)) guest->second = kNoSeries;
+  void take_over(const SeriesChoice& choice) {
+    earlier_ = choice.to_take_over();
+    plan_.series = choice.after_taking_over(named_);
+    own_ = {earlier_, plan_.series};
+    absorbed_ = choice.superseded();
+    if (options_.delete_others) {
+      dropped_ = differences_.deletes;
+    } else if (roll_.ledger.started()) {
+      keep_others_keys();
+    } else {
+      const std::set<std::string> unlike = unlike_deletes(Likeness::kSameValues);
+      keep_if(differences_, [&](const std::string& key) { return unlike.contains(key); });
+      dropped_ = differences_.deletes;
     }
-    keep_if(differences_, [&](const std::string& key) {
-      const auto guest = guests.find(guest_of(key));
-      if (guest == guests.end()) return false;
-      if (guest->second != kNoSeries) released_.emplace(key, guest->second);
-      return true;
-    });
   }
 
-  [[nodiscard]] std::uint32_t guest_of(std::string_view key) const {
-    return SeriesParts::of(roll_.ledger.series_of(key)).guest;
+  [[nodiscard]] bool is_own(SeriesId series) const { return own_.contains(as_rolled(series)); }
+
+  /// Whether the roll's series takes that one's place for the file's keys.
+  [[nodiscard]] bool replaces(SeriesId series) const {
+    return options_.delete_others || is_own(series) || absorbed_.contains(as_rolled(series));
+  }
+
+  /// A key is deleted only when no other series lists it.
+  void keep_others_keys() {
+    keep_if(differences_, [&](const std::string& key) {
+      const Listers listers = roll_.ledger.listers_of(key);
+      const auto own = std::ranges::count_if(listers, [&](SeriesId series) { return is_own(series); });
+      if (own > 0) dropped_.push_back(key);
+      return own == 0 || own < std::ssize(listers);
+    });
+    plan_.released = dropped_.size() - differences_.deletes.size();
   }
 
   void plan_moves() {
-    const auto move = [&](std::string_view key, SeriesId series) {
-      if (series != roll_.ledger.series_of(key)) plan_.moves[series].push_back(key);
-    };
-    const std::uint32_t tag = guest_tag(plan_.series);
-    // A file that mostly has others' keys gives them values, and does not say that they are listed.
-    const bool lists = own_in_file_ >= plan_.foreign_keys;
+    for (const std::string& key : differences_.deletes)
+      roll_.ledger.plan(plan_.deleted_moves, key, {plan_.series});
     for (std::size_t index = 0; index < roll_.keys.size(); ++index) {
       const std::string_view key = roll_.keys[index];
       if (is_new_[index] || !scope_.has(key)) continue;
-      const SeriesId series = roll_.ledger.series_of(key);
-      if (takes_over() || joins_series(key)) {
-        move(key, with_guest(plan_.series, guest_of(key)));
-      } else if (lists && series != kNoSeries) {
-        move(key, with_guest(series, tag));
-      }
+      Listers listers = roll_.ledger.listers_of(key);
+      // What a program listed stays its own.
+      if (listers.empty() && !takes_over()) continue;
+      const auto is_replaced = [&](SeriesId series) { return replaces(series); };
+      const auto place = std::ranges::find_if(listers, is_replaced) - listers.begin();
+      std::erase_if(listers, is_replaced);
+      listers.insert(listers.begin() + place, plan_.series);
+      roll_.ledger.plan(plan_.moves, key, std::move(listers));
     }
+    if (plan_.doubt || plan_.released == 0) return;
     for (const std::string& key : differences_.kept) {
-      if (const auto found = released_.find(key); found != released_.end()) {
-        move(key, found->second);
-      } else if (guest_of(key) == tag && scope_.has(key) && !joins_series(key)) {
-        move(key, with_guest(roll_.ledger.series_of(key), 0));
-      }
+      Listers listers = roll_.ledger.listers_of(key);
+      if (scope_.has(key) && std::erase_if(listers, [&](SeriesId series) { return is_own(series); }) > 0)
+        roll_.ledger.plan(plan_.moves, key, std::move(listers));
     }
-  }
-
-  [[nodiscard]] SeriesId series_of(std::string_view key) const {
-    return as_rolled(roll_.ledger.series_of(key));
-  }
-
-  /// Whether a key of the file is the source's, perhaps under another id: a plain load added it, or the
-  /// series has since learnt its columns or its outline.
-  [[nodiscard]] bool joins_series(std::string_view key) const {
-    const SeriesId series = roll_.ledger.series_of(key);
-    const SeriesParts its = SeriesParts::of(series);
-    const SeriesParts own = SeriesParts::of(plan_.series);
-    if (series == kNoSeries) return false;
-    return additions_.contains(as_rolled(series)) ||
-           (its.number == own.number &&
-            (its.kind == own.kind || (!named_ && its.kind == SeriesParts::kNoKind)));
   }
 
   /// A series' first file may have held the records of several sources.
-  void check_deletes_are_alike(SeriesId earlier) {
+  void check_deletes_are_alike() {
     const std::string_view start = namespace_of(roll_.file.records);
     for (const std::string& key : differences_.deletes) {
       if (key.starts_with(start) || !options_.prefixes.empty()) continue;
@@ -141,7 +145,7 @@ class RollPlanner {
           in_quotes(key), in_quotes(start)));
     }
     // An earlier release did not record the columns, so the records must show them.
-    const bool knows_columns = SeriesParts::of(earlier).kind != SeriesParts::kNoKind;
+    const bool knows_columns = SeriesParts::of(earlier_).kind != SeriesParts::kNoKind;
     const std::set<std::string> unlike =
         unlike_deletes(knows_columns ? Likeness::kSameWords : Likeness::kNoOtherFields);
     if (unlike.empty()) return;
@@ -149,86 +153,83 @@ class RollPlanner {
         fmt::format("the file lacks {}, whose record is unlike its rows", in_quotes(*unlike.begin())));
   }
 
-  void take_over(const SeriesChoice& choice) {
-    const SeriesId earlier = choice.to_take_over();
-    const SeriesId own = named_ ? as_rolled(choice.of_named_source()) : earlier;
-    plan_.usual = SeriesParts::of(earlier).known_outline();
-    SeriesParts after = SeriesParts::of(choice.after_taking_over(named_));
-    after.outline = next_outline();
-    plan_.series = after.id();
-    if (!options_.delete_others) {
-      const std::set<std::string> unlike =
-          roll_.ledger.started() ? std::set<std::string>() : unlike_deletes(Likeness::kSameValues);
-      keep_if(differences_, [&](const std::string& key) {
-        if (!roll_.ledger.started()) return unlike.contains(key);
-        const SeriesId series = series_of(key);
-        return series == kNoSeries || (!is_same_source(series, earlier) && !is_same_source(series, own) &&
-                                       !is_same_source(series, plan_.series));
-      });
-      release_shared_keys(earlier);
-    }
-  }
-
   std::set<std::string> unlike_deletes(Likeness likeness) {
     return unlike_records(roll_.link, roll_.schema, roll_.file, differences_.deletes, likeness);
   }
 
-  /// A title that has changed may give the values another meaning.
-  void check_meaning(const importer::Outline& usual) const {
-    const importer::Surroundings& around = roll_.file.passed_over.surroundings();
-    if (options_.new_ending || std::ranges::all_of(differences_.writes, &RecordToWrite::is_new) ||
-        !around.is_reworded(usual))
+  /// Holds the file against its source's earlier ones, and plans what is remembered of it.
+  void judge_file(const SeriesChoice& choice) {
+    const std::string prefix = scope_.note_prefix(roll_.file.records);
+    // A take-over that was cut short has noted the file under its new series.
+    std::vector<FileMemory> memories = memories_of(roll_.ledger, earlier_, prefix);
+    if (memories.empty()) memories = memories_of(roll_.ledger, plan_.series, prefix);
+    // A few additions do not show what a source's whole files are like.
+    if (named_ && choice.outgrows(earlier_) && dropped_.empty()) memories.clear();
+    const bool is_known = !memories.empty();
+    if (!is_known) memories.emplace_back();
+    const auto fitting = std::ranges::find_if(memories, [&](const FileMemory& it) {
+      return memories.size() > 1 && !FileComparison(roll_.file, is_new_, dropped_, it).doubt();
+    });
+    const FileMemory& usual = fitting == memories.end() ? memories.front() : *fitting;
+    const FileComparison comparison(roll_.file, is_new_, dropped_, usual);
+    const bool is_forgotten =
+        !is_known && SeriesParts::of(earlier_).kind != SeriesParts::kNoKind && choice.is_rolled(earlier_);
+    if (!roll_.file.is_trusted) check(comparison, is_forgotten);
+    if (is_known) plan_.usually_ends_open = usual.outline.ends_open;
+    const bool sets_outline = options_.new_ending || !is_known || (takes_over() && roll_.file.is_trusted);
+    if (options_.new_ending || !is_forgotten)
+      plan_.note = {plan_.series, prefix, comparison.next_memory(sets_outline).to_note()};
+  }
+
+  /// Only a roll that deletes must be certain that its file is whole.
+  void check(const FileComparison& comparison, bool is_forgotten) {
+    if (!dropped_.empty()) plan_.doubt = doubt_of_file(comparison, is_forgotten);
+    if (plan_.doubt && !differences_.deletes.empty())
+      throw InputError("nothing was changed: " + *plan_.doubt);
+    if (options_.new_ending || !differences_.deletes.empty() ||
+        std::ranges::all_of(differences_.writes, &RecordToWrite::is_new))
       return;
-    throw InputError(fmt::format(
-        "nothing was changed: {}\nIts values may mean something else. If they do not, give --trust-file{}",
-        around.doubt(usual).value_or(""), kOrNewEnding));
-  }
-
-  void check_file_is_whole(const importer::Outline& usual) const {
-    const importer::PassedOver& passed = roll_.file.passed_over;
-    for (const std::string& key : differences_.deletes) {
-      if (const std::optional<std::uint64_t> line = passed.line_with(key))
-        refuse(fmt::format("line {} was passed over, and may be the record of {}", *line, in_quotes(key)));
-    }
-    if (const auto doubt = doubt_of_new_keys(roll_.schema, roll_.file, is_new_, differences_.deletes))
-      refuse(*doubt);
-    if (options_.new_ending) return;
-    if (const auto doubt = passed.surroundings().doubt(usual)) refuse(*doubt, kOrNewEnding);
-    if (fresh_.outline.ends_open && !usual.ends_open && !roll_.file.is_last_row_whole && may_lack_end()) {
-      refuse("the last row has no line break, as its source's files have, so it may have been cut",
-             ", or --new-ending to expect none from now on");
+    if (const std::optional<std::string> line = comparison.rewording()) {
+      throw InputError(fmt::format(
+          "nothing was changed: {}\nIts values may mean something else. If they do not, give --trust-file{}",
+          *line, kOrNewEnding));
     }
   }
 
-  /// A sorted file that was cut lacks keys beyond its last.
-  [[nodiscard]] bool may_lack_end() const {
-    const importer::RecordSet& records = roll_.file.records;
-    for (std::size_t index = 1; index < records.size(); ++index) {
-      if (records.line(index) < records.line(index - 1)) return true;
+  [[nodiscard]] std::optional<std::string> doubt_of_file(const FileComparison& comparison,
+                                                         bool is_forgotten) const {
+    const auto advised = [](std::string_view doubt, std::string_view more = "") {
+      return fmt::format(
+          "{}\nThe file may lack records. If every one was read, give --trust-file{}. "
+          "Without --replace, its values are loaded and nothing is deleted",
+          doubt, more);
+    };
+    for (const std::string& key : dropped_) {
+      if (const std::optional<std::uint64_t> line = roll_.file.passed_over.line_with(key))
+        return advised(
+            fmt::format("line {} was passed over, and may be the record of {}", *line, in_quotes(key)));
     }
-    return roll_.keys.empty() || differences_.deletes.empty() ||
-           std::ranges::max(differences_.deletes) > roll_.keys.back();
-  }
-
-  [[noreturn]] static void refuse(std::string_view doubt, std::string_view more = "") {
-    throw InputError(fmt::format(
-        "nothing was changed: {}\nThe file may lack records. If every one was read, give --trust-file{}",
-        doubt, more));
+    if (const auto doubt = doubt_of_new_keys(roll_.schema, roll_.file, is_new_, dropped_))
+      return advised(*doubt);
+    if (options_.new_ending) return std::nullopt;
+    if (is_forgotten) return advised("the feed has no note of how its source's files end", kOrNewEnding);
+    if (const auto doubt = comparison.doubt()) return advised(*doubt, kOrNewEnding);
+    return std::nullopt;
   }
 
   /// A later roll deletes what this one wrote only within the series and the scope. Of the other keys it must
   /// write the same ones.
   void measure_reach() {
-    plan_.own_keys = differences_.deletes.size();
+    plan_.own_keys = dropped_.size();
     plan_.reach = scope_.hash() + plan_.series + (options_.delete_others ? 1 : 0);
+    const auto is_replaced = [&](SeriesId series) { return replaces(series); };
     for (std::size_t index = 0; index < roll_.keys.size(); ++index) {
       const std::string_view key = roll_.keys[index];
-      const bool is_own = is_new_[index] || takes_over() || joins_series(key);
-      plan_.own_keys += is_own && !is_new_[index] && scope_.has(key) ? 1 : 0;
-      if (is_own && scope_.has(key)) {
-        ++own_in_file_;
-        continue;
-      }
+      const Listers listers = roll_.ledger.listers_of(key);
+      const bool is_listed = takes_over() || std::ranges::any_of(listers, is_replaced);
+      plan_.own_keys += is_listed && !is_new_[index] && scope_.has(key) ? 1 : 0;
+      const bool is_first = is_new_[index] || (listers.empty() ? takes_over() : replaces(listers.front()));
+      if (is_first && scope_.has(key)) continue;
       plan_.reach += loads::key_hash(key);
       plan_.foreign_keys += scope_.has(key) ? 1 : 0;
     }
@@ -240,10 +241,11 @@ class RollPlanner {
   bool named_ = !options_.source.empty();
   RollScope scope_{roll_.link, roll_.file.records, options_.prefixes};
   SeriesParts fresh_ = SeriesParts::of(roll_.schema, roll_.file, options_.source);
-  std::vector<bool> is_new_ = std::vector<bool>(roll_.keys.size());
-  std::set<SeriesId> additions_;
-  std::map<std::string, SeriesId> released_;  ///< The kept keys that go to another source.
-  std::size_t own_in_file_ = 0;
+  std::vector<bool> is_new_ = new_records(roll_, differences_);
+  SeriesId earlier_ = kNoSeries;      ///< The series that the file follows.
+  std::set<SeriesId> own_;            ///< That one, and the one that it becomes.
+  std::set<SeriesId> absorbed_;       ///< Those that lose the file's keys to it, and keep their others.
+  std::vector<std::string> dropped_;  ///< The series' keys that the file lacks.
   RollPlan plan_;
 };
 
@@ -251,6 +253,37 @@ class RollPlanner {
 
 RollPlan plan_roll(const Roll& roll, Differences& differences) {
   return RollPlanner(roll, differences).plan();
+}
+
+RollPlan plan_plain_load(const Roll& load, const Differences& differences) {
+  const bool named = !load.options.source.empty();
+  const SeriesChoice choice(load.ledger, SeriesParts::of(load.schema, load.file, load.options.source),
+                            load.keys, {});
+  RollPlan plan{.series = named ? choice.of_named_source() : choice.for_load()};
+  const SeriesId series = as_rolled(plan.series);
+  const std::string prefix = RollScope(load.link, load.file.records, {}).note_prefix(load.file.records);
+  const std::vector<FileMemory> memories = memories_of(load.ledger, series, prefix);
+  const std::vector<bool> is_new = new_records(load, differences);
+  const auto added = static_cast<std::size_t>(std::ranges::count(is_new, true));
+  std::size_t own = 0;
+  if (!memories.empty()) {
+    plan.usually_ends_open = memories.front().outline.ends_open;
+  } else if (added > 0 && !choice.is_rolled(series) && !load.ledger.notes().is_half_full()) {
+    // The other half of the notes is left to rolls.
+    plan.note = {series, prefix, FileMemory::of(load.file).to_note()};
+  }
+  for (const std::string_view key : load.keys) {
+    Listers listers = load.ledger.listers_of(key);
+    if (std::ranges::count(listers, series, as_rolled) > 0) {
+      ++own;
+    } else if (!listers.empty()) {
+      listers.push_back(plan.series);
+      load.ledger.plan(plan.moves, key, std::move(listers));
+    }
+  }
+  // A correction, or a file of prices, would keep others' keys for good, since no roll of its own drops them.
+  if (!named && 2 * own < load.keys.size() && 2 * (own + added) <= load.keys.size()) plan.moves.clear();
+  return plan;
 }
 
 }  // namespace kestrel::loader

@@ -19,17 +19,24 @@ struct Roll {
 
 struct RollPlan {
   SeriesId series = kNoSeries;
-  std::optional<importer::Outline> usual;  ///< That of the source's earlier files.
-  /// The listed keys that get another id in the ledger, before any record changes.
-  std::map<SeriesId, std::vector<std::string_view>> moves;
+  std::optional<bool> usually_ends_open;  ///< Whether the source's earlier files lack a last line break.
+  /// The listed keys that get other series in the ledger, before any record changes. Those to delete come
+  /// first.
+  LedgerMoves deleted_moves;
+  LedgerMoves moves;
+  std::optional<SeriesNote> note;
+  std::size_t released = 0;  ///< The series' keys that the file lacks, and that other series still list.
+  std::optional<std::string> doubt;  ///< Why the series goes on listing those.
   /// Two rolls have the same reach only if each overwrites or deletes all that the other may write or delete.
   std::uint64_t reach = 0;
-  std::size_t own_keys = 0;      ///< The series' live keys in the roll's scope, with the deletes.
-  std::size_t foreign_keys = 0;  ///< The file's keys in that scope that stay outside the series.
+  std::size_t own_keys = 0;  ///< The series' live keys in the roll's scope, with those that the file lacks.
+  std::size_t foreign_keys = 0;  ///< The file's keys in that scope that stay others' too.
 };
 
 /// Adds the deletes and the kept keys to `differences`, which must have the writes and outlive the plan.
 /// Throws InputError if the source or the file is in doubt.
 RollPlan plan_roll(const Roll& roll, Differences& differences);
+/// For a load that deletes nothing, on a feed with a ledger.
+RollPlan plan_plain_load(const Roll& load, const Differences& differences);
 
 }  // namespace kestrel::loader

@@ -18,17 +18,32 @@ SeriesChoice::SeriesChoice(const FeedLedger& ledger, const SeriesParts& fresh,
                            std::span<const std::string_view> keys, std::span<const std::string> lacking)
     : fresh_(fresh), keys_(keys.size()) {
   std::map<SeriesId, Overlap> by_series;
-  for (const std::string_view key : keys) ++by_series[as_rolled(ledger.series_of(key))].shared;
-  for (const std::string& key : lacking) ++by_series[as_rolled(ledger.series_of(key))].lacking;
+  for (const std::string_view key : keys) {
+    const Listers listers = ledger.listers_of(key);
+    for (const SeriesId series : listers) {
+      Overlap& overlap = by_series[as_rolled(series)];
+      ++overlap.listed;
+      overlap.shared += may_be_continued(series, listers) ? 1 : 0;
+    }
+  }
+  for (const std::string& key : lacking) {
+    const Listers listers = ledger.listers_of(key);
+    for (const SeriesId series : listers)
+      by_series[as_rolled(series)].lacking += may_be_continued(series, listers) ? 1 : 0;
+  }
   for (const auto& [series, size] : ledger.sizes()) {
     Overlap& overlap = by_series[as_rolled(series)];
     overlap.series = as_rolled(series);
     overlap.size += size;
     overlap.is_rolled = overlap.is_rolled || !SeriesParts::of(series).is_added;
   }
-  by_series.erase(kNoSeries);
+  by_series.erase(loads::kUntoldSeries);
   for (const auto& [series, overlap] : by_series) overlaps_.push_back(overlap);
   std::ranges::stable_sort(overlaps_, std::greater(), &Overlap::shared);
+}
+
+bool SeriesChoice::may_be_continued(SeriesId series, const Listers& listers) const {
+  return series == listers.front() || SeriesParts::of(series).kind == fresh_.kind;
 }
 
 const SeriesChoice::Overlap* SeriesChoice::closest(const std::function<bool(const Overlap&)>& fits) const {
@@ -63,6 +78,11 @@ SeriesId SeriesChoice::of_named_source() const {
   return parts.id();
 }
 
+bool SeriesChoice::is_rolled(SeriesId series) const {
+  const auto found = std::ranges::find(overlaps_, series, &Overlap::series);
+  return found != overlaps_.end() && found->is_rolled;
+}
+
 bool SeriesChoice::outgrows(SeriesId series) const {
   const auto found = std::ranges::find(overlaps_, series, &Overlap::series);
   return found != overlaps_.end() && !found->is_rolled && 2 * found->size <= keys_;
@@ -82,9 +102,15 @@ std::set<SeriesId> SeriesChoice::additions() const {
 
 const SeriesChoice::Overlap* SeriesChoice::own() const {
   // A short list that has other keys too is more likely another source's than what is left of this one.
-  return closest([&](const Overlap& it) {
-    return may_be_of_kind(it) && has_most_keys(it) && (it.lacking <= it.shared || it.shared == keys_);
-  });
+  const Overlap* found = nullptr;
+  for (const Overlap& it : overlaps_) {
+    if (it.shared == 0 || !may_be_of_kind(it) || !has_most_keys(it) ||
+        (it.lacking > it.shared && it.shared < keys_))
+      continue;
+    // A longer list may have the same keys too.
+    if (found == nullptr || it.shared + found->lacking > found->shared + it.lacking) found = &it;
+  }
+  return found;
 }
 
 const SeriesChoice::Overlap* SeriesChoice::outgrown(bool lacks_keys) const {
@@ -142,7 +168,15 @@ SeriesId SeriesChoice::after_taking_over(bool named) const {
   if (named) return fresh_.id();
   const SeriesParts old = SeriesParts::of(to_take_over());
   // If the fresh series exists, these very keys and columns began it, as in a take-over that was cut short.
-  return old.kind == fresh_.kind && old.outline == fresh_.outline ? old.id() : fresh_.id();
+  return old.kind == fresh_.kind ? old.id() : fresh_.id();
+}
+
+std::set<SeriesId> SeriesChoice::superseded() const {
+  std::set<SeriesId> found;
+  for (const Overlap& overlap : overlaps_) {
+    if (!overlap.is_rolled || 2 * overlap.listed >= overlap.size) found.insert(overlap.series);
+  }
+  return found;
 }
 
 }  // namespace kestrel::loader

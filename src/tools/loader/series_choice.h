@@ -18,6 +18,7 @@ class SeriesChoice {
 
   /// The series of the named source. Its id says `is_added` unless it has been rolled.
   [[nodiscard]] SeriesId of_named_source() const;
+  [[nodiscard]] bool is_rolled(SeriesId series) const;
   /// Whether only plain loads have made this series, and the file is at least twice as long.
   [[nodiscard]] bool outgrows(SeriesId series) const;
   /// For a load that deletes nothing: a series of the file's kind, if the file has most of its keys.
@@ -36,16 +37,21 @@ class SeriesChoice {
   [[nodiscard]] SeriesId to_take_over() const;
   /// The series that gets the keys which are taken over.
   [[nodiscard]] SeriesId after_taking_over(bool named) const;
+  /// The series that lose the file's keys in a take-over: it has most of theirs, or they were never rolled.
+  [[nodiscard]] std::set<SeriesId> superseded() const;
 
  private:
   struct Overlap {
     SeriesId series = kNoSeries;
     std::size_t size = 0;
-    std::size_t shared = 0;   ///< Its keys that the file has.
-    std::size_t lacking = 0;  ///< Its keys that a roll of it would delete.
+    std::size_t listed = 0;   ///< Its keys that the file has.
+    std::size_t shared = 0;   ///< Those of them by which it `may_be_continued`.
+    std::size_t lacking = 0;  ///< Such keys that a roll of it would drop.
     bool is_rolled = false;   ///< Not all of its keys are `is_added`.
   };
 
+  /// A file of another kind can only follow the series that listed a key first.
+  [[nodiscard]] bool may_be_continued(SeriesId series, const Listers& listers) const;
   /// The first that shares keys with the file and fits.
   [[nodiscard]] const Overlap* closest(const std::function<bool(const Overlap&)>& fits) const;
   [[nodiscard]] bool may_be_of_kind(const Overlap& overlap) const;

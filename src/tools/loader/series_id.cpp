@@ -7,9 +7,11 @@
 namespace kestrel::loader {
 namespace {
 
-constexpr unsigned kOutlineShift = SeriesParts::kNumberBits;
-constexpr SeriesId kOpenBit = SeriesId{1} << (kOutlineShift + importer::Outline::kBits);
+constexpr unsigned kLinesBits = 21;
+constexpr SeriesId kOpenBit = SeriesId{1} << (SeriesParts::kNumberBits + kLinesBits);
 constexpr SeriesId kTrailerBit = kOpenBit << 1U;
+/// No packed id has both.
+constexpr SeriesId kUnpacked = kOpenBit | kTrailerBit;
 constexpr SeriesId kAddedBit = kTrailerBit << 1U;
 constexpr unsigned kGuestShift = std::bit_width(kAddedBit);
 constexpr std::uint32_t kMostGuest = 127;
@@ -26,12 +28,10 @@ std::uint64_t hash_of_keys(const importer::RecordSet& records) {
 }
 
 SeriesParts SeriesParts::of(SeriesId series) {
-  return {.kind = static_cast<std::uint32_t>(series >> kKindShift),
-          .guest = static_cast<std::uint32_t>(series >> kGuestShift) & kMostGuest,
+  const auto kind = static_cast<std::uint32_t>(series >> kKindShift);
+  return {.kind = kind,
           .is_added = (series & kAddedBit) != 0,
-          .outline = {static_cast<std::uint32_t>((series & (kOpenBit - 1)) >> kOutlineShift),
-                      (series & kTrailerBit) != 0, (series & kOpenBit) != 0},
-          .number = static_cast<std::uint32_t>(series & kNumberMask)};
+          .number = static_cast<std::uint32_t>(kind == kNoKind ? series : series & kNumberMask)};
 }
 
 SeriesParts SeriesParts::of(const Schema& schema, const importer::ImportedFile& file,
@@ -41,34 +41,32 @@ SeriesParts SeriesParts::of(const Schema& schema, const importer::ImportedFile& 
   const std::uint64_t kind = source.empty() ? columns : ~loads::key_hash(source);
   return {
       .kind = static_cast<std::uint32_t>(1 + kind % kMostKind),
-      .outline = file.passed_over.surroundings().outline(),
       .number = source.empty() ? static_cast<std::uint32_t>(hash_of_keys(file.records) & kNumberMask) : 0};
 }
 
 SeriesId SeriesParts::id() const {
-  return SeriesId{kind} << kKindShift | SeriesId{guest} << kGuestShift | (is_added ? kAddedBit : 0) |
-         (outline.has_trailer ? kTrailerBit : 0) | (outline.ends_open ? kOpenBit : 0) |
-         SeriesId{outline.hash} << kOutlineShift | (number & kNumberMask);
+  return SeriesId{kind} << kKindShift | (is_added ? kAddedBit : 0) | (kind == kNoKind ? 0 : kUnpacked) |
+         number;
 }
 
-SeriesId as_rolled(SeriesId series) { return with_guest(series, 0) & ~kAddedBit; }
+SeriesParts SeriesParts::of_kind(std::uint32_t known) const {
+  return {.kind = known, .number = number & kNumberMask};
+}
 
-SeriesId with_guest(SeriesId series, std::uint32_t guest) {
+SeriesId as_rolled(SeriesId series) {
+  if (series == loads::kUntoldSeries) return series;
   SeriesParts parts = SeriesParts::of(series);
-  parts.guest = guest;
+  parts.is_added = false;
   return parts.id();
 }
 
-std::uint32_t guest_tag(SeriesId series) {
+PackedId PackedId::of(SeriesId series) {
+  if (series == loads::kUntoldSeries) return {};
   const SeriesParts parts = SeriesParts::of(series);
-  return 1 + (parts.kind + parts.number) % kMostGuest;
-}
-
-bool is_same_source(SeriesId one, SeriesId other) {
-  const SeriesParts its = SeriesParts::of(one);
-  const SeriesParts others = SeriesParts::of(other);
-  if (its.kind == SeriesParts::kNoKind) return as_rolled(one) == as_rolled(other);
-  return its.kind == others.kind && its.number == others.number;
+  return {.had_lines = (series & (kTrailerBit | (kOpenBit - 1)) & ~SeriesId{kNumberMask}) != 0,
+          .ended_open = (series & kUnpacked) == kOpenBit,
+          .guest = static_cast<std::uint32_t>(series >> kGuestShift) & kMostGuest,
+          .tag = 1 + (parts.kind + (parts.number & kNumberMask)) % kMostGuest};
 }
 
 }  // namespace kestrel::loader

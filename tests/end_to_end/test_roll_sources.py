@@ -1,0 +1,144 @@
+"""A key is deleted when, and only when, the last source that lists it drops it."""
+
+import random
+
+import pytest
+
+from harness import kestrel
+from test_importing import load, saved
+from test_rolls import KEYS, SCHEMA, intercepted, listed, roll, table
+
+OTHERS = [f"EQ:B{n:02}" for n in range(50)]
+
+
+@pytest.fixture
+def master(make_feed, tmp_path):
+    return make_feed(schema=SCHEMA, records=saved(tmp_path, table(KEYS)))
+
+
+def rolls(feed, tmp_path, text, *options):
+    done = roll(feed, tmp_path, text, *options)
+    assert done.returncode == 0, done.stderr
+    return listed(feed.redis())
+
+
+@pytest.mark.parametrize("named", [False, True])
+def test_the_feed_has_just_the_keys_that_some_source_lists(master, tmp_path, named):
+    feed, draw = master, random.Random(1)
+    lists = {name: {f"{name}{n:02}" for n in range(30)} for name in "ABCD"}
+    wanderers = [f"W{n}" for n in range(6)]
+
+    def publish(name):
+        options = ["--source", name] if named else []
+        return rolls(feed, tmp_path, table(sorted(lists[name]), end="End of file\n"), *options)
+
+    for name in lists:
+        publish(name)
+    for day in range(24):
+        name = draw.choice("ABCD")
+        lists[name] ^= set(draw.sample(wanderers, 3))
+        assert publish(name) == set(KEYS).union(*lists.values()), day
+
+
+@pytest.mark.parametrize(
+    "options, keys", [(["--source", "b"], []), (["--source", "b"], OTHERS), ([], OTHERS)]
+)
+def test_a_key_stays_for_a_source_that_listed_it_with_a_plain_load(master, tmp_path, options, keys):
+    rolls(master, tmp_path, table(OTHERS), *options)
+    load(master, saved(tmp_path, table([KEYS[0], *keys])), *options)
+    assert KEYS[0] in rolls(master, tmp_path, table(KEYS[1:]))
+    assert KEYS[0] not in rolls(master, tmp_path, table(OTHERS), *options)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the bytes of a correction")
+def test_a_key_stays_for_a_source_that_added_just_that_key_without_its_name(master, tmp_path):
+    roll(master, tmp_path, table(OTHERS))
+    load(master, saved(tmp_path, table(KEYS[:1])))
+    roll(master, tmp_path, table(KEYS[1:]))
+    assert master.redis().exists(KEYS[0])
+
+
+def test_corrections_and_plain_prices_keep_no_key_from_expiring(master, tmp_path):
+    load(master, saved(tmp_path, table(KEYS[:3], value=2)))
+    for value in (2, 3):
+        load(master, saved(tmp_path, table([*KEYS, "INDEX"], "close", value)))
+    assert rolls(master, tmp_path, table(KEYS[5:])) == {*KEYS[5:], "INDEX"}
+
+
+def test_unnamed_prices_that_roll_beside_a_master_file_stay_one_source(master, tmp_path):
+    for day in range(3):
+        assert rolls(master, tmp_path, table(KEYS[day:], "close", day)) == set(KEYS[day:])
+        assert rolls(master, tmp_path, table(KEYS[day + 1 :])) == set(KEYS[day:])
+
+
+def test_a_source_that_has_stopped_gives_up_its_keys_with_an_empty_file(master, tmp_path):
+    rolls(master, tmp_path, table(KEYS, "close"), "--source", "closes")
+    assert rolls(master, tmp_path, table(KEYS[2:])) == set(KEYS)
+    options = ["--source", "closes", "--max-delete-percent", 100, "--trust-file"]
+    assert rolls(master, tmp_path, table([], "close"), *options) == set(KEYS[2:])
+    assert rolls(master, tmp_path, table(KEYS[3:])) == set(KEYS[3:])
+
+
+def test_a_doubtful_file_that_would_delete_nothing_is_loaded_and_gives_up_no_key(master, tmp_path):
+    rolls(master, tmp_path, table(KEYS, "close", end="End of file\n"), "--source", "closes")
+    rolls(master, tmp_path, table(KEYS[:90], "close", 2), "--source", "closes")
+    assert rolls(master, tmp_path, table(KEYS[:-1])) == set(KEYS)
+    assert master.redis().hget(KEYS[0], "close") == "2"
+
+
+def test_a_take_over_leaves_another_source_the_few_keys_that_both_list(master, tmp_path):
+    rolls(master, tmp_path, table(OTHERS + KEYS[:1]), "--source", "b")
+    rolls(master, tmp_path, table(KEYS, "lot,close"), "--take-over")
+    assert rolls(master, tmp_path, table(KEYS[2:], "lot,close")) == {KEYS[0], *KEYS[2:], *OTHERS}
+
+
+def test_a_key_stays_for_a_source_that_lists_it_after_a_rolls_comparison(master, tmp_path):
+    def join(_):
+        master.redis().execute_command("KESTREL.LOAD", "JOIN", 7, KEYS[0])
+
+    with intercepted(master, join, b"$3\r\nDEL") as address:
+        kestrel("load", saved(tmp_path, table(KEYS[2:])), "--replace", "--server", address)
+    assert listed(master.redis()) == {KEYS[0], *KEYS[2:]}
+
+
+def test_a_restarted_server_knows_each_keys_sources_and_their_trailers(master, tmp_path):
+    rolls(master, tmp_path, table(OTHERS + KEYS[:1], end="End of file\n"), "--source", "b")
+    master.servers[0].stop()
+    master.start()
+    assert "trailer" in roll(master, tmp_path, table(OTHERS[1:]), "--source", "b").stderr
+    assert KEYS[0] in rolls(master, tmp_path, table(KEYS[1:]))
+
+
+def noted_series(feed):
+    ask = feed.redis().connection_pool.get_connection("KESTREL.LEDGER")
+    ask.send_command("KESTREL.LEDGER", "NOTES")
+    data = iter(ask.read_response(disable_decoding=True))
+
+    def varint():
+        byte = next(data)
+        return byte if byte < 128 else byte - 128 + 128 * varint()
+
+    ids = []
+    for _ in range(varint()):
+        ids.append(varint())
+        for _ in range(2):
+            bytes(next(data) for _ in range(varint()))
+    return ids
+
+
+def test_ids_that_pack_a_second_source_and_an_outline_still_keep_their_keys(master, tmp_path):
+    client = master.redis()
+    [first] = noted_series(master)
+    rolls(master, tmp_path, table(OTHERS), "--source", "b")
+    [second] = set(noted_series(master)) - {first}
+    for series in (first, second):
+        client.execute_command("KESTREL.LOAD", "NOTE", series, "" if series == first else "EQ:", "")
+    bare, trailed = first & ~(3 << 35), second & ~(1 << 35) | 12345 << 14
+    guest = 1 + (second >> 45) % 127
+    client.execute_command("KESTREL.LOAD", "OWN", bare, *KEYS)
+    client.execute_command("KESTREL.LOAD", "OWN", bare | guest << 38, *KEYS[:3:2])
+    client.execute_command("KESTREL.LOAD", "OWN", trailed, *OTHERS)
+    assert rolls(master, tmp_path, table(KEYS[2:])) == {KEYS[0], *KEYS[2:], *OTHERS}
+    assert rolls(master, tmp_path, table(KEYS[3:])) == {KEYS[0], *KEYS[2:], *OTHERS}
+    assert "--new-ending" in roll(master, tmp_path, table(OTHERS), "--source", "b").stderr
+    assert rolls(master, tmp_path, table(OTHERS), "--source", "b", "--new-ending") == {*KEYS[3:], *OTHERS}
