@@ -135,6 +135,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Batches that read could fill the log's quota, and took etcd past 1 GB](bugs/reads-fill-the-log.md)
 - [Some rolls and holdings are still misread after the last fixes](bugs/files-after-the-last-fixes.md)
 - [Very slow disks on every server, and a forgotten restore, hold up a start](bugs/slow-disks-and-old-permits.md)
+- [Notes, sentences and classes in holdings were passed over](bugs/holdings-notes-and-classes.md)
 - [Omissions, receipts and filters went unread, and funds were taken for bonds](bugs/holdings-omissions-and-funds.md)
 - [Old disks are ignored after a start with most clocks ahead](bugs/old-disks-after-fast-clocks.md)
 - [Wrong totals that the reader was known not to see](bugs/001-what-the-reader-could-not-see.md)
@@ -328,6 +329,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A valuation took the rules of a later version](bugs/valuation-by-later-rules.md)
 - [A pinned valuation gave no total when its names were late](bugs/pinned-total-lost-for-names.md)
 - [A watch through a daemon ended when its reader paused](bugs/watch-ends-when-its-reader-pauses.md)
+- [A mark for no price was rounded, and valued as a price](bugs/no-value-rounded.md)
 - [Totals could not be converted to pence](bugs/totals-in-pence.md)
 - [A pinned valuation was given after its snapshot had ended](bugs/pinned-total-after-expiry.md)
 - [A watch through a daemon printed old totals as fresh](bugs/queued-lines-printed-as-fresh.md)

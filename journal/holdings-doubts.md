@@ -102,6 +102,8 @@ shaped the rules, so they overstate how well new files will do. Of 362 variants 
 The cost is a question where a file has no prices and an odd name, such as `US Aggregate Bond`, or has no gains or total and an unknown column of
 1 and 2 or of stars. Reading 100,000 wide rows took about 4 s, where it took 3.
 
+[A fourth pass](bugs/holdings-notes-and-classes.md) turned the default round for notes and sentences.
+
 ## What is still assumed
 
 In each row, two owners could save the same bytes and mean different things. Nothing in the feed tells them apart, so any reader must be wrong for
@@ -114,9 +116,9 @@ one of them, or ask both. The first meaning is by far the more common. Where a w
 | `CCC,5000`, or an ISIN with 2,500, and no multiplier in the feed | Units | A nominal amount, priced in percent |
 | `CCC Sprinter`: a name with no legal form, figure or known word | A company, as `CVS Health` is | A certificate |
 | `Recibo Gamma Inc`: an unknown word before the issuer | A company, as `Walt Disney Co` is | A receipt |
-| `BND,Bonds,100` | A fund of bonds | 100 bonds of that issuer |
-| A preferred share within 25% of the price of its ticker, or 2% if it names a series and the ticker is short | It has that ticker | It is listed under its issuer's |
-| `Gamma ADR` under the ticker of a share | What the feed has under it | Its receipt |
+| `BND,Bonds,100`, in a feed with no names | A fund of bonds | 100 bonds of that issuer |
+| A preferred share within 5% of the price of its ticker, or at its very price if the ticker is short | It has that ticker | It is listed under its issuer's |
+| `Gamma ADR` under the ticker of a share in dollars | What the feed has under it | Its receipt |
 | A sector, a style, a country or a rating of two codes | Just that | Sides under a misleading header |
 | Two symbols, each under its own date | Two purchases | Two days' statements |
 | `Proposed Portfolio` above the only table | The portfolio to value | Not yet held |
@@ -124,7 +126,7 @@ one of them, or ask both. The first meaning is by far the more common. Where a w
 | Right values, and unknown words in a file that has signs or sides, or flags in one that has gains or a total | Kinds of share | Open and closed |
 | A right value, and an unknown number beside it | A statistic | More shares, which the value leaves out |
 | Two capitalised words as a title | A person | "Lyhyet Myynnit" |
-| A sentence, or a note in a row, with no known word | A disclaimer | "These are all sold" |
+| A notice or a long text, or a note beside a value, with no known word | A disclaimer | "These are all sold" |
 | A plain `Price` of 0.83 and no value, where the feed says 10 | A purchase | The price before a reverse split |
 | A price of 15 where the feed says 10 | A fall | A split of 3 for 2 |
 | A total in a currency for which the file has no rate, 20% above the lines | Another rate | A missing row |

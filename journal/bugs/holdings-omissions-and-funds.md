@@ -26,8 +26,9 @@ Taking the total's excuse away, with only a list of harmless words in its place,
 passed 6 of 10 tricky ones. Reading what a sentence is about got all 22 right, but they shaped the rule. Asking for an alias for every series of preferred
 shares under a short ticker made an ordinary file in the tests partial.
 
-## What is left
+## What was left
 
+[A later pass](holdings-notes-and-classes.md) mended the preferred share, and the bonds and funds where the feed has names.
 Each has the bytes of a file that means the other thing, and has an expected failure in `WholeFiles.*`.
 
 - An unknown word before an issuer passes. We considered doubting a name that does not start as its ticker does, but Walt Disney, Eli Lilly and Coca-Cola do not.

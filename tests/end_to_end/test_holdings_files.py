@@ -2,7 +2,7 @@
 
 import json
 
-from harness import kestrel
+from harness import SCHEMA, kestrel
 
 EXPORT = """\
 "Positions for account Joint ...123 as of 04:15 PM ET"
@@ -60,3 +60,15 @@ def test_the_options_that_a_message_offers_complete_the_total(make_feed, tmp_pat
         options = [*(options if offered[0] not in options else []), *offered]
     done = value()
     assert done.returncode == 0 and done.stdout.startswith("Total 102.50 USD")
+
+
+def test_the_feeds_names_tell_a_bond_from_a_fund_even_if_they_are_not_shown(make_feed, tmp_path):
+    schema = SCHEMA | {"valuation": SCHEMA["valuation"] | {"name": "name"}}
+    records = "symbol,last,currency,name\nACME,60,USD,Acme Corp\nDEBT,70,USD,Total Bond ETF\n"
+    feed, file = make_feed(schema=schema, records=records), tmp_path / "positions.csv"
+    file.write_text("Symbol,Asset Class,Quantity\nACME,Bonds,10\nDEBT,Bonds,1000\n")
+    for options in [], ["--no-names"]:
+        done = kestrel("value", file, "--config", feed.terminal_config, *options, check=False)
+        assert done.returncode == 4 and "70,000.00 USD" in done.stdout.splitlines()[0]
+        assert "another security than the feed's ACME" in done.stdout
+        assert ("Total Bond ETF" in done.stdout) == (not options)

@@ -61,17 +61,22 @@ class Header {
     const Columns symbols =
         all({"symbol", "ticker", "key", "tickersymbol", "issuerticker", "emittententicker", "tradingsymbol",
              "instrumentkey", "stocksymbol", "securitysymbol", "symbolcusip", "symbolisin", "symboolisin"});
-    return symbols.empty() ? all({"instrument", "financialinstrument", "isin"}) : symbols;
+    if (!symbols.empty()) return symbols;
+    const Columns numbers = all({"instrument", "financialinstrument", "isin"});
+    if (!numbers.empty()) return numbers;
+    return all({"code", "stockcode", "holdingticker", "stockticker", "securityticker", "equitysymbol", "epic",
+                "tidm", "symbole", "simbolo", "símbolo", "symbool"});
   }
 
   [[nodiscard]] Columns quantities(const std::string& option) const {
     if (!option.empty()) return chosen(summands(option).front());
-    const Columns counts =
-        all({"quantity",       "qty",          "shares",        "sharesheld",  "units",  "unitsheld",
-             "position",       "nominal",      "nominale",      "netquantity", "netqty", "quantityheld",
-             "numberofshares", "noofshares",   "anzahl",        "menge",       "stück",  "stückzahl",
-             "aantal",         "quantité",     "quantità",      "cantidad",    "stk",    "stknominale",
-             "stücknominale",  "stücknominal", "totalquantity", "totalqty"});
+    const Columns counts = all(
+        {"quantity",       "qty",          "shares",         "sharesheld",  "units",        "unitsheld",
+         "position",       "nominal",      "nominale",       "netquantity", "netqty",       "quantityheld",
+         "numberofshares", "noofshares",   "anzahl",         "menge",       "stück",        "stückzahl",
+         "aantal",         "quantité",     "quantità",       "cantidad",    "stk",          "stknominale",
+         "stücknominale",  "stücknominal", "totalquantity",  "totalqty",    "antal",        "antall",
+         "quantidade",     "sharespar",    "sharesparvalue", "sharesowned", "ownedquantity"});
     // An amount is money, unless the money has columns of its own.
     return counts.empty() && price() && value() ? all({"amount"}) : counts;
   }
@@ -295,6 +300,11 @@ Column column_of_words(const ColumnMap& layout, Rows rows,
 
 /// Finds what a column's cells give away, whatever its header says.
 void find_by_cells(Rows rows, ColumnMap& layout) {
+  // Some reports head the gain on exchange so. A currency's own number has three digits.
+  const auto has_gain = [&](const csv::StoredRow& row) {
+    return row.cell(layout.currency).size() != 3 && is_number(row.cell(layout.currency));
+  };
+  if (!rows.empty() && std::ranges::all_of(rows, has_gain)) layout.currency.reset();
   if (!layout.currency && !layout.market_currency && !layout.value_currency_column)
     layout.currency = column_of_words(layout, rows, is_common_currency);
   find_sides(rows, layout);
@@ -356,6 +366,7 @@ std::string heading_of(std::string_view cell) {
   const std::string name = without_currency(cell);
   std::string heading = squeezed(csv::bare_name(name));
   if (name != cell && (name.ends_with(" in") || name.ends_with(" IN"))) heading.resize(heading.size() - 2);
+  if (!heading.empty() && cell.find("+/-") != std::string_view::npos) heading += "+/-";
   return cell.find('%') == std::string_view::npos ? heading : heading + "%";
 }
 

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "terminal/valuation/rough_rates.h"
+#include "terminal/valuation/security_name.h"
 #include "terminal/valuation/wording.h"
 
 namespace kestrel::valuation {
@@ -27,16 +28,15 @@ constexpr double kMostMove = 8;
 /// A factor that is this near to a round one is taken to be it.
 constexpr double kMostRounding = 1.002;
 constexpr double kHalfCent = 0.005;
-/// A line that is described as another security is the feed's after all if their prices are this near.
-constexpr double kMostLikeness = 1.25;
-/// A preferred share's price moves little, and many shares cost about as much.
-constexpr double kMostLikenessOfSeries = 1.02;
+/// How far a line's price or value may be from the feed's, for each Likeness.
+constexpr std::array kMostUnlike = {1.25, 1.25, 1.05, 1.002};
 /// Most bonds are priced within this factor of 100 percent.
 constexpr double kFarthestFromPar = 1.7;
 /// Within this factor of 100 percent, a bond's price could be its issuer's share's by chance.
 constexpr double kUsualFromPar = 1.2;
-/// A price that is this near is the feed's own.
-constexpr double kSamePrice = 1.05;
+/// A fund of bonds seldom moves more in a day, or in a month.
+constexpr double kDaysMove = 1.01;
+constexpr double kMonthsMove = 1.05;
 
 double times_apart(double left, double right) { return std::max(left / right, right / left); }
 
@@ -95,40 +95,84 @@ class Comparison {
 
  private:
   [[nodiscard]] bool is_fund_by_price() const {
-    return stated_.may_be_fund && !stated_.names_other_security && stated_.price &&
-           times_apart(*stated_.price, 100) > kUsualFromPar && is_near_price(*stated_.price, kSamePrice);
+    const bool is_round = std::fmod(position_.holding->quantity.approximate(), 1000) == 0;
+    return stated_.may_be_fund && stated_.likeness < Likeness::kClose && stated_.price &&
+           !has_price_of_bond() && is_near_price(*stated_.price, is_round ? kDaysMove : kMonthsMove);
+  }
+
+  [[nodiscard]] bool has_price_of_bond() const {
+    return stated_.price && times_apart(*stated_.price, 100) <= kUsualFromPar;
   }
 
   [[nodiscard]] bool lacks_multiplier() const {
     const bool is_assumed = position_.multiplier_is_missing && multiplier_ == 1 && !stated_.multiplier;
     const bool is_near_par = stated_.may_be_nominal && times_apart(price_, 100) < kFarthestFromPar;
     return (!position_.multiplier || is_assumed) &&
-           ((stated_.is_contract && !is_fund_by_price()) || is_near_par || cost_shows_multiplier());
+           ((stated_.is_contract && !is_fund_by_price() && !is_fund_by_name()) || is_near_par ||
+            cost_shows_multiplier());
   }
 
   [[nodiscard]] std::string identity_doubt() const {
-    const bool is_abroad = !stated_.home_currency.empty() && stated_.currency.empty() && !currency_.empty() &&
-                           stated_.home_currency != (currency_ == "GBX" ? "GBP" : currency_);
-    if ((stated_.identity_question.empty() && !is_abroad) || shows_identity()) return {};
-    if (!stated_.identity_question.empty()) return stated_.identity_question;
-    return fmt::format("the feed's {} is in {}, and this exchange trades in {}. Give an alias",
+    if (stated_.needs_name() && position_.lacks_name)
+      return "only the feed's name for it can tell a fund from a bond, and that is not in hand";
+    if (!stated_.identity_question.empty() && !is_fund_by_name() && !shows_its_security())
+      return stated_.identity_question;
+    if (!is_abroad()) return {};
+    const std::string home = stated_.home_currency == "$" ? "USD" : stated_.home_currency;
+    if (shows_identity() || (!converted_ && shows_identity(rough_rate(home, currency_).value_or(1))))
+      return {};
+    return fmt::format("the feed's {} is in {}, and this line seems to trade in {}. Give an alias",
                        position_.holding->key, currency_, stated_.home_currency);
   }
 
-  /// A bond's price in percent may well be near its issuer's share's, so only its value counts.
-  [[nodiscard]] bool shows_identity() const {
-    const double likeness = stated_.is_preferred_series ? kMostLikenessOfSeries : kMostLikeness;
-    const double most = stated_.names_other_security ? likeness : kMostRise;
-    const auto is_worth = [&](double size) { return times_apart(value_ * rate_, size) < most; };
-    if (stated_.value) return stated_.price ? is_near_price(*stated_.price, most) : is_worth(*stated_.value);
-    const auto is_either = [&](double size) {
-      return is_worth(size) || (!stated_.is_contract && is_near_price(size, most));
+  [[nodiscard]] bool is_abroad() const {
+    if (stated_.home_currency.empty() || !stated_.currency.empty() || currency_.empty()) return false;
+    if (stated_.home_currency != "$")
+      return stated_.home_currency != (currency_ == "GBX" ? "GBP" : currency_);
+    return !currency_.ends_with('D') &&
+           !holdings_file::is_one_of(currency_, {"ARS", "BRL", "CLP", "COP", "MXN"});
+  }
+
+  [[nodiscard]] bool is_classed_as_debt() const {
+    return stated_.likeness == Likeness::kAssumed && !stated_.identity_question.empty();
+  }
+
+  [[nodiscard]] bool is_fund_by_name() const {
+    return stated_.is_only_classed && holdings_file::may_name_fund(position_.matched_name);
+  }
+
+  /// Where only a class speaks of bonds, a value that is the quantity times the price is no bond's. Without
+  /// figures or the feed's name, a fund is assumed.
+  [[nodiscard]] bool shows_its_security() const {
+    if (stated_.needs_name() &&
+        !holdings_file::is_one_of(position_.matched_name, {"", position_.holding->key}))
+      return false;
+    const bool has_figures = stated_.price || stated_.value || stated_.cost.value_or(0) != 0;
+    return (is_classed_as_debt() && (stated_.implied_multiplier || !has_figures)) || shows_identity();
+  }
+
+  /// A bond's price in percent may well be near its issuer's share's, so only its value counts. The line's
+  /// figures are multiplied by `rate`.
+  [[nodiscard]] bool shows_identity(double rate = 1) const {
+    const double most = kMostUnlike.at(static_cast<std::size_t>(stated_.likeness));
+    const auto is_price = [&](double size, double slack) { return is_near_price(size * rate, slack); };
+    const auto is_worth = [&](double size, double slack) {
+      return times_apart(value_ * rate_, size * rate) < slack;
     };
-    return is_fund_by_price() ||
-           (stated_.price && !stated_.is_contract && is_near_price(*stated_.price, most)) ||
-           (stated_.cost && !stated_.names_other_security && is_either(*stated_.cost)) ||
+    const auto is_either = [&](double size, double slack) {
+      return is_worth(size, slack) || (!stated_.is_contract && is_price(size, slack));
+    };
+    if (stated_.value) return stated_.price ? is_price(*stated_.price, most) : is_worth(*stated_.value, most);
+    if (is_fund_by_price()) return true;
+    const double since_purchase = stated_.likeness < Likeness::kClose ? kMostRise : most;
+    if (stated_.price && !stated_.is_contract) {
+      if (is_classed_as_debt() && has_price_of_bond()) return is_price(*stated_.price, kDaysMove);
+      return is_price(*stated_.price, stated_.price_may_be_cost ? since_purchase : most);
+    }
+    return (stated_.cost && stated_.likeness < Likeness::kClose && is_either(*stated_.cost, kMostRise)) ||
            std::ranges::any_of(stated_.unread, [&](const UnreadFigure& figure) {
-             return !figure.is_whole && std::ranges::any_of(figure.sizes, is_either);
+             return !figure.is_whole &&
+                    (is_either(figure.sizes[0], most) || is_either(figure.sizes[1], most));
            });
   }
 

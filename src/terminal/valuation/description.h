@@ -14,6 +14,9 @@ void question_description(Entry& entry, std::size_t column);
 /// `has_two_kinds` says that the column has the line's symbol both as a debt and as something else.
 void question_kind(Entry& entry, std::size_t column, bool has_two_kinds);
 
+/// The same for a class that is not understood.
+void question_unknown_kind(Entry& entry, std::size_t column);
+
 /// The same for the heading that the line stands under.
 void question_section(Entry& entry, std::string_view section);
 

@@ -33,6 +33,9 @@ bool has_figures(const Entry& entry) {
 bool is_note(const Entry& entry) {
   const std::string& symbol = entry.holding.symbol;
   if (symbol.starts_with('#') && !entry.quantity) return true;
+  if (!entry.quantity && words_of(symbol).size() > 2 && entry.value && !labels_cash(symbol) &&
+      text_of(*entry.row).find_first_of("123456789") == std::string::npos)
+    return true;  // A balance of nothing.
   if (has_figures(entry) || entry.row->cell(entry.layout->key).starts_with('#')) return false;
   const std::string text = text_of(*entry.row);
   if (states_cash(text)) return false;

@@ -55,7 +55,8 @@ Figures::Figures(const std::vector<Table>& tables, const std::string& option) {
     if (table.kind != Table::Kind::kHoldings) continue;
     std::vector<std::size_t> others;
     for (std::size_t column = 0; column < table.layout.header.cells.size(); ++column) {
-      if (column == table.layout.cost || names_weight(table.layout.header.cell(column)))
+      const std::string_view header = table.layout.header.cell(column);
+      if (column == table.layout.cost || names_weight(header) || names_price_or_value(header))
         others.push_back(column);
     }
     for (const csv::StoredRow& row : table.rows) {

@@ -50,14 +50,6 @@ bool is_allowance(std::string_view label) {
               "opening", "beginning", "starting", "previous", "prior", "minimum", "required", "target"});
 }
 
-/// A CUSIP numbers an issuer's shares and letters its debts, and the ISINs of Eurobonds start with XS.
-bool is_number_of_debt(const std::string& symbol) {
-  if (!is_security_number(symbol)) return false;
-  if (symbol.size() == 9) return !is_number(symbol.substr(6, 2)) && has_digit(symbol.substr(0, 1));
-  return symbol.starts_with("XS") ||
-         ((symbol.starts_with("US") || symbol.starts_with("CA")) && !is_number(symbol.substr(8, 2)));
-}
-
 /// Under a header that says so, or beside a bare number with nothing to show that it is a share's.
 bool may_be_nominal(const Entry& entry) {
   const ColumnMap& layout = *entry.layout;
@@ -69,8 +61,22 @@ bool may_be_nominal(const Entry& entry) {
   const std::string& symbol = entry.holding.symbol;
   // These have a CUSIP within, which tells.
   const bool is_american = symbol.starts_with("US") || symbol.starts_with("CA");
-  return entry.may_be_face_value() &&
-         (heading.starts_with("nominal") || (is_bare && is_security_number(symbol) && !is_american));
+  const bool is_classed =
+      !entry.cell(layout.asset_class).empty() && labels_plain_holding(entry.cell(layout.asset_class));
+  const bool heads_nominal =
+      heading.starts_with("nominal") || mentions(layout.header.cell(layout.quantity), {"par"});
+  return entry.may_be_face_value() && !is_classed &&
+         (heads_nominal || (is_bare && is_security_number(symbol) && !is_american));
+}
+
+/// What the exchange, an American ISIN or the price's sign suggests. A bare "$" is any dollar or peso.
+std::string_view trading_currency(const Entry& entry) {
+  const ColumnMap& layout = *entry.layout;
+  if (!entry.cell(layout.exchange).empty()) return home_currency(entry.cell(layout.exchange));
+  const auto isin =
+      static_cast<std::size_t>(std::ranges::find(layout.headings, "isin") - layout.headings.begin());
+  if (isin < layout.headings.size() && isin != layout.key && entry.cell(isin).starts_with("US")) return "USD";
+  return currency_in(entry.cell(layout.price)) == "$" ? "$" : "";
 }
 
 /// Nothing in the amount's own sign need say that it is owed.
@@ -181,7 +187,7 @@ void Identifier::identify(Entry& entry, std::string_view section) const {
     settle(holding, Kind::kInstrument, symbol);
     holding.stated.is_contract = is_contract(entry, section);
     holding.stated.may_be_nominal = may_be_nominal(entry);
-    holding.stated.home_currency = home_currency(entry.cell(entry.layout->exchange));
+    holding.stated.home_currency = trading_currency(entry);
     question_section(entry, section);
   }
   if (holding.kind == Kind::kCash && entry.quantity->positive() && may_be_owed(entry))

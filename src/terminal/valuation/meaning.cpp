@@ -68,10 +68,15 @@ Meaning meaning_of(std::string_view header_cell) {
                                         "anzahl", "menge", "bestand", "aantal", "cantidad"})))
     return Meaning::kCount;
   if (bought || has({"lot", "lotid", "taxlot", "tranche", "originating"})) return Meaning::kPurchase;
-  return has({"note", "comment", "memo", "remark", "notiz", "holdingperiod", "covered", "wash"}) ||
+  return has({"holdingperiod", "covered", "wash"}) || names_note(header_cell) ||
                  mentions(header_cell, {"term"})
              ? Meaning::kRemark
              : Meaning::kUnknown;
+}
+
+bool names_note(std::string_view header_cell) {
+  return has_stem(header_cell,
+                  {"note", "comment", "memo", "remark", "notiz", "komment", "bemerkung", "opmerking"});
 }
 
 bool names_detail(std::string_view header_cell) {
@@ -105,7 +110,8 @@ bool names_attribute(std::string_view header_cell) {
 }
 
 bool names_price_or_value(std::string_view header_cell) {
-  if (header_cell.find('%') != std::string_view::npos) return false;
+  if (header_cell.find('%') != std::string_view::npos || header_cell.find("+/-") != std::string_view::npos)
+    return false;
   const bool is_other = has_stem(
       header_cell, {"cost",     "gain",   "loss",     "profit",  "pl",      "pnl",      "p",      "return",
                     "change",   "chg",    "avg",      "average", "open",    "target",   "stop",   "limit",

@@ -22,6 +22,8 @@ enum class Meaning : std::uint8_t {
 
 Meaning meaning_of(std::string_view header_cell);
 
+/// Whether the header is that of free text.
+bool names_note(std::string_view header_cell);
 /// Whether the header names what describes an instrument or a row, and cannot change what is held: an
 /// identifier, a sector, a date or a market statistic.
 bool names_detail(std::string_view header_cell);

@@ -64,6 +64,7 @@ void apply_alias(holdings_file::Entry& entry, const Aliases& aliases) {
   holding.stated.home_currency.clear();
   if (by_name) {
     holding.stated.identity_question.clear();
+    holding.stated.is_only_classed = false;
   }
   holding.kind = cash ? Holding::Kind::kCash : Holding::Kind::kInstrument;
   holding.key = cash ? holdings_file::currency_code(alias->second.substr(kCashAlias.size())) : alias->second;
@@ -175,6 +176,7 @@ Portfolio read_holdings(csv::TextSource source, const HoldingsOptions& options, 
   const holdings_file::Figures figures(tables, options.decimal_mark);
   std::vector<holdings_file::Entry> entries = reconciled_entries(tables, figures, sheet, has_line_end);
   RowDoubts qualifying = qualifying_rows(sheet);
+  doubt_later_page(entries, qualifying);
   check_weights(entries, figures, qualifying);
   doubt_remarks(tables, entries, qualifying);
   const KnownFigures known(entries, figures);

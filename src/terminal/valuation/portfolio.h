@@ -24,6 +24,14 @@ struct UnreadFigure {
   bool is_negative = false;     ///< And the quantity is positive.
 };
 
+/// How near to the feed's a line's figures must be, to show that it is the feed's security.
+enum class Likeness : std::uint8_t {
+  kAssumed,  ///< It is classed as funds of bonds are. It needs no figures, but those that it has must fit.
+  kRough,    ///< A word is not understood. A cost will do.
+  kClose,    ///< It is described as another security.
+  kExact,    ///< And that is seldom listed under such a symbol.
+};
+
 /// What a file itself says of a line. A match in the feed that contradicts it is not valued.
 struct Stated {
   std::string currency;
@@ -44,13 +52,15 @@ struct Stated {
   std::string unread_columns;   ///< For --ignore-columns.
   bool may_be_nominal = false;  ///< A bond's number and face value could be written so.
 
-  // The line may be another security than the feed has under its symbol, unless its price or value is the
-  // feed's.
+  // The line may be another security than the feed has under its symbol, unless its figures are the feed's.
   std::string identity_question;
-  bool names_other_security = false;  ///< So that a rough likeness is not enough.
-  bool is_preferred_series = false;   ///< Nor is a near one.
-  bool may_be_fund = false;   ///< Only its class says that it is a bond, so the feed's own price is enough.
-  std::string home_currency;  ///< Of its exchange.
+  Likeness likeness = Likeness::kAssumed;
+  bool may_be_fund = false;  ///< Only its class says that it is a bond, so the feed's own price is enough.
+  bool is_only_classed = false;  ///< As bonds or preferred shares, so a fund under its symbol would be it.
+  std::string home_currency;     ///< That it seems to trade in.
+
+  /// Whether only the feed's name for it, if the feed has names, can tell a fund from an issuer's bond.
+  [[nodiscard]] bool needs_name() const { return is_only_classed && !value; }
 };
 
 struct Holding {

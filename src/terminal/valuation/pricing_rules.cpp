@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "base/record/text.h"
@@ -11,7 +12,18 @@ namespace {
 
 using Json = nlohmann::json;
 
+/// A number with a point passes through a double. That keeps 15 digits, and makes a long row of nines whole.
+bool may_be_rounded(double number) {
+  constexpr double kLeastWhole = 1e6;
+  return std::stod(fmt::format("{:.15g}", number)) != number ||
+         (std::abs(number) >= kLeastWhole && number == std::round(number));
+}
+
 Amount to_amount(const Json& value) {
+  if (value.is_number_float() && may_be_rounded(value.get<double>())) {
+    throw UnusableRules(fmt::format(
+        "the feed's valuation rules: {} may have been rounded. Write it in quotes", value.dump()));
+  }
   const std::optional<Amount> amount =
       Amount::parse(value.is_string() ? value.get<std::string>() : value.dump());
   if (!amount)

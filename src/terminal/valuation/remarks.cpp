@@ -18,8 +18,12 @@ using Role = Entry::Role;
 /// A longer text is a disclaimer, which speaks of everything that a reader might do.
 constexpr std::size_t kLongestRemark = 160;
 constexpr std::size_t kLongestMark = 3;
+constexpr std::size_t kWordsOfSubject = 4;
 
 constexpr std::string_view kExcerpt = "the file may have only some of the holdings";
+
+constexpr std::string_view kUnknownRemark =
+    "this remark is not understood. If it changes nothing that is held, delete it";
 
 bool is_amount(std::string_view cell) { return is_money(cell) && !is_zero_amount(cell); }
 
@@ -87,16 +91,19 @@ bool is_about_scope(std::string_view sentence) {
          (mentions(sentence, {"unpriced"}) && mentions(sentence, {"total", "totals", "value"}));
 }
 
-/// A total that adds up is no excuse, since it lacks the same holdings.
-bool speaks_of_omission(std::string_view sentence) {
+bool omits(std::string_view sentence) {
   const std::string letters = squeezed(sentence);
-  const bool omits = std::ranges::any_of(
+  return std::ranges::any_of(
       Choices{"exclud", "notinclud", "notshow", "notlist", "notdisplay", "notload", "notavailable",
               "notreported", "notexported", "leftout", "incomplete", "omit", "hidden", "unavailable",
               "couldnot", "unableto", "missing", "nichtenthalten", "noninclus"},
       [&](std::string_view part) { return letters.find(part) != std::string::npos; });
+}
+
+/// A total that adds up is no excuse, since it lacks the same holdings.
+bool speaks_of_omission(std::string_view sentence) {
   const bool is_general = mentions(sentence, {"may"}) && !mentions(sentence, {"your"});
-  return omits && !is_general && is_about_holdings(sentence) && !is_about_scope(sentence);
+  return omits(sentence) && !is_general && is_about_holdings(sentence) && !is_about_scope(sentence);
 }
 
 /// A disclaimer is the same for everybody, so only a sentence about the reader's own holdings counts.
@@ -131,6 +138,7 @@ class Remarks {
     for (const Entry& entry : entries) {
       if (!entry.is_counted()) continue;
       ++lines_;
+      if (first_ == nullptr) first_ = entry.row;
       last_ = entry.row;
       numbers_rows_ = numbers_rows_ || (is_number(entry.cell(0)) && entry.layout->account != 0);
       for (const Column column : {entry.layout->account, entry.layout->asset_class}) {
@@ -152,7 +160,10 @@ class Remarks {
       const std::string_view cell = row.cells[column];
       const bool has_nil = is_nil || is_zero_amount(row.cell(column + 1));
       if (!has_nil && tells_of_omission(cell)) return kExcerpt;
-      if (cell.size() > kLongestRemark) continue;
+      if (cell.size() > kLongestRemark) {
+        if (speaks_of_line(cell)) return kUnknownRemark;
+        continue;
+      }
       const bool says_short = (speaks_of_shorts(cell) && !has_nil) ||
                               (header != nullptr && is_amount(cell) && labels_shorts(header->cell(column)));
       if (says_short && (short_symbols_.empty() || points_at_long(row, cell)))
@@ -162,7 +173,7 @@ class Remarks {
           !is_plain_remark(cell))
         return "this note on the quantities is not understood. If they are as written, delete it";
     }
-    return {};
+    return is_unknown_remark(row) ? kUnknownRemark : "";
   }
 
   [[nodiscard]] std::string_view of_row_in_table(const Entry& entry) const {
@@ -187,15 +198,61 @@ class Remarks {
   }
 
  private:
+  /// The lines' own values excuse a sentence only if it speaks of something else.
+  [[nodiscard]] bool is_unknown_remark(const csv::StoredRow& row) const {
+    const std::string text = text_of(row);
+    if (text.size() > kLongestRemark || std::ranges::any_of(row.cells, is_zero_amount)) return false;
+    const std::string_view mark = mark_of(text);
+    const bool is_marked = marks_of_longs_.contains(mark);
+    const bool is_between = &row > first_ && &row < last_ && text.starts_with('#');
+    const bool is_prose =
+        std::ranges::any_of(row.cells, is_sentence) || squeezed(text.substr(0, text.find(':'))) == "note";
+    if (!is_marked && !is_between && !is_prose) return false;
+    if (is_plain_note(text) || is_plain_remark(text) ||
+        (!is_marked && is_plain_title(text) && !text.ends_with('.')))
+      return false;
+    if (speaks_of_shorts(text) && !points_at_long(row, text)) return false;  // Their minus shows it.
+    std::vector<std::string> words = words_of(text.substr(mark.size()));
+    if (is_marked || is_between || names_long(text)) {
+      // What it is about comes first.
+      words.resize(std::min(words.size(), kWordsOfSubject));
+      return std::ranges::none_of(words, marks_notice);
+    }
+    const bool is_notice = std::ranges::any_of(words, marks_notice) && !mentions(text, {"i", "my"});
+    if (is_notice || count_in(text) || omits(text)) return false;
+    return !has_values_ || is_about_holdings(text) ||
+           mentions(text, {"these", "below", "above", "following"});
+  }
+
+  /// A disclaimer may name a firm that is also held, but not "your MSFT shares".
+  [[nodiscard]] bool speaks_of_line(std::string_view text) const {
+    std::istringstream stream{std::string(text)};
+    for (std::string last, word; stream >> word; last = word) {
+      if ((long_symbols_.contains(last) && is_one_of(word, {"shares", "position", "holding"})) ||
+          (is_one_of(last, {"your", "Your"}) && long_symbols_.contains(word)))
+        return true;
+    }
+    return false;
+  }
+
+  [[nodiscard]] bool names_long(std::string_view text) const {
+    // In a text that is all in capitals, many words are tickers.
+    if (is_sentence(text) && text.find_first_of("aeiou") == std::string_view::npos) return false;
+    std::istringstream stream{std::string(text)};
+    return std::any_of(std::istream_iterator<std::string>(stream), {}, [&](const std::string& word) {
+      return word.size() > 1 && long_symbols_.contains(word.substr(0, word.find_last_not_of(".,:;") + 1));
+    });
+  }
+
   /// As a footnote does by its mark, a sentence by a symbol, and a total by standing below.
   [[nodiscard]] bool points_at_long(const csv::StoredRow& row, std::string_view text) const {
-    if ((labels_total(text) && below_longs_.contains(&row)) || marks_of_longs_.contains(mark_of(text)))
+    if ((labels_total(text) && below_longs_.contains(&row)) || marks_of_longs_.contains(mark_of(text)) ||
+        names_long(text))
       return true;
     std::istringstream stream{std::string(text)};
     return std::any_of(std::istream_iterator<std::string>(stream), {}, [&](const std::string& word) {
-      const bool is_unlisted = looks_like_ticker(word) && !short_symbols_.contains(word) &&
-                               !is_common_currency(word) && has_digit(text) && is_sentence(text);
-      return word.size() > 1 && (long_symbols_.contains(word) || is_unlisted);
+      return word.size() > 1 && looks_like_ticker(word) && !short_symbols_.contains(word) &&
+             !is_common_currency(word) && has_digit(text) && is_sentence(text);
     });
   }
 
@@ -226,6 +283,7 @@ class Remarks {
   }
 
   std::set<std::string_view> groups_;
+  const csv::StoredRow* first_ = nullptr;
   const csv::StoredRow* last_ = nullptr;
   double lines_ = 0;
   double instruments_ = 0;

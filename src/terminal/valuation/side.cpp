@@ -18,7 +18,8 @@ Side side_of_word(std::string_view word) {
                 {"buy", "bought", "bot", "purchase", "kauf", "achat", "compra", "acquisto", "koop", "köp"}))
     return Side::kBuy;
   if (is_one_of(word, {"sell", "sold", "sld", "sale", "sellshort", "shortsell", "verkauf", "vente", "venta",
-                       "venda", "vendita", "verkoop", "sälj"}))
+                       "venda", "vendita", "verkoop", "sälj", "verkauft", "vendu", "vendido", "venduto",
+                       "verkocht"}))
     return Side::kSell;
   if (is_one_of(word, {"short", "written", "leerverkauf"})) return Side::kShort;
   return word == "long" ? Side::kLong : Side::kUnknown;
@@ -77,11 +78,13 @@ bool hints_short(const Entry& entry, std::size_t column) {
   const std::vector<std::string> words = words_of(entry.cell(column));
   if (words.empty()) return false;
   if (column == layout.name || layout.meaning(column) == Meaning::kRemark) {
-    if (is_one_of(words.front(), {"sold", "verkauf"})) return true;
+    if (side_of_word(words.front()) == Side::kSell && !is_one_of(words.front(), {"sell", "sale"}))
+      return true;
     if (column == layout.name) return false;
     if (words.size() > 1)
       return labels_shorts(entry.cell(column)) ||
-             mentions(entry.cell(column), {"sold", "closed", "exited", "owed", "unvested", "vesting"});
+             mentions(entry.cell(column), {"sold", "closed", "exited", "owed", "unvested", "vesting"}) ||
+             squeezed(entry.cell(column)).find("nolonger") != std::string::npos;
   }
   if (entry.cell(column).find_first_of("-(") == 0 && !is_zero(words.back() + words.front()) &&
       (mentions(layout.header.cell(column),

@@ -1,9 +1,12 @@
 #include "terminal/valuation/surroundings.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <regex>
 #include <set>
+#include <utility>
 
 #include "terminal/valuation/vocabulary.h"
 #include "terminal/valuation/wording.h"
@@ -151,6 +154,29 @@ bool KnownFigures::leave_unexplained(const csv::StoredRow& row, const csv::Store
     if (!cell.empty() && !is_money(cell)) label = cell;
   }
   return false;
+}
+
+void doubt_later_page(std::span<const Entry> entries, RowDoubts& doubts) {
+  std::set<int> numbers;
+  const Entry* first = nullptr;
+  for (const Entry& entry : entries) {
+    const ColumnMap& layout = *entry.layout;
+    const std::string_view cell = entry.cell(0);
+    if (layout.uses(0) || (layout.header.cell(0) != "#" &&
+                           !is_one_of(layout.heading(0), {"no", "nr", "sno", "srno", "row", "rank"})))
+      return;
+    if (cell.empty() || cell.size() > 4 || cell.find_first_not_of("0123456789") != std::string_view::npos)
+      continue;
+    numbers.insert(std::stoi(std::string(cell)));
+    if (first == nullptr) first = &entry;
+  }
+  // A spreadsheet's own numbers start at 2, below its header.
+  if (numbers.size() < 2 || *numbers.begin() <= 2 ||
+      std::cmp_not_equal(*numbers.rbegin() - *numbers.begin() + 1, numbers.size()))
+    return;
+  doubts[first->row] =
+      fmt::format("the rows are numbered from {}. If none is missing, give --ignore-columns '{}'",
+                  *numbers.begin(), first->layout->to_ignore({0}));
 }
 
 RowDoubts qualifying_rows(const Sheet& sheet) {

@@ -29,6 +29,9 @@ class KnownFigures {
 /// As in "40 positions" and "Holdings (40)".
 std::optional<double> count_in(std::string_view cell);
 
+/// Doubts the first row if the rows are numbered, and the first numbers are missing.
+void doubt_later_page(std::span<const Entry> entries, RowDoubts& doubts);
+
 /// The titles and notes which say that the holdings are scaled, or only a part of the whole, each with the
 /// reason to doubt it.
 RowDoubts qualifying_rows(const Sheet& sheet);

@@ -8,6 +8,7 @@
 #include "base/record/text.h"
 #include "terminal/valuation/description.h"
 #include "terminal/valuation/marks.h"
+#include "terminal/valuation/vocabulary.h"
 #include "terminal/valuation/wording.h"
 
 namespace kestrel::holdings_file {
@@ -160,10 +161,38 @@ bool is_understood(const Entry& entry, std::size_t column, bool among_styles) {
           is_one_of(squeezed(cell), {"market", "limit", "stop", "filled", "executed"}));
 }
 
-/// A category or a group is harmless, unless it is a letter or two, or a kind of contract.
+bool names_group(std::string_view header) {
+  return mentions(header, {"category", "kategorie", "group", "tag", "tags"});
+}
+
+/// Owners write what they like in their notes and their groups, so the header vouches for none of it.
+void note_free_text(const Lines& lines, std::size_t column, std::map<Entry*, Columns>& unread) {
+  const ColumnMap& layout = *lines[0]->layout;
+  const std::string_view header = layout.header.cell(column);
+  const bool is_group = names_group(header) && words_of(header).size() == 1;
+  if (layout.uses(column) || layout.meaning(column) == Meaning::kIgnored ||
+      (!is_group && !names_note(header)))
+    return;
+  const auto is_name = [&](const Entry* entry) {
+    return resembles(entry->cell(column), entry->holding.symbol);
+  };
+  const auto is_as_first = [&](const Entry* entry) { return entry->cell(column) == lines[0]->cell(column); };
+  // What is said of every line sets none apart.
+  if (lines.size() > 1 && (std::ranges::all_of(lines, is_name) || std::ranges::all_of(lines, is_as_first)))
+    return;
+  for (Entry* entry : lines) {
+    const std::string_view cell = entry->cell(column);
+    if (entry->holding.stated.implied_multiplier ||
+        (is_group && (labels_debt(cell) || mentions(cell, {"preferred"}))))
+      continue;
+    if (!is_plain_note(cell)) unread[entry].push_back(column);
+  }
+}
+
+/// A category or a group is no code, unless it is a letter or two, or a kind of contract.
 bool describes_too_much(const Lines& lines, std::size_t column) {
   const ColumnMap& layout = *lines[0]->layout;
-  if (!mentions(layout.header.cell(column), {"category", "kategorie", "group", "tag", "tags"})) return false;
+  if (!names_group(layout.header.cell(column))) return false;
   const auto is_letters = [&](const Entry* entry) { return entry->cell(column).size() <= 2; };
   const auto is_contract = [&](const Entry* entry) { return labels_contract(entry->cell(column)); };
   return std::ranges::all_of(lines, is_letters) || std::ranges::any_of(lines, is_contract);
@@ -204,7 +233,9 @@ bool heads_descriptions(const ColumnMap& layout, std::size_t column) {
 
 /// An account on paper is a portfolio like any other, but it does not add to a real one.
 void doubt_imagined(const Lines& lines, std::size_t column) {
-  const auto is_imagined = [&](const Entry* entry) { return labels_imagined(entry->cell(column)); };
+  const auto is_imagined = [&](const Entry* entry) {
+    return labels_imagined(entry->cell(column)) || squeezed(entry->cell(column)).starts_with("tobuy");
+  };
   if (std::ranges::all_of(lines, is_imagined)) return;
   for (Entry* entry : lines) {
     if (!is_imagined(entry)) continue;
@@ -259,8 +290,10 @@ void question_words(std::span<const Entry> entries, const Lines& lines, std::siz
                                 layout.meaning(column) != Meaning::kCount || column == layout.filter);
     if (!is_kind && (is_used || layout.meaning(column) == Meaning::kIgnored ||
                      (layout.understands(column) && !layout.header.cell(column).empty() &&
-                      !describes_too_much(lines, column) && !belies_header(lines, column))))
+                      !describes_too_much(lines, column) && !belies_header(lines, column)))) {
+      note_free_text(lines, column, unread);
       continue;
+    }
     const auto is_index = [](const Entry* entry) { return is_number(entry->cell(0)); };
     if (column == 0 && std::ranges::all_of(lines, is_index) &&
         (layout.header.cell(0).empty() ||
@@ -270,8 +303,13 @@ void question_words(std::span<const Entry> entries, const Lines& lines, std::siz
     if (!is_kind && (repeats_signs(lines, column) || holds_names(lines, column))) continue;
     const bool among_styles = holds_styles(lines, column);
     for (Entry* entry : lines) {
-      if (!entry->holding.stated.implied_multiplier && !is_understood(*entry, column, among_styles))
+      const bool has_value = entry->holding.stated.implied_multiplier.has_value();
+      if ((has_value && !is_kind) || is_understood(*entry, column, among_styles)) continue;
+      if (has_value) {
+        question_unknown_kind(*entry, column);
+      } else {
         unread[entry].push_back(column);
+      }
     }
   }
   for (const auto& [entry, columns] : unread) {

@@ -34,6 +34,8 @@ class Pricer {
     for (const std::string& field : rules.prices) prices_.push_back(answer.column(field));
     if (!rules.currency.empty()) currency_ = answer.column(rules.currency);
     if (!rules.multiplier.empty()) multiplier_ = answer.column(rules.multiplier);
+    if (std::ranges::count(answer.fields, rules.name, &FieldInfo::name) > 0)
+      name_ = answer.column(rules.name);
   }
 
   void value(const Record& record, Position& position) const {
@@ -41,6 +43,8 @@ class Pricer {
       position.problem = "not in the feed";
       return;
     }
+    if (name_) position.matched_name = to_text(record.cells[*name_]);
+    position.lacks_name = !name_ && !rules_.name.empty();
     find_price(record, position);
     if (currency_) position.currency = to_text(record.cells[*currency_]);
     if (position.currency.empty()) position.currency = rules_.default_currency;
@@ -93,6 +97,7 @@ class Pricer {
   std::vector<std::size_t> prices_;
   std::optional<std::size_t> currency_;
   std::optional<std::size_t> multiplier_;
+  std::optional<std::size_t> name_;
 };
 
 /// A file that writes every amount with "$" means the dollar that all its instruments are priced in.

@@ -9,6 +9,7 @@ namespace kestrel::valuation {
 struct Position {
   const Holding* holding = nullptr;  ///< In the portfolio that was valued.
   std::string matched_name;          ///< The feed's name for the instrument, once that is in hand.
+  bool lacks_name = false;           ///< The feed has names, and the answer does not.
   std::optional<Amount> price;
   std::string price_field;
   std::optional<Amount> multiplier;

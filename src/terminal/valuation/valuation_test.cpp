@@ -112,9 +112,12 @@ TEST(PricingRules, RefusesRulesThatDoNotFitTheFeed) {
   for (const char* rules :
        {"", "[]", R"({"price": "currency"})", R"({"price": "mid"})", R"({"price": 3})",
         R"({"price": "last", "no_value": "none"})", R"({"price": "last", "rate_key": "{from}"})",
-        R"({"price": "last", "multipler": "lot"})"}) {
+        R"({"price": "last", "multipler": "lot"})", R"({"price": "last", "no_value": 9223372036.854775807})",
+        R"({"price": "last", "no_value": 9999999999.999999999})"}) {
     EXPECT_THROW(pricing_rules(feed(rules)), InputError) << rules;
   }
+  const char* const exact = R"({"price": "last", "no_value": [0.0, 99999999.99, "9999999999.999999999"]})";
+  EXPECT_EQ(pricing_rules(feed(exact)).no_values.size(), 3);
   EXPECT_THAT(pricing_rules(feed(""), {"close"}).fields(), ElementsAre("close"));
 }
 

@@ -108,9 +108,8 @@ void Valuer::await_news(const Wait& wait) {
 }
 
 std::optional<Valuation> Valuer::complete(const Answer& answer) {
-  Valuation valuation = value_portfolio(portfolio_, rules_, answer, options_.currency);
+  Valuation valuation = valuation_of(answer);
   if (ask_for_rates(valuation)) return {};
-  add_names(answer, valuation);
   return valuation;
 }
 
@@ -133,10 +132,12 @@ bool Valuer::ask_for_rates(const Valuation& valuation) {
 
 void Valuer::start_watches() {
   prices_ = terminal_.watch(request_);
+  const auto needs_name = [](const Holding& holding) { return holding.stated.needs_name(); };
   try {
-    with_names_ = options_.names && !rules_.name.empty()
-                      ? std::optional(terminal_.watch(request_with_names()))
-                      : std::nullopt;
+    with_names_ =
+        (options_.names || std::ranges::any_of(portfolio_.holdings, needs_name)) && !rules_.name.empty()
+            ? std::optional(terminal_.watch(request_with_names()))
+            : std::nullopt;
   } catch (const Refused&) {
     with_names_.reset();  // The cache has room for the numbers alone.
   }
@@ -197,7 +198,7 @@ Valuation Valuer::value_pinned(const Wait& wait) {
   std::optional<Answer> last = read_pinned_names(valuation->stamp, wait);
   // A read of no keys throws if the snapshot has ended meanwhile, or if the terminal is not live.
   if (!last) last = snapshot_.value().read({.fields = request_.fields}, wait);
-  if (!last->records.empty()) add_names(*last, *valuation);
+  if (!last->records.empty()) valuation = valuation_of(*last);
   valuation->stamp.age = last->stamp.age;
   valuation->stamp.given = last->stamp.given;
   return std::move(*valuation);
@@ -219,15 +220,12 @@ std::optional<Answer> Valuer::read_pinned_names(const Stamp& stamp, const Wait& 
   return {};
 }
 
-void Valuer::add_names(const Answer& answer, Valuation& valuation) const {
-  if (!options_.names || std::ranges::count(answer.fields, rules_.name, &FieldInfo::name) == 0) return;
-  const std::size_t column = answer.column(rules_.name);
-  auto record = answer.records.begin();
-  for (Position& position : valuation.positions) {
-    if (position.holding->kind != Holding::Kind::kInstrument) continue;
-    if (record->present) position.matched_name = to_text(record->cells[column]);
-    ++record;
+Valuation Valuer::valuation_of(const Answer& answer) const {
+  Valuation valuation = value_portfolio(portfolio_, rules_, answer, options_.currency);
+  if (!options_.names) {
+    for (Position& position : valuation.positions) position.matched_name.clear();
   }
+  return valuation;
 }
 
 }  // namespace kestrel::valuation

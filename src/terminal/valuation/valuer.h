@@ -11,7 +11,7 @@ namespace kestrel::valuation {
 struct ValuerOptions {
   std::vector<std::string> prices;  ///< Instead of the feed's price fields.
   std::string currency;             ///< To convert totals to.
-  bool names = true;                ///< Whether to collect the instruments' names as well.
+  bool names = true;                ///< Whether to show the instruments' names.
   std::optional<Timestamp> at;      ///< Values at the first version from then on. Not for next().
 };
 
@@ -61,7 +61,7 @@ class Valuer {
   Valuation value_pinned(const Wait& wait);
   /// Nothing if they cannot be had in good time.
   std::optional<Answer> read_pinned_names(const Stamp& stamp, const Wait& wait);
-  void add_names(const Answer& answer, Valuation& valuation) const;
+  [[nodiscard]] Valuation valuation_of(const Answer& answer) const;
 
   Terminal& terminal_;
   Portfolio portfolio_;

@@ -1,6 +1,7 @@
 #include "terminal/valuation/vocabulary.h"
 
 #include <algorithm>
+#include <regex>
 #include <set>
 #include <sstream>
 
@@ -42,7 +43,7 @@ const Words& header_words() {
       "huidige "
       // Costs and lots.
       "cost costs basis average avg adjusted adj original book paid invested investment purchase purchased "
-      "buy bought acquired acquisition entry trade traded opened grant vest vesting settle settlement lot "
+      "buy bought acquired acquisition entry trade traded opened grant settle settlement lot "
       "lotid tax taxes tranche originating term covered wash fee fees commission commissions comm charges "
       "breakeven einstand kauf erwerb anschaffung preis kosten gebühren achat revient moyen compra coste "
       "medio carico aankoop "
@@ -65,7 +66,8 @@ const Words& header_words() {
       "phone zip stop limit alert method asset code source frequency added modified created first website  "
       "url link marginable taxable note notes comment comments memo remark remarks "
       "nom nombre titolo "
-      "libellé sektor secteur settore branche land pays standort kategorie notiz");
+      "libellé sektor secteur settore branche land pays standort kategorie notiz kommentar bemerkung "
+      "bemerkungen opmerking");
   return words;
 }
 
@@ -83,7 +85,8 @@ const Words& holder_words() {
 const Words& title_words() {
   static const Words words = words_in(
       std::string(kJoiners) + kTimes +
-      "my our your all current open long position positions holding investment investments securities asset "
+      "vested filter filters applied none my our your all current open long position positions holding "
+      "investment investments securities asset "
       "assets summary overview detail details list view table sheet snapshot valuation values prices data "
       "exported downloaded generated created printed run number no nr id type base currency page end ended "
       "ending close business personal family retirement savings trading main total options bonds futures "
@@ -93,6 +96,49 @@ const Words& title_words() {
       "wertpapiere fonds aktien positionen offene nummer anleihen mon mes titres relevé ouvertes mi "
       "posiciones abiertas "
       "posición posizione posizioni aperte titoli mijn posities overzicht");
+  return words;
+}
+
+/// None of these says that a line is gone, not yet there, somebody else's or in another unit.
+const Words& note_words() {
+  static const Words words = words_in(
+      // Whence and why.
+      "bought buying purchased added adding averaged accumulated accumulate acquired inherited inheritance "
+      "espp employee employer work bonus vested ipo spinoff spin off rollover reinvested reinvesting enabled "
+      "auto "
+      "automatic recurring regular dca initial first second last recent old older new legacy original "
+      "starter "
+      "dip dips crash pullback rally breakout rebound recovery turnaround covid tip thesis research "
+      "recommended mom mum dad father mother grandma grandpa grandmother grandfather uncle aunt parents "
+      "college education house emergency rainy nest egg fun play money bet "
+      // Plans and opinions.
+      "hold holding keep keeping forever never always add more trim rebalance review revisit check monitor "
+      "waiting thinking about trimming watch closely below above near around over under if when until after "
+      "before next "
+      "up down good great nice strong solid stable steady safe risky cheap expensive undervalued overvalued "
+      "overweight underweight bullish favorite favourite best top big biggest largest small medium high low "
+      "winner loser volatile quality moat conviction core satellite speculative defensive cyclical "
+      "aggressive "
+      "conservative passive tactical strategic swing momentum blend hedge diversifier diversification proxy "
+      "blue chip aristocrat king payer payers pays paying grower compounder due results it its is this very "
+      "but or "
+      "ok checked verified confirmed reconciled harvest harvesting qualified free i me we so too still just "
+      "really like love believe will should "
+      "has have was all some much safety drop rise "
+      // Sectors and regions.
+      "tech technology information software hardware semiconductor semiconductors semis chips ai cloud "
+      "internet "
+      "electronics communication communications telecom media entertainment gaming services health care "
+      "healthcare pharma pharmaceuticals biotech medical financial financials finance banks banking "
+      "insurance "
+      "payments consumer staples discretionary cyclicals retail food beverage beverages tobacco luxury "
+      "energy oil "
+      "gas solar renewable utilities utility industrial industrials aerospace defense defence automotive "
+      "autos ev "
+      "transport airlines materials basic mining metals gold silver chemicals property reits infrastructure "
+      "commodities index broad world usa uk europe european asia japan china india canada intl em mega micro "
+      "other misc general alternative alternatives intermediate government municipal inflation "
+      "sparplan dividende langfristig gekauft halten");
   return words;
 }
 
@@ -124,6 +170,44 @@ bool is_title_word(const std::string& word) {
          (word != "short" && labels_plain_holding(word));
 }
 
+/// A word such as "Unvested" says what state holdings are in, and is nobody's name.
+bool has_unknown_state(std::string_view title) {
+  static const Words harmless = words_in(
+      "inherited managed directed registered limited united designated deferred qualified advantaged "
+      "sheltered unrealized unrealised consolidated combined diversified balanced hedged weighted enhanced "
+      "focused prepared produced requested issued listed traded detailed incorporated associated alfred "
+      "mohamed mohammed");
+  return std::ranges::any_of(words_of(title), [](const std::string& word) {
+    return word.size() > 5 && word.ends_with("ed") && !harmless.contains(word) && !is_title_word(word);
+  });
+}
+
+/// These are harmless in a header or a title, but not in a note.
+bool may_turn_note(const std::string& word) {
+  return labels_contract(word) || labels_debt(word) || labels_other_security(word) ||
+         is_one_of(word, {"to", "no", "not", "none", "buy", "limit", "short", "grant", "closing", "close",
+                          "underlying", "ex"});
+}
+
+/// A note that tells of a purchase or of the company may have any other words. So may a name within a note.
+bool has_plain_words(std::string_view note) {
+  const bool has_subject = mentions(note, {"bought", "purchased", "inherited", "earnings", "pick", "thesis"});
+  std::istringstream stream{std::string(note)};
+  bool is_first = true;
+  for (std::string token; stream >> token; is_first = false) {
+    const bool is_name = !is_first && token[0] >= 'A' && token[0] <= 'Z' && !looks_like_ticker(token);
+    for (const std::string& word : words_of(token)) {
+      if (may_turn_note(word) ||
+          (has_unknown_state(word) && !note_words().contains(word) && !header_words().contains(word)))
+        return false;
+      if (!has_subject && !is_name && !note_words().contains(word) && !header_words().contains(word) &&
+          !is_title_word(word))
+        return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 bool is_plain_header(std::string_view header_cell) {
@@ -151,7 +235,7 @@ bool is_plain_title(std::string_view title) {
     const bool has_capital = std::ranges::any_of(token, [](char one) { return one >= 'A' && one <= 'Z'; });
     capitalised += has_capital ? 1 : 0;
     if (std::ranges::all_of(words, is_title_word)) continue;
-    if (!has_capital || mentions_positions(token)) return false;
+    if (!has_capital || mentions_positions(token) || has_unknown_state(token)) return false;
     has_unknown = true;
   }
   // Two capitalised words are a person or a firm, unless they say what sort of positions these are.
@@ -167,6 +251,42 @@ bool is_plain_remark(std::string_view text) {
       "dividends previous two three four negative short");
   return std::ranges::all_of(
       words_of(text), [](const std::string& word) { return words.contains(word) || is_title_word(word); });
+}
+
+bool is_plain_note(std::string_view text) {
+  // Each of these says something else without the words beside it.
+  static const std::regex phrases(
+      R"(\b((gift(ed)?|transfer(red)?|moved|received) (from|in)|(from|exercised) (stock )?(options|rsus?)|)"
+      R"(((sell(ing)?|writ(e|ing)) )?covered calls|good call|(do not|don't|never) sell|no dividends?|)"
+      R"(sell (at|above|if|when)|short[- ]term|bond proxy|(available|held) for sale|to (hold|keep|add|review))\b|)"
+      R"(\b(gift|from \w+)$)",
+      std::regex::icase);
+  constexpr std::size_t kLongestNote = 400;
+  static const std::regex hard_space("\u00A0");
+  if (has_plain_words(text)) return true;
+  return text.size() <= kLongestNote &&
+         has_plain_words(
+             std::regex_replace(std::regex_replace(std::string(text), hard_space, " "), phrases, " "));
+}
+
+bool marks_notice(std::string_view word) {
+  static const Words words = words_in(
+      "price prices priced pricing quote quotes valued valuation valuations nav delayed cost costs gain "
+      "gains "
+      "yield yields return returns results performance interest accrued dividend dividends percent "
+      "percentage "
+      "percentages weights weightings fees commissions rate rates rounded rounding estimated estimates "
+      "approximate indicative unaudited tax wash term currency converted minus negative parentheses brackets "
+      "risk risks advice recommendation solicitation offer offered guarantee guaranteed insured insurance "
+      "protection protected sipc fdic fscs finra member regulated authorised authorized registered trademark "
+      "trademarks copyright reserved confidential information informational convenience purposes official "
+      "accuracy accurate errors discrepancy discrepancies subject prospectus disclosures terms permission "
+      "approval suitable fluctuate lose well contact questions visit thank represents settlement pending "
+      "carried clearing custody street updated records generated exported edit dollars figures distributed "
+      "vary index sector sectors source data delay "
+      "gewähr kurse kursdaten verzögert haftung anlageberatung cours indicatif indicatives precios "
+      "cotizaciones informativo prezzi quotazioni koersen kurser");
+  return words.contains(word);
 }
 
 bool is_legal_form(std::string_view word) {

@@ -15,6 +15,13 @@ bool is_plain_title(std::string_view title);
 /// Whether a note on the quantities says only when or how exactly they were counted.
 bool is_plain_remark(std::string_view text);
 
+/// Whether a note on a line says only why, when or whence it was bought, what sort of share it is, or what
+/// its owner thinks of it.
+bool is_plain_note(std::string_view text);
+/// Whether a sentence with this word, in small letters, is taken for one of the notices that every statement
+/// has.
+bool marks_notice(std::string_view word);
+
 // These take one word of a security's name, in small letters.
 
 /// Inc, plc or AG, with which an issuer's name ends.

@@ -18,6 +18,10 @@ struct File {
   [[nodiscard]] std::string value() const {
     return worth(text, {}, "", R"({"price": "last", "currency": "currency"})");
   }
+
+  [[nodiscard]] std::string value_with_feeds_names() const {
+    return worth(text, {}, "", R"({"price": "last", "currency": "currency", "name": "name"})");
+  }
 };
 
 std::vector<File> files_in(const std::string& collection) {
@@ -51,6 +55,16 @@ TEST(WholeFiles, AShortThatOnlyASentenceListsIsInDoubt) {
   EXPECT_THAT(file.value(), testing::HasSubstr("line 5"));
 }
 
+TEST(WholeFiles, TheFeedsNameTellsABondFromAFundOfBonds) {
+  for (const char* row : {"IBM,Corporate Bonds,10", "KO,Fixed Income,250", "BAC,Preferred Stock,100"}) {
+    const File file{.text = std::string("Symbol,Asset Class,Quantity / ") + row};
+    EXPECT_THAT(file.value_with_feeds_names(), testing::StartsWith("line 2: by '")) << row;
+  }
+  const File funds{.text =
+                       "Symbol,Type,Quantity / BND,Bond,10 / TLT,Fixed Income,1000 / PFF,Preferred Stock,10"};
+  EXPECT_EQ(funds.value_with_feeds_names(), "91000 USD");
+}
+
 TEST(WholeFiles, ABondUnderItsIssuersTickerIsNotValuedAsShares) {
   const File file{.text = "Symbol,Asset Class,Quantity\nAAA,Equity,100\nBBB,Fixed Income,250\n"};
   expect_failure("as a fund", [&] { EXPECT_NE(file.value(), "6000 USD") << "as a fund of bonds would be"; });
@@ -63,8 +77,23 @@ TEST(WholeFiles, AReceiptThatAnUnknownWordNamesIsNotValuedAsShares) {
 
 TEST(WholeFiles, APreferredShareAtItsIssuersPriceIsNotValuedAsThatShare) {
   const File file{.text = "Symbol,Name,Quantity,Price\nBBB,Beta Inc Pfd Ser C,10,20.10\n"};
-  expect_failure("of its own",
-                 [&] { EXPECT_NE(file.value(), "200 USD") << "as if with a ticker of its own"; });
+  EXPECT_THAT(file.value(), testing::StartsWith("line 2: by 'Beta Inc Pfd Ser C'"));
+}
+
+TEST(WholeFiles, ATitleAnAccountOrANoteThatMeansSomethingElseIsInDoubt) {
+  for (const char* text :
+       {"Creation Basket / Ticker,Shares / AAA,10", "Account,Symbol,Quantity / Spread betting,AAA,10",
+        "Symbol,Quantity / AAA,10 / For information on your bonds see the second file.",
+        "Symbol,Quantity,Price,Value,Notes / AAA,10,10,100,donated in May"}) {
+    expect_failure("as an ordinary file", [&] {
+      EXPECT_NE(File{.text = text}.value(), "100 USD") << "as an ordinary file would be";
+    });
+  }
+}
+
+TEST(WholeFiles, AnOwnersNoteInUnknownWordsNeedsNoFigures) {
+  const File file{.text = "Symbol,Quantity,Notes / AAA,10,wonderful orchard"};
+  expect_failure("not understood", [&] { EXPECT_EQ(file.value(), "100 USD"); });
 }
 
 TEST(WholeFiles, WhatCouldBeABondOrAPreferredShareNeedsNoFigures) {

@@ -19,6 +19,13 @@ bool is_part_of_word(char character) {
          static_cast<unsigned char>(character) > 0x7F;
 }
 
+bool is_contract_word(std::string_view word) {
+  return is_one_of(
+      word, {"option", "options", "opt",     "optstk", "optidx", "fop",     "call",     "calls",        "put",
+             "puts",   "future",  "futures", "fut",    "futstk", "futidx",  "forward",  "forwards",     "fwd",
+             "swap",   "swaps",   "cfd",     "cfds",   "leaps",  "warrant", "warrants", "optionsschein"});
+}
+
 struct CurrencyMark {
   std::size_t at = 0;
   std::size_t size = 0;
@@ -73,10 +80,11 @@ bool is_sentence(std::string_view text) {
     small_words += is_small(text[at]) ? 1 : 0;
   }
   if (words >= 12) return true;
-  return words >= 4 && small_words >= 2 &&
-         (text.ends_with('.') ||
-          mentions(text, {"is", "are", "not", "please", "subject", "results", "prices", "data", "information",
-                          "purposes", "provided", "delayed", "this", "sind", "ist", "ohne"}));
+  if (words < 4 || small_words == 0) return false;
+  const bool has_prose =
+      mentions(text, {"is", "are", "not", "please", "subject", "results", "prices", "data", "information",
+                      "purposes", "provided", "delayed", "this", "sind", "ist", "ohne"});
+  return small_words > 1 ? has_prose || text.ends_with('.') : has_prose && text.ends_with('.');
 }
 
 bool is_one_of(std::string_view text, Choices choices) {
@@ -123,6 +131,16 @@ bool is_security_number(const std::string& symbol) {
   return (symbol.size() == 9 || symbol.size() == 12) && std::regex_match(symbol, number);
 }
 
+bool is_number_of_debt(const std::string& number) {
+  if (!is_security_number(number)) return false;
+  const auto is_lettered = [&](std::size_t at) {
+    return is_capital(number[at]) || is_capital(number[at + 1]);
+  };
+  if (number.size() == 9) return is_lettered(6) && !is_capital(number[0]);
+  return number.starts_with("XS") ||
+         ((number.starts_with("US") || number.starts_with("CA")) && is_lettered(8));
+}
+
 bool labels_total(std::string_view text) {
   const std::vector<std::string> words = words_of(text);
   const auto is_total = [](std::string_view word) {
@@ -154,22 +172,31 @@ bool labels_section(std::string_view text) {
   return !words.empty() && !looks_like_ticker(text) && std::ranges::all_of(words, csv::is_section_word);
 }
 
+bool ends_with_contract_on_fund(const std::vector<std::string>& words) {
+  return words.size() > 1 && is_one_of(words[words.size() - 2], {"etf", "etfs", "fund", "funds", "trust"}) &&
+         is_contract_word(words.back()) && words.back() != "swap";
+}
+
 bool labels_contract(std::string_view text) {
-  return !mentions(text, {"etf", "etfs", "fund", "funds"}) &&
-         mentions(text, {"option", "options", "opt",      "optstk",   "optidx",       "fop",   "call",
-                         "calls",  "put",     "puts",     "future",   "futures",      "fut",   "futstk",
-                         "futidx", "forward", "forwards", "fwd",      "swap",         "swaps", "cfd",
-                         "cfds",   "leaps",   "warrant",  "warrants", "optionsschein"});
+  const std::vector<std::string> words = words_of(text);
+  if (std::ranges::none_of(words, is_contract_word)) return false;
+  // "Stocks & Options" leaves it open.
+  if (is_one_of(words[0], {"stocks", "equities"}) &&
+      (words[1] == "and" || text.find_first_of("/&") != std::string_view::npos))
+    return false;
+  return !mentions(text, {"etf", "etfs", "fund", "funds"}) || ends_with_contract_on_fund(words) ||
+         (is_contract_word(words[0]) && words[1] == "on");
 }
 
 bool labels_debt(std::string_view text) {
   const auto is_debt = [](const std::string& word) {
     return word.ends_with("anleihe") ||
-           is_one_of(word, {"bond",       "bonds",       "note",       "notes",        "nt",
-                            "nts",        "bill",        "bills",      "fixed",        "debenture",
-                            "debentures", "frn",         "mtn",        "perp",         "anleihen",
-                            "obligation", "obligations", "obligatie",  "obbligazione", "obbligazioni",
-                            "bono",       "bonos",       "treasuries", "gilts",        "munis"});
+           is_one_of(
+               word,
+               {"bond",     "bonds",      "note",        "notes",      "nt",           "nts",          "bill",
+                "bills",    "fixed",      "debenture",   "debentures", "frn",          "mtn",          "perp",
+                "anleihen", "obligation", "obligations", "obligatie",  "obbligazione", "obbligazioni", "bono",
+                "bonos",    "treasuries", "gilts",       "munis",      "debt"});
   };
   return !mentions(text, {"etf", "etfs", "fund", "funds"}) && std::ranges::any_of(words_of(text), is_debt);
 }
@@ -190,15 +217,16 @@ bool is_account_word(std::string_view word) {
 
 bool labels_plain_holding(std::string_view text) {
   if (mentions(text, {"etf", "etfs", "etc", "etn", "etp", "fund", "funds", "fonds", "reit", "trust"}))
-    return true;
+    return !labels_contract(text);
   const std::vector<std::string> words = words_of(text);
   // A mark has no words, and none that is known.
   return words.empty() == text.empty() && std::ranges::all_of(words, [](const std::string& word) {
            return is_account_word(word) ||
                   is_one_of(word, {"equity", "equities", "eq", "stock", "stocks", "stk", "share", "shares",
                                    "sh", "common", "cs", "ordinary", "preferred"}) ||
-                  is_one_of(word, {"adr", "gdr", "depositary", "receipt", "aktie", "aktien", "action",
-                                   "actions", "azione", "azioni", "acciones", "aandelen"}) ||
+                  is_one_of(word, {"adr", "gdr", "american", "depositary", "depository", "receipt",
+                                   "receipts", "aktie", "aktien", "action", "actions", "azione", "azioni",
+                                   "acciones", "aandelen"}) ||
                   is_one_of(word, {"us", "domestic", "foreign", "international", "global", "emerging",
                                    "developed", "markets"}) ||
                   is_one_of(word,
@@ -254,7 +282,8 @@ bool is_remark(std::string_view text) {
   if (looks_like_ticker(text)) return false;
   const std::string start = words.front() + " " + (words.size() > 1 ? words[1] : "");
   const std::string_view label = text.substr(0, text.find(':'));
-  return is_one_of(start, {"as of", "end of", "data as", "date downloaded", "report generated", "notes "}) ||
+  return is_one_of(start, {"as of", "end of", "data as", "date downloaded", "report generated", "notes ",
+                           "distributed by"}) ||
          (words.front() == "page" && has_digit(text)) ||
          (label != text &&
           mentions(label, {"note", "notes", "source", "date", "time", "account", "updated"}) &&

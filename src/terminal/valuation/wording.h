@@ -27,6 +27,8 @@ bool is_zero_amount(std::string_view text);
 bool looks_like_ticker(std::string_view text);
 /// An ISIN or a CUSIP.
 bool is_security_number(const std::string& symbol);
+/// A CUSIP numbers an issuer's shares and letters its debts, and the ISINs of Eurobonds start with XS.
+bool is_number_of_debt(const std::string& number);
 
 /// Starts or ends with a word such as "total".
 bool labels_total(std::string_view text);
@@ -39,6 +41,8 @@ bool states_cash(std::string_view text);
 bool labels_section(std::string_view text);
 /// Names an option, a future or another contract on something else.
 bool labels_contract(std::string_view text);
+/// As "ETF Option" does. An "Option ETF" is a fund.
+bool ends_with_contract_on_fund(const std::vector<std::string>& words);
 /// Names a bond or the like, which is often priced in percent.
 bool labels_debt(std::string_view text);
 /// A word in small letters for what an issuer has besides its shares, bonds and options: a right or a

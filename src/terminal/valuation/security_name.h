@@ -1,0 +1,63 @@
+// The name of a security: its issuer, up to the legal form, and what is said of the security after that.
+#pragma once
+
+#include "terminal/valuation/entry.h"
+
+namespace kestrel::holdings_file {
+
+inline constexpr std::size_t kLongestName = 200;
+
+/// From the least doubtful to the most.
+enum class Reading : std::uint8_t { kShare, kUnknown, kOtherUnit, kContract };
+
+/// The text outlives it.
+class Name {
+ public:
+  Name(std::string_view text, const Entry& entry);
+
+  [[nodiscard]] Reading reading() const;
+  /// Whether it spells a bond out, and does not only have figures.
+  [[nodiscard]] bool is_debt() const;
+  [[nodiscard]] bool is_fund() const { return is_fund_; }
+  [[nodiscard]] bool is_company() const { return tail_ > 0 && !is_fund_; }
+  /// A fund may be called Short, but a company is not.
+  [[nodiscard]] bool says_not_long() const;
+  /// Whether a warrant, a right or a preferred share has a ticker of its own, as BBB.WS and BBB-PA are.
+  [[nodiscard]] bool has_own_ticker(const std::string& symbol) const;
+  /// A preferred share nearly always has a longer ticker than its issuer's. Its price may be the share's by
+  /// chance.
+  [[nodiscard]] bool is_preferred_under_short_ticker() const;
+  /// These trade in dollars, and often under the ticker that the share has at home.
+  [[nodiscard]] bool is_american_receipt() const;
+
+ private:
+  [[nodiscard]] bool has(Choices words) const;
+  /// Words in brackets that start with a small letter are the owner's note.
+  [[nodiscard]] bool has_unknown_remark() const;
+  /// One bond has one maturity, and a fund of them has "20+ Year", "1-3 Month" or "Short-Term".
+  [[nodiscard]] bool spans_maturities() const;
+  /// A geared fund is named for the ticker that it follows. Its own stands first, or is set apart.
+  [[nodiscard]] bool follows_symbol() const;
+  /// A few words for securities are also in the names of companies.
+  [[nodiscard]] bool is_issuers(std::size_t at) const;
+  [[nodiscard]] Reading reading_of(std::size_t at) const;
+  /// The issuer's name may go on, as in "Corp of America", and a share that is called one may say where it is
+  /// from.
+  [[nodiscard]] bool has_plain_tail() const;
+  /// A coupon, a maturity or a strike. A name may have one whole number, and a share its par value.
+  [[nodiscard]] bool has_terms() const;
+
+  std::string_view text_;
+  std::string symbol_;
+  std::vector<std::string> words_;
+  std::size_t tail_ = 0;
+  bool is_face_value_;
+  bool is_numbered_;
+  bool says_fund_ = false;
+  bool is_fund_ = false;
+};
+
+/// Whether a feed's name for an instrument says that it is a fund, or itself a debt or a preferred share.
+bool may_name_fund(std::string_view text);
+
+}  // namespace kestrel::holdings_file
