@@ -39,6 +39,21 @@ TEST_P(RestartOfAll, CostsATerminalNeitherAPageNorAReport) {
   exchange.check_stores();
 }
 
+TEST_P(RestartOfAll, CostsNoPageHoweverManyFallInOneBlackout) {
+  const core::CoreStatus before = desk.status(now);
+  for (int restart = 0; restart < 6; ++restart) {
+    exchange.restart_all(now + dice.span(20ms, 200ms));
+    for (Troubles& machine : exchange.cluster().machines) machine.cut_from_air_until = now + 3100ms;
+    run(3s);
+  }
+  const Time end = now + 10s;
+  for (; desk.status(now).lineage != exchange.lineage() || condition() != core::Condition::kLive;
+       run(kStep)) {
+    ASSERT_LT(now, end);
+    ASSERT_GE(desk.status(now).pages_held, before.pages_held);
+  }
+}
+
 TEST_P(RestartOfAll, FromCopiesOfEveryDiskMixesNoHistories) {
   for (int round = 0; round < 9; ++round) {
     Exchange::Disks copies = exchange.copy_disks();

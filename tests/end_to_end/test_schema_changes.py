@@ -4,12 +4,14 @@ import contextlib
 import json
 import shutil
 import signal
+import threading
 import time
 import tomllib
 
+import kestrel as library
 import pytest
 
-from harness import RECORDS, SCHEMA, Feed, kestrel, wait_until
+from harness import DEADLINE_S, RECORDS, SCHEMA, Feed, kestrel, wait_until
 from terminal_daemon import Daemon, next_update
 
 HOLDINGS = "K0001,10\n"
@@ -150,6 +152,30 @@ def rebuilt(old, folder, *options):
     finally:
         new.kill()
         shutil.rmtree(new.folder)
+
+
+def test_a_transaction_that_spans_a_rebuild_is_not_refused_a_field_that_it_has_seen(make_feed, tmp_path):
+    old = make_feed()
+    with rebuilt(old, tmp_path) as new, library.Terminal(
+        old.terminal_config, state_folder=tmp_path
+    ) as terminal:
+
+        def rebuild():
+            old.kill()
+            new.start()
+            wait_until(lambda: "trade" in str(terminal.fields(timeout=DEADLINE_S)), "the new schema")
+
+        rebuilder = threading.Thread(target=rebuild)
+
+        def name_of_the_last_price(reads):
+            name = "last" if "last" in reads.read(["K0001"]).records["K0001"] else "trade"
+            if rebuilder.ident is None:
+                rebuilder.start()
+                rebuilder.join()
+            reads.read(["K0002"], [name])
+            return name
+
+        assert terminal.transact(name_of_the_last_price, timeout=3 * DEADLINE_S)[0] == "trade"
 
 
 @pytest.mark.parametrize("servers", [1, 3])

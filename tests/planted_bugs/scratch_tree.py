@@ -45,14 +45,14 @@ class ScratchTree:
 
     def run_test(self, bug: Bug) -> "subprocess.CompletedProcess[str]":
         """Builds the bug's test and runs it."""
-        program = "kestrel" if bug.end_to_end else self._program_with(bug.test_file())
-        self._run("ninja", "-C", self.build, f"-j{self.jobs}", program, allowed=[0])
+        programs = ["kestrel", "kestrel_python"] if bug.end_to_end else [self._program_with(bug.test_file())]
+        self._run("ninja", "-C", self.build, f"-j{self.jobs}", *programs, allowed=[0])
         if bug.end_to_end:
             test = [f"{bug.test_file()}::{bug.test}", f"--basetemp={self.build / 'pytest'}"]
             return self._run(sys.executable, "-m", "pytest", "-xq", *test, allowed=[0, TEST_FAILED])
         # The other forms match the instances of a test with parameters.
         names = f"--gtest_filter={bug.test}:*/{bug.test}/*"
-        command = ["timeout", TEST_TIMEOUT_S, self.build / program, names, "--gtest_fail_fast"]
+        command = ["timeout", TEST_TIMEOUT_S, self.build / programs[0], names, "--gtest_fail_fast"]
         return self._run(*command, allowed=[0, TEST_FAILED, -signal.SIGABRT])
 
     def _run(self, *command: object, allowed: list[int]) -> "subprocess.CompletedProcess[str]":

@@ -19,10 +19,23 @@ constexpr double kMostHurriedShare = 0.25;
 constexpr Duration kLongestBeacon = 150ms;
 /// The schema gets this much of a beacon's air, however many groups the rest of it describes.
 constexpr Duration kShortestPart = kLongestBeacon / 2;
-/// A terminal that has missed more starts of all the servers than this reloads.
-constexpr std::size_t kMostAncestors = 3;
+/// A terminal that has missed more starts of all the servers than this reloads, unless the monitors did too.
+constexpr std::ptrdiff_t kLatestAncestors = 3;
 
 }  // namespace
+
+std::vector<Ancestor> ancestors_to_name(std::vector<Ancestor> ancestors, Version heard) {
+  // One that committed nothing has not aired, and no terminal keeps a cache of one that has no name.
+  const auto idle = std::ranges::unique(ancestors, {}, &Ancestor::last);
+  ancestors.erase(idle.begin(), idle.end());
+  std::erase_if(ancestors, [](const Ancestor& each) { return each.name == 0; });
+  const auto last_heard = std::ranges::lower_bound(ancestors, heard, {}, &Ancestor::last);
+  std::vector<Ancestor> named;
+  for (auto each = ancestors.begin(); each != ancestors.end(); ++each) {
+    if (each == last_heard || ancestors.end() - each <= kLatestAncestors) named.push_back(*each);
+  }
+  return named;
+}
 
 void BeaconSource::change_schema(const Schema& schema) {
   if (schema.version != schema_.version + 1) field_counts_.clear();
@@ -32,16 +45,6 @@ void BeaconSource::change_schema(const Schema& schema) {
   next_at_ = 0;
   unaired_bytes_ = schema_.size;
   hasten();
-}
-
-void BeaconSource::change_ancestors(const std::vector<Ancestor>& ancestors) {
-  ancestors_ = ancestors;
-  // One that committed nothing has not aired, and no terminal keeps a cache of one that has no name.
-  const auto idle = std::ranges::unique(ancestors_, {}, &Ancestor::last);
-  ancestors_.erase(idle.begin(), idle.end());
-  std::erase_if(ancestors_, [](const Ancestor& each) { return each.name == 0; });
-  if (ancestors_.size() > kMostAncestors)
-    ancestors_.erase(ancestors_.begin(), ancestors_.end() - kMostAncestors);
 }
 
 void BeaconSource::overheard(const wire::BeaconFrame& beacon) {

@@ -5,13 +5,16 @@
 
 namespace kestrel::broadcast {
 
+/// Those of a lineage's ancestors, oldest first, that terminals are likely to hold a cache of: the latest
+/// few, and the one in which the monitors last heard a report.
+std::vector<Ancestor> ancestors_to_name(std::vector<Ancestor> ancestors, Version heard);
+
 /// Rates are in bytes of payload a second, for the whole link.
 class BeaconSource {
  public:
   /// Terminals can apply no report until they have the new schema, so its first airing is hurried.
   void change_schema(const Schema& schema);
-  /// Takes a lineage's ancestors, oldest first.
-  void change_ancestors(const std::vector<Ancestor>& ancestors);
+  void change_ancestors(const std::vector<Ancestor>& ancestors) { ancestors_ = ancestors; }
   /// Makes the next beacon due at once.
   void hasten() { due_ = {}; }
   /// A standby follows the sender's place in the schema, so that a takeover does not hurry it again. It also

@@ -7,6 +7,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
+TEST(OnAirClock, CountsNoneOfAStepThatIsTooLong) {
+  OnAirClock clock;
+  clock.tick(Instant(1h), 1s);
+  clock.tick(Instant(1h + 1s), 1s);
+  clock.tick(Instant(1h + 2s + 1ms), 1s);
+  EXPECT_EQ(clock.on_air(), 1s);
+}
+
 TEST(OnAirClock, ASilenceStaysAnOutageThoughALongReplayFollowsIt) {
   OnAirClock clock;
   clock.tick(Instant(1h), 1s);

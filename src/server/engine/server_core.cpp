@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "server/broadcast/beacon_source.h"
+
 namespace kestrel::engine {
 namespace {
 
@@ -115,7 +117,9 @@ void ServerCore::join(Instant now) {
                     state_machine.version(), marker_->version));
   }
   const uplink::Monitor::View before = node_.monitor.view();
-  state_machine.continue_as(marker_->descent());
+  Descent descent = marker_->descent();
+  descent.ancestors = broadcast::ancestors_to_name(std::move(descent.ancestors), before.watermark.heard);
+  state_machine.continue_as(descent);
   logged_writes_.reached(state_machine.lineage(), state_machine.version(), now);
   enter_lineage(now);
   // Terminals keep their caches, so they wait for what an ancestor committed and did not air.

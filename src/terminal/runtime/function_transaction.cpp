@@ -132,6 +132,8 @@ const Answer& FunctionTransaction::read(const Request& request) {
     missed_ = !step.answer && !fill(step, first);
   } catch (const Refused& refusal) {
     note_refusal(next_step_, refusal);
+    missed_ = next_step_ > 0 && drop_outdated_refusals();
+    if (missed_) throw Miss{};
     throw;
   }
   if (!missed_ && position_of(step.answer.value().stamp) != position_of(stamp_)) {

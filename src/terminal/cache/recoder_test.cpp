@@ -1,0 +1,51 @@
+#include "terminal/cache/recoder.h"
+
+#include <gtest/gtest.h>
+
+#include "format/page_training/page_trainer.h"
+#include "server/broadcast/models.h"
+#include "server/store/test_support.h"
+
+namespace kestrel::core {
+namespace {
+
+TEST(Recoder, LeavesAPageThatHasAiredSinceItBegan) {
+  constexpr GroupIndex kGroup = 1;
+  const store::Store store = store_testing::loaded_store(1000, 2);
+  const auto schema = std::make_shared<const Schema>(store.schema());
+  const Layout layout(*schema);
+  PageReader reader(layout);
+  repair::ReportStream stream;
+  BySection<ReportRing> rings{ReportRing(kFirstSection, stream, schema, one_by_one),
+                              ReportRing(kOtherSection, stream, schema, one_by_one)};
+  wire::StreamOffset offset = 0;
+  for (Version version = 1; version <= 3; ++version) {
+    const Bytes record = repair::make_record(version, {});
+    const auto size = static_cast<std::uint32_t>(record.size());
+    stream.take({{.row_bytes = 100}, section_of(kGroup), version, offset, size, 0, record}, 1, {});
+    rings[section_of(kGroup)].push({stream.next().value()});
+    offset += size;
+  }
+  PageCache pages(layout, reader, rings, 1'000'000);
+  const auto columns = broadcast::columns_of(*store.peek(0), schema->groups[kGroup]);
+  const broadcast::GroupModel model{kGroup,
+                                    page_training::train_page_codec(schema->fields_of(kGroup), {columns},
+                                                                    page_training::budget_of(kGroup), 4000)};
+  reader.learn(*schema, {kGroup, model.bytes});
+  const Bytes coded = model.codec.encode(columns);
+  const auto air = [&](PageNumber page, Version version) {
+    pages.put({.version = version, .page = page, .group = kGroup, .model = model.id, .coded = coded});
+  };
+  air(0, 1);
+  air(1, 1);
+
+  Recoder recoder(layout, reader, pages, rings, at_once);
+  ASSERT_TRUE(recoder.start(only(kGroup), 2, 2));
+  air(0, 3);
+  ASSERT_TRUE(recoder.collect());
+  EXPECT_EQ(Version{pages.usable(kGroup, record_id(0, 0))->version}, 3) << "report 3 would apply to it twice";
+  EXPECT_EQ(Version{pages.usable(kGroup, record_id(1, 0))->version}, 2);
+}
+
+}  // namespace
+}  // namespace kestrel::core
