@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "format/page_training/page_trainer.h"
+#include "format/repair/stream_record.h"
 #include "server/broadcast/models.h"
 #include "server/store/test_support.h"
 
