@@ -23,8 +23,10 @@ constexpr Duration kMendingPatience = 2s;
 /// Parity lets through under one report in ten thousand, so this many holes mean a loss that pages do not
 /// survive.
 constexpr std::uint32_t kHolesOfALossyLink = 4;
-/// If the loss outlasts a handover, it may be the monitors' own, and the next one waits this long.
+/// If the loss outlasts a handover, it may be the link's or the monitors' own, and the next one waits this
+/// long. The wait doubles with each, until there has been no loss for this long.
 constexpr Duration kLossPatience = 60s;
+constexpr unsigned kMostLossDoublings = 6;
 
 }  // namespace
 
@@ -64,11 +66,16 @@ void LinkHealth::measure_delay(Duration delay, Instant now) {
 void LinkHealth::holes_counted(std::uint32_t holes, Instant now) {
   lossy_ = holes >= kHolesOfALossyLink;
   if (lossy_) last_lossy_ = now;
+  if (last_lossy_ && now - *last_lossy_ > kLossPatience) {
+    loss_doublings_ = 0;
+    loss_borne_until_ = {};
+  }
 }
 
 void LinkHealth::epoch_began() {
   ++fruitless_epochs_;
-  if (last_lossy_) loss_borne_until_ = *last_lossy_ + kLossPatience;
+  if (last_lossy_) loss_borne_until_ = *last_lossy_ + kLossPatience * (1U << loss_doublings_);
+  if (lossy_) loss_doublings_ = std::min(loss_doublings_ + 1, kMostLossDoublings);
 }
 
 void LinkHealth::slowed(double factor) {

@@ -78,6 +78,7 @@ class LinkHealth {
   bool lossy_ = false;
   std::optional<Instant> last_lossy_;
   Instant loss_borne_until_;
+  unsigned loss_doublings_ = 0;
   unsigned fruitless_epochs_ = 0;
 };
 
