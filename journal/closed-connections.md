@@ -19,7 +19,7 @@ A publisher gives up on a connection, closes it, and writes a newer price throug
 Nameless connections have a queue each, so a newer write could pass an older one for ever, and always leave it something to wait for. So one passes
 another only once that one's connection has looked open since. A dead server's backlog therefore goes first.
 
-No threshold decides whether a known close is honoured. Those that remain bound a wait, or cover what no rule can: a close that trails its write gets 50 ms,
+No threshold decides whether a known close is honoured. Those that remain bound a wait, or cover what no rule can: a close that trails its write gets 50 ms and ten round trips,
 and a server that was out of touch for 1 s refuses what waited, even on open connections.
 
 ## Options

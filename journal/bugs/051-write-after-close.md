@@ -36,8 +36,30 @@ writes were refused, where none was before. That is only on a feed without crede
 **A write that the network held up** was first caught by the silence before it, which left [five ways through](closed-connections-still-undo.md).
 [One rule at the broadcaster](../closed-connections.md) has replaced that and the fourth row.
 
-**What is left.** If the close does not come with the write, the server gets just what it would from a client that waited and then wrote, which must
-commit. No server can mend that. `test_a_write_that_the_network_held_up_on_an_open_connection_does_not_undo_a_later_one` is a strict expected failure.
+**A close that trails a backlog.** After an outage, TCP starts again from one segment, so the close comes several round trips behind the first held-up write. The broadcaster
+waited 50 ms for it. It now waits ten of the connection's round trips more, up to 0.9 s, and the server acknowledges input at once, since each delayed acknowledgement cost 40 ms.
+On real processes, with a path that was delayed and cut in user space, a publisher sent its writes into the cut, closed, and wrote a newer value by a short path:
+
+| Round trip | Undone of 3 before, with 1, 100 and 1,000 writes held up | After |
+|---|---|---|
+| 1 ms | 0, 1 and 0 | 0, 0 and 0 |
+| 30 ms | 1, 2 and 3 | 0, 0 and 0 |
+| 120 ms | 0, 3 and 3 | 0, 0 and 0 |
+
+The cost is that a write on an idle connection waits that long if another connection has written its field meanwhile, and its publisher's other writes wait behind it.
+`ClosedConnection.NorOneWhoseCloseComesSeveralLongRoundTripsBehindIt` is the test.
+
+**What else a server might go by.** None of these was built.
+
+| Evidence | Why it does not do |
+|---|---|
+| How long the bytes were on their way | A segment that was lost leaves no trace at the receiver, and its resend has a fresh TCP timestamp. A proxy that holds bytes sends them in new segments. |
+| A newer connection of the publisher has written the field. | So it has whenever a pool grows, or an operator corrects a price with `redis-cli`. The old connection's next write would be refused, and stock clients do not resend a refused write. |
+| Close the older connections when a newer one writes. | A pool opens them again, and those are then the newer. Clients without a pool just fail. |
+| Send a byte before committing, which a closed socket answers with a reset. | RESP has no byte that means nothing, and the reply's first byte gives its outcome. Urgent data can end up in the stream. A keepalive gets no reset. |
+
+**What is left.** If the close is later still, as behind a larger backlog or a second loss, or never comes, the server gets just what it would from a pooled connection
+that was idle and then wrote, which must commit. Any rule that refuses the one refuses the other. `test_a_write_that_the_network_held_up_on_an_open_connection_does_not_undo_a_later_one` is a strict expected failure.
 
 **Cost.** A server that lags by over 1 s refuses writes that it used to delay. The peers' protocol is version 4. The broadcaster
 notes every key that is written, in about 45 MB at most by calculation. Its time was not measured.

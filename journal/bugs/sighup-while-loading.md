@@ -7,5 +7,6 @@
 **Not fixed,** since no program can handle a signal before it runs. The server has opened nothing by then, and the
 packaged service starts it again after a second, with the new settings.
 
-**No expected failure.** The moment lies between the system's `exec` and the program's first instruction. A test would hit it only by
-chance, or by tracing the process, and would then show the system's default for the signal, which no change to the program can alter.
+A small launcher that blocks the signal first would shorten the moment, but has the same one of its own.
+
+**Test.** `test_a_server_survives_a_sighup_while_it_is_being_loaded` is a strict expected failure. It holds the loader up with a pipe in place of a library.

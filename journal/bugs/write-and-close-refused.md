@@ -28,5 +28,7 @@ Each server keeps about 65,000 footprints at most. The broadcaster's notes may t
 - A `DEL` or `HDEL` conflicts with every field of its key.
 - A closed connection's write that waits 300 ms for a broadcaster, as it may after a crash, is refused by its own server. That limit is older than the rule.
 
+`ClosedConnection.SoDoesOneThatFollowsItsOwnWriteAcrossATakeover` is a strict expected failure. Mending it needs each write's connection in the log.
+
 **Tests.** `ClosedConnection.SoDoesOneThatMeetsATakeover`, `SoDoesOneBesideALiveWriterOfAnotherField` and the four after it, `RecentWrites.MissesNoFieldOfAKeyThatIsWrittenInManyWays`,
 and `test_a_new_broadcaster_knows_which_fields_were_written_before_it`.

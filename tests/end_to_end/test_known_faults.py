@@ -1,10 +1,13 @@
 """Faults that are still open, as strict expected failures. Each has a file in journal/bugs."""
 
+import os
+import signal
 import socket
+import subprocess
 
 import pytest
 
-from harness import DEADLINE_S
+from harness import DEADLINE_S, KESTREL, wait_until
 
 
 def known_fault(reason):
@@ -31,3 +34,27 @@ def test_a_plain_write_that_is_sent_again_applies_once(make_feed):
     server.redis().hset("K0001", "bid", "2.00")  # The first client's library connects and sends it again.
     if server.redis().hget("K0001", "bid") != "3.00":
         pytest.fail("it applied again, after another client's write")
+
+
+@known_fault("a program cannot block a signal while the system is still loading it")
+def test_a_server_survives_a_sighup_while_it_is_being_loaded(make_feed, tmp_path):
+    config = make_feed(start=False).servers[0].config
+    os.mkfifo(library := tmp_path / "library")
+
+    def loader_waits():
+        """The pipe opens for writing only once the loader has opened it as a library."""
+        try:
+            return os.open(library, os.O_WRONLY | os.O_NONBLOCK)
+        except OSError:
+            return None
+
+    command = ["env", "--default-signal=HUP", f"LD_PRELOAD={library}", KESTREL, "serve", "--config", config]
+    with subprocess.Popen(command) as server:
+        try:
+            pipe = wait_until(loader_waits)
+            server.send_signal(signal.SIGHUP)
+        finally:
+            server.kill()  # The first fatal signal is the one that is reported.
+    os.close(pipe)
+    if server.returncode == -signal.SIGHUP:
+        pytest.fail("SIGHUP ended it")

@@ -40,8 +40,9 @@ struct Batch {
   std::vector<KeyClaim> claims;
   bool follows_zero = false;  ///< Its connection has sent number 0 of its name, so it cannot be the first.
   // By the local clock of the server that took the batch.
-  Instant received;    ///< When it reached that machine, so it was sent no later.
-  Instant open_until;  ///< Its publisher had certainly not closed its connection by then.
+  Instant received;       ///< When it reached that machine, so it was sent no later.
+  Instant open_until;     ///< Its publisher had certainly not closed its connection by then.
+  Duration round_trip{};  ///< Between its publisher's machine and that one.
 
   // What the server that took the batch relied on. Its view may be old, so the broadcaster checks each.
   std::uint64_t credential = 0;  ///< The fingerprint of the publisher's. Zero on a feed without credentials.

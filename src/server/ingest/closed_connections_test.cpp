@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "expected_failure.h"
 #include "format/report_codec/section_codec.h"
 #include "server/ingest/batch_forwarder.h"
 #include "server/sequencer/sequencer.h"
@@ -208,6 +209,32 @@ TEST_F(ClosedConnection, NorOneWhoseCloseComesAVersionBehindIt) {
   EXPECT_EQ(bid(), Value(3));
 }
 
+TEST_F(ClosedConnection, NorOneWhoseCloseComesSeveralLongRoundTripsBehindIt) {
+  const Batch distant{.commands = {set_bid("A", 2)}, .round_trip = 60ms};
+  Link& old = connect(1);
+  Link& pooled = connect(1);
+  write(connect(2), 3);
+  pass(500ms);
+  send(old, distant);
+  pass(400ms);
+  old.closed = true;
+  pass(1s);
+  EXPECT_EQ(bid(), Value(3));
+
+  Link& late_handshake = connect(1);
+  write(connect(2), 3);
+  pass(300ms);
+  send(late_handshake, {.commands = {set_bid("A", 2)}, .round_trip = 300ms});
+  pass(400ms);
+  late_handshake.closed = true;
+  pass(1s);
+  EXPECT_EQ(bid(), Value(3));
+
+  const Reply reply = send(pooled, distant);
+  pass(1s);
+  EXPECT_EQ(*reply, Status::kAcknowledged) << "a connection that stays open only waits";
+}
+
 TEST_F(ClosedConnection, NorOneThatWasForwardedBeforeTheCloseAndHeldUpBetweenTheServers) {
   for (const Duration cut : {0ms, 700ms}) {
     Link& old = connect(1);
@@ -330,6 +357,18 @@ TEST_F(ClosedConnection, SoDoesOneThatMeetsATakeover) {
   servers[1].cut = false;
   pass(1s);
   EXPECT_EQ(*reply, Status::kAcknowledged);
+}
+
+TEST_F(ClosedConnection, SoDoesOneThatFollowsItsOwnWriteAcrossATakeover) {
+  Link& link = connect(1);
+  write(link, 1);
+  pass(100ms);
+  take_over();
+  pass(100ms);
+  const Reply reply = write(link, 2);
+  link.closed = true;
+  pass(1s);
+  expect_failure("refused", [&] { EXPECT_EQ(*reply, Status::kAcknowledged) << "it is refused"; });
 }
 
 TEST_F(ClosedConnection, SoDoesOneBesideALiveWriterOfAnotherField) {

@@ -121,8 +121,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     last_exchange_ = std::max(last_exchange_, arrival);
     if (session_->wants_input() && !session_->finished())
       contained([&] {
-        session_->receive({received_.data(), size},
-                          {arrival, more_waits(), socket_.received(), socket_.open_until()});
+        session_->receive({received_.data(), size}, {arrival, more_waits(), socket_.received(),
+                                                     socket_.open_until(), socket_.round_trip()});
       });
     pump();
   }

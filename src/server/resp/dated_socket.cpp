@@ -13,6 +13,8 @@
 namespace kestrel::resp {
 namespace {
 
+constexpr int kOn = 1;
+
 /// The most that a time in TCP_INFO can be out by.
 constexpr Duration kTick = std::chrono::milliseconds(10);
 
@@ -45,7 +47,6 @@ std::optional<FeedTime> stamp_of(const msghdr& message) {
 }  // namespace
 
 void DatedSocket::stamp_arrivals(int listener) {
-  constexpr int kOn = 1;
   setsockopt(listener, SOL_SOCKET, SO_TIMESTAMPNS, &kOn, sizeof kOn);
 }
 
@@ -55,7 +56,7 @@ DatedSocket::DatedSocket(Socket socket) : socket_(std::move(socket)) {
   const Instant now = os::local_now();
   const tcp_info info = info_of(socket_.native_handle());
   const Instant established = now - std::chrono::milliseconds(info.tcpi_last_data_sent);
-  handshake_ = handshake_of(info);
+  round_trip_ = handshake_ = handshake_of(info);
   open_until_ = std::min(established + kTick, now) - handshake_;
 }
 
@@ -87,6 +88,8 @@ std::size_t DatedSocket::receive(boost::asio::mutable_buffer into, Error& error)
     error = size == 0 ? boost::asio::error::eof : Error(errno, boost::system::system_category());
     return 0;
   }
+  // After an outage, the rest of a backlog and the close behind it wait for this acknowledgement.
+  setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_QUICKACK, &kOn, sizeof kOn);
   note_arrival(stamp_of(message));
   review_sendings();
   review_backlog(static_cast<std::size_t>(size));
@@ -128,6 +131,7 @@ void DatedSocket::review_sendings() {
   // `written_` lacks a sending whose completion has not run yet, which only understates what was taken.
   while (!untaken_.empty() && untaken_.front().first_byte + static_cast<std::uint64_t>(waiting) < written_) {
     open_until_ = std::max(open_until_, untaken_.front().began);
+    round_trip_ = std::min(round_trip_, os::local_now() - untaken_.front().began);
     untaken_.erase(untaken_.begin());
   }
 }

@@ -69,6 +69,8 @@ class DatedSocket {
   /// The publisher had not closed it by then. Seeing no close does not show that, since the network may hold
   /// one up. The handshake does, and so does a reply that its machine took while no input waited.
   [[nodiscard]] Instant open_until() const { return open_until_; }
+  /// The shortest that has been seen, since the others include the publisher's own delays.
+  [[nodiscard]] Duration round_trip() const { return round_trip_; }
   /// Whether either side has closed it, as far as this machine knows.
   [[nodiscard]] bool closed() const { return state_->closed(); }
   /// The same, for any thread and even after this is gone.
@@ -98,6 +100,7 @@ class DatedSocket {
   Socket socket_;
   std::shared_ptr<State> state_ = std::make_shared<State>();
   Duration handshake_{};
+  Duration round_trip_{};
   Instant open_until_;
   Instant received_;
   Instant mark_;

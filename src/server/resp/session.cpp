@@ -217,6 +217,7 @@ void Session::add(Work work) {
       sequence && sequence->second == 1 && zero_starts_.has(work.batch.publisher, sequence->first);
   work.batch.received = arrival_.received;
   work.batch.open_until = arrival_.open_until;
+  work.batch.round_trip = arrival_.round_trip;
   pipeline_.add(std::move(work));
 }
 

@@ -12,8 +12,9 @@ namespace kestrel::resp {
 struct Arrival {
   Instant last;             ///< When this machine last got any from the publisher.
   bool more_waits = false;  ///< The connection already holds more.
-  Instant received;         ///< As a batch has these two.
+  Instant received;         ///< As a batch has these three.
   Instant open_until;
+  Duration round_trip{};
 };
 
 class Session {

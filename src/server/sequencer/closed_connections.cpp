@@ -49,8 +49,8 @@ ClosedConnections::Verdict ClosedConnections::judge_open(const Waiting& batch, c
                                                          Instant now) const {
   const Batch& written = *batch.submission.batch;
   // A connection that is kept busy has a round trip in every version, and never waits for this.
-  const bool close_may_trail = written.received - written.open_until > kCloseGrace &&
-                               now - batch.arrived < kCloseGrace &&
+  const bool close_may_trail = written.received - written.open_until > doubtful_silence(written.round_trip) &&
+                               now - batch.arrived < close_grace(written.round_trip) &&
                                committed_.written_after(batch, queue.open_until(batch));
   return close_may_trail || written_after(batch, queue.last_word(batch)) ? kWaits : kMayCommit;
 }

@@ -37,6 +37,7 @@ void write_batch(Writer& out, const Batch& batch) {
   out.varint(batch.follows_zero ? 1 : 0);
   write_instant(out, batch.received);
   write_instant(out, batch.open_until);
+  out.varint(batch.round_trip.count());
   out.varint(batch.credential);
   out.varint(batch.rights);
   out.text(batch.utc_offset);
@@ -70,6 +71,7 @@ Batch read_batch(Reader& in) {
   batch.follows_zero = in.bounded(1) == 1;
   batch.received = read_instant(in);
   batch.open_until = read_instant(in);
+  batch.round_trip = Duration(in.bounded(Duration(std::chrono::hours(1)).count()));
   batch.credential = in.varint();
   batch.rights = in.varint();
   batch.utc_offset = in.text();

@@ -1,6 +1,8 @@
 // The server's deadlines, and the relations between them.
 #pragma once
 
+#include <algorithm>
+
 #include "base/record/limits.h"
 
 namespace kestrel::sequencer {
@@ -11,6 +13,15 @@ inline constexpr Duration kHoldLimit = std::chrono::seconds(4);
 inline constexpr Duration kEndedHoldLimit = kTakeoverTimeout;
 /// A write that may have been held up while another committed waits this long, for a close that trails it.
 inline constexpr Duration kCloseGrace = std::chrono::milliseconds(50);
+/// A write may have been held up if it came this long after its connection was last known to be open. That is
+/// never longer than TCP's least wait before it sends again, since a round trip may have been held up too.
+constexpr Duration doubtful_silence(Duration round_trip) {
+  return std::min<Duration>(kCloseGrace + round_trip, std::chrono::milliseconds(200));
+}
+/// After an outage TCP starts again from one segment, so a close comes several round trips behind a backlog.
+constexpr Duration close_grace(Duration round_trip) {
+  return std::min<Duration>(kCloseGrace + 10 * round_trip, std::chrono::milliseconds(900));
+}
 /// A server that has missed the versions of this long was out of touch. Its publishers may have given up and
 /// written through another, so the writes that waited meanwhile are refused.
 inline constexpr Duration kMostLag = std::chrono::seconds(1);
@@ -58,6 +69,7 @@ inline constexpr Duration kHeartbeatLifetime = std::chrono::seconds(1);
 
 static_assert(kHoldLimit + kQueueWaitLimit < kReceiptDeadline, "a refusal arrives before the deadline");
 static_assert(kReceiptDeadline < kOnAirDeadline);
+static_assert(close_grace(kReceiptDeadline) < kRoomWaitLimit, "the wait alone refuses nobody");
 static_assert(kGiveUpAge < kOnAirDeadline, "the broadcaster still holds every report that may be replayed");
 
 static_assert(least_patience(std::chrono::milliseconds(100)) + kTakeoverTimeout < kUnheardLimit,
