@@ -23,7 +23,7 @@ never let a key's last series leave. So two rolls that race cannot lose a key, o
 
 ## The files of a source
 
-A note of up to 64 KiB for each series and prefix has the hash of each line's wording, its numbers with the facts that held in every file,
+A note of up to 1 MiB for each series and prefix has the hash of each line's wording, its numbers with the facts that held in every file,
 and the hashes of the latest file's keys at 1, 2, 3, 4, 6, 9 and so on from its end, which is 36 for 2 million keys. A bare table of 100 keys takes about 100 bytes.
 A file that is beyond doubt updates it, so a fact that held by chance lapses. A doubtful one never teaches a line.
 If a note is missing, as when all 1,024 are taken, a roll deletes only with `--new-ending` or `--trust-file`.

@@ -10,7 +10,7 @@ a section came or went. So was a last row without a line break that had a smalle
 **Fix.** With [a note of each line](../roll-memory.md), numbers are paired by their place, and only a line that names a page counts pages. A section may go if the
 file's end is there, and come above new keys. The name or code after a label such as `User:` is masked. Only a row's last cell can have been cut.
 
-**Cost.** A section that an exporter left out of the middle of a file, with its title, is taken to have expired.
+**Cost.** A section that an exporter left out of the middle of a file, with its title, is taken to have expired. A program that is named after `Generated by` may change unnoticed.
 
 **What stays.** Nothing tells any other new word from `PARTIAL`. `test_a_whole_file_rolls_though_its_title_has_another_unknown_word` is a strict expected failure.
 

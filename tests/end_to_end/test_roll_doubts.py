@@ -264,6 +264,27 @@ def test_a_source_whose_keys_expire_here_and_there_does_not_lose_its_last_ones(f
     assert listed(feed.redis()) == set(keys[:-6])
 
 
+def test_a_subtotal_does_not_show_that_a_file_has_ended(feed_of, tmp_path):
+    def groups(count):
+        parts = [KEYS[start : start + 4] for start in range(0, 4 * count, 4)]
+        return "Symbol,Close\n" + "".join(",5\n".join([*part, "Subtotal,20\n"]) for part in parts)
+
+    feed = feed_of(groups(10))
+    assert "may have been cut" in roll(feed, tmp_path, groups(9)).stderr
+
+
+def test_a_file_may_have_thousands_of_sections(feed_of, tmp_path):
+    names = ["".join(letters) for letters in itertools.product("BCDFGHJKLMPQRSVWXZ", repeat=3)]
+
+    def chains(names):
+        return "Symbol,Close\n" + "".join(
+            f"Options on Q{name} shares\n{name}1,5\n{name}2,6\n" for name in names
+        )
+
+    feed = feed_of(chains(names))
+    assert roll(feed, tmp_path, chains(names[1:])).returncode == 0
+
+
 def test_a_sorted_file_may_lose_its_last_family_of_keys(feed_of, tmp_path):
     family = [f"ZYDUS25{month}{side}" for month in ("APR", "MAR") for side in ("CE", "PE")]
     feed = feed_of(prices(KEYS + family))

@@ -86,6 +86,14 @@ def test_a_doubtful_file_that_would_delete_nothing_is_loaded_and_gives_up_no_key
     assert master.redis().hget(KEYS[0], "close") == "2"
 
 
+def test_a_file_in_doubt_does_not_become_the_measure_of_the_next(master, tmp_path):
+    keys = [f"EQ:{letter}" for letter in "BCDFGHJKLMNPQRSTVWXZ"]
+    rolls(master, tmp_path, table(keys), "--source", "b")
+    for count in (20, 16, 16):
+        rolls(master, tmp_path, table(keys[:count], "close"), "--source", "closes")
+    assert keys[-1] in rolls(master, tmp_path, table(keys[:-1]), "--source", "b")
+
+
 def test_a_take_over_leaves_another_source_the_few_keys_that_both_list(master, tmp_path):
     rolls(master, tmp_path, table(OTHERS + KEYS[:1]), "--source", "b")
     rolls(master, tmp_path, table(KEYS, "lot,close"), "--take-over")

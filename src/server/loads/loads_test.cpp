@@ -177,7 +177,7 @@ TEST(KeyLedger, AKeyWithTooManySeriesIsNeverLeftToOne) {
 }
 
 TEST(SeriesNotes, AreBoundedAndSurviveBeingWritten) {
-  for (const std::size_t bytes : {std::size_t{1}, SeriesNotes::kMostNoteBytes}) {
+  for (const std::size_t bytes : {std::size_t{1}, 4 * SeriesNotes::kMostBytes / SeriesNotes::kMostNotes}) {
     LoadState state;
     for (SeriesId series = 1; series <= 2 * SeriesNotes::kMostNotes; ++series)
       state.ledger.apply(SeriesNote{series, "EQ:", std::string(bytes, 'n')});

@@ -12,7 +12,7 @@ namespace kestrel::loads {
 class SeriesNotes {
  public:
   static constexpr std::size_t kMostNotes = 1024;
-  static constexpr std::size_t kMostNoteBytes = std::size_t{64} << 10U;
+  static constexpr std::size_t kMostNoteBytes = std::size_t{1} << 20U;
   static constexpr std::size_t kMostBytes = std::size_t{16} << 20U;
 
   /// An empty text removes the note. One for which there is no room is passed over.

@@ -156,9 +156,12 @@ Doubt doubt_of_outline(const Outline& today, const Outline& usual, const Turnove
 
 bool proves_its_end(const Outline& today, const Outline& usual) {
   const auto counts = [&](const Number& number) { return number.surplus && number.steady_files == 1; };
-  return today.trailer || std::ranges::any_of(today.after(usual).lines, [&](const auto& entry) {
+  // A file may be cut after a subtotal, or after the foot of a page.
+  const Line* trailer = find(today, today.trailer);
+  return (trailer != nullptr && trailer->places.size() == 1) ||
+         std::ranges::any_of(today.after(usual).lines, [&](const auto& entry) {
            const Line& line = entry.second;
-           return today.lines.contains(entry.first) && !line.is_section &&
+           return today.lines.contains(entry.first) && line.places.size() == 1 && !line.is_section &&
                   (line.sums > 0 || line.counts_otherwise || std::ranges::any_of(line.numbers, counts));
          });
 }

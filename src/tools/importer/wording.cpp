@@ -88,12 +88,12 @@ bool is_in_word(unsigned char byte) { return std::isalnum(byte) != 0 || !is_asci
 /// Takes a line's words in order.
 class WordingBuilder {
  public:
-  /// `before` and `after` are the characters next to the word, or at a cell's ends a space and a comma.
-  void add(std::string_view word, char before, char after) {
+  /// `gap` lies between the word and the one before. `after` is the next character, or a comma.
+  void add(std::string_view word, std::string_view gap, char after) {
+    const char before = gap.empty() ? ' ' : gap.back();
     const std::string folded = csv::folded_name(word);
-    if (is_in_name(word, before)) {
+    if (is_in_name(word, gap)) {
       is_label_ = is_section_ = false;
-      after_name_ = after;
       return add_mask();
     }
     name_ = leads_to_name(last_, folded, after) ? Name::kNext : Name::kNone;
@@ -143,16 +143,15 @@ class WordingBuilder {
  private:
   enum class Name : std::uint8_t { kNone, kNext, kAfterFirstName, kBegun };
 
-  /// A name goes on over punctuation without a space, and from a first name to a surname.
-  bool is_in_name(std::string_view word, char before) {
+  /// A name goes on over the signs within an address or a code, and from a first name to a surname.
+  bool is_in_name(std::string_view word, std::string_view gap) {
     if (name_ == Name::kNone) return false;
     if (name_ == Name::kNext) {
       name_ = is_capitalised(word) ? Name::kAfterFirstName : Name::kBegun;
       return true;
     }
-    if (before != ' ') return before != '(' && before != '[';
-    return std::exchange(name_, Name::kBegun) == Name::kAfterFirstName && after_name_ == ' ' &&
-           is_capitalised(word);
+    if (gap != " ") return gap.find_first_not_of(".@-_+/\\'") == std::string::npos;
+    return std::exchange(name_, Name::kBegun) == Name::kAfterFirstName && is_capitalised(word);
   }
 
   void add_figure(std::string_view word) {
@@ -200,7 +199,6 @@ class WordingBuilder {
   std::optional<std::size_t> before_sign_;  ///< Where the last word starts, if it is "up" or "down".
   std::size_t words_since_day_ = 0;
   Name name_ = Name::kNone;
-  char after_name_ = ' ';
   bool in_figures_ = false;
   bool is_label_ = true;
   bool is_section_ = true;
@@ -212,9 +210,11 @@ Wording Wording::of(const csv::TableRow& row) {
   WordingBuilder builder;
   for (const std::string_view cell : row.cells) {
     const std::string_view text = csv::trimmed(cell);
+    std::string_view::const_iterator gap = text.begin();
     for (auto start = std::ranges::find_if(text, is_in_word); start != text.end();) {
       const auto end = std::find_if_not(start, text.end(), is_in_word);
-      builder.add({start, end}, start == text.begin() ? ' ' : start[-1], end == text.end() ? ',' : *end);
+      builder.add({start, end}, {gap, start}, end == text.end() ? ',' : *end);
+      gap = end;
       start = std::find_if(end, text.end(), is_in_word);
     }
     builder.end_cell();

@@ -177,7 +177,7 @@ class RollPlanner {
     if (!roll_.file.is_trusted) check(comparison, is_forgotten);
     if (is_known) plan_.usually_ends_open = usual.outline.ends_open;
     const bool sets_outline = options_.new_ending || !is_known || (takes_over() && roll_.file.is_trusted);
-    if (options_.new_ending || !is_forgotten)
+    if (!plan_.doubt && (options_.new_ending || !is_forgotten))
       plan_.note = {plan_.series, prefix, comparison.next_memory(sets_outline).to_note()};
   }
 
