@@ -173,6 +173,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 ### Mended
 
 - [Four restarts in one blackout made terminals reload](bugs/restarts-in-a-blackout.md)
+- [Earlier loaders deleted others' keys on today's servers](bugs/earlier-loaders-not-refused.md)
 - [A count or a total that was not recognised on the first day was never checked](bugs/figures-never-checked.md)
 - [What held by chance on a source's first day refused its later rolls](bugs/chance-facts-refused-rolls.md)
 - [A roll deleted a key that another source still listed](bugs/roll-deletes-a-shared-key.md)

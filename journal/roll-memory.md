@@ -41,5 +41,6 @@ If a note is missing, as when all 1,024 are taken, a roll deletes only with `--n
 
 ## Cost
 
-Every load now reads the ledger, where one without new keys did not. That is 32 MB at 2 million keys. An expired key stays until the last of its sources has
+Every load now reads the ledger, where one without new keys did not. That is 32 MB at 2 million keys, where a load of two rows took 0.32 to 0.34 s in three runs on a busy machine.
+A second source of all those keys took 26 s for its first roll, and 11 s for its next. An expired key stays until the last of its sources has
 rolled, and for good if one has stopped and is not retired. A series whose id has a packed outline needs `--new-ending` once.

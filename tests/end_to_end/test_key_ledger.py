@@ -161,6 +161,17 @@ def test_a_loader_of_an_earlier_release_is_told_to_upgrade(feed):
         feed.redis().execute_command("KESTREL.LEDGER", 0)
 
 
+def test_no_batch_of_an_earlier_releases_loader_commits(feed):
+    def delete(name):
+        feed.redis().pipeline().execute_command("KESTREL.BATCH", name, 1).delete("K0001").execute()
+
+    with pytest.raises(redis.ResponseError, match="upgrade it"):
+        delete("load-0123456789abcdef")
+    assert feed.redis().exists("K0001")
+    delete("load-of-yesterday-024")
+    assert not feed.redis().exists("K0001")
+
+
 def test_a_load_names_the_release_of_servers_that_are_too_old(feed, tmp_path):
     info = b"# Server\r\nkestrel_version:0.3.0\r\n"
     with intercepted(feed, lambda _: b"$%d\r\n%b\r\n" % (len(info), info), b"INFO") as address:

@@ -83,6 +83,7 @@ void number_batch(Work& work, Words words) {
     throw InputError(
         fmt::format("the publisher in KESTREL.BATCH must be 1 to {} bytes of UTF-8", kMaxNameBytes));
   }
+  refuse_earlier_loader(words[1]);
   work.batch.sequence.emplace(words[1], parse_count(words[2], "the sequence"));
 }
 

@@ -21,7 +21,8 @@ class BatchNumbers {
   void spend_next(FeedLink& link);
 
  private:
-  std::string publisher_ = "load-" + unique_tag();
+  /// The servers know an earlier release's loader by "load-".
+  std::string publisher_ = "loader-" + unique_tag();
   std::uint64_t sequence_ = 0;
 };
 
