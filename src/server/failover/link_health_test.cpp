@@ -31,6 +31,18 @@ TEST(ReportTally, CountsOnlyWholeReportsWithNoHoleBefore) {
   EXPECT_EQ(tally.watermark(), (sequencer::DeliveryWatermark{4, 0}));
 }
 
+TEST(ReportTally, AwaitsTheWholeReplayOfAReportThatOneStreamHasGivenUp) {
+  sequencer::ReportTally tally;
+  const auto replay = [&](Section section) {
+    tally.receive({.section = section, .version = 1, .size = 1, .bytes = as_bytes("x")});
+  };
+  tally.receive(kOtherSection, 1);
+  replay(kFirstSection);
+  EXPECT_EQ(tally.watermark().heard, 0);
+  replay(kOtherSection);
+  EXPECT_EQ(tally.watermark().heard, 1);
+}
+
 TEST(LinkHealth, ReplaysFewerOfTheReportsThatWereHeardTheLargerTheyAre) {
   for (const auto& [air_time, after] : {std::pair{1ms, 6}, {6ms, 8}, {100ms, 9}}) {
     LinkHealth link({});

@@ -2,20 +2,27 @@
 
 namespace kestrel::sequencer {
 
+bool ReportTally::Parts::whole() const {
+  const auto both = [](const BySection<bool>& has) { return has[kFirstSection] && has[kOtherSection]; };
+  return both(in_blocks) || both(in_streams);
+}
+
 void ReportTally::receive(const wire::ReportFrame& frame) {
   newest_ = std::max(newest_, frame.version);
   if (frame.version <= watermark_.heard || frame.bytes.empty()) return;
-  auto& sizes = waiting_[frame.version].sizes[frame.section];
+  Parts& parts = waiting_[frame.version];
+  auto& sizes = parts.sizes[frame.section];
   sizes.emplace(frame.at, frame.bytes.size());
   std::size_t bytes = 0;
   for (const auto& [at, size] : sizes) bytes += at == bytes ? size : 0;
-  if (bytes == frame.size) receive(frame.section, frame.version);
+  if (bytes == frame.size) parts.in_blocks[frame.section] = true;
+  advance();
   shed();
 }
 
 void ReportTally::receive(Section section, Version version) {
   if (version <= watermark_.heard) return;
-  waiting_[version].whole[section] = true;
+  waiting_[version].in_streams[section] = true;
   advance();
   shed();
 }
@@ -32,8 +39,7 @@ void ReportTally::merge(const DeliveryWatermark& other) {
 void ReportTally::advance() {
   while (!waiting_.empty()) {
     const auto& [version, parts] = *waiting_.begin();
-    if (version == watermark_.heard + 1 && parts.whole[kFirstSection] && parts.whole[kOtherSection])
-      ++watermark_.heard;
+    if (version == watermark_.heard + 1 && parts.whole()) ++watermark_.heard;
     if (version > watermark_.heard) return;
     waiting_.erase(waiting_.begin());
   }

@@ -38,11 +38,12 @@ inline DeliveryWatermark read_watermark(Reader& in, bool with_reaired = true) {
   return watermark;
 }
 
-/// Joins what this server's monitor hears with what other servers say.
+/// Joins what this server's monitor hears with what other servers say. A report counts once all of it has come
+/// in blocks, as a replay does, or once the streams that a terminal reads have all of it.
 class ReportTally {
  public:
   void receive(const wire::ReportFrame& frame);
-  /// For a section of a report that is whole, perhaps through repair.
+  /// For a section of a report that is whole in its stream, perhaps through repair.
   void receive(Section section, Version version);
   void merge(const DeliveryWatermark& other);
 
@@ -53,7 +54,10 @@ class ReportTally {
  private:
   struct Parts {
     BySection<std::map<std::uint32_t, std::size_t>> sizes;  ///< By their places in the report.
-    BySection<bool> whole{};
+    BySection<bool> in_blocks{};
+    BySection<bool> in_streams{};
+
+    [[nodiscard]] bool whole() const;
   };
   static constexpr std::size_t kMostWaitingReports = 4096;
 
