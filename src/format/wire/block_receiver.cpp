@@ -23,9 +23,7 @@ Received BlockReceiver::receive(ByteView datagram, Instant arrival, bool may_hol
     return {};
   }
   if (packet.shape.data == 0) return RowPacket{packet.block, packet.shard};
-  const auto is_held = [&](const Whole& held) {
-    return held.id == packet.block && held.shape == packet.shape;
-  };
+  const auto is_held = [&](const Whole& held) { return held.joined.from.matches(packet); };
   const auto held = std::find_if(held_.rbegin(), held_.rend(), is_held);
   if (held == held_.rend()) return complete(packet, arrival, may_hold);
   held->later_packets.emplace_back(datagram.begin(), datagram.end());
@@ -34,7 +32,7 @@ Received BlockReceiver::receive(ByteView datagram, Instant arrival, bool may_hol
 }
 
 std::size_t BlockReceiver::Whole::memory_bytes() const {
-  std::size_t bytes = joined.bytes.capacity();
+  std::size_t bytes = joined.bytes.capacity() + joined.from.rival.capacity();
   for (const Bytes& packet : later_packets) bytes += packet.size();
   return bytes;
 }
@@ -42,13 +40,25 @@ std::size_t BlockReceiver::Whole::memory_bytes() const {
 std::optional<BlockReceiver::Whole> BlockReceiver::join(const AirPacket& packet, Instant arrival) {
   std::optional<JoinedBlock> joined = collector_.add(packet, arrival);
   counters_.blocks_lost = collector_.blocks_lost();
-  if (!joined) return {};
-  const std::optional<SealedBlock> seal = parse_block(feed_, packet.block, joined->bytes);
-  if (!seal) {
+  return parse(std::move(joined), arrival);
+}
+
+std::optional<BlockReceiver::Whole> BlockReceiver::parse(std::optional<JoinedBlock> joined, Instant arrival) {
+  for (; joined; joined = collector_.reject(std::move(*joined), arrival)) {
+    if (const std::optional<SealedBlock> seal = parse_block(feed_, joined->from.id, joined->bytes))
+      return Whole{std::move(*joined), *seal, arrival};
     ++counters_.bad_signature;
-    return {};
   }
-  return Whole{packet.block, packet.shape, std::move(*joined), *seal, arrival};
+  return {};
+}
+
+std::optional<BlockReceiver::Whole> BlockReceiver::rejoin(Whole block) {
+  return parse(collector_.reject(std::move(block.joined), block.arrival), block.arrival);
+}
+
+std::optional<BlockReceiver::Whole> BlockReceiver::first_true(std::optional<Whole> block) {
+  while (block && !verify(block->seal)) block = rejoin(std::move(*block));
+  return block;
 }
 
 Received BlockReceiver::complete(const AirPacket& packet, Instant arrival, bool may_hold) {
@@ -63,11 +73,12 @@ Received BlockReceiver::complete(const AirPacket& packet, Instant arrival, bool 
     held_.push_back(std::move(*block));
     return {};
   }
-  // A new key retires the one that the held blocks are under.
-  if (!has_key_of(*seal)) verify_held();
+  // A new key retires the one that the held blocks are under, and a rival shard may name one.
+  if (!has_key_of(*seal) || !block->joined.from.rival.empty()) verify_held();
   // A false block stays unsettled, so the true one can still come, or the other line's.
-  if (!verify(*seal)) return {};
-  if (of_reports) last_report_block_ = shorten(seal->digest);
+  block = first_true(std::move(block));
+  if (!block) return {};
+  if (block->seal.label.channel == Channel::kReport) last_report_block_ = shorten(block->seal.digest);
   const std::optional<Block> given = give(std::move(*block), given_);
   return given ? Received(*given) : Received();
 }
@@ -77,14 +88,16 @@ void BlockReceiver::verify_held() {
   for (auto block = held_.rbegin(); block != held_.rend() && !block->verified; ++block) {
     held_bytes_ -= block->memory_bytes();
     block->verified = shorten(block->seal.digest) == vouched || verify(block->seal);
-    for (const Bytes& datagram : std::exchange(block->later_packets, {})) {
-      if (block->verified) break;
-      std::optional<Whole> other = join(std::get<AirPacket>(read_packet(datagram)), block->arrival);
-      if (!other || !verify(other->seal)) continue;
+    const std::vector<Bytes> later_packets = std::exchange(block->later_packets, {});
+    if (!block->verified) {
+      const Instant arrival = block->arrival;
+      std::optional<Whole> other = first_true(rejoin(std::exchange(*block, {})));
+      for (auto datagram = later_packets.begin(); !other && datagram != later_packets.end(); ++datagram)
+        other = first_true(join(std::get<AirPacket>(read_packet(*datagram)), arrival));
+      if (!other) continue;
       *block = std::move(*other);
       block->verified = true;
     }
-    if (!block->verified) continue;
     vouched = block->seal.previous;
     held_bytes_ += block->memory_bytes();
   }
@@ -103,7 +116,7 @@ std::optional<Block> BlockReceiver::take_held() {
 }
 
 std::optional<Block> BlockReceiver::give(Whole block, Bytes& given) {
-  collector_.settle(block.id, block.arrival);
+  collector_.settle(block.joined.from.id, block.arrival);
   if (block.seal.cipher != 0) {
     ++counters_.unknown_format;
     return std::nullopt;

@@ -72,8 +72,6 @@ class BlockReceiver {
 
  private:
   struct Whole {
-    BlockId id = 0;
-    BlockShape shape;
     JoinedBlock joined;
     SealedBlock seal;  ///< It points into `joined`.
     Instant arrival;
@@ -85,6 +83,12 @@ class BlockReceiver {
 
   /// The block that a packet completes, unchecked.
   std::optional<Whole> join(const AirPacket& packet, Instant arrival);
+  /// Opens the seal, with a rival shard if it takes one.
+  std::optional<Whole> parse(std::optional<JoinedBlock> joined, Instant arrival);
+  /// Another way to join a block that has failed its check, unchecked.
+  std::optional<Whole> rejoin(Whole block);
+  /// The first way to join a block that passes its check.
+  std::optional<Whole> first_true(std::optional<Whole> block);
   Received complete(const AirPacket& packet, Instant arrival, bool may_hold);
   [[nodiscard]] bool has_key_of(const SealedBlock& block) const;
   bool verify(const SealedBlock& block);

@@ -4,7 +4,6 @@
 #include <numeric>
 #include <random>
 
-#include "expected_failure.h"
 #include "format/wire/block_receiver.h"
 #include "format/wire/frames.h"
 
@@ -165,9 +164,32 @@ TEST_F(Blocks, AForgedPacketCostsAtMostOneBlock) {
 }
 
 TEST_F(Blocks, AForgedPacketCostsNoBlockWhoseOwnPacketsAllCome) {
-  std::vector<Bytes> air = encoder.encode(kLabel, noise(6000), 2);
-  air.insert(air.begin(), forge(air.front(), [&](AirPacket&, Bytes& shard) { shard = noise(shard.size()); }));
-  expect_failure("the block is lost", [&] { EXPECT_EQ(hear(air).size(), 1) << "the block is lost"; });
+  for (int trial = 0; trial < 1000; ++trial) {
+    const Bytes payload = noise(random() % 9000);
+    std::vector<Bytes> air = encoder.encode(kLabel, payload, random() % 7);
+    if (trial % 2 == 0) std::ranges::shuffle(air, random);
+    const Bytes forged = forge(air[random() % air.size()], [&](AirPacket&, Bytes& shard) {
+      if (trial % 3 == 0) shard = noise(shard.size());
+      shard[random() % shard.size()] ^= 1U;
+    });
+    air.insert(air.begin() + static_cast<std::ptrdiff_t>(random() % air.size()), forged);
+    ASSERT_THAT(hear(air), ElementsAre(payload)) << trial;
+    ASSERT_THAT(hear(air), IsEmpty()) << trial;
+  }
+  receiver.expire(now += 5s);
+  EXPECT_EQ(receiver.counters().blocks_lost, 0);
+}
+
+TEST_F(Blocks, ForgedPacketsCostFewChecksOfALargeBlock) {
+  const std::vector<Bytes> air = encoder.encode(kLabel, noise(capacity(100)), 0);
+  const auto forged = [&] {
+    return forge(air[50], [&](AirPacket&, Bytes& shard) { shard = noise(shard.size()); });
+  };
+  std::vector<Bytes> spoilt = air;
+  spoilt[50] = forged();
+  while (spoilt.size() < 1000) spoilt.push_back(forged());
+  EXPECT_THAT(hear(spoilt), IsEmpty());
+  EXPECT_LE(receiver.counters().signatures_checked, 3);
 }
 
 TEST_F(Blocks, TwoLinesMergePacketByPacket) {
@@ -283,6 +305,19 @@ TEST_F(Chain, AFalseBlockThatIsHeldDoesNotShutOutTheOtherLine) {
   hold(datagrams);
   flush();
   EXPECT_THAT(given, ElementsAre(sent[1]));
+  EXPECT_EQ(receiver.held_bytes(), 0);
+}
+
+TEST_F(Chain, AForgedPacketCostsNoBlockThatIsHeld) {
+  for (int block = 0; block < 200; ++block) {
+    std::vector<Bytes> air = next();
+    const Bytes forged =
+        forge(air[random() % air.size()], [&](AirPacket&, Bytes& shard) { shard[random() % shard.size()] ^= 1U; });
+    if (block % 3 == 0) air.insert(air.begin() + static_cast<std::ptrdiff_t>(random() % air.size()), forged);
+    hold(air);
+  }
+  flush();
+  EXPECT_TRUE(std::ranges::equal(given, std::span(sent).subspan(1)));
   EXPECT_EQ(receiver.held_bytes(), 0);
 }
 

@@ -14,38 +14,88 @@ constexpr std::size_t kMaxSettledBlocks = 8192;
 /// A block takes memory for this many shards at first. Few have more, and one false packet must not claim
 /// much.
 constexpr std::size_t kShardsAtFirst = 8;
+/// Each try costs a pass over the whole block, which one small packet must not be able to demand without end.
+constexpr std::uint8_t kMostSwaps = 2;
+constexpr std::size_t kMostRejected = 4;
 
 }  // namespace
 
+std::span<std::uint8_t> ShardCollector::OpenBlock::shard(std::uint8_t index) {
+  const auto place = static_cast<std::size_t>(std::ranges::find(indexes, index) - indexes.begin());
+  return std::span(shards).subspan(place * shard_bytes, place < indexes.size() ? shard_bytes : 0);
+}
+
+bool ShardCollector::OpenBlock::take_rival(const AirPacket& packet) {
+  const ByteView held = shard(packet.index);
+  if (!rival.empty() || held.empty() || std::ranges::equal(held, packet.shard)) return false;
+  rival.assign(packet.shard.begin(), packet.shard.end());
+  rival_index = packet.index;
+  return true;
+}
+
 JoinedBlock ShardCollector::join(OpenBlock block) {
+  Gathering& from = block;
   if (std::ranges::is_sorted(block.indexes) && block.indexes.back() < block.shape.data)
-    return {std::move(block.shards)};
+    return {std::move(from), std::move(block.shards)};
   std::vector<Shard> shards;
   for (const std::uint8_t index : block.indexes)
     shards.push_back(
         {index, ByteView(block.shards).subspan(shards.size() * block.shard_bytes, block.shard_bytes)});
-  JoinedBlock joined{Bytes(block.shards.size())};
+  JoinedBlock joined{std::move(from), Bytes(block.shards.size())};
   place_shards(shards, joined.bytes);
   joined.repaired = rebuild_shards(shards, joined.bytes) > 0;
   return joined;
 }
 
+JoinedBlock ShardCollector::join_with_rival(OpenBlock block) {
+  std::ranges::copy(std::exchange(block.rival, {}), block.shard(block.rival_index).begin());
+  ++block.swaps;
+  return join(std::move(block));
+}
+
+std::optional<JoinedBlock> ShardCollector::reject(JoinedBlock block, Instant now) {
+  if (block.from.shape.data == 1 || block.from.swaps == kMostSwaps) return std::nullopt;
+  // The shards that it was joined from are among those that its bytes encode to.
+  OpenBlock open{std::move(block.from), {}, now};
+  const Bytes parity = block.repaired ? make_parity(block.bytes, open.shard_bytes, open.shape.parity) : Bytes();
+  Writer(block.bytes).raw(parity);
+  open.shards.reserve(open.indexes.size() * open.shard_bytes);
+  for (const std::uint8_t index : open.indexes)
+    Writer(open.shards).raw(ByteView(block.bytes).subspan(index * open.shard_bytes, open.shard_bytes));
+  if (!open.rival.empty()) return join_with_rival(std::move(open));
+  if (rejected_.size() == kMostRejected) rejected_.erase(rejected_.begin());
+  rejected_.push_back(std::move(open));
+  return std::nullopt;
+}
+
 std::optional<JoinedBlock> ShardCollector::add(const AirPacket& packet, Instant arrival) {
+  // A block that was rejected is also gathered afresh, since all of it may have been false.
+  if (std::optional<JoinedBlock> joined = gather(packet, arrival)) return joined;
+  for (auto block = rejected_.begin(); block != rejected_.end(); ++block) {
+    if (!block->matches(packet) || !block->take_rival(packet)) continue;
+    JoinedBlock joined = join_with_rival(std::move(*block));
+    rejected_.erase(block);
+    return joined;
+  }
+  return std::nullopt;
+}
+
+std::optional<JoinedBlock> ShardCollector::gather(const AirPacket& packet, Instant arrival) {
   // A packet of another shape is gathered apart, so it cannot shut out the true ones by coming first.
-  const auto found = std::find_if(open_.rbegin(), open_.rend(), [&](const OpenBlock& block) {
-    return block.id == packet.block && block.shape == packet.shape &&
-           block.shard_bytes == packet.shard.size();
-  });
+  const auto found = std::find_if(open_.rbegin(), open_.rend(), [&](const OpenBlock& block) { return block.matches(packet); });
   if (found == open_.rend()) {
     if (settled_.contains(packet.block)) return std::nullopt;
-    open_.push_back({packet.block, packet.shape, packet.shard.size()});
+    open_.push_back({{packet.block, packet.shape, packet.shard.size()}});
   } else {
     std::rotate(std::prev(found.base()), found.base(), open_.end());
   }
   OpenBlock& block = open_.back();
   block.last_arrival = arrival;
   // A repeat also shows which block is arriving, and shrink() must spare that one.
-  if (std::ranges::count(block.indexes, packet.index) > 0) return std::nullopt;
+  if (std::ranges::count(block.indexes, packet.index) > 0) {
+    if (block.take_rival(packet)) held_bytes_ += block.rival.capacity();
+    return std::nullopt;
+  }
   held_bytes_ -= block.shards.capacity();
   if (block.shards.size() == block.shards.capacity())
     block.shards.reserve(
@@ -64,11 +114,16 @@ std::optional<JoinedBlock> ShardCollector::add(const AirPacket& packet, Instant 
 
 void ShardCollector::settle(BlockId block, Instant now) {
   if (channel_of(block) == Channel::kReport) last_report_ = block;
+  std::erase_if(rejected_, [&](const OpenBlock& rejected) { return rejected.id == block; });
+  for (auto place = std::ssize(open_) - 1; place >= 0; --place) {
+    if (open_[place].id == block) close(open_.begin() + place);
+  }
   if (settled_.insert(block).second) settled_in_order_.emplace_back(now, block);
   if (settled_.size() > kMaxSettledBlocks) forget_oldest_settled();
 }
 
 void ShardCollector::expire(Instant now) {
+  std::erase_if(rejected_, [&](const OpenBlock& block) { return now - block.last_arrival > kPatience; });
   for (; !open_.empty() && now - open_.front().last_arrival > kPatience; ++blocks_lost_) close(open_.begin());
   if (open_.size() * 4 < open_.capacity() && open_.capacity() > kShardsAtFirst) open_.shrink_to_fit();
   while (!settled_in_order_.empty() && now - settled_in_order_.front().first > kSettledFor)
@@ -83,6 +138,7 @@ bool ShardCollector::is_new_report(BlockId block) const {
 }
 
 void ShardCollector::shrink(std::size_t bytes, Instant now, Spared spared) {
+  if (memory_bytes() > bytes) rejected_.clear();
   // One manifest's parity goes out among the data of the next.
   for (const auto& [channel, arriving] : {std::pair(Channel::kBulk, 2), std::pair(Channel::kReport, 1)}) {
     const auto channel_is = [](const OpenBlock& block) { return channel_of(block.id); };
@@ -107,13 +163,15 @@ void ShardCollector::shrink(std::size_t bytes, Instant now, Spared spared) {
 
 std::size_t ShardCollector::memory_bytes() const {
   constexpr std::size_t kBytesPerSettled = 56;
-  return held_bytes_ + settled_.size() * kBytesPerSettled + open_.capacity() * sizeof(OpenBlock);
+  std::size_t bytes = held_bytes_ + settled_.size() * kBytesPerSettled + open_.capacity() * sizeof(OpenBlock);
+  for (const OpenBlock& block : rejected_) bytes += sizeof block + block.memory_bytes();
+  return bytes;
 }
 
 ShardCollector::OpenBlock ShardCollector::close(OpenBlocks::iterator block) {
   OpenBlock closed = std::move(*block);
   held_shards_ -= closed.indexes.size();
-  held_bytes_ -= closed.shards.capacity();
+  held_bytes_ -= closed.memory_bytes();
   open_.erase(block);
   return closed;
 }
