@@ -4,6 +4,7 @@
 #include <numeric>
 #include <random>
 
+#include "expected_failure.h"
 #include "format/wire/block_receiver.h"
 #include "format/wire/frames.h"
 
@@ -180,6 +181,15 @@ TEST_F(Blocks, AForgedPacketCostsNoBlockWhoseOwnPacketsAllCome) {
   EXPECT_EQ(receiver.counters().blocks_lost, 0);
 }
 
+TEST_F(Blocks, SeveralForgedPacketsCostNoBlockWhoseOwnPacketsAllCome) {
+  std::vector<Bytes> air = encoder.encode(kLabel, noise(6000), 0);
+  for (std::size_t forged = 0; forged < 3; ++forged) {
+    air.insert(air.begin(),
+               forge(air[2 * forged], [&](AirPacket&, Bytes& shard) { shard = noise(shard.size()); }));
+  }
+  expect_failure("the block is lost", [&] { EXPECT_EQ(hear(air).size(), 1) << "the block is lost"; });
+}
+
 TEST_F(Blocks, ForgedPacketsCostFewChecksOfALargeBlock) {
   const std::vector<Bytes> air = encoder.encode(kLabel, noise(capacity(100)), 0);
   const auto forged = [&] {
@@ -311,8 +321,8 @@ TEST_F(Chain, AFalseBlockThatIsHeldDoesNotShutOutTheOtherLine) {
 TEST_F(Chain, AForgedPacketCostsNoBlockThatIsHeld) {
   for (int block = 0; block < 200; ++block) {
     std::vector<Bytes> air = next();
-    const Bytes forged =
-        forge(air[random() % air.size()], [&](AirPacket&, Bytes& shard) { shard[random() % shard.size()] ^= 1U; });
+    const Bytes forged = forge(air[random() % air.size()],
+                               [&](AirPacket&, Bytes& shard) { shard[random() % shard.size()] ^= 1U; });
     if (block % 3 == 0) air.insert(air.begin() + static_cast<std::ptrdiff_t>(random() % air.size()), forged);
     hold(air);
   }

@@ -57,7 +57,8 @@ std::optional<JoinedBlock> ShardCollector::reject(JoinedBlock block, Instant now
   if (block.from.shape.data == 1 || block.from.swaps == kMostSwaps) return std::nullopt;
   // The shards that it was joined from are among those that its bytes encode to.
   OpenBlock open{std::move(block.from), {}, now};
-  const Bytes parity = block.repaired ? make_parity(block.bytes, open.shard_bytes, open.shape.parity) : Bytes();
+  const Bytes parity =
+      block.repaired ? make_parity(block.bytes, open.shard_bytes, open.shape.parity) : Bytes();
   Writer(block.bytes).raw(parity);
   open.shards.reserve(open.indexes.size() * open.shard_bytes);
   for (const std::uint8_t index : open.indexes)
@@ -82,7 +83,8 @@ std::optional<JoinedBlock> ShardCollector::add(const AirPacket& packet, Instant 
 
 std::optional<JoinedBlock> ShardCollector::gather(const AirPacket& packet, Instant arrival) {
   // A packet of another shape is gathered apart, so it cannot shut out the true ones by coming first.
-  const auto found = std::find_if(open_.rbegin(), open_.rend(), [&](const OpenBlock& block) { return block.matches(packet); });
+  const auto found = std::find_if(open_.rbegin(), open_.rend(),
+                                  [&](const OpenBlock& block) { return block.matches(packet); });
   if (found == open_.rend()) {
     if (settled_.contains(packet.block)) return std::nullopt;
     open_.push_back({{packet.block, packet.shape, packet.shard.size()}});

@@ -15,7 +15,8 @@ struct Gathering {
   BlockShape shape;
   std::size_t shard_bytes = 0;
   Bytes indexes;  ///< Of the shards that have come.
-  /// A shard that differs from the one held for its index, so that one of the two is false. Empty if none has.
+  /// A shard that differs from the one held for its index, so that one of the two is false. Empty if none
+  /// has.
   Bytes rival;
   std::uint8_t rival_index = 0;
   std::uint8_t swaps = 0;  ///< How many rivals have been tried.
@@ -52,8 +53,8 @@ class ShardCollector {
 
   /// Gives the block when this packet makes its shards enough.
   std::optional<JoinedBlock> add(const AirPacket& packet, Instant arrival);
-  /// Takes back a block that has failed its check, and gives it again if a rival shard can be tried. Otherwise
-  /// add() does so once one comes.
+  /// Takes back a block that has failed its check, and gives it again if a rival shard can be tried.
+  /// Otherwise add() does so once one comes.
   std::optional<JoinedBlock> reject(JoinedBlock block, Instant now);
   /// Ignores this block's packets for a while: its spare parity, and its copy on another line.
   void settle(BlockId block, Instant now);
@@ -86,7 +87,7 @@ class ShardCollector {
   void forget_oldest_settled();
   [[nodiscard]] bool is_new_report(BlockId block) const;
 
-  OpenBlocks open_;  ///< From the idlest.
+  OpenBlocks open_;      ///< From the idlest.
   OpenBlocks rejected_;  ///< From the oldest. Each waits for the true shard that a false one has displaced.
   std::size_t held_shards_ = 0;
   std::size_t held_bytes_ = 0;

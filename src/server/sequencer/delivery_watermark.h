@@ -38,8 +38,8 @@ inline DeliveryWatermark read_watermark(Reader& in, bool with_reaired = true) {
   return watermark;
 }
 
-/// Joins what this server's monitor hears with what other servers say. A report counts once all of it has come
-/// in blocks, as a replay does, or once the streams that a terminal reads have all of it.
+/// Joins what this server's monitor hears with what other servers say. A report counts once all of it has
+/// come in blocks, as a replay does, or once the streams that a terminal reads have all of it.
 class ReportTally {
  public:
   void receive(const wire::ReportFrame& frame);
