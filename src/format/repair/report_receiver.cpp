@@ -40,6 +40,8 @@ void ReportReceiver::take(const wire::ReportFrame& frame, const wire::Block& blo
     furthest_ = reach;
     last_news_ = std::max(last_news_, block.arrival);
   }
+  // A successor sends again, whole, the report that its predecessor's last part began.
+  settle();
   const auto order = [](const Part& each) { return std::tie(each.version, each.section, each.from); };
   if (frame.version > latest_sent_ && (arriving_.empty() || order(part) > order(arriving_.back()))) {
     settle(std::exchange(block_ended_, false) || arriving_.size() >= wire::kMostRowsInPart);
