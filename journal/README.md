@@ -163,7 +163,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A sequence numbered from 0 lost its first batch](bugs/052-sequence-from-zero.md)
 - [A range watch beyond the cache went dark at the first removals](bugs/100-range-watch-reserve.md)
 - [A pin by time aborts in a fade that repair covers](bugs/108-pin-over-long-fade.md)
-- [What fresh seeds found in small caches](bugs/fresh-seeds-in-small-caches.md)
 - [Core tests passed by their draws, on air without a lineage's name](bugs/rig-without-a-name.md)
 - [Whole-record pins by time aborted after several new fields](bugs/pins-under-unheard-schemas.md)
 - [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
@@ -179,6 +178,10 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A roll deleted a key that another source still listed](bugs/roll-deletes-a-shared-key.md)
 - [Rolls deleted under limits, pages and omissions, and after a cut between rows](bugs/short-files-that-looked-usual.md)
 - [Whole files were refused for a name, a code, a weekday or a section](bugs/whole-files-refused.md)
+- [What fresh seeds found in small caches](bugs/fresh-seeds-in-small-caches.md)
+- [A snapshot refused a field, and then took a version that had it](bugs/snapshot-caught-refusal.md)
+- [A report that a successor completed did not count as sent](bugs/report-completed-by-a-successor.md)
+- [A batch was acknowledged before any one receiver had its whole report](bugs/report-heard-in-two-halves.md)
 - [A full page refused new keys for ever on a slow link](bugs/012-full-page-on-a-slow-link.md)
 - [A stuck publisher that still pinged looked live](bugs/024-stuck-publisher-looked-live.md)
 - [The bench called every restart of all servers a broken promise](bugs/bench-and-new-lineages.md)

@@ -1,4 +1,4 @@
-# What fresh seeds found in small caches (open in part)
+# What fresh seeds found in small caches
 
 **Found by** the simulation. Ten of 4,700 fresh seeds failed, all in caches of under 520,000 bytes. None gave a wrong value.
 Seeds shift with the air, so each holds only for its commit.
@@ -28,10 +28,30 @@ Seed 5100245 called an answer silent for 0.79 s. A sender had announced the firs
 The tap knew a part by its start alone, and so missed 2,090 new bytes. It now counts bytes, which is also stricter: a repeat that is cut differently was news, and is none now.
 `Tap.TakesAPartOfAReportForNewsOnlyIfItHasNewBytes` shows both.
 
-## Open
+## The list of savings was not complete
 
-Neither has a scripted test, and no fix was tried.
+| Seed | Held | Of which |
+|---|---|---|
+| 5200710 | 294,495 bytes in a cache of 290,700 | 167 KB of tracked records, mostly for the trails of snapshots |
+| 5200982 | 302,750 where 292,695 are allowed, in a cache of 129,296 | 66 KB of followed pages of keys, and 50 KB of cached pages, which scans protected |
+| 6001231 | 183,820 where 179,405 are allowed, in a cache of 133,002 | 94 KB and 43 KB of the same |
 
-- **5200710:** 294,495 bytes in a cache of 290,700. Tracked records took 190 KB, and by the counts most belonged to the trails of snapshots, which may take two thirds of the cache and are no saving.
-  To cut them could undo [the end of retries](007-retries-never-finish.md).
-- **5200982:** 302,750 bytes where 292,695 are allowed, in a cache of 129,296, which is half the least that a terminal accepts. Followed pages of keys took 66 KB, and are no saving either.
+**Cause.** Trails, followed pages, protected pages, the least rings and deferred frames were no savings. Followed pages had no bound at all:
+sixteen scans of keys of 100 bytes took the least cache to 394,058 bytes.
+
+**Fix.** All of them now give way, in the loop that ends each step of the core and each piece of a read's work. It stops only when the terminal is within its cache,
+or has at most 144,000 bytes besides its models and what is arriving, or holds nothing but small watches. The order is: deferred frames, the trails of standing snapshots,
+earlier copies, reserves, the least rings, protected pages, the trails of retries and followed pages. Steps and pages go one at a time. The page that was followed last
+goes first, so older scans end and make room. Watches never end, so the newest is refused once their pages take 72 KB and a quarter of the cache.
+
+| Option | Why not |
+|---|---|
+| Give way down to the cache's limit, however small | Where models and arriving packets fill the cache, no read would ever end. |
+| Refuse a page or a step as it is taken | What fits then may not fit when a large report arrives, so it must be able to go later in any case. |
+| Let a retry lose one record at a time | It was built. In six runs with and without it, the same snapshots finished, so it was taken out. |
+
+**Cost.** At such a peak a retry loses a step's records, and a scan a page, and each waits a turn for them. The least cache refuses some of sixteen
+watches on prefixes of long keys, which it used to take by passing its limit.
+
+**Tests.** `LongKeys.ScansThatNeedMorePagesThanFitEndOneAfterAnother`, `LongKeys.WatchesThatNeedMorePagesThanFitAreRefusedAndLeaveRoomForAScan` and
+`KnownFault.TheRecordsOfASnapshotThatIsTriedAgainGiveWayToTheCachesLimit`.

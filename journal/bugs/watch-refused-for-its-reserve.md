@@ -14,5 +14,8 @@
 removal. Reserves now come back once the open reads hold at most half of what they held at the cut, which is checked every 2 s. Giving them back at any lesser fall was
 rejected, since a watch that only just fits would collect and drop its reserve over and over. The test is `RangeWatch.RegainsItsReserveOnceTheReadThatTookItIsRefused`.
 
-**What is left.** In the tester's case, 2 of 8 removals still waited 1.2 to 1.3 s, in 3 of 3 runs. Without the refused read none waited over 0.1 s. The cause was not found,
-and no test shows it. The waits come after every 40 keys, so the watch may get back only the 30 that removals had called for, and not its spare keys.
+**Two more faults.** In the tester's case, 2 of 8 removals still waited 1.2 to 1.3 s. With large records, 256 spare keys took over a third of the cache, and the watch then
+gave up all of them. It now keeps as many as fit an eighth, and halves them while the cache stays crowded. The test is `RangeWatch.OfLargeRecordsKeepsAsManySpareOnesAsFit`.
+
+A third model tester showed that beside a large standing watch, the reads never fall to half, so a reserve never came back. It now does once reads have let go of
+an eighth of the cache, or a minute after the cut. So a watch that only just fits collects and drops its reserve once a minute. The test is `RangeWatch.RegainsItsReserveBesideAStandingWatch`.

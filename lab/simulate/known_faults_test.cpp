@@ -75,6 +75,29 @@ TEST(KnownFault, ASnapshotThatIsTriedAgainWithTheSameStepsFinishesInTheLeastCach
   EXPECT_TRUE(tries_in_the_least_cache(false)) << "every try that came at once aborted";
 }
 
+TEST(KnownFault, TheRecordsOfASnapshotThatIsTriedAgainGiveWayToTheCachesLimit) {
+  NoisyFeed feed({.records = 555, .record_bytes = 824, .updates_per_batch = 4, .bits_per_second = 750'000});
+  feed.run(40s);
+  std::array<core::Query, 2> steps;
+  for (std::size_t number = 0; number < 122; ++number)
+    steps[number % 2].keys.push_back(NoisyFeed::key_of(4 * number));
+  const auto finishes = [&] {
+    const core::PinId pin = feed.desk.pin({.with_first_answer = true}, feed.now);
+    for (core::Query& step : steps) step.pin = pin;
+    if (feed.await(steps[0]) && feed.await(steps[1])) return true;
+    feed.desk.core().unpin(pin);
+    return false;
+  };
+  while (!finishes()) continue;
+  // The last pin stays open, and so its records stay.
+  for (const Time end = feed.now + 20s; feed.now < end; feed.step()) {
+    feed.sizes.updates_per_batch = feed.now % 4s < 200ms ? 65 : 0;
+    ASSERT_LE(feed.desk.status(feed.now).cache_bytes, kLeastCacheBytes);
+  }
+  feed.sizes.updates_per_batch = 4;
+  while (!finishes()) continue;
+}
+
 TEST(KnownFault, ASnapshotNeedsNoSecondTryThoughOldValuesNeedOverAFifthOfTheAir) {
   const std::optional<int> tries = tries_in_the_least_cache();
   expect_failure("it aborted", [&] { EXPECT_EQ(tries, 1) << "it aborted"; });
@@ -93,6 +116,25 @@ TEST(KnownFault, AFullCacheTakesABlockWhosePacketsCameTogether) {
   receiver.shrink(0, now);
   for (const Bytes& packet : std::span(packets).subspan(1)) receiver.receive(packet, now, false);
   EXPECT_EQ(receiver.counters().blocks, 1) << "the block is lost";
+}
+
+// A sender dies before the rows that it has announced, and its successor sends the whole section in a block.
+TEST(KnownFault, AReportCountsAsSentOnceASuccessorHasSentWhatItsSenderBegan) {
+  const Bytes record = repair::make_record(1, Bytes(900));
+  const Bytes digest(sizeof(wire::ShortDigest));
+  const wire::ReportFrame whole{.stream = {.epoch = 1, .row_bytes = 500},
+                                .section = kOtherSection,
+                                .version = 1,
+                                .size = static_cast<std::uint32_t>(record.size()),
+                                .bytes = record};
+  wire::ReportFrame begun = whole;
+  begun.bytes = {};
+  begun.rows = {.bytes = 500, .digests = digest};
+  repair::ReportReceiver receiver;
+  receiver.take(wire::Frame(begun), {.label = {.epoch = 1}});
+  ASSERT_EQ(receiver.latest_sent(), 0);
+  receiver.take(wire::Frame(whole), {.label = {.epoch = 2}});
+  EXPECT_EQ(receiver.latest_sent(), 1);
 }
 
 // A sender is replaced between the two sections of a report, and its successor replays the first.

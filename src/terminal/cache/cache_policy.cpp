@@ -13,7 +13,7 @@ constexpr Duration kModelSweepInterval = 10s;
 constexpr Duration kLately = 10s;
 /// A cache that still lacks pages after this many turns is taken to be as full as it will get.
 constexpr int kMostFillingTurns = 4;
-/// Without any ring no page could be brought up to date, and so no read could end.
+/// With no ring a page is of use only at its second airing, so this much goes only for what reads hold.
 constexpr std::size_t kLeastRingBytes = 128'000;
 /// Evicted pages free reports too, so the ring is trimmed after each run of this many.
 constexpr int kPagesBetweenTrims = 8;
@@ -246,6 +246,13 @@ void CachePolicy::halve_least_rings(std::size_t excess) {
   for (const ReportRing& ring : rings_) spare += ring.memory_bytes() - std::min(ring.memory_bytes(), kHalf);
   if (spare < excess) return;
   for (const Section section : {kOtherSection, kFirstSection}) cut(section, Keep::kNothing, kHalf);
+}
+
+bool CachePolicy::cut_least_rings(std::size_t bytes) {
+  const std::size_t before = memory_bytes();
+  budget_ = before - std::min(bytes, before);
+  for (const Section section : {kOtherSection, kFirstSection}) cut(section, Keep::kNothing, 0);
+  return memory_bytes() < before;
 }
 
 void CachePolicy::give_up(Saving saving, std::size_t bytes, Instant now) {

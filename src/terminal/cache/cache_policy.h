@@ -11,6 +11,10 @@
 
 namespace kestrel::core {
 
+/// However large its models and what is arriving, a terminal has this much for its tables, its latest reports
+/// and what its reads have gathered. With less, none would end.
+inline constexpr std::size_t kLeastRoom = 144'000;
+
 /// A terminal keeps every page that airs. When memory is short it evicts the pages that will air soonest,
 /// since a read waits least for those. `Saving` gives the whole order.
 ///
@@ -50,6 +54,9 @@ class CachePolicy {
   void tidy(std::size_t bytes, Instant now);
   /// Frees this many bytes, as far as one kind of saving can. Throws FormatError.
   void give_up(Saving saving, std::size_t bytes, Instant now);
+  /// Frees this many bytes of the reports that give_up() leaves, as far as it can. Returns whether it freed
+  /// any.
+  bool cut_least_rings(std::size_t bytes);
   /// Frees all that a section's stream has before its cursor, and drops the pages that need it.
   void empty_ring(Section section);
   [[nodiscard]] std::size_t memory_bytes() const;

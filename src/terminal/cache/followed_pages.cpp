@@ -30,7 +30,7 @@ void FollowedPages::apply(const Changes& changes) {
 void FollowedPages::take(const wire::PageFrame& frame, const Column& keys) {
   if (!pages_.contains(frame.page)) {
     const Version since = std::clamp(frame.version, ring_.tail(), ring_.head());
-    Pages added{{frame.page, {.since = since, .range = frame.range}}};
+    Pages added{{frame.page, {.order = ++followed_, .since = since, .range = frame.range}}};
     if (const RangeChange* change = ring_.range_change_after(since, frame.page)) apply_range(*change, added);
     ring_.each_key_change(since, ring_.head(),
                           [&](Version, const Changes& changes) { apply_keys(changes, added); });
@@ -49,6 +49,14 @@ void FollowedPages::take(const wire::PageFrame& frame, const Column& keys) {
 
 void FollowedPages::keep_only(const std::function<bool(PageNumber, const KeyRange&)>& wanted) {
   std::erase_if(pages_, [&](const auto& page) { return !wanted(page.first, page.second.range); });
+}
+
+bool FollowedPages::drop_newest(const std::set<PageNumber>& spared) {
+  const auto newest = std::ranges::max_element(
+      pages_, {}, [&](const auto& page) { return spared.contains(page.first) ? 0 : page.second.order; });
+  if (newest == pages_.end() || spared.contains(newest->first)) return false;
+  pages_.erase(newest);
+  return true;
 }
 
 FollowedPages::Pages::const_iterator FollowedPages::page_for(std::string_view key) const {
@@ -90,10 +98,19 @@ KeyScan FollowedPages::scan(const PageLookup& cached, KeyRange range, std::size_
   return scan;
 }
 
+std::size_t FollowedPages::Page::memory_bytes() const {
+  return sizeof(Page) + keys.characters.size() + keys.size() * (sizeof(std::int64_t) + 1);
+}
+
 std::size_t FollowedPages::memory_bytes() const {
   std::size_t bytes = 0;
-  for (const auto& [number, page] : pages_)
-    bytes += sizeof(page) + page.keys.characters.size() + page.keys.size() * (sizeof(std::int64_t) + 1);
+  for (const auto& [number, page] : pages_) bytes += page.memory_bytes();
+  return bytes;
+}
+
+std::size_t FollowedPages::memory_bytes(const std::set<PageNumber>& pages) const {
+  std::size_t bytes = 0;
+  for (const auto& [number, page] : pages_) bytes += pages.contains(number) ? page.memory_bytes() : 0;
   return bytes;
 }
 

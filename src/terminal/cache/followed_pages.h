@@ -22,9 +22,13 @@ class FollowedPages {
   void apply(const Changes& changes);
   /// Stops following the pages that `wanted` does not pick.
   void keep_only(const std::function<bool(PageNumber, const KeyRange&)>& wanted);
+  /// Stops following the page that was followed last, apart from those that are spared. The earlier ones can
+  /// then serve their reads, and make room for it. Returns whether there was one.
+  bool drop_newest(const std::set<PageNumber>& spared);
   /// Call when the ring skips to a version. Each page is whole again at its first airing from then on.
   void skip_to(Version version) {
-    for (auto& [number, page] : pages_) page = {.since = version, .range = std::move(page.range)};
+    for (auto& [number, page] : pages_)
+      page = {.order = page.order, .since = version, .range = std::move(page.range)};
   }
 
   /// Copies, at the ring's head, those of these keys whose pages it has.
@@ -32,11 +36,17 @@ class FollowedPages {
   /// Scans as `cached` does, and at the ring's head also reads the pages that only this has.
   [[nodiscard]] KeyScan scan(const PageLookup& cached, KeyRange range, std::size_t count,
                              Version version) const;
+  [[nodiscard]] bool has(PageNumber page) const { return pages_.contains(page); }
   [[nodiscard]] std::size_t memory_bytes() const;
+  /// Of those among these pages that it follows.
+  [[nodiscard]] std::size_t memory_bytes(const std::set<PageNumber>& pages) const;
 
  private:
   struct Page {
-    Version since = 0;  ///< It has had every change after this version.
+    [[nodiscard]] std::size_t memory_bytes() const;
+
+    std::uint64_t order = 0;  ///< Its place among the pages, by when each was first followed.
+    Version since = 0;        ///< It has had every change after this version.
     /// That of the airing which gave the other slots, if one has. The page is whole once the ring is there.
     Version aired = kNever;
     std::bitset<kSlotsPerPage> changed;
@@ -53,6 +63,7 @@ class FollowedPages {
 
   const ReportRing& ring_;
   Pages pages_;
+  std::uint64_t followed_ = 0;
 };
 
 }  // namespace kestrel::core

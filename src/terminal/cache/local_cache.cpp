@@ -149,6 +149,18 @@ void LocalCache::protect(std::set<PageNumber> pages, std::vector<std::string> ne
   policy_.protect(scanned_pages_);
 }
 
+bool LocalCache::evict_protected_page() {
+  std::optional<PageNumber> chosen;
+  for (const PageNumber page : scanned_pages_) {
+    const bool is_cached = pages_.table(kKeyGroup).first_between(page, page + 1) == page;
+    if (is_cached && (!chosen || followed_.has(page))) chosen = page;
+  }
+  if (!chosen) return false;
+  pages_.erase(kKeyGroup, *chosen);
+  pages_.compact();
+  return true;
+}
+
 std::size_t LocalCache::bytes_per_key() const {
   return tracked_.memory_bytes() / std::max<std::size_t>(tracked_.keys().size() + keyless_items_, 1);
 }

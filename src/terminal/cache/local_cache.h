@@ -55,7 +55,7 @@ class LocalCache {
   [[nodiscard]] KeyScan scan(const KeyRange& range, std::size_t count, Version version) const {
     return followed_.scan(lookup_, range, count, version);
   }
-  /// Keeps these pages of keys whatever else must go, and follows any that airs with one of `needed`.
+  /// Keeps these pages of keys while other pages can go, and follows any that airs with one of `needed`.
   void protect(std::set<PageNumber> pages, std::vector<std::string> needed);
 
   /// Tracks an item that no key leads to, for a pinned read. Like an unwatched key's, it is not counted.
@@ -73,9 +73,13 @@ class LocalCache {
   void tidy(std::size_t bytes, std::size_t unwatched, Instant now);
   /// Frees this many bytes, as far as one kind of saving can.
   void give_up(Saving saving, std::size_t bytes, Instant now);
+  /// Evicts one of the pages of keys that are protected, and first one that is also followed. Returns whether
+  /// there was one.
+  bool evict_protected_page();
   [[nodiscard]] std::size_t memory_bytes(std::size_t unwatched) const;
 
   [[nodiscard]] TrackedRecords& tracked() { return tracked_; }
+  [[nodiscard]] FollowedPages& followed() { return followed_; }
   [[nodiscard]] const PageLookup& lookup() const { return lookup_; }
   [[nodiscard]] CachePolicy& policy() { return policy_; }
   [[nodiscard]] const CachePolicy& policy() const { return policy_; }

@@ -6,12 +6,12 @@
 namespace kestrel::core {
 
 /// What costs reads least comes first. A terminal goes down the list until it is within its memory.
+/// Past its end, the reads themselves give way: see OpenReads::make_room() and give_way().
 enum class Saving : std::uint8_t {
   /// Old values that no open snapshot needs, and any past their share of the cache.
   kSpareOldValues,
   /// The reports and older pages that are kept for a snapshot, if it has old values instead or they have
-  /// grown
-  /// large. Also a repair window that was sized for a larger cache.
+  /// grown large. Also a repair window that was sized for a larger cache.
   kSpareReports,
   /// The room that replaced pages have left between others.
   kHoles,

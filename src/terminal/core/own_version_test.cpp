@@ -110,5 +110,23 @@ TEST_F(OwnVersion, AColdScanWaitsOneTurnThoughPagesHaveClosed) {
                    status().cycle));
 }
 
+TEST(RefusedSnapshot, AbortsRatherThanTakeAVersionThatHasTheMissingField) {
+  for (const bool by_time : {false, true}) {
+    for (const bool adds : {false, true}) {
+      Rig rig(loaded_store(100));
+      rig.run(10s);
+      const core::PinId pin = rig.pin(by_time ? core::PinStart{.time = rig.wall() + 3s}
+                                              : core::PinStart{.with_first_answer = true});
+      ASSERT_FALSE(
+          rig.read({.keys = {numbered_key(1)}, .fields = std::vector<std::string>{"lot"}, .pin = pin}, 1s));
+      ASSERT_EQ(rig.pending.condition, core::Condition::kRefused);
+      if (adds) rig.add_field("lot");
+      rig.run(2s);
+      EXPECT_EQ(rig.read({.keys = {numbered_key(1)}, .pin = pin}, 10s).has_value(), !adds) << by_time;
+      EXPECT_EQ(rig.pending.condition == core::Condition::kAborted, adds) << by_time;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::terminal_testing

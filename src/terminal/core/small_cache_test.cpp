@@ -68,6 +68,61 @@ TEST(SmallCache, RefusesNoPinnedRangeForTheKeysPastItsLimitOnTheSamePage) {
   EXPECT_NE(rig.pending.condition, core::Condition::kRefused);
 }
 
+/// A page of these keys takes 26 KB once it is decoded, and a scan of each series needs a page of its own.
+class LongKeys : public testing::Test {
+ public:
+  static constexpr std::size_t kSeries = 16;
+
+  static std::string series(std::size_t number) { return fmt::format("S{:02}-", number); }
+  static store::Store market() {
+    store::StoreBuilder builder(quote_schema());
+    std::mt19937_64 random(3);  // NOLINT(cert-*): tests must repeat
+    for (std::size_t number = 0; number < kSeries * 600; ++number) {
+      std::string key = fmt::format("{}{:05}", series(number / 600), number);
+      while (key.size() < 100) key += static_cast<char>('a' + random() % 26);
+      builder.add({key, std::int64_t{1}, Value(), Value()});
+    }
+    return builder.finish();
+  }
+
+  LongKeys() { rig.run(15s); }
+  std::vector<core::ReadId> scan_each_series(bool watch) {
+    std::vector<core::ReadId> reads;
+    while (reads.size() < kSeries)
+      reads.push_back(rig.terminal->open({.prefix = series(reads.size()), .limit = 2, .watch = watch}));
+    return reads;
+  }
+  /// Asks all the reads for a span, and closes those that `ends` picks.
+  void ask(std::vector<core::ReadId>& reads, Duration span, const std::function<bool(bool answered)>& ends) {
+    for (const Instant end = rig.now + span; rig.now < end && !reads.empty();) {
+      ASSERT_LE(most_held(rig, 2s), kCacheBytes);
+      std::erase_if(reads, [&](core::ReadId read) {
+        const bool ended = ends(rig.await(read, 0s).has_value());
+        if (ended) rig.terminal->close(read);
+        return ended;
+      });
+    }
+  }
+
+  Rig rig{market(), kCacheBytes};
+};
+
+TEST_F(LongKeys, ScansThatNeedMorePagesThanFitEndOneAfterAnother) {
+  std::vector<core::ReadId> scans = scan_each_series(false);
+  rig.run(5ms);
+  ask(scans, 2min, std::identity());
+  EXPECT_TRUE(scans.empty()) << rig.pending.reason;
+}
+
+TEST_F(LongKeys, WatchesThatNeedMorePagesThanFitAreRefusedAndLeaveRoomForAScan) {
+  std::vector<core::ReadId> watches = scan_each_series(true);
+  ask(watches, 1min,
+      [&](bool answered) { return !answered && rig.pending.condition == core::Condition::kRefused; });
+  EXPECT_GE(watches.size(), 2);
+  for (const core::ReadId watch : watches) EXPECT_TRUE(rig.await(watch, 0s)) << rig.pending.reason;
+  EXPECT_TRUE(rig.read({.prefix = series(kSeries - 1), .limit = 2}, 30s)) << rig.pending.reason;
+}
+
 /// Stands between the rig's broadcaster and its terminal, and can leave out the reports of the first section.
 /// The other section's then wait for them.
 class FirstSectionFilter {

@@ -120,6 +120,50 @@ TEST(RangeWatch, RegainsItsReserveOnceTheReadThatTookItIsRefused) {
   }
 }
 
+TEST(RangeWatch, RegainsItsReserveBesideAStandingWatch) {
+  // The passing watch is large enough for its end to be noticed, or else it is not.
+  for (const auto& [standing, passing, wait] : {std::tuple(330, 250, 0s), std::tuple(440, 70, 60s)}) {
+    Rig rig(noisy_store(4000, 1100), 1'000'000, 8'000'000);
+    rig.loss = 0;
+    rig.run(10s);
+    const core::ReadId watch = rig.terminal->open({.prefix = "K", .limit = 20, .watch = true});
+    ASSERT_TRUE(rig.await(rig.terminal->open({.keys = keys_from(3000, standing), .watch = true}), 60s));
+    ASSERT_TRUE(rig.await(watch, 60s));
+    const auto remove_ten = [&](std::size_t first) {
+      std::vector<Command> removals;
+      for (const std::string& key : keys_from(first, 10)) removals.push_back(delete_key(key));
+      rig.commit_now(removals);
+      rig.run(300ms);
+    };
+    remove_ten(0);
+    ASSERT_TRUE(rig.await(watch, 60s));
+    rig.read({.keys = keys_from(1000, passing), .watch = true}, 60s);
+    rig.run(wait + 2 * rig.status().cycle);
+    for (std::size_t first = 10; first < 50; first += 10, rig.run(rig.status().cycle)) {
+      remove_ten(first);
+      EXPECT_TRUE(rig.await(watch, 0s)) << standing << ": " << rig.pending.reason;
+    }
+  }
+}
+
+TEST(RangeWatch, OfLargeRecordsKeepsAsManySpareOnesAsFit) {
+  Rig rig(noisy_store(6000, 1000), 1'000'000);
+  rig.loss = 0;
+  rig.run(20s);
+  const core::ReadId watch = rig.terminal->open({.prefix = "K", .limit = 20, .watch = true});
+  ASSERT_TRUE(rig.await(watch, 60s)) << rig.pending.reason;
+  ASSERT_FALSE(rig.read({.keys = keys_from(1000, 2500)}, 60s));
+  rig.run(2 * rig.status().cycle);
+  for (std::size_t first = 0; first < 200; first += 10) {
+    std::vector<Command> removals;
+    for (const std::string& key : keys_from(first, 10)) removals.push_back(delete_key(key));
+    rig.commit_now(removals);
+    rig.run(300ms);
+    ASSERT_TRUE(rig.await(watch, 0s)) << first << ": " << rig.pending.reason;
+    rig.run(2s);
+  }
+}
+
 TEST(RangeWatch, ThatFitsIsNotRefusedForTheReserveThatRemovalsCallFor) {
   // The first market fits the cache, and the second does not.
   for (const std::size_t name_bytes : {0, 250}) {

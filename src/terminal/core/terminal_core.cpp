@@ -192,6 +192,7 @@ struct TerminalCore::Parts final : TunerListener {
                   kSetBack);
     pins.abort_if([&](const Commit& commit) { return !past_start(commit); }, AbortCause::kTimeMissed,
                   "the snapshot names a time before this terminal's start");
+    pins.abort_outdated_refusals(tuner.lineage());
     if (LocalCache* cache = tuner.cache())
       cache->policy().hold_for(pins.versions(cache->ring(kFirstSection).head(), tuner.beacon().latest));
   }
@@ -200,13 +201,16 @@ struct TerminalCore::Parts final : TunerListener {
     return {reads.memory_bytes(), reads.unwatched_keys(), !reads.pins().empty()};
   }
 
-  /// Watches are the last to give way.
+  /// Reads are the last to give way.
   void fit(Instant now) {
     for (bool freed = true; freed;) {
       tuner.fit(now, read_load());
       const std::size_t bytes = tuner.memory_bytes(read_load());
-      freed = bytes > settings.cache_bytes && heard_cache() != nullptr &&
-              reads.make_room(*heard_cache(), bytes - settings.cache_bytes);
+      LocalCache* cache = heard_cache();
+      if (bytes <= settings.cache_bytes || cache == nullptr) return;
+      if (reads.make_room(*cache, bytes - settings.cache_bytes)) continue;
+      const std::size_t overflow = tuner.overflow(read_load());
+      freed = overflow > 0 && (tuner.drop_deferred() || reads.give_way(*cache, overflow));
     }
   }
 
@@ -226,11 +230,14 @@ struct TerminalCore::Parts final : TunerListener {
   std::optional<Pending> doom(ReadId id, Instant now) {
     const Read& read = reads.find(id);
     if (!read.refusal().empty()) return Pending{Condition::kRefused, read.refusal()};
+    Pin* pin = read.query().pin ? reads.pins().find(*read.query().pin) : nullptr;
     // Until it is live, the feed may have gained the field unheard.
-    if (read.choice() && !read.choice()->refusal.empty() && !hindrance(now))
+    if (read.choice() && !read.choice()->refusal.empty() && !hindrance(now)) {
+      if (pin != nullptr && !pin->refused_under)
+        pin->refused_under = {tuner.lineage(), tuner.cache()->schema()->version};
       return Pending{Condition::kRefused, read.choice()->refusal};
+    }
     if (!read.query().pin) return std::nullopt;
-    const Pin* pin = reads.pins().find(*read.query().pin);
     if (pin == nullptr) return abort_for(AbortCause::kOther, "the snapshot has been released");
     // If it lacked nothing else, more air for old versions would have finished it.
     if (pin->aborted && pin->aborted->abort_cause == AbortCause::kTooOld &&
@@ -320,6 +327,7 @@ struct TerminalCore::Parts final : TunerListener {
         return Pending{.reason = "filling the cache, so that a whole scan can be read at one version"};
       pin->version = cache->head();
       tend_pins(now);
+      if (pin->aborted) return *pin->aborted;
     }
     const Commit& commit = pin != nullptr ? *pin->version : cache->head();
     returned = std::max(returned, std::pair(tuner.lineage(), commit.version));

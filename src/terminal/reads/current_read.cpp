@@ -27,14 +27,17 @@ void CurrentRead::subscribe(TrackedKeys& keys, std::optional<KeyRange> range) {
 }
 
 std::size_t CurrentRead::reserve_size(LocalCache& cache) const {
-  if (!query().watch || !keeps_spare_ || cache.policy().has_room_for_all()) return reserve_wanted_;
+  if (!query().watch || cache.policy().has_room_for_all()) return reserve_wanted_;
   const std::size_t affordable = cache.capacity() / kSpareDivisor / TrackedKeys::kRecordBytes;
-  return std::max(reserve_wanted_, std::min(affordable, kSlotsPerPage));
+  return std::max(reserve_wanted_, std::min({affordable, kSlotsPerPage, most_spare_}));
 }
 
-bool CurrentRead::give_up_spare() {
-  if (reserve_.size() <= reserve_wanted_ || !keeps_spare_) return false;
-  keeps_spare_ = false;
+bool CurrentRead::give_up_spare(const LocalCache& cache) {
+  const std::size_t size = std::min(reserve_.size(), most_spare_);
+  if (size <= reserve_wanted_) return false;
+  // Until its records came, it could not tell how large they are.
+  const std::size_t key_bytes = std::max(cache.bytes_per_key(), TrackedKeys::kRecordBytes);
+  most_spare_ = std::min(size / 2, cache.capacity() / kSpareDivisor / key_bytes);
   scanned_at_.reset();
   return true;
 }
@@ -48,9 +51,8 @@ bool CurrentRead::halve_reserve() {
 }
 
 bool CurrentRead::regain_reserve() {
-  if (keeps_spare_ && most_reserve_ == SIZE_MAX) return false;
-  keeps_spare_ = true;
-  most_reserve_ = SIZE_MAX;
+  if (most_spare_ == SIZE_MAX && most_reserve_ == SIZE_MAX) return false;
+  most_spare_ = most_reserve_ = SIZE_MAX;
   scanned_at_.reset();
   return true;
 }

@@ -18,7 +18,7 @@ class CurrentRead final : public Read {
   [[nodiscard]] std::size_t record_bytes() const override;
   void add_needs(TrackedKeys::Needs& needs) const override;
   [[nodiscard]] std::size_t memory_bytes() const override;
-  bool give_up_spare() override;
+  bool give_up_spare(const LocalCache& cache) override;
   bool halve_reserve() override;
   bool regain_reserve() override;
 
@@ -39,7 +39,8 @@ class CurrentRead final : public Read {
   std::vector<Entry*> reserve_;
   std::size_t reserve_wanted_ = 0;       ///< As removals have shown.
   std::size_t most_reserve_ = SIZE_MAX;  ///< As far as the cache has been found to have room.
-  bool keeps_spare_ = true;   ///< Whether a watch may hold a reserve before any removal calls for one.
+  std::size_t most_spare_ =
+      SIZE_MAX;               ///< Of the reserve that a watch holds before any removal calls for one.
   std::size_t removed_ = 0;   ///< The keys that have left the answer since it was last in hand.
   bool was_in_hand_ = false;  ///< Since the last scan.
   std::optional<TrackedKeys::SubscriptionId> subscription_;

@@ -15,6 +15,10 @@ constexpr Duration kSweepInterval = std::chrono::seconds(2);
 /// The cache's count of what watches take is a mean over all records. Weighing each watch costs a pass over
 /// its keys, so watches that turn out to fit are left alone for this long.
 constexpr Duration kWeighingInterval = std::chrono::milliseconds(500);
+/// Reserves come back once reads have let go of this part of the cache, or of half of what they held.
+constexpr std::size_t kRegainingDivisor = 8;
+/// Reserves may have been cut for something that has passed, such as a large report.
+constexpr Duration kLongestCut = std::chrono::minutes(1);
 /// Tracked records as they were at the versions of open snapshots may take this part of the cache.
 constexpr std::size_t kEarlierCopiesDivisor = 32;
 /// A read may repeat a field, but one record of its answer must stay small.
@@ -267,13 +271,20 @@ bool OpenReads::halve_reserves(LocalCache& cache) {
     work(open, cache);
     halved = true;
   }
-  if (halved) asked_at_cut_ = std::max(asked_at_cut_, asked_bytes());
+  if (halved) note_cut();
   cache.tracked().keys().shed(0);
   return halved;
 }
 
+void OpenReads::note_cut() {
+  asked_at_cut_ = std::max(asked_at_cut_, asked_bytes());
+  reserves_cut_ = maintained_;
+}
+
 void OpenReads::regain_reserves(LocalCache& cache) {
-  if (asked_at_cut_ == 0 || asked_bytes() > asked_at_cut_ / 2) return;
+  if (asked_at_cut_ == 0) return;
+  const std::size_t enough = std::min(asked_at_cut_ / 2, cache.capacity() / kRegainingDivisor);
+  if (asked_bytes() + enough > asked_at_cut_ && maintained_ - reserves_cut_ < kLongestCut) return;
   asked_at_cut_ = 0;
   for (auto& [id, open] : reads_) {
     if (open.read->regain_reserve()) work(open, cache);
@@ -315,6 +326,36 @@ bool OpenReads::make_room(LocalCache& cache, std::size_t excess) {
   return refuse_some(cache, true, excess, std::max(safe, allowed));
 }
 
+bool OpenReads::give_way(LocalCache& cache, std::size_t overflow) {
+  const auto free_unasked = [&] {
+    const std::size_t before = cache.tracked().memory_bytes();
+    cache.tracked().items().forget_earlier();
+    narrow_keys(cache);
+    return cache.tracked().memory_bytes() < before;
+  };
+  return trails_.give_up_step(Trails::Use::kStanding, cache) || free_unasked() || halve_reserves(cache) ||
+         cache.policy().cut_least_rings(overflow) || cache.evict_protected_page() ||
+         trails_.give_up_step(Trails::Use::kRetry, cache) || give_up_followed_page(cache);
+}
+
+bool OpenReads::give_up_followed_page(LocalCache& cache) {
+  std::set<PageNumber> watched;
+  Open* newest = nullptr;
+  for (auto& [id, open] : reads_) {
+    const std::set<PageNumber>& pages = open.read->scan_needs().pages;
+    if (!open.read->query().watch || cache.followed().memory_bytes(pages) == 0) continue;
+    watched.insert(pages.begin(), pages.end());
+    newest = &open;
+  }
+  // A watch never lets its pages go, so other reads would wait for ever behind too many of them.
+  if (newest != nullptr && cache.followed().memory_bytes(watched) >
+                               std::max(kLeastRoom / 2, cache.capacity() / kSafeWatchesDivisor)) {
+    refuse_as_crowded(*newest, cache);
+    return true;
+  }
+  return cache.followed().drop_newest(watched) || cache.followed().drop_newest({});
+}
+
 bool OpenReads::free_spare(LocalCache& cache) {
   const std::size_t before = cache.tracked().memory_bytes();
   trails_.clear(&cache);
@@ -338,8 +379,9 @@ void OpenReads::maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Ins
   const bool is_crowded = watched_bytes(cache) > cache.capacity() / 3;
   for (auto& [id, open] : reads_) {
     // A scan of the newest version is redone only when it is asked for its answer, or to free its spare keys.
-    const bool freed = is_crowded && open.read->give_up_spare();
+    const bool freed = is_crowded && open.read->give_up_spare(cache);
     if (!open.read->query().prefix || open.pinned != nullptr || freed) work(open, cache);
+    if (freed) note_cut();
     if (open.read->newly_in_hand(cache)) ++completions_;
     const std::optional<Version> awaited = open.pinned != nullptr ? open.pinned->awaited() : std::nullopt;
     const std::optional<Version> gone = awaited <= beacon.history_after ? awaited : std::nullopt;

@@ -32,6 +32,10 @@ class OpenReads {
   /// their reserves, or else some are refused. Returns whether that freed anything.
   bool make_room(LocalCache& cache, std::size_t excess);
 
+  /// For a terminal that still has `overflow` bytes too many. Lets go of a little of what reads have
+  /// gathered, so that they wait for it again. Returns false only once nothing is left but small watches.
+  bool give_way(LocalCache& cache, std::size_t overflow);
+
   /// The most that one answer's values may take.
   [[nodiscard]] std::size_t answer_bytes() const;
   /// Refuses a read for passing that.
@@ -94,12 +98,15 @@ class OpenReads {
   void refuse_as_too_large(Open& open, LocalCache& cache);
   /// No read is refused for keys that any holds past its limit. Returns whether there were some.
   bool halve_reserves(LocalCache& cache);
-  /// Gives reserves back once the reads that crowded them out have ended. Those that only just fit stay cut.
+  void note_cut();
+  /// Gives reserves back once the reads that crowded them out have ended, or else after a while.
   void regain_reserves(LocalCache& cache);
   /// What all reads hold, without their reserves.
   [[nodiscard]] std::size_t asked_bytes() const;
   /// Lets go of what no read has asked for, and last of reserves. Returns whether there was any.
   bool free_spare(LocalCache& cache);
+  /// Stops following a page of keys, or refuses a watch if watches have too many. Returns whether it did.
+  bool give_up_followed_page(LocalCache& cache);
   void refuse_as_crowded(Open& open, LocalCache& cache);
   /// Refuses a large read whose growth takes the decoded copies of all reads past the largest answer.
   void recount_or_refuse(Open& open, LocalCache& cache);
@@ -114,6 +121,7 @@ class OpenReads {
   std::size_t watch_bytes_ = 0;
   std::size_t copied_bytes_ = 0;  ///< What reads have decoded for their answers.
   std::size_t asked_at_cut_ = 0;  ///< The most asked_bytes() for which reserves are now cut.
+  Instant reserves_cut_;
   Instant reserves_weighed_;
   Instant maintained_;
   Instant swept_;

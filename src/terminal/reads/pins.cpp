@@ -87,6 +87,15 @@ void Pins::abort_if(const std::function<bool(const Commit&)>& test, AbortCause c
   }
 }
 
+void Pins::abort_outdated_refusals(Lineage lineage) {
+  for (auto& [id, pin] : pins_) {
+    if (!pin.version || pin.aborted || !pin.refused_under) continue;
+    if (pin.refused_under->first != lineage || pin.refused_under->second < pin.version->schema_version)
+      pin.aborted = abort_for(AbortCause::kTimeMissed,
+                              "the feed's fields changed after a read of the snapshot was refused");
+  }
+}
+
 bool Pins::any_at(Version version) const {
   return std::ranges::any_of(
       pins_, [&](const auto& pin) { return pin.second.version && pin.second.version->version == version; });

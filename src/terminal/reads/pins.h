@@ -18,6 +18,8 @@ struct Pin {
   PinStart start;
   std::optional<Commit> version;  ///< Its heading, once it has one.
   std::optional<Pending> aborted;
+  /// The lineage and the newest schema when one of its reads was first refused for a missing field.
+  std::optional<std::pair<Lineage, std::uint32_t>> refused_under;
 };
 
 class Pins {
@@ -38,6 +40,8 @@ class Pins {
   void begin_lineage() { first_ = std::numeric_limits<Version>::max(); }
   /// Aborts the pins that have a version, and for which `test` holds.
   void abort_if(const std::function<bool(const Commit&)>& test, AbortCause cause, const char* reason);
+  /// Aborts those whose version may have a field for which one of their reads was refused.
+  void abort_outdated_refusals(Lineage lineage);
 
   [[nodiscard]] bool empty() const { return pins_.empty(); }
   [[nodiscard]] bool any_at(Version version) const;

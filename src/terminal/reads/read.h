@@ -50,8 +50,8 @@ class Read {
   virtual bool work(LocalCache& cache) = 0;
   /// Lets go of all that it holds in the cache. That is null if it is being replaced.
   virtual void detach(LocalCache* cache) = 0;
-  /// Has the next work() let go of records that it holds only in case. Returns whether there are any.
-  virtual bool give_up_spare() { return false; }
+  /// Has the next work() let go of some records that it holds only in case. Returns whether there are any.
+  virtual bool give_up_spare(const LocalCache& /*cache*/) { return false; }
   /// The same for half of all that it holds past its limit, even if it may then have to wait for them.
   virtual bool halve_reserve() { return false; }
   /// Has the next work() undo both. Returns whether there is anything to undo.

@@ -151,6 +151,19 @@ void Trails::fit(Room room, LocalCache& cache) {
   }
 }
 
+bool Trails::give_up_step(Use use, LocalCache& cache) {
+  Trail* last = nullptr;
+  for (auto& [name, trail] : trails_) {
+    if (trail.steps.empty() || trail.retried != (use == Use::kRetry)) continue;
+    if (last == nullptr || trail.rank() > last->rank()) last = &trail;
+  }
+  if (last == nullptr) return false;
+  const auto oldest =
+      std::ranges::min_element(last->steps, {}, [](const auto& step) { return step.second.asked; });
+  let_go(*last, std::move(last->steps.extract(oldest).mapped().read), &cache);
+  return true;
+}
+
 void Trails::clear(LocalCache* cache) {
   for (auto& [name, trail] : trails_) let_go(trail, cache);
 }

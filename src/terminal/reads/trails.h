@@ -24,6 +24,8 @@ class Trails {
     std::size_t for_retries = 0;  ///< A snapshot that has aborted may never finish without its trail.
   };
 
+  enum class Use : std::uint8_t { kStanding, kRetry };
+
   /// Call for each watch, as it opens and as it closes.
   void add_watch(const Query& query) { ++trails_[name_of(query)].watches; }
   void remove_watch(const Query& query) { --trails_[name_of(query)].watches; }
@@ -47,6 +49,9 @@ class Trails {
   /// Lets go the records of the trails for which there is no room. Those of retries go last, and the oldest
   /// last among them, so that one snapshot after another can finish.
   void fit(Room room, LocalCache& cache);
+  /// Lets one step's records go, of the trail with that use which has the last claim to room. It is the step
+  /// that was asked for longest ago. Returns whether there was one.
+  bool give_up_step(Use use, LocalCache& cache);
   /// Lets all their records go. The cache is null if it is being replaced.
   void clear(LocalCache* cache);
   /// The pages of keys that the scans of retries have read or are waiting for.

@@ -74,8 +74,7 @@ void Tuner::reset(Instant now) {
   next_schema_ = {};
   silent_publishers_ = {};
   reports_ = {};
-  deferred_.clear();
-  deferred_bytes_ = 0;
+  drop_deferred();
   at_report_ = begun_ = {};
 }
 
@@ -274,6 +273,19 @@ void Tuner::fit(Instant now, const ReadLoad& reads) {
   for (int step = 0; step < static_cast<int>(Saving::kCount) && memory_bytes(reads) > limit; ++step)
     give_up(static_cast<Saving>(step), memory_bytes(reads) - limit, now);
   while (cache_ && memory_bytes(reads) > limit && pass_large_report(now)) continue;
+}
+
+std::size_t Tuner::overflow(const ReadLoad& reads) const {
+  if (!cache_) return 0;
+  std::size_t least = kLeastRoom + cache_->reader().memory_bytes() + reception_bytes() - deferred_bytes_;
+  for (const Section section : kSections) least += reports_.stream(section).newest_bytes();
+  const std::size_t bytes = memory_bytes(reads);
+  return bytes - std::min(bytes, std::max(settings_.cache_bytes, least));
+}
+
+bool Tuner::drop_deferred() {
+  deferred_.clear();
+  return std::exchange(deferred_bytes_, 0) > 0;
 }
 
 bool Tuner::pass_large_report(Instant now) {

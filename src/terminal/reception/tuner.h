@@ -57,6 +57,11 @@ class Tuner {
   /// unless it was sized for a larger cache.
   /// Throws FormatError.
   void fit(Instant now, const ReadLoad& reads);
+  /// How many bytes must go even if reads then wait: those that pass both the cache and the least room that a
+  /// terminal has besides its models and what is arriving.
+  [[nodiscard]] std::size_t overflow(const ReadLoad& reads) const;
+  /// Drops the frames that wait for their models. Returns whether there were any.
+  bool drop_deferred();
   /// Says whether the terminal follows the lineage that `source` is a place in, and moves to it if it is a
   /// later one. Call before taking anything from there.
   bool follow(Lineage origin, const Ancestor& source, Instant now);
