@@ -335,6 +335,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A pinned valuation gave no total when its names were late](bugs/pinned-total-lost-for-names.md)
 - [A watch through a daemon ended when its reader paused](bugs/watch-ends-when-its-reader-pauses.md)
 - [A mark for no price was rounded, and valued as a price](bugs/no-value-rounded.md)
+- [A field named `sent_ns` broke a read through a daemon](bugs/field-named-sent-ns.md)
 - [Totals could not be converted to pence](bugs/totals-in-pence.md)
 - [A pinned valuation was given after its snapshot had ended](bugs/pinned-total-after-expiry.md)
 - [A watch through a daemon printed old totals as fresh](bugs/queued-lines-printed-as-fresh.md)

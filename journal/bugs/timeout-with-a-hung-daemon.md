@@ -8,6 +8,9 @@
 
 **Fix.** It bears silence only for its timeout and 3 s more, in which a daemon may still be spelling a large answer. It then exits with 3.
 
-**Cost.** A daemon is silent while it parses holdings. With `--timeout 1` and 100,000 lines on a busy machine, a model tester saw the command give up on a sound daemon in 1 of 3 runs.
+A daemon is also silent while it parses holdings. With `--timeout 1` and 100,000 lines on a busy machine, the command gave up on a sound daemon in 1 of a model
+tester's 3 runs, and in 3 of our 3. The command has just parsed the same file, so it now bears three times as long as that took besides, in a watch too.
 
-**Test.** `test_a_command_ends_at_its_deadline_though_its_daemon_hangs`.
+**Cost.** With a large file or a slow pipe, a daemon that hangs is noticed that much later.
+
+**Test.** `test_a_command_ends_at_its_deadline_though_its_daemon_hangs` and `test_a_daemon_is_allowed_the_time_that_a_slow_file_takes`.

@@ -1,8 +1,14 @@
 """A broker's export, valued by the command."""
 
 import json
+import os
+import signal
+import subprocess
+import time
 
-from harness import SCHEMA, kestrel
+from harness import DEADLINE_S, SCHEMA, kestrel
+from rig import programs
+from terminal_daemon import Daemon
 
 EXPORT = """\
 "Positions for account Joint ...123 as of 04:15 PM ET"
@@ -72,3 +78,21 @@ def test_the_feeds_names_tell_a_bond_from_a_fund_even_if_they_are_not_shown(make
         assert done.returncode == 4 and "70,000.00 USD" in done.stdout.splitlines()[0]
         assert "another security than the feed's ACME" in done.stdout
         assert ("Total Bond ETF" in done.stdout) == (not options)
+
+
+def test_a_daemon_is_allowed_the_time_that_a_slow_file_takes(make_feed, tmp_path):
+    feed, file = make_feed(), tmp_path / "positions.csv"
+    os.mkfifo(file)
+    options = ["--config", feed.terminal_config, "--state", tmp_path, "--timeout", "1"]
+    with Daemon(feed, tmp_path) as daemon:
+        daemon.process.send_signal(signal.SIGSTOP)
+        try:
+            with subprocess.Popen([programs.KESTREL, "value", file, *options]) as command:
+                with file.open("w") as pipe:  # This waits until the command has begun to read.
+                    time.sleep(2)
+                    pipe.write("K0010,1\n")
+                    written = time.monotonic()
+                assert command.wait(DEADLINE_S) == 3
+            assert time.monotonic() - written > 8  # A quick file is allowed 4 s.
+        finally:
+            daemon.process.send_signal(signal.SIGCONT)

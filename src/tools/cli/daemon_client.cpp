@@ -20,6 +20,8 @@ constexpr Duration kWatchPatience = std::chrono::seconds(5);
 constexpr Duration kCallPatience = std::chrono::seconds(30);
 /// The daemon keeps a call's deadline, and may then still be spelling a large answer.
 constexpr Duration kPatiencePastDeadline = std::chrono::seconds(3);
+/// A busy daemon may take this many times as long as the command did.
+constexpr int kSlowestParsing = 3;
 
 /// A line that waits longer has been kept waiting by this command.
 constexpr Duration kMostWait = std::chrono::seconds(1);
@@ -30,10 +32,12 @@ std::string in_milliseconds(Duration span) {
 
 /// How long ago the daemon sent a live line, which loses its date. Nothing if it has none.
 std::optional<Duration> take_wait(std::string& line) {
-  constexpr std::size_t kLongestEnd = 64;
-  const std::size_t sent = line.find(http::kSentMember, line.size() - std::min(line.size(), kLongestEnd));
-  if (sent == std::string::npos) return {};
-  const Instant then = Instant() + Duration(std::stoll(line.substr(sent + http::kSentMember.size())));
+  // It is the line's own last member. A record's field of that name is followed by more brackets.
+  if (!line.ends_with("\"}")) return {};
+  const std::size_t digits = line.find_last_not_of("0123456789", line.size() - 3) + 1;
+  if (!std::string_view(line).substr(0, digits).ends_with(http::kSentMember)) return {};
+  const std::size_t sent = digits - http::kSentMember.size();
+  const Instant then = Instant() + Duration(std::stoll(line.substr(digits)));
   line.replace(sent, std::string::npos, "}");
   return std::max(os::local_now() - then, Duration{});
 }
@@ -70,8 +74,8 @@ void DaemonClient::ask(DaemonCall call, const Wait& wait, std::optional<Timestam
   call.query.emplace_back("timeout_ms", in_milliseconds(left));
   if (at) call.query.emplace_back("at_ns", to_text(*at));
   std::optional<Progress> last;
-  const Duration patience =
-      std::clamp(left, Duration{}, kCallPatience - kPatiencePastDeadline) + kPatiencePastDeadline;
+  const Duration patience = std::clamp(left, Duration{}, kCallPatience - kPatiencePastDeadline) +
+                            kPatiencePastDeadline + kSlowestParsing * call.parsing;
   const bool whole = post(std::move(call), patience, [&](const std::string& line) {
     last = progress_from_json(line);
     if (last->readiness == Readiness::kLive) {
@@ -112,7 +116,7 @@ void DaemonClient::follow(DaemonCall call, Duration interval,
     return !os::stop_requested();
   };
   // The daemon hangs up on a reader that takes nothing, as this command does while its own reader pauses.
-  while (!post(call, kWatchPatience, take_line) && !os::stop_requested()) {
+  while (!post(call, kWatchPatience + kSlowestParsing * call.parsing, take_line) && !os::stop_requested()) {
     if (!std::exchange(held_up, false)) throw InputError(silence());
   }
 }

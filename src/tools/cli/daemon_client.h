@@ -12,6 +12,8 @@ struct DaemonCall {
   http::Parameters query;
   std::string content_type;
   std::string body;
+  Duration
+      parsing{};  ///< How long this command took over the body. The daemon is silent while it does the same.
 };
 
 /// One line of a reply: the JSON of an answer if it is live, and otherwise of the progress.

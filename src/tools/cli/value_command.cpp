@@ -36,6 +36,7 @@ struct ValuePortfolio {
   valuation::HoldingsOptions file_options;
   valuation::ValuerOptions options;
   http::Form texts;  ///< Of the files, for a daemon.
+  Duration parsing{};
 
   void declare(CLI::App& app) {
     app.add_option("file", file, "The holdings: a CSV file with symbols and quantities")->required();
@@ -93,6 +94,7 @@ struct ValuePortfolio {
                      {"names", options.names ? "1" : "0"}}};
     for (const std::string& price : options.prices) call.query.emplace_back("price", price);
     std::tie(call.content_type, call.body) = http::encode_form(texts);
+    call.parsing = parsing;
     return call;
   }
 
@@ -112,7 +114,9 @@ struct ValuePortfolio {
 
   int run() {
     options.at = flags.pinned_time();
+    const BootTime begun = BootClock::now();
     valuation::Portfolio portfolio = load();
+    parsing = BootClock::now() - begun;
     if (const auto daemon = flags.find_daemon(terminal_flags)) return ask(*daemon, portfolio);
     const std::unique_ptr<Terminal> terminal = terminal_flags.open();
     valuation::Valuer valuer(*terminal, std::move(portfolio), options);
