@@ -36,11 +36,14 @@ rules, so neither column says how a stranger's files will fare. A refusal that a
 | Round 2 | Before | 21 | 9 |
 | | After round 1 | 21 | 11 |
 | | After round 2 | 3 | 1 |
+| Round 3 | Before | 25 | 2 |
+| | After round 2 | 20 | 8 |
+| | After round 3 | 7 | 1 |
 | The testers' 307 | Before | 9 | 16 |
-| | After round 2 | 3 | 9 |
-| | After round 2, if the feed has names | 1 | 6 |
+| | After round 3 | 3 | 9 |
+| | After round 3, if the feed has names | 1 | 6 |
 
-That round 1 did nothing for round 2 is the plainest measure of what a list of cases is worth. Two of the testers' files are labelled doubtfully, by their own account or by a slip:
+Each round was aimed at what the last had left, and the earlier fixes did little for it. They also made more of its ordinary files partial, so expect both kinds from new files. Two of the testers' files are labelled doubtfully, by their own account or by a slip:
 one that is wrong in every row above, and one that is partial. The files that hold are in `tests/holdings`.
 
 ## What failed on the way
@@ -57,7 +60,10 @@ one that is wrong in every row above, and one that is partial. The files that ho
 | `For information on your bonds see the second file.` | `For information on your rights see our terms.` |
 | `donated in May` beside a right value | A note in any language beside a right value |
 | The title `Creation Basket`, or the account `Spread betting` | `Anna Schmidt`, or `Kids` |
-| `Recibo Gamma Inc` | `Walt Disney Co` |
+| `disposed of` or `Want to own` in every line | `agreed with custodian` in every line |
+| `Futures Portfolio` above tickers | `Options Account` above shares |
+| `Note: first batch`, or `My Share` of 50%, beside right values | A harmless note or statistic |
+| `Recibo Gamma Inc`, or `BULL APPLE X5` under `AAPL` | `Walt Disney Co`, or a geared fund under its own ticker |
 
 Only the first is beyond any reader. A person could tell the others apart by knowing the words, and a rule that doubted them would doubt most real exports.
 

@@ -90,7 +90,8 @@ bool is_figure_of_contract(const Entry& entry, std::size_t column) {
   const std::string_view cell = entry.cell(column);
   const std::string_view heading = entry.layout->heading(column);
   if (cell.find_first_of("123456789") == std::string_view::npos) return false;
-  if (heading.find("isin") != std::string_view::npos || heading.find("cusip") != std::string_view::npos)
+  if (heading.find("isin") != std::string_view::npos || heading.find("cusip") != std::string_view::npos ||
+      is_one_of(heading, {"securityid", "secid", "identifier", "securityidentifier"}))
     return is_number_of_debt(std::string(cell));
   if (heading == "delta")
     return !cell.ends_with('%') && (cell.starts_with("0") || cell.starts_with("-0") ||
@@ -178,9 +179,8 @@ void question_unknown_kind(Entry& entry, std::size_t column) {
 
 void question_section(Entry& entry, std::string_view section) {
   constexpr std::size_t kMostWords = 5;
-  // A class ends with a plural, and a person may be called Bill.
-  const bool is_class = section.ends_with('s') || section.ends_with('S') || labels_section(section);
-  if (is_class && words_of(section).size() <= kMostWords && !mentions(section, {"account", "portfolio"}))
+  // An account may be named for what it may hold, and its owner may be called Bill.
+  if (words_of(section).size() <= kMostWords && !mentions(section, {"account", "portfolio", "bill"}))
     question_class(entry, {.text = section, .remedy = [] { return "delete that heading"; }});
 }
 

@@ -58,9 +58,12 @@ bool names_accessory(std::string_view word) {
 
 bool names_holdings(const std::string& word) {
   return labels_contract(word) || labels_cash(word) || mentions_positions(word) ||
-         is_one_of(word, {"holding", "holdings",    "account", "accounts", "assets", "securities",  "shares",
-                          "stocks",  "equities",    "bonds",   "funds",    "etfs",   "derivatives", "loan",
-                          "loans",   "investments", "crypto",  "ira",      "isa",    "pension"});
+         is_one_of(word,
+                   {"holding",     "holdings", "account",   "accounts",    "assets",      "securities",
+                    "shares",      "stocks",   "equities",  "bonds",       "funds",       "etfs",
+                    "derivatives", "loan",     "loans",     "investments", "crypto",      "ira",
+                    "isa",         "pension",  "portfolio", "comptes",     "titres",      "cuentas",
+                    "valores",     "conti",    "titoli",    "konten",      "wertpapiere", "rekeningen"});
 }
 
 /// The first thing that a sentence names is what it is about: "Prices of funds" and "Fund prices", but "Funds
@@ -218,7 +221,9 @@ class Remarks {
       words.resize(std::min(words.size(), kWordsOfSubject));
       return std::ranges::none_of(words, marks_notice);
     }
-    const bool is_notice = std::ranges::any_of(words, marks_notice) && !mentions(text, {"i", "my"});
+    const bool is_notice =
+        std::ranges::any_of(words, marks_notice) && !mentions(text, {"i", "my"}) &&
+        !(mentions(text, {"some", "only"}) && mentions_positions(text) && is_about_holdings(text));
     if (is_notice || count_in(text) || omits(text)) return false;
     return !has_values_ || is_about_holdings(text) ||
            mentions(text, {"these", "below", "above", "following"});

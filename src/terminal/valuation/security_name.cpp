@@ -121,7 +121,9 @@ Reading Name::reading_of(std::size_t at) const {
   const std::string& word = words_[at];
   if (word == symbol_) return Reading::kShare;
   if (word.starts_with("warrant") && !word.starts_with("warranty")) return Reading::kOtherUnit;
-  if (names_wrapper(word)) return Reading::kOtherUnit;
+  if (names_wrapper(word) ||
+      (word == "depositary" && at > 0 && is_one_of(words_[at - 1], {"canadian", "brazilian"})))
+    return Reading::kOtherUnit;
   if (word.starts_with("optionsschein") || word.starts_with("bezugsrecht")) return Reading::kOtherUnit;
   const bool is_at_an_end = at == 0 || at + 1 == words_.size();
   if (is_at_an_end && is_one_of(word, {"call", "put", "calls", "puts"}) && !has({"covered"}))
@@ -167,6 +169,7 @@ bool Name::has_terms() const {
   std::istringstream stream{std::string(text_)};
   std::string token;
   for (stream >> token; stream >> token;) {
+    if (is_number_of_debt(token)) return true;
     if (std::ranges::any_of(words_of(token), introduces_par_value)) break;
     if (token.size() > 2 && token.find_first_of("CP") == 0 && is_number(token.substr(1))) return true;
     if (token.find_first_of("0123456789$") != 0) continue;

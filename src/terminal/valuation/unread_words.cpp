@@ -165,6 +165,13 @@ bool names_group(std::string_view header) {
   return mentions(header, {"category", "kategorie", "group", "tag", "tags"});
 }
 
+/// What is said of every line sets none apart.
+bool is_uniform(const Lines& lines, std::size_t column) {
+  return lines.size() > 1 && std::ranges::all_of(lines, [&](const Entry* entry) {
+           return entry->cell(column) == lines[0]->cell(column);
+         });
+}
+
 /// Owners write what they like in their notes and their groups, so the header vouches for none of it.
 void note_free_text(const Lines& lines, std::size_t column, std::map<Entry*, Columns>& unread) {
   const ColumnMap& layout = *lines[0]->layout;
@@ -176,10 +183,7 @@ void note_free_text(const Lines& lines, std::size_t column, std::map<Entry*, Col
   const auto is_name = [&](const Entry* entry) {
     return resembles(entry->cell(column), entry->holding.symbol);
   };
-  const auto is_as_first = [&](const Entry* entry) { return entry->cell(column) == lines[0]->cell(column); };
-  // What is said of every line sets none apart.
-  if (lines.size() > 1 && (std::ranges::all_of(lines, is_name) || std::ranges::all_of(lines, is_as_first)))
-    return;
+  if (is_uniform(lines, column) || (lines.size() > 1 && std::ranges::all_of(lines, is_name))) return;
   for (Entry* entry : lines) {
     const std::string_view cell = entry->cell(column);
     if (entry->holding.stated.implied_multiplier ||
@@ -302,9 +306,10 @@ void question_words(std::span<const Entry> entries, const Lines& lines, std::siz
     if (column != layout.asset_class) coded.push_back(column);
     if (!is_kind && (repeats_signs(lines, column) || holds_names(lines, column))) continue;
     const bool among_styles = holds_styles(lines, column);
+    const bool sets_kinds_apart = is_kind && !is_uniform(lines, column);
     for (Entry* entry : lines) {
       const bool has_value = entry->holding.stated.implied_multiplier.has_value();
-      if ((has_value && !is_kind) || is_understood(*entry, column, among_styles)) continue;
+      if ((has_value && !sets_kinds_apart) || is_understood(*entry, column, among_styles)) continue;
       if (has_value) {
         question_unknown_kind(*entry, column);
       } else {

@@ -123,7 +123,7 @@ const Words& note_words() {
       "blue chip aristocrat king payer payers pays paying grower compounder due results it its is this very "
       "but or "
       "ok checked verified confirmed reconciled harvest harvesting qualified free i me we so too still just "
-      "really like love believe will should "
+      "really like love believe are should "
       "has have was all some much safety drop rise "
       // Sectors and regions.
       "tech technology information software hardware semiconductor semiconductors semis chips ai cloud "
@@ -178,7 +178,8 @@ bool has_unknown_state(std::string_view title) {
       "focused prepared produced requested issued listed traded detailed incorporated associated alfred "
       "mohamed mohammed");
   return std::ranges::any_of(words_of(title), [](const std::string& word) {
-    return word.size() > 5 && word.ends_with("ed") && !harmless.contains(word) && !is_title_word(word);
+    return word.size() > 5 && word.ends_with("ed") && !harmless.contains(word) && !is_title_word(word) &&
+           !header_words().contains(word);
   });
 }
 
@@ -186,22 +187,21 @@ bool has_unknown_state(std::string_view title) {
 bool may_turn_note(const std::string& word) {
   return labels_contract(word) || labels_debt(word) || labels_other_security(word) ||
          is_one_of(word, {"to", "no", "not", "none", "buy", "limit", "short", "grant", "closing", "close",
-                          "underlying", "ex"});
+                          "underlying", "ex", "previous", "prior", "will", "then", "away"});
 }
 
-/// A note that tells of a purchase or of the company may have any other words. So may a name within a note.
+/// A note that tells of a purchase or of the company may have any other words. A name may follow "at".
 bool has_plain_words(std::string_view note) {
   const bool has_subject = mentions(note, {"bought", "purchased", "inherited", "earnings", "pick", "thesis"});
   std::istringstream stream{std::string(note)};
-  bool is_first = true;
-  for (std::string token; stream >> token; is_first = false) {
-    const bool is_name = !is_first && token[0] >= 'A' && token[0] <= 'Z' && !looks_like_ticker(token);
+  bool is_name = false;
+  for (std::string last, token; stream >> token; last = token) {
+    is_name = (is_name || is_one_of(last, {"at", "with", "from", "by", "in", "via"})) && token[0] >= 'A' &&
+              token[0] <= 'Z';
     for (const std::string& word : words_of(token)) {
-      if (may_turn_note(word) ||
-          (has_unknown_state(word) && !note_words().contains(word) && !header_words().contains(word)))
-        return false;
-      if (!has_subject && !is_name && !note_words().contains(word) && !header_words().contains(word) &&
-          !is_title_word(word))
+      const bool is_known = note_words().contains(word) || header_words().contains(word) ||
+                            is_fund_house(word) || is_title_word(word);
+      if (may_turn_note(word) || (!is_known && (has_unknown_state(word) || (!has_subject && !is_name))))
         return false;
     }
   }
@@ -256,7 +256,7 @@ bool is_plain_remark(std::string_view text) {
 bool is_plain_note(std::string_view text) {
   // Each of these says something else without the words beside it.
   static const std::regex phrases(
-      R"(\b((gift(ed)?|transfer(red)?|moved|received) (from|in)|(from|exercised) (stock )?(options|rsus?)|)"
+      R"(\b((gift(ed)?|transfer(red)?|moved|received) (from|in)|(from|exercised) (stock )?(options|rsus?)|rsus? vested|vested rsus?|)"
       R"(((sell(ing)?|writ(e|ing)) )?covered calls|good call|(do not|don't|never) sell|no dividends?|)"
       R"(sell (at|above|if|when)|short[- ]term|bond proxy|(available|held) for sale|to (hold|keep|add|review))\b|)"
       R"(\b(gift|from \w+)$)",
@@ -281,7 +281,8 @@ bool marks_notice(std::string_view word) {
       "protection protected sipc fdic fscs finra member regulated authorised authorized registered trademark "
       "trademarks copyright reserved confidential information informational convenience purposes official "
       "accuracy accurate errors discrepancy discrepancies subject prospectus disclosures terms permission "
-      "approval suitable fluctuate lose well contact questions visit thank represents settlement pending "
+      "approval suitable fluctuate fall latest website lose well contact questions visit thank represents "
+      "settlement pending "
       "carried clearing custody street updated records generated exported edit dollars figures distributed "
       "vary index sector sectors source data delay "
       "gewähr kurse kursdaten verzögert haftung anlageberatung cours indicatif indicatives precios "

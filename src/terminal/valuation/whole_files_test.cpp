@@ -82,7 +82,9 @@ TEST(WholeFiles, APreferredShareAtItsIssuersPriceIsNotValuedAsThatShare) {
 
 TEST(WholeFiles, ATitleAnAccountOrANoteThatMeansSomethingElseIsInDoubt) {
   for (const char* text :
-       {"Creation Basket / Ticker,Shares / AAA,10", "Account,Symbol,Quantity / Spread betting,AAA,10",
+       {"Symbol,Quantity,Notes / AAA,6,disposed of / BBB,2,disposed of",
+        "Symbol,Name,Quantity / AAA,BULL ALPHA X5,10", "Creation Basket / Ticker,Shares / AAA,10",
+        "Account,Symbol,Quantity / Spread betting,AAA,10",
         "Symbol,Quantity / AAA,10 / For information on your bonds see the second file.",
         "Symbol,Quantity,Price,Value,Notes / AAA,10,10,100,donated in May"}) {
     expect_failure("as an ordinary file", [&] {
