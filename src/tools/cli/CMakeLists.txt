@@ -7,6 +7,9 @@ list(FILTER rpc_STATIC_LIBRARIES INCLUDE REGEX "^(grpc|gpr|protobuf|upb|absl_|re
 list(TRANSFORM rpc_STATIC_LIBRARIES REPLACE ".+" "-l:lib\\0.a")
 if(NOT KESTREL_SANITIZE STREQUAL "thread")  # ThreadSanitizer can pass over only a shared library.
   target_link_libraries(kestrel ${rpc_STATIC_LIBRARIES} cares z ssl crypto)
+  foreach(verb init destroy wait signal broadcast)  # See rpc_waits.cpp.
+    target_link_options(kestrel PRIVATE LINKER:--wrap=gpr_cv_${verb})
+  endforeach()
 endif()
 target_link_libraries(kestrel kestrel_parts PkgConfig::cli_packages)
 target_include_directories(kestrel PRIVATE ${PROJECT_SOURCE_DIR}/src)
