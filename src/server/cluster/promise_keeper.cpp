@@ -34,6 +34,11 @@ Disk PromiseKeeper::disk() const {
   return took >= kSlowWrite ? Disk::kSlow : Disk::kSound;
 }
 
+Duration PromiseKeeper::sync_time() const {
+  const std::scoped_lock lock(mutex_);
+  return std::min(took_, kLongestWrite) / 2;
+}
+
 PromiseKeeper::Ticket PromiseKeeper::set(const Promise& promise) {
   const std::scoped_lock lock(mutex_);
   promise_ = promise;

@@ -26,6 +26,8 @@ class PromiseKeeper {
   /// Whether it found the file damaged at its start, and has stored no promise since.
   [[nodiscard]] bool has_forgotten() const;
   [[nodiscard]] Disk disk() const;
+  /// By the last write.
+  [[nodiscard]] Duration sync_time() const;
 
   /// Holds at once, and reaches the disk as soon as that takes it.
   Ticket set(const Promise& promise);

@@ -174,6 +174,7 @@ class Supervisor::Parts {
 
   void adopt(std::unique_ptr<RunningMember> member) {
     member_ = std::move(member);
+    member_->client->expect_commits_to_take(keeper_.sync_time());
     const std::optional<etcd_log::LogState> state = etcd_log::read_sound_state(*member_->client);
     if (!state) throw std::runtime_error("the new member does not answer");
     head_ = state->head;
@@ -231,6 +232,8 @@ class Supervisor::Parts {
     std::shift_right(probes_.begin(), probes_.end(), 1);
     probes_.front() = took;
     log_.note_commit_time(std::ranges::max(probes_));
+    // One slow moment of the disk's must not lengthen the timeouts for good.
+    if (wrote) member_->client->expect_commits_to_take(std::min(keeper_.sync_time(), log_.commit_time()));
     slow_spell_.note(took);
     if (took <= etcd_log::kSlowCommit) yield_not_before_ = {};
     return wrote;

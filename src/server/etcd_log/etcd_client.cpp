@@ -16,6 +16,8 @@ namespace {
 /// The prompt copies span an election. Later ones back off, so that a slow disk is not buried.
 constexpr Duration kResendInterval = std::chrono::milliseconds(70);
 constexpr std::size_t kPromptCopies = 10;
+/// A commit may queue behind another, and behind a sync of etcd's database.
+constexpr int kCommitsInFlight = 3;
 /// Every copy of a larger request costs the disks as much as the first, so none is prompt.
 constexpr std::size_t kMostPromptBytes = std::size_t{128} * 1024;
 
@@ -92,9 +94,11 @@ EtcdClient::EtcdClient(const std::filesystem::path& folder)
 
 std::optional<etcd::TxnResponse> EtcdClient::commit(const etcd::TxnRequest& request, Duration timeout,
                                                     int& copies) {
+  const Duration usual = usual_commit_;
+  timeout += kCommitsInFlight * usual;
   const Instant deadline = os::local_now() + timeout;
   Race race;
-  Duration interval = kResendInterval;
+  Duration interval = std::max(kResendInterval, usual);
   const bool large = request.ByteSizeLong() > kMostPromptBytes;
   for (Duration left = timeout; left > Duration::zero(); left = deadline - os::local_now()) {
     race.send(pairs_, request, left);

@@ -1,6 +1,7 @@
 // Calls to one etcd member on this machine. Each gives nothing, or false, if it has no answer in time.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <optional>
 
@@ -46,7 +47,11 @@ class EtcdClient {
 
   etcd::Watch::Stub& watches() { return watches_; }
 
+  /// How long its disk makes a commit take. Each is given a few times that on top of its timeout.
+  void expect_commits_to_take(Duration usual) { usual_commit_ = usual; }
+
  private:
+  std::atomic<Duration> usual_commit_{};
   os::Descriptor folder_;
   std::shared_ptr<grpc::Channel> channel_;
   etcd::KV::Stub pairs_;

@@ -168,6 +168,7 @@ Effects FailoverCore::append_ended(LogResult result, std::size_t entry_bytes, In
   // Standbys count from after the commit, so a sender that counts from before it stops first. It also stops
   // within kTakeoverTimeout of beginning its next append, whose lease may be shorter than this one.
   lease_start_ = std::min(began + lease_.at_least() - kTakeoverTimeout, now);
+  if (settings_.servers.size() == 1) lease_start_ = now;  // No standby counts, however slow the disk is.
   if (leadership_) leadership_->committed(entry_bytes, now - began);
   return {};
 }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "expected_failure.h"
+
 namespace kestrel::failover {
 namespace {
 
@@ -11,9 +13,10 @@ using etcd_log::LogResult;
 /// The core is b's, and a has been broadcasting in epoch 1.
 class FailoverCoreTest : public testing::Test {
  protected:
-  explicit FailoverCoreTest(Base base = {0, true}, Version behind = 0)
+  explicit FailoverCoreTest(Base base = {0, true}, Version behind = 0,
+                            std::vector<std::string> servers = {"a", "b", "c"})
       : version(base.version),
-        core({{"a", "b", "c"}, "b", 0s, 60s}, base, version, {1, "a", version + behind}, now) {}
+        core({std::move(servers), "b", 0s, 60s}, base, version, {1, "a", version + behind}, now) {}
 
   Effects apply(Epoch epoch, const std::string& broadcaster, const std::string& successor = "") {
     return core.applied({epoch, broadcaster, successor, 100, {++version, FeedTime(now.time_since_epoch())}},
@@ -123,6 +126,28 @@ TEST_F(FailoverCoreTest, SendsOnlyOnceItsFirstEntryHasCommittedAndCountsFromBefo
   EXPECT_FALSE(commit(1ms).send_after);
   next_entry();
   EXPECT_TRUE(core.append_ended(LogResult::kUnknown, 100, now, now + 2s).stand_down);
+}
+
+class LoneFailoverCore : public FailoverCoreTest {
+ protected:
+  LoneFailoverCore() : FailoverCoreTest({0, true}, 0, {"b"}) {}
+};
+
+TEST_F(LoneFailoverCore, SendsHoweverSlowItsCommitsAre) {
+  take_over();
+  next_entry();
+  commit(2s);
+  EXPECT_GT(core.lease_start() + kTakeoverTimeout, now);
+}
+
+TEST_F(FailoverCoreTest, OneOfSeveralSendsThoughEveryCommitTakesTwoSeconds) {
+  take_over();
+  for (std::size_t entry = 0; entry <= LeaseLength::kEntries; ++entry) {
+    next_entry();
+    commit(2s);
+  }
+  expect_failure("its lease has ended",
+                 [&] { EXPECT_GT(core.lease_start() + kTakeoverTimeout, now) << "its lease has ended"; });
 }
 
 TEST_F(FailoverCoreTest, RefusesBatchesNearTheQuotaOrWhenAMajorityOfDisksAreFull) {
