@@ -134,8 +134,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 - [Batches that read could fill the log's quota, and took etcd past 1 GB](bugs/reads-fill-the-log.md)
 - [Some rolls and holdings are still misread after the last fixes](bugs/files-after-the-last-fixes.md)
-- [Very slow disks on every server, and a forgotten restore, hold up a start](bugs/slow-disks-and-old-permits.md)
 - [Notes, sentences and classes in holdings were passed over](bugs/holdings-notes-and-classes.md)
+- [Very slow disks on every server hold up a start](bugs/slow-disks-and-old-permits.md)
 - [Omissions, receipts and filters went unread, and funds were taken for bonds](bugs/holdings-omissions-and-funds.md)
 - [Old disks are ignored after a start with most clocks ahead](bugs/old-disks-after-fast-clocks.md)
 - [Wrong totals that the reader was known not to see](bugs/001-what-the-reader-could-not-see.md)
@@ -394,6 +394,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A restore that was given up won at a later restart of all](bugs/given-up-restore-won-later.md)
 - [A given-up restore of another site's backup won at the next start of all](bugs/given-up-restore-from-another-site.md)
 - [An old permit outranked a history that had gone on](bugs/old-permit-outranked-later-updates.md)
+- [gRPC's waits followed the wall clock](bugs/rpc-waits-on-the-wall-clock.md)
 - [A server whose restore was done again elsewhere could not join](bugs/superseded-permit-kept-its-server-out.md)
 - [The audit finds the announced cycle too long after a restart of all servers](bugs/announced-cycle-after-a-restart-of-all.md)
 - [After a double loss, the advice passed over a later checkpoint](bugs/recover-passed-over-a-checkpoint.md)

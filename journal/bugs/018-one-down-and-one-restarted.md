@@ -15,5 +15,9 @@ exist now: a third that was only paused or cut off could no longer come back to 
 A planned restart has other evidence. B could put a random number on its disk as it stops, and leave it in A's memory, since no older copy can show
 that number. That too was only reasoned through. It is a new step in the rule that the models do not have, and does nothing for a crash.
 
+**Does any fix keep P6?** None does for the whole bug. P6 allows one old disk and C may be merely silent, so the two histories above are both within it, and
+going on loses a write in one. The two partial fixes would keep P6, since each brings evidence that no old disk can have: a member that has run without a break, or a number in
+A's memory. Neither helps when C is lost and B then crashes before anything was arranged, which is the case that the test states.
+
 **Tests.** `DiskRule.TwoOfThreeGoOnWhenOneOfThemHasRestarted` is a strict expected failure. It must not be made to pass
 without such evidence. `test_one_gone_and_one_restarted_waits_for_confirmation` shows the wait and its cure on real servers.

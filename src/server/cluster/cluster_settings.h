@@ -27,6 +27,7 @@ struct StoredCheckpoint {
 
 struct EntryGist {
   FeedTime stamp;
+  FeedTime reading;     ///< Of the feed clock, which can go back where stamps cannot.
   bool updates = true;  ///< It may have acknowledged something.
 };
 

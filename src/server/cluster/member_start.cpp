@@ -39,6 +39,15 @@ void require_current(const EtcdProgram& program, const MemberStatuses& statuses)
                       program.minor));
 }
 
+std::optional<FeedTime> last_reading(const StoredLog& log, const ClusterSettings& settings) {
+  try {
+    const std::optional<Bytes> entry = log.entry(log.position.head);
+    return entry ? std::optional(settings.read_entry(*entry).reading) : std::nullopt;
+  } catch (const FormatError&) {
+    return std::nullopt;
+  }
+}
+
 }  // namespace
 
 bool belongs_to(const etcd::Member& member, const ClusterSettings& settings, std::size_t server) {
@@ -92,7 +101,8 @@ std::unique_ptr<RunningMember> MemberStarter::seed(const MemberStatuses& statuse
           settings_.members[holder].name + " no longer has the log that it reported");
   // No disk can tell that it is an old copy, so every generation may fork the history.
   if (settings_.heard) {
-    branch(log->state, lineage_of_next_generation(log->state, settings_.heard(), middle_clock(statuses)));
+    branch(log->state, lineage_of_next_generation(log->state, settings_.heard(), middle_clock(statuses),
+                                                  last_reading(*log, settings_)));
     spdlog::info("log: going on from version {} as lineage {}", log->position.head, log->state.head.lineage);
   }
   try {

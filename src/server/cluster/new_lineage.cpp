@@ -13,9 +13,12 @@ constexpr Lineage kLongestRandomStep = 500'000;
 /// so that an abandoned site's number stays below its successor's too, for terminals that never heard the
 /// successor or know no sites. The number then rises once in 100 ms, which is still less than a start takes.
 constexpr Lineage kGenerationSlowdown = 100'000;
-/// Versions commit at least 25 ms apart, so a right clock has given two more numbers in the time of this
-/// many.
-constexpr Version kVersionsPerStep = 8;
+/// A feed that was never restored begins at 1, and so has far more room below any restore.
+constexpr Lineage kFirstSiteSlowdown = 10;
+/// Versions commit at least this far apart.
+constexpr Duration kLeastVersionSpan = std::chrono::milliseconds(25);
+/// A longer stop may be no more than the difference between two slow clocks.
+constexpr Duration kLongestCountedStop = std::chrono::days(30);
 
 Lineage microseconds_of(FeedTime time) {
   return std::max<std::int64_t>(
@@ -34,11 +37,18 @@ Lineage above(Lineage known, Lineage by_clock, Lineage longest_step) {
   return draw_between(known + 1, known + longest_step);
 }
 
-/// The step that the time for which the lineage ran has earned. A longer one could pass a right clock, which
-/// would then no longer order the generations.
-Lineage step_earned(const etcd_log::LogHead& head) {
-  const Version ran = head.ancestors.empty() ? 0 : head.version - head.ancestors.back().last;
-  return std::max<Lineage>(ran / kVersionsPerStep, 1);
+Lineage slowdown_of(Lineage site) { return site == kFirstLineage ? kFirstSiteSlowdown : kGenerationSlowdown; }
+
+/// Half of what a right clock gives in that time. A longer step could pass it, and it would then no longer
+/// order the generations.
+Lineage step_earned(Lineage site, Duration span) {
+  return std::max<Lineage>(microseconds_of(FeedTime(span)) / slowdown_of(site) / 2, 1);
+}
+
+Duration least_span_of(const etcd_log::LogHead& head) {
+  return head.ancestors.empty()
+             ? Duration()
+             : kLeastVersionSpan * static_cast<std::int64_t>(head.version - head.ancestors.back().last);
 }
 
 }  // namespace
@@ -51,15 +61,24 @@ FeedTime time_of(Lineage site) {
   return FeedTime(std::chrono::microseconds(std::min(site, microseconds_of(FeedTime::max()))));
 }
 
-Lineage lineage_of_next_generation(const etcd_log::LogState& log, const HeardLineages& heard, FeedTime now) {
+Lineage lineage_of_next_generation(const etcd_log::LogState& log, const HeardLineages& heard, FeedTime now,
+                                   std::optional<FeedTime> last_reading) {
   const etcd_log::LogHead& head = log.head;
   const Lineage age = std::max(microseconds_of(now), head.origin) - head.origin;
   const bool abandoned = heard.latest.origin > head.origin;
   const Lineage known = abandoned ? head.lineage : std::max(head.lineage, heard.highest);
+  const Lineage by_clock = head.origin + age / slowdown_of(head.origin);
+  // The number is ahead of a clock that has not gone back. The time since then still orders starts from
+  // copies of this log, and at half the usual pace the clock catches up.
+  if (by_clock <= known && last_reading && now >= *last_reading &&
+      now - *last_reading <= kLongestCountedStop) {
+    const Lineage step = step_earned(head.origin, least_span_of(head) + (now - *last_reading));
+    if (known <= UINT64_MAX - step) return known + step;
+  }
   // No clock orders the generations of a site that begins in the future, and its first has earned no step.
   const bool unordered = head.ancestors.empty() && microseconds_of(now + kMostClockSkew) < head.origin;
-  const Lineage earned = known == head.lineage ? step_earned(head) : 1;
-  return above(known, head.origin + age / kGenerationSlowdown, unordered ? kLongestRandomStep : earned);
+  return above(known, by_clock,
+               unordered ? kLongestRandomStep : step_earned(head.origin, least_span_of(head)));
 }
 
 FeedTime middle_clock(const MemberStatuses& statuses) {

@@ -13,8 +13,10 @@ Lineage lineage_after(Lineage known, FeedTime now);
 FeedTime time_of(Lineage site);
 
 /// The lineage of the next generation of a log. The clock orders it above those of the log's earlier
-/// generations. It is above all that has been `heard`, unless a later site has.
-Lineage lineage_of_next_generation(const etcd_log::LogState& log, const HeardLineages& heard, FeedTime now);
+/// generations. It is above all that has been `heard`, unless a later site has. `last_reading` is the feed
+/// clock's at the log's last entry.
+Lineage lineage_of_next_generation(const etcd_log::LogState& log, const HeardLineages& heard, FeedTime now,
+                                   std::optional<FeedTime> last_reading = {});
 
 /// The time for that, which no minority of wrong clocks decides. Of two in the middle it is the earlier,
 /// since a number that is too high outlasts the fault.

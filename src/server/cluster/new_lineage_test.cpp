@@ -75,6 +75,63 @@ TEST(Lineage, OfAGenerationDiffersBetweenCopiesOfADiskWhenTheClockIsBehind) {
   EXPECT_GT(chosen.size(), 5);
 }
 
+TEST(Lineage, OfAFeedThatWasNeverRestoredHasHalfAMillionNumbersToDrawFromAfterTenSeconds) {
+  etcd_log::LogState log = log_of(1);
+  run_generation(log, FeedTime(500'000h), 10s);
+  Lineage highest = 0;
+  for (int start = 0; start < 100; ++start)
+    highest = std::max(highest, lineage_of_next_generation(log, {}, FeedTime(5s)));
+  EXPECT_GT(highest, log.head.lineage + 400'000);
+}
+
+TEST(Lineage, OfACopyFromAfterAFastClockWasSetIsAboveThoseThatItHasForgotten) {
+  for (const Lineage site : {kFirstLineage, lineage_after(1, FeedTime(500'024h))}) {
+    FeedTime now(500'000h);
+    etcd_log::LogState log = log_of(site);
+    run_generation(log, now + 24h, 1s);
+    const etcd_log::LogState copy = log;
+    const FeedTime copied = now;
+    for (const Duration span : {Duration(1s), Duration(1h), Duration(1s), Duration(72h)}) {
+      const FeedTime stopped = std::exchange(now, now + 1s);
+      branch(log, lineage_of_next_generation(log, {}, now, stopped));
+      log.head.version += span / 25ms;
+      now += span;
+      const Lineage from_copy = lineage_of_next_generation(copy, {}, now, copied);
+      EXPECT_GT(from_copy, log.head.lineage);
+      EXPECT_GT(lineage_of_next_generation(copy, {}, now + 1s, copied), from_copy);
+    }
+    EXPECT_EQ(lineage_of_next_generation(log, {}, now, now),
+              lineage_of_next_generation(log_of(site), {}, now))
+        << "the clock has caught up";
+  }
+}
+
+TEST(Lineage, StaysBelowARightClockAfterASlowOneThatIsPartlySet) {
+  const FeedTime now(500'000h);
+  etcd_log::LogState log = log_of(1);
+  run_generation(log, now, 1s);
+  EXPECT_LT(lineage_of_next_generation(log, {}, now - 1h, FeedTime(5s)),
+            lineage_of_next_generation(log_of(1), {}, now + 2s));
+}
+
+TEST(Lineage, FollowsAClockThatWasSlowAndHasBeenSet) {
+  const FeedTime now(500'000h);
+  etcd_log::LogState log = log_of(1);
+  run_generation(log, now, 1s);
+  EXPECT_EQ(lineage_of_next_generation(log, {}, now + 2s, now - 1h),
+            lineage_of_next_generation(log_of(1), {}, now + 2s));
+}
+
+// Half a million numbers are 14 hours of a restored site's clock, which a slow clock must not pass.
+TEST(Lineage, OfARestoredSiteDiffersBetweenCopiesOfAShortRunAfterTheClockHasGoneBack) {
+  const FeedTime now(500'000h);
+  etcd_log::LogState log = log_of(lineage_after(1, now));
+  run_generation(log, now + 1h, 1s);
+  std::set<Lineage> chosen;
+  for (int start = 0; start < 10; ++start) chosen.insert(lineage_of_next_generation(log, {}, now, now + 1h));
+  expect_failure("two share a number", [&] { EXPECT_GT(chosen.size(), 5) << "two share a number"; });
+}
+
 TEST(Lineage, DiffersBetweenCopiesOfARestoreThatIsAheadOfTheClock) {
   const etcd_log::LogState log = log_of(lineage_after(1, FeedTime(500'024h)));
   std::set<Lineage> chosen;

@@ -50,7 +50,8 @@ cluster::ClusterSettings supervisor_settings(const settings::ServerConfig& confi
   };
   settings.read_entry = [](ByteView bytes) {
     const sequencer::Entry entry = sequencer::decode_entry(bytes);
-    return cluster::EntryGist{entry.commit.time, !entry.outcomes.empty() || entry.schema.has_value()};
+    return cluster::EntryGist{entry.commit.time, entry.commit.reading(),
+                              !entry.outcomes.empty() || entry.schema.has_value()};
   };
   return settings;
 }
