@@ -22,7 +22,7 @@
 
 The third pass rejected the feed's names because a total would change when they came. Now only these lines need one, and they are unvalued until it has aired, so no
 complete total changes. In Nasdaq's list, with every symbol classed as `Bonds`, 4,363 of 4,608 common shares were in doubt where 1 had been. In a sample of the rest,
-nearly all were closed-end funds and trusts. 11 of 2,258 exchange-traded funds were, where 1 had been.
+nearly all were closed-end funds and trusts. 10 of 2,258 exchange-traded funds were, where 1 had been.
 
 ## Counts
 
