@@ -24,6 +24,8 @@ microseconds, which keeps it below any restore until the year 2540. After a run 
 successor that came an hour later for ten years, which leaves 11 numbers a second, so 500,000 would be 14 hours. Its chance stays at one in five times the seconds
 that it had run, and now only if the clock has gone back, or the copy is over 30 days old. Only terminals of 0.3.0 can mix the two.
 
+A restore by release 0.1.0 does not reach those numbers by its clock, so the manual says to give it `--above-lineage`.
+
 **What to do.** Restore or recover with the terminals' lineage as `--above-lineage`.
 
 **The tests.** `test_terminals_follow_old_disks_of_a_site_whose_lineage_is_ahead_of_the_clock` and `Lineage.OfACopyFromAfterAFastClockWasSetIsAboveThoseThatItHasForgotten`.
