@@ -171,6 +171,15 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [A file with semicolons and decimal commas was split at the commas](bugs/separator-tie.md)
+- [Full records were passed over as remarks or totals](bugs/records-taken-for-remarks.md)
+- [The second of two joined exports filled the wrong fields](bugs/joined-files-in-another-order.md)
+- [With `--columns`, a first record was dropped as a header, and a header was kept as a record](bugs/first-record-as-header.md)
+- [Dates were stored as moments of 1970 under a remembered unit, and weeks as 1 January](bugs/dates-read-as-seconds.md)
+- [A list proved a decimal comma, and a column in millions filled a plain field](bugs/numbers-scaled-by-a-list-or-a-name.md)
+- [A given date format did not replace the remembered one, and a remembered key lost a part](bugs/remembered-options-outranked.md)
+- [A load failed for good with "split it"](bugs/parts-never-split.md)
+- [`create --records -` did not read standard input](bugs/create-from-standard-input.md)
 - [Four restarts in one blackout made terminals reload](bugs/restarts-in-a-blackout.md)
 - [Earlier loaders deleted others' keys on today's servers](bugs/earlier-loaders-not-refused.md)
 - [A count or a total that was not recognised on the first day was never checked](bugs/figures-never-checked.md)

@@ -192,6 +192,33 @@ def test_a_load_outlives_its_server_and_repeats_nothing(make_feed, tmp_path):
     assert list(contents(feed.redis(), ["bid"]).values()) == [["9.00"]] + [["0.50"]] * 2999
 
 
+@pytest.mark.parametrize("changed_first", [0, 12_000])
+def test_a_part_that_is_too_large_is_split(make_feed, tmp_path, changed_first):
+    """New keys count for every field of a wide schema, so the first part or a later one is refused."""
+    fields = [{"name": "symbol", "type": "text"}] + [{"name": f"f{n}", "type": "int"} for n in range(250)]
+
+    def file_of(values):
+        return saved(tmp_path, "symbol,f0\n" + "".join(f"{key},{value}\n" for key, value in values.items()))
+
+    old = {f"A{n:05}": 1 for n in range(changed_first)} | {f"B{n:05}": 1 for n in range(0, 24_000, 2)}
+    new = {f"A{n:05}": 2 for n in range(changed_first)} | {f"B{n:05}": n for n in range(1, 24_000, 2)}
+    feed = make_feed(schema={"key": "symbol", "fields": fields}, records=file_of(old), rate=100_000_000)
+    load(feed, file_of(new), "--air-percent", 100, timeout=None)
+    assert contents(feed.redis(), ["f0"]) == {key: [str(value)] for key, value in (old | new).items()}
+    assert feed.broadcaster().status()["unfinished_loads"] == []
+
+
+def test_create_and_plan_read_standard_input(tmp_path):
+    records = "symbol,bid\nAAA,1\nBBB,2\n"
+    schema = tmp_path / "schema.json"
+    schema.write_text(kestrel("draft", "-", input=records).stdout)
+    created = kestrel("create", tmp_path / "feed", "--schema", schema, "--records", "-", input=records)
+    assert "with 2 records" in created.stdout
+    plan = ["plan", "-", "--updates-per-second", 1]
+    kestrel(*plan, "--schema", schema, input=records)
+    assert "give --schema" in kestrel(*plan, input=records, check=False).stderr
+
+
 def test_nothing_leaves_loopback_in_the_clear(tmp_path):
     own_address = "192.0.2.77"
     subprocess.run(["ip", "address", "replace", own_address, "dev", "lo"], check=True)

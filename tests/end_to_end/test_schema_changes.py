@@ -46,6 +46,13 @@ def test_open_valuations_follow_new_rules_which_outlast_a_restart(make_feed, tmp
     assert "version 2" in apply(feed, tmp_path, schema).stdout
 
 
+def test_a_misspelt_member_is_refused_beside_a_good_one(make_feed, tmp_path):
+    feed = make_feed()
+    refused = apply(feed, tmp_path, {"valuation": {"price": "ask"}, "improt": {"trim": True}}, check=False)
+    assert refused.returncode == 1 and "'improt'" in refused.stderr
+    assert live_schema(feed)["version"] == 1
+
+
 NEW_RULES = {"valuation": {"price": "ask", "currency": "currency", "multiplier": "volume"}}
 
 

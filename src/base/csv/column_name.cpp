@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <regex>
 #include <set>
 
 #include "base/csv/row_reader.h"
@@ -27,6 +28,21 @@ std::string_view without_ornaments(std::string_view name) {
   return name;
 }
 
+/// Such as "usd m", "in eur bn", "mln shares", "keur" or "10^6". A lone letter among other words is no scale.
+bool names_scale(std::string_view remark) {
+  static const std::regex kScale = [] {
+    constexpr std::string_view kWords = "mm|mn|mil|mill|mln|mlns|bn|bil|bill|bln|mrd|mld|tn|trn|ths|thou";
+    constexpr std::string_view kMoney =
+        R"(usd|eur|gbp|chf|jpy|cny|hkd|inr|cad|aud|sek|nok|dkk|pln|rs\.?|[a-z]{0,2}\$|€|£|¥|₹)";
+    return std::regex(fmt::format(
+        R"(\b({0})\b|^(in )?(({1}) ?|[a-z]{{3}},? )?({0}|[kmb]|cr)\.?( ?({1})| [a-z]{{3}}| of .*| shares)?$|^t ?({1})$|trillion|milliard|10\^|\b1e\d|千|万|億|亿)",
+        kWords, kMoney));
+  }();
+  constexpr std::size_t kLongest = 64;
+  const std::string_view start = trimmed(remark.substr(0, kLongest));
+  return std::regex_search(start.begin(), start.end(), kScale);
+}
+
 bool changes_unit(std::string_view remark) {
   constexpr auto kWithin = std::to_array<std::string_view>({"%", "00", "pct", "cent", "thousand", "million",
                                                             "billion", "lakh", "lacs", "crore", "tsd", "mio",
@@ -38,7 +54,8 @@ bool changes_unit(std::string_view remark) {
   const std::string_view per = remark.substr(0, std::min(remark.find('/'), remark.find(" per ")));
   const bool is_ratio = per.size() == 1 && remark.size() == 3;
   return std::ranges::any_of(kWithin, [&](auto word) { return remark.find(word) != std::string::npos; }) ||
-         std::ranges::count(kWhole, without_ornaments(is_ratio ? remark : per)) > 0;
+         std::ranges::count(kWhole, without_ornaments(is_ratio ? remark : per)) > 0 ||
+         names_scale(is_ratio ? remark : per);
 }
 
 std::string_view without_remark(std::string_view name) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "base/csv/column_name.h"
 
@@ -124,6 +125,14 @@ bool is_placeholder(std::string_view cell) {
          std::ranges::count(kWords, folded_name(cell)) > 0;
 }
 
+bool is_key_name(std::string_view cell) {
+  constexpr auto kNoTickers =
+      std::to_array<std::string_view>({"symbol", "ticker", "isin", "cusip", "sedol", "wkn", "instrument"});
+  const std::string name = bare_name(cell);
+  const bool has_small = std::ranges::any_of(cell, [](char it) { return it >= 'a' && it <= 'z'; });
+  return std::ranges::count(kNoTickers, name) > 0 || (has_small && std::ranges::count(kKeyNames, name) > 0);
+}
+
 bool is_section_word(std::string_view word) {
   constexpr auto kWords = std::to_array<std::string_view>(
       {"equity",  "equities", "stocks",     "shares",      "options",  "bonds",      "futures",
@@ -184,10 +193,22 @@ bool TableBody::is_other_header(const TableRow& row) const {
     over_values = over_values || (value_leads_[column] > 0 && is_name(row.cells[column]));
   const bool is_wider = count_filled(row.cells) > std::max(names_.size(), value_leads_.size());
   const bool has_other_width = is_wider || (row.cells.size() < names_.size() && row.cells.size() > 2);
-  if (over_values == has_other_width) return over_values;
+  if (over_values == has_other_width) return over_values || shares_names(row);
   return row.after_blank || after_title_ || std::ranges::any_of(row.cells, [&](std::string_view cell) {
-           return is_name(cell) && std::ranges::count(names_, folded_name(cell)) > 0;
+           return is_name(cell) &&
+                  (std::ranges::count(names_, folded_name(cell)) > 0 || (over_values && is_key_name(cell)));
          });
+}
+
+bool TableBody::shares_names(const TableRow& row) const {
+  std::set<std::string> shared;
+  for (std::size_t column = 0; column < row.cells.size(); ++column) {
+    std::string name = folded_name(row.cells[column]);
+    if (name.empty() || std::ranges::count(names_, name) == 0) continue;
+    if (column == 0 && name == names_.front() && is_key_name(row.cells[column])) return true;
+    shared.insert(std::move(name));
+  }
+  return shared.size() > 1;
 }
 
 void TableBody::learn(const TableRow& row) {

@@ -49,6 +49,9 @@ bool is_name(std::string_view cell);
 /// A cell such as "--", "N/A" or "#N/A", which files write where they have no value.
 bool is_placeholder(std::string_view cell);
 
+/// A name for a column of keys that cannot be a key itself. "Code" is one, and the ticker CODE is not.
+bool is_key_name(std::string_view cell);
+
 /// A word in small letters that titles of sections are made of, such as "bonds" or "positions".
 bool is_section_word(std::string_view word);
 
@@ -66,7 +69,8 @@ class TableBody {
 
   /// A row is another table's header only if it has nothing but names, and it has another width and
   /// names in the columns of numbers. One of those two is enough if it is set apart by a blank row or a
-  /// title, or shares a name with this table's header.
+  /// title, shares a name with this table's header, or names a key. Among text, it takes two of the header's
+  /// names, or the same name for a key in the first column.
   RowKind classify(const TableRow& row);
   /// The first rows have mostly numbers or dates in this column.
   [[nodiscard]] bool holds_values(std::size_t column) const {
@@ -76,6 +80,7 @@ class TableBody {
  private:
   [[nodiscard]] bool repeats_header(const TableRow& row) const;
   [[nodiscard]] bool is_other_header(const TableRow& row) const;
+  [[nodiscard]] bool shares_names(const TableRow& row) const;
   void learn(const TableRow& row);
 
   std::vector<std::string> names_;  ///< Folded.

@@ -4,9 +4,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
 #include <utility>
 
+#include "base/csv/separator.h"
 #include "base/record/basics.h"
 
 namespace kestrel::csv {
@@ -75,25 +75,9 @@ std::string_view without_formula(std::string_view cell) {
   return is_text ? formula.substr(2, formula.size() - 3) : cell;
 }
 
-/// How many rows have the commonest number of cells above one, and that number.
-std::pair<std::size_t, std::size_t> evenness(std::string_view sample, char separator) {
-  std::map<std::size_t, std::size_t> rows_by_width;
-  std::pair<std::size_t, std::size_t> best;
-  RowReader reader(whole_text(std::string(sample)), separator);
-  while (const TableRow* row = reader.next()) {
-    const std::size_t width = row->cells.size();
-    if (width > 1 && !row->misquoted) best = std::max(best, {++rows_by_width[width], width});
-  }
-  return best;
-}
-
-char likeliest_separator(std::string_view sample) {
-  constexpr std::string_view kCandidates = ",;\t|";
-  // The row that the sample's end cuts has the wrong number of cells.
-  if (const std::size_t end = sample.find_last_of("\r\n");
-      sample.size() == kSampleBytes && end != std::string::npos)
-    sample = sample.substr(0, end);
-  return std::ranges::max(kCandidates, {}, [&](char separator) { return evenness(sample, separator); });
+/// The row that the sample's end cuts has the wrong number of cells.
+std::string_view whole_rows_of(std::string_view sample) {
+  return sample.size() == kSampleBytes ? sample.substr(0, sample.find_last_of("\r\n")) : sample;
 }
 
 }  // namespace
@@ -106,7 +90,10 @@ class RowReader::Parser {
       wanted = wanted.value_or(sample[4]);
       lines_.next();
     }
-    separator_ = wanted ? *wanted : likeliest_separator(sample);
+    const SeparatorChoice choice =
+        wanted ? SeparatorChoice{.likeliest = *wanted} : choose_separator(whole_rows_of(sample));
+    separator_ = choice.likeliest;
+    rival_ = choice.rival;
     start_parser();
   }
   ~Parser() { csv_free(&csv_); }
@@ -114,6 +101,7 @@ class RowReader::Parser {
   Parser& operator=(const Parser&) = delete;
 
   [[nodiscard]] char separator() const { return separator_; }
+  [[nodiscard]] std::optional<char> rival() const { return rival_; }
 
   const TableRow* next() {
     for (row_.after_blank = false; read_row(); row_.after_blank = true) {
@@ -216,6 +204,7 @@ class RowReader::Parser {
 
   Lines lines_;
   char separator_ = ',';
+  std::optional<char> rival_;
   csv_parser csv_{};
   TableRow row_;
   std::string rewritten_line_;
@@ -230,6 +219,7 @@ RowReader::~RowReader() = default;
 
 const TableRow* RowReader::next() { return parser_->next(); }
 char RowReader::separator() const { return parser_->separator(); }
+std::optional<char> RowReader::rival_separator() const { return parser_->rival(); }
 
 std::string_view trimmed(std::string_view text) {
   const auto is_space = [](char character) { return character == ' ' || character == '\t'; };

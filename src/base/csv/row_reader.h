@@ -32,6 +32,8 @@ class RowReader {
   /// Null at the end. The row is good until the next call. Throws InputError.
   const TableRow* next();
   [[nodiscard]] char separator() const;
+  /// Another that fits the first rows as well as the one that was found.
+  [[nodiscard]] std::optional<char> rival_separator() const;
 
  private:
   class Parser;

@@ -133,6 +133,29 @@ std::optional<std::int64_t> nanoseconds_at(const std::tm& parts, std::int64_t fr
   return time.time_since_epoch().count() * kNanosecondsPerSecond + fraction;
 }
 
+/// strptime discards a week that it cannot turn into a day, and takes January for a month that is left out.
+void check_parts(const std::string& format) {
+  const auto count = [&](std::string_view letters) {
+    std::size_t found = 0;
+    for (std::size_t at = format.find('%'); at < format.size() - 1; at = format.find('%', at + 2))
+      found += letters.find(format[at + 1]) != std::string::npos ? 1 : 0;
+    return found;
+  };
+  const std::size_t months = count("mbBhFDxc");
+  const std::size_t days = count("deFDxc");
+  const std::size_t hours = count("HIklTRrc");
+  const std::size_t minutes = count("MTRrc");
+  const bool has_day = days > 0 || count("j") > 0 || (count("UW") > 0 && count("aAuw") > 0);
+  const auto refuse = [&](std::string_view problem) {
+    throw InputError(fmt::format("the date format {} {}", in_quotes(format), problem));
+  };
+  if (!has_day && count("UWVaAuw") > 0)
+    refuse("has a week or a weekday that gives no day. Only %U or %W with a weekday does");
+  if (count("mFD") > 1 || minutes > 1 || (days > 0 && months == 0) || (hours > 0 && !has_day) ||
+      (minutes > 0 && hours == 0) || (count("S") > 0 && minutes == 0))
+    refuse("repeats a part or leaves one out. %m is the month, and %M the minute");
+}
+
 void check_format(const std::string& format) {
   const auto has = [&](const char* part) { return format.find(part) != std::string::npos; };
   if (has_any(format, {"%I", "%l"}) && !has("%p"))
@@ -142,7 +165,8 @@ void check_format(const std::string& format) {
     throw InputError(
         fmt::format("the date format {} has a fraction of a second, and so needs %S", in_quotes(format)));
   const bool names_year = has("%Y") || has("%y") || has("%F") || has("%D");
-  if (std::ranges::find(kUnits, format) != kUnits.end() || (names_year && !has("%Z") && !has("%s"))) return;
+  if (names_year && !has("%Z") && !has("%s")) return check_parts(format);
+  if (std::ranges::find(kUnits, format) != kUnits.end()) return;
   throw InputError(
       fmt::format("the date format {} must name a year, as %d/%m/%Y does, use neither %Z nor %s, or "
                   "be one of {}",

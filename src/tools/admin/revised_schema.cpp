@@ -50,6 +50,12 @@ Schema revised_schema(const Schema& live, std::string_view json) {
   const Json file = parse_schema_object(json);
   if (!file.contains("valuation") && !file.contains("import"))
     throw InputError(R"(the file has neither "valuation" nor "import", and nothing else can be applied)");
+  // Any other member that could be one of those is a slip of the pen.
+  for (const auto& [name, member] : file.items()) {
+    if (name != "valuation" && name != "import" && (member.is_object() || member.is_null()))
+      throw InputError(
+          fmt::format(R"(the file has {}, which is neither "valuation" nor "import")", in_quotes(name)));
+  }
   Json whole = Json::parse(schema_to_json(live));
   if (file.contains("fields")) whole.erase("groups");
   whole.update(file);

@@ -31,7 +31,8 @@ struct Create {
   void declare(CLI::App& app) {
     app.add_option("folder", folder, "A new or empty folder to fill");
     app.add_option("--schema", schema_file, "The feed's schema.json")->check(CLI::ExistingFile);
-    app.add_option("--records", records_file, "A CSV file of initial records")->check(CLI::ExistingFile);
+    app.add_option("--records", records_file, "A CSV file of initial records, or - for standard input")
+        ->check(CLI::ExistingFile | CLI::IsMember({"-"}));
     app.add_option("--popularity", popularity_file, "A CSV file of keys and weights")
         ->check(CLI::ExistingFile);
     app.add_flag("--tls", tls, "Use TLS on loopback too. Off loopback it is always used");

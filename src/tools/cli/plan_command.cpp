@@ -26,7 +26,7 @@ struct Plan {
   void declare(CLI::App& app) {
     app.add_option("file", records_file, "The market's records: CSV or the like, plain, gzip or zip")
         ->required()
-        ->check(CLI::ExistingFile);
+        ->check(CLI::ExistingFile | CLI::IsMember({"-"}));
     app.add_option("--schema", schema_file, "The feed's schema.json. By default, what `draft` proposes")
         ->check(CLI::ExistingFile);
     traffic.declare(app)->required();
@@ -41,6 +41,7 @@ struct Plan {
 
   [[nodiscard]] std::string schema_json() const {
     if (!schema_file.empty()) return std::string(as_text(os::read_file(schema_file)));
+    if (records_file == "-") throw InputError("standard input can be read only once: give --schema");
     const importer::DraftedSchema draft = importer::draft_schema(records_file, import_options);
     print_notes(draft.notes);
     return schema_to_json(draft.schema);

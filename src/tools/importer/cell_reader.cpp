@@ -63,7 +63,7 @@ CellReader::CellReader(const TableFile& table, std::size_t column)
       trims_(table.padded()),
       decimal_mark_(table.options().decimal_mark),
       no_value_(table.entries_for(column, table.options().no_value)),
-      times_(table.entries_for(column, table.options().date_formats),
+      times_(table.closest_entries(column, table.options().date_formats),
              table.options().utc_offset.empty() ? "Z" : table.options().utc_offset) {
   std::vector<std::string> own = table.options().no_value;
   std::erase_if(own, [](const std::string& entry) { return column_of_entry(entry).empty(); });
@@ -111,7 +111,7 @@ Value CellReader::timestamp(std::string_view cell, const Field& field) const {
 }
 
 KeyReader::KeyReader(const TableFile& table, const std::vector<std::string>& columns)
-    : joiner_(table.options().key_joiner.value_or(":")), trusted_(table.options().trusted) {
+    : options_(table.options()), joiner_(options_.key_joiner.value_or(":")) {
   for (const std::string& name : columns) parts_.emplace_back(table, table.column(name));
 }
 
@@ -126,8 +126,16 @@ std::string KeyReader::key(const csv::TableRow& row) const {
     joined.append(joiner_).append(part.written(row));
   if (joined.size() == (parts_.size() - 1) * joiner_.size()) joined.clear();
   check_key(joined);
+  const bool may_be_whole = !joiner_.empty() && joined.find(joiner_) != std::string::npos;
+  if (!options_.absent_key_column.empty() && !may_be_whole &&
+      !(options_.is_listed && options_.is_listed(joined))) {
+    throw InputError(
+        fmt::format("the feed's keys are also made from the column {}, which the file lacks. If {} is a "
+                    "whole key, name its column with --key",
+                    in_quotes(options_.absent_key_column), in_quotes(joined)));
+  }
   for (const CellReader& part : parts_) {
-    if (!trusted_ && is_shortened_code(part.written(row))) {
+    if (!options_.trusted && is_shortened_code(part.written(row))) {
       throw InputError(
           fmt::format("the key {} has been taken for a number by a spreadsheet: export the column as text, "
                       "or give --trust-file",

@@ -44,8 +44,8 @@ class KeyReader {
 
  private:
   std::vector<CellReader> parts_;
+  const ImportOptions& options_;
   std::string joiner_;
-  bool trusted_;
 };
 
 }  // namespace kestrel::importer

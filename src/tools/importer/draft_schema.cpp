@@ -96,7 +96,11 @@ std::optional<char> find_decimal_mark(const std::vector<Candidate>& candidates, 
   };
   const bool point = only_with('.', ',');
   const bool comma = only_with(',', '.');
-  if (point == comma) {
+  // Only between semicolons is a comma so usual that a column such as 1,2 speaks for the others.
+  const bool is_comma_sure = separator == ';' || std::ranges::any_of(candidates, [](const Candidate& it) {
+                               return it.profile.is_numeric(',') && it.profile.marks().proves_comma();
+                             });
+  if (point == comma || (comma && !is_comma_sure)) {
     for (const Candidate& candidate : candidates)
       settle_two_way(candidate.profile, separator == ',' && !comma, notes);
   }

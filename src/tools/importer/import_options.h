@@ -17,6 +17,7 @@ struct ImportOptions {
   std::optional<char> separator;             ///< None means the one that fits the first rows.
   std::string encoding;                      ///< Empty for UTF-8.
   std::vector<std::string> column_names;     ///< In place of the file's header, if it has one.
+  std::vector<std::string> known_header;     ///< The one that those names replaced in the feed's first file.
   std::vector<std::string> ignored_columns;  ///< Any other column must be a field or a part of the key.
   std::optional<std::size_t> footer_rows;
   bool footer_is_remembered = false;  ///< From another file, so the rows must look like a footer.
@@ -25,6 +26,8 @@ struct ImportOptions {
 
   std::vector<std::string> key_columns;   ///< Joined to make the key. Empty for the column of the key's name.
   std::optional<std::string> key_joiner;  ///< None means a colon.
+  /// A part of the remembered key that this file lacks, while the column of the key's name is another part.
+  std::string absent_key_column;
   RepeatedKeys repeated_keys = RepeatedKeys::kRefuse;
 
   // An entry of these three lists holds for one column if it starts with "COLUMN=", and otherwise for all.

@@ -30,6 +30,10 @@ bool could_be_ticks(std::string_view cell) {
   return cell.size() <= kLongestTicks && std::regex_match(cell.begin(), cell.end(), kTicks);
 }
 
+bool could_be_list(std::string_view cell) {
+  return cell.find_first_not_of("0123456789,") == std::string::npos && cell.find(",0") == std::string::npos;
+}
+
 }  // namespace
 
 std::optional<std::string> plain_amount(std::string_view cell, char decimal_mark) {
@@ -54,7 +58,10 @@ void NumberMarks::add_mark(std::string_view cell, std::uint64_t line) {
     has_unmarked_ = true;
     return;
   }
-  if (!plain_amount(cell, '.')) return;
+  if (!plain_amount(cell, '.')) {
+    proves_comma_ = proves_comma_ || (plain_amount(cell, ',') && !could_be_list(cell));
+    return;
+  }
   proves_point_ = !plain_amount(cell, ',');
   if (proves_point_) return;
   has_padded_ = has_padded_ || cell.ends_with('0');

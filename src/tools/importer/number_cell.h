@@ -26,6 +26,8 @@ class NumberMarks {
 
   /// Some cell has a point that cannot part thousands, as in 1.5.
   [[nodiscard]] bool proves_point() const { return proves_point_; }
+  /// Some cell has a decimal comma, as 1.234,5 and 3,05 have, and cannot be a list such as 1,2.
+  [[nodiscard]] bool proves_comma() const { return proves_comma_; }
   /// The first cell such as 1.234 or 1,234.
   [[nodiscard]] const std::optional<CellAt>& two_way_cell() const { return two_way_; }
   /// 12.500 beside 800: a program that pads decimals would have written 800.000.
@@ -39,6 +41,7 @@ class NumberMarks {
   void add_ornaments(std::string_view cell, std::uint64_t line);
 
   bool proves_point_ = false;
+  bool proves_comma_ = false;
   bool has_padded_ = false;
   bool has_unmarked_ = false;
   bool proves_apostrophe_ = false;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <chrono>
 #include <regex>
 
 #include "base/record/text.h"
@@ -12,6 +13,7 @@ namespace {
 
 constexpr std::int64_t kEndOf1970 = 365 * 86'400'000'000'000;
 constexpr std::int64_t kLeastSeconds = 630'000'000;
+constexpr std::int64_t kLeastDate = 19'900'101;
 
 /// How the years from about 1990 to 2040 look in other units. As nanoseconds, all fall in January 1970.
 struct OtherUnit {
@@ -21,12 +23,18 @@ struct OtherUnit {
 };
 constexpr std::array<OtherUnit, 6> kOtherUnits = {{
     {32'000, 52'000, "a spreadsheet's day numbers: save them as dates"},
-    {19'900'101, 21'001'231, "dates: give --date-format %Y%m%d"},
+    {kLeastDate, 21'001'231, "dates: give --date-format %Y%m%d"},
     {kLeastSeconds, 2'240'000'000, "seconds: give --date-format seconds"},
     {630'000'000'000, 2'240'000'000'000, "milliseconds: give --date-format milliseconds"},
     {19'900'101'000'000, 21'001'231'235'959, "times: give --date-format %Y%m%d%H%M%S"},
     {630'000'000'000'000, 2'240'000'000'000'000, "microseconds: give --date-format microseconds"},
 }};
+
+/// As 20250301 does.
+bool spells_date(std::int64_t count) {
+  const auto digits = static_cast<int>(count);
+  return (std::chrono::year(digits / 10'000) / (digits / 100 % 100) / (digits % 100)).ok();
+}
 
 }  // namespace
 
@@ -47,9 +55,10 @@ void Plausibility::TimeTally::add(std::int64_t time) {
   ++times;
   has_later = has_later || time >= kEndOf1970;
   const std::int64_t count = time / counted.nanoseconds;
-  // A remembered unit may be that of times of day, which are as small as dates.
-  const bool is_small = counted.nanoseconds > 1 && count < kLeastSeconds;
-  if (time >= kEndOf1970 || is_small || other_time_unit(count).empty()) return;
+  // A remembered unit may be that of times of day, which are as large as dates and seldom spell one.
+  const bool is_time_of_day =
+      counted.nanoseconds > 1 && count >= kLeastDate && count < kLeastSeconds && !spells_date(count);
+  if (time >= kEndOf1970 || is_time_of_day || other_time_unit(count).empty()) return;
   ++suspects;
   example = count;
 }

@@ -87,12 +87,14 @@ class RecordReader {
       if (schema_.fields[fields_[at]].type != FieldType::kTimestamp ||
           !table.entries_for(column, given).empty())
         continue;
-      const std::vector<std::string> remembered = table.entries_for(column, table.options().date_formats);
+      const std::vector<std::string> remembered = table.closest_entries(column, table.options().date_formats);
       if (remembered.empty()) counted.push_back({fields_[at], "nanoseconds", 1});
       if (std::ranges::count(remembered, "microseconds") > 0)
         counted.push_back({fields_[at], "microseconds", 1000});
       if (std::ranges::count(remembered, "milliseconds") > 0)
         counted.push_back({fields_[at], "milliseconds", 1'000'000});
+      if (std::ranges::count(remembered, "seconds") > 0)
+        counted.push_back({fields_[at], "seconds", 1'000'000'000});
     }
     return counted;
   }

@@ -49,6 +49,12 @@ bool may_be_symbol(std::string_view cell) {
          std::ranges::any_of(cell.substr(1), [](char letter) { return letter >= 'A' && letter <= 'Z'; });
 }
 
+/// Such as "ON    250321C00040000", whose root may be any word.
+bool is_option_symbol(std::string_view cell) {
+  static const std::regex kSymbol(R"([A-Z]{1,6} +\d{6}[CP][\d.]+)");
+  return cell.size() <= kLongestLabel && std::regex_match(cell.begin(), cell.end(), kSymbol);
+}
+
 bool is_suspect(const csv::TableRow& row, std::size_t first) {
   const std::string_view cell = csv::trimmed(row.cells[first]);
   return is_lone(row) || cell.ends_with(':') || is_label(cell) ||
@@ -68,7 +74,7 @@ bool is_label(std::string_view cell) {
   const std::string bare = csv::bare_name(label);
   if (!is_label_word(std::string_view(bare).substr(0, bare.find(' ')))) return false;
   std::istringstream words(bare);
-  return std::all_of(std::istream_iterator<std::string>(words), {}, is_label_word);
+  return std::all_of(std::istream_iterator<std::string>(words), {}, is_label_word) && !is_option_symbol(cell);
 }
 
 bool is_lone(const csv::TableRow& row) {
@@ -138,6 +144,32 @@ bool RemarkFinder::is_title(const csv::TableRow& row) const {
   const bool ends_in_word = style.only_words && cell.size() - cell.rfind(' ') > 3;
   return (style.words > usual.words && (bare || ends_in_word)) ||
          (bare && style.only_words && cell.size() > kLongestTicker);
+}
+
+RowSense RemarkFinder::judge_by_key(const csv::TableRow& row, std::size_t key) const {
+  const std::string_view first = csv::trimmed(row.cells[first_filled(row)]);
+  const std::string_view cell = csv::trimmed(row.cells[key]);
+  const std::string count = std::to_string(records_);
+  const bool labelled = is_label(first);
+  if (cell.empty() || key >= styles_.size()) return RowSense::kRemark;
+  if (is_sparse(row) && labelled && std::ranges::count(row.cells, count, csv::trimmed) > 0)
+    return RowSense::kRemark;
+  const bool names_total = csv::folded_name(first).find("total") != std::string::npos;
+  const bool is_full = !is_sparse(row) && !labelled && !names_total;
+  if (key == first_filled(row)) {
+    // SUM 26 and NOTE 2030 may be keys.
+    const std::size_t figure = cell.find_first_of("0123456789");
+    const bool is_numbered = figure != std::string::npos && !has_label_mark(cell) &&
+                             cell.substr(figure, cell.find(' ', figure) - figure) != count;
+    return is_full || is_numbered ? RowSense::kDoubtful : RowSense::kRemark;
+  }
+  // The first cell may be a name, which can end as a label does.
+  const Style& usual = styles_[key];
+  const Style style = Style::of(cell);
+  const bool is_like_keys = style.words <= usual.words && (usual.lower_case || !style.lower_case) &&
+                            (style.capital || !usual.capital || !usual.only_words);
+  if (is_full && is_like_keys) return RowSense::kRecord;
+  return is_full || is_like_keys ? RowSense::kDoubtful : RowSense::kRemark;
 }
 
 RowSense RemarkFinder::judge_suspect(const csv::TableRow& row, std::size_t column) const {

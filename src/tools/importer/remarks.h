@@ -27,6 +27,10 @@ class RemarkFinder {
   /// Looks at a row ahead of its turn, so that the first rows have something to be compared with.
   void preview(const csv::TableRow& row);
   RowSense judge(const csv::TableRow& row);
+  /// For a row that was just judged a remark, but has a record's shape and several filled cells.
+  [[nodiscard]] RowSense judge_by_key(const csv::TableRow& row, std::size_t key) const;
+  /// Counts a row that turned out to be a record after all.
+  void add_record() { ++records_; }
   /// For a lone cell above a record: whether it is the title of a section, and cannot well be a key.
   [[nodiscard]] bool is_title(const csv::TableRow& row) const;
 

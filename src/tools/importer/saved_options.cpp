@@ -80,6 +80,7 @@ SavedOptions parse_options(const std::string& text) {
   };
   for_each_option(take_member, saved.options);
   take_member(kHeader, saved.header);
+  if (saved.header != saved.options.column_names) saved.options.known_header = saved.header;
   if (!json.empty()) throw InputError(in_quotes(json.begin().key()) + " is not an option");
   if (saved.options.footer_rows > kMostFooterRows) throw InputError("footer_rows is too large");
   if (const char mark = saved.options.decimal_mark.value_or('.'); mark != '.' && mark != ',')
@@ -95,19 +96,28 @@ SavedOptions saved_in(const Schema& schema) {
   }
 }
 
-void add_missing(Names& list, const Names& more, const auto& projection) {
+void add_missing(Names& list, const Names& more, const auto& replaces) {
   const Names given = list;
   std::ranges::copy_if(more, std::back_inserter(list), [&](const std::string& entry) {
-    return std::ranges::count(given, projection(entry), projection) == 0;
+    return std::ranges::none_of(given, [&](const std::string& it) { return replaces(it, entry); });
   });
 }
 
-/// Lists of marks and of ignored columns add up. A date format or a unit replaces those for the same column.
+bool is_for_same_column(std::string_view one, std::string_view other) {
+  return is_same_name(column_of_entry(one), column_of_entry(other));
+}
+
+/// Lists of marks and of ignored columns add up. A date format or a unit replaces those for the same column,
+/// and a date format for all columns replaces all.
 ImportOptions merged(ImportOptions given, const ImportOptions& saved) {
-  add_missing(given.no_value, saved.no_value, std::identity());
-  add_missing(given.ignored_columns, saved.ignored_columns, std::identity());
-  add_missing(given.date_formats, saved.date_formats, column_of_entry);
-  add_missing(given.units, saved.units, column_of_entry);
+  add_missing(given.no_value, saved.no_value, std::equal_to());
+  add_missing(given.ignored_columns, saved.ignored_columns, std::equal_to());
+  add_missing(given.date_formats, saved.date_formats, [](std::string_view one, std::string_view other) {
+    return column_of_entry(one).empty() || is_for_same_column(one, other);
+  });
+  add_missing(given.units, saved.units, is_for_same_column);
+  if (given.key_columns.empty()) given.absent_key_column = saved.absent_key_column;
+  given.known_header = saved.known_header;
   given.footer_is_remembered = !given.footer_rows;
   given.mark_is_remembered = !given.decimal_mark && saved.decimal_mark;
   for_each_option(
@@ -130,7 +140,8 @@ ImportOptions meanings_only(const ImportOptions& saved) {
 
 /// `header` is that of the file for which the options were given. Where it had both "Close" and "Close
 /// (USD)", an option for the one does not hold for the other.
-void drop_absent_columns(ImportOptions& options, const TableFile& table, const Names& header) {
+void drop_absent_columns(ImportOptions& options, const TableFile& table, const Names& header,
+                         std::string_view key_field) {
   const auto was_column = [&](std::string_view name) {
     return std::ranges::any_of(header, [&](const std::string& it) { return is_same_name(it, name); });
   };
@@ -147,7 +158,12 @@ void drop_absent_columns(ImportOptions& options, const TableFile& table, const N
   std::erase_if(options.no_value, for_absent);
   std::erase_if(options.date_formats, for_absent);
   std::erase_if(options.units, for_absent);
-  if (std::ranges::any_of(options.key_columns, absent)) options.key_columns.clear();
+  const auto lacked = std::ranges::find_if(options.key_columns, absent);
+  if (lacked == options.key_columns.end()) return;
+  const auto is_key_field = [&](std::string_view name) { return is_same_name(name, key_field); };
+  if (!is_key_field(*lacked) && std::ranges::any_of(options.key_columns, is_key_field))
+    options.absent_key_column = *lacked;
+  options.key_columns.clear();
 }
 
 /// Takes the start of a text out of `source`, and puts it back.
@@ -224,13 +240,14 @@ ImportOptions suited(const SavedOptions& saved, const std::string& sample, const
     const bool has_header = (has_saved_names && !options.column_names.empty()) ||
                             table.own_names() == saved.header || std::ranges::all_of(saved.header, is_there);
     if (table.fits_columns() && has_header) {
-      drop_absent_columns(options, table, saved.header);
+      drop_absent_columns(options, table, saved.header, known_names.front());
       return options;
     }
   } catch (const InputError&) {  // NOLINT(bugprone-empty-catch): it is a file of another kind.
   }
   options = meanings_only(options);
-  drop_absent_columns(options, TableFile(csv::whole_text(sample), given, known_names), saved.header);
+  drop_absent_columns(options, TableFile(csv::whole_text(sample), given, known_names), saved.header,
+                      known_names.front());
   return options;
 }
 

@@ -134,6 +134,14 @@ std::vector<std::string> TableColumns::entries_for(std::size_t column,
   return entries;
 }
 
+std::vector<std::string> TableColumns::closest_entries(std::size_t column,
+                                                       const std::vector<std::string>& list) const {
+  std::vector<std::string> named = list;
+  std::erase_if(named, [](const std::string& entry) { return column_of_entry(entry).empty(); });
+  const std::vector<std::string> own = entries_for(column, named);
+  return own.empty() ? entries_for(column, list) : own;
+}
+
 bool TableColumns::has_width(const csv::TableRow& row) const {
   return row.cells.size() >= columns_.size() &&
          std::none_of(row.cells.begin() + std::ssize(columns_), row.cells.end(), csv::is_filled);

@@ -37,6 +37,9 @@ class TableColumns {
   /// The entries of an option's list that hold for this column.
   [[nodiscard]] std::vector<std::string> entries_for(std::size_t column,
                                                      const std::vector<std::string>& list) const;
+  /// The same, but those that name the column outrank those for all.
+  [[nodiscard]] std::vector<std::string> closest_entries(std::size_t column,
+                                                         const std::vector<std::string>& list) const;
   [[nodiscard]] bool ignores(std::size_t column) const { return ignored_[column]; }
   /// The header leaves this column's name empty.
   [[nodiscard]] bool is_unnamed(std::size_t column) const;

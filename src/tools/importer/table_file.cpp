@@ -46,6 +46,7 @@ TableFile::TableFile(csv::TextSource source, ImportOptions options,
               options_.separator),
       padded_(options_.trim),
       passed_over_(options_.key_columns.size() > 1 ? options_.key_joiner.value_or(":") : "") {
+  check_separator();
   hold(csv::kRowsSearchedForHeader);
   if (held_.empty() && options_.column_names.empty()) throw InputError("the file is empty");
   const std::vector<std::string>& keys = options_.key_columns.empty() ? known_names : options_.key_columns;
@@ -70,6 +71,16 @@ TableFile::TableFile(csv::TextSource source, ImportOptions options,
     if (kind == csv::RowKind::kBody) remarks_.preview(row.view());
   }
   pass_headings(headings);
+}
+
+void TableFile::check_separator() const {
+  const std::optional<char> rival = reader_.rival_separator();
+  if (!rival) return;
+  const auto spelled = [](char it) { return it == '\t' ? std::string("tab") : std::string(1, it); };
+  throw InputError(
+      fmt::format("the rows can be split at '{0}' as well as at '{1}': give --separator '{0}' or "
+                  "--separator '{1}'",
+                  spelled(*rival), spelled(separator())));
 }
 
 /// A few pairs such as "Account,12345" are titles even above a table of two columns.
@@ -155,17 +166,24 @@ const csv::TableRow* TableFile::next_record() {
     const csv::RowKind kind = classify(body_, *row);
     if (kind == csv::RowKind::kRepeatedHeader) {
       note(fmt::format("Passed over line {}, which repeats the header", row->line));
+      other_header_.reset();
       const csv::StoredRow* following = look_ahead(row);
       if (following == nullptr || following->cells == given_.cells) passed_over_.add_other_table(*row, true);
       continue;
     }
-    if (options_.all_rows) return row;
+    if (options_.all_rows) {
+      // No record is made of the names of all the columns.
+      if (kind == csv::RowKind::kOtherHeader &&
+          count_names(csv::StoredRow::copy_of(*row)) == columns().size())
+        other_header_ = row->line;
+      return row;
+    }
     if (kind == csv::RowKind::kOtherHeader) {
       if (!ends_table(*row, false)) return row;
       pass_other_table(csv::StoredRow::copy_of(*row));
       return nullptr;
     }
-    RowSense sense = remarks_.judge(*row);
+    RowSense sense = judge(*row);
     if (is_lone(*row)) {
       if ((sense != RowSense::kRecord || remarks_.is_title(*row)) && is_listed_key(*row)) return row;
       const csv::StoredRow* following = look_ahead(row);
@@ -189,6 +207,21 @@ const csv::TableRow* TableFile::next_record() {
     note(fmt::format("Passed over line {}, which is a remark or a total: {}", row->line, shown(*row)));
   }
   return nullptr;
+}
+
+/// A row with several filled cells is passed over only if it cannot well be a record.
+RowSense TableFile::judge(const csv::TableRow& row) {
+  RowSense sense = remarks_.judge(row);
+  if (sense == RowSense::kRecord || is_lone(row) || !has_width(row)) return sense;
+  // After a label, as in "Benchmark:,SPY", a listed key proves nothing.
+  const std::size_t key_column = key().value_or(0);
+  if (std::ranges::none_of(std::span(row.cells).first(key_column), csv::is_filled) && is_listed_key(row)) {
+    sense = RowSense::kRecord;
+  } else if (sense == RowSense::kRemark && has_records_shape(row)) {
+    sense = remarks_.judge_by_key(row, key_column);
+  }
+  if (sense == RowSense::kRecord) remarks_.add_record();
+  return sense;
 }
 
 bool TableFile::is_listed_key(const csv::TableRow& row) const {
@@ -282,7 +315,10 @@ void TableFile::pass_other_table(const csv::StoredRow& header) {
 bool TableFile::ends_table(const csv::TableRow& header, bool titled) {
   const std::size_t shared = count_names(csv::StoredRow::copy_of(header));
   if ((!titled && !header.after_blank) || shared == columns().size()) {
-    if (!titled && shared > 0) doubt_ = "another table's header";
+    if (!titled && (shared > 0 || std::ranges::any_of(header.cells, csv::is_key_name))) {
+      doubt_ = "another table's header";
+      other_header_ = header.line;
+    }
     return false;
   }
   notes_.push_back(
@@ -340,6 +376,11 @@ void TableFile::check_row(const csv::TableRow& row) {
         "--trust-file");
   if (!options_.trusted && hides_rows(row, separator(), columns().size()))
     throw InputError("a quoted cell holds what look like further rows. If it is one cell, give --trust-file");
+  if (other_header_ && doubt_.empty()) {
+    throw InputError(fmt::format(
+        "the header on line {} has other columns than the first, or another order: load each table by itself",
+        *other_header_));
+  }
   if (!has_width(row)) {
     throw InputError(fmt::format("the row that starts {} has {} cells, and the header has {}",
                                  in_quotes(row.cells[0]), row.cells.size(), columns().size()));

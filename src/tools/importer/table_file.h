@@ -59,12 +59,14 @@ class TableFile : public TableColumns {
   void check_footer();
   const csv::StoredRow* look_ahead(const csv::TableRow*& row);
   [[nodiscard]] bool is_listed_key(const csv::TableRow& row) const;
+  RowSense judge(const csv::TableRow& row);
   bool is_title(const csv::TableRow& row);
   [[nodiscard]] bool has_records_shape(const csv::TableRow& row) const;
   [[nodiscard]] std::size_t count_names(const csv::StoredRow& row) const;
   csv::RowKind classify(csv::TableBody& body, const csv::TableRow& row) const;
   void pass_other_table(const csv::StoredRow& header);
   void doubt_passing(const csv::TableRow& row, std::string_view place) const;
+  void check_separator() const;
   bool starts_other_table(const csv::StoredRow& below_title);
   bool ends_table(const csv::TableRow& header, bool titled);
 
@@ -86,6 +88,8 @@ class TableFile : public TableColumns {
   std::deque<csv::StoredRow> held_;
   csv::StoredRow given_;
   csv::TableRow view_;
+  /// The line of a header that may give the rows from there on other columns.
+  std::optional<std::uint64_t> other_header_;
   std::string_view doubt_;  ///< About the row last given.
 };
 

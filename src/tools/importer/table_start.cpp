@@ -1,19 +1,59 @@
 #include "tools/importer/table_start.h"
 
-#include <algorithm>
+#include <fmt/format.h>
 
+#include <algorithm>
+#include <utility>
+
+#include "base/record/basics.h"
+#include "base/record/text.h"
 #include "tools/importer/table_columns.h"
 
 namespace kestrel::importer {
 namespace {
 
-/// For a file whose columns the options name.
-bool has_listed_key(const csv::StoredRow& row, const ImportOptions& options, std::string_view key_name) {
-  const std::vector<std::string>& given = options.column_names;
-  const auto key =
-      std::ranges::find_if(given, [&](const std::string& name) { return is_same_name(name, key_name); });
-  return options.is_listed && key != given.end() && options.key_columns.size() <= 1 &&
-         options.is_listed(csv::trimmed(row.cell(static_cast<std::size_t>(key - given.begin()))));
+std::size_t key_among(const std::vector<std::string>& given, std::string_view key_name) {
+  const auto key = std::ranges::find_if(given, [&](const std::string& name) {
+    return key_name.empty() ? csv::is_key_name(name) : is_same_name(name, key_name);
+  });
+  return key == given.end() ? 0 : static_cast<std::size_t>(key - given.begin());
+}
+
+bool has_small_letter(std::string_view cell) {
+  return std::ranges::any_of(cell, [](char it) { return it >= 'a' && it <= 'z'; });
+}
+
+/// For a row of words above numbers. Only its key is a word, as TOPIX is above 7203, or that alone is in
+/// capitals, as in "AAPL,Apple,halted".
+bool may_be_record(std::span<const csv::StoredRow> rows, std::size_t index, std::size_t key) {
+  std::vector<csv::StoredRow> keyless(rows.begin(), rows.end());
+  std::vector<std::string>& cells = keyless[index].cells;
+  if (key >= cells.size() || !csv::is_filled(cells[key])) return false;
+  const bool is_in_capitals = !has_small_letter(std::exchange(cells[key], ""));
+  return csv::names_above_values(keyless, index) == 0 ||
+         (is_in_capitals && std::ranges::any_of(cells, has_small_letter));
+}
+
+/// For a file whose columns the options name. Throws InputError if the row may be either.
+bool is_own_header(std::span<const csv::StoredRow> rows, std::size_t index, const ImportOptions& options,
+                   std::size_t key) {
+  const csv::StoredRow& row = rows[index];
+  const std::vector<std::string>& known = options.known_header;
+  if (2 * count_known(row, options.column_names) > options.column_names.size() ||
+      (!known.empty() && count_known(row, known) == known.size()))
+    return true;
+  const bool is_listed =
+      options.is_listed && options.key_columns.size() <= 1 && options.is_listed(row.cell(key));
+  if (is_listed || std::ranges::any_of(row.cells, [&](std::string_view it) { return is_mark(options, it); }))
+    return false;
+  if (csv::is_key_name(row.cell(key)) && std::ranges::none_of(row.cells, csv::is_value)) return true;
+  if (csv::names_above_values(rows, index) == 0) return false;
+  if (!may_be_record(rows, index, key)) return true;
+  if (options.all_rows || options.trusted) return !options.all_rows;
+  throw InputError(
+      fmt::format("line {}, which starts {}, may be the file's own header or a record. Give --all-rows to "
+                  "keep it, or --trust-file to leave it out",
+                  row.line, in_quotes(row.cell(0))));
 }
 
 }  // namespace
@@ -25,14 +65,9 @@ csv::TableStart find_start(std::span<const csv::StoredRow> rows, const ImportOpt
     return csv::find_table(rows, [&](const csv::StoredRow& row) { return count_known(row, known_names); });
   // The names given replace the file's own, if it surely has any.
   const csv::TableStart start = csv::find_table(rows);
-  if (!start.header) return {};
-  const csv::StoredRow& header = rows[*start.header];
-  const bool has_marks =
-      std::ranges::any_of(header.cells, [&](std::string_view cell) { return is_mark(options, cell); });
-  const bool is_sure = 2 * count_known(header, given) > given.size() ||
-                       (!has_marks && csv::names_above_values(rows, *start.header) > 0 &&
-                        !has_listed_key(header, options, key_name));
-  return is_sure ? start : csv::TableStart();
+  return start.header && is_own_header(rows, *start.header, options, key_among(given, key_name))
+             ? start
+             : csv::TableStart();
 }
 
 bool goes_on_with_header(std::vector<csv::StoredRow> rows, std::size_t key_column,

@@ -30,15 +30,18 @@ class BatchMaker {
     std::size_t records = 0;
     std::size_t commands = 0;
     double air_bytes = 0;
+    LoadTurns turns_before;
   };
 
   [[nodiscard]] bool done() const { return next_ == shipment_.differences.size(); }
 
   Made make(double air_bytes, std::size_t request_bytes) {
-    Made batch{.start = next_};
+    Made batch{.start = next_, .turns_before = turns_};
     std::string commands;
     const bool first = next_ == 0;
-    for (; !done() && batch.air_bytes <= air_bytes && commands.size() < request_bytes; ++batch.records)
+    for (; !done() && batch.air_bytes <= air_bytes && commands.size() < request_bytes &&
+           batch.records < most_records_;
+         ++batch.records)
       batch.air_bytes += append_command(next_++, commands);
     std::vector<std::string> marks = shipment_.marks.commands(first, done());
     marks.push_back(turns_.take(!done()));
@@ -48,6 +51,22 @@ class BatchMaker {
     batch.commands = batch.records + marks.size();
     batch.request = numbers_.next_batch(commands);
     return batch;
+  }
+
+  /// Goes back to a batch that was too large, and makes them half its size from there on. A server may still
+  /// hold a try of it or of later ones. So the new ones have another name, behind which those follow a hole,
+  /// and of the two that start here only one can take the turns.
+  void split(const Made& refused) {
+    next_ = refused.start;
+    turns_ = refused.turns_before;
+    numbers_ = renamed_.emplace();
+    most_records_ = refused.records / 2;
+  }
+
+  /// For a load of which no batch has committed.
+  void withdraw(FeedLink& link) {
+    shipment_.numbers.spend_next(link);
+    if (renamed_) renamed_->spend_next(link);
   }
 
   void read_replies(ReplyReader& replies, const Made& batch) const {
@@ -89,8 +108,14 @@ class BatchMaker {
   const Shipment& shipment_;
   LoadTurns turns_ = shipment_.turns;
   BatchNumbers numbers_ = shipment_.numbers;
+  std::optional<BatchNumbers> renamed_;  ///< As `numbers_` was after the last split.
   std::size_t next_ = 0;
+  std::size_t most_records_ = SIZE_MAX;
 };
+
+bool asks_to_split(const std::exception& refusal) {
+  return std::string_view(refusal.what()).ends_with("split it");
+}
 
 /// Spares the servers a batch that they would certainly refuse. Only they know what it takes on air.
 bool may_fit_a_batch(const Shipment& shipment) {
@@ -127,7 +152,7 @@ bool send_at_once(FeedLink& link, const Shipment& shipment) {
     link.send(std::move(batch.request), read);
   } catch (const Refusal& refusal) {
     shipment.numbers.spend_next(link);
-    if (given_up || std::string_view(refusal.what()).ends_with("split it")) return false;
+    if (given_up || asks_to_split(refusal)) return false;
     throw;
   }
   return true;
@@ -150,18 +175,29 @@ void send_in_parts(FeedLink& link, const Shipment& shipment, double air_bytes_pe
     return std::move(batch.request);
   };
   const auto read = [&](ReplyReader& replies) {
-    maker.read_replies(replies, unanswered.front());
+    try {
+      maker.read_replies(replies, unanswered.front());
+    } catch (const TemporaryError& error) {
+      if (asks_to_split(error) && unanswered.front().records > 1) throw Refusal(error.what());
+      throw;
+    }
     acknowledged += unanswered.front().records;
     unanswered.pop_front();
     on_progress(acknowledged);
   };
-  try {
-    link.run({kBatchesInFlight, next, read});
-  } catch (const Refusal&) {
-    // The later batches need no withdrawing, since they follow a hole or are parts of a load that never
-    // began.
-    if (acknowledged == 0) shipment.numbers.spend_next(link);
-    throw;
+  while (!maker.done()) {
+    try {
+      link.run({kBatchesInFlight, next, read});
+    } catch (const Refusal& refusal) {
+      if (!asks_to_split(refusal) || unanswered.front().records < 2) {
+        // The later batches need no withdrawing, since they follow a hole or are parts of a load that never
+        // began.
+        if (acknowledged == 0) maker.withdraw(link);
+        throw;
+      }
+      maker.split(unanswered.front());
+      unanswered.clear();
+    }
   }
 }
 
