@@ -132,7 +132,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Open, wholly or in part
 
-- [Batches that read could fill the log's quota, and took etcd past 1 GB](bugs/reads-fill-the-log.md)
 - [Some rolls and holdings are still misread after the last fixes](bugs/files-after-the-last-fixes.md)
 - [Notes, sentences and classes in holdings were passed over](bugs/holdings-notes-and-classes.md)
 - [Very slow disks on every server hold up a start](bugs/slow-disks-and-old-permits.md)
@@ -182,6 +181,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [`create --records -` did not read standard input](bugs/create-from-standard-input.md)
 - [Four restarts in one blackout made terminals reload](bugs/restarts-in-a-blackout.md)
 - [Earlier loaders deleted others' keys on today's servers](bugs/earlier-loaders-not-refused.md)
+- [Batches that read could fill the log's quota, and took etcd past 1 GB](bugs/reads-fill-the-log.md)
 - [A count or a total that was not recognised on the first day was never checked](bugs/figures-never-checked.md)
 - [What held by chance on a source's first day refused its later rolls](bugs/chance-facts-refused-rolls.md)
 - [A roll deleted a key that another source still listed](bugs/roll-deletes-a-shared-key.md)

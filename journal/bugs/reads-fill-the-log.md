@@ -26,4 +26,15 @@ sent together, for each 1.5 MB over that average, which a full link of 40 Mbit/s
 
 **Tests.** `OneMember.SmallWritesArePutAmongLargeOnes`, `SequencerTest.WhilePublishingIsClosedARepeatPutsNoRowsInTheLog` and `ReadsPutNoMoreInTheLogThanTrimmingFreesAndHoldUpNoOtherPublisher`.
 
-**Still open.** A model tester then measured 0.7 GB when calm, 1.2 GB after single kills and 2.3 GB under repeated faults. It was not traced, and has no test.
+**While servers rejoin.** A model tester then measured 0.7 GB when calm, 1.2 GB after single kills and 2.3 GB under repeated faults. Only etcd's leader grew, at the rate of the log, from the moment
+that a server joined. That fits etcd's rule of dropping no entry until 30 s after it has sent a snapshot, which every server that starts needs, and which no flag changes.
+Each server now tells the others its member's memory, and reads get 1 MiB a second while any holds over 640 MiB. In one run each of the tester's twelve faults, on three servers:
+
+| | Most memory that is not files | Pages of the database, at most | Reading batches acknowledged |
+|---|---|---|---|
+| Before | 1,435 MB | 538 MB | 1,409 in 213 s |
+| After | 753 MB | 520 MB | 807 in 162 s |
+
+The cost is that such batches slow down or are refused for now after a start. After a restart of all that lasted 75 s, in which they ran at a tenth of their rate.
+Changes are not slowed, so while servers keep starting less than 30 s apart, the leader still grows by what the link carries. The manual allows for that.
+`SequencerTest.ReadsSlowDownWhileTheLogHoldsMuchMemory` is the test. No test covers the reading of the member's memory.

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 #include <sstream>
 
 #include "base/os/file.h"
@@ -125,6 +126,14 @@ EtcdProcess::EtcdProcess(const ClusterSettings& settings, const LogFolder& home,
               "cannot open etcd.log in " + home.path().string()) {
   write_certificates(launch.folder, settings.certificates);
   id_ = spawn(command_line(settings, launch), launch.folder, output_, home.lock());
+}
+
+std::uint64_t EtcdProcess::memory_bytes() const {
+  std::uint64_t mapped = 0;
+  std::uint64_t resident = 0;
+  std::uint64_t of_files = 0;
+  if (!(std::ifstream(fmt::format("/proc/{}/statm", id_)) >> mapped >> resident >> of_files)) return 0;
+  return (resident - std::min(resident, of_files)) * static_cast<std::uint64_t>(getpagesize());
 }
 
 EtcdProcess::~EtcdProcess() {

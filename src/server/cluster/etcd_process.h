@@ -32,6 +32,8 @@ class EtcdProcess {
 
   /// Also keeps its output file within bounds.
   bool is_running();
+  /// Leaves out its database's pages, which the system can drop. Zero if the system does not say.
+  [[nodiscard]] std::uint64_t memory_bytes() const;
 
  private:
   os::Descriptor output_;

@@ -192,6 +192,7 @@ class Supervisor::Parts {
     const bool leads = status && status->leader() == status->header().member_id();
     status_.wrote(!leads, leads ? voters() : Voters());
     if (status) log_.note_bytes_in_use(status->bytes_in_use());
+    log_.note_memory(member_->process.memory_bytes());
     if (!open_) open_if_replicated();
     if (leads) {
       yield_if_slow();

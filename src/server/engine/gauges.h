@@ -24,6 +24,7 @@ struct Gauges {
   bool log_reachable = false;  ///< These three are as etcd_log::ReplicatedLog gives them.
   Duration commit_time{};
   double quota_used = 0;
+  std::uint64_t log_memory_bytes = 0;
 };
 
 }  // namespace kestrel::engine

@@ -78,6 +78,8 @@ void LeaderSession::begin(const failover::Append& order, std::span<const peers::
       node_.transmitter.room_for_entry(watermark.heard > watermark.given_up ? watermark.heard : 0);
   entry.bookmark = std::move(air.bookmark);
   admission.most_logged = most_logged(heartbeats);
+  admission.log_memory_bytes =
+      std::ranges::max(heartbeats, {}, &peers::Heartbeat::log_memory_bytes).log_memory_bytes;
   admission.largest = air.largest_report;
   admission.room = std::min(air.report_room, admission.largest);
   sequencer::Controls wanted = wanted_controls(heartbeats);

@@ -88,7 +88,8 @@ peers::Heartbeat SharedParts::own_heartbeat(const Gauges& gauges) const {
           .commit_time = gauges.commit_time,
           .synchronised = gauges.synchronised,
           .set_back = status.set_back,
-          .catching_up = status.role < failover::Role::kStandby && gauges.log_reachable && !gauges.disk_full};
+          .catching_up = status.role < failover::Role::kStandby && gauges.log_reachable && !gauges.disk_full,
+          .log_memory_bytes = gauges.log_reachable ? gauges.log_memory_bytes : 0};
 }
 
 std::vector<peers::Heartbeat> SharedParts::heartbeats(const Gauges& gauges) const {

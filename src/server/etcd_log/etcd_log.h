@@ -17,10 +17,12 @@ class EtcdLog final : public ReplicatedLog {
   std::optional<LogHead> write_marker(Duration timeout) override;
   LogResult trim(Version version, Duration timeout) override;
   [[nodiscard]] double quota_used() const override { return quota_used_; }
+  [[nodiscard]] std::uint64_t memory_bytes() const override { return memory_bytes_; }
   [[nodiscard]] Duration commit_time() const override { return commit_time_; }
   [[nodiscard]] bool reachable() const override { return reachable_; }
 
   void note_bytes_in_use(std::int64_t bytes) { quota_used_ = static_cast<double>(bytes) / kEtcdQuotaBytes; }
+  void note_memory(std::uint64_t bytes) { memory_bytes_ = bytes; }
   void note_commit_time(Duration time) { commit_time_ = time; }
 
  private:
@@ -41,6 +43,7 @@ class EtcdLog final : public ReplicatedLog {
   std::uint64_t claim_;
   std::atomic<Lineage> lineage_ = 0;  ///< Zero stands for any.
   std::atomic<double> quota_used_ = 0;
+  std::atomic<std::uint64_t> memory_bytes_ = 0;
   std::atomic<Duration> commit_time_{};
   std::atomic<bool> reachable_ = false;
   LogFollower follower_;

@@ -80,6 +80,8 @@ class ReplicatedLog {
   virtual LogResult trim(Version version, Duration timeout) = 0;
   /// How much of the log's quota is in use, from 0 to 1, as last seen. Does not block.
   [[nodiscard]] virtual double quota_used() const = 0;
+  /// Of this server's member, as last seen. Does not block.
+  [[nodiscard]] virtual std::uint64_t memory_bytes() const = 0;
   /// How long a small write has taken lately. Does not block.
   [[nodiscard]] virtual Duration commit_time() const = 0;
   /// False while calls to this server's member fail, as when it has ended. Does not block.

@@ -54,8 +54,10 @@ NodeContext::NodeContext(const settings::ServerConfig& settings, etcd_log::Repli
       listening(config.air.monitor, monitor, awaited_report) {}
 
 engine::Gauges NodeContext::gauges() const {
-  engine::Gauges gauges{
-      .log_reachable = log.reachable(), .commit_time = log.commit_time(), .quota_used = log.quota_used()};
+  engine::Gauges gauges{.log_reachable = log.reachable(),
+                        .commit_time = log.commit_time(),
+                        .quota_used = log.quota_used(),
+                        .log_memory_bytes = log.memory_bytes()};
   checkpoints.describe(gauges);
   const auto [now, wall, wall_error] = os::read_wall_clock();
   gauges.now = now;

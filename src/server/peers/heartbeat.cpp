@@ -50,6 +50,7 @@ Bytes encode_heartbeat(const Heartbeat& heartbeat) {
   out.varint(heartbeat.synchronised ? 1 : 0);
   out.varint(heartbeat.set_back.count());
   out.varint(heartbeat.catching_up ? 1 : 0);
+  out.varint(heartbeat.log_memory_bytes);
   return bytes;
 }
 
@@ -79,6 +80,7 @@ Heartbeat decode_heartbeat(ByteView bytes) {
   heartbeat.synchronised = in.bounded(1) == 1;
   heartbeat.set_back = read_set_back(in);
   heartbeat.catching_up = in.bounded(1) == 1;
+  heartbeat.log_memory_bytes = in.varint();
   return heartbeat;
 }
 

@@ -25,12 +25,13 @@ struct Heartbeat {
   std::optional<FeedTime> feed_time;
   std::map<std::string, Duration> publishers;  ///< How long ago it heard from each one with a deadline.
   sequencer::ListedCredentials credentials;
-  bool broadcasting = false;  ///< It believes so, and its member of the log is running.
-  Duration commit_time{};     ///< Of a small write through that member, lately.
-  bool synchronised = false;  ///< The kernel's word on `wall`.
-  SetBack set_back{};         ///< Of `feed_time`.
-  bool catching_up = false;   ///< It reaches the log, and needs the entries after some checkpoint.
-  Duration age{};             ///< Not sent. Peers::live fills it in.
+  bool broadcasting = false;           ///< It believes so, and its member of the log is running.
+  Duration commit_time{};              ///< Of a small write through that member, lately.
+  bool synchronised = false;           ///< The kernel's word on `wall`.
+  SetBack set_back{};                  ///< Of `feed_time`.
+  bool catching_up = false;            ///< It reaches the log, and needs the entries after some checkpoint.
+  std::uint64_t log_memory_bytes = 0;  ///< Of its member.
+  Duration age{};                      ///< Not sent. Peers::live fills it in.
 
   bool operator==(const Heartbeat&) const = default;
 };

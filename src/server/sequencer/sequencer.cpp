@@ -78,7 +78,7 @@ Proposal Sequencer::proposal(const store::Store& store, const RetryTable& retrie
     std::ranges::move(refused, std::back_inserter(proposal.decisions));
   }
   refuse_overdue(proposal, retries, admission, now);
-  account(proposal, now);
+  account(proposal, admission, now);
   return proposal;
 }
 
@@ -86,7 +86,7 @@ bool Sequencer::awaits_log(const Waiting& batch, Instant now) const {
   return reads_paid_at_ > now && reads(batch);
 }
 
-void Sequencer::account(Proposal& proposal, Instant now) {
+void Sequencer::account(Proposal& proposal, const Admission& admission, Instant now) {
   std::vector<const Batch*> committed;
   for (std::size_t at = 0; at < proposal.spent.size(); ++at) {
     if (proposal.decisions[at].receipt.status != Status::kAcknowledged) continue;
@@ -98,8 +98,9 @@ void Sequencer::account(Proposal& proposal, Instant now) {
   proposal.footprints = footprints_of(committed);
   std::size_t bytes_read = 0;
   for (const Decision& decision : proposal.decisions) bytes_read += bytes_read_by(decision.receipt);
-  reads_paid_at_ = std::max(reads_paid_at_, now - std::chrono::seconds(1)) +
-                   from_seconds(share(bytes_read, kMostBytesReadInSecond));
+  const std::size_t rate = kMostBytesReadInSecond / (admission.log_memory_bytes > kMostLogMemory ? 16 : 1);
+  reads_paid_at_ =
+      std::max(reads_paid_at_, now - std::chrono::seconds(1)) + from_seconds(share(bytes_read, rate));
 }
 
 std::vector<Waiting> Sequencer::choose(std::size_t room, const RetryTable& retries, Instant now,

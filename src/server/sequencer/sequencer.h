@@ -14,7 +14,8 @@ struct Admission {
   loads::LoadState loads;              ///< The committed one, against which a batch of a load is judged.
   std::size_t most_logged = SIZE_MAX;  ///< The most bytes of changes and reads that the log commits in time.
   bool hurried = false;  ///< No entry is written meanwhile, so there is no time for a batch of great effort.
-  PublisherRoster publishers;  ///< As the next version leaves them.
+  PublisherRoster publishers;          ///< As the next version leaves them.
+  std::uint64_t log_memory_bytes = 0;  ///< The most that any member of the log holds.
 };
 
 class Sequencer {
@@ -28,6 +29,9 @@ class Sequencer {
   static constexpr std::size_t kMostBytesRead = std::size_t{4} << 20U;
   /// Values that batches read go through the log, and take no air. This is under half of what trimming frees.
   static constexpr std::size_t kMostBytesReadInSecond = std::size_t{16} << 20U;
+  /// etcd's leader keeps every entry in memory until 30 s after it has sent a snapshot, as it does to each
+  /// server that starts. So while a member holds more than this, reads get a sixteenth of their share.
+  static constexpr std::uint64_t kMostLogMemory = std::uint64_t{640} << 20U;
   /// Keeps an entry of refusals as short. All that five servers may hold are still refused in 20 versions.
   static constexpr std::size_t kMostOverdueInVersion = 65'536;
 
@@ -57,7 +61,7 @@ class Sequencer {
                               std::vector<Decision>& refused);
   /// Whether it reads, while reads have had their share of the log.
   [[nodiscard]] bool awaits_log(const Waiting& batch, Instant now) const;
-  void account(Proposal& proposal, Instant now);
+  void account(Proposal& proposal, const Admission& admission, Instant now);
   Proposal fit(std::vector<Waiting> batches, const store::Store& store, const RetryTable& retries,
                const Admission& admission);
   /// Throws whatever keeps the batches from being planned, coded or read back.

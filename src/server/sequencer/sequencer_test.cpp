@@ -123,6 +123,23 @@ TEST_F(SequencerTest, RefusesABatchAfterAHole) {
   EXPECT_THAT(receipts.at(other_publisher).reason, HasSubstr("the next one is 0 or 1"));
 }
 
+TEST_F(SequencerTest, ReadsSlowDownWhileTheLogHoldsMuchMemory) {
+  submit({.commands = {{Command::Kind::kSet, "A", {{kName, std::string(16'000, 'n')}}}}});
+  const Batch reading{.commands = std::vector<Command>(30, {Command::Kind::kRead, "A"})};
+  const auto bytes_read_in = [&](Duration span) {
+    for (const Instant end = now + span; now < end; commit()) submit(reading);
+    std::size_t bytes = 0;
+    for (const auto& [ticket, receipt] : std::exchange(receipts, {})) bytes += bytes_read_by(receipt);
+    return bytes;
+  };
+  admission.log_memory_bytes = Sequencer::kMostLogMemory + 1;
+  const std::size_t slowed = bytes_read_in(8s);
+  EXPECT_GT(slowed, 0);
+  EXPECT_LT(slowed, Sequencer::kMostBytesReadInSecond);
+  admission.log_memory_bytes = Sequencer::kMostLogMemory;
+  EXPECT_GT(bytes_read_in(3s), Sequencer::kMostBytesReadInSecond);
+}
+
 TEST_F(SequencerTest, NumberOneWaitsForAZeroThatItsConnectionHasSent) {
   const Batch second{.sequence = {{"run", 1}}, .commands = {set_bid("A", 11)}, .follows_zero = true};
   const Ticket early = submit(second);
