@@ -170,6 +170,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [A committed number was called refused, and the next batch was lost](bugs/retry-under-narrower-rights.md)
 - [A file with semicolons and decimal commas was split at the commas](bugs/separator-tie.md)
 - [Full records were passed over as remarks or totals](bugs/records-taken-for-remarks.md)
 - [The second of two joined exports filled the wrong fields](bugs/joined-files-in-another-order.md)

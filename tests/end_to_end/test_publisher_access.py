@@ -91,6 +91,29 @@ def test_rights_change_on_an_open_connection_to_a_standby(make_feed):
     assert server.status()["publishing"]["writes"] == {"kept": 2}
 
 
+@pytest.mark.parametrize("number_first", [True, False])
+def test_a_retry_under_narrower_rights_is_told_that_its_number_has_committed(make_feed, number_first):
+    feed = make_feed(*TWO_PUBLISHERS, servers=3)
+    server = standbys(feed)[0]
+
+    def send(number, field):
+        commands = [("KESTREL.BATCH", "quotes", number), ("HSET", "K0001", field, number)]
+        batch = client(feed, server, "kept").pipeline()
+        for command in commands if number_first else reversed(commands):
+            batch.execute_command(*command)
+        batch.execute()
+
+    send(1, "ask")
+    edit_settings(server, r'^name = "kept"', 'name = "kept"\nfields = ["bid"]')
+    reload(server)
+    with pytest.raises(redis.ResponseError, match="^COMMITTED .* the last one committed is 1"):
+        send(1, "ask")
+    with pytest.raises(redis.ResponseError, match="may not change the field"):
+        send(2, "ask")
+    send(2, "bid")
+    assert client(feed, server, "kept").hmget("K0001", "ask", "bid") == ["1.00", "2.00"]
+
+
 def test_removing_the_last_publisher_lets_nobody_in_and_fixed_settings_are_named(make_feed):
     feed = make_feed("--publisher", "gone")
     server = feed.servers[0]

@@ -39,6 +39,8 @@ struct Batch {
   std::vector<LoadStep> load_steps;
   std::vector<KeyClaim> claims;
   bool follows_zero = false;  ///< Its connection has sent number 0 of its name, so it cannot be the first.
+  /// The server that took it has refused it, and only asks whether an earlier try of its number committed.
+  bool spoilt = false;
   // By the local clock of the server that took the batch.
   Instant received;       ///< When it reached that machine, so it was sent no later.
   Instant open_until;     ///< Its publisher had certainly not closed its connection by then.

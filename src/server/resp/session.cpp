@@ -13,6 +13,7 @@ using Role = CommandSpec::Role;
 
 constexpr std::string_view kOk = "+OK\r\n";
 constexpr std::string_view kQueued = "+QUEUED\r\n";
+constexpr std::string_view kAborted = "EXECABORT Transaction discarded because of previous errors.";
 constexpr std::string_view kNoMemory = "publishers' requests fill the memory set aside for them";
 constexpr std::string_view kClosedMeanwhile = "the connection was closed while the write waited";
 /// More than the sockets at both ends hold. A publisher that never pauses is believed again after this.
@@ -112,12 +113,19 @@ void Session::review_rights() {
     apply_rights_to_loads(work, *account);
     work.batch.rights = account->rights_digest;
   };
-  pipeline_.review_unsent(check);
+  pipeline_.review_unsent([&](Work& work) {
+    try {
+      check(work);
+    } catch (const CodedError& error) {
+      if (!work.batch.sequence) throw;
+      work.spoil(error.what());
+    }
+  });
   if (client_.must_leave()) return hang_up({});
   try {
     if (transaction_) check(transaction_->work);
   } catch (const CodedError& error) {
-    transaction_->denied = error.what();
+    if (transaction_->refusal.empty()) transaction_->refusal = error.what();
   }
 }
 
@@ -164,8 +172,10 @@ void Session::run_or_refuse(Words words) {
     reply_error(fmt::format("ERR {}", error.what()));
   }
   if (!transaction_) return;
-  transaction_->work = new_work(true);
-  transaction_->aborted = true;
+  Work emptied = new_work(true);
+  emptied.batch.sequence = std::move(transaction_->work.batch.sequence);
+  transaction_->work = std::move(emptied);
+  transaction_->refusal = kAborted;
 }
 
 void Session::await_schema(Words words) {
@@ -211,7 +221,7 @@ void Session::run_alone(const CommandSpec& spec, Words words) {
 void Session::add(Work work) {
   if ((outdated_ || given_up_) && work.writes())
     return reply_error(temporary_refusal(work.effect, given_up_ ? kClosedMeanwhile : kOutOfTouch));
-  if (work.writes()) note_sign_of_life();
+  if (work.writes() && !work.batch.spoilt) note_sign_of_life();
   const auto& sequence = work.batch.sequence;
   work.batch.follows_zero =
       sequence && sequence->second == 1 && zero_starts_.has(work.batch.publisher, sequence->first);
@@ -263,9 +273,12 @@ void Session::control_transaction(Verb verb) {
   Transaction closed = std::move(*transaction_);
   transaction_.reset();
   if (verb == Verb::kDiscard) return pipeline_.add_reply(kOk);
-  if (closed.aborted) return reply_error("EXECABORT Transaction discarded because of previous errors.");
-  if (!closed.denied.empty()) return reply_error(closed.denied);
+  // A postponed transaction's number may not have been read.
+  const bool numbered =
+      closed.postponed.empty() ? closed.work.batch.sequence.has_value() : closed.effect == Effect::kNumbered;
+  if (!closed.refusal.empty() && !numbered) return reply_error(closed.refusal);
   if (!closed.postponed.empty()) return reply_error(temporary_refusal(closed.effect, closed.postponed));
+  if (!closed.refusal.empty()) closed.work.spoil(std::move(closed.refusal));
   add(std::move(closed.work));
 }
 

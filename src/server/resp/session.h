@@ -47,8 +47,7 @@ class Session {
  private:
   struct Transaction {
     Work work;
-    bool aborted = false;           ///< A command was refused.
-    std::string denied;             ///< The NOPERM for EXEC, if the publisher's rights have shrunk since.
+    std::string refusal;  ///< For EXEC, if a command was refused or the publisher's rights have shrunk since.
     std::string_view postponed;     ///< Why the server cannot take it just now.
     Effect effect = Effect::kNone;  ///< Of all its commands, which `work` lacks once it is postponed.
   };

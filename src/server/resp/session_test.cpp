@@ -265,9 +265,10 @@ TEST_F(Publishing, NumberOneSaysWhetherItsConnectionHasSentAZero) {
       "MULTI\nHSET a bid bad\nKESTREL.BATCH p 0\nEXEC\nMULTI\nKESTREL.BATCH p 1\nEXEC\n"
       "MULTI\nKESTREL.BATCH q 1\nEXEC\n");
   session.advance();
-  ASSERT_EQ(feed.waiting.size(), 2);
-  EXPECT_TRUE(feed.waiting[0].first.follows_zero);
-  EXPECT_FALSE(feed.waiting[1].first.follows_zero);
+  ASSERT_EQ(feed.waiting.size(), 3);
+  EXPECT_TRUE(feed.waiting[0].first.spoilt);
+  EXPECT_TRUE(feed.waiting[1].first.follows_zero);
+  EXPECT_FALSE(feed.waiting[2].first.follows_zero);
 }
 
 TEST_F(Publishing, AReadThatMightBeTooLargeForABatchStaysOutOfTheStream) {

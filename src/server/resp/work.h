@@ -32,8 +32,11 @@ struct Work {
   Batch batch;
   std::vector<ReplyShape> shapes;
   std::size_t bytes = 0;  ///< The memory that it and its results may come to hold.
+  std::string refusal;    ///< The reply to a spoilt batch whose number has not committed.
 
   [[nodiscard]] bool writes() const { return effect != Effect::kNone; }
+  /// Refuses a numbered batch for good, unless the broadcaster says that an earlier try committed.
+  void spoil(std::string error);
 };
 
 /// A later schema may have the field. The work that was being added to is as it was before.

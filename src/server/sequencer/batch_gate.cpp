@@ -3,6 +3,7 @@
 #include "base/record/time_spelling.h"
 #include "server/resp/access.h"
 #include "server/resp/resp_writer.h"
+#include "server/sequencer/repeats.h"
 
 namespace kestrel::sequencer {
 namespace {
@@ -17,6 +18,16 @@ resp::Receipt postponement(std::string_view reason) {
 }  // namespace
 
 std::optional<resp::Receipt> BatchGate::check(Submission& submission) {
+  std::optional<resp::Receipt> refused = check_this_try(submission);
+  if (!refused || refused->status != Status::kRejected) return refused;
+  // A publisher gives a refused number to its next batch, which would be taken for a repeat and lost.
+  const std::optional<RetryKey> key = retry_key_of(*submission.batch);
+  if (!key || !retries_.committed(*key)) return refused;
+  return already_committed(retries_, *key, "committed on an earlier try, though this one is refused");
+}
+
+std::optional<resp::Receipt> BatchGate::check_this_try(Submission& submission) {
+  if (submission.batch->spoilt) return refusal(Status::kRejected, "the batch is spoilt");
   if (std::optional<resp::Receipt> refused = check_publisher(submission)) return refused;
   if (submission.late) return postponement(resp::kOutOfTouch);
   const std::string& relied_on = submission.batch->utc_offset;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "server/sequencer/repeats.h"
 #include "server/store/test_support.h"
 
 namespace kestrel::sequencer {
@@ -17,7 +18,7 @@ struct BatchGateTest : testing::Test {
   std::string verdict(const Batch& batch) {
     const ForwardRequest request{1, {{1, 1, 1, std::make_shared<Batch>(batch)}}};
     passed = decode_forward_request(encode_forward_request(request)).submissions.at(0);
-    const std::optional<resp::Receipt> refused = BatchGate(roster, schema).check(passed);
+    const std::optional<resp::Receipt> refused = BatchGate(roster, schema, retries).check(passed);
     if (!refused) return "OK";
     return (refused->status == resp::Receipt::Status::kTryAgain ? "TRYAGAIN" : refused->code) + " " +
            refused->reason;
@@ -32,6 +33,7 @@ struct BatchGateTest : testing::Test {
 
   Schema schema = loaded_store(1).schema();
   PublisherRoster roster{{kCredential, {"vendor", false, Rights()}}};
+  RetryTable retries;
   Submission passed;
 };
 
@@ -58,6 +60,23 @@ TEST_F(BatchGateTest, TheCommittedRightsBindAServerWithWiderOnes) {
   EXPECT_THAT(verdict(from_vendor({{Command::Kind::kDelete, "US:A"}})), StartsWith("NOPERM"));
   EXPECT_EQ(verdict(from_vendor({{Command::Kind::kClear, "US:A", {{kBid, Value()}}}})), "OK");
   EXPECT_TRUE(passed.batch->commands.at(0).keeps_listing);
+}
+
+TEST_F(BatchGateTest, ANumberThatHasCommittedIsNeverCalledRefused) {
+  Batch batch = from_vendor({set_bid("A", 1)});
+  batch.sequence = {"quotes", 1};
+  Batch spoilt = batch;
+  spoilt.spoilt = true;
+  roster.at(kCredential).rights = Rights{.key_prefixes = {"B"}};
+  EXPECT_THAT(verdict(batch), StartsWith("NOPERM"));
+  EXPECT_THAT(verdict(spoilt), testing::EndsWith("spoilt"));
+
+  retries.remember(retry_key_of(batch).value(),
+                   encode_receipt({.status = resp::Receipt::Status::kAcknowledged, .version = 7}));
+  EXPECT_THAT(verdict(batch), StartsWith("COMMITTED"));
+  EXPECT_THAT(verdict(spoilt), StartsWith("COMMITTED"));
+  roster.at(kCredential).revoked = true;
+  EXPECT_THAT(verdict(batch), StartsWith("COMMITTED"));
 }
 
 TEST_F(BatchGateTest, LoadCommandsMustHaveBeenReadUnderTheCommittedRights) {

@@ -11,10 +11,13 @@ std::optional<resp::Receipt> answer_to_repeat(const RetryTable& retries, const B
   const std::optional<RetryKey> key = retry_key_of(batch);
   if (!key || !retries.committed(*key)) return std::nullopt;
   if (const Bytes* first = retries.receipt(*key)) return decode_receipt(*first, batch.commands.size());
+  return already_committed(retries, *key, "is too old to repeat");
+}
+
+resp::Receipt already_committed(const RetryTable& retries, const RetryKey& key, const std::string& remark) {
   return refusal(resp::Receipt::Status::kRejected,
-                 "sequence " + std::to_string(key->sequence) +
-                     " is too old to repeat: the last one committed is " +
-                     std::to_string(retries.last(key->series).value()),
+                 "sequence " + std::to_string(key.sequence) + " " + remark + ": the last one committed is " +
+                     std::to_string(retries.last(key.series).value()),
                  std::string(resp::kCommittedCode));
 }
 

@@ -12,6 +12,8 @@ std::optional<RetryKey> retry_key_of(const Batch& batch);
 std::optional<resp::Receipt> answer_to_repeat(const RetryTable& retries, const Batch& batch);
 /// The same for a repeat of a batch in the version being planned.
 resp::Receipt answer_to_repeat(const resp::Receipt& first, const Batch& batch);
+/// For a number that has committed, in place of its first reply. `remark` says why that is not given.
+resp::Receipt already_committed(const RetryTable& retries, const RetryKey& key, const std::string& remark);
 
 /// Roughly what a receipt's rows add to an entry.
 std::size_t bytes_read_by(const resp::Receipt& receipt);

@@ -73,7 +73,7 @@ Proposal Sequencer::proposal(const store::Store& store, const RetryTable& retrie
   if (admission.closed.empty()) {
     std::vector<Decision> refused;
     std::vector<Waiting> batches = choose(admission.room, retries, now, refused);
-    pass_through(BatchGate(admission.publishers, store.schema()), batches, refused);
+    pass_through(BatchGate(admission.publishers, store.schema(), retries), batches, refused);
     proposal = fit(std::move(batches), store, retries, admission);
     std::ranges::move(refused, std::back_inserter(proposal.decisions));
   }

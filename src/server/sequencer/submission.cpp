@@ -34,7 +34,7 @@ void write_batch(Writer& out, const Batch& batch) {
   }
   loads::write_load_steps(out, batch.load_steps);
   loads::write_claims(out, batch.claims);
-  out.varint(batch.follows_zero ? 1 : 0);
+  out.varint((batch.follows_zero ? 1 : 0) + (batch.spoilt ? 2 : 0));
   write_instant(out, batch.received);
   write_instant(out, batch.open_until);
   out.varint(batch.round_trip.count());
@@ -68,7 +68,9 @@ Batch read_batch(Reader& in) {
   for (auto left = in.bounded(in.remaining()); left > 0; --left) batch.commands.push_back(read_command(in));
   batch.load_steps = loads::read_load_steps(in);
   batch.claims = loads::read_claims(in);
-  batch.follows_zero = in.bounded(1) == 1;
+  const std::uint64_t flags = in.bounded(3);
+  batch.follows_zero = (flags & 1U) != 0;
+  batch.spoilt = (flags & 2U) != 0;
   batch.received = read_instant(in);
   batch.open_until = read_instant(in);
   batch.round_trip = Duration(in.bounded(Duration(std::chrono::hours(1)).count()));

@@ -1,0 +1,19 @@
+# A committed number was called refused, and the next batch was lost
+
+**Found by** a model tester, in 3 of 3 runs.
+
+**How it showed.** Batch 1 committed, and its reply was lost. The operator then narrowed the publisher's rights, so the retry got `NOPERM` and `EXECABORT`, which mean that nothing changed.
+The publisher gave number 1 to its next batch. That was acknowledged with the old receipt, and never applied.
+
+**Cause.** Three places refused a batch for good before anybody had looked its number up: the connection as it queued a command, the connection when rights changed, and the broadcaster's gate.
+
+**Fix.** One rule, in `BatchGate::check`: a lasting refusal of a number that has committed becomes `COMMITTED`. A server that refuses a numbered batch itself, for whatever cause, sends the number alone to the broadcaster, and
+gives its own error only if the number is free.
+
+Giving the first reply was the other option. Stock clients cannot take that after an error for a queued command, and holding those errors back would have changed every transaction's replies.
+
+**Cost.** A bad numbered batch takes a version to be refused, and gets `TRYAGAIN` while there is no broadcaster. One flag is added to forwarded batches.
+
+**What is left.** The first try may still be on its way through a server with the old rights, and commit after the retry is refused. That needs a minority of servers with the new rights, and was not shown.
+
+**Tests.** `test_a_retry_under_narrower_rights_is_told_that_its_number_has_committed`, which failed without the fix, and `BatchGateTest.ANumberThatHasCommittedIsNeverCalledRefused`.
