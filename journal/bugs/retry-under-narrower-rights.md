@@ -7,12 +7,13 @@ The publisher gave number 1 to its next batch. That was acknowledged with the ol
 
 **Cause.** Three places refused a batch for good before anybody had looked its number up: the connection as it queued a command, the connection when rights changed, and the broadcaster's gate.
 
-**Fix.** One rule, in `BatchGate::check`: a lasting refusal of a number that has committed becomes `COMMITTED`. A server that refuses a numbered batch itself, for whatever cause, sends the number alone to the broadcaster, and
+**Fix.** One rule, in `BatchGate::check`: a lasting refusal of a number that has committed becomes its first reply. It becomes `COMMITTED` if the batch reads, or if a queued command has had an error, after which stock clients take no first reply.
+A server that refuses a numbered batch itself, for whatever cause, sends it to the broadcaster as spoilt, and
 gives its own error only if the number is free.
 
-Giving the first reply was the other option. Stock clients cannot take that after an error for a queued command, and holding those errors back would have changed every transaction's replies.
+**What failed on the way.** The first fix always gave `COMMITTED`. The tester's publisher, written for 0.3.0, took that for a refusal and still lost its next batch.
 
-**Cost.** A bad numbered batch takes a version to be refused, and gets `TRYAGAIN` while there is no broadcaster. One flag is added to forwarded batches.
+**Cost.** A bad numbered batch takes a version to be refused, and gets `TRYAGAIN` while there is no broadcaster. `NOPERM` for a command after `KESTREL.BATCH` now comes at `EXEC`. One flag is added to forwarded batches.
 
 **What is left.** The first try may still be on its way through a server with the old rights, and commit after the retry is refused. That needs a minority of servers with the new rights, and was not shown.
 

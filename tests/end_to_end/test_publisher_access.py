@@ -101,13 +101,16 @@ def test_a_retry_under_narrower_rights_is_told_that_its_number_has_committed(mak
         batch = client(feed, server, "kept").pipeline()
         for command in commands if number_first else reversed(commands):
             batch.execute_command(*command)
-        batch.execute()
+        return batch.execute()
 
-    send(1, "ask")
+    first = send(1, "ask")
     edit_settings(server, r'^name = "kept"', 'name = "kept"\nfields = ["bid"]')
     reload(server)
-    with pytest.raises(redis.ResponseError, match="^COMMITTED .* the last one committed is 1"):
-        send(1, "ask")
+    if number_first:
+        assert send(1, "ask") == first
+    else:
+        with pytest.raises(redis.ResponseError, match="^COMMITTED .* the last one committed is 1"):
+            send(1, "ask")
     with pytest.raises(redis.ResponseError, match="may not change the field"):
         send(2, "ask")
     send(2, "bid")

@@ -172,9 +172,7 @@ void Session::run_or_refuse(Words words) {
     reply_error(fmt::format("ERR {}", error.what()));
   }
   if (!transaction_) return;
-  Work emptied = new_work(true);
-  emptied.batch.sequence = std::move(transaction_->work.batch.sequence);
-  transaction_->work = std::move(emptied);
+  keep_only_number(transaction_->work);
   transaction_->refusal = kAborted;
 }
 
@@ -278,6 +276,8 @@ void Session::control_transaction(Verb verb) {
       closed.postponed.empty() ? closed.work.batch.sequence.has_value() : closed.effect == Effect::kNumbered;
   if (!closed.refusal.empty() && !numbered) return reply_error(closed.refusal);
   if (!closed.postponed.empty()) return reply_error(temporary_refusal(closed.effect, closed.postponed));
+  // No client takes a first reply after the error of a queued command.
+  if (closed.refusal == kAborted) keep_only_number(closed.work);
   if (!closed.refusal.empty()) closed.work.spoil(std::move(closed.refusal));
   add(std::move(closed.work));
 }
@@ -289,6 +289,12 @@ Work Session::new_work(bool transaction) const {
           .transaction = transaction,
           .batch = {
               .publisher = account.name, .credential = account.fingerprint, .rights = account.rights_digest}};
+}
+
+void Session::keep_only_number(Work& work) const {
+  auto sequence = std::move(work.batch.sequence);
+  work = new_work(true);
+  work.batch.sequence = std::move(sequence);
 }
 
 void Session::reply_error(std::string_view error) {

@@ -57,6 +57,7 @@ class Session {
   void review_lapses();
   void refuse_unsent(std::string_view cause);
   void review_rights();
+  void keep_only_number(Work& work) const;
   void add(Work work);
   void note_sign_of_life() const;
   void run_commands(std::size_t unsent);

@@ -119,7 +119,12 @@ void add_command(Work& work, const CommandSpec& spec, Words words, const Publish
   if (spec.role == CommandSpec::Role::kRead) choose_fields(work, shape, arguments);
   for (const std::string_view key : keys) {
     Command& command = work.batch.commands.emplace_back(command_for(*work.schema, spec.verb, key, arguments));
-    apply_rights(account, *work.schema, command);
+    try {
+      apply_rights(account, *work.schema, command);
+    } catch (const CodedError& denial) {
+      if (!work.batch.sequence) throw;
+      work.spoil(denial.what());
+    }
     work.bytes += bytes_held_by(command);
     if (work.batch.utc_offset.empty() && has_iso_time(*work.schema, command, arguments))
       work.batch.utc_offset = utc_offset_of(*work.schema);

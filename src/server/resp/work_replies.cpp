@@ -72,19 +72,17 @@ std::string temporary_refusal(Effect effect, std::string_view cause) {
 }
 
 void Work::spoil(std::string error) {
-  refusal = std::move(error);
+  if (refusal.empty()) refusal = std::move(error);
   effect = Effect::kNumbered;
   batch.spoilt = true;
-  batch.commands.clear();
-  batch.load_steps.clear();
-  batch.claims.clear();
 }
 
 void write_reply(const Work& work, const Receipt& receipt, std::string& text) {
   RespWriter out(text, work.protocol);
   if (receipt.status == Receipt::Status::kTryAgain)
     return out.error(temporary_refusal(work.effect, receipt.reason));
-  if (!work.refusal.empty() && receipt.code != kCommittedCode) return out.error(work.refusal);
+  if (!work.refusal.empty() && receipt.status == Receipt::Status::kRejected && receipt.code != kCommittedCode)
+    return out.error(work.refusal);
   if (receipt.status == Receipt::Status::kRejected)
     return out.error(fmt::format("{} {}", receipt.code.empty() ? "ERR" : receipt.code, receipt.reason));
   if (work.transaction) out.array(work.shapes.size());

@@ -23,7 +23,13 @@ std::optional<resp::Receipt> BatchGate::check(Submission& submission) {
   // A publisher gives a refused number to its next batch, which would be taken for a repeat and lost.
   const std::optional<RetryKey> key = retry_key_of(*submission.batch);
   if (!key || !retries_.committed(*key)) return refused;
-  return already_committed(retries_, *key, "committed on an earlier try, though this one is refused");
+  // Rows are not given again, since they would take room in the log that nothing has admitted.
+  const std::vector<Command>& commands = submission.batch->commands;
+  if (commands.empty() || std::ranges::count(commands, Command::Kind::kRead, &Command::kind) > 0)
+    return already_committed(retries_, *key, "committed on an earlier try, though this one is refused");
+  resp::Receipt first = answer_to_repeat(retries_, *submission.batch).value();
+  drop_unasked_rows(first, *submission.batch);
+  return first;
 }
 
 std::optional<resp::Receipt> BatchGate::check_this_try(Submission& submission) {

@@ -20,6 +20,8 @@ struct BatchGateTest : testing::Test {
     passed = decode_forward_request(encode_forward_request(request)).submissions.at(0);
     const std::optional<resp::Receipt> refused = BatchGate(roster, schema, retries).check(passed);
     if (!refused) return "OK";
+    if (refused->status == resp::Receipt::Status::kAcknowledged)
+      return "version " + std::to_string(refused->version);
     return (refused->status == resp::Receipt::Status::kTryAgain ? "TRYAGAIN" : refused->code) + " " +
            refused->reason;
   }
@@ -73,9 +75,11 @@ TEST_F(BatchGateTest, ANumberThatHasCommittedIsNeverCalledRefused) {
 
   retries.remember(retry_key_of(batch).value(),
                    encode_receipt({.status = resp::Receipt::Status::kAcknowledged, .version = 7}));
-  EXPECT_THAT(verdict(batch), StartsWith("COMMITTED"));
+  EXPECT_EQ(verdict(batch), "version 7");
+  EXPECT_EQ(verdict(spoilt), "version 7");
+  spoilt.commands.clear();
   EXPECT_THAT(verdict(spoilt), StartsWith("COMMITTED"));
-  roster.at(kCredential).revoked = true;
+  batch.commands.push_back({.kind = Command::Kind::kRead, .key = "A"});
   EXPECT_THAT(verdict(batch), StartsWith("COMMITTED"));
 }
 
