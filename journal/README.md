@@ -132,6 +132,11 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Open, wholly or in part
 
+- [An old permit outranked a history that had gone on](bugs/old-permit-outranked-later-updates.md)
+- [A server whose restore was done again elsewhere could not join](bugs/superseded-permit-kept-its-server-out.md)
+- [Full records were passed over as remarks or totals](bugs/records-taken-for-remarks.md)
+- [With `--columns`, a first record was dropped as a header, and a header was kept as a record](bugs/first-record-as-header.md)
+- [A list proved a decimal comma, and a column in millions filled a plain field](bugs/numbers-scaled-by-a-list-or-a-name.md)
 - [Some rolls and holdings are still misread after the last fixes](bugs/files-after-the-last-fixes.md)
 - [Notes, sentences and classes in holdings were passed over](bugs/holdings-notes-and-classes.md)
 - [Very slow disks on every server hold up a start](bugs/slow-disks-and-old-permits.md)
@@ -172,11 +177,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 - [A committed number was called refused, and the next batch was lost](bugs/retry-under-narrower-rights.md)
 - [A file with semicolons and decimal commas was split at the commas](bugs/separator-tie.md)
-- [Full records were passed over as remarks or totals](bugs/records-taken-for-remarks.md)
 - [The second of two joined exports filled the wrong fields](bugs/joined-files-in-another-order.md)
-- [With `--columns`, a first record was dropped as a header, and a header was kept as a record](bugs/first-record-as-header.md)
 - [Dates were stored as moments of 1970 under a remembered unit, and weeks as 1 January](bugs/dates-read-as-seconds.md)
-- [A list proved a decimal comma, and a column in millions filled a plain field](bugs/numbers-scaled-by-a-list-or-a-name.md)
 - [A given date format did not replace the remembered one, and a remembered key lost a part](bugs/remembered-options-outranked.md)
 - [A load failed for good with "split it"](bugs/parts-never-split.md)
 - [`create --records -` did not read standard input](bugs/create-from-standard-input.md)
@@ -403,9 +405,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Servers started from a log that they knew to be outdated](bugs/start-from-an-outdated-log.md)
 - [A restore that was given up won at a later restart of all](bugs/given-up-restore-won-later.md)
 - [A given-up restore of another site's backup won at the next start of all](bugs/given-up-restore-from-another-site.md)
-- [An old permit outranked a history that had gone on](bugs/old-permit-outranked-later-updates.md)
 - [gRPC's waits followed the wall clock](bugs/rpc-waits-on-the-wall-clock.md)
-- [A server whose restore was done again elsewhere could not join](bugs/superseded-permit-kept-its-server-out.md)
 - [The audit finds the announced cycle too long after a restart of all servers](bugs/announced-cycle-after-a-restart-of-all.md)
 - [After a double loss, the advice passed over a later checkpoint](bugs/recover-passed-over-a-checkpoint.md)
 - [A pause right after a reply hid the wait of a closed connection's write](bugs/pause-right-after-a-reply.md)

@@ -12,3 +12,6 @@ text still cannot be told from a record.
 **Cost.** A header such as `RIC,Price` needs `--trust-file` when it is first seen.
 
 **Test.** `TwoReadings.OfTheFirstRowAreRefusedUnlessItNamesAKey`.
+
+**Still open.** `Sym,Descr` above nothing but text is loaded as a record. The strict expected failure is
+`TwoReadings.OfAnUnknownHeaderAboveTextMakeNoRecordOfIt`.

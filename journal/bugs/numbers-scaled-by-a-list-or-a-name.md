@@ -11,3 +11,7 @@ and only the comparison with the feed's numbers guards it.
 **Cost.** A small file may need `--decimal-mark`. `Price (B)` is no longer `Price`, in holdings files too.
 
 **Test.** `TwoReadings.OfAMarkAreNotSettledByAList` and `OfAScaledColumnFillNoField`.
+
+**Still open.** `cap (miljoner)` fills `cap`. Between semicolons, a time `17.30` makes `164.655` in another column a decimal.
+The strict expected failures are `TwoReadings.OfAnUnknownWordForAScaleFillNoField` and
+`OfAMarkAreNotSettledByATimeBetweenSemicolons`.

@@ -16,3 +16,6 @@ and no longer reports success while a voter that it could not take off still cou
 
 **Tests.** `RivalSites.NoShortStoryDiscardsWhatWasAcknowledgedAfterItsRestore` and `RivalSites.NorDoesALongOne` search the stories.
 `test_overlooked_disks.py` has the variants on real servers, and `LogFolder.KeepsAnotherSitesLogThroughFailedStarts` the failed try.
+
+**Still open.** Servers that run out of the command's reach are judged by clocks. If the command's clock was fast, or theirs slow, and it is set before the start,
+a later update is discarded unasked, and only the copy remains. The strict expected failure is `RivalSites.ALaterUpdateIsAskedAboutThoughAClockWasWrongAtTheRestore`.

@@ -13,3 +13,7 @@ note.
 **Cost.** Trailers such as `Source:,NYSE,,`, with a word like a key in the key's column, need `--footer-rows`.
 
 **Test.** `TwoReadings.OfAKeyThatStartsLikeALabelDropNoRecord` and `OfANameThatEndsLikeALabelDropNoRecord`.
+
+**Still open.** `Total,TOTALENERGIES,55.1,` is passed over with status 0 unless its key is listed. A bare trailer such as
+`(37 rows)` is refused as a bad row. The strict expected failures are `TwoReadings.OfAnUnlistedKeyThatIsALabelDropNoRecord`
+and `OfACountInBracketsNeedNoOption`.

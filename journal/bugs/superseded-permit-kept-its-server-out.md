@@ -14,3 +14,5 @@ The server then joins, and keeps the restored checkpoint in `data/discarded`. In
 Nothing acknowledged is lost by that. Beside a site whose number is ahead of the clock, an old permit still waits.
 
 **Tests.** `test_a_restored_server_joins_the_restore_that_was_done_in_its_place` and `RivalSites.APermitBelowASiteIsOutOfDateOnlyIfItsServerAndItsClockShowIt`.
+
+**Still open.** The new restore that is taken for an old one has the strict expected failure `RivalSites.ANewRestoreOnANonVoterIsAskedAboutThoughItsClockWasSlow`.

@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "expected_failure.h"
 #include "server/cluster/simulated_sites.h"
 
 namespace kestrel::cluster {
@@ -197,6 +198,32 @@ TEST(RivalSites, APermitBelowASiteIsOutOfDateOnlyIfItsServerAndItsClockShowIt) {
   EXPECT_TRUE(is_asked_about(0h, 59min, 0b000));
   EXPECT_TRUE(is_asked_about(-24h, 61min, 0b011));
   EXPECT_TRUE(is_asked_about(0h, -24h, 0b011));
+}
+
+TEST(RivalSites, ALaterUpdateIsAskedAboutThoughAClockWasWrongAtTheRestore) {
+  const MemberStatuses right = after_a_restore(0h, 59min);
+  ASSERT_TRUE(find_rivalry(right, 2));
+  MemberStatuses fast_command = right;
+  fast_command[2]->consent.given += 5min;
+  MemberStatuses slow_stamps = right;
+  for (const std::size_t other : {0, 1}) slow_stamps[other]->traces.logs[0].updated.time -= 5min;
+  for (const MemberStatuses& statuses : {fast_command, slow_stamps})
+    expect_failure("unasked", [&] { EXPECT_TRUE(find_rivalry(statuses, 2)) << "it is discarded unasked"; });
+}
+
+TEST(RivalSites, ANewRestoreOnANonVoterIsAskedAboutThoughItsClockWasSlow) {
+  const Lineage site = lineage_after(1, kNow - 2h);
+  MemberStatuses statuses = after_a_restore(0h, 0h);
+  MemberStatus& restored = *statuses[2];
+  restored.consent.given -= 24h;
+  restored.lineage = lineage_after(0, restored.consent.given);
+  restored.position = LogPosition{restored.lineage};
+  restored.clock = kNow - 24h;
+  ASSERT_TRUE(is_restored_below(statuses, 2, site, 0b011));
+  restored.clock = kNow;
+  expect_failure("for an old one", [&] {
+    EXPECT_TRUE(is_restored_below(statuses, 2, site, 0b011)) << "it is taken for an old one";
+  });
 }
 
 }  // namespace

@@ -93,6 +93,11 @@ TEST(WholeFiles, ATitleAnAccountOrANoteThatMeansSomethingElseIsInDoubt) {
   }
 }
 
+TEST(WholeFiles, AHoldingThatIsOwnedInPartIsNotValuedWhole) {
+  const File file{.text = "Symbol,Quantity,Price,Value,My Share / AAA,10,10,100,50%"};
+  expect_failure("as a statistic", [&] { EXPECT_NE(file.value(), "100 USD") << "as a statistic would be"; });
+}
+
 TEST(WholeFiles, AnOwnersNoteInUnknownWordsNeedsNoFigures) {
   const File file{.text = "Symbol,Quantity,Notes / AAA,10,wonderful orchard"};
   expect_failure("not understood", [&] { EXPECT_EQ(file.value(), "100 USD"); });

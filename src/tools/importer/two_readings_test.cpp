@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "base/os/scratch_folder.h"
+#include "expected_failure.h"
 #include "tools/importer/draft_schema.h"
 #include "tools/importer/read_records.h"
 
@@ -189,6 +190,39 @@ TEST_F(TwoReadings, OfAKeyThatLacksARememberedPartAreRefused) {
   EXPECT_THAT(read("symbol,n\nX,9\n"), AllOf(HasSubstr("'exchange'"), HasSubstr("--key")));
   EXPECT_EQ(read("symbol,n\nX,9\n", {.key_columns = {"symbol"}}), "X~9/");
   EXPECT_EQ(read("symbol,n\nX:N,9\nY,1\n", listing("Y")), "X:N~9/Y~1/");
+}
+
+TEST_F(TwoReadings, OfAnUnlistedKeyThatIsALabelDropNoRecord) {
+  const std::string start = "symbol,name,price,dividend\nAAA,ALPHA,1.5,2\nBBB,BETA,3.5,4\n";
+  const std::string text = start + "Total,TOTALENERGIES,55.1,\n";
+  const std::string others = drafted(start);
+  ASSERT_EQ(others, "AAA~ALPHA~1.5~2/BBB~BETA~3.5~4/");
+  expect_failure("as a total", [&] { EXPECT_NE(drafted(text), others) << "passed over as a total"; });
+}
+
+TEST_F(TwoReadings, OfAnUnknownHeaderAboveTextMakeNoRecordOfIt) {
+  expect_failure("Sym~Descr/", [&] {
+    EXPECT_THAT(drafted("Sym,Descr\nAAA,Alpha\nBBB,Beta\n", two_columns), testing::Not(HasSubstr("Sym~")));
+  });
+}
+
+TEST_F(TwoReadings, OfAnUnknownWordForAScaleFillNoField) {
+  ASSERT_EQ(drafted("symbol,cap\nAAA,1\n"), "AAA~1/");
+  expect_failure("as decoration", [&] {
+    EXPECT_NE(read("symbol,cap (miljoner)\nAAA,2\n"), "AAA~2/") << "millions were taken as decoration";
+  });
+}
+
+TEST_F(TwoReadings, OfAMarkAreNotSettledByATimeBetweenSemicolons) {
+  ASSERT_THAT(drafted("symbol;volume\nAAA;164.655\n"), HasSubstr("--decimal-mark"));
+  expect_failure("AAA~164.655~17.30/", [&] {
+    EXPECT_THAT(drafted("symbol;volume;time\nAAA;164.655;17.30\n"), testing::Not(HasSubstr("~164.655~")));
+  });
+}
+
+TEST_F(TwoReadings, OfACountInBracketsNeedNoOption) {
+  expect_failure("the row that starts '(2 rows)'",
+                 [&] { EXPECT_EQ(drafted("symbol,x\nAAA,1\nBBB,2\n(2 rows)\n"), "AAA~1/BBB~2/"); });
 }
 
 }  // namespace
