@@ -121,7 +121,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [audit-0.3.0](audit-0.3.0.md) | Audit 0.3.0 from outside, and list the checks that it had eased. | Its list, by weakened-checks |
 | [weakened-checks](weakened-checks.md) | Put back each check that had been eased, or say why not. Several then showed faults of the product. | |
 | [cost-of-fixes-0.4.0](cost-of-fixes-0.4.0.md) | Time the fixes beside 0.3.0. The median acknowledgement is about 5% later. | |
-| [changed-tests-0.4.0](changed-tests-0.4.0.md) | Have a second reader judge every changed test and promise. Three checks were tightened, and a later reading names three more to put back. | |
+| [changed-tests-0.4.0](changed-tests-0.4.0.md) | Have a second reader judge every changed test and promise. Each of four readings tightened or put back a few checks. | |
 | [dependencies](dependencies.md) | Check each assumption against the library's source. | On etcd 3.5, by disk-rule |
 | [workloads](workloads.md) | Freeze workloads that do not happen to fit, so that no design learns one market's shape. | |
 | [grid](grid.md) | Measure 66 cells in simulated time. It showed that 0.2.0 waited over 20 s in a burst. | |
@@ -138,6 +138,11 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [With `--columns`, a first record was dropped as a header, and a header was kept as a record](bugs/first-record-as-header.md)
 - [A list proved a decimal comma, and a column in millions filled a plain field](bugs/numbers-scaled-by-a-list-or-a-name.md)
 - [Some rolls and holdings are still misread after the last fixes](bugs/files-after-the-last-fixes.md)
+- [A roll deleted a key that another source still listed](bugs/roll-deletes-a-shared-key.md)
+- [Rolls deleted under limits, pages and omissions, and after a cut between rows](bugs/short-files-that-looked-usual.md)
+- [Whole files were refused for a name, a code, a weekday or a section](bugs/names-and-sections-refused-rolls.md)
+- [A write that closes its connection at once was refused more often than it need be](bugs/write-and-close-refused.md)
+- [A load takes a file in which every price is tenfold](bugs/tenfold-prices.md)
 - [Notes, sentences and classes in holdings were passed over](bugs/holdings-notes-and-classes.md)
 - [Very slow disks on every server hold up a start](bugs/slow-disks-and-old-permits.md)
 - [Omissions, receipts and filters went unread, and funds were taken for bonds](bugs/holdings-omissions-and-funds.md)
@@ -187,15 +192,12 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Batches that read could fill the log's quota, and took etcd past 1 GB](bugs/reads-fill-the-log.md)
 - [A count or a total that was not recognised on the first day was never checked](bugs/figures-never-checked.md)
 - [What held by chance on a source's first day refused its later rolls](bugs/chance-facts-refused-rolls.md)
-- [A roll deleted a key that another source still listed](bugs/roll-deletes-a-shared-key.md)
-- [Rolls deleted under limits, pages and omissions, and after a cut between rows](bugs/short-files-that-looked-usual.md)
-- [Whole files were refused for a name, a code, a weekday or a section](bugs/whole-files-refused.md)
 - [What fresh seeds found in small caches](bugs/fresh-seeds-in-small-caches.md)
 - [A snapshot refused a field, and then took a version that had it](bugs/snapshot-caught-refusal.md)
 - [A report that a successor completed did not count as sent](bugs/report-completed-by-a-successor.md)
 - [A batch was acknowledged before any one receiver had its whole report](bugs/report-heard-in-two-halves.md)
 - [A full page refused new keys for ever on a slow link](bugs/012-full-page-on-a-slow-link.md)
-- [A stuck publisher that still pinged looked live](bugs/024-stuck-publisher-looked-live.md)
+- [A stuck publisher that still pinged looked live](bugs/024-stuck-publisher-looks-live.md)
 - [The bench called every restart of all servers a broken promise](bugs/bench-and-new-lineages.md)
 - [Watches took a small cache past its limit](bugs/watches-pass-a-small-cache.md)
 - [Seven faults in the first fixes to starts and restores](bugs/starts-after-the-first-fixes.md)
@@ -215,7 +217,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [`recover` as root left a feed that did not start](bugs/recover-as-root.md)
 - [Another feed's data folder destroyed the good logs](bugs/data-of-another-feed.md)
 - [After reports were given up, a new write was acknowledged before terminals could read it](bugs/new-writes-after-a-give-up.md)
-- [A write that closes its connection at once was refused more often than it need be](bugs/write-and-close-refused.md)
 - [A closed connection's plain write still undid a later one in five ways](bugs/closed-connections-still-undo.md)
 - [A server with a full disk said that it was ready, and refused every write](bugs/ready-with-a-full-disk.md)
 - [`rotate-key` replaced a link with a copy of the root key](bugs/root-key-through-a-link.md)

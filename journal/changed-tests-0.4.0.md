@@ -2,7 +2,8 @@
 
 A model that wrote none of the changes read every line that the existing tests and checkers lost after e6cc970, and every
 change to the manual. The verdicts are model-made, and by reading unless a run is named. This covers the commits up to 4ed120d,
-and [a later reading](#the-later-reading) covers those from d6d4e7a6 to 262ab3d9. [The last reading](#the-last-reading) covers the rest.
+and [a later reading](#the-later-reading) covers those from d6d4e7a6 to 262ab3d9. [The last reading](#the-last-reading) of those fixes goes up to 232a023a, and
+[a fourth](#the-fourth-reading) covers the fixes after b658a80b.
 
     git diff e6cc970 HEAD --diff-filter=MD -- '*_test.cpp' tests lab/simulate lab/bench/check
     git diff e6cc970 HEAD -- docs README.md
@@ -211,3 +212,77 @@ The new real-time unit tests passed 4 to 30 times each, and the end-to-end tests
 | More rolls and loads are refused, and more totals are partial. A roll may take up and later delete keys that a plain load added. | Yes: options, some of them every day, in place of wrong deletes and totals |
 | A watch of over a quarter of the cache may be refused to keep the limit. | Yes: the least cache may refuse a watch of 500 records, which 0.3.0 took by passing its limit. The changelog has the step. |
 | Servers whose lists differ share no log. | No. That could lose updates. |
+
+## The fourth reading
+
+A fourth model, which wrote none of the changes, read the same two diffs, the rigs and the planted bugs from b658a80b to 98bed3c3. These verdicts are
+model-made, and by reading unless a run is named. Nothing was run under the sanitizers, and only one planted bug was run.
+
+### Looser, and not put back
+
+`test_a_feed_whose_only_disk_is_very_slow_comes_on_air` had 60 s as an expected failure, and has the usual 120 s as a plain test. At 60 s it failed the one run that
+was made with that limit, under `nice` at a load of 170 on 32 cores, and left no log.
+The 26 runs after it took 37 to 42 s, at loads of 100 to 205. So that was a rare extra wait, and its cause is not known. The old limit would fail now and then, and the new one hides it.
+
+### Looser without need, and tightened
+
+| Check | What it had lost | Now |
+|---|---|---|
+| `test_a_roll_deletes_nothing_unless_it_has_read_the_whole_file` | It no longer demanded that the refusal quotes the line. | It demands the new words and the quotation, and passes. |
+| `BatchGateTest.ANumberThatHasCommittedIsNeverCalledRefused` | 6a8dc6b6 dropped its revoked credential. | That is back, and passes. |
+| `test_restores_on_emptied_disks_never_repeat_a_lineage` | The planted bug "a restore keeps its lineage" survived it, since a lone server's start takes a higher number by itself. | It also checks the restore's own number. It failed with the bug planted, and passed without. |
+
+### The bench's checker
+
+bf5e0b9d closes all [five gaps](bugs/bench-and-new-lineages.md), and eases nothing. Four have tests of their own in `TwoLineages.*`. The fifth is that only a kill counts as a stop
+of all. It lies in `faults.cpp`, which no test covers. The old lineage may air for 1 s after the stop is recorded, which it needs, since the record comes before the kill.
+The old test's four demands are all kept. The crowd's check of its recording is stricter too.
+
+### Reversed or replaced, with need
+
+| Check | Why it stands |
+|---|---|
+| `test_a_file_that_was_cut_within_a_row...` expects a refusal of a file that lacks both its line break and its source's last key. | It had demanded the opposite of a strict expected failure with the same bytes. The refusal is the safe one, and the final keys are checked as before. |
+| Three tests send `PING ALIVE` in place of `PING`. | That is the fix. Two tests now demand that a bare `PING` counts for nothing. |
+| `Publishing.NumberOneSaysWhether...` sees a third batch. | A spoilt batch now asks whether its number has committed. The two old checks stay. |
+| Two planted bugs, of an outage and of a recoded page, name new tests. | They had survived the old ones, which stay. The new ones test the defence directly, so no test shows either fault in an answer. |
+| The expected failure for forged packets has three where it had one. | One is mended, and its test went from one trial to 1,000. |
+
+### As strict, or stricter
+
+| Checks | Change |
+|---|---|
+| The other expected failures that became plain tests | The same inputs, and the same demands or more. The sequence from 0 no longer excuses a refusal. |
+| Three of `DiskRule.*` | The same verdicts on the rule's new inputs, and one more case that must wait |
+| `test_replace_fails_if_too_few...` | It goes on to a restart of all. |
+| `Surroundings.*`, `KeyLedger.*`, `entry_test` and `Draft.KnowsATrailer...` | New types, with the same inputs or more. An outline now passes through its stored form. |
+| The holdings' test market and collections | Every old quote and file is kept. |
+| The other planted bugs | The same faults in moved code, and many more |
+
+### Margins of the new tests
+
+`test_a_stuck_publisher_that_still_pings_is_named` judged its last ten samples before a certain version. On a busy machine those reach back to before the deadline, which an
+expected failure survives and a plain test does not. It now takes ten samples from the 30th version on, which is where they began on an idle machine.
+No other new test races a sleep. Nineteen end-to-end cases each ended as they should in one run under `nice` at a load of about 200. `Lineage.*`, which draws
+real random numbers, passed 741 of 741 runs.
+
+### What the manual no longer promises
+
+| Change | Do users lose anything? |
+|---|---|
+| Only `PING ALIVE` is a sign of life. | Yes: a publisher must change one command. The changelog has the step, and 0.3.0 takes the new form. |
+| A restore no longer wins over what others acknowledge after it, and its discards are kept. | A repeated command, and disk space. Both have steps. |
+| A write that may have been held up waits for a close for up to 0.9 s, where it waited 50 ms. | Yes: time, for distant publishers |
+| A late batch 0 commits without the fields that later numbers wrote. | It was refused. Its replies now read the later records, as the manual says. |
+| A key goes only when the last of its sources drops it, and never if over eight have listed it at once. | Yes: a source that has stopped keeps keys listed until it is retired, as the manual says. |
+| Reads in batches get 1 MiB a second while etcd holds much memory. The changelog no longer says that etcd stays within 1 GB. | Yes: time. The bound was untrue while servers rejoined. |
+| A cache may pass its limit if models and arriving packets leave it under 144,000 bytes, or under what its small watches take. | The words allow more than "smaller than the models" did. The product passed its limit there before, and in more cases. |
+| Watches on more prefixes than fit are refused, and a snapshot aborts after a refused field appears. | Yes: refusals and retries, in place of too much memory and a mixed answer |
+| Handovers for loss grow rarer, up to 64 minutes apart. | Little: a good uplink may be found later. |
+| More files are refused, and more totals are partial. Another security needs a price within 5%, where 25% did. | Yes: options. The scaled column, the list, the partial key and the wait for a fund's name lacked their steps, and now have them. |
+| A schema has at most 63 groups, and going back to 0.1.0 needs `--above-lineage`. | No. Both were so before, and unsaid. |
+
+### The lists of known issues
+
+Every test that the README names is a strict expected failure, and each of those has a row. In the journal, one link was dead, four bugs with an expected failure were listed as
+mended, and the tenfold prices had no file. A new bug's file had also overwritten [an older one's](bugs/whole-files-refused.md), which is back.

@@ -10,6 +10,6 @@ that was a cent off, and weekdays in Chinese, Japanese, Korean and Polish. So we
 **Fix.** Checksums, offsets, serial numbers, dates and a quiet day's zeros count nothing, and sums allow for rounding. Rows may differ in
 width if no two cells could be halves of one value and no row leaves its last column empty.
 
-**What stayed.** A line whose words changed daily, such as a user's name, needed `--new-ending` each day. [Most of that is mended](whole-files-refused.md).
+**What stayed.** A line whose words changed daily, such as a user's name, needed `--new-ending` each day. [Most of that is mended](names-and-sections-refused-rolls.md).
 
 **Tests.** `Surroundings.AreTheSameWithOtherDatesNumbersAndCodes` and `test_some_rows_may_end_with_a_spare_separator_where_nothing_can_have_shifted`.

@@ -1,17 +1,13 @@
-# Whole files were refused for a name, a code, a weekday or a section
+# Whole files were refused for their titles and trailers
 
-**Found by** model testers, on real processes. Release 0.3.0 took these files.
+A model tester found this. The checks for a short file refused 13 ordinary files that 0.3.0 took, such as one under
+`Instrument records for 24 Feb 2025`, or one that ends in `Error count: 0`.
 
-**How it showed.** A roll was refused after `New listings: 1, Delistings: 1`, `Prices for Monday: 60`, `Request ID: 20250224XKQT` or `Exported by alice`, and when
-a section came or went. So was a last row without a line break that had a smaller number in a middle column.
+Any number on a line with a word for records was a count, any word for a failure was a failure, and a weekday was part of a trailer. A
+count must now stand next to its word or be labelled by it, dates are left out, and harmless phrases are known. The cost is that a count in
+looser words is no longer seen. Tests: `Draft.TakesOrdinaryTitlesAndTrailersForNoSignOfACut` and
+`Draft.KnowsATrailerWhateverItsDateAndNotByASubtotal`.
 
-**Cause.** Any two 1s passed for a page of one, a count was known by the word before it, and the hash of the lines could not tell a section from a title.
-
-**Fix.** With [a note of each line](../roll-memory.md), numbers are paired by their place, and only a line that names a page counts pages. A section may go if the
-file's end is there, and come above new keys. The name or code after a label such as `User:` is masked. Only a row's last cell can have been cut.
-
-**Cost.** A section that an exporter left out of the middle of a file, with its title, is taken to have expired. A program that is named after `Generated by` may change unnoticed.
-
-**What stays.** Nothing tells any other new word from `PARTIAL`. `test_a_whole_file_rolls_though_its_title_has_another_unknown_word` is a strict expected failure.
-
-**Tests.** `test_roll_exports.py`, `test_a_whole_file_rolls_though_its_title_names_another_user` and `test_a_whole_file_rolls_though_one_of_its_sections_has_gone`.
+An unnamed roll was also refused if it deleted a `Suspended` record while all of its rows said `Active`. In the data alone that is how another
+exchange's record looks, so only the column's name or the word can tell. A name such as `status` or a word such as `Halted` is now no sign of another
+source. An unknown one still refuses the roll, which errs safe. Test: `test_a_record_that_was_suspended_can_be_delisted`.

@@ -1,5 +1,6 @@
 """Backup, restore as a new lineage, and rotation of the signing key, as terminals see them."""
 
+import re
 import shutil
 import signal
 import time
@@ -43,7 +44,9 @@ def test_restores_on_emptied_disks_never_repeat_a_lineage(make_feed, tmp_path):
     for _ in range(2):
         server.stop()
         shutil.rmtree(server.data)
-        kestrel("restore", "--config", server.config, backup)
+        restored = kestrel("restore", "--config", server.config, backup)
+        # A lone server's start takes a higher number by itself, so the restore's own is checked too.
+        assert int(re.search(r"as lineage (\d+)", restored.stdout)[1]) > lineages[-1]
         feed.start()
         assert int(server.status()["lineage"]) > lineages[-1]
         lineages.append(int(server.status()["lineage"]))

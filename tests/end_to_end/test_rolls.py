@@ -199,7 +199,10 @@ def test_a_roll_deletes_nothing_unless_it_has_read_the_whole_file(make_feed, tmp
     feed = make_feed(schema=SCHEMA, records=saved(tmp_path, table(KEYS, end=trailer)))
     for end, message in [
         ("", "does not end with the trailer"),
-        ("Please try again in a few minutes\n", "line 101 is not understood"),
+        (
+            "Please try again in a few minutes\n",
+            "line 101 is not understood, and its source's files have no such line: 'Please try again",
+        ),
         ("Record count: 100\n" + trailer, "line 101 counts 100"),
         (f"\nSymbol,Reason,Since\n{KEYS[-1]},halted,today\n" + trailer, "line 103 was passed over"),
     ]:

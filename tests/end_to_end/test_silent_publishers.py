@@ -64,10 +64,11 @@ def test_a_stuck_publisher_that_still_pings_is_named(make_feed):
     (publisher,) = tomllib.loads(server.config.read_text())["publishers"]
     client = feed.start().redis(username="quotes", password=publisher["credential"])
     client.hset("K0001", "bid", "2.00")
-    # On this link, 35 versions take 3.5 s or more.
-    end, named = server.status()["version"] + 35, []
-    while (status := server.status())["version"] < end or len(named) < 10:
+    # On this link, 30 versions take 3 s or more.
+    overdue, named = wait_until(server.status)["version"] + 30, []
+    while len(named) < 10:
         client.ping()
-        named.append(status["silent_publishers"])
+        if (status := server.status()).get("version", 0) >= overdue:
+            named.append(status["silent_publishers"])
         time.sleep(0.05)
-    assert named[-10:] == [["quotes"]] * 10
+    assert named == [["quotes"]] * 10

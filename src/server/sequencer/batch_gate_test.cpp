@@ -79,6 +79,8 @@ TEST_F(BatchGateTest, ANumberThatHasCommittedIsNeverCalledRefused) {
   EXPECT_EQ(verdict(spoilt), "version 7");
   spoilt.commands.clear();
   EXPECT_THAT(verdict(spoilt), StartsWith("COMMITTED"));
+  roster.at(kCredential).revoked = true;
+  EXPECT_EQ(verdict(batch), "version 7");
   batch.commands.push_back({.kind = Command::Kind::kRead, .key = "A"});
   EXPECT_THAT(verdict(batch), StartsWith("COMMITTED"));
 }
