@@ -16,3 +16,6 @@ version's report but neither its schema nor a later one from that broadcaster, a
 
 **Test.** `OwnVersion.ASnapshotUnderASchemaThatWasNeverHeardHasItsOwnFields` and
 `Frames.ABeaconMayEndWithCountsOfFieldsInOrder`, and `BeaconSource.AStandbyThatStartedLaterLearnsTheCountsOfEarlierFields`.
+
+`UnheardSchema.ASnapshotUnderItEndsThoughTheSenderHasOnlyJustStarted` is a strict expected failure for what is left. It takes the counts out of the beacons, and makes no real takeover.
+Neither the terminal nor such a server has the count, so a fix must put it in the checkpoints or in each report.

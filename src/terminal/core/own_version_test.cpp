@@ -1,6 +1,7 @@
 // An answer has the fields and the silent publishers of its own version.
+#include "expected_failure.h"
 #include "format/wire/silent_list.h"
-#include "terminal/core/test_rig.h"
+#include "terminal/core/test_relay.h"
 
 namespace kestrel::terminal_testing {
 namespace {
@@ -60,6 +61,28 @@ TEST_F(OwnVersion, ASnapshotUnderASchemaThatWasNeverHeardHasItsOwnFields) {
     EXPECT_EQ(width_of({.keys = {numbered_key(1)}, .fields = {{"bid"}}, .pin = between}), 1);
     EXPECT_EQ(width_of({.keys = {numbered_key(1)}, .pin = between}), fields_at_first + added++);
   }
+}
+
+TEST(UnheardSchema, ASnapshotUnderItEndsThoughTheSenderHasOnlyJustStarted) {
+  Rig rig(loaded_store(2000));
+  // Such a sender knows no counts of fields, and so its beacons have none.
+  const FrameRelay relay(rig, [](wire::Frame& frame) {
+    if (auto* beacon = std::get_if<wire::BeaconFrame>(&frame)) beacon->field_counts.clear();
+    return true;
+  });
+  rig.run(15s);
+  const core::PinId pin = rig.pin({rig.wall() + 300ms});
+  rig.loss = 1;
+  rig.add_field("volume");
+  rig.run(500ms);
+  rig.add_field("turnover");
+  rig.run(100ms);
+  rig.loss = 0;
+  ASSERT_TRUE(rig.read({.keys = {numbered_key(1)}, .fields = {{"bid"}}, .pin = pin}, 5s))
+      << rig.pending.reason;
+  expect_failure("did not hear which fields", [&] {
+    EXPECT_TRUE(rig.read({.keys = {numbered_key(1)}, .pin = pin}, 5s)) << rig.pending.reason;
+  });
 }
 
 TEST_F(OwnVersion, AnUnknownFieldIsNotRefusedWhileTheTerminalTunesIn) {

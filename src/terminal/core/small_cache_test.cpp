@@ -1,4 +1,5 @@
 // A small cache keeps its limit, whatever its watches hold and whatever the link loses.
+#include "terminal/core/test_relay.h"
 #include "terminal/core/test_traffic.h"
 
 namespace kestrel::terminal_testing {
@@ -12,10 +13,6 @@ std::size_t most_held(Rig& rig, Duration span) {
   for (const Instant end = rig.now + span; rig.now < end; rig.run(5ms))
     most = std::max(most, rig.status().cache_bytes);
   return most;
-}
-
-wire::Channel channel_of(ByteView datagram) {
-  return wire::channel_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block);
 }
 
 core::Query watch_of(std::size_t count) {
@@ -123,44 +120,18 @@ TEST_F(LongKeys, WatchesThatNeedMorePagesThanFitAreRefusedAndLeaveRoomForAScan) 
   EXPECT_TRUE(rig.read({.prefix = series(kSeries - 1), .limit = 2}, 30s)) << rig.pending.reason;
 }
 
-/// Stands between the rig's broadcaster and its terminal, and can leave out the reports of the first section.
-/// The other section's then wait for them.
-class FirstSectionFilter {
+/// Can leave out the reports of the first section. The other section's then wait for them.
+class FirstSectionFilter : FrameRelay {
  public:
   explicit FirstSectionFilter(Rig& rig)
-      : rig_(rig),
-        receiver_(Rig::kFeed, rig.settings.root_key, 0),
-        encoder_(Rig::kFeed, wire::certify(rig.root, Rig::kFeed, wire::KeySeed{2}, 1), 1500) {
-    rig.loss = 0;
-    rig.drops = [](ByteView datagram) {
-      const bool is_row = std::get<wire::AirPacket>(wire::read_packet(datagram)).shape.data == 0;
-      return channel_of(datagram) == wire::Channel::kRepair ||
-             (channel_of(datagram) == wire::Channel::kReport && !is_row);
-    };
-    rig.tap = [this](ByteView datagram) { relay(datagram); };
+      : FrameRelay(rig, [this](const wire::Frame& frame) {
+          const auto* report = std::get_if<wire::ReportFrame>(&frame);
+          return !withholds || report == nullptr || report->section != kFirstSection;
+        }) {
+    drops_repair = true;
   }
 
   bool withholds = false;
-
- private:
-  void relay(ByteView datagram) {
-    const wire::Received received = receiver_.receive(datagram, rig_.now);
-    const auto* block = std::get_if<wire::Block>(&received);
-    if (block == nullptr || block->label.channel != wire::Channel::kReport) return;
-    Bytes payload;
-    for (Reader in(block->payload); !in.done();) {
-      const wire::Frame frame = wire::read_frame(in).value();
-      const auto* report = std::get_if<wire::ReportFrame>(&frame);
-      if (!withholds || report == nullptr || report->section != kFirstSection)
-        wire::write_frame(payload, frame);
-    }
-    for (const Bytes& packet : encoder_.encode(block->label, payload, 0))
-      rig_.terminal->receive(packet, rig_.now);
-  }
-
-  Rig& rig_;
-  wire::BlockReceiver receiver_;
-  wire::BlockEncoder encoder_;
 };
 
 TEST(SmallCache, KeepsItsLimitWhileNoReportOfTheFirstSectionArrives) {

@@ -383,7 +383,8 @@ void TerminalCore::advance(Instant now) {
   parts.losses.observe(parts.tuner.receiver().counters(), parts.tuner.beacon(), now);
   const repair::ReportReceiver& reports = parts.tuner.reports();
   for (const Section section : kSections)
-    parts.repairs[section].observe(reports.stream(section), reports.latest_sent(), now);
+    parts.repairs[section].observe(reports.stream(section), reports.latest_sent(),
+                                   parts.tuner.receiver().counters().blocks_lost, now);
   parts.tend_pins(now);
   parts.resetting_on_bad_data(now, [&] {
     if (LocalCache* cache = parts.heard_cache()) parts.reads.maintain(*cache, parts.tuner.beacon(), now);

@@ -276,6 +276,17 @@ TEST_P(HopelessLoss, IsNamedWithinSecondsAndForAsLongAsItLasts) {
   EXPECT_EQ(rig.status().condition, core::Condition::kLive);
 }
 
+class WorstLoss : public HopelessWeather, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Draw, WorstLoss, testing::Range(1, 7));
+
+TEST_P(WorstLoss, IsNamedThoughHardlyAnyBlockComesWhole) {
+  rig.random.seed(GetParam());
+  rig.loss = 0.6;
+  rig.run(8s);
+  ASSERT_FALSE(rig.await(open_records(), 0s));
+  EXPECT_EQ(rig.pending.condition, core::Condition::kWeakSignal) << rig.pending.reason;
+}
+
 TEST_F(HopelessWeather, IsTheTerminalsOwnConditionIfPricesCannotBeKept) {
   tick_prices(rig, 2500);
   rig.run(10s);

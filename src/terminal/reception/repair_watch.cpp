@@ -20,18 +20,22 @@ void RepairWatch::note_skip(Instant at) {
   if (skips_.size() > kSkipsInPattern) skips_.pop_front();
 }
 
-void RepairWatch::observe(const repair::ReportStream& stream, Version latest_sent, Instant now) {
+void RepairWatch::observe(const repair::ReportStream& stream, Version latest_sent, std::uint64_t blocks_lost,
+                          Instant now) {
   if (stream.given_up_at() > last_skip_) note_skip(stream.given_up_at());
   const bool is_behind = stream.taken() < latest_sent;
+  const bool has_news = latest_sent != judged_version_;
   // A skip brings a stream up to date too, but not for long.
-  if (!is_behind && now - last_skip_ > kOneSetback) losing_.reset();
-  if (now - judged_ < kStep || latest_sent == judged_version_) return;
+  if (has_news && !is_behind && now - last_skip_ > kOneSetback) losing_.reset();
+  // The worst loss lets no block through, and so shows only in those that were begun.
+  if (now - judged_ < kStep || (!has_news && blocks_lost == judged_blocks_lost_)) return;
   const std::optional<std::size_t> lacking = is_behind ? stream.packets_lacking() : 0;
   losing_ <<= 1;
-  losing_[0] = last_skip_ + kStep >= judged_ || !lacking || *lacking > lacked_;
+  losing_[0] = !has_news || last_skip_ + kStep >= judged_ || !lacking || *lacking > lacked_;
   lacked_ = lacking.value_or(0);
   judged_ = now;
   judged_version_ = latest_sent;
+  judged_blocks_lost_ = blocks_lost;
 }
 
 std::optional<Duration> RepairWatch::time_between_skips(Instant now) const {

@@ -11,7 +11,8 @@ namespace kestrel::core {
 class RepairWatch {
  public:
   /// `latest_sent` is the newest version that is known to have aired.
-  void observe(const repair::ReportStream& stream, Version latest_sent, Instant now);
+  void observe(const repair::ReportStream& stream, Version latest_sent, std::uint64_t blocks_lost,
+               Instant now);
 
   /// Whether reports have been lost faster than they were repaired for some seconds.
   [[nodiscard]] bool is_losing() const { return losing_.count() + 1 >= losing_.size(); }
@@ -25,9 +26,10 @@ class RepairWatch {
  private:
   void note_skip(Instant at);
 
-  std::bitset<5> losing_;  ///< For each of the last seconds that brought news.
+  std::bitset<5> losing_;  ///< For each of the last seconds that brought news, or lost blocks.
   Instant judged_;
   Version judged_version_ = 0;
+  std::uint64_t judged_blocks_lost_ = 0;
   std::size_t lacked_ = 0;  ///< The packets of repair that it lacked then.
   Instant last_skip_;
   std::deque<Instant> skips_;  ///< The last few. Those close together count once.
