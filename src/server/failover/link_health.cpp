@@ -18,6 +18,8 @@ constexpr Duration kDistantDelay = 200ms;
 constexpr Duration kMostDelay = 500ms;
 /// Parity and the monitors' heartbeats get this long, and two report intervals, to close a hole.
 constexpr Duration kReplayWait = 150ms;
+/// Reports share the air with their parity, their repair and the disks.
+constexpr int kAirForEachByte = 3;
 /// Holes may be mended for this long without a break before the sender is blamed for them.
 constexpr Duration kMendingPatience = 2s;
 /// Parity lets through under one report in ten thousand, so this many holes mean a loss that pages do not
@@ -99,6 +101,7 @@ LinkHealth::Verdict LinkHealth::judge(Duration report_interval, Instant now, Dur
   const bool missed = newest_ > heard_ + 1 && news_ > sent + delay_ &&
                       overdue(heard_ + 1, sent, progress_, now) > kReplayWait + 2 * report_interval;
   if (!missed) return Verdict::kCarryOn;
+  if (is_last_try(now)) return Verdict::kHandOver;
   if (!mending_since_) mending_since_ = now;
   // Distant monitors lose more to their own weather than to any sender.
   if (now - *mending_since_ > (distant() ? sequencer::kMostPatience : backed_off(kMendingPatience)))
@@ -107,11 +110,15 @@ LinkHealth::Verdict LinkHealth::judge(Duration report_interval, Instant now, Dur
   return Verdict::kReplay;
 }
 
+bool LinkHealth::is_last_try(Instant now) const {
+  const auto oldest = std::ranges::upper_bound(reports_, heard_, {}, &Report::version);
+  return oldest != reports_.end() && sending_from_ <= oldest->committed &&
+         now + 2 * kAirForEachByte * oldest->air_time > oldest->committed + kOnAirDeadline;
+}
+
 Duration LinkHealth::unheard_for(Instant now) const { return overdue(heard_ + 1, {}, progress_, now); }
 
 Duration LinkHealth::overdue(Version last, Instant sent, Instant news, Instant now) const {
-  // Reports share the air with their parity, their repair and the disks.
-  constexpr int kAirForEachByte = 3;
   const auto oldest = std::ranges::upper_bound(reports_, heard_, {}, &Report::version);
   if (oldest == reports_.end()) return {};
   Instant due = std::max(std::max(sent, oldest->committed) + delay_, news);

@@ -59,6 +59,9 @@ class LinkHealth {
   void measure_delay(Duration delay, Instant now);
   /// By how much the reports up to `last` are late, if none left before `sent` and `news` was the last sign.
   [[nodiscard]] Duration overdue(Version last, Instant sent, Instant news, Instant now) const;
+  /// Whether only this server has sent the oldest unheard report, and a replay that failed would leave no
+  /// time for another server's.
+  [[nodiscard]] bool is_last_try(Instant now) const;
   /// Whether the monitors listen to a downlink, which fades, and not beside the servers. It is assumed at
   /// first.
   [[nodiscard]] bool distant() const;

@@ -121,6 +121,15 @@ TEST_F(LinkHealthTest, AHoleIsReplayedUntilThatProvesUseless) {
   wait_for(Verdict::kHandOver, true);
 }
 
+TEST_F(LinkHealthTest, TheLastTryThatALargeReportHasTimeForIsAnotherServers) {
+  hear_for_a_while(275ms);
+  link.heard({heard = version, 0}, version, now);
+  link.committed({.version = ++version, .air_time = 1300ms}, true, now);
+  EXPECT_LT(wait_for(Verdict::kHandOver, true), 10s);
+  link.sending_from(now);
+  wait_for(Verdict::kReplay, true);
+}
+
 TEST_F(LinkHealthTest, BacksOffUntilSomebodyIsHeard) {
   const auto patience = [&] {
     link.sending_from(now);
