@@ -27,8 +27,9 @@ void RepairWatch::observe(const repair::ReportStream& stream, Version latest_sen
   const bool has_news = latest_sent != judged_version_;
   // A skip brings a stream up to date too, but not for long.
   if (has_news && !is_behind && now - last_skip_ > kOneSetback) losing_.reset();
-  // The worst loss lets no block through, and so shows only in those that were begun.
-  if (now - judged_ < kStep || (!has_news && blocks_lost == judged_blocks_lost_)) return;
+  // Heavy loss may let no report through for seconds, and then shows only in the blocks that it spoils.
+  const bool goes_on_losing = losing_[0] && blocks_lost != judged_blocks_lost_;
+  if (now - judged_ < kStep || !(has_news || goes_on_losing)) return;
   const std::optional<std::size_t> lacking = is_behind ? stream.packets_lacking() : 0;
   losing_ <<= 1;
   losing_[0] = !has_news || last_skip_ + kStep >= judged_ || !lacking || *lacking > lacked_;
