@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "expected_failure.h"
-#include "lab/simulate/exchange.h"
+#include "lab/simulate/story.h"
 
 namespace kestrel::lab::simulate {
 namespace {
@@ -68,6 +68,24 @@ TEST(LongBlackout, NoServerAcknowledgesARetryBeforeThePagesOfItsLostReportHaveAi
   feed.run(4min);
   EXPECT_EQ(feed.exchange.publishing().unacknowledged(), std::nullopt);
   EXPECT_GE(feed.exchange.publishing().tally().at("repeats given their first receipt"), 3);
+}
+
+TEST(FlickeringUplink, CostsATerminalNoReportThatIsSentAgain) {
+  for (const Duration flicker : {150ms, 300ms, 600ms}) {
+    Story story;
+    const auto cut_from_the_air = [&](Duration span) {
+      for (Troubles& machine : story.exchange.cluster().machines)
+        machine.cut_from_air_until = story.now + span;
+      story.run(span);
+    };
+    story.await_answer(15s);
+    story.run(10s);
+    cut_from_the_air(6s);
+    story.run(flicker);
+    cut_from_the_air(20s);
+    story.await_answer(20s);
+    EXPECT_EQ(story.desk.status(story.now).gaps_abandoned, 0) << seconds(flicker);
+  }
 }
 
 TEST(LongBlackout, NewReportsAirWithinTenSecondsOfAStormAtTheMonitors) {

@@ -159,6 +159,12 @@ bool ReportStream::give_up(const Patience& patience, Instant now) {
   return true;
 }
 
+void ReportStream::excuse(Duration silence) {
+  for (auto& [version, start] : starts_) start.heard += silence;
+  advanced_ += silence;
+  began_ += silence;
+}
+
 void ReportStream::pass_newest(Instant now) {
   if (newest_bytes() == 0) return;
   decoder_->forget_equations();

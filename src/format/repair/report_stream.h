@@ -56,6 +56,8 @@ class ReportStream {
   /// Stops waiting for what next() lacks if it is time to, and says whether it did. Later holes that are past
   /// repair go with it. Out of memory, it also gives up a whole report that has not been taken.
   bool give_up(const Patience& patience, Instant now);
+  /// Has a time in which nothing was heard count against no patience.
+  void excuse(Duration silence);
 
   /// The whole size of the newest report of which a part has come, or zero once that has been taken.
   [[nodiscard]] std::size_t newest_bytes() const { return newest_.position >= cursor_ ? newest_.size : 0; }

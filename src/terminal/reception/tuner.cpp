@@ -8,6 +8,9 @@ using namespace std::chrono_literals;
 constexpr Duration kShortestSilence = 600ms;
 /// Reports wait for one signature check for no longer, so that they cannot pass for silence.
 constexpr Duration kLongestHold = kShortestSilence / 2;
+/// A line with no packet for this long is dark. Neither repair nor a replay can come then, so no hole is
+/// given up for want of them.
+constexpr Duration kDark = 300ms;
 constexpr Duration kLongestDeferral = 6s;
 /// A terminal that has tuned in for less than this lacks the window that repair needs, and loses little by
 /// starting again.
@@ -94,6 +97,10 @@ void Tuner::guarded(Instant now, const std::function<void()>& action) {
 }
 
 void Tuner::receive(ByteView datagram, Instant arrival) {
+  const Duration silence = arrival - std::exchange(last_datagram_, std::max(arrival, last_datagram_));
+  if (silence > kDark && cache_) {
+    for (const Section section : kSections) reports_.stream(section).excuse(silence);
+  }
   // Repair's packets are of no use before their block, and every report counts while a gap is open.
   const bool may_hold =
       at_report_[kFirstSection] && !reports_.wants_repair() && arrival - reports_.last_news() < kLongestHold;
@@ -256,8 +263,9 @@ void Tuner::advance(Instant now, const ReadLoad& reads) {
   guarded(now, [&] {
     check_gap(now);
     for (const Section section : kSections) {
-      while (reports_.stream(section).give_up(
-          patience_for(section, beacon_, reports_, settings_.cache_bytes, reads), now))
+      while (now - last_datagram_ <= kDark &&
+             reports_.stream(section).give_up(
+                 patience_for(section, beacon_, reports_, settings_.cache_bytes, reads), now))
         apply_reports(now);
     }
     // Reports also pile up behind a hole before a section has begun, which is no gap.

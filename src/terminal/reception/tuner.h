@@ -147,6 +147,7 @@ class Tuner {
   BySection<bool> at_report_{};
   BySection<bool> begun_{};  ///< Whether it has ever been.
   Instant last_report_;      ///< When the latest version came.
+  Instant last_datagram_;
   std::optional<Instant> newer_coding_;
   Instant passed_at_;
   std::size_t passed_bytes_ = 0;
