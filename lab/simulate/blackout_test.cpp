@@ -88,6 +88,20 @@ TEST(FlickeringUplink, CostsATerminalNoReportThatIsSentAgain) {
   }
 }
 
+TEST(FadingUplink, CostsATerminalNoReportThatIsSentAgain) {
+  Story story;
+  const auto lose = [&](double share) {
+    for (Troubles& machine : story.exchange.cluster().machines) machine.uplink_loss = share;
+  };
+  story.await_answer(15s);
+  story.run(10s);
+  lose(0.9);
+  story.run(26s);
+  lose(0);
+  story.await_answer(20s);
+  EXPECT_EQ(story.desk.status(story.now).gaps_abandoned, 0);
+}
+
 TEST(LongBlackout, NewReportsAirWithinTenSecondsOfAStormAtTheMonitors) {
   expect_failure("waits behind the replay", [] {
     Blackout feed;

@@ -146,10 +146,13 @@ bool ReportStream::give_up(const Patience& patience, Instant now) {
   const auto [resumes, size, noticed] = starts_.begin()->second;
   const Duration waited = now - std::max(noticed, advanced_);
   const Duration followed = taken_ == 0 ? Duration() : advanced_ - began_;
+  // A replay cannot get through a deep fade either, so that wait runs only as fast as reports are heard.
+  const Version sent = starts_.rbegin()->first - starts_.begin()->first + 1;
+  const double share_heard = static_cast<double>(starts_.size()) / static_cast<double>(sent);
   const bool hopeful =
       now - noticed <= kLateness ||
       (followed >= patience.least_to_lose && repairable() && waited <= patience.for_repair) ||
-      (patience.replay_pending && waited <= kLongestWaitForReplay);
+      (patience.replay_pending && waited * share_heard <= kLongestWaitForReplay);
   if (hopeful && !patience.out_of_memory) return false;
   if (patience.out_of_memory) decoder_->forget_equations();
   cursor_ = resumes;

@@ -98,6 +98,7 @@ void Tuner::guarded(Instant now, const std::function<void()>& action) {
 
 void Tuner::receive(ByteView datagram, Instant arrival) {
   const Duration silence = arrival - std::exchange(last_datagram_, std::max(arrival, last_datagram_));
+  has_new_datagram_ = true;
   if (silence > kDark && cache_) {
     for (const Section section : kSections) reports_.stream(section).excuse(silence);
   }
@@ -259,13 +260,14 @@ void Tuner::advance(Instant now, const ReadLoad& reads) {
   receiver_.expire(now);
   for (; !deferred_.empty() && now - deferred_.front().arrival > kLongestDeferral; deferred_.pop_front())
     deferred_bytes_ -= deferred_.front().frame.size();
+  // A terminal that works through a backlog has only old arrivals, though its line is not dark.
+  const bool is_lit = std::exchange(has_new_datagram_, false) || now - last_datagram_ <= kDark;
   if (!cache_) return;
   guarded(now, [&] {
     check_gap(now);
     for (const Section section : kSections) {
-      while (now - last_datagram_ <= kDark &&
-             reports_.stream(section).give_up(
-                 patience_for(section, beacon_, reports_, settings_.cache_bytes, reads), now))
+      while (is_lit && reports_.stream(section).give_up(
+                           patience_for(section, beacon_, reports_, settings_.cache_bytes, reads), now))
         apply_reports(now);
     }
     // Reports also pile up behind a hole before a section has begun, which is no gap.

@@ -148,6 +148,7 @@ class Tuner {
   BySection<bool> begun_{};  ///< Whether it has ever been.
   Instant last_report_;      ///< When the latest version came.
   Instant last_datagram_;
+  bool has_new_datagram_ = false;  ///< Since the last advance().
   std::optional<Instant> newer_coding_;
   Instant passed_at_;
   std::size_t passed_bytes_ = 0;

@@ -1,0 +1,18 @@
+# A terminal gave up a hole while no replay could reach it
+
+**Found by** a model tester, on real processes with 600 updates a second on 1.5 Mbit/s. The uplink was dead for 6 s, worked for 0.1 s, and was dead for 20 s more.
+A write was acknowledged 0.8 s after that, and a standing watch showed it 58 to 64 s later. A fade of 90% for 26 s on 3 Mbit/s gave 24 s. No value was wrong.
+
+**Cause.** A report from past the hole started the terminal's wait of 12 s for a replay, and that wait ran while little or nothing could be heard.
+The terminal skipped the hole and ignored the replay, so its pages stayed suspect until they aired. The monitors heard the replay, and the servers acknowledged.
+
+**Fix.** No hole is given up for want of time while no packet has come for 0.3 s, and such a silence counts against no patience.
+The wait for a promised replay runs only as fast as reports are heard: with one in five, it lasts a minute.
+
+**What was rejected.** Waiting for as long as beacons promise a replay would hold a terminal that had a fade of its own for as long as the monitors are deaf.
+The first version judged darkness by arrival times alone, so a terminal that was over 0.3 s behind its socket would have given up no hole.
+
+**Cost.** A terminal in heavy loss of its own waits longer for a replay that may not cover its hole, but only while the monitors miss reports too.
+A link that delivers in bunches over 0.3 s apart stretches every patience. A fade that lets some reports through for minutes still outlasts the wait.
+
+**Tests.** `FlickeringUplink.CostsATerminalNoReportThatIsSentAgain` and `FadingUplink.CostsATerminalNoReportThatIsSentAgain`.
