@@ -10,6 +10,7 @@ The terminal skipped the hole and ignored the replay, so its pages stayed suspec
 The wait for a promised replay runs only as fast as reports are heard: with one in five, it lasts a minute.
 
 **What was rejected.** Waiting for as long as beacons promise a replay would hold a terminal that had a fade of its own for as long as the monitors are deaf.
+Leaving out silence alone mended the simulated fade of 90%, but not those of 70 to 85%.
 The first version judged darkness by arrival times alone, so a terminal that was over 0.3 s behind its socket would have given up no hole.
 
 **Cost.** A terminal in heavy loss of its own waits longer for a replay that may not cover its hole, but only while the monitors miss reports too.

@@ -89,17 +89,19 @@ TEST(FlickeringUplink, CostsATerminalNoReportThatIsSentAgain) {
 }
 
 TEST(FadingUplink, CostsATerminalNoReportThatIsSentAgain) {
-  Story story;
-  const auto lose = [&](double share) {
-    for (Troubles& machine : story.exchange.cluster().machines) machine.uplink_loss = share;
-  };
-  story.await_answer(15s);
-  story.run(10s);
-  lose(0.9);
-  story.run(26s);
-  lose(0);
-  story.await_answer(20s);
-  EXPECT_EQ(story.desk.status(story.now).gaps_abandoned, 0);
+  for (const double depth : {0.7, 0.8, 0.85, 0.9}) {
+    Story story;
+    const auto lose = [&](double share) {
+      for (Troubles& machine : story.exchange.cluster().machines) machine.uplink_loss = share;
+    };
+    story.await_answer(15s);
+    story.run(10s);
+    lose(depth);
+    story.run(26s);
+    lose(0);
+    story.await_answer(20s);
+    EXPECT_EQ(story.desk.status(story.now).gaps_abandoned, 0) << depth;
+  }
 }
 
 TEST(LongBlackout, NewReportsAirWithinTenSecondsOfAStormAtTheMonitors) {
