@@ -182,6 +182,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 - [A committed number was called refused, and the next batch was lost](bugs/retry-under-narrower-rights.md)
 - [A terminal gave up a hole while no replay could reach it](bugs/hole-given-up-in-the-dark.md)
+- [A watch through a daemon ended after Ctrl-Z](bugs/watch-after-ctrl-z.md)
 - [Replays through a lossy uplink used up a large report's 10 s](bugs/last-try-of-a-large-report.md)
 - [A file with semicolons and decimal commas was split at the commas](bugs/separator-tie.md)
 - [The second of two joined exports filled the wrong fields](bugs/joined-files-in-another-order.md)

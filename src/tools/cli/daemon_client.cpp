@@ -95,6 +95,7 @@ void DaemonClient::ask(DaemonCall call, const Wait& wait, std::optional<Timestam
 void DaemonClient::follow(DaemonCall call, Duration interval,
                           const std::function<void(const DaemonUpdate&)>& take) const {
   os::catch_stop_signals();
+  os::catch_resumptions();
   call.query.emplace_back("interval_ms", in_milliseconds(interval));
   bool behind = false;
   bool held_up = false;
@@ -115,9 +116,11 @@ void DaemonClient::follow(DaemonCall call, Duration interval,
     }
     return !os::stop_requested();
   };
-  // The daemon hangs up on a reader that takes nothing, as this command does while its own reader pauses.
+  // The daemon hangs up on a reader that takes nothing, as this command does while it is suspended or its own
+  // reader pauses.
   while (!post(call, kWatchPatience + kSlowestParsing * call.parsing, take_line) && !os::stop_requested()) {
-    if (!std::exchange(held_up, false)) throw InputError(silence());
+    const bool was_suspended = os::take_resumption();
+    if (!std::exchange(held_up, false) && !was_suspended) throw InputError(silence());
   }
 }
 
