@@ -180,6 +180,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [A member left while its promotion was committing](bugs/promotion-given-up.md)
 - [A committed number was called refused, and the next batch was lost](bugs/retry-under-narrower-rights.md)
 - [A terminal gave up a hole while no replay could reach it](bugs/hole-given-up-in-the-dark.md)
 - [A watch through a daemon ended after Ctrl-Z](bugs/watch-after-ctrl-z.md)

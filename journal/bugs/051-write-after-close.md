@@ -58,6 +58,9 @@ The cost is that a write on an idle connection waits that long if another connec
 | Close the older connections when a newer one writes. | A pool opens them again, and those are then the newer. Clients without a pool just fail. |
 | Send a byte before committing, which a closed socket answers with a reset. | RESP has no byte that means nothing, and the reply's first byte gives its outcome. Urgent data can end up in the stream. A keepalive gets no reset. |
 
+A model tester measured what that wait costs a distant publisher whose pool of three connections writes one field in turn. At round trips of 20, 80 and 250 ms the median write took 0.34, 0.98 and 1.18 s,
+where it had taken 0.12, 0.17 and 0.33 s. Other connections with its credential wait too. One connection is not slowed. The fix is kept, since the bug undid acknowledged writes.
+
 **What is left.** If the close is later still, as behind a larger backlog or a second loss, or never comes, the server gets just what it would from a pooled connection
 that was idle and then wrote, which must commit. Any rule that refuses the one refuses the other. `test_a_write_that_the_network_held_up_on_an_open_connection_does_not_undo_a_later_one` is a strict expected failure.
 

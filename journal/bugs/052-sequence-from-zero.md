@@ -41,3 +41,7 @@ and one more lookup for each numbered write while they are kept. That time was n
 
 **After an upgrade.** A model tester found that a number 0 which 0.3.0 had committed, and whose receipt was gone, was told that
 it was not applied. Older tables do not say whether a name began at 0 or 1, so the refusal now names both possibilities.
+
+**What the late 0 brought with it.** A model tester found that a second run which used the name again, from 0, was acknowledged with its fields dropped, where it used to be refused.
+A late 0 is now taken only for a minute. Within that minute nothing tells the two apart, and a second run's 1 is taken for a repeat in any case.
+In 22 of that tester's 3,000 random keys, a record with no value was listed in one order and not in the other. Both have expected failures.

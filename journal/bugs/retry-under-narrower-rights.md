@@ -12,9 +12,9 @@ A server that refuses a numbered batch itself, for whatever cause, sends it to t
 gives its own error only if the number is free.
 
 **What failed on the way.** The first fix always gave `COMMITTED`. The tester's publisher, written for 0.3.0, took that for a refusal and still lost its next batch.
+Another model tester broke the second twice. While only one server had the narrower rights, a first try that was held up at another committed after the retry's `NOPERM`, in 5 of 6 runs. A spoilt batch now gets `TRYAGAIN` until its
+server's rights are the committed ones, which refuse the first try too. And a spoilt repeat that had waited while publishing was closed got an empty array. It gets `TRYAGAIN`.
 
 **Cost.** A bad numbered batch takes a version to be refused, and gets `TRYAGAIN` while there is no broadcaster. `NOPERM` for a command after `KESTREL.BATCH` now comes at `EXEC`. One flag is added to forwarded batches.
-
-**What is left.** The first try may still be on its way through a server with the old rights, and commit after the retry is refused. That needs a minority of servers with the new rights, and was not shown.
 
 **Tests.** `test_a_retry_under_narrower_rights_is_told_that_its_number_has_committed`, which failed without the fix, and `BatchGateTest.ANumberThatHasCommittedIsNeverCalledRefused`.

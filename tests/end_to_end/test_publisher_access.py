@@ -111,8 +111,17 @@ def test_a_retry_under_narrower_rights_is_told_that_its_number_has_committed(mak
     else:
         with pytest.raises(redis.ResponseError, match="^COMMITTED .* the last one committed is 1"):
             send(1, "ask")
-    with pytest.raises(redis.ResponseError, match="may not change the field"):
-        send(2, "ask")
+
+    def refusal():
+        with pytest.raises(redis.ResponseError) as error:
+            send(2, "ask")
+        return str(error.value)
+
+    assert "differ between the servers" in refusal(), "another server might yet commit a try of 2"
+    for other in (each for each in feed.servers if each is not server):
+        edit_settings(other, r'^name = "kept"', 'name = "kept"\nfields = ["bid"]')
+        reload(other)
+    wait_until(lambda: "may not change the field" in refusal(), "the rights to commit")
     send(2, "bid")
     assert client(feed, server, "kept").hmget("K0001", "ask", "bid") == ["1.00", "2.00"]
 

@@ -182,10 +182,10 @@ def test_one_files_options_do_not_apply_to_the_next(page):
 
 
 def test_options_and_aliases_last_until_they_are_removed(page):
-    page.choose("#holdings", "code,held\nten,2\n")
+    page.choose("#holdings", "tag,held\nten,2\n")
     page.wait_for("“Symbol column” under Options")
     page.find("summary").click()
-    page.find("[name=key_column]").send_keys("code", Keys.TAB, "held", Keys.TAB)
+    page.find("[name=key_column]").send_keys("tag", Keys.TAB, "held", Keys.TAB)
     page.choose("#aliases", "this is no alias file\n")
     page.wait_for("of the aliases")
     page.find("summary").click()

@@ -64,13 +64,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("workload", help="A name that `kestrel-lab generate` takes")
     parser.add_argument("--terminals", default="1000")
+    parser.add_argument("--scale", default="1", help="Of the records, the updates, the link and the cache")
     parser.add_argument("--seconds", default="600")
     parser.add_argument("--tail-seconds", default="60", help="How long the last reads may wait")
     parser.add_argument("--lab", default=LAB, help="The kestrel-lab program")
     options, others = parser.parse_known_args()
     with tempfile.TemporaryDirectory(prefix="kestrel-crowd-") as folder, tempfile.TemporaryFile() as output:
         size = ["--terminals", options.terminals, "--seconds", options.seconds]
-        size += ["--tail-seconds", options.tail_seconds]
+        size += ["--tail-seconds", options.tail_seconds, "--scale", options.scale]
         subprocess.run([options.lab, "generate", options.workload, "--out", folder, *size], check=True)
         command = [options.lab, "bench", folder, "--per-core", "1000", "--json", *others]
         with subprocess.Popen(command, stdout=output) as bench:

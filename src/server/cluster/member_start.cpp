@@ -20,6 +20,7 @@ constexpr Duration kCopyTimeout = seconds(20);
 /// Long enough to receive a snapshot of a full log.
 constexpr Duration kProgressPatience = seconds(90);
 constexpr Duration kSponsorPatience = seconds(1);
+constexpr Duration kPromotionPatience = seconds(15);
 constexpr Duration kLearnerPatience = seconds(5);
 constexpr Duration kRestAfterFailedSeed = seconds(10);
 /// A member that may be alive is removed only if this many vote, so that no voter is ever left alone.
@@ -65,6 +66,10 @@ const etcd::Member* find_member(const etcd::MemberListResponse& members, const C
 
 std::size_t count_voters(const etcd::MemberListResponse& members) {
   return std::ranges::count(members.members(), false, &etcd::Member::is_learner);
+}
+
+Duration patience_with(const std::optional<MemberStatus>& sponsor, bool promoting) {
+  return promoting && (!sponsor || sponsor->phase == Phase::kVoting) ? kPromotionPatience : kSponsorPatience;
 }
 
 Voters voters_of(const StoredMembers& members, const ClusterSettings& settings) {
@@ -163,10 +168,13 @@ std::unique_ptr<RunningMember> MemberStarter::join(const MemberStatuses& statuse
       settings_, folder_, EtcdLaunch{program, folder, list_for_launch(enrolment->added()), urls});
   await_sound_copy(*member, sponsor, enrolment->committed_index());
   status_.prepare_to_vote(statuses[sponsor]->lineage);
-  await(*member, "be promoted", sponsor, [&](const etcd::StatusResponse& status) {
-    if (status.is_learner()) links_.promote_member(sponsor, enrolment->added().member().id());
-    return !status.is_learner();
-  });
+  await(
+      *member, "be promoted", sponsor,
+      [&](const etcd::StatusResponse& status) {
+        if (status.is_learner()) links_.promote_member(sponsor, enrolment->added().member().id());
+        return !status.is_learner();
+      },
+      true);
   return member;
 }
 
@@ -232,7 +240,7 @@ std::string MemberStarter::list_for_launch(const etcd::MemberAddResponse& added)
 }
 
 void MemberStarter::await(RunningMember& member, std::string_view goal, std::optional<std::size_t> sponsor,
-                          const std::function<bool(const etcd::StatusResponse&)>& done) {
+                          const std::function<bool(const etcd::StatusResponse&)>& done, bool promoting) {
   const std::string failure = fmt::format("the new member did not {}: ", goal);
   Instant progressed = os::local_now();
   Instant sponsored = progressed;
@@ -246,8 +254,10 @@ void MemberStarter::await(RunningMember& member, std::string_view goal, std::opt
       if (std::exchange(applied, status->applied_index()) != status->applied_index())
         progressed = os::local_now();
     }
-    if (!sponsor || links_.ask(*sponsor).value_or(MemberStatus()).writes) sponsored = os::local_now();
-    require(os::local_now() - sponsored < kSponsorPatience, failure + "its sponsor cannot write");
+    const std::optional<MemberStatus> heard = sponsor ? links_.ask(*sponsor) : std::nullopt;
+    if (!sponsor || (heard && heard->writes)) sponsored = os::local_now();
+    require(os::local_now() - sponsored < patience_with(heard, promoting),
+            failure + "its sponsor cannot write");
     require(os::local_now() - progressed < kProgressPatience, failure + "it makes no progress");
   }
 }

@@ -48,7 +48,7 @@ class MemberStarter {
   [[nodiscard]] std::string list_for_launch(const etcd::MemberAddResponse& added) const;
   /// Polls the member until `done`, for as long as it makes progress.
   void await(RunningMember& member, std::string_view goal, std::optional<std::size_t> sponsor,
-             const std::function<bool(const etcd::StatusResponse&)>& done);
+             const std::function<bool(const etcd::StatusResponse&)>& done, bool promoting = false);
 
   const ClusterSettings& settings_;
   LogFolder& folder_;
@@ -66,6 +66,10 @@ bool belongs_to(const etcd::Member& member, const ClusterSettings& settings, std
 const etcd::Member* find_member(const etcd::MemberListResponse& members, const ClusterSettings& settings,
                                 std::size_t server);
 std::size_t count_voters(const etcd::MemberListResponse& members);
+/// How long a new member waits for a sponsor that cannot write. A promotion that has been asked for may yet
+/// commit, and a member that left then would take the quorum with it.
+Duration patience_with(const std::optional<MemberStatus>& sponsor, bool promoting);
+
 Voters voters_of(const StoredMembers& members, const ClusterSettings& settings);
 
 }  // namespace kestrel::cluster

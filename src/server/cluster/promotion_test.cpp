@@ -25,6 +25,17 @@ TEST(Seeding, PassesToAnotherServerIfTheMemberOfTheBestLogCannotRun) {
   EXPECT_TRUE(cluster.serves(1));
 }
 
+TEST(Promotion, IsAwaitedThroughAStallOfItsSponsorButNotOnceThatHasStopped) {
+  constexpr Duration kStall = std::chrono::seconds(5);
+  MemberStatus sponsor;
+  sponsor.phase = Phase::kVoting;
+  EXPECT_GT(patience_with(sponsor, true), kStall);
+  EXPECT_GT(patience_with(std::nullopt, true), kStall);
+  EXPECT_LT(patience_with(sponsor, false), kStall);
+  sponsor.phase = Phase::kSurveyed;
+  EXPECT_LT(patience_with(sponsor, true), kStall);
+}
+
 TEST(Promotion, AMemberThatHasNotCaughtUpHasNoVote) {
   TestCluster cluster(3);
   ASSERT_NO_FATAL_FAILURE(cluster.create());

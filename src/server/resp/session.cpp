@@ -109,9 +109,9 @@ void Session::review_rights() {
     if (account == nullptr) throw CodedError("NOPERM this credential has been revoked");
     // A connection may log in again under another name while its earlier writes wait.
     if (work.batch.publisher != account->name) throw CodedError("NOPERM the publishers' rights have changed");
+    work.batch.rights = account->rights_digest;
     for (Command& command : work.batch.commands) apply_rights(*account, *work.schema, command);
     apply_rights_to_loads(work, *account);
-    work.batch.rights = account->rights_digest;
   };
   pipeline_.review_unsent([&](Work& work) {
     try {

@@ -10,6 +10,9 @@ namespace {
 
 using Status = resp::Receipt::Status;
 
+constexpr std::string_view kRightsDiffer =
+    "the publisher's rights have changed, or differ between the servers' settings";
+
 resp::Receipt denial(std::string reason) { return refusal(Status::kRejected, std::move(reason), "NOPERM"); }
 resp::Receipt postponement(std::string_view reason) {
   return refusal(Status::kTryAgain, std::string(reason));
@@ -19,7 +22,7 @@ resp::Receipt postponement(std::string_view reason) {
 
 std::optional<resp::Receipt> BatchGate::check(Submission& submission) {
   std::optional<resp::Receipt> refused = check_this_try(submission);
-  if (!refused || refused->status != Status::kRejected) return refused;
+  if (!refused || (refused->status != Status::kRejected && !submission.batch->spoilt)) return refused;
   // A publisher gives a refused number to its next batch, which would be taken for a repeat and lost.
   const std::optional<RetryKey> key = retry_key_of(*submission.batch);
   if (!key || !retries_.committed(*key)) return refused;
@@ -33,7 +36,7 @@ std::optional<resp::Receipt> BatchGate::check(Submission& submission) {
 }
 
 std::optional<resp::Receipt> BatchGate::check_this_try(Submission& submission) {
-  if (submission.batch->spoilt) return refusal(Status::kRejected, "the batch is spoilt");
+  if (submission.batch->spoilt) return judge_spoilt(*submission.batch);
   if (std::optional<resp::Receipt> refused = check_publisher(submission)) return refused;
   if (submission.late) return postponement(resp::kOutOfTouch);
   const std::string& relied_on = submission.batch->utc_offset;
@@ -41,6 +44,14 @@ std::optional<resp::Receipt> BatchGate::check_this_try(Submission& submission) {
   if (utc_offset_.empty()) utc_offset_ = utc_offset_of(schema_);
   if (relied_on != utc_offset_) return postponement(resp::kOffsetChanged);
   return std::nullopt;
+}
+
+resp::Receipt BatchGate::judge_spoilt(const Batch& batch) const {
+  const auto known = roster_.find(batch.credential);
+  // An earlier try may be on its way through a server that admits it.
+  if (known != roster_.end() && known->second.rights && digest_of(*known->second.rights) != batch.rights)
+    return postponement(kRightsDiffer);
+  return refusal(Status::kRejected, "the batch is spoilt");
 }
 
 std::optional<resp::Receipt> BatchGate::check_publisher(Submission& submission) {
@@ -70,8 +81,7 @@ std::optional<resp::Receipt> BatchGate::check_rights(Submission& submission, con
     return denial(std::string(text.substr(text.find(' ') + 1)));
   }
   // A load's first and last keys come here cut short, so they cannot be checked again.
-  if (!batch.load_steps.empty() || !batch.claims.empty())
-    return postponement("the publisher's rights have changed, or differ between the servers' settings");
+  if (!batch.load_steps.empty() || !batch.claims.empty()) return postponement(kRightsDiffer);
   submission.batch = std::make_shared<const Batch>(std::move(batch));
   return std::nullopt;
 }

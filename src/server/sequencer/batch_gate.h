@@ -16,6 +16,7 @@ class BatchGate {
 
  private:
   std::optional<resp::Receipt> check_this_try(Submission& submission);
+  [[nodiscard]] resp::Receipt judge_spoilt(const Batch& batch) const;
   std::optional<resp::Receipt> check_publisher(Submission& submission);
   std::optional<resp::Receipt> check_rights(Submission& submission, const Rights& rights);
 

@@ -71,6 +71,8 @@ TEST_F(BatchGateTest, ANumberThatHasCommittedIsNeverCalledRefused) {
   spoilt.spoilt = true;
   roster.at(kCredential).rights = Rights{.key_prefixes = {"B"}};
   EXPECT_THAT(verdict(batch), StartsWith("NOPERM"));
+  EXPECT_THAT(verdict(spoilt), StartsWith("TRYAGAIN"));
+  spoilt.rights = digest_of(roster.at(kCredential).rights.value());
   EXPECT_THAT(verdict(spoilt), testing::EndsWith("spoilt"));
 
   retries.remember(retry_key_of(batch).value(),

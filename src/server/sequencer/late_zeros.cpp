@@ -40,11 +40,16 @@ std::size_t LateZeros::Series::cost() const {
   return kKeysForName + writes.keys();
 }
 
+void LateZeros::pass(Instant now) {
+  now_ = now;
+  while (!by_age_.empty() && now - by_age_.front().began > kLongestWait) drop(by_age_.front().name);
+}
+
 void LateZeros::committed(const std::string& series, const Batch& batch) {
   const std::uint64_t sequence = batch.sequence.value().second;
   if (sequence <= 1) drop(series);
   if (sequence == 1 && !batch.follows_zero) {
-    by_name_[series] = by_age_.insert(by_age_.end(), {series});
+    by_name_[series] = by_age_.insert(by_age_.end(), {series, now_});
     cost_ += by_age_.back().cost();
   }
   const auto found = by_name_.find(series);

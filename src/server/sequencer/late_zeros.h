@@ -34,10 +34,13 @@ class LaterWrites {
 /// keeps what each series has written since its 1, if that committed in this epoch.
 class LateZeros {
  public:
+  /// A later 0 is more likely from another run that uses the name again.
+  static constexpr Duration kLongestWait = std::chrono::minutes(1);
   static constexpr std::size_t kMostKeysOfSeries = 65'536;
   /// Past this, the series that began first are dropped.
   static constexpr std::size_t kMostKeys = 4 * kMostKeysOfSeries;
 
+  void pass(Instant now);
   /// For each numbered batch that commits, but not for its repeats.
   void committed(const std::string& series, const Batch& batch);
   /// Null if that is not known.
@@ -46,6 +49,7 @@ class LateZeros {
  private:
   struct Series {
     std::string name;
+    Instant began;
     LaterWrites writes;
 
     [[nodiscard]] std::size_t cost() const;
@@ -56,6 +60,7 @@ class LateZeros {
   std::list<Series> by_age_;
   std::map<std::string, std::list<Series>::iterator> by_name_;
   std::size_t cost_ = 0;
+  Instant now_;
 };
 
 }  // namespace kestrel::sequencer

@@ -61,6 +61,38 @@ Batch random_batch(std::uint64_t sequence, std::mt19937& random) {
   return batch;
 }
 
+TEST(LateZero, DelistsARecordThatItWouldHaveLeftEmpty) {
+  expect_failure("listed and empty", [] {
+    const Batch zero =
+        numbered(0, {{Command::Kind::kSet, "new", {{kBid, Value()}, {kAsk, std::int64_t{1}}}}});
+    const Batch one = numbered(1, {{Command::Kind::kClear, "new", {{kAsk, Value()}}}});
+    Feed in_order;
+    in_order.commit({zero, one});
+    Feed late;
+    late.commit({one, zero});
+    EXPECT_EQ(late.row("new"), in_order.row("new")) << "listed and empty";
+  });
+}
+
+/// A run writes A as number 1, and so much later another run writes it as number 0 of the same name.
+void expect_second_run_applied_or_refused(Duration later) {
+  Feed feed;
+  feed.commit({numbered(1, {set_bid("A", 1)})});
+  feed.now += later;
+  const bool acknowledged =
+      feed.commit({numbered(0, {set_bid("A", 2)})}).at(0).status == Status::kAcknowledged;
+  EXPECT_TRUE(!acknowledged || feed.row("A")[kBid] == Value(std::int64_t{2})) << "acknowledged and dropped";
+}
+
+TEST(LateZero, IsNotTakenFromALaterRunUnderTheSameName) {
+  expect_second_run_applied_or_refused(std::chrono::seconds(61));
+}
+
+TEST(LateZero, IsNotTakenFromARunThatFollowsAtOnceUnderTheSameName) {
+  expect_failure("acknowledged and dropped",
+                 [] { expect_second_run_applied_or_refused(std::chrono::seconds(1)); });
+}
+
 TEST(LateZero, LeavesTheRecordsAsIfItHadComeFirst) {
   for (unsigned seed = 0; seed < 1000; ++seed) {
     std::mt19937 random(seed);

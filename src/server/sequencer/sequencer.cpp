@@ -69,6 +69,7 @@ Proposal Sequencer::proposal(const store::Store& store, const RetryTable& retrie
                              Instant now) {
   short_of_room_ = needs_time_ = false;
   closed_connections_.begin_version();
+  late_zeros_.pass(now);
   Proposal proposal;
   if (admission.closed.empty()) {
     std::vector<Decision> refused;
@@ -248,7 +249,8 @@ void Sequencer::refuse_overdue(Proposal& proposal, const RetryTable& retries, co
     std::optional<resp::Receipt> first;
     // While publishing is closed the log may not be trimmed, so no rows go into it.
     const bool may_log = admission.closed.empty() ? !awaits_log(batch, now) : !reads(batch);
-    if (bytes <= most_bytes && may_log) first = answer_to_repeat(retries, *batch.submission.batch);
+    if (bytes <= most_bytes && may_log && !batch.submission.batch->spoilt)
+      first = answer_to_repeat(retries, *batch.submission.batch);
     if (first) {
       bytes += batch.submission.weight + bytes_read_by(*first);
       drop_unasked_rows(*first, *batch.submission.batch);

@@ -96,6 +96,15 @@ TEST_F(SequencerTest, WhilePublishingIsClosedARepeatPutsNoRowsInTheLog) {
   EXPECT_EQ(repeat(), Status::kAcknowledged);
 }
 
+TEST_F(SequencerTest, WhilePublishingIsClosedASpoiltRepeatIsNotGivenAReplyThatItCannotSpell) {
+  submit({.sequence = {{"run", 1}}, .commands = {set_bid("A", 1)}});
+  commit();
+  admission.closed = "no monitor hears the air";
+  const Ticket ticket = submit({.sequence = {{"run", 1}}, .spoilt = true});
+  for (int version = 0; version < 50; ++version) commit();
+  EXPECT_EQ(receipts.at(ticket).status, Status::kTryAgain);
+}
+
 TEST_F(SequencerTest, ReadsPutNoMoreInTheLogThanTrimmingFreesAndHoldUpNoOtherPublisher) {
   submit({.commands = {{Command::Kind::kSet, "A", {{kName, std::string(16'000, 'n')}}}}});
   Batch reading{.publisher = "reader", .commands = std::vector<Command>(250, {Command::Kind::kRead, "A"})};
