@@ -215,14 +215,15 @@ The new real-time unit tests passed 4 to 30 times each, and the end-to-end tests
 
 ## The fourth reading
 
-A fourth model, which wrote none of the changes, read the same two diffs, the rigs and the planted bugs from b658a80b to 98bed3c3. These verdicts are
-model-made, and by reading unless a run is named. Nothing was run under the sanitizers, and only one planted bug was run.
+A fourth model, which wrote none of the changes, read the same two diffs, the rigs and the planted bugs from b658a80b to 0a625e1d. These verdicts are
+model-made, and by reading unless a run is named. Only one planted bug was run.
 
 ### Looser, and not put back
 
 `test_a_feed_whose_only_disk_is_very_slow_comes_on_air` had 60 s as an expected failure, and has the usual 120 s as a plain test. At 60 s it failed the one run that
 was made with that limit, under `nice` at a load of 170 on 32 cores, and left no log.
-The 26 runs after it took 37 to 42 s, at loads of 100 to 205. So that was a rare extra wait, and its cause is not known. The old limit would fail now and then, and the new one hides it.
+Another 86 starts took 37 to 47 s, at loads of 100 to 205, crowded onto one core, or under the sanitizers. So that was a rare extra wait, and its cause is not known.
+One commit took 3.8 s, where a probe is allowed about 4.2 s, so a member that was replaced is a guess. The old limit would fail now and then, and the new one hides that wait.
 
 ### Looser without need, and tightened
 
@@ -246,6 +247,8 @@ The old test's four demands are all kept. The crowd's check of its recording is 
 | Three tests send `PING ALIVE` in place of `PING`. | That is the fix. Two tests now demand that a bare `PING` counts for nothing. |
 | `Publishing.NumberOneSaysWhether...` sees a third batch. | A spoilt batch now asks whether its number has committed. The two old checks stay. |
 | Two planted bugs, of an outage and of a recoded page, name new tests. | They had survived the old ones, which stay. The new ones test the defence directly, so no test shows either fault in an answer. |
+| `test_options_and_aliases_last_until_they_are_removed` has the header `tag` for `code`. | It needs a header that is not understood, and `code` now is. |
+| The two tests of a retry under narrower rights expect `TRYAGAIN` while the servers' rights differ. | That is the fix. Both still demand the lasting refusal once the rights have committed. |
 | The expected failure for forged packets has three where it had one. | One is mended, and its test went from one trial to 1,000. |
 
 ### As strict, or stricter
@@ -257,6 +260,7 @@ The old test's four demands are all kept. The crowd's check of its recording is 
 | `test_replace_fails_if_too_few...` | It goes on to a restart of all. |
 | `Surroundings.*`, `KeyLedger.*`, `entry_test` and `Draft.KnowsATrailer...` | New types, with the same inputs or more. An outline now passes through its stored form. |
 | The holdings' test market and collections | Every old quote and file is kept. |
+| `SmallCache`'s relay, which became `FrameRelay` | It drops and passes the same packets. Its new stop at total loss is for another test. |
 | The other planted bugs | The same faults in moved code, and many more |
 
 ### Margins of the new tests
@@ -264,7 +268,7 @@ The old test's four demands are all kept. The crowd's check of its recording is 
 `test_a_stuck_publisher_that_still_pings_is_named` judged its last ten samples before a certain version. On a busy machine those reach back to before the deadline, which an
 expected failure survives and a plain test does not. It now takes ten samples from the 30th version on, which is where they began on an idle machine.
 No other new test races a sleep. Nineteen end-to-end cases each ended as they should in one run under `nice` at a load of about 200. `Lineage.*`, which draws
-real random numbers, passed 741 of 741 runs.
+real random numbers, passed 741 of 741 runs. The suspended watch passed 15 of 15, and eleven of the nineteen also ended as they should under the sanitizers.
 
 ### What the manual no longer promises
 
@@ -272,8 +276,9 @@ real random numbers, passed 741 of 741 runs.
 |---|---|
 | Only `PING ALIVE` is a sign of life. | Yes: a publisher must change one command. The changelog has the step, and 0.3.0 takes the new form. |
 | A restore no longer wins over what others acknowledge after it, and its discards are kept. | A repeated command, and disk space. Both have steps. |
-| A write that may have been held up waits for a close for up to 0.9 s, where it waited 50 ms. | Yes: time, for distant publishers |
-| A late batch 0 commits without the fields that later numbers wrote. | It was refused. Its replies now read the later records, as the manual says. |
+| A write that may have been held up waits for a close for up to 0.9 s, where it waited 50 ms. | Yes: a distant pool that writes one field in turn is [up to six times slower](bugs/051-write-after-close.md). The changelog lacked that and its step, and now has both. |
+| For a minute, a late batch 0 commits without the fields that later numbers wrote. | Yes: a second run that reuses a name within that minute has its 0 acknowledged and dropped, where it was refused. That is a known issue. The changelog lacked the step, and now has it. |
+| A bad numbered batch gets `TRYAGAIN` while its server's rights differ from the committed ones. | Yes: that server gives it no lasting refusal until they agree. |
 | A key goes only when the last of its sources drops it, and never if over eight have listed it at once. | Yes: a source that has stopped keeps keys listed until it is retired, as the manual says. |
 | Reads in batches get 1 MiB a second while etcd holds much memory. The changelog no longer says that etcd stays within 1 GB. | Yes: time. The bound was untrue while servers rejoined. |
 | A cache may pass its limit if models and arriving packets leave it under 144,000 bytes, or under what its small watches take. | The words allow more than "smaller than the models" did. The product passed its limit there before, and in more cases. |

@@ -21,7 +21,8 @@ It is now the disk's own trial, for as long as the probes bear that out.
 | Three, 200 ms | None in 70 s | 37 s, and 30 and 33 s with earlier forms of the fix |
 | Three, 450 ms | Not run | None in 110 s, with an earlier form |
 
-Most of that time is etcd's own start, which takes about 28 syncs.
+Most of that time is etcd's own start, which takes about 28 syncs. In [87 more starts](../changed-tests-0.4.0.md#looser-and-not-put-back) of one server, 86 took 37 to 47 s, and one was not on air
+after 60 s. Its cause is not known.
 
 **What is left.** At 450 ms etcd's leader is silent for longer than the 200 ms after which the others elect another, changes of membership time out, and a commit outlasts the longest lease.
 Longer limits would have to be fixed when a member starts, and agreed between servers. One slow moment at power-on would then slow every later failover, so that was not built.
