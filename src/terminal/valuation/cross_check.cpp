@@ -94,10 +94,13 @@ class Comparison {
   }
 
  private:
+  [[nodiscard]] bool is_round() const {
+    return std::fmod(position_.holding->quantity.approximate(), 1000) == 0;
+  }
+
   [[nodiscard]] bool is_fund_by_price() const {
-    const bool is_round = std::fmod(position_.holding->quantity.approximate(), 1000) == 0;
     return stated_.may_be_fund && stated_.likeness < Likeness::kClose && stated_.price &&
-           !has_price_of_bond() && is_near_price(*stated_.price, is_round ? kDaysMove : kMonthsMove);
+           !has_price_of_bond() && is_near_price(*stated_.price, is_round() ? kDaysMove : kMonthsMove);
   }
 
   [[nodiscard]] bool has_price_of_bond() const {
@@ -137,8 +140,16 @@ class Comparison {
     return stated_.likeness == Likeness::kAssumed && !stated_.identity_question.empty();
   }
 
+  /// A name never outweighs the line's figures, and one that a company could have needs their support.
   [[nodiscard]] bool is_fund_by_name() const {
-    return stated_.is_only_classed && holdings_file::may_name_fund(position_.matched_name);
+    if (!stated_.is_only_classed) return false;
+    if (holdings_file::names_fund(position_.matched_name)) {
+      const double most = kMostUnlike.front();
+      return stated_.price ? is_near_price(*stated_.price, most)
+                           : !stated_.value || is_value(*stated_.value, most);
+    }
+    return holdings_file::may_name_fund(position_.matched_name) && stated_.price && !has_price_of_bond() &&
+           !is_round() && is_near_price(*stated_.price, kMonthsMove);
   }
 
   /// Where only a class speaks of bonds, a value that is the quantity times the price is no bond's. Without

@@ -221,8 +221,10 @@ class Remarks {
       words.resize(std::min(words.size(), kWordsOfSubject));
       return std::ranges::none_of(words, marks_notice);
     }
+    const bool points_at_more = squeezed(text).find("yourother") != std::string::npos &&
+                                is_about_holdings(text) && !is_about_scope(text);
     const bool is_notice =
-        std::ranges::any_of(words, marks_notice) && !mentions(text, {"i", "my"}) &&
+        !points_at_more && std::ranges::any_of(words, marks_notice) && !mentions(text, {"i", "my"}) &&
         !(mentions(text, {"some", "only"}) && mentions_positions(text) && is_about_holdings(text));
     if (is_notice || count_in(text) || omits(text)) return false;
     return !has_values_ || is_about_holdings(text) ||

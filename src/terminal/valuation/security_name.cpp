@@ -39,6 +39,10 @@ Reading Name::reading() const {
   return reading;
 }
 
+bool Name::is_surely_fund() const {
+  return says_fund_ || (is_fund_ && tail_ == 0 && (is_fund_brand(words_[0]) || spans_maturities()));
+}
+
 bool Name::is_debt() const {
   return text_.find('%') != std::string_view::npos || labels_debt(text_) || has({"due"}) ||
          (is_face_value_ && is_numbered_);
@@ -182,11 +186,16 @@ bool Name::has_terms() const {
   return figures > 1 && (is_face_value_ || words_[0] == symbol_);
 }
 
+bool names_fund(std::string_view text) {
+  const Name name(text, Entry());
+  return name.is_surely_fund() ||
+         (!name.is_company() && (labels_debt(text) || mentions(text, {"treasury"}))) ||
+         name.reading() >= Reading::kOtherUnit;
+}
+
 bool may_name_fund(std::string_view text) {
   const Name name(text, Entry());
-  return name.is_fund() ||
-         (!name.is_company() && (labels_debt(text) || mentions(text, {"treasury", "trust", "credit"}))) ||
-         name.reading() >= Reading::kOtherUnit;
+  return name.is_fund() || (!name.is_company() && mentions(text, {"trust", "credit"}));
 }
 
 }  // namespace kestrel::holdings_file

@@ -19,6 +19,8 @@ class Name {
   /// Whether it spells a bond out, and does not only have figures.
   [[nodiscard]] bool is_debt() const;
   [[nodiscard]] bool is_fund() const { return is_fund_; }
+  /// Not only by a word that companies have too, such as Fidelity or Portfolio.
+  [[nodiscard]] bool is_surely_fund() const;
   [[nodiscard]] bool is_company() const { return tail_ > 0 && !is_fund_; }
   /// A fund may be called Short, but a company is not.
   [[nodiscard]] bool says_not_long() const;
@@ -58,6 +60,8 @@ class Name {
 };
 
 /// Whether a feed's name for an instrument says that it is a fund, or itself a debt or a preferred share.
+bool names_fund(std::string_view text);
+/// Whether it is like a fund's, as the names of some companies are too.
 bool may_name_fund(std::string_view text);
 
 }  // namespace kestrel::holdings_file

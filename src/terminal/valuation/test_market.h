@@ -38,6 +38,8 @@ inline Record quote(const std::string& key) {
 inline std::string name_in_feed(const std::string& key) {
   const std::map<std::string, std::string> names = {{"IBM", "International Business Machines Corporation"},
                                                     {"KO", "Coca-Cola"},
+                                                    {"BBB", "Beta Realty Trust"},
+                                                    {"CCC", "Fidelity Gamma Services"},
                                                     {"BAC", "BANK OF AMERICA CORP"},
                                                     {"BND", "Vanguard Total Bond Market"},
                                                     {"TLT", "20+ Year Treasury Bond ETF"},

@@ -65,6 +65,28 @@ TEST(WholeFiles, TheFeedsNameTellsABondFromAFundOfBonds) {
   EXPECT_EQ(funds.value_with_feeds_names(), "91000 USD");
 }
 
+TEST(WholeFiles, ANameThatIsLikeAFundsNeedsTheLinesOwnPrice) {
+  const std::string header = "Symbol,Asset Class,Quantity,Price / ";
+  for (const char* row :
+       {"BBB,Corporate Bond,25000,98.5", "BBB,Preferred Stock,300,17.5", "BBB,Fixed Income,25000,",
+        "BBB,Bond,10,", "CCC,Fixed Income,25000,99.5", "CCC,Bond,25,99.5", "PFF,Preferred Stock,300,17.5"}) {
+    EXPECT_THAT(File{.text = header + row}.value_with_feeds_names(), testing::StartsWith("line 2: ")) << row;
+  }
+  const File funds{.text = header + "BBB,Fixed Income,100,20.1 / TLT,Fixed Income,1000,88.4"};
+  EXPECT_EQ(funds.value_with_feeds_names(), "92000 USD");
+}
+
+TEST(WholeFiles, ANoticeThatPointsAtOtherHoldingsIsInDoubt) {
+  const std::string table = "Symbol,Quantity,Price,Value\nAAA,10,10,100\n\nPlease visit our website for ";
+  EXPECT_THAT(File{.text = table + "your other holdings."}.value(), testing::HasSubstr("line 4"));
+  EXPECT_EQ(File{.text = table + "more information."}.value(), "100 USD");
+}
+
+TEST(WholeFiles, ACodeThatIsNoSymbolIsNotValuedAsOne) {
+  const File file{.text = "Code,Name,Quantity / T,Apple Inc,10"};
+  expect_failure("as a symbol", [&] { EXPECT_NE(file.value(), "200 USD") << "as a symbol would be"; });
+}
+
 TEST(WholeFiles, ABondUnderItsIssuersTickerIsNotValuedAsShares) {
   const File file{.text = "Symbol,Asset Class,Quantity\nAAA,Equity,100\nBBB,Fixed Income,250\n"};
   expect_failure("as a fund", [&] { EXPECT_NE(file.value(), "6000 USD") << "as a fund of bonds would be"; });
