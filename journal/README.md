@@ -181,6 +181,9 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [The manual's way back from a restore lost updates and forgot the air](bugs/way-back-from-discards.md)
+- [`data/discarded` appeared with no restore, and came back once removed](bugs/discards-without-a-restore.md)
+- [`restore` failed on a bundle that had no certificates yet](bugs/restore-before-certify.md)
 - [A member left while its promotion was committing](bugs/promotion-given-up.md)
 - [A committed number was called refused, and the next batch was lost](bugs/retry-under-narrower-rights.md)
 - [A terminal gave up a hole while no replay could reach it](bugs/hole-given-up-in-the-dark.md)

@@ -1,10 +1,12 @@
 """Starts that would pass over acknowledged updates, or over a restore, wait for the operator."""
 
+import re
 import shutil
 
 from harness import kestrel, wait_until
 from server_rig import Publisher, edit_settings, members
-from test_old_disks import log_of, recover
+from terminal_daemon import Daemon
+from test_old_disks import bids, log_of, recover
 
 
 def start_all(feed):
@@ -16,6 +18,32 @@ def check_asks(feed, words):
     start_all(feed)
     wait_until(lambda: words in log_of(feed.servers[0]) or feed.healthy(), "the question")
     assert words in log_of(feed.servers[0])
+
+
+def has_kept_discards(server):
+    """A log is marked with its site once the copy is whole."""
+    sites = [kept.name.removeprefix("for-") for kept in server.data.glob("discarded/*")]
+    return any(any(server.data.glob(f"log/*/site-{site}")) for site in sites)
+
+
+def put_back(server):
+    (kept,) = (server.data / "discarded").iterdir()
+    for name in ("log", "checkpoints"):
+        (server.data / name).rename(server.bundle / f"restored-{name}")
+        (kept / name).rename(server.data / name)
+
+
+def offered_version(server):
+    return int(re.search(r"loss-after (\d+)", kestrel("recover", server.config, check=False).stdout)[1])
+
+
+def go_back(feed):
+    """The steps under "Two histories" in docs/operations.md."""
+    wait_until(lambda: all(map(has_kept_discards, feed.servers)), "the copies")
+    feed.kill()
+    for server in feed.servers:
+        put_back(server)
+    recover(max(feed.servers, key=offered_version))
 
 
 def test_a_given_up_restore_of_a_later_sites_backup_does_not_win(make_feed, tmp_path):
@@ -78,11 +106,72 @@ def test_what_a_restore_discards_can_be_recovered(make_feed, tmp_path):
     assert feed.start().redis().hget("K0001", "bid") == "1.00"
     for name in ("second", "third"):  # Each checkpoint removes an older one.
         kestrel("backup", "--config", server.config, tmp_path / name)
-    feed.kill()
-    (kept,) = (server.data.rename(tmp_path / "restored") / "discarded").iterdir()
-    kept.rename(server.data)
-    recover(server)
+    go_back(feed)
     assert feed.start().redis().hget("K0001", "bid") == "2.00"
+
+
+def test_the_way_back_keeps_what_was_acknowledged_without_the_restored_server(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    first, _, restored = feed.servers
+    kestrel("backup", "--config", first.config, tmp_path / "backup")
+    restored.stop()
+    first.redis().hset("K0001", "bid", "2.00")
+    feed.kill()
+    kestrel("restore", "--config", restored.config, tmp_path / "backup")
+    assert feed.start().redis().hget("K0001", "bid") == "1.00"
+    go_back(feed)
+    assert feed.start().redis().hget("K0001", "bid") == "2.00"
+
+
+def test_terminals_follow_the_way_back_from_a_restore_that_was_ahead_of_the_clock(make_feed, tmp_path):
+    feed = make_feed()
+    (server,) = feed.servers
+    kestrel("backup", "--config", server.config, tmp_path / "backup")
+    feed.redis().hset("K0001", "bid", "2.00")
+    feed.kill()
+    kestrel("restore", "--config", server.config, tmp_path / "backup", "--above-lineage", 2**52)
+    with Daemon(feed.start(), tmp_path / "terminal") as terminal:
+        seen, restored = bids(terminal)
+        assert seen[0] == "1.00"
+        server.stop()
+        go_back(feed)
+        assert feed.start().broadcaster().status()["lineage"] > restored
+        wait_until(lambda: bids(terminal)[0][0] == "2.00", "the terminal to follow")
+
+
+def test_discards_that_were_removed_do_not_come_back(make_feed, tmp_path):
+    feed = make_feed()
+    (server,) = feed.servers
+    kestrel("backup", "--config", server.config, tmp_path / "backup")
+    feed.kill()
+    kestrel("restore", "--config", server.config, tmp_path / "backup")
+    feed.start()
+    wait_until(lambda: not (server.data / "log" / "permit").exists(), "the permit to be used up")
+    feed.kill()
+    shutil.rmtree(server.data / "discarded")
+    feed.start()
+    assert not (server.data / "discarded").exists()
+
+
+def test_a_restore_keeps_the_checkpoints_of_a_disk_that_has_lost_its_log(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    kestrel("backup", "--config", feed.servers[0].config, tmp_path / "backup")
+    feed.kill()
+    for server in feed.servers:
+        shutil.rmtree(server.data / "log")
+    kestrel("restore", "--config", feed.servers[0].config, tmp_path / "backup")
+    feed.start()
+    wait_until(lambda: all(any(s.data.glob("discarded/*/checkpoints/*")) for s in feed.servers), "the copies")
+
+
+def test_a_bundle_is_restored_before_it_has_its_certificates(make_feed, tmp_path):
+    feed = make_feed("--tls", servers=3, start=False)
+    server = feed.servers[0]
+    shutil.copy(next(feed.folder.rglob("*.checkpoint")), tmp_path / "backup")
+    (server.bundle / "tls").rename(tmp_path / "tls")
+    assert "were not asked" in kestrel("restore", "--config", server.config, tmp_path / "backup").stderr
+    (tmp_path / "tls").rename(server.bundle / "tls")
+    feed.start()
 
 
 def test_a_restored_server_joins_the_restore_that_was_done_in_its_place(make_feed, tmp_path):

@@ -34,10 +34,15 @@ void keep_discards(const ClusterSettings& settings, const LogFolder& folder, con
                    const etcd_log::LogHead& head) {
   const std::vector<fs::path> members = folder.members_of_other_sites(own_member, head.origin);
   std::vector<StoredCheckpoint> checkpoints = settings.checkpoints();
+  const auto is_continued = [&](const StoredCheckpoint& each) {
+    return head.continues(each.state.lineage, each.state.version);
+  };
+  // A disk that has already served this history gives up nothing now, however old its other checkpoints are.
+  if (members.empty() && folder.permitted_lineage() == 0 && std::ranges::any_of(checkpoints, is_continued))
+    return;
   std::erase_if(checkpoints, [&](const StoredCheckpoint& each) {
-    const auto [lineage, version] = each.state;
-    return lineage >= head.origin &&
-           (members.empty() || lineage == head.origin || head.continues(lineage, version));
+    const Lineage lineage = each.state.lineage;
+    return lineage >= head.origin && (members.empty() || lineage == head.origin || is_continued(each));
   });
   if (members.empty() && checkpoints.empty()) return;
 

@@ -1,5 +1,7 @@
 #include "tools/admin/lineage.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/os/clock.h"
 #include "server/cluster/new_lineage.h"
 #include "server/cluster/rival_sites.h"
@@ -18,10 +20,23 @@ std::vector<cluster::LogPosition> own_logs(const cluster::LogFolder& locked) {
   return logs;
 }
 
+/// A bundle may be restored before it is certified. The others then count as servers that did not answer.
+bool can_ask_others(const settings::ServerConfig& server) {
+  if (server.servers.size() == 1) return false;
+  if (!server.tls) return true;
+  for (const auto& file : {server.tls->authority, server.tls->certificate, server.tls->key}) {
+    if (exists(file)) continue;
+    spdlog::warn("{} is missing, so the other servers were not asked. Run `kestrel certify` before the start",
+                 file.string());
+    return false;
+  }
+  return true;
+}
+
 /// The operator's word covers the logs as they are now, and nothing that they acknowledge from here on.
 cluster::Consent look_at_logs(const settings::ServerConfig& server, const cluster::LogFolder& locked) {
   const FeedTime now = os::wall_now();
-  if (server.servers.size() == 1) return cluster::consent_to(own_logs(locked), {}, {}, now);
+  if (!can_ask_others(server)) return cluster::consent_to(own_logs(locked), {}, {}, now);
   cluster::Roster roster(peers::cluster_settings_of(server));
   const std::optional<cluster::LogPosition> running = roster.running_log();
   return cluster::consent_to(own_logs(locked), roster.statuses(), running, now);
