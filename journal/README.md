@@ -139,6 +139,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A list proved a decimal comma, and a column in millions filled a plain field](bugs/numbers-scaled-by-a-list-or-a-name.md)
 - [Some rolls and holdings are still misread after the last fixes](bugs/files-after-the-last-fixes.md)
 - [A roll deleted a key that another source still listed](bugs/roll-deletes-a-shared-key.md)
+- [A trailer overwrote the record whose key was its label](bugs/trailer-overwrote-a-record.md)
+- [Expired keys stay after an unnamed source changes its columns](bugs/new-columns-keep-expired-keys.md)
 - [Rolls deleted under limits, pages and omissions, and after a cut between rows](bugs/short-files-that-looked-usual.md)
 - [Whole files were refused for a name, a code, a weekday or a section](bugs/names-and-sections-refused-rolls.md)
 - [A write that closes its connection at once was refused more often than it need be](bugs/write-and-close-refused.md)
@@ -198,6 +200,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Four restarts in one blackout made terminals reload](bugs/restarts-in-a-blackout.md)
 - [Earlier loaders deleted others' keys on today's servers](bugs/earlier-loaders-not-refused.md)
 - [Batches that read could fill the log's quota, and took etcd past 1 GB](bugs/reads-fill-the-log.md)
+- [A short file gave up shared keys, which another source then deleted](bugs/short-file-gave-up-shared-keys.md)
+- [An old key among a day's additions never expired](bugs/additions-kept-an-expired-key.md)
 - [A count or a total that was not recognised on the first day was never checked](bugs/figures-never-checked.md)
 - [What held by chance on a source's first day refused its later rolls](bugs/chance-facts-refused-rolls.md)
 - [What fresh seeds found in small caches](bugs/fresh-seeds-in-small-caches.md)

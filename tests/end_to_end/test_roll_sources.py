@@ -150,3 +150,34 @@ def test_ids_that_pack_a_second_source_and_an_outline_still_keep_their_keys(mast
     assert rolls(master, tmp_path, table(KEYS[3:])) == {KEYS[0], *KEYS[2:], *OTHERS}
     assert "--new-ending" in roll(master, tmp_path, table(OTHERS), "--source", "b").stderr
     assert rolls(master, tmp_path, table(OTHERS), "--source", "b", "--new-ending") == {*KEYS[3:], *OTHERS}
+
+
+@pytest.mark.parametrize("rows, options", [(0, ["--source", "b"]), (20, ["--source", "b"]), (20, [])])
+def test_a_short_file_gives_up_no_keys_that_another_source_lists_too(master, tmp_path, rows, options):
+    rolls(master, tmp_path, table(OTHERS), *options)
+    rolls(master, tmp_path, table(OTHERS, "close"), "--source", "closes")
+    short = roll(master, tmp_path, table(OTHERS[len(OTHERS) - rows :]), *options)
+    assert short.returncode != 0 and "--max-delete-percent" in short.stderr
+    assert rolls(master, tmp_path, table(OTHERS[2:], "close"), "--source", "closes") == {*KEYS, *OTHERS}
+
+
+@pytest.mark.parametrize("added, runs", [(2, 1), (1, 2)])
+def test_an_old_key_among_a_days_additions_expires(master, tmp_path, added, runs):
+    for _ in range(runs):
+        load(master, saved(tmp_path, table(KEYS[:1] + OTHERS[:added], value=2)))
+    keys = KEYS[1:] + OTHERS[:added]
+    assert rolls(master, tmp_path, table(keys)) == set(keys)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a second source of the keys")
+def test_keys_expire_after_an_unnamed_source_has_changed_its_columns(master, tmp_path):
+    roll(master, tmp_path, table(KEYS, "lot,close"))
+    done = roll(master, tmp_path, table(KEYS[2:], "lot,close"))
+    assert done.returncode != 0 or listed(master.redis()) == set(KEYS[2:])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads like a limit of 100 rows")
+def test_a_whole_file_rolls_though_it_shrinks_to_the_number_in_its_title(master, tmp_path):
+    keys, title = [f"EQ:N{n:03}" for n in range(101)], "NASDAQ 100 constituents\n"
+    roll(master, tmp_path, title + table(keys), "--source", "b")
+    assert roll(master, tmp_path, title + table(keys[1:]), "--source", "b").returncode == 0

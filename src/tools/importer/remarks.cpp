@@ -146,14 +146,18 @@ bool RemarkFinder::is_title(const csv::TableRow& row) const {
          (bare && style.only_words && cell.size() > kLongestTicker);
 }
 
+bool RemarkFinder::counts_records(const csv::TableRow& row) const {
+  return is_sparse(row) && is_label(csv::trimmed(row.cells[first_filled(row)])) &&
+         std::ranges::count(row.cells, std::to_string(records_), csv::trimmed) > 0;
+}
+
 RowSense RemarkFinder::judge_by_key(const csv::TableRow& row, std::size_t key) const {
   const std::string_view first = csv::trimmed(row.cells[first_filled(row)]);
   const std::string_view cell = csv::trimmed(row.cells[key]);
   const std::string count = std::to_string(records_);
   const bool labelled = is_label(first);
   if (cell.empty() || key >= styles_.size()) return RowSense::kRemark;
-  if (is_sparse(row) && labelled && std::ranges::count(row.cells, count, csv::trimmed) > 0)
-    return RowSense::kRemark;
+  if (counts_records(row)) return RowSense::kRemark;
   const bool names_total = csv::folded_name(first).find("total") != std::string::npos;
   const bool is_full = !is_sparse(row) && !labelled && !names_total;
   if (key == first_filled(row)) {
@@ -179,8 +183,7 @@ RowSense RemarkFinder::judge_suspect(const csv::TableRow& row, std::size_t colum
   const bool lone = is_lone(row);
   const bool labelled = is_label(cell);
   const bool unusual = style.words > usual.words || (style.lower_case && !usual.lower_case);
-  const bool counts_rows =
-      labelled && is_sparse(row) && std::ranges::count(row.cells, std::to_string(records_), csv::trimmed) > 0;
+  const bool counts_rows = counts_records(row);
   // A full row such as "Note 2030,99.5" may be a record.
   const bool has_gaps =
       static_cast<std::size_t>(std::ranges::count_if(row.cells, csv::is_filled)) < styles_.size();

@@ -29,6 +29,8 @@ class RemarkFinder {
   RowSense judge(const csv::TableRow& row);
   /// For a row that was just judged a remark, but has a record's shape and several filled cells.
   [[nodiscard]] RowSense judge_by_key(const csv::TableRow& row, std::size_t key) const;
+  /// Whether the row is just a label and the number of records above it, as "TRL,30,," may be.
+  [[nodiscard]] bool counts_records(const csv::TableRow& row) const;
   /// Counts a row that turned out to be a record after all.
   void add_record() { ++records_; }
   /// For a lone cell above a record: whether it is the title of a section, and cannot well be a key.

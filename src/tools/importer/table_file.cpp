@@ -216,7 +216,8 @@ RowSense TableFile::judge(const csv::TableRow& row) {
   // After a label, as in "Benchmark:,SPY", a listed key proves nothing.
   const std::size_t key_column = key().value_or(0);
   if (std::ranges::none_of(std::span(row.cells).first(key_column), csv::is_filled) && is_listed_key(row)) {
-    sense = RowSense::kRecord;
+    // A trailer's label may be somebody's key too.
+    sense = remarks_.counts_records(row) ? RowSense::kDoubtful : RowSense::kRecord;
   } else if (sense == RowSense::kRemark && has_records_shape(row)) {
     sense = remarks_.judge_by_key(row, key_column);
   }

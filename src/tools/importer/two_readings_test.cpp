@@ -87,6 +87,17 @@ TEST_F(TwoReadings, OfAKeyThatStartsLikeALabelDropNoRecord) {
     EXPECT_EQ(read(start + end), "AAA~1~2/BBB~3~4/") << end;
 }
 
+TEST_F(TwoReadings, OfATrailerWhoseLabelIsAListedKeyOverwriteNoRecord) {
+  const std::string start = "symbol,name,close,volume\nAAA,Alpha,1,5\nBBB,Beta,3,4\n";
+  drafted(start);
+  for (const std::string key : {"TRL", "END", "EOF", "COUNT"}) {
+    for (const char* rest : {",2,,\n", ",,,2\n"})
+      EXPECT_THAT(read(start + key + rest, listing(key)), HasSubstr("--all-rows")) << key << rest;
+    EXPECT_THAT(read(start + key + ",,7,\n", listing(key)), HasSubstr("/" + key + "~~7~/"));
+    EXPECT_THAT(read(start + key + ",Firm,7,2\n", listing(key)), HasSubstr("/" + key + "~Firm~7~2/"));
+  }
+}
+
 TEST_F(TwoReadings, OfANameThatEndsLikeALabelDropNoRecord) {
   const std::string start = "name,symbol,price,size\nAlpha Inc,AAA,1,2\nBeta Inc,BBB,3,4\n";
   EXPECT_THAT(drafted(start + "Series A:,CCC,5,6\n"), HasSubstr("/CCC~Series A:~5~6/"));
@@ -217,6 +228,21 @@ TEST_F(TwoReadings, OfAMarkAreNotSettledByATimeBetweenSemicolons) {
   ASSERT_THAT(drafted("symbol;volume\nAAA;164.655\n"), HasSubstr("--decimal-mark"));
   expect_failure("AAA~164.655~17.30/", [&] {
     EXPECT_THAT(drafted("symbol;volume;time\nAAA;164.655;17.30\n"), testing::Not(HasSubstr("~164.655~")));
+  });
+}
+
+TEST_F(TwoReadings, OfACountWithAWordUnderATickerLikeLabelMakeNoRecordOfIt) {
+  expect_failure("END~2 records~/", [&] {
+    EXPECT_THAT(drafted("symbol,name,close\nAAA,Alpha,1\nBBB,Beta,3\nEND,2 records,\n"),
+                testing::Not(HasSubstr("END~")));
+  });
+}
+
+TEST_F(TwoReadings, OfARowOfTextWithTwoColumnsNamesRefuseNoRecord) {
+  const std::string start = "symbol,name,type,sector,currency,index\nAAA,Alpha,Equity,Energy,USD,SPX\n";
+  drafted(start);
+  expect_failure("another table's header", [&] {
+    EXPECT_THAT(read(start + "DXY,US Dollar Index,Index,Currency,USD,\n"), HasSubstr("/DXY~"));
   });
 }
 

@@ -57,15 +57,16 @@ LoadSummary summarize(const Differences& differences, const importer::RecordSet&
   return summary;
 }
 
-void guard_deletes(const Differences& differences, std::size_t own_keys, double max_percent) {
-  if (differences.deletes.empty()) return;
-  const double percent =
-      100 * static_cast<double>(differences.deletes.size()) / static_cast<double>(own_keys);
+/// A key that the roll gives up counts too, since another source's next roll may then delete it.
+void guard_deletes(const Differences& differences, const RollPlan& plan, double max_percent) {
+  const std::size_t dropped = differences.deletes.size() + (plan.doubt ? 0 : plan.released);
+  if (dropped == 0) return;
+  const double percent = 100 * static_cast<double>(dropped) / static_cast<double>(plan.own_keys);
   if (percent <= max_percent) return;
   throw InputError(
       fmt::format("nothing was changed: the file lacks {} of {} live keys, which is more than {}%. "
                   "If they should all be deleted, give --max-delete-percent {}",
-                  differences.deletes.size(), own_keys, max_percent, std::ceil(percent)));
+                  dropped, plan.own_keys, max_percent, std::ceil(percent)));
 }
 
 FeedLink open_link(const FeedAccess& access, const Notes& on_note) {
@@ -140,7 +141,7 @@ class Attempt {
           "Other sources still list {} keys that this one has dropped. The last to drop one deletes it",
           plan_.released));
     }
-    guard_deletes(differences_, plan_.own_keys, options_.max_delete_percent);
+    guard_deletes(differences_, plan_, options_.max_delete_percent);
     if (options_.dry_run) return;
     enter_keys();
     holder.reset();

@@ -96,18 +96,27 @@ class RollPlanner {
 
   [[nodiscard]] bool is_own(SeriesId series) const { return own_.contains(as_rolled(series)); }
 
+  [[nodiscard]] bool is_among(const Listers& listers) const {
+    return std::ranges::any_of(listers, [&](SeriesId series) { return is_own(series); });
+  }
+
   /// Whether the roll's series takes that one's place for the file's keys.
   [[nodiscard]] bool replaces(SeriesId series) const {
     return options_.delete_others || is_own(series) || absorbed_.contains(as_rolled(series));
+  }
+
+  /// Whether the roll speaks for that series when it drops one of its own keys. Additions never roll.
+  [[nodiscard]] bool drops_for(SeriesId series) const {
+    return takes_over() ? is_own(series) : replaces(series);
   }
 
   /// A key is deleted only when no other series lists it.
   void keep_others_keys() {
     keep_if(differences_, [&](const std::string& key) {
       const Listers listers = roll_.ledger.listers_of(key);
-      const auto own = std::ranges::count_if(listers, [&](SeriesId series) { return is_own(series); });
-      if (own > 0) dropped_.push_back(key);
-      return own == 0 || own < std::ssize(listers);
+      if (!is_among(listers)) return true;
+      dropped_.push_back(key);
+      return !std::ranges::all_of(listers, [&](SeriesId series) { return drops_for(series); });
     });
     plan_.released = dropped_.size() - differences_.deletes.size();
   }
@@ -130,8 +139,9 @@ class RollPlanner {
     if (plan_.doubt || plan_.released == 0) return;
     for (const std::string& key : differences_.kept) {
       Listers listers = roll_.ledger.listers_of(key);
-      if (scope_.has(key) && std::erase_if(listers, [&](SeriesId series) { return is_own(series); }) > 0)
-        roll_.ledger.plan(plan_.moves, key, std::move(listers));
+      if (!scope_.has(key) || !is_among(listers)) continue;
+      std::erase_if(listers, [&](SeriesId series) { return drops_for(series); });
+      roll_.ledger.plan(plan_.moves, key, std::move(listers));
     }
   }
 
