@@ -202,6 +202,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Batches that read could fill the log's quota, and took etcd past 1 GB](bugs/reads-fill-the-log.md)
 - [A short file gave up shared keys, which another source then deleted](bugs/short-file-gave-up-shared-keys.md)
 - [An old key among a day's additions never expired](bugs/additions-kept-an-expired-key.md)
+- [A remark with a key in its second cell overwrote that record](bugs/remark-with-a-key-overwrote-a-record.md)
 - [A count or a total that was not recognised on the first day was never checked](bugs/figures-never-checked.md)
 - [What held by chance on a source's first day refused its later rolls](bugs/chance-facts-refused-rolls.md)
 - [What fresh seeds found in small caches](bugs/fresh-seeds-in-small-caches.md)

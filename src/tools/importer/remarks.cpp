@@ -172,7 +172,7 @@ RowSense RemarkFinder::judge_by_key(const csv::TableRow& row, std::size_t key) c
   const Style style = Style::of(cell);
   const bool is_like_keys = style.words <= usual.words && (usual.lower_case || !style.lower_case) &&
                             (style.capital || !usual.capital || !usual.only_words);
-  if (is_full && is_like_keys) return RowSense::kRecord;
+  if (is_full && is_like_keys && !first.ends_with(':')) return RowSense::kRecord;
   return is_full || is_like_keys ? RowSense::kDoubtful : RowSense::kRemark;
 }
 

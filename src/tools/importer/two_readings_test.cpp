@@ -100,7 +100,11 @@ TEST_F(TwoReadings, OfATrailerWhoseLabelIsAListedKeyOverwriteNoRecord) {
 
 TEST_F(TwoReadings, OfANameThatEndsLikeALabelDropNoRecord) {
   const std::string start = "name,symbol,price,size\nAlpha Inc,AAA,1,2\nBeta Inc,BBB,3,4\n";
-  EXPECT_THAT(drafted(start + "Series A:,CCC,5,6\n"), HasSubstr("/CCC~Series A:~5~6/"));
+  EXPECT_THAT(drafted(start + "ETF: World,CCC,5,6\n"), HasSubstr("/CCC~ETF: World~5~6/"));
+  for (const char* row : {"Series A:,CCC,5,6", "Most active:,CCC,5,6"})
+    EXPECT_THAT(read(start + row, listing("CCC")), AllOf(HasSubstr("line 4"), HasSubstr("--all-rows")))
+        << row;
+  EXPECT_THAT(read(start + "Series A:,CCC,5,6\n", {.all_rows = true}), HasSubstr("/CCC~Series A:~5~6/"));
   for (const char* row : {"ETF: World Index,AAB,,", "Benchmark:,AAB,,"})
     EXPECT_THAT(read(start + row, listing("AAB")), AllOf(HasSubstr("line 4"), HasSubstr("--all-rows")))
         << row;
