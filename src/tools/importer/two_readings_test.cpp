@@ -250,6 +250,19 @@ TEST_F(TwoReadings, OfARowOfTextWithTwoColumnsNamesRefuseNoRecord) {
   });
 }
 
+TEST_F(TwoReadings, OfAnUnknownHeaderAboveNumbersNeedNoOption) {
+  expect_failure("--trust-file", [&] {
+    EXPECT_EQ(drafted("RIC,Close Price,Shares\nAAA,1.5,2\nBBB,3.5,4\n",
+                      {.column_names = {"symbol", "close", "volume"}}),
+              "AAA~1.5~2/BBB~3.5~4/");
+  });
+}
+
+TEST_F(TwoReadings, OfASeparatorThatTheHeaderLacksNeedNoOption) {
+  expect_failure("give --separator",
+                 [&] { EXPECT_EQ(drafted("code,tiers\n7201,1;2\n7202,2;3\n"), "7201~1;2/7202~2;3/"); });
+}
+
 TEST_F(TwoReadings, OfACountInBracketsNeedNoOption) {
   expect_failure("the row that starts '(2 rows)'",
                  [&] { EXPECT_EQ(drafted("symbol,x\nAAA,1\nBBB,2\n(2 rows)\n"), "AAA~1/BBB~2/"); });
