@@ -132,6 +132,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Open, wholly or in part
 
+- [A committed number was called refused, and the next batch was lost](bugs/retry-under-narrower-rights.md)
 - [An old permit outranked a history that had gone on](bugs/old-permit-outranked-later-updates.md)
 - [A server whose restore was done again elsewhere could not join](bugs/superseded-permit-kept-its-server-out.md)
 - [Full records were passed over as remarks or totals](bugs/records-taken-for-remarks.md)
@@ -187,7 +188,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [`data/discarded` appeared with no restore, and came back once removed](bugs/discards-without-a-restore.md)
 - [`restore` failed on a bundle that had no certificates yet](bugs/restore-before-certify.md)
 - [A member left while its promotion was committing](bugs/promotion-given-up.md)
-- [A committed number was called refused, and the next batch was lost](bugs/retry-under-narrower-rights.md)
 - [A terminal gave up a hole while no replay could reach it](bugs/hole-given-up-in-the-dark.md)
 - [A watch through a daemon ended after Ctrl-Z](bugs/watch-after-ctrl-z.md)
 - [Replays through a lossy uplink used up a large report's 10 s](bugs/last-try-of-a-large-report.md)

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "expected_failure.h"
 #include "format/report_codec/section_codec.h"
 #include "server/sequencer/timing.h"
 #include "server/store/test_support.h"
@@ -103,6 +104,21 @@ TEST_F(SequencerTest, WhilePublishingIsClosedASpoiltRepeatIsNotGivenAReplyThatIt
   const Ticket ticket = submit({.sequence = {{"run", 1}}, .spoilt = true});
   for (int version = 0; version < 50; ++version) commit();
   EXPECT_EQ(receipts.at(ticket).status, Status::kTryAgain);
+}
+
+TEST_F(SequencerTest, ANumberThatWasCalledRefusedIsNotTakenByAnEarlierTryOnceRightsWiden) {
+  const Batch batch{
+      .publisher = "vendor", .sequence = {{"run", 1}}, .commands = {set_bid("A", 1)}, .credential = 5};
+  admission.publishers = {{5, {"vendor", false, Rights{.key_prefixes = {"B"}}}}};
+  const Ticket retry = submit(batch);
+  commit();
+  ASSERT_EQ(receipts.at(retry).code, "NOPERM");
+  admission.publishers.at(5).rights = Rights();
+  const Ticket held_up = submit(batch);
+  commit();
+  expect_failure("the earlier try commits", [&] {
+    EXPECT_NE(receipts.at(held_up).status, Status::kAcknowledged) << "the earlier try commits";
+  });
 }
 
 TEST_F(SequencerTest, ReadsPutNoMoreInTheLogThanTrimmingFreesAndHoldUpNoOtherPublisher) {
