@@ -215,8 +215,8 @@ The new real-time unit tests passed 4 to 30 times each, and the end-to-end tests
 
 ## The fourth reading
 
-A fourth model, which wrote none of the changes, read the same two diffs, the rigs and the planted bugs from b658a80b to 0a625e1d. These verdicts are
-model-made, and by reading unless a run is named. Only one planted bug was run.
+A fourth model, which wrote none of the changes, read the same two diffs, the rigs and the planted bugs from b658a80b to e8e72623. These verdicts are
+model-made, and by reading unless a run is named. Only one planted bug was run, and no test that came after 0a625e1d.
 
 ### Looser, and not put back
 
@@ -249,6 +249,7 @@ The old test's four demands are all kept. The crowd's check of its recording is 
 | Two planted bugs, of an outage and of a recoded page, name new tests. | They had survived the old ones, which stay. The new ones test the defence directly, so no test shows either fault in an answer. |
 | `test_options_and_aliases_last_until_they_are_removed` has the header `tag` for `code`. | It needs a header that is not understood, and `code` now is. |
 | The two tests of a retry under narrower rights expect `TRYAGAIN` while the servers' rights differ. | That is the fix. Both still demand the lasting refusal once the rights have committed. |
+| `TwoReadings.OfANameThatEndsLikeALabelDropNoRecord` expects a refusal of `Series A:,CCC,5,6`, which it had to load. | It has the shape of a remark that overwrote a record. It must still load with `--all-rows`, and is never dropped unseen. |
 | The expected failure for forged packets has three where it had one. | One is mended, and its test went from one trial to 1,000. |
 
 ### As strict, or stricter
@@ -261,6 +262,7 @@ The old test's four demands are all kept. The crowd's check of its recording is 
 | `Surroundings.*`, `KeyLedger.*`, `entry_test` and `Draft.KnowsATrailer...` | New types, with the same inputs or more. An outline now passes through its stored form. |
 | The holdings' test market and collections | Every old quote and file is kept. |
 | `SmallCache`'s relay, which became `FrameRelay` | It drops and passes the same packets. Its new stop at total loss is for another test. |
+| `test_what_a_restore_discards_can_be_recovered` | The manual's new steps, with the same checks. It now waits for the copy. |
 | The other planted bugs | The same faults in moved code, and many more |
 
 ### Margins of the new tests
@@ -285,6 +287,9 @@ real random numbers, passed 741 of 741 runs. The suspended watch passed 15 of 15
 | Watches on more prefixes than fit are refused, and a snapshot aborts after a refused field appears. | Yes: refusals and retries, in place of too much memory and a mixed answer |
 | Handovers for loss grow rarer, up to 64 minutes apart. | Little: a good uplink may be found later. |
 | More files are refused, and more totals are partial. Another security needs a price within 5%, where 25% did. | Yes: options. The scaled column, the list, the partial key and the wait for a fund's name lacked their steps, and now have them. |
+| `--max-delete-percent` counts keys that a roll gives up. | Yes: a refusal, in place of a wrong delete later. The changelog lacked the step, and now has it. |
+| The way back from `data/discarded` has four steps. | No. The single step could lose updates. |
+| 1,000 terminals are said to recover at a tenth of the full size, in place of the run of 650. | No. The failure at full size is still stated. The new row rests on one run. |
 | A schema has at most 63 groups, and going back to 0.1.0 needs `--above-lineage`. | No. Both were so before, and unsaid. |
 
 ### The lists of known issues
