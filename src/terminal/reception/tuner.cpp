@@ -100,7 +100,9 @@ void Tuner::receive(ByteView datagram, Instant arrival) {
   const Duration silence = arrival - std::exchange(last_datagram_, std::max(arrival, last_datagram_));
   has_new_datagram_ = true;
   if (silence > kDark && cache_) {
-    for (const Section section : kSections) reports_.stream(section).excuse(silence);
+    // A link that delivers in bunches is silent nearly all the time, and its holes must be given up too.
+    const Duration excused = beacon_.replay_pending ? silence : silence - kDark;
+    for (const Section section : kSections) reports_.stream(section).excuse(excused);
   }
   // Repair's packets are of no use before their block, and every report counts while a gap is open.
   const bool may_hold =
