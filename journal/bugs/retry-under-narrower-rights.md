@@ -17,8 +17,7 @@ server's rights are the committed ones, which refuse the first try too. And a sp
 
 **Cost.** A bad numbered batch takes a version to be refused, and gets `TRYAGAIN` while there is no broadcaster. `NOPERM` for a command after `KESTREL.BATCH` now comes at `EXEC`. One flag is added to forwarded batches.
 
-**What is left.** A third model tester showed the mirror case, in 4 of 5 runs: rights widen while the first try is held up, after the retry has had `NOPERM`. The gate cannot tell that try from a new one, which must commit.
-A digest of the batch in its receipt would end the whole kind, since a different batch under a used number could then be refused. That changes log entries and checkpoints, and has not been tried.
-`SequencerTest.ANumberThatWasCalledRefusedIsNotTakenByAnEarlierTryOnceRightsWiden` is the expected failure. It shows the commit, and would have to be rewritten for that fix.
+**The mirror case.** A third model tester showed, in 4 of 5 runs, that rights can widen while the first try is held up, after the retry has had `NOPERM`. The gate cannot tell that try from a new one, so it commits.
+The next batch under that number is now refused: see [other commands under a used number](other-commands-under-a-used-number.md).
 
 **Tests.** `test_a_retry_under_narrower_rights_is_told_that_its_number_has_committed`, which failed without the fix, and `BatchGateTest.ANumberThatHasCommittedIsNeverCalledRefused`.

@@ -96,7 +96,10 @@ class Publisher:
                 "hole": self._sequence + 10**6,
                 "spoiled": self._sequence + 1,
             }
-            self._send([Batch(numbers[purpose], next(self._tags), old.steps, purpose)])
+            other = "reuse" if purpose == "repeat" else purpose
+            self._send([Batch(numbers[purpose], next(self._tags), old.steps, other)])
+            if purpose == "repeat":
+                self._send([Batch(old.sequence, old.tag, old.steps, purpose)])
 
     def _commands(self, batch: Batch) -> list[Command]:
         commands = [command_for(step, batch.tag) for step in batch.steps]

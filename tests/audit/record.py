@@ -30,7 +30,7 @@ class Try:
 
     publisher: str
     sequence: int
-    purpose: str  # "write", or one that must change nothing: "repeat", "hole" or "spoiled"
+    purpose: str  # "write", or one that must change nothing: "repeat", "reuse", "hole" or "spoiled"
     tag: int
     steps: list[list[Any]]
     server: int

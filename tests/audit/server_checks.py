@@ -109,10 +109,12 @@ def atomic_batches(history: History) -> Cases:
 
 def exactly_once(history: History) -> Cases:
     first = {(batch.publisher, batch.sequence): batch for batch in history.batches}
-    provocations = [attempt for attempt in history.tries if attempt.purpose in ("repeat", "hole")]
+    provocations = [attempt for attempt in history.tries if attempt.purpose in ("repeat", "reuse", "hole")]
     for attempt in provocations:
         if attempt.purpose == "hole":
             yield unless(attempt.outcome != "acknowledged", f"{name(attempt)} came after a hole")
+        elif attempt.purpose == "reuse" and attempt.outcome in ("acknowledged", "error"):
+            yield unless(attempt.message.startswith("CONFLICT"), f"{name(attempt)} had other values")
         elif attempt.outcome in ("acknowledged", "error"):
             original = first[attempt.publisher, attempt.sequence]
             same = (attempt.receipt, attempt.replies) == (original.receipt, original.replies)
@@ -123,7 +125,7 @@ def exactly_once(history: History) -> Cases:
         before = first.get((publisher, sequence - 1))
         in_order = sequence == 1 or (before is not None and before.receipt < batch.receipt)
         yield unless(in_order, f"{name(batch)} does not follow its predecessor")
-    yield from unseen(history, provocations)
+    yield from unseen(history, [attempt for attempt in provocations if attempt.purpose != "repeat"])
 
 
 def refusals_change_nothing(history: History) -> Cases:

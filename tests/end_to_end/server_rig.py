@@ -10,6 +10,7 @@ import time
 import tomllib
 from pathlib import Path
 
+import pytest
 import redis
 
 from harness import kestrel, wait_until
@@ -116,6 +117,12 @@ def send_batch(client, name, sequence, key, volume):
     return batch.execute()
 
 
+def assert_conflicts(*batch):
+    """The number has committed with other commands."""
+    with pytest.raises(redis.ResponseError, match="^CONFLICT "):
+        send_batch(*batch)
+
+
 class Publisher(threading.Thread):
     """Lists one new key in each numbered batch, and resends through any of `servers` until it is answered."""
 
@@ -151,7 +158,7 @@ class Publisher(threading.Thread):
         self._stopping.set()
         self.join()
 
-    def check(self, server):
+    def check(self, server, first_has_digest=True):
         """Every batch applied once and in order, and `server` holds it and remembers its reply."""
         self.stop()
         sequences = range(1, len(self.replies) + 1)
@@ -160,7 +167,12 @@ class Publisher(threading.Thread):
         assert all(reply[1] == 1 for reply in self.replies), "a batch found its key already listed"
         client = server.redis()
         for sequence in (1, sequences[-1]):
-            assert send_batch(client, self.name, sequence, self.key(1), -1) == self.replies[sequence - 1]
+            other = (client, self.name, sequence, self.key(1), -1)
+            if sequence > 1 or first_has_digest:
+                assert_conflicts(*other)
+            else:
+                assert send_batch(*other) == self.replies[0]
+            assert self.send(client, sequence) == self.replies[sequence - 1]
         reads = client.pipeline(transaction=False)
         for sequence in sequences:
             reads.hget(self.key(sequence), "volume")

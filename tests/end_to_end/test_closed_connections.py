@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import DEADLINE_S, kestrel, wait_until
-from server_rig import edit_settings, etcd_of, send_batch, standbys
+from server_rig import assert_conflicts, edit_settings, etcd_of, send_batch, standbys
 
 
 def connect(server):
@@ -147,6 +147,8 @@ def test_a_sequence_from_zero_survives_a_change_of_connection(make_feed):
     server = make_feed().servers[0]
     second = send_batch(server.redis(), "run", 1, "SECOND", 1)
     first = send_batch(server.redis(), "run", 0, "FIRST", 1)
-    assert send_batch(server.redis(), "run", 1, "SECOND", 2) == second
-    assert send_batch(server.redis(), "run", 0, "FIRST", 2) == first
+    assert send_batch(server.redis(), "run", 1, "SECOND", 1) == second
+    assert send_batch(server.redis(), "run", 0, "FIRST", 1) == first
+    assert_conflicts(server.redis(), "run", 1, "SECOND", 2)
+    assert_conflicts(server.redis(), "run", 0, "FIRST", 2)
     assert [server.redis().hget(key, "volume") for key in ("FIRST", "SECOND")] == ["1", "1"]

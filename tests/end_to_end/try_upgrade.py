@@ -125,7 +125,7 @@ def upgrade(feed, place, old, same_air):
     assert list((place / "state").glob("*.floor"))
     with Daemon(feed, place / "state") as daemon, watching_ticks(daemon, ticks):
         publisher.advance(100)
-        publisher.check(feed.servers[0])
+        publisher.check(feed.servers[0], first_has_digest=False)
         after = read_published(daemon, publisher)
         assert not [warning for warning in daemon.call("/v1/status")[1]["warnings"] if "saved" in warning]
     assert after["lineage"] > before["lineage"] and after["version"] > before["version"]

@@ -30,6 +30,13 @@ struct CommandResult {
   std::optional<bool> listed;
 };
 
+/// Of a batch's commands, as its publisher sent them. Zero stands for one that is not known.
+using BatchDigest = std::uint64_t;
+
+constexpr bool known_to_differ(BatchDigest left, BatchDigest right) {
+  return left != 0 && right != 0 && left != right;
+}
+
 /// Commands that commit together or not at all.
 struct Batch {
   std::string publisher;  ///< The authenticated name. Empty on a feed without credentials.
@@ -41,6 +48,8 @@ struct Batch {
   bool follows_zero = false;  ///< Its connection has sent number 0 of its name, so it cannot be the first.
   /// The server that took it has refused it, and only asks whether an earlier try of its number committed.
   bool spoilt = false;
+  BatchDigest digest = 0;         ///< Tells a retry from another batch under the same number.
+  BatchDigest digest_before = 0;  ///< That of the number before, if its connection sent that just before it.
   // By the local clock of the server that took the batch.
   Instant received;       ///< When it reached that machine, so it was sent no later.
   Instant open_until;     ///< Its publisher had certainly not closed its connection by then.

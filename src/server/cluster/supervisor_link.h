@@ -13,7 +13,7 @@
 
 namespace kestrel::cluster {
 
-namespace supervision = kestrel::supervision::v4;
+namespace supervision = kestrel::supervision::v5;
 namespace etcd = etcdserverpb;
 
 inline constexpr Duration kAskTimeout = std::chrono::seconds(1);

@@ -44,12 +44,6 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"command", Verb::kCommand, kLocal, -1, 0, "Describe the commands"},
 });
 
-const CommandSpec* spec_named(std::string_view word) {
-  const auto* spec =
-      std::ranges::find_if(kCommands, [&](const CommandSpec& it) { return is_named(word, it.name); });
-  return spec == kCommands.end() ? nullptr : spec;
-}
-
 /// No names means all.
 std::vector<const CommandSpec*> specs_named(Words names) {
   std::vector<const CommandSpec*> specs;
@@ -89,6 +83,12 @@ void write_docs(std::vector<const CommandSpec*> specs, RespWriter& out) {
 
 void refuse_arity(std::string_view name) {
   throw InputError(fmt::format("wrong number of arguments for '{}' command", name));
+}
+
+const CommandSpec* spec_named(std::string_view word) {
+  const auto* spec =
+      std::ranges::find_if(kCommands, [&](const CommandSpec& it) { return is_named(word, it.name); });
+  return spec == kCommands.end() ? nullptr : spec;
 }
 
 const CommandSpec& find_command(Words words) {

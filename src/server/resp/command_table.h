@@ -53,6 +53,8 @@ struct CommandSpec {
   std::string_view summary;
 };
 
+/// Null for an unknown command.
+const CommandSpec* spec_named(std::string_view word);
 /// Throws InputError for an unknown command or the wrong number of words.
 const CommandSpec& find_command(Words words);
 [[noreturn]] void refuse_arity(std::string_view name);

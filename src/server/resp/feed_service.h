@@ -28,6 +28,8 @@ struct Receipt {
 
 /// The code for a repeat of a batch that committed so long ago that its receipt is gone.
 inline constexpr std::string_view kCommittedCode = "COMMITTED";
+/// The code for a batch whose number has committed with other commands.
+inline constexpr std::string_view kConflictCode = "CONFLICT";
 
 inline constexpr std::string_view kOutOfTouch = "the server was out of touch while the write waited";
 inline constexpr std::string_view kOffsetChanged = "the feed's utc_offset changed while the write waited";

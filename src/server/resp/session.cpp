@@ -140,7 +140,10 @@ void Session::run_commands(std::size_t unsent) {
     starved_ = words.empty();
     if (starved_) break;
     run_or_refuse(words);
-    if (awaiting_schema_.empty()) ++count;
+    if (awaiting_schema_.empty()) {
+      ++count;
+      if (transaction_) transaction_->digest.add(words);
+    }
     if (client_.must_leave()) hang_up({});
   }
   shared_.commands += count;
@@ -275,9 +278,13 @@ void Session::control_transaction(Verb verb) {
   const bool numbered =
       closed.postponed.empty() ? closed.work.batch.sequence.has_value() : closed.effect == Effect::kNumbered;
   if (!closed.refusal.empty() && !numbered) return reply_error(closed.refusal);
-  if (!closed.postponed.empty()) return reply_error(temporary_refusal(closed.effect, closed.postponed));
   // No client takes a first reply after the error of a queued command.
   if (closed.refusal == kAborted) keep_only_number(closed.work);
+  if (Batch& batch = closed.work.batch; batch.sequence) {
+    batch.digest = closed.digest.value();
+    batch.digest_before = latest_tries_.follow_with(batch);
+  }
+  if (!closed.postponed.empty()) return reply_error(temporary_refusal(closed.effect, closed.postponed));
   if (!closed.refusal.empty()) closed.work.spoil(std::move(closed.refusal));
   add(std::move(closed.work));
 }

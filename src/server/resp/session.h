@@ -3,6 +3,8 @@
 
 #include "server/resp/catch_up.h"
 #include "server/resp/client_state.h"
+#include "server/resp/command_digest.h"
+#include "server/resp/latest_tries.h"
 #include "server/resp/pipeline.h"
 #include "server/resp/zero_starts.h"
 
@@ -50,6 +52,7 @@ class Session {
     std::string refusal;  ///< For EXEC, if a command was refused or the publisher's rights have shrunk since.
     std::string_view postponed;     ///< Why the server cannot take it just now.
     Effect effect = Effect::kNone;  ///< Of all its commands, which `work` lacks once it is postponed.
+    CommandDigest digest;           ///< The same.
   };
 
   [[nodiscard]] std::size_t room() const;
@@ -84,6 +87,7 @@ class Session {
   Words awaiting_schema_;  ///< The parser's last command, if it is to be run again.
   std::optional<Transaction> transaction_;
   ZeroStarts zero_starts_;
+  LatestTries latest_tries_;
   bool starved_ = true;  ///< No whole command is left to run.
   bool ended_ = false;
   Arrival arrival_;

@@ -81,7 +81,8 @@ void write_reply(const Work& work, const Receipt& receipt, std::string& text) {
   RespWriter out(text, work.protocol);
   if (receipt.status == Receipt::Status::kTryAgain)
     return out.error(temporary_refusal(work.effect, receipt.reason));
-  if (!work.refusal.empty() && receipt.status == Receipt::Status::kRejected && receipt.code != kCommittedCode)
+  const bool number_is_used = receipt.code == kCommittedCode || receipt.code == kConflictCode;
+  if (!work.refusal.empty() && receipt.status == Receipt::Status::kRejected && !number_is_used)
     return out.error(work.refusal);
   if (receipt.status == Receipt::Status::kRejected)
     return out.error(fmt::format("{} {}", receipt.code.empty() ? "ERR" : receipt.code, receipt.reason));

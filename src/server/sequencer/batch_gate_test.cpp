@@ -87,6 +87,20 @@ TEST_F(BatchGateTest, ANumberThatHasCommittedIsNeverCalledRefused) {
   EXPECT_THAT(verdict(batch), StartsWith("COMMITTED"));
 }
 
+TEST_F(BatchGateTest, ARefusedBatchDoesNotGetTheReplyOfOtherCommands) {
+  Batch batch = from_vendor({set_bid("A", 1)});
+  batch.sequence = {"quotes", 1};
+  batch.digest = 1;
+  retries.remember(retry_key_of(batch).value(),
+                   encode_receipt({.status = resp::Receipt::Status::kAcknowledged, .version = 7}));
+  batch.spoilt = true;
+  EXPECT_EQ(verdict(batch), "version 7");
+  batch.digest = 2;
+  EXPECT_THAT(verdict(batch), StartsWith("CONFLICT"));
+  batch.commands.clear();
+  EXPECT_THAT(verdict(batch), StartsWith("CONFLICT"));
+}
+
 TEST_F(BatchGateTest, LoadCommandsMustHaveBeenReadUnderTheCommittedRights) {
   const Rights narrow{{"US:"}};
   roster[kCredential].rights = narrow;

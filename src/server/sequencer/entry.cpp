@@ -5,10 +5,11 @@
 namespace kestrel::sequencer {
 namespace {
 
-constexpr std::uint8_t kEntryFormat = 4;
+constexpr std::uint8_t kEntryFormat = 5;
 constexpr std::uint64_t kNewOrigin = 1;
 constexpr std::uint64_t kRemembered = 2;
 constexpr std::uint64_t kSameReceipt = 4;
+constexpr std::uint64_t kHasDigest = 8;
 constexpr std::uint64_t kHasSilentPublishers = 1;
 constexpr std::uint64_t kHasFootprints = 2;
 /// Refusals come in long runs with one reason. A longer receipt is always spelled, so no entry unpacks
@@ -23,13 +24,15 @@ void write_outcomes(Writer& out, const std::vector<Outcome>& outcomes) {
   for (const Outcome& outcome : outcomes) {
     const bool same =
         before != nullptr && before->size() <= kLongestSameReceipt && *before == outcome.receipt;
+    const BatchDigest digest = outcome.remember ? outcome.remember->digest : 0;
     out.varint((outcome.origin != origin ? kNewOrigin : 0) | (outcome.remember ? kRemembered : 0) |
-               (same ? kSameReceipt : 0));
+               (same ? kSameReceipt : 0) | (digest != 0 ? kHasDigest : 0));
     if (outcome.origin != origin) out.fixed(outcome.origin);
     out.signed_varint(static_cast<std::int64_t>(outcome.ticket - ticket));
     if (outcome.remember) {
       out.text(outcome.remember->series);
       out.varint(outcome.remember->sequence);
+      if (digest != 0) out.fixed(digest);
     }
     if (!same) out.sized(outcome.receipt);
     before = &outcome.receipt;
@@ -44,11 +47,14 @@ std::vector<Outcome> read_outcomes(Reader& in) {
   Ticket ticket = 0;
   std::optional<ByteView> receipt;
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
-    const std::uint64_t flags = in.bounded(kNewOrigin | kRemembered | kSameReceipt);
+    const std::uint64_t flags = in.bounded(kNewOrigin | kRemembered | kSameReceipt | kHasDigest);
     if ((flags & kNewOrigin) != 0) origin = in.fixed<OriginId>();
     ticket += static_cast<Ticket>(in.signed_varint());
     Outcome& outcome = outcomes.emplace_back(Outcome{.origin = origin, .ticket = ticket});
-    if ((flags & kRemembered) != 0) outcome.remember = RetryKey{std::string(in.text()), in.varint()};
+    if ((flags & kRemembered) != 0) {
+      outcome.remember = RetryKey{std::string(in.text()), in.varint()};
+      if ((flags & kHasDigest) != 0) outcome.remember->digest = in.fixed<BatchDigest>();
+    }
     if ((flags & kSameReceipt) == 0) {
       receipt = in.sized();
     } else if (!receipt || receipt->size() > kLongestSameReceipt) {

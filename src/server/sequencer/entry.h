@@ -16,6 +16,7 @@ namespace kestrel::sequencer {
 struct RetryKey {
   std::string series;  ///< The authenticated publisher and the name that it gave, from series_of.
   std::uint64_t sequence = 0;
+  BatchDigest digest = 0;  ///< Older entries do not say.
 
   bool operator==(const RetryKey&) const = default;
 };

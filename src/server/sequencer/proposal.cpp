@@ -35,14 +35,16 @@ std::vector<Outcome> Proposal::outcomes_at(Version version) && {
 
 std::vector<const Batch*> ProposalBuilder::plain_writes(std::span<const Waiting> batches) const {
   std::vector<const Batch*> writes;
-  std::map<std::string, std::uint64_t> latest;
+  std::map<std::string, RetryKey> latest;
   for (const Waiting& waiting : batches) {
     const Batch& batch = *waiting.submission.batch;
     if (reads_in(batch) > 0 || !batch.load_steps.empty() || !batch.claims.empty()) break;
     if (const std::optional<RetryKey> key = retry_key_of(batch)) {
       const auto [series, first] = latest.try_emplace(key->series);
-      if (!follows(key->sequence, first ? last_in(key->series) : series->second, batch.follows_zero)) break;
-      series->second = key->sequence;
+      RetryKey& before = series->second;
+      if (!follows(key->sequence, first ? last_in(key->series) : before.sequence, batch.follows_zero)) break;
+      if (first ? follows_conflict(*key, batch) : known_to_differ(before.digest, batch.digest_before)) break;
+      before = *key;
     }
     writes.push_back(&batch);
   }
@@ -72,6 +74,8 @@ void ProposalBuilder::decide(const Submission& submission, std::vector<CommandRe
   const std::optional<RetryKey> key = retry_key_of(batch);
   if (std::optional<resp::Receipt> first = key ? repeat(*key, batch) : std::nullopt) {
     decision.receipt = std::move(*first);
+  } else if (key && follows_conflict(*key, batch)) {
+    decision.receipt = refusal(Status::kTryAgain, "the batch before it on this connection was not applied");
   } else {
     if (key && !follows(key->sequence, last_in(key->series), batch.follows_zero)) {
       decision.receipt = plan_out_of_turn(*key, batch);
@@ -99,9 +103,24 @@ std::optional<std::uint64_t> ProposalBuilder::last_in(const std::string& series)
 
 std::optional<resp::Receipt> ProposalBuilder::repeat(const RetryKey& key, const Batch& batch) const {
   if (std::optional<resp::Receipt> first = answer_to_repeat(retries_, batch)) return first;
+  const std::optional<std::size_t> place = place_of(key);
+  if (!place) return std::nullopt;
+  return conflicts(key) ? conflict() : answer_to_repeat(decisions_[*place].receipt, batch);
+}
+
+bool ProposalBuilder::conflicts(const RetryKey& key) const {
+  const std::optional<std::size_t> place = place_of(key);
+  return place ? known_to_differ(decided_[*place]->digest, key.digest) : retries_.conflicts(key);
+}
+
+bool ProposalBuilder::follows_conflict(const RetryKey& key, const Batch& batch) const {
+  return key.sequence > 0 && conflicts({key.series, key.sequence - 1, batch.digest_before});
+}
+
+std::optional<std::size_t> ProposalBuilder::place_of(const RetryKey& key) const {
   const auto series = sequenced_.find(key.series);
   if (series == sequenced_.end() || !series->second.contains(key.sequence)) return std::nullopt;
-  return answer_to_repeat(decisions_[series->second.at(key.sequence)].receipt, batch);
+  return series->second.at(key.sequence);
 }
 
 resp::Receipt ProposalBuilder::plan_out_of_turn(const RetryKey& key, const Batch& batch) {

@@ -64,6 +64,12 @@ class ProposalBuilder {
   [[nodiscard]] std::optional<std::uint64_t> last_in(const std::string& series) const;
   /// The answer to a batch whose number has committed, or is acknowledged here.
   [[nodiscard]] std::optional<resp::Receipt> repeat(const RetryKey& key, const Batch& batch) const;
+  /// Whether that number has committed, or is acknowledged here, with other commands than the key's.
+  [[nodiscard]] bool conflicts(const RetryKey& key) const;
+  /// Whether it was sent behind a batch that lost its number to another. It would overtake that one.
+  [[nodiscard]] bool follows_conflict(const RetryKey& key, const Batch& batch) const;
+  /// Where in `decisions_` that number is acknowledged.
+  [[nodiscard]] std::optional<std::size_t> place_of(const RetryKey& key) const;
   /// For any other that is not the next of its series.
   resp::Receipt plan_out_of_turn(const RetryKey& key, const Batch& batch);
   /// All that a series which began at 1 has written, here too, if that is known.

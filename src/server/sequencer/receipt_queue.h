@@ -1,6 +1,7 @@
 // The receipts of one series, oldest first.
 #pragma once
 
+#include "base/record/batch.h"
 #include "base/record/bytes.h"
 #include "base/record/unshare.h"
 
@@ -9,6 +10,7 @@ namespace kestrel::sequencer {
 struct KeptReceipt {
   Bytes bytes;
   std::uint64_t place = 0;  ///< Among all the receipts ever remembered.
+  BatchDigest digest = 0;
 };
 
 /// A copy is cheap, since it shares the receipts in chunks. Another thread may read that copy.

@@ -4,14 +4,22 @@ namespace kestrel::sequencer {
 
 std::optional<RetryKey> retry_key_of(const Batch& batch) {
   if (!batch.sequence) return std::nullopt;
-  return RetryKey{series_of(batch), batch.sequence->second};
+  return RetryKey{series_of(batch), batch.sequence->second, batch.digest};
 }
 
 std::optional<resp::Receipt> answer_to_repeat(const RetryTable& retries, const Batch& batch) {
   const std::optional<RetryKey> key = retry_key_of(batch);
   if (!key || !retries.committed(*key)) return std::nullopt;
+  if (retries.conflicts(*key)) return conflict();
   if (const Bytes* first = retries.receipt(*key)) return decode_receipt(*first, batch.commands.size());
   return already_committed(retries, *key, "is too old to repeat");
+}
+
+resp::Receipt conflict() {
+  // It names no later number, which a publisher might take to mean that its own earlier ones are saved.
+  return refusal(resp::Receipt::Status::kRejected,
+                 "this batch was not applied, as its name and number were used for other commands",
+                 std::string(resp::kConflictCode));
 }
 
 resp::Receipt already_committed(const RetryTable& retries, const RetryKey& key, const std::string& remark) {

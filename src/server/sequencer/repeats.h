@@ -8,10 +8,12 @@ namespace kestrel::sequencer {
 std::optional<RetryKey> retry_key_of(const Batch& batch);
 
 /// The answer to a batch whose sequence has been committed already, if it has. It has the first batch's
-/// results, but no more of them than this one has commands.
+/// results, but no more of them than this one has commands. One with other commands gets `conflict`.
 std::optional<resp::Receipt> answer_to_repeat(const RetryTable& retries, const Batch& batch);
 /// The same for a repeat of a batch in the version being planned.
 resp::Receipt answer_to_repeat(const resp::Receipt& first, const Batch& batch);
+/// For a batch whose number has committed with other commands.
+resp::Receipt conflict();
 /// For a number that has committed, in place of its first reply. `remark` says why that is not given.
 resp::Receipt already_committed(const RetryTable& retries, const RetryKey& key, const std::string& remark);
 

@@ -9,9 +9,9 @@
 namespace kestrel::sequencer {
 namespace {
 
-std::size_t cost_of(ByteView receipt) {
+std::size_t cost_of(const KeptReceipt& receipt) {
   constexpr std::size_t kBookkeepingBytes = 48;
-  return receipt.size() + kBookkeepingBytes;
+  return receipt.bytes.size() + kBookkeepingBytes + (receipt.digest == 0 ? 0 : sizeof receipt.digest);
 }
 
 /// A series' name starts with its publisher's, whose length takes one byte.
@@ -56,26 +56,40 @@ bool RetryTable::committed(const RetryKey& key) const {
   return found != series_.end() && key.sequence >= found->second.first && key.sequence <= found->second.last;
 }
 
+bool RetryTable::conflicts(const RetryKey& key) const {
+  if (!committed(key)) return false;
+  if (const KeptReceipt* kept = find(key)) return known_to_differ(kept->digest, key.digest);
+  const auto& opening = series_.at(key.series).opening_digests;
+  return key.sequence < opening.size() && known_to_differ(opening.at(key.sequence), key.digest);
+}
+
 const Bytes* RetryTable::receipt(const RetryKey& key) const {
+  const KeptReceipt* kept = find(key);
+  return kept == nullptr ? nullptr : &kept->bytes;
+}
+
+const KeptReceipt* RetryTable::find(const RetryKey& key) const {
   const auto found = series_.find(key.series);
   if (found == series_.end() || key.sequence > found->second.last) return nullptr;
   const ReceiptQueue& receipts = found->second.receipts;
   const std::uint64_t back = found->second.last - key.sequence;
-  return back < receipts.size() ? &receipts[receipts.size() - 1 - back].bytes : nullptr;
+  return back < receipts.size() ? &receipts[receipts.size() - 1 - back] : nullptr;
 }
 
 void RetryTable::remember(const RetryKey& key, const Bytes& receipt) {
   const auto [at, added] = series_.try_emplace(key.series);
   Series& series = at->second;
   series.used_at = ++uses_;
+  KeptReceipt kept{receipt, uses_, key.digest};
+  if (key.sequence < series.opening_digests.size()) series.opening_digests.at(key.sequence) = key.digest;
   if (key.sequence == 0 && series.first == 1) {
-    put_first(series, receipt);
+    put_first(series, std::move(kept));
   } else {
     if (added || key.sequence != series.last + 1) series.first = key.sequence;
     // An entry of format 1 may start afresh a series that its writer had forgotten, and this table has not.
     while (!series.receipts.empty() && key.sequence != series.last + 1) drop_oldest(series);
     series.last = key.sequence;
-    add(series, receipt, uses_);
+    add(series, std::move(kept));
   }
   if (series.receipts.size() > kMostReceiptsInSeries) drop_oldest(series);
   if (series_.size() > kMostSeries) forget_idlest_series();
@@ -90,24 +104,25 @@ void RetryTable::forget(std::string_view publisher) {
   });
 }
 
-void RetryTable::add(Series& series, ByteView receipt, std::uint64_t place) {
-  series.receipts.push_back({{receipt.begin(), receipt.end()}, place});
+void RetryTable::add(Series& series, KeptReceipt receipt) {
   series.bytes += cost_of(receipt);
   bytes_ += cost_of(receipt);
+  series.receipts.push_back(std::move(receipt));
 }
 
-void RetryTable::put_first(Series& series, ByteView receipt) {
+void RetryTable::put_first(Series& series, KeptReceipt receipt) {
   series.first = 0;
   if (series.receipts.size() < series.last) return;  // Receipts are consecutive, and that of 1 is gone.
   const ReceiptQueue later = std::exchange(series.receipts, {});
-  add(series, receipt, later[0].place);
+  receipt.place = later[0].place;
+  add(series, std::move(receipt));
   for (std::size_t at = 0; at < later.size(); ++at) series.receipts.push_back(later[at]);
 }
 
 void RetryTable::drop_oldest(Series& series) {
   KESTREL_ASSERT(!series.receipts.empty());
-  series.bytes -= cost_of(series.receipts[0].bytes);
-  bytes_ -= cost_of(series.receipts[0].bytes);
+  series.bytes -= cost_of(series.receipts[0]);
+  bytes_ -= cost_of(series.receipts[0]);
   series.receipts.pop_front();
 }
 
@@ -149,12 +164,16 @@ void RetryTable::write(Writer& out) const {
     for (std::size_t at = 0; at < series.receipts.size(); ++at) {
       out.varint(series.used_at - series.receipts[at].place);
       out.sized(series.receipts[at].bytes);
+      out.fixed(series.receipts[at].digest);
     }
     out.varint(series.first);
+    for (const BatchDigest digest : series.opening_digests) out.fixed(digest);
   }
 }
 
-RetryTable RetryTable::read(Reader& in, bool with_places) {
+RetryTable RetryTable::read(Reader& in, std::uint8_t format) {
+  const bool with_places = format >= 3;
+  const auto read_digest = [&] { return format >= 4 ? in.fixed<BatchDigest>() : 0; };
   RetryTable table;
   table.uses_ = in.varint();
   for (auto names = in.bounded(kMostSeries); names > 0; --names) {
@@ -163,10 +182,12 @@ RetryTable RetryTable::read(Reader& in, bool with_places) {
     series.used_at = in.varint();
     for (auto left = in.bounded(kMostReceiptsInSeries); left > 0; --left) {
       const std::uint64_t back = with_places ? in.varint() : left - 1;
-      table.add(series, in.sized(), series.used_at - back);
+      const ByteView receipt = in.sized();
+      table.add(series, {{receipt.begin(), receipt.end()}, series.used_at - back, read_digest()});
     }
     // Without its receipt, nothing in an older table shows that number 0 committed.
     series.first = with_places ? in.varint() : series.receipts.size() > series.last ? 0 : 1;
+    for (BatchDigest& digest : series.opening_digests) digest = read_digest();
   }
   return table;
 }

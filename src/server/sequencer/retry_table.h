@@ -1,12 +1,16 @@
 // The recent receipts of batches sent with KESTREL.BATCH. Every server builds the same table from the log.
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "server/sequencer/entry.h"
 #include "server/sequencer/receipt_queue.h"
 
 namespace kestrel::sequencer {
+
+/// That of a checkpoint's server state, of which the table is the first part.
+inline constexpr std::uint8_t kServerStateFormat = 4;
 
 /// Keeps two publishers apart even if they give the same name.
 std::string series_of(const Batch& batch);
@@ -23,6 +27,8 @@ class RetryTable {
   [[nodiscard]] std::optional<std::uint64_t> last(const std::string& series) const;
   /// Whether that sequence is known to have committed, even if its receipt is gone.
   [[nodiscard]] bool committed(const RetryKey& key) const;
+  /// Whether that sequence is known to have committed with other commands than the key's.
+  [[nodiscard]] bool conflicts(const RetryKey& key) const;
   /// Null if it was never committed, or is no longer kept.
   [[nodiscard]] const Bytes* receipt(const RetryKey& key) const;
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
@@ -33,8 +39,7 @@ class RetryTable {
   void forget(std::string_view publisher);
 
   void write(Writer& out) const;
-  /// `with_places` is false for what releases up to 0.3.0 wrote.
-  static RetryTable read(Reader& in, bool with_places = true);
+  static RetryTable read(Reader& in, std::uint8_t format = kServerStateFormat);
 
  private:
   struct Series {
@@ -43,10 +48,13 @@ class RetryTable {
     std::uint64_t used_at = 0;  ///< The value of `uses_` when it last grew.
     std::size_t bytes = 0;
     ReceiptQueue receipts;  ///< Consecutive, and ending with that of `last`.
+    /// Those of numbers 0 and 1 outlast their receipts, since a later run under the same name begins there.
+    std::array<BatchDigest, 2> opening_digests{};
   };
 
-  void add(Series& series, ByteView receipt, std::uint64_t place);
-  void put_first(Series& series, ByteView receipt);
+  [[nodiscard]] const KeptReceipt* find(const RetryKey& key) const;
+  void add(Series& series, KeptReceipt receipt);
+  void put_first(Series& series, KeptReceipt receipt);
   void drop_oldest(Series& series);
   void forget_idlest_series();
   void drop_oldest_of_greediest();

@@ -72,6 +72,31 @@ TEST(RetryTable, ACopySharesItsReceiptsAndKeepsThemWhateverFollows) {
     ASSERT_EQ(*copy.receipt(key("a", 0, sequence)), receipt_for(sequence));
 }
 
+TEST(RetryTable, ACheckpointKeepsDigestsAndTheFirstOutlastsItsReceipt) {
+  constexpr std::uint64_t kLast = RetryTable::kMostReceiptsInSeries + 2;
+  ServerState state;
+  for (std::uint64_t sequence = 1; sequence <= kLast; ++sequence)
+    state.retries.remember({"run", sequence, sequence}, {});
+  const RetryTable table = decode_server_state(encode_server_state(state)).retries;
+  EXPECT_EQ(table.bytes(), state.retries.bytes());
+  ASSERT_EQ(table.receipt({"run", 1}), nullptr);
+  for (const std::uint64_t sequence : {std::uint64_t{1}, kLast}) {
+    EXPECT_FALSE(table.conflicts({"run", sequence, sequence}));
+    EXPECT_TRUE(table.conflicts({"run", sequence, 7}));
+  }
+  EXPECT_FALSE(table.conflicts({"run", kLast + 1, 7}));
+}
+
+TEST(RetryTable, OfFormatThreeTakesAnyCommandsForARepeat) {
+  // One series, "r", whose number 1 has the receipt {9}.
+  const Bytes bytes{1, 1, 1, 'r', 1, 1, 1, 0, 1, 9, 1};
+  Reader in(bytes);
+  const RetryTable table = RetryTable::read(in, 3);
+  EXPECT_TRUE(in.done());
+  EXPECT_EQ(*table.receipt({"r", 1, 7}), Bytes{9});
+  EXPECT_FALSE(table.conflicts({"r", 1, 7}));
+}
+
 TEST(RetryTable, ASeriesThatStartsAfreshKeepsNoEarlierReceipt) {
   RetryTable table;
   table.remember(key("a", 0, 1), {});

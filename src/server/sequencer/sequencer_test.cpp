@@ -4,7 +4,6 @@
 
 #include <random>
 
-#include "expected_failure.h"
 #include "format/report_codec/section_codec.h"
 #include "server/sequencer/timing.h"
 #include "server/store/test_support.h"
@@ -16,6 +15,14 @@ using namespace std::chrono_literals;
 using namespace store_testing;
 using Status = resp::Receipt::Status;
 using testing::HasSubstr;
+
+/// Its bid serves as its digest.
+Batch digested(std::uint64_t sequence, std::int64_t bid, BatchDigest before = 0) {
+  return {.sequence = {{"run", sequence}},
+          .commands = {set_bid("A", bid)},
+          .digest = static_cast<BatchDigest>(bid),
+          .digest_before = before};
+}
 
 class SequencerTest : public testing::Test {
  protected:
@@ -106,9 +113,10 @@ TEST_F(SequencerTest, WhilePublishingIsClosedASpoiltRepeatIsNotGivenAReplyThatIt
   EXPECT_EQ(receipts.at(ticket).status, Status::kTryAgain);
 }
 
-TEST_F(SequencerTest, ANumberThatWasCalledRefusedIsNotTakenByAnEarlierTryOnceRightsWiden) {
-  const Batch batch{
-      .publisher = "vendor", .sequence = {{"run", 1}}, .commands = {set_bid("A", 1)}, .credential = 5};
+TEST_F(SequencerTest, ANumberThatAnEarlierTryTookOnceRightsWidenedAcknowledgesNoOtherBatch) {
+  Batch batch = digested(1, 1);
+  batch.publisher = "vendor";
+  batch.credential = 5;
   admission.publishers = {{5, {"vendor", false, Rights{.key_prefixes = {"B"}}}}};
   const Ticket retry = submit(batch);
   commit();
@@ -116,9 +124,48 @@ TEST_F(SequencerTest, ANumberThatWasCalledRefusedIsNotTakenByAnEarlierTryOnceRig
   admission.publishers.at(5).rights = Rights();
   const Ticket held_up = submit(batch);
   commit();
-  expect_failure("the earlier try commits", [&] {
-    EXPECT_NE(receipts.at(held_up).status, Status::kAcknowledged) << "the earlier try commits";
-  });
+  ASSERT_EQ(receipts.at(held_up).status, Status::kAcknowledged);
+  batch.commands = {set_bid("B", 2)};
+  batch.digest = 2;
+  const Ticket next = submit(batch);
+  commit();
+  EXPECT_EQ(receipts.at(next).code, "CONFLICT");
+  EXPECT_FALSE(store.find("B"));
+}
+
+TEST_F(SequencerTest, OtherCommandsUnderAUsedNumberAreNeverAcknowledged) {
+  submit(digested(1, 10));
+  std::vector<Ticket> same;
+  std::vector<Ticket> other;
+  const auto try_both = [&] {
+    other.push_back(submit(digested(1, 11)));
+    same.push_back(submit(digested(1, 10)));
+    for (int version = 0; version < 50; ++version) commit();
+  };
+  try_both();  // In the version of the first try.
+  try_both();
+  admission.closed = "no monitor hears the air";
+  try_both();
+  for (const Ticket ticket : same) EXPECT_EQ(receipts.at(ticket).status, Status::kAcknowledged);
+  for (const Ticket ticket : other) EXPECT_EQ(receipts.at(ticket).code, "CONFLICT");
+  EXPECT_EQ(bid(), Value(10));
+}
+
+TEST_F(SequencerTest, ABatchDoesNotOvertakeOneThatLostItsNumber) {
+  submit(digested(1, 10));
+  const Ticket same_version = submit(digested(2, 21, 11));
+  commit();
+  const Ticket later = submit(digested(2, 21, 11));
+  const Ticket behind = submit(digested(3, 31, 21));
+  commit();
+  EXPECT_EQ(receipts.at(same_version).status, Status::kTryAgain);
+  EXPECT_EQ(receipts.at(later).status, Status::kTryAgain);
+  EXPECT_THAT(receipts.at(behind).reason, HasSubstr("hole"));
+  EXPECT_EQ(bid(), Value(10));
+  submit(digested(2, 20, 10));
+  submit(digested(3, 30, 20));
+  commit();
+  EXPECT_EQ(bid(), Value(30));
 }
 
 TEST_F(SequencerTest, ReadsPutNoMoreInTheLogThanTrimmingFreesAndHoldUpNoOtherPublisher) {

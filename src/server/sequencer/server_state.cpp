@@ -6,8 +6,6 @@
 namespace kestrel::sequencer {
 namespace {
 
-constexpr std::uint8_t kServerStateFormat = 3;
-
 /// The names that new or renamed credentials bring, any of which may have been a forgotten publisher's.
 std::set<std::string> names_used_afresh(const PublisherRoster& before, const PublisherRoster& after) {
   std::set<std::string> names;
@@ -53,7 +51,7 @@ ServerState decode_server_state(ByteView bytes) {
   Reader in(bytes);
   const auto format = in.fixed<std::uint8_t>();
   if (format == 0 || format > kServerStateFormat) throw FormatError("a later release wrote it");
-  ServerState state{.retries = RetryTable::read(in, format >= 3), .starts_lineage = false};
+  ServerState state{.retries = RetryTable::read(in, format), .starts_lineage = false};
   state.silent_publishers = read_names(in);
   if (format == 1) return state;
   state.starts_lineage = in.bounded(1) == 1;

@@ -21,6 +21,8 @@ void write_batch(Writer& out, const Batch& batch) {
   if (batch.sequence) {
     out.text(batch.sequence->first);
     out.varint(batch.sequence->second);
+    out.fixed(batch.digest);
+    out.fixed(batch.digest_before);
   }
   out.varint(batch.commands.size());
   for (const Command& command : batch.commands) {
@@ -64,6 +66,8 @@ Batch read_batch(Reader& in) {
   if (in.bounded(1) == 1) {
     const std::string_view name = in.text();
     batch.sequence.emplace(name, in.varint());
+    batch.digest = in.fixed<BatchDigest>();
+    batch.digest_before = in.fixed<BatchDigest>();
   }
   for (auto left = in.bounded(in.remaining()); left > 0; --left) batch.commands.push_back(read_command(in));
   batch.load_steps = loads::read_load_steps(in);

@@ -24,7 +24,10 @@ void BatchNumbers::commit(FeedLink& link, std::string_view command) {
 }
 
 void BatchNumbers::spend_next(FeedLink& link) {
-  link.send(next_batch(""), [](ReplyReader& replies) { read_batch_replies(replies, 0); });
+  try {
+    link.send(next_batch(""), [](ReplyReader& replies) { read_batch_replies(replies, 0); });
+  } catch (const Conflict&) {  // NOLINT(bugprone-empty-catch): the other try has spent the number.
+  }
 }
 
 Reply read_batch_replies(ReplyReader& replies, std::size_t commands) {

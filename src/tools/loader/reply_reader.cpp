@@ -21,6 +21,7 @@ void throw_any_error(const redisReply& reply) {
   if (text.starts_with("COMMITTED")) return;  // A load needs no receipt.
   if (text.starts_with("TRYAGAIN") || text.starts_with("ERR max number of clients"))
     throw TemporaryError(text);
+  if (text.starts_with("CONFLICT")) throw Conflict("the server refused: " + text);
   throw Refusal("the server refused: " + text);
 }
 

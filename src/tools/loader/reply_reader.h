@@ -19,6 +19,12 @@ class Refusal : public InputError {
   using InputError::InputError;
 };
 
+/// The batch's number has committed with other commands.
+class Conflict : public Refusal {
+ public:
+  using Refusal::Refusal;
+};
+
 /// A reply or one of its elements. Asking for a shape that it does not have throws FormatError.
 class Reply {
  public:
