@@ -70,4 +70,4 @@ Only the first is beyond any reader. A person could tell the others apart by kno
 The cost is a question for a note in unknown words in a file with no values, for an unusual sentence about holdings, and for an older file whose odd names or classes have moved over 25%.
 The tests are `WholeFiles.*` and `test_the_feeds_names_tell_a_bond_from_a_fund_even_if_they_are_not_shown`.
 
-`WholeFiles.AHoldingThatIsOwnedInPartIsNotValuedWhole` is the strict expected failure for `My Share`.
+[A later pass](holdings-names-stakes-and-events.md) mended several of these.

@@ -6,6 +6,8 @@
 #include <cmath>
 #include <set>
 
+#include "base/record/text.h"
+#include "terminal/valuation/naming.h"
 #include "terminal/valuation/rough_rates.h"
 #include "terminal/valuation/security_name.h"
 #include "terminal/valuation/wording.h"
@@ -120,6 +122,10 @@ class Comparison {
       return "only the feed's name for it can tell a fund from a bond, and that is not in hand";
     if (!stated_.identity_question.empty() && !is_fund_by_name() && !shows_its_security())
       return stated_.identity_question;
+    if (!shows_identity() && holdings_file::is_named_otherwise(*position_.holding, position_.matched_name)) {
+      return fmt::format("{} may not be the feed's {}. Give an alias by name",
+                         in_quotes(position_.holding->name), position_.holding->key);
+    }
     if (!is_abroad()) return {};
     const std::string home = stated_.home_currency == "$" ? "USD" : stated_.home_currency;
     if (shows_identity() || (!converted_ && shows_identity(rough_rate(home, currency_).value_or(1))))
@@ -143,7 +149,7 @@ class Comparison {
   /// A name never outweighs the line's figures, and one that a company could have needs their support.
   [[nodiscard]] bool is_fund_by_name() const {
     if (!stated_.is_only_classed) return false;
-    if (holdings_file::names_fund(position_.matched_name)) {
+    if (holdings_file::names_fund(position_.matched_name, *position_.holding)) {
       const double most = kMostUnlike.front();
       return stated_.price ? is_near_price(*stated_.price, most)
                            : !stated_.value || is_value(*stated_.value, most);

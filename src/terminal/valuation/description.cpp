@@ -67,7 +67,9 @@ bool names_only_class(std::string_view text) {
 /// `by_class` says that the evidence is only a word for bonds, which their funds stand under too.
 void note_contract(Entry& entry, bool by_class) {
   valuation::Stated& stated = entry.holding.stated;
-  stated.may_be_fund = by_class && entry.holding.name.empty() && (stated.may_be_fund || !stated.is_contract);
+  const std::string& name = entry.holding.name;
+  stated.may_be_fund = by_class && (name.empty() || Name(name, entry).is_fund()) &&
+                       (stated.may_be_fund || !stated.is_contract);
   stated.is_contract = true;
 }
 
@@ -117,7 +119,7 @@ void question_class(Entry& entry, const Kind& kind) {
   if ((!is_contract && !is_preferred && !classes_as_debt(text)) || !is_about_line(text, kind.is_note)) return;
   // A fund is classed by what it holds, but there are options on funds too.
   const Name name(entry.holding.name, entry);
-  if (name.is_fund() && !(is_contract && (kind.is_note || words_of(text).size() == 1))) return;
+  if (name.is_surely_fund() && !(is_contract && (kind.is_note || words_of(text).size() == 1))) return;
   const bool is_only_classed =
       !is_contract && !kind.has_two_kinds && !has_digit(text) && !name.is_company() &&
       (entry.holding.stated.identity_question.empty() || entry.holding.stated.is_only_classed);
@@ -159,7 +161,7 @@ void question_kind(Entry& entry, std::size_t column, bool has_two_kinds) {
   const ColumnMap& layout = *entry.layout;
   const std::string_view cell = entry.cell(column);
   if (is_figure_of_contract(entry, column)) {
-    if (Name(entry.holding.name, entry).is_fund()) return;
+    if (Name(entry.holding.name, entry).is_surely_fund()) return;
     note_contract(entry, false);
     question(entry, layout.header.cell(column), ignoring(entry, column), Likeness::kRough);
   } else if (cell.size() >= 3 && cell.size() <= kLongestName && !is_money(cell)) {

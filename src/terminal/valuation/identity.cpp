@@ -222,6 +222,10 @@ bool Identifier::counts_money(const Entry& entry) const {
   };
   const bool names_money = is_common_currency(holding.symbol) || squeezed(holding.symbol) == "cash";
   if (is_cash_class(asset_class_)) {
+    // What backs a contract is cash, and the contract is not.
+    if (labels_contract(holding.name) && !labels_cash(holding.name) &&
+        !mentions(holding.name, {"margin", "collateral", "balance", "account", "deposit", "call"}))
+      return false;
     // A fund of bills may be classed as cash, and still has a price for each share.
     const bool per_share = holding.stated.implied_multiplier
                                ? std::abs(*holding.stated.implied_multiplier - 1) < 0.1

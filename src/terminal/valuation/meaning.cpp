@@ -63,9 +63,10 @@ Meaning meaning_of(std::string_view header_cell) {
     return Meaning::kMarket;
   if (names_state(header_cell) && has({"amount"})) return Meaning::kCount;
   if (!is_time && names_figure(header_cell)) return Meaning::kFigure;
-  if (!is_time &&
-      (names_state(header_cell) || has({"quantit", "qty", "shares", "units", "contracts", "stück", "stk",
-                                        "anzahl", "menge", "bestand", "aantal", "cantidad"})))
+  if (!is_time && (names_state(header_cell) ||
+                   has({"quantit", "qty", "shares", "units", "contracts", "stück", "stk", "anzahl", "menge",
+                        "bestand", "aantal", "cantidad"}) ||
+                   squeezed(header_cell) == "filled"))
     return Meaning::kCount;
   if (bought || has({"lot", "lotid", "taxlot", "tranche", "originating"})) return Meaning::kPurchase;
   return has({"holdingperiod", "covered", "wash"}) || names_note(header_cell) ||
@@ -155,6 +156,23 @@ bool names_weight(std::string_view header_cell) {
           (is_share && mentions(header_cell, {"portfolio", "account", "acct", "assets", "nav", "total"}))) &&
          !has_stem(header_cell, {"target", "model", "active", "change", "relative", "delta", "index",
                                  "benchmark", "gain", "return", "pl", "pnl", "l", "notional"});
+}
+
+bool names_stake(std::string_view header_cell) {
+  const std::vector<std::string> words = words_of(header_cell);
+  const auto owns = [](const std::string& word) {
+    return is_one_of(word, {"my", "our", "your", "mine", "own", "owner", "owners", "ownership", "beneficial",
+                            "stake", "mein"});
+  };
+  const bool is_percent = header_cell.find('%') != std::string_view::npos;
+  return (std::ranges::any_of(words, owns) || (is_percent && mentions(header_cell, {"owned"}))) &&
+         std::ranges::all_of(words,
+                             [&](const std::string& word) {
+                               return owns(word) ||
+                                      is_one_of(word, {"share", "part", "portion", "interest", "owned",
+                                                       "percent", "percentage", "pct", "anteil"});
+                             }) &&
+         !is_one_of(squeezed(header_cell), {"owner", "owners"});
 }
 
 bool names_quote(std::string_view header_cell) {

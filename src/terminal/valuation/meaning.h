@@ -39,6 +39,8 @@ bool names_cost(std::string_view header_cell);
 bool names_gain(std::string_view header_cell);
 /// Whether the header names a line's share of the whole, as it is now.
 bool names_weight(std::string_view header_cell);
+/// Says only what part of a holding is somebody's, as "My Share" and "Ownership %" do.
+bool names_stake(std::string_view header_cell);
 /// Whether the header names one of a day's prices without the word, as Bid and Open do.
 bool names_quote(std::string_view header_cell);
 

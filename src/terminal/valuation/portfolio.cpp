@@ -65,6 +65,7 @@ void apply_alias(holdings_file::Entry& entry, const Aliases& aliases) {
   if (by_name) {
     holding.stated.identity_question.clear();
     holding.stated.is_only_classed = false;
+    holding.stated.naming = Naming::kUnchecked;
   }
   holding.kind = cash ? Holding::Kind::kCash : Holding::Kind::kInstrument;
   holding.key = cash ? holdings_file::currency_code(alias->second.substr(kCashAlias.size())) : alias->second;

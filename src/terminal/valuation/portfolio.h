@@ -32,6 +32,14 @@ enum class Likeness : std::uint8_t {
   kExact,    ///< And that is seldom listed under such a symbol.
 };
 
+/// What a line's name is held against.
+enum class Naming : std::uint8_t {
+  kUnchecked,    ///< It has none, or has an alias.
+  kSymbol,       ///< The feed's name for its symbol.
+  kCode,         ///< The symbols are only headed Code, so they may be the owner's own.
+  kUnlikeCodes,  ///< And most of them are unlike their names.
+};
+
 /// What a file itself says of a line. A match in the feed that contradicts it is not valued.
 struct Stated {
   std::string currency;
@@ -58,6 +66,7 @@ struct Stated {
   bool may_be_fund = false;  ///< Only its class says that it is a bond, so the feed's own price is enough.
   bool is_only_classed = false;  ///< As bonds or preferred shares, so a fund under its symbol would be it.
   std::string home_currency;     ///< That it seems to trade in.
+  Naming naming = Naming::kUnchecked;
 
   /// Whether only the feed's name for it, if the feed has names, can tell a fund from an issuer's bond.
   [[nodiscard]] bool needs_name() const { return is_only_classed && !value; }

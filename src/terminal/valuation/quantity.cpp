@@ -62,14 +62,18 @@ void doubt_rival_quantities(Entry& entry) {
   std::erase_if(filled, [&](std::size_t column) {
     // Nothing pledged changes nothing, but nothing left open does.
     if (mentions(layout.header.cell(column),
-                 {"open", "remaining", "current", "closing", "ending", "filled", "balance"}))
+                 {"open", "remaining", "current", "closing", "ending", "filled", "executed", "balance"}))
       return !is_number(entry.cell(column)) || entry.cell(column) == entry.cell(layout.quantity);
     return !is_number(entry.cell(column)) ||
            entry.cell(column).find_first_of("123456789") == std::string_view::npos;
   });
   if (filled.empty()) return;
   const bool vouched_for = std::abs(entry.holding.stated.implied_multiplier.value_or(0) - 1) < 0.001;
-  if (vouched_for && !names_state(layout.header.cell(layout.quantity))) return;
+  // An order has a value before it is filled.
+  const bool is_order = std::ranges::any_of(filled, [&](std::size_t column) {
+    return mentions(layout.header.cell(column), {"filled", "executed"});
+  });
+  if (vouched_for && !is_order && !names_state(layout.header.cell(layout.quantity))) return;
   std::vector<std::size_t> all = layout.added_quantities;
   all.insert(all.begin(), layout.quantity);
   std::ranges::copy_if(layout.rival_quantities, std::back_inserter(all),

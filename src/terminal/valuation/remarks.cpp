@@ -94,6 +94,19 @@ bool is_about_scope(std::string_view sentence) {
          (mentions(sentence, {"unpriced"}) && mentions(sentence, {"total", "totals", "value"}));
 }
 
+/// It sends the reader elsewhere for other holdings, or for one kind of them.
+bool points_at_more(std::string_view sentence) {
+  if (!is_about_holdings(sentence) || is_about_scope(sentence)) return false;
+  const std::vector<std::string> words = words_of(sentence);
+  const bool refers = mentions(sentence, {"file", "report", "sheet", "tab", "separate", "separately"});
+  return std::ranges::adjacent_find(words, [&](const std::string& word, const std::string& next) {
+           const bool is_kind = names_holdings(next) && !mentions_positions(next) &&
+                                !is_one_of(next, {"account", "accounts", "holding", "holdings", "assets",
+                                                  "securities", "investments", "portfolio"});
+           return word == "your" && (next == "other" || (refers && is_kind));
+         }) != words.end();
+}
+
 bool omits(std::string_view sentence) {
   const std::string letters = squeezed(sentence);
   return std::ranges::any_of(
@@ -221,10 +234,8 @@ class Remarks {
       words.resize(std::min(words.size(), kWordsOfSubject));
       return std::ranges::none_of(words, marks_notice);
     }
-    const bool points_at_more = squeezed(text).find("yourother") != std::string::npos &&
-                                is_about_holdings(text) && !is_about_scope(text);
     const bool is_notice =
-        !points_at_more && std::ranges::any_of(words, marks_notice) && !mentions(text, {"i", "my"}) &&
+        !points_at_more(text) && std::ranges::any_of(words, marks_notice) && !mentions(text, {"i", "my"}) &&
         !(mentions(text, {"some", "only"}) && mentions_positions(text) && is_about_holdings(text));
     if (is_notice || count_in(text) || omits(text)) return false;
     return !has_values_ || is_about_holdings(text) ||

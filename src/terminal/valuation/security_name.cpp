@@ -1,6 +1,7 @@
 #include "terminal/valuation/security_name.h"
 
 #include <algorithm>
+#include <ranges>
 #include <regex>
 #include <sstream>
 
@@ -17,9 +18,7 @@ Name::Name(std::string_view text, const Entry& entry)
   for (std::size_t at = 1; at < words_.size(); ++at) {
     if (is_legal_form(words_[at])) tail_ = at + 1;
   }
-  const bool has_funds_ticker = symbol_.size() == 5 && symbol_.ends_with('x');
-  says_fund_ = has_funds_ticker || has({"etns", "etf", "etfs", "etn", "etp", "etc", "fund", "funds", "fd",
-                                        "fonds", "ucits", "sicav"});
+  says_fund_ = is_open_fund() || has({"fund", "funds", "fd", "fonds"});
   is_fund_ = says_fund_ ||
              has({"index", "idx", "portfolio", "admiral", "retirement", "aggregate", "lifestrategy"}) ||
              (tail_ == 0 && !words_.empty() &&
@@ -34,13 +33,37 @@ Reading Name::reading() const {
   // What is written on a share names it last.
   if (tail_ == 0 && !is_fund_ && words_.size() > 2 && words_.back() == symbol_ && words_[0][0] != symbol_[0])
     reading = std::max(reading, Reading::kUnknown);
-  if (follows_symbol()) reading = std::max(reading, Reading::kOtherUnit);
+  if (follows_symbol() || gears_issuer()) reading = std::max(reading, Reading::kOtherUnit);
   for (std::size_t at = 0; at < words_.size(); ++at) reading = std::max(reading, reading_of(at));
   return reading;
 }
 
 bool Name::is_surely_fund() const {
-  return says_fund_ || (is_fund_ && tail_ == 0 && (is_fund_brand(words_[0]) || spans_maturities()));
+  if (!is_fund_) return false;
+  if (is_open_fund() || is_fund_brand(words_[0]) || spans_maturities()) return true;
+  // Fund houses and closed-end funds have bonds of their own.
+  const bool may_be_bond = is_face_value_ || text_.find('%') != std::string_view::npos;
+  if (has({"bond", "bonds", "debt", "treasury", "gilt", "income", "municipal", "yield", "aggregate"}))
+    return !may_be_bond || says_fund_ || has({"trust"});
+  // A company that serves funds has more words after that one.
+  const auto fund = std::ranges::find(words_ | std::views::drop(1), "fund");
+  return !may_be_bond && fund != words_.end() &&
+         (fund + 1 == words_.end() || is_legal_form(fund[1]) || describes_share(fund[1]));
+}
+
+bool Name::is_open_fund() const {
+  return (symbol_.size() == 5 && symbol_.ends_with('x')) ||
+         has({"etns", "etf", "etfs", "etn", "etp", "etc", "ucits", "sicav"});
+}
+
+bool Name::is_listed_debt_or_preferred() const {
+  if (text_.find('%') != std::string_view::npos) return true;
+  // A company's own name may start with any word, and a receipt's says what it stands for.
+  const auto says_so = [](const std::string& word) {
+    return is_one_of(word, {"due", "notes", "debentures", "pfd", "pref", "preferred", "preference"});
+  };
+  return !is_american_receipt() && !has({"ordinary", "common"}) &&
+         (has_terms() || std::ranges::any_of(words_ | std::views::drop(1), says_so));
 }
 
 bool Name::is_debt() const {
@@ -112,6 +135,14 @@ bool Name::follows_symbol() const {
   return false;
 }
 
+bool Name::gears_issuer() const {
+  static const std::regex factor(R"(x\d\d?|\d\d?x)");
+  if (is_fund_ || tail_ > 0 || symbol_.empty() || !has_digit(text_)) return false;
+  const auto issuer = std::ranges::find(words_, symbol_[0], [](const std::string& word) { return word[0]; });
+  return issuer != words_.begin() && issuer != words_.end() &&
+         std::ranges::any_of(words_, [](const std::string& word) { return std::regex_match(word, factor); });
+}
+
 bool Name::is_issuers(std::size_t at) const {
   if (!is_one_of(words_[at], {"future", "forward", "option", "bill", "bond", "note", "fixed", "preferred",
                               "right", "turbo", "swap", "perpetual", "cvr"}))
@@ -166,7 +197,10 @@ bool Name::has_terms() const {
   const bool is_dated = std::regex_search(text_.begin(), last, date);
   const bool has_strike = std::regex_search(text_.begin(), last, strike);
   const bool has_coupon = text_.find('%') != std::string_view::npos;
-  if (is_fund_) return is_dated && (has_strike || has({"call", "put"}) || (has_coupon && !says_fund_));
+  if (is_fund_) {
+    return (is_dated && (has_strike || has({"call", "put"}))) ||
+           (has_coupon && !says_fund_ && (is_dated || (is_face_value_ && !is_surely_fund())));
+  }
   if (is_dated || has_coupon || (has_strike && words_.size() > 2 && is_number(words_[words_.size() - 2])))
     return true;
   std::size_t figures = 0;
@@ -186,16 +220,15 @@ bool Name::has_terms() const {
   return figures > 1 && (is_face_value_ || words_[0] == symbol_);
 }
 
-bool names_fund(std::string_view text) {
-  const Name name(text, Entry());
-  return name.is_surely_fund() ||
-         (!name.is_company() && (labels_debt(text) || mentions(text, {"treasury"}))) ||
-         name.reading() >= Reading::kOtherUnit;
+bool names_fund(std::string_view text, const valuation::Holding& holding) {
+  const Name name(text, {.holding = {.symbol = holding.key}, .quantity = holding.quantity});
+  return name.is_surely_fund() || name.is_listed_debt_or_preferred();
 }
 
 bool may_name_fund(std::string_view text) {
   const Name name(text, Entry());
-  return name.is_fund() || (!name.is_company() && mentions(text, {"trust", "credit"}));
+  return name.is_fund() || name.reading() >= Reading::kOtherUnit ||
+         (!name.is_company() && (labels_debt(text) || mentions(text, {"treasury", "trust", "credit"})));
 }
 
 }  // namespace kestrel::holdings_file

@@ -19,8 +19,10 @@ class Name {
   /// Whether it spells a bond out, and does not only have figures.
   [[nodiscard]] bool is_debt() const;
   [[nodiscard]] bool is_fund() const { return is_fund_; }
-  /// Not only by a word that companies have too, such as Fidelity or Portfolio.
+  /// A word that companies have too, such as Fidelity, Fund or Treasury, is not enough alone.
   [[nodiscard]] bool is_surely_fund() const;
+  /// Whether a listing is itself a debt or a preferred share, and not its issuer's common share.
+  [[nodiscard]] bool is_listed_debt_or_preferred() const;
   [[nodiscard]] bool is_company() const { return tail_ > 0 && !is_fund_; }
   /// A fund may be called Short, but a company is not.
   [[nodiscard]] bool says_not_long() const;
@@ -34,12 +36,16 @@ class Name {
 
  private:
   [[nodiscard]] bool has(Choices words) const;
+  /// An exchange-traded or a mutual fund, which issues no bonds.
+  [[nodiscard]] bool is_open_fund() const;
   /// Words in brackets that start with a small letter are the owner's note.
   [[nodiscard]] bool has_unknown_remark() const;
   /// One bond has one maturity, and a fund of them has "20+ Year", "1-3 Month" or "Short-Term".
   [[nodiscard]] bool spans_maturities() const;
   /// A geared fund is named for the ticker that it follows. Its own stands first, or is set apart.
   [[nodiscard]] bool follows_symbol() const;
+  /// As "Bull Alpha X5" does under Alpha's ticker. A fund's own ticker mostly starts as its name does.
+  [[nodiscard]] bool gears_issuer() const;
   /// A few words for securities are also in the names of companies.
   [[nodiscard]] bool is_issuers(std::size_t at) const;
   [[nodiscard]] Reading reading_of(std::size_t at) const;
@@ -60,7 +66,7 @@ class Name {
 };
 
 /// Whether a feed's name for an instrument says that it is a fund, or itself a debt or a preferred share.
-bool names_fund(std::string_view text);
+bool names_fund(std::string_view text, const valuation::Holding& holding);
 /// Whether it is like a fund's, as the names of some companies are too.
 bool may_name_fund(std::string_view text);
 

@@ -37,6 +37,11 @@ inline Record quote(const std::string& key) {
 
 inline std::string name_in_feed(const std::string& key) {
   const std::map<std::string, std::string> names = {{"IBM", "International Business Machines Corporation"},
+                                                    {"AAA", "Treasury Alpha Estates"},
+                                                    {"AAPL", "Apple Inc. - Common Stock"},
+                                                    {"JPM", "BILL Holdings"},
+                                                    {"T", "AT&T Inc."},
+                                                    {"TSM", "Tau Fund Solutions"},
                                                     {"KO", "Coca-Cola"},
                                                     {"BBB", "Beta Realty Trust"},
                                                     {"CCC", "Fidelity Gamma Services"},

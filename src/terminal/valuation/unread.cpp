@@ -10,6 +10,7 @@
 #include "base/record/text.h"
 #include "terminal/valuation/gains.h"
 #include "terminal/valuation/marks.h"
+#include "terminal/valuation/naming.h"
 #include "terminal/valuation/unread_words.h"
 #include "terminal/valuation/wording.h"
 
@@ -85,13 +86,14 @@ void note_figures(Entry& entry, const std::vector<Unread>& columns, const Figure
   if (!filled.empty()) stated.unread_columns = layout.to_ignore(filled);
 }
 
-/// A remark in the header of the quantities may give their unit or their side.
+/// A remark in the header of the quantities may give their unit, such as a currency, or their side.
 void question_quantity_header(const Lines& lines) {
   const ColumnMap& layout = *lines[0]->layout;
   const std::string_view header = layout.header.cell(layout.quantity);
-  const std::size_t start = header.find_first_of("([");
-  if (start == std::string_view::npos || layout.has_every_trade) return;
-  if (std::ranges::all_of(words_of(header.substr(start)), [](const std::string& word) {
+  const std::size_t start = std::min(header.find_first_of("(["), header.size());
+  if (layout.has_every_trade) return;
+  if (without_currency(header) == header &&
+      std::ranges::all_of(words_of(header.substr(start)), [](const std::string& word) {
         return is_one_of(word, {"quantity", "qty", "held", "net", "total", "number", "no", "of"}) ||
                (is_number("1 " + word) && !word.starts_with("contract"));
       }))
@@ -142,6 +144,46 @@ void doubt_nominal_cash(std::span<Entry> entries, const std::vector<Unread>& col
     entry.doubt(
         fmt::format("its balance may be in another column. Mend the quantity, or give --ignore-columns '{}'",
                     entry.layout->to_ignore({column->column})));
+  }
+}
+
+/// Whether the cell gives less than the whole, as 50%, 50, 0.5 and 1/2 do. Under a tenth, it is more likely
+/// an investor's stake in the company.
+bool is_part(std::string_view cell, const Figures& figures) {
+  if (cell.size() == 3 && cell[1] == '/') return has_digit(cell) && cell[0] < cell[2];
+  const bool is_percent = cell.ends_with('%');
+  const std::optional<valuation::Amount> amount =
+      figures.money(csv::trimmed(cell.substr(0, cell.size() - (is_percent ? 1 : 0))));
+  const double size = amount ? amount->approximate() : 0;
+  return (size >= 10 && size < 100) || (!is_percent && size >= 0.1 && size < 1);
+}
+
+/// A row's value is that of the whole holding, so it does not say how much of that is the reader's.
+void doubt_stakes(const Lines& lines, std::size_t column, const Figures& figures) {
+  const ColumnMap& layout = *lines[0]->layout;
+  if (!names_stake(layout.header.cell(column))) return;
+  for (Entry* entry : lines) {
+    if (!is_part(entry->cell(column), figures)) continue;
+    entry->doubt(
+        fmt::format("it may be owned only in part. Write the part's quantity, or give --ignore-columns '{}'",
+                    layout.to_ignore({column})));
+  }
+}
+
+/// A list of companies gives the shares that each has issued.
+void doubt_whole_companies(const Lines& lines, std::size_t column, const Figures& figures) {
+  constexpr double kSmallestCompany = 1e7;  // A smaller figure is in millions or billions.
+  const ColumnMap& layout = *lines[0]->layout;
+  if (!mentions(layout.header.cell(column), {"cap", "marketcap", "capitalization", "capitalisation"})) return;
+  for (Entry* entry : lines) {
+    const std::optional<valuation::Amount> whole = figures.money(entry->cell(column));
+    const std::optional<valuation::Amount> worth = worth_of(*entry, figures);
+    if (!whole || !worth || whole->approximate() < kSmallestCompany ||
+        std::abs(worth->approximate() - whole->approximate()) >= whole->approximate() / 100)
+      continue;
+    entry->doubt(
+        fmt::format("these may be all of the company's shares. If they are held, give --ignore-columns '{}'",
+                    layout.to_ignore({column})));
   }
 }
 
@@ -235,6 +277,12 @@ void question_unread(std::span<Entry> entries, const Figures& figures, const csv
   doubt_nominal_cash(entries, unread);
   question_words(entries, lines, width);
   if (layout.headings.empty()) return;
+  note_naming(lines);
+  for (std::size_t column = 0; column < width; ++column) {
+    if (layout.uses(column)) continue;
+    doubt_stakes(lines, column, figures);
+    doubt_whole_companies(lines, column, figures);
+  }
   question_quantity_header(lines);
   question_position_column(lines);
   question_widths(lines, unended);

@@ -183,9 +183,16 @@ void note_free_text(const Lines& lines, std::size_t column, std::map<Entry*, Col
   const auto is_name = [&](const Entry* entry) {
     return resembles(entry->cell(column), entry->holding.symbol);
   };
-  if (is_uniform(lines, column) || (lines.size() > 1 && std::ranges::all_of(lines, is_name))) return;
+  if (is_uniform(lines, column) ? !may_turn_line(lines[0]->cell(column))
+                                : lines.size() > 1 && std::ranges::all_of(lines, is_name))
+    return;
   for (Entry* entry : lines) {
     const std::string_view cell = entry->cell(column);
+    if (!is_group && tells_of_event(cell)) {
+      // What has been given away has the same value.
+      entry->doubt(fmt::format("by its note, it may no longer be held. If it is, give --ignore-columns '{}'",
+                               layout.to_ignore({column})));
+    }
     if (entry->holding.stated.implied_multiplier ||
         (is_group && (labels_debt(cell) || mentions(cell, {"preferred"}))))
       continue;

@@ -258,7 +258,8 @@ bool is_plain_note(std::string_view text) {
   static const std::regex phrases(
       R"(\b((gift(ed)?|transfer(red)?|moved|received) (from|in)|(from|exercised) (stock )?(options|rsus?)|rsus? vested|vested rsus?|)"
       R"(((sell(ing)?|writ(e|ing)) )?covered calls|good call|(do not|don't|never) sell|no dividends?|)"
-      R"(sell (at|above|if|when)|short[- ]term|bond proxy|(available|held) for sale|to (hold|keep|add|review))\b|)"
+      R"(sell (at|above|if|when)|short[- ]term|bond proxy|buy (and|&) hold|no (change|action|comment)s?|)"
+      R"((available|held) for sale|to (hold|keep|add|review))\b|)"
       R"(\b(gift|from \w+)$)",
       std::regex::icase);
   constexpr std::size_t kLongestNote = 400;
@@ -267,6 +268,24 @@ bool is_plain_note(std::string_view text) {
   return text.size() <= kLongestNote &&
          has_plain_words(
              std::regex_replace(std::regex_replace(std::string(text), hard_space, " "), phrases, " "));
+}
+
+bool tells_of_event(std::string_view note) {
+  static const Words harmless = words_in(
+      "started initiated entered increased doubled topped trimmed reduced rebalanced raised lowered boosted "
+      "scaled repurchased received awarded allotted upgraded downgraded rated ranked reported announced "
+      "expected dropped rallied jumped gained peaked bottomed exposed leveraged");
+  const std::vector<std::string> words = words_of(note);
+  if (words.empty() || note_words().contains(words[0]) || harmless.contains(words[0])) return false;
+  // Only when, whither or how much marks an event: "Leveraged play" and "Suggested by Dad" are none.
+  if (words.size() > 1 && !has_digit(words[1]) &&
+      !is_one_of(words[1], {"in", "on", "last", "to", "out", "of", "away", "all", "half", "some"}))
+    return false;
+  return has_unknown_state(words[0]) && !is_plain_note(note);
+}
+
+bool may_turn_line(std::string_view note) {
+  return tells_of_event(note) || (std::ranges::any_of(words_of(note), may_turn_note) && !is_plain_note(note));
 }
 
 bool marks_notice(std::string_view word) {

@@ -18,6 +18,11 @@ bool is_plain_remark(std::string_view text);
 /// Whether a note on a line says only why, when or whence it was bought, what sort of share it is, or what
 /// its owner thinks of it.
 bool is_plain_note(std::string_view text);
+/// Whether a note starts by saying what was done with the line, in a word that is not known: "donated in
+/// May".
+bool tells_of_event(std::string_view note);
+/// The same, or it has a word that may reverse its sense: "Want to own".
+bool may_turn_line(std::string_view note);
 /// Whether a sentence with this word, in small letters, is taken for one of the notices that every statement
 /// has.
 bool marks_notice(std::string_view word);

@@ -76,6 +76,21 @@ TEST(WholeFiles, ANameThatIsLikeAFundsNeedsTheLinesOwnPrice) {
   EXPECT_EQ(funds.value_with_feeds_names(), "92000 USD");
 }
 
+TEST(WholeFiles, OneWordOfDebtOrOfFundsInACompanysNameMakesNoFund) {
+  for (const char* row : {"AAA,Corporate Bond,25000,", "JPM,Corporate Bond,25000,", "TSM,Bond,10,",
+                          "TSM,Corporate Bond,25000,125.5"}) {
+    const File file{.text = std::string("Symbol,Asset Class,Quantity,Price / ") + row};
+    EXPECT_THAT(file.value_with_feeds_names(), testing::StartsWith("line 2: ")) << row;
+  }
+}
+
+TEST(WholeFiles, AFundHousesOwnBondIsNotItsFund) {
+  for (const char* text : {"Symbol,Name,Type,Quantity,Price / BBB,Fidelity Beta,Corporate Bond,25000,98.5",
+                           "Symbol,Name,Quantity / BBB,Franklin Beta 2.4% 2030,25000",
+                           "Symbol,Name,Quantity,Coupon / BBB,Beta Portfolio Services,25000,4.5"})
+    EXPECT_THAT(File{.text = text}.value(), testing::StartsWith("line 2: ")) << text;
+}
+
 TEST(WholeFiles, ANoticeThatPointsAtOtherHoldingsIsInDoubt) {
   const std::string table = "Symbol,Quantity,Price,Value\nAAA,10,10,100\n\nPlease visit our website for ";
   EXPECT_THAT(File{.text = table + "your other holdings."}.value(), testing::HasSubstr("line 4"));
@@ -84,7 +99,22 @@ TEST(WholeFiles, ANoticeThatPointsAtOtherHoldingsIsInDoubt) {
 
 TEST(WholeFiles, ACodeThatIsNoSymbolIsNotValuedAsOne) {
   const File file{.text = "Code,Name,Quantity / T,Apple Inc,10"};
-  expect_failure("as a symbol", [&] { EXPECT_NE(file.value(), "200 USD") << "as a symbol would be"; });
+  EXPECT_NE(file.value(), "200 USD") << "as a symbol would be";
+}
+
+TEST(WholeFiles, ANameThatIsNotTheFeedsNeedsTheLinesOwnPrice) {
+  for (const char* text :
+       {"Symbol,Name,Quantity / AAPL,Recibo Apple Inc,40", "Symbol,Name,Quantity / KO,Kappa Oil Ltd,40",
+        "Symbol,Name,Quantity,Last / KO,Kappa Oil Ltd,40,41", "Code,Name,Quantity / T,Tau Motors,10"}) {
+    EXPECT_THAT(File{.text = text}.value_with_feeds_names(), testing::HasSubstr("may not be the feed's"))
+        << text;
+  }
+  for (const char* text :
+       {"Symbol,Name,Quantity / KO,The Coca-Cola Company,10", "Symbol,Name,Quantity / KO,Coke,10",
+        "Symbol,Name,Quantity,Last / KO,Former Name Inc,10,61", "Code,Name,Quantity / KO,Coca-Cola,10"}) {
+    EXPECT_EQ(File{.text = text}.value_with_feeds_names(), "600 USD") << text;
+  }
+  EXPECT_EQ(worth("Code,Name,Quantity / T,Apple Inc,10", {}, "Apple Inc,AAPL"), "2000 USD");
 }
 
 TEST(WholeFiles, ABondUnderItsIssuersTickerIsNotValuedAsShares) {
@@ -102,13 +132,19 @@ TEST(WholeFiles, APreferredShareAtItsIssuersPriceIsNotValuedAsThatShare) {
   EXPECT_THAT(file.value(), testing::StartsWith("line 2: by 'Beta Inc Pfd Ser C'"));
 }
 
-TEST(WholeFiles, ATitleAnAccountOrANoteThatMeansSomethingElseIsInDoubt) {
+TEST(WholeFiles, ANoteANameOrANoticeThatMeansSomethingElseIsInDoubt) {
+  for (const char* text : {"Symbol,Quantity,Notes / AAA,6,disposed of / BBB,2,disposed of",
+                           "Symbol,Name,Quantity / AAA,BULL ALPHA X5,10",
+                           "Symbol,Quantity / AAA,10 / For information on your bonds see the second file.",
+                           "Symbol,Quantity,Price,Value,Notes / AAA,10,10,100,donated in May"}) {
+    EXPECT_NE(File{.text = text}.value(), "100 USD") << "as an ordinary file would be: " << text;
+  }
+}
+
+TEST(WholeFiles, ATitleAnAccountOrAnAwardThatMeansSomethingElseIsInDoubt) {
   for (const char* text :
-       {"Symbol,Quantity,Notes / AAA,6,disposed of / BBB,2,disposed of",
-        "Symbol,Name,Quantity / AAA,BULL ALPHA X5,10", "Creation Basket / Ticker,Shares / AAA,10",
-        "Account,Symbol,Quantity / Spread betting,AAA,10",
-        "Symbol,Quantity / AAA,10 / For information on your bonds see the second file.",
-        "Symbol,Quantity,Price,Value,Notes / AAA,10,10,100,donated in May"}) {
+       {"Creation Basket / Ticker,Shares / AAA,10", "Account,Symbol,Quantity / Spread betting,AAA,10",
+        "Symbol,Award Type,Quantity,Vest Date,Price,Value / AAA,RSU,10,2099-03-01,10,100"}) {
     expect_failure("as an ordinary file", [&] {
       EXPECT_NE(File{.text = text}.value(), "100 USD") << "as an ordinary file would be";
     });
@@ -117,7 +153,12 @@ TEST(WholeFiles, ATitleAnAccountOrANoteThatMeansSomethingElseIsInDoubt) {
 
 TEST(WholeFiles, AHoldingThatIsOwnedInPartIsNotValuedWhole) {
   const File file{.text = "Symbol,Quantity,Price,Value,My Share / AAA,10,10,100,50%"};
-  expect_failure("as a statistic", [&] { EXPECT_NE(file.value(), "100 USD") << "as a statistic would be"; });
+  EXPECT_NE(file.value(), "100 USD") << "as a statistic would be";
+}
+
+TEST(WholeFiles, AForwardThatIsClassedAsCashIsNoCash) {
+  const File file{.text = "Symbol,Description,Asset Class,Quantity / USD,USD Forward,Cash,50000"};
+  EXPECT_THAT(file.value(), testing::StartsWith("line 2: "));
 }
 
 TEST(WholeFiles, AnOwnersNoteInUnknownWordsNeedsNoFigures) {
