@@ -145,7 +145,9 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Rolls deleted under limits, pages and omissions, and after a cut between rows](bugs/short-files-that-looked-usual.md)
 - [Whole files were refused for a name, a code, a weekday or a section](bugs/names-and-sections-refused-rolls.md)
 - [A write that closes its connection at once was refused more often than it need be](bugs/write-and-close-refused.md)
-- [A load takes a file in which every price is tenfold](bugs/tenfold-prices.md)
+- [A load took a file in which every price was tenfold](bugs/tenfold-prices.md)
+- [Trailers and remarks in other forms still overwrote a listed record](bugs/trailers-in-other-forms.md)
+- [Three kinds of clear file are refused as ambiguous](bugs/clear-files-refused-as-ambiguous.md)
 - [Notes, sentences and classes in holdings were passed over](bugs/holdings-notes-and-classes.md)
 - [A company's name passed for a fund's](bugs/names-like-a-funds.md)
 - [Names, stakes and events in holdings were passed over](bugs/holdings-names-stakes-and-events.md)

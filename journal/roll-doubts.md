@@ -38,7 +38,7 @@ The files were model-written, with 200 records and the titles and trailers of ex
 | Whole files with 10 keys fewer | 35 | 2 were refused: another user's name in the title, and a signature in base 64. |
 | Files with a sign of being partial | 47 | 2 deleted, under the bare trailers `Note` and `Last record`, which are plain labels. |
 | Sound values, with noise of up to two powers of ten | 22 | None |
-| Spoilt values | 30 | 5 were loaded: all values times 10, 0.1, 25 or -1, and 2% of them times 100. |
+| Spoilt values | 30 | 5 were loaded: all values times 10, 0.1, 25 or -1, and 2% of them times 100. [The first two are now refused](bugs/tenfold-prices.md). |
 
 In 176 rolls of 30 simulated sources, with additions between them, one was refused: its first report's number had been within a few of its
 count. Serial numbers now count nothing. Eight more layouts need `--footer-rows` from their first file on, and were not counted.

@@ -6,12 +6,13 @@ record, and `create` then refused the file.
 **Cause.** Any word above a column of figures proved a header, and nothing else did.
 
 **Fix.** A name for a key proves a header, and so does the header that the feed remembers. If only the key is a word above
-figures, or only the key is in capitals, the file is refused with both options. A header of unknown words above nothing but
-text still cannot be told from a record.
+figures, or only the key is in capitals, the file is refused with both options.
 
 **Cost.** A header such as `RIC,Price` needs `--trust-file` when it is first seen.
 
 **Test.** `TwoReadings.OfTheFirstRowAreRefusedUnlessItNamesAKey`.
 
-**Still open.** `Sym,Descr` above nothing but text is loaded as a record. The strict expected failure is
+**Above nothing but text,** `Sym,Descr` was still loaded as a record. A first row is now refused with both options if its key has small
+letters, most keys below have none, and it has no figure. The cost is that an unlisted `ABRpA` in that place needs `--all-rows`.
+`SYM,DESCR` is spelled as a ticker and its name are, so nothing tells it from a record, and the manual says so. Test:
 `TwoReadings.OfAnUnknownHeaderAboveTextMakeNoRecordOfIt`.

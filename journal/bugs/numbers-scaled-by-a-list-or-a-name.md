@@ -5,13 +5,17 @@
 **Cause.** Any column could prove the mark for all. A scale was known only as the whole remark.
 
 **Fix.** Except between semicolons, a comma speaks for other columns only if some cell cannot be a list. A scale is known
-beside a currency, and in more spellings. That is still a vocabulary: an unknown word for a scale is taken for decoration,
-and only the comparison with the feed's numbers guards it.
+beside a currency, and in more spellings.
 
 **Cost.** A small file may need `--decimal-mark`. `Price (B)` is no longer `Price`, in holdings files too.
 
 **Test.** `TwoReadings.OfAMarkAreNotSettledByAList` and `OfAScaledColumnFillNoField`.
 
-**Still open.** `cap (miljoner)` fills `cap`. Between semicolons, a time `17.30` makes `164.655` in another column a decimal.
-The strict expected failures are `TwoReadings.OfAnUnknownWordForAScaleFillNoField` and
-`OfAMarkAreNotSettledByATimeBetweenSemicolons`.
+**An unknown word.** `cap (miljoner)` still filled `cap`. The list is now turned round: brackets that a field of numbers lacks must hold a
+currency, a date or words that are known to be harmless. Anything else is a unit, which `create` remembers and a load must know.
+The cost is `--unit` for an unknown harmless word. Any three capitals still pass for a currency. Tests:
+`TwoReadings.OfAnUnknownWordForAScaleFillNoField` and `OfAnUnknownWordInBracketsAreSettledByTheUnitOrTheFirstFile`.
+
+**A time.** Between semicolons, `17.30` made `164.655` in another column a decimal. Unless the separator is a comma, a cell that could be
+a time of day now proves the point for its own column alone. The cost is `--decimal-mark` for a small file whose only other decimals look
+like times. Tests: `TwoReadings.OfAMarkAreNotSettledByATimeBetweenSemicolons` and `OfAMarkAreSettledByAPriceThatIsNoTimeOrByItsOwnColumn`.

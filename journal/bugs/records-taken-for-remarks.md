@@ -7,13 +7,19 @@ rows whose first cell was a name with a colon, were dropped too.
 
 **Fix.** An option symbol is no label. A row that starts with a listed key is a record. Any other with a record's shape is
 judged by its key, and is refused if that could be one. A listed key after a label proves nothing, because `Benchmark:,SPY,,`
-would clear SPY. An unlisted key that is only a label, such as `Total` or `Last` among capitals, is still passed over with a
+would clear SPY. An unlisted key that is only a label, such as `Total` or `Last` among capitals, is passed over with a
 note.
 
 **Cost.** Trailers such as `Source:,NYSE,,`, with a word like a key in the key's column, need `--footer-rows`.
 
 **Test.** `TwoReadings.OfAKeyThatStartsLikeALabelDropNoRecord` and `OfANameThatEndsLikeALabelDropNoRecord`.
 
-**Still open.** `Total,TOTALENERGIES,55.1,` is passed over with status 0 unless its key is listed. A bare trailer such as
-`(37 rows)` is refused as a bad row. The strict expected failures are `TwoReadings.OfAnUnlistedKeyThatIsALabelDropNoRecord`
-and `OfACountInBracketsNeedNoOption`.
+**A label with a name.** `Total,TOTALENERGIES,55.1,` was still passed over unless its key was listed. `create` and `load` now refuse a row
+with one word for its key, a figure, and a name that the first rows lack, unless a figure is a column's sum or the count of records.
+The cost is that `Average,All shares,12.5,` needs `--footer-rows`. Tests: `TwoReadings.OfAnUnlistedKeyThatIsALabelDropNoRecord` and
+`OfATotalWithWordsNeedNoOptionIfTheRecordsBearItOut`.
+
+With no name, as in `Last,5,`, an unlisted key has the very form of `Average,5,`. The manual states that such a row is taken for no record.
+
+**A count in brackets.** `(37 rows)` was refused as a bad row. It is now a trailer, whose count must agree. Test:
+`TwoReadings.OfACountInBracketsNeedNoOption`.

@@ -8,6 +8,6 @@
 
 **Fix and cost.** Such a row is refused as doubtful. A real record with a label for its key, and that count for its only value, needs `--all-rows`.
 
-**What stays.** `END,60 records,,` is not seen as a count. `TwoReadings.OfACountWithAWordUnderATickerLikeLabelMakeNoRecordOfIt` is a strict expected failure.
-
 **Test.** `TwoReadings.OfATrailerWhoseLabelIsAListedKeyOverwriteNoRecord`.
+
+That fix knew only an exact count under a known label. [A rule on the row's shape](trailers-in-other-forms.md) covers the other forms.

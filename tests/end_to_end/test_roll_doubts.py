@@ -325,7 +325,26 @@ def test_a_whole_file_rolls_though_its_title_has_another_unknown_word(feed_of, t
     assert roll(feed, tmp_path, "Desk: London\n" + prices(KEYS[1:])).returncode == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only factors from 100 up are taken for a unit")
+def test_no_trailer_overwrites_the_record_whose_key_is_its_label(feed_of, tmp_path):
+    table = "Symbol,Name,Close,Volume\n" + "".join(
+        f"{key},{key} Inc,{n}.25,{n}00\n" for n, key in enumerate(KEYS, 1)
+    )
+    labels = ["TRL", "END", "T", "AVG"]
+    feed = feed_of(table + "".join(f"{key},{key} Inc,12.25,700\n" for key in labels))
+    for trailer in ["TRL,41,,", "TRL,000040,,", "END,OF FILE,,", "T,40,,", "AVG,,12.5,700"]:
+        refusal = load(feed, saved(tmp_path, f"{table}{trailer}\n"), check=False)
+        assert refusal.returncode == 1 and "line 42" in refusal.stderr, trailer
+    assert [feed.redis().hget(key, "Name") for key in labels] == [f"{key} Inc" for key in labels]
+    load(feed, saved(tmp_path, f"{table}END,END Inc,,\n"))
+    assert feed.redis().hgetall("END") == {"Name": "END Inc"}
+
+
+def test_a_few_prices_may_move_tenfold(feed_of, tmp_path):
+    feed = feed_of(prices(KEYS))
+    load(feed, saved(tmp_path, prices(KEYS, lambda n: f"{900 + n}2.50" if n < 12 else f"{900 + n}.50")))
+    assert feed.redis().hget(KEYS[0], "Close") == "9002.50"
+
+
 def test_a_file_whose_prices_are_all_tenfold_is_refused(feed_of, tmp_path):
     feed = feed_of(prices(KEYS))
     load(feed, saved(tmp_path, prices(KEYS, lambda n: f"{900 + n}2.50")), check=False)

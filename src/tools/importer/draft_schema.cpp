@@ -100,7 +100,10 @@ std::optional<char> find_decimal_mark(const std::vector<Candidate>& candidates, 
   const bool is_comma_sure = separator == ';' || std::ranges::any_of(candidates, [](const Candidate& it) {
                                return it.profile.is_numeric(',') && it.profile.marks().proves_comma();
                              });
-  if (point == comma || (comma && !is_comma_sure)) {
+  const bool is_point_sure = std::ranges::any_of(candidates, [&](const Candidate& it) {
+    return it.profile.is_numeric('.') && it.profile.marks().settles_point(separator);
+  });
+  if (point == comma || (comma && !is_comma_sure) || (point && separator != ',' && !is_point_sure)) {
     for (const Candidate& candidate : candidates)
       settle_two_way(candidate.profile, separator == ',' && !comma, notes);
   }

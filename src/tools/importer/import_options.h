@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "base/record/value.h"
+
 namespace kestrel::importer {
 
 enum class RepeatedKeys : std::uint8_t { kRefuse, kKeepFirst, kKeepLast };
@@ -43,6 +45,8 @@ struct ImportOptions {
   bool trusted = false;          ///< The file is whole, and no line that is passed over is a record.
   /// Set by a load. A row whose only filled cell is a listed key is that key's record, however it looks.
   std::function<bool(std::string_view)> is_listed;
+  /// Set by a load. The feed's record of a key, with a value for each field.
+  std::function<std::optional<Row>(std::string_view)> listed_record;
   bool is_first_file = false;  ///< It founds a feed, so the units that it states become the feed's.
   bool alone = false;          ///< The options that the schema remembers do not apply.
 };

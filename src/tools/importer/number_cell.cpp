@@ -45,11 +45,20 @@ std::optional<std::string> plain_amount(std::string_view cell, char decimal_mark
   return csv::plain_number(fmt::format("{}{}", before, after), decimal_mark);
 }
 
+bool could_be_time(std::string_view cell) {
+  const std::size_t point = cell.find('.');
+  if ((point != 1 && point != 2) || cell.size() != point + 3) return false;
+  const std::string_view hours = cell.substr(0, point);
+  const std::string_view minutes = cell.substr(point + 1);
+  return std::ranges::all_of(hours, is_digit) && std::ranges::all_of(minutes, is_digit) &&
+         (point == 1 || hours <= "24") && minutes < "60";
+}
+
 std::string CellAt::describe() const { return fmt::format("line {} has {}", line, in_quotes(text)); }
 
 void NumberMarks::add(std::string_view cell, std::uint64_t line) {
   if (cell.empty()) return;
-  if (!proves_point_) add_mark(cell, line);
+  if (!proves_files_point_) add_mark(cell, line);
   if (std::ranges::any_of(cell, [](char it) { return it < ',' || it > '9'; })) add_ornaments(cell, line);
 }
 
@@ -62,7 +71,11 @@ void NumberMarks::add_mark(std::string_view cell, std::uint64_t line) {
     proves_comma_ = proves_comma_ || (plain_amount(cell, ',') && !could_be_list(cell));
     return;
   }
-  proves_point_ = !plain_amount(cell, ',');
+  if (!plain_amount(cell, ',')) {
+    proves_point_ = true;
+    proves_files_point_ = !could_be_time(cell);
+    return;
+  }
   if (proves_point_) return;
   has_padded_ = has_padded_ || cell.ends_with('0');
   if (!two_way_) two_way_ = {line, std::string(cell)};

@@ -11,6 +11,9 @@ namespace kestrel::importer {
 /// As plain_number, for a cell that may also have a currency sign.
 std::optional<std::string> plain_amount(std::string_view cell, char decimal_mark);
 
+/// Such as 17.30, which a file with decimal commas may have for a time of day.
+bool could_be_time(std::string_view cell);
+
 struct CellAt {
   std::uint64_t line = 0;
   std::string text;
@@ -26,6 +29,10 @@ class NumberMarks {
 
   /// Some cell has a point that cannot part thousands, as in 1.5.
   [[nodiscard]] bool proves_point() const { return proves_point_; }
+  /// That holds for the other columns too, unless it may be a time of day in a file with decimal commas.
+  [[nodiscard]] bool settles_point(char separator) const {
+    return separator == ',' ? proves_point_ : proves_files_point_;
+  }
   /// Some cell has a decimal comma, as 1.234,5 and 3,05 have, and cannot be a list such as 1,2.
   [[nodiscard]] bool proves_comma() const { return proves_comma_; }
   /// The first cell such as 1.234 or 1,234.
@@ -41,6 +48,7 @@ class NumberMarks {
   void add_ornaments(std::string_view cell, std::uint64_t line);
 
   bool proves_point_ = false;
+  bool proves_files_point_ = false;
   bool proves_comma_ = false;
   bool has_padded_ = false;
   bool has_unmarked_ = false;

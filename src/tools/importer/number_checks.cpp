@@ -41,7 +41,7 @@ void NumberChecks::add(FieldIndex field, std::string_view cell, const Value& val
   const Field& declared = schema_.fields[field];
   if (number == nullptr || declared.type == FieldType::kTimestamp) return;
   Column& column = columns_[field];
-  has_point_ = has_point_ || shows_mark(cell, '.');
+  has_point_ = has_point_ || (shows_mark(cell, '.') && !could_be_time(csv::trimmed(cell)));
   has_comma_ = has_comma_ || shows_mark(cell, ',');
   column.marks.add(csv::trimmed(cell), line);
   if (*number != 0 || !declared.rounds || !has_nonzero_digit(cell)) return;
@@ -54,8 +54,9 @@ void NumberChecks::add(FieldIndex field, std::string_view cell, const Value& val
 
 void NumberChecks::check(const TableFile& table, std::vector<std::string>& notes) const {
   const bool mark_is_known =
-      table.options().decimal_mark ||
-      std::ranges::any_of(columns_, [](const Column& it) { return it.marks.proves_point(); });
+      table.options().decimal_mark || std::ranges::any_of(columns_, [&](const Column& it) {
+        return it.marks.settles_point(table.separator());
+      });
   // No number proves the remembered mark, and the separator does not go with it. A tab goes with neither.
   const char mark = table.options().decimal_mark.value_or('.');
   const bool doubts_mark =
@@ -70,7 +71,7 @@ void NumberChecks::check(const TableFile& table, std::vector<std::string>& notes
     const bool is_open = (!mark_is_known && (table.separator() != ',' || field.type == FieldType::kInt)) ||
                          (doubts_mark && (field.type == FieldType::kDecimal ||
                                           (cell && cell->text.find(mark) != std::string::npos)));
-    if (cell && is_open) refuse_two_way(field.name, *cell);
+    if (cell && is_open && !column.marks.proves_point()) refuse_two_way(field.name, *cell);
     if (const std::string objection = column.marks.objection(table.options().apostrophe_thousands);
         !objection.empty())
       throw InputError(fmt::format("column {}: {}", in_quotes(field.name), objection));

@@ -6,6 +6,7 @@
 #include "server/store/record_checks.h"
 #include "tools/importer/cell_reader.h"
 #include "tools/importer/number_checks.h"
+#include "tools/importer/odd_rows.h"
 #include "tools/importer/plausibility.h"
 #include "tools/importer/problem_list.h"
 #include "tools/importer/row_walk.h"
@@ -74,6 +75,17 @@ class RecordReader {
     std::vector<std::size_t> columns;
     for (std::size_t at = 0; at < fields_.size(); ++at) {
       if (has_unit(schema_.fields[fields_[at]])) columns.push_back(cells_[at].column());
+    }
+    return columns;
+  }
+
+  /// Those of them that have their fields' names only without their decoration.
+  [[nodiscard]] std::vector<std::size_t> decorated_columns(const TableFile& table) const {
+    std::vector<std::size_t> columns;
+    for (std::size_t at = 0; at < fields_.size(); ++at) {
+      const Field& field = schema_.fields[fields_[at]];
+      const std::size_t column = cells_[at].column();
+      if (has_unit(field) && !is_same_name(field.name, table.columns()[column])) columns.push_back(column);
     }
     return columns;
   }
@@ -176,7 +188,7 @@ ImportedFile read_table(const std::filesystem::path& file, const Schema& schema,
   imported.has_spare_cells = table->has_spare_cells();
   imported.is_last_row_whole = table->row_ends().is_last_whole();
   ImportOptions with_units = given;
-  with_units.units = check_units(*table, reader.number_columns());
+  with_units.units = check_units(*table, reader.number_columns(), reader.decorated_columns(*table));
   imported.options = options_to_json(schema, with_units, *table);
   imported.is_trusted = options.trusted;
   reader.numbers().check(*table, imported.notes);
@@ -185,6 +197,7 @@ ImportedFile read_table(const std::filesystem::path& file, const Schema& schema,
   if (const std::size_t count = imported.records.size(); count > 0) {
     plausibility.check(imported.records.row(count - 1), imported.records.line(count - 1));
   }
+  check_odd_rows(schema, imported.fields, imported.records, options);
   imported.records.sort();
   settle_repeats(imported, options.repeated_keys);
   note_oddities(imported, schema);

@@ -33,10 +33,15 @@ std::size_t first_filled(const csv::TableRow& row) {
 
 bool is_sparse(const csv::TableRow& row) { return std::ranges::count_if(row.cells, csv::is_filled) <= 2; }
 
-bool has_label_mark(std::string_view cell) {
-  return cell.ends_with(':') || cell.find(": ") != std::string::npos || cell.starts_with("# ") ||
-         cell.starts_with("* ") || cell.starts_with("**") || cell.starts_with("--") ||
-         cell.starts_with("==") || cell.starts_with("//") || cell.starts_with("©");
+/// A name may have the other marks of a label.
+bool is_no_name(std::string_view cell) {
+  return cell.ends_with(':') || cell.starts_with("# ") || cell.starts_with("//");
+}
+
+/// Such as "(37 rows)", with which a database's client ends a table.
+bool is_count_in_brackets(std::string_view cell) {
+  static const std::regex kCount(R"(\(\d{1,9} (rows|records)\))");
+  return cell.size() <= kLongestLabel && std::regex_match(cell.begin(), cell.end(), kCount);
 }
 
 /// Such as ABRpA, a preferred share, or NIFTY BANK. ETFs and FIXED INCOME are titles.
@@ -57,11 +62,17 @@ bool is_option_symbol(std::string_view cell) {
 
 bool is_suspect(const csv::TableRow& row, std::size_t first) {
   const std::string_view cell = csv::trimmed(row.cells[first]);
-  return is_lone(row) || cell.ends_with(':') || is_label(cell) ||
+  return is_lone(row) || is_no_name(cell) || is_label(cell) ||
          (row.cells.size() > 3 && has_label_mark(cell) && is_sparse(row));
 }
 
 }  // namespace
+
+bool has_label_mark(std::string_view cell) {
+  return cell.ends_with(':') || cell.find(": ") != std::string::npos || cell.starts_with("# ") ||
+         cell.starts_with("* ") || cell.starts_with("**") || cell.starts_with("--") ||
+         cell.starts_with("==") || cell.starts_with("//") || cell.starts_with("©");
+}
 
 bool is_label_word(std::string_view word) { return std::ranges::count(kLabelWords, word) > 0; }
 
@@ -109,8 +120,10 @@ void RemarkFinder::Style::widen(const Style& other) {
 void RemarkFinder::preview(const csv::TableRow& row) {
   if (row.misquoted || is_suspect(row, first_filled(row))) return;
   styles_.resize(std::max(styles_.size(), row.cells.size()));
-  for (std::size_t column = 0; column < row.cells.size(); ++column)
+  for (std::size_t column = 0; column < row.cells.size(); ++column) {
     styles_[column].widen(Style::of(row.cells[column]));
+    previewed_.emplace(csv::trimmed(row.cells[column]));
+  }
 }
 
 RowSense RemarkFinder::judge(const csv::TableRow& row) {
@@ -151,6 +164,20 @@ bool RemarkFinder::counts_records(const csv::TableRow& row) const {
          std::ranges::count(row.cells, std::to_string(records_), csv::trimmed) > 0;
 }
 
+bool RemarkFinder::has_own_name(const csv::TableRow& row, std::size_t key) const {
+  const std::string_view label = csv::trimmed(row.cells[key]);
+  if (key != first_filled(row) || has_label_mark(label) || Style::of(label).words > 1) return false;
+  for (std::size_t column = key + 1; column < std::min(row.cells.size(), styles_.size()); ++column) {
+    const std::string_view cell = csv::trimmed(row.cells[column]);
+    const Style style = Style::of(cell);
+    const Style& usual = styles_[column];
+    if (csv::is_name(cell) && style.capital && usual.capital && (usual.lower_case || !style.lower_case) &&
+        !is_label(cell) && !previewed_.contains(cell))
+      return std::ranges::any_of(row.cells, csv::is_value);
+  }
+  return false;
+}
+
 RowSense RemarkFinder::judge_by_key(const csv::TableRow& row, std::size_t key) const {
   const std::string_view first = csv::trimmed(row.cells[first_filled(row)]);
   const std::string_view cell = csv::trimmed(row.cells[key]);
@@ -172,7 +199,7 @@ RowSense RemarkFinder::judge_by_key(const csv::TableRow& row, std::size_t key) c
   const Style style = Style::of(cell);
   const bool is_like_keys = style.words <= usual.words && (usual.lower_case || !style.lower_case) &&
                             (style.capital || !usual.capital || !usual.only_words);
-  if (is_full && is_like_keys && !first.ends_with(':')) return RowSense::kRecord;
+  if (is_full && is_like_keys && !is_no_name(first)) return RowSense::kRecord;
   return is_full || is_like_keys ? RowSense::kDoubtful : RowSense::kRemark;
 }
 
@@ -190,6 +217,7 @@ RowSense RemarkFinder::judge_suspect(const csv::TableRow& row, std::size_t colum
   const bool is_summary =
       labelled && unusual &&
       (has_gaps || counts_rows || csv::folded_name(cell).find("total") != std::string::npos);
+  if (lone && is_count_in_brackets(cell)) return RowSense::kRemark;
   if ((style.label && !usual.label) || is_summary || (lone && style.words >= usual.words + kWordsOfASentence))
     return RowSense::kRemark;
   const bool is_no_ticker =

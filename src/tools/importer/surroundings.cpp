@@ -72,6 +72,7 @@ void Surroundings::add_record() {
 }
 
 void Surroundings::add_values(const Schema& schema, const Row& values) {
+  has_values_ = true;
   for (std::size_t field = 0; field < values.size(); ++field) {
     const auto* number = std::get_if<std::int64_t>(&values[field]);
     if (number == nullptr) continue;
@@ -93,6 +94,14 @@ void Surroundings::add_ignored(std::size_t column, std::string_view cell) {
 }
 
 bool Surroundings::is_sum(double amount) const { return sums_.has(amount) || section_sums_.has(amount); }
+
+bool Surroundings::totals_nothing(const csv::TableRow& row) const {
+  return has_values_ && std::ranges::none_of(row.cells, [&](std::string_view cell) {
+           return std::ranges::any_of(amounts_in(cell), [&](double amount) {
+             return is_sum(amount) || amount == static_cast<double>(records_);
+           });
+         });
+}
 
 bool Surroundings::counts_section(const Line& line, std::uint64_t number) const {
   const auto at = section_starts_.find(line.records_above);

@@ -25,6 +25,8 @@ class Surroundings {
   void end_open() { ends_open_ = !trailer_; }
 
   [[nodiscard]] bool ends_open() const { return ends_open_; }
+  /// The records have been read as values, and no cell of the row is their number or a column's sum.
+  [[nodiscard]] bool totals_nothing(const csv::TableRow& row) const;
   [[nodiscard]] Outline outline() const;
 
  private:
@@ -59,6 +61,7 @@ class Surroundings {
   std::optional<std::string> last_section_;
   std::optional<std::string> last_below_header_;
   bool ends_open_ = false;
+  bool has_values_ = false;
   std::uint64_t records_ = 0;
   std::uint64_t lines_ = 0;
   std::set<std::uint64_t> section_starts_{0};  ///< As numbers of records.

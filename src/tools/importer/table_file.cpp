@@ -121,6 +121,7 @@ void TableFile::hold(std::size_t rows) {
 void TableFile::take_header(const csv::StoredRow& header) {
   if (header.misquoted)
     throw InputError(fmt::format("line {}: a quote in the header is out of place", header.line));
+  header_line_ = header.line;
   const auto is_padded = [](std::string_view cell) { return csv::trimmed(cell) != cell; };
   padded_ = padded_ || 2 * std::ranges::count_if(header.cells, is_padded) >= std::ssize(header.cells);
   if (options_.column_names.empty()) return;
@@ -220,6 +221,8 @@ RowSense TableFile::judge(const csv::TableRow& row) {
     sense = remarks_.counts_records(row) ? RowSense::kDoubtful : RowSense::kRecord;
   } else if (sense == RowSense::kRemark && has_records_shape(row)) {
     sense = remarks_.judge_by_key(row, key_column);
+    if (remarks_.has_own_name(row, key_column) && passed_over_.surroundings().totals_nothing(row))
+      sense = RowSense::kDoubtful;
   }
   if (sense == RowSense::kRecord) remarks_.add_record();
   return sense;

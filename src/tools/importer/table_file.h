@@ -23,6 +23,7 @@ class TableFile : public TableColumns {
   [[nodiscard]] bool fits_columns() const;
   /// Text is to lose the spaces at its ends: the options say so, or the header is padded too.
   [[nodiscard]] bool padded() const { return padded_; }
+  [[nodiscard]] std::uint64_t header_line() const { return header_line_; }
   /// The header's second line. It has no cells if there is none.
   [[nodiscard]] const csv::StoredRow& units() const { return units_; }
   /// What has been passed over so far.
@@ -74,6 +75,7 @@ class TableFile : public TableColumns {
   std::shared_ptr<bool> ends_open_ = std::make_shared<bool>();  ///< The text so far lacks a last line break.
   csv::RowReader reader_;
   bool padded_;
+  std::uint64_t header_line_ = 1;
   csv::StoredRow units_;
   bool has_bare_titles_ = false;  ///< A title has been seen that had no separators after it.
   std::vector<std::string> notes_;

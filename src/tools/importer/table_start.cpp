@@ -34,6 +34,14 @@ bool may_be_record(std::span<const csv::StoredRow> rows, std::size_t index, std:
          (is_in_capitals && std::ranges::any_of(cells, has_small_letter));
 }
 
+/// Its key has small letters, and most of those below have none.
+bool has_word_for_key(std::span<const csv::StoredRow> rows, std::size_t index, std::size_t key) {
+  const auto has_word = [&](const csv::StoredRow& row) { return has_small_letter(row.cell(key)); };
+  const std::span below = rows.subspan(index + 1);
+  return has_word(rows[index]) && std::ranges::none_of(rows[index].cells, csv::is_value) &&
+         2 * std::ranges::count_if(below, has_word) < std::ssize(below);
+}
+
 /// For a file whose columns the options name. Throws InputError if the row may be either.
 bool is_own_header(std::span<const csv::StoredRow> rows, std::size_t index, const ImportOptions& options,
                    std::size_t key) {
@@ -47,8 +55,9 @@ bool is_own_header(std::span<const csv::StoredRow> rows, std::size_t index, cons
   if (is_listed || std::ranges::any_of(row.cells, [&](std::string_view it) { return is_mark(options, it); }))
     return false;
   if (csv::is_key_name(row.cell(key)) && std::ranges::none_of(row.cells, csv::is_value)) return true;
-  if (csv::names_above_values(rows, index) == 0) return false;
-  if (!may_be_record(rows, index, key)) return true;
+  const bool is_above_values = csv::names_above_values(rows, index) > 0;
+  if (!is_above_values && !has_word_for_key(rows, index, key)) return false;
+  if (is_above_values && !may_be_record(rows, index, key)) return true;
   if (options.all_rows || options.trusted) return !options.all_rows;
   throw InputError(
       fmt::format("line {}, which starts {}, may be the file's own header or a record. Give --all-rows to "

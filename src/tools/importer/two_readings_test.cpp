@@ -112,6 +112,12 @@ TEST_F(TwoReadings, OfANameThatEndsLikeALabelDropNoRecord) {
     EXPECT_EQ(read(start + end), "AAA~Alpha Inc~1~2/BBB~Beta Inc~3~4/") << end;
 }
 
+TEST_F(TwoReadings, OfACommentWithAKeyMakeNoRecordOfIt) {
+  const std::string start = "name,symbol,price,size\nAlpha Inc,AAA,1,2\nBeta Inc,BBB,3,4\n";
+  EXPECT_THAT(drafted(start + "# Most active,CCC,5,6\nDelta Inc,DDD,7,8\n"),
+              AllOf(HasSubstr("line 4"), HasSubstr("--all-rows")));
+}
+
 TEST_F(TwoReadings, OfJoinedFilesPutNoValueInAnotherField) {
   const std::string text = "symbol,name,currency\nAAA,Alpha,USD\nBBB,Beta,USD\n";
   drafted(text);
@@ -212,34 +218,53 @@ TEST_F(TwoReadings, OfAnUnlistedKeyThatIsALabelDropNoRecord) {
   const std::string text = start + "Total,TOTALENERGIES,55.1,\n";
   const std::string others = drafted(start);
   ASSERT_EQ(others, "AAA~ALPHA~1.5~2/BBB~BETA~3.5~4/");
-  expect_failure("as a total", [&] { EXPECT_NE(drafted(text), others) << "passed over as a total"; });
+  EXPECT_NE(drafted(text), others) << "passed over as a total";
+}
+
+TEST_F(TwoReadings, OfATotalWithWordsNeedNoOptionIfTheRecordsBearItOut) {
+  const std::string start = "symbol,name,currency,size\nAAA,Alpha,USD,20\nBBB,Beta,EUR,40\n";
+  const std::string records = drafted(start);
+  for (const char* end : {"Total,All shares,,60", "Total,,USD,20", "Count,All shares,,2", "Note,Delayed,,"})
+    EXPECT_EQ(read(start + end), records) << end;
+  EXPECT_THAT(read(start + "Total,TotalEnergies,EUR,55"),
+              AllOf(HasSubstr("line 4"), HasSubstr("--all-rows")));
 }
 
 TEST_F(TwoReadings, OfAnUnknownHeaderAboveTextMakeNoRecordOfIt) {
-  expect_failure("Sym~Descr/", [&] {
-    EXPECT_THAT(drafted("Sym,Descr\nAAA,Alpha\nBBB,Beta\n", two_columns), testing::Not(HasSubstr("Sym~")));
-  });
+  EXPECT_THAT(drafted("Sym,Descr\nAAA,Alpha\nBBB,Beta\n", two_columns), testing::Not(HasSubstr("Sym~")));
 }
 
 TEST_F(TwoReadings, OfAnUnknownWordForAScaleFillNoField) {
   ASSERT_EQ(drafted("symbol,cap\nAAA,1\n"), "AAA~1/");
-  expect_failure("as decoration", [&] {
-    EXPECT_NE(read("symbol,cap (miljoner)\nAAA,2\n"), "AAA~2/") << "millions were taken as decoration";
-  });
+  EXPECT_NE(read("symbol,cap (miljoner)\nAAA,2\n"), "AAA~2/") << "millions were taken as decoration";
+}
+
+TEST_F(TwoReadings, OfAnUnknownWordInBracketsAreSettledByTheUnitOrTheFirstFile) {
+  drafted("symbol,cap\nAAA,1\n");
+  const std::string text = "symbol,cap (miljoner)\nAAA,2\n";
+  EXPECT_THAT(read(text), AllOf(HasSubstr("line 1"), HasSubstr("--unit 'cap (miljoner)=miljoner'")));
+  EXPECT_EQ(read(text, {.units = {"cap (miljoner)=miljoner"}}), "AAA~2/");
+  schema.import = read_records(saved(text), schema, {.is_first_file = true}).options;
+  EXPECT_EQ(read(text), "AAA~2/");
+  EXPECT_THAT(read("symbol,cap (tusen)\nAAA,2\n"), HasSubstr("tusen"));
+}
+
+TEST_F(TwoReadings, OfAMarkAreSettledByAPriceThatIsNoTimeOrByItsOwnColumn) {
+  EXPECT_EQ(drafted("symbol;x;y\nAAA;164.655;17.30\nBBB;1.250;17.75\n"),
+            "AAA~164.655~17.30/BBB~1.250~17.75/");
+  EXPECT_THAT(read("symbol;x;y\nAAA;164.655;17.30\n"), HasSubstr("--decimal-mark"));
+  EXPECT_EQ(read("symbol;x\nAAA;164.655\nBBB;17.30\n"), "AAA~164.655~/BBB~17.300~/");
+  EXPECT_EQ(drafted("symbol,x,y\nAAA,164.655,17.30\n"), "AAA~164.655~17.30/");
 }
 
 TEST_F(TwoReadings, OfAMarkAreNotSettledByATimeBetweenSemicolons) {
   ASSERT_THAT(drafted("symbol;volume\nAAA;164.655\n"), HasSubstr("--decimal-mark"));
-  expect_failure("AAA~164.655~17.30/", [&] {
-    EXPECT_THAT(drafted("symbol;volume;time\nAAA;164.655;17.30\n"), testing::Not(HasSubstr("~164.655~")));
-  });
+  EXPECT_THAT(drafted("symbol;volume;time\nAAA;164.655;17.30\n"), testing::Not(HasSubstr("~164.655~")));
 }
 
 TEST_F(TwoReadings, OfACountWithAWordUnderATickerLikeLabelMakeNoRecordOfIt) {
-  expect_failure("END~2 records~/", [&] {
-    EXPECT_THAT(drafted("symbol,name,close\nAAA,Alpha,1\nBBB,Beta,3\nEND,2 records,\n"),
-                testing::Not(HasSubstr("END~")));
-  });
+  EXPECT_THAT(drafted("symbol,name,close\nAAA,Alpha,1\nBBB,Beta,3\nEND,2 records,\n"),
+              testing::Not(HasSubstr("END~")));
 }
 
 TEST_F(TwoReadings, OfARowOfTextWithTwoColumnsNamesRefuseNoRecord) {
@@ -264,8 +289,8 @@ TEST_F(TwoReadings, OfASeparatorThatTheHeaderLacksNeedNoOption) {
 }
 
 TEST_F(TwoReadings, OfACountInBracketsNeedNoOption) {
-  expect_failure("the row that starts '(2 rows)'",
-                 [&] { EXPECT_EQ(drafted("symbol,x\nAAA,1\nBBB,2\n(2 rows)\n"), "AAA~1/BBB~2/"); });
+  EXPECT_EQ(drafted("symbol,x\nAAA,1\nBBB,2\n(2 rows)\n"), "AAA~1/BBB~2/");
+  EXPECT_THAT(read("symbol,x\nAAA,1\nBBB,2\n(3 rows)\n"), HasSubstr("cut short"));
 }
 
 }  // namespace

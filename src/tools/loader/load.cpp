@@ -95,15 +95,25 @@ void take_bundle_ledger(FeedLink& link, FeedLedger& ledger, const LoadOptions& o
   if (error) on_note(fmt::format("It is no longer needed, but could not be renamed: {}", error.message()));
 }
 
+std::optional<Row> listed_record(FeedLink& link, const Schema& schema, std::string_view key) {
+  if (key.size() > kMaxKeyBytes || !is_utf8(key)) return std::nullopt;
+  std::vector<std::string_view> command{"HMGET", key};
+  for (const Field& field : schema.fields) command.emplace_back(field.name);
+  std::optional<Row> record;
+  link.ask(command, [&](ReplyReader& replies) {
+    const Reply values = replies.next();
+    if (!values[kKeyField].text()) return;
+    record = Row{std::string(key)};
+    for (std::size_t field = kKeyField + 1; field < schema.fields.size(); ++field)
+      record->push_back(parse_value(schema.fields[field], values[field].text().value_or("")));
+  });
+  return record;
+}
+
 importer::ImportedFile read_file(FeedLink& link, const std::filesystem::path& file, const Schema& schema,
                                  importer::ImportOptions spelling) {
-  spelling.is_listed = [&](std::string_view key) {
-    if (key.size() > kMaxKeyBytes || !is_utf8(key)) return false;
-    bool listed = false;
-    link.ask({"HGET", key, schema.fields[kKeyField].name},
-             [&](ReplyReader& replies) { listed = replies.next().text().has_value(); });
-    return listed;
-  };
+  spelling.listed_record = [&](std::string_view key) { return listed_record(link, schema, key); };
+  spelling.is_listed = [&](std::string_view key) { return listed_record(link, schema, key).has_value(); };
   return importer::read_records(file, schema, spelling);
 }
 

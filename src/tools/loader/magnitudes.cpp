@@ -19,6 +19,10 @@ constexpr double kLeastMoved = 0.05;
 constexpr double kLeastExplained = 0.85;
 /// A smaller share is enough if it is this many times the values that moved otherwise.
 constexpr std::size_t kLeastApart = 10;
+/// Markets do move some values tenfold. So that counts only within this factor, and in nearly a whole column
+/// of at least this many.
+constexpr double kTenfoldMove = 1.25;
+constexpr std::size_t kLeastTenfold = 10;
 
 }  // namespace
 
@@ -32,10 +36,10 @@ void Magnitudes::add(std::size_t index, FieldIndex field, const Value& live, con
   ++column.compared;
   const double ratio = static_cast<double>(*after) / static_cast<double>(*before);
   if (ratio >= 1 / kDaysMove && ratio <= kDaysMove) ++column.steady;
-  if (ratio < 0 || (ratio > 0.1 && ratio < 10)) return;
+  if (ratio < 0 || (ratio >= 1 / kDaysMove && ratio <= kDaysMove)) return;
   const double digits = std::log10(ratio);
   const auto power = static_cast<int>(std::lround(digits));
-  if (std::abs(power) < 2 || std::abs(digits - power) > std::log10(kDaysMove)) return;
+  if (std::abs(digits - power) > std::log10(std::abs(power) < 2 ? kTenfoldMove : kDaysMove)) return;
   Move& move = column.moves[power];
   if (move.count++ == 0) std::tie(move.example, move.example_was) = std::pair(index, *before);
   if (move.live.size() < kLeastValues) move.live.insert(*before);
@@ -50,6 +54,8 @@ bool Magnitudes::is_change_of_unit(const Column& column, int power) const {
   // What is left of numbers that were split may be 1 in every row.
   const bool differ = (file_.has_spare_cells && power == -3) ||
                       (move.live.size() == kLeastValues && move.given.size() == kLeastValues);
+  if (std::abs(power) == 1)
+    return differ && move.count >= kLeastTenfold && share(move.count) >= kLeastExplained;
   const std::size_t others = column.compared - column.steady - move.count;
   const bool stands_out = share(move.count) >= kLeastMoved || move.count > kLeastApart * (others + 1);
   return differ && stands_out && share(move.count + column.steady) >= kLeastExplained;
