@@ -43,5 +43,12 @@ and one more lookup for each numbered write while they are kept. That time was n
 it was not applied. Older tables do not say whether a name began at 0 or 1, so the refusal now names both possibilities.
 
 **What the late 0 brought with it.** A model tester found that a second run which used the name again, from 0, was acknowledged with its fields dropped, where it used to be refused.
-A late 0 is now taken only for a minute. Within that minute nothing tells the two apart, and a second run's 1 is taken for a repeat in any case.
-In 22 of that tester's 3,000 random keys, a record with no value was listed in one order and not in the other. Both have expected failures.
+A late 0 is taken only for a minute. Within that minute it loses fields only if it had reached its server by the time that 1 was decided. It was then sent before any reply to 1, so it may be ordered first,
+whoever sent it. One that came later is applied whole if it shares no field with the later numbers, and is otherwise refused as not applied.
+
+That costs availability: a true late 0 which shares a field, and which reached its server after 1 was decided, is refused again, as in 0.3.0. The servers see the same of it as of a second run's 0, so no rule
+can commit the one and spare the other, and a refusal loses nothing unseen. The tests are `LateZero.IsNotTakenFromARunThatFollowsAtOnceUnderTheSameName`, `CommitsIfItWasSentBeforeTheReplyToOneOrSharesNoFieldWithIt`
+and `test_a_zero_of_a_later_run_is_not_acknowledged_without_its_writes`.
+
+In 22 of that tester's 3,000 random keys, a record with no value was listed in one order and not in the other. That is still an expected failure. Whether an `HDEL` delists depends on the record
+as it was just then, so the notes would have to hold the later commands in order, and each record as it was before them.

@@ -2,6 +2,7 @@
 
 import json
 
+import pytest
 import redis
 
 from harness import kestrel, wait_until
@@ -88,3 +89,10 @@ def test_a_load_goes_on_if_the_batch_that_it_withdraws_has_committed(make_feed, 
     with intercepted(feed, commit_one_try_unseen_and_refuse_the_rest) as address:
         assert "several batches" in kestrel("load", tmp_path / "file.csv", "--server", address).stderr
     assert [feed.redis().hget(key, "volume") for key in ("K0001", "K0002")] == ["11", "12"]
+
+
+def test_a_zero_of_a_later_run_is_not_acknowledged_without_its_writes(feed):
+    send_batch(feed.redis(), "twice", 1, "twice", 1)
+    with pytest.raises(redis.ResponseError, match="was not applied"):
+        send_batch(feed.redis(), "twice", 0, "twice", 2)
+    assert feed.redis().hget("twice", "volume") == "1"

@@ -17,6 +17,16 @@ void LaterWrites::add(const Batch& batch) {
   }
 }
 
+bool LaterWrites::overlaps(const Batch& earlier) const {
+  return std::ranges::any_of(earlier.commands, [&](const Command& command) {
+    const auto found = by_key_.find(loads::key_hash(command.key));
+    if (command.kind == kRead || found == by_key_.end()) return false;
+    const auto& written = found->second.fields;
+    return command.kind == kDelete || written.all() ||
+           std::ranges::any_of(command.fields, [&](const auto& field) { return written.test(field.first); });
+  });
+}
+
 Batch LaterWrites::remainder_of(Batch earlier, std::size_t fields) const {
   for (Command& command : earlier.commands) {
     const auto found = by_key_.find(loads::key_hash(command.key));
@@ -65,6 +75,11 @@ void LateZeros::committed(const std::string& series, const Batch& batch) {
 const LaterWrites* LateZeros::written_from_one(const std::string& series) const {
   const auto found = by_name_.find(series);
   return found == by_name_.end() ? nullptr : &found->second->writes;
+}
+
+bool LateZeros::began_before(const std::string& series, Instant sent) const {
+  const auto found = by_name_.find(series);
+  return found != by_name_.end() && found->second->began < sent;
 }
 
 void LateZeros::drop(const std::string& series) {

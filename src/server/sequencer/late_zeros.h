@@ -17,6 +17,8 @@ class LaterWrites {
  public:
   void add(const Batch& batch);
   [[nodiscard]] std::size_t keys() const { return by_key_.size(); }
+  /// Whether `earlier` would undo any of it.
+  [[nodiscard]] bool overlaps(const Batch& earlier) const;
   /// What is left to do of `earlier`, for the records to be as if it had come before them. It has one command
   /// for each of that batch's. `fields` is how many the schema has.
   [[nodiscard]] Batch remainder_of(Batch earlier, std::size_t fields) const;
@@ -45,6 +47,8 @@ class LateZeros {
   void committed(const std::string& series, const Batch& batch);
   /// Null if that is not known.
   [[nodiscard]] const LaterWrites* written_from_one(const std::string& series) const;
+  /// Whether the series' 1 had been decided before `sent`, and so may have been acknowledged by then.
+  [[nodiscard]] bool began_before(const std::string& series, Instant sent) const;
 
  private:
   struct Series {

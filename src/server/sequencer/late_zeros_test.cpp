@@ -21,9 +21,11 @@ Batch numbered(std::uint64_t sequence, std::vector<Command> commands) {
 struct Feed {
   /// They make one version.
   std::vector<resp::Receipt> commit(const std::vector<Batch>& batches) {
-    ForwardRequest request{.epoch = 1, .origin = 1};
-    for (const Batch& batch : batches)
+    ForwardRequest request{.epoch = 1, .origin = 1, .made = now, .arrived = now};
+    for (Batch batch : batches) {
+      batch.received = batch.open_until = now - held_up;
       request.submissions.push_back({1, ++ticket, 1, std::make_shared<Batch>(batch), weight_of(batch)});
+    }
     sequencer->add(std::move(request), now);
     Proposal proposal = sequencer->proposal(store, retries, {100'000, 100'000}, now);
     store.apply(proposal.decoded);
@@ -44,6 +46,7 @@ struct Feed {
   RetryTable retries;
   std::unique_ptr<Sequencer> sequencer = std::make_unique<Sequencer>();
   Instant now{std::chrono::hours(1)};
+  Duration held_up{};  ///< At the batches' server.
   Ticket ticket = 0;
 };
 
@@ -89,8 +92,24 @@ TEST(LateZero, IsNotTakenFromALaterRunUnderTheSameName) {
 }
 
 TEST(LateZero, IsNotTakenFromARunThatFollowsAtOnceUnderTheSameName) {
-  expect_failure("acknowledged and dropped",
-                 [] { expect_second_run_applied_or_refused(std::chrono::seconds(1)); });
+  expect_second_run_applied_or_refused(std::chrono::seconds(1));
+}
+
+/// Number 1 writes A. A second later the broadcaster gets a 0 that writes `key`, and C.
+Status status_of_zero(const std::string& key, Duration held_up) {
+  Feed feed;
+  feed.commit({numbered(1, {set_bid("A", 1)})});
+  feed.now += std::chrono::seconds(1);
+  feed.held_up = held_up;
+  const Status status = feed.commit({numbered(0, {set_bid(key, 0), set_bid("C", 0)})}).at(0).status;
+  EXPECT_EQ(feed.row("A").at(kBid), Value(1));
+  EXPECT_EQ(feed.row("C").empty(), status != Status::kAcknowledged);
+  return status;
+}
+
+TEST(LateZero, CommitsIfItWasSentBeforeTheReplyToOneOrSharesNoFieldWithIt) {
+  EXPECT_EQ(status_of_zero("A", std::chrono::milliseconds(1100)), Status::kAcknowledged);
+  EXPECT_EQ(status_of_zero("B", {}), Status::kAcknowledged);
 }
 
 TEST(LateZero, LeavesTheRecordsAsIfItHadComeFirst) {

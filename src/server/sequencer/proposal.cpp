@@ -63,12 +63,12 @@ std::size_t ProposalBuilder::add(std::span<const Waiting> batches) {
   }
   KESTREL_ASSERT(planned.empty() || planned.size() == writes.size());
   const std::size_t count = std::max<std::size_t>(writes.size(), 1);
-  for (std::size_t at = 0; at < count; ++at)
-    decide(batches[at].submission, planned.empty() ? nullptr : &planned[at]);
+  for (std::size_t at = 0; at < count; ++at) decide(batches[at], planned.empty() ? nullptr : &planned[at]);
   return count;
 }
 
-void ProposalBuilder::decide(const Submission& submission, std::vector<CommandResult>* planned) {
+void ProposalBuilder::decide(const Waiting& waiting, std::vector<CommandResult>* planned) {
+  const Submission& submission = waiting.submission;
   const Batch& batch = *submission.batch;
   Decision decision{.origin = submission.origin, .ticket = submission.ticket};
   const std::optional<RetryKey> key = retry_key_of(batch);
@@ -78,7 +78,7 @@ void ProposalBuilder::decide(const Submission& submission, std::vector<CommandRe
     decision.receipt = refusal(Status::kTryAgain, "the batch before it on this connection was not applied");
   } else {
     if (key && !follows(key->sequence, last_in(key->series), batch.follows_zero)) {
-      decision.receipt = plan_out_of_turn(*key, batch);
+      decision.receipt = plan_out_of_turn(*key, batch, waiting.latest);
     } else {
       if (planned != nullptr) ledger_.take(batch, *planned);
       decision.receipt = planned != nullptr ? acknowledge(std::move(*planned)) : plan(batch);
@@ -123,10 +123,12 @@ std::optional<std::size_t> ProposalBuilder::place_of(const RetryKey& key) const 
   return series->second.at(key.sequence);
 }
 
-resp::Receipt ProposalBuilder::plan_out_of_turn(const RetryKey& key, const Batch& batch) {
+resp::Receipt ProposalBuilder::plan_out_of_turn(const RetryKey& key, const Batch& batch, Instant sent) {
   const std::optional<std::uint64_t> last = last_in(key.series);
   if (key.sequence == 0 && batch.load_steps.empty() && batch.claims.empty()) {
-    if (const std::optional<LaterWrites> later = written_from_one(key.series))
+    const std::optional<LaterWrites> later = written_from_one(key.series);
+    // One that was sent after the reply to 1 may be a later run's, whose writes must not be dropped.
+    if (later && !(late_zeros_.began_before(key.series, sent) && later->overlaps(batch)))
       return plan_before(*later, batch);
   }
   // These leave out the batch's own number, so that a run of them is one receipt in the log.

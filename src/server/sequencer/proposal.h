@@ -59,7 +59,7 @@ class ProposalBuilder {
   /// The first batches, for as long as each only writes, and is in turn if those before it commit.
   [[nodiscard]] std::vector<const Batch*> plain_writes(std::span<const Waiting> batches) const;
   /// `planned` holds the results, if the planner has taken the batch already.
-  void decide(const Submission& submission, std::vector<CommandResult>* planned);
+  void decide(const Waiting& waiting, std::vector<CommandResult>* planned);
   /// The last that has committed, or is decided here.
   [[nodiscard]] std::optional<std::uint64_t> last_in(const std::string& series) const;
   /// The answer to a batch whose number has committed, or is acknowledged here.
@@ -70,8 +70,8 @@ class ProposalBuilder {
   [[nodiscard]] bool follows_conflict(const RetryKey& key, const Batch& batch) const;
   /// Where in `decisions_` that number is acknowledged.
   [[nodiscard]] std::optional<std::size_t> place_of(const RetryKey& key) const;
-  /// For any other that is not the next of its series.
-  resp::Receipt plan_out_of_turn(const RetryKey& key, const Batch& batch);
+  /// For any other that is not the next of its series. It was sent no later than `sent`.
+  resp::Receipt plan_out_of_turn(const RetryKey& key, const Batch& batch, Instant sent);
   /// All that a series which began at 1 has written, here too, if that is known.
   [[nodiscard]] std::optional<LaterWrites> written_from_one(const std::string& series) const;
   resp::Receipt plan_before(const LaterWrites& later, const Batch& batch);
