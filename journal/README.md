@@ -133,6 +133,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 ### Open, wholly or in part
 
 - [A committed number was called refused, and the next batch was lost](bugs/retry-under-narrower-rights.md)
+- [Other commands under a used number were acknowledged, and never applied](bugs/other-commands-under-a-used-number.md)
 - [An old permit outranked a history that had gone on](bugs/old-permit-outranked-later-updates.md)
 - [A server whose restore was done again elsewhere could not join](bugs/superseded-permit-kept-its-server-out.md)
 - [Full records were passed over as remarks or totals](bugs/records-taken-for-remarks.md)
