@@ -4,6 +4,8 @@
 
 **How it showed.** One try of batch 1 was held up, its retry got `NOPERM`, the publisher's rights widened, and the first try committed. The publisher gave number 1 to its next batch, which got the old receipt.
 A restarted publisher that used its name again, and two processes under one name, lost writes in the same way with no fault.
+Another model tester found two more ways for a retry to be refused while its first try waited in a paused server. The retry came under a new credential with narrower rights, which only one server had (lost in 8 of 10 tries).
+Or it made a record too long, which another publisher then shortened (8 of 12). With the digest, 0 of 5 and 0 of 6 were lost.
 
 **Cause.** A repeat was known by its name and number alone.
 
@@ -16,6 +18,7 @@ and with its receipt into the log and checkpoints. Other commands under a number
 | A batch carries the digest of the number before it on its connection, and gets `TRYAGAIN` if that one lost its number. | A conflict leaves no hole. The rest of a pipeline would commit first, and then be doubled or undone when the publisher sent it all again. |
 | The digests of numbers 0 and 1 outlast their receipts. | A run that reuses the name of a long one would get `COMMITTED`. |
 | The error names no later number. | A publisher might take the numbers below it for saved. |
+| A spoilt batch under a credential that has yet to commit gets `TRYAGAIN`. | Its rights are not the committed ones, so its refusal says nothing of an earlier try. |
 | `kestrel load` takes `CONFLICT` for an answer when it withdraws a batch. | It does so with an empty batch under the same number. |
 
 **What is left.** Two batches with the same commands cannot be told apart. A number above 1 whose receipt is gone gets `COMMITTED` whatever its commands, and a receipt from an older format answers any.
@@ -25,4 +28,4 @@ A [0 that reuses a name](052-sequence-from-zero.md) has no digest to differ from
 and 16 more when it is forwarded. A connection holds up to 128 KiB more. Each word of a `MULTI` is hashed, and that time was not measured. A publisher that builds a retry from fresh values now gets an error.
 
 **Tests.** `test_reused_numbers.py`, `CommandDigestTest.*`, `SequencerTest.OtherCommandsUnderAUsedNumberAreNeverAcknowledged`, `ABatchDoesNotOvertakeOneThatLostItsNumber` and
-`ANumberThatAnEarlierTryTookOnceRightsWidenedAcknowledgesNoOtherBatch`, and the audit's "Exactly once". `test_three_servers_and_a_terminal_upgrade_by_a_full_stop` opens data of each earlier format.
+`ANumberThatAnEarlierTryTookOnceRightsWidenedAcknowledgesNoOtherBatch`, `BatchGateTest.ASpoiltBatchIsNotRefusedForGoodUnderACredentialThatHasYetToCommit`, and the audit's "Exactly once". `test_three_servers_and_a_terminal_upgrade_by_a_full_stop` opens data of each earlier format.

@@ -10,6 +10,7 @@ namespace {
 
 using Status = resp::Receipt::Status;
 
+constexpr std::string_view kNotListed = "a majority of the servers do not list this credential";
 constexpr std::string_view kRightsDiffer =
     "the publisher's rights have changed, or differ between the servers' settings";
 
@@ -50,6 +51,7 @@ std::optional<resp::Receipt> BatchGate::check_this_try(Submission& submission) {
 resp::Receipt BatchGate::judge_spoilt(const Batch& batch) const {
   const auto known = roster_.find(batch.credential);
   // An earlier try may be on its way through a server that admits it.
+  if (known == roster_.end() && batch.credential != 0) return postponement(kNotListed);
   if (known != roster_.end() && known->second.rights && digest_of(*known->second.rights) != batch.rights)
     return postponement(kRightsDiffer);
   return refusal(Status::kRejected, "the batch is spoilt");
@@ -61,7 +63,7 @@ std::optional<resp::Receipt> BatchGate::check_publisher(Submission& submission) 
     return roster_.empty() ? std::nullopt : std::optional(denial("this feed needs a credential"));
   const auto known = roster_.find(credential);
   // A credential that the roster lacks could never be revoked.
-  if (known == roster_.end()) return postponement("a majority of the servers do not list this credential");
+  if (known == roster_.end()) return postponement(kNotListed);
   if (known->second.revoked) return denial("this credential has been revoked");
   const std::optional<Rights>& rights = known->second.rights;
   return rights ? check_rights(submission, *rights) : std::nullopt;

@@ -101,6 +101,14 @@ TEST_F(BatchGateTest, ARefusedBatchDoesNotGetTheReplyOfOtherCommands) {
   EXPECT_THAT(verdict(batch), StartsWith("CONFLICT"));
 }
 
+TEST_F(BatchGateTest, ASpoiltBatchIsNotRefusedForGoodUnderACredentialThatHasYetToCommit) {
+  Batch batch = from_vendor({});
+  batch.sequence = {"quotes", 1};
+  batch.spoilt = true;
+  batch.credential = kCredential + 1;
+  EXPECT_THAT(verdict(batch), StartsWith("TRYAGAIN a majority"));
+}
+
 TEST_F(BatchGateTest, LoadCommandsMustHaveBeenReadUnderTheCommittedRights) {
   const Rights narrow{{"US:"}};
   roster[kCredential].rights = narrow;
