@@ -1,12 +1,15 @@
 """A silent publisher is named in the answers that it could change, and in no others."""
 
+import contextlib
 import time
 import tomllib
 
 import pytest
+import redis
 
 from harness import wait_until
-from server_rig import edit_settings
+from server_rig import edit_settings, send_batch, standbys
+from test_reused_numbers import answered
 
 RIGHTS = {
     "keys": 'key_prefixes = ["K01"]',
@@ -72,3 +75,30 @@ def test_a_stuck_publisher_that_still_pings_is_named(make_feed):
             named.append(status["silent_publishers"])
         time.sleep(0.05)
     assert named == [["quotes"]] * 10
+
+
+REFUSED_FOR_GOOD = {
+    "a bad value": ("run", 2, "K0001", "N/A"),
+    "a hole": ("run", 500, "K0001", 2),
+    "a used number": ("run", 1, "K0001", 2),
+}
+
+
+def test_a_publisher_whose_writes_are_all_refused_for_good_is_named_until_one_commits(make_feed):
+    feed = make_feed("--publisher", "quotes", servers=3, start=False)
+    for server in feed.servers:
+        edit_settings(server, '^name = "quotes"', 'name = "quotes"\nsilence_deadline_ms = 2000')
+    (publisher,) = tomllib.loads(feed.servers[0].config.read_text())["publishers"]
+    broadcaster = feed.start().broadcaster()
+    for server in (broadcaster, standbys(feed)[0]):
+        client = server.redis(username="quotes", password=publisher["credential"])
+        answered(lambda: send_batch(client, "run", 1, "K0001", 1))
+        for why, batch in REFUSED_FOR_GOOD.items():
+
+            def silent_after(send):
+                with contextlib.suppress(redis.RedisError):
+                    send()
+                return wait_until(server.status)["silent_publishers"]
+
+            wait_until(lambda: not silent_after(lambda: client.hset("K0002", "volume", 1)), "a sign of life")
+            wait_until(lambda: silent_after(lambda: send_batch(client, *batch)), f"its name after {why}")

@@ -39,6 +39,12 @@ SharedParts::SharedParts(const settings::ServerConfig& settings, Host host)
 void SharedParts::submit(std::uint64_t stream, Batch batch, ingest::InflightBatches::Done done, Instant now,
                          const resp::ClosedTest& closed) {
   if (!batch.publisher.empty()) publishers.count_writes(batch);
+  if (std::string writer = sequencer::writer_of(batch); !writer.empty() && publishers.has_deadline(writer)) {
+    done = [this, writer = std::move(writer), now, reply = std::move(done)](resp::Receipt receipt) {
+      publishers.judged_write(writer, receipt.status, now);
+      reply(std::move(receipt));
+    };
+  }
   forwarder.submit(stream, std::move(batch), std::move(done), now, closed);
 }
 

@@ -26,10 +26,28 @@ void PublisherWatch::reload(const std::vector<settings::PublisherConfig>& publis
 
 void PublisherWatch::heard_from(const std::string& name, Instant when) {
   const std::scoped_lock lock(mutex_);
+  if (const auto found = watched_.find(name); found != watched_.end()) found->second.hear_here(when);
+}
+
+void PublisherWatch::offered_write(const std::string& name, Instant when) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = watched_.find(name);
+  if (found != watched_.end() && !found->second.refused) found->second.hear_here(when);
+}
+
+void PublisherWatch::judged_write(const std::string& name, resp::Receipt::Status status, Instant when) {
+  const std::scoped_lock lock(mutex_);
   const auto found = watched_.find(name);
   if (found == watched_.end()) return;
-  found->second.heard_here = std::max(found->second.heard_here, std::optional(when));
-  found->second.heard = std::max(found->second.heard, std::optional(when));
+  Watched& watched = found->second;
+  if (status == resp::Receipt::Status::kRejected) watched.refused = true;
+  if (status == resp::Receipt::Status::kAcknowledged && std::exchange(watched.refused, false))
+    watched.hear_here(when);
+}
+
+bool PublisherWatch::has_deadline(const std::string& name) const {
+  const std::scoped_lock lock(mutex_);
+  return watched_.contains(name);
 }
 
 void PublisherWatch::count_writes(const Batch& batch) {
@@ -57,8 +75,10 @@ void PublisherWatch::take(const sequencer::ForwardRequest& request, std::optiona
   const Instant when = feed_time && *feed_time > request.accepted
                            ? now - (*feed_time - std::max(request.accepted, FeedTime()))
                            : now;
-  for (const sequencer::Submission& submission : request.submissions)
-    heard_from(submission.batch->publisher, when);
+  for (const sequencer::Submission& submission : request.submissions) {
+    const Batch& batch = *submission.batch;
+    if (!batch.spoilt) offered_write(sequencer::writer_of(batch), when);
+  }
 }
 
 void PublisherWatch::take(const std::map<std::string, Duration>& ages, Instant made) {

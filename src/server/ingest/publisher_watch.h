@@ -9,6 +9,7 @@
 #include "base/record/schema.h"
 #include "base/record/write_scope.h"
 #include "server/peers/heartbeat.h"
+#include "server/resp/feed_service.h"
 #include "server/sequencer/submission.h"
 #include "server/settings/server_config.h"
 
@@ -24,6 +25,12 @@ class PublisherWatch {
 
   /// Ignores a name that has no deadline.
   void heard_from(const std::string& name, Instant when);
+  /// A write is a sign of life as it arrives, unless the last one was refused for good. The publisher's values
+  /// are then frozen, however much it sends.
+  void offered_write(const std::string& name, Instant when);
+  /// Takes in what became of a write. The first that commits after such a refusal counts as of `when`.
+  void judged_write(const std::string& name, resp::Receipt::Status status, Instant when);
+  [[nodiscard]] bool has_deadline(const std::string& name) const;
   /// Counts the commands of a batch that are not reads.
   void count_writes(const Batch& batch);
   /// Takes in whom another server has heard from. `feed_time` is this server's, if it knows it.
@@ -69,8 +76,14 @@ class PublisherWatch {
     std::optional<FeedTime> replayed;  ///< Until it can be dated.
     std::optional<Instant> logged;     ///< What `heard` was at the last call of news().
     std::optional<Instant> added;      ///< If not at the start.
+    bool refused = false;
     std::vector<std::string> key_prefixes;
     std::vector<std::string> fields;
+
+    void hear_here(Instant when) {
+      heard_here = std::max(heard_here, std::optional(when));
+      heard = std::max(heard, std::optional(when));
+    }
   };
 
   [[nodiscard]] Instant quiet_since(const Watched& watched) const {

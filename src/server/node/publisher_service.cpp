@@ -41,7 +41,11 @@ std::unique_ptr<resp::PublishStream> PublisherService::open_stream(resp::ClosedT
 }
 
 void PublisherService::heard_from(const std::string& publisher, Instant when) {
-  node_.publishers.heard_from(publisher, when);
+  if (!publisher.empty()) node_.publishers.heard_from(publisher, when);
+}
+
+void PublisherService::offered_write(const std::string& publisher, Instant when) {
+  if (!publisher.empty()) node_.publishers.offered_write(publisher, when);
 }
 
 void PublisherService::read(std::function<void(const store::Store*)> reader) {

@@ -18,6 +18,7 @@ class PublisherService final : public resp::FeedService {
   [[nodiscard]] const loads::LoadState& loads() const override { return node_.state_machine.loads(); }
   [[nodiscard]] Lineage lineage() const override { return node_.state_machine.lineage(); }
   void heard_from(const std::string& publisher, Instant when) override;
+  void offered_write(const std::string& publisher, Instant when) override;
 
  private:
   using Readers = std::vector<std::function<void(const store::Store*)>>;

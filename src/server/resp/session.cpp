@@ -196,7 +196,8 @@ void Session::run(Words words) {
   const CommandSpec& spec = find_command(words);
   if (!logged_in() && spec.role != Role::kLogin) throw CodedError(std::string(kNoAuth));
   // Client libraries send a bare PING by themselves, whatever has become of the publisher's source.
-  if (spec.verb == Verb::kPing && words.size() == 2 && is_named(words[1], "alive")) note_sign_of_life();
+  if (spec.verb == Verb::kPing && words.size() == 2 && is_named(words[1], "alive"))
+    shared_.feed.heard_from(client_.account()->name, arrival_.last);
   if (spec.verb == Verb::kBatch) zero_starts_.note(client_.account()->name, words);
   if (spec.verb == Verb::kSchema && schema_ && schema_state_ != CatchUp::State::kCurrent)
     return await_schema(words);
@@ -222,7 +223,7 @@ void Session::run_alone(const CommandSpec& spec, Words words) {
 void Session::add(Work work) {
   if ((outdated_ || given_up_) && work.writes())
     return reply_error(temporary_refusal(work.effect, given_up_ ? kClosedMeanwhile : kOutOfTouch));
-  if (work.writes() && !work.batch.spoilt) note_sign_of_life();
+  if (work.writes() && !work.batch.spoilt) shared_.feed.offered_write(work.batch.publisher, arrival_.last);
   const auto& sequence = work.batch.sequence;
   work.batch.follows_zero =
       sequence && sequence->second == 1 && zero_starts_.has(work.batch.publisher, sequence->first);
@@ -230,11 +231,6 @@ void Session::add(Work work) {
   work.batch.open_until = arrival_.open_until;
   work.batch.round_trip = arrival_.round_trip;
   pipeline_.add(std::move(work));
-}
-
-void Session::note_sign_of_life() const {
-  const std::string& publisher = client_.account()->name;
-  if (!publisher.empty()) shared_.feed.heard_from(publisher, arrival_.last);
 }
 
 void Session::queue(const CommandSpec& spec, Words words) {
@@ -265,7 +261,7 @@ void Session::follow_schema(Transaction& open) const {
 
 void Session::control_transaction(Verb verb) {
   if (verb == Verb::kMulti) {
-    if (transaction_) return reply_error("ERR MULTI calls can not be nested");
+    if (transaction_) throw InputError("MULTI calls can not be nested");
     transaction_ = Transaction{.work = new_work(true)};
     return pipeline_.add_reply(kOk);
   }

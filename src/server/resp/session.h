@@ -62,7 +62,6 @@ class Session {
   void review_rights();
   void keep_only_number(Work& work) const;
   void add(Work work);
-  void note_sign_of_life() const;
   void run_commands(std::size_t unsent);
   void hang_up(std::string_view error);
   void run_or_refuse(Words words);

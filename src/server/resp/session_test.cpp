@@ -58,6 +58,11 @@ TEST_F(Publishing, TheKeyIsNoFieldToChange) {
   EXPECT_THAT(say("HDEL a symbol\n"), HasSubstr("use DEL"));
 }
 
+TEST_F(Publishing, ABatchThatWasLeftOpenDoesNotCommitWithTheNext) {
+  EXPECT_THAT(say("MULTI\nHSET a bid 1\nMULTI\nHSET b bid 1\nEXEC\n"), HasSubstr("nested +QUEUED -EXECABORT"));
+  EXPECT_EQ(feed.store.version(), 0);
+}
+
 TEST_F(Publishing, ABadCommandChangesNothingAloneOrInABatch) {
   for (const std::string& bad : std::vector<std::string>{
            "HSET a bid 1.001", "HSET a bid 1 ask 1", "HSET a bid 1 name", R"(HSET a name "\xff")", "SET a 1",

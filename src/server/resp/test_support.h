@@ -25,6 +25,7 @@ class ManualFeed : public FeedService {
   [[nodiscard]] const loads::LoadState& loads() const override { return load_state; }
   [[nodiscard]] Lineage lineage() const override { return 1; }
   void heard_from(const std::string& publisher, Instant when) override { heard[publisher] = when; }
+  void offered_write(const std::string& publisher, Instant when) override { heard_from(publisher, when); }
 
   /// Makes one version of the waiting batches. Any in `outcomes` meet those instead, oldest first.
   void commit() {

@@ -70,7 +70,7 @@ std::size_t ProposalBuilder::add(std::span<const Waiting> batches) {
 void ProposalBuilder::decide(const Waiting& waiting, std::vector<CommandResult>* planned) {
   const Submission& submission = waiting.submission;
   const Batch& batch = *submission.batch;
-  Decision decision{.origin = submission.origin, .ticket = submission.ticket};
+  Decision decision{.origin = submission.origin, .ticket = submission.ticket, .writer = writer_of(batch)};
   const std::optional<RetryKey> key = retry_key_of(batch);
   if (std::optional<resp::Receipt> first = key ? repeat(*key, batch) : std::nullopt) {
     decision.receipt = std::move(*first);

@@ -16,7 +16,7 @@ constexpr std::string_view kMightUndo = "the connection is closed, and the write
 
 Decision decide(const Waiting& batch, resp::Receipt receipt) {
   return {
-      .origin = batch.submission.origin, .ticket = batch.submission.ticket, .receipt = std::move(receipt)};
+      .origin = batch.submission.origin, .ticket = batch.submission.ticket, .writer = writer_of(*batch.submission.batch), .receipt = std::move(receipt)};
 }
 
 bool reads(const Waiting& batch) {
