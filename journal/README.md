@@ -189,6 +189,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [A publisher whose writes were all refused looked live](bugs/refused-writes-hid-silence.md)
+- [A batch that was left open committed with the next](bugs/nested-multi.md)
 - [The manual's way back from a restore lost updates and forgot the air](bugs/way-back-from-discards.md)
 - [`data/discarded` appeared with no restore, and came back once removed](bugs/discards-without-a-restore.md)
 - [`restore` failed on a bundle that had no certificates yet](bugs/restore-before-certify.md)

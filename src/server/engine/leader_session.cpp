@@ -113,7 +113,8 @@ std::optional<sequencer::Entry> LeaderSession::finish(Instant now) {
       node_.heavy_plans([batches = std::move(draft.proposal->spent)]() mutable { batches.clear(); });
     entry.loads = std::move(draft.proposal->loads);
     for (const sequencer::Decision& decision : draft.proposal->decisions) {
-      if (!decision.writer.empty()) node_.publishers.judged_write(decision.writer, decision.receipt.status, now);
+      if (!decision.writer.empty())
+        node_.publishers.judged_write(decision.writer, decision.receipt.status, now);
     }
     entry.outcomes = std::move(*draft.proposal).outcomes_at(entry.commit.version);
   }

@@ -59,7 +59,8 @@ TEST_F(Publishing, TheKeyIsNoFieldToChange) {
 }
 
 TEST_F(Publishing, ABatchThatWasLeftOpenDoesNotCommitWithTheNext) {
-  EXPECT_THAT(say("MULTI\nHSET a bid 1\nMULTI\nHSET b bid 1\nEXEC\n"), HasSubstr("nested +QUEUED -EXECABORT"));
+  EXPECT_THAT(say("MULTI\nHSET a bid 1\nMULTI\nHSET b bid 1\nEXEC\n"),
+              HasSubstr("nested +QUEUED -EXECABORT"));
   EXPECT_EQ(feed.store.version(), 0);
 }
 

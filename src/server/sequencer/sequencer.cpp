@@ -15,8 +15,10 @@ using Status = resp::Receipt::Status;
 constexpr std::string_view kMightUndo = "the connection is closed, and the write might undo a later one";
 
 Decision decide(const Waiting& batch, resp::Receipt receipt) {
-  return {
-      .origin = batch.submission.origin, .ticket = batch.submission.ticket, .writer = writer_of(*batch.submission.batch), .receipt = std::move(receipt)};
+  return {.origin = batch.submission.origin,
+          .ticket = batch.submission.ticket,
+          .writer = writer_of(*batch.submission.batch),
+          .receipt = std::move(receipt)};
 }
 
 bool reads(const Waiting& batch) {
