@@ -142,7 +142,10 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Some rolls and holdings are still misread after the last fixes](bugs/files-after-the-last-fixes.md)
 - [A roll deleted a key that another source still listed](bugs/roll-deletes-a-shared-key.md)
 - [A trailer overwrote the record whose key was its label](bugs/trailer-overwrote-a-record.md)
-- [Expired keys stay after an unnamed source changes its columns](bugs/new-columns-keep-expired-keys.md)
+- [Expired keys stayed after an unnamed source changed its columns](bugs/new-columns-keep-expired-keys.md)
+- [A roll guessed whether an unnamed load was another source's](bugs/unnamed-loads-guessed.md)
+- [A take-over stripped a smaller source of its keys](bugs/take-over-stripped-a-source.md)
+- [A named list of what had traded was refused](bugs/traded-list-refused.md)
 - [Rolls deleted under limits, pages and omissions, and after a cut between rows](bugs/short-files-that-looked-usual.md)
 - [Whole files were refused for a name, a code, a weekday or a section](bugs/names-and-sections-refused-rolls.md)
 - [A write that closes its connection at once was refused more often than it need be](bugs/write-and-close-refused.md)

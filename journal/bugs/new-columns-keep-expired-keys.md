@@ -1,11 +1,15 @@
-# Expired keys stay after an unnamed source changes its columns
+# Expired keys stayed after an unnamed source changed its columns
 
 **Found by** a model tester, on real processes.
 
-**How it shows.** A file with other columns and every key starts a second series. The first never rolls again, and lists the keys for good.
+**How it showed.** A file with other columns and every key starts a second series. The first never rolls again, and lists the keys for good.
 A later `--take-over` frees only one of the two series, so the keys that expire on that day stay.
 
-**Why it is open.** The file has the bytes of unnamed prices that roll beside a master file, which must delete none of the master's keys.
-No fix has been tried. Refusing the first such roll until it has `--source` or `--take-over` would settle it, at a cost to those prices.
+**Cause.** The file has the bytes of unnamed prices that roll beside a master file, which must delete none of the master's keys.
 
-**Test.** `test_keys_expire_after_an_unnamed_source_has_changed_its_columns` is a strict expected failure.
+**Fix.** What tells them apart comes later: a master file rolls again. So the new series' first roll leaves the old one's entries
+[unconfirmed](unnamed-loads-guessed.md), and the old one's next roll confirms them. Until then a roll that drops such a key is refused, and `--take-over` settles it.
+
+**Cost.** Unnamed prices that drop a key before their master file has rolled once more are refused until it has.
+
+**Tests.** `test_keys_expire_after_an_unnamed_source_has_changed_its_columns` and `test_a_take_over_settles_a_change_of_columns_afterwards`.

@@ -11,8 +11,10 @@ A missing line break is a doubt unless the file reaches its usual end, and a car
 
 **Cost.** A whole file is refused if its last three or more unrelated keys expire together, or if it also lacks its last line break and one does.
 
-**What stays.** Numbered or unsorted keys that are cut off before the source has a history have the bytes of a day on which they expired. A number under
-unknown words that rises by one has those of a serial number. Each has a strict expected failure in `test_roll_doubts.py`.
+A number under unknown words that rises by one as one key goes may count that key, or be a serial number. It is refused if it has not changed before, or has been steady for three files.
+
+**What stays.** Numbered or unsorted keys that are cut off before the source has a history have the bytes of a day on which they expired. Refusing a sorted file that lacks only
+its last numbered keys was tried, and refused ordinary whole files in the tests. `test_a_roll_deletes_nothing_if_a_new_sources_numbered_keys_were_cut_between_rows` is a strict expected failure.
 
 **Tests.** `test_roll_exports.py` has 17 whole and 17 short model-written files. Also `test_a_roll_deletes_nothing_that_a_usual_line_says_was_omitted`,
 `test_a_roll_deletes_nothing_if_its_file_was_cut_just_before_a_line_break` and `test_a_source_whose_keys_expire_here_and_there_does_not_lose_its_last_ones`.

@@ -312,7 +312,6 @@ def test_a_roll_deletes_nothing_if_a_new_sources_numbered_keys_were_cut_between_
     assert listed(feed.redis()) == set(keys)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a serial number")
 def test_a_roll_deletes_nothing_that_unknown_words_say_was_one_more_omitted(feed_of, tmp_path):
     feed = feed_of("Niet geleverd: 2\n" + prices(KEYS))
     roll(feed, tmp_path, "Niet geleverd: 3\n" + prices(KEYS[1:]))

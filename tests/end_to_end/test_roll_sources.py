@@ -50,10 +50,16 @@ def test_a_key_stays_for_a_source_that_listed_it_with_a_plain_load(master, tmp_p
     assert KEYS[0] not in rolls(master, tmp_path, table(OTHERS), *options)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the bytes of a correction")
 def test_a_key_stays_for_a_source_that_added_just_that_key_without_its_name(master, tmp_path):
     roll(master, tmp_path, table(OTHERS))
     load(master, saved(tmp_path, table(KEYS[:1])))
+    roll(master, tmp_path, table(KEYS[1:]))
+    assert master.redis().exists(KEYS[0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the bytes of a correction")
+def test_a_key_stays_for_an_unnamed_source_that_never_rolls_and_has_no_key_of_its_own(master, tmp_path):
+    load(master, saved(tmp_path, table(KEYS[:3])))
     roll(master, tmp_path, table(KEYS[1:]))
     assert master.redis().exists(KEYS[0])
 
@@ -169,11 +175,110 @@ def test_an_old_key_among_a_days_additions_expires(master, tmp_path, added, runs
     assert rolls(master, tmp_path, table(keys)) == set(keys)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a second source of the keys")
 def test_keys_expire_after_an_unnamed_source_has_changed_its_columns(master, tmp_path):
     roll(master, tmp_path, table(KEYS, "lot,close"))
     done = roll(master, tmp_path, table(KEYS[2:], "lot,close"))
     assert done.returncode != 0 or listed(master.redis()) == set(KEYS[2:])
+
+
+def is_asked(feed, tmp_path, text):
+    before = listed(feed.redis())
+    done = roll(feed, tmp_path, text)
+    return done.returncode == 1 and "--source NAME" in done.stderr and listed(feed.redis()) == before
+
+
+def test_a_take_over_settles_a_change_of_columns_afterwards(master, tmp_path):
+    rolls(master, tmp_path, table(KEYS, "lot,close"))
+    assert is_asked(master, tmp_path, table(KEYS[2:], "lot,close"))
+    assert rolls(master, tmp_path, table(KEYS[2:], "lot,close"), "--take-over") == set(KEYS[2:])
+    assert rolls(master, tmp_path, table(KEYS[4:], "lot,close")) == set(KEYS[4:])
+
+
+def test_another_sources_roll_shows_that_a_correction_was_not_its_addition(master, tmp_path):
+    rolls(master, tmp_path, table(OTHERS))
+    load(master, saved(tmp_path, table(KEYS[:60:2], value=2)))
+    assert is_asked(master, tmp_path, table(KEYS[1:]))
+    rolls(master, tmp_path, table(OTHERS))
+    assert rolls(master, tmp_path, table(KEYS[1:])) == {*KEYS[1:], *OTHERS}
+
+
+@pytest.mark.parametrize(
+    "shared, own, columns", [(4, 6, "lot"), (5, 5, "lot"), (20, 1, "lot"), (6, 4, "close")]
+)
+def test_a_roll_deletes_no_key_that_it_shares_with_an_unnamed_plain_source(
+    master, tmp_path, shared, own, columns
+):
+    other = table(KEYS[:shared] + OTHERS[:own], columns)
+    load(master, saved(tmp_path, other))
+    gained = OTHERS[: own // 2]
+    rolls(master, tmp_path, table(KEYS + gained))
+    assert is_asked(master, tmp_path, table(KEYS[1:]))
+    load(master, saved(tmp_path, other), "--source", "b")
+    assert rolls(master, tmp_path, table(KEYS[1:])) == {*KEYS, *OTHERS[:own]}
+
+
+@pytest.mark.parametrize("columns, kept", [("close", 3), ("lot", 0)])
+def test_an_old_key_among_additions_that_a_roll_does_not_take_is_not_kept_silently(
+    master, tmp_path, columns, kept
+):
+    load(master, saved(tmp_path, table(KEYS[:1] + OTHERS[:3], columns)))
+    text = table(KEYS[1:] + OTHERS[:kept])
+    assert is_asked(master, tmp_path, text)
+    assert rolls(master, tmp_path, text, "--take-over") == {*KEYS[1:], *OTHERS[:3]}
+
+
+def test_a_take_over_that_settles_a_doubt_takes_no_other_source(master, tmp_path):
+    rolls(master, tmp_path, table(KEYS[:90], "close"), "--source", "closes")
+    load(master, saved(tmp_path, table(KEYS[:1] + OTHERS[:3], "lot,close")))
+    rolls(master, tmp_path, table(KEYS[1:]))
+    closes = [table(KEYS[1:90], "close"), "--source", "closes"]
+    assert roll(master, tmp_path, *closes).returncode == 1
+    assert rolls(master, tmp_path, *closes, "--take-over") == {*KEYS[1:], *OTHERS[:3]}
+
+
+@pytest.mark.parametrize("replace", [[], ["--replace"]])
+def test_a_take_over_leaves_a_smaller_named_source_its_keys(master, tmp_path, replace):
+    load(master, saved(tmp_path, table(KEYS[:20] + OTHERS[:2])), "--source", "b", *replace)
+    rolls(master, tmp_path, table(KEYS, "lot,close"), "--take-over")
+    assert rolls(master, tmp_path, table(KEYS[1:], "lot,close")) == {*KEYS, *OTHERS[:2]}
+    assert rolls(master, tmp_path, table(KEYS[1:20] + OTHERS[:2]), "--source", "b") == {
+        *KEYS[1:],
+        *OTHERS[:2],
+    }
+
+
+@pytest.mark.parametrize("first", [10, 40])
+def test_a_take_over_does_not_follow_a_named_source_that_listed_some_keys_first(master, tmp_path, first):
+    rolls(master, tmp_path, table(OTHERS[:first] + ["EQ:OWN"]), "--source", "b")
+    keys = OTHERS if first == 10 else [*OTHERS, "EQ:MORE"]
+    if first == 40:
+        load(master, saved(tmp_path, table(keys, "close")))
+    assert "EQ:OWN" in rolls(master, tmp_path, table(keys, "lot,close"), "--take-over")
+
+
+def test_a_take_over_asks_before_it_deletes_a_smaller_unnamed_sources_key(master, tmp_path):
+    other = table(KEYS[:20] + OTHERS[:15], "close")
+    rolls(master, tmp_path, table(OTHERS[:15], "close"))
+    load(master, saved(tmp_path, table(OTHERS[:15] + KEYS[:10], "close")))
+    rolls(master, tmp_path, other)
+    rolls(master, tmp_path, table(KEYS, "lot,close"), "--take-over")
+    assert is_asked(master, tmp_path, table(KEYS[1:], "lot,close"))
+    rolls(master, tmp_path, other)
+    assert KEYS[0] in rolls(master, tmp_path, table(KEYS[1:], "lot,close"))
+
+
+def test_a_named_list_of_what_has_traded_may_lack_any_share_of_the_keys(master, tmp_path):
+    draw = random.Random(1)
+    for day, traded in enumerate([100, 60, 30, 70, 10]):
+        keys = sorted(draw.sample(KEYS[day:], traded))
+        rolls(master, tmp_path, table(keys, "close", end="End of file\n"), "--source", "closes")
+        assert rolls(master, tmp_path, table(KEYS[day + 1 :])) == {*KEYS[day + 1 :], *keys}
+
+
+def test_a_main_list_that_came_second_gives_up_no_keys_with_a_short_file(master, tmp_path):
+    rolls(master, tmp_path, table(OTHERS[:30], "close"), "--source", "closes")
+    rolls(master, tmp_path, table(OTHERS), "--source", "b")
+    assert "--max-delete-percent" in roll(master, tmp_path, table(OTHERS[25:]), "--source", "b").stderr
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads like a limit of 100 rows")

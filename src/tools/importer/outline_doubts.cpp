@@ -133,9 +133,10 @@ class Comparison {
     if (number <= before) return std::nullopt;
     const std::uint64_t rise = number - before;
     const bool is_steady = usual.steady_files >= kSteadyFiles;
-    // A serial number rises by one.
-    const bool matches = rise > 1 && (rise == turnover_.dropped || today_.records + rise == usual_.records ||
-                                      (is_steady && rise <= turnover_.dropped));
+    // A serial number rises by one, but it does so in every file.
+    const bool matches = rise == 1 ? turnover_.dropped == 1 && (usual.changes == 0 || is_steady)
+                                   : rise == turnover_.dropped || today_.records + rise == usual_.records ||
+                                         (is_steady && rise <= turnover_.dropped);
     const bool may_count_pages = (before == 1 || is_steady) && turnover_.dropped_last > 1;
     const bool is_free = usual.changes >= kFreeChanges && !is_steady;
     if (own.figure.is_loss || (!is_free && (matches || may_count_pages)))

@@ -57,16 +57,21 @@ LoadSummary summarize(const Differences& differences, const importer::RecordSet&
   return summary;
 }
 
-/// A key that the roll gives up counts too, since another source's next roll may then delete it.
+/// A key that a main list gives up counts too, since another source's next roll may then delete it.
 void guard_deletes(const Differences& differences, const RollPlan& plan, double max_percent) {
-  const std::size_t dropped = differences.deletes.size() + (plan.doubt ? 0 : plan.released);
+  const std::size_t dropped = differences.deletes.size() + (plan.doubt ? 0 : plan.exposed);
   if (dropped == 0) return;
   const double percent = 100 * static_cast<double>(dropped) / static_cast<double>(plan.own_keys);
   if (percent <= max_percent) return;
+  const std::string fate =
+      dropped == differences.deletes.size()
+          ? "all be deleted"
+          : fmt::format("all go, {} at once and the others when their other sources drop them",
+                        differences.deletes.size());
   throw InputError(
       fmt::format("nothing was changed: the file lacks {} of {} live keys, which is more than {}%. "
-                  "If they should all be deleted, give --max-delete-percent {}",
-                  dropped, plan.own_keys, max_percent, std::ceil(percent)));
+                  "If they should {}, give --max-delete-percent {}",
+                  dropped, plan.own_keys, max_percent, fate, std::ceil(percent)));
 }
 
 FeedLink open_link(const FeedAccess& access, const Notes& on_note) {
@@ -138,7 +143,7 @@ class Attempt {
     if (plan_.foreign_keys > 0) {
       listener_.on_note(fmt::format(
           "Others listed {} of the file's keys, so no roll of this source deletes them while they do. "
-          "If this source replaces theirs, --take-over takes their keys and deletes those that "
+          "If this source replaces one with no name, --take-over takes its keys and deletes those that "
           "the file lacks",
           plan_.foreign_keys));
     }

@@ -1,5 +1,6 @@
 #include "tools/loader/series_id.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "server/loads/key_ledger.h"
@@ -39,9 +40,9 @@ SeriesParts SeriesParts::of(const Schema& schema, const importer::ImportedFile& 
   std::uint64_t columns = 0;
   for (const FieldIndex field : file.fields) columns += loads::key_hash(schema.fields[field].name);
   const std::uint64_t kind = source.empty() ? columns : ~loads::key_hash(source);
-  return {
-      .kind = static_cast<std::uint32_t>(1 + kind % kMostKind),
-      .number = source.empty() ? static_cast<std::uint32_t>(hash_of_keys(file.records) & kNumberMask) : 0};
+  const auto number = static_cast<std::uint32_t>(hash_of_keys(file.records) & kNumberMask);
+  return {.kind = static_cast<std::uint32_t>(1 + kind % kMostKind),
+          .number = source.empty() ? std::max(number, 1U) : 0};
 }
 
 SeriesId SeriesParts::id() const {
@@ -58,6 +59,17 @@ SeriesId as_rolled(SeriesId series) {
   SeriesParts parts = SeriesParts::of(series);
   parts.is_added = false;
   return parts.id();
+}
+
+SeriesId as_added(SeriesId series) { return as_rolled(series) | kAddedBit; }
+
+bool is_named(SeriesId series) {
+  const SeriesParts parts = SeriesParts::of(series);
+  return parts.kind != SeriesParts::kNoKind && parts.number == 0;
+}
+
+bool is_unconfirmed(SeriesId series) {
+  return series != loads::kUntoldSeries && SeriesParts::of(series).is_added && !is_named(series);
 }
 
 PackedId PackedId::of(SeriesId series) {
