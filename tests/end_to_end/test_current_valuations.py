@@ -171,6 +171,51 @@ def test_a_watch_outlasts_a_reader_that_pauses_on_a_long_line(served, tmp_path):
         watch.wait(DEADLINE_S)
 
 
+CONVERTING = NAMED | {"valuation": NAMED["valuation"] | {"rate_key": "{from}{to}"}}
+
+
+def test_a_watch_that_nearly_fills_the_cache_outlasts_new_rates_and_fields(make_feed, tmp_path):
+    keys = [f"S{n:06}" for n in range(100_000)]
+    records = "".join(f"{key},1,EUR,Company {key} Holdings Incorporated\n" for key in keys)
+    records = "symbol,last,currency,name\nEURUSD,2,USD,\n" + records
+    feed = make_feed(schema=CONVERTING, records=records, rate=8_000_000)
+
+    def await_total(lines):
+        now = time.time_ns()
+        total = next_update(lines, lambda line: is_live(line) and int(line["time_ns"]) > now)["totals"][0]
+        assert (total["value"], total["currency"]) == ("200000.00", "USD")
+
+    with Daemon(feed, tmp_path / "state") as daemon:
+        assert daemon.call("/v1/read?key=S099999")[0] == 200
+        held = "".join(f"{key},1\n" for key in keys)
+        with daemon.open("/v1/value/watch?currency=USD&interval_ms=1000", held) as lines:
+            await_total(lines)
+            kestrel("add-field", "extra", "--type", "int", "--config", feed.servers[0].config)
+            for _ in range(3):
+                await_total(lines)
+
+
+def test_a_valuation_asks_for_its_rates_before_it_waits_for_names(make_feed, tmp_path):
+    # Neither fits the cache, and the names take many times as long to air as the prices.
+    dice = random.Random(1)
+    keys = [f"K{n:05}" for n in range(60_000)]
+    records = "".join(f"{key},{dice.randrange(10**12)},EUR,{dice.randbytes(100).hex()}\n" for key in keys)
+    fields = [field | {"width": 200} if field["name"] == "name" else field for field in NAMED["fields"]]
+    schema = CONVERTING | {"fields": fields, "groups": [["last", "currency"]]}
+    schema["valuation"] = schema["valuation"] | {"price": ["last"], "rate_key": "K3{from}{to}"}
+    records = "symbol,last,currency,name\nK3EURUSD,2,USD,x\n" + records
+    feed = make_feed("--cache-bytes", 300_000, schema=schema, records=records, rate=2_000_000)
+    held = "".join(f"{key},1\n" for key in keys[::1000])
+
+    def has_rate_and_awaits_names(line):
+        assert not is_live(line)
+        return line["records_wanted"] == 61 and line["records_held"] < 60
+
+    with Daemon(feed, tmp_path / "state") as daemon:
+        with daemon.open("/v1/value?currency=USD&progress=1&timeout_ms=110000", held) as lines:
+            next_update(lines, has_rate_and_awaits_names)
+
+
 def test_totals_can_be_had_in_pence(make_feed, tmp_path):
     schema = SCHEMA | {"valuation": SCHEMA["valuation"] | {"rate_key": "{from}{to}"}}
     feed = make_feed(schema=schema, records="symbol,last,currency\nA,2,USD\nB,50,GBp\nUSDGBp,80,GBp\n")

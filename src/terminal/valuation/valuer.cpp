@@ -45,15 +45,19 @@ auto Valuer::under_current_rules(const Wait& wait, const auto& read) {
 Valuation Valuer::value(const Wait& wait) {
   follow_rules(wait);
   if (snapshot_) return value_pinned(wait);
+  bool is_final = false;
   const auto read = [&] {
-    std::optional<Answer> named = read_with_names(wait);
+    // The prices tell which rates are needed, so they come first, or the names could take the rates' time.
+    const bool awaits_names = knows_rates_ || options_.currency.empty();
+    std::optional<Answer> named = read_with_names(awaits_names ? wait : Wait(std::chrono::seconds(0)));
+    is_final = awaits_names || named || !with_names_;
     return named ? std::move(*named) : prices_.value().read(wait);
   };
   for (;;) {
     const Answer answer = under_current_rules(wait, read);
     if (!has_own_rules(answer)) {
       await_news(wait);
-    } else if (std::optional<Valuation> valuation = complete(answer)) {
+    } else if (std::optional<Valuation> valuation = complete(answer); valuation && is_final) {
       return std::move(*valuation);
     }
   }
@@ -91,6 +95,7 @@ bool Valuer::take_rules(FeedInfo feed) {
   feed_.reset();
   rules_ = pricing_rules(feed, options_.prices);
   request_ = {.keys = instrument_keys(portfolio_), .fields = rules_.fields()};
+  knows_rates_ = false;
   start_watches();
   feed_ = std::move(feed);
   return true;
@@ -109,7 +114,8 @@ void Valuer::await_news(const Wait& wait) {
 
 std::optional<Valuation> Valuer::complete(const Answer& answer) {
   Valuation valuation = valuation_of(answer);
-  if (ask_for_rates(valuation)) return {};
+  knows_rates_ = !ask_for_rates(valuation);
+  if (!knows_rates_) return {};
   return valuation;
 }
 
@@ -131,6 +137,9 @@ bool Valuer::ask_for_rates(const Valuation& valuation) {
 }
 
 void Valuer::start_watches() {
+  // The cache may have no room for the old watches beside the new. It keeps their records for a while.
+  with_names_.reset();
+  prices_.reset();
   prices_ = terminal_.watch(request_);
   const auto needs_name = [](const Holding& holding) { return holding.stated.needs_name(); };
   try {

@@ -72,6 +72,7 @@ class Valuer {
   PricingRules rules_;
   std::set<std::uint32_t> ruled_schemas_;  ///< The versions of the schema that were seen to have them.
   Request request_;                        ///< The instruments, then the rates.
+  bool knows_rates_ = false;               ///< The last answer to `request_` showed no need of more.
   std::optional<Watch> prices_;
   std::optional<Watch> with_names_;
 };
