@@ -1,8 +1,14 @@
 """What a command makes of its daemon's lines."""
 
+import contextlib
 import json
+import signal
+import subprocess
+import time
 
-from harness import kestrel
+import pytest
+
+from harness import DEADLINE_S, KESTREL, kestrel, wait_until
 from terminal_daemon import Daemon
 
 
@@ -14,3 +20,97 @@ def test_a_field_may_have_the_name_of_a_lines_date(make_feed, tmp_path):
     with Daemon(feed, tmp_path):
         for keys in ["A"], ["--prefix", "A", "--all"]:
             assert json.loads(kestrel("read", *keys, *options).stdout.splitlines()[0])["records"] == alone
+
+
+@pytest.fixture(scope="module")
+def large_feed(make_module_feed):
+    """A scan of it is more than sockets and pipes hold."""
+    return make_module_feed(
+        records="symbol,last\n" + "".join(f"K{n:06},1\n" for n in range(200_000)), rate=700_000
+    )
+
+
+@contextlib.contextmanager
+def running(feed, state, *words):
+    command = [KESTREL, *words, "--json", "--config", feed.terminal_config, "--state", state]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def longest_life(daemon):
+    return max(10, 1.6 * daemon.call("/v1/status")[1]["cycle_ms"] / 1000)
+
+
+def test_a_suspended_command_prints_no_answer_that_grew_old_meanwhile(make_feed, tmp_path):
+    feed = make_feed(start=False)
+    (tmp_path / "held.csv").write_text("K0001,1\n")
+    calls = [["read", "K0001"], ["value", tmp_path / "held.csv"], ["read", "--all"]]
+    with Daemon(feed, tmp_path) as daemon, contextlib.ExitStack() as stack:
+        due = int(time.time()) + 10
+        pin = ["--at", time.strftime("%FT%TZ", time.gmtime(due))]
+        newest = [stack.enter_context(running(feed, tmp_path, *call)) for call in calls]
+        pinned = [stack.enter_context(running(feed, tmp_path, *call, *pin)) for call in calls]
+        for command in newest + pinned:
+            assert command.stderr.readline()  # It says why it waits, so the daemon has the call.
+            command.send_signal(signal.SIGSTOP)
+        feed.start()
+        wait_until(lambda: int(daemon.call("/v1/status")[1]["time_ns"]) > due * 10**9)
+        time.sleep(longest_life(daemon) + 2)
+        resumed = time.time()
+        for command in newest + pinned:
+            command.send_signal(signal.SIGCONT)
+        for command in newest:
+            answer = json.loads(command.communicate(timeout=DEADLINE_S)[0].splitlines()[0])
+            assert command.returncode == 0 and int(answer["time_ns"]) / 1e9 > resumed - 2
+        for command in pinned:
+            assert (command.communicate(timeout=DEADLINE_S)[0], command.returncode) == ("", 1)
+
+
+def test_a_pinned_answer_outlasts_a_short_suspension_and_states_its_age(feed, tmp_path):
+    with Daemon(feed, tmp_path) as daemon:
+        assert daemon.call("/v1/read?key=K0001")[0] == 200
+        due = int(time.time()) + 8
+        pin = time.strftime("%FT%TZ", time.gmtime(due))
+        with running(feed, tmp_path, "read", "--all", "--at", pin) as command:
+            assert command.stderr.readline()
+            command.send_signal(signal.SIGSTOP)
+            time.sleep(due + 3 - time.time())
+            command.send_signal(signal.SIGCONT)
+            piece = json.loads(command.communicate(timeout=DEADLINE_S)[0].splitlines()[0])
+    assert command.returncode == 0 and int(piece["time_ns"]) / 1e9 + piece["age_ms"] / 1000 > due + 2.5
+
+
+def test_a_scans_reader_may_pause_for_as_long_as_the_snapshot_lasts(large_feed, tmp_path):
+    def scan(pause):
+        with running(large_feed, tmp_path, "read", "--all") as command:
+            command.stdout.readline()
+            time.sleep(pause)
+            return command.stdout.read(), command.stderr.read(), command.wait(DEADLINE_S)
+
+    with Daemon(large_feed, tmp_path) as daemon:
+        out, error, status = scan(6)
+        assert status == 0 and '"K199999"' in out, error
+        _, error, status = scan(longest_life(daemon) + 1)
+        assert status == 1 and "snapshot" in error
+
+
+def test_a_timeout_holds_though_the_daemon_hangs_just_before_it(make_feed, tmp_path):
+    feed = make_feed(start=False)
+    with Daemon(feed, tmp_path) as daemon, running(feed, tmp_path, "read", "A", "--timeout", "12") as command:
+        assert command.stderr.readline()
+        time.sleep(10)
+        daemon.process.send_signal(signal.SIGSTOP)
+        try:
+            assert command.wait(10) == 3
+        finally:
+            daemon.process.send_signal(signal.SIGCONT)
+
+
+def test_a_daemon_takes_any_limit_that_its_cache_has_room_for(feed, tmp_path):
+    command = ["read", "--config", feed.terminal_config, "--state", tmp_path, "--prefix", "K000", "--limit"]
+    with Daemon(feed, tmp_path):
+        assert "K0009" in kestrel(*command, "150000").stdout
+        assert "cannot fit" in kestrel(*command, str(2**63 - 1), check=False).stderr

@@ -62,6 +62,17 @@ def test_any_key_survives_the_command_line_and_csv(daemon, feed):
     assert rows_of(done) == wanted and "version" in done.stderr
 
 
+def test_two_plus_signs_are_a_key_like_any_other(daemon):
+    for keys in ["A", "++"], ["++", "A"]:
+        assert [row[0] for row in rows_of(kestrel("read", *daemon.found_by, "--csv", *keys))[1:]] == keys
+
+
+@pytest.mark.parametrize("time", ["2030-02-29T16:00:00Z", "2030-04-31T16:00:00+01", "2030-01-31T16:00:61Z"])
+def test_a_time_that_does_not_exist_is_refused(daemon, time):
+    done = kestrel("read", "A", *daemon.found_by, "--at", time, check=False, timeout=10)
+    assert done.returncode == 1 and "does not exist" in done.stderr
+
+
 def test_a_prefix_says_that_there_is_more_and_goes_on(daemon):
     scan = ["read", *daemon.found_by, "--prefix", "K", "--limit", 999, "--fields", "last"]
     first = kestrel(*scan).stdout.splitlines()

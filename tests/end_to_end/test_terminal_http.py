@@ -247,6 +247,43 @@ def test_too_many_connections_or_large_bodies_are_refused(feed, tmp_path, connec
         wait_until(lambda: daemon.call("/v1/status")[0] == 200)
 
 
+def begin_chunks(connection, path):
+    connection.putrequest("POST", path)
+    connection.putheader("Transfer-Encoding", "chunked")
+    connection.putheader("Expect", "100-continue")
+    connection.endheaders()
+    assert connection.sock.recv(100).startswith(b"HTTP/1.1 100")
+
+
+def test_a_chunked_body_counts_for_what_has_come_of_it(feed, tmp_path, connect):
+    with Daemon(feed, tmp_path) as daemon:
+        small = [connect(daemon) for _ in range(40)]
+        for sender in small:
+            begin_chunks(sender, "/v1/value")
+        for sender in small:
+            sender.send(b"7\r\nK0001,1\r\n0\r\n\r\n")
+            assert json.load(sender.getresponse())["totals"][0]["value"] == "1.25"
+        for _ in range(16):
+            begin_chunks(sender := connect(daemon), "/v1/read")
+            sender.send(b"1000000\r\n" + bytes(16 << 20))
+        wait_until(lambda: daemon.call("/v1/read", {"keys": ["A"]})[0] == 429)
+
+
+def open_web_socket(connection, path):
+    upgrade = {"Connection": "Upgrade", "Upgrade": "websocket", "Sec-WebSocket-Version": "13"}
+    connection.request("GET", path, headers=upgrade | {"Sec-WebSocket-Key": "A" * 22 + "=="})
+    assert connection.sock.recv(1000).startswith(b"HTTP/1.1 101")
+    return connection.sock
+
+
+def test_a_web_socket_takes_the_body_that_a_post_does_and_counts_for_what_has_come(daemon, connect):
+    sockets = [open_web_socket(connect(daemon), "/v1/value") for _ in range(20)]
+    body = b"symbol,quantity,name\n" + (b"K0001,1," + b" " * 1000 + b"\n") * 18_000
+    sockets[0].sendall(b"\x81\x88" + bytes(4) + b"text/csv")  # The mask is zero.
+    sockets[0].sendall(b"\x82\xff" + len(body).to_bytes(8, "big") + bytes(4) + body)
+    assert b'{"state":"live"' in sockets[0].recv(100, socket.MSG_WAITALL)
+
+
 def test_it_listens_only_on_loopback_and_never_shares_a_port(daemon, feed):
     for address, words in (("0.0.0.0:7800", "not a loopback"), (f"127.0.0.1:{daemon.port}", "in use")):
         done = kestrel("terminal", "--config", feed.terminal_config, "--listen", address, check=False)

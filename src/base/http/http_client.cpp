@@ -11,7 +11,9 @@ using boost::system::error_code;
 /// A connection whose steps block. Beast has timeouts only for asynchronous ones, so it runs those.
 class BlockingStream {
  public:
-  explicit BlockingStream(Duration patience) : patience_(patience) { buffer_.reserve(kMaxHeadBytes); }
+  explicit BlockingStream(Patience patience) : patience_(std::move(patience)) {
+    buffer_.reserve(kMaxHeadBytes);
+  }
 
   bool connect(const config::HostPort& server) {
     if (!finish([&](auto done) { stream_.async_connect(resolve(io_, server), done); })) return false;
@@ -28,14 +30,14 @@ class BlockingStream {
  private:
   bool finish(const auto& start) {
     error_code outcome;
-    stream_.expires_after(patience_);
+    stream_.expires_after(patience_());
     start([&](const error_code& error, auto...) { outcome = error; });
     io_.restart();
     io_.run();
     return !outcome;
   }
 
-  Duration patience_;
+  Patience patience_;
   asio::io_context io_;
   boost::beast::tcp_stream stream_{io_};
   boost::beast::flat_buffer buffer_;
@@ -55,7 +57,7 @@ http::request<http::string_body> message_of(HttpRequest request, const config::H
 
 }  // namespace
 
-bool fetch_lines(const config::HostPort& server, HttpRequest request, Duration patience,
+bool fetch_lines(const config::HostPort& server, HttpRequest request, const Patience& patience,
                  const std::function<bool(const std::string&)>& take) {
   BlockingStream stream(patience);
   http::request<http::string_body> message = message_of(std::move(request), server);

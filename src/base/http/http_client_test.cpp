@@ -36,11 +36,13 @@ Fetched fetch_from(
     std::size_t most_lines = SIZE_MAX, const std::function<void()>& after_line = [] {}) {
   const HttpServer server({"127.0.0.1", 0}, service_of(std::move(handle)));
   Fetched fetched;
-  fetched.whole = fetch_lines(server.address(), std::move(request), patience, [&](const std::string& line) {
-    fetched.lines.push_back(line);
-    after_line();
-    return fetched.lines.size() < most_lines;
-  });
+  fetched.whole = fetch_lines(
+      server.address(), std::move(request), [=] { return patience; },
+      [&](const std::string& line) {
+        fetched.lines.push_back(line);
+        after_line();
+        return fetched.lines.size() < most_lines;
+      });
   return fetched;
 }
 
@@ -90,11 +92,13 @@ TEST(HttpClient, ASlowReaderDoesNotKeepItsServerFromStopping) {
                  }));
   std::future<void> stopped;
   int lines = 0;
-  fetch_lines(server->address(), {"GET", "/"}, kLong, [&](const std::string&) {
-    if (!stopped.valid()) stopped = std::async(std::launch::async, [&] { server.reset(); });
-    return stopped.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready &&
-           ++lines < kLinesInAMinute;
-  });
+  fetch_lines(
+      server->address(), {"GET", "/"}, [] { return kLong; },
+      [&](const std::string&) {
+        if (!stopped.valid()) stopped = std::async(std::launch::async, [&] { server.reset(); });
+        return stopped.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready &&
+               ++lines < kLinesInAMinute;
+      });
   EXPECT_LT(lines, kLinesInAMinute);
 }
 

@@ -74,6 +74,7 @@ asio::awaitable<void> HttpConnection::serve() {
     serializer_.reset();
     response_ = {};
     head_only_ = false;
+    allowed_pause_ = Duration{};
     // After a request that was not read whole, its body must not be taken for the next request.
     response_.keep_alive(false);
     Reply reply;
@@ -114,9 +115,9 @@ asio::awaitable<std::optional<HttpRequest>> HttpConnection::read_request() {
   service_.check_head(request);
 
   if (service_.max_body_bytes > 0 && WebSocket::requested(parser.get())) {
-    set_aside(service_.max_body_bytes);
-    request = co_await web_socket_.emplace(stream_).accept(parser.release(), std::move(request),
-                                                           service_.max_body_bytes);
+    const WebSocket::OnGrowth on_growth = std::bind_front(&HttpConnection::set_aside, this);
+    request = co_await web_socket_.emplace(stream_).accept(parser.release(), std::move(request), body_limit_,
+                                                           on_growth);
   } else {
     const bool whole = co_await read_body(&parser);
     if (!whole) co_return std::nullopt;
@@ -129,13 +130,19 @@ asio::awaitable<std::optional<HttpRequest>> HttpConnection::read_request() {
 }
 
 asio::awaitable<bool> HttpConnection::read_body(Parser* parser) {
-  set_aside(parser->chunked() ? body_limit_ : parser->content_length().value_or(0));
+  set_aside(parser->content_length().value_or(0));
   // Beast reads no more at once than there is room for.
-  buffer_.reserve(std::min(body_bytes_, kMaxHeadBytes));
+  buffer_.reserve(parser->chunked() ? kMaxHeadBytes : std::min(body_bytes_, kMaxHeadBytes));
   stream_.expires_after(kBodyTimeout);
   if (boost::beast::iequals(parser->get()[http::field::expect], "100-continue"))
     co_await asio::async_write(stream_, asio::buffer(kContinue), asio::use_awaitable);
-  const error_code error = std::get<0>(co_await http::async_read(stream_, buffer_, *parser, with_error()));
+  parser->eager(true);
+  error_code error;
+  while (!error && !parser->is_done()) {
+    error = std::get<0>(co_await http::async_read_some(stream_, buffer_, *parser, with_error()));
+    // A body that states no length counts as it comes.
+    if (parser->chunked()) set_aside(parser->get().body().size());
+  }
   refuse_if_malformed(error);
   buffer_.shrink_to_fit();
   co_return !error;
@@ -197,7 +204,8 @@ void HttpConnection::close_if_unread() {
   const auto now = std::chrono::steady_clock::now();
   const bool taken = std::exchange(queued_bytes_, queued) != queued;
   if ((taken && !stopping_) || !writing_) last_taken_ = now;
-  if (now - last_taken_ > kWriteTimeout) stream_.close();
+  const Duration silence = now - last_taken_;
+  if (silence > kWriteTimeout && (stopping_ || silence > allowed_pause_.load())) stream_.close();
 }
 
 void HttpConnection::begin_reply(int status, const char* type) {

@@ -1,6 +1,7 @@
 // One client's connection: it reads each request, has it handled on a worker thread, and writes the reply.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <set>
 
@@ -34,9 +35,10 @@ class HttpConnection final : public Caller, public std::enable_shared_from_this<
   /// Cancels the request under way, and closes after its reply, or once that has taken kWriteTimeout.
   void stop();
 
-  // These two are for the worker thread.
+  // These three are for the worker thread.
   [[nodiscard]] std::stop_token stop_token() const override { return stop_.get_token(); }
   void send_line(std::string line) override;
+  void allow_pause(Duration pause) override { allowed_pause_ = pause; }
 
  private:
   using Parser = http::request_parser<http::string_body>;
@@ -73,6 +75,7 @@ class HttpConnection final : public Caller, public std::enable_shared_from_this<
   bool stopping_ = false;
   int queued_bytes_ = 0;  ///< In the socket, when it was last looked at.
   std::chrono::steady_clock::time_point last_taken_;
+  std::atomic<Duration> allowed_pause_{};
   bool head_only_ = false;  ///< The method is HEAD, so the reply has no body.
   http::response<http::buffer_body> response_;
   std::optional<http::response_serializer<http::buffer_body>> serializer_;  ///< Once the reply has begun.

@@ -58,6 +58,8 @@ class Caller {
   /// Makes the reply a stream of lines, and waits until this one is sent. The Reply's body is then the last
   /// line. Throws if the caller has gone or does not read.
   virtual void send_line(std::string line) = 0;
+  /// For the rest of this reply, the caller may take nothing for this long, if that is longer than usual.
+  virtual void allow_pause(Duration) {}
 };
 
 }  // namespace kestrel::http

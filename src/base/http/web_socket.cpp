@@ -8,6 +8,7 @@ namespace {
 namespace websocket = boost::beast::websocket;
 
 constexpr std::size_t kMaxShortMessageBytes = 1000;
+constexpr std::size_t kMostBytesAtOnce = 65'536;
 
 }  // namespace
 
@@ -24,13 +25,13 @@ WebSocket::WebSocket(boost::beast::tcp_stream& stream) : stream_(std::make_uniqu
 WebSocket::~WebSocket() = default;
 
 asio::awaitable<HttpRequest> WebSocket::accept(http::request<http::string_body> upgrade, HttpRequest request,
-                                               std::size_t max_body_bytes) {
+                                               std::size_t max_body_bytes, OnGrowth on_growth) {
   stream_->next_layer().expires_after(kBodyTimeout);
   co_await stream_->async_accept(upgrade, asio::use_awaitable);
   request.method = "POST";
   std::string type = co_await receive(kMaxShortMessageBytes);
   request.headers["content-type"] = std::move(type);
-  request.body = co_await receive(max_body_bytes);
+  request.body = co_await receive(max_body_bytes, &on_growth);
   co_return request;
 }
 
@@ -45,11 +46,14 @@ asio::awaitable<void> WebSocket::send_last(std::string line) {
   co_await stream_->async_close(websocket::close_code::normal, asio::use_awaitable);
 }
 
-asio::awaitable<std::string> WebSocket::receive(std::size_t most_bytes) {
+asio::awaitable<std::string> WebSocket::receive(std::size_t most_bytes, const OnGrowth* on_growth) {
   std::string message;
   auto buffer = asio::dynamic_buffer(message);
   stream_->read_message_max(most_bytes);
-  co_await stream_->async_read(buffer, asio::use_awaitable);
+  do {
+    co_await stream_->async_read_some(buffer, kMostBytesAtOnce, asio::use_awaitable);
+    if (on_growth != nullptr) (*on_growth)(message.size());
+  } while (!stream_->is_message_done());
   co_return message;
 }
 

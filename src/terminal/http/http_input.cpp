@@ -61,7 +61,8 @@ void set_option(ReadCall& call, const std::string& name, const std::string& text
   } else if (name == "changes") {
     call.delivery = flag(name, text) ? Delivery::kChanges : Delivery::kWhole;
   } else if (name == "limit") {
-    call.request.limit = static_cast<std::size_t>(whole_number(name, text, kMaxKeys));
+    // The terminal refuses a limit that its cache has no room for.
+    call.request.limit = static_cast<std::size_t>(whole_number(name, text, INT64_MAX));
   } else if (!set_timing(call.timing, name, text)) {
     throw InputError("a read has no option " + in_quotes(name));
   }

@@ -48,9 +48,11 @@ Reply reply_to_failure(const std::exception_ptr& failure) {
   }
 }
 
-Reply dated(Reply live) {
-  const auto now = (os::local_now() - Instant()) / std::chrono::nanoseconds(1);
-  live.body.insert(live.body.size() - 1, fmt::format("{}{}\"", kSentMember, now));
+Reply dated(Reply live, const Terminal& terminal) {
+  const std::chrono::nanoseconds max_age = std::max(terminal.status().oldest_allowed, Duration{});
+  const std::chrono::nanoseconds now = os::local_now() - Instant();
+  live.body.insert(live.body.size() - 1,
+                   fmt::format(R"({}{}"{}{}")", kMaxAgeMember, max_age.count(), kSentMember, now.count()));
   return live;
 }
 
@@ -70,7 +72,7 @@ void stream(Caller& caller, const Terminal& terminal, Duration interval, const N
       const Instant now = os::local_now();
       sent_live = update->body.starts_with(R"({"state":"live",)");
       due = now + (sent_live ? interval : std::min(interval, kHeartbeat));
-      if (sent_live) *update = dated(std::move(*update));
+      if (sent_live) *update = dated(std::move(*update), terminal);
     }
     caller.send_line(update ? std::move(update->body) : "");
   }

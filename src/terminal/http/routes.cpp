@@ -42,8 +42,8 @@ void refuse_pin(const Timing& timing) {
 }
 
 /// A reply that follows its progress is a stream too.
-Reply last_line(Reply live, const Timing& timing) {
-  if (timing.progress) return dated(std::move(live));
+Reply last_line(Reply live, const Timing& timing, const Terminal& terminal) {
+  if (timing.progress) return dated(std::move(live), terminal);
   return live;
 }
 
@@ -104,7 +104,7 @@ Reply Routes::read(const ReadCall& call, Caller& caller) {
   const Wait wait = wait_for(call.timing, caller);
   return last_line(reply_with(call.timing.at ? terminal_.pin(call.timing.at).read(call.request, wait)
                                              : terminal_.read(call.request, wait)),
-                   call.timing);
+                   call.timing, terminal_);
 }
 
 Reply Routes::scan_all(const ReadCall& call, Caller& caller) {
@@ -113,7 +113,9 @@ Reply Routes::scan_all(const ReadCall& call, Caller& caller) {
                              : terminal_.scan_all(call.request);
   for (;;) {
     const Answer piece = scan.next(wait).value();
-    Reply reply = reply_with(piece);
+    // A scan cannot skip ahead or start again, so its reader has as long as its snapshot may last.
+    caller.allow_pause(terminal_.status().oldest_allowed);
+    Reply reply = dated(reply_with(piece), terminal_);
     if (!piece.more) return reply;
     caller.send_line(std::move(reply.body));
   }
@@ -133,7 +135,8 @@ void Routes::watch(const ReadCall& call, Caller& caller) {
 
 Reply Routes::value(ValueCall call, Caller& caller) {
   valuation::Valuer valuer(terminal_, std::move(call.portfolio), std::move(call.options));
-  return last_line({to_json(valuer.value(wait_for(call.timing, caller)), valuer.portfolio())}, call.timing);
+  return last_line({to_json(valuer.value(wait_for(call.timing, caller)), valuer.portfolio())}, call.timing,
+                   terminal_);
 }
 
 void Routes::watch_value(ValueCall call, Caller& caller) {

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/config/settings_table.h"
-#include "base/http/http_client.h"
 #include "base/os/clock.h"
 #include "base/os/stop_signal.h"
 #include "terminal/http/http_input.h"
@@ -30,26 +29,44 @@ std::string in_milliseconds(Duration span) {
   return std::to_string(std::clamp(span, Duration{}, http::kMaxTimeout) / std::chrono::milliseconds(1));
 }
 
-/// How long ago the daemon sent a live line, which loses its date. Nothing if it has none.
-std::optional<Duration> take_wait(std::string& line) {
-  // It is the line's own last member. A record's field of that name is followed by more brackets.
+/// Takes the line's own last member off it, if that is `member`. A record's field of that name is followed by
+/// more brackets.
+std::optional<Duration> take_last(std::string& line, std::string_view member) {
   if (!line.ends_with("\"}")) return {};
   const std::size_t digits = line.find_last_not_of("0123456789", line.size() - 3) + 1;
-  if (!std::string_view(line).substr(0, digits).ends_with(http::kSentMember)) return {};
-  const std::size_t sent = digits - http::kSentMember.size();
-  const Instant then = Instant() + Duration(std::stoll(line.substr(digits)));
-  line.replace(sent, std::string::npos, "}");
-  return std::max(os::local_now() - then, Duration{});
+  if (!std::string_view(line).substr(0, digits).ends_with(member)) return {};
+  const Duration value(std::stoll(line.substr(digits)));
+  line.replace(digits - member.size(), std::string::npos, "}");
+  return value;
 }
 
-/// Adds the time that a live line waited in the socket to its age. Gives nothing if that was so long that the
-/// feed may have gone stale meanwhile. A long line is allowed the time that it takes to carry.
-std::optional<std::string> aged(std::string line) {
-  constexpr Duration kWaitPerByte = std::chrono::nanoseconds(50);
-  const std::optional<Duration> waited = take_wait(line);
-  if (!waited) throw InputError("the daemon does not date its lines. Is it of another release?");
-  if (*waited > kMostWait + kWaitPerByte * static_cast<std::int64_t>(line.size())) return {};
-  return older_by(std::move(line), *waited);
+/// A live line as this command finds it.
+struct Received {
+  std::string json;  ///< Its age has the time that it waited in the socket.
+  std::optional<Instant>
+      expiry{};          ///< When its version grows too old to serve. A daemon of 0.3.0 gives none.
+  bool is_late = false;  ///< It waited so long that the feed may have gone stale meanwhile.
+};
+
+bool has_passed(std::optional<Instant> expiry) { return expiry && os::local_now() > *expiry; }
+
+Received receive(std::string line) {
+  constexpr Duration kWaitPerByte = std::chrono::nanoseconds(50);  // A long line takes time to carry.
+  const std::optional<Duration> sent = take_last(line, http::kSentMember);
+  const std::optional<Duration> max_age = take_last(line, http::kMaxAgeMember);
+  if (!sent || !max_age) return {std::move(line)};
+  const Instant expiry = Instant() + *sent + *max_age - age_in(line);
+  const Duration waited = std::max(os::local_now() - (Instant() + *sent), Duration{});
+  const bool is_late = waited > kMostWait + kWaitPerByte * static_cast<std::int64_t>(line.size());
+  return {older_by(std::move(line), waited), expiry, is_late};
+}
+
+/// Nothing if the line of a watch is to be skipped.
+std::optional<std::string> if_current(std::string line) {
+  Received answer = receive(std::move(line));
+  if (!answer.expiry) throw InputError("the daemon does not date its lines. Is it of another release?");
+  if (answer.is_late || has_passed(answer.expiry)) return {};
+  return std::move(answer.json);
 }
 
 }  // namespace
@@ -69,27 +86,53 @@ std::string DaemonClient::ask(DaemonCall call, const Wait& wait, std::optional<T
 
 void DaemonClient::ask(DaemonCall call, const Wait& wait, std::optional<Timestamp> at,
                        const std::function<void(const std::string&)>& take) const {
+  os::catch_resumptions();
   call.query.emplace_back("progress", "1");
-  const Duration left = wait.deadline - Wait::Clock::now();
-  call.query.emplace_back("timeout_ms", in_milliseconds(left));
   if (at) call.query.emplace_back("at_ns", to_text(*at));
+  for (;;) {
+    const bool is_last_try = Wait::Clock::now() >= wait.deadline;
+    // A snapshot is good for as long as it lasts, whatever the feed has done since.
+    if (try_to_ask(call, wait, at || call.is_scan || is_last_try, take)) return;
+    if (is_last_try)
+      throw Unavailable({Readiness::kStale, Cause::kTooOld, "this command fell behind its daemon"});
+  }
+}
+
+bool DaemonClient::try_to_ask(DaemonCall call, const Wait& wait, bool takes_late_answer,
+                              const std::function<void(const std::string&)>& take) const {
+  call.query.emplace_back("timeout_ms", in_milliseconds(wait.deadline - Wait::Clock::now()));
+  const auto patience = [&wait, parsing = call.parsing] {
+    const Duration left = wait.deadline - Wait::Clock::now();
+    return std::clamp(left, Duration{}, kCallPatience - kPatiencePastDeadline) + kPatiencePastDeadline +
+           kSlowestParsing * parsing;
+  };
   std::optional<Progress> last;
-  const Duration patience = std::clamp(left, Duration{}, kCallPatience - kPatiencePastDeadline) +
-                            kPatiencePastDeadline + kSlowestParsing * call.parsing;
+  std::optional<Instant> expiry;
+  bool has_begun = false;
+  bool dropped = false;
   const bool whole = post(std::move(call), patience, [&](const std::string& line) {
     last = progress_from_json(line);
-    if (last->readiness == Readiness::kLive) {
-      std::string answer = line;
-      const Duration waited = take_wait(answer).value_or(Duration{});
-      take(older_by(std::move(answer), waited));
-    } else if (wait.on_progress) {
-      wait.on_progress(*last);
+    if (last->readiness != Readiness::kLive) {
+      if (wait.on_progress) wait.on_progress(*last);
+      return true;
     }
+    const Received answer = receive(line);
+    expiry = answer.expiry;
+    // A line with no date may have waited for as long as this command was suspended.
+    dropped = expiry ? has_passed(expiry) || (answer.is_late && !takes_late_answer) : os::take_resumption();
+    if (dropped) return false;
+    has_begun = true;
+    take(answer.json);
     return true;
   });
-  if (!whole && Wait::Clock::now() < wait.deadline) throw InputError(silence());
-  if (!whole) throw Unavailable({Readiness::kWaiting, Cause::kCollecting, silence()});
-  if (last.value().readiness != Readiness::kLive) throw Unavailable(last.value());
+  const bool was_suspended = os::take_resumption();
+  if (whole && last.value().readiness == Readiness::kLive) return true;
+  if (whole) throw Unavailable(last.value());
+  if (!has_begun && (dropped || was_suspended)) return false;
+  if (dropped || has_passed(expiry))
+    throw Aborted("the snapshot is older than two cycles", AbortCause::kTooOld);
+  if (Wait::Clock::now() < wait.deadline) throw InputError(silence());
+  throw Unavailable({Readiness::kWaiting, Cause::kCollecting, silence()});
 }
 
 void DaemonClient::follow(DaemonCall call, Duration interval,
@@ -103,7 +146,7 @@ void DaemonClient::follow(DaemonCall call, Duration interval,
     if (line.empty()) return !os::stop_requested();
     if (Progress progress = progress_from_json(line); progress.readiness != Readiness::kLive) {
       take({std::move(progress), line});
-    } else if (std::optional<std::string> answer = aged(line)) {
+    } else if (std::optional<std::string> answer = if_current(line)) {
       behind = false;
       const Instant begun = os::local_now();
       take({std::move(progress), std::move(*answer)});
@@ -118,7 +161,8 @@ void DaemonClient::follow(DaemonCall call, Duration interval,
   };
   // The daemon hangs up on a reader that takes nothing, as this command does while it is suspended or its own
   // reader pauses.
-  while (!post(call, kWatchPatience + kSlowestParsing * call.parsing, take_line) && !os::stop_requested()) {
+  const auto patience = [&] { return kWatchPatience + kSlowestParsing * call.parsing; };
+  while (!post(call, patience, take_line) && !os::stop_requested()) {
     const bool was_suspended = os::take_resumption();
     if (!std::exchange(held_up, false) && !was_suspended) throw InputError(silence());
   }
@@ -128,7 +172,7 @@ std::string DaemonClient::silence() const {
   return fmt::format("the daemon at {} is not answering", address_.to_string());
 }
 
-bool DaemonClient::post(DaemonCall call, Duration patience,
+bool DaemonClient::post(DaemonCall call, const http::Patience& patience,
                         const std::function<bool(const std::string&)>& take) const {
   http::HttpRequest request{
       .method = "POST",

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/config/address.h"
-#include "base/http/http_message.h"
+#include "base/http/http_client.h"
 #include "kestrel/terminal.h"
 
 namespace kestrel::cli {
@@ -14,6 +14,7 @@ struct DaemonCall {
   std::string body;
   Duration
       parsing{};  ///< How long this command took over the body. The daemon is silent while it does the same.
+  bool is_scan = false;  ///< Its answers are the pieces of one snapshot.
 };
 
 /// One line of a reply: the JSON of an answer if it is live, and otherwise of the progress.
@@ -28,17 +29,23 @@ class DaemonClient {
   /// Throws InputError unless the address is loopback.
   DaemonClient(config::HostPort address, FeedId feed);
 
-  /// Gives the answer's JSON. Throws Unavailable.
+  /// Gives the answer's JSON, and asks again if that waited too long for this command. Throws Unavailable.
   [[nodiscard]] std::string ask(DaemonCall call, const Wait& wait, std::optional<Timestamp> at) const;
-  /// The same for a reply of several answers, each of which it passes on.
+  /// The same for a reply of several answers, each of which it passes on. Throws Aborted if they grow
+  /// too old after the first.
   void ask(DaemonCall call, const Wait& wait, std::optional<Timestamp> at,
            const std::function<void(const std::string&)>& take) const;
   /// Passes on each update of a watch, until a stop is requested. It skips answers that have queued up.
   void follow(DaemonCall call, Duration interval, const std::function<void(const DaemonUpdate&)>& take) const;
 
  private:
+  /// One request of `ask`. Gives false if it is worth making again, since this command was held up before it
+  /// had passed anything on.
+  bool try_to_ask(DaemonCall call, const Wait& wait, bool takes_late_answer,
+                  const std::function<void(const std::string&)>& take) const;
   /// Passes on each line of the reply, until it ends or `take` gives false. Says whether it came whole.
-  bool post(DaemonCall call, Duration patience, const std::function<bool(const std::string&)>& take) const;
+  bool post(DaemonCall call, const http::Patience& patience,
+            const std::function<bool(const std::string&)>& take) const;
   [[nodiscard]] std::string silence() const;
 
   config::HostPort address_;

@@ -89,6 +89,13 @@ valuation::Position position_in(Json json, const valuation::Holding& holding) {
           .problem = text_in(json["problem"])};
 }
 
+/// The start and the size of the number of milliseconds.
+std::pair<std::size_t, std::size_t> place_of_age(const std::string& line) {
+  constexpr std::string_view kAgeMember = R"("age_ms":)";
+  const std::size_t start = line.find(kAgeMember) + kAgeMember.size();
+  return {start, line.find(',', start) - start};
+}
+
 }  // namespace
 
 Progress progress_from_json(const std::string& text) {
@@ -103,11 +110,14 @@ Progress progress_from_json(const std::string& text) {
           count_in(json["records_wanted"]), span_in(json["expected_wait_ms"])};
 }
 
+std::chrono::nanoseconds age_in(const std::string& line) {
+  const auto [start, size] = place_of_age(line);
+  return from_seconds(std::stod(line.substr(start, size)) / 1000);
+}
+
 std::string older_by(std::string line, std::chrono::nanoseconds span) {
-  constexpr std::string_view kAgeMember = R"("age_ms":)";
-  const std::size_t age = line.find(kAgeMember) + kAgeMember.size();
-  const std::size_t size = line.find(',', age) - age;
-  line.replace(age, size, fmt::format("{:.3f}", std::stod(line.substr(age, size)) + 1000 * seconds(span)));
+  const auto [start, size] = place_of_age(line);
+  line.replace(start, size, fmt::format("{:.3f}", 1000 * seconds(age_in(line) + span)));
   return line;
 }
 

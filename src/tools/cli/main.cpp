@@ -22,6 +22,26 @@ void log_to_standard_error() {
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$ %v", spdlog::pattern_time_type::utc);
 }
 
+/// CLI11 takes the word "++" for the end of a subcommand and drops it, but it may be a key or a name. So it
+/// is parsed under a spelling that no argument can have.
+constexpr std::string_view kStandIn("++\0", 3);
+
+void restore_stand_ins(CLI::App& app) {
+  for (CLI::Option* option : app.get_options())
+    option->transform([](const std::string& word) { return word == kStandIn ? "++" : word; });
+  for (CLI::App* part : app.get_subcommands({})) restore_stand_ins(*part);
+}
+
+void parse(CLI::App& app, int count, char** arguments) {
+  restore_stand_ins(app);
+  std::vector<std::string> last_first;
+  for (int place = count - 1; place > 0; --place) {
+    const std::string_view word = arguments[place];
+    last_first.emplace_back(word == "++" ? kStandIn : word);
+  }
+  app.parse(std::move(last_first));
+}
+
 int run(int count, char** arguments) {
   CLI::App app("Kestrel Feed: a one-way broadcast database.", "kestrel");
   app.set_version_flag("--version", "kestrel " KESTREL_VERSION);
@@ -34,7 +54,7 @@ int run(int count, char** arguments) {
     actions[subcommand] = entry.declare(*subcommand);
   }
   try {
-    app.parse(count, arguments);
+    parse(app, count, arguments);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kBadUsage;
   }

@@ -74,7 +74,7 @@ struct Read {
     if (!request.start.empty()) body["start"] = request.start;
     if (!request.end.empty()) body["end"] = request.end;
     if (all) body["all"] = true;
-    return {flags.watch ? "/v1/watch" : "/v1/read", {}, "application/json", body.dump()};
+    return {flags.watch ? "/v1/watch" : "/v1/read", {}, "application/json", body.dump(), {}, all};
   }
 
   [[nodiscard]] int ask(const DaemonClient& daemon) const {

@@ -98,8 +98,12 @@ std::optional<Timestamp> AnswerFlags::pinned_time() const {
     throw InputError(
         fmt::format("--at wants a time with its zone, such as 2030-01-31T16:00:00Z, not {}", in_quotes(at)));
   }
-  const long offset = parts.tm_gmtoff;
-  return Timestamp(std::chrono::seconds(timegm(&parts) - offset));
+  const std::tm stated = parts;
+  const std::time_t local =
+      timegm(&parts);  // It carries a day or a second that does not exist into the next.
+  if (parts.tm_mday != stated.tm_mday || parts.tm_sec != stated.tm_sec)
+    throw InputError(fmt::format("--at names a day or a second that does not exist: {}", in_quotes(at)));
+  return Timestamp(std::chrono::seconds(local - stated.tm_gmtoff));
 }
 
 std::optional<DaemonClient> AnswerFlags::find_daemon(const TerminalFlags& terminal) const {
