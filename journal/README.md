@@ -370,6 +370,11 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A pinned valuation gave no total when its names were late](bugs/pinned-total-lost-for-names.md)
 - [A watch through a daemon ended when its reader paused](bugs/watch-ends-when-its-reader-pauses.md)
 - [A mark for no price was rounded, and valued as a price](bugs/no-value-rounded.md)
+- [A suspended command printed old answers from its daemon](bugs/old-answers-after-a-suspension.md)
+- [A large valuation's watch ended at a new field or rate](bugs/large-watch-beside-its-successor.md)
+- [Names took the time that a valuation's rates needed](bugs/names-before-rates.md)
+- [Small bodies of no stated length got 429](bugs/small-chunked-bodies-refused.md)
+- [Six small departures from the manual in commands and the daemon](bugs/commands-and-the-manual.md)
 - [A field named `sent_ns` broke a read through a daemon](bugs/field-named-sent-ns.md)
 - [Totals could not be converted to pence](bugs/totals-in-pence.md)
 - [A pinned valuation was given after its snapshot had ended](bugs/pinned-total-after-expiry.md)

@@ -1,0 +1,19 @@
+# A suspended command printed old answers from its daemon
+
+**Found by** a model tester, who suspended commands while they waited for a daemon.
+
+**How it showed.** `read --all` printed a version of 23 s before as "8 ms old". `read` and `value`, with or without `--at`, printed answers
+of 23 to 26 s with their true age, on a cycle of 5 s. All exited with 0. A command with its own terminal aborts or answers afresh.
+
+**Cause.** The answers waited in the socket. A scan's pieces had no date, and no answer's age was compared with a limit once its wait was added.
+
+**Fix.** Every live line of a stream has its date and the greatest age that the terminal would serve, and one function of the command reads both.
+No line past that age is printed. An answer of the newest version is also dropped if it waited over a second, since the feed may have gone stale.
+The command then asks again, or aborts if it has printed a part of a scan. A try that begins after the timeout takes any answer within the limit.
+
+The watches' rule of one second would not do for a snapshot, which cannot be asked for again once the daemon has moved on.
+A daemon of 0.3.0 dates nothing, so its answer is dropped if the command has been suspended. Its pieces still leave out a wait for a slow reader.
+
+**Cost.** About 30 bytes and one look at the terminal's status for each live line.
+
+**Tests.** `test_a_suspended_command_prints_no_answer_that_grew_old_meanwhile` and `test_a_pinned_answer_outlasts_a_short_suspension_and_states_its_age`.
