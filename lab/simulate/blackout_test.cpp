@@ -104,6 +104,36 @@ TEST(FadingUplink, CostsATerminalNoReportThatIsSentAgain) {
   }
 }
 
+// Each try of the replay brings a few more reports, until most of those past the hole have been heard.
+TEST(FadingUplink, CostsNoneThoughItOutlastsManyTriesOfTheReplay) {
+  Story story;
+  story.await_answer(15s);
+  story.run(3s);
+  for (Troubles& machine : story.exchange.cluster().machines) machine.uplink_loss = 0.75;
+  story.run(40s);
+  for (Troubles& machine : story.exchange.cluster().machines) machine.uplink_loss = 0;
+  story.await_answer(20s);
+  EXPECT_EQ(story.desk.status(story.now).gaps_abandoned, 0);
+}
+
+TEST(BunchedLink, AHoleThatNoReplayCoversIsGivenUpThoughTheMonitorsStayDeaf) {
+  for (const Duration apart : {350ms, 1000ms}) {
+    Story story;
+    story.await_answer(15s);
+    story.run(10s);
+    story.deaf = true;
+    story.run(40s);
+    story.exchange.cluster().storm(1, kForEver);
+    story.run(5s);
+    story.aired.clear();
+    for (const Time end = story.now + 60s; story.run(apart) == 0;) {
+      ASSERT_LT(story.now, end) << "no answer with bunches " << seconds(apart) << " s apart";
+      for (auto& [sent, datagram] : std::exchange(story.aired, {}))
+        story.in_flight.emplace(story.now, std::move(datagram));
+    }
+  }
+}
+
 TEST(LongBlackout, NewReportsAirWithinTenSecondsOfAStormAtTheMonitors) {
   expect_failure("waits behind the replay", [] {
     Blackout feed;

@@ -103,6 +103,53 @@ TEST(KnownFault, ASnapshotNeedsNoSecondTryThoughOldValuesNeedOverAFifthOfTheAir)
   expect_failure("it aborted", [&] { EXPECT_EQ(tries, 1) << "it aborted"; });
 }
 
+/// Whether a snapshot under a light load can ask for new keys after half a cycle of 35 s.
+bool finishes_a_late_step(std::size_t cache_bytes) {
+  NoisyFeed feed({.records = 5000,
+                  .record_bytes = 400,
+                  .updates_per_batch = 1,
+                  .bits_per_second = 800'000,
+                  .cache_bytes = cache_bytes,
+                  .planned_cache_bytes = kLeastCacheBytes});
+  feed.run(100s);
+  core::Query step{.keys = {NoisyFeed::key_of(0)},
+                   .pin = feed.desk.pin({.with_first_answer = true}, feed.now)};
+  require(feed.await(step), "the first step did not end");
+  feed.run(feed.desk.status(feed.now).cycle / 2);
+  step.keys.clear();
+  for (std::size_t number = 1; number < feed.sizes.records; number += 500)
+    step.keys.push_back(NoisyFeed::key_of(number));
+  return feed.await(step);
+}
+
+TEST(KnownFault, ASnapshotFinishesThoughItsOldValuesTakeOverAQuarterOfTheCache) {
+  ASSERT_TRUE(finishes_a_late_step(2 * kLeastCacheBytes));
+  expect_failure("it aborted", [] { EXPECT_TRUE(finishes_a_late_step(kLeastCacheBytes)) << "it aborted"; });
+}
+
+/// The monitors hear nothing for 0.6 s of a report that rewrites this many records. Every uplink is sound.
+std::size_t handovers_after_a_flicker(std::size_t updates) {
+  NoisyFeed feed({.records = 500, .record_bytes = 400, .bits_per_second = 400'000, .cache_bytes = 8'000'000});
+  feed.run(20s);
+  const std::size_t before = feed.exchange.takeovers();
+  Batch batch;
+  for (std::size_t number = 0; number < updates; ++number)
+    batch.commands.push_back({.key = NoisyFeed::key_of(number), .fields = {{1, feed.noise()}}});
+  feed.exchange.publishing().publish(std::move(batch), feed.now);
+  feed.run(400ms);
+  feed.exchange.cluster().storm(1, feed.now + 600ms);
+  feed.run(9s);
+  require(feed.exchange.publishing().tally().contains("batches acknowledged"), "no acknowledgement came");
+  return feed.exchange.takeovers() - before;
+}
+
+TEST(KnownFault, AFlickerAtTheMonitorsDuringALargeReportCausesNoHandover) {
+  ASSERT_EQ(handovers_after_a_flicker(100), 0);
+  const std::size_t handovers = handovers_after_a_flicker(150);
+  ASSERT_LE(handovers, 1);
+  expect_failure("it handed over", [&] { EXPECT_EQ(handovers, 0) << "it handed over"; });
+}
+
 // A second line repeats a packet just after a stray one of another block, and then memory runs short.
 TEST(KnownFault, AFullCacheTakesABlockWhosePacketsCameTogether) {
   wire::BlockEncoder encoder(kFeed, signing_key(1), 1500);

@@ -288,6 +288,20 @@ TEST_F(Repair, WaitsForAPromisedReplayButNotWithoutMemory) {
   EXPECT_EQ(stream().taken(), bodies.size());
 }
 
+TEST_F(Repair, WaitsLongerForAPromisedReplayWhileReportsAreLostButNotForEver) {
+  sender.packets = 0;
+  sender.window_versions = 1;
+  patience.replay_pending = true;
+  run(10);
+  const Instant began = now;
+  while (stream().taken() == 10) {
+    ASSERT_LT(now - began, 65s);
+    fade(1);
+    run(99);
+  }
+  EXPECT_GT(now - began, 60s);
+}
+
 TEST_F(Repair, AReceiverThatJoinsMidstreamStartsAtOnceAndMendsAnEarlyLoss) {
   fade(1000);
   run(1);

@@ -14,6 +14,8 @@ constexpr Duration kLateness = 500ms;
 /// A replay is promised for as long as the monitors are deaf, but this receiver may have had a fade of its
 /// own.
 constexpr Duration kLongestWaitForReplay = kOnAirDeadline + 2s;
+/// The same while reports keep being lost, since each try of a replay may be lost as well.
+constexpr Duration kLongestWaitInLoss = 60s;
 
 }  // namespace
 
@@ -45,7 +47,9 @@ void ReportStream::take(const wire::ReportFrame& frame, Epoch epoch, Instant arr
   epoch_ = std::max(epoch_, epoch);
   const Position start = decoder_->buffer().position_of(frame.offset);
   decoder_->write(start + frame.at, frame.bytes);
-  if (start > cursor_) starts_.try_emplace(frame.version, Start{start, frame.size, arrival});
+  const bool is_new =
+      start > cursor_ && starts_.try_emplace(frame.version, Start{start, frame.size, arrival}).second;
+  if (is_new && !starts_.contains(frame.version - 1)) last_loss_ = arrival;
   if (newest_.size == 0 || start > newest_.position) newest_ = {start, frame.size, arrival};
   if (start == cursor_) advanced_ = arrival;
 }
@@ -149,10 +153,12 @@ bool ReportStream::give_up(const Patience& patience, Instant now) {
   // A replay cannot get through a deep fade either, so that wait runs only as fast as reports are heard.
   const Version sent = starts_.rbegin()->first - starts_.begin()->first + 1;
   const double share_heard = static_cast<double>(starts_.size()) / static_cast<double>(sent);
+  const Duration for_replay =
+      now - last_loss_ <= kLongestWaitForReplay ? kLongestWaitInLoss : kLongestWaitForReplay;
   const bool hopeful =
       now - noticed <= kLateness ||
       (followed >= patience.least_to_lose && repairable() && waited <= patience.for_repair) ||
-      (patience.replay_pending && waited * share_heard <= kLongestWaitForReplay);
+      (patience.replay_pending && waited * share_heard <= for_replay);
   if (hopeful && !patience.out_of_memory) return false;
   if (patience.out_of_memory) decoder_->forget_equations();
   cursor_ = resumes;
@@ -166,6 +172,7 @@ void ReportStream::excuse(Duration silence) {
   for (auto& [version, start] : starts_) start.heard += silence;
   advanced_ += silence;
   began_ += silence;
+  last_loss_ += silence;
 }
 
 void ReportStream::pass_newest(Instant now) {

@@ -100,6 +100,7 @@ class ReportStream {
   Version taken_ = 0;
   Instant advanced_;
   Instant given_up_at_;
+  Instant last_loss_;     ///< When it last heard of a report past the cursor, and not of the one before.
   Instant began_;         ///< When it took its first report.
   bool damaged_ = false;  ///< The bytes at the cursor are no report.
   Start newest_;

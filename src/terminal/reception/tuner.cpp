@@ -101,8 +101,7 @@ void Tuner::receive(ByteView datagram, Instant arrival) {
   has_new_datagram_ = true;
   if (silence > kDark && cache_) {
     // A link that delivers in bunches is silent nearly all the time, and its holes must be given up too.
-    const Duration excused = beacon_.replay_pending ? silence : silence - kDark;
-    for (const Section section : kSections) reports_.stream(section).excuse(excused);
+    for (const Section section : kSections) reports_.stream(section).excuse(silence - kDark);
   }
   // Repair's packets are of no use before their block, and every report counts while a gap is open.
   const bool may_hold =
