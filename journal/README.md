@@ -188,7 +188,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A read does not end in a small cache on an overloaded feed](bugs/read-starves-in-small-cache.md)
 - [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
 - [The reading of descriptions and remarks was too narrow, and too wide](bugs/holdings-after-the-third-pass.md)
-- [A terminal gave up a hole while no replay could reach it](bugs/hole-given-up-in-the-dark.md)
+- [Replays through a lossy uplink used up a large report's 10 s](bugs/last-try-of-a-large-report.md)
+- [Old values outgrow their quarter of a small cache](bugs/old-values-outgrow-a-small-cache.md)
 
 ### Mended
 
@@ -199,7 +200,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [`restore` failed on a bundle that had no certificates yet](bugs/restore-before-certify.md)
 - [A member left while its promotion was committing](bugs/promotion-given-up.md)
 - [A watch through a daemon ended after Ctrl-Z](bugs/watch-after-ctrl-z.md)
-- [Replays through a lossy uplink used up a large report's 10 s](bugs/last-try-of-a-large-report.md)
+- [A terminal gave up a hole while no replay could reach it](bugs/hole-given-up-in-the-dark.md)
 - [A file with semicolons and decimal commas was split at the commas](bugs/separator-tie.md)
 - [The second of two joined exports filled the wrong fields](bugs/joined-files-in-another-order.md)
 - [Dates were stored as moments of 1970 under a remembered unit, and weeks as 1 January](bugs/dates-read-as-seconds.md)

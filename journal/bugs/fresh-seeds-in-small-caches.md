@@ -53,5 +53,7 @@ goes first, so older scans end and make room. Watches never end, so the newest i
 **Cost.** At such a peak a retry loses a step's records, and a scan a page, and each waits a turn for them. The least cache refuses some of sixteen
 watches on prefixes of long keys, which it used to take by passing its limit.
 
+On fcab1f36 seed 5200982 passes. Seed 5200710 keeps its limit, and fails later for [another reason](old-values-outgrow-a-small-cache.md).
+
 **Tests.** `LongKeys.ScansThatNeedMorePagesThanFitEndOneAfterAnother`, `LongKeys.WatchesThatNeedMorePagesThanFitAreRefusedAndLeaveRoomForAScan` and
 `KnownFault.TheRecordsOfASnapshotThatIsTriedAgainGiveWayToTheCachesLimit`.
