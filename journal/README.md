@@ -193,6 +193,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [A broadcaster that could not send kept the feed off the air](bugs/mute-broadcaster.md)
 - [A publisher whose writes were all refused looked live](bugs/refused-writes-hid-silence.md)
 - [A batch that was left open committed with the next](bugs/nested-multi.md)
 - [The manual's way back from a restore lost updates and forgot the air](bugs/way-back-from-discards.md)

@@ -39,6 +39,7 @@ Effects Leadership::next_entry(const Observation& seen, Instant now) {
   entry_due_ = std::max(entry_due_ + seen.report_interval, now);
   excuse_lapse(now);
   compare_logs(seen, now);
+  check_pace(now);
   const LinkHealth::Verdict verdict = link_.judge(seen.report_interval, now, unwatched_for(seen));
   const bool unheard = verdict == LinkHealth::Verdict::kHandOver;
   Effects effects{.append = Append{successor(seen, unheard), refusal(seen, now)}};
@@ -46,6 +47,8 @@ Effects Leadership::next_entry(const Observation& seen, Instant now) {
     effects.warning = "no monitor hears this server: handing over";
   } else if (holds_feed_back_) {
     effects.warning = "this server's log commits far more slowly than another's: handing over";
+  } else if (too_busy_to_send_ && !effects.append->successor.empty()) {
+    effects.warning = "this server applies each version too slowly to send it: handing over";
   } else if (verdict == LinkHealth::Verdict::kReplay) {
     effects.warning = "every monitor missed a report: sending it again";
     effects.send_after = seen.watermark.heard;
@@ -53,8 +56,9 @@ Effects Leadership::next_entry(const Observation& seen, Instant now) {
   return effects;
 }
 
-void Leadership::committed(std::size_t entry_bytes, Duration took) {
-  commit_time_ = took / (1 + entry_bytes / etcd_log::kPieceBytes);
+void Leadership::committed(std::size_t entry_bytes, Instant began, Instant now) {
+  committed_at_ = now;
+  commit_time_ = (now - began) / (1 + entry_bytes / etcd_log::kPieceBytes);
   slow_spell_.note(commit_time_);
 }
 
@@ -67,8 +71,10 @@ void Leadership::excuse_lapse(Instant now) {
   if (!lease_end_ || now > *lease_end_) link_.sending_from(now);
 }
 
+bool Leadership::goes_unheard(Instant now) const { return link_.unheard_for(now) > sequencer::kUnheardLimit; }
+
 std::string Leadership::refusal(const Observation& seen, Instant now) const {
-  if (link_.unheard_for(now) > sequencer::kUnheardLimit) return "no monitor hears the air";
+  if (goes_unheard(now)) return "no monitor hears the air";
   if (seen.watermark.awaits_pages()) return "reports were given up, and not every page has aired again";
   if (seen.quota_used > kMostQuotaUsed) return "the log is near its quota: checkpoints are failing";
   const auto full =
@@ -80,7 +86,7 @@ std::string Leadership::refusal(const Observation& seen, Instant now) const {
 std::string Leadership::successor(const Observation& seen, bool unheard) const {
   if (seen.asked_successor && !seen.asked_successor->empty()) return *seen.asked_successor;
   const bool must = unheard || seen.asked_successor;
-  if (!must && !seen.leaving && !holds_feed_back_) return "";
+  if (!must && !seen.leaving && !holds_feed_back_ && !too_busy_to_send_) return "";
   if (const ServerView* next = fittest(seen)) return next->name;
   if (!must) return "";
   // The others may be well and only their heartbeats cut off. A lone server starts a new epoch.
@@ -106,6 +112,13 @@ void Leadership::compare_logs(const Observation& seen, Instant now) {
   // Where commits have long been erratic, as on a starved machine, any server is the slowest at some moment.
   const bool convincing = slower && (slowdown_.is_sudden(now) || now - *slower_since_ >= kLastingLead);
   holds_feed_back_ = slow_spell_.lasts() && convincing;
+}
+
+void Leadership::check_pace(Instant now) {
+  // No batch commits while the air is unheard, so what is still slow then is the machine and not a batch.
+  const bool mute = committed_at_ && now - *committed_at_ > kTakeoverTimeout * 2 / 3 && goes_unheard(now);
+  mute_since_ = mute ? std::optional(mute_since_.value_or(now)) : std::nullopt;
+  too_busy_to_send_ = mute && now - *mute_since_ >= kLastingLead;
 }
 
 }  // namespace kestrel::failover

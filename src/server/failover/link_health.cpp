@@ -124,6 +124,8 @@ Duration LinkHealth::overdue(Version last, Instant sent, Instant news, Instant n
   Instant due = std::max(std::max(sent, oldest->committed) + delay_, news);
   for (auto report = reports_.begin(); report != reports_.end(); ++report) {
     if (report > oldest && report->version > last) break;
+    // Of those that were heard, only the last may still be on air, unless this sender had to replay them.
+    if (report->version < heard_ && report->committed >= sending_from_) continue;
     due += kAirForEachByte * report->air_time;
   }
   return std::max(now - due, Duration::zero());

@@ -1,0 +1,51 @@
+// A broadcaster that goes on committing, while none of its reports reaches the air.
+#include <gtest/gtest.h>
+
+#include "lab/simulate/noisy_feed.h"
+
+namespace kestrel::lab::simulate {
+namespace {
+
+// The exchange throws if a version is not on air within 10 s.
+TEST(MuteBroadcaster, OneWhoseWorkOutlastsEachLeaseHandsOver) {
+  for (const Duration work : {310ms, 400ms, 500ms, 900ms}) {
+    SCOPED_TRACE(seconds(work));
+    NoisyFeed feed({.records = 50, .record_bytes = 8, .updates_per_batch = 1, .bits_per_second = 1'000'000});
+    feed.run(10s);
+    const std::uint64_t before = feed.exchange.takeovers();
+    feed.exchange.senders_troubles().work = work;
+    ASSERT_NO_THROW(feed.run(20s));
+    EXPECT_EQ(feed.exchange.takeovers(), before + 1);
+  }
+}
+
+TEST(MuteBroadcaster, ASpellOfSuchWorkThatEndsCausesNoHandover) {
+  NoisyFeed feed({.records = 50, .record_bytes = 8, .updates_per_batch = 1, .bits_per_second = 1'000'000});
+  feed.run(10s);
+  const std::uint64_t before = feed.exchange.takeovers();
+  Troubles& machine = feed.exchange.senders_troubles();
+  for (int spell = 0; spell < 5; ++spell) {
+    machine.work = 400ms;
+    feed.run(2s);
+    machine = {};
+    feed.run(2s);
+  }
+  EXPECT_EQ(feed.exchange.takeovers(), before);
+}
+
+TEST(MuteBroadcaster, LargeReportsThatWereHeardLongAgoDoNotPutOffItsHandover) {
+  NoisyFeed feed({.records = 700,
+                  .record_bytes = 1900,
+                  .updates_per_batch = 20,
+                  .bits_per_second = 1'000'000,
+                  .cache_bytes = 8'000'000});
+  feed.run(20s);
+  feed.exchange.senders_troubles().cut_from_air_until = kForEver;
+  const Time cut = feed.now;
+  for (const std::uint64_t before = feed.exchange.takeovers(); feed.exchange.takeovers() == before;)
+    ASSERT_NO_THROW(feed.step());
+  EXPECT_LT(seconds(feed.now - cut), 3);
+}
+
+}  // namespace
+}  // namespace kestrel::lab::simulate
