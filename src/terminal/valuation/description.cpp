@@ -118,7 +118,10 @@ void question_class(Entry& entry, const Kind& kind) {
   const bool is_preferred = mentions(text, {"preferred", "preference", "pfd"});
   if ((!is_contract && !is_preferred && !classes_as_debt(text)) || !is_about_line(text, kind.is_note)) return;
   // A fund is classed by what it holds, but there are options on funds too.
-  const Name name(entry.holding.name, entry);
+  // A ticker like a mutual fund's does not outweigh a corporate bond's face value.
+  const bool is_like_bond = mentions(text, {"corporate"}) && entry.may_be_face_value();
+  const Name name =
+      is_like_bond ? Name(entry.holding.name, {.quantity = entry.quantity}) : Name(entry.holding.name, entry);
   if (name.is_surely_fund() && !(is_contract && (kind.is_note || words_of(text).size() == 1))) return;
   const bool is_only_classed =
       !is_contract && !kind.has_two_kinds && !has_digit(text) && !name.is_company() &&

@@ -315,7 +315,7 @@ void read_entries(const Table& table, const Figures& figures, std::vector<Entry>
                               table.layout.to_ignore({*table.layout.value})));
     }
     doubt_unread_multiplier(entry);
-    doubt_rival_quantities(entry);
+    doubt_rival_quantities(entry, figures);
     apply_side(entry, section);
     if (among_trades) entry.doubt("it may be a trade");
   }

@@ -151,6 +151,16 @@ bool is_contract(const Entry& entry, std::string_view section) {
                              [&](std::size_t column) { return !is_zero(entry.cell(column)); });
 }
 
+/// As "USD Forward" does. Any other word may say what cash is for, and cash can be at call.
+bool names_only_contract(std::string_view name) {
+  const std::vector<std::string> words = words_of(name);
+  return words.size() > 1 && labels_contract(name) && !mentions(name, {"call"}) &&
+         std::ranges::all_of(words, [](const std::string& word) {
+           return labels_contract(word) || has_digit(word) || is_common_currency(currency_code(word)) ||
+                  is_one_of(word, {"fx", "currency", "contract"});
+         });
+}
+
 }  // namespace
 
 Identifier::Identifier(const Table& table, const Figures& figures)
@@ -163,6 +173,8 @@ void Identifier::identify(Entry& entry, std::string_view section) const {
   const std::string_view symbol = holding.symbol;
   if (!entry.quantity || (entry.quantity->sign() == 0 && entry.value && entry.value->sign() != 0)) {
     identify_without_quantity(entry);
+  } else if (names_only_contract(holding.name) && counts_money(entry)) {
+    settle(holding, Kind::kUnclear, "cash or a contract? Give an alias");
   } else if (counts_money(entry)) {
     std::string currency = is_named_cash(holding) || is_common_currency(symbol) ? holding.symbol : "";
     for (const std::string& next :
@@ -222,10 +234,6 @@ bool Identifier::counts_money(const Entry& entry) const {
   };
   const bool names_money = is_common_currency(holding.symbol) || squeezed(holding.symbol) == "cash";
   if (is_cash_class(asset_class_)) {
-    // What backs a contract is cash, and the contract is not.
-    if (labels_contract(holding.name) && !labels_cash(holding.name) &&
-        !mentions(holding.name, {"margin", "collateral", "balance", "account", "deposit", "call"}))
-      return false;
     // A fund of bills may be classed as cash, and still has a price for each share.
     const bool per_share = holding.stated.implied_multiplier
                                ? std::abs(*holding.stated.implied_multiplier - 1) < 0.1

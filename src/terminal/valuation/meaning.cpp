@@ -66,7 +66,7 @@ Meaning meaning_of(std::string_view header_cell) {
   if (!is_time && (names_state(header_cell) ||
                    has({"quantit", "qty", "shares", "units", "contracts", "stück", "stk", "anzahl", "menge",
                         "bestand", "aantal", "cantidad"}) ||
-                   squeezed(header_cell) == "filled"))
+                   is_one_of(squeezed(header_cell), {"filled", "executed"})))
     return Meaning::kCount;
   if (bought || has({"lot", "lotid", "taxlot", "tranche", "originating"})) return Meaning::kPurchase;
   return has({"holdingperiod", "covered", "wash"}) || names_note(header_cell) ||

@@ -15,12 +15,38 @@ bool share_a_word(std::string_view left, std::string_view right) {
       words_of(left), [&](const std::string& word) { return word.size() > 3 && mentions(right, {word}); });
 }
 
+bool counts_fills(const ColumnMap& layout, std::size_t column) {
+  return layout.meaning(column) == Meaning::kCount &&
+         mentions(layout.header.cell(column), {"filled", "executed"});
+}
+
+/// Whether the cell says that all of an order was filled, as 10.00, 10/10, 100%, Yes and a time do.
+bool is_filled(const Entry& entry, std::string_view cell, const Figures& figures) {
+  const auto is_all = [&](std::string_view text) {
+    const std::optional<valuation::Amount> amount = figures.money(text);
+    return amount && (amount == entry.quantity || -*amount == entry.quantity);
+  };
+  if (cell.ends_with('%')) return is_one_of(cell, {"100%", "100.0%", "100.00%"});
+  if (is_number(cell)) {
+    const bool is_date = cell.size() == 8 && cell.starts_with("20") && !moment_in(cell).empty();
+    return is_date || cell == entry.cell(entry.layout->quantity) || is_all(cell);
+  }
+  if (has_digit(cell)) {
+    const bool is_time = !moment_in(cell).empty() && std::ranges::count(cell, '/') != 1;
+    return is_time || is_all(cell.substr(0, cell.find_first_of("/@ ")));
+  }
+  // As in any column, an unknown word beside a value changes nothing.
+  return is_one_of(squeezed(cell), {"y", "yes", "true", "all", "full", "filled", "executed"}) ||
+         (entry.holding.stated.implied_multiplier && !is_blank(cell) &&
+          !mentions(cell, {"n", "no", "not", "false", "partial", "partially", "pending", "open"}));
+}
+
 }  // namespace
 
 std::vector<std::size_t> rival_quantities(const ColumnMap& layout, const std::vector<std::size_t>& named) {
   const std::string_view chosen = layout.header.cell(layout.quantity);
   const bool is_part = names_state(chosen);
-  if (!is_part && mentions(chosen, {"total", "net", "gesamt"})) return {};
+  const bool is_whole = !is_part && mentions(chosen, {"total", "net", "gesamt"});
   const auto is_plain = [&](std::size_t column) {
     return std::ranges::count(named, column) > 0 && !names_state(layout.header.cell(column)) &&
            (layout.header.cell(column).find('(') == std::string_view::npos || named.size() == 1);
@@ -39,7 +65,7 @@ std::vector<std::size_t> rival_quantities(const ColumnMap& layout, const std::ve
          (is_plain(column) ||
           mentions(other, {"available", "free", "sellable", "tradable", "settled", "verfügbar", "disponible",
                            "original", "previous", "target"})));
-    if (counts && !lies_within) rivals.push_back(column);
+    if (counts && !lies_within && (!is_whole || counts_fills(layout, column))) rivals.push_back(column);
   }
   return rivals;
 }
@@ -56,24 +82,31 @@ std::optional<valuation::Amount> quantity_of(const csv::StoredRow& row, const Co
   return sum;
 }
 
-void doubt_rival_quantities(Entry& entry) {
+void doubt_rival_quantities(Entry& entry, const Figures& figures) {
   const ColumnMap& layout = *entry.layout;
   std::vector<std::size_t> filled = layout.rival_quantities;
   std::erase_if(filled, [&](std::size_t column) {
+    if (counts_fills(layout, column))
+      return entry.holding.kind == valuation::Holding::Kind::kCash ||
+             is_filled(entry, entry.cell(column), figures);
     // Nothing pledged changes nothing, but nothing left open does.
     if (mentions(layout.header.cell(column),
-                 {"open", "remaining", "current", "closing", "ending", "filled", "executed", "balance"}))
+                 {"open", "remaining", "current", "closing", "ending", "balance"}))
       return !is_number(entry.cell(column)) || entry.cell(column) == entry.cell(layout.quantity);
     return !is_number(entry.cell(column)) ||
            entry.cell(column).find_first_of("123456789") == std::string_view::npos;
   });
   if (filled.empty()) return;
-  const bool vouched_for = std::abs(entry.holding.stated.implied_multiplier.value_or(0) - 1) < 0.001;
   // An order has a value before it is filled.
-  const bool is_order = std::ranges::any_of(filled, [&](std::size_t column) {
-    return mentions(layout.header.cell(column), {"filled", "executed"});
-  });
-  if (vouched_for && !is_order && !names_state(layout.header.cell(layout.quantity))) return;
+  if (std::ranges::any_of(filled, [&](std::size_t column) { return counts_fills(layout, column); })) {
+    entry.doubt(
+        fmt::format("it may be an order that is not filled. Write the quantity that is held, or give "
+                    "--ignore-columns '{}'",
+                    layout.to_ignore(filled)));
+    return;
+  }
+  const bool vouched_for = std::abs(entry.holding.stated.implied_multiplier.value_or(0) - 1) < 0.001;
+  if (vouched_for && !names_state(layout.header.cell(layout.quantity))) return;
   std::vector<std::size_t> all = layout.added_quantities;
   all.insert(all.begin(), layout.quantity);
   std::ranges::copy_if(layout.rival_quantities, std::back_inserter(all),

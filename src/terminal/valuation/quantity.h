@@ -14,6 +14,6 @@ std::optional<valuation::Amount> quantity_of(const csv::StoredRow& row, const Co
                                              const Figures& figures);
 
 /// Doubts a line that has a number in a rival column, unless its own value shows that nothing is left out.
-void doubt_rival_quantities(Entry& entry);
+void doubt_rival_quantities(Entry& entry, const Figures& figures);
 
 }  // namespace kestrel::holdings_file

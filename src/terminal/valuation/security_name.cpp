@@ -8,6 +8,11 @@
 #include "terminal/valuation/vocabulary.h"
 
 namespace kestrel::holdings_file {
+namespace {
+
+bool is_like_funds_ticker(std::string_view symbol) { return symbol.size() == 5 && symbol.ends_with('x'); }
+
+}  // namespace
 
 Name::Name(std::string_view text, const Entry& entry)
     : text_(text.substr(0, kLongestName)),
@@ -19,8 +24,8 @@ Name::Name(std::string_view text, const Entry& entry)
     if (is_legal_form(words_[at])) tail_ = at + 1;
   }
   says_fund_ = is_open_fund() || has({"fund", "funds", "fd", "fonds"});
-  is_fund_ = says_fund_ ||
-             has({"index", "idx", "portfolio", "admiral", "retirement", "aggregate", "lifestrategy"}) ||
+  is_fund_ = says_fund_ || has({"index", "idx", "portfolio", "retirement", "aggregate", "lifestrategy"}) ||
+             (has({"admiral"}) && words_[0] != "admiral") ||
              (tail_ == 0 && !words_.empty() &&
               (is_fund_brand(words_[0]) || spans_maturities() ||
                (is_fund_house(words_[0]) && !has({"chase", "frn", "mtn", "nt", "notes", "pfd"}))));
@@ -52,8 +57,7 @@ bool Name::is_surely_fund() const {
 }
 
 bool Name::is_open_fund() const {
-  return (symbol_.size() == 5 && symbol_.ends_with('x')) ||
-         has({"etns", "etf", "etfs", "etn", "etp", "etc", "ucits", "sicav"});
+  return is_like_funds_ticker(symbol_) || has({"etns", "etf", "etfs", "etn", "etp", "etc", "ucits", "sicav"});
 }
 
 bool Name::is_listed_debt_or_preferred() const {
@@ -221,7 +225,10 @@ bool Name::has_terms() const {
 }
 
 bool names_fund(std::string_view text, const valuation::Holding& holding) {
-  const Name name(text, {.holding = {.symbol = holding.key}, .quantity = holding.quantity});
+  // The name must say so itself: a company's ticker may look like a mutual fund's.
+  const Name name(text,
+                  {.holding = {.symbol = is_like_funds_ticker(squeezed(holding.key)) ? "" : holding.key},
+                   .quantity = holding.quantity});
   return name.is_surely_fund() || name.is_listed_debt_or_preferred();
 }
 

@@ -23,7 +23,8 @@ inline Record quote(const std::string& key) {
         "AAPL 200 USD 1  MSFT 400 USD 1  IBM 100 USD 1  KO 60 USD 1  BAC 40 USD 1  T 20 USD 1  "
         "JPM 200 USD 1  TSM 150 USD 1  SPY 500 USD 1  BND 70 USD 1  TLT 90 USD 1  SGOV 100 USD 1  "
         "PFF 30 USD 1  SAP 200 EUR 1  ALV 300 EUR 1  ASML 700 EUR 1  SHEL 25 GBP 1  BHP 40 AUD 1  "
-        "CBA 100 AUD 1  NESN 90 CHF 1  TCS 3500 INR 1  INFY 1500 INR 1  DE0007164600 200 EUR 1");
+        "CBA 100 AUD 1  NESN 90 CHF 1  TCS 3500 INR 1  INFY 1500 INR 1  DE0007164600 200 EUR 1  "
+        "REFEX 50 USD 1  MUNI 90 USD 1");
     std::map<std::string, std::vector<Cell>> quotes;
     std::int64_t price = 0;
     std::int64_t multiplier = 0;
@@ -43,6 +44,8 @@ inline std::string name_in_feed(const std::string& key) {
                                                     {"T", "AT&T Inc."},
                                                     {"TSM", "Tau Fund Solutions"},
                                                     {"KO", "Coca-Cola"},
+                                                    {"REFEX", "Refex Industries Limited"},
+                                                    {"MUNI", "Mu Municipal Income Fund"},
                                                     {"BBB", "Beta Realty Trust"},
                                                     {"CCC", "Fidelity Gamma Services"},
                                                     {"BAC", "BANK OF AMERICA CORP"},

@@ -92,7 +92,8 @@ void question_quantity_header(const Lines& lines) {
   const std::string_view header = layout.header.cell(layout.quantity);
   const std::size_t start = std::min(header.find_first_of("(["), header.size());
   if (layout.has_every_trade) return;
-  if (without_currency(header) == header &&
+  // Under "Shares/Par ($)", the currency is that of bonds alone.
+  if ((without_currency(header) == header || (mentions(header, {"shares"}) && mentions(header, {"par"}))) &&
       std::ranges::all_of(words_of(header.substr(start)), [](const std::string& word) {
         return is_one_of(word, {"quantity", "qty", "held", "net", "total", "number", "no", "of"}) ||
                (is_number("1 " + word) && !word.starts_with("contract"));
@@ -149,13 +150,14 @@ void doubt_nominal_cash(std::span<Entry> entries, const std::vector<Unread>& col
 
 /// Whether the cell gives less than the whole, as 50%, 50, 0.5 and 1/2 do. Under a tenth, it is more likely
 /// an investor's stake in the company.
-bool is_part(std::string_view cell, const Figures& figures) {
+bool is_part(std::string_view cell, std::string_view header, const Figures& figures) {
   if (cell.size() == 3 && cell[1] == '/') return has_digit(cell) && cell[0] < cell[2];
   const bool is_percent = cell.ends_with('%');
   const std::optional<valuation::Amount> amount =
       figures.money(csv::trimmed(cell.substr(0, cell.size() - (is_percent ? 1 : 0))));
   const double size = amount ? amount->approximate() : 0;
-  return (size >= 10 && size < 100) || (!is_percent && size >= 0.1 && size < 1);
+  return (size >= 10 && size < 100) ||
+         (!is_percent && header.find('%') == std::string_view::npos && size >= 0.1 && size < 1);
 }
 
 /// A row's value is that of the whole holding, so it does not say how much of that is the reader's.
@@ -163,7 +165,7 @@ void doubt_stakes(const Lines& lines, std::size_t column, const Figures& figures
   const ColumnMap& layout = *lines[0]->layout;
   if (!names_stake(layout.header.cell(column))) return;
   for (Entry* entry : lines) {
-    if (!is_part(entry->cell(column), figures)) continue;
+    if (!is_part(entry->cell(column), layout.header.cell(column), figures)) continue;
     entry->doubt(
         fmt::format("it may be owned only in part. Write the part's quantity, or give --ignore-columns '{}'",
                     layout.to_ignore({column})));

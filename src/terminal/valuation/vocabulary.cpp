@@ -277,15 +277,26 @@ bool tells_of_event(std::string_view note) {
       "expected dropped rallied jumped gained peaked bottomed exposed leveraged");
   const std::vector<std::string> words = words_of(note);
   if (words.empty() || note_words().contains(words[0]) || harmless.contains(words[0])) return false;
-  // Only when, whither or how much marks an event: "Leveraged play" and "Suggested by Dad" are none.
-  if (words.size() > 1 && !has_digit(words[1]) &&
-      !is_one_of(words[1], {"in", "on", "last", "to", "out", "of", "away", "all", "half", "some"}))
-    return false;
-  return has_unknown_state(words[0]) && !is_plain_note(note);
+  if (is_one_of(words[0],
+                {"donated", "tendered", "redeemed", "disposed", "liquidated", "surrendered", "forfeited"}))
+    return true;
+  // Only whither or how much marks a parting: "Settled" and "Renamed in 2022" are none.
+  return words.size() > 1 && is_one_of(words[1], {"to", "out", "of", "away", "all", "half", "some"}) &&
+         has_unknown_state(words[0]) && !is_plain_note(note);
 }
 
 bool may_turn_line(std::string_view note) {
-  return tells_of_event(note) || (std::ranges::any_of(words_of(note), may_turn_note) && !is_plain_note(note));
+  const std::vector<std::string> words = words_of(note);
+  // "Not rated" and "Up to date" say nothing of what is held.
+  const auto is_joiner = [](const std::string& word) { return is_one_of(word, {"to", "no", "not", "none"}); };
+  const auto denies = [&](const std::string& word, const std::string& next) {
+    return is_joiner(word) && is_one_of(next, {"own", "owned", "mine", "ours", "held", "yet", "longer", "be",
+                                               "purchase", "purchased", "bought"});
+  };
+  const auto turns = [&](const std::string& word) { return !is_joiner(word) && may_turn_note(word); };
+  return tells_of_event(note) ||
+         ((std::ranges::any_of(words, turns) || std::ranges::adjacent_find(words, denies) != words.end()) &&
+          !is_plain_note(note));
 }
 
 bool marks_notice(std::string_view word) {

@@ -18,8 +18,7 @@ bool is_plain_remark(std::string_view text);
 /// Whether a note on a line says only why, when or whence it was bought, what sort of share it is, or what
 /// its owner thinks of it.
 bool is_plain_note(std::string_view text);
-/// Whether a note starts by saying what was done with the line, in a word that is not known: "donated in
-/// May".
+/// Whether a note starts by saying that the line was parted with: "donated in May", "transferred out".
 bool tells_of_event(std::string_view note);
 /// The same, or it has a word that may reverse its sense: "Want to own".
 bool may_turn_line(std::string_view note);

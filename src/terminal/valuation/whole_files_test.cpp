@@ -104,8 +104,8 @@ TEST(WholeFiles, ACodeThatIsNoSymbolIsNotValuedAsOne) {
 
 TEST(WholeFiles, ANameThatIsNotTheFeedsNeedsTheLinesOwnPrice) {
   for (const char* text :
-       {"Symbol,Name,Quantity / AAPL,Recibo Apple Inc,40", "Symbol,Name,Quantity / KO,Kappa Oil Ltd,40",
-        "Symbol,Name,Quantity,Last / KO,Kappa Oil Ltd,40,41", "Code,Name,Quantity / T,Tau Motors,10"}) {
+       {"Symbol,Name,Quantity / KO,Kappa Oil Ltd,40", "Symbol,Name,Quantity,Last / KO,Kappa Oil Ltd,40,41",
+        "Code,Name,Quantity / T,Tau Motors,10"}) {
     EXPECT_THAT(File{.text = text}.value_with_feeds_names(), testing::HasSubstr("may not be the feed's"))
         << text;
   }
@@ -159,6 +159,81 @@ TEST(WholeFiles, AHoldingThatIsOwnedInPartIsNotValuedWhole) {
 TEST(WholeFiles, AForwardThatIsClassedAsCashIsNoCash) {
   const File file{.text = "Symbol,Description,Asset Class,Quantity / USD,USD Forward,Cash,50000"};
   EXPECT_THAT(file.value(), testing::StartsWith("line 2: "));
+}
+
+TEST(WholeFiles, CashWhoseNameHasAWordForAContractIsCash) {
+  for (const std::string name :
+       {"Option Premium", "Future purchases", "Brought Forward", "Put aside", "USD Call"})
+    EXPECT_EQ(worth("Symbol,Name,Asset Class,Quantity / USD," + name + ",Cash,1000"), "1000 USD") << name;
+  EXPECT_THAT(worth("Symbol,Name,Asset Class,Quantity / CASH,Forward USD,Cash,1000"),
+              testing::HasSubstr("cash or a contract?"));
+}
+
+TEST(WholeFiles, AnOrderCountsOnlyIfAllOfItIsFilled) {
+  for (const std::string header : {"Quantity,Filled", "Quantity,Executed", "Total Qty,Filled"}) {
+    const std::string start = "Symbol," + header + " / AAA,10,";
+    for (const char* cell : {"0%", "40%", "0/10", "0 of 10", "No", "", "--", "0", "4"})
+      EXPECT_THAT(worth(start + cell), testing::HasSubstr("not filled")) << header << cell;
+    for (const char* cell : {"10", "10.00", "100%", "10/10", "Yes", "2024-01-05", "20240105"})
+      EXPECT_EQ(worth(start + cell), "100 USD") << header << cell;
+  }
+  EXPECT_EQ(worth("Symbol,Quantity,Price,Value,Executed / AAA,10,10,100,Online"), "100 USD");
+  EXPECT_EQ(worth("Symbol,Name,Quantity,Filled / AAA,Alpha,10,10 / USD,Cash,5,"), "105 USD");
+}
+
+TEST(WholeFiles, ANameWithAccentsAFirstNameOrAnOwnersNameNeedsNoFigures) {
+  for (const char* text :
+       {"Symbol,Name,Quantity / AAPL,Äpple Inc,10", "Symbol,Name,Quantity / AAPL,John Apple & Co,10",
+        "Name,Symbol,Quantity / Smith Holdings LLC,AAPL,7 / Smith Holdings LLC,KO,10"})
+    EXPECT_EQ(File{.text = text}.value_with_feeds_names(), "2000 USD") << text;
+  EXPECT_EQ(worth("Code,Name,Quantity / AAPL,苹果,10"), "2000 USD");
+}
+
+TEST(WholeFiles, AStateOrAStatisticBesideALineIsNoDoubt) {
+  for (const std::string note : {"Settled", "Pledged", "Restricted", "Unchanged", "Renamed in 2022"})
+    EXPECT_EQ(worth("Symbol,Quantity,Price,Value,Notes / AAA,10,10,100," + note), "100 USD") << note;
+  for (const char* text :
+       {"Symbol,Quantity,Category / AAA,6,Uncategorized / BBB,2,Uncategorized",
+        "Symbol,Quantity,Notes / AAA,6,Not rated / BBB,2,Not rated", "Symbol,Shares/Par ($) / AAA,10",
+        "Symbol,Shares,Price,Value,% Ownership / AAA,10,10,100,0.35"})
+    EXPECT_EQ(worth(text), "100 USD") << text;
+}
+
+TEST(WholeFiles, ATickerOrAFirstWordLikeAFundsMakesNoFund) {
+  for (const char* text : {"Symbol,Asset Class,Quantity / REFEX,Corporate Bond,25000",
+                           "Symbol,Name,Quantity / AAPL,Admiral Group plc,100"})
+    EXPECT_THAT(File{.text = text}.value_with_feeds_names(), testing::ContainsRegex("^line 2: .*alias"))
+        << text;
+}
+
+TEST(WholeFiles, ABondOfWhatSeemsAFundIsNotValuedAsShares) {
+  for (const char* row : {"REFEX,Corporate Bond,250,", "MUNI,Corporate Bond,25000,98.5"}) {
+    const File file{.text = std::string("Symbol,Asset Class,Quantity,Price / ") + row};
+    expect_failure("as a fund", [&] {
+      EXPECT_THAT(file.value_with_feeds_names(), testing::StartsWith("line 2: ")) << "as a fund would be";
+    });
+  }
+}
+
+TEST(WholeFiles, AnotherSecurityUnderTheSameTickerIsNotValuedAsTheFeeds) {
+  const auto expect_doubt = [](const std::string& total) {
+    expect_failure("as the feed's",
+                   [&] { EXPECT_THAT(total, testing::StartsWith("line 2: ")) << "as the feed's would be"; });
+  };
+  expect_doubt(File{.text = "Symbol,Name,Quantity / KO,Kappa Oil Ltd,40"}.value());
+  for (const std::string row : {"AAPL,Recibo Apple Inc,40", "KO,Kappa Pétrole SA,40"})
+    expect_doubt(File{.text = "Symbol,Name,Quantity / " + row}.value_with_feeds_names());
+}
+
+TEST(WholeFiles, ALineThatAnUnknownWordSaysIsGoneOrNoCashIsInDoubt) {
+  for (const char* text : {"Symbol,Quantity,Price,Value,Notes / AAA,10,10,100,Bequeathed in May",
+                           "Symbol,Name,Asset Class,Quantity / USD,Forward with Beta Bank,Cash,100"})
+    expect_failure("as it stands", [&] { EXPECT_NE(worth(text), "100 USD") << "as it stands"; });
+}
+
+TEST(WholeFiles, AFormerNameNeedsNoFigures) {
+  const File file{.text = "Symbol,Name,Quantity / KO,Former Name Inc,10"};
+  expect_failure("may not be the feed's", [&] { EXPECT_EQ(file.value_with_feeds_names(), "600 USD"); });
 }
 
 TEST(WholeFiles, AnOwnersNoteInUnknownWordsNeedsNoFigures) {
