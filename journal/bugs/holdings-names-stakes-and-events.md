@@ -15,6 +15,8 @@ Each had a wrong total that was called complete.
 | `USD Forward` in the class `Cash` | The class decided alone. | A contract's name outweighs it, unless it is collateral. |
 | A screener's `Shares` beside `Market Cap` | That column was harmless. | A line that is worth its whole company is a doubt. |
 
+Several of these rules were [narrowed or undone](holdings-rules-that-overreached.md) afterwards. The table and the counts are from before that.
+
 ## Counts
 
 | Files | Feed | Before | After |
