@@ -338,6 +338,17 @@ def test_no_trailer_overwrites_the_record_whose_key_is_its_label(feed_of, tmp_pa
     assert feed.redis().hgetall("END") == {"Name": "END Inc"}
 
 
+def test_the_advice_for_an_odd_row_makes_no_record_of_a_trailer(feed_of, tmp_path):
+    table = "Symbol,Name,Close\n" + "".join(f"{key},{key} Inc,{n}.25\n" for n, key in enumerate(KEYS, 1))
+    trailer = "File Creation Time: 0224202518:01"
+    feed = feed_of(f"{table}ZZ,Zeta Inc,7.25\n{trailer},,\n")
+    file = saved(tmp_path, f"{table}ZZ,New Name plc,\n{trailer},,\n")
+    advice = load(feed, file, check=False).stderr.partition("If it is a record, give ")[2].partition(".")[0]
+    load(feed, file, *advice.split())
+    assert feed.redis().hgetall("ZZ") == {"Name": "New Name plc"}
+    assert not feed.redis().exists(trailer)
+
+
 def test_a_few_prices_may_move_tenfold(feed_of, tmp_path):
     feed = feed_of(prices(KEYS))
     load(feed, saved(tmp_path, prices(KEYS, lambda n: f"{900 + n}2.50" if n < 12 else f"{900 + n}.50")))

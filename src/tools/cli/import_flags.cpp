@@ -54,6 +54,7 @@ void add_import_options(CLI::App& app, importer::ImportOptions& options) {
   add("--max-bad-rows", options.max_bad_rows, "Leave out up to this many bad rows")
       ->check(CLI::NonNegativeNumber);
   app.add_flag("--trim", options.trim, "Remove the spaces at the ends of text")->group(kGroup);
+  add("--keep-line", options.kept_lines, "A line that is a record, though it may not look like one");
   app.add_flag("--all-rows", options.all_rows, "Take no row for a remark, a total or another table")
       ->group(kGroup);
   app.add_flag("--trust-file", options.trusted,

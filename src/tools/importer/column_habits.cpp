@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 #include <cmath>
+#include <regex>
 #include <set>
 
 #include "base/csv/header.h"
@@ -21,6 +22,7 @@ constexpr std::size_t kLeastCounted = 10;
 constexpr std::int64_t kMostSurplus = 2;
 /// In steps of the field's last digit. In a narrower column, a value equals the mean by chance.
 constexpr double kLeastSpread = 200;
+constexpr std::size_t kLongestStandIn = 40;
 constexpr std::string_view kDigits = "0123456789";
 
 bool is_digits(std::string_view text) { return text.find_first_not_of(kDigits) == std::string::npos; }
@@ -45,6 +47,14 @@ CellForm form_of(const Value& value) {
   return csv::is_value(cell) ? CellForm::kFigure : CellForm::kWords;
 }
 
+bool is_stand_in(const Value& value) {
+  static const std::regex kStandIn(R"(-+|n/?a|null|none|#n/a.*|#[a-z]+[!?])", std::regex::icase);
+  const auto* text = std::get_if<std::string>(&value);
+  if (text == nullptr) return false;
+  const std::string_view cell = csv::trimmed(*text).substr(0, kLongestStandIn);
+  return std::regex_match(cell.begin(), cell.end(), kStandIn);
+}
+
 ColumnHabits::ColumnHabits(const Field& field) : field_(field) {
   for (auto digits = field.scale; digits > 0; --digits) one_ *= 10;
 }
@@ -58,7 +68,6 @@ void ColumnHabits::add(const Value& value) {
     least_ = is_first ? amount : std::min(least_, amount);
     most_ = is_first ? amount : std::max(most_, amount);
     sum_ += amount;
-    wholes_ += *number % one_ == 0 ? 1 : 0;
   } else if (const auto* text = std::get_if<std::string>(&value)) {
     codes_ += is_digits(*text) ? 1 : 0;
   }
@@ -76,9 +85,9 @@ bool ColumnHabits::tells_rows_apart() const {
 
 bool ColumnHabits::is_new(const Value& value) const { return std::ranges::count(last_, value) == 0; }
 
-bool ColumnHabits::is_oddly_whole(const Value& value) const {
+bool ColumnHabits::is_fraction(const Value& value) const {
   const auto* number = std::get_if<std::int64_t>(&value);
-  return number != nullptr && *number % one_ == 0 && 10 * wholes_ < count(CellForm::kFigure);
+  return number != nullptr && *number % one_ != 0;
 }
 
 bool ColumnHabits::is_count(const Value& value, std::size_t records) const {

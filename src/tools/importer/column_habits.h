@@ -17,6 +17,8 @@ enum class CellForm : std::uint8_t {
 };
 
 CellForm form_of(const Value& value);
+/// Text that stands where a source has no value, such as "-" or "#N/A".
+bool is_stand_in(const Value& value);
 
 class ColumnHabits {
  public:
@@ -32,8 +34,8 @@ class ColumnHabits {
   [[nodiscard]] bool tells_rows_apart() const;
   /// None of the last rows has this value.
   [[nodiscard]] bool is_new(const Value& value) const;
-  /// It is a whole number, and the column has only fractions.
-  [[nodiscard]] bool is_oddly_whole(const Value& value) const;
+  /// It is a number with a fraction, which no count or date is.
+  [[nodiscard]] bool is_fraction(const Value& value) const;
   /// It states this number of records, perhaps with the header and the trailer, where chance hardly would.
   [[nodiscard]] bool is_count(const Value& value, std::size_t records) const;
   /// It is the column's sum or its mean, where chance hardly would be.
@@ -45,7 +47,6 @@ class ColumnHabits {
   std::size_t rows_ = 0;
   std::array<std::size_t, 4> forms_{};
   std::size_t codes_ = 0;  ///< The texts that have only digits.
-  std::size_t wholes_ = 0;
   double sum_ = 0;
   double least_ = 0;
   double most_ = 0;

@@ -100,9 +100,9 @@ TEST_F(Draft, LeavesOutWhatFollowsTheRecords) {
 
 TEST_F(Draft, AsksAboutARowThatMayBeNoRecord) {
   const std::string start = "symbol,bid\nAAA,1\nBBB,2\n";
-  for (const char* end : {"BRK B,\nCCC,3", "EOF,", "2024-01-02,", "AVERAGE,1.5", "TRAILER,2", "Note 2030,99",
-                          "bid,symbol\n3,CCC"})
-    EXPECT_THAT(drafted(start + end), AllOf(HasSubstr("line 4"), HasSubstr("--all-rows"))) << end;
+  for (const char* end : {"BRK B,\nCCC,3", "EOF,", "2024-01-02,", "AVERAGE,1.5", "TRAILER,2", "Note 2030,99"})
+    EXPECT_THAT(drafted(start + end), AllOf(HasSubstr("line 4"), HasSubstr("--keep-line 4"))) << end;
+  EXPECT_THAT(drafted(start + "bid,symbol\n3,CCC"), AllOf(HasSubstr("line 4"), HasSubstr("--all-rows")));
   EXPECT_EQ(drafted(start + "EOF,", {.all_rows = true}), "AAA 1 / BBB 2 / EOF ");
   EXPECT_EQ(drafted(start + "CCC,\nSUM,7"), "AAA 1 / BBB 2 / CCC  / SUM 7");
 }
@@ -378,7 +378,7 @@ TEST_F(Draft, TakesNoAmbiguousNumberForProofOfTheRememberedMark) {
 TEST_F(Draft, TakesNoKeyWithoutValuesForATitle) {
   for (const std::string key : {"ABRpA", "NIFTY BANK"})
     EXPECT_THAT(drafted("symbol,bid\nAAA,1\n" + key + ",\nBBB,2\n"),
-                AllOf(HasSubstr("line 3"), HasSubstr("--all-rows")));
+                AllOf(HasSubstr("line 3"), HasSubstr("--keep-line 3")));
   const std::string file = "symbol,bid\nAAA,1\nEnergy,\nBBB,2\n";
   EXPECT_EQ(drafted(file), "AAA 1 / BBB 2");
   EXPECT_EQ(read(file, {.is_listed = [](std::string_view key) { return key == "Energy"; }}),

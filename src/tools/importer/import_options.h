@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -43,6 +44,8 @@ struct ImportOptions {
 
   std::size_t max_bad_rows = 0;  ///< This many may be left out before the file is refused.
   bool trusted = false;          ///< The file is whole, and no line that is passed over is a record.
+  /// The lines that are records, however they look. They hold for this file alone.
+  std::set<std::uint64_t> kept_lines;
   /// Set by a load. A row whose only filled cell is a listed key is that key's record, however it looks.
   std::function<bool(std::string_view)> is_listed;
   /// Set by a load. The feed's record of a key, with a value for each field.

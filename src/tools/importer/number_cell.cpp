@@ -51,7 +51,7 @@ bool could_be_time(std::string_view cell) {
   const std::string_view hours = cell.substr(0, point);
   const std::string_view minutes = cell.substr(point + 1);
   return std::ranges::all_of(hours, is_digit) && std::ranges::all_of(minutes, is_digit) &&
-         (point == 1 || hours <= "24") && minutes < "60";
+         (point == 1 ? hours >= "8" : hours <= "24") && minutes < "60";
 }
 
 std::string CellAt::describe() const { return fmt::format("line {} has {}", line, in_quotes(text)); }

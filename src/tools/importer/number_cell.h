@@ -11,7 +11,8 @@ namespace kestrel::importer {
 /// As plain_number, for a cell that may also have a currency sign.
 std::optional<std::string> plain_amount(std::string_view cell, char decimal_mark);
 
-/// Such as 17.30, which a file with decimal commas may have for a time of day.
+/// Such as 17.30, which a file with decimal commas may have for a time of day. Below 8.00, a fee or
+/// a coupon is far likelier.
 bool could_be_time(std::string_view cell);
 
 struct CellAt {

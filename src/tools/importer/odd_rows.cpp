@@ -56,13 +56,14 @@ class OddRows {
 
   void check() const {
     for (std::size_t index = 0; index < records_.size(); ++index) {
+      if (options_.kept_lines.contains(records_.line(index))) continue;
       const Signs signs = index < body_ ? signs_among_records(index) : signs_at_end(index);
       if (signs.size() < 2) continue;
       throw InputError(fmt::format(
           "line {}, with the key {}, may be a trailer or a remark: it {}. If it is a record, give "
-          "--all-rows. If not, {}",
+          "--keep-line {}. If not, {}",
           records_.line(index), in_quotes(records_.key(index)), fmt::join(signs, ", and "),
-          index < body_ ? "remove it" : "leave it out with --footer-rows"));
+          records_.line(index), index < body_ ? "remove it" : "leave it out with --footer-rows"));
     }
   }
 
@@ -110,7 +111,7 @@ class OddRows {
     const ColumnHabits& habits = habits_[field];
     return form != CellForm::kEmpty && schema_.fields[field].type == FieldType::kText &&
            2 * habits.count(CellForm::kEmpty) < body_ &&
-           habits.count(form) <= std::min(body_ / kRowsPerStray, kMostStrays);
+           habits.count(form) <= std::min(body_ / kRowsPerStray, kMostStrays) && !is_stand_in(row[field]);
   }
 
   /// Its words tell the rows apart, and the rows above leave them as they are. Those of a headline change.
@@ -131,6 +132,14 @@ class OddRows {
     return has_unit(schema_.fields[field]) && compared >= kLeastRows;
   }
 
+  /// It has a fraction, or stays near the record's number where the other rows do.
+  [[nodiscard]] bool has_price(const Change& change) const {
+    return std::ranges::any_of(fields_, [&](FieldIndex field) {
+      return habits_[field].is_fraction(change.row[field]) ||
+             (change.factor(field).value_or(kLeap) <= kSteadyMove && is_steady(field));
+    });
+  }
+
   /// It has a word that other rows have in the same column, such as an exchange.
   [[nodiscard]] bool has_usual_word(const Row& row) const {
     return std::ranges::any_of(fields_, [&](FieldIndex field) {
@@ -149,7 +158,8 @@ class OddRows {
 
   void add_foreign_form(const Change& change, Signs& signs) const {
     const auto foreign = std::ranges::find_if(fields_, [&](FieldIndex field) {
-      return is_foreign(change.row, field) &&
+      const bool is_priced_figure = form_of(change.row[field]) == CellForm::kFigure && has_price(change);
+      return is_foreign(change.row, field) && habits_[field].tells_rows_apart() && !is_priced_figure &&
              (!change.record || form_of((*change.record)[field]) != form_of(change.row[field]));
     });
     if (foreign != fields_.end()) signs.push_back("is unlike the other rows in " + name(*foreign));
@@ -158,8 +168,17 @@ class OddRows {
   /// False if the row has one of the record's names, and so is that record's.
   bool add_renaming(const Change& change, Signs& signs) const {
     const std::vector<FieldIndex> names = names_of(change);
-    if (!std::ranges::all_of(names, [&](FieldIndex field) { return change.alters(field); })) return false;
-    if (!names.empty()) signs.push_back("would replace the record's " + name(names.front()));
+    const auto keeps = [&](FieldIndex field) {
+      const auto* name = std::get_if<std::string>(&change.row[field]);
+      return name != nullptr && name->ends_with(std::get<std::string>((*change.record)[field]));
+    };
+    if (std::ranges::any_of(names, keeps)) return false;
+    // A source that knows nothing of a key today has no name for it either.
+    const auto is_unknown = [&](FieldIndex field) {
+      return is_stand_in(change.row[field]) || filled(change.row) == 0;
+    };
+    if (!std::ranges::all_of(names, is_unknown))
+      signs.push_back("would replace the record's " + name(names.front()));
     return true;
   }
 
@@ -170,10 +189,7 @@ class OddRows {
       const Value& value = change.row[field];
       return change.alters(field) && (habits.is_count(value, body_) || habits.is_count(value, change.index));
     });
-    if (count == fields_.end()) return;
-    signs.push_back("has the number of records in " + name(*count));
-    if (filled(change.row) == 1 && habits_[*count].is_oddly_whole(change.row[*count]))
-      signs.emplace_back("has no decimals there");
+    if (count != fields_.end()) signs.push_back("has the number of records in " + name(*count));
   }
 
   void add_summaries(const Change& change, Signs& signs) const {
@@ -206,12 +222,13 @@ class OddRows {
   }
 
   /// A new listing has gaps and comes last, so those two make only one sign together.
-  void add_gap_or_disorder(const Change& change, Signs& signs) const {
+  void add_gap_or_disorder(const Change& change, bool is_priced, Signs& signs) const {
     const bool has_no_figure = std::ranges::none_of(fields_, [&](FieldIndex field) {
       return has_unit(schema_.fields[field]) && has_value(change.row[field]);
     });
     const auto gap = std::ranges::find_if(fields_, [&](FieldIndex field) {
       if (has_value(change.row[field]) || !change.alters(field)) return false;
+      if (is_priced && !holds_names(field)) return false;
       return change.record ? has_no_figure || habits_[field].is_usually_filled()
                            : body_ >= kLeastRows && habits_[field].is_usually_filled();
     });
@@ -232,10 +249,13 @@ class OddRows {
     if (signs.empty() && has_usual_word(change.row)) return {};
     if (change.record || filled(change.row) <= kMostCellsOfTrailer) add_foreign_form(change, signs);
     add_count(change, signs);
+    const std::size_t other_signs = signs.size();
     add_summaries(change, signs);
-    add_leap(change, signs);
+    // A split moves a price far, and a day with no trade leaves a gap beside it.
+    const bool is_priced = signs.size() == other_signs && has_price(change);
+    if (!is_priced) add_leap(change, signs);
     add_label(change, signs);
-    add_gap_or_disorder(change, signs);
+    add_gap_or_disorder(change, is_priced, signs);
     return signs;
   }
 

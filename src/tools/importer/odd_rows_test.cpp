@@ -62,7 +62,7 @@ struct OddRow : testing::Test {
     return read(end, options);
   }
 
-  static auto is_refused() { return AllOf(HasSubstr("line 22"), HasSubstr("--all-rows")); }
+  static auto is_refused() { return AllOf(HasSubstr("line 22"), HasSubstr("--keep-line 22")); }
 
   os::ScratchFolder folder;
   std::string layout;
@@ -119,6 +119,36 @@ TEST_F(OddRow, IsNoneThatIsOnlySparseNewOrRenamed) {
     EXPECT_EQ(load(end), kLoaded) << end;
   list("symbol,status,close,volume", "{0},Active,{2},{3}");
   for (const char* end : {"T,Halted,,", "END,Active,,20"}) EXPECT_EQ(load(end), kLoaded) << end;
+}
+
+TEST_F(OddRow, IsNoneThatHasAPriceAndNoVolume) {
+  list("symbol,name,close,volume", "{},{},{},{}");
+  for (const char* end : {"ZZ,Zeta plc,149.5,", "ZZ,Zeta plc,1492.5,120", "NOTE,FiscalNote,1.25,"})
+    EXPECT_EQ(load(end), kLoaded) << end;
+  list("symbol,close,volume", "{0},{2},{3}");
+  for (const char* end : {"ZZ,37.31,", "T,37.31,900", "DATA,12.50,"}) EXPECT_EQ(load(end), kLoaded) << end;
+  list("symbol,close,change,volume", "{0},{2},+{2}%,{3}");
+  for (const char* end : {"ZZ,149.25,unch,", "ZZ,149.00,-,", "ZZ,,Halted,"})
+    EXPECT_EQ(load(end), kLoaded) << end;
+}
+
+TEST_F(OddRow, IsNoneWhoseSourceHasNoNameForItToday) {
+  list("symbol,name,close,volume", "{},{},{},{}");
+  for (const std::string name : {"#N/A", "#N/A Invalid Security", "888", "**T Holdings"})
+    EXPECT_EQ(load("T," + name + ",149.25,900\n" + row("ZZ", 7)), kLoaded) << name;
+  for (const char* end : {"ZZ,N/A,,", "ZZ,,,", "NEW,#N/A,,"}) EXPECT_EQ(load(end), kLoaded) << end;
+}
+
+TEST_F(OddRow, IsNoneWhosePriceOnlyEqualsTheCount) {
+  list("symbol,close", "{0},{2}");
+  EXPECT_EQ(read("ZZZ,21.00"), kLoaded);
+}
+
+TEST_F(OddRow, ThatIsKeptLetsNoOtherRowIn) {
+  list("symbol,name,close,volume", "{},{},{},{}");
+  EXPECT_THAT(load("ZZ,Zeta plc,,"), is_refused());
+  EXPECT_EQ(load("ZZ,Zeta plc,,", {.kept_lines = {22}}), kLoaded);
+  EXPECT_THAT(load("ZZ,Zeta plc,,\nEND,OF FILE,,", {.kept_lines = {22}}), HasSubstr("--keep-line 23"));
 }
 
 }  // namespace

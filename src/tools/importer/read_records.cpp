@@ -79,17 +79,6 @@ class RecordReader {
     return columns;
   }
 
-  /// Those of them that have their fields' names only without their decoration.
-  [[nodiscard]] std::vector<std::size_t> decorated_columns(const TableFile& table) const {
-    std::vector<std::size_t> columns;
-    for (std::size_t at = 0; at < fields_.size(); ++at) {
-      const Field& field = schema_.fields[fields_[at]];
-      const std::size_t column = cells_[at].column();
-      if (has_unit(field) && !is_same_name(field.name, table.columns()[column])) columns.push_back(column);
-    }
-    return columns;
-  }
-
   /// The timestamp fields for which the formats that were `given` with this file have none.
   [[nodiscard]] std::vector<CountedTime> counted_times(const TableFile& table,
                                                        const std::vector<std::string>& given) const {
@@ -188,7 +177,7 @@ ImportedFile read_table(const std::filesystem::path& file, const Schema& schema,
   imported.has_spare_cells = table->has_spare_cells();
   imported.is_last_row_whole = table->row_ends().is_last_whole();
   ImportOptions with_units = given;
-  with_units.units = check_units(*table, reader.number_columns(), reader.decorated_columns(*table));
+  with_units.units = check_units(*table, reader.number_columns());
   imported.options = options_to_json(schema, with_units, *table);
   imported.is_trusted = options.trusted;
   reader.numbers().check(*table, imported.notes);

@@ -120,10 +120,8 @@ void RemarkFinder::Style::widen(const Style& other) {
 void RemarkFinder::preview(const csv::TableRow& row) {
   if (row.misquoted || is_suspect(row, first_filled(row))) return;
   styles_.resize(std::max(styles_.size(), row.cells.size()));
-  for (std::size_t column = 0; column < row.cells.size(); ++column) {
+  for (std::size_t column = 0; column < row.cells.size(); ++column)
     styles_[column].widen(Style::of(row.cells[column]));
-    previewed_.emplace(csv::trimmed(row.cells[column]));
-  }
 }
 
 RowSense RemarkFinder::judge(const csv::TableRow& row) {
@@ -164,18 +162,17 @@ bool RemarkFinder::counts_records(const csv::TableRow& row) const {
          std::ranges::count(row.cells, std::to_string(records_), csv::trimmed) > 0;
 }
 
-bool RemarkFinder::has_own_name(const csv::TableRow& row, std::size_t key) const {
+bool has_own_name(const csv::TableRow& row, std::size_t key) {
   const std::string_view label = csv::trimmed(row.cells[key]);
-  if (key != first_filled(row) || has_label_mark(label) || Style::of(label).words > 1) return false;
-  for (std::size_t column = key + 1; column < std::min(row.cells.size(), styles_.size()); ++column) {
-    const std::string_view cell = csv::trimmed(row.cells[column]);
-    const Style style = Style::of(cell);
-    const Style& usual = styles_[column];
-    if (csv::is_name(cell) && style.capital && usual.capital && (usual.lower_case || !style.lower_case) &&
-        !is_label(cell) && !previewed_.contains(cell))
-      return std::ranges::any_of(row.cells, csv::is_value);
-  }
-  return false;
+  if (key != first_filled(row) || !is_label_word(csv::folded_name(label))) return false;
+  const std::string start = csv::folded_name(label);
+  const auto is_name = [&](std::string_view cell) {
+    const std::string name = csv::folded_name(cell);
+    const std::string word = name.substr(0, name.find(' '));
+    return word.starts_with(start) && !is_label_word(word);
+  };
+  return std::ranges::any_of(std::span(row.cells).subspan(key + 1), is_name) &&
+         std::ranges::any_of(row.cells, csv::is_value);
 }
 
 RowSense RemarkFinder::judge_by_key(const csv::TableRow& row, std::size_t key) const {

@@ -1,8 +1,6 @@
 // Tells a file's records from the trailers, totals and headings among them.
 #pragma once
 
-#include <set>
-
 #include "base/csv/row_reader.h"
 
 namespace kestrel::importer {
@@ -11,6 +9,8 @@ namespace kestrel::importer {
 bool has_label_mark(std::string_view cell);
 /// One in small letters that trailers and totals are made of.
 bool is_label_word(std::string_view word);
+/// Its key is a label that cuts short the first word of its name, as a ticker does, and it has a figure.
+bool has_own_name(const csv::TableRow& row, std::size_t key);
 /// Its words, up to any colon or number, are all those of trailers and totals.
 bool is_label(std::string_view cell);
 
@@ -35,9 +35,6 @@ class RemarkFinder {
   [[nodiscard]] RowSense judge_by_key(const csv::TableRow& row, std::size_t key) const;
   /// Whether the row is just a label and the number of records above it, as "TRL,30,," may be.
   [[nodiscard]] bool counts_records(const csv::TableRow& row) const;
-  /// For a row with a label for its key: whether it has a figure, and a name like the records' and unlike
-  /// any.
-  [[nodiscard]] bool has_own_name(const csv::TableRow& row, std::size_t key) const;
   /// Counts a row that turned out to be a record after all.
   void add_record() { ++records_; }
   /// For a lone cell above a record: whether it is the title of a section, and cannot well be a key.
@@ -58,7 +55,6 @@ class RemarkFinder {
   [[nodiscard]] RowSense judge_suspect(const csv::TableRow& row, std::size_t column) const;
 
   std::vector<Style> styles_;
-  std::set<std::string, std::less<>> previewed_;  ///< The cells.
   std::size_t records_ = 0;
 };
 

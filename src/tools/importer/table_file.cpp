@@ -184,6 +184,10 @@ const csv::TableRow* TableFile::next_record() {
       pass_other_table(csv::StoredRow::copy_of(*row));
       return nullptr;
     }
+    if (options_.kept_lines.contains(row->line)) {
+      remarks_.add_record();
+      return row;
+    }
     RowSense sense = judge(*row);
     if (is_lone(*row)) {
       if ((sense != RowSense::kRecord || remarks_.is_title(*row)) && is_listed_key(*row)) return row;
@@ -221,7 +225,7 @@ RowSense TableFile::judge(const csv::TableRow& row) {
     sense = remarks_.counts_records(row) ? RowSense::kDoubtful : RowSense::kRecord;
   } else if (sense == RowSense::kRemark && has_records_shape(row)) {
     sense = remarks_.judge_by_key(row, key_column);
-    if (remarks_.has_own_name(row, key_column) && passed_over_.surroundings().totals_nothing(row))
+    if (has_own_name(row, key_column) && passed_over_.surroundings().totals_nothing(row))
       sense = RowSense::kDoubtful;
   }
   if (sense == RowSense::kRecord) remarks_.add_record();
@@ -397,8 +401,10 @@ void TableFile::check_row(const csv::TableRow& row) {
                     "have shifted them. If not, give --trust-file",
                     in_quotes(row.cells[0]), is_split ? "header" : "others"));
   }
-  if (!doubt_.empty())
-    throw InputError(fmt::format("{} looks like {}. If it is a record, give --all-rows", shown(row), doubt_));
+  if (!doubt_.empty()) {
+    const std::string option = other_header_ ? "--all-rows" : fmt::format("--keep-line {}", row.line);
+    throw InputError(fmt::format("{} looks like {}. If it is a record, give {}", shown(row), doubt_, option));
+  }
   row_ends_.add(row);
   if (is_lone(row)) return;
   Width& width = widths_.try_emplace(row.cells.size(), Width{row.line}).first->second;

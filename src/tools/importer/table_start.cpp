@@ -46,6 +46,7 @@ bool has_word_for_key(std::span<const csv::StoredRow> rows, std::size_t index, s
 bool is_own_header(std::span<const csv::StoredRow> rows, std::size_t index, const ImportOptions& options,
                    std::size_t key) {
   const csv::StoredRow& row = rows[index];
+  if (options.kept_lines.contains(row.line)) return false;
   const std::vector<std::string>& known = options.known_header;
   if (2 * count_known(row, options.column_names) > options.column_names.size() ||
       (!known.empty() && count_known(row, known) == known.size()))
@@ -60,8 +61,8 @@ bool is_own_header(std::span<const csv::StoredRow> rows, std::size_t index, cons
   if (is_above_values && !may_be_record(rows, index, key)) return true;
   if (options.all_rows || options.trusted) return !options.all_rows;
   throw InputError(
-      fmt::format("line {}, which starts {}, may be the file's own header or a record. Give --all-rows to "
-                  "keep it, or --trust-file to leave it out",
+      fmt::format("line {0}, which starts {1}, may be the file's own header or a record. Give --keep-line "
+                  "{0} to keep it, or --trust-file to leave it out",
                   row.line, in_quotes(row.cell(0))));
 }
 

@@ -3,9 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <iterator>
 #include <regex>
-#include <sstream>
 
 #include "base/csv/column_name.h"
 #include "base/record/text.h"
@@ -43,19 +41,6 @@ bool is_no_unit(std::string_view unit) {
   return std::regex_match(csv::folded_name(unit), kWords);
 }
 
-/// For what stands in brackets after a column's name. A word that this lacks only causes a needless doubt.
-bool leaves_numbers_alone(const std::string& remark) {
-  static const std::regex kPlain(
-      R"(\b(in|per|share|(un)?adj(usted)?|class \w|local|base|currency|ccy|usd|eur|gbp|chf|jpy|inr|rs|us|)"
-      R"(official|last|close|bid|ask|mid|net|gross|clean|dirty|today|delayed|eod|required|optional)\b|)"
-      R"(^\d$|\d+([-/.:]\d\d?){2}\d*|\d\d?:\d\d)",
-      std::regex::icase);
-  static const std::regex kSigns(R"([.,/])");
-  std::istringstream rest(std::regex_replace(std::regex_replace(remark, kPlain, " "), kSigns, " "));
-  return std::all_of(std::istream_iterator<std::string>(rest), {},
-                     [](const std::string& word) { return is_currency(word) || is_no_unit(word); });
-}
-
 struct StatedUnit {
   std::string column;  ///< Empty for the whole file.
   std::string unit;
@@ -86,8 +71,7 @@ bool names_unit(std::string_view column, std::string_view unit) {
 
 }  // namespace
 
-std::vector<std::string> check_units(const TableFile& table, std::span<const std::size_t> columns,
-                                     std::span<const std::size_t> decorated) {
+std::vector<std::string> check_units(const TableFile& table, std::span<const std::size_t> columns) {
   const ImportOptions& options = table.options();
   std::vector<std::string> of_columns = options.units;
   std::vector<std::string> of_file = options.units;
@@ -107,15 +91,6 @@ std::vector<std::string> check_units(const TableFile& table, std::span<const std
     }
     check(stated, expected, options.is_first_file);
     if (is_new && column_of_entry(stated.entry()) == stated.column) entries.push_back(stated.entry());
-  }
-  for (const std::size_t column : decorated) {
-    const std::string& name = table.columns()[column];
-    if (csv::symbol_in(name).empty() || name.starts_with('[') || name.starts_with('(')) continue;
-    const StatedUnit stated{name, unit_in(name), table.header_line()};
-    if (leaves_numbers_alone(stated.unit)) continue;
-    const std::vector<std::string> expected = table.entries_for(column, of_columns);
-    check(stated, expected, options.is_first_file);
-    if (expected.empty() && column_of_entry(stated.entry()) == name) entries.push_back(stated.entry());
   }
   for (const auto& [unit, line] : table.passed_over().units()) {
     const auto is_named = [&unit = unit](const std::string& name) { return names_unit(name, unit); };

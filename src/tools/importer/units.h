@@ -11,9 +11,7 @@ inline bool has_unit(const Field& field) {
 
 /// For a table that has been read to its end. Gives ImportOptions::units, with those that the file
 /// states for these columns of numbers or for all. Throws InputError for one that is not the feed's, or is
-/// not known to leave the numbers as they are. The `decorated` columns have more in their names than their
-/// fields have, which may be a unit too.
-std::vector<std::string> check_units(const TableFile& table, std::span<const std::size_t> columns,
-                                     std::span<const std::size_t> decorated = {});
+/// not known to leave the numbers as they are.
+std::vector<std::string> check_units(const TableFile& table, std::span<const std::size_t> columns);
 
 }  // namespace kestrel::importer
