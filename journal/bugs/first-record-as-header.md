@@ -13,6 +13,6 @@ figures, or only the key is in capitals, the file is refused with both options.
 **Test.** `TwoReadings.OfTheFirstRowAreRefusedUnlessItNamesAKey`.
 
 **Above nothing but text,** `Sym,Descr` was still loaded as a record. A first row is now refused with both options if its key has small
-letters, most keys below have none, and it has no figure. The cost is that an unlisted `ABRpA` in that place needs `--all-rows`.
+letters, most keys below have none, and it has no figure. The cost is that an unlisted `ABRpA` in that place needs `--keep-line`.
 `SYM,DESCR` is spelled as a ticker and its name are, so nothing tells it from a record, and the manual says so. Test:
 `TwoReadings.OfAnUnknownHeaderAboveTextMakeNoRecordOfIt`.

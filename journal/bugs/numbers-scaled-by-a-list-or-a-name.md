@@ -11,11 +11,9 @@ beside a currency, and in more spellings.
 
 **Test.** `TwoReadings.OfAMarkAreNotSettledByAList` and `OfAScaledColumnFillNoField`.
 
-**An unknown word.** `cap (miljoner)` still filled `cap`. The list is now turned round: brackets that a field of numbers lacks must hold a
-currency, a date or words that are known to be harmless. Anything else is a unit, which `create` remembers and a load must know.
-The cost is `--unit` for an unknown harmless word. Any three capitals still pass for a currency. Tests:
-`TwoReadings.OfAnUnknownWordForAScaleFillNoField` and `OfAnUnknownWordInBracketsAreSettledByTheUnitOrTheFirstFile`.
+**Still open.** `cap (miljoner)` fills `cap`, unless the comparison with the feed's numbers refuses it. Taking every unknown word in brackets
+for a unit was tried and [undone](ordinary-files-refused-by-new-doubts.md). The strict expected failure is `TwoReadings.OfAnUnknownWordForAScaleFillNoField`.
 
 **A time.** Between semicolons, `17.30` made `164.655` in another column a decimal. Unless the separator is a comma, a cell that could be
-a time of day now proves the point for its own column alone. The cost is `--decimal-mark` for a small file whose only other decimals look
+a time of day, other than one such as `0.20` or `4.25`, now proves the point for its own column alone. The cost is `--decimal-mark` for a small file whose only other decimals look
 like times. Tests: `TwoReadings.OfAMarkAreNotSettledByATimeBetweenSemicolons` and `OfAMarkAreSettledByAPriceThatIsNoTimeOrByItsOwnColumn`.

@@ -15,11 +15,12 @@ note.
 **Test.** `TwoReadings.OfAKeyThatStartsLikeALabelDropNoRecord` and `OfANameThatEndsLikeALabelDropNoRecord`.
 
 **A label with a name.** `Total,TOTALENERGIES,55.1,` was still passed over unless its key was listed. `create` and `load` now refuse a row
-with one word for its key, a figure, and a name that the first rows lack, unless a figure is a column's sum or the count of records.
-The cost is that `Average,All shares,12.5,` needs `--footer-rows`. Tests: `TwoReadings.OfAnUnlistedKeyThatIsALabelDropNoRecord` and
+with one word for its key, a figure, and a name whose first word the key cuts short, unless a figure is a column's sum or the count of records.
+The cost is that `Total,Totalt,12.5,` needs `--footer-rows`. Tests: `TwoReadings.OfAnUnlistedKeyThatIsALabelDropNoRecord` and
 `OfATotalWithWordsNeedNoOptionIfTheRecordsBearItOut`.
 
-With no name, as in `Last,5,`, an unlisted key has the very form of `Average,5,`. The manual states that such a row is taken for no record.
+With no name, as in `Last,5,`, an unlisted key has the very form of `Average,5,`. With another name, as in `Total,Acme,55.1,`, it has that of
+`Total,NYSE,55.1,`. The manual states that such a row is taken for no record.
 
 **A count in brackets.** `(37 rows)` was refused as a bad row. It is now a trailer, whose count must agree. Test:
 `TwoReadings.OfACountInBracketsNeedNoOption`.

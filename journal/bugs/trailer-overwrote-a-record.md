@@ -6,7 +6,7 @@
 
 **Cause.** Since f96546fb a listed key made a record of any row, even of one that counts the records.
 
-**Fix and cost.** Such a row is refused as doubtful. A real record with a label for its key, and that count for its only value, needs `--all-rows`.
+**Fix and cost.** Such a row is refused as doubtful. A real record with a label for its key, and that count for its only value, needs `--keep-line`.
 
 **Test.** `TwoReadings.OfATrailerWhoseLabelIsAListedKeyOverwriteNoRecord`.
 

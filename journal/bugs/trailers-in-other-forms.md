@@ -28,8 +28,9 @@ Now a count needs a row of few cells, and a row with a word that its column usua
 The rule was shaped on those files. With another seed, no excerpt was refused, and one reading of the tables was: the last of six rows
 renamed its record and cleared its dividend.
 
-**Cost.** A real last row with two signs needs `--all-rows`: one that erases its record's name, say, or renames it and clears its price. So
-does a row anywhere that alone renames its record to a figure or to text with a label's mark. A load reads a few more records first.
+**Cost.** A real last row with two signs needs `--keep-line`: one that erases its record's name, say, or renames it and clears its price. So
+does a row anywhere that alone renames its record to text with a label's mark. A load reads a few more records first.
+The signs were [narrowed later](ordinary-files-refused-by-new-doubts.md).
 
 **What no rule can tell.** A row with one sign is also what an ordinary file has. `Most active,KEY,1.5,88000` among the records is, byte for
 byte, the row of a company that has changed its name, and `AVG,` under `symbol,close` is that of one with no price. Both are loaded.

@@ -109,8 +109,9 @@ class OddRows {
   [[nodiscard]] bool is_foreign(const Row& row, FieldIndex field) const {
     const CellForm form = form_of(row[field]);
     const ColumnHabits& habits = habits_[field];
-    return form != CellForm::kEmpty && schema_.fields[field].type == FieldType::kText &&
-           2 * habits.count(CellForm::kEmpty) < body_ &&
+    // Words such as "unch" or "Halted" stand among figures on ordinary days.
+    return form != CellForm::kEmpty && form != CellForm::kWords &&
+           schema_.fields[field].type == FieldType::kText && 2 * habits.count(CellForm::kEmpty) < body_ &&
            habits.count(form) <= std::min(body_ / kRowsPerStray, kMostStrays) && !is_stand_in(row[field]);
   }
 
@@ -159,7 +160,7 @@ class OddRows {
   void add_foreign_form(const Change& change, Signs& signs) const {
     const auto foreign = std::ranges::find_if(fields_, [&](FieldIndex field) {
       const bool is_priced_figure = form_of(change.row[field]) == CellForm::kFigure && has_price(change);
-      return is_foreign(change.row, field) && habits_[field].tells_rows_apart() && !is_priced_figure &&
+      return is_foreign(change.row, field) && !is_priced_figure &&
              (!change.record || form_of((*change.record)[field]) != form_of(change.row[field]));
     });
     if (foreign != fields_.end()) signs.push_back("is unlike the other rows in " + name(*foreign));

@@ -89,6 +89,11 @@ TEST_F(OddRow, ThatIsATrailerOverwritesNoRecordOfNumbers) {
     EXPECT_EQ(load(end), kLoaded) << end;
 }
 
+TEST_F(OddRow, ThatIsATrailerPutsNoFigureAmongWords) {
+  list("symbol,status,close,volume", "{0},Active,{2},{3}");
+  EXPECT_THAT(load("T,7,,"), is_refused());
+}
+
 TEST_F(OddRow, ThatIsARemarkOverwritesNoRecord) {
   list("name,symbol,close,volume", "{1},{0},{2},{3}");
   for (const std::string remark : {"#Most active", "* Most active", "Most active: today"}) {
@@ -142,6 +147,13 @@ TEST_F(OddRow, IsNoneWhoseSourceHasNoNameForItToday) {
 TEST_F(OddRow, IsNoneWhosePriceOnlyEqualsTheCount) {
   list("symbol,close", "{0},{2}");
   EXPECT_EQ(read("ZZZ,21.00"), kLoaded);
+}
+
+TEST_F(OddRow, IsNoneThatHasTwoSignsByChance) {
+  list("symbol,name,close,volume", "{},{},{},{}");
+  for (const std::string& end :
+       {std::string("NEW,New plc,21.00,"), "T,Funds: Growth,149.25,900\n" + row("ZZ", 7)})
+    expect_failure("may be a trailer or a remark", [&] { EXPECT_EQ(load(end), kLoaded); });
 }
 
 TEST_F(OddRow, ThatIsKeptLetsNoOtherRowIn) {
