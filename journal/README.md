@@ -136,12 +136,9 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Other commands under a used number were acknowledged, and never applied](bugs/other-commands-under-a-used-number.md)
 - [An old permit outranked a history that had gone on](bugs/old-permit-outranked-later-updates.md)
 - [A server whose restore was done again elsewhere could not join](bugs/superseded-permit-kept-its-server-out.md)
-- [Full records were passed over as remarks or totals](bugs/records-taken-for-remarks.md)
-- [With `--columns`, a first record was dropped as a header, and a header was kept as a record](bugs/first-record-as-header.md)
 - [A list proved a decimal comma, and a column in millions filled a plain field](bugs/numbers-scaled-by-a-list-or-a-name.md)
 - [Some rolls and holdings are still misread after the last fixes](bugs/files-after-the-last-fixes.md)
 - [A roll deleted a key that another source still listed](bugs/roll-deletes-a-shared-key.md)
-- [A trailer overwrote the record whose key was its label](bugs/trailer-overwrote-a-record.md)
 - [Expired keys stayed after an unnamed source changed its columns](bugs/new-columns-keep-expired-keys.md)
 - [A roll guessed whether an unnamed load was another source's](bugs/unnamed-loads-guessed.md)
 - [A take-over stripped a smaller source of its keys](bugs/take-over-stripped-a-source.md)
@@ -149,8 +146,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Rolls deleted under limits, pages and omissions, and after a cut between rows](bugs/short-files-that-looked-usual.md)
 - [Whole files were refused for a name, a code, a weekday or a section](bugs/names-and-sections-refused-rolls.md)
 - [A write that closes its connection at once was refused more often than it need be](bugs/write-and-close-refused.md)
-- [A load took a file in which every price was tenfold](bugs/tenfold-prices.md)
 - [Trailers and remarks in other forms still overwrote a listed record](bugs/trailers-in-other-forms.md)
+- [New doubts refused ordinary files, and their advice made a record of a trailer](bugs/ordinary-files-refused-by-new-doubts.md)
 - [Three kinds of clear file are refused as ambiguous](bugs/clear-files-refused-as-ambiguous.md)
 - [Notes, sentences and classes in holdings were passed over](bugs/holdings-notes-and-classes.md)
 - [A company's name passed for a fund's](bugs/names-like-a-funds.md)
@@ -194,6 +191,10 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [Full records were passed over as remarks or totals](bugs/records-taken-for-remarks.md)
+- [With `--columns`, a first record was dropped as a header, and a header was kept as a record](bugs/first-record-as-header.md)
+- [A trailer overwrote the record whose key was its label](bugs/trailer-overwrote-a-record.md)
+- [A load took a file in which every price was tenfold](bugs/tenfold-prices.md)
 - [A broadcaster that could not send kept the feed off the air](bugs/mute-broadcaster.md)
 - [A publisher whose writes were all refused looked live](bugs/refused-writes-hid-silence.md)
 - [A batch that was left open committed with the next](bugs/nested-multi.md)
