@@ -11,6 +11,7 @@ Two rules gave new wrong totals that were called complete, and others made ordin
 | An owner's `Smith Holdings LLC` under `Name` was partial. | It was taken for each security's name. | Narrowed. A name beside several symbols is not compared. |
 | `John Deere & Co` and `Compagnie de Saint-Gobain SA` were partial. | A word before the feed's name meant a receipt. | Undone. Such names are likelier than a receipt in a word that we do not know. |
 | `Settled`, `Pledged` or `Imported` beside a value, and `Uncategorized` or `Not rated` in every line, were partial. | Any unknown participle was an event, and any `to` or `not` a denial. | Narrowed to seven words of parting, a participle with whither or how much, and phrases such as `to own`. |
+| A long note with the word `note` in every line was partial. | A word of debt counted anywhere in a repeated note. | Undone. It counts as it does in any note that says what the line is. |
 | `% Ownership` of 0.35 and `Shares/Par ($)` were partial. | The header's `%` was ignored, and its currency was taken for the shares' unit. | Both are complete. |
 | `REFEX,Corporate Bond,25000` was valued as shares. | Five letters that end in X made a mutual fund. | Not for round thousands of corporate bonds. |
 | `ADM,Admiral Group plc` passed for the feed's ADM. | `Admiral` made a fund. | Not as the first word. |

@@ -293,7 +293,10 @@ bool may_turn_line(std::string_view note) {
     return is_joiner(word) && is_one_of(next, {"own", "owned", "mine", "ours", "held", "yet", "longer", "be",
                                                "purchase", "purchased", "bought"});
   };
-  const auto turns = [&](const std::string& word) { return !is_joiner(word) && may_turn_note(word); };
+  // A word of debt, such as "note", is judged with the line's class.
+  const auto turns = [&](const std::string& word) {
+    return !is_joiner(word) && !labels_debt(word) && may_turn_note(word);
+  };
   return tells_of_event(note) ||
          ((std::ranges::any_of(words, turns) || std::ranges::adjacent_find(words, denies) != words.end()) &&
           !is_plain_note(note));

@@ -195,6 +195,7 @@ TEST(WholeFiles, AStateOrAStatisticBesideALineIsNoDoubt) {
   for (const char* text :
        {"Symbol,Quantity,Category / AAA,6,Uncategorized / BBB,2,Uncategorized",
         "Symbol,Quantity,Notes / AAA,6,Not rated / BBB,2,Not rated", "Symbol,Shares/Par ($) / AAA,10",
+        "Symbol,Quantity,Note / AAA,6,note note note / BBB,2,note note note",
         "Symbol,Shares,Price,Value,% Ownership / AAA,10,10,100,0.35"})
     EXPECT_EQ(worth(text), "100 USD") << text;
 }
