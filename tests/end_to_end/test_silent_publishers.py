@@ -7,7 +7,7 @@ import tomllib
 import pytest
 import redis
 
-from harness import wait_until
+from harness import kestrel as command, wait_until
 from server_rig import edit_settings, send_batch, standbys
 from test_reused_numbers import answered
 
@@ -102,3 +102,22 @@ def test_a_publisher_whose_writes_are_all_refused_for_good_is_named_until_one_co
 
             wait_until(lambda: not silent_after(lambda: client.hset("K0002", "volume", 1)), "a sign of life")
             wait_until(lambda: silent_after(lambda: send_batch(client, *batch)), f"its name after {why}")
+
+
+def test_a_load_is_a_sign_of_life_though_it_changes_nothing_but_not_if_it_is_refused(make_feed, tmp_path):
+    feed = make_feed("--publisher", "quotes", start=False)
+    (server,) = feed.servers
+    edit_settings(server, '^name = "quotes"', 'name = "quotes"\nsilence_deadline_ms = 2000')
+    feed.start()
+    file = tmp_path / "roll.csv"
+
+    def silent_after_roll(keys):
+        file.write_text("symbol,volume\n" + "".join(f"N{number},1\n" for number in range(keys)))
+        options = ["--config", server.config, "--publisher", "quotes", "--source", "vendor"]
+        done = command("load", file, "--replace", *options, check=False)
+        assert (done.returncode == 0) == (keys == 40), done.stderr
+        return wait_until(server.status)["silent_publishers"]
+
+    silent_after_roll(40)
+    wait_until(lambda: silent_after_roll(10), "its name while its rolls are refused")
+    wait_until(lambda: not silent_after_roll(40), "a sign of life")

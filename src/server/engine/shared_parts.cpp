@@ -4,6 +4,7 @@
 
 #include "base/record/text.h"
 #include "server/failover/leadership.h"
+#include "server/resp/writer.h"
 
 namespace kestrel::engine {
 namespace {
@@ -39,7 +40,7 @@ SharedParts::SharedParts(const settings::ServerConfig& settings, Host host)
 void SharedParts::submit(std::uint64_t stream, Batch batch, ingest::InflightBatches::Done done, Instant now,
                          const resp::ClosedTest& closed) {
   if (!batch.publisher.empty()) publishers.count_writes(batch);
-  if (std::string writer = sequencer::writer_of(batch); !writer.empty() && publishers.has_deadline(writer)) {
+  if (std::string writer = resp::writer_of(batch); !writer.empty() && publishers.has_deadline(writer)) {
     done = [this, writer = std::move(writer), now, reply = std::move(done)](resp::Receipt receipt) {
       publishers.judged_write(writer, receipt.status, now);
       reply(std::move(receipt));

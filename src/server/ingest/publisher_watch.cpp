@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "server/resp/writer.h"
+
 namespace kestrel::ingest {
 
 PublisherWatch::PublisherWatch(const std::vector<settings::PublisherConfig>& publishers, Instant now)
@@ -32,7 +34,9 @@ void PublisherWatch::heard_from(const std::string& name, Instant when) {
 void PublisherWatch::offered_write(const std::string& name, Instant when) {
   const std::scoped_lock lock(mutex_);
   const auto found = watched_.find(name);
-  if (found != watched_.end() && !found->second.refused) found->second.hear_here(when);
+  if (found == watched_.end()) return;
+  Watched& watched = found->second;
+  if (!watched.refused || when - *watched.refused > watched.deadline) watched.hear_here(when);
 }
 
 void PublisherWatch::judged_write(const std::string& name, resp::Receipt::Status status, Instant when) {
@@ -40,8 +44,8 @@ void PublisherWatch::judged_write(const std::string& name, resp::Receipt::Status
   const auto found = watched_.find(name);
   if (found == watched_.end()) return;
   Watched& watched = found->second;
-  if (status == resp::Receipt::Status::kRejected) watched.refused = true;
-  if (status == resp::Receipt::Status::kAcknowledged && std::exchange(watched.refused, false))
+  if (status == resp::Receipt::Status::kRejected) watched.refused = when;
+  if (status == resp::Receipt::Status::kAcknowledged && std::exchange(watched.refused, std::nullopt))
     watched.hear_here(when);
 }
 
@@ -77,7 +81,7 @@ void PublisherWatch::take(const sequencer::ForwardRequest& request, std::optiona
                            : now;
   for (const sequencer::Submission& submission : request.submissions) {
     const Batch& batch = *submission.batch;
-    if (!batch.spoilt) offered_write(sequencer::writer_of(batch), when);
+    if (!batch.spoilt) offered_write(resp::writer_of(batch), when);
   }
 }
 

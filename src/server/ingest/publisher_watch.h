@@ -25,8 +25,8 @@ class PublisherWatch {
 
   /// Ignores a name that has no deadline.
   void heard_from(const std::string& name, Instant when);
-  /// A write is a sign of life as it arrives, unless the last one was refused for good. The publisher's
-  /// values are then frozen, however much it sends.
+  /// A write is a sign of life as it arrives, unless the last one was refused for good within its deadline.
+  /// The publisher's values are then frozen, however much it sends.
   void offered_write(const std::string& name, Instant when);
   /// Takes in what became of a write. The first that commits after such a refusal counts as of `when`.
   void judged_write(const std::string& name, resp::Receipt::Status status, Instant when);
@@ -76,7 +76,7 @@ class PublisherWatch {
     std::optional<FeedTime> replayed;  ///< Until it can be dated.
     std::optional<Instant> logged;     ///< What `heard` was at the last call of news().
     std::optional<Instant> added;      ///< If not at the start.
-    bool refused = false;
+    std::optional<Instant> refused;    ///< When its last write was, if that was refused for good.
     std::vector<std::string> key_prefixes;
     std::vector<std::string> fields;
 

@@ -19,6 +19,16 @@ TEST(PublisherWatch, ASilentPublisherStaysSoAcrossARestartUntilItSpeaks) {
   EXPECT_EQ(watch.silent({"b"}, kStart + 3s), Names{"a"});
 }
 
+TEST(PublisherWatch, ARefusalOfLongAgoDiscountsNoWrite) {
+  PublisherWatch watch({{.name = "a", .silence_deadline = 2s}}, kStart);
+  watch.judged_write("a", resp::Receipt::Status::kRejected, kStart);
+  watch.offered_write("a", kStart + 1s);
+  EXPECT_THAT(watch.silent({}, kStart + 2500ms), testing::ElementsAre("a"));
+  // It may have written through other servers since.
+  watch.offered_write("a", kStart + 60s);
+  EXPECT_THAT(watch.silent({}, kStart + 61s), testing::IsEmpty());
+}
+
 TEST(PublisherWatch, AReloadRenewsNoDeadlineAndStartsANewOne) {
   PublisherWatch watch({{.name = "a", .silence_deadline = 9s}}, kStart);
   watch.reload({{.name = "a", .silence_deadline = 2s}, {.name = "b", .silence_deadline = 2s}}, kStart + 5s);

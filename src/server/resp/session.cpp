@@ -5,6 +5,7 @@
 #include "base/record/time_spelling.h"
 #include "server/resp/access.h"
 #include "server/resp/load_commands.h"
+#include "server/resp/writer.h"
 
 namespace kestrel::resp {
 namespace {
@@ -223,7 +224,7 @@ void Session::run_alone(const CommandSpec& spec, Words words) {
 void Session::add(Work work) {
   if ((outdated_ || given_up_) && work.writes())
     return reply_error(temporary_refusal(work.effect, given_up_ ? kClosedMeanwhile : kOutOfTouch));
-  if (work.writes() && !work.batch.spoilt) shared_.feed.offered_write(work.batch.publisher, arrival_.last);
+  if (work.writes() && !work.batch.spoilt) shared_.feed.offered_write(writer_of(work.batch), arrival_.last);
   const auto& sequence = work.batch.sequence;
   work.batch.follows_zero =
       sequence && sequence->second == 1 && zero_starts_.has(work.batch.publisher, sequence->first);

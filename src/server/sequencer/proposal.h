@@ -14,7 +14,7 @@ namespace kestrel::sequencer {
 struct Decision {
   OriginId origin = 0;
   Ticket ticket = 0;
-  std::string writer;  ///< From writer_of.
+  std::string writer;  ///< From resp::writer_of.
   std::optional<RetryKey> remember;
   /// An acknowledgement at version 0 stands for the version that commits this decision.
   resp::Receipt receipt;

@@ -4,6 +4,7 @@
 
 #include "base/record/assert.h"
 #include "format/report_codec/section_codec.h"
+#include "server/resp/writer.h"
 #include "server/sequencer/batch_gate.h"
 #include "server/sequencer/timing.h"
 
@@ -17,7 +18,7 @@ constexpr std::string_view kMightUndo = "the connection is closed, and the write
 Decision decide(const Waiting& batch, resp::Receipt receipt) {
   return {.origin = batch.submission.origin,
           .ticket = batch.submission.ticket,
-          .writer = writer_of(*batch.submission.batch),
+          .writer = resp::writer_of(*batch.submission.batch),
           .receipt = std::move(receipt)};
 }
 

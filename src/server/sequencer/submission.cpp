@@ -113,14 +113,6 @@ void mark_if_late(ForwardRequest& request, Version head, Duration interval) {
   for (Submission& submission : request.submissions) submission.late = interval * missed > allowed;
 }
 
-std::string writer_of(const Batch& batch) {
-  const bool only_reads = !batch.sequence && !batch.commands.empty() &&
-                          std::ranges::all_of(batch.commands, [](const Command& command) {
-                            return command.kind == Command::Kind::kRead;
-                          });
-  return only_reads ? std::string() : batch.publisher;
-}
-
 Bytes encode_forward_request(const ForwardRequest& request) {
   Bytes bytes;
   Writer out(bytes);

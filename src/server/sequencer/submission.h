@@ -48,9 +48,6 @@ void mark_if_late(ForwardRequest& request, Version head, Duration interval);
 /// Roughly a batch's size in bytes before any coding. Never zero.
 std::size_t weight_of(const Batch& batch);
 
-/// Its publisher's name, or none if it only reads.
-std::string writer_of(const Batch& batch);
-
 Bytes encode_forward_request(const ForwardRequest& request);
 /// Throws FormatError.
 ForwardRequest decode_forward_request(ByteView bytes);

@@ -21,7 +21,7 @@ class BatchNumbers {
   void spend_next(FeedLink& link);
 
  private:
-  /// The servers know an earlier release's loader by "load-".
+  /// The servers know this loader by its start, and an earlier release's by "load-".
   std::string publisher_ = "loader-" + unique_tag();
   std::uint64_t sequence_ = 0;
 };
