@@ -13,6 +13,10 @@ A spoilt batch and a forwarded read never count.
 
 **What was weighed.** To count only acknowledged writes would be simpler. But a publisher would then be named whenever one large batch waited for the air, or the feed said `TRYAGAIN`.
 
-**Cost.** The first refused write still counts, on each server that it is sent to. Each batch's decision carries its publisher's name.
+**What failed on the way.** Another model tester found that a source whose every roll was refused still looked live, since a loader spends a number before it judges its file. Such a batch
+no longer counts. And a standby kept a refusal for ever, so at a takeover a healthy publisher with a deadline of 300 ms was named for 0.1 s. A refusal is now forgotten after one deadline.
 
-**Test.** `test_a_publisher_whose_writes_are_all_refused_for_good_is_named_until_one_commits`, which failed without the fix.
+**Cost.** A publisher that gets `TRYAGAIN` for ever, or sends empty batches, still counts as alive. The first refused write still counts, on each server that it is sent to. Each batch's decision carries its publisher's name.
+
+**Tests.** `test_a_publisher_whose_writes_are_all_refused_for_good_is_named_until_one_commits`, `test_a_load_is_a_sign_of_life_though_it_changes_nothing_but_not_if_it_is_refused`
+and `PublisherWatch.ARefusalOfLongAgoDiscountsNoWrite`. Each failed without its fix.
