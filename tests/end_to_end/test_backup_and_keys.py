@@ -231,6 +231,32 @@ def test_another_feeds_key_is_refused_before_it_can_retire_the_true_one(make_fee
     assert server.status()["air"]["key_serial"] == 1
 
 
+@pytest.mark.parametrize("rotations, words", [(1, "serial 2 is another key's"), (2, "serial 2 is retired")])
+def test_a_key_from_an_old_copy_of_the_root_key_is_refused_aloud(make_feed, tmp_path, rotations, words):
+    feed = make_feed()
+    server, old_root = feed.servers[0], shutil.copy(feed.folder / "root.key", tmp_path / "old-root.key")
+    for serial in range(2, 2 + rotations):
+        install(rotate(feed, tmp_path / f"{serial}.key"), server)
+        wait_until(lambda s=serial: server.status()["air"]["key_serial"] == s, "the new key")
+        # A key retires those before it only once it is committed, as it is by the time a write is.
+        server.redis().hset("K0001", "bid", serial)
+
+    kestrel("rotate-key", "--root", old_root, "--out", tmp_path / "stale.key")
+    install(tmp_path / "stale.key", server)
+    wait_until(lambda: "keeping the old settings" in server.log.read_text(), "the refusal")
+    status = kestrel("status", server.config, check=False)
+    assert status.returncode == 1 and words in status.stdout and words in server.log.read_text()
+    assert f"--above-serial {serial}" in status.stdout
+    server.redis().hset("K0001", "bid", "4.00")
+
+    kestrel("rotate-key", "--root", old_root, "--above-serial", serial, "--out", tmp_path / "good.key")
+    install(tmp_path / "good.key", server)
+    wait_until(lambda: server.status()["air"]["key_serial"] == serial + 1, "the good key")
+    feed.wait_until_healthy()
+    restart(server)
+    assert bid_of(read_bid(feed, tmp_path / "state")) == "4.00"
+
+
 def test_a_restore_on_offline_bundles_establishes_the_current_key(make_feed, tmp_path):
     feed = make_feed(servers=3)
     first, backup, key = feed.servers[0], tmp_path / "backup", rotate(feed, tmp_path / "new.key")

@@ -2,12 +2,13 @@
 
 import os
 import signal
+import time
 
 import pytest
 from selenium.webdriver.common.by import By
 
 from harness import kestrel, wait_until
-from server_rig import Publisher, Uplink, members, standbys
+from server_rig import Publisher, Uplink, edit_settings, members, standbys
 from test_server_machine_faults import with_wall_clock
 from test_server_operation import fetch
 
@@ -108,3 +109,38 @@ def test_a_rolling_restart_that_waits_for_status_always_leaves_every_vote(make_f
         assert [member["seat"] for member in members(server)["members"]] == ["voter"] * 3
         publisher.advance()
     publisher.check(feed.servers[0])
+
+
+def test_a_standby_that_hears_nothing_of_the_air_is_not_healthy(make_feed, all_say):
+    feed = make_feed(servers=3)
+    deaf = standbys(feed)[0]
+    settings = deaf.config.read_text()
+    deaf.stop()
+    edit_settings(deaf, r'^group = "[0-9.]*', 'group = "239.255.77.99')
+    deaf.start()
+    all_say(feed.servers, False, f"{deaf.name} does not hear the air")
+    deaf.stop()
+    deaf.config.write_text(settings)
+    all_say(feed.start().servers, True, "The feed is healthy")
+
+
+def test_a_fade_at_every_monitor_is_blamed_on_no_server(make_feed):
+    feed = make_feed(servers=3, start=False)
+    uplink = Uplink(feed)
+    feed.start()
+    uplink.cut = {server.name for server in feed.servers}
+    time.sleep(13)
+    uplink.cut = set()
+    feed.wait_until_healthy()
+    uplink.close()
+    assert not any("does not hear the air" in server.log.read_text() for server in feed.servers)
+
+
+def test_a_server_whose_data_folder_has_gone_is_not_healthy(make_feed, all_say):
+    feed = make_feed(servers=3)
+    server = feed.servers[2]
+    server.data.rename(server.bundle / "away")
+    all_say(feed.servers, False, "s3 has lost its data folder")
+    server.data.mkdir(exist_ok=True)
+    time.sleep(2)
+    assert "s3 has lost its data folder." in server.status()["problems"]

@@ -188,3 +188,37 @@ def test_a_restore_revokes_a_credential_that_only_other_servers_list(make_feed, 
     for server in feed.servers:
         client(feed, server, "kept").hset("K0001", "bid", 2)
         assert not admits(feed, server, "gone")
+
+
+def test_a_restore_revokes_a_credential_that_only_a_late_server_lists(make_feed, tmp_path):
+    feed = make_feed(*TWO_PUBLISHERS, servers=3, start=False)
+    (first, second, late), backup = feed.servers, tmp_path / "feed.backup"
+    shutil.copy(next(first.data.rglob("*.checkpoint")), backup)
+    feed.start()
+    remove([first, second], "gone")
+    wait_until(lambda: not admits(feed, late, "gone"), "the revocation")
+    feed.kill()
+    shutil.rmtree(first.data)
+    kestrel("restore", "--config", first.config, backup, "--publishers", "kept")
+    first.start()
+    second.start()
+    wait_until(lambda: first.status() and second.status(), "the start")
+    kestrel("replace", "--config", first.config, late.name, "--confirm-off")
+    wait_until(lambda: first.status().get("on_air") and second.status().get("on_air"), "the restored feed")
+
+    # A credential that is added meanwhile is no stranger.
+    (feed.folder / "new.credential").write_text("ab" * 32)
+    for server in feed.servers:
+        with server.config.open("a") as settings:
+            settings.write(f'\n[[publishers]]\nname = "new"\ncredential = "{credential(feed, "new")}"\n')
+        if server is not late:
+            reload(server)
+    wait_until(lambda: admits(feed, first, "new"), "the new publisher")
+
+    feed.start()
+    client(feed, late, "new").hset("K0001", "bid", 2)
+    assert not admits(feed, late, "gone")
+    second.stop()
+    second.config.write_text(late.config.read_text().replace('name = "s3"', 'name = "s2"', 1))
+    feed.start()
+    assert not any(admits(feed, server, "gone") for server in (second, late))

@@ -95,9 +95,6 @@ void PublisherAccess::update(sequencer::Controls& controls,
                              std::span<const sequencer::ListedCredentials> heard) const {
   const std::scoped_lock lock(mutex_);
   sequencer::PublisherRoster& roster = controls.publishers;
-  // Any majority includes a server that lists a credential which a majority could admit.
-  if (heard.size() > servers_ / 2 && std::exchange(controls.refuses_strangers, false))
-    sequencer::revoke_strangers(roster, heard);
   sequencer::update_roster(roster, heard, servers_);
   for (auto& [credential, known] : roster) {
     if (known.revoked && std::ranges::count(forgotten_, known.publisher) > 0) known.publisher.clear();

@@ -242,6 +242,7 @@ void ServerCore::review_rank(std::span<const peers::Heartbeat> heartbeats, Insta
   const peers::AirRank committed =
       peers::rank_of(node_.state_machine.controls().key_serial, {origin, node_.state_machine.lineage()});
   const std::uint32_t current = std::max(committed.key_serial, heard.key_serial);
+  status_.current_key_serial = current;
   follow_key(current);
   const std::uint32_t key = node_.transmitter.key_serial();
   // Sending under a later key retires the current one, and those left must still make a majority.

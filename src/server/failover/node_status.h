@@ -26,6 +26,7 @@ struct NodeStatus {
   /// Why terminals would ignore this server. It then neither sends, vouches nor answers.
   std::string barred;
   bool holding_back = false;  ///< Its key is later than the current one, and no majority holds it yet.
+  std::uint32_t current_key_serial = 0;  ///< The highest that it knows to be committed or on air.
   Lineage lineage = 0;
   Epoch epoch = 0;
   std::string broadcaster;  ///< Of the last entry applied.

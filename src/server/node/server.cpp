@@ -7,6 +7,7 @@
 #include "server/cluster/supervisor.h"
 #include "server/node/background_tasks.h"
 #include "server/node/engine.h"
+#include "server/node/latent_faults.h"
 #include "server/node/peer_handlers.h"
 #include "server/node/publisher_service.h"
 #include "server/node/status_report.h"
@@ -76,7 +77,11 @@ struct Server::Parts {
     return node;
   }
 
-  status::Report report() { return own_report(node, supervisor.describe(), resp_server.counters()); }
+  status::Report report() {
+    status::Report own = own_report(node, supervisor.describe(), resp_server.counters());
+    own["latent_faults"] = latent_faults.list();
+    return own;
+  }
 
   /// One that is cut off, or whose member has stopped, only holds writes and then refuses them.
   bool serves_publishers() {
@@ -95,6 +100,7 @@ struct Server::Parts {
   os::Descriptor folder_lock = claim_folder(config.data_folder);
   cluster::Supervisor supervisor{supervisor_settings(config)};
   NodeContext node{config, supervisor.log()};
+  LatentFaults latent_faults{node, folder_lock};
   PublisherService service{node};
   resp::RespServer resp_server{resp_settings(), service};
   peers::PeerServer peer_server{config, peer_handlers_of(node, [this] { return status::to_text(report()); })};
@@ -110,10 +116,14 @@ Server::Server(settings::ServerConfig config) : parts_(std::make_unique<Parts>(s
 
 Server::~Server() = default;
 
-void Server::check() const { parts_->engine.check(); }
+void Server::check() {
+  parts_->engine.check();
+  parts_->latent_faults.look(os::local_now());
+}
 
 std::vector<std::string> Server::reload(const settings::ServerConfig& config) {
   if (config.feed != parts_->config.feed) throw InputError("the settings are for another feed");
+  parts_->latent_faults.judge_key_file(config);
   const settings::FixedSettings fixed_settings = settings::fixed_settings_of(config);
   NodeContext& node = parts_->node;
   node.transmitter.reload(uplink::read_air_setup(config));

@@ -14,8 +14,8 @@ class Server {
   explicit Server(settings::ServerConfig config);
   ~Server();
 
-  /// Throws whatever has made it unfit to go on, if anything has.
-  void check() const;
+  /// Throws whatever has made it unfit to go on, if anything has. Call it often.
+  void check();
   /// Takes the publishers, the air's shares, the popularity file and the signing key afresh. Gives the names
   /// of the other settings that differ from those in use. Throws InputError, and then changes nothing.
   [[nodiscard]] std::vector<std::string> reload(const settings::ServerConfig& config);

@@ -102,11 +102,9 @@ void update_roster(PublisherRoster& roster, std::span<const ListedCredentials> h
   }
 }
 
-void revoke_strangers(PublisherRoster& roster, std::span<const ListedCredentials> heard) {
-  for (const ListedCredentials& listed : heard) {
-    for (const auto& [credential, listing] : listed.listings())
-      roster.try_emplace(credential, KnownCredential{.revoked = true});
-  }
+void revoke_strangers(PublisherRoster& roster, const ListedCredentials& listed) {
+  for (const auto& [credential, listing] : listed.listings())
+    roster.try_emplace(credential, KnownCredential{.revoked = true});
 }
 
 void write_roster(Writer& out, const PublisherRoster& roster) {

@@ -78,7 +78,7 @@ class ListedCredentials {
 /// the same. So no one server's old settings decide anything.
 void update_roster(PublisherRoster& roster, std::span<const ListedCredentials> heard, std::size_t servers);
 /// Adds, as revoked, every listed credential that the roster lacks.
-void revoke_strangers(PublisherRoster& roster, std::span<const ListedCredentials> heard);
+void revoke_strangers(PublisherRoster& roster, const ListedCredentials& listed);
 
 void write_roster(Writer& out, const PublisherRoster& roster);
 /// Throws FormatError. `with_rights` is false for what releases up to 0.3.0 wrote.

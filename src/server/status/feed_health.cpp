@@ -144,6 +144,8 @@ Problems feed_problems(const std::vector<Report>& reports) {
   for (const Report& report : reports) {
     if (const std::string trouble = trouble_of(report, broadcaster); !trouble.empty())
       problems.push_back(fmt::format("{} {}.", text_at(report, "name"), trouble));
+    for (const std::string& fault : report.value("latent_faults", Problems()))
+      problems.push_back(fmt::format("{} {}.", text_at(report, "name"), fault));
   }
   check_links(reports, problems);
   return problems;

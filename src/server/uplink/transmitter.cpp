@@ -106,9 +106,9 @@ std::uint32_t Transmitter::offered_key_serial() const {
   return offered_key_.serial;
 }
 
-std::uint32_t Transmitter::key_serial() const {
+wire::SigningKey Transmitter::key() const {
   const std::scoped_lock lock(key_mutex_);
-  return key_.serial;
+  return key_;
 }
 
 void Transmitter::use_offered_key(std::uint32_t serial) {

@@ -26,8 +26,11 @@ struct RotateKey {
     const wire::SigningKey next = admin::next_signing_key(root_file, above);
     key.write(as_bytes(settings::signing_key_text(next)));
     key.commit();
-    fmt::print("Wrote the signing key with serial {} to {}\nCopy it over signing.key on every server\n",
-               next.serial, key_file);
+    fmt::print(
+        "Wrote the signing key with serial {0} to {1}\n"
+        "Check that the servers' key_serial is below {0}. If it is not, run this again with --above-serial\n"
+        "Then copy it over signing.key on every server\n",
+        next.serial, key_file);
     return 0;
   }
 };

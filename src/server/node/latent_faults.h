@@ -1,0 +1,43 @@
+// What is wrong with a server that works for now, and would show only at the next crash or restart.
+#pragma once
+
+#include <array>
+#include <mutex>
+
+#include "server/node/node_context.h"
+
+namespace kestrel::node {
+
+class LatentFaults {
+ public:
+  /// `data_folder` is the folder that the server has open. Both must outlive it.
+  LatentFaults(NodeContext& node, const os::Descriptor& data_folder)
+      : node_(node), data_folder_(data_folder) {}
+
+  /// These two are for one thread alone. Call the first often.
+  void look(Instant now);
+  /// Throws InputError if the server could not go on with the key in its file, after a restart either.
+  void judge_key_file(const settings::ServerConfig& config);
+
+  /// Each is to follow the server's name in a sentence. Safe to call from any thread.
+  [[nodiscard]] std::vector<std::string> list() const;
+
+ private:
+  enum Kind : std::uint8_t { kKeyFile, kDataFolder, kDeafness, kKinds };
+
+  /// Empty once the fault is gone.
+  void note(Kind kind, const std::string& fault);
+  [[nodiscard]] bool is_deaf();
+
+  NodeContext& node_;
+  const os::Descriptor& data_folder_;
+  Instant next_look_;
+  std::uint64_t own_blocks_ = 0;
+  Version heard_by_any_ = 0;
+  int deaf_looks_ = 0;
+
+  mutable std::mutex mutex_;
+  std::array<std::string, kKinds> faults_;
+};
+
+}  // namespace kestrel::node
