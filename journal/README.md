@@ -139,7 +139,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A list proved a decimal comma, and a column in millions filled a plain field](bugs/numbers-scaled-by-a-list-or-a-name.md)
 - [Some rolls and holdings are still misread after the last fixes](bugs/files-after-the-last-fixes.md)
 - [A roll deleted a key that another source still listed](bugs/roll-deletes-a-shared-key.md)
-- [Expired keys stayed after an unnamed source changed its columns](bugs/new-columns-keep-expired-keys.md)
+- [Expired keys stay after an unnamed source changes its columns](bugs/new-columns-keep-expired-keys.md)
 - [A roll guessed whether an unnamed load was another source's](bugs/unnamed-loads-guessed.md)
 - [A take-over stripped a smaller source of its keys](bugs/take-over-stripped-a-source.md)
 - [A named list of what had traded was refused](bugs/traded-list-refused.md)

@@ -6,6 +6,7 @@
 
 **Cause.** Since c7e543e4 such a load's series lists the old key too. The next roll took up that series' keys that its file had, but left it those that it dropped.
 
-**Fix and cost.** A roll drops its own keys for the additions that it takes up, too. [It asks](unnamed-loads-guessed.md) about those that it does not take up.
+**Fix and cost.** A roll drops its own keys for the additions that it takes up, too. An unnamed source with the same columns that has never rolled, and half of whose
+keys the roll has, therefore keeps none of the roll's keys from expiring.
 
 **Test.** `test_an_old_key_among_a_days_additions_expires`.

@@ -9,6 +9,7 @@ listed with a plain `load`.
 
 **Fix and cost.** The ledger keeps [the set of series](../roll-memory.md) for each key. The tags, and the exception for files of values, are gone.
 
-**What stayed.** A plain load of a few known keys with no `--source` has the bytes of a correction. [A roll now asks](unnamed-loads-guessed.md) where another source may have sent it.
+**What stays.** A plain load of a few known keys with no `--source` has the bytes of a correction, which must keep no key from expiring.
+`test_a_key_stays_for_a_source_that_added_just_that_key_without_its_name` is a strict expected failure.
 
 **Tests.** `tests/end_to_end/test_roll_sources.py`, `test_a_key_stays_for_a_source_whose_keys_are_mostly_anothers` and `KeyLedger.*`.

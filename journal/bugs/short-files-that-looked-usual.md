@@ -11,7 +11,9 @@ A missing line break is a doubt unless the file reaches its usual end, and a car
 
 **Cost.** A whole file is refused if its last three or more unrelated keys expire together, or if it also lacks its last line break and one does.
 
-A number under unknown words that rises by one as one key goes may count that key, or be a serial number. It is refused if it has not changed before, or has been steady for three files.
+A number under unknown words that rises by one as one key goes may count that key, or be a serial number. It is refused if it has been steady for three files.
+Refusing its first change too was tried and undone, since a model tester's `Run 17` and `Run 18` were refused: `test_a_roll_deletes_one_key_though_its_serial_number_rises_by_one`.
+So `test_a_roll_deletes_nothing_that_unknown_words_say_was_one_more_omitted` is a strict expected failure.
 
 **What stays.** Numbered or unsorted keys that are cut off before the source has a history have the bytes of a day on which they expired. Refusing a sorted file that lacks only
 its last numbered keys was tried, and refused ordinary whole files in the tests. `test_a_roll_deletes_nothing_if_a_new_sources_numbered_keys_were_cut_between_rows` is a strict expected failure.

@@ -6,9 +6,9 @@
 
 **Cause.** `--max-delete-percent` counted [every key that a roll gives up](short-file-gave-up-shared-keys.md).
 
-**Fix.** It leaves out those that other sources listed first, if these are together at least four fifths as long. The message says how many keys would go at once.
+**Tried and undone.** The guard left out the keys that other sources listed first, if these were together at least four fifths as long. A model tester then sent a second vendor's
+short file, and one of just a header. Both passed and gave up their keys, which the first vendor's next roll deleted. The ledger cannot tell such a file from a list of what has traded,
+and a wrong delete is worse than a refusal. So the bug is open. The message now says how many keys would go at once.
 
-**Cost.** A short file of such a lesser list gives up its keys, so one that the main list drops before the next whole file is deleted.
-A list of traded keys that was there before its master file still needs the option.
-
-**Tests.** `test_a_named_list_of_what_has_traded_may_lack_any_share_of_the_keys` and `test_a_main_list_that_came_second_gives_up_no_keys_with_a_short_file`.
+**Tests.** `test_a_named_list_of_what_has_traded_may_lack_any_share_of_the_keys` is a strict expected failure. `test_a_second_source_of_the_same_keys_gives_up_none_with_a_short_file`
+and `test_a_main_list_that_came_second_gives_up_no_keys_with_a_short_file` hold the guard.

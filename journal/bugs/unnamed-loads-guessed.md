@@ -7,17 +7,18 @@ among additions that the roll did not take up stayed for good. A key that an unn
 
 **Cause.** Such a load either listed a key for certain or not at all, by the share of its keys. Each threshold was wrong for some history.
 
-**Fix.** An entry of the ledger with neither a name nor a roll behind it is unconfirmed. A roll that drops a key which only such entries would keep is refused, and says how to settle it.
-A roll takes a series for its additions only if it has all their new keys. A correction leaves an unconfirmed entry for each other unnamed source that rolls with its columns,
-which that source's next roll removes or confirms. The stored form is the same: the mark is the bit for keys that no roll has had, and a named series is known by its number, 0.
+**Tried and undone.** In bca22de3 an entry of the ledger with neither a name nor a roll behind it was unconfirmed. A roll that dropped a key which only such entries would keep
+was refused, and advised `--take-over` or a load of the other source. A model tester found that worse than the guesses:
 
-**On the way.** `--take-over` as the advice would have given a list of prices its master file's keys. So where there is such a doubt, the option settles it and takes nothing else.
-Unconfirmed entries at first counted for nothing in finding a file's series, so a source with many of them was no longer recognised.
+| What went wrong | The test that now holds it |
+|---|---|
+| Unnamed prices were refused beside a master file, and the advice deleted the master's keys. | `test_unnamed_prices_may_lack_keys_before_their_master_has_rolled_again` |
+| The advice settled every series in doubt, and deleted another source's keys. | `test_a_key_among_a_sources_own_prices_expires_and_another_sources_stays` |
+| Daily routines of prices, additions and corrections were refused night after night. | `test_a_key_expires_each_day_beside_plain_prices_with_keys_of_their_own`, and the two after it |
+| A take-over that named a source only settled a doubt, so expired keys stayed. | `test_a_take_over_names_a_source_whose_additions_came_with_and_without_the_name` |
 
-**Cost.** More refusals on a feed with unnamed loads of several kinds, each time that such a key expires. An unnamed series of an earlier build has the number 0 once in 16,384 times, and then counts as named.
+**Why it is open.** Each history that the refusal mended has the bytes of one of those routines, so no threshold parts them. `--source` on every load does.
 
-**What stays.** An unnamed source that never rolls has the bytes of a correction if it has no key of its own, of prices if it has other columns and hardly any, and of additions
-if a roll has them all. One source's daily routine has the same bytes, and must not be refused. `test_a_key_stays_for_an_unnamed_source_that_never_rolls_and_has_no_key_of_its_own` is a strict expected failure.
-
-**Tests.** `test_roll_histories.py` holds random histories against a model, and `KESTREL_ROLL_SEEDS` sets how many. Also `test_a_roll_deletes_no_key_that_it_shares_with_an_unnamed_plain_source`,
-`test_an_old_key_among_additions_that_a_roll_does_not_take_is_not_kept_silently` and `test_a_key_stays_for_a_source_that_added_just_that_key_without_its_name`.
+**Tests.** These are strict expected failures: `test_a_roll_deletes_no_key_that_it_shares_with_an_unnamed_plain_source`, `test_an_old_key_among_additions_that_a_roll_does_not_take_is_not_kept_silently`,
+`test_a_key_stays_for_a_source_that_added_just_that_key_without_its_name` and `test_a_key_stays_for_an_unnamed_source_that_never_rolls_and_has_no_key_of_its_own`.
+So is one history of mixed sources in `test_roll_histories.py`, which holds random histories against a model. `KESTREL_ROLL_SEEDS` sets how many.

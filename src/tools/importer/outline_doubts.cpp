@@ -134,7 +134,7 @@ class Comparison {
     const std::uint64_t rise = number - before;
     const bool is_steady = usual.steady_files >= kSteadyFiles;
     // A serial number rises by one, but it does so in every file.
-    const bool matches = rise == 1 ? turnover_.dropped == 1 && (usual.changes == 0 || is_steady)
+    const bool matches = rise == 1 ? turnover_.dropped == 1 && is_steady
                                    : rise == turnover_.dropped || today_.records + rise == usual_.records ||
                                          (is_steady && rise <= turnover_.dropped);
     const bool may_count_pages = (before == 1 || is_steady) && turnover_.dropped_last > 1;

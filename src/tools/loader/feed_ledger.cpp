@@ -35,10 +35,7 @@ std::vector<std::string> commands_for(const Listers& had, const Listers& wanted,
     commands.push_back(request_of(words));
   };
   const Listers leaving = had.empty() ? Listers{kNoSeries} : without(had, wanted);
-  Listers coming = without(wanted, had);
-  // A series that stays may pass others, to take the first place from one that leaves.
-  const Listers staying = without(had, leaving);
-  if (coming.empty() && !staying.empty() && staying.front() != wanted.front()) coming = {wanted.front()};
+  const Listers coming = without(wanted, had);
   std::size_t moved = 0;
   for (; moved < std::min(leaving.size(), coming.size()) && leaving[moved] != loads::kUntoldSeries; ++moved)
     add("MOVE", {coming[moved], leaving[moved]});

@@ -57,9 +57,9 @@ LoadSummary summarize(const Differences& differences, const importer::RecordSet&
   return summary;
 }
 
-/// A key that a main list gives up counts too, since another source's next roll may then delete it.
+/// A key that the roll gives up counts too, since another source's next roll may then delete it.
 void guard_deletes(const Differences& differences, const RollPlan& plan, double max_percent) {
-  const std::size_t dropped = differences.deletes.size() + (plan.doubt ? 0 : plan.exposed);
+  const std::size_t dropped = differences.deletes.size() + (plan.doubt ? 0 : plan.released);
   if (dropped == 0) return;
   const double percent = 100 * static_cast<double>(dropped) / static_cast<double>(plan.own_keys);
   if (percent <= max_percent) return;

@@ -13,8 +13,6 @@
 namespace kestrel::loader {
 namespace {
 
-/// A file of prices has fewer than one key in so many that no other source lists.
-constexpr std::size_t kOwnKeyIn = 10;
 constexpr std::string_view kOrNewEnding =
     ", or --new-ending to expect this file's titles, remarks and ending from now on";
 
@@ -59,9 +57,7 @@ class RollPlanner {
     const SeriesChoice choice(roll_.ledger, fresh_, roll_.keys, differences_.deletes);
     takes_over() ? take_over(choice) : go_on(choice);
     judge_file(choice);
-    if (!plan_.doubt) check_keepers_are_sources(choice);
     measure_reach();
-    count_exposed(choice);
     plan_moves();
     return std::move(plan_);
   }
@@ -77,32 +73,20 @@ class RollPlanner {
     // A series from an earlier release learns its columns from this file.
     plan_.series = SeriesParts::of(earlier_).of_kind(fresh_.kind).id();
     own_ = {earlier_, plan_.series};
-    if (!named_) absorbed_ = choice.additions(earlier_);
-    if (!named_ && !choice.is_rolled(earlier_)) questioned_ = choice.forerunners();
-    keep_others_keys(choice);
+    if (!named_) absorbed_ = choice.additions();
+    keep_others_keys();
     if (!named_) check_deletes_are_alike();
   }
 
   void take_over(const SeriesChoice& choice) {
-    // The option settles the doubt for which the roll would be refused, and then takes nothing else.
-    const SeriesId continued = choice.continued();
-    earlier_ = continued;
-    own_ = {continued};
-    absorbed_ = choice.additions(continued);
-    if (continued != kNoSeries && !keepers_in_doubt(choice).empty()) {
-      plan_.series = SeriesParts::of(continued).of_kind(fresh_.kind).id();
-    } else {
-      earlier_ = choice.to_take_over();
-      plan_.series = choice.after_taking_over(named_);
-      absorbed_ = choice.additions(earlier_);
-      questioned_ = choice.superseded();
-    }
-    own_ = {continued, earlier_, plan_.series};
-    for (const auto& [series, key] : keepers_in_doubt(choice)) absorbed_.insert(series);
+    earlier_ = choice.to_take_over();
+    plan_.series = choice.after_taking_over(named_);
+    own_ = {earlier_, plan_.series};
+    absorbed_ = choice.superseded();
     if (options_.delete_others) {
       dropped_ = differences_.deletes;
     } else if (roll_.ledger.started()) {
-      keep_others_keys(choice);
+      keep_others_keys();
     } else {
       const std::set<std::string> unlike = unlike_deletes(Likeness::kSameValues);
       keep_if(differences_, [&](const std::string& key) { return unlike.contains(key); });
@@ -116,75 +100,25 @@ class RollPlanner {
     return std::ranges::any_of(listers, [&](SeriesId series) { return is_own(series); });
   }
 
-  /// Whether the roll speaks for that series, for the file's keys and for its own that it drops.
+  /// Whether the roll's series takes that one's place for the file's keys.
   [[nodiscard]] bool replaces(SeriesId series) const {
-    return options_.delete_others || is_own(series) || absorbed_.contains(series) ||
-           absorbed_.contains(as_rolled(series));
+    return options_.delete_others || is_own(series) || absorbed_.contains(as_rolled(series));
   }
 
-  [[nodiscard]] bool has_listed(const SeriesChoice& choice, const Listers& listers) const {
-    return std::ranges::any_of(
-        listers, [&](SeriesId series) { return is_own(series) && !choice.is_guess(series, listers); });
-  }
-
-  [[nodiscard]] Listers others_of(Listers listers) const {
-    std::erase_if(listers, [&](SeriesId series) { return replaces(series); });
-    return listers;
+  /// Whether the roll speaks for that series when it drops one of its own keys. Additions never roll.
+  [[nodiscard]] bool drops_for(SeriesId series) const {
+    return takes_over() ? is_own(series) : replaces(series);
   }
 
   /// A key is deleted only when no other series lists it.
-  void keep_others_keys(const SeriesChoice& choice) {
+  void keep_others_keys() {
     keep_if(differences_, [&](const std::string& key) {
       const Listers listers = roll_.ledger.listers_of(key);
-      if (!has_listed(choice, listers)) return true;
+      if (!is_among(listers)) return true;
       dropped_.push_back(key);
-      return !others_of(listers).empty();
+      return !std::ranges::all_of(listers, [&](SeriesId series) { return drops_for(series); });
     });
     plan_.released = dropped_.size() - differences_.deletes.size();
-  }
-
-  /// The series that alone would keep a key which the roll drops, and that may be no other source, so that
-  /// nothing would ever delete it. Each comes with one such key.
-  [[nodiscard]] std::map<SeriesId, std::string> keepers_in_doubt(const SeriesChoice& choice) const {
-    std::map<SeriesId, std::string> found;
-    for (const std::string& key : dropped_.empty() ? differences_.deletes : dropped_) {
-      const Listers listers = roll_.ledger.listers_of(key);
-      const Listers others = others_of(listers);
-      if (!has_listed(choice, listers) || others.empty() || !std::ranges::all_of(others, is_unconfirmed))
-        continue;
-      // A list of mostly other keys keeps the one that it had first, as it does those.
-      if (others.front() == listers.front() && !choice.is_mostly_within(others.front(), earlier_)) continue;
-      for (const SeriesId series : others) found.try_emplace(series, key);
-    }
-    return found;
-  }
-
-  void check_keepers_are_sources(const SeriesChoice& choice) const {
-    const std::map<SeriesId, std::string> keepers = keepers_in_doubt(choice);
-    if (keepers.empty()) return;
-    throw InputError(fmt::format(
-        "nothing was changed: the file lacks {}, which an earlier load with no name had too. If that was a "
-        "correction, or came from this source, give --take-over once. If it came from another source, first "
-        "roll that source's latest file, or load it with --source NAME",
-        in_quotes(keepers.begin()->second)));
-  }
-
-  /// A list of what has traded may lack any share of a main list's keys. The main lists had the keys first,
-  /// and are together about as long at least.
-  void count_exposed(const SeriesChoice& choice) {
-    std::map<SeriesId, std::size_t> by_first;
-    for (const std::string& key : dropped_) {
-      const Listers listers = roll_.ledger.listers_of(key);
-      if (!listers.empty() && !replaces(listers.front())) ++by_first[as_rolled(listers.front())];
-    }
-    std::size_t length = 0;
-    std::size_t covered = 0;
-    for (const auto& [series, count] : by_first) {
-      length += choice.size_of(series);
-      covered += count;
-    }
-    const bool are_main = 5 * length >= 4 * plan_.own_keys;
-    plan_.exposed = plan_.released - (are_main ? std::min(covered, plan_.released) : 0);
   }
 
   void plan_moves() {
@@ -199,22 +133,15 @@ class RollPlanner {
       const auto is_replaced = [&](SeriesId series) { return replaces(series); };
       const auto place = std::ranges::find_if(listers, is_replaced) - listers.begin();
       std::erase_if(listers, is_replaced);
-      for (SeriesId& series : listers) {
-        if (questioned_.contains(as_rolled(series))) series = as_added(series);
-      }
       listers.insert(listers.begin() + place, plan_.series);
       roll_.ledger.plan(plan_.moves, key, std::move(listers));
     }
-    if (plan_.doubt) return;
+    if (plan_.doubt || plan_.released == 0) return;
     for (const std::string& key : differences_.kept) {
-      const Listers listers = roll_.ledger.listers_of(key);
+      Listers listers = roll_.ledger.listers_of(key);
       if (!scope_.has(key) || !is_among(listers)) continue;
-      Listers others = others_of(listers);
-      // The first place does not fall to a series that may be no source.
-      if (const auto sure = std::ranges::find_if_not(others, is_unconfirmed);
-          replaces(listers.front()) && sure != others.end() && *sure != loads::kUntoldSeries)
-        std::rotate(others.begin(), sure, sure + 1);
-      if (!others.empty()) roll_.ledger.plan(plan_.moves, key, std::move(others));
+      std::erase_if(listers, [&](SeriesId series) { return drops_for(series); });
+      roll_.ledger.plan(plan_.moves, key, std::move(listers));
     }
   }
 
@@ -328,26 +255,9 @@ class RollPlanner {
   SeriesId earlier_ = kNoSeries;      ///< The series that the file follows.
   std::set<SeriesId> own_;            ///< That one, and the one that it becomes.
   std::set<SeriesId> absorbed_;       ///< Those that lose the file's keys to it, and keep their others.
-  std::set<SeriesId> questioned_;     ///< Those that may have ended, until they roll again.
   std::vector<std::string> dropped_;  ///< The series' keys that the file lacks.
   RollPlan plan_;
 };
-
-/// The series that list a key too once an unnamed plain load of mostly others' keys has had it. None is
-/// confirmed, so each makes a roll ask before it deletes the key.
-Listers possible_sources(const Listers& listers, SeriesId series, bool lists_key,
-                         const std::vector<SeriesId>& rolled_alike) {
-  Listers found;
-  for (const SeriesId other : rolled_alike) {
-    if (std::ranges::count(listers, other, as_rolled) == 0) found.push_back(as_added(other));
-  }
-  // Room is left for the sources that do list it.
-  if (lists_key || listers.size() + found.size() > loads::kMostListers / 2) {
-    const bool has_room = listers.size() < loads::kMostListers - 1;
-    return has_room && (lists_key || !found.empty()) ? Listers{as_added(series)} : Listers{};
-  }
-  return found;
-}
 
 }  // namespace
 
@@ -365,33 +275,24 @@ RollPlan plan_plain_load(const Roll& load, const Differences& differences) {
   const std::vector<FileMemory> memories = memories_of(load.ledger, series, prefix);
   const std::vector<bool> is_new = new_records(load, differences);
   const auto added = static_cast<std::size_t>(std::ranges::count(is_new, true));
+  std::size_t own = 0;
   if (!memories.empty()) {
     plan.usually_ends_open = memories.front().outline.ends_open;
   } else if (added > 0 && !choice.is_rolled(series) && !load.ledger.notes().is_half_full()) {
     // The other half of the notes is left to rolls.
     plan.note = {series, prefix, FileMemory::of(load.file).to_note()};
   }
-  const auto is_own = [&](std::string_view key) {
-    const Listers listers = load.ledger.listers_of(key);
-    return std::ranges::any_of(
-        listers, [&](SeriesId it) { return as_rolled(it) == series && !choice.is_guess(it, listers); });
-  };
-  const auto own = static_cast<std::size_t>(std::ranges::count_if(load.keys, is_own));
-  const std::size_t size = load.keys.size();
-  const bool is_list = named || 2 * own >= size || 2 * (own + added) > size;
-  const auto is_alike = [&](SeriesId it) { return SeriesParts::of(it).kind == SeriesParts::of(series).kind; };
-  const std::vector<SeriesId> rolled_alike = choice.rolled_alike();
   for (const std::string_view key : load.keys) {
     Listers listers = load.ledger.listers_of(key);
-    if (listers.empty() || std::ranges::count(listers, series, as_rolled) > 0) continue;
-    // A correction has no keys of its own, and a file of prices has other columns and hardly any.
-    const bool lists_key =
-        kOwnKeyIn * (own + added) >= size || (own + added > 0 && std::ranges::any_of(listers, is_alike));
-    const Listers joining =
-        is_list ? Listers{plan.series} : possible_sources(listers, series, lists_key, rolled_alike);
-    listers.insert(listers.end(), joining.begin(), joining.end());
-    load.ledger.plan(plan.moves, key, std::move(listers));
+    if (std::ranges::count(listers, series, as_rolled) > 0) {
+      ++own;
+    } else if (!listers.empty()) {
+      listers.push_back(plan.series);
+      load.ledger.plan(plan.moves, key, std::move(listers));
+    }
   }
+  // A correction, or a file of prices, would keep others' keys for good, since no roll of its own drops them.
+  if (!named && 2 * own < load.keys.size() && 2 * (own + added) <= load.keys.size()) plan.moves.clear();
   return plan;
 }
 

@@ -26,8 +26,6 @@ struct RollPlan {
   LedgerMoves moves;
   std::optional<SeriesNote> note;
   std::size_t released = 0;  ///< The series' keys that the file lacks, and that other series still list.
-  /// Those of them that no main list had first. Giving them up leaves them to a lesser list's next roll.
-  std::size_t exposed = 0;
   std::optional<std::string> doubt;  ///< Why the series goes on listing those.
   /// Two rolls have the same reach only if each overwrites or deletes all that the other may write or delete.
   std::uint64_t reach = 0;

@@ -17,65 +17,29 @@ void refuse_unknown_source(std::string_view doubt) {
 SeriesChoice::SeriesChoice(const FeedLedger& ledger, const SeriesParts& fresh,
                            std::span<const std::string_view> keys, std::span<const std::string> lacking)
     : fresh_(fresh), keys_(keys.size()) {
-  const std::map<SeriesId, std::size_t> sizes = ledger.sizes();
-  for (const auto& [series, size] : sizes) {
-    if (!SeriesParts::of(series).is_added) rolled_.insert(as_rolled(series));
-  }
   std::map<SeriesId, Overlap> by_series;
-  for (const auto& [series, size] : sizes) {
-    Overlap& overlap = by_series[as_rolled(series)];
-    overlap.series = as_rolled(series);
-    overlap.is_rolled = is_rolled(overlap.series);
-    overlap.size += overlap.is_rolled && is_unconfirmed(series) ? 0 : size;
-  }
   for (const std::string_view key : keys) {
     const Listers listers = ledger.listers_of(key);
     for (const SeriesId series : listers) {
       Overlap& overlap = by_series[as_rolled(series)];
-      if (is_guess(series, listers)) {
-        ++overlap.guessed;
-        continue;
-      }
       ++overlap.listed;
       overlap.shared += may_be_continued(series, listers) ? 1 : 0;
-      overlap.first += series == listers.front() ? 1 : 0;
     }
   }
   for (const std::string& key : lacking) {
     const Listers listers = ledger.listers_of(key);
-    for (const SeriesId series : listers) {
-      if (is_guess(series, listers)) continue;
-      Overlap& overlap = by_series[as_rolled(series)];
-      overlap.lacking += may_be_continued(series, listers) ? 1 : 0;
-      for (const SeriesId other : listers) ++overlap.lacking_with[as_rolled(other)];
-    }
+    for (const SeriesId series : listers)
+      by_series[as_rolled(series)].lacking += may_be_continued(series, listers) ? 1 : 0;
+  }
+  for (const auto& [series, size] : ledger.sizes()) {
+    Overlap& overlap = by_series[as_rolled(series)];
+    overlap.series = as_rolled(series);
+    overlap.size += size;
+    overlap.is_rolled = overlap.is_rolled || !SeriesParts::of(series).is_added;
   }
   by_series.erase(loads::kUntoldSeries);
   for (const auto& [series, overlap] : by_series) overlaps_.push_back(overlap);
   std::ranges::stable_sort(overlaps_, std::greater(), &Overlap::shared);
-}
-
-std::size_t SeriesChoice::Overlap::lacking_in(SeriesId other) const {
-  const auto found = lacking_with.find(other);
-  return found == lacking_with.end() ? 0 : found->second;
-}
-
-const SeriesChoice::Overlap& SeriesChoice::overlap_of(SeriesId series) const {
-  static const Overlap kNone{};
-  const auto found = std::ranges::find(overlaps_, as_rolled(series), &Overlap::series);
-  return found == overlaps_.end() ? kNone : *found;
-}
-
-std::set<SeriesId> SeriesChoice::all_that(const std::function<bool(const Overlap&)>& fits) const {
-  std::set<SeriesId> found;
-  for (const Overlap& overlap : overlaps_) {
-    if (fits(overlap)) found.insert(overlap.series);
-  }
-  return found;
-}
-
-bool SeriesChoice::is_guess(SeriesId series, const Listers& listers) const {
-  return series != listers.front() && is_unconfirmed(series) && is_rolled(as_rolled(series));
 }
 
 bool SeriesChoice::may_be_continued(SeriesId series, const Listers& listers) const {
@@ -114,52 +78,33 @@ SeriesId SeriesChoice::of_named_source() const {
   return parts.id();
 }
 
-bool SeriesChoice::is_rolled(SeriesId series) const { return rolled_.contains(series); }
-
-std::size_t SeriesChoice::size_of(SeriesId series) const { return overlap_of(series).size; }
+bool SeriesChoice::is_rolled(SeriesId series) const {
+  const auto found = std::ranges::find(overlaps_, series, &Overlap::series);
+  return found != overlaps_.end() && found->is_rolled;
+}
 
 bool SeriesChoice::outgrows(SeriesId series) const {
-  const Overlap& overlap = overlap_of(series);
-  return overlap.size > 0 && !overlap.is_rolled && 2 * overlap.size <= keys_;
+  const auto found = std::ranges::find(overlaps_, series, &Overlap::series);
+  return found != overlaps_.end() && !found->is_rolled && 2 * found->size <= keys_;
 }
 
-bool SeriesChoice::is_mostly_within(SeriesId series, SeriesId source) const {
-  const Overlap& overlap = overlap_of(series);
-  return 2 * (overlap.listed + overlap.lacking_in(source)) >= overlap.size;
+bool SeriesChoice::is_addition(const Overlap& overlap) const {
+  return !overlap.is_rolled && may_be_of_kind(overlap) && 2 * overlap.shared >= overlap.size;
 }
 
-std::set<SeriesId> SeriesChoice::additions(SeriesId source) const {
-  return all_that([&](const Overlap& it) {
-    const bool is_alike =
-        may_be_of_kind(it) || SeriesParts::of(it.series).kind == SeriesParts::of(source).kind;
-    return !it.is_rolled && is_alike && it.first > 0 && it.lacking_in(it.series) == it.lacking_in(source) &&
-           is_mostly_within(it.series, source);
-  });
-}
-
-std::vector<SeriesId> SeriesChoice::rolled_alike() const {
-  std::vector<SeriesId> found;
-  std::ranges::copy_if(rolled_, std::back_inserter(found),
-                       [&](SeriesId series) { return SeriesParts::of(series).kind == fresh_.kind; });
+std::set<SeriesId> SeriesChoice::additions() const {
+  std::set<SeriesId> found;
+  for (const Overlap& overlap : overlaps_) {
+    if (is_addition(overlap)) found.insert(overlap.series);
+  }
   return found;
-}
-
-std::set<SeriesId> SeriesChoice::forerunners() const {
-  return all_that([&](const Overlap& it) {
-    return !is_named(it.series) && !may_be_of_kind(it) && 2 * it.first >= it.size;
-  });
-}
-
-SeriesId SeriesChoice::continued() const {
-  if (is_named(fresh_.id())) return overlap_of(of_named_source()).series;
-  return own() == nullptr || outgrown(true) != nullptr ? kNoSeries : own()->series;
 }
 
 const SeriesChoice::Overlap* SeriesChoice::own() const {
   // A short list that has other keys too is more likely another source's than what is left of this one.
   const Overlap* found = nullptr;
   for (const Overlap& it : overlaps_) {
-    if (it.shared == 0 || !may_be_of_kind(it) || 2 * (it.shared + it.guessed) < keys_ ||
+    if (it.shared == 0 || !may_be_of_kind(it) || !has_most_keys(it) ||
         (it.lacking > it.shared && it.shared < keys_))
       continue;
     // A longer list may have the same keys too.
@@ -181,7 +126,7 @@ const SeriesChoice::Overlap* SeriesChoice::outgrown(bool lacks_keys) const {
 const SeriesChoice::Overlap* SeriesChoice::included() const {
   // A file that has a whole series and as many keys again is a longer list from the same source.
   return closest([&](const Overlap& it) {
-    return may_be_of_kind(it) && (has_most_keys(it) ? 2 * it.shared >= it.size : it.shared >= it.size);
+    return may_be_of_kind(it) && (has_most_keys(it) ? 2 * it.shared >= it.size : it.shared == it.size);
   });
 }
 
@@ -219,7 +164,8 @@ SeriesId SeriesChoice::to_take_over() const {
     });
   }
   if (found == nullptr) return kNoSeries;
-  if (!has_other_name(*found)) return found->series;
+  // A source may change its name, but hardly gives it up.
+  if (!has_other_name(*found) || is_named(fresh_.id())) return found->series;
   const auto other = std::ranges::find_if(
       overlaps_, [&](const Overlap& it) { return !has_other_name(it) && 2 * it.listed >= keys_; });
   return other == overlaps_.end() ? found->series : other->series;
@@ -233,7 +179,12 @@ SeriesId SeriesChoice::after_taking_over(bool named) const {
 }
 
 std::set<SeriesId> SeriesChoice::superseded() const {
-  return all_that([](const Overlap& it) { return !is_named(it.series) && 2 * it.listed >= it.size; });
+  std::set<SeriesId> found;
+  for (const Overlap& overlap : overlaps_) {
+    if (is_named(overlap.series)) continue;
+    if (!overlap.is_rolled || 2 * overlap.listed >= overlap.size) found.insert(overlap.series);
+  }
+  return found;
 }
 
 }  // namespace kestrel::loader

@@ -61,15 +61,9 @@ SeriesId as_rolled(SeriesId series) {
   return parts.id();
 }
 
-SeriesId as_added(SeriesId series) { return as_rolled(series) | kAddedBit; }
-
 bool is_named(SeriesId series) {
   const SeriesParts parts = SeriesParts::of(series);
   return parts.kind != SeriesParts::kNoKind && parts.number == 0;
-}
-
-bool is_unconfirmed(SeriesId series) {
-  return series != loads::kUntoldSeries && SeriesParts::of(series).is_added && !is_named(series);
 }
 
 PackedId PackedId::of(SeriesId series) {

@@ -12,8 +12,7 @@ struct SeriesParts {
   static constexpr unsigned kNumberBits = 14;
 
   std::uint32_t kind = kNoKind;  ///< A hash of the source's name, or else of its files' columns.
-  /// No roll of the series has had the key since a plain load listed it, or since another series seemed to
-  /// follow this one. The series is the same either way.
+  /// A plain load listed the key, and no roll of the series has had it. The series is the same either way.
   bool is_added = false;
   std::uint32_t number = 0;  ///< It tells the series of one kind apart. A named source has 0.
 
@@ -28,11 +27,7 @@ struct SeriesParts {
 
 /// The one id that stands for a series, whichever of its ids a key has.
 SeriesId as_rolled(SeriesId series);
-/// The id that says `is_added`.
-SeriesId as_added(SeriesId series);
 bool is_named(SeriesId series);
-/// Whether neither a name nor a roll shows that a source of its own stands behind a key with this id.
-bool is_unconfirmed(SeriesId series);
 
 /// What an id held before the ledger had sets and notes. A roll gives its keys ids without it.
 struct PackedId {
