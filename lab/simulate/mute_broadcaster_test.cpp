@@ -19,6 +19,58 @@ TEST(MuteBroadcaster, OneWhoseWorkOutlastsEachLeaseHandsOver) {
   }
 }
 
+// Between two such versions it sends for a moment, so each lease is renewed only after it has run out.
+TEST(MuteBroadcaster, OneWhoseLeaseKeepsLapsingHandsOverIfItIsCutFromTheAir) {
+  for (const Duration monitor_delay : {0ms, 270ms}) {
+    for (const Duration work : {150ms, 180ms, 200ms}) {
+      SCOPED_TRACE(fmt::format("{} s of work, {} s away", seconds(work), seconds(monitor_delay)));
+      NoisyFeed feed({.records = 50,
+                      .record_bytes = 8,
+                      .updates_per_batch = 1,
+                      .bits_per_second = 1'000'000,
+                      .monitor_delay = monitor_delay});
+      feed.run(6s);
+      const std::uint64_t before = feed.exchange.takeovers();
+      feed.exchange.senders_troubles().work = work;
+      feed.run(12s);
+      EXPECT_EQ(feed.exchange.takeovers(), before) << "its reports were heard in time";
+      feed.exchange.senders_troubles().cut_from_air_until = kForEver;
+      ASSERT_NO_THROW(feed.run(12s));
+      EXPECT_EQ(feed.exchange.takeovers(), before + 1);
+    }
+  }
+}
+
+// At some of these speeds a report is missed and needs a replay. At others the reports fall ever further
+// behind.
+TEST(MuteBroadcaster, OneThatSendsLessThanItCommitsHandsOver) {
+  for (const Duration work : {160ms, 180ms, 230ms, 290ms}) {
+    SCOPED_TRACE(seconds(work));
+    NoisyFeed feed({.records = 100,
+                    .record_bytes = 400,
+                    .updates_per_batch = 8,
+                    .bits_per_second = 1'000'000,
+                    .monitor_delay = 270ms});
+    feed.run(6s);
+    const std::uint64_t before = feed.exchange.takeovers();
+    feed.exchange.senders_troubles().work = work;
+    ASSERT_NO_THROW(feed.run(20s));
+    EXPECT_EQ(feed.exchange.takeovers(), before + 1);
+  }
+}
+
+TEST(MuteBroadcaster, LapsesThatEveryServersLogWouldCauseBringNoHandover) {
+  NoisyFeed feed({.records = 50, .record_bytes = 8, .updates_per_batch = 1, .bits_per_second = 1'000'000});
+  feed.run(10s);
+  Machines& machines = feed.exchange.cluster().machines;
+  for (Troubles& machine : machines) machine.disk = 400ms;
+  feed.run(10s);
+  const std::uint64_t before = feed.exchange.takeovers();
+  for (Troubles& machine : machines) machine.monitor_starved_until = feed.now + 6s;
+  feed.run(10s);
+  EXPECT_EQ(feed.exchange.takeovers(), before);
+}
+
 TEST(MuteBroadcaster, ASpellOfSuchWorkThatEndsCausesNoHandover) {
   NoisyFeed feed({.records = 50, .record_bytes = 8, .updates_per_batch = 1, .bits_per_second = 1'000'000});
   feed.run(10s);

@@ -15,6 +15,7 @@ struct FeedSizes {
   std::uint64_t bits_per_second = 0;
   std::size_t cache_bytes = kLeastCacheBytes;
   std::size_t planned_cache_bytes = cache_bytes;
+  Duration monitor_delay{};
 };
 
 /// Records that cannot be compressed, and an audited terminal.
@@ -62,7 +63,8 @@ class NoisyFeed {
        .fields = {{.name = "key"}, {.name = "note", .type = FieldType::kBytes}},
        .groups = {{kKeyField}, {1}}},
       rows(),
-      [this](const Chronicle&) { return next_batch(); }};
+      [this](const Chronicle&) { return next_batch(); },
+      {.monitor_delay = sizes.monitor_delay}};
   SimulatedTerminal desk{dice.fork(), exchange.truth(), desk_settings(sizes.cache_bytes, {}), {}, {}};
 
  private:

@@ -169,7 +169,7 @@ Effects FailoverCore::append_ended(LogResult result, std::size_t entry_bytes, In
   // within kTakeoverTimeout of beginning its next append, whose lease may be shorter than this one.
   lease_start_ = std::min(began + lease_.at_least() - kTakeoverTimeout, now);
   if (settings_.servers.size() == 1) lease_start_ = now;  // No standby counts, however slow the disk is.
-  if (leadership_) leadership_->committed(entry_bytes, began, now);
+  if (leadership_) leadership_->committed(entry_bytes, now - began);
   return {};
 }
 

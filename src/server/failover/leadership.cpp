@@ -10,6 +10,8 @@ namespace {
 
 constexpr double kMostQuotaUsed = 0.5;
 constexpr Duration kLastingLead = std::chrono::seconds(2);
+/// More than a full link's backlog, and little enough to leave a successor time before the on-air deadline.
+constexpr Duration kMostBehind = std::chrono::seconds(4);
 /// Heartbeats and a monitor's turns are this far apart when all is well.
 constexpr Duration kUsualUnwatched = 3 * sequencer::kHeartbeatInterval / 2;
 
@@ -39,7 +41,6 @@ Effects Leadership::next_entry(const Observation& seen, Instant now) {
   entry_due_ = std::max(entry_due_ + seen.report_interval, now);
   excuse_lapse(now);
   compare_logs(seen, now);
-  check_pace(now);
   const LinkHealth::Verdict verdict = link_.judge(seen.report_interval, now, unwatched_for(seen));
   const bool unheard = verdict == LinkHealth::Verdict::kHandOver;
   Effects effects{.append = Append{successor(seen, unheard), refusal(seen, now)}};
@@ -48,7 +49,7 @@ Effects Leadership::next_entry(const Observation& seen, Instant now) {
   } else if (holds_feed_back_) {
     effects.warning = "this server's log commits far more slowly than another's: handing over";
   } else if (too_busy_to_send_ && !effects.append->successor.empty()) {
-    effects.warning = "this server applies each version too slowly to send it: handing over";
+    effects.warning = "this server's lease keeps running out before it has sent its reports: handing over";
   } else if (verdict == LinkHealth::Verdict::kReplay) {
     effects.warning = "every monitor missed a report: sending it again";
     effects.send_after = seen.watermark.heard;
@@ -56,10 +57,10 @@ Effects Leadership::next_entry(const Observation& seen, Instant now) {
   return effects;
 }
 
-void Leadership::committed(std::size_t entry_bytes, Instant began, Instant now) {
-  committed_at_ = now;
-  commit_time_ = (now - began) / (1 + entry_bytes / etcd_log::kPieceBytes);
+void Leadership::committed(std::size_t entry_bytes, Duration took) {
+  commit_time_ = took / (1 + entry_bytes / etcd_log::kPieceBytes);
   slow_spell_.note(commit_time_);
+  waited_for_log_ = took > kTakeoverTimeout / 2;
 }
 
 bool Leadership::renew(Instant lease_end, Instant now) {
@@ -68,7 +69,13 @@ bool Leadership::renew(Instant lease_end, Instant now) {
 }
 
 void Leadership::excuse_lapse(Instant now) {
-  if (!lease_end_ || now > *lease_end_) link_.sending_from(now);
+  const bool lapsed = lease_end_ && now > *lease_end_;
+  if (!lease_end_ || lapsed) link_.sending_from(now);
+  const bool late = goes_unheard(now) || link_.behind_by(now) > kMostBehind;
+  const bool mute = late && lapsed && !waited_for_log_;
+  if (late && !mute) return;
+  first_late_lapse_ = mute ? std::optional(first_late_lapse_.value_or(now)) : std::nullopt;
+  too_busy_to_send_ = mute && now - *first_late_lapse_ >= kLastingLead;
 }
 
 bool Leadership::goes_unheard(Instant now) const { return link_.unheard_for(now) > sequencer::kUnheardLimit; }
@@ -112,13 +119,6 @@ void Leadership::compare_logs(const Observation& seen, Instant now) {
   // Where commits have long been erratic, as on a starved machine, any server is the slowest at some moment.
   const bool convincing = slower && (slowdown_.is_sudden(now) || now - *slower_since_ >= kLastingLead);
   holds_feed_back_ = slow_spell_.lasts() && convincing;
-}
-
-void Leadership::check_pace(Instant now) {
-  // No batch commits while the air is unheard, so what is still slow then is the machine and not a batch.
-  const bool mute = committed_at_ && now - *committed_at_ > kTakeoverTimeout * 2 / 3 && goes_unheard(now);
-  mute_since_ = mute ? std::optional(mute_since_.value_or(now)) : std::nullopt;
-  too_busy_to_send_ = mute && now - *mute_since_ >= kLastingLead;
 }
 
 }  // namespace kestrel::failover

@@ -38,12 +38,13 @@ class Leadership {
   [[nodiscard]] Instant entry_due() const { return entry_due_; }
   /// Call once the entry is due. It is over if the effects name a successor.
   Effects next_entry(const Observation& seen, Instant now);
-  void committed(std::size_t entry_bytes, Instant began, Instant now);
+  void committed(std::size_t entry_bytes, Duration took);
   /// Its entry has been applied, and lets it send until `lease_end`. Says whether that was its first.
   bool renew(Instant lease_end, Instant now);
 
  private:
-  /// Silence says nothing about the link while this server does not send.
+  /// Silence says nothing about the link while this server does not send. Each lapse also puts off any
+  /// replay, so a server that goes on lapsing while its reports are late is itself to blame.
   void excuse_lapse(Instant now);
   [[nodiscard]] bool goes_unheard(Instant now) const;
   [[nodiscard]] std::string refusal(const Observation& seen, Instant now) const;
@@ -52,9 +53,6 @@ class Leadership {
   /// The next in line of those that are ready, passing over any with a slow log.
   [[nodiscard]] const ServerView* fittest(const Observation& seen) const;
   void compare_logs(const Observation& seen, Instant now);
-  /// The transmitter waits while an entry is applied. Where that uses up each lease, nothing airs, though the
-  /// standbys see the log go on and no monitor is at fault.
-  void check_pace(Instant now);
 
   const Settings& settings_;
   LinkHealth& link_;
@@ -65,8 +63,8 @@ class Leadership {
   Duration commit_time_{};
   std::optional<Instant> slower_since_;  ///< Than the fittest other server's log, without a break.
   bool holds_feed_back_ = false;
-  std::optional<Instant> committed_at_;
-  std::optional<Instant> mute_since_;
+  std::optional<Instant> first_late_lapse_;  ///< Since its reports were last heard in time.
+  bool waited_for_log_ = false;  ///< For much of a lease, in its last commit, as a successor might have too.
   bool too_busy_to_send_ = false;
 };
 

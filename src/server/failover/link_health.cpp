@@ -118,6 +118,8 @@ bool LinkHealth::is_last_try(Instant now) const {
 
 Duration LinkHealth::unheard_for(Instant now) const { return overdue(heard_ + 1, {}, progress_, now); }
 
+Duration LinkHealth::behind_by(Instant now) const { return overdue(heard_ + 1, {}, {}, now); }
+
 Duration LinkHealth::overdue(Version last, Instant sent, Instant news, Instant now) const {
   const auto oldest = std::ranges::upper_bound(reports_, heard_, {}, &Report::version);
   if (oldest == reports_.end()) return {};

@@ -44,6 +44,8 @@ class LinkHealth {
   Verdict judge(Duration report_interval, Instant now, Duration unwatched = {});
   /// For how long the oldest unheard report has been overdue.
   [[nodiscard]] Duration unheard_for(Instant now) const;
+  /// How long ago that report should have been heard, had it left at once. Progress does not shorten this.
+  [[nodiscard]] Duration behind_by(Instant now) const;
   /// The version after which a new broadcaster begins to send, given the last that was heard.
   [[nodiscard]] Version replay_after(Version heard) const;
   /// The newest report that may soon be impossible to replay at `time`, or zero.
