@@ -253,6 +253,7 @@ def test_unnamed_prices_that_change_their_columns_take_no_key_from_a_named_maste
     rolls(master, tmp_path, table(KEYS), "--source", "a", "--take-over")
     rolls(master, tmp_path, table(KEYS, "close"))
     assert rolls(master, tmp_path, table(KEYS[1:], "lot,close"), "--take-over") == set(KEYS)
+    assert rolls(master, tmp_path, table(KEYS[2:], "lot,close")) == set(KEYS)
 
 
 def test_a_master_that_gets_another_name_deletes_no_key_of_its_unnamed_prices(master, tmp_path):
