@@ -184,6 +184,33 @@ TEST(KnownFault, AReportCountsAsSentOnceASuccessorHasSentWhatItsSenderBegan) {
   EXPECT_EQ(receiver.latest_sent(), 1);
 }
 
+// A sender stops before the rows of a block have all come here. The monitors had those of the first report,
+// so its successor begins with the second.
+TEST(KnownFault, AReplayThatBeginsPastAwaitedRowsShowsThatTheyWereMissed) {
+  const Bytes digest(sizeof(wire::ShortDigest));
+  const wire::StreamId stream{.epoch = 1, .row_bytes = 500};
+  const auto announced = [&](Version version) {
+    wire::ReportFrame frame{.stream = stream, .section = kOtherSection, .version = version, .size = 500};
+    frame.offset = 500 * (version - 1);
+    frame.rows = {.bytes = 500, .digests = digest};
+    return wire::Frame(frame);
+  };
+  repair::ReportReceiver receiver;
+  for (const Version version : {1, 2, 3, 4}) receiver.take(announced(version), {.label = {.epoch = 1}});
+  receiver.take(wire::Frame(wire::RepairFrame{.stream = stream}), {.label = {.epoch = 1}});
+  ASSERT_EQ(receiver.latest_sent(), 0);
+  const Bytes record(500);
+  wire::Frame whole = announced(2);
+  std::get<wire::ReportFrame>(whole).rows = {};
+  std::get<wire::ReportFrame>(whole).bytes = record;
+  receiver.take(whole, {.label = {.epoch = 2}});
+  EXPECT_EQ(receiver.latest_sent(), 1);
+  receiver.take(announced(3), {.label = {.epoch = 2}});
+  EXPECT_EQ(receiver.latest_sent(), 2);
+  receiver.take(announced(4), {.label = {.epoch = 2}});
+  EXPECT_EQ(receiver.latest_sent(), 2) << "the rows of its own block may still come";
+}
+
 // A sender is replaced between the two sections of a report, and its successor replays the first.
 TEST(KnownFault, ARepeatOfAReportsFirstSectionEndsNoSilence) {
   const Bytes record = repair::make_record(1, Bytes(100));

@@ -33,6 +33,8 @@ void ReportReceiver::take(const wire::ReportFrame& frame, const wire::Block& blo
   const Part part{
       frame.stream,  frame.section,           frame.section == kSections.back() && frame.ends_report(),
       frame.version, frame.offset + frame.at, frame.offset + frame.end()};
+  // Reports leave in order. A replay can begin past rows that are awaited, which shows that they were missed.
+  if (!behind_rows_ && frame.version > latest_sent_) latest_sent_ = frame.version - 1;
   if (frame.rows.bytes > 0) expect_rows(frame, part, block);
   // A replay or a slower line may repeat a part, which is no news.
   const Reach reach{frame.version, frame.section, frame.end()};
@@ -51,6 +53,7 @@ void ReportReceiver::take(const wire::ReportFrame& frame, const wire::Block& blo
 }
 
 void ReportReceiver::expect_rows(const wire::ReportFrame& frame, Part part, const wire::Block& block) {
+  behind_rows_ = true;
   std::vector<Vouchers<Role>::Voucher> vouchers;
   vouchers.reserve(frame.row_count());
   for (std::size_t place = 0; place < frame.row_count(); ++place) {
@@ -75,6 +78,7 @@ void ReportReceiver::settle(bool overdue) {
 
 void ReportReceiver::take(const wire::RepairFrame& frame, const wire::Block& block) {
   block_ended_ = !frame.recent;
+  if (block_ended_) behind_rows_ = false;
   if (!wants_repair()) sums_.clear();
   for (const Section section : kSections)
     streams_[section].take(frame.stream, frame.windows[section], frame.recent);

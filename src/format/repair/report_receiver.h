@@ -76,6 +76,7 @@ class ReportReceiver {
   /// comes.
   std::vector<Part> arriving_;
   bool block_ended_ = false;
+  bool behind_rows_ = false;  ///< An earlier frame of the block that is being read has announced rows.
   Version latest_sent_ = 0;
   Reach furthest_;  ///< That any part has had.
   Instant last_news_;
