@@ -188,6 +188,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [The reading of descriptions and remarks was too narrow, and too wide](bugs/holdings-after-the-third-pass.md)
 - [Replays through a lossy uplink used up a large report's 10 s](bugs/last-try-of-a-large-report.md)
 - [Old values outgrow their quarter of a small cache](bugs/old-values-outgrow-a-small-cache.md)
+- [A cycle announced too long, and a small cache with large models](bugs/two-seeds-without-a-script.md)
 
 ### Mended
 
@@ -204,6 +205,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A member left while its promotion was committing](bugs/promotion-given-up.md)
 - [A watch through a daemon ended after Ctrl-Z](bugs/watch-after-ctrl-z.md)
 - [A terminal gave up a hole while no replay could reach it](bugs/hole-given-up-in-the-dark.md)
+- [A gap went unnoticed when a replay began past awaited rows](bugs/replay-past-awaited-rows.md)
 - [A file with semicolons and decimal commas was split at the commas](bugs/separator-tie.md)
 - [The second of two joined exports filled the wrong fields](bugs/joined-files-in-another-order.md)
 - [Dates were stored as moments of 1970 under a remembered unit, and weeks as 1 January](bugs/dates-read-as-seconds.md)
