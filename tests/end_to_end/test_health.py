@@ -136,6 +136,16 @@ def test_a_fade_at_every_monitor_is_blamed_on_no_server(make_feed):
     assert not any("does not hear the air" in server.log.read_text() for server in feed.servers)
 
 
+def test_a_standby_is_not_called_deaf_while_nobody_sends(make_feed):
+    feed = make_feed(servers=3)
+    left = standbys(feed)[0]
+    for server in feed.servers:
+        if server is not left:
+            server.signal(signal.SIGSTOP)
+    time.sleep(13)
+    assert left.status()["role"] == "standby" and left.status()["latent_faults"] == []
+
+
 def test_a_server_whose_data_folder_has_gone_is_not_healthy(make_feed, all_say):
     feed = make_feed(servers=3)
     server = feed.servers[2]

@@ -30,7 +30,8 @@ void LatentFaults::look(Instant now) {
 bool LatentFaults::is_deaf() {
   const uplink::Monitor::View view = node_.monitor.view();
   const bool hears = std::exchange(own_blocks_, view.counters.blocks) != view.counters.blocks;
-  const bool another_hears = std::exchange(heard_by_any_, view.watermark.heard) < view.watermark.heard;
+  const bool another_hears = std::exchange(heard_by_any_, view.watermark.heard) < view.watermark.heard &&
+                             view.watermark.heard > view.watermark.given_up;
   // Silence that every monitor shares says nothing of this one, and a broadcaster need not hear itself.
   if (hears || node_.node_status.role() != failover::Role::kStandby) {
     deaf_looks_ = 0;
