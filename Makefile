@@ -7,8 +7,8 @@ TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 PYTHON := /usr/bin/python3
 PYTEST := $(PYTHON) -m pytest -q -rs -n $(TEST_JOBS) --dist loadfile --durations 5
 # These test the lab, the packages and other programs than `kestrel`, so the sanitizers would add only time.
-# They cannot run at all in `no_descriptors`.
-UNSANITIZED := audit bench demo layering library_use machines_trial no_descriptors packages python_package supervisor_model traders_page
+# They cannot run at all in `no_descriptors`, and `body_memory` would measure their memory.
+UNSANITIZED := audit bench body_memory demo layering library_use machines_trial no_descriptors packages python_package supervisor_model traders_page
 # Under the sanitizers, this one's terminal keeps up only with cores to spare, so it runs when all else has ended.
 ALONE := tests/end_to_end/test_everything_at_once.py
 

@@ -6,9 +6,11 @@
 
 **Cause.** A valuation opens new watches when the fields change or it needs a rate. It did so while the old two were open, and the terminal refused the newest.
 
-**Fix.** It closes the old ones first. The cache keeps their records for a while, so the new ones need not wait for the air.
-Closing only the names' watch was not enough: 14,000 holdings in a cache of 8 MB were still refused, where 17,000 now work.
+**Fix.** Each new watch opens before the old one closes. If the terminal refused it meanwhile, it is opened once more, now that the old one has gone.
 
-**Cost.** A cache that runs short at that very moment may drop the records, which must then air again.
+**What failed on the way.** The first fix closed the old watches first. Beyond the cache, the terminal could drop their records before the new ones held them,
+and a model tester saw a live valuation give no total for 10 to 13 s after an `add-field` or a new currency. Closing only the names' watch left 14,000 holdings in a cache of 8 MB refused.
 
-**Test.** `test_a_watch_that_nearly_fills_the_cache_outlasts_new_rates_and_fields`.
+**Cost.** One more answer is made for each watch that is replaced. Where the old and the new do not fit together, the cache may drop records, which must then air again.
+
+**Tests.** `test_a_watch_that_nearly_fills_the_cache_outlasts_new_rates_and_fields` and `test_a_watch_beyond_the_cache_keeps_its_records_when_it_needs_a_new_rate`.

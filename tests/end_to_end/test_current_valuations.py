@@ -195,6 +195,30 @@ def test_a_watch_that_nearly_fills_the_cache_outlasts_new_rates_and_fields(make_
                 await_total(lines)
 
 
+def test_a_watch_beyond_the_cache_keeps_its_records_when_it_needs_a_new_rate(make_feed, tmp_path):
+    dice = random.Random(1)
+    keys = [f"K{n:06}" for n in range(300_000)]
+    currencies = ["EUR", "CHF", "JPY", "SEK", "NOK", "DKK", "CAD", "AUD"]
+    records = "symbol,last,currency,name\n" + "".join(f"{code}USD,2,USD,x\n" for code in currencies)
+    records += "".join(f"{key},{dice.randrange(10**12)},USD,{dice.randbytes(15).hex()}\n" for key in keys)
+    feed = make_feed("--cache-bytes", 6_000_000, schema=CONVERTING, records=records, rate=8_000_000)
+    held = keys[::40]
+    path = "/v1/value/watch?currency=USD&interval_ms=200"
+
+    def converts(code, line):
+        if not is_live(line):
+            assert line.get("records_wanted", 0) - line.get("records_held", 0) <= 1
+        return is_live(line) and code in json.dumps(line)
+
+    with Daemon(feed, tmp_path / "state") as daemon:
+        with daemon.open("/v1/watch", {"keys": [f"{code}USD" for code in currencies], "interval_ms": 60_000}):
+            with daemon.open(path, "".join(f"{key},1\n" for key in held)) as lines:
+                next_update(lines, is_live)
+                for key, code in zip(held, currencies):
+                    feed.redis().hset(key, "currency", code)
+                    next_update(lines, lambda line, code=code: converts(code, line))
+
+
 def test_a_valuation_asks_for_its_rates_before_it_waits_for_names(make_feed, tmp_path):
     # Neither fits the cache, and the names take many times as long to air as the prices.
     dice = random.Random(1)

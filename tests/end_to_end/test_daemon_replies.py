@@ -3,6 +3,7 @@
 import contextlib
 import json
 import signal
+import socket
 import subprocess
 import time
 
@@ -67,6 +68,23 @@ def test_a_suspended_command_prints_no_answer_that_grew_old_meanwhile(make_feed,
             assert command.returncode == 0 and int(answer["time_ns"]) / 1e9 > resumed - 2
         for command in pinned:
             assert (command.communicate(timeout=DEADLINE_S)[0], command.returncode) == ("", 1)
+
+
+def test_a_command_that_is_merely_slow_takes_its_first_answer_and_states_its_age(feed, tmp_path):
+    with Daemon(feed, tmp_path) as daemon, socket.create_server(("127.0.0.1", 0)) as slow_link:
+        slow_link.settimeout(DEADLINE_S)
+        address = f"127.0.0.1:{slow_link.getsockname()[1]}"
+        with running(feed, tmp_path / "other", "read", "K0001", "--daemon", address) as command:
+            with slow_link.accept()[0] as caller:
+                slow_link.close()  # A second request would fail.
+                assert caller.recv(65_536)
+                with daemon.open("/v1/read?key=K0001&progress=1") as lines:
+                    reply = lines.read()
+                time.sleep(1.5)
+                caller.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s" % (len(reply), reply))
+                out, error = command.communicate(timeout=DEADLINE_S)
+    assert command.returncode == 0, error
+    assert json.loads(out)["age_ms"] >= 1500
 
 
 def test_a_pinned_answer_outlasts_a_short_suspension_and_states_its_age(feed, tmp_path):

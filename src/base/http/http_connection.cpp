@@ -7,6 +7,7 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 
+#include "base/http/growing_body.h"
 #include "base/http/http_target.h"
 
 namespace kestrel::http {
@@ -136,14 +137,19 @@ asio::awaitable<bool> HttpConnection::read_body(Parser* parser) {
   stream_.expires_after(kBodyTimeout);
   if (boost::beast::iequals(parser->get()[http::field::expect], "100-continue"))
     co_await asio::async_write(stream_, asio::buffer(kContinue), asio::use_awaitable);
-  parser->eager(true);
+  // An eager parser would go on reading, uncounted, for as long as each read ends with a chunk.
+  parser->eager(false);
   error_code error;
+  GrowingBody chunks;
   while (!error && !parser->is_done()) {
     error = std::get<0>(co_await http::async_read_some(stream_, buffer_, *parser, with_error()));
+    if (!parser->chunked()) continue;
     // A body that states no length counts as it comes.
-    if (parser->chunked()) set_aside(parser->get().body().size());
+    chunks.append(std::exchange(parser->get().body(), {}));
+    set_aside(chunks.size());
   }
   refuse_if_malformed(error);
+  if (!error && parser->chunked()) parser->get().body() = chunks.whole();
   buffer_.shrink_to_fit();
   co_return !error;
 }

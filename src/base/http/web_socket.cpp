@@ -2,6 +2,8 @@
 
 #include <boost/beast/websocket.hpp>
 
+#include "base/http/growing_body.h"
+
 namespace kestrel::http {
 namespace {
 
@@ -47,14 +49,16 @@ asio::awaitable<void> WebSocket::send_last(std::string line) {
 }
 
 asio::awaitable<std::string> WebSocket::receive(std::size_t most_bytes, const OnGrowth* on_growth) {
-  std::string message;
-  auto buffer = asio::dynamic_buffer(message);
+  GrowingBody message;
   stream_->read_message_max(most_bytes);
   do {
+    std::string piece;
+    auto buffer = asio::dynamic_buffer(piece);
     co_await stream_->async_read_some(buffer, kMostBytesAtOnce, asio::use_awaitable);
+    message.append(piece);
     if (on_growth != nullptr) (*on_growth)(message.size());
   } while (!stream_->is_message_done());
-  co_return message;
+  co_return message.whole();
 }
 
 }  // namespace kestrel::http

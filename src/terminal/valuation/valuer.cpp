@@ -18,6 +18,23 @@ std::vector<std::string> instrument_keys(const Portfolio& portfolio) {
   return keys;
 }
 
+bool is_refused(const Watch& watch) try {
+  static_cast<void>(watch.read(Wait(std::chrono::seconds(0))));
+  return false;
+} catch (const Unavailable&) {
+  return false;
+} catch (const Refused&) {
+  return true;
+}
+
+/// The old watch holds the records until the new one does, since the cache may drop those that none holds.
+void replace_watch(std::optional<Watch>& watch, Terminal& terminal, const Request& request) {
+  const bool had_one = watch.has_value();
+  watch = terminal.watch(request);
+  // The cache may have had no room for the two together.
+  if (had_one && is_refused(*watch)) watch = terminal.watch(request);
+}
+
 }  // namespace
 
 Duration latest_for_names(const TerminalStatus& status) { return status.oldest_allowed * 7 / 8; }
@@ -137,16 +154,14 @@ bool Valuer::ask_for_rates(const Valuation& valuation) {
 }
 
 void Valuer::start_watches() {
-  // The cache may have no room for the old watches beside the new. It keeps their records for a while.
-  with_names_.reset();
-  prices_.reset();
-  prices_ = terminal_.watch(request_);
+  replace_watch(prices_, terminal_, request_);
   const auto needs_name = [](const Holding& holding) { return holding.stated.needs_name(); };
   try {
-    with_names_ =
-        (options_.names || std::ranges::any_of(portfolio_.holdings, needs_name)) && !rules_.name.empty()
-            ? std::optional(terminal_.watch(request_with_names()))
-            : std::nullopt;
+    if ((options_.names || std::ranges::any_of(portfolio_.holdings, needs_name)) && !rules_.name.empty()) {
+      replace_watch(with_names_, terminal_, request_with_names());
+    } else {
+      with_names_.reset();
+    }
   } catch (const Refused&) {
     with_names_.reset();  // The cache has room for the numbers alone.
   }

@@ -118,8 +118,10 @@ bool DaemonClient::try_to_ask(DaemonCall call, const Wait& wait, bool takes_late
     }
     const Received answer = receive(line);
     expiry = answer.expiry;
-    // A line with no date may have waited for as long as this command was suspended.
-    dropped = expiry ? has_passed(expiry) || (answer.is_late && !takes_late_answer) : os::take_resumption();
+    // A line with no date may have waited for as long as this command was suspended. A command that is merely
+    // slow would get the next answer no sooner.
+    const bool may_be_late = !expiry || (answer.is_late && !takes_late_answer);
+    dropped = has_passed(expiry) || (may_be_late && os::take_resumption());
     if (dropped) return false;
     has_begun = true;
     take(answer.json);
