@@ -188,10 +188,12 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [The reading of descriptions and remarks was too narrow, and too wide](bugs/holdings-after-the-third-pass.md)
 - [Replays through a lossy uplink used up a large report's 10 s](bugs/last-try-of-a-large-report.md)
 - [Old values outgrow their quarter of a small cache](bugs/old-values-outgrow-a-small-cache.md)
-- [A cycle announced too long, and a small cache with large models](bugs/two-seeds-without-a-script.md)
+- [A small cache passes its limit beside large models](bugs/small-cache-with-large-models.md)
+- [Large batches on very slow disks leave little acknowledged](bugs/large-batches-on-very-slow-disks.md)
 
 ### Mended
 
+- [The announced cycle was too long after a takeover from a lagging bookmark](bugs/cycle-after-a-lagging-bookmark.md)
 - [Full records were passed over as remarks or totals](bugs/records-taken-for-remarks.md)
 - [With `--columns`, a first record was dropped as a header, and a header was kept as a record](bugs/first-record-as-header.md)
 - [A trailer overwrote the record whose key was its label](bugs/trailer-overwrote-a-record.md)

@@ -150,6 +150,32 @@ TEST(KnownFault, AFlickerAtTheMonitorsDuringALargeReportCausesNoHandover) {
   expect_failure("it handed over", [&] { EXPECT_EQ(handovers, 0) << "it handed over"; });
 }
 
+/// Of 30 batches of 750 kB, which take a quarter of the link.
+std::uint64_t large_batches_acknowledged(Duration commit_time) {
+  NoisyFeed feed(
+      {.records = 3000, .record_bytes = 750, .bits_per_second = 40'000'000, .cache_bytes = 64'000'000});
+  feed.run(5s);
+  for (Troubles& machine : feed.exchange.cluster().machines) machine.disk = commit_time;
+  feed.run(5s);
+  const auto acknowledged = [&] { return Tally(feed.exchange.publishing().tally())["batches acknowledged"]; };
+  const std::uint64_t before = acknowledged();
+  for (std::size_t sent = 0; sent < 30; ++sent) {
+    Batch batch;
+    for (std::size_t number = 0; number < 1000; ++number)
+      batch.commands.push_back(
+          {.key = NoisyFeed::key_of(sent % 3 * 1000 + number), .fields = {{1, feed.noise()}}});
+    feed.exchange.publishing().publish(std::move(batch), feed.now);
+    if (sent % 3 == 2) feed.run(2s);
+  }
+  feed.run(10s);
+  return acknowledged() - before;
+}
+
+TEST(KnownFault, LargeBatchesThatTheLinkCarriesAreTakenOnVerySlowDisks) {
+  ASSERT_EQ(large_batches_acknowledged(5ms), 30);
+  expect_failure("some failed", [] { EXPECT_EQ(large_batches_acknowledged(240ms), 30) << "some failed"; });
+}
+
 // A second line repeats a packet just after a stray one of another block, and then memory runs short.
 TEST(KnownFault, AFullCacheTakesABlockWhosePacketsCameTogether) {
   wire::BlockEncoder encoder(kFeed, signing_key(1), 1500);

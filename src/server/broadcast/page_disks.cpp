@@ -79,6 +79,12 @@ void PageDisks::start(const Bookmark& bookmark, Instant now) {
     const PageNumber pages = std::max<PageNumber>(store_.page_count(), 1);
     for (PageNumber ahead = 0; ahead < pages / TurnMeter::kSectors + kPagesInFlight; ++ahead)
       turning_[disk].meter.forget((bookmark.turns[disk].page + ahead) % pages, clock_.at_most());
+    // It was further on than the bookmark's place if the monitors lagged, and then went on with those that
+    // had waited longest.
+    const std::optional<PageNumber> due =
+        std::ranges::max(bookmark.turns[disk].waits, {}, &TurnMeter::Wait::length).page;
+    for (PageNumber ahead = 0; due && ahead < kPagesInFlight; ++ahead)
+      turning_[disk].meter.forget((*due + ahead) % pages, clock_.at_most());
   }
 }
 

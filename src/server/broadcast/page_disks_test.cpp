@@ -57,6 +57,28 @@ TEST_F(Disks, AGroupThatGoesOverToRowsLeavesNoSlicesOnItsDisk) {
   EXPECT_EQ(slices_in(kFirstGroup, 1000), 0);
 }
 
+// The bookmark's place is where the monitors had got to, and its waits are as the sender had them.
+TEST_F(Disks, ASuccessorCountsNoWaitForThePagesThatItsBookmarkHadNextInTurn) {
+  std::vector<Command> listings;
+  for (std::size_t number = 1000; number < 6000; ++number)
+    listings.push_back({Command::Kind::kSet, numbered_key(number), {{kBid, std::int64_t{7}}}});
+  commit(store, listings);
+  const PageNumber pages = store.page_count();
+  ASSERT_GE(pages, 16);
+  const PageNumber next = pages / 2;
+  for (PageNumber step = 0; step < 2 * pages; ++step) {
+    clock.tick(now += 1s, 1s);
+    for (GroupIndex group = 0; group <= kNames; ++group) disks.sent(group, (next + step) % pages);
+  }
+  Bookmark bookmark;
+  disks.mark(bookmark, now);
+  ASSERT_EQ(bookmark.turns[kQuickDisk].page, 0);
+  disks.start(bookmark, now);
+  // The last sender may have aired four more, so the fifth has waited longest for certain.
+  EXPECT_LE(seconds(disks.cycle()), pages - 5);
+  EXPECT_GE(seconds(disks.cycle()), pages - 5 - pages / 4);
+}
+
 TEST_F(Disks, AClosedPageWaitsNoLongerThanThePageBeforeIt) {
   std::vector<Command> delistings;
   for (std::size_t number = 0; number < 700; ++number) delistings.push_back(delete_key(numbered_key(number)));
