@@ -152,3 +152,6 @@ def test_a_sequence_from_zero_survives_a_change_of_connection(make_feed):
     assert_conflicts(server.redis(), "run", 1, "SECOND", 2)
     assert_conflicts(server.redis(), "run", 0, "FIRST", 2)
     assert [server.redis().hget(key, "volume") for key in ("FIRST", "SECOND")] == ["1", "1"]
+    server.redis().hset("FIRST", "volume", 3)
+    assert send_batch(server.redis(), "run", 0, "FIRST", 1) == first
+    assert server.redis().hget("FIRST", "volume") == "3"

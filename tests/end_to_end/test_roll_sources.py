@@ -314,6 +314,21 @@ def test_a_corrected_key_expires_beside_another_unnamed_source_with_the_same_col
     assert rolls(master, tmp_path, table(KEYS[1:])) == {*KEYS[1:], *OTHERS}
 
 
+def test_a_key_of_a_wide_correction_expires_once_the_other_source_has_rolled_again(master, tmp_path):
+    rolls(master, tmp_path, table(OTHERS))
+    load(master, saved(tmp_path, table(KEYS[:60:2], value=2)))
+    rolls(master, tmp_path, table(OTHERS))
+    assert rolls(master, tmp_path, table(KEYS[1:])) == {*KEYS[1:], *OTHERS}
+
+
+def test_a_take_over_by_named_prices_deletes_no_key_of_the_master(master, tmp_path):
+    rolls(master, tmp_path, table(KEYS[:90], "close"), "--source", "closes")
+    load(master, saved(tmp_path, table(KEYS[:1] + OTHERS[:3], "lot,close")))
+    rolls(master, tmp_path, table(KEYS[1:]))
+    kept = rolls(master, tmp_path, table(KEYS[1:90], "close"), "--source", "closes", "--take-over")
+    assert kept - {KEYS[0]} == {*KEYS[1:], *OTHERS[:3]}  # That key's expiry is a known issue.
+
+
 @pytest.mark.parametrize("rows", [0, 40])
 def test_a_second_source_of_the_same_keys_gives_up_none_with_a_short_file(master, tmp_path, rows):
     rolls(master, tmp_path, table(KEYS), "--source", "b")

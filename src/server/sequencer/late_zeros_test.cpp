@@ -112,7 +112,8 @@ TEST(LateZero, CommitsIfItWasSentBeforeTheReplyToOneOrSharesNoFieldWithIt) {
   EXPECT_EQ(status_of_zero("B", {}), Status::kAcknowledged);
 }
 
-TEST(LateZero, LeavesTheRecordsAsIfItHadComeFirst) {
+/// The batches make two versions, `apart` from each other. Those of the second were `held_up` at their server.
+void expect_records_as_if_zero_had_come_first(Duration apart, Duration held_up) {
   for (unsigned seed = 0; seed < 1000; ++seed) {
     std::mt19937 random(seed);
     std::vector<Batch> batches;
@@ -126,10 +127,23 @@ TEST(LateZero, LeavesTheRecordsAsIfItHadComeFirst) {
     for (const auto& version : {std::vector(batches.begin(), cut), std::vector(cut, batches.end())}) {
       for (const resp::Receipt& receipt : late.commit(version))
         ASSERT_EQ(receipt.status, Status::kAcknowledged) << seed << ": " << receipt.reason;
+      late.now += apart;
+      late.held_up = held_up;
     }
     for (std::size_t key = 0; key < 3; ++key)
       ASSERT_EQ(late.row(numbered_key(key)), in_order.row(numbered_key(key))) << seed;
   }
+}
+
+TEST(LateZero, LeavesTheRecordsAsIfItHadComeFirst) {
+  expect_records_as_if_zero_had_come_first({}, {});
+  expect_records_as_if_zero_had_come_first(std::chrono::milliseconds(25), std::chrono::milliseconds(30));
+}
+
+// The servers see the same of it as of a later run's 0, which must not lose its writes.
+TEST(LateZero, CommitsThoughItSharesAFieldAndReachedItsServerAfterOne) {
+  expect_failure("was not applied",
+                 [] { expect_records_as_if_zero_had_come_first(std::chrono::milliseconds(25), {}); });
 }
 
 TEST(LateZero, AppliesOnceAndSoDoTheOthersAfterATakeover) {
@@ -155,6 +169,8 @@ TEST(LateZero, AppliesOnceAndSoDoTheOthersAfterATakeover) {
 TEST(LateZero, ItsDeletionCountsOneKey) {
   Feed feed;
   feed.commit({numbered(1, {{.key = numbered_key(0), .fields = {{kAsk, 1}}}})});
+  feed.now += std::chrono::milliseconds(25);
+  feed.held_up = std::chrono::milliseconds(30);
   EXPECT_EQ(feed.commit({numbered(0, {delete_key(numbered_key(0))})}).at(0).results.at(0).count, 1);
 }
 
