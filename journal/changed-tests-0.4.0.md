@@ -2,8 +2,8 @@
 
 A model that wrote none of the changes read every line that the existing tests and checkers lost after e6cc970, and every
 change to the manual. The verdicts are model-made, and by reading unless a run is named. This covers the commits up to 4ed120d,
-and [a later reading](#the-later-reading) covers those from d6d4e7a6 to 262ab3d9. [The last reading](#the-last-reading) of those fixes goes up to 232a023a, and
-[a fourth](#the-fourth-reading) covers the fixes after b658a80b.
+and [a later reading](#the-later-reading) covers those from d6d4e7a6 to 262ab3d9. [The last reading](#the-last-reading) of those fixes goes up to 232a023a,
+[a fourth](#the-fourth-reading) covers the fixes after b658a80b, and [a fifth](#the-fifth-reading) those after fcab1f36.
 
     git diff e6cc970 HEAD --diff-filter=MD -- '*_test.cpp' tests lab/simulate lab/bench/check
     git diff e6cc970 HEAD -- docs README.md
@@ -296,3 +296,55 @@ real random numbers, passed 741 of 741 runs. The suspended watch passed 15 of 15
 
 Every test that the README names is a strict expected failure, and each of those has a row. In the journal, one link was dead, four bugs with an expected failure were listed as
 mended, and the tenfold prices had no file. A new bug's file had also overwritten [an older one's](bugs/whole-files-refused.md), which is back.
+
+## The fifth reading
+
+A fifth model, which wrote none of the changes, read the same two diffs from fcab1f36 to 4983a83f. It also read what the commits from bca22de3 on took from tests that were new in that time.
+These verdicts are model-made, and by reading unless a run is named. It ran no planted bug and no audit.
+
+### Looser without need, and tightened
+
+| Check | What it had lost | Now |
+|---|---|---|
+| `LateZero.LeavesTheRecordsAsIfItHadComeFirst` and `ItsDeletionCountsOneKey` | Their bodies were unchanged, but passed only because the fixture's clock stood still. A 0 that shares a field, and reaches its server after 1 was taken, is [now refused](bugs/052-sequence-from-zero.md). | Both pass with a running clock and a 0 that was held up at its server. The first with a later 0 is the strict expected failure `CommitsThoughItSharesAFieldAndReachedItsServerAfterOne`. |
+| `test_a_sequence_from_zero_survives_a_change_of_connection` | Its repeats now have the first values, so a second application would not show. | It repeats 0 after another write, which must stand. It passes. |
+| Two roll tests that went with [the undone refusal](bugs/unnamed-loads-guessed.md) | They also asserted which keys stay. | Those parts are back, and pass: `test_a_key_of_a_wide_correction_expires_once_the_other_source_has_rolled_again` and `test_a_take_over_by_named_prices_deletes_no_key_of_the_master`. The second leaves out one key, which is silently kept, as an expected failure shows. |
+
+### Reversed or replaced, with need
+
+| Check | Verdict |
+|---|---|
+| `ANumberThatWasCalledRefusedIsNotTakenByAnEarlierTryOnceRightsWiden`, an expected failure | Its successor demands that the held-up try commits, which is the reverse. No promise forbids that. The loss was the next batch, and that must now get `CONFLICT`. |
+| Other values under a used number, in `Publisher.check` and the audit's "Exactly once" | They must get `CONFLICT`, and a true repeat the first reply. `Publisher.check` can no longer see a repeat that applies again, but `test_every_server_tells_a_retry_from_other_commands_whatever_has_happened` can, through a failover. No forged record proves the audit's new branch. |
+| The advice `--all-rows`, in the importer's tests | It is `--keep-line`, and the same files must be refused. |
+| Roll tests, `OfAnUnknownWordForAScaleFillNoField` and the row `Recibo Apple Inc`, which became expected failures | Their fixes were undone, with their planted bugs. None was a plain test at fcab1f36, and each has a row in the README. The mixed history of seed 0 is a wrong delete. |
+| The planted bug for a standby's deafness | The same fault, with another test to catch it |
+
+### As strict, or stricter
+
+| Check | Verdict |
+|---|---|
+| The expected failures that became plain tests | The same inputs and demands. Of six files in one test of holdings, the two that stay open are still expected failures. |
+| The holdings' test market, with seven more names | With the old market and the old `WholeFiles.*`, 79 of 82 tests passed. The other three said only that an expected failure was gone. |
+| The formats in `entry_test` and `test_releases.py` | They follow the new numbers, and ask more servers and older data. |
+| `fetch_lines`, `NoisyFeed` and `ManualFeed` | New signatures, with the same limits and defaults |
+
+### What the manual no longer promises
+
+[The promises](../docs/promises.md) are unchanged.
+
+| Change | Do users lose anything? |
+|---|---|
+| Only a repeat with the same commands gets its first reply. | Yes: a publisher that builds its retry from fresh values gets `CONFLICT`. The changelog has the step. |
+| A late 0 that shares a field may be refused. | Yes, against fcab1f36, but not against 0.3.0. It ends a silent loss. |
+| A snapshot may abort once its old values pass a quarter of a full cache. | It is a caveat in place of a fix. The product did so before, and it has an expected failure. |
+| A restore forgets names and numbers, `members` names no disk while a server is off, and `status` misses two servers while they are added. | No. Each was so before, and the words were corrected in place of the product. |
+| After a restore, credentials are added by SIGHUP until every server is back. | Yes: one that is added by a restart can be revoked. The changelog has the step. |
+| A silent daemon is given 3 s past `--timeout`. | Little. The changelog left that out, and now has it. |
+| More files are refused, and more totals are partial. A watch's total can turn partial when the feed's names come. | Yes: options and aliases. Three sentences of the changelog claimed more than the manual, and are corrected. |
+| The README's rows on rolls and holdings are wider. | They name faults that testers found and that stay open. Their advice is no fix. |
+
+### The lists of known issues
+
+Every test that the README names is a strict expected failure, and each of those has a row. The README lacked the two cases in which a used number still acknowledges a new batch, and now has them.
+The journal lists each bug once. [One](bugs/retry-under-narrower-rights.md) was listed as open with nothing open in it.

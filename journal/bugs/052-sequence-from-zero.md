@@ -48,7 +48,7 @@ whoever sent it. One that came later is applied whole if it shares no field with
 
 That costs availability: a true late 0 which shares a field, and which reached its server after 1 was decided, is refused again, as in 0.3.0. The servers see the same of it as of a second run's 0, so no rule
 can commit the one and spare the other, and a refusal loses nothing unseen. The tests are `LateZero.IsNotTakenFromARunThatFollowsAtOnceUnderTheSameName`, `CommitsIfItWasSentBeforeTheReplyToOneOrSharesNoFieldWithIt`
-and `test_a_zero_of_a_later_run_is_not_acknowledged_without_its_writes`.
+and `test_a_zero_of_a_later_run_is_not_acknowledged_without_its_writes`. The refusal has the strict expected failure `LateZero.CommitsThoughItSharesAFieldAndReachedItsServerAfterOne`.
 
-In 22 of that tester's 3,000 random keys, a record with no value was listed in one order and not in the other. That is still an expected failure. Whether an `HDEL` delists depends on the record
+In 22 of that tester's 3,000 random keys, a record with no value was listed in one order and not in the other. That is still an expected failure, `LateZero.DelistsARecordThatItWouldHaveLeftEmpty`. Whether an `HDEL` delists depends on the record
 as it was just then, so the notes would have to hold the later commands in order, and each record as it was before them.

@@ -112,7 +112,7 @@ TEST(LateZero, CommitsIfItWasSentBeforeTheReplyToOneOrSharesNoFieldWithIt) {
   EXPECT_EQ(status_of_zero("B", {}), Status::kAcknowledged);
 }
 
-/// The batches make two versions, `apart` from each other. Those of the second were `held_up` at their server.
+/// The batches make two versions, `apart` in time. Those of the second were `held_up` at their server.
 void expect_records_as_if_zero_had_come_first(Duration apart, Duration held_up) {
   for (unsigned seed = 0; seed < 1000; ++seed) {
     std::mt19937 random(seed);
