@@ -121,7 +121,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [audit-0.3.0](audit-0.3.0.md) | Audit 0.3.0 from outside, and list the checks that it had eased. | Its list, by weakened-checks |
 | [weakened-checks](weakened-checks.md) | Put back each check that had been eased, or say why not. Several then showed faults of the product. | |
 | [cost-of-fixes-0.4.0](cost-of-fixes-0.4.0.md) | Time the fixes beside 0.3.0. The median acknowledgement is about 5% later. | |
-| [changed-tests-0.4.0](changed-tests-0.4.0.md) | Have a second reader judge every changed test and promise. Each of four readings tightened or put back a few checks. | |
+| [changed-tests-0.4.0](changed-tests-0.4.0.md) | Have a second reader judge every changed test and promise. Each of five readings tightened or put back a few checks. | |
 | [dependencies](dependencies.md) | Check each assumption against the library's source. | On etcd 3.5, by disk-rule |
 | [workloads](workloads.md) | Freeze workloads that do not happen to fit, so that no design learns one market's shape. | |
 | [grid](grid.md) | Measure 66 cells in simulated time. It showed that 0.2.0 waited over 20 s in a burst. | |
@@ -132,7 +132,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Open, wholly or in part
 
-- [A committed number was called refused, and the next batch was lost](bugs/retry-under-narrower-rights.md)
 - [Other commands under a used number were acknowledged, and never applied](bugs/other-commands-under-a-used-number.md)
 - [An old permit outranked a history that had gone on](bugs/old-permit-outranked-later-updates.md)
 - [A server whose restore was done again elsewhere could not join](bugs/superseded-permit-kept-its-server-out.md)
@@ -193,6 +192,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [A committed number was called refused, and the next batch was lost](bugs/retry-under-narrower-rights.md)
 - [The announced cycle was too long after a takeover from a lagging bookmark](bugs/cycle-after-a-lagging-bookmark.md)
 - [Full records were passed over as remarks or totals](bugs/records-taken-for-remarks.md)
 - [With `--columns`, a first record was dropped as a header, and a header was kept as a record](bugs/first-record-as-header.md)
