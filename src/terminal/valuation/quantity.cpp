@@ -24,7 +24,8 @@ bool counts_fills(const ColumnMap& layout, std::size_t column) {
 bool is_filled(const Entry& entry, std::string_view cell, const Figures& figures) {
   const auto is_all = [&](std::string_view text) {
     const std::optional<valuation::Amount> amount = figures.money(text);
-    return amount && (amount == entry.quantity || -*amount == entry.quantity);
+    // A sale's fill may lack the minus, but a minus on the fill alone may be all that marks a sale.
+    return amount && (amount == entry.quantity || (amount->positive() && -*amount == entry.quantity));
   };
   if (cell.ends_with('%')) return is_one_of(cell, {"100%", "100.0%", "100.00%"});
   if (is_number(cell)) {
@@ -86,7 +87,7 @@ void doubt_rival_quantities(Entry& entry, const Figures& figures) {
   const ColumnMap& layout = *entry.layout;
   std::vector<std::size_t> filled = layout.rival_quantities;
   std::erase_if(filled, [&](std::size_t column) {
-    if (counts_fills(layout, column))
+    if (counts_fills(layout, column) && !mentions(layout.header.cell(column), {"not", "non", "be"}))
       return entry.holding.kind == valuation::Holding::Kind::kCash ||
              is_filled(entry, entry.cell(column), figures);
     // Nothing pledged changes nothing, but nothing left open does.

@@ -280,6 +280,9 @@ bool tells_of_event(std::string_view note) {
   if (is_one_of(words[0],
                 {"donated", "tendered", "redeemed", "disposed", "liquidated", "surrendered", "forfeited"}))
     return true;
+  // What was converted, rolled or switched to something is still held.
+  if (words.size() > 1 && words[1] == "to" && !is_one_of(words[0], {"gifted", "transferred", "sold"}))
+    return false;
   // Only whither or how much marks a parting: "Settled" and "Renamed in 2022" are none.
   return words.size() > 1 && is_one_of(words[1], {"to", "out", "of", "away", "all", "half", "some"}) &&
          has_unknown_state(words[0]) && !is_plain_note(note);

@@ -181,6 +181,48 @@ TEST(WholeFiles, AnOrderCountsOnlyIfAllOfItIsFilled) {
   EXPECT_EQ(worth("Symbol,Name,Quantity,Filled / AAA,Alpha,10,10 / USD,Cash,5,"), "105 USD");
 }
 
+TEST(WholeFiles, ASaleWhoseSignIsOnlyInTheFillIsNoPurchase) {
+  for (const std::string cell : {"-10", "(10)"})
+    EXPECT_THAT(worth("Symbol,Qty,Filled,Avg Price / BBB,2,2,20 / AAA,10,10,9.9 / AAA,10," + cell + ",10.1"),
+                testing::HasSubstr("line 4: it may be an order"))
+        << cell;
+  for (const std::string cell : {"-4", "4"})
+    EXPECT_EQ(worth("Symbol,Qty,Filled / AAA,14,14 / AAA,-4," + cell), "100 USD") << cell;
+}
+
+TEST(WholeFiles, WhatIsYetToBeExecutedIsNotFilled) {
+  for (const std::string header : {"Non-executed Qty", "Not Executed Qty", "Qty to be filled"}) {
+    const std::string start = "Symbol,Quantity,Price,Value," + header + " / AAA,10,10,100,";
+    EXPECT_THAT(worth(start + "10"), testing::HasSubstr("not filled")) << header;
+    EXPECT_EQ(worth(start + "0"), "100 USD") << header;
+  }
+}
+
+TEST(WholeFiles, ANoteOfWhereALineStaysIsNoDoubtBesideAValue) {
+  const std::string start = "Symbol,Quantity,Price,Value,Notes / AAA,10,10,100,";
+  for (const char* note : {"Converted to Roth", "Rolled to IRA", "Switched to DRIP", "Decided to keep"})
+    EXPECT_EQ(worth(start + note), "100 USD") << note;
+  for (const char* note : {"Gifted to son", "Transferred to Ann"})
+    EXPECT_THAT(worth(start + note), testing::HasSubstr("no longer be held")) << note;
+}
+
+TEST(WholeFiles, AColumnThatTakesFromALineWithAValueIsInDoubt) {
+  for (const std::string end :
+       {"Sold Qty / AAA,10,10,100,10", "Cancelled Qty / AAA,10,10,100,10", "Unfilled Qty / AAA,10,10,100,10",
+        "Share / AAA,10,10,100,50%", "My Share / AAA,10,10,100,1/10"}) {
+    expect_failure("as it stands", [&] {
+      EXPECT_NE(worth("Symbol,Quantity,Price,Value," + end), "100 USD") << "as it stands";
+    });
+  }
+}
+
+TEST(WholeFiles, AHarmlessNoteOrColumnThatSoundsLikeAnotherKindIsNoDoubt) {
+  for (const char* text : {"Symbol,Quantity,Price,Value,Notes / AAA,10,10,100,Transferred to IRA",
+                           "Symbol,Quantity,Notes / AAA,6,To be classified / BBB,2,To be classified",
+                           "Symbol,Quantity,Executed / AAA,10,9.95"})
+    expect_failure("line 2", [&] { EXPECT_EQ(File{.text = text}.value(), "100 USD"); });
+}
+
 TEST(WholeFiles, ANameWithAccentsAFirstNameOrAnOwnersNameNeedsNoFigures) {
   for (const char* text :
        {"Symbol,Name,Quantity / AAPL,Äpple Inc,10", "Symbol,Name,Quantity / AAPL,John Apple & Co,10",

@@ -59,11 +59,12 @@ class OddRows {
       if (options_.kept_lines.contains(records_.line(index))) continue;
       const Signs signs = index < body_ ? signs_among_records(index) : signs_at_end(index);
       if (signs.size() < 2) continue;
+      const bool is_last = index + 1 == records_.size();
       throw InputError(fmt::format(
           "line {}, with the key {}, may be a trailer or a remark: it {}. If it is a record, give "
           "--keep-line {}. If not, {}",
           records_.line(index), in_quotes(records_.key(index)), fmt::join(signs, ", and "),
-          records_.line(index), index < body_ ? "remove it" : "leave it out with --footer-rows"));
+          records_.line(index), is_last ? "leave it out with --footer-rows" : "remove it"));
     }
   }
 
@@ -135,9 +136,15 @@ class OddRows {
 
   /// It has a fraction, or stays near the record's number where the other rows do.
   [[nodiscard]] bool has_price(const Change& change) const {
+    const auto is_fraction = [&](FieldIndex field) { return habits_[field].is_fraction(change.row[field]); };
+    return std::ranges::any_of(fields_, is_fraction) || keeps_price(change);
+  }
+
+  /// It has a price, and that is near the record's.
+  [[nodiscard]] bool keeps_price(const Change& change) const {
     return std::ranges::any_of(fields_, [&](FieldIndex field) {
-      return habits_[field].is_fraction(change.row[field]) ||
-             (change.factor(field).value_or(kLeap) <= kSteadyMove && is_steady(field));
+      return change.factor(field).value_or(kLeap) <= kSteadyMove &&
+             (habits_[field].is_fraction(change.row[field]) || is_steady(field));
     });
   }
 
@@ -229,7 +236,8 @@ class OddRows {
     });
     const auto gap = std::ranges::find_if(fields_, [&](FieldIndex field) {
       if (has_value(change.row[field]) || !change.alters(field)) return false;
-      if (is_priced && !holds_names(field)) return false;
+      // An erased name is one sign already.
+      if (is_priced && (!holds_names(field) || keeps_price(change))) return false;
       return change.record ? has_no_figure || habits_[field].is_usually_filled()
                            : body_ >= kLeastRows && habits_[field].is_usually_filled();
     });

@@ -156,6 +156,31 @@ TEST_F(OddRow, IsNoneThatHasTwoSignsByChance) {
     expect_failure("may be a trailer or a remark", [&] { EXPECT_EQ(load(end), kLoaded); });
 }
 
+TEST_F(OddRow, IsNoneThatLosesItsNameAtItsUsualPrice) {
+  list("symbol,name,close,volume", "{},{},{},{}");
+  EXPECT_EQ(load("ZZ,,150.25,900"), kLoaded);
+  EXPECT_EQ(load("ZZ,,150.25,900\n" + row("ZZZ", 7)), kLoaded);
+  EXPECT_THAT(load("ZZ,,900.25,900"), is_refused());
+}
+
+TEST_F(OddRow, AboveRecordsIsNotCalledAFooter) {
+  list("symbol,name,close,volume", "{},{},{},{}");
+  EXPECT_THAT(load("Subtotaal,,,33300\nT,T Holdings,149.5,\nZZ,ZZ Holdings,149.5,"),
+              AllOf(is_refused(), testing::Not(HasSubstr("--footer-rows"))));
+  EXPECT_THAT(load("Subtotaal,,,33300"), HasSubstr("--footer-rows"));
+}
+
+TEST_F(OddRow, ThatIsCommentedOutMakesNoRecord) {
+  list("symbol,name,close,volume", "{},{},{},{}");
+  expect_failure("as a key", [&] { EXPECT_NE(load("#UA,UA Holdings,100.25,1000"), kLoaded) << "as a key"; });
+}
+
+TEST_F(OddRow, IsNoneThatIsRenamedAndHasNoPriceOrIsOutOfOrder) {
+  list("symbol,name,close,volume", "{},{},{},{}");
+  for (const char* end : {"ZZ,ZZ Holdings (Delisted),,", "T,Tau plc,149.25,900"})
+    expect_failure("may be a trailer or a remark", [&] { EXPECT_EQ(load(end), kLoaded); });
+}
+
 TEST_F(OddRow, ThatIsKeptLetsNoOtherRowIn) {
   list("symbol,name,close,volume", "{},{},{},{}");
   EXPECT_THAT(load("ZZ,Zeta plc,,"), is_refused());
