@@ -251,6 +251,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A closed connection's plain write still undid a later one in five ways](bugs/closed-connections-still-undo.md)
 - [A server with a full disk said that it was ready, and refused every write](bugs/ready-with-a-full-disk.md)
 - [The status said healthy of a feed that the next crash or restart would stop](bugs/healthy-until-the-next-crash.md)
+- [After a restore, a change of credential locked its publisher out](bugs/change-of-credential-after-a-restore.md)
 - [`rotate-key` replaced a link with a copy of the root key](bugs/root-key-through-a-link.md)
 - [An interrupted `backup` left a folder behind](bugs/interrupted-backup-left-a-folder.md)
 - [`backup` hung for five minutes when the quorum went](bugs/backup-waited-for-a-version.md)

@@ -27,5 +27,6 @@ logged in there, and was not revoked. One more server with those settings would 
 by SIGHUP meanwhile is admitted as usual.
 
 **Cost.** While a server stays away, a takeover or a restart of all also revokes a listed credential that has yet to be admitted. The log says so.
+That locked publishers out, and [the rule has changed since](change-of-credential-after-a-restore.md).
 
 **Test.** `test_a_restore_revokes_a_credential_that_only_a_late_server_lists`.

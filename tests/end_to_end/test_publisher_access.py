@@ -10,7 +10,7 @@ import pytest
 import redis
 
 from harness import DEADLINE_S, kestrel, wait_until
-from server_rig import edit_settings, standbys
+from server_rig import edit_settings, members, standbys, wait_for_successor
 
 TWO_PUBLISHERS = ("--publisher", "kept", "--publisher", "gone")
 
@@ -222,3 +222,92 @@ def test_a_restore_revokes_a_credential_that_only_a_late_server_lists(make_feed,
     second.config.write_text(late.config.read_text().replace('name = "s3"', 'name = "s2"', 1))
     feed.start()
     assert not any(admits(feed, server, "gone") for server in (second, late))
+
+
+def restore_without_the_last_server(feed, backup):
+    first, *_, late = feed.servers
+    kestrel("backup", "--config", first.config, backup)
+    feed.kill()
+    kestrel("restore", "--config", first.config, backup, "--publishers", "kept,gone")
+    present = feed.servers[:-1]
+    for server in present:
+        server.start()
+    wait_until(lambda: all(server.status() for server in present), "the start")
+    kestrel("replace", "--config", first.config, late.name, "--confirm-off")
+    wait_until(lambda: all(server.status().get("on_air") for server in present), "the restored feed")
+    wait_until(lambda: all(each["writes"] for each in members(first)["members"][:-1]), "the voters")
+    wait_until(lambda: writes(feed, first, "kept"), "a write")
+
+
+def writes(feed, server, name):
+    """False while it is refused for now. A refused login is an error."""
+    assert admits(feed, server, name)
+    try:
+        client(feed, server, name).hset("K0001", "bid", 2)
+    except redis.ResponseError as error:
+        assert re.match("TRYAGAIN|REFUSED|UNKNOWN", str(error))
+        return False
+    return True
+
+
+def renew_credential(feed, name):
+    """Edits every server's settings, and gives the old credential."""
+    old = credential(feed, name)
+    (feed.folder / f"{name}.credential").write_text("cd" * 32)
+    for server in feed.servers:
+        edit_settings(server, re.escape(old), credential(feed, name))
+    return old
+
+
+def assert_renewed(feed, name, old):
+    for server in feed.servers:
+        wait_until(lambda s=server: writes(feed, s, name), "a write under the new credential")
+        with pytest.raises(redis.RedisError, match="WRONGPASS|invalid username-password"):
+            server.redis(username=name, password=old).ping()
+
+
+def test_a_change_of_credential_after_a_restore_outlasts_the_broadcaster(make_feed, tmp_path):
+    feed = make_feed(*TWO_PUBLISHERS, servers=5)
+    restore_without_the_last_server(feed, tmp_path / "feed.backup")
+    present, broadcaster = feed.servers[:-1], feed.broadcaster()
+    first, *others = (server for server in present if server is not broadcaster)
+    old = renew_credential(feed, "kept")
+    reload(first)
+    broadcaster.kill()
+    wait_for_successor(feed, broadcaster)
+    wait_until(lambda: writes(feed, first, "gone"), "a write under the next broadcaster")
+    assert admits(feed, first, "kept")
+    for server in others:
+        reload(server)
+    feed.start()
+    assert_renewed(feed, "kept", old)
+
+
+@pytest.mark.parametrize("late_has_been_back", [True, False])
+def test_a_credential_is_changed_in_a_stop_after_a_restore(make_feed, tmp_path, late_has_been_back):
+    feed = make_feed(*TWO_PUBLISHERS, servers=5 if late_has_been_back else 3)
+    restore_without_the_last_server(feed, tmp_path / "feed.backup")
+    if late_has_been_back:
+        # No one broadcaster hears them all.
+        broadcaster, late = feed.broadcaster(), feed.servers[-1]
+        gone, *others = (server for server in feed.servers[:-1] if server is not broadcaster)
+        gone.kill()
+        wait_until(lambda: all(s.status()["peers"][gone.name] == "silent" for s in others), "its silence")
+        kestrel("handover", "--config", broadcaster.config)
+        late.start()
+        wait_until(lambda: late.status().get("ready") and writes(feed, late, "kept"), "the late server")
+    feed.kill()
+    old = renew_credential(feed, "kept")
+    feed.start()
+    assert_renewed(feed, "kept", old)
+
+
+def test_a_credential_is_changed_between_a_restore_and_the_start(make_feed, tmp_path):
+    feed = make_feed(*TWO_PUBLISHERS, servers=3)
+    first, backup = feed.servers[0], tmp_path / "feed.backup"
+    kestrel("backup", "--config", first.config, backup)
+    feed.kill()
+    kestrel("restore", "--config", first.config, backup, "--publishers", "kept")
+    old = renew_credential(feed, "gone")
+    feed.start()
+    assert_renewed(feed, "gone", old)

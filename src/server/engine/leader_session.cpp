@@ -145,19 +145,7 @@ void LeaderSession::name_silent_publishers(sequencer::Entry& entry, Instant now)
   if (entry.commit.silent_part && names != before) entry.silent_publishers = std::move(names);
 }
 
-void LeaderSession::refuse_strangers(sequencer::Controls& controls,
-                                     std::span<const peers::Heartbeat> heartbeats) {
-  const std::size_t committed = controls.publishers.size();
-  for (const peers::Heartbeat& heartbeat : heartbeats) {
-    if (held_to_restore_.contains(heartbeat.name)) continue;
-    sequencer::revoke_strangers(controls.publishers, heartbeat.credentials);
-    // These controls may never commit, so a server is done with only once the roster needs no more.
-    if (controls.publishers.size() == committed) held_to_restore_.insert(heartbeat.name);
-  }
-  controls.refuses_strangers = held_to_restore_.size() < node_.config.servers.size();
-}
-
-sequencer::Controls LeaderSession::wanted_controls(std::span<const peers::Heartbeat> heartbeats) {
+sequencer::Controls LeaderSession::wanted_controls(std::span<const peers::Heartbeat> heartbeats) const {
   sequencer::Controls controls = node_.state_machine.controls();
   controls.key_serial = std::max(controls.key_serial, node_.transmitter.key_serial());
   // A later key retires every server that lacks it, so one that still has a choice waits until all hold it.
@@ -168,7 +156,7 @@ sequencer::Controls LeaderSession::wanted_controls(std::span<const peers::Heartb
   for (const peers::Heartbeat& heartbeat : heartbeats) listed.push_back(heartbeat.credentials);
   // The batches of a heavy proposal were judged by the roster as it is, so that stays until they commit.
   if (heavy_proposal_) return controls;
-  if (controls.refuses_strangers) refuse_strangers(controls, heartbeats);
+  node_.access.hold_to_restore(controls, heartbeats);
   node_.access.update(controls, listed);
   return controls;
 }

@@ -1,8 +1,6 @@
 // This server's time as the broadcaster: one epoch, in which it composes each entry of the log.
 #pragma once
 
-#include <set>
-
 #include "format/wire/silent_list.h"
 #include "server/engine/shared_parts.h"
 #include "server/failover/failover_types.h"
@@ -52,9 +50,7 @@ class LeaderSession {
   };
 
   /// The committed controls, with whatever this server would change in them.
-  [[nodiscard]] sequencer::Controls wanted_controls(std::span<const peers::Heartbeat> heartbeats);
-  /// Holds each server's settings to a restore when it is first heard, however late, until all have been.
-  void refuse_strangers(sequencer::Controls& controls, std::span<const peers::Heartbeat> heartbeats);
+  [[nodiscard]] sequencer::Controls wanted_controls(std::span<const peers::Heartbeat> heartbeats) const;
   void propose(Draft& draft, sequencer::Admission admission, Instant now);
   void name_silent_publishers(sequencer::Entry& entry, Instant now);
 
@@ -62,7 +58,6 @@ class LeaderSession {
   Epoch epoch_;
   sequencer::FeedClock& clock_;
   std::string refusing_;
-  std::set<std::string> held_to_restore_;
   ingest::LeaderInbox::Work work_;
   sequencer::Sequencer sequencer_;
   wire::SilentListWriter silent_list_;

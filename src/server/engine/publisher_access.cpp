@@ -18,9 +18,10 @@ sequencer::Rights rights_of(const resp::PublisherAccount& account) {
 
 }  // namespace
 
-PublisherAccess::PublisherAccess(const settings::ServerConfig& config)
-    : feed_(config.feed), servers_(config.servers.size()) {
+PublisherAccess::PublisherAccess(const settings::ServerConfig& config) : feed_(config.feed) {
+  for (const auto& server : config.servers) servers_.push_back(server.name);
   take(config);
+  added_.clear();
 }
 
 void PublisherAccess::tell(Listener listener) {
@@ -41,6 +42,7 @@ void PublisherAccess::take(const settings::ServerConfig& config) {
     const sequencer::Fingerprint credential = sequencer::fingerprint_of(feed_, account.credential);
     if (!before.contains(credential) && sequencer::is_revoked(roster_, credential))
       put_back_[credential] = roster_.at(credential).returns;
+    if (!before.contains(credential) && !roster_.contains(credential)) added_.insert(credential);
     account.fingerprint = credential;
     account.rights_digest = sequencer::digest_of(rights_of(account));
     accounts_[credential] = std::move(account);
@@ -64,6 +66,13 @@ void PublisherAccess::committed(const sequencer::PublisherRoster& roster) {
   if (roster == roster_) return;
   roster_ = roster;
   open_ = open_ && roster_.empty();
+  std::erase_if(added_, [&](sequencer::Fingerprint credential) {
+    const auto known = roster_.find(credential);
+    if (known == roster_.end()) return false;
+    // The operator added it here, and a server that had it too was held to a restore before most others did.
+    if (sequencer::is_stranger(known->second)) put_back_[credential] = 0;
+    return true;
+  });
   std::erase_if(put_back_, [&](const auto& put_back) {
     return !sequencer::is_revoked(roster_, put_back.first) ||
            roster_.at(put_back.first).returns != put_back.second;
@@ -91,11 +100,28 @@ sequencer::ListedCredentials PublisherAccess::listed() const {
   return listed_;
 }
 
+void PublisherAccess::hold_to_restore(sequencer::Controls& controls,
+                                      std::span<const peers::Heartbeat> heartbeats) const {
+  std::vector<std::string>& held = controls.held_to_restore;
+  if (held.empty() || heartbeats.size() <= servers_.size() / 2) return;
+  const auto is_held = [&](const std::string& name) { return std::ranges::count(held, name) > 0; };
+  std::vector<sequencer::ListedCredentials> trusted;
+  for (const peers::Heartbeat& heartbeat : heartbeats) {
+    if (is_held(heartbeat.name)) trusted.push_back(heartbeat.credentials);
+  }
+  for (const peers::Heartbeat& heartbeat : heartbeats) {
+    if (is_held(heartbeat.name)) continue;
+    sequencer::revoke_strangers(controls.publishers, heartbeat.credentials, trusted);
+    held.push_back(heartbeat.name);
+  }
+  if (std::ranges::all_of(servers_, is_held)) held.clear();
+}
+
 void PublisherAccess::update(sequencer::Controls& controls,
                              std::span<const sequencer::ListedCredentials> heard) const {
   const std::scoped_lock lock(mutex_);
   sequencer::PublisherRoster& roster = controls.publishers;
-  sequencer::update_roster(roster, heard, servers_);
+  sequencer::update_roster(roster, heard, servers_.size());
   for (auto& [credential, known] : roster) {
     if (known.revoked && std::ranges::count(forgotten_, known.publisher) > 0) known.publisher.clear();
   }

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <set>
 
+#include "server/peers/heartbeat.h"
 #include "server/resp/resp_settings.h"
 #include "server/sequencer/controls.h"
 #include "server/settings/server_config.h"
@@ -28,6 +29,10 @@ class PublisherAccess {
 
   /// For the other servers.
   [[nodiscard]] sequencer::ListedCredentials listed() const;
+  /// After a restore, each server's settings are judged once, when it is first heard. A credential that the
+  /// roster lacks may have been revoked in the lost history, so it is new only if servers that have been
+  /// judged list it too. The broadcaster calls this before update().
+  void hold_to_restore(sequencer::Controls& controls, std::span<const peers::Heartbeat> heartbeats) const;
   /// Makes the changes that the broadcaster is to commit.
   void update(sequencer::Controls& controls, std::span<const sequencer::ListedCredentials> heard) const;
   /// Those whose values may remain in the feed, though they can no longer change them.
@@ -39,11 +44,12 @@ class PublisherAccess {
   void announce() const;
 
   FeedId feed_;
-  std::size_t servers_;
+  std::vector<std::string> servers_;
   mutable std::mutex mutex_;
   std::map<sequencer::Fingerprint, resp::PublisherAccount> accounts_;
   bool open_ = true;
   std::map<sequencer::Fingerprint, std::uint64_t> put_back_;  ///< As in a Listing.
+  std::set<sequencer::Fingerprint> added_;                    ///< By a reload, and not in the roster yet.
   sequencer::ListedCredentials listed_;
   std::vector<std::string> forgotten_;
   sequencer::PublisherRoster roster_;

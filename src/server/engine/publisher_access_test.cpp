@@ -4,6 +4,8 @@
 
 #include <deque>
 
+#include "expected_failure.h"
+
 namespace kestrel::engine {
 namespace {
 
@@ -28,14 +30,18 @@ struct ThreeServers : testing::Test {
   /// The first of those in touch is the broadcaster.
   void commit(const std::vector<std::size_t>& in_touch) {
     std::vector<sequencer::ListedCredentials> heard;
-    heard.reserve(in_touch.size());
-    for (const std::size_t server : in_touch) heard.push_back(servers[server].listed());
+    std::vector<peers::Heartbeat> heartbeats;
+    for (const std::size_t server : in_touch) {
+      heard.push_back(servers[server].listed());
+      heartbeats.push_back({.name = "s" + std::to_string(server + 1), .credentials = heard.back()});
+    }
+    servers[in_touch.front()].hold_to_restore(controls, heartbeats);
     servers[in_touch.front()].update(controls, heard);
     Bytes bytes;
     Writer out(bytes);
-    sequencer::write_roster(out, roster);
+    sequencer::write_controls(out, controls);
     Reader in(bytes);
-    roster = sequencer::read_roster(in);
+    controls = sequencer::read_controls(in);
     for (PublisherAccess& server : servers) server.committed(roster);
   }
 
@@ -170,6 +176,102 @@ TEST_F(ThreeServers, ARestartWithNoPublisherDoesNotOpenTheFeed) {
   EXPECT_EQ(admitted, std::nullopt);
   restarted.committed(roster);
   EXPECT_EQ(admitted, 0);
+}
+
+/// The first server has been restored, and its roster knows nothing of "c".
+struct RestoredServers : ThreeServers {
+  RestoredServers() { controls.held_to_restore = {"s1"}; }
+
+  void restart_with_c(std::size_t server) {
+    std::destroy_at(&servers[server]);
+    std::construct_at(&servers[server], settings({"a", "b", "c"}))->committed(roster);
+  }
+
+  [[nodiscard]] bool accepts_c() const {
+    const sequencer::Fingerprint credential = sequencer::fingerprint_of(7, "c");
+    return roster.contains(credential) && !sequencer::is_revoked(roster, credential);
+  }
+};
+
+TEST_F(RestoredServers, AcceptWhatAllAreGivenBeforeTheStart) {
+  for (const std::size_t server : {0, 1, 2}) restart_with_c(server);
+  commit({2});
+  commit({2, 1, 0});
+  EXPECT_TRUE(accepts_c());
+  EXPECT_THAT(controls.held_to_restore, IsEmpty());
+}
+
+TEST_F(RestoredServers, RevokeWhatTheOthersListThoughTheRestoredOneIsNotHeard) {
+  for (const std::size_t server : {1, 2}) restart_with_c(server);
+  commit({1, 2});
+  EXPECT_THAT(admitted_by(1), ElementsAre("a", "b"));
+}
+
+TEST_F(RestoredServers, AcceptWhatAllAreGivenInAStopThoughTheLateOneIsHeardFirst) {
+  commit({0, 1});
+  for (const std::size_t server : {0, 1, 2}) restart_with_c(server);
+  commit({2, 1});
+  EXPECT_TRUE(accepts_c());
+}
+
+TEST_F(RestoredServers, AreEachJudgedOnceWhoeverBroadcasts) {
+  commit({0, 1});
+  restart_with_c(0);
+  commit({1, 0});
+  restart_with_c(1);
+  commit({0, 1});
+  EXPECT_TRUE(accepts_c());
+}
+
+TEST_F(RestoredServers, RevokeWhatTheLateOneListsThoughAnotherHasGoneBackToOldSettings) {
+  commit({0, 1});
+  for (const std::size_t server : {1, 2}) restart_with_c(server);
+  commit({1, 2, 0});
+  commit({1, 2});
+  EXPECT_THAT(admitted_by(2), ElementsAre("a", "b"));
+}
+
+TEST_F(RestoredServers, AcceptWhatOneIsGivenByAReloadJustBeforeTheLateOneReturns) {
+  commit({0, 1});
+  servers[0].reload(settings({"a", "b", "c"}));
+  restart_with_c(2);
+  commit({1, 2, 0});
+  commit({1, 2, 0});
+  EXPECT_TRUE(accepts_c());
+}
+
+TEST_F(RestoredServers, AcceptWhatOneIsGivenByAReloadAfterTheLateOneHasReturned) {
+  commit({0, 1});
+  restart_with_c(2);
+  commit({1, 2, 0});
+  EXPECT_THAT(admitted_by(2), ElementsAre("a", "b"));
+  servers[0].reload(settings({"a", "b", "c"}));
+  commit({1, 2, 0});
+  EXPECT_TRUE(accepts_c());
+}
+
+TEST_F(RestoredServers, DoNotTakeAReloadForPuttingBackWhatWasAcceptedAndRevokedSince) {
+  commit({0, 1, 2});
+  PublisherAccess paused(settings({"a", "b"}));
+  paused.committed(roster);
+  paused.reload(settings({"a", "b", "c"}));
+  for (const std::size_t server : {0, 1}) restart_with_c(server);
+  commit({0, 1});
+  for (const std::size_t server : {0, 1}) servers[server].reload(settings({"a", "b"}));
+  commit({0, 1});
+  paused.committed(roster);
+  restart_with_c(1);
+  servers[1].update(controls, std::array{servers[1].listed(), paused.listed()});
+  EXPECT_FALSE(accepts_c());
+}
+
+TEST_F(RestoredServers, AcceptWhatAllAreGivenByRestartsThatBeginWithTheLateOne) {
+  commit({0, 1});
+  for (const std::size_t server : {2, 1, 0}) {
+    restart_with_c(server);
+    commit({0, 1, 2});
+  }
+  expect_failure("taken for an old one", [&] { EXPECT_TRUE(accepts_c()) << "taken for an old one"; });
 }
 
 }  // namespace

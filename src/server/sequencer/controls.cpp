@@ -1,16 +1,11 @@
 #include "server/sequencer/controls.h"
 
+#include "base/record/commit.h"
+
 namespace kestrel::sequencer {
 namespace {
 
-enum Tag : std::uint8_t {
-  kEnd,
-  kKeySerial,
-  kPublishersWithoutRights,
-  kClocks,
-  kPublishers,
-  kRefusesStrangers
-};
+enum Tag : std::uint8_t { kEnd, kKeySerial, kPublishersWithoutRights, kClocks, kPublishers, kHeldToRestore };
 
 }  // namespace
 
@@ -27,7 +22,10 @@ void write_controls(Writer& out, const Controls& controls) {
     out.varint(kClocks);
     write_clock_record(out, controls.clocks);
   }
-  if (controls.refuses_strangers) out.varint(kRefusesStrangers);
+  if (!controls.held_to_restore.empty()) {
+    out.varint(kHeldToRestore);
+    write_names(out, controls.held_to_restore);
+  }
   out.varint(kEnd);
 }
 
@@ -49,8 +47,8 @@ Controls read_controls(Reader& in) {
       case kClocks:
         controls.clocks = read_clock_record(in);
         break;
-      case kRefusesStrangers:
-        controls.refuses_strangers = true;
+      case kHeldToRestore:
+        controls.held_to_restore = read_names(in);
         break;
       default:
         throw FormatError("it holds a control that only a later release knows");

@@ -11,8 +11,9 @@ struct Controls {
   std::uint32_t key_serial = 0;  ///< Signing keys below this are retired.
   PublisherRoster publishers;
   ClockRecord clocks;
-  /// A restore has named who is left, and the other servers' settings have yet to be held to that.
-  bool refuses_strangers = false;
+  /// The servers whose settings have been held to a restore's choice of publishers, the restored one first.
+  /// It is empty once all have been.
+  std::vector<std::string> held_to_restore;
 
   bool operator==(const Controls&) const = default;
 };

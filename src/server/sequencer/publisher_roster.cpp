@@ -102,10 +102,16 @@ void update_roster(PublisherRoster& roster, std::span<const ListedCredentials> h
   }
 }
 
-void revoke_strangers(PublisherRoster& roster, const ListedCredentials& listed) {
-  for (const auto& [credential, listing] : listed.listings())
-    roster.try_emplace(credential, KnownCredential{.revoked = true});
+void revoke_strangers(PublisherRoster& roster, const ListedCredentials& listed,
+                      std::span<const ListedCredentials> trusted) {
+  for (const auto& [credential, listing] : listed.listings()) {
+    std::size_t vouching = 0;
+    for (const ListedCredentials& other : trusted) vouching += other.listings().count(credential);
+    if (vouching <= trusted.size() / 2) roster.try_emplace(credential, KnownCredential{.revoked = true});
+  }
 }
+
+bool is_stranger(const KnownCredential& known) { return known == KnownCredential{.revoked = true}; }
 
 void write_roster(Writer& out, const PublisherRoster& roster) {
   out.varint(roster.size());

@@ -77,8 +77,12 @@ class ListedCredentials {
 /// and returns when a majority list it and one has put it back since. Its rights change when a majority list
 /// the same. So no one server's old settings decide anything.
 void update_roster(PublisherRoster& roster, std::span<const ListedCredentials> heard, std::size_t servers);
-/// Adds, as revoked, every listed credential that the roster lacks.
-void revoke_strangers(PublisherRoster& roster, const ListedCredentials& listed);
+/// Adds, as revoked, every credential in `listed` that the roster lacks, unless most of `trusted` list it
+/// too.
+void revoke_strangers(PublisherRoster& roster, const ListedCredentials& listed,
+                      std::span<const ListedCredentials> trusted);
+/// Whether that is how it came into the roster, and it has not been accepted since.
+[[nodiscard]] bool is_stranger(const KnownCredential& known);
 
 void write_roster(Writer& out, const PublisherRoster& roster);
 /// Throws FormatError. `with_rights` is false for what releases up to 0.3.0 wrote.

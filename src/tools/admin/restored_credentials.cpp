@@ -63,7 +63,8 @@ std::vector<std::string> settle_credentials(const settings::ServerConfig& server
         fmt::join(names, ",")));
   }
   for (auto& [credential, known] : roster) known.revoked = !accepted.contains(credential);
-  state.controls.refuses_strangers = confirmed || !roster.empty();
+  state.controls.held_to_restore.clear();
+  if (confirmed || !roster.empty()) state.controls.held_to_restore.push_back(server.name);
   backup.server_state = sequencer::encode_server_state(state);
   return names;
 }
