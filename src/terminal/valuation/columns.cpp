@@ -221,8 +221,8 @@ void find_descriptions(const Header& names, ColumnMap& layout) {
   layout.rate = names.first({"fxrate", "exchangerate", "fxratetobase", "fx", "wechselkurs", "devisenkurs"});
   layout.multiplier = names.first({"multiplier", "mult", "contractsize", "contractmultiplier"});
   layout.contract = names.all({"expiry", "expirydate", "expiration", "expirationdate", "exp", "maturity",
-                               "maturitydate", "strike", "strikeprice", "putcall", "callput", "callorput",
-                               "right", "optiontype", "cp", "pc"});
+                               "maturitydate", "strike", "strikeprice", "exerciseprice", "putcall", "callput",
+                               "callorput", "right", "optiontype", "cp", "pc"});
 }
 
 /// The columns that an option names, by header or by number. There is at least one.

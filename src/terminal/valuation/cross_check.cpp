@@ -10,6 +10,7 @@
 #include "terminal/valuation/naming.h"
 #include "terminal/valuation/rough_rates.h"
 #include "terminal/valuation/security_name.h"
+#include "terminal/valuation/vocabulary.h"
 #include "terminal/valuation/wording.h"
 
 namespace kestrel::valuation {
@@ -122,6 +123,7 @@ class Comparison {
       return "only the feed's name for it can tell a fund from a bond, and that is not in hand";
     if (!stated_.identity_question.empty() && !is_fund_by_name() && !shows_its_security())
       return stated_.identity_question;
+    if (std::string reason = kind_doubt(); !reason.empty()) return reason;
     if (!shows_identity() && holdings_file::is_named_otherwise(*position_.holding, position_.matched_name)) {
       return fmt::format("{} may not be the feed's {}. Give an alias by name",
                          in_quotes(position_.holding->name), position_.holding->key);
@@ -132,6 +134,32 @@ class Comparison {
       return {};
     return fmt::format("the feed's {} is in {}, and this line seems to trade in {}. Give an alias",
                        position_.holding->key, currency_, stated_.home_currency);
+  }
+
+  /// A line with no value may be a bond, a coin or a future that has the ticker of a share.
+  [[nodiscard]] std::string kind_doubt() const {
+    if (stated_.value) return {};
+    const std::string& name = position_.matched_name;
+    const auto doubt = [&](std::string_view sign) {
+      return fmt::format(
+          "by its {}, this may be another security than the feed's {}. Give an alias by name, or the line's "
+          "value",
+          sign, position_.holding->key);
+    };
+    if (stated_.is_corporate_debt && holdings_file::names_company(name)) return doubt("class");
+    if (stated_.may_be_coin && !shows_identity() &&
+        (holdings_file::may_name_fund(name) ||
+         std::ranges::any_of(holdings_file::words_of(name), holdings_file::is_legal_form)))
+      return doubt("likeness to a coin");
+    return cost_is_anothers() ? doubt("cost") : "";
+  }
+
+  /// Few shares lose so much, and a contract may.
+  [[nodiscard]] bool cost_is_anothers() const {
+    return stated_.cost_is_by_unit && stated_.cost && !stated_.price && !stated_.is_contract &&
+           multiplier_ == 1 && !holdings_file::has_digit(position_.holding->key) &&
+           *stated_.cost > kMostMove * value_ * rate_ &&
+           *stated_.cost > kMostRiseSincePurchase * std::ranges::max(prices());
   }
 
   [[nodiscard]] bool is_abroad() const {
@@ -150,7 +178,8 @@ class Comparison {
   [[nodiscard]] bool is_fund_by_name() const {
     if (!stated_.is_only_classed) return false;
     if (holdings_file::names_fund(position_.matched_name, *position_.holding)) {
-      const double most = kMostUnlike.front();
+      const bool is_like_bond = is_round() && has_price_of_bond() && !stated_.may_be_fund && !stated_.value;
+      const double most = is_like_bond ? kMonthsMove : kMostUnlike.front();
       return stated_.price ? is_near_price(*stated_.price, most)
                            : !stated_.value || is_value(*stated_.value, most);
     }
@@ -398,10 +427,15 @@ void compare_total(std::vector<Position>& positions, const StatedTotal& total) {
 
 }  // namespace
 
-void cross_check(std::vector<Position>& positions, const std::vector<StatedTotal>& totals) {
+void cross_check(std::vector<Position>& positions, const std::vector<StatedTotal>& totals, Timestamp time) {
   const std::string reported = reporting_currency(positions);
   for (Position& position : positions) {
     if (is_priced(position)) doubt(position, Comparison(position, reported).doubt());
+    const Stated& stated = position.holding->stated;
+    if (position.value && stated.vests_at > time.time_since_epoch().count()) {
+      doubt(position, fmt::format("it may have yet to vest. If it is held, give --ignore-columns '{}'",
+                                  stated.vesting_column));
+    }
   }
   compare_weights(positions);
   for (const StatedTotal& total : totals) compare_total(positions, total);

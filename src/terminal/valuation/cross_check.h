@@ -6,7 +6,7 @@
 namespace kestrel::valuation {
 
 /// Takes the value from each position that the file's figures contradict, or that needs their support and
-/// lacks it.
-void cross_check(std::vector<Position>& positions, const std::vector<StatedTotal>& totals);
+/// lacks it. `time` is that of the prices.
+void cross_check(std::vector<Position>& positions, const std::vector<StatedTotal>& totals, Timestamp time);
 
 }  // namespace kestrel::valuation

@@ -122,7 +122,10 @@ void question_class(Entry& entry, const Kind& kind) {
   const bool is_like_bond = mentions(text, {"corporate"}) && entry.may_be_face_value();
   const Name name =
       is_like_bond ? Name(entry.holding.name, {.quantity = entry.quantity}) : Name(entry.holding.name, entry);
-  if (name.is_surely_fund() && !(is_contract && (kind.is_note || words_of(text).size() == 1))) return;
+  if (name.is_surely_fund() && !(is_contract && (kind.is_note || words_of(text).size() == 1))) {
+    if (mentions(text, {"corporate"})) entry.holding.stated.is_corporate_debt = true;
+    return;
+  }
   const bool is_only_classed =
       !is_contract && !kind.has_two_kinds && !has_digit(text) && !name.is_company() &&
       (entry.holding.stated.identity_question.empty() || entry.holding.stated.is_only_classed);

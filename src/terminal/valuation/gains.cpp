@@ -87,6 +87,11 @@ void judge(Entry& entry, const std::vector<Fit>& fits, const Figures& figures) {
                                 ? "all of its gain is realized, so it may be sold. Delete the row"
                                 : "its gain is that of a short. Write its quantity with a minus",
                             layout.to_ignore({fits[0].column})));
+  } else if (!fits.empty() && entry.value && entry.value->positive() && !entry.closes &&
+             mentions(entry.cell(layout.side), {"sell"})) {
+    entry.doubt(
+        fmt::format("its gain is that of a long. If its side is only advice, give --ignore-columns '{}'",
+                    layout.to_ignore({*layout.side})));
   }
 }
 

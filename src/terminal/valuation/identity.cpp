@@ -151,11 +151,26 @@ bool is_contract(const Entry& entry, std::string_view section) {
                              [&](std::size_t column) { return !is_zero(entry.cell(column)); });
 }
 
-/// As "USD Forward" does. Any other word may say what cash is for, and cash can be at call.
+/// A coin's own fund is listed under its ticker, at a small part of its price.
+bool may_be_coin(const Entry& entry) {
+  const std::string& symbol = entry.holding.symbol;
+  if (!is_one_of(symbol, {"BTC", "ETH", "XRP", "SOL", "LTC", "BCH", "LINK"})) return false;
+  const std::string row = text_of(*entry.row);
+  return !mentions(row, {"etf", "etp", "fund", "trust", "stock", "equity"}) &&
+         (mentions(row, {"crypto", "cryptocurrency", "bitcoin", "ethereum", "litecoin", "solana"}) ||
+          (is_one_of(symbol, {"BTC", "ETH"}) && std::fmod(entry.quantity->approximate(), 1) != 0));
+}
+
+/// As "USD Forward" and "Swap with Beta Bank" do. Any other word may say what cash is for, and cash can be at
+/// call.
 bool names_only_contract(std::string_view name) {
   const std::vector<std::string> words = words_of(name);
+  // "Futures with" names the account that holds the cash.
+  const auto party = std::ranges::find(words, "with");
+  const bool has_party = party != words.begin() && party != words.end() && labels_contract(party[-1]) &&
+                         !party[-1].ends_with('s');
   return words.size() > 1 && labels_contract(name) && !mentions(name, {"call"}) &&
-         std::ranges::all_of(words, [](const std::string& word) {
+         std::all_of(words.begin(), has_party ? party : words.end(), [](const std::string& word) {
            return labels_contract(word) || has_digit(word) || is_common_currency(currency_code(word)) ||
                   is_one_of(word, {"fx", "currency", "contract"});
          });
@@ -199,6 +214,7 @@ void Identifier::identify(Entry& entry, std::string_view section) const {
     settle(holding, Kind::kInstrument, symbol);
     holding.stated.is_contract = is_contract(entry, section);
     holding.stated.may_be_nominal = may_be_nominal(entry);
+    holding.stated.may_be_coin = may_be_coin(entry);
     holding.stated.home_currency = trading_currency(entry);
     question_section(entry, section);
   }

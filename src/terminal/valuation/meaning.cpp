@@ -45,6 +45,9 @@ bool names_figure(std::string_view cell) {
               "cours",    "precio", "prezzo",   "waarde",      "koers"});
 }
 
+bool is_part_word(std::string_view word) { return is_one_of(word, {"share", "part", "portion", "anteil"}); }
+bool is_percent_word(std::string_view word) { return is_one_of(word, {"percent", "percentage", "pct"}); }
+
 }  // namespace
 
 Meaning meaning_of(std::string_view header_cell) {
@@ -168,11 +171,16 @@ bool names_stake(std::string_view header_cell) {
   return (std::ranges::any_of(words, owns) || (is_percent && mentions(header_cell, {"owned"}))) &&
          std::ranges::all_of(words,
                              [&](const std::string& word) {
-                               return owns(word) ||
-                                      is_one_of(word, {"share", "part", "portion", "interest", "owned",
-                                                       "percent", "percentage", "pct", "anteil"});
+                               return owns(word) || is_part_word(word) || is_percent_word(word) ||
+                                      is_one_of(word, {"interest", "owned"});
                              }) &&
          !is_one_of(squeezed(header_cell), {"owner", "owners"});
+}
+
+bool names_part(std::string_view header_cell) {
+  std::vector<std::string> words = words_of(header_cell);
+  std::erase_if(words, [](const std::string& word) { return is_percent_word(word) || word == "in"; });
+  return words.size() == 1 && is_part_word(words[0]);
 }
 
 bool names_quote(std::string_view header_cell) {

@@ -41,6 +41,8 @@ bool names_gain(std::string_view header_cell);
 bool names_weight(std::string_view header_cell);
 /// Says only what part of a holding is somebody's, as "My Share" and "Ownership %" do.
 bool names_stake(std::string_view header_cell);
+/// Says only that its cells are parts, as "Share %" does. They may be of a holding or of the portfolio.
+bool names_part(std::string_view header_cell);
 /// Whether the header names one of a day's prices without the word, as Bid and Open do.
 bool names_quote(std::string_view header_cell);
 

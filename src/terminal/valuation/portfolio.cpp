@@ -65,6 +65,9 @@ void apply_alias(holdings_file::Entry& entry, const Aliases& aliases) {
   if (by_name) {
     holding.stated.identity_question.clear();
     holding.stated.is_only_classed = false;
+    holding.stated.is_corporate_debt = false;
+    holding.stated.may_be_coin = false;
+    holding.stated.cost_is_by_unit = false;
     holding.stated.naming = Naming::kUnchecked;
   }
   holding.kind = cash ? Holding::Kind::kCash : Holding::Kind::kInstrument;

@@ -49,8 +49,11 @@ struct Stated {
   bool price_may_be_cost = false;  ///< Nothing says that it is the market's.
   std::optional<double> weight;    ///< Among all the lines of the file.
   std::optional<double> cost;
+  bool cost_is_by_unit = false;
   std::optional<double> value;
   std::string value_currency;  ///< If the file names one for its values apart from its instruments.
+  std::int64_t vests_at = 0;   ///< In nanoseconds since 1970. It is not held before then.
+  std::string vesting_column;  ///< For --ignore-columns.
   std::shared_ptr<const std::string> figure_columns;  ///< The price's and the value's, for --ignore-columns.
 
   // Each of these leaves the line unvalued, unless a figure in its row bears the feed's value out.
@@ -64,8 +67,10 @@ struct Stated {
   std::string identity_question;
   Likeness likeness = Likeness::kAssumed;
   bool may_be_fund = false;  ///< Only its class says that it is a bond, so the feed's own price is enough.
-  bool is_only_classed = false;  ///< As bonds or preferred shares, so a fund under its symbol would be it.
-  std::string home_currency;     ///< That it seems to trade in.
+  bool is_only_classed = false;    ///< As bonds or preferred shares, so a fund under its symbol would be it.
+  bool is_corporate_debt = false;  ///< By its class, though its ticker or its name is like a fund's.
+  bool may_be_coin = false;        ///< Funds and companies have the tickers of some.
+  std::string home_currency;       ///< That it seems to trade in.
   Naming naming = Naming::kUnchecked;
 
   /// Whether only the feed's name for it, if the feed has names, can tell a fund from an issuer's bond.

@@ -15,11 +15,6 @@ bool share_a_word(std::string_view left, std::string_view right) {
       words_of(left), [&](const std::string& word) { return word.size() > 3 && mentions(right, {word}); });
 }
 
-bool counts_fills(const ColumnMap& layout, std::size_t column) {
-  return layout.meaning(column) == Meaning::kCount &&
-         mentions(layout.header.cell(column), {"filled", "executed"});
-}
-
 /// Whether the cell says that all of an order was filled, as 10.00, 10/10, 100%, Yes and a time do.
 bool is_filled(const Entry& entry, std::string_view cell, const Figures& figures) {
   const auto is_all = [&](std::string_view text) {
@@ -43,6 +38,14 @@ bool is_filled(const Entry& entry, std::string_view cell, const Figures& figures
 }
 
 }  // namespace
+
+bool counts_fills(const ColumnMap& layout, std::size_t column) {
+  // Without a side, what was traded may be the market's volume.
+  return layout.meaning(column) == Meaning::kCount &&
+         (mentions(layout.header.cell(column), {"filled", "executed", "fill", "exec"}) ||
+          is_one_of(layout.heading(column), {"filledquantity", "executedquantity"}) ||
+          (layout.side && is_one_of(layout.heading(column), {"tradedqty", "tradedquantity", "qtytraded"})));
+}
 
 std::vector<std::size_t> rival_quantities(const ColumnMap& layout, const std::vector<std::size_t>& named) {
   const std::string_view chosen = layout.header.cell(layout.quantity);
@@ -90,6 +93,8 @@ void doubt_rival_quantities(Entry& entry, const Figures& figures) {
     if (counts_fills(layout, column) && !mentions(layout.header.cell(column), {"not", "non", "be"}))
       return entry.holding.kind == valuation::Holding::Kind::kCash ||
              is_filled(entry, entry.cell(column), figures);
+    if (counts_fills(layout, column) && mentions(entry.cell(column), {"all", "y", "yes", "true"}))
+      return false;
     // Nothing pledged changes nothing, but nothing left open does.
     if (mentions(layout.header.cell(column),
                  {"open", "remaining", "current", "closing", "ending", "balance"}))

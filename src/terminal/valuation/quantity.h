@@ -5,6 +5,9 @@
 
 namespace kestrel::holdings_file {
 
+/// Whether the column counts what was filled of an order.
+bool counts_fills(const ColumnMap& layout, std::size_t column);
+
 /// The other columns that may hold more of each position. `named` are those that could have been chosen as
 /// the quantities by their headers alone.
 std::vector<std::size_t> rival_quantities(const ColumnMap& layout, const std::vector<std::size_t>& named);

@@ -232,6 +232,11 @@ bool names_fund(std::string_view text, const valuation::Holding& holding) {
   return name.is_surely_fund() || name.is_listed_debt_or_preferred();
 }
 
+bool names_company(std::string_view text) {
+  const std::vector<std::string> words = words_of(text);
+  return !words.empty() && is_legal_form(words.back()) && words.back() != "inc" && !may_name_fund(text);
+}
+
 bool may_name_fund(std::string_view text) {
   const Name name(text, Entry());
   return name.is_fund() || name.reading() >= Reading::kOtherUnit ||

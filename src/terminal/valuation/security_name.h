@@ -67,6 +67,8 @@ class Name {
 
 /// Whether a feed's name for an instrument says that it is a fund, or itself a debt or a preferred share.
 bool names_fund(std::string_view text, const valuation::Holding& holding);
+/// Whether it ends with a legal form, and has nothing of a fund's. Inc may stand for Income.
+bool names_company(std::string_view text);
 /// Whether it is like a fund's, as the names of some companies are too.
 bool may_name_fund(std::string_view text);
 

@@ -17,9 +17,8 @@ Side side_of_word(std::string_view word) {
   if (is_one_of(word,
                 {"buy", "bought", "bot", "purchase", "kauf", "achat", "compra", "acquisto", "koop", "köp"}))
     return Side::kBuy;
-  if (is_one_of(word, {"sell", "sold", "sld", "sale", "sellshort", "shortsell", "verkauf", "vente", "venta",
-                       "venda", "vendita", "verkoop", "sälj", "verkauft", "vendu", "vendido", "venduto",
-                       "verkocht"}))
+  if (is_sold_word(word) || is_one_of(word, {"sell", "sld", "sale", "sellshort", "shortsell", "verkauf",
+                                             "vente", "venta", "venda", "vendita", "verkoop", "sälj"}))
     return Side::kSell;
   if (is_one_of(word, {"short", "written", "leerverkauf"})) return Side::kShort;
   return word == "long" ? Side::kLong : Side::kUnknown;
@@ -135,15 +134,33 @@ bool hints_no_longer_held(const Entry& entry, std::size_t column) {
                            "transferredout", "void",    "deleted"}));
 }
 
+/// A list of holdings may say what to do with each. Its weights, or a market value with no cost, show that it
+/// is no list of trades.
+bool may_be_advice(const Entry& entry) {
+  const ColumnMap& layout = *entry.layout;
+  const std::string_view header = layout.header.cell(layout.side);
+  if (layout.heading(*layout.side) == "action" && layout.has(Meaning::kMarket)) return true;
+  if (mentions(header, {"side", "direction", "richtung", "long", "type"}) ||
+      (entry.value && entry.value->sign() < 0))
+    return false;
+  const auto is_aim = [](const std::string& cell) {
+    return mentions(cell, {"target"}) && (cell.find('%') != std::string::npos ||
+                                          mentions(cell, {"weight", "allocation", "value", "shares"}));
+  };
+  return mentions(header, {"signal", "advice", "suggested", "suggestion"}) ||
+         std::ranges::any_of(layout.header.cells, is_aim) ||
+         std::ranges::any_of(layout.header.cells, names_weight) ||
+         (layout.value && layout.meaning(*layout.value) == Meaning::kMarket && !layout.cost);
+}
+
 Side read_side_column(Entry& entry) {
   const std::string_view cell = entry.row->cell(entry.layout->side);
   const Side side = side_in_column(cell);
   valuation::Amount& quantity = *entry.quantity;
   entry.closes = closes_position(cell);
-  if (side == Side::kSell && quantity.positive() && entry.layout->heading(*entry.layout->side) == "action" &&
-      entry.layout->has(Meaning::kMarket)) {
+  if (side == Side::kSell && quantity.positive() && may_be_advice(entry)) {
     entry.doubt(
-        fmt::format("beside the market's figures, this action may be advice. Head the column Side, or give "
+        fmt::format("beside a holding's figures, this action may be advice. Head the column Side, or give "
                     "--ignore-columns '{}'",
                     entry.layout->to_ignore({*entry.layout->side})));
   } else if (side == Side::kShort || side == Side::kSell) {

@@ -24,7 +24,9 @@ inline Record quote(const std::string& key) {
         "JPM 200 USD 1  TSM 150 USD 1  SPY 500 USD 1  BND 70 USD 1  TLT 90 USD 1  SGOV 100 USD 1  "
         "PFF 30 USD 1  SAP 200 EUR 1  ALV 300 EUR 1  ASML 700 EUR 1  SHEL 25 GBP 1  BHP 40 AUD 1  "
         "CBA 100 AUD 1  NESN 90 CHF 1  TCS 3500 INR 1  INFY 1500 INR 1  DE0007164600 200 EUR 1  "
-        "REFEX 50 USD 1  MUNI 90 USD 1");
+        "REFEX 50 USD 1  MUNI 90 USD 1  OR 400 EUR 1  GLE 25 EUR 1  MUV 450 EUR 1  TEF 4 EUR 1  "
+        "ORSTED 300 DKK 1  MAERSK 9000 DKK 1  ZWC 500 PLN 1  DE 400 USD 1  DIS 100 USD 1  THIFX 13 USD 1  "
+        "BTC 10 USD 1");
     std::map<std::string, std::vector<Cell>> quotes;
     std::int64_t price = 0;
     std::int64_t multiplier = 0;
@@ -51,7 +53,26 @@ inline std::string name_in_feed(const std::string& key) {
                                                     {"BAC", "BANK OF AMERICA CORP"},
                                                     {"BND", "Vanguard Total Bond Market"},
                                                     {"TLT", "20+ Year Treasury Bond ETF"},
-                                                    {"PFF", "iShares Preferred and Income Securities ETF"}};
+                                                    {"PFF", "iShares Preferred and Income Securities ETF"},
+                                                    {"MSFT", "Microsoft Corporation - Common Stock"},
+                                                    {"SAP", "SAP SE"},
+                                                    {"ALV", "Allianz SE"},
+                                                    {"NESN", "Nestlé S.A."},
+                                                    {"BHP", "BHP Group Limited"},
+                                                    {"CBA", "Commonwealth Bank of Australia"},
+                                                    {"TCS", "Tata Consultancy Services"},
+                                                    {"INFY", "Infosys Limited"},
+                                                    {"OR", "L'Oréal"},
+                                                    {"GLE", "Société Générale"},
+                                                    {"MUV", "Muenchener Rueckversicherungs-Gesellschaft AG"},
+                                                    {"TEF", "Telefonica SA"},
+                                                    {"ORSTED", "Ørsted A/S"},
+                                                    {"MAERSK", "A.P. Møller - Mærsk A/S"},
+                                                    {"ZWC", "Grupa Żywiec S.A."},
+                                                    {"DE", "Deere & Company"},
+                                                    {"DIS", "Walt Disney Company (The)"},
+                                                    {"BTC", "Grayscale Bitcoin Mini Trust ETF"},
+                                                    {"THIFX", "Thornburg Limited Term Inc"}};
   return names.contains(key) ? names.at(key) : "";
 }
 
@@ -69,6 +90,7 @@ inline std::string worth(std::string text, const HoldingsOptions& options = {},
                        {"name", FieldInfo::Type::kText}},
                       std::string(rules)};
   Answer answer{.fields = feed.fields};
+  answer.stamp.time = std::chrono::sys_days(std::chrono::year(2025) / 6 / 15);
   for (const Holding& holding : portfolio.holdings) {
     if (holding.kind != Holding::Kind::kInstrument) continue;
     answer.records.emplace_back(quote(holding.key)).cells.emplace_back(name_in_feed(holding.key));

@@ -8,6 +8,7 @@
 
 #include "base/csv/plain_number.h"
 #include "base/record/text.h"
+#include "terminal/valuation/deductions.h"
 #include "terminal/valuation/gains.h"
 #include "terminal/valuation/marks.h"
 #include "terminal/valuation/naming.h"
@@ -148,30 +149,6 @@ void doubt_nominal_cash(std::span<Entry> entries, const std::vector<Unread>& col
   }
 }
 
-/// Whether the cell gives less than the whole, as 50%, 50, 0.5 and 1/2 do. Under a tenth, it is more likely
-/// an investor's stake in the company.
-bool is_part(std::string_view cell, std::string_view header, const Figures& figures) {
-  if (cell.size() == 3 && cell[1] == '/') return has_digit(cell) && cell[0] < cell[2];
-  const bool is_percent = cell.ends_with('%');
-  const std::optional<valuation::Amount> amount =
-      figures.money(csv::trimmed(cell.substr(0, cell.size() - (is_percent ? 1 : 0))));
-  const double size = amount ? amount->approximate() : 0;
-  return (size >= 10 && size < 100) ||
-         (!is_percent && header.find('%') == std::string_view::npos && size >= 0.1 && size < 1);
-}
-
-/// A row's value is that of the whole holding, so it does not say how much of that is the reader's.
-void doubt_stakes(const Lines& lines, std::size_t column, const Figures& figures) {
-  const ColumnMap& layout = *lines[0]->layout;
-  if (!names_stake(layout.header.cell(column))) return;
-  for (Entry* entry : lines) {
-    if (!is_part(entry->cell(column), layout.header.cell(column), figures)) continue;
-    entry->doubt(
-        fmt::format("it may be owned only in part. Write the part's quantity, or give --ignore-columns '{}'",
-                    layout.to_ignore({column})));
-  }
-}
-
 /// A list of companies gives the shares that each has issued.
 void doubt_whole_companies(const Lines& lines, std::size_t column, const Figures& figures) {
   constexpr double kSmallestCompany = 1e7;  // A smaller figure is in millions or billions.
@@ -281,8 +258,9 @@ void question_unread(std::span<Entry> entries, const Figures& figures, const csv
   if (layout.headings.empty()) return;
   note_naming(lines);
   for (std::size_t column = 0; column < width; ++column) {
-    if (layout.uses(column)) continue;
-    doubt_stakes(lines, column, figures);
+    const bool is_rival = std::ranges::count(layout.rival_quantities, column) > 0;
+    if (layout.uses(column) && !is_rival && column != layout.price) continue;
+    question_deductions(entries, lines, column, figures);
     doubt_whole_companies(lines, column, figures);
   }
   question_quantity_header(lines);

@@ -264,6 +264,11 @@ void question_identities(const Lines& lines, std::size_t column) {
     return;
   if (meaning == Meaning::kHolder) {
     doubt_imagined(lines, column);
+    // A strategy of covered calls holds the shares, and one of long calls does not.
+    for (Entry* entry : lines) {
+      if (is_one_of(squeezed(entry->cell(column)), {"longcall", "longput"}))
+        question_kind(*entry, column, false);
+    }
     return;
   }
   const auto is_text = [&](const Entry* entry) {

@@ -208,7 +208,7 @@ Valuation value_portfolio(const Portfolio& portfolio, const PricingRules& rules,
     if (holding.kind == Holding::Kind::kCash)
       std::tie(position.currency, position.value) = std::tie(holding.key, holding.quantity);
   }
-  cross_check(valuation.positions, portfolio.totals);
+  cross_check(valuation.positions, portfolio.totals, answer.stamp.time);
   if (rules.currency.empty() && rules.default_currency.empty()) doubt_two_currencies(valuation.positions);
   name_dollars(valuation.positions);
   for (const Position& position : valuation.positions) {

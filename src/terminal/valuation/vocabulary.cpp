@@ -190,6 +190,12 @@ bool may_turn_note(const std::string& word) {
                           "underlying", "ex", "previous", "prior", "will", "then", "away"});
 }
 
+/// What was converted or rolled to an account, a plan or a class of shares is still held.
+bool names_own_place(const std::string& word) {
+  return word != "cash" && (is_title_word(word) || header_words().contains(word) || is_fund_house(word) ||
+                            is_one_of(word, {"keep", "hold", "add", "more", "rollover", "class"}));
+}
+
 /// A note that tells of a purchase or of the company may have any other words. A name may follow "at".
 bool has_plain_words(std::string_view note) {
   const bool has_subject = mentions(note, {"bought", "purchased", "inherited", "earnings", "pick", "thesis"});
@@ -217,6 +223,44 @@ bool is_plain_header(std::string_view header_cell) {
   };
   return header_words().contains(squeezed(header_cell)) || names_attribute(header_cell) ||
          std::ranges::all_of(words_of(header_cell), is_known);
+}
+
+bool is_plain_count(std::string_view header_cell) {
+  static const Words words = words_in(
+      "quantity quantities qty shares units contracts quantité quantità stk anzahl menge bestand aantal "
+      "cantidad "
+      "whole fractional short noncovered uncovered voting possible needed required suggested min max minimum "
+      "maximum order orders filled executed owned received earned shared bonus reinvested contributed "
+      "demat dp mtf pledge margin lock blocked hold chess sponsored authorised authorized eligible "
+      "granted awarded allotted released accumulated deposited trades lots vortag depot creation float "
+      "floating issued diluted sparplan aus davon bloqueada bloqueadas");
+  // It may be an order that is pending, unless the header says what else is.
+  if (words_of(header_cell).size() <= 2 && mentions(header_cell, {"pending"}) &&
+      mentions(header_cell, {"qty", "quantity"}))
+    return false;
+  const bool is_plan = mentions(header_cell, {"sell", "trade", "trim"}) &&
+                       mentions(header_cell, {"to", "buy"}) && !mentions(header_cell, {"date"});
+  return is_plan || std::ranges::all_of(words_of(header_cell), [](std::string_view word) {
+           if (word.ends_with("qty")) word.remove_suffix(3);
+           return (is_made_of(word, {&words, &header_words()}) && word != "withheld") ||
+                  (names_state(word) && word.find("unvested") == std::string::npos);
+         });
+}
+
+bool is_unknown_event(std::string_view header_cell) {
+  const std::vector<std::string> words = words_of(header_cell);
+  return words.size() == 1 && (has_unknown_state(words[0]) || is_sold_word(words[0])) &&
+         !is_plain_count(header_cell);
+}
+
+bool has_known_word(std::string_view header_cell) {
+  static const Words rates = words_in(
+      "margin req requirement maint maintenance initial haircut collateral ltv lvr belehnung franking "
+      "franked "
+      "payout hedge hedged upside downside confidence conviction probability progress growth discount");
+  return std::ranges::any_of(words_of(header_cell), [](const std::string& word) {
+    return is_made_of(word, {&rates, &header_words()});
+  });
 }
 
 bool is_plain_title(std::string_view title) {
@@ -280,12 +324,13 @@ bool tells_of_event(std::string_view note) {
   if (is_one_of(words[0],
                 {"donated", "tendered", "redeemed", "disposed", "liquidated", "surrendered", "forfeited"}))
     return true;
-  // What was converted, rolled or switched to something is still held.
-  if (words.size() > 1 && words[1] == "to" && !is_one_of(words[0], {"gifted", "transferred", "sold"}))
+  if (words.size() > 1 && words[1] == "to" &&
+      !is_one_of(words[0], {"gifted", "given", "transferred", "sold"}) &&
+      (words[0] == "renamed" || std::all_of(words.begin() + 2, words.end(), names_own_place)))
     return false;
   // Only whither or how much marks a parting: "Settled" and "Renamed in 2022" are none.
   return words.size() > 1 && is_one_of(words[1], {"to", "out", "of", "away", "all", "half", "some"}) &&
-         has_unknown_state(words[0]) && !is_plain_note(note);
+         (has_unknown_state(words[0]) || words[0] == "given") && !is_plain_note(note);
 }
 
 bool may_turn_line(std::string_view note) {

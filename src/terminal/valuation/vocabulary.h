@@ -10,6 +10,14 @@ namespace kestrel::holdings_file {
 /// instruments. "Unrealized P/L" is understood, and "Realized P/L" and "Lot Size" are not.
 bool is_plain_header(std::string_view header_cell);
 
+/// Whether the header of a second count says only where, whence or in what state units are held, or counts
+/// a plan or the market. "Pledged Qty" is understood, and "Sold Qty" is not.
+bool is_plain_count(std::string_view header_cell);
+/// Whether a header is only a participle that is not known to be harmless, such as "Gifted".
+bool is_unknown_event(std::string_view header_cell);
+/// Whether any word of a header says what a percentage below it measures.
+bool has_known_word(std::string_view header_cell);
+
 /// Whether a title says only whose holdings these are, of what kind, and of when.
 bool is_plain_title(std::string_view title);
 /// Whether a note on the quantities says only when or how exactly they were counted.

@@ -42,6 +42,11 @@ TEST(WholeFiles, ThatAreOrdinaryAreComplete) {
   for (const File& file : files_in("ordinary.txt")) EXPECT_EQ(file.value(), file.total) << file.name;
 }
 
+TEST(WholeFiles, ThatAreOrdinaryAreCompleteBesideTheFeedsNames) {
+  for (const File& file : files_in("named.txt"))
+    EXPECT_EQ(file.value_with_feeds_names(), file.total) << file.name;
+}
+
 TEST(WholeFiles, ThatAreTrickyAreRightOrInDoubt) {
   for (const File& file : files_in("tricky.txt")) {
     EXPECT_THAT(file.value(), testing::AnyOf(file.total, testing::ContainsRegex("line |refused")))
@@ -141,14 +146,31 @@ TEST(WholeFiles, ANoteANameOrANoticeThatMeansSomethingElseIsInDoubt) {
   }
 }
 
-TEST(WholeFiles, ATitleAnAccountOrAnAwardThatMeansSomethingElseIsInDoubt) {
+TEST(WholeFiles, ATitleOrAnAccountThatMeansSomethingElseIsInDoubt) {
   for (const char* text :
        {"Creation Basket / Ticker,Shares / AAA,10", "Account,Symbol,Quantity / Spread betting,AAA,10",
-        "Symbol,Award Type,Quantity,Vest Date,Price,Value / AAA,RSU,10,2099-03-01,10,100"}) {
+        "Strategy,Symbol,Quantity / Iron Condor,AAA,10", "Account,Symbol,Quantity / Coinbase,BTC,10"}) {
     expect_failure("as an ordinary file", [&] {
-      EXPECT_NE(File{.text = text}.value(), "100 USD") << "as an ordinary file would be";
+      EXPECT_NE(File{.text = text}.value_with_feeds_names(), "100 USD") << "as an ordinary file would be";
     });
   }
+}
+
+TEST(WholeFiles, AClosedDealOrAnOptionWithTheColumnsOfAHoldingIsInDoubt) {
+  for (const char* text : {"Symbol,Side,Qty,Open Price,Close Price,Profit / AAA,Long,10,8.00,9.90,19.00",
+                           "Symbol,Grant Date,Shares,Grant Price / AAA,2024-01-05,10,8.00",
+                           "Symbol,Type,Qty / AAA,Commodity,10"})
+    expect_failure("as it stands", [&] { EXPECT_NE(worth(text), "100 USD") << "as it stands"; });
+}
+
+TEST(WholeFiles, AnAwardIsNotHeldBeforeItVests) {
+  const std::string start = "Symbol;Award Type;Quantity;Vest Date;Price;Value / AAA;RSU;10;";
+  for (const char* day : {"2099-03-01", "2025-06-16", "12/31/2025", "31/12/25", "01/09/2025", "Jul 1, 2025"})
+    EXPECT_THAT(worth(start + day + ";10;100"), testing::HasSubstr("yet to vest")) << day;
+  for (const char* day : {"2025-06-15", "01/31/2025", "01/02/2025", "15-Mar-2025"})
+    EXPECT_EQ(worth(start + day + ";10;100"), "100 USD") << day;
+  EXPECT_EQ(worth("Symbol,Quantity,Price,Value,Vest Date / AAA,6,10,60,01/09/2025 / BBB,2,20,40,01/31/2025"),
+            "100 USD");
 }
 
 TEST(WholeFiles, AHoldingThatIsOwnedInPartIsNotValuedWhole) {
@@ -202,24 +224,70 @@ TEST(WholeFiles, ANoteOfWhereALineStaysIsNoDoubtBesideAValue) {
   const std::string start = "Symbol,Quantity,Price,Value,Notes / AAA,10,10,100,";
   for (const char* note : {"Converted to Roth", "Rolled to IRA", "Switched to DRIP", "Decided to keep"})
     EXPECT_EQ(worth(start + note), "100 USD") << note;
-  for (const char* note : {"Gifted to son", "Transferred to Ann"})
+  for (const char* note : {"Gifted to son", "Transferred to Ann", "Given to Ann", "Distributed to heirs",
+                           "Converted to cash", "Switched to BBB"})
     EXPECT_THAT(worth(start + note), testing::HasSubstr("no longer be held")) << note;
 }
 
 TEST(WholeFiles, AColumnThatTakesFromALineWithAValueIsInDoubt) {
-  for (const std::string end :
-       {"Sold Qty / AAA,10,10,100,10", "Cancelled Qty / AAA,10,10,100,10", "Unfilled Qty / AAA,10,10,100,10",
-        "Share / AAA,10,10,100,50%", "My Share / AAA,10,10,100,1/10"}) {
-    expect_failure("as it stands", [&] {
-      EXPECT_NE(worth("Symbol,Quantity,Price,Value," + end), "100 USD") << "as it stands";
-    });
+  const auto file = [](const std::string& header, const std::string& cell) {
+    return "Symbol,Quantity,Price,Value," + header + " / AAA,10,10,100," + cell;
+  };
+  for (const auto& [header, cell] : std::vector<std::pair<std::string, std::string>>{
+           {"Sold Qty", "10"},     {"Cancelled Qty", "10"},   {"Unfilled Qty", "10"},
+           {"Share", "50%"},       {"My Share", "1/10"},      {"Shares Gifted", "4"},
+           {"Verkauft", "4"},      {"Withheld Shares", "3"},  {"Redeemed", "10"},
+           {"Remaining Qty", "0"}, {"Vested Shares", "4"},    {"Unvested Shares", "6"},
+           {"Qty Pending", "10"},  {"Qty Not Filled", "All"}, {"CumQty", "0"},
+           {"Exec Qty", "0"},      {"SoldQty", "4"},          {"Share %", "60"},
+           {"Anteil", "1/3"},      {"Quota", "50%"},          {"Ownership %", "0.5"},
+           {"Sold For", "95"}}) {
+    EXPECT_THAT(worth(file(header, cell)), testing::StartsWith("line 2: ")) << header;
+    EXPECT_EQ(worth(file(header, cell), {.ignore_columns = header}), "100 USD") << header;
+  }
+  for (const char* text : {"Symbol,Total Qty,Sold Qty / AAA,10,4",
+                           "Symbol,Quantity,Sold Qty,Remaining Qty,Price,Value / AAA,10,4,6,10,100",
+                           "Symbol,Side,Qty,Price,Value,Traded Qty / AAA,Buy,10,10,100,0",
+                           "Symbol,Quantity,Price,Value,Share / AAA,10,10,100,50% / BBB,15,20,300,50%"})
+    EXPECT_THAT(worth(text), testing::StartsWith("line 2: ")) << text;
+}
+
+TEST(WholeFiles, ALineWithAPriceOfSaleIsInDoubt) {
+  for (const std::string columns :
+       {"Bought At,Sold At", "Buy,Sell", "Entry Price,Close Price", "Cost,Sale Amount",
+        "Avg Buy Price,Avg Sell Price", "Purchase Price,Sales Price"}) {
+    EXPECT_THAT(worth("Symbol,Shares," + columns + " / AAA,10,8.25, / BBB,5,17.50,20.75"),
+                testing::HasSubstr("line 3: it may have been sold"))
+        << columns;
   }
 }
 
+TEST(WholeFiles, AdviceToSellMakesNoShort) {
+  for (const char* text :
+       {"Ticker,Shares,Price,Value,Target %,Buy/Sell / AAA,10,10,100,40%,Buy / BBB,20,20,400,60%,Sell",
+        "Ticker,Shares,Target %,Action / AAA,10,40%,Buy / BBB,20,60%,Sell",
+        "Ticker,Shares,Buy/Sell Signal / AAA,10,Buy / BBB,20,Sell",
+        "Ticker,Shares,Price,Market Value,Trade / AAA,10,10,100,Buy / BBB,20,20,400,Sell",
+        "Ticker,Qty,Cost,Value,Last,Gain,Trade / AAA,10,80,100,10,20,Buy / BBB,2,30,40,20,10,Sell"})
+    EXPECT_THAT(worth(text), testing::ContainsRegex("^100 USD; line 3: .*advice")) << text;
+}
+
+TEST(WholeFiles, ACoinOrAContractUnderASharesTickerIsInDoubt) {
+  for (const char* text :
+       {"Symbol,Quantity,Type / BTC,2,Crypto", "Symbol,Name,Quantity / BTC,Bitcoin,2",
+        "Symbol,Quantity / BTC,0.5", "Symbol,Qty,Avg Price / KO,2,5950.25",
+        "Symbol,Strategy,Quantity / SPY,Long Call,5", "Symbol,Quantity,Exercise Price / KO,100,45"})
+    EXPECT_THAT(File{.text = text}.value_with_feeds_names(), testing::StartsWith("line 2: ")) << text;
+  for (const char* text : {"Symbol,Quantity / BTC,10", "Symbol,Quantity,Type,Last / BTC,10,Crypto,10.2",
+                           "Symbol,Name,Quantity,Type / BTC,Grayscale Bitcoin Mini Trust,10,Crypto"})
+    EXPECT_EQ(File{.text = text}.value_with_feeds_names(), "100 USD") << text;
+}
+
 TEST(WholeFiles, AHarmlessNoteOrColumnThatSoundsLikeAnotherKindIsNoDoubt) {
-  for (const char* text : {"Symbol,Quantity,Price,Value,Notes / AAA,10,10,100,Transferred to IRA",
-                           "Symbol,Quantity,Notes / AAA,6,To be classified / BBB,2,To be classified",
-                           "Symbol,Quantity,Executed / AAA,10,9.95"})
+  for (const char* text :
+       {"Symbol,Quantity,Price,Value,Notes / AAA,10,10,100,Transferred to IRA",
+        "Symbol,Quantity,Notes / AAA,6,To be classified / BBB,2,To be classified",
+        "Symbol,Quantity,Executed / AAA,10,9.95", "Symbol,Name,Quantity / AAA,3x Anything,10"})
     expect_failure("line 2", [&] { EXPECT_EQ(File{.text = text}.value(), "100 USD"); });
 }
 
@@ -252,9 +320,28 @@ TEST(WholeFiles, ATickerOrAFirstWordLikeAFundsMakesNoFund) {
 TEST(WholeFiles, ABondOfWhatSeemsAFundIsNotValuedAsShares) {
   for (const char* row : {"REFEX,Corporate Bond,250,", "MUNI,Corporate Bond,25000,98.5"}) {
     const File file{.text = std::string("Symbol,Asset Class,Quantity,Price / ") + row};
-    expect_failure("as a fund", [&] {
-      EXPECT_THAT(file.value_with_feeds_names(), testing::StartsWith("line 2: ")) << "as a fund would be";
-    });
+    EXPECT_THAT(file.value_with_feeds_names(), testing::StartsWith("line 2: ")) << row;
+  }
+}
+
+TEST(WholeFiles, ABondWithTheVeryLineOfAFundIsNotValuedAsShares) {
+  const auto expect_doubt = [](const std::string& total) {
+    expect_failure("as a fund",
+                   [&] { EXPECT_THAT(total, testing::StartsWith("line 2: ")) << "as a fund would be"; });
+  };
+  const std::string header = "Symbol,Asset Class,Quantity,Price / ";
+  expect_doubt(File{.text = header + "REFEX,Corporate Bond,250,"}.value());
+  for (const char* row :
+       {"MUNI,Corporate Bond,25000,", "MUNI,Corporate Bond,25000,91.5", "MUNI,Fixed Income,25000,98.5"})
+    expect_doubt(File{.text = header + row}.value_with_feeds_names());
+}
+
+TEST(WholeFiles, AnotherCompanyIsInDoubtWhateverItsAccentsOrItsTrade) {
+  for (const std::string row :
+       {"KO,Kappa Pétrole SA", "GLE,Gleeson plc", "KO,Kappa Petrole S.A.", "KO,Kappa® Oil Ltd",
+        "IBM,Iota Machines Ltd", "KO,Kappa Pe\u0301trole SA", "KO,Żabka Polska SA"}) {
+    const File file{.text = "Symbol,Name,Quantity / " + row + ",40"};
+    EXPECT_THAT(file.value_with_feeds_names(), testing::HasSubstr("may not be the feed's")) << row;
   }
 }
 
@@ -264,14 +351,25 @@ TEST(WholeFiles, AnotherSecurityUnderTheSameTickerIsNotValuedAsTheFeeds) {
                    [&] { EXPECT_THAT(total, testing::StartsWith("line 2: ")) << "as the feed's would be"; });
   };
   expect_doubt(File{.text = "Symbol,Name,Quantity / KO,Kappa Oil Ltd,40"}.value());
-  for (const std::string row : {"AAPL,Recibo Apple Inc,40", "KO,Kappa Pétrole SA,40"})
+  for (const std::string row : {"AAPL,Recibo Apple Inc,40", "KO,卡帕石油,40", "KO,Kappa,40"})
     expect_doubt(File{.text = "Symbol,Name,Quantity / " + row}.value_with_feeds_names());
+}
+
+TEST(WholeFiles, AForwardWithABankIsNoCash) {
+  EXPECT_THAT(worth("Symbol,Name,Asset Class,Quantity / USD,Forward with Beta Bank,Cash,100"),
+              testing::HasSubstr("cash or a contract?"));
 }
 
 TEST(WholeFiles, ALineThatAnUnknownWordSaysIsGoneOrNoCashIsInDoubt) {
   for (const char* text : {"Symbol,Quantity,Price,Value,Notes / AAA,10,10,100,Bequeathed in May",
-                           "Symbol,Name,Asset Class,Quantity / USD,Forward with Beta Bank,Cash,100"})
+                           "Symbol,Quantity,Price,Value,Luovutettu / AAA,10,10,100,4",
+                           "Symbol,Name,Asset Class,Quantity / USD,Beta Bank Forward,Cash,100"})
     expect_failure("as it stands", [&] { EXPECT_NE(worth(text), "100 USD") << "as it stands"; });
+}
+
+TEST(WholeFiles, AFundWithANameThatACompanyCouldHaveNeedsNoFigures) {
+  const File file{.text = "Symbol,Asset Class,Quantity / BBB,Fixed Income,2000"};
+  expect_failure("line 2", [&] { EXPECT_EQ(file.value_with_feeds_names(), "40000 USD"); });
 }
 
 TEST(WholeFiles, AFormerNameNeedsNoFigures) {

@@ -209,6 +209,10 @@ bool labels_other_security(std::string_view word) {
                     "convertible", "cvr",     "bsa",      "turbo", "certificate", "rsu",       "rsus"});
 }
 
+bool is_sold_word(std::string_view word) {
+  return is_one_of(word, {"sold", "verkauft", "vendu", "vendido", "venduto", "verkocht"});
+}
+
 bool is_account_word(std::string_view word) {
   return is_one_of(word,
                    {"cash", "margin", "long", "short", "term", "individual", "joint", "taxable", "brokerage",

@@ -48,6 +48,8 @@ bool labels_debt(std::string_view text);
 /// A word in small letters for what an issuer has besides its shares, bonds and options: a right or a
 /// preferred share.
 bool labels_other_security(std::string_view word);
+/// "Sold" in small letters, in any of the languages that are known.
+bool is_sold_word(std::string_view word);
 /// A word in small letters for a kind of account, a side or a tax term.
 bool is_account_word(std::string_view word);
 /// Names only what is held outright and priced by the unit, or the kind of account or row that has it.

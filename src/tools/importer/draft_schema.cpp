@@ -173,7 +173,7 @@ DraftedSchema draft_table(const std::filesystem::path& file, ImportOptions optio
   }
   options.units = check_units(table, number_columns);
   check_fields(draft.schema.fields);
-  draft.schema.valuation = draft_valuation(well_named, draft.notes);
+  draft.schema.valuation = draft_valuation(well_named, options.units, draft.notes);
   if (!table.has_header()) options.column_names = table.columns();
   draft.schema.import = options_to_json(options, table.own_names());
   return draft;

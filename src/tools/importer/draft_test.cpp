@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "base/os/scratch_folder.h"
+#include "expected_failure.h"
 #include "tools/importer/draft_schema.h"
 #include "tools/importer/read_records.h"
 #include "tools/importer/saved_options.h"
@@ -172,6 +173,42 @@ TEST_F(Draft, PointsOutWhatASpreadsheetMayHaveChanged) {
   EXPECT_EQ(drafted("symbol,expiry,size,ccy\nA,45323,1.25E+04, USD\n"), "A 45323 12500 ' USD'");
   EXPECT_THAT(notes, AllOf(HasSubstr("day numbers"), HasSubstr("--trim")));
   EXPECT_THAT(drafted("symbol,id\nA,1.23457E+11\n"), HasSubstr("shortened"));
+}
+
+TEST_F(Draft, TakesThePricesOwnCurrencyBeforeAColumnOfCurrencies) {
+  for (const auto& [header, currency] :
+       {std::pair{"Price (GBp)", "GBX"}, {"Price USD", "USD"}, {"price_usd", "USD"}}) {
+    drafted(fmt::format("Ticker,{},Currency\nAAA,70.5,GBP\nBBB,55.2,GBP\n", header));
+    EXPECT_THAT(schema.valuation, HasSubstr(fmt::format(R"("default_currency":"{}")", currency))) << header;
+    EXPECT_THAT(schema.valuation, testing::Not(HasSubstr(R"("currency")"))) << header;
+  }
+  drafted("Ticker,Price,Trading Curr.\nAAA,70.5,USD\nBBB,55.2,JPY\n");
+  EXPECT_THAT(schema.valuation, HasSubstr(R"("currency":"Trading Curr.")"));
+  drafted("Prices in pence\nTicker,Price,Currency\nAAA,70.5,GBP\nBBB,55.2,GBP\n");
+  EXPECT_EQ(schema.valuation, "");
+  EXPECT_THAT(notes, HasSubstr("speaks of pence"));
+}
+
+TEST_F(Draft, ProposesNoRuleThatMisreadsAPrice) {
+  drafted("Ticker,Price ($),Currency\nAAA,70.5,EUR\nBBB,55.2,USD\n");
+  expect_failure("as euros", [&] {
+    EXPECT_THAT(schema.valuation, testing::Not(HasSubstr(R"("currency")"))) << "as euros";
+  });
+  drafted("symbol,last,close\nAAA,-1,10.25\nBBB,20.50,20.25\n");
+  expect_failure("as a price", [&] { EXPECT_THAT(schema.valuation, HasSubstr("-1")) << "as a price"; });
+}
+
+TEST_F(Draft, TakesARecordThatLooksLikeACommentOrAHeader) {
+  expect_failure("--keep-line", [&] {
+    EXPECT_THAT(drafted("name,symbol,price\nAlpha Inc,AAA,1\n# 1 Holdings,BBB,3\nDelta Inc,DDD,7\n"),
+                testing::EndsWith(" 7"));
+  });
+  const std::string rest = "BBB,NYSE\nCCC,NYSE\nDDD,NYSE\n";
+  drafted(rest, {.column_names = {"symbol", "venue"}});
+  EXPECT_THAT(read("AAIC,Arlington Asset\n" + rest), testing::StartsWith("AAIC "));
+  expect_failure("Its header reads", [&] {
+    EXPECT_THAT(read("AAICpB,Arlington Asset\n" + rest), testing::StartsWith("AAICpB "));
+  });
 }
 
 TEST_F(Draft, ProposesValuationRulesFromNames) {

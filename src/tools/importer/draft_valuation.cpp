@@ -25,7 +25,7 @@ constexpr std::array kLesserPrices = {
     "(px|best)?bid(price?|px)?|geld(kurs)?",
     "adj(usted)?close|prev(ious)?close|(unit|share|clean)price|price[a-z]{3}"};
 /// Not "Market Currency": funds list that beside prices in their own.
-constexpr std::array kCurrencies = {"(price|quote|trading)(currency|ccy)",
+constexpr std::array kCurrencies = {"(price|quote|trading)(currency|ccy|curr?)",
                                     "currency(code)?|ccy|curr?|crncy|währung|devise"};
 constexpr std::array kMultipliers = {"(contract|price)?(multiplier|mult)|pointvalue",
                                      "contractsize|kontraktgröße"};
@@ -56,14 +56,23 @@ Names named_like(std::span<const Field> fields, std::span<const char* const> pat
   return found;
 }
 
-/// USD for "Price (USD)".
+bool names_pence(const std::string& text) {
+  static const std::regex pence(R"(GBp|GBX|\b[Pp]ence\b)");
+  return std::regex_search(text, pence);
+}
+
+/// USD for "Price (USD)" and "price_usd". A dollar's sign does not say which dollar.
 std::string currency_in(const std::string& name) {
+  static const std::regex code(
+      R"((?:[(\[ _]|price)(USD|EUR|GBP|JPY|CHF|CAD|AUD|INR|CNY|HKD|KRW|SEK|NOK|DKK|SGD)(?:[)\]]|$))",
+      std::regex::icase);
+  if (names_pence(name)) return "GBX";
   std::smatch match;
-  return std::regex_search(
-             name, match,
-             std::regex(R"([(\[](USD|EUR|GBP|JPY|CHF|CAD|AUD|INR|CNY|HKD|KRW|SEK|NOK|DKK|SGD)[)\]])"))
-             ? match.str(1)
-             : "";
+  if (!std::regex_search(name, match, code) || csv::is_scaled_unit(match.str(1))) return "";
+  std::string currency = match.str(1);
+  std::ranges::transform(currency, currency.begin(),
+                         [](unsigned char letter) { return std::toupper(letter); });
+  return currency;
 }
 
 Names price_fields(std::span<const Field> fields) {
@@ -77,7 +86,7 @@ Names price_fields(std::span<const Field> fields) {
 
 }  // namespace
 
-std::string draft_valuation(const std::vector<Field>& fields, Names& notes) {
+std::string draft_valuation(const std::vector<Field>& fields, const Names& units, Names& notes) {
   const Names prices = price_fields(fields);
   if (prices.empty()) {
     notes.emplace_back(
@@ -92,6 +101,12 @@ std::string draft_valuation(const std::vector<Field>& fields, Names& notes) {
     rules["default_currency"] = currency;
   } else {
     propose("currency", named_like(fields, kCurrencies, is_text));
+  }
+  if (rules.contains("currency") && std::ranges::any_of(units, names_pence)) {
+    notes.emplace_back(
+        R"(The file speaks of pence, and its currencies may say pounds. To value portfolios, add "valuation" )"
+        R"(with a "price", and a "currency" or a "default_currency" such as GBX)");
+    return {};
   }
   propose("multiplier", named_like(fields, kMultipliers, is_number));
   propose("name", named_like(fields, kNames, is_text));

@@ -7,6 +7,7 @@ namespace kestrel::importer {
 
 /// For Schema::valuation. Empty if no field is named like a price. Adds to `notes` what a person should
 /// check.
-std::string draft_valuation(const std::vector<Field>& fields, std::vector<std::string>& notes);
+std::string draft_valuation(const std::vector<Field>& fields, const std::vector<std::string>& units,
+                            std::vector<std::string>& notes);
 
 }  // namespace kestrel::importer
