@@ -153,6 +153,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Names, stakes and events in holdings were passed over](bugs/holdings-names-stakes-and-events.md)
 - [New rules for holdings spoiled cash, orders, names and notes](bugs/holdings-rules-that-overreached.md)
 - [Fills were misread, and notes and last rows were doubted needlessly](bugs/fills-notes-and-last-rows.md)
+- [A value excused what takes from a line, and an accent switched the check of names off](bugs/holdings-deductions-and-accents.md)
 - [Very slow disks on every server hold up a start](bugs/slow-disks-and-old-permits.md)
 - [Omissions, receipts and filters went unread, and funds were taken for bonds](bugs/holdings-omissions-and-funds.md)
 - [Old disks are ignored after a start with most clocks ahead](bugs/old-disks-after-fast-clocks.md)

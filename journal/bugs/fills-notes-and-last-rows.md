@@ -23,6 +23,8 @@ The first test of the sale passed without the fix, because its only line was dou
 
 ## What is left
 
+Some of these were [fixed later](holdings-deductions-and-accents.md).
+
 No fix was tried for these, since each needs a new rule and no tester could have checked it. Each test is an expected failure.
 
 | File | Result | Test |

@@ -40,6 +40,8 @@ Two of 1,947 Indian shares had a doubt for their names on two exchanges. That is
 
 ## What is left
 
+Some of these were [fixed later](holdings-deductions-and-accents.md).
+
 | File | Has the shape of | Why no rule tells |
 |---|---|---|
 | `BBB,Fixed Income,250` in a feed with no names | `BND,Fixed Income,250` | The bytes are the same but for the ticker, and the feed has only a price. |

@@ -29,6 +29,8 @@ The first rule for fills doubted `Executed` of `20240105` or `Online`, and cash 
 
 ## What is left
 
+Some of these were [fixed later](holdings-deductions-and-accents.md).
+
 These are wrong and complete. Each is an expected failure in `WholeFiles.*`, with a row in the README.
 
 | File | Why |
