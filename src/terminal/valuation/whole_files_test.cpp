@@ -311,6 +311,8 @@ TEST(WholeFiles, AStateOrAStatisticBesideALineIsNoDoubt) {
 }
 
 TEST(WholeFiles, ATickerOrAFirstWordLikeAFundsMakesNoFund) {
+  EXPECT_THAT(worth("Symbol,Asset Class,Quantity / REFEX,Corporate Bond,25000"),
+              testing::StartsWith("line 2: "));
   for (const char* text : {"Symbol,Asset Class,Quantity / REFEX,Corporate Bond,25000",
                            "Symbol,Name,Quantity / AAPL,Admiral Group plc,100"})
     EXPECT_THAT(File{.text = text}.value_with_feeds_names(), testing::ContainsRegex("^line 2: .*alias"))
