@@ -20,3 +20,5 @@ no longer counts. And a standby kept a refusal for ever, so at a takeover a heal
 
 **Tests.** `test_a_publisher_whose_writes_are_all_refused_for_good_is_named_until_one_commits`, `test_a_load_is_a_sign_of_life_though_it_changes_nothing_but_not_if_it_is_refused`
 and `PublisherWatch.ARefusalOfLongAgoDiscountsNoWrite`. Each failed without its fix.
+
+**Later,** [empty batches stopped counting, and the forgetting of a refusal was narrowed](signs-of-life-that-wrote-nothing.md).

@@ -1,6 +1,7 @@
 """A silent publisher is named in the answers that it could change, and in no others."""
 
 import contextlib
+import itertools
 import time
 import tomllib
 
@@ -121,3 +122,57 @@ def test_a_load_is_a_sign_of_life_though_it_changes_nothing_but_not_if_it_is_ref
     silent_after_roll(40)
     wait_until(lambda: silent_after_roll(10), "its name while its rolls are refused")
     wait_until(lambda: not silent_after_roll(40), "a sign of life")
+
+
+def feed_with_a_deadline(make_feed, servers):
+    """Gives the feed, and a client of its publisher at each server."""
+    feed = make_feed("--publisher", "quotes", servers=servers, start=False)
+    for server in feed.servers:
+        edit_settings(server, '^name = "quotes"', 'name = "quotes"\nsilence_deadline_ms = 1000')
+    password = (feed.folder / "quotes.credential").read_text().strip()
+    return feed.start(), [server.redis(username="quotes", password=password) for server in feed.servers]
+
+
+def test_refused_writes_that_take_the_servers_in_turn_are_no_sign_of_life(make_feed):
+    feed, clients = feed_with_a_deadline(make_feed, servers=3)
+    answered(lambda: send_batch(clients[0], "run", 1, "K0001", 1))
+    turns = itertools.cycle(clients)
+
+    def silent_after_a_refusal():
+        with pytest.raises(redis.ResponseError):
+            send_batch(next(turns), "run", 500, "K0001", 2)
+        time.sleep(0.5)
+        return wait_until(feed.servers[0].status)["silent_publishers"]
+
+    wait_until(lambda: all(silent_after_a_refusal() for _ in range(6)), "its name to stay")
+
+
+@pytest.mark.parametrize("drops_a_bad_batch", [False, True])
+def test_an_empty_batch_is_no_sign_of_life(make_feed, drops_a_bad_batch):
+    feed, (client,) = feed_with_a_deadline(make_feed, servers=1)
+    numbers = itertools.count(1)
+
+    def silent_after_an_empty_batch():
+        number = next(numbers)
+        if drops_a_bad_batch:
+            with pytest.raises(redis.ResponseError):
+                send_batch(client, "run", number, "K0001", "N/A")
+        answered(lambda: client.pipeline().execute_command("KESTREL.BATCH", "run", number).execute())
+        return wait_until(feed.servers[0].status)["silent_publishers"]
+
+    wait_until(lambda: all(silent_after_an_empty_batch() for _ in range(6)), "its name to stay")
+
+
+def test_a_repeat_between_refused_writes_is_no_sign_of_life(make_feed):
+    feed, clients = feed_with_a_deadline(make_feed, servers=3)
+    for number in (1, 2):
+        answered(lambda n=number: send_batch(clients[0], "run", n, "K0001", n))
+
+    def silent_after_a_restart_under_the_old_name():
+        for client in clients:
+            answered(lambda c=client: send_batch(c, "run", 1, "K0001", 1))
+            with pytest.raises(redis.ResponseError):
+                send_batch(client, "run", 2, "K0001", 99)
+        return wait_until(feed.servers[0].status)["silent_publishers"]
+
+    wait_until(lambda: all(silent_after_a_restart_under_the_old_name() for _ in range(6)), "its name to stay")

@@ -4,6 +4,7 @@
 
 #include "base/record/assert.h"
 #include "server/etcd_log/replicated_log.h"
+#include "server/resp/writer.h"
 
 namespace kestrel::engine {
 namespace {
@@ -113,7 +114,7 @@ std::optional<sequencer::Entry> LeaderSession::finish(Instant now) {
       node_.heavy_plans([batches = std::move(draft.proposal->spent)]() mutable { batches.clear(); });
     entry.loads = std::move(draft.proposal->loads);
     for (const sequencer::Decision& decision : draft.proposal->decisions) {
-      if (!decision.writer.empty())
+      if (!decision.writer.empty() && !resp::is_repeat(decision.receipt, state_machine.version()))
         node_.publishers.judged_write(decision.writer, decision.receipt.status, now);
     }
     entry.outcomes = std::move(*draft.proposal).outcomes_at(entry.commit.version);

@@ -41,8 +41,9 @@ void SharedParts::submit(std::uint64_t stream, Batch batch, ingest::InflightBatc
                          const resp::ClosedTest& closed) {
   if (!batch.publisher.empty()) publishers.count_writes(batch);
   if (std::string writer = resp::writer_of(batch); !writer.empty() && publishers.has_deadline(writer)) {
-    done = [this, writer = std::move(writer), now, reply = std::move(done)](resp::Receipt receipt) {
-      publishers.judged_write(writer, receipt.status, now);
+    done = [this, writer = std::move(writer), now, before = node_status.version(),
+            reply = std::move(done)](resp::Receipt receipt) {
+      if (!resp::is_repeat(receipt, before)) publishers.judged_write(writer, receipt.status, now);
       reply(std::move(receipt));
     };
   }

@@ -69,6 +69,10 @@ class SharedNodeStatus {
     return status_;
   }
 
+  [[nodiscard]] Version version() const {
+    const std::scoped_lock lock(mutex_);
+    return status_.version;
+  }
   [[nodiscard]] Role role() const {
     const std::scoped_lock lock(mutex_);
     return status_.role;

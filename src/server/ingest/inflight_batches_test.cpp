@@ -332,7 +332,7 @@ TEST_F(InflightBatchesTest, ARequestThatWaitedIsASignOfLifeFromWhenItsBatchWasTa
   PublisherWatch broadcaster({{.name = "quotes", .silence_deadline = 1s}}, now);
   follow(10, 25ms, 25ms);
   now += 10ms;
-  inflight.submit(1, {.publisher = "quotes"}, nullptr, now, replies);
+  inflight.submit(1, {.publisher = "quotes", .commands = {{.key = "K"}}}, nullptr, now, replies);
   const Bytes sent =
       sequencer::encode_forward_request(inflight.take_request(now).value_or(sequencer::ForwardRequest()));
   broadcaster.take(sequencer::decode_forward_request(sent), stamp + 10ms + 5s, now + 5s);

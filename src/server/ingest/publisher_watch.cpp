@@ -5,6 +5,13 @@
 #include "server/resp/writer.h"
 
 namespace kestrel::ingest {
+namespace {
+
+/// Each of up to five servers counts the first write that it refuses. To look alive for longer than those
+/// explain, a publisher must have given a true sign of life.
+constexpr int kDeadlinesOfRefusal = 5;
+
+}  // namespace
 
 PublisherWatch::PublisherWatch(const std::vector<settings::PublisherConfig>& publishers, Instant now)
     : unheard_since_(now) {
@@ -36,7 +43,9 @@ void PublisherWatch::offered_write(const std::string& name, Instant when) {
   const auto found = watched_.find(name);
   if (found == watched_.end()) return;
   Watched& watched = found->second;
-  if (!watched.refused || when - *watched.refused > watched.deadline) watched.hear_here(when);
+  const bool alive = when - quiet_since(watched) <= watched.deadline;
+  if (!watched.refused || (alive && when - *watched.refused > kDeadlinesOfRefusal * watched.deadline))
+    watched.hear_here(when);
 }
 
 void PublisherWatch::judged_write(const std::string& name, resp::Receipt::Status status, Instant when) {

@@ -25,8 +25,9 @@ class PublisherWatch {
 
   /// Ignores a name that has no deadline.
   void heard_from(const std::string& name, Instant when);
-  /// A write is a sign of life as it arrives, unless the last one was refused for good within its deadline.
-  /// The publisher's values are then frozen, however much it sends.
+  /// A write is a sign of life as it arrives, unless the last one here was refused for good. The
+  /// publisher's values are then frozen, however much it sends. A refusal that it has long outlived is
+  /// ignored.
   void offered_write(const std::string& name, Instant when);
   /// Takes in what became of a write. The first that commits after such a refusal counts as of `when`.
   void judged_write(const std::string& name, resp::Receipt::Status status, Instant when);

@@ -2,6 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
+
+#include "expected_failure.h"
+
 namespace kestrel::ingest {
 namespace {
 
@@ -24,9 +28,40 @@ TEST(PublisherWatch, ARefusalOfLongAgoDiscountsNoWrite) {
   watch.judged_write("a", resp::Receipt::Status::kRejected, kStart);
   watch.offered_write("a", kStart + 1s);
   EXPECT_THAT(watch.silent({}, kStart + 2500ms), testing::ElementsAre("a"));
-  // It may have written through other servers since.
+  // It has written through other servers since.
+  watch.take({{"a", 1500ms}}, kStart + 60s);
   watch.offered_write("a", kStart + 60s);
   EXPECT_THAT(watch.silent({}, kStart + 61s), testing::IsEmpty());
+}
+
+/// How long it looks alive after the first of its writes, which go to the servers in turn and are all
+/// refused.
+Duration life_in_refusals(std::size_t servers, Duration period) {
+  std::deque<PublisherWatch> watches;
+  while (watches.size() < servers)
+    watches.emplace_back(std::vector<settings::PublisherConfig>{{.name = "a", .silence_deadline = 2s}},
+                         kStart);
+  Duration life{};
+  for (std::size_t turn = 0; turn < 100; ++turn) {
+    const Instant now = kStart + period * static_cast<int>(turn);
+    PublisherWatch& origin = watches[turn % servers];
+    origin.offered_write("a", now);
+    origin.judged_write("a", resp::Receipt::Status::kRejected, now);
+    for (PublisherWatch& watch : watches) watch.take(origin.ages(now), now);
+    if (origin.silent({}, now).empty()) life = now - kStart;
+  }
+  return life;
+}
+
+TEST(PublisherWatch, OnlyTheFirstRefusedWriteAtEachServerCounts) {
+  for (const int servers : {1, 3, 5}) {
+    for (const Duration period : {500ms, 1200ms, 2000ms, 2100ms, 60'000ms})
+      EXPECT_LE(life_in_refusals(servers, period), (servers - 1) * period + 2s) << servers << " servers";
+  }
+}
+
+TEST(PublisherWatch, ARefusalAtOneServerDiscountsTheNextWriteAtAnother) {
+  expect_failure("named late", [] { EXPECT_LE(life_in_refusals(3, 1200ms), 2s) << "named late"; });
 }
 
 TEST(PublisherWatch, AReloadRenewsNoDeadlineAndStartsANewOne) {

@@ -8,8 +8,12 @@ std::string writer_of(const Batch& batch) {
   const auto reads = [](const Command& command) { return command.kind == Command::Kind::kRead; };
   const bool changes =
       !std::ranges::all_of(batch.commands, reads) || !batch.load_steps.empty() || !batch.claims.empty();
-  const bool takes_number = batch.sequence && !batch.sequence->first.starts_with("loader-");
-  return changes || takes_number ? batch.publisher : std::string();
+  // A spoilt batch keeps only its number.
+  return changes || batch.spoilt ? batch.publisher : std::string();
+}
+
+bool is_repeat(const Receipt& receipt, Version before) {
+  return receipt.version != 0 && receipt.version <= before;
 }
 
 }  // namespace kestrel::resp
