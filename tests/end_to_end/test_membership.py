@@ -7,7 +7,7 @@ import pytest
 import redis
 
 from harness import kestrel, wait_until
-from server_rig import members
+from server_rig import edit_settings, members
 
 
 def wait_for_words(server, words):
@@ -157,3 +157,26 @@ def test_a_double_loss_needs_confirmation_and_starts_a_new_lineage(make_feed):
     kestrel("recover", survivor.config, "--accept-loss-after", version)
     assert volumes(feed.start()) == {"14"}
     assert all(server.status()["lineage"] > lineage for server in feed.servers)
+
+
+def test_members_names_the_best_disk_while_a_server_is_off(make_feed):
+    feed = make_feed(servers=3)
+    behind, best, off = feed.servers
+    assert "best disk" not in kestrel("members", best.config, check=False).stdout
+    behind.kill()
+    publish(best, 17)
+    feed.kill()
+    behind.start()
+    best.start()
+    wait_until(lambda: all(each["version_on_disk"] for each in members(best)["members"][:2]), "the disks")
+    assert members(off)["best_disk"] == best.name
+    assert f"{best.name} has the best disk" in kestrel("members", best.config, check=False).stdout
+
+
+def test_status_says_when_its_settings_and_the_servers_list_different_servers(make_feed):
+    feed = make_feed(servers=5)
+    first, last = feed.servers[0], feed.servers[-1]
+    edit_settings(first, rf'^\[\[servers\]\]\nname = "{last.name}"\nhost = .*\nport = .*\n', "")
+    edit_settings(first, r'^\[\[servers\]\]\nname = "s4"\nhost = .*\nport = .*\n', "")
+    status = kestrel("status", first.config, check=False)
+    assert status.returncode == 1 and "s1 runs with s4, s5, which these settings lack" in status.stdout

@@ -159,6 +159,19 @@ bool can_spare_the_silent(const MemberStatuses& statuses, const MemberStatus& be
 
 }  // namespace
 
+std::optional<std::size_t> best_disk(const MemberStatuses& statuses) {
+  const std::optional<std::size_t> best = best_log(statuses);
+  if (!best || those(statuses, is_busy).any()) return std::nullopt;
+  const ServerSet later = checkpointed_beyond(statuses, *statuses[*best]->position);
+  std::optional<std::size_t> newest;
+  for (std::size_t server = 0; server < statuses.size(); ++server) {
+    if (later[server] &&
+        (!newest || statuses[server]->traces.checkpointed > statuses[*newest]->traces.checkpointed))
+      newest = server;
+  }
+  return newest ? newest : best;
+}
+
 std::string DiskRule::names_of(ServerSet servers, std::string_view separator) const {
   std::vector<std::string> names;
   for (std::size_t server = 0; server < names_.size(); ++server) {

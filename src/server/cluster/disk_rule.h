@@ -22,6 +22,10 @@ struct Decision {
   bool holds_on = false;  ///< For its status.
 };
 
+/// Of the servers that answer, the one from whose disk a recovery would lose least. Nothing while one of them
+/// runs a member or has yet to read its disk, or if none has a log.
+std::optional<std::size_t> best_disk(const MemberStatuses& statuses);
+
 class DiskRule {
  public:
   /// Writes fail everywhere for this long before members are stopped for a new seed.

@@ -94,8 +94,9 @@ Json publishing_json(const NodeContext& node, const resp::RespCounters& counters
 Json peers_json(const NodeContext& node) {
   Json peers = Json::object();
   for (const std::string& name : engine::other_servers(node.config)) peers[name] = "silent";
-  for (const peers::Heartbeat& heartbeat : node.peers.live(os::local_now()))
-    peers[heartbeat.name] = heartbeat.ready ? "ready" : "not ready";
+  for (const peers::Heartbeat& heartbeat : node.peers.live(os::local_now())) {
+    if (peers.contains(heartbeat.name)) peers[heartbeat.name] = heartbeat.ready ? "ready" : "not ready";
+  }
   return peers;
 }
 

@@ -65,6 +65,29 @@ void check_loads(const Report* broadcaster, Problems& problems) {
   }
 }
 
+/// Some servers answer, and none was started with this one in its settings.
+bool awaits_restart(const Report& added, const std::vector<Report>& reports) {
+  const auto lists_it = [&](const Report& report) {
+    return answers(report) && report.at("peers").contains(text_at(added, "name"));
+  };
+  return !answers(added) && std::ranges::any_of(reports, answers) && std::ranges::none_of(reports, lists_it);
+}
+
+/// Settings from before servers were added would leave those out, however they are doing.
+void check_unlisted(const std::vector<Report>& reports, Problems& problems) {
+  for (const Report& report : reports) {
+    if (!answers(report)) continue;
+    std::vector<std::string> unlisted;
+    for (const auto& peer : report.at("peers").items()) {
+      const auto is_it = [&](const Report& each) { return text_at(each, "name") == peer.key(); };
+      if (std::ranges::none_of(reports, is_it)) unlisted.push_back(peer.key());
+    }
+    if (unlisted.empty()) continue;
+    return problems.push_back(fmt::format("{} runs with {}, which these settings lack.",
+                                          text_at(report, "name"), fmt::join(unlisted, ", ")));
+  }
+}
+
 /// Empty if the server could take over now, and the log could spare another.
 std::string trouble_of(const Report& report, const Report* broadcaster) {
   if (!answers(report)) return runs_other_release(report) ? "runs another release" : "does not answer";
@@ -142,12 +165,15 @@ Problems feed_problems(const std::vector<Report>& reports) {
   check_feed_time(reports, problems);
   check_loads(broadcaster, problems);
   for (const Report& report : reports) {
-    if (const std::string trouble = trouble_of(report, broadcaster); !trouble.empty())
-      problems.push_back(fmt::format("{} {}.", text_at(report, "name"), trouble));
+    const std::string trouble = awaits_restart(report, reports)
+                                    ? "is in these settings, but the servers have yet to restart with it"
+                                    : trouble_of(report, broadcaster);
+    if (!trouble.empty()) problems.push_back(fmt::format("{} {}.", text_at(report, "name"), trouble));
     for (const std::string& fault : report.value("latent_faults", Problems()))
       problems.push_back(fmt::format("{} {}.", text_at(report, "name"), fault));
   }
   check_links(reports, problems);
+  check_unlisted(reports, problems);
   return problems;
 }
 

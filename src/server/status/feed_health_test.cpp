@@ -55,6 +55,19 @@ class FeedHealth : public testing::Test {
   std::vector<Report> reports_{sound_report("s1"), sound_report("s2"), sound_report("s3")};
 };
 
+TEST_F(FeedHealth, SaysThatServersWhichAreBeingAddedAwaitARestart) {
+  for (Report& report : reports_) {
+    for (const char* name : {"s1", "s2", "s3"}) {
+      if (report["name"] != name) report["peers"][name] = "ready";
+    }
+  }
+  reports_.push_back(missing_report("s4", "no answer"));
+  EXPECT_THAT(problems(),
+              ElementsAre("s4 is in these settings, but the servers have yet to restart with it."));
+  reports_[0]["peers"]["s4"] = "silent";
+  EXPECT_THAT(problems(), ElementsAre("s4 does not answer."));
+}
+
 TEST_F(FeedHealth, NamesALoadOnceItHasStopped) {
   reports_[0]["unfinished_loads"] = Report::array({{{"name", "day.csv@1"}, {"idle_s", 2.0}}});
   EXPECT_THAT(problems(), IsEmpty());

@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "server/cluster/disk_rule.h"
 #include "server/cluster/roster.h"
 #include "server/peers/part_settings.h"
 #include "server/status/server_reports.h"
@@ -61,12 +62,18 @@ struct Members {
       refuse_other_release(config);
     Json members = Json::array();
     for (const cluster::Roster::Row& row : roster.rows()) members.push_back(describe(row));
+    const std::optional<std::size_t> best = cluster::best_disk(roster.statuses());
     if (json) {
-      const Json all{{"quorum", roster.has_quorum()}, {"members", members}};
+      const Json all{{"quorum", roster.has_quorum()},
+                     {"best_disk", best ? Json(roster.rows()[*best].name) : Json()},
+                     {"members", members}};
       fmt::print("{}\n", all.dump(-1, ' ', false, Json::error_handler_t::replace));
     } else {
       print_table(members);
       fmt::print("The log has {} quorum.\n", roster.has_quorum() ? "a" : "NO");
+      // Once all answer, their own states say what to do.
+      if (best && std::ranges::any_of(roster.rows(), [](const auto& row) { return !row.status; }))
+        fmt::print("Of the servers that answer, {} has the best disk.\n", roster.rows()[*best].name);
     }
     return std::ranges::all_of(members, [](const Json& member) { return member["writes"] == true; }) ? 0 : 1;
   }
