@@ -19,3 +19,5 @@ good one. For the same reason, a serial that a failed `rotate-key` skips does no
 
 **Tests.** `test_a_key_from_an_old_copy_of_the_root_key_is_refused_aloud`, `test_a_standby_that_hears_nothing_of_the_air_is_not_healthy`,
 `test_a_fade_at_every_monitor_is_blamed_on_no_server`, `test_a_standby_is_not_called_deaf_while_nobody_sends` and `test_a_server_whose_data_folder_has_gone_is_not_healthy`.
+
+**Later,** servers came to [keep an overwritten key](overwritten-signing-key.md), and [those two commands were mended](members-and-status-with-absent-servers.md).

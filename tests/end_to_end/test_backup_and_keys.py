@@ -257,6 +257,65 @@ def test_a_key_from_an_old_copy_of_the_root_key_is_refused_aloud(make_feed, tmp_
     assert bid_of(read_bid(feed, tmp_path / "state")) == "4.00"
 
 
+def feed_with_an_outdated_key(make_feed, tmp_path, rotations):
+    """Gives a running feed, and a key that is made from a copy of the root key from before its rotations."""
+    feed = make_feed()
+    server, old_root = feed.servers[0], shutil.copy(feed.folder / "root.key", tmp_path / "old-root.key")
+    for serial in range(2, 2 + rotations):
+        install(rotate(feed, tmp_path / f"{serial}.key"), server)
+        wait_until(lambda s=serial: server.status()["air"]["key_serial"] == s, "the new key")
+        server.redis().hset("K0001", "bid", serial)
+    kestrel("rotate-key", "--root", old_root, "--out", tmp_path / "stale.key")
+    return feed, tmp_path / "stale.key"
+
+
+def goes_on_air(server):
+    def verdict():
+        status = server.status()
+        if "retired" in status.get("refusing", ""):
+            return "barred"
+        return status.get("on_air") and status["ready"] and "on air"
+
+    return wait_until(verdict, "the start") == "on air"
+
+
+@pytest.mark.parametrize("rotations", [1, 2])
+def test_a_key_that_a_refused_one_has_overwritten_outlasts_a_crash(make_feed, tmp_path, rotations):
+    feed, stale = feed_with_an_outdated_key(make_feed, tmp_path, rotations)
+    server, kept = feed.servers[0], feed.servers[0].data / "kept-signing.key"
+    good = (server.bundle / "signing.key").read_text()
+    install(stale, server)
+    wait_until(lambda: "keeping the old settings" in server.log.read_text(), "the refusal")
+    server.kill()
+    server.start()
+    assert goes_on_air(server)
+    assert (kept.read_text(), kept.stat().st_mode & 0o777) == (good, 0o600)
+    server.redis().hset("K0001", "bid", "4.00")
+    assert bid_of(read_bid(feed, tmp_path / "state")) == "4.00"
+    assert "signing key in its file" in kestrel("status", server.config, check=False).stdout
+
+    # With one rotation the kept key is put back, and with two a later one is made.
+    if rotations == 1:
+        install(kept, server)
+    else:
+        server.stop()
+        install(rotate(feed, tmp_path / "later.key"), server)
+    feed.start()
+    assert not kept.exists()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The good key is gone before a server can keep it"
+)
+def test_a_key_that_is_overwritten_in_a_stop_is_not_lost(make_feed, tmp_path):
+    feed, stale = feed_with_an_outdated_key(make_feed, tmp_path, rotations=2)
+    server = feed.servers[0]
+    server.stop()
+    install(stale, server)
+    server.start()
+    assert goes_on_air(server)
+
+
 def test_a_restore_on_offline_bundles_establishes_the_current_key(make_feed, tmp_path):
     feed = make_feed(servers=3)
     first, backup, key = feed.servers[0], tmp_path / "backup", rotate(feed, tmp_path / "new.key")

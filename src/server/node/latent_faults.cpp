@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include "base/os/file.h"
 #include "server/settings/key_files.h"
 
 namespace kestrel::node {
@@ -19,6 +20,13 @@ bool has_left(const std::filesystem::path& path, const os::Descriptor& folder) {
 }
 
 }  // namespace
+
+LatentFaults::LatentFaults(NodeContext& node, const os::Descriptor& data_folder)
+    : node_(node), data_folder_(data_folder) {
+  const wire::SigningKey installed = settings::read_signing_key(node.config);
+  const wire::SigningKey in_use = node.transmitter.key();
+  installed.seed == in_use.seed ? accept_key_file() : note_bad_key(installed.serial, in_use.serial);
+}
 
 void LatentFaults::look(Instant now) {
   if (now < next_look_) return;
@@ -52,14 +60,29 @@ void LatentFaults::judge_key_file(const settings::ServerConfig& config) {
   }
   const wire::SigningKey in_use = node_.transmitter.key();
   const std::uint32_t current = node_.node_status.get().current_key_serial;
+  // Until the server has its state, it cannot tell which serials are retired.
+  if (current == 0 && key.seed != settings::read_best_signing_key(config).seed) return;
   if (key.seed == in_use.seed || (key.serial >= current && key.serial != in_use.serial))
-    return note(kKeyFile, "");
-  const std::string fault = fmt::format(
-      "has a signing key in its file whose serial {} is {}. Before any restart, put the right key back, or "
-      "make one with `kestrel rotate-key --above-serial {}`, and send SIGHUP",
-      key.serial, key.serial < current ? "retired" : "another key's", std::max(current, in_use.serial));
-  note(kKeyFile, fault);
+    return accept_key_file();
+  note_bad_key(key.serial, current);
+  const std::string good = settings::signing_key_text(node_.transmitter.offered_key());
+  os::write_file(node_.config.kept_key_file(), as_bytes(good), os::kPrivateFile);
   throw InputError(config.signing_key_file.string() + " holds neither the key in use nor a later one");
+}
+
+void LatentFaults::note_bad_key(std::uint32_t serial, std::uint32_t current) {
+  note(kKeyFile,
+       fmt::format(
+           "has a signing key in its file whose serial {} is {}. Put the right key back, or make one "
+           "with `kestrel rotate-key --above-serial {}`, and send SIGHUP",
+           serial, serial < current ? "retired" : "another key's",
+           std::max({current, node_.transmitter.key_serial(), node_.transmitter.offered_key_serial()})));
+}
+
+void LatentFaults::accept_key_file() {
+  std::error_code ignored;
+  remove(node_.config.kept_key_file(), ignored);
+  note(kKeyFile, "");
 }
 
 void LatentFaults::note(Kind kind, const std::string& fault) {

@@ -11,12 +11,12 @@ namespace kestrel::node {
 class LatentFaults {
  public:
   /// `data_folder` is the folder that the server has open. Both must outlive it.
-  LatentFaults(NodeContext& node, const os::Descriptor& data_folder)
-      : node_(node), data_folder_(data_folder) {}
+  LatentFaults(NodeContext& node, const os::Descriptor& data_folder);
 
   /// These two are for one thread alone. Call the first often.
   void look(Instant now);
-  /// Throws InputError if the server could not go on with the key in its file, after a restart either.
+  /// Throws InputError if the server could not go on with the key in its file. It then keeps the good one on
+  /// disk.
   void judge_key_file(const settings::ServerConfig& config);
 
   /// Each is to follow the server's name in a sentence. Safe to call from any thread.
@@ -28,6 +28,8 @@ class LatentFaults {
   /// Empty once the fault is gone.
   void note(Kind kind, const std::string& fault);
   [[nodiscard]] bool is_deaf();
+  void note_bad_key(std::uint32_t serial, std::uint32_t current);
+  void accept_key_file();
 
   NodeContext& node_;
   const os::Descriptor& data_folder_;

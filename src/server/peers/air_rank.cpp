@@ -55,7 +55,10 @@ std::string why_ignored(std::uint32_t key_serial, const AirRank& committed, cons
   }
   const std::uint32_t current = std::max(committed.key_serial, heard.key_serial);
   if (key_serial >= current) return "";
-  return fmt::format("signing key {} is retired: install key {} and send SIGHUP", key_serial, current);
+  return fmt::format(
+      "signing key {0} is retired: install key {1} and send SIGHUP. If that is lost, make one with `kestrel "
+      "rotate-key --above-serial {1}`",
+      key_serial, current);
 }
 
 }  // namespace kestrel::peers

@@ -1,6 +1,7 @@
 #include "server/settings/key_files.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "base/config/settings_table.h"
 #include "base/record/text.h"
@@ -8,10 +9,9 @@
 namespace kestrel::settings {
 namespace {
 constexpr std::int64_t kKeyFileFormat = 1;
-}  // namespace
 
-wire::SigningKey read_signing_key(const ServerConfig& server) {
-  const auto table = config::SettingsTable::load(server.signing_key_file);
+wire::SigningKey read_key(const ServerConfig& server, const std::filesystem::path& file) {
+  const auto table = config::SettingsTable::load(file);
   table.require_format(kKeyFileFormat);
   table.allow_only({"format", "serial", "seed", "certificate"});
   wire::SigningKey key;
@@ -20,8 +20,26 @@ wire::SigningKey read_signing_key(const ServerConfig& server) {
   table.hex("certificate", key.certificate);
   if (!wire::is_certified_by(server.root_key, server.feed, wire::public_key_of(key.seed), key.serial,
                              key.certificate))
-    throw InputError(server.signing_key_file.string() + " is not certified by this feed's root key");
+    throw InputError(file.string() + " is not certified by this feed's root key");
   return key;
+}
+
+}  // namespace
+
+wire::SigningKey read_signing_key(const ServerConfig& server) {
+  return read_key(server, server.signing_key_file);
+}
+
+wire::SigningKey read_best_signing_key(const ServerConfig& server) {
+  const wire::SigningKey installed = read_signing_key(server);
+  if (!exists(server.kept_key_file())) return installed;
+  try {
+    const wire::SigningKey kept = read_key(server, server.kept_key_file());
+    return installed.serial > kept.serial ? installed : kept;
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("ignoring the kept signing key: {}", error.what());
+    return installed;
+  }
 }
 
 std::string signing_key_text(const wire::SigningKey& key) {

@@ -69,6 +69,7 @@ struct ServerConfig {
   [[nodiscard]] bool on_loopback() const;
 
   [[nodiscard]] std::filesystem::path checkpoint_folder() const { return data_folder / "checkpoints"; }
+  [[nodiscard]] std::filesystem::path kept_key_file() const { return data_folder / "kept-signing.key"; }
   [[nodiscard]] std::filesystem::path log_folder() const { return data_folder / "log"; }
 };
 

@@ -23,7 +23,7 @@ os::SenderSettings sender_settings(const settings::AirConfig& air) {
 }  // namespace
 
 AirSetup read_air_setup(const settings::ServerConfig& config) {
-  AirSetup setup{settings::read_signing_key(config), config.air.settings};
+  AirSetup setup{settings::read_best_signing_key(config), config.air.settings};
   if (config.popularity_file)
     setup.settings.popular_keys = read_popular_keys(*config.popularity_file, 2 * setup.settings.hot_records);
   return setup;

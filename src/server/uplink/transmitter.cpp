@@ -101,9 +101,9 @@ void Transmitter::reload(AirSetup setup) {
   if (broadcaster_) broadcaster_->change_settings(settings_);
 }
 
-std::uint32_t Transmitter::offered_key_serial() const {
+wire::SigningKey Transmitter::offered_key() const {
   const std::scoped_lock lock(key_mutex_);
-  return offered_key_.serial;
+  return offered_key_;
 }
 
 wire::SigningKey Transmitter::key() const {

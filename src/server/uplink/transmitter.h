@@ -58,7 +58,8 @@ class Transmitter {
 
   /// Takes the rate and the other air settings, and offers the signing key for use_offered_key.
   void reload(AirSetup setup);
-  [[nodiscard]] std::uint32_t offered_key_serial() const;
+  [[nodiscard]] wire::SigningKey offered_key() const;
+  [[nodiscard]] std::uint32_t offered_key_serial() const { return offered_key().serial; }
   [[nodiscard]] wire::SigningKey key() const;
   [[nodiscard]] std::uint32_t key_serial() const { return key().serial; }
   /// Does nothing if another has been offered since `serial` was.

@@ -1,0 +1,18 @@
+# A key from an old copy of the root key overwrote the good one
+
+**Found by** a model tester, and left open by [the first fix](healthy-until-the-next-crash.md).
+
+**How it showed.** `rotate-key` with an outdated `root.key` made a retired serial, which was copied over `signing.key`. SIGHUP refused it, but after a crash the server stayed off the air, and
+asked for a key that no longer existed.
+
+**Cause.** The refusal came after the copy, when the good key was only in memory.
+
+**Fix.** A server that refuses such a key writes its last good one to `data/kept-signing.key`, and starts with that unless the installed one is later. The feed stays unhealthy, and the file goes
+once a good key is installed.
+
+**What is left.** A key that is overwritten with no SIGHUP before the server ends is gone. The log now names the command that makes a good one. Serials taken from the clock would mend that, but would change every serial that
+operators see and give. To keep the key always would put a secret in every copy of a data folder. `test_a_key_that_is_overwritten_in_a_stop_is_not_lost` is the expected failure.
+
+**Cost.** Until a good key is installed, the data folder holds a secret, readable by its owner alone.
+
+**Test.** `test_a_key_that_a_refused_one_has_overwritten_outlasts_a_crash`, which failed without the fix.
