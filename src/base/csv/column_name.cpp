@@ -28,14 +28,15 @@ std::string_view without_ornaments(std::string_view name) {
   return name;
 }
 
-/// Such as "usd m", "in eur bn", "mln shares", "keur" or "10^6". A lone letter among other words is no scale.
+/// Such as "usd m", "in eur bn", "mln shares", "keur", "miljoner" or "10^6". A lone letter among other words
+/// is no scale.
 bool names_scale(std::string_view remark) {
   static const std::regex kScale = [] {
     constexpr std::string_view kWords = "mm|mn|mil|mill|mln|mlns|bn|bil|bill|bln|mrd|mld|tn|trn|ths|thou";
     constexpr std::string_view kMoney =
         R"(usd|eur|gbp|chf|jpy|cny|hkd|inr|cad|aud|sek|nok|dkk|pln|rs\.?|[a-z]{0,2}\$|€|£|¥|₹)";
     return std::regex(fmt::format(
-        R"(\b({0})\b|^(in )?(({1}) ?|[a-z]{{3}},? )?({0}|[kmb]|cr)\.?( ?({1})| [a-z]{{3}}| of .*| shares)?$|^t ?({1})$|trillion|milliard|10\^|\b1e\d|千|万|億|亿)",
+        R"(\b({0})\b|^(in )?(({1}) ?|[a-z]{{3}},? )?({0}|[kmb]|cr)\.?( ?({1})| [a-z]{{3}}| of .*| shares)?$|^t ?({1})$|trillion|\bmil+([ijy](o|a|ó)|on|ón|hõ)|10\^|\b1e\d|千|万|億|亿)",
         kWords, kMoney));
   }();
   constexpr std::size_t kLongest = 64;

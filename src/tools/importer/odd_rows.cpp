@@ -33,6 +33,12 @@ constexpr std::size_t kMostCellsOfTrailer = 3;
 
 using Signs = std::vector<std::string>;
 
+/// Such as "Median", and unlike the ticker "ABRpA".
+bool has_word(std::string_view key) {
+  const auto is_small = [](char letter) { return letter >= 'a' && letter <= 'z'; };
+  return !std::ranges::search_n(key, 2, true, {}, is_small).empty();
+}
+
 class OddRows {
  public:
   /// The arguments must outlive it.
@@ -46,6 +52,7 @@ class OddRows {
       const Row row = records.row(index);
       for (const FieldIndex field : fields) habits_[field].add(row[field]);
       is_sorted_ = is_sorted_ && (index == 0 || records.key(index - 1) <= records.key(index));
+      has_words_for_keys_ = has_words_for_keys_ || has_word(records.key(index));
     }
     const std::size_t samples = std::min(kSamples, body_);
     for (std::size_t sample = 0; sample < samples; ++sample) {
@@ -227,6 +234,9 @@ class OddRows {
     };
     if (is_label(csv::trimmed(records_.key(change.index))) || std::ranges::any_of(fields_, has_label))
       signs.emplace_back("has a trailer's label");
+    else if (!change.record && body_ >= kLeastSorted && !has_words_for_keys_ &&
+             has_word(records_.key(change.index)))
+      signs.emplace_back("has a word where the others have codes for keys");
   }
 
   /// A new listing has gaps and comes last, so those two make only one sign together.
@@ -286,6 +296,7 @@ class OddRows {
   std::vector<ColumnHabits> habits_;
   std::vector<Change> samples_;  ///< Of the rows above, with their records.
   bool is_sorted_ = true;
+  bool has_words_for_keys_ = false;
 };
 
 }  // namespace

@@ -170,9 +170,43 @@ TEST_F(OddRow, AboveRecordsIsNotCalledAFooter) {
   EXPECT_THAT(load("Subtotaal,,,33300"), HasSubstr("--footer-rows"));
 }
 
+TEST_F(OddRow, ThatIsATrailerUnderAnUnknownWordMakesNoRecord) {
+  list("symbol,name,close,volume", "{},{},{},{}");
+  for (const char* end : {"Median,,171.25,1600", "Max,,461.25,2330\nMin,,100.25,1000", "Totale,,,20000000"})
+    EXPECT_THAT(load(end), is_refused()) << end;
+  for (const char* end : {"Nifty,Nifty Index,171.25,1600", "ZZpA,,171.25,1600", "NEW,,,"})
+    EXPECT_EQ(load(end), kLoaded) << end;
+}
+
 TEST_F(OddRow, ThatIsCommentedOutMakesNoRecord) {
   list("symbol,name,close,volume", "{},{},{},{}");
-  expect_failure("as a key", [&] { EXPECT_NE(load("#UA,UA Holdings,100.25,1000"), kLoaded) << "as a key"; });
+  const std::string end = "#UA,UA Holdings,100.25,1000";
+  const auto is_comment = AllOf(HasSubstr("commented out"), HasSubstr("--keep-line 22"));
+  EXPECT_THAT(load(end), is_comment);
+  EXPECT_THAT(read(end + "\n" + row("ZZ", 7)), is_comment);
+  EXPECT_EQ(load(end, {.kept_lines = {22}}), kLoaded);
+  std::string many;
+  for (const char* key : {"#NEW", "#TRL", "#END", "##T", "#AVG", "#ZZ"}) many += row(key, 7);
+  EXPECT_THAT(load(many), AllOf(HasSubstr("commented out"), HasSubstr("--keep-line 23")));
+  table = "symbol,name,close,volume\n";
+  EXPECT_THAT(load(end), HasSubstr("commented out"));
+}
+
+TEST_F(OddRow, IsNoneWhoseSourceHasKeysThatStartLikeAComment) {
+  list("symbol,name,close,volume", "{},{},{},{}");
+  EXPECT_EQ(load("#N/A,Unknown,100.25,1000"), kLoaded);
+  std::string own;
+  for (const char* key : {"#A", "#B", "#C", "#D", "#E", "#F"}) own += row(key, 7);
+  EXPECT_EQ(load(own), kLoaded) << "many such keys, which the feed has in neither form";
+  feed = read_records(saved(table + own), schema).records;
+  EXPECT_EQ(load(row("#A", 7) + row("#NEW", 8)), kLoaded) << "the feed has one of them";
+  list("symbol,name,close,volume", "#{},{},{},{}");
+  const std::string throughout = table;
+  list("symbol,name,close,volume", "{},{},{},{}");
+  table = throughout;
+  EXPECT_EQ(load(""), kLoaded) << "every key has the mark";
+  list("name,symbol,close,volume", "{1},{0},{2},{3}");
+  EXPECT_EQ(load("Unit One,#1,100.25,1000", {.key_columns = {"symbol"}}), kLoaded) << "no row starts with it";
 }
 
 TEST_F(OddRow, IsNoneThatIsRenamedAndHasNoPriceOrIsOutOfOrder) {

@@ -5,6 +5,7 @@
 #include "base/record/text.h"
 #include "server/store/record_checks.h"
 #include "tools/importer/cell_reader.h"
+#include "tools/importer/commented_rows.h"
 #include "tools/importer/number_checks.h"
 #include "tools/importer/odd_rows.h"
 #include "tools/importer/plausibility.h"
@@ -186,6 +187,7 @@ ImportedFile read_table(const std::filesystem::path& file, const Schema& schema,
   if (const std::size_t count = imported.records.size(); count > 0) {
     plausibility.check(imported.records.row(count - 1), imported.records.line(count - 1));
   }
+  if (table->key().value_or(0) == 0) check_commented_rows(imported.records, options);
   check_odd_rows(schema, imported.fields, imported.records, options);
   imported.records.sort();
   settle_repeats(imported, options.repeated_keys);

@@ -234,10 +234,17 @@ TEST_F(TwoReadings, OfAnUnknownHeaderAboveTextMakeNoRecordOfIt) {
   EXPECT_THAT(drafted("Sym,Descr\nAAA,Alpha\nBBB,Beta\n", two_columns), testing::Not(HasSubstr("Sym~")));
 }
 
+TEST_F(TwoReadings, OfMillionsInAnotherLanguageFillNoField) {
+  ASSERT_EQ(drafted("symbol,cap\nAAA,1\n"), "AAA~1/");
+  for (const std::string word : {"miljoner", "miljard kr", "Milliarden", "milioni", "millones", "milhões"})
+    EXPECT_THAT(read("symbol,cap (" + word + ")\nAAA,2\n"), HasSubstr("no field")) << word;
+  EXPECT_EQ(read("symbol,cap (Milano)\nAAA,2\n"), "AAA~2/");
+}
+
 TEST_F(TwoReadings, OfAnUnknownWordForAScaleFillNoField) {
   ASSERT_EQ(drafted("symbol,cap\nAAA,1\n"), "AAA~1/");
   expect_failure("as decoration", [&] {
-    EXPECT_NE(read("symbol,cap (miljoner)\nAAA,2\n"), "AAA~2/") << "millions were taken as decoration";
+    EXPECT_NE(read("symbol,cap (juta)\nAAA,2\n"), "AAA~2/") << "millions were taken as decoration";
   });
 }
 
