@@ -141,6 +141,9 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Expired keys stay after an unnamed source changes its columns](bugs/new-columns-keep-expired-keys.md)
 - [A roll guessed whether an unnamed load was another source's](bugs/unnamed-loads-guessed.md)
 - [A take-over stripped a smaller source of its keys](bugs/take-over-stripped-a-source.md)
+- [A roll did not list some of its file's keys, and another source deleted them](bugs/keys-that-a-roll-did-not-list.md)
+- [An expired key outlives two rolls at once, or a change of name that was cut short](bugs/keys-that-outlive-a-race-or-a-rename.md)
+- [Keys that a spreadsheet or an editor had changed were listed as new ones](bugs/keys-that-an-editor-changed.md)
 - [A named list of what had traded was refused](bugs/traded-list-refused.md)
 - [Rolls deleted under limits, pages and omissions, and after a cut between rows](bugs/short-files-that-looked-usual.md)
 - [Whole files were refused for a name, a code, a weekday or a section](bugs/names-and-sections-refused-rolls.md)

@@ -19,7 +19,7 @@ never let a key's last series leave. So two rolls that race cannot lose a key, o
 |---|---|
 | Every load | One correction would keep a contract for good, since no later file of its series drops it. |
 | Only rolls | A listing that moved by a plain load is deleted. |
-| **Rolls, named loads, and files whose keys are mostly their own** | Chosen. |
+| **Rolls, named loads, files whose keys are mostly their own, and files that add keys in the same columns** | Chosen. |
 
 ## The files of a source
 

@@ -30,7 +30,6 @@ No fix was tried for these, since each needs a new rule and no tester could have
 | File | Result | Test |
 |---|---|---|
 | Beside a value: `Sold Qty`, `Cancelled Qty` or `Unfilled Qty` that equals the quantity, `Share` of 50%, `My Share` of 1/10 | Wrong and complete | `WholeFiles.AColumnThatTakesFromALineWithAValueIsInDoubt` |
-| A commented-out row, `#AAPL,...` | Listed as a key | `OddRow.ThatIsCommentedOutMakesNoRecord` |
 | `Transferred to IRA`, `To be classified` in every line, a price under `Executed` | Partial | `WholeFiles.AHarmlessNoteOrColumnThatSoundsLikeAnotherKindIsNoDoubt` |
 | A renamed last row that has no price or is out of order | Refused | `OddRow.IsNoneThatIsRenamedAndHasNoPriceOrIsOutOfOrder` |
 

@@ -11,7 +11,8 @@ beside a currency, and in more spellings.
 
 **Test.** `TwoReadings.OfAMarkAreNotSettledByAList` and `OfAScaledColumnFillNoField`.
 
-**Still open.** `cap (miljoner)` fills `cap`, unless the comparison with the feed's numbers refuses it. Taking every unknown word in brackets
+**Still open.** The stem that European words for a million or a milliard share, as in `miljoner`, is now a scale, which `TwoReadings.OfMillionsInAnotherLanguageFillNoField` shows.
+But a word of another stem, as in `cap (juta)`, fills `cap`, unless the comparison with the feed's numbers refuses it. Taking every unknown word in brackets
 for a unit was tried and [undone](ordinary-files-refused-by-new-doubts.md). The strict expected failure is `TwoReadings.OfAnUnknownWordForAScaleFillNoField`.
 
 **A time.** Between semicolons, `17.30` made `164.655` in another column a decimal. Unless the separator is a comma, a cell that could be

@@ -11,9 +11,24 @@ A roll with no name prefers an unnamed series that lists half. At first a named 
 
 **Cost.** A source that replaces several named ones, or one that first listed under half of its keys, must retire them with an empty file. Until then their keys stay, and rolls say so.
 
-**What stays.** A model tester renamed a second source whose keys a master file had mostly listed first. The take-over followed the master, and deleted its other keys.
-Following the series that fits the file best was considered and not built: a master that gets a name after the day's prices have rolled has the same bytes, and would strip those prices.
-An unnamed source with half of its keys in the file still loses them, since [asking about it was undone](unnamed-loads-guessed.md).
+## It still followed the wrong source
 
-**Tests.** `test_a_take_over_leaves_a_smaller_named_source_its_keys`, and the five after it. Of those, `test_a_second_source_that_gets_another_name_deletes_no_key_of_the_master`,
-`test_a_take_over_asks_before_it_deletes_a_smaller_unnamed_sources_key` and one case of `test_a_take_over_does_not_follow_a_named_source_that_listed_some_keys_first` are strict expected failures.
+A model tester renamed a second source whose keys a master file had mostly listed first. The take-over followed the master, and deleted its other keys.
+An unnamed source with half of its keys in the file still lost them. And where a named source had rolled already, the order of two hashes decided which series it followed.
+
+**Cause.** The series that listed the keys first was followed, however many others could be meant.
+
+**Fix.** `take_over.cpp` collects the candidates, and follows one only if [its columns or naming and its keys agree](../../docs/publishing.md#taking-over-a-series).
+Otherwise it refuses. Its advice is a take-over with the source's previous file, which has that series' columns and keys and so deletes nothing, or a new name with no take-over.
+
+**Considered.** Following the best fit alone would strip the day's prices when their master gets a name. Refusing every take-over beside a second source would leave
+an unnamed source no way to get a name.
+
+**Cost.** Beside a second source, a change on a day when keys expire may take two commands. A source that gives up its name must retire it.
+One that merges two unnamed lists, and lacks keys of both, must name and retire the one that it does not follow.
+
+**What stays.** A named source with an unnamed master's columns that is renamed with all of the master's keys has the bytes of that master getting a name, which is the advice above.
+`test_a_renamed_source_with_the_masters_columns_and_keys_takes_none_of_them` is a strict expected failure.
+
+**Tests.** `test_a_take_over_leaves_a_smaller_named_source_its_keys`, and those after it. `test_a_take_over_beside_a_second_source_or_its_advice_takes_only_its_own_keys`
+follows the advice for 14 kinds of change, and then rolls both sources on.

@@ -17,8 +17,23 @@ was refused, and advised `--take-over` or a load of the other source. A model te
 | Daily routines of prices, additions and corrections were refused night after night. | `test_a_key_expires_each_day_beside_plain_prices_with_keys_of_their_own`, and the two after it |
 | A take-over that named a source only settled a doubt, so expired keys stayed. | `test_a_take_over_names_a_source_whose_additions_came_with_and_without_the_name` |
 
-**Why it is open.** Each history that the refusal mended has the bytes of one of those routines, so no threshold parts them. `--source` on every load does.
+**Fixed in part.** A load that adds a key, and has the columns of a series that lists its other keys, now lists those too. It is no file of prices, and it is a correction
+only if a roll takes up half of the keys that it added. Nothing is refused for it. It joins no key that has over four series, so a day of such loads cannot fill a key's eight.
 
-**Tests.** These are strict expected failures: `test_a_roll_deletes_no_key_that_it_shares_with_an_unnamed_plain_source`, `test_an_old_key_among_additions_that_a_roll_does_not_take_is_not_kept_silently`,
+**Cost.** A correction that also has a key which no roll takes up, such as one that has just expired, keeps the corrected keys from expiring. Rolls say that others list them.
+Deleting the added key and the expired ones ends that.
+
+**Why the rest is open.** In each row the feed gets the same commands with the same bytes, and the two meanings need opposite results. The master lists `A` to `Z`, and no load has a name.
+
+| The commands | If the load is the master's | If it is a second source's |
+|---|---|---|
+| Load `A`. Roll without `A`. | It was a correction, so `A` must go. | `A` must stay. |
+| Load `A` and a new `IX` in other columns. Roll without `A`. | They were its prices, so `A` must go. | `A` must stay. |
+| Load the new `N1` to `N3`. Roll with `N1` and `N2`, and then without `N1`. | They were its additions, so `N1` must go. | `N1` must stay. |
+
+The first meaning is a daily routine in each row, and a refusal stops it every night. `--source` on every load parts them.
+
+**Tests.** `test_corrections_that_came_with_an_addition_keep_no_key_once_a_roll_has_that` holds the routine, and two cases of `test_a_roll_deletes_no_key_that_it_shares_with_an_unnamed_plain_source` pass.
+These are strict expected failures: its other two cases, `test_an_old_key_among_additions_that_a_roll_does_not_take_is_not_kept_silently`,
 `test_a_key_stays_for_a_source_that_added_just_that_key_without_its_name` and `test_a_key_stays_for_an_unnamed_source_that_never_rolls_and_has_no_key_of_its_own`.
 So is one history of mixed sources in `test_roll_histories.py`, which holds random histories against a model. `KESTREL_ROLL_SEEDS` sets how many.

@@ -82,6 +82,25 @@ def test_a_row_that_may_be_a_message_or_a_damaged_key_stops_a_roll(feed_of, tmp_
     assert listed(feed.redis()) == {*names[1:-1], "NEWCO"}
 
 
+def test_a_failed_lookup_or_a_footnote_in_place_of_a_key_stops_a_roll(feed_of, tmp_path):
+    feed = feed_of(prices(KEYS))
+    for key in ("#N/A", "#REF!", f"{KEYS[20]}*"):
+        refusal = roll(feed, tmp_path, prices(KEYS).replace(KEYS[20], key)).stderr
+        assert "line 22" in refusal and listed(feed.redis()) == set(KEYS), key
+
+
+def test_keys_that_a_spreadsheet_has_respelled_make_no_second_records(feed_of, tmp_path):
+    codes = [f"{700 + 13 * n:05}" for n in range(20)]
+    feed = feed_of(prices(KEYS + codes))
+    stripped = [code.lstrip("0") for code in codes]
+    for keys in (stripped, [key.lower() for key in KEYS], [f"{key}  " for key in KEYS]):
+        assert "only in case" in load(feed, saved(tmp_path, prices(keys)), check=False).stderr, keys[0]
+    assert listed(feed.redis()) == {*KEYS, *codes}
+    load(feed, saved(tmp_path, prices(stripped[:5] + ["7201", "7203", "6758"])))
+    load(feed, saved(tmp_path, prices(stripped)), "--trust-file")
+    assert listed(feed.redis()) > set(stripped)
+
+
 def test_a_new_listing_without_a_price_is_no_message(feed_of, tmp_path):
     names = [f"{key} US Equity" for key in KEYS]
     feed = feed_of(prices(names))

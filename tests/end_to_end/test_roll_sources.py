@@ -1,12 +1,14 @@
 """A key is deleted when, and only when, the last source that lists it drops it."""
 
 import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import kestrel
+from harness import DEADLINE_S, kestrel
 from test_importing import load, saved
-from test_rolls import KEYS, SCHEMA, intercepted, listed, roll, table
+from test_rolls import KEYS, PAIRS, SCHEMA, intercepted, listed, roll, table
 
 OTHERS = [f"EQ:B{n:02}" for n in range(50)]
 
@@ -190,10 +192,19 @@ def test_a_take_over_settles_a_change_of_columns_afterwards(master, tmp_path):
     assert rolls(master, tmp_path, table(KEYS[4:], "lot,close")) == set(KEYS[4:])
 
 
+LIKE_ADDITIONS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the bytes of additions")
+LIKE_PRICES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the bytes of prices")
+
+
 @pytest.mark.parametrize(
-    "shared, own, columns", [(4, 6, "lot"), (5, 5, "lot"), (20, 1, "lot"), (6, 4, "close")]
+    "shared, own, columns",
+    [
+        pytest.param(4, 6, "lot", marks=LIKE_ADDITIONS),
+        (5, 5, "lot"),
+        (20, 1, "lot"),
+        pytest.param(6, 4, "close", marks=LIKE_PRICES),
+    ],
 )
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the bytes of additions or prices")
 def test_a_roll_deletes_no_key_that_it_shares_with_an_unnamed_plain_source(
     master, tmp_path, shared, own, columns
 ):
@@ -203,6 +214,31 @@ def test_a_roll_deletes_no_key_that_it_shares_with_an_unnamed_plain_source(
     rolls(master, tmp_path, table(KEYS + gained))
     roll(master, tmp_path, table(KEYS[1:]))
     assert listed(master.redis()) == {*KEYS, *OTHERS[:own]}
+
+
+@pytest.mark.parametrize("loads", [1, 12])
+def test_corrections_that_came_with_an_addition_keep_no_key_once_a_roll_has_that(master, tmp_path, loads):
+    for n in range(loads):
+        load(master, saved(tmp_path, table([KEYS[0], *KEYS[1 + 3 * n :][:3], OTHERS[n]], value=2)))
+    for keys in (KEYS[4:] + OTHERS[:loads], KEYS[10:] + OTHERS[1:loads]):
+        assert rolls(master, tmp_path, table(keys)) == set(keys)
+
+
+def test_a_roll_lists_its_files_keys_beyond_its_prefix(master, tmp_path):
+    rolls(master, tmp_path, table(KEYS[:5] + PAIRS, "close"), "--source", "b", "--prefix", "FX:")
+    assert rolls(master, tmp_path, table(KEYS[6:])) == {*KEYS[:5], *KEYS[6:], *PAIRS}
+
+
+def test_a_roll_lists_a_new_key_that_another_source_listed_after_its_comparison(master, tmp_path):
+    rolls(master, tmp_path, table(KEYS, "close"), "--source", "b")
+
+    def list_first(_):
+        load(master, saved(tmp_path, table(["EQ:NEW"], "close")), "--source", "b")
+
+    with intercepted(master, list_first) as address:
+        kestrel("load", saved(tmp_path, table([*KEYS, "EQ:NEW"])), "--replace", "--server", address)
+    assert "EQ:NEW" in rolls(master, tmp_path, table(KEYS, "close"), "--source", "b")
+    assert "EQ:NEW" not in rolls(master, tmp_path, table(KEYS))
 
 
 @pytest.mark.parametrize("columns, kept", [("close", 3), ("lot", 0)])
@@ -226,10 +262,7 @@ def test_a_take_over_leaves_a_smaller_named_source_its_keys(master, tmp_path, re
     }
 
 
-TAKEN_FOR_PRICES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its load looked like prices")
-
-
-@pytest.mark.parametrize("first", [10, pytest.param(40, marks=TAKEN_FOR_PRICES)])
+@pytest.mark.parametrize("first", [10, 40])
 def test_a_take_over_does_not_follow_a_named_source_that_listed_some_keys_first(master, tmp_path, first):
     rolls(master, tmp_path, table(OTHERS[:first] + ["EQ:OWN"]), "--source", "b")
     keys = OTHERS if first == 10 else [*OTHERS, "EQ:MORE"]
@@ -238,7 +271,6 @@ def test_a_take_over_does_not_follow_a_named_source_that_listed_some_keys_first(
     assert "EQ:OWN" in rolls(master, tmp_path, table(keys, "lot,close"), "--take-over")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an earlier series of the source")
 def test_a_take_over_asks_before_it_deletes_a_smaller_unnamed_sources_key(master, tmp_path):
     other = table(KEYS[:20] + OTHERS[:15], "close")
     rolls(master, tmp_path, table(OTHERS[:15], "close"))
@@ -262,12 +294,123 @@ def test_a_master_that_gets_another_name_deletes_no_key_of_its_unnamed_prices(ma
     assert rolls(master, tmp_path, table(KEYS), "--source", "b", "--take-over") == {*KEYS, *OTHERS[:2]}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the master under a new name")
 def test_a_second_source_that_gets_another_name_deletes_no_key_of_the_master(master, tmp_path):
     text = table(KEYS[:90] + OTHERS[:5], "close")
     rolls(master, tmp_path, text, "--source", "b")
     roll(master, tmp_path, text, "--source", "c", "--take-over")
     assert listed(master.redis()) == {*KEYS, *OTHERS[:5]}
+
+
+def names(name):
+    return ["--source", name] if name else []
+
+
+@pytest.mark.parametrize("changes", ["master", "prices"])
+@pytest.mark.parametrize(
+    "master_name, prices_name, new_name, columns",
+    [
+        (None, None, None, "lot,close"),
+        (None, None, "c", "lot,close"),
+        (None, None, "c", None),
+        (None, "b", "c", "lot,close"),
+        (None, "b", "c", None),
+        ("a", None, "c", None),
+        ("a", "b", "c", None),
+    ],
+)
+def test_a_take_over_beside_a_second_source_or_its_advice_takes_only_its_own_keys(
+    master, tmp_path, changes, master_name, prices_name, new_name, columns
+):
+    lists = {"master": KEYS, "prices": KEYS[:90] + OTHERS[:5]}
+    forms = {"master": ("lot", master_name), "prices": ("close", prices_name)}
+
+    def publish(source):
+        its_columns, name = forms[source]
+        live = rolls(master, tmp_path, table(lists[source], its_columns), *names(name))
+        assert live == {*lists["master"], *lists["prices"]}
+
+    rolls(master, tmp_path, table(KEYS), *names(master_name), "--take-over")
+    for keys in (KEYS, lists["prices"]):
+        rolls(master, tmp_path, table(keys, "close"), *names(prices_name))
+    (old_columns, old_name), previous = forms[changes], lists[changes]
+    lists[changes], forms[changes] = previous[1:-1], (columns or old_columns, new_name)
+    done = roll(master, tmp_path, table(lists[changes], forms[changes][0]), *names(new_name), "--take-over")
+    if done.returncode != 0:
+        assert "could mean any of these" in done.stderr and listed(master.redis()) == {*KEYS, *OTHERS[:5]}
+        forms[changes] = (forms[changes][0], "c")
+        if not old_name:
+            rolls(master, tmp_path, table(previous, old_columns), "--source", "c", "--take-over")
+        rolls(master, tmp_path, table(lists[changes], forms[changes][0]), "--source", "c")
+        if old_name:
+            rolls(master, tmp_path, table([]), *names(old_name), "--max-delete-percent", 100, "--trust-file")
+    for source in (changes, "master", "prices", "prices", "master"):
+        lists[source] = lists[source][1:]
+        publish(source)
+
+
+@pytest.mark.parametrize("name", "abcd")
+def test_a_take_over_by_a_source_that_has_rolled_deletes_no_key_of_other_columns(master, tmp_path, name):
+    rolls(master, tmp_path, table(KEYS[:88], "close"), "--source", name)
+    assert rolls(master, tmp_path, table(KEYS[:90], "close"), "--source", name, "--take-over") == set(KEYS)
+
+
+def test_a_take_over_by_a_master_that_has_not_changed_leaves_its_prices_their_keys(master, tmp_path):
+    rolls(master, tmp_path, table(KEYS, "close"))
+    rolls(master, tmp_path, table([*KEYS, "EQ:NEW"]), "--take-over", "--trust-file")
+    assert KEYS[0] in rolls(master, tmp_path, table([*KEYS[1:], "EQ:NEW"]))
+
+
+@pytest.mark.parametrize("prefixes", [["EQ:00"], [f"EQ:0{n}" for n in range(7)]])
+@pytest.mark.parametrize("columns, name", [("lot", "a"), ("lot,close", None)])
+def test_a_take_over_that_was_cut_short_is_finished_beside_a_second_source(
+    master, tmp_path, prefixes, columns, name
+):
+    rolls(master, tmp_path, table(KEYS[5:], "close"), "--source", "closes")
+    options = [*names(name), "--take-over"]
+    rolls(master, tmp_path, table(KEYS, columns), *options, *(f"--prefix={it}" for it in prefixes))
+    rolls(master, tmp_path, table(KEYS, columns), *options)
+    rolls(master, tmp_path, table(KEYS[5:80] + KEYS[81:], "close"), "--source", "closes")
+    keys = KEYS[1:80] + KEYS[81:]
+    assert rolls(master, tmp_path, table(keys, columns), *names(name)) == set(keys)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the bytes of the master under a name")
+def test_a_renamed_source_with_the_masters_columns_and_keys_takes_none_of_them(master, tmp_path):
+    rolls(master, tmp_path, table(KEYS), "--source", "b")
+    roll(master, tmp_path, table(KEYS), "--source", "c", "--take-over")
+    for name in "bc":
+        roll(master, tmp_path, table(KEYS[1:]), "--source", name)
+    assert master.redis().exists(KEYS[0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest looks like a smaller named source")
+def test_a_change_of_name_that_was_cut_short_late_is_finished_by_the_same_command(master, tmp_path):
+    rolls(master, tmp_path, table(KEYS), "--source", "a", "--take-over")
+    for prefixes in ([f"--prefix=EQ:0{n}" for n in range(7)], []):
+        rolls(master, tmp_path, table(KEYS), "--source", "b", "--take-over", *prefixes)
+    assert KEYS[80] not in rolls(master, tmp_path, table(KEYS[:80] + KEYS[81:]), "--source", "b")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each leaves the key to the other")
+def test_two_rolls_at_once_delete_a_key_that_both_drop(master, tmp_path):
+    rolls(master, tmp_path, table(KEYS, "close"), "--source", "b")
+    (tmp_path / "b.csv").write_text(table(KEYS[1:], "close", 2))
+    has_left, may_send = threading.Event(), threading.Event()
+
+    def hold_values(_):
+        has_left.set()
+        may_send.wait(DEADLINE_S)
+
+    with intercepted(master, hold_values) as slow, ThreadPoolExecutor() as pool:
+
+        def let_the_other_leave_first(_):
+            pool.submit(kestrel, "load", tmp_path / "b.csv", "--replace", "--source", "b", "--server", slow)
+            has_left.wait(DEADLINE_S)
+
+        with intercepted(master, let_the_other_leave_first, b"LEAVE") as address:
+            kestrel("load", saved(tmp_path, table(KEYS[1:], value=2)), "--replace", "--server", address)
+        may_send.set()
+    assert listed(master.redis()) == set(KEYS[1:])
 
 
 def test_a_take_over_names_a_source_whose_additions_came_with_and_without_the_name(master, tmp_path):

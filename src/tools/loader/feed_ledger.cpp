@@ -93,6 +93,13 @@ void FeedLedger::plan(LedgerMoves& moves, std::string_view key, Listers wanted) 
     moves[{Listers(stored.begin(), stored.end()), std::move(wanted)}].push_back(key);
 }
 
+void FeedLedger::plan_join(LedgerMoves& moves, std::string_view key, SeriesId series) const {
+  Listers listers = listers_of(key);
+  if (listers.empty() || std::ranges::count(listers, as_rolled(series), as_rolled) > 0) return;
+  listers.push_back(series);
+  plan(moves, key, std::move(listers));
+}
+
 void FeedLedger::enter(const LedgerMoves& moves) {
   BatchNumbers numbers;
   auto move = moves.begin();

@@ -29,6 +29,8 @@ class FeedLedger {
   void start();
   /// Adds a listed key to the moves, unless it has these series already.
   void plan(LedgerMoves& moves, std::string_view key, Listers wanted) const;
+  /// Plans one more series for a key, unless it has that one or none.
+  void plan_join(LedgerMoves& moves, std::string_view key, SeriesId series) const;
   /// Commits only the differences, so what others have meanwhile done to a key stays.
   void enter(const LedgerMoves& moves);
   void keep(const SeriesNote& note);

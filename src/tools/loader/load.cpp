@@ -10,6 +10,7 @@
 #include "tools/loader/batch_sender.h"
 #include "tools/loader/bundle_ledger.h"
 #include "tools/loader/last_row.h"
+#include "tools/loader/new_keys.h"
 #include "tools/loader/ownership.h"
 #include "tools/loader/roll_plan.h"
 
@@ -161,6 +162,7 @@ class Attempt {
     enter_keys();
     holder.reset();
     send(marks_for(path, unfinished), turns);
+    join_keys_listed_meanwhile();
     if (kept_.count > 0) {
       listener_.on_note(fmt::format(
           "Others deleted {} of the expired keys meanwhile, such as {}. Any that they listed again were kept",
@@ -188,6 +190,7 @@ class Attempt {
     } else if (ledger.started()) {
       plan_ = plan_plain_load({link_, schema_, file_, keys_, options_, ledger}, differences_);
     }
+    if (!file_.is_trusted) check_spelling_of_keys(file_, keys_, differences_, ledger);
     if (cut && plan_.usually_ends_open == false) throw InputError(*cut);
   }
 
@@ -201,6 +204,17 @@ class Attempt {
     ledger_->enter(plan_.deleted_moves);
     ledger_->enter(plan_.moves);
     if (options_.replace) ledger_->start();
+  }
+
+  /// A batch gives its series only the keys that it lists itself, and a load of other columns does not wait.
+  void join_keys_listed_meanwhile() {
+    if (!plan_.lists_every_key || std::ranges::none_of(differences_.writes, &RecordToWrite::is_new)) return;
+    FeedLedger& ledger = ledger_.emplace(link_, false);
+    LedgerMoves moves;
+    for (const RecordToWrite& write : differences_.writes) {
+      if (write.is_new) ledger.plan_join(moves, keys_[write.index], plan_.series);
+    }
+    ledger.enter(moves);
   }
 
   [[nodiscard]] LoadMarks marks_for(const std::filesystem::path& path,

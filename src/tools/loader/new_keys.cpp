@@ -8,16 +8,29 @@
 #include <sstream>
 
 #include "base/csv/column_name.h"
+#include "base/csv/row_reader.h"
 #include "base/record/text.h"
+#include "tools/importer/column_habits.h"
 #include "tools/importer/units.h"
 
 namespace kestrel::loader {
 namespace {
 
-/// Without what a spreadsheet or an editor may change: spaces, leading zeros and case.
+/// Without what a spreadsheet or an editor may change: spaces, leading zeros, case and a footnote's star.
 std::string loose_key(std::string_view key) {
-  std::string loose = csv::folded_name(key);
+  std::string loose = csv::folded_name(key.substr(0, key.find_last_not_of('*') + 1));
   return loose.erase(0, loose.find_first_not_of('0'));
+}
+
+/// What a key may have been before a spreadsheet or an editor changed it.
+std::vector<std::string> earlier_spellings(std::string_view key) {
+  constexpr std::size_t kLongestCode = 12;
+  std::vector<std::string> spellings(2, std::string(csv::trimmed(key)));
+  for (char& letter : spellings.back())
+    letter = static_cast<char>(std::toupper(static_cast<unsigned char>(letter)));
+  const bool is_code = spellings.back().find_first_not_of("0123456789") == std::string::npos;
+  while (is_code && spellings.back().size() < kLongestCode) spellings.push_back("0" + spellings.back());
+  return spellings;
 }
 
 std::vector<std::string> words_of(std::string_view key) {
@@ -112,12 +125,45 @@ std::optional<std::string> doubt_of_new_keys(const Schema& schema, const importe
       return fmt::format("line {} has the key {}, which may be the record of {}", records.line(index),
                          in_quotes(key), in_quotes(found->second));
     }
+    if (key.starts_with('#') && importer::is_stand_in(std::string(key))) {
+      return fmt::format("line {} has a spreadsheet's error for its key: {}", records.line(index),
+                         in_quotes(key));
+    }
     if (messages.may_be_one(index)) {
       return fmt::format("line {} lacks values, and may be a message and no new key: {}", records.line(index),
                          in_quotes(key));
     }
   }
   return std::nullopt;
+}
+
+void check_spelling_of_keys(const importer::ImportedFile& file, std::span<const std::string_view> keys,
+                            const Differences& differences, const FeedLedger& ledger) {
+  constexpr std::size_t kLeastRespelled = 3;
+  constexpr std::size_t kRespelledForEachOther = 4;
+  const auto added = std::ranges::count_if(differences.writes, &RecordToWrite::is_new);
+  const auto is_only_in_feed = [&](const std::string& key) {
+    return ledger.series_of(key) != kNoSeries && !std::ranges::binary_search(keys, std::string_view(key));
+  };
+  std::size_t respelled = 0;
+  std::size_t others = 0;
+  std::string example;
+  for (const RecordToWrite& write : differences.writes) {
+    if (!write.is_new) continue;
+    const std::vector<std::string> spellings = earlier_spellings(keys[write.index]);
+    const auto listed = std::ranges::find_if(spellings, is_only_in_feed);
+    if (listed == spellings.end()) {
+      if (std::cmp_greater(++others * (kRespelledForEachOther + 1), added)) return;
+    } else if (respelled++ == 0) {
+      example = fmt::format("line {} has {} for {}", file.records.line(write.index),
+                            in_quotes(keys[write.index]), in_quotes(*listed));
+    }
+  }
+  if (respelled < kLeastRespelled) return;
+  throw InputError(
+      fmt::format("nothing was changed: {} new keys differ from listed ones only in case, spaces or leading "
+                  "zeros, as {}. If they are other records, give --trust-file",
+                  respelled, example));
 }
 
 }  // namespace kestrel::loader

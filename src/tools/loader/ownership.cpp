@@ -80,9 +80,11 @@ RollScope::RollScope(FeedLink& link, const importer::RecordSet& records, std::ve
 }
 
 bool RollScope::has(std::string_view key) const {
-  return (prefixes_.empty() || has_any_prefix(key, prefixes_)) && has_any_prefix(key, own_) &&
+  return (prefixes_.empty() || has_any_prefix(key, prefixes_)) && may_claim(key) &&
          !has_any_prefix(key, others_);
 }
+
+bool RollScope::may_claim(std::string_view key) const { return has_any_prefix(key, own_); }
 
 std::string RollScope::note_prefix(const importer::RecordSet& records) const {
   std::string prefix = prefixes_.empty() ? std::string(namespace_of(records)) : std::ranges::min(prefixes_);

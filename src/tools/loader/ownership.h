@@ -16,6 +16,8 @@ class RollScope {
   RollScope(FeedLink& link, const importer::RecordSet& records, std::vector<std::string> prefixes);
 
   [[nodiscard]] bool has(std::string_view key) const;
+  /// Whether the publisher may delete the key, and so change its entry in the ledger.
+  [[nodiscard]] bool may_claim(std::string_view key) const;
   /// The prefix under which the file is remembered. The publisher may write it, if it may delete any key.
   [[nodiscard]] std::string note_prefix(const importer::RecordSet& records) const;
   /// It differs for scopes that have other keys.

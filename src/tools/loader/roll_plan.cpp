@@ -8,7 +8,7 @@
 #include "tools/loader/file_memory.h"
 #include "tools/loader/new_keys.h"
 #include "tools/loader/ownership.h"
-#include "tools/loader/series_choice.h"
+#include "tools/loader/take_over.h"
 
 namespace kestrel::loader {
 namespace {
@@ -46,6 +46,15 @@ std::vector<bool> new_records(const Roll& roll, const Differences& differences) 
   return is_new;
 }
 
+/// Whether a load with keys of its own repeats this one in the columns of a series that lists it. Then it is
+/// no file of prices, and is a correction only if a roll takes up its own keys.
+bool may_be_second_source(const Listers& listers, SeriesId series) {
+  // A day of many such loads must leave room for the key's real sources.
+  return 2 * listers.size() <= loads::kMostListers && std::ranges::any_of(listers, [&](SeriesId it) {
+           return SeriesParts::of(it).kind == SeriesParts::of(series).kind;
+         });
+}
+
 class RollPlanner {
  public:
   RollPlanner(const Roll& roll, Differences& differences) : roll_(roll), differences_(differences) {}
@@ -79,10 +88,15 @@ class RollPlanner {
   }
 
   void take_over(const SeriesChoice& choice) {
-    earlier_ = choice.to_take_over();
-    plan_.series = choice.after_taking_over(named_);
+    if (!options_.delete_others) {
+      TakeOver taken = choose_take_over(choice, SeriesParts::of(roll_.schema, roll_.file, "").kind);
+      earlier_ = taken.followed;
+      absorbed_ = std::move(taken.superseded);
+    } else if (const Overlap* closest = choice.to_take_over()) {
+      earlier_ = closest->series;
+    }
+    plan_.series = choice.after_taking_over(earlier_);
     own_ = {earlier_, plan_.series};
-    absorbed_ = choice.superseded();
     if (options_.delete_others) {
       dropped_ = differences_.deletes;
     } else if (roll_.ledger.started()) {
@@ -126,8 +140,12 @@ class RollPlanner {
       roll_.ledger.plan(plan_.deleted_moves, key, {plan_.series});
     for (std::size_t index = 0; index < roll_.keys.size(); ++index) {
       const std::string_view key = roll_.keys[index];
-      if (is_new_[index] || !scope_.has(key)) continue;
+      if (is_new_[index] || !scope_.may_claim(key)) continue;
       Listers listers = roll_.ledger.listers_of(key);
+      if (!scope_.has(key)) {
+        if (!is_among(listers)) roll_.ledger.plan_join(plan_.moves, key, plan_.series);
+        continue;
+      }
       // What a program listed stays its own.
       if (listers.empty() && !takes_over()) continue;
       const auto is_replaced = [&](SeriesId series) { return replaces(series); };
@@ -256,7 +274,7 @@ class RollPlanner {
   std::set<SeriesId> own_;            ///< That one, and the one that it becomes.
   std::set<SeriesId> absorbed_;       ///< Those that lose the file's keys to it, and keep their others.
   std::vector<std::string> dropped_;  ///< The series' keys that the file lacks.
-  RollPlan plan_;
+  RollPlan plan_{.lists_every_key = true};
 };
 
 }  // namespace
@@ -283,16 +301,14 @@ RollPlan plan_plain_load(const Roll& load, const Differences& differences) {
     plan.note = {series, prefix, FileMemory::of(load.file).to_note()};
   }
   for (const std::string_view key : load.keys) {
-    Listers listers = load.ledger.listers_of(key);
-    if (std::ranges::count(listers, series, as_rolled) > 0) {
-      ++own;
-    } else if (!listers.empty()) {
-      listers.push_back(plan.series);
-      load.ledger.plan(plan.moves, key, std::move(listers));
-    }
+    own += std::ranges::count(load.ledger.listers_of(key), series, as_rolled) > 0 ? 1 : 0;
   }
   // A correction, or a file of prices, would keep others' keys for good, since no roll of its own drops them.
-  if (!named && 2 * own < load.keys.size() && 2 * (own + added) <= load.keys.size()) plan.moves.clear();
+  plan.lists_every_key = named || 2 * own >= load.keys.size() || 2 * (own + added) > load.keys.size();
+  for (const std::string_view key : load.keys) {
+    if (plan.lists_every_key || (added > 0 && may_be_second_source(load.ledger.listers_of(key), series)))
+      load.ledger.plan_join(plan.moves, key, plan.series);
+  }
   return plan;
 }
 

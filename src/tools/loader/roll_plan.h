@@ -19,6 +19,7 @@ struct Roll {
 
 struct RollPlan {
   SeriesId series = kNoSeries;
+  bool lists_every_key = false;  ///< Whether the series lists those of the file's keys that others list too.
   std::optional<bool> usually_ends_open;  ///< Whether the source's earlier files lack a last line break.
   /// The listed keys that get other series in the ledger, before any record changes. Those to delete come
   /// first.

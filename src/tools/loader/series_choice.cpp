@@ -20,16 +20,23 @@ SeriesChoice::SeriesChoice(const FeedLedger& ledger, const SeriesParts& fresh,
   std::map<SeriesId, Overlap> by_series;
   for (const std::string_view key : keys) {
     const Listers listers = ledger.listers_of(key);
+    const bool is_taken = std::ranges::count(listers, fresh_.id()) > 0;
     for (const SeriesId series : listers) {
       Overlap& overlap = by_series[as_rolled(series)];
       ++overlap.listed;
+      ++(series == listers.front() ? overlap.created : overlap.joined);
+      overlap.untaken += is_taken ? 0 : 1;
       overlap.shared += may_be_continued(series, listers) ? 1 : 0;
     }
   }
   for (const std::string& key : lacking) {
     const Listers listers = ledger.listers_of(key);
-    for (const SeriesId series : listers)
-      by_series[as_rolled(series)].lacking += may_be_continued(series, listers) ? 1 : 0;
+    for (const SeriesId series : listers) {
+      Overlap& overlap = by_series[as_rolled(series)];
+      ++overlap.absent;
+      overlap.joined += series == listers.front() ? 0 : 1;
+      overlap.lacking += may_be_continued(series, listers) ? 1 : 0;
+    }
   }
   for (const auto& [series, size] : ledger.sizes()) {
     Overlap& overlap = by_series[as_rolled(series)];
@@ -46,7 +53,7 @@ bool SeriesChoice::may_be_continued(SeriesId series, const Listers& listers) con
   return series == listers.front() || SeriesParts::of(series).kind == fresh_.kind;
 }
 
-const SeriesChoice::Overlap* SeriesChoice::closest(const std::function<bool(const Overlap&)>& fits) const {
+const Overlap* SeriesChoice::closest(const std::function<bool(const Overlap&)>& fits) const {
   const auto found = std::ranges::find_if(overlaps_, fits);
   return found == overlaps_.end() || found->shared == 0 ? nullptr : &*found;
 }
@@ -89,7 +96,10 @@ bool SeriesChoice::outgrows(SeriesId series) const {
 }
 
 bool SeriesChoice::is_addition(const Overlap& overlap) const {
-  return !overlap.is_rolled && may_be_of_kind(overlap) && 2 * overlap.shared >= overlap.size;
+  if (overlap.is_rolled || !may_be_of_kind(overlap)) return false;
+  // Where most of its keys are others', only its own tell a correction with additions from a second source.
+  if (2 * overlap.joined >= overlap.size) return 2 * overlap.created + overlap.joined >= overlap.size;
+  return 2 * overlap.shared >= overlap.size;
 }
 
 std::set<SeriesId> SeriesChoice::additions() const {
@@ -100,7 +110,7 @@ std::set<SeriesId> SeriesChoice::additions() const {
   return found;
 }
 
-const SeriesChoice::Overlap* SeriesChoice::own() const {
+const Overlap* SeriesChoice::own() const {
   // A short list that has other keys too is more likely another source's than what is left of this one.
   const Overlap* found = nullptr;
   for (const Overlap& it : overlaps_) {
@@ -113,7 +123,7 @@ const SeriesChoice::Overlap* SeriesChoice::own() const {
   return found;
 }
 
-const SeriesChoice::Overlap* SeriesChoice::outgrown(bool lacks_keys) const {
+const Overlap* SeriesChoice::outgrown(bool lacks_keys) const {
   constexpr std::size_t kOneKeyIn = 10;
   const Overlap* found = own();
   if (found == nullptr || found->is_rolled) return nullptr;
@@ -123,7 +133,7 @@ const SeriesChoice::Overlap* SeriesChoice::outgrown(bool lacks_keys) const {
   });
 }
 
-const SeriesChoice::Overlap* SeriesChoice::included() const {
+const Overlap* SeriesChoice::included() const {
   // A file that has a whole series and as many keys again is a longer list from the same source.
   return closest([&](const Overlap& it) {
     return may_be_of_kind(it) && (has_most_keys(it) ? 2 * it.shared >= it.size : it.shared == it.size);
@@ -155,7 +165,7 @@ SeriesId SeriesChoice::for_roll() const {
       found->lacking));
 }
 
-SeriesId SeriesChoice::to_take_over() const {
+const Overlap* SeriesChoice::to_take_over() const {
   const auto has_other_name = [&](const Overlap& it) { return is_named(it.series) && !may_be_of_kind(it); };
   const Overlap* found = outgrown(true);
   if (found == nullptr) {
@@ -163,28 +173,23 @@ SeriesId SeriesChoice::to_take_over() const {
       return has_most_keys(it) || (!has_other_name(it) && (2 * it.shared >= it.size || is_doubtful(it)));
     });
   }
-  if (found == nullptr) return kNoSeries;
   // A source may change its name, but hardly gives it up.
-  if (!has_other_name(*found) || is_named(fresh_.id())) return found->series;
+  if (found == nullptr || !has_other_name(*found) || is_named(fresh_.id())) return found;
   const auto other = std::ranges::find_if(
       overlaps_, [&](const Overlap& it) { return !has_other_name(it) && 2 * it.listed >= keys_; });
-  return other == overlaps_.end() ? found->series : other->series;
+  return other == overlaps_.end() ? found : &*other;
 }
 
-SeriesId SeriesChoice::after_taking_over(bool named) const {
-  if (named) return fresh_.id();
-  const SeriesParts old = SeriesParts::of(to_take_over());
+SeriesId SeriesChoice::after_taking_over(SeriesId earlier) const {
+  const SeriesParts old = SeriesParts::of(earlier);
   // If the fresh series exists, these very keys and columns began it, as in a take-over that was cut short.
   return old.kind == fresh_.kind ? old.id() : fresh_.id();
 }
 
-std::set<SeriesId> SeriesChoice::superseded() const {
-  std::set<SeriesId> found;
-  for (const Overlap& overlap : overlaps_) {
-    if (is_named(overlap.series)) continue;
-    if (!overlap.is_rolled || 2 * overlap.listed >= overlap.size) found.insert(overlap.series);
-  }
-  return found;
+const Overlap* SeriesChoice::established() const {
+  const Overlap* found =
+      is_named(fresh_.id()) ? closest([&](const Overlap& it) { return it.series == fresh_.id(); }) : own();
+  return found != nullptr && found->is_rolled && has_most_keys(*found) ? found : nullptr;
 }
 
 }  // namespace kestrel::loader

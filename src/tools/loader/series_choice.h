@@ -8,6 +8,20 @@
 
 namespace kestrel::loader {
 
+/// How a file stands to one series.
+struct Overlap {
+  SeriesId series = kNoSeries;
+  std::size_t size = 0;
+  std::size_t listed = 0;   ///< Its keys that the file has.
+  std::size_t shared = 0;   ///< Those of them by which it may be continued.
+  std::size_t untaken = 0;  ///< Those of `listed` that the series which the file would start does not list.
+  std::size_t absent = 0;   ///< Its keys that the file lacks, and that a roll might delete.
+  std::size_t lacking = 0;  ///< Those of them by which it may be continued.
+  std::size_t joined = 0;   ///< Those of `listed` and `absent` that another series listed before it.
+  std::size_t created = 0;  ///< Those of `listed` that it listed first.
+  bool is_rolled = false;   ///< Not all of its keys are `is_added`.
+};
+
 /// How a file stands to the series in the ledger.
 class SeriesChoice {
  public:
@@ -33,31 +47,25 @@ class SeriesChoice {
   [[nodiscard]] std::set<SeriesId> additions() const;
 
   /// The closest series that has most of the file's keys, whose keys the file mostly has, or for which
-  /// `for_roll` advises a take-over. It may be none. It has another's name only if it has most of the file's
+  /// `for_roll` advises a take-over. It may be null. It has another's name only if it has most of the file's
   /// keys, and either the file has a name or no unnamed series lists half of them.
-  [[nodiscard]] SeriesId to_take_over() const;
-  /// The series that gets the keys which are taken over.
-  [[nodiscard]] SeriesId after_taking_over(bool named) const;
-  /// The unnamed series that lose the file's keys in a take-over: it has most of theirs, or they were never
-  /// rolled.
-  [[nodiscard]] std::set<SeriesId> superseded() const;
+  [[nodiscard]] const Overlap* to_take_over() const;
+  /// The series that gets the keys which are taken over from `earlier`, which may be none.
+  [[nodiscard]] SeriesId after_taking_over(SeriesId earlier) const;
+  /// The rolled series that has most of the file's keys, and that a roll continues unasked. It may be null.
+  [[nodiscard]] const Overlap* established() const;
 
- private:
-  struct Overlap {
-    SeriesId series = kNoSeries;
-    std::size_t size = 0;
-    std::size_t listed = 0;   ///< Its keys that the file has.
-    std::size_t shared = 0;   ///< Those of them by which it `may_be_continued`.
-    std::size_t lacking = 0;  ///< Such keys that a roll of it would drop.
-    bool is_rolled = false;   ///< Not all of its keys are `is_added`.
-  };
-
-  /// A file of another kind can only follow the series that listed a key first.
-  [[nodiscard]] bool may_be_continued(SeriesId series, const Listers& listers) const;
+  [[nodiscard]] std::span<const Overlap> overlaps() const { return overlaps_; }
+  [[nodiscard]] const SeriesParts& fresh() const { return fresh_; }
+  [[nodiscard]] std::size_t keys() const { return keys_; }
   /// The first that shares keys with the file and fits.
   [[nodiscard]] const Overlap* closest(const std::function<bool(const Overlap&)>& fits) const;
-  [[nodiscard]] bool may_be_of_kind(const Overlap& overlap) const;
   [[nodiscard]] bool has_most_keys(const Overlap& overlap) const { return 2 * overlap.shared >= keys_; }
+
+ private:
+  /// A file of another kind can only follow the series that listed a key first.
+  [[nodiscard]] bool may_be_continued(SeriesId series, const Listers& listers) const;
+  [[nodiscard]] bool may_be_of_kind(const Overlap& overlap) const;
   [[nodiscard]] bool is_addition(const Overlap& overlap) const;
   [[nodiscard]] bool is_doubtful(const Overlap& overlap) const;
   /// These may be null. The first is the series that a roll continues.
