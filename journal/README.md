@@ -259,6 +259,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Empty batches, repeats and refusals in turn kept a publisher looking live](bugs/signs-of-life-that-wrote-nothing.md)
 - [A key from an old copy of the root key overwrote the good one](bugs/overwritten-signing-key.md)
 - [`members` named no disk while a server was off, and `status` overlooked added servers](bugs/members-and-status-with-absent-servers.md)
+- [A disk that hangs keeps restarted servers out (open)](bugs/hung-disk.md)
 - [`rotate-key` replaced a link with a copy of the root key](bugs/root-key-through-a-link.md)
 - [An interrupted `backup` left a folder behind](bugs/interrupted-backup-left-a-folder.md)
 - [`backup` hung for five minutes when the quorum went](bugs/backup-waited-for-a-version.md)
