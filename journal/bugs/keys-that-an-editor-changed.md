@@ -5,7 +5,7 @@
 | The file had | What happened | Now |
 |---|---|---|
 | A commented-out row, `#AAPL,...` | It was listed under that key. | It is refused if the feed lists the key without the mark, or if at most five rows, and under half, have the mark. |
-| `#N/A`, `#REF!` or `GE*` in place of `GE` | A roll deleted `GE`. | A roll that drops keys is refused. |
+| `#N/A`, `#REF!`, `nan`, `NULL` or `GE*` in place of `GE` | A roll deleted `GE`. | A roll that drops keys is refused. |
 | `700` for `00700`, or padded or small letters, in a plain load | The keys were listed a second time, and the real records went stale. | It is refused if three or more new keys, and four in five of them, are such forms of keys in the ledger. |
 | A last row such as `Median,,171.25,600000` | It was listed. | A new key with a word, below keys that have none, is one sign of a trailer. The gap is the other. |
 
@@ -18,6 +18,9 @@ below codes needs `--keep-line` once.
 
 **What stays.** A commented-out row passes in a file that also has a listed key with the mark, and so do six or more whose keys the feed lacks. One or two respelled keys in a plain load
 are still listed. A key with a remark, such as `GE (1)`, is another key, since `NIFTY (APR)` may follow `NIFTY (MAR)` on any day.
+No fix was tried for two more wrong deletes, each of which needs a rule of its own: `MAR1` that has become `01-Mar`, and a filtered file whose row numbers start at 6.
+`test_a_roll_deletes_no_record_whose_key_a_spreadsheet_made_a_date` and `test_a_roll_deletes_nothing_if_its_row_numbers_show_that_rows_are_missing` are strict expected failures.
+A plain load still lists keys behind an apostrophe, such as `'AAPL`, and a trailer whose label has no Latin letters.
 
 **Tests.** `OddRow.ThatIsCommentedOutMakesNoRecord`, `IsNoneWhoseSourceHasKeysThatStartLikeAComment` and `ThatIsATrailerUnderAnUnknownWordMakesNoRecord`;
 `test_a_failed_lookup_or_a_footnote_in_place_of_a_key_stops_a_roll` and `test_keys_that_a_spreadsheet_has_respelled_make_no_second_records`.

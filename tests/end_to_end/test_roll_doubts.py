@@ -84,9 +84,29 @@ def test_a_row_that_may_be_a_message_or_a_damaged_key_stops_a_roll(feed_of, tmp_
 
 def test_a_failed_lookup_or_a_footnote_in_place_of_a_key_stops_a_roll(feed_of, tmp_path):
     feed = feed_of(prices(KEYS))
-    for key in ("#N/A", "#REF!", f"{KEYS[20]}*"):
+    for key in ("#N/A", "#REF!", "nan", "NULL", f"{KEYS[20]}*"):
         refusal = roll(feed, tmp_path, prices(KEYS).replace(KEYS[20], key)).stderr
         assert "line 22" in refusal and listed(feed.redis()) == set(KEYS), key
+    assert roll(feed, tmp_path, prices([*KEYS[1:], "NA", "NAN"])).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a change of ticker")
+def test_a_roll_deletes_no_record_whose_key_a_spreadsheet_made_a_date(feed_of, tmp_path):
+    feed = feed_of(prices([*KEYS, "MAR1"]))
+    roll(feed, tmp_path, prices([*KEYS, "01-Mar"]))
+    assert feed.redis().exists("MAR1")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any other column")
+def test_a_roll_deletes_nothing_if_its_row_numbers_show_that_rows_are_missing(feed_of, tmp_path):
+    def numbered(first):
+        return "Symbol,No,Close\n" + "".join(
+            f"{key},{n + 1},9.25\n" for n, key in enumerate(KEYS) if n >= first
+        )
+
+    feed = feed_of(numbered(0))
+    roll(feed, tmp_path, numbered(5))
+    assert listed(feed.redis()) == set(KEYS)
 
 
 def test_keys_that_a_spreadsheet_has_respelled_make_no_second_records(feed_of, tmp_path):

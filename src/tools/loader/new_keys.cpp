@@ -22,6 +22,11 @@ std::string loose_key(std::string_view key) {
   return loose.erase(0, loose.find_first_not_of('0'));
 }
 
+/// What a spreadsheet or a program writes where it has no key. "NA" and "NAN" are tickers.
+bool is_missing_key(std::string_view key) {
+  return key == "nan" || key == "NaN" || (key != "NA" && importer::is_stand_in(std::string(key)));
+}
+
 /// What a key may have been before a spreadsheet or an editor changed it.
 std::vector<std::string> earlier_spellings(std::string_view key) {
   constexpr std::size_t kLongestCode = 12;
@@ -125,8 +130,8 @@ std::optional<std::string> doubt_of_new_keys(const Schema& schema, const importe
       return fmt::format("line {} has the key {}, which may be the record of {}", records.line(index),
                          in_quotes(key), in_quotes(found->second));
     }
-    if (key.starts_with('#') && importer::is_stand_in(std::string(key))) {
-      return fmt::format("line {} has a spreadsheet's error for its key: {}", records.line(index),
+    if (is_missing_key(key)) {
+      return fmt::format("line {} has the mark of a missing value for its key: {}", records.line(index),
                          in_quotes(key));
     }
     if (messages.may_be_one(index)) {
