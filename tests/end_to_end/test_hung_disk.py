@@ -1,4 +1,4 @@
-"""A disk on which writes never return. strace stands in for it, since a frozen file system needs true root."""
+"""A disk on which writes never return. strace stands in for it, since freezing one needs true root."""
 
 import contextlib
 import signal
