@@ -59,6 +59,26 @@ TEST(MuteBroadcaster, OneThatSendsLessThanItCommitsHandsOver) {
   }
 }
 
+// Six updates in each batch fill the link, and its backlog makes nearby monitors seem distant.
+TEST(MuteBroadcaster, OneWhoseReplaysAreLostHandsOverWhileThereIsTime) {
+  for (const auto& [monitor_delay, updates] : {std::pair{0ms, 6U}, {270ms, 2U}, {270ms, 6U}}) {
+    for (const double loss : {0.3, 0.4, 0.5}) {
+      SCOPED_TRACE(fmt::format("{} updates, loss {}, {} s away", updates, loss, seconds(monitor_delay)));
+      NoisyFeed feed({.records = 300,
+                      .record_bytes = 750,
+                      .updates_per_batch = updates,
+                      .bits_per_second = 400'000,
+                      .cache_bytes = 8'000'000,
+                      .monitor_delay = monitor_delay});
+      feed.run(10s);
+      const std::uint64_t before = feed.exchange.takeovers();
+      feed.exchange.senders_troubles().uplink_loss = loss;
+      EXPECT_NO_THROW(feed.run(25s));
+      EXPECT_EQ(feed.exchange.takeovers(), before + 1);
+    }
+  }
+}
+
 TEST(MuteBroadcaster, LapsesThatEveryServersLogWouldCauseBringNoHandover) {
   NoisyFeed feed({.records = 50, .record_bytes = 8, .updates_per_batch = 1, .bits_per_second = 1'000'000});
   feed.run(10s);

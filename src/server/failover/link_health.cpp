@@ -22,6 +22,8 @@ constexpr Duration kReplayWait = 150ms;
 constexpr int kAirForEachByte = 3;
 /// Holes may be mended for this long without a break before the sender is blamed for them.
 constexpr Duration kMendingPatience = 2s;
+/// A successor needs this much of a report's deadline, to take over and to send a full backlog.
+constexpr Duration kLeftForSuccessor = 4s;
 /// Parity lets through under one report in ten thousand, so this many holes mean a loss that pages do not
 /// survive.
 constexpr std::uint32_t kHolesOfALossyLink = 4;
@@ -97,11 +99,12 @@ LinkHealth::Verdict LinkHealth::judge(Duration report_interval, Instant now, Dur
     return Verdict::kHandOver;
 
   const Instant sent = std::max(sending_from_, replayed_at_);
-  // A replay into a fade would be lost, so it waits for a sign that the monitors hear again.
-  const bool missed = newest_ > heard_ + 1 && news_ > sent + delay_ &&
-                      overdue(heard_ + 1, sent, progress_, now) > kReplayWait + 2 * report_interval;
+  const bool missed =
+      newest_ > heard_ + 1 && overdue(heard_ + 1, sent, progress_, now) > kReplayWait + 2 * report_interval;
   if (!missed) return Verdict::kCarryOn;
   if (is_last_try(now)) return Verdict::kHandOver;
+  // A replay into a fade would be lost, so it waits for a sign that the monitors hear again.
+  if (news_ <= sent + delay_) return Verdict::kCarryOn;
   if (!mending_since_) mending_since_ = now;
   // Distant monitors lose more to their own weather than to any sender.
   if (now - *mending_since_ > (distant() ? sequencer::kMostPatience : backed_off(kMendingPatience)))
@@ -112,8 +115,9 @@ LinkHealth::Verdict LinkHealth::judge(Duration report_interval, Instant now, Dur
 
 bool LinkHealth::is_last_try(Instant now) const {
   const auto oldest = std::ranges::upper_bound(reports_, heard_, {}, &Report::version);
-  return oldest != reports_.end() && sending_from_ <= oldest->committed &&
-         now + 2 * kAirForEachByte * oldest->air_time > oldest->committed + kOnAirDeadline;
+  if (oldest == reports_.end() || sending_from_ > oldest->committed) return false;
+  const Duration needed = std::max(2 * kAirForEachByte * oldest->air_time, kLeftForSuccessor);
+  return now + needed > oldest->committed + kOnAirDeadline;
 }
 
 Duration LinkHealth::unheard_for(Instant now) const { return overdue(heard_ + 1, {}, progress_, now); }

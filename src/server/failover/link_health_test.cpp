@@ -130,6 +130,18 @@ TEST_F(LinkHealthTest, TheLastTryThatALargeReportHasTimeForIsAnotherServers) {
   wait_for(Verdict::kReplay, true);
 }
 
+TEST_F(LinkHealthTest, ASmallReportThatReplaysDoNotBringIsLeftToAnotherServerInTime) {
+  hear_for_a_while(275ms);
+  link.heard({heard = version, 0}, version, now);
+  const Instant missed = now;
+  while (now < missed + 5s) wait_for(Verdict::kReplay, true);
+  // A replay of a backlog brings the monitors nothing new for seconds.
+  wait_for(Verdict::kHandOver, false);
+  EXPECT_LE(now - missed, 6100ms);
+  link.sending_from(now);
+  wait_for(Verdict::kReplay, true);
+}
+
 TEST_F(LinkHealthTest, BacksOffUntilSomebodyIsHeard) {
   const auto patience = [&] {
     link.sending_from(now);
