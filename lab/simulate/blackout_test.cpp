@@ -134,6 +134,24 @@ TEST(BunchedLink, AHoleThatNoReplayCoversIsGivenUpThoughTheMonitorsStayDeaf) {
   }
 }
 
+TEST(OwnFade, ShortFadesAfterItDoNotProlongTheWaitForAReplayThatMissesItsHole) {
+  for (const Duration apart : {5s, 10s}) {
+    Story story;
+    story.await_answer(15s);
+    story.run(10s);
+    story.deaf = true;
+    story.run(20s);
+    story.exchange.cluster().storm(1, kForEver);
+    story.run(5s);
+    const Time ended = story.now;
+    do {
+      ASSERT_LT(seconds(story.now - ended), 20) << "no answer with fades " << seconds(apart) << " s apart";
+      story.deaf = (story.now - ended) % apart >= apart - 500ms;
+    } while (story.run(Story::kStep) == 0);
+    EXPECT_EQ(story.desk.status(story.now).gaps_abandoned, 1);
+  }
+}
+
 TEST(LongBlackout, NewReportsAirWithinTenSecondsOfAStormAtTheMonitors) {
   expect_failure("waits behind the replay", [] {
     Blackout feed;

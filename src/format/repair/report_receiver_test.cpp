@@ -297,9 +297,23 @@ TEST_F(Repair, WaitsLongerForAPromisedReplayWhileReportsAreLostButNotForEver) {
   while (stream().taken() == 10) {
     ASSERT_LT(now - began, 65s);
     fade(1);
-    run(99);
+    run(900ms / kInterval);
   }
   EXPECT_GT(now - began, 60s);
+}
+
+TEST_F(Repair, WaitsNoLongerForAPromisedReplayIfReportsAreLostOnlyNowAndThen) {
+  sender.packets = 0;
+  sender.window_versions = 1;
+  patience.replay_pending = true;
+  run(10);
+  const Instant began = now;
+  while (stream().taken() == 10) {
+    ASSERT_LT(now - began, 13s);
+    fade(1);
+    run(99);
+  }
+  EXPECT_GT(now - began, 12s);
 }
 
 TEST_F(Repair, AReceiverThatJoinsMidstreamStartsAtOnceAndMendsAnEarlyLoss) {

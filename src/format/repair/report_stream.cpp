@@ -16,6 +16,8 @@ constexpr Duration kLateness = 500ms;
 constexpr Duration kLongestWaitForReplay = kOnAirDeadline + 2s;
 /// The same while reports keep being lost, since each try of a replay may be lost as well.
 constexpr Duration kLongestWaitInLoss = 60s;
+/// Reports that come without a loss for this long show that a replay would have got through.
+constexpr Duration kLeastCalm = 1s;
 
 }  // namespace
 
@@ -49,7 +51,10 @@ void ReportStream::take(const wire::ReportFrame& frame, Epoch epoch, Instant arr
   decoder_->write(start + frame.at, frame.bytes);
   const bool is_new =
       start > cursor_ && starts_.try_emplace(frame.version, Start{start, frame.size, arrival}).second;
-  if (is_new && !starts_.contains(frame.version - 1)) last_loss_ = arrival;
+  if (is_new && !starts_.contains(frame.version - 1)) {
+    earlier_calm_ = calm();
+    last_loss_ = arrival;
+  }
   if (newest_.size == 0 || start > newest_.position) newest_ = {start, frame.size, arrival};
   if (start == cursor_) advanced_ = arrival;
 }
@@ -127,6 +132,7 @@ void ReportStream::advance(const StreamRecord& record, Instant now) {
   taken_ = record.version;
   cursor_ = record.position + record.size;
   advanced_ = now;
+  earlier_calm_ = {};
 }
 
 bool ReportStream::repairable() const {
@@ -143,6 +149,11 @@ void ReportStream::pass_hopeless_holes(Instant now) {
   }
 }
 
+Duration ReportStream::calm() const {
+  const Duration spell = newest_.heard - std::max(last_loss_, advanced_);
+  return spell >= kLeastCalm ? earlier_calm_ + spell : earlier_calm_;
+}
+
 bool ReportStream::give_up(const Patience& patience, Instant now) {
   while (!starts_.empty() && starts_.begin()->second.position <= cursor_) starts_.erase(starts_.begin());
   // A whole report that has not been taken waits for the other section's, or for a schema.
@@ -153,8 +164,7 @@ bool ReportStream::give_up(const Patience& patience, Instant now) {
   // A replay cannot get through a deep fade either, so that wait runs only as fast as reports are heard.
   const Version sent = starts_.rbegin()->first - starts_.begin()->first + 1;
   const double share_heard = static_cast<double>(starts_.size()) / static_cast<double>(sent);
-  const Duration for_replay =
-      now - last_loss_ <= kLongestWaitForReplay ? kLongestWaitInLoss : kLongestWaitForReplay;
+  const Duration for_replay = calm() <= kLongestWaitForReplay ? kLongestWaitInLoss : kLongestWaitForReplay;
   const bool hopeful =
       now - noticed <= kLateness ||
       (followed >= patience.least_to_lose && repairable() && waited <= patience.for_repair) ||
@@ -173,6 +183,7 @@ void ReportStream::excuse(Duration silence) {
   advanced_ += silence;
   began_ += silence;
   last_loss_ += silence;
+  newest_.heard += silence;
 }
 
 void ReportStream::pass_newest(Instant now) {

@@ -89,6 +89,8 @@ class ReportStream {
   /// Whether repair may still bring the first byte that is missing from the cursor on.
   [[nodiscard]] bool repairable() const;
   void pass_hopeless_holes(Instant now);
+  /// For how long reports have come without a loss since it last advanced, in all but the shortest spells.
+  [[nodiscard]] Duration calm() const;
 
   wire::StreamId id_;
   Epoch epoch_ = 0;  ///< The latest in which that stream has been heard.
@@ -100,9 +102,10 @@ class ReportStream {
   Version taken_ = 0;
   Instant advanced_;
   Instant given_up_at_;
-  Instant last_loss_;     ///< When it last heard of a report past the cursor, and not of the one before.
-  Instant began_;         ///< When it took its first report.
-  bool damaged_ = false;  ///< The bytes at the cursor are no report.
+  Duration earlier_calm_{};  ///< What calm() gave at the last loss.
+  Instant last_loss_;        ///< When it last heard of a report past the cursor, and not of the one before.
+  Instant began_;            ///< When it took its first report.
+  bool damaged_ = false;     ///< The bytes at the cursor are no report.
   Start newest_;
   std::map<Version, Start> starts_;  ///< Of the reports past the cursor of which a part has been heard.
 };
