@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "expected_failure.h"
 #include "lab/simulate/real_cycles.h"
 
 namespace kestrel::lab::simulate {
@@ -20,11 +19,6 @@ TEST_P(QuickSeeds, KeepEveryPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Simulation, QuickSeeds, testing::Range(1, 7));
-
-// This has no script, so it must be found again if a change to the air shifts its seed.
-TEST(Simulation, ASmallCacheKeepsItsLimitBesideLargeModels) {
-  expect_failure("a cache of", [] { EXPECT_EQ(simulate(8109756).failure.value_or(""), ""); });
-}
 
 TEST(Simulation, ASeedReplaysExactly) { EXPECT_TRUE(simulate(7) == simulate(7)); }
 

@@ -59,6 +59,14 @@ bool FollowedPages::drop_newest(const std::set<PageNumber>& spared) {
   return true;
 }
 
+std::set<PageNumber> FollowedPages::covering(std::string_view key) const {
+  std::set<PageNumber> numbers;
+  for (const auto& [number, page] : pages_) {
+    if (page.range.contains(key)) numbers.insert(number);
+  }
+  return numbers;
+}
+
 FollowedPages::Pages::const_iterator FollowedPages::page_for(std::string_view key) const {
   return std::ranges::find_if(pages_, [&](const auto& page) {
     return page.second.aired <= ring_.head() && page.second.range.contains(key);

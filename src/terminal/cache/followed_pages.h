@@ -25,6 +25,8 @@ class FollowedPages {
   /// Stops following the page that was followed last, apart from those that are spared. The earlier ones can
   /// then serve their reads, and make room for it. Returns whether there was one.
   bool drop_newest(const std::set<PageNumber>& spared);
+  /// Those whose range has this key, whether or not they can be read yet.
+  [[nodiscard]] std::set<PageNumber> covering(std::string_view key) const;
   /// Call when the ring skips to a version. Each page is whole again at its first airing from then on.
   void skip_to(Version version) {
     for (auto& [number, page] : pages_)

@@ -1,4 +1,5 @@
 // A small cache keeps its limit, whatever its watches hold and whatever the link loses.
+#include "expected_failure.h"
 #include "terminal/core/test_relay.h"
 #include "terminal/core/test_traffic.h"
 
@@ -71,22 +72,34 @@ class LongKeys : public testing::Test {
   static constexpr std::size_t kSeries = 16;
 
   static std::string series(std::size_t number) { return fmt::format("S{:02}-", number); }
-  static store::Store market() {
-    store::StoreBuilder builder(quote_schema());
+  /// Each group of phrases adds a model of about 16 KB.
+  static store::Store market(std::size_t phrase_groups) {
     std::mt19937_64 random(3);  // NOLINT(cert-*): tests must repeat
+    const auto padded = [&](std::string text, std::size_t size) {
+      while (text.size() < size) text += static_cast<char>('a' + random() % 26);
+      return text;
+    };
+    Schema schema = quote_schema();
+    for (std::size_t group = 0; group < phrase_groups; ++group) {
+      schema.groups.push_back({static_cast<FieldIndex>(schema.fields.size())});
+      schema.fields.push_back({fmt::format("phrase{}", group), FieldType::kText});
+    }
+    std::vector<std::string> phrases(phrase_groups > 0 ? 300 : 0);
+    for (std::string& phrase : phrases) phrase = padded("", 40);
+    store::StoreBuilder builder(schema);
     for (std::size_t number = 0; number < kSeries * 600; ++number) {
-      std::string key = fmt::format("{}{:05}", series(number / 600), number);
-      while (key.size() < 100) key += static_cast<char>('a' + random() % 26);
-      builder.add({key, std::int64_t{1}, Value(), Value()});
+      Row row{padded(fmt::format("{}{:05}", series(number / 600), number), 100), std::int64_t{1}, {}, {}};
+      while (row.size() < schema.fields.size()) row.emplace_back(phrases[random() % phrases.size()]);
+      builder.add(row);
     }
     return builder.finish();
   }
 
-  LongKeys() { rig.run(15s); }
-  std::vector<core::ReadId> scan_each_series(bool watch) {
+  explicit LongKeys(std::size_t phrase_groups = 0) : rig(market(phrase_groups), kCacheBytes) { rig.run(15s); }
+  std::vector<core::ReadId> scan_each_series(bool watch, std::size_t limit = 2) {
     std::vector<core::ReadId> reads;
     while (reads.size() < kSeries)
-      reads.push_back(rig.terminal->open({.prefix = series(reads.size()), .limit = 2, .watch = watch}));
+      reads.push_back(rig.terminal->open({.prefix = series(reads.size()), .limit = limit, .watch = watch}));
     return reads;
   }
   /// Asks all the reads for a span, and closes those that `ends` picks.
@@ -101,7 +114,7 @@ class LongKeys : public testing::Test {
     }
   }
 
-  Rig rig{market(), kCacheBytes};
+  Rig rig;
 };
 
 TEST_F(LongKeys, ScansThatNeedMorePagesThanFitEndOneAfterAnother) {
@@ -111,6 +124,13 @@ TEST_F(LongKeys, ScansThatNeedMorePagesThanFitEndOneAfterAnother) {
   EXPECT_TRUE(scans.empty()) << rig.pending.reason;
 }
 
+TEST_F(LongKeys, ScansOfSeveralPagesEachDoNotWaitForOneAnotherForEver) {
+  std::vector<core::ReadId> scans = scan_each_series(false, 300);
+  rig.run(5ms);
+  ask(scans, 5min, std::identity());
+  EXPECT_EQ(scans.size(), 0) << rig.pending.reason;
+}
+
 TEST_F(LongKeys, WatchesThatNeedMorePagesThanFitAreRefusedAndLeaveRoomForAScan) {
   std::vector<core::ReadId> watches = scan_each_series(true);
   ask(watches, 1min,
@@ -118,6 +138,19 @@ TEST_F(LongKeys, WatchesThatNeedMorePagesThanFitAreRefusedAndLeaveRoomForAScan) 
   EXPECT_GE(watches.size(), 2);
   for (const core::ReadId watch : watches) EXPECT_TRUE(rig.await(watch, 0s)) << rig.pending.reason;
   EXPECT_TRUE(rig.read({.prefix = series(kSeries - 1), .limit = 2}, 30s)) << rig.pending.reason;
+}
+
+class LargeModels : public LongKeys {
+ public:
+  LargeModels() : LongKeys(7) {}
+};
+
+TEST_F(LargeModels, ASmallCacheKeepsItsLimitBesideThem) {
+  ASSERT_LE(most_held(rig, 5s), kCacheBytes);
+  for (const core::ReadId scan : scan_each_series(false)) rig.await(scan, 0s);
+  const std::size_t most = most_held(rig, 20s);
+  ASSERT_LE(most, kCacheBytes * 5 / 4);
+  expect_failure("over its limit", [&] { EXPECT_LE(most, kCacheBytes) << "over its limit"; });
 }
 
 /// Can leave out the reports of the first section. The other section's then wait for them.

@@ -353,7 +353,18 @@ bool OpenReads::give_up_followed_page(LocalCache& cache) {
     refuse_as_crowded(*newest, cache);
     return true;
   }
-  return cache.followed().drop_newest(watched) || cache.followed().drop_newest({});
+  // Scans that each kept a part of their pages would all wait for ever, so the oldest comes first.
+  const auto oldest = std::ranges::find_if(reads_, [](const auto& each) {
+    return !each.second.read->query().watch && each.second.read->scan_needs().key;
+  });
+  std::set<PageNumber> spared = watched;
+  if (oldest != reads_.end()) {
+    const ScanNeeds& needs = oldest->second.read->scan_needs();
+    spared.insert(needs.pages.begin(), needs.pages.end());
+    spared.merge(cache.followed().covering(needs.key.value_or("")));
+  }
+  return cache.followed().drop_newest(spared) || cache.followed().drop_newest(watched) ||
+         cache.followed().drop_newest({});
 }
 
 bool OpenReads::free_spare(LocalCache& cache) {
