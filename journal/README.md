@@ -191,8 +191,11 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
 - [The reading of descriptions and remarks was too narrow, and too wide](bugs/holdings-after-the-third-pass.md)
 - [Replays through a lossy uplink used up a large report's 10 s](bugs/last-try-of-a-large-report.md)
+- [Replays through a lossy uplink used up a small report's 10 s](bugs/replays-use-up-the-deadline.md)
 - [Old values outgrow their quarter of a small cache](bugs/old-values-outgrow-a-small-cache.md)
 - [A small cache passes its limit beside large models](bugs/small-cache-with-large-models.md)
+- [The digests of lost rows take a tiny cache past its limit](bugs/digests-of-lost-rows.md)
+- [Scans in a small cache waited for one another for ever](bugs/scans-wait-for-one-another.md)
 - [Large batches on very slow disks leave little acknowledged](bugs/large-batches-on-very-slow-disks.md)
 
 ### Mended
@@ -212,6 +215,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A member left while its promotion was committing](bugs/promotion-given-up.md)
 - [A watch through a daemon ended after Ctrl-Z](bugs/watch-after-ctrl-z.md)
 - [A terminal gave up a hole while no replay could reach it](bugs/hole-given-up-in-the-dark.md)
+- [Short fades made a terminal wait a minute for a replay that missed its hole](bugs/replay-awaited-through-short-fades.md)
 - [A gap went unnoticed when a replay began past awaited rows](bugs/replay-past-awaited-rows.md)
 - [A file with semicolons and decimal commas was split at the commas](bugs/separator-tie.md)
 - [The second of two joined exports filled the wrong fields](bugs/joined-files-in-another-order.md)

@@ -20,7 +20,7 @@ These are simulated seconds from the start of that fade to the next answer. The 
 
 **What failed on the way.** Each rule also met fades of the uplink of 50 to 95%, in which no hole may be given up. With no longer wait, 68 of 198 had one.
 A wait that ran as fast as reports were heard at their first airing gave one up in 36. With the square of that share it was 1, but the table's waits were up to 76 s.
-Spells that ran on through silence gave one up in 22 of the 55 longest fades.
+Spells that ran on through silence gave one up in 22 of 55 fades of 40 s.
 
 **Cost.** A terminal that loses a report in every second still waits a minute or more while the monitors are deaf.
 

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "expected_failure.h"
 #include "format/repair/stream_record.h"
 
 namespace kestrel::repair {
@@ -552,6 +553,14 @@ TEST_F(LargeReports, MayComeBeforeTheirBlock) {
   hear_frames(aired);
   deliver();
   EXPECT_EQ(missing(), 0);
+}
+
+TEST_F(LargeReports, TheDigestsOfRowsThatWereLostLongAgoGiveWayInAFullCache) {
+  for (const Instant end = now + 3s; now < end;) hear_frames(next());
+  now += 900ms;
+  hear_frames(next());
+  receiver.shed();
+  expect_failure("they stay", [&] { EXPECT_LT(receiver.own_bytes(), 32'000) << "they stay"; });
 }
 
 TEST_F(LargeReports, TakeNoForgedRow) {
