@@ -24,11 +24,15 @@ Otherwise it refuses. Its advice is a take-over with the source's previous file,
 **Considered.** Following the best fit alone would strip the day's prices when their master gets a name. Refusing every take-over beside a second source would leave
 an unnamed source no way to get a name.
 
+**On the way.** At first a named source that had rolled still took the keys of the one unnamed series before it. Random histories showed that it then stripped a master file,
+whenever it gave the option for a change of columns. It now needs that series' columns. So a source that got a name and new columns with no take-over cannot free its old series afterwards.
+
 **Cost.** Beside a second source, a change on a day when keys expire may take two commands. A source that gives up its name must retire it.
 One that merges two unnamed lists, and lacks keys of both, must name and retire the one that it does not follow.
 
 **What stays.** A named source with an unnamed master's columns that is renamed with all of the master's keys has the bytes of that master getting a name, which is the advice above.
-`test_a_renamed_source_with_the_masters_columns_and_keys_takes_none_of_them` is a strict expected failure.
+`test_a_renamed_source_with_the_masters_columns_and_keys_takes_none_of_them` is a strict expected failure. So is
+`test_a_needless_take_over_by_unnamed_prices_takes_no_key_of_the_master`, which has the bytes of a source that settles a change of columns afterwards.
 
 **Tests.** `test_a_take_over_leaves_a_smaller_named_source_its_keys`, and those after it. `test_a_take_over_beside_a_second_source_or_its_advice_takes_only_its_own_keys`
 follows the advice for 14 kinds of change, and then rolls both sources on.

@@ -352,6 +352,15 @@ def test_a_take_over_beside_a_second_source_or_its_advice_takes_only_its_own_key
 def test_a_take_over_by_a_source_that_has_rolled_deletes_no_key_of_other_columns(master, tmp_path, name):
     rolls(master, tmp_path, table(KEYS[:88], "close"), "--source", name)
     assert rolls(master, tmp_path, table(KEYS[:90], "close"), "--source", name, "--take-over") == set(KEYS)
+    assert rolls(master, tmp_path, table(KEYS[1:90], "close"), "--source", name) == set(KEYS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the bytes of a change of columns")
+def test_a_needless_take_over_by_unnamed_prices_takes_no_key_of_the_master(master, tmp_path):
+    rolls(master, tmp_path, table(KEYS, "close"))
+    roll(master, tmp_path, table(KEYS, "close"), "--take-over")
+    roll(master, tmp_path, table(KEYS[1:], "close"))
+    assert master.redis().exists(KEYS[0])
 
 
 def test_a_take_over_by_a_master_that_has_not_changed_leaves_its_prices_their_keys(master, tmp_path):

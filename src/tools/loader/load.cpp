@@ -144,9 +144,9 @@ class Attempt {
     if (plan_.foreign_keys > 0) {
       listener_.on_note(fmt::format(
           "Others listed {} of the file's keys, so no roll of this source deletes them while they do. "
-          "If this source replaces one with no name, --take-over takes its keys and deletes those that "
+          "If this source replaces one with no name{}, --take-over takes its keys and deletes those that "
           "the file lacks",
-          plan_.foreign_keys));
+          plan_.foreign_keys, options_.source.empty() ? "" : " and these columns"));
     }
     if (plan_.doubt) {
       listener_.on_note(

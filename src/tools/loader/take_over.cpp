@@ -24,7 +24,10 @@ class TakeOverChoice {
     const Overlap* meant = source_meant();
     // A source hardly gives up its name, and one that does can be retired.
     if (meant != nullptr && is_named(meant->series) && !named_) meant = nullptr;
-    const Overlap* followed = followed_for(meant);
+    // A named source that has rolled already may give the option only because its columns have changed.
+    if (meant != nullptr && named_ && established_ != nullptr && !has_columns(*meant)) meant = nullptr;
+    const bool goes_on = established_ != nullptr && meant != closest_;
+    const Overlap* followed = goes_on ? established_ : meant;
     TakeOver chosen{.followed = followed == nullptr ? kNoSeries : followed->series};
     for (const Overlap& it : choice_.overlaps()) {
       if (is_superseded(it, meant)) chosen.superseded.insert(it.series);
@@ -84,12 +87,6 @@ class TakeOverChoice {
       return (has_columns(it) || kinship(it) > kinship(*other)) && !fits_better(*other, it) &&
              (it.absent == 0 || kinship(*other) == Kinship::kNone);
     });
-  }
-
-  /// A named source that has rolled already drops no key of a series that may have other columns.
-  [[nodiscard]] const Overlap* followed_for(const Overlap* meant) const {
-    if (established_ == nullptr) return meant;
-    return meant != nullptr && meant == closest_ && (!named_ || has_columns(*meant)) ? meant : established_;
   }
 
   [[nodiscard]] bool is_superseded(const Overlap& it, const Overlap* meant) const {
