@@ -9,7 +9,7 @@
 
 **Considered.** A `JOIN` in each batch would leave no moment between the two steps. It would also put every new key in the log twice, and lower the size of a load that goes in one batch.
 
-**Cost.** A roll or a named load with new keys reads the ledger twice, which is 32 MB more at 2 million keys. A source that always gives `--prefix` never gives up
-its keys beyond it, so those stay until it rolls without the option. A load that is stopped just after its last batch joins such keys only when it next runs.
+**Cost.** A roll or a named load with new keys reads the ledger twice, which is 32 MB more at 2 million keys. At first a source that always gave `--prefix`
+[never gave up](joined-keys-never-expired.md) its keys beyond it. A load that is stopped just after its last batch joins such keys only when it next runs.
 
 **Tests.** `test_a_roll_lists_its_files_keys_beyond_its_prefix` and `test_a_roll_lists_a_new_key_that_another_source_listed_after_its_comparison`.

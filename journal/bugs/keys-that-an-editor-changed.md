@@ -18,8 +18,6 @@ below codes needs `--keep-line` once.
 
 **What stays.** A commented-out row passes in a file that also has a listed key with the mark, and so do six or more whose keys the feed lacks. One or two respelled keys in a plain load
 are still listed. A key with a remark, such as `GE (1)`, is another key, since `NIFTY (APR)` may follow `NIFTY (MAR)` on any day.
-No fix was tried for two more wrong deletes, each of which needs a rule of its own: `MAR1` that has become `01-Mar`, and a filtered file whose row numbers start at 6.
-`test_a_roll_deletes_no_record_whose_key_a_spreadsheet_made_a_date` and `test_a_roll_deletes_nothing_if_its_row_numbers_show_that_rows_are_missing` are strict expected failures.
 A plain load still lists keys behind an apostrophe, such as `'AAPL`, and a trailer whose label has no Latin letters.
 
 **Tests.** `OddRow.ThatIsCommentedOutMakesNoRecord`, `IsNoneWhoseSourceHasKeysThatStartLikeAComment` and `ThatIsATrailerUnderAnUnknownWordMakesNoRecord`;

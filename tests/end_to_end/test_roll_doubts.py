@@ -90,23 +90,56 @@ def test_a_failed_lookup_or_a_footnote_in_place_of_a_key_stops_a_roll(feed_of, t
     assert roll(feed, tmp_path, prices([*KEYS[1:], "NA", "NAN"])).returncode == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a change of ticker")
 def test_a_roll_deletes_no_record_whose_key_a_spreadsheet_made_a_date(feed_of, tmp_path):
     feed = feed_of(prices([*KEYS, "MAR1"]))
-    roll(feed, tmp_path, prices([*KEYS, "01-Mar"]))
-    assert feed.redis().exists("MAR1")
+    for key in (
+        "01-Mar",
+        "Mar-01",
+        "1-Mar-27",
+        "01. Mrz",
+        "3/1/2027",
+        "2027-03-01",
+        "01.03.2027",
+        "01-Mar|N",
+    ):
+        refusal = roll(feed, tmp_path, prices([*KEYS, key])).stderr
+        assert feed.redis().exists("MAR1") and "line 42" in refusal, key
+    roll(feed, tmp_path, prices([*KEYS, "01-Mar"]), "--trust-file")
+    assert listed(feed.redis()) == {*KEYS, "01-Mar"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any other column")
-def test_a_roll_deletes_nothing_if_its_row_numbers_show_that_rows_are_missing(feed_of, tmp_path):
-    def numbered(first):
-        return "Symbol,No,Close\n" + "".join(
-            f"{key},{n + 1},9.25\n" for n, key in enumerate(KEYS) if n >= first
-        )
+def test_keys_that_are_dates_come_and_go(feed_of, tmp_path):
+    feed = feed_of(prices([*KEYS, "Mar-27", "2027-03-01"]))
+    for keys in (KEYS + ["Apr-27", "2027-03-01", "MAR28"], KEYS[1:] + ["Apr-27", "2027-03-01", "2027-03-02"]):
+        roll(feed, tmp_path, prices(keys))
+        assert listed(feed.redis()) == set(keys)
 
-    feed = feed_of(numbered(0))
-    roll(feed, tmp_path, numbered(5))
+
+def numbered(keys, kept=slice(None), column="No", start=1):
+    rows = [f"{key},{n},9.25\n" for n, key in enumerate(keys, start)]
+    return f"Symbol,{column},Close\n" + "".join(rows[kept])
+
+
+UNKNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any other column")
+
+
+@pytest.mark.parametrize("column, start", [("No", 1), ("Sr. No.", 0), pytest.param("Lp", 1, marks=UNKNOWN)])
+def test_a_roll_deletes_nothing_if_its_row_numbers_show_that_rows_are_missing(
+    feed_of, tmp_path, column, start
+):
+    feed = feed_of(numbered(KEYS, column=column, start=start))
+    roll(feed, tmp_path, numbered(KEYS, slice(5, None), column, start))
     assert listed(feed.redis()) == set(KEYS)
+    roll(feed, tmp_path, numbered(KEYS[5:], column=column, start=start))
+    assert listed(feed.redis()) == set(KEYS[5:])
+
+
+def test_repeated_keys_and_numbers_that_stay_with_their_records_show_no_missing_rows(feed_of, tmp_path):
+    feed = feed_of(numbered(KEYS))
+    roll(feed, tmp_path, numbered(KEYS[1:2] + KEYS[1:]), "--repeated-keys", "last")
+    assert listed(feed.redis()) == set(KEYS[1:])
+    roll(feed, tmp_path, numbered(KEYS, slice(2, None)))
+    assert listed(feed.redis()) == set(KEYS[2:])
 
 
 def test_keys_that_a_spreadsheet_has_respelled_make_no_second_records(feed_of, tmp_path):

@@ -9,6 +9,7 @@ import pytest
 from harness import DEADLINE_S, kestrel
 from test_importing import load, saved
 from test_rolls import KEYS, PAIRS, SCHEMA, intercepted, listed, roll, table
+from test_unfinished_loads import abandon, unfinished
 
 OTHERS = [f"EQ:B{n:02}" for n in range(50)]
 
@@ -227,6 +228,62 @@ def test_corrections_that_came_with_an_addition_keep_no_key_once_a_roll_has_that
 def test_a_roll_lists_its_files_keys_beyond_its_prefix(master, tmp_path):
     rolls(master, tmp_path, table(KEYS[:5] + PAIRS, "close"), "--source", "b", "--prefix", "FX:")
     assert rolls(master, tmp_path, table(KEYS[6:])) == {*KEYS[:5], *KEYS[6:], *PAIRS}
+
+
+@pytest.mark.parametrize("name", [[], ["--source", "b"]])
+def test_a_key_beyond_a_rolls_prefix_expires_once_both_sources_have_dropped_it(master, tmp_path, name):
+    def roll_pairs(keys):
+        return rolls(master, tmp_path, table(keys + PAIRS, "close"), "--prefix", "FX:", *name) - set(PAIRS)
+
+    roll_pairs(KEYS[:5])
+    assert rolls(master, tmp_path, table(KEYS[2:])) == {*KEYS, *PAIRS}
+    assert roll_pairs(KEYS[1:4]) == set(KEYS), "it deletes nothing beyond its prefix"
+    assert rolls(master, tmp_path, table(KEYS[5:])) == {*KEYS[1:4], *KEYS[5:], *PAIRS}
+
+
+def test_a_source_with_a_file_for_each_prefix_gives_up_no_key_of_its_other_file(master, tmp_path):
+    load(master, saved(tmp_path, table(KEYS[:5], "close")), "--source", "b")
+    rolls(master, tmp_path, table(PAIRS, "close"), "--source", "b", "--prefix", "FX:")
+    assert KEYS[0] in rolls(master, tmp_path, table(KEYS[1:]))
+    rolls(master, tmp_path, table(KEYS[:5], "close"), "--source", "b", "--prefix", "EQ:")
+    rolls(master, tmp_path, table(KEYS[4:7] + PAIRS, "close"), "--source", "b", "--prefix", "FX:")
+    assert rolls(master, tmp_path, table(KEYS[8:])) == {*KEYS[:7], *KEYS[8:], *PAIRS}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it may be in the source's file for that prefix"
+)
+def test_a_key_that_a_roll_added_beyond_its_prefix_expires(master, tmp_path):
+    for extra in (["EQ:NEW"], [], []):
+        rolls(master, tmp_path, table(KEYS[:1] + extra + PAIRS, "close"), "--source", "b", "--prefix", "FX:")
+        live = rolls(master, tmp_path, table(KEYS + extra))
+    assert "EQ:NEW" not in live
+
+
+@pytest.mark.parametrize("columns, name", [("lot,close", []), ("lot", ["--source", "a"])])
+def test_a_take_over_that_has_a_days_addition_deletes_a_key_that_was_corrected_with_it(
+    master, tmp_path, columns, name
+):
+    load(master, saved(tmp_path, table(KEYS[:3] + OTHERS[:1], value=2)))
+    keys = KEYS[1:] + OTHERS[:1]
+    assert rolls(master, tmp_path, table(keys, columns), "--take-over", *name) == set(keys)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the bytes of a second source")
+def test_a_corrected_key_expires_before_a_roll_has_the_addition_that_came_with_it(master, tmp_path):
+    load(master, saved(tmp_path, table(KEYS[:3] + OTHERS[:1], value=2)))
+    rolls(master, tmp_path, table(KEYS[1:]))
+    assert KEYS[0] not in rolls(master, tmp_path, table(KEYS[1:] + OTHERS[:1]))
+
+
+def test_an_abandoned_roll_is_finished_by_its_file_after_another_source_has_dropped_a_key(master, tmp_path):
+    more = [f"EQ:N{n:04}" for n in range(900)]
+    abandon(master, saved(tmp_path, table(KEYS + more, "close")), "--replace", "--source", "b")
+    rolls(master, tmp_path, table(KEYS[1:]))
+    rolls(master, tmp_path, table(KEYS[:90] + more, "close"), "--source", "b")
+    assert unfinished(master), "that file left some of the master's records as they were"
+    rolls(master, tmp_path, table(KEYS + more, "close"), "--source", "b")
+    assert unfinished(master) == []
 
 
 def test_a_roll_lists_a_new_key_that_another_source_listed_after_its_comparison(master, tmp_path):

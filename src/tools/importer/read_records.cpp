@@ -141,6 +141,7 @@ void settle_repeats(ImportedFile& imported, RepeatedKeys rule) {
         repeats.count(), repeats.lines()));
   }
   imported.notes.push_back(fmt::format("Left out rows with a repeated key ({})", repeats.count()));
+  imported.repeated_rows = repeats.count();
   imported.records.drop_repeats(rule);
 }
 

@@ -13,6 +13,7 @@ struct ImportedFile {
   RecordSet records;               ///< In key order, each key once.
   std::vector<FieldIndex> fields;  ///< Those that the file has a column for, beside the key.
   std::size_t bad_rows = 0;        ///< Left out, as the options allowed.
+  std::size_t repeated_rows = 0;   ///< Left out for another row of their key.
   PassedOver passed_over;
   bool has_spare_cells = false;    ///< Its rows have empty cells beyond the columns.
   bool is_last_row_whole = false;  ///< The other rows show that, even if it has no line break.

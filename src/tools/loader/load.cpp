@@ -220,9 +220,10 @@ class Attempt {
   [[nodiscard]] LoadMarks marks_for(const std::filesystem::path& path,
                                     std::vector<ListedLoad> unfinished) const {
     const std::string as_file = source_of_file(file_);
-    const std::string source = options_.replace ? source_of_roll(file_, plan_.reach) : as_file;
-    std::erase_if(unfinished,
-                  [&](const ListedLoad& load) { return load.source != source && load.source != as_file; });
+    const std::string source = options_.replace ? source_of_roll(file_, plan_) : as_file;
+    std::erase_if(unfinished, [&](const ListedLoad& load) {
+      return !sources_match(load.source, source) && load.source != as_file;
+    });
     LoadMarks marks(path, source, std::move(unfinished));
     marks.cover(schema_, file_, differences_);
     return marks;

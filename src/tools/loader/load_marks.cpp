@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::size_t kMostFileNameBytes = 48;
 constexpr std::size_t kTagDigits = 6;
+constexpr char kPartMark = '+';
 
 /// Gives a load a name that an operator can recognise, and type without quotes.
 std::string name_for(const std::filesystem::path& file) {
@@ -24,7 +25,9 @@ std::string name_for(const std::filesystem::path& file) {
   return name + "@" + unique_tag().substr(0, kTagDigits);
 }
 
-std::string source_of(std::string_view kind, const importer::ImportedFile& file, Bytes identity) {
+std::string source_of(std::string_view kind, const importer::ImportedFile& file, std::uint64_t hash) {
+  Bytes identity;
+  Writer(identity).fixed(hash);
   std::vector<FieldIndex> fields = file.fields;
   std::ranges::sort(fields);
   for (const FieldIndex field : fields) Writer(identity).varint(field);
@@ -50,15 +53,18 @@ void send_clear(FeedLink& link, std::string_view name) {
 }
 
 std::string source_of_file(const importer::ImportedFile& file) {
-  Bytes identity;
-  Writer(identity).fixed(hash_of_keys(file.records));
-  return source_of("file", file, std::move(identity));
+  return source_of("file", file, hash_of_keys(file.records));
 }
 
-std::string source_of_roll(const importer::ImportedFile& file, std::uint64_t reach) {
-  Bytes identity;
-  Writer(identity).fixed(reach);
-  return source_of("roll", file, std::move(identity));
+std::string source_of_roll(const importer::ImportedFile& file, const RollPlan& plan) {
+  return source_of("roll", file, plan.reach) + kPartMark +
+         source_of("keys", file, plan.bounds + hash_of_keys(file.records));
+}
+
+bool sources_match(std::string_view one, std::string_view other) {
+  const auto first = [](std::string_view source) { return source.substr(0, source.find(kPartMark)); };
+  const auto last = [](std::string_view source) { return source.substr(source.rfind(kPartMark) + 1); };
+  return first(one) == first(other) || last(one) == last(other);
 }
 
 LoadMarks::LoadMarks(const std::filesystem::path& file, std::string source, std::vector<ListedLoad> finishes)

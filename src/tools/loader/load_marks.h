@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/record/load_step.h"
-#include "tools/loader/differences.h"
+#include "tools/loader/roll_plan.h"
 
 namespace kestrel::loader {
 
@@ -22,9 +22,12 @@ void send_clear(FeedLink& link, std::string_view name);
 /// A source says which abandoned loads a new one finishes. Files with the same keys and columns share a
 /// source, since each overwrites all that the other wrote.
 std::string source_of_file(const importer::ImportedFile& file);
-/// Rolls with the same columns and the same RollPlan::reach share a source even if their keys differ, since a
-/// roll also deletes the keys that the other listed.
-std::string source_of_roll(const importer::ImportedFile& file, std::uint64_t reach);
+/// A roll's source has two parts. Rolls with the same columns and reach share the first even if their keys
+/// differ, since a roll also deletes the keys that the other listed. Other sources' rolls can change the
+/// reach, so the second stands for just the columns, the keys and the bounds.
+std::string source_of_roll(const importer::ImportedFile& file, const RollPlan& plan);
+/// Whether the two sources are the same in their first part or in their last.
+bool sources_match(std::string_view one, std::string_view other);
 
 /// The KESTREL.LOAD commands that go with each batch of one load.
 class LoadMarks {

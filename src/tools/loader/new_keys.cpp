@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <iterator>
+#include <map>
 #include <set>
 #include <sstream>
 
@@ -16,6 +18,8 @@
 namespace kestrel::loader {
 namespace {
 
+constexpr std::string_view kDigits = "0123456789";
+
 /// Without what a spreadsheet or an editor may change: spaces, leading zeros, case and a footnote's star.
 std::string loose_key(std::string_view key) {
   std::string loose = csv::folded_name(key.substr(0, key.find_last_not_of('*') + 1));
@@ -27,13 +31,69 @@ bool is_missing_key(std::string_view key) {
   return key == "nan" || key == "NaN" || (key != "NA" && importer::is_stand_in(std::string(key)));
 }
 
+/// The text with 9 for each run of digits, and M for each month's short name.
+std::string shape_of(std::string_view text) {
+  // In English, and those that differ in German.
+  constexpr auto kMonths =
+      std::to_array<std::string_view>({"Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sept", "Sep",
+                                       "Oct", "Nov", "Dec", "Mär", "Mrz", "Mai", "Okt", "Dez"});
+  std::string shape;
+  while (!text.empty()) {
+    const std::size_t digits = std::min(text.find_first_not_of(kDigits), text.size());
+    const auto* month =
+        std::ranges::find_if(kMonths, [&](std::string_view it) { return text.starts_with(it); });
+    if (month != kMonths.end()) {
+      shape += 'M';
+      text.remove_prefix(month->size());
+    } else {
+      shape += digits > 0 ? '9' : text.front();
+      text.remove_prefix(std::max<std::size_t>(digits, 1));
+    }
+  }
+  return shape;
+}
+
+/// The shapes that a spreadsheet gives to what it takes for a date, among the key's parts.
+std::set<std::string> date_shapes(std::string_view key) {
+  constexpr auto kShapes =
+      std::to_array<std::string_view>({"9-M", "9. M", "M-9", "M 9", "9-M-9", "9/9/9", "9-9-9", "9.9.9"});
+  std::set<std::string> shapes;
+  for (std::size_t start = 0, end = 0; start < key.size(); start = end + 1) {
+    end = std::min(key.find_first_of(":|", start), key.size());
+    std::string shape = shape_of(key.substr(start, end - start));
+    if (std::ranges::count(kShapes, shape) > 0) shapes.insert(std::move(shape));
+  }
+  return shapes;
+}
+
+/// The first new key that has such a shape, which none of its source's earlier keys had.
+std::optional<std::size_t> find_first_date(const importer::RecordSet& records,
+                                           const std::vector<bool>& is_new,
+                                           const std::vector<std::string>& lacking) {
+  std::map<std::string, std::size_t> first_by_shape;
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    if (!is_new[index]) continue;
+    for (const std::string& shape : date_shapes(records.key(index))) first_by_shape.emplace(shape, index);
+  }
+  const auto excuse = [&](std::string_view key) {
+    if (first_by_shape.empty()) return;
+    for (const std::string& shape : date_shapes(key)) first_by_shape.erase(shape);
+  };
+  std::ranges::for_each(lacking, excuse);
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    if (!is_new[index]) excuse(records.key(index));
+  }
+  if (first_by_shape.empty()) return std::nullopt;
+  return first_by_shape.begin()->second;
+}
+
 /// What a key may have been before a spreadsheet or an editor changed it.
 std::vector<std::string> earlier_spellings(std::string_view key) {
   constexpr std::size_t kLongestCode = 12;
   std::vector<std::string> spellings(2, std::string(csv::trimmed(key)));
   for (char& letter : spellings.back())
     letter = static_cast<char>(std::toupper(static_cast<unsigned char>(letter)));
-  const bool is_code = spellings.back().find_first_not_of("0123456789") == std::string::npos;
+  const bool is_code = spellings.back().find_first_not_of(kDigits) == std::string::npos;
   while (is_code && spellings.back().size() < kLongestCode) spellings.push_back("0" + spellings.back());
   return spellings;
 }
@@ -138,6 +198,10 @@ std::optional<std::string> doubt_of_new_keys(const Schema& schema, const importe
       return fmt::format("line {} lacks values, and may be a message and no new key: {}", records.line(index),
                          in_quotes(key));
     }
+  }
+  if (const std::optional<std::size_t> index = find_first_date(records, is_new, lacking)) {
+    return fmt::format("line {} has the key {}, a date that a spreadsheet may have made of another",
+                       records.line(*index), in_quotes(records.key(*index)));
   }
   return std::nullopt;
 }

@@ -8,6 +8,7 @@
 #include "tools/loader/file_memory.h"
 #include "tools/loader/new_keys.h"
 #include "tools/loader/ownership.h"
+#include "tools/loader/row_numbers.h"
 #include "tools/loader/take_over.h"
 
 namespace kestrel::loader {
@@ -68,6 +69,8 @@ class RollPlanner {
     judge_file(choice);
     measure_reach();
     plan_moves();
+    plan_releases(choice);
+    plan_beyond_prefixes();
     return std::move(plan_);
   }
 
@@ -82,7 +85,7 @@ class RollPlanner {
     // A series from an earlier release learns its columns from this file.
     plan_.series = SeriesParts::of(earlier_).of_kind(fresh_.kind).id();
     own_ = {earlier_, plan_.series};
-    if (!named_) absorbed_ = choice.additions();
+    if (!named_) absorbed_ = additions_ = choice.additions(fresh_.kind);
     keep_others_keys();
     if (!named_) check_deletes_are_alike();
   }
@@ -92,6 +95,7 @@ class RollPlanner {
       TakeOver taken = choose_take_over(choice, SeriesParts::of(roll_.schema, roll_.file, "").kind);
       earlier_ = taken.followed;
       absorbed_ = std::move(taken.superseded);
+      additions_ = choice.additions(SeriesParts::of(earlier_).kind);
     } else if (const Overlap* closest = choice.to_take_over()) {
       earlier_ = closest->series;
     }
@@ -121,7 +125,7 @@ class RollPlanner {
 
   /// Whether the roll speaks for that series when it drops one of its own keys. Additions never roll.
   [[nodiscard]] bool drops_for(SeriesId series) const {
-    return takes_over() ? is_own(series) : replaces(series);
+    return is_own(series) || (additions_.contains(as_rolled(series)) && replaces(series));
   }
 
   /// A key is deleted only when no other series lists it.
@@ -140,12 +144,8 @@ class RollPlanner {
       roll_.ledger.plan(plan_.deleted_moves, key, {plan_.series});
     for (std::size_t index = 0; index < roll_.keys.size(); ++index) {
       const std::string_view key = roll_.keys[index];
-      if (is_new_[index] || !scope_.may_claim(key)) continue;
+      if (is_new_[index] || !scope_.has(key)) continue;
       Listers listers = roll_.ledger.listers_of(key);
-      if (!scope_.has(key)) {
-        if (!is_among(listers)) roll_.ledger.plan_join(plan_.moves, key, plan_.series);
-        continue;
-      }
       // What a program listed stays its own.
       if (listers.empty() && !takes_over()) continue;
       const auto is_replaced = [&](SeriesId series) { return replaces(series); };
@@ -154,12 +154,55 @@ class RollPlanner {
       listers.insert(listers.begin() + place, plan_.series);
       roll_.ledger.plan(plan_.moves, key, std::move(listers));
     }
+  }
+
+  void plan_releases(const SeriesChoice& choice) {
     if (plan_.doubt || plan_.released == 0) return;
+    const auto is_beyond_its_prefixes = [&](SeriesId series) {
+      return SeriesParts::of(series).is_added && choice.is_rolled(as_rolled(series));
+    };
     for (const std::string& key : differences_.kept) {
       Listers listers = roll_.ledger.listers_of(key);
       if (!scope_.has(key) || !is_among(listers)) continue;
       std::erase_if(listers, [&](SeriesId series) { return drops_for(series); });
+      // None of those could ever delete it, so this series stays until they have left.
+      if (std::ranges::all_of(listers, is_beyond_its_prefixes)) continue;
       roll_.ledger.plan(plan_.moves, key, std::move(listers));
+    }
+  }
+
+  [[nodiscard]] bool is_beyond_prefixes(std::string_view key) const {
+    return !scope_.has(key) && scope_.may_claim(key);
+  }
+
+  /// The series lists such keys as added ones, which tells them from those of its file for another prefix.
+  void plan_beyond_prefixes() {
+    if (std::ranges::none_of(roll_.keys, [&](std::string_view key) { return is_beyond_prefixes(key); }))
+      return;
+    const auto is_added = [&](SeriesId series) { return is_own(series) && SeriesParts::of(series).is_added; };
+    std::size_t unseen = 0;
+    for (const auto& [series, size] : roll_.ledger.sizes()) unseen += is_added(series) ? size : 0;
+    for (const std::string_view key : roll_.keys) {
+      Listers listers = roll_.ledger.listers_of(key);
+      const auto found = std::ranges::find_if(listers, is_added);
+      if (found != listers.end() && unseen > 0) --unseen;
+      if (!is_beyond_prefixes(key)) continue;
+      if (found != listers.end()) {
+        *found = as_added(plan_.series);
+        roll_.ledger.plan(plan_.moves, key, std::move(listers));
+      } else if (!is_among(listers)) {
+        roll_.ledger.plan_join(plan_.moves, key, as_added(plan_.series));
+      }
+    }
+    if (unseen == 0 || plan_.doubt) return;
+    differences_.left = live_keys(roll_.link, {});
+    std::erase_if(differences_.left, [&](std::string_view key) {
+      return !is_beyond_prefixes(key) || std::ranges::binary_search(roll_.keys, key);
+    });
+    for (const std::string& key : differences_.left) {
+      Listers listers = roll_.ledger.listers_of(key);
+      if (std::erase_if(listers, is_added) > 0 && !listers.empty())
+        roll_.ledger.plan(plan_.moves, key, std::move(listers));
     }
   }
 
@@ -239,6 +282,8 @@ class RollPlanner {
     }
     if (const auto doubt = doubt_of_new_keys(roll_.schema, roll_.file, is_new_, dropped_))
       return advised(*doubt);
+    if (const auto doubt = doubt_of_row_numbers(roll_.schema, roll_.file, dropped_.size()))
+      return advised(*doubt);
     if (options_.new_ending) return std::nullopt;
     if (is_forgotten) return advised("the feed has no note of how its source's files end", kOrNewEnding);
     if (const auto doubt = comparison.doubt()) return advised(*doubt, kOrNewEnding);
@@ -249,7 +294,8 @@ class RollPlanner {
   /// write the same ones.
   void measure_reach() {
     plan_.own_keys = dropped_.size();
-    plan_.reach = scope_.hash() + plan_.series + (options_.delete_others ? 1 : 0);
+    plan_.bounds = scope_.hash() + plan_.series + (options_.delete_others ? 1 : 0);
+    plan_.reach = plan_.bounds;
     const auto is_replaced = [&](SeriesId series) { return replaces(series); };
     for (std::size_t index = 0; index < roll_.keys.size(); ++index) {
       const std::string_view key = roll_.keys[index];
@@ -273,6 +319,7 @@ class RollPlanner {
   SeriesId earlier_ = kNoSeries;      ///< The series that the file follows.
   std::set<SeriesId> own_;            ///< That one, and the one that it becomes.
   std::set<SeriesId> absorbed_;       ///< Those that lose the file's keys to it, and keep their others.
+  std::set<SeriesId> additions_;      ///< Those of plain loads that were its source's.
   std::vector<std::string> dropped_;  ///< The series' keys that the file lacks.
   RollPlan plan_{.lists_every_key = true};
 };

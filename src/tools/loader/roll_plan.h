@@ -28,6 +28,7 @@ struct RollPlan {
   std::optional<SeriesNote> note;
   std::size_t released = 0;  ///< The series' keys that the file lacks, and that other series still list.
   std::optional<std::string> doubt;  ///< Why the series goes on listing those.
+  std::uint64_t bounds = 0;          ///< A hash of what decides which keys the roll may delete.
   /// Two rolls have the same reach only if each overwrites or deletes all that the other may write or delete.
   std::uint64_t reach = 0;
   std::size_t own_keys = 0;  ///< The series' live keys in the roll's scope, with those that the file lacks.

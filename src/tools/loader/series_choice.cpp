@@ -5,6 +5,21 @@
 #include <algorithm>
 
 namespace kestrel::loader {
+namespace {
+
+bool may_have_kind(const Overlap& overlap, std::uint32_t kind) {
+  const std::uint32_t its = SeriesParts::of(overlap.series).kind;
+  return its == kind || its == SeriesParts::kNoKind;
+}
+
+bool is_addition(const Overlap& overlap, std::uint32_t kind) {
+  if (overlap.is_rolled || !may_have_kind(overlap, kind)) return false;
+  // Where most of its keys are others', only its own tell a correction with additions from a second source.
+  if (2 * overlap.joined >= overlap.size) return 2 * overlap.created + overlap.joined >= overlap.size;
+  return 2 * overlap.shared >= overlap.size;
+}
+
+}  // namespace
 
 void refuse_unknown_source(std::string_view doubt) {
   throw InputError(
@@ -59,8 +74,7 @@ const Overlap* SeriesChoice::closest(const std::function<bool(const Overlap&)>& 
 }
 
 bool SeriesChoice::may_be_of_kind(const Overlap& overlap) const {
-  const std::uint32_t kind = SeriesParts::of(overlap.series).kind;
-  return kind == fresh_.kind || kind == SeriesParts::kNoKind;
+  return may_have_kind(overlap, fresh_.kind);
 }
 
 SeriesId SeriesChoice::new_series() const {
@@ -95,17 +109,10 @@ bool SeriesChoice::outgrows(SeriesId series) const {
   return found != overlaps_.end() && !found->is_rolled && 2 * found->size <= keys_;
 }
 
-bool SeriesChoice::is_addition(const Overlap& overlap) const {
-  if (overlap.is_rolled || !may_be_of_kind(overlap)) return false;
-  // Where most of its keys are others', only its own tell a correction with additions from a second source.
-  if (2 * overlap.joined >= overlap.size) return 2 * overlap.created + overlap.joined >= overlap.size;
-  return 2 * overlap.shared >= overlap.size;
-}
-
-std::set<SeriesId> SeriesChoice::additions() const {
+std::set<SeriesId> SeriesChoice::additions(std::uint32_t kind) const {
   std::set<SeriesId> found;
   for (const Overlap& overlap : overlaps_) {
-    if (is_addition(overlap)) found.insert(overlap.series);
+    if (is_addition(overlap, kind)) found.insert(overlap.series);
   }
   return found;
 }

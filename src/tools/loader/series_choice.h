@@ -42,9 +42,9 @@ class SeriesChoice {
   /// would delete keys, it throws InputError.
   [[nodiscard]] SeriesId for_roll() const;
 
-  /// The series of the file's kind that only plain loads have made, and whose keys the file mostly has. They
-  /// were additions to the file's source.
-  [[nodiscard]] std::set<SeriesId> additions() const;
+  /// The series of that kind that only plain loads have made, and whose keys the file mostly has. They were
+  /// additions to the file's source.
+  [[nodiscard]] std::set<SeriesId> additions(std::uint32_t kind) const;
 
   /// The closest series that has most of the file's keys, whose keys the file mostly has, or for which
   /// `for_roll` advises a take-over. It may be null. It has another's name only if it has most of the file's
@@ -66,7 +66,6 @@ class SeriesChoice {
   /// A file of another kind can only follow the series that listed a key first.
   [[nodiscard]] bool may_be_continued(SeriesId series, const Listers& listers) const;
   [[nodiscard]] bool may_be_of_kind(const Overlap& overlap) const;
-  [[nodiscard]] bool is_addition(const Overlap& overlap) const;
   [[nodiscard]] bool is_doubtful(const Overlap& overlap) const;
   /// These may be null. The first is the series that a roll continues.
   [[nodiscard]] const Overlap* own() const;
