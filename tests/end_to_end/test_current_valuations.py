@@ -174,6 +174,18 @@ def test_a_watch_outlasts_a_reader_that_pauses_on_a_long_line(served, tmp_path):
 CONVERTING = NAMED | {"valuation": NAMED["valuation"] | {"rate_key": "{from}{to}"}}
 
 
+def test_a_pinned_valuation_that_needs_a_rate_leaves_its_time_to_later_calls(make_feed, tmp_path):
+    feed = make_feed(schema=CONVERTING, records="symbol,last,currency,name\nEURUSD,2,USD,x\nA,3,EUR,Alpha\n")
+    with Daemon(feed, tmp_path) as daemon:
+        first = daemon.call("/v1/read?key=A&key=EURUSD")[1]
+        # Its version is the last that the terminal has returned, and no longer the newest.
+        wait_until(lambda: daemon.call("/v1/status")[1]["version"] > first["version"])
+        for _ in range(2):
+            status, valuation = daemon.call(f"/v1/value?currency=USD&at_ns={first['time_ns']}", "A,1\n")
+            assert status == 200, valuation
+            assert (valuation["version"], valuation["totals"][0]["value"]) == (first["version"], "6.00")
+
+
 def test_a_watch_that_nearly_fills_the_cache_outlasts_new_rates_and_fields(make_feed, tmp_path):
     keys = [f"S{n:06}" for n in range(100_000)]
     records = "".join(f"{key},1,EUR,Company {key} Holdings Incorporated\n" for key in keys)

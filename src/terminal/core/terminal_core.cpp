@@ -458,6 +458,8 @@ Outcome TerminalCore::answer(ReadId read, Instant now) {
   return parts_->resetting_on_bad_data(now, [&] { return parts_->answer(read, now); });
 }
 
+bool TerminalCore::is_refused(ReadId read) const { return !parts_->reads.find(read).refusal().empty(); }
+
 void TerminalCore::close(ReadId read) {
   parts_->reads.close(read, parts_->tuner.cache());
   parts_->resetting_on_bad_data(parts_->advanced, [&] { parts_->make_room(parts_->advanced); });

@@ -46,6 +46,8 @@ class TerminalCore {
   /// The answer at the newest version, or why there is none yet. Cheap while there is none.
   /// May be asked again for later answers. A pinned read answers at its pin's version.
   Outcome answer(ReadId read, Instant now);
+  /// Whether a read has been refused for its size. This makes no answer.
+  [[nodiscard]] bool is_refused(ReadId read) const;
   void close(ReadId read);
 
   /// A snapshot. Its version is no older than any that the terminal has returned so far.

@@ -70,6 +70,12 @@ std::optional<WatchUpdate> news_of(Watch::Inner& watch, const Wait& wait) {
 
 }  // namespace
 
+bool Watch::Inner::is_refused(const Watch& watch) {
+  const Inner& inner = *watch.inner_;
+  return inner.state->core.use(
+      [&](core::TerminalCore& core, Instant) { return core.is_refused(inner.read.id()); });
+}
+
 Answer Watch::read(const Wait& wait) const { return inner_->read.give(wait); }
 
 std::optional<WatchUpdate> Watch::next(const Wait& wait) const {

@@ -14,6 +14,10 @@ struct Watch::Inner {
   Inner(std::shared_ptr<runtime::SharedState> shared, const Request& request, Delivery wanted)
       : state(std::move(shared)), read(*state, runtime::to_watch_query(request)), delivery(wanted) {}
 
+  /// Whether the cache had no room for it. A read would tell too, but its answer would put every earlier
+  /// version out of reach of new snapshots.
+  [[nodiscard]] static bool is_refused(const Watch& watch);
+
   std::shared_ptr<runtime::SharedState> state;
   runtime::OpenRead read;
   Delivery delivery;

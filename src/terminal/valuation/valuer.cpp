@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/csv/header.h"
+#include "terminal/runtime/handles.h"
 #include "terminal/valuation/wording.h"
 
 namespace kestrel::valuation {
@@ -18,21 +19,12 @@ std::vector<std::string> instrument_keys(const Portfolio& portfolio) {
   return keys;
 }
 
-bool is_refused(const Watch& watch) try {
-  static_cast<void>(watch.read(Wait(std::chrono::seconds(0))));
-  return false;
-} catch (const Unavailable&) {
-  return false;
-} catch (const Refused&) {
-  return true;
-}
-
 /// The old watch holds the records until the new one does, since the cache may drop those that none holds.
 void replace_watch(std::optional<Watch>& watch, Terminal& terminal, const Request& request) {
   const bool had_one = watch.has_value();
   watch = terminal.watch(request);
   // The cache may have had no room for the two together.
-  if (had_one && is_refused(*watch)) watch = terminal.watch(request);
+  if (had_one && Watch::Inner::is_refused(*watch)) watch = terminal.watch(request);
 }
 
 }  // namespace
