@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import signal
 import socket
 import subprocess
@@ -21,6 +22,24 @@ def test_a_field_may_have_the_name_of_a_lines_date(make_feed, tmp_path):
     with Daemon(feed, tmp_path):
         for keys in ["A"], ["--prefix", "A", "--all"]:
             assert json.loads(kestrel("read", *keys, *options).stdout.splitlines()[0])["records"] == alone
+
+
+def test_words_that_are_not_utf8_reach_a_daemon_unchanged(make_feed, tmp_path):
+    feed = make_feed(records="symbol,last\nA,1\né,2\nê,3\n\ufffd,4\n")
+    half = os.fsdecode("é".encode()[:1])
+    with Daemon(feed, tmp_path):
+        options = ["--config", feed.terminal_config, "--state", tmp_path, "--json"]
+
+        def records(*words):
+            found = json.loads(kestrel("read", *words, *options).stdout)["records"]
+            return {record["key"]: record["values"] for record in found}
+
+        assert list(records("--prefix", half)) == ["é", "ê"]
+        assert list(records("--prefix", "", "--after", half)) == ["é", "ê", "\ufffd"]
+        assert list(records("--start", half, "--all")) == ["é", "ê", "\ufffd"]
+        assert list(records("--end", half)) == ["A"]
+        assert [record is not None for record in records("é", half, "A").values()] == [True, False, True]
+        assert "has no field" in kestrel("read", "A", "--fields", half, *options, check=False).stderr
 
 
 @pytest.fixture(scope="module")

@@ -3,6 +3,7 @@
 
 #include "base/os/stop_signal.h"
 #include "base/record/basics.h"
+#include "base/record/text.h"
 #include "terminal/http/json_forms.h"
 #include "tools/cli/answer_csv.h"
 #include "tools/cli/answer_text.h"
@@ -67,14 +68,33 @@ struct Read {
   }
 
   [[nodiscard]] DaemonCall daemon_call() const {
-    nlohmann::json body = {{"keys", request.keys}, {"limit", request.limit}, {"after", request.after}};
-    if (request.fields) body["fields"] = *request.fields;
-    if (request.prefix) body["prefix"] = *request.prefix;
+    nlohmann::json body = {{"limit", request.limit}};
+    // JSON carries only UTF-8, and a URL any bytes, such as a prefix that ends within a letter.
+    http::Parameters query;
+    const auto add = [&](const char* name, const std::string& text) {
+      if (is_utf8(text)) {
+        body[name] = text;
+      } else {
+        query.emplace_back(name, text);
+      }
+    };
+    const auto add_list = [&](const char* list, const char* item, const std::vector<std::string>& texts) {
+      if (std::ranges::all_of(texts, is_utf8)) {
+        body[list] = texts;
+      } else {
+        for (const std::string& text : texts) query.emplace_back(item, text);
+      }
+    };
+    add_list("keys", "key", request.keys);
+    add("after", request.after);
+    if (request.fields) add_list("fields", "field", *request.fields);
+    if (request.prefix) add("prefix", *request.prefix);
     // A daemon of an earlier release refuses options that it does not know.
-    if (!request.start.empty()) body["start"] = request.start;
-    if (!request.end.empty()) body["end"] = request.end;
+    if (!request.start.empty()) add("start", request.start);
+    if (!request.end.empty()) add("end", request.end);
     if (all) body["all"] = true;
-    return {flags.watch ? "/v1/watch" : "/v1/read", {}, "application/json", body.dump(), {}, all};
+    const char* path = flags.watch ? "/v1/watch" : "/v1/read";
+    return {path, std::move(query), "application/json", body.dump(), {}, all};
   }
 
   [[nodiscard]] int ask(const DaemonClient& daemon) const {
