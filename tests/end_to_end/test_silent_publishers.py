@@ -163,6 +163,20 @@ def test_an_empty_batch_is_no_sign_of_life(make_feed, drops_a_bad_batch):
     wait_until(lambda: all(silent_after_an_empty_batch() for _ in range(6)), "its name to stay")
 
 
+def test_a_load_of_a_file_with_no_records_is_no_sign_of_life(make_feed, tmp_path):
+    feed, _ = feed_with_a_deadline(make_feed, servers=1)
+    (server,) = feed.servers
+
+    def silent_after_a_load(rows):
+        (tmp_path / "prices.csv").write_text("symbol,volume\n" + rows)
+        command("load", tmp_path / "prices.csv", "--config", server.config, "--publisher", "quotes")
+        return wait_until(server.status)["silent_publishers"]
+
+    silent_after_a_load("K0001,7\n")
+    wait_until(lambda: all(silent_after_a_load("") for _ in range(6)), "its name to stay")
+    wait_until(lambda: not silent_after_a_load("K0001,7\n"), "a sign of life")
+
+
 def test_a_repeat_between_refused_writes_is_no_sign_of_life(make_feed):
     feed, clients = feed_with_a_deadline(make_feed, servers=3)
     for number in (1, 2):

@@ -124,6 +124,13 @@ bool may_fit_a_batch(const Shipment& shipment) {
          resp::kMaxTransactionBytes;
 }
 
+/// A file that changes nothing still gets a batch, which shows that its source is alive. One with no records
+/// shows no such thing.
+bool needs_no_batch(const Shipment& shipment) {
+  return shipment.file.records.size() == 0 && shipment.differences.size() == 0 &&
+         shipment.marks.commands(true, true).empty();
+}
+
 }  // namespace
 
 std::uint64_t air_bytes_of(const Differences& differences) {
@@ -133,6 +140,7 @@ std::uint64_t air_bytes_of(const Differences& differences) {
 }
 
 bool send_at_once(FeedLink& link, const Shipment& shipment) {
+  if (needs_no_batch(shipment)) return true;
   if (!may_fit_a_batch(shipment)) return false;
   BatchMaker maker(shipment);
   BatchMaker::Made batch = maker.make(INFINITY, resp::kMaxTransactionBytes);
