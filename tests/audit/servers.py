@@ -82,6 +82,7 @@ class Servers:
         self._plan, self._recorder, self._site = plan, recorder, site
         self._folder = plan.scratch / f"site-{site}" if site else plan.feed
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
+        self._joining: set[int] = set()  # Started since the feed was last seen healthy.
         self.all = list(range(plan.servers))
         self.started_without_quorum: float | None = None
         self._kept_lineages: set[int] = set()
@@ -126,11 +127,21 @@ class Servers:
         if (result := self.command(verb, *options, on=on)).returncode != 0:
             raise Stuck(f"{result.args} failed:\n{result.stdout}{result.stderr}")
 
+    def has_running_quorum(self) -> bool:
+        """A restarted server is no part of one until it votes again. Only then is its own word asked for."""
+        running = [server for server, process in self._processes.items() if process.poll() is None]
+        voters = [server for server in running if server not in self._joining or self._votes(server)]
+        return 2 * len(voters) > len(self.all)
+
+    def _votes(self, server: int) -> bool:
+        return bool(self.status(server).get("log", {}).get("member") == "voting")
+
     def start(self, *servers: int) -> None:
-        if 2 * sum(process.poll() is None for process in self._processes.values()) < len(self.all):
+        if not self.has_running_quorum():
             self.started_without_quorum = self.started_without_quorum or time.time()
             # Those that still run may be a quorum, if others of five have been taken off the voters.
             self._kept_lineages = {self.status(server).get("lineage") or 0 for server in self._processes}
+        self._joining.update(servers)
         for server in servers:
             with (self._plan.logs / f"site-{self._site}-s{server + 1}.log").open("a") as log:
                 self._processes[server] = subprocess.Popen(
@@ -186,6 +197,7 @@ class Servers:
     def await_health(self, after: str) -> None:
         if not holds_within(90, self.is_healthy):
             raise Stuck(f"the feed was not healthy 90 s after {after}:\n{self.command('status').stdout}")
+        self._joining.clear()
         self._note_reseed()
 
     def await_sending(self) -> None:

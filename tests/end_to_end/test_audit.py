@@ -3,9 +3,11 @@ import re
 import subprocess
 import sys
 from pathlib import Path
+from unittest import mock
 
 from audit.history import History
 from audit.record import Answer, Fault, Lineage, PlainWrite, Record, Try
+from audit.servers import Servers
 from audit.terminal_checks import on_air, silent_publishers
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -80,3 +82,28 @@ def test_a_restart_of_every_server_gives_the_steady_terminal_no_more_than_ten_se
         assert not complaints(acknowledged_at, acknowledged_at + 9.9)
         assert complaints(acknowledged_at, acknowledged_at + 10.1)
         assert complaints(acknowledged_at, None)
+
+
+def test_only_a_start_beside_too_few_voters_excuses_a_new_lineage(monkeypatch):
+    def process(*_, **__):
+        return mock.Mock(**{"poll.return_value": None})
+
+    def is_excused(victim, restarted_says, healed=False):
+        """Server 0 restarts, and then the victim does."""
+        site = Servers(mock.MagicMock(servers=3), mock.Mock())
+        site.is_healthy = lambda: True
+        site.status = lambda server: {"log": {"member": restarted_says}}
+        site.start(*site.all)
+        site.await_health("the start")
+        for server in (0, victim):
+            site._processes[server].poll.return_value = -9
+            site.start(server)
+            if healed and server == 0:
+                site.await_health("a restart")
+        return site.started_without_quorum is not None
+
+    monkeypatch.setattr(subprocess, "Popen", process)
+    assert is_excused(1, "joining through s2")
+    assert not is_excused(1, "voting")
+    assert not is_excused(0, "joining through s2")
+    assert not is_excused(1, "no quorum", healed=True)
