@@ -264,6 +264,10 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [The status said healthy of a feed that the next crash or restart would stop](bugs/healthy-until-the-next-crash.md)
 - [After a restore, a change of credential locked its publisher out](bugs/change-of-credential-after-a-restore.md)
 - [Empty batches, repeats and refusals in turn kept a publisher looking live](bugs/signs-of-life-that-wrote-nothing.md)
+- [Loads of an empty file kept a publisher looking live](bugs/empty-file-hid-silence.md)
+- [A pinned valuation put its own time out of reach](bugs/pinned-valuation-spoilt-its-time.md)
+- [A prefix that ended within a letter failed through a daemon](bugs/half-a-letter-through-a-daemon.md)
+- [The audit took a joining server for a voter](bugs/audit-took-a-joining-server-for-a-voter.md)
 - [A key from an old copy of the root key overwrote the good one](bugs/overwritten-signing-key.md)
 - [`members` named no disk while a server was off, and `status` overlooked added servers](bugs/members-and-status-with-absent-servers.md)
 - [A disk that hangs keeps restarted servers out (open)](bugs/hung-disk.md)
