@@ -1,6 +1,7 @@
 // The shipped servers under scripted faults. All times here are simulated, and leave out the link's 270 ms.
 #include <gtest/gtest.h>
 
+#include "expected_failure.h"
 #include "lab/simulate/exchange.h"
 
 namespace kestrel::lab::simulate {
@@ -184,6 +185,23 @@ TEST(FailoverSimulation, ABroadcasterWhoseUplinkLosesHalfIsReplacedWithinThreeSe
     cluster.sender().uplink_loss = 0.5;
     EXPECT_LT(cluster.run_until_replaced() + kLinkDelay, 3s);
   });
+}
+
+TEST(FailoverSimulation, ABroadcasterWhoseUplinkLosesTwoFifthsIsReplacedThoughTheMonitorsAreDistant) {
+  for_seeds(2, kDownlink, [](Cluster& cluster) {
+    cluster.sender().uplink_loss = 0.4;
+    EXPECT_LT(cluster.run_until_replaced(), 15s);
+    expect_steady(cluster, 2s);
+  });
+}
+
+// Few pages survive this loss, but nearly every report does, so the monitors count too few holes.
+TEST(FailoverSimulation, ABroadcasterWhoseUplinkLosesAFifthIsReplaced) {
+  Cluster cluster({}, 1);
+  cluster.run(5s);
+  cluster.sender().uplink_loss = 0.2;
+  cluster.run(30s);
+  expect_failure("it stayed", [&] { EXPECT_GT(cluster.epoch(), 1) << "it stayed"; });
 }
 
 TEST(FailoverSimulation, LossThatOutlastsAHandoverCausesNoMoreThanOneAMinute) {

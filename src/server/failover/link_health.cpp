@@ -27,6 +27,9 @@ constexpr Duration kLeftForSuccessor = 4s;
 /// Parity lets through under one report in ten thousand, so this many holes mean a loss that pages do not
 /// survive.
 constexpr std::uint32_t kHolesOfALossyLink = 4;
+/// Distant monitors have weather of their own, so their holes must go on for this long. Nearby ones seem
+/// distant behind the queue of a congested uplink.
+constexpr Duration kLastingLoss = 10s;
 /// If the loss outlasts a handover, it may be the link's or the monitors' own, and the next one waits this
 /// long. The wait doubles with each, until there has been no loss for this long.
 constexpr Duration kLossPatience = 60s;
@@ -69,6 +72,7 @@ void LinkHealth::measure_delay(Duration delay, Instant now) {
 
 void LinkHealth::holes_counted(std::uint32_t holes, Instant now) {
   lossy_ = holes >= kHolesOfALossyLink;
+  holes_since_ = holes > 0 ? std::optional(holes_since_.value_or(now)) : std::nullopt;
   if (lossy_) last_lossy_ = now;
   if (last_lossy_ && now - *last_lossy_ > kLossPatience) {
     loss_doublings_ = 0;
@@ -95,7 +99,8 @@ LinkHealth::Verdict LinkHealth::judge(Duration report_interval, Instant now, Dur
   const Duration patience = distant() ? sequencer::kFadePatience : sequencer::least_patience(report_interval);
   if (overdue(newest_, sending_from_, news_, now - unwatched) > backed_off(patience))
     return Verdict::kHandOver;
-  if (lossy_ && !distant() && now >= std::max(loss_borne_until_, sending_from_ + sequencer::kHoleSpan))
+  const bool to_blame = lossy_ && (!distant() || now - holes_since_.value_or(now) >= kLastingLoss);
+  if (to_blame && now >= std::max(loss_borne_until_, sending_from_ + sequencer::kHoleSpan))
     return Verdict::kHandOver;
 
   const Instant sent = std::max(sending_from_, replayed_at_);

@@ -82,6 +82,7 @@ class LinkHealth {
   std::optional<Instant> mending_since_;  ///< The first replay since the monitors last had no hole.
   bool lossy_ = false;
   std::optional<Instant> last_lossy_;
+  std::optional<Instant> holes_since_;  ///< Until a whole kHoleSpan has had none.
   Instant loss_borne_until_;
   unsigned loss_doublings_ = 0;
   unsigned fruitless_epochs_ = 0;
