@@ -75,17 +75,17 @@ void PageDisks::start(const Bookmark& bookmark, Instant now) {
     turning_[disk].cursor.start(bookmark.turns[disk].page, now);
     turning_[disk].meter.start(bookmark.turns[disk].waits, clock_.at_most());
     turning_[disk].slices.clear();
+    turning_[disk].unsent = bookmark.turns[disk].page;
     // The last sender may have aired the next pages after its bookmark.
-    const PageNumber pages = std::max<PageNumber>(store_.page_count(), 1);
-    for (PageNumber ahead = 0; ahead < pages / TurnMeter::kSectors + kPagesInFlight; ++ahead)
-      turning_[disk].meter.forget((bookmark.turns[disk].page + ahead) % pages, clock_.at_most());
-    // It was further on than the bookmark's place if the monitors lagged, and then went on with those that
-    // had waited longest.
-    const std::optional<PageNumber> due =
-        std::ranges::max(bookmark.turns[disk].waits, {}, &TurnMeter::Wait::length).page;
-    for (PageNumber ahead = 0; due && ahead < kPagesInFlight; ++ahead)
-      turning_[disk].meter.forget((*due + ahead) % pages, clock_.at_most());
+    turning_[disk].meter = meter_without_next_pages(turning_[disk]);
   }
+}
+
+TurnMeter PageDisks::meter_without_next_pages(const Turning& turning) const {
+  const PageNumber pages = std::max<PageNumber>(store_.page_count(), 1);
+  TurnMeter meter = turning.meter;
+  meter.forget_run(turning.unsent, pages / TurnMeter::kSectors + kPagesInFlight, pages, clock_.at_most());
+  return meter;
 }
 
 void PageDisks::retract_since(Instant time) {
@@ -100,9 +100,10 @@ void PageDisks::retract_since(Instant time) {
 
 void PageDisks::mark(Bookmark& bookmark, Instant unsure_from) const {
   bookmark.row_wait = rows_.longest_wait();
+  // The place is where the monitors have got to, so a successor cannot tell which pages are about to leave.
   for (const Disk disk : {kQuickDisk, kFlatDisk})
     bookmark.turns[disk] = {turning_[disk].cursor.page_at(unsure_from),
-                            turning_[disk].meter.waits(clock_.on_air())};
+                            meter_without_next_pages(turning_[disk]).waits(clock_.on_air())};
 }
 
 bool PageDisks::is_due(Disk disk, Instant now) const {
@@ -131,7 +132,7 @@ void PageDisks::cut_page(Disk disk, std::size_t frame_bytes) {
 }
 
 FrameWork PageDisks::next_slices(Disk disk, Instant now, std::size_t frame_bytes) {
-  auto& [cursor, meter, sweep, slices] = turning_[disk];
+  auto& [cursor, meter, sweep, slices, unsent] = turning_[disk];
   std::map<GroupIndex, GroupCoder> coders;
   std::vector<SliceToWrite> parts;
   double bytes = 0;
@@ -203,8 +204,10 @@ void PageDisks::sent(GroupIndex group, PageNumber page) {
   for (GroupIndex earlier = 0; earlier < group; ++earlier) {
     if (disk_of(earlier) == disk) return;
   }
-  for (PageNumber ahead = 1; ahead < pages && store_.peek((page + ahead) % pages) == nullptr; ++ahead)
+  PageNumber ahead = 1;
+  for (; ahead < pages && store_.peek((page + ahead) % pages) == nullptr; ++ahead)
     meter.aired((page + ahead) % pages, pages, clock_.at_most());
+  turning_[disk].unsent = page + ahead;
 }
 
 std::vector<Disk> PageDisks::disks_by_group() const {

@@ -58,11 +58,14 @@ class PageDisks {
     TurnMeter meter;
     Sweep sweep;
     std::deque<std::pair<GroupIndex, Slice>> slices;  ///< What is left of the cursor's page.
+    PageNumber unsent = 0;  ///< The next page to leave, counting round. The cursor is further on.
   };
 
   [[nodiscard]] Disk disk_of(GroupIndex group) const;
   [[nodiscard]] std::vector<Disk> disks_by_group() const;
   [[nodiscard]] bool is_due(Disk disk, Instant now) const;
+  /// Counts no wait for the pages that may leave between a bookmark and the loss of its sender.
+  [[nodiscard]] TurnMeter meter_without_next_pages(const Turning& turning) const;
   void cut_page(Disk disk, std::size_t frame_bytes);
   [[nodiscard]] FrameWork next_slices(Disk disk, Instant now, std::size_t frame_bytes);
   [[nodiscard]] FrameWork next_rows(Instant now, std::size_t frame_bytes);

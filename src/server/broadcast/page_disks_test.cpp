@@ -32,6 +32,20 @@ class Disks : public testing::Test {
     return count;
   }
 
+  /// Lists more records, and sends a page a second. Gives the number of pages.
+  PageNumber turn_twice_up_to_the_middle() {
+    std::vector<Command> listings;
+    for (std::size_t number = 1000; number < 6000; ++number)
+      listings.push_back({Command::Kind::kSet, numbered_key(number), {{kBid, std::int64_t{7}}}});
+    commit(store, listings);
+    const PageNumber pages = store.page_count();
+    for (PageNumber step = 0; step < 2 * pages; ++step) {
+      clock.tick(now += 1s, 1s);
+      for (GroupIndex group = 0; group <= kNames; ++group) disks.sent(group, (pages / 2 + step) % pages);
+    }
+    return pages;
+  }
+
   store::Store store = loaded_store(1000);
   Models models{store, [](const auto& job) { job(); }};
   OnAirClock clock;
@@ -59,17 +73,8 @@ TEST_F(Disks, AGroupThatGoesOverToRowsLeavesNoSlicesOnItsDisk) {
 
 // The bookmark's place is where the monitors had got to, and its waits are as the sender had them.
 TEST_F(Disks, ASuccessorCountsNoWaitForThePagesThatItsBookmarkHadNextInTurn) {
-  std::vector<Command> listings;
-  for (std::size_t number = 1000; number < 6000; ++number)
-    listings.push_back({Command::Kind::kSet, numbered_key(number), {{kBid, std::int64_t{7}}}});
-  commit(store, listings);
-  const PageNumber pages = store.page_count();
+  const PageNumber pages = turn_twice_up_to_the_middle();
   ASSERT_GE(pages, 16);
-  const PageNumber next = pages / 2;
-  for (PageNumber step = 0; step < 2 * pages; ++step) {
-    clock.tick(now += 1s, 1s);
-    for (GroupIndex group = 0; group <= kNames; ++group) disks.sent(group, (next + step) % pages);
-  }
   Bookmark bookmark;
   disks.mark(bookmark, now);
   ASSERT_EQ(bookmark.turns[kQuickDisk].page, 0);
@@ -77,6 +82,19 @@ TEST_F(Disks, ASuccessorCountsNoWaitForThePagesThatItsBookmarkHadNextInTurn) {
   // The last sender may have aired four more, so the fifth has waited longest for certain.
   EXPECT_LE(seconds(disks.cycle()), pages - 5);
   EXPECT_GE(seconds(disks.cycle()), pages - 5 - pages / 4);
+}
+
+TEST_F(Disks, TakeoversInARowShortenTheCycleNoMoreThanOneDoes) {
+  const PageNumber pages = turn_twice_up_to_the_middle();
+  const auto take_over = [&] {
+    Bookmark bookmark;
+    disks.mark(bookmark, now);
+    disks.start(bookmark, now);
+    return seconds(disks.cycle());
+  };
+  const double after_one = take_over();
+  ASSERT_GT(after_one, pages / 2);
+  for (int more = 0; more < 5; ++more) EXPECT_EQ(take_over(), after_one);
 }
 
 TEST_F(Disks, AClosedPageWaitsNoLongerThanThePageBeforeIt) {

@@ -48,6 +48,14 @@ class TurnMeter {
     }
   }
 
+  /// The same for `count` pages from `first` on, round a disk that has at least one.
+  void forget_run(PageNumber first, PageNumber count, PageNumber page_count, Duration now) {
+    for (const std::optional<PageNumber> page : timed_by_) {
+      if (page && *page < page_count && (*page + page_count - first % page_count) % page_count < count)
+        forget(page, now);
+    }
+  }
+
   [[nodiscard]] Waits waits(Duration now) const {
     Waits waits;
     for (std::size_t sector = 0; sector < kSectors; ++sector)
