@@ -10,7 +10,7 @@ and here it was five pages of ten behind the sender. So two pages that had just 
 
 **What failed on the way.** Two cuts of the sender from the log, in 36 scripted variations, did not show it. A trace of each page's airing and of the longest wait did.
 
-**Fix.** The successor also counts no wait for the four pages from the one that had waited longest, since the last sender had those next in turn.
+**Fix.** A bookmark counts no wait for the pages that its sender has next in turn. The first fix had the successor guess them, which [shortened the cycle at every takeover](takeovers-shorten-the-cycle.md).
 
 **Cost.** After such a takeover the announced cycle can be shorter by those pages' share, until the disk comes round.
 

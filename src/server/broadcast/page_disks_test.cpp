@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "expected_failure.h"
 #include "server/store/test_support.h"
 
 namespace kestrel::broadcast {
@@ -95,6 +96,15 @@ TEST_F(Disks, TakeoversInARowShortenTheCycleNoMoreThanOneDoes) {
   const double after_one = take_over();
   ASSERT_GT(after_one, pages / 2);
   for (int more = 0; more < 5; ++more) EXPECT_EQ(take_over(), after_one);
+}
+
+// No time on air passes, but terminals may be hearing those pages, so their waits begin afresh.
+TEST_F(Disks, PagesThatLeaveInAnOutageDoNotShortenTheCycle) {
+  const PageNumber pages = turn_twice_up_to_the_middle();
+  const double before = seconds(disks.cycle());
+  for (PageNumber step = 0; step < pages / 3; ++step) disks.sent(kKeyGroup, pages / 2 + step);
+  for (PageNumber step = 0; step < pages / 3; ++step) disks.sent(kNames, pages / 2 + step);
+  expect_failure("it is shorter", [&] { EXPECT_EQ(seconds(disks.cycle()), before) << "it is shorter"; });
 }
 
 TEST_F(Disks, AClosedPageWaitsNoLongerThanThePageBeforeIt) {
