@@ -174,6 +174,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A wrong server clock can stop publishing, or overrule the right one](bugs/017-wrong-server-clocks.md)
 - [Three servers stop when one is down and another restarts](bugs/018-one-down-and-one-restarted.md)
 - [A starved machine answers almost nothing](bugs/019-starved-machine.md)
+- [A broadcaster with a congested uplink never handed over](bugs/congested-uplink.md)
+- [Takeovers in a row shortened the announced cycle](bugs/takeovers-shorten-the-cycle.md)
 - [Handovers and stalls without a fault](bugs/020-handovers-and-stalls-without-a-fault.md)
 - [An answer warns of an unfinished load that cannot change it](bugs/022-false-warnings-of-a-load.md)
 - [Writes are lost between two sites](bugs/027-two-sites.md)
