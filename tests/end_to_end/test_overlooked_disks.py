@@ -3,9 +3,12 @@
 import re
 import shutil
 
+import pytest
+
 from harness import kestrel, wait_until
 from server_rig import Publisher, edit_settings, members
 from terminal_daemon import Daemon
+from test_membership import publish
 from test_old_disks import bids, log_of, recover
 
 
@@ -255,3 +258,30 @@ def test_replace_fails_if_too_few_would_be_left_to_take_the_server_off(make_feed
     writer.stop()
     feed.kill()
     check_asks(feed, "have gone on without it")
+
+
+@pytest.mark.parametrize("damaged, after", [("**/*.wal", b"state/"), ("promise", b"")])
+def test_a_recovery_does_not_pass_over_a_damaged_disk_that_holds_more(make_feed, damaged, after):
+    feed = make_feed(servers=3)
+    behind, lost, best = feed.servers
+    behind.kill()
+    volumes = range(5000, 5030)  # Damage may cost the last few.
+    for volume in volumes:
+        publish(best, volume)
+    feed.kill()
+    shutil.rmtree(lost.data)
+    with max((best.data / "log").glob(damaged)).open("r+b") as file:
+        head = file.read(1 << 20)
+        place = file.seek(head.index(after) + 2)
+        file.write(bytes([head[place] ^ 1]))
+    behind.start()
+    best.start()
+    wait_until(lambda: all("waiting for s2" in log_of(each) for each in (behind, best)), "the disks")
+    assert members(best)["best_disk"] is None
+    assert "s3 has a damaged log" in kestrel("members", best.config, check=False).stdout
+    behind.stop()
+    assert "s3 holds a damaged log" in kestrel("recover", behind.config, check=False).stderr
+    best.stop()
+    assert offered_version(behind) < offered_version(best)
+    recover(best)
+    assert int(feed.start().redis().hget("K0001", "volume")) in volumes

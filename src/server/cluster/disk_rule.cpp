@@ -161,7 +161,8 @@ bool can_spare_the_silent(const MemberStatuses& statuses, const MemberStatus& be
 
 std::optional<std::size_t> best_disk(const MemberStatuses& statuses) {
   const std::optional<std::size_t> best = best_log(statuses);
-  if (!best || those(statuses, is_busy).any()) return std::nullopt;
+  if (!best || those(statuses, is_busy).any() || std::ranges::any_of(statuses, has_damaged_log))
+    return std::nullopt;
   const ServerSet later = checkpointed_beyond(statuses, *statuses[*best]->position);
   std::optional<std::size_t> newest;
   for (std::size_t server = 0; server < statuses.size(); ++server) {

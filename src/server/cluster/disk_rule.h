@@ -23,7 +23,7 @@ struct Decision {
 };
 
 /// Of the servers that answer, the one from whose disk a recovery would lose least. Nothing while one of them
-/// runs a member or has yet to read its disk, or if none has a log.
+/// runs a member, has yet to read its disk or has a damaged log, or if none has a log.
 std::optional<std::size_t> best_disk(const MemberStatuses& statuses);
 
 class DiskRule {

@@ -106,11 +106,13 @@ os::Descriptor claim(const fs::path& folder) {
   }
 }
 
-std::optional<StoredLog> read_member(const fs::path& folder, LogFolder::Accept accept) {
+std::optional<StoredLog> read_member(const fs::path& folder, LogFolder::Accept accept,
+                                     const LogFolder::Visit& visit_refused = nullptr) {
   try {
     StoredLog log = read_stored_log(folder);
     if (log.damage.empty() || accept == LogFolder::Accept::kDamagedToo) return log;
     spdlog::warn("log: {} is damaged: {}", folder.string(), log.damage);
+    if (visit_refused) visit_refused(log);
   } catch (const std::runtime_error& error) {
     spdlog::warn("log: {} holds no whole log: {}", folder.string(), error.what());
   }
@@ -210,11 +212,11 @@ void LogFolder::write_promise(const Promise& promise) {
   }
 }
 
-std::optional<StoredLog> LogFolder::best_log(Accept accept,
-                                             const std::function<void(const StoredLog&)>& visit) const {
+std::optional<StoredLog> LogFolder::best_log(Accept accept, const Visit& visit,
+                                             const Visit& visit_refused) const {
   std::optional<StoredLog> best = read_permit();
   for (const fs::path& folder : member_folders()) {
-    std::optional<StoredLog> log = read_member(folder, accept);
+    std::optional<StoredLog> log = read_member(folder, accept, visit_refused);
     if (log && visit) visit(*log);
     keep_better(best, std::move(log));
   }

@@ -31,9 +31,12 @@ class LogFolder {
   void write_promise(const Promise& promise);
 
   enum class Accept : std::uint8_t { kSoundOnly, kDamagedToo };
-  /// A permit counts as a log without entries. `visit` is shown each member's.
-  [[nodiscard]] std::optional<StoredLog> best_log(
-      Accept accept = Accept::kSoundOnly, const std::function<void(const StoredLog&)>& visit = nullptr) const;
+  using Visit = std::function<void(const StoredLog&)>;
+  /// A permit counts as a log without entries. `visit` is shown each member's that is accepted, and
+  /// `visit_refused` each that is not.
+  [[nodiscard]] std::optional<StoredLog> best_log(Accept accept = Accept::kSoundOnly,
+                                                  const Visit& visit = nullptr,
+                                                  const Visit& visit_refused = nullptr) const;
   /// The folders, other than `own`, whose logs did not begin with that site.
   [[nodiscard]] std::vector<std::filesystem::path> members_of_other_sites(const std::filesystem::path& own,
                                                                           Lineage site) const;

@@ -118,8 +118,10 @@ struct MemberStatus {
       false;  ///< It is silent, and the operator vouches that it is off. It counts as an empty disk.
   std::uint64_t room = UINT64_MAX;  ///< While no member runs: the free bytes on its disk.
   Traces traces;                    ///< Once surveyed.
-  bool damaged = false;             ///< Its member holds a damaged entry, and leaves once it can be spared.
-  FeedTime clock;                   ///< Its wall clock's reading.
+  /// While it votes: its member holds a damaged entry, and leaves once it can be spared. Once surveyed: its
+  /// disk has a log that only a recovery may use, and which may go beyond `position`.
+  bool damaged = false;
+  FeedTime clock;  ///< Its wall clock's reading.
   Disk disk = Disk::kSound;
   Consent consent;                   ///< Of its permit.
   Lineage branch = 0;                ///< While it votes: the lineage that its log has on air.
@@ -128,6 +130,11 @@ struct MemberStatus {
 
 /// By each server's place in the settings. Empty where a supervisor did not answer.
 using MemberStatuses = std::vector<std::optional<MemberStatus>>;
+
+/// Only `kestrel recover` on that server can tell how far such a log goes.
+inline bool has_damaged_log(const std::optional<MemberStatus>& status) {
+  return status && status->phase == Phase::kSurveyed && status->damaged;
+}
 
 /// etcd allocates a whole write-ahead file of 64 MB before it does anything.
 inline constexpr std::uint64_t kRoomToStart = 80'000'000;

@@ -109,6 +109,7 @@ void OwnStatus::voting(std::shared_ptr<etcd_log::EtcdClient> member, LineageRank
   status_.branch = log.lineage;
   status_.traces.logs.clear();
   status_.position.reset();
+  status_.damaged = false;
   status_.holds_on = true;
   status_.etcd_minor = etcd_minor;
 }

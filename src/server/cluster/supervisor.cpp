@@ -162,12 +162,19 @@ class Supervisor::Parts {
     Traces traces{.heard = settings_.heard ? settings_.heard().latest : LineageRank()};
     if (const auto checkpoints = settings_.checkpoints(); !checkpoints.empty())
       traces.checkpointed = checkpoints[0].state;
-    std::optional<StoredLog> best =
-        folder_.best_log(LogFolder::Accept::kSoundOnly, [&](const StoredLog& log) {
-          traces.logs.push_back(
-              {log.position, voters_of(log.members, settings_).latest, last_update(log, settings_)});
-        });
+    std::vector<LogPosition> passed_over;
+    const auto pass_over = [&](const StoredLog& log) { passed_over.push_back(log.position); };
+    const auto trace = [&](const StoredLog& log) {
+      traces.logs.push_back(
+          {log.position, voters_of(log.members, settings_).latest, last_update(log, settings_)});
+      if (forgetful) pass_over(log);
+    };
+    std::optional<StoredLog> best = folder_.best_log(LogFolder::Accept::kSoundOnly, trace, pass_over);
     if (forgetful) best = folder_.read_permit();
+    status_.note_damage(std::ranges::any_of(passed_over, [&](const LogPosition& log) {
+      return !best || std::tie(log.lineage, log.generation) >=
+                          std::tie(best->position.lineage, best->position.generation);
+    }));
     if (!best) return status_.surveyed({}, {}, traces);
     status_.surveyed(best->position, voters_of(best->members, settings_), traces);
   }

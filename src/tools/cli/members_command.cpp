@@ -24,6 +24,7 @@ Json describe(const cluster::Roster::Row& row) {
           {"leads", status.writes && !status.follows},
           {"etcd", status.etcd_minor != 0 ? Json(fmt::format("3.{}", status.etcd_minor)) : Json()},
           {"version_on_disk", status.position ? Json(status.position->head) : Json()},
+          {"damaged_log", cluster::has_damaged_log(row.status)},
           {"state", status.description}};
 }
 
@@ -71,6 +72,13 @@ struct Members {
     } else {
       print_table(members);
       fmt::print("The log has {} quorum.\n", roster.has_quorum() ? "a" : "NO");
+      for (const cluster::Roster::Row& row : roster.rows()) {
+        if (cluster::has_damaged_log(row.status)) {
+          fmt::print(
+              "{} has a damaged log, which may hold the most. `kestrel recover` there shows how much.\n",
+              row.name);
+        }
+      }
       // Once all answer, their own states say what to do.
       if (best && std::ranges::any_of(roster.rows(), [](const auto& row) { return !row.status; }))
         fmt::print("Of the servers that answer, {} has the best disk.\n", roster.rows()[*best].name);

@@ -33,6 +33,12 @@ void check_others(const settings::ServerConfig& config, const cluster::Roster& r
                       "that cannot be used",
                       name, other.version));
     }
+    if (cluster::has_damaged_log(status)) {
+      throw InputError(fmt::format(
+          "{} holds a damaged log, which may go further. Stop it, and run `kestrel recover` there to see. "
+          "Then recover on the one with the later version",
+          name));
+    }
     if (!status || !status->position) {
       const bool surveyed = status && status->phase == cluster::Phase::kSurveyed;
       fmt::print("{} {}.\n", name, surveyed ? "has no log" : "has not said what it holds, which may be more");
