@@ -6,6 +6,7 @@
 #include <cmath>
 #include <map>
 #include <numeric>
+#include <ranges>
 
 #include "base/record/time_spelling.h"
 #include "terminal/valuation/quantity.h"
@@ -53,6 +54,25 @@ bool is_net(const ColumnMap& layout) {
   return names_rest(header) || mentions(header, {"net", "held", "owned", "position"});
 }
 
+/// Whether each count is what these trades of its symbol have come to so far.
+bool is_running_balance(const auto& trades, std::size_t column, const Figures& figures) {
+  std::map<std::string_view, double> held;
+  return std::ranges::all_of(trades, [&](const Entry* entry) {
+    const double so_far = std::abs(held[entry->holding.symbol] += entry->quantity->approximate());
+    const std::optional<double> count = size_in(entry->cell(column), figures);
+    return count && std::abs(*count - so_far) <= 1e-9 * std::max(so_far, 1.0);
+  });
+}
+
+bool follows_trades(const Lines& lines, std::size_t column, const Figures& figures) {
+  // Beside purchases alone, the same figures could be what has been sold or cancelled of each.
+  const bool has_sales =
+      std::ranges::any_of(lines, [](const Entry* entry) { return entry->quantity->sign() < 0; });
+  return lines[0]->layout->lists_trades && has_sales &&
+         (is_running_balance(lines, column, figures) ||
+          is_running_balance(std::views::reverse(lines), column, figures));
+}
+
 void doubt_counts(const Lines& lines, std::size_t column, const Figures& figures) {
   const ColumnMap& layout = *lines[0]->layout;
   const std::string_view header = layout.header.cell(column);
@@ -65,6 +85,7 @@ void doubt_counts(const Lines& lines, std::size_t column, const Figures& figures
   const bool is_rest = (is_count && words_of(header).size() <= 2 && names_rest(header) && !has_fills) ||
                        is_one_of(layout.heading(column), {"filledqty", "executedqty", "cumqty"});
   if (!is_rest && (is_count ? is_plain_count(header) : !is_unknown_event(header))) return;
+  if (follows_trades(lines, column, figures)) return;
   for (Entry* entry : lines) {
     const std::string_view cell = entry->cell(column);
     const std::optional<double> count = size_in(cell, figures);
@@ -222,21 +243,30 @@ void doubt_stakes(std::span<const Entry> entries, const Lines& lines, std::size_
   }
 }
 
+/// Leaves out a time that follows a space.
+std::string_view day_in(std::string_view cell) {
+  const std::size_t colon = cell.find(':');
+  return colon == std::string_view::npos ? cell : cell.substr(0, cell.rfind(' ', colon));
+}
+
 /// The spellings that read the most cells count. If they differ on a day, the latest does.
 void note_vesting(const Lines& lines, std::size_t column) {
   const ColumnMap& layout = *lines[0]->layout;
-  if (!is_one_of(layout.heading(column), {"vestdate", "vestingdate", "vests", "vestson"})) return;
+  if (!is_one_of(layout.heading(column), {"vestdate", "vestingdate", "vesting", "vests", "vestson"})) return;
   std::map<std::ptrdiff_t, std::vector<TimeSpelling>> by_fit;
-  for (const char* format : {"%m/%d/%Y", "%d/%m/%Y", "%m/%d/%y", "%d/%m/%y", "%d.%m.%Y", "%Y/%m/%d",
-                             "%d-%b-%Y", "%d-%b-%y", "%d %b %Y", "%b %d, %Y", "%b-%d-%Y"}) {
+  for (const char* format :
+       {"%m/%d/%Y", "%d/%m/%Y", "%m/%d/%y", "%d/%m/%y", "%d.%m.%Y", "%Y/%m/%d", "%m-%d-%Y", "%d-%m-%Y",
+        "%d-%b-%Y", "%d-%b-%y", "%d %b %Y", "%b %d, %Y", "%b-%d-%Y"}) {
     const TimeSpelling spelling({format}, "+00:00");
-    const auto is_read = [&](const Entry* entry) { return spelling.read(entry->cell(column)).has_value(); };
+    const auto is_read = [&](const Entry* entry) {
+      return spelling.read(day_in(entry->cell(column))).has_value();
+    };
     by_fit[std::ranges::count_if(lines, is_read)].push_back(spelling);
   }
   for (Entry* entry : lines) {
     valuation::Stated& stated = entry->holding.stated;
     for (const TimeSpelling& spelling : by_fit.rbegin()->second)
-      stated.vests_at = std::max(stated.vests_at, spelling.read(entry->cell(column)).value_or(0));
+      stated.vests_at = std::max(stated.vests_at, spelling.read(day_in(entry->cell(column))).value_or(0));
     stated.vesting_column = layout.to_ignore({column});
   }
 }

@@ -100,6 +100,8 @@ bool spells_option(const std::string& text) {
   return text.size() <= kMaxKeyBytes && has_digit(text) && std::regex_search(text, ending);
 }
 
+bool states_term(std::string_view cell) { return !is_zero(cell) && !is_zero_amount(cell); }
+
 /// The terms of an option, a future or a bond whose symbol is only that of the share beneath it.
 std::string contract_terms(const Entry& entry, std::string_view section) {
   const ColumnMap& layout = *entry.layout;
@@ -112,8 +114,7 @@ std::string contract_terms(const Entry& entry, std::string_view section) {
   for (const std::size_t column : layout.contract) {
     // A bond has a number of its own.
     if (numbered && layout.heading(column).starts_with("maturity")) continue;
-    if (entry.cell(column).find_first_not_of("0.,") != std::string_view::npos)
-      terms.append(" ").append(entry.cell(column));
+    if (states_term(entry.cell(column))) terms.append(" ").append(entry.cell(column));
   }
   const std::string& name = entry.holding.name;
   if (!has_digit(symbol) && has_digit(name) && (mentions(name, {"call", "put"}) || spells_option(name)) &&
@@ -148,7 +149,7 @@ bool is_contract(const Entry& entry, std::string_view section) {
          (symbol.size() > 8 && spells_option(symbol) && !symbol.ends_with('E')) ||
          (symbol != "PRN" && std::ranges::count(entry.row->cells, "PRN") > 0) ||
          std::ranges::any_of(layout.contract,
-                             [&](std::size_t column) { return !is_zero(entry.cell(column)); });
+                             [&](std::size_t column) { return states_term(entry.cell(column)); });
 }
 
 /// A coin's own fund is listed under its ticker, at a small part of its price.

@@ -41,8 +41,10 @@ bool is_filled(const Entry& entry, std::string_view cell, const Figures& figures
 
 bool counts_fills(const ColumnMap& layout, std::size_t column) {
   // Without a side, what was traded may be the market's volume.
+  const std::string_view header = layout.header.cell(column);
+  const bool is_to_come = mentions(header, {"to", "left"}) && !mentions(header, {"date"});
   return layout.meaning(column) == Meaning::kCount &&
-         (mentions(layout.header.cell(column), {"filled", "executed", "fill", "exec"}) ||
+         (mentions(header, {"filled", "executed"}) || (mentions(header, {"fill", "exec"}) && !is_to_come) ||
           is_one_of(layout.heading(column), {"filledquantity", "executedquantity"}) ||
           (layout.side && is_one_of(layout.heading(column), {"tradedqty", "tradedquantity", "qtytraded"})));
 }

@@ -173,6 +173,38 @@ TEST(WholeFiles, AnAwardIsNotHeldBeforeItVests) {
             "100 USD");
 }
 
+TEST(WholeFiles, ADayOfVestingMayHaveDashesOrATime) {
+  const auto on = [](const std::string& header, const std::string& day) {
+    return worth("Symbol,Quantity,Price,Value," + header + " / AAA,10,10,100," + day);
+  };
+  for (const char* day : {"15-03-2028", "03-15-2028", "3/15/2028 12:00:00 AM", "2028-03-15 09:30:00"})
+    EXPECT_THAT(on("Vest Date", day), testing::HasSubstr("yet to vest")) << day;
+  EXPECT_THAT(on("Vesting", "2028-03-15"), testing::HasSubstr("yet to vest"));
+  for (const char* day : {"15-03-2025", "3/15/2025 12:00:00 AM"})
+    EXPECT_EQ(on("Vest Date", day), "100 USD") << day;
+}
+
+TEST(WholeFiles, AdviceWithTheColumnsOfATradeMakesNoShort) {
+  expect_failure("as a sale", [] {
+    EXPECT_NE(worth("Ticker,Shares,Price,Value,Buy/Sell / AAPL,3,200,600,Buy / MSFT,1,400,400,Sell"),
+              "200 USD")
+        << "as a sale";
+  });
+}
+
+TEST(WholeFiles, ASaleBesideSharesOwnedOrASmallStakeIsInDoubt) {
+  for (const char* text : {"Symbol,Shares Owned,Shares Sold,Price,Value / AAA,10,4,10,100",
+                           "Symbol,Quantity,Price,Value,My Share / AAA,10,10,100,5%"})
+    expect_failure("as it stands", [&] { EXPECT_NE(worth(text), "100 USD") << "as it stands"; });
+}
+
+TEST(WholeFiles, AHarmlessSecondCountIsNoDoubt) {
+  for (const char* text :
+       {"Symbol,Quantity,IRA Shares,Price,Value / AAA,10,2,10,100",
+        "Date,Symbol,Side,Quantity,Price,Amount,Remaining Qty / 2025-01-05,AAA,Buy,10,10,100,0"})
+    expect_failure("second count", [&] { EXPECT_EQ(worth(text), "100 USD"); });
+}
+
 TEST(WholeFiles, AHoldingThatIsOwnedInPartIsNotValuedWhole) {
   const File file{.text = "Symbol,Quantity,Price,Value,My Share / AAA,10,10,100,50%"};
   EXPECT_NE(file.value(), "100 USD") << "as a statistic would be";
@@ -227,6 +259,36 @@ TEST(WholeFiles, ANoteOfWhereALineStaysIsNoDoubtBesideAValue) {
   for (const char* note : {"Gifted to son", "Transferred to Ann", "Given to Ann", "Distributed to heirs",
                            "Converted to cash", "Switched to BBB"})
     EXPECT_THAT(worth(start + note), testing::HasSubstr("no longer be held")) << note;
+}
+
+TEST(WholeFiles, ARunningBalanceThatTheTradesBearOutIsNoDoubt) {
+  for (const char* balance : {"Balance Units", "Closing Units", "Cumulative Shares", "Shares After"}) {
+    const auto file = [&](const std::string& rows) {
+      return std::string("Date,Symbol,Side,Quantity,Price,Amount,") + balance + rows;
+    };
+    const std::string buy = " / 2026-01-05,AAPL,Buy,100,180,18000,100 / 2026-01-06,MSFT,Buy,50,390,19500,50";
+    const std::string sale = " / 2026-03-05,AAPL,Sell,40,190,7600,";
+    EXPECT_EQ(worth(file(buy + sale + "60")), "32000 USD") << balance;
+    EXPECT_EQ(worth(file(sale + "60" + buy)), "32000 USD") << balance;
+    EXPECT_THAT(worth(file(buy + sale + "10")), testing::HasSubstr("second count")) << balance;
+  }
+}
+
+TEST(WholeFiles, WhatAnOrderHasYetToFillIsNotTakenForItsFill) {
+  for (const char* header : {"Qty to Fill", "Shares Left to Fill"}) {
+    EXPECT_THAT(worth(std::string("Date,Symbol,Side,Quantity,Price,") + header +
+                      " / 2026-01-05,AAPL,Buy,100,180,100"),
+                testing::StartsWith("line 2: "))
+        << header;
+  }
+}
+
+TEST(WholeFiles, ACostInYenOrAnExercisePriceOfNothingIsNoDoubt) {
+  EXPECT_EQ(worth("Symbol,Quantity,Avg Cost (JPY) / AAPL,1,28000"), "200 USD");
+  EXPECT_THAT(worth("Symbol,Quantity,Avg Cost (USD) / AAPL,1,28000"), testing::HasSubstr("by its cost"));
+  const std::string awards = "Symbol,Exercise Price,Quantity,Price,Market Value / AAPL,";
+  EXPECT_EQ(worth(awards + "$0.00,10,200,2000"), "2000 USD");
+  EXPECT_THAT(worth(awards + "$45.00,10,200,2000"), testing::StartsWith("line 2: "));
 }
 
 TEST(WholeFiles, AColumnThatTakesFromALineWithAValueIsInDoubt) {

@@ -189,6 +189,18 @@ TEST_F(Draft, TakesThePricesOwnCurrencyBeforeAColumnOfCurrencies) {
   EXPECT_THAT(notes, HasSubstr("speaks of pence"));
 }
 
+TEST_F(Draft, TakesNoCurrencyFromAHeaderThatAllowsSeveral) {
+  const auto draft_with = [&](const char* header) {
+    drafted(fmt::format("Ticker,\"{}\",Currency\nAAA,70.5,CAD\nBBB,55.2,USD\n", header));
+    return schema.valuation;
+  };
+  for (const char* header :
+       {"Price (USD or CAD)", "Price (CAD, USD)", "Price (CAD / USD)", "Price (local or USD)"})
+    EXPECT_THAT(draft_with(header), HasSubstr(R"("currency":"Currency")")) << header;
+  EXPECT_EQ(draft_with("Price (GBp unless stated)"), "");
+  EXPECT_THAT(notes, HasSubstr("speaks of pence"));
+}
+
 TEST_F(Draft, ProposesNoRuleThatMisreadsAPrice) {
   drafted("Ticker,Price ($),Currency\nAAA,70.5,EUR\nBBB,55.2,USD\n");
   expect_failure("as euros", [&] {

@@ -61,11 +61,21 @@ bool names_pence(const std::string& text) {
   return std::regex_search(text, pence);
 }
 
+/// As in "Price (CAD, USD)" and "Price (GBp unless stated)".
+bool allows_several_currencies(const std::string& name) {
+  static const std::regex words(R"(\b(or|and|unless|except|otherwise|local|native|default|mostly)\b)",
+                                std::regex::icase);
+  static const std::regex codes(R"(\b[A-Z]{2}[A-Zp]\b.*\b[A-Z]{2}[A-Zp]\b)");
+  const std::string remark(csv::symbol_in(name));
+  return std::regex_search(remark, words) || std::regex_search(remark, codes);
+}
+
 /// USD for "Price (USD)" and "price_usd". A dollar's sign does not say which dollar.
 std::string currency_in(const std::string& name) {
   static const std::regex code(
       R"((?:[(\[ _]|price)(USD|EUR|GBP|JPY|CHF|CAD|AUD|INR|CNY|HKD|KRW|SEK|NOK|DKK|SGD)(?:[)\]]|$))",
       std::regex::icase);
+  if (allows_several_currencies(name)) return "";
   if (names_pence(name)) return "GBX";
   std::smatch match;
   if (!std::regex_search(name, match, code) || csv::is_scaled_unit(match.str(1))) return "";
@@ -102,7 +112,8 @@ std::string draft_valuation(const std::vector<Field>& fields, const Names& units
   } else {
     propose("currency", named_like(fields, kCurrencies, is_text));
   }
-  if (rules.contains("currency") && std::ranges::any_of(units, names_pence)) {
+  const bool may_be_in_pence = !rules.contains("default_currency") && names_pence(prices.front());
+  if (may_be_in_pence || (rules.contains("currency") && std::ranges::any_of(units, names_pence))) {
     notes.emplace_back(
         R"(The file speaks of pence, and its currencies may say pounds. To value portfolios, add "valuation" )"
         R"(with a "price", and a "currency" or a "default_currency" such as GBX)");
