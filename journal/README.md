@@ -133,6 +133,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 ### Open, wholly or in part
 
 - [Other commands under a used number were acknowledged, and never applied](bugs/other-commands-under-a-used-number.md)
+- [New rules for drafts and holdings misread some ordinary headers](bugs/regressions-in-drafts-and-doubts.md)
+- [The announced cycle is too long in the first turn after a start from an old disk](bugs/announced-cycle-after-an-old-disk.md)
 - [An old permit outranked a history that had gone on](bugs/old-permit-outranked-later-updates.md)
 - [A server whose restore was done again elsewhere could not join](bugs/superseded-permit-kept-its-server-out.md)
 - [A list proved a decimal comma, and a column in millions filled a plain field](bugs/numbers-scaled-by-a-list-or-a-name.md)
@@ -270,6 +272,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A pinned valuation put its own time out of reach](bugs/pinned-valuation-spoilt-its-time.md)
 - [A prefix that ended within a letter failed through a daemon](bugs/half-a-letter-through-a-daemon.md)
 - [The audit took a joining server for a voter](bugs/audit-took-a-joining-server-for-a-voter.md)
+- [A recovery passed over a damaged log that held more](bugs/recovery-passed-over-a-damaged-log.md)
 - [A key from an old copy of the root key overwrote the good one](bugs/overwritten-signing-key.md)
 - [`members` named no disk while a server was off, and `status` overlooked added servers](bugs/members-and-status-with-absent-servers.md)
 - [A disk that hangs keeps restarted servers out (open)](bugs/hung-disk.md)
