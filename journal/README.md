@@ -147,6 +147,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [An expired key outlives two rolls at once, or a change of name that was cut short](bugs/keys-that-outlive-a-race-or-a-rename.md)
 - [Keys that a spreadsheet or an editor had changed were listed as new ones](bugs/keys-that-an-editor-changed.md)
 - [A roll deleted on a sheet with a date for a key, or with rows filtered out](bugs/dates-for-keys-and-filtered-rows.md)
+- [A load takes a file as written though it is written another way](bugs/files-written-another-way.md)
 - [Keys that a prefixed roll or a correction had joined never expired](bugs/joined-keys-never-expired.md)
 - [An abandoned roll stayed unfinished though its file was rolled again](bugs/rerun-did-not-end-a-roll.md)
 - [A named list of what had traded was refused](bugs/traded-list-refused.md)

@@ -33,6 +33,8 @@ One that merges two unnamed lists, and lacks keys of both, must name and retire 
 **What stays.** A named source with an unnamed master's columns that is renamed with all of the master's keys has the bytes of that master getting a name, which is the advice above.
 `test_a_renamed_source_with_the_masters_columns_and_keys_takes_none_of_them` is a strict expected failure. So is
 `test_a_needless_take_over_by_unnamed_prices_takes_no_key_of_the_master`, which has the bytes of a source that settles a change of columns afterwards.
+A source that gives up its name keeps its expired keys until that name is retired, since its file may be a named master's prices:
+`test_a_key_expires_in_a_take_over_by_a_source_that_gives_up_its_name` is a strict expected failure too.
 
 **Tests.** `test_a_take_over_leaves_a_smaller_named_source_its_keys`, and those after it. `test_a_take_over_beside_a_second_source_or_its_advice_takes_only_its_own_keys`
 follows the advice for 14 kinds of change, and then rolls both sources on.

@@ -84,10 +84,18 @@ def test_a_row_that_may_be_a_message_or_a_damaged_key_stops_a_roll(feed_of, tmp_
 
 def test_a_failed_lookup_or_a_footnote_in_place_of_a_key_stops_a_roll(feed_of, tmp_path):
     feed = feed_of(prices(KEYS))
-    for key in ("#N/A", "#REF!", "nan", "NULL", f"{KEYS[20]}*"):
+    marks = ["#N/A", "#REF!", "nan", "NULL", "<NA>", "\\N", "undefined", "Err:502", "0", " "]
+    for key in (*marks, f"{KEYS[20]}*", f"'{KEYS[20]}"):
         refusal = roll(feed, tmp_path, prices(KEYS).replace(KEYS[20], key)).stderr
         assert "line 22" in refusal and listed(feed.redis()) == set(KEYS), key
     assert roll(feed, tmp_path, prices([*KEYS[1:], "NA", "NAN"])).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a change of ticker")
+def test_a_roll_deletes_no_record_whose_key_became_one_that_may_be_real(feed_of, tmp_path):
+    feed = feed_of(prices(KEYS))
+    roll(feed, tmp_path, prices(KEYS).replace(KEYS[20], "TRUE"))
+    assert feed.redis().exists(KEYS[20])
 
 
 def test_a_roll_deletes_no_record_whose_key_a_spreadsheet_made_a_date(feed_of, tmp_path):
@@ -146,12 +154,43 @@ def test_keys_that_a_spreadsheet_has_respelled_make_no_second_records(feed_of, t
     codes = [f"{700 + 13 * n:05}" for n in range(20)]
     feed = feed_of(prices(KEYS + codes))
     stripped = [code.lstrip("0") for code in codes]
-    for keys in (stripped, [key.lower() for key in KEYS], [f"{key}  " for key in KEYS]):
+    marked = [[form.format(key) for key in KEYS] for form in ("{}  ", "'{}")]
+    for keys in (stripped, [key.lower() for key in KEYS], *marked):
         assert "only in case" in load(feed, saved(tmp_path, prices(keys)), check=False).stderr, keys[0]
     assert listed(feed.redis()) == {*KEYS, *codes}
     load(feed, saved(tmp_path, prices(stripped[:5] + ["7201", "7203", "6758"])))
     load(feed, saved(tmp_path, prices(stripped)), "--trust-file")
     assert listed(feed.redis()) > set(stripped)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing compares how two files are written")
+@pytest.mark.parametrize(
+    "first, then, field",
+    [
+        (
+            "Symbol,Bid,Size,Ask,Size\nA,1.5,100,1.6,900",
+            "Symbol,Ask,Size,Bid,Size\nA,1.6,900,1.5,100",
+            "Size",
+        ),
+        (
+            ",Bid,Bid,Ask,Ask\nSymbol,Price,Size,Price,Size\n"
+            "A,1.5,100,1.6,900\nB,2.5,100,2.6,900\nC,3.5,100,3.6,900",
+            ",Ask,Ask,Bid,Bid\nSymbol,Price,Size,Price,Size\nA,1.6,900,1.5,100",
+            "Price",
+        ),
+        ("Symbol,Cusip\nA,92826E108\nB,88160R101", "Symbol,Cusip\nA,9.28E+112\nB,88160R101", "Cusip"),
+        ("Symbol,Volume\nA,146423", "Symbol,Volume\nA,1.46E+05", "Volume"),
+        ("Symbol,Close\nA,$30.13", "Symbol,Close\nA,€28.13", "Close"),
+        ("Symbol,Close\nA,30.13", "Symbol,Close (EUR)\nA,28.13", "Close"),
+        ("Symbol,Close\nA,30.13", "Symbol,Close (prev)\nA,29.13", "Close"),
+    ],
+    ids=["repeated names", "two rows of names", "code", "rounded", "sign", "currency", "remark"],
+)
+def test_a_file_that_is_written_another_way_changes_no_value(feed_of, tmp_path, first, then, field):
+    feed = feed_of(first + "\n")
+    before = feed.redis().hgetall("A")[field]
+    load(feed, saved(tmp_path, then + "\n"), check=False)
+    assert feed.redis().hget("A", field) == before
 
 
 def test_a_new_listing_without_a_price_is_no_message(feed_of, tmp_path):

@@ -358,6 +358,12 @@ def test_a_second_source_that_gets_another_name_deletes_no_key_of_the_master(mas
     assert listed(master.redis()) == {*KEYS, *OTHERS[:5]}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the bytes of a named master's prices")
+def test_a_key_expires_in_a_take_over_by_a_source_that_gives_up_its_name(master, tmp_path):
+    rolls(master, tmp_path, table(KEYS), "--source", "a", "--take-over")
+    assert KEYS[0] not in rolls(master, tmp_path, table(KEYS[1:]), "--take-over")
+
+
 def names(name):
     return ["--source", name] if name else []
 

@@ -33,10 +33,12 @@ constexpr std::size_t kMostCellsOfTrailer = 3;
 
 using Signs = std::vector<std::string>;
 
-/// Such as "Median", and unlike the ticker "ABRpA".
+/// Such as "Median" or "合计", and unlike the ticker "ABRpA".
 bool has_word(std::string_view key) {
   const auto is_small = [](char letter) { return letter >= 'a' && letter <= 'z'; };
-  return !std::ranges::search_n(key, 2, true, {}, is_small).empty();
+  const auto is_beyond_ascii = [](unsigned char byte) { return byte > 127; };
+  return !std::ranges::search_n(key, 2, true, {}, is_small).empty() ||
+         !std::ranges::search_n(key, 4, true, {}, is_beyond_ascii).empty();
 }
 
 class OddRows {

@@ -172,7 +172,8 @@ TEST_F(OddRow, AboveRecordsIsNotCalledAFooter) {
 
 TEST_F(OddRow, ThatIsATrailerUnderAnUnknownWordMakesNoRecord) {
   list("symbol,name,close,volume", "{},{},{},{}");
-  for (const char* end : {"Median,,171.25,1600", "Max,,461.25,2330\nMin,,100.25,1000", "Totale,,,20000000"})
+  for (const char* end : {"Median,,171.25,1600", "Max,,461.25,2330\nMin,,100.25,1000", "Totale,,,20000000",
+                          "合计,,,20000000", "Итого,,,20000000"})
     EXPECT_THAT(load(end), is_refused()) << end;
   for (const char* end : {"Nifty,Nifty Index,171.25,1600", "ZZpA,,171.25,1600", "NEW,,,"})
     EXPECT_EQ(load(end), kLoaded) << end;

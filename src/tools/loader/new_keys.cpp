@@ -20,15 +20,24 @@ namespace {
 
 constexpr std::string_view kDigits = "0123456789";
 
+/// An apostrophe before a cell tells a spreadsheet that it is text.
+std::string_view without_apostrophe(std::string_view key) {
+  return key.substr(key.starts_with('\'') ? 1 : 0);
+}
+
 /// Without what a spreadsheet or an editor may change: spaces, leading zeros, case and a footnote's star.
 std::string loose_key(std::string_view key) {
+  key = without_apostrophe(key);
   std::string loose = csv::folded_name(key.substr(0, key.find_last_not_of('*') + 1));
   return loose.erase(0, loose.find_first_not_of('0'));
 }
 
 /// What a spreadsheet or a program writes where it has no key. "NA" and "NAN" are tickers.
 bool is_missing_key(std::string_view key) {
-  return key == "nan" || key == "NaN" || (key != "NA" && importer::is_stand_in(std::string(key)));
+  constexpr auto kMarks = std::to_array<std::string_view>(
+      {"", "0", "nan", "NaN", "NaT", "<NA>", "\\N", "nil", "<nil>", "undefined", "(null)", "(blank)"});
+  return std::ranges::count(kMarks, csv::trimmed(key)) > 0 || key.starts_with("Err:5") ||
+         (key != "NA" && importer::is_stand_in(std::string(key)));
 }
 
 /// The text with 9 for each run of digits, and M for each month's short name.
@@ -90,7 +99,7 @@ std::optional<std::size_t> find_first_date(const importer::RecordSet& records,
 /// What a key may have been before a spreadsheet or an editor changed it.
 std::vector<std::string> earlier_spellings(std::string_view key) {
   constexpr std::size_t kLongestCode = 12;
-  std::vector<std::string> spellings(2, std::string(csv::trimmed(key)));
+  std::vector<std::string> spellings(2, std::string(without_apostrophe(csv::trimmed(key))));
   for (char& letter : spellings.back())
     letter = static_cast<char>(std::toupper(static_cast<unsigned char>(letter)));
   const bool is_code = spellings.back().find_first_not_of(kDigits) == std::string::npos;
@@ -230,7 +239,8 @@ void check_spelling_of_keys(const importer::ImportedFile& file, std::span<const 
   }
   if (respelled < kLeastRespelled) return;
   throw InputError(
-      fmt::format("nothing was changed: {} new keys differ from listed ones only in case, spaces or leading "
+      fmt::format("nothing was changed: {} new keys differ from listed ones only in case, spaces, an "
+                  "apostrophe or leading "
                   "zeros, as {}. If they are other records, give --trust-file",
                   respelled, example));
 }
