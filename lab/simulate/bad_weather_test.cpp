@@ -78,6 +78,23 @@ TEST(BadWeather, AReadEndsOnAFullLinkWithShortFades) {
              {.fade = 200ms, .every = 3100ms});
 }
 
+// Each replay takes the disks back by what was on its way, which on a slow link is more than they gained.
+TEST(BadWeather, AReadEndsThoughTheMonitorsOfASlowLinkFadeEverySecond) {
+  const auto ends = [](Duration fade) {
+    NoisyFeed feed(
+        {.records = 6000, .record_bytes = 200, .updates_per_batch = 2, .bits_per_second = 750'000});
+    feed.run(20s);
+    const core::ReadId read = feed.desk.open({.keys = {NoisyFeed::key_of(1000), NoisyFeed::key_of(4000)}});
+    for (const Time end = feed.now + 90s; feed.now < end; feed.run(1s)) {
+      feed.exchange.cluster().storm(1, feed.now + fade);
+      if (std::holds_alternative<core::CoreAnswer>(feed.desk.ask(read, feed.now))) return true;
+    }
+    return false;
+  };
+  ASSERT_TRUE(ends(0s));
+  expect_failure("has not ended", [&] { EXPECT_TRUE(ends(300ms)) << "the read has not ended"; });
+}
+
 // Repair's window is sized for the planned cache. This one cannot hold it, so light loss is past repair.
 TEST(BadWeather, AReadEndsInACacheFarBelowThePlanOnAFullLink) {
   const FeedSizes planned{.records = 1000,

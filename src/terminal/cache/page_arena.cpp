@@ -5,6 +5,12 @@
 #include "base/record/prefetch.h"
 
 namespace kestrel::core {
+namespace {
+
+/// An empty arena keeps the lists for this many chunks, which is twice what the least cache holds.
+constexpr std::size_t kMostIdleChunks = 512;
+
+}  // namespace
 
 PageArena::PageArena(std::size_t cache_bytes)
     : chunk_bytes_(std::clamp<std::size_t>(std::bit_floor(cache_bytes / 2048), 1024, 16 * 1024)) {}
@@ -71,6 +77,11 @@ void PageArena::remove(Location location, std::size_t size) {
       std::erase_if(ends_, [&](const auto& lane) { return lane.second.chunk == index; });
     release_if_empty(index);
   });
+  // After a burst of pages, the lists alone could take the room that a small cache needs for its reads.
+  if (free_.size() == chunks_.size() && chunks_.size() > kMostIdleChunks) {
+    chunks_ = std::vector<Chunk>();
+    free_ = std::vector<std::uint32_t>();
+  }
 }
 
 ByteView PageArena::read(Location location, std::size_t size, Bytes& scratch) const {

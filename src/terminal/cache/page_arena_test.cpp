@@ -88,5 +88,17 @@ TEST_F(Arena, MovingWhatIsStrandedFreesWhatIsWasted) {
   EXPECT_LT(arena.wasted_bytes(), arena.live_bytes() / 20);
 }
 
+TEST_F(Arena, ABurstFarPastASmallCacheLeavesNothingBehind) {
+  arena = PageArena(256'000);
+  for (int burst = 0; burst < 2; ++burst) {
+    std::deque<Page> pages;
+    while (arena.live_bytes() < 3'000'000) pages.push_back(add(pages.size() % 3, 2500));
+    for (; pages.size() > 1; pages.pop_front()) remove(pages.front());
+    expect_to_hold(pages);
+    remove(pages.front());
+    EXPECT_LT(arena.memory_bytes(), 1000);
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::core
