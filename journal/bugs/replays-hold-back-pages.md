@@ -1,13 +1,15 @@
-# Frequent replays on a slow link hold back the pages (open)
+# Monitors that fade or are deaf hold back the pages (open)
 
 **Found by** a model tester, on real processes at 1.5 Mbit/s. Only the monitors were deaf, for 0.2 s in each second. A terminal with a perfect signal got almost no new pages, so a read of 500 records
 took 92 s in place of 22, and ended only after the fades. Writes were acknowledged, the status called the feed healthy, and no value was wrong. It did not show at 40 Mbit/s.
+Monitors that were wholly deaf for 70 s did the same at 40 Mbit/s too: no new page aired after 16 s, and the read took 91 to 123 s.
 
 **Cause.** Each replay starts the sender afresh, and takes the disks back by all that may have been on its way. On a slow link that is about as much as they gain between two fades.
+While the monitors hear nothing, each handover takes the disks back to the first unheard report.
 
 **What was mended.** The announced cycle also fell from 24 to 5 s, and snapshots aborted after 8 s. Since [takeovers no longer add up](takeovers-shorten-the-cycle.md), it follows the real one, and those snapshots last. The read still took 93 s.
 
-**What was weighed.** A replay could leave the disks where they are. But a fade of the uplink looks the same, and its pages would then wait a whole turn.
+**What was weighed.** A replay or a fruitless handover could leave the disks where they are. But a fade or a cut of the uplink looks the same, and its pages would then wait a whole turn.
 The sweep after reports were given up also relies on that step back. No fix was tried.
 
-**Test.** `BadWeather.AReadEndsThoughTheMonitorsOfASlowLinkFadeEverySecond` is a strict expected failure.
+**Tests.** `BadWeather.AReadEndsThoughTheMonitorsOfASlowLinkFadeEverySecond` and `AReadEndsThoughTheMonitorsAreDeaf` are strict expected failures.

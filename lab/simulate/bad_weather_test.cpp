@@ -78,21 +78,32 @@ TEST(BadWeather, AReadEndsOnAFullLinkWithShortFades) {
              {.fade = 200ms, .every = 3100ms});
 }
 
-// Each replay takes the disks back by what was on its way, which on a slow link is more than they gained.
+/// Whether a first read ends within several turns of a slow link, while only the monitors fade in each
+/// second.
+bool read_ends_though_monitors_fade(Duration fade) {
+  NoisyFeed feed({.records = 6000, .record_bytes = 200, .updates_per_batch = 2, .bits_per_second = 750'000});
+  feed.run(20s);
+  core::Query query;
+  for (std::size_t number = 0; number < 6000; number += 300) query.keys.push_back(NoisyFeed::key_of(number));
+  const core::ReadId read = feed.desk.open(query);
+  for (const Time end = feed.now + 90s; feed.now < end; feed.run(1s)) {
+    feed.exchange.cluster().storm(1, feed.now + fade);
+    if (std::holds_alternative<core::CoreAnswer>(feed.desk.ask(read, feed.now))) return true;
+  }
+  return false;
+}
+
+// Each replay takes the disks back by what was on its way, which on a slow link is as much as they gained.
 TEST(BadWeather, AReadEndsThoughTheMonitorsOfASlowLinkFadeEverySecond) {
-  const auto ends = [](Duration fade) {
-    NoisyFeed feed(
-        {.records = 6000, .record_bytes = 200, .updates_per_batch = 2, .bits_per_second = 750'000});
-    feed.run(20s);
-    const core::ReadId read = feed.desk.open({.keys = {NoisyFeed::key_of(1000), NoisyFeed::key_of(4000)}});
-    for (const Time end = feed.now + 90s; feed.now < end; feed.run(1s)) {
-      feed.exchange.cluster().storm(1, feed.now + fade);
-      if (std::holds_alternative<core::CoreAnswer>(feed.desk.ask(read, feed.now))) return true;
-    }
-    return false;
-  };
-  ASSERT_TRUE(ends(0s));
-  expect_failure("has not ended", [&] { EXPECT_TRUE(ends(300ms)) << "the read has not ended"; });
+  ASSERT_TRUE(read_ends_though_monitors_fade(0s));
+  expect_failure("has not ended",
+                 [] { EXPECT_TRUE(read_ends_though_monitors_fade(300ms)) << "it has not ended"; });
+}
+
+// Each handover takes the disks back to where the monitors last heard them.
+TEST(BadWeather, AReadEndsThoughTheMonitorsAreDeaf) {
+  expect_failure("has not ended",
+                 [] { EXPECT_TRUE(read_ends_though_monitors_fade(2s)) << "it has not ended"; });
 }
 
 // Repair's window is sized for the planned cache. This one cannot hold it, so light loss is past repair.
