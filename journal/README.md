@@ -178,6 +178,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Three servers stop when one is down and another restarts](bugs/018-one-down-and-one-restarted.md)
 - [A starved machine answers almost nothing](bugs/019-starved-machine.md)
 - [A broadcaster with a congested uplink never handed over](bugs/congested-uplink.md)
+- [Monitors that fade or are deaf hold back the pages](bugs/replays-hold-back-pages.md)
 - [Takeovers in a row shortened the announced cycle](bugs/takeovers-shorten-the-cycle.md)
 - [Handovers and stalls without a fault](bugs/020-handovers-and-stalls-without-a-fault.md)
 - [An answer warns of an unfinished load that cannot change it](bugs/022-false-warnings-of-a-load.md)
@@ -209,6 +210,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 ### Mended
 
 - [A committed number was called refused, and the next batch was lost](bugs/retry-under-narrower-rights.md)
+- [The lists of an empty arena kept a scan from ending](bugs/empty-arena-starves-scans.md)
 - [The announced cycle was too long after a takeover from a lagging bookmark](bugs/cycle-after-a-lagging-bookmark.md)
 - [Full records were passed over as remarks or totals](bugs/records-taken-for-remarks.md)
 - [With `--columns`, a first record was dropped as a header, and a header was kept as a record](bugs/first-record-as-header.md)
