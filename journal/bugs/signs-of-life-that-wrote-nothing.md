@@ -22,3 +22,19 @@ broadcaster cannot discount it. `PublisherWatch.ARefusalAtOneServerDiscountsTheN
 
 **Tests.** `test_an_empty_batch_is_no_sign_of_life`, `test_refused_writes_that_take_the_servers_in_turn_are_no_sign_of_life` and `test_a_repeat_between_refused_writes_is_no_sign_of_life`
 each failed without the fix. `PublisherWatch.OnlyTheFirstRefusedWriteAtEachServerCounts` tries other paces.
+
+## Repeats alone
+
+**Found by** a model tester, on real servers.
+
+**How it showed.** A publisher only ever resent its committed batch 1, and was never named.
+
+**Cause.** A write counts as it arrives, unless a refusal came before it, and a repeat is no refusal.
+
+**Fix.** Once a server has seen repeats for a whole deadline with no new commit, they count as refused.
+
+**What was weighed.** To discount the first repeat would touch every healthy publisher that resends after a takeover: its next write would count only at its commit, which may come after the deadline.
+
+**Cost.** Such a publisher is named a deadline later than one that sends nothing, or more if it changes servers.
+
+**Test.** `test_repeats_alone_are_no_sign_of_life` failed without the fix. `PublisherWatch.RepeatsCountForOneDeadlineAfterEachCommit` has the times.

@@ -190,3 +190,16 @@ def test_a_repeat_between_refused_writes_is_no_sign_of_life(make_feed):
         return wait_until(feed.servers[0].status)["silent_publishers"]
 
     wait_until(lambda: all(silent_after_a_restart_under_the_old_name() for _ in range(6)), "its name to stay")
+
+
+def test_repeats_alone_are_no_sign_of_life(make_feed):
+    feed, clients = feed_with_a_deadline(make_feed, servers=3)
+
+    def silent_after(number):
+        for client in clients:
+            answered(lambda c=client: send_batch(c, "run", number, "K0001", 1))
+        return wait_until(feed.servers[0].status)["silent_publishers"]
+
+    wait_until(lambda: all(silent_after(1) for _ in range(6)), "its name to stay")
+    numbers = itertools.count(2)
+    wait_until(lambda: not silent_after(next(numbers)), "a sign of life")

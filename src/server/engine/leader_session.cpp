@@ -114,8 +114,10 @@ std::optional<sequencer::Entry> LeaderSession::finish(Instant now) {
       node_.heavy_plans([batches = std::move(draft.proposal->spent)]() mutable { batches.clear(); });
     entry.loads = std::move(draft.proposal->loads);
     for (const sequencer::Decision& decision : draft.proposal->decisions) {
-      if (!decision.writer.empty() && !resp::is_repeat(decision.receipt, state_machine.version()))
-        node_.publishers.judged_write(decision.writer, decision.receipt.status, now);
+      if (decision.writer.empty()) continue;
+      resp::is_repeat(decision.receipt, state_machine.version())
+          ? node_.publishers.repeated_write(decision.writer, now)
+          : node_.publishers.judged_write(decision.writer, decision.receipt.status, now);
     }
     entry.outcomes = std::move(*draft.proposal).outcomes_at(entry.commit.version);
   }

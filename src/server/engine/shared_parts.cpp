@@ -43,7 +43,8 @@ void SharedParts::submit(std::uint64_t stream, Batch batch, ingest::InflightBatc
   if (std::string writer = resp::writer_of(batch); !writer.empty() && publishers.has_deadline(writer)) {
     done = [this, writer = std::move(writer), now, before = node_status.version(),
             reply = std::move(done)](resp::Receipt receipt) {
-      if (!resp::is_repeat(receipt, before)) publishers.judged_write(writer, receipt.status, now);
+      resp::is_repeat(receipt, before) ? publishers.repeated_write(writer, now)
+                                       : publishers.judged_write(writer, receipt.status, now);
       reply(std::move(receipt));
     };
   }

@@ -54,8 +54,18 @@ void PublisherWatch::judged_write(const std::string& name, resp::Receipt::Status
   if (found == watched_.end()) return;
   Watched& watched = found->second;
   if (status == resp::Receipt::Status::kRejected) watched.refused = when;
-  if (status == resp::Receipt::Status::kAcknowledged && std::exchange(watched.refused, std::nullopt))
-    watched.hear_here(when);
+  if (status != resp::Receipt::Status::kAcknowledged) return;
+  watched.repeating.reset();
+  if (std::exchange(watched.refused, std::nullopt)) watched.hear_here(when);
+}
+
+void PublisherWatch::repeated_write(const std::string& name, Instant when) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = watched_.find(name);
+  if (found == watched_.end()) return;
+  Watched& watched = found->second;
+  watched.repeating = watched.repeating.value_or(when);
+  if (when - *watched.repeating >= watched.deadline) watched.refused = when;
 }
 
 bool PublisherWatch::has_deadline(const std::string& name) const {

@@ -31,6 +31,9 @@ class PublisherWatch {
   void offered_write(const std::string& name, Instant when);
   /// Takes in what became of a write. The first that commits after such a refusal counts as of `when`.
   void judged_write(const std::string& name, resp::Receipt::Status status, Instant when);
+  /// Takes in a write that had committed before. Once such have come for a whole deadline with no new commit,
+  /// they count as refused. A publisher that only resends after a takeover is done sooner.
+  void repeated_write(const std::string& name, Instant when);
   [[nodiscard]] bool has_deadline(const std::string& name) const;
   /// Counts the commands of a batch that are not reads.
   void count_writes(const Batch& batch);
@@ -78,6 +81,7 @@ class PublisherWatch {
     std::optional<Instant> logged;     ///< What `heard` was at the last call of news().
     std::optional<Instant> added;      ///< If not at the start.
     std::optional<Instant> refused;    ///< When its last write was, if that was refused for good.
+    std::optional<Instant> repeating;  ///< When the first repeat since its last commit here was.
     std::vector<std::string> key_prefixes;
     std::vector<std::string> fields;
 

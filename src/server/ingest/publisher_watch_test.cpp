@@ -64,6 +64,19 @@ TEST(PublisherWatch, ARefusalAtOneServerDiscountsTheNextWriteAtAnother) {
   expect_failure("named late", [] { EXPECT_LE(life_in_refusals(3, 1200ms), 2s) << "named late"; });
 }
 
+TEST(PublisherWatch, RepeatsCountForOneDeadlineAfterEachCommit) {
+  PublisherWatch watch({{.name = "a", .silence_deadline = 2s}}, kStart);
+  for (const Instant start : {kStart, kStart + 1min}) {
+    watch.offered_write("a", start);
+    watch.judged_write("a", resp::Receipt::Status::kAcknowledged, start);
+    for (Instant now = start + 1s; now < start + 1min; now += 1s) {
+      watch.offered_write("a", now);
+      watch.repeated_write("a", now);
+      EXPECT_EQ(watch.silent({}, now).empty(), now <= start + 5s) << seconds(now - start);
+    }
+  }
+}
+
 TEST(PublisherWatch, AReloadRenewsNoDeadlineAndStartsANewOne) {
   PublisherWatch watch({{.name = "a", .silence_deadline = 9s}}, kStart);
   watch.reload({{.name = "a", .silence_deadline = 2s}, {.name = "b", .silence_deadline = 2s}}, kStart + 5s);
