@@ -16,3 +16,17 @@ operators see and give. To keep the key always would put a secret in every copy 
 **Cost.** Until a good key is installed, the data folder holds a secret, readable by its owner alone.
 
 **Test.** `test_a_key_that_a_refused_one_has_overwritten_outlasts_a_crash`, which failed without the fix.
+
+## On a server that had yet to catch up
+
+**Found by** a model tester, on real servers.
+
+**How it showed.** A server with an empty disk waited for the others. A retired key was copied over its own, and SIGHUP took it, so the good one was not kept. After a restart the server stayed off the air.
+
+**Cause.** A key was judged by the committed serial, which is 0 without a state, and may be old until the server has caught up.
+
+**Fix.** Until then, a key below the one in use is refused too.
+
+**Cost.** A server that was started with a later key by mistake takes the right one only once it has caught up.
+
+**Test.** `test_a_server_that_has_yet_to_catch_up_refuses_a_key_below_its_own` failed without the fix.

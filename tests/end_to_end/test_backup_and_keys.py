@@ -304,6 +304,29 @@ def test_a_key_that_a_refused_one_has_overwritten_outlasts_a_crash(make_feed, tm
     assert not kept.exists()
 
 
+def test_a_server_that_has_yet_to_catch_up_refuses_a_key_below_its_own(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    emptied, stale = feed.servers[2], shutil.copy(
+        feed.servers[2].bundle / "signing.key", tmp_path / "old.key"
+    )
+    key = rotate(feed, tmp_path / "new.key")
+    for server in feed.servers:
+        install(key, server)
+    wait_until(lambda: all(s.status()["air"]["key_serial"] == 2 for s in feed.servers), "the new key")
+    feed.kill()
+    shutil.rmtree(emptied.data)
+    emptied.log.write_text("")
+    emptied.start()
+    wait_until(emptied.status, "its start")
+    install(stale, emptied)
+    wait_until(lambda: re.search("reread|keeping the old", emptied.log.read_text()), "the reload")
+    assert "keeping the old settings" in emptied.log.read_text()
+    emptied.kill()
+    for server in feed.servers:
+        server.start()
+    assert goes_on_air(emptied)
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="The good key is gone before a server can keep it"
 )
