@@ -24,3 +24,24 @@ the operator's additions, if neither the backup nor the restored disk knew the c
 
 **Tests.** `test_a_change_of_credential_after_a_restore_outlasts_the_broadcaster`, `test_a_credential_is_changed_in_a_stop_after_a_restore` and
 `test_a_credential_is_changed_between_a_restore_and_the_start` each failed without the fix. `RestoredServers` has the orders of events.
+
+## The restored server failed at the start
+
+**Found by** a model tester, on five real servers, in 12 of 18 tries.
+
+**How it showed.** Every bundle was given a new credential between the restore and the start. The restored server was killed or paused once the others had its checkpoint, and before the
+first version. The credential was revoked, and SIGHUP did not put it back.
+
+**Cause.** Only judged servers in touch could vouch, and before the first version the restored server is the only judged one.
+
+**Fix.** If none is in touch, what the broadcaster last heard from them counts, unless that heartbeat's lineage is not of this log. The verdict is then the one that it would have reached a moment
+earlier, and nothing that has been revoked is reconsidered.
+
+**What was weighed.** To let the restored server vouch at its return would revive a credential if it came back rebuilt from an old bundle. To make no version without it would stop a feed that has a quorum.
+
+**What is left.** A broadcaster that has not heard the restored server since its own start sees only what old settings on the others would show, and revokes the credential.
+`RestoredServers.AcceptWhatAllAreGivenThoughTheBroadcasterNeverHeardTheRestoredOne` is the expected failure.
+
+**Cost.** None in formats or speed.
+
+**Test.** `test_a_new_credential_outlasts_a_crash_of_the_restored_server_at_the_start` failed without the fix. It races the first version, so `RestoredServers` has the fixed orders.

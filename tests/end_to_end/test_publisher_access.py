@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import socket
+import time
 
 import pytest
 import redis
@@ -309,5 +310,30 @@ def test_a_credential_is_changed_between_a_restore_and_the_start(make_feed, tmp_
     feed.kill()
     kestrel("restore", "--config", first.config, backup, "--publishers", "kept")
     old = renew_credential(feed, "gone")
+    feed.start()
+    assert_renewed(feed, "gone", old)
+
+
+def test_a_new_credential_outlasts_a_crash_of_the_restored_server_at_the_start(make_feed, tmp_path):
+    feed = make_feed(*TWO_PUBLISHERS, servers=5)
+    (first, *others), backup = feed.servers, tmp_path / "feed.backup"
+    kestrel("backup", "--config", first.config, backup)
+    feed.kill()
+    kestrel("restore", "--config", first.config, backup, "--publishers", "kept")
+    old = renew_credential(feed, "gone")
+    for server in feed.servers:
+        server.log.write_text("")
+        server.start()
+    wait_until(lambda: all(s.status().get("peers", {}).get("s1", "silent") != "silent" for s in others), "s1")
+    # The first version follows within moments.
+    deadline = time.monotonic() + DEADLINE_S
+    while sum("fetching a checkpoint" in server.log.read_text() for server in others) < 3:
+        assert time.monotonic() < deadline
+        time.sleep(0.002)
+    first.kill()
+    # The others go on without it only if enough of them vote by now.
+    deadline = time.monotonic() + 7
+    while not any(server.status().get("on_air") for server in others) and time.monotonic() < deadline:
+        time.sleep(0.1)
     feed.start()
     assert_renewed(feed, "gone", old)

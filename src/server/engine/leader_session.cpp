@@ -41,9 +41,10 @@ std::vector<sequencer::ServerClock> clocks_in_touch(std::span<const peers::Heart
 
 }  // namespace
 
-LeaderSession::LeaderSession(SharedParts& node, Epoch epoch, sequencer::FeedClock& clock,
-                             sequencer::LoggedWrites earlier)
+LeaderSession::LeaderSession(SharedParts& node, etcd_log::LogHead log, Epoch epoch,
+                             sequencer::FeedClock& clock, sequencer::LoggedWrites earlier)
     : node_(node),
+      log_(std::move(log)),
       epoch_(epoch),
       clock_(clock),
       sequencer_(node.for_each, std::move(earlier)),
@@ -159,7 +160,7 @@ sequencer::Controls LeaderSession::wanted_controls(std::span<const peers::Heartb
   for (const peers::Heartbeat& heartbeat : heartbeats) listed.push_back(heartbeat.credentials);
   // The batches of a heavy proposal were judged by the roster as it is, so that stays until they commit.
   if (heavy_proposal_) return controls;
-  node_.access.hold_to_restore(controls, heartbeats);
+  node_.access.hold_to_restore(controls, heartbeats, node_.peers, log_);
   node_.access.update(controls, listed);
   return controls;
 }

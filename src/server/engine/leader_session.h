@@ -12,7 +12,8 @@ namespace kestrel::engine {
 /// Used by the server's core alone. Sending stops when it is destroyed.
 class LeaderSession {
  public:
-  LeaderSession(SharedParts& node, Epoch epoch, sequencer::FeedClock& clock, sequencer::LoggedWrites earlier);
+  LeaderSession(SharedParts& node, etcd_log::LogHead log, Epoch epoch, sequencer::FeedClock& clock,
+                sequencer::LoggedWrites earlier);
   ~LeaderSession();
   LeaderSession(const LeaderSession&) = delete;
   LeaderSession& operator=(const LeaderSession&) = delete;
@@ -55,6 +56,7 @@ class LeaderSession {
   void name_silent_publishers(sequencer::Entry& entry, Instant now);
 
   SharedParts& node_;
+  etcd_log::LogHead log_;  ///< As it was at the takeover.
   Epoch epoch_;
   sequencer::FeedClock& clock_;
   std::string refusing_;

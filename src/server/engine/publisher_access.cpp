@@ -16,6 +16,18 @@ sequencer::Rights rights_of(const resp::PublisherAccount& account) {
   return rights;
 }
 
+/// A heartbeat from before the restore may list what the operator has deleted since.
+std::vector<sequencer::ListedCredentials> last_listed(const std::vector<std::string>& servers,
+                                                      const peers::Peers& peers,
+                                                      const etcd_log::LogHead& log) {
+  std::vector<sequencer::ListedCredentials> lists;
+  for (const std::string& server : servers) {
+    const std::optional<peers::Peers::Listed> last = peers.last_listed(server);
+    if (last && log.continues(last->lineage, 0)) lists.push_back(last->credentials);
+  }
+  return lists;
+}
+
 }  // namespace
 
 PublisherAccess::PublisherAccess(const settings::ServerConfig& config) : feed_(config.feed) {
@@ -101,7 +113,8 @@ sequencer::ListedCredentials PublisherAccess::listed() const {
 }
 
 void PublisherAccess::hold_to_restore(sequencer::Controls& controls,
-                                      std::span<const peers::Heartbeat> heartbeats) const {
+                                      std::span<const peers::Heartbeat> heartbeats, const peers::Peers& peers,
+                                      const etcd_log::LogHead& log) const {
   std::vector<std::string>& held = controls.held_to_restore;
   if (held.empty() || heartbeats.size() <= servers_.size() / 2) return;
   const auto is_held = [&](const std::string& name) { return std::ranges::count(held, name) > 0; };
@@ -109,6 +122,7 @@ void PublisherAccess::hold_to_restore(sequencer::Controls& controls,
   for (const peers::Heartbeat& heartbeat : heartbeats) {
     if (is_held(heartbeat.name)) trusted.push_back(heartbeat.credentials);
   }
+  if (trusted.empty()) trusted = last_listed(held, peers, log);
   for (const peers::Heartbeat& heartbeat : heartbeats) {
     if (is_held(heartbeat.name)) continue;
     sequencer::revoke_strangers(controls.publishers, heartbeat.credentials, trusted);

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <set>
 
+#include "server/etcd_log/replicated_log.h"
 #include "server/peers/heartbeat.h"
 #include "server/resp/resp_settings.h"
 #include "server/sequencer/controls.h"
@@ -31,8 +32,10 @@ class PublisherAccess {
   [[nodiscard]] sequencer::ListedCredentials listed() const;
   /// After a restore, each server's settings are judged once, when it is first heard. A credential that the
   /// roster lacks may have been revoked in the lost history, so it is new only if servers that have been
-  /// judged list it too. The broadcaster calls this before update().
-  void hold_to_restore(sequencer::Controls& controls, std::span<const peers::Heartbeat> heartbeats) const;
+  /// judged list it too. If none of those is in touch, what `peers` last heard from them in this `log`
+  /// counts. The broadcaster calls this before update().
+  void hold_to_restore(sequencer::Controls& controls, std::span<const peers::Heartbeat> heartbeats,
+                       const peers::Peers& peers, const etcd_log::LogHead& log) const;
   /// Makes the changes that the broadcaster is to commit.
   void update(sequencer::Controls& controls, std::span<const sequencer::ListedCredentials> heard) const;
   /// Those whose values may remain in the feed, though they can no longer change them.

@@ -35,7 +35,7 @@ struct ThreeServers : testing::Test {
       heard.push_back(servers[server].listed());
       heartbeats.push_back({.name = "s" + std::to_string(server + 1), .credentials = heard.back()});
     }
-    servers[in_touch.front()].hold_to_restore(controls, heartbeats);
+    servers[in_touch.front()].hold_to_restore(controls, heartbeats, peers, log);
     servers[in_touch.front()].update(controls, heard);
     Bytes bytes;
     Writer out(bytes);
@@ -61,6 +61,8 @@ struct ThreeServers : testing::Test {
   }
 
   std::deque<PublisherAccess> servers;
+  peers::Peers peers;
+  etcd_log::LogHead log{.lineage = 12, .ancestors = {{.lineage = 11}}};
   sequencer::Controls controls;
   sequencer::PublisherRoster& roster = controls.publishers;
 };
@@ -187,6 +189,10 @@ struct RestoredServers : ThreeServers {
     std::construct_at(&servers[server], settings({"a", "b", "c"}))->committed(roster);
   }
 
+  void hear_the_first(Lineage lineage) {
+    peers.receive({.name = "s1", .lineage = lineage, .credentials = servers[0].listed()}, Instant());
+  }
+
   [[nodiscard]] bool accepts_c() const {
     const sequencer::Fingerprint credential = sequencer::fingerprint_of(7, "c");
     return roster.contains(credential) && !sequencer::is_revoked(roster, credential);
@@ -205,6 +211,38 @@ TEST_F(RestoredServers, RevokeWhatTheOthersListThoughTheRestoredOneIsNotHeard) {
   for (const std::size_t server : {1, 2}) restart_with_c(server);
   commit({1, 2});
   EXPECT_THAT(admitted_by(1), ElementsAre("a", "b"));
+}
+
+TEST_F(RestoredServers, AcceptWhatAllAreGivenThoughTheRestoredOneFailsAtTheStart) {
+  for (const std::size_t server : {0, 1, 2}) restart_with_c(server);
+  hear_the_first(11);
+  hear_the_first(0);  // It is starting again.
+  commit({1, 2});
+  EXPECT_TRUE(accepts_c());
+}
+
+TEST_F(RestoredServers, RevokeWhatTheRestoredOneLackedWhenItFailedThoughItReturnsWithIt) {
+  for (const std::size_t server : {1, 2}) restart_with_c(server);
+  hear_the_first(12);
+  commit({1, 2});
+  restart_with_c(0);
+  hear_the_first(12);
+  commit({0, 1, 2});
+  EXPECT_THAT(admitted_by(0), ElementsAre("a", "b"));
+}
+
+TEST_F(RestoredServers, RevokeWhatTheRestoredOneListedOnlyBeforeTheRestore) {
+  for (const std::size_t server : {0, 1, 2}) restart_with_c(server);
+  hear_the_first(10);
+  commit({1, 2});
+  EXPECT_THAT(admitted_by(1), ElementsAre("a", "b"));
+}
+
+TEST_F(RestoredServers, AcceptWhatAllAreGivenThoughTheBroadcasterNeverHeardTheRestoredOne) {
+  for (const std::size_t server : {0, 1, 2}) restart_with_c(server);
+  commit({1, 2});
+  commit({1, 2, 0});
+  expect_failure("taken for an old one", [&] { EXPECT_TRUE(accepts_c()) << "taken for an old one"; });
 }
 
 TEST_F(RestoredServers, AcceptWhatAllAreGivenInAStopThoughTheLateOneIsHeardFirst) {

@@ -223,7 +223,7 @@ void ServerCore::carry_out(const failover::Effects& effects) {
     spdlog::info("broadcasting from version {}, in epoch {}", node_.state_machine.version() + 1,
                  *effects.lead);
     ++status_.takeovers;
-    session_.emplace(node_, *effects.lead, clock_, logged_writes_);
+    session_.emplace(node_, marker_.value(), *effects.lead, clock_, logged_writes_);
   }
   if (effects.give_up) node_.learn(node_.state_machine.lineage(), *effects.give_up);
   if (effects.send_after) session_.value().send_after(*effects.send_after);

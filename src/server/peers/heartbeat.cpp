@@ -91,6 +91,7 @@ bool Peers::receive(Heartbeat heartbeat, Instant now) {
     if (known == latest_.end() || known->second.first.credentials != heartbeat.credentials) return false;
     heartbeat.credentials = known->second.first.credentials;
   }
+  if (heartbeat.lineage != 0) last_listed_[heartbeat.name] = {heartbeat.lineage, heartbeat.credentials};
   auto& latest = latest_[heartbeat.name];
   latest = {std::move(heartbeat), now};
   return true;
@@ -108,6 +109,12 @@ std::vector<Heartbeat> Peers::live(Instant now) const {
     if (heartbeat.feed_time) *heartbeat.feed_time += age;
   }
   return heartbeats;
+}
+
+std::optional<Peers::Listed> Peers::last_listed(const std::string& name) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = last_listed_.find(name);
+  return found == last_listed_.end() ? std::nullopt : std::optional(found->second);
 }
 
 }  // namespace kestrel::peers

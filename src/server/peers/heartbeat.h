@@ -48,9 +48,17 @@ class Peers {
   /// Those that are recent, with their clocks moved on to `now`.
   [[nodiscard]] std::vector<Heartbeat> live(Instant now) const;
 
+  struct Listed {
+    Lineage lineage = 0;
+    sequencer::ListedCredentials credentials;
+  };
+  /// By the last heartbeat in which that server had a lineage, however old.
+  [[nodiscard]] std::optional<Listed> last_listed(const std::string& name) const;
+
  private:
   mutable std::mutex mutex_;
   std::map<std::string, std::pair<Heartbeat, Instant>> latest_;
+  std::map<std::string, Listed> last_listed_;
 };
 
 }  // namespace kestrel::peers
