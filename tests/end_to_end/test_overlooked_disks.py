@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import signal
 
 import pytest
 
@@ -285,3 +286,30 @@ def test_a_recovery_does_not_pass_over_a_damaged_disk_that_holds_more(make_feed,
     assert offered_version(behind) < offered_version(best)
     recover(best)
     assert int(feed.start().redis().hget("K0001", "volume")) in volumes
+
+
+def test_a_recovery_does_not_pass_over_a_survivor_that_kept_running(make_feed):
+    feed = make_feed(servers=5)
+    behind, survivor, *lost = feed.servers
+    behind.kill()
+    for volume in range(20):
+        publish(survivor, volume)
+    # The last write may have committed without it, and a read waits until it has caught up.
+    assert survivor.redis().hget("K0001", "volume") == "19"
+    for server in lost:
+        server.signal(signal.SIGSTOP)
+    for server in lost:
+        server.kill()
+        shutil.rmtree(server.data)
+    wait_until(lambda: "waiting for s1, s3, s4, s5" in log_of(survivor), "the loss of the quorum")
+    refusal = kestrel("recover", behind.config, check=False)
+    assert "s2 has not read its disk" in refusal.stderr and "--accept-loss-after" not in refusal.stdout
+    assert "s2 waits for the others" in kestrel("members", behind.config, check=False).stdout
+
+    survivor.stop()
+    survivor.start()
+    behind.start()
+    wait_until(lambda: members(behind)["best_disk"] == "s2", "the best disk")
+    survivor.stop()
+    recover(survivor)
+    assert feed.start().redis().hget("K0001", "volume") == "19"

@@ -78,6 +78,11 @@ struct Members {
               "{} has a damaged log, which may hold the most. `kestrel recover` there shows how much.\n",
               row.name);
         }
+        if (!roster.has_quorum() && row.status && row.status->phase == cluster::Phase::kVoting &&
+            !row.status->writes)
+          fmt::print(
+              "{} waits for the others. If they are lost for good, restart it to see what its disk holds.\n",
+              row.name);
       }
       // Once all answer, their own states say what to do.
       if (best && std::ranges::any_of(roster.rows(), [](const auto& row) { return !row.status; }))

@@ -39,9 +39,14 @@ void check_others(const settings::ServerConfig& config, const cluster::Roster& r
           "Then recover on the one with the later version",
           name));
     }
+    if (status && status->phase != cluster::Phase::kSurveyed) {
+      throw InputError(fmt::format(
+          "{} has not read its disk, which may hold more. Restart it, and see what `kestrel members` then "
+          "names. Leave it stopped only if that disk cannot be used",
+          name));
+    }
     if (!status || !status->position) {
-      const bool surveyed = status && status->phase == cluster::Phase::kSurveyed;
-      fmt::print("{} {}.\n", name, surveyed ? "has no log" : "has not said what it holds, which may be more");
+      fmt::print("{} {}.\n", name, status ? "has no log" : "has not said what it holds, which may be more");
     } else if (holds_more(*status->position, found)) {
       throw InputError(fmt::format("{} holds a better log, up to version {}. Recover there", name,
                                    status->position->head));
