@@ -276,6 +276,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A prefix that ended within a letter failed through a daemon](bugs/half-a-letter-through-a-daemon.md)
 - [The audit took a joining server for a voter](bugs/audit-took-a-joining-server-for-a-voter.md)
 - [A recovery passed over a damaged log that held more](bugs/recovery-passed-over-a-damaged-log.md)
+- [A recovery passed over a survivor that had kept running](bugs/recovery-passed-over-a-running-survivor.md)
 - [A key from an old copy of the root key overwrote the good one](bugs/overwritten-signing-key.md)
 - [`members` named no disk while a server was off, and `status` overlooked added servers](bugs/members-and-status-with-absent-servers.md)
 - [A disk that hangs keeps restarted servers out (open)](bugs/hung-disk.md)
