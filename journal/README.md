@@ -135,6 +135,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Other commands under a used number were acknowledged, and never applied](bugs/other-commands-under-a-used-number.md)
 - [New rules for drafts and holdings misread some ordinary headers](bugs/regressions-in-drafts-and-doubts.md)
 - [The announced cycle is too long in the first turn after a start from an old disk](bugs/announced-cycle-after-an-old-disk.md)
+- [A repair that does not end is not called a weak signal](bugs/endless-repair-not-called-weak.md)
 - [An old permit outranked a history that had gone on](bugs/old-permit-outranked-later-updates.md)
 - [A server whose restore was done again elsewhere could not join](bugs/superseded-permit-kept-its-server-out.md)
 - [A list proved a decimal comma, and a column in millions filled a plain field](bugs/numbers-scaled-by-a-list-or-a-name.md)
