@@ -82,7 +82,7 @@ class Servers:
         self._plan, self._recorder, self._site = plan, recorder, site
         self._folder = plan.scratch / f"site-{site}" if site else plan.feed
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
-        self._joining: set[int] = set()  # Started since the feed was last seen healthy.
+        self._joining: set[int] = set()  # Started, and not yet seen to vote at the end of a wait.
         self.all = list(range(plan.servers))
         self.started_without_quorum: float | None = None
         self._kept_lineages: set[int] = set()
@@ -216,6 +216,7 @@ class Servers:
             raise Stuck(
                 f"{servers} were not on air in 90 s:\n{self.command('members', on=servers[0]).stdout}"
             )
+        self._joining.difference_update(filter(self._votes, servers))
         self._note_reseed()
 
     def _note_reseed(self) -> None:

@@ -88,22 +88,26 @@ def test_only_a_start_beside_too_few_voters_excuses_a_new_lineage(monkeypatch):
     def process(*_, **__):
         return mock.Mock(**{"poll.return_value": None})
 
-    def is_excused(victim, restarted_says, healed=False):
-        """Server 0 restarts, and then the victim does."""
+    def is_excused(victim, restarted_says, wait=None):
+        """Server 0 restarts, and then the victim does. It says that it votes during any wait between."""
         site = Servers(mock.MagicMock(servers=3), mock.Mock())
         site.is_healthy = lambda: True
-        site.status = lambda server: {"log": {"member": restarted_says}}
+        log = {}
+        site.status = lambda server: {"ready": True, "on_air": True, "log": log}
         site.start(*site.all)
         site.await_health("the start")
         for server in (0, victim):
+            log["member"] = restarted_says
             site._processes[server].poll.return_value = -9
             site.start(server)
-            if healed and server == 0:
-                site.await_health("a restart")
+            if wait and server == 0:
+                log["member"] = "voting"
+                wait(site)
         return site.started_without_quorum is not None
 
     monkeypatch.setattr(subprocess, "Popen", process)
     assert is_excused(1, "joining through s2")
     assert not is_excused(1, "voting")
     assert not is_excused(0, "joining through s2")
-    assert not is_excused(1, "no quorum", healed=True)
+    assert not is_excused(1, "no quorum", lambda site: site.await_health("a restart"))
+    assert not is_excused(1, "no quorum", lambda site: site.await_air(0))
