@@ -121,7 +121,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [audit-0.3.0](audit-0.3.0.md) | Audit 0.3.0 from outside, and list the checks that it had eased. | Its list, by weakened-checks |
 | [weakened-checks](weakened-checks.md) | Put back each check that had been eased, or say why not. Several then showed faults of the product. | |
 | [cost-of-fixes-0.4.0](cost-of-fixes-0.4.0.md) | Time the fixes beside 0.3.0. The median acknowledgement is about 5% later. | |
-| [changed-tests-0.4.0](changed-tests-0.4.0.md) | Have a second reader judge every changed test and promise. Each of five readings tightened or put back a few checks. | |
+| [changed-tests-0.4.0](changed-tests-0.4.0.md) | Have a second reader judge every changed test and promise. Each of six readings tightened or put back a few checks. | |
 | [dependencies](dependencies.md) | Check each assumption against the library's source. | On etcd 3.5, by disk-rule |
 | [workloads](workloads.md) | Freeze workloads that do not happen to fit, so that no design learns one market's shape. | |
 | [grid](grid.md) | Measure 66 cells in simulated time. It showed that 0.2.0 waited over 20 s in a burst. | |
@@ -136,21 +136,21 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [New rules for drafts and holdings misread some ordinary headers](bugs/regressions-in-drafts-and-doubts.md)
 - [The announced cycle is too long in the first turn after a start from an old disk](bugs/announced-cycle-after-an-old-disk.md)
 - [A repair that does not end is not called a weak signal](bugs/endless-repair-not-called-weak.md)
+- [A terminal blamed its signal as the servers started again](bugs/weak-signal-at-a-restart.md)
 - [An old permit outranked a history that had gone on](bugs/old-permit-outranked-later-updates.md)
 - [A server whose restore was done again elsewhere could not join](bugs/superseded-permit-kept-its-server-out.md)
+- [Empty batches, repeats and refusals in turn kept a publisher looking live](bugs/signs-of-life-that-wrote-nothing.md)
 - [A list proved a decimal comma, and a column in millions filled a plain field](bugs/numbers-scaled-by-a-list-or-a-name.md)
 - [Some rolls and holdings are still misread after the last fixes](bugs/files-after-the-last-fixes.md)
 - [A roll deleted a key that another source still listed](bugs/roll-deletes-a-shared-key.md)
 - [Expired keys stay after an unnamed source changes its columns](bugs/new-columns-keep-expired-keys.md)
 - [A roll guessed whether an unnamed load was another source's](bugs/unnamed-loads-guessed.md)
 - [A take-over stripped a smaller source of its keys](bugs/take-over-stripped-a-source.md)
-- [A roll did not list some of its file's keys, and another source deleted them](bugs/keys-that-a-roll-did-not-list.md)
 - [An expired key outlives two rolls at once, or a change of name that was cut short](bugs/keys-that-outlive-a-race-or-a-rename.md)
 - [Keys that a spreadsheet or an editor had changed were listed as new ones](bugs/keys-that-an-editor-changed.md)
 - [A roll deleted on a sheet with a date for a key, or with rows filtered out](bugs/dates-for-keys-and-filtered-rows.md)
 - [A load takes a file as written though it is written another way](bugs/files-written-another-way.md)
 - [Keys that a prefixed roll or a correction had joined never expired](bugs/joined-keys-never-expired.md)
-- [An abandoned roll stayed unfinished though its file was rolled again](bugs/rerun-did-not-end-a-roll.md)
 - [A named list of what had traded was refused](bugs/traded-list-refused.md)
 - [Rolls deleted under limits, pages and omissions, and after a cut between rows](bugs/short-files-that-looked-usual.md)
 - [Whole files were refused for a name, a code, a weekday or a section](bugs/names-and-sections-refused-rolls.md)
@@ -177,6 +177,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A terminal with a fast clock is stale until somebody sets it](bugs/016-stale-until-clock-is-set.md)
 - [A wrong server clock can stop publishing, or overrule the right one](bugs/017-wrong-server-clocks.md)
 - [Three servers stop when one is down and another restarts](bugs/018-one-down-and-one-restarted.md)
+- [A disk that hangs keeps restarted servers out](bugs/hung-disk.md)
 - [A starved machine answers almost nothing](bugs/019-starved-machine.md)
 - [A broadcaster with a congested uplink never handed over](bugs/congested-uplink.md)
 - [Monitors that fade or are deaf hold back the pages](bugs/replays-hold-back-pages.md)
@@ -191,6 +192,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [The air is not encrypted](bugs/034-air-is-not-encrypted.md)
 - [Somebody who can send on the link can delay reads](bugs/035-forged-packets-delay-reads.md)
 - [Keys that cannot be withdrawn, and ports without a login](bugs/036-keys-and-open-ports.md)
+- [After a restore, a change of credential locked its publisher out](bugs/change-of-credential-after-a-restore.md)
+- [A key from an old copy of the root key overwrote the good one](bugs/overwritten-signing-key.md)
 - [A closed connection's writes committed over later ones](bugs/051-write-after-close.md)
 - [A sequence numbered from 0 lost its first batch](bugs/052-sequence-from-zero.md)
 - [A range watch beyond the cache went dark at the first removals](bugs/100-range-watch-reserve.md)
@@ -201,16 +204,18 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
 - [The reading of descriptions and remarks was too narrow, and too wide](bugs/holdings-after-the-third-pass.md)
 - [Replays through a lossy uplink used up a large report's 10 s](bugs/last-try-of-a-large-report.md)
-- [Replays through a lossy uplink used up a small report's 10 s](bugs/replays-use-up-the-deadline.md)
 - [Old values outgrow their quarter of a small cache](bugs/old-values-outgrow-a-small-cache.md)
 - [A small cache passes its limit beside large models](bugs/small-cache-with-large-models.md)
 - [The digests of lost rows take a tiny cache past its limit](bugs/digests-of-lost-rows.md)
-- [Scans in a small cache waited for one another for ever](bugs/scans-wait-for-one-another.md)
 - [Large batches on very slow disks leave little acknowledged](bugs/large-batches-on-very-slow-disks.md)
 
 ### Mended
 
 - [A committed number was called refused, and the next batch was lost](bugs/retry-under-narrower-rights.md)
+- [A roll did not list some of its file's keys, and another source deleted them](bugs/keys-that-a-roll-did-not-list.md)
+- [An abandoned roll stayed unfinished though its file was rolled again](bugs/rerun-did-not-end-a-roll.md)
+- [Replays through a lossy uplink used up a small report's 10 s](bugs/replays-use-up-the-deadline.md)
+- [Scans in a small cache waited for one another for ever](bugs/scans-wait-for-one-another.md)
 - [The lists of an empty arena kept a scan from ending](bugs/empty-arena-starves-scans.md)
 - [The announced cycle was too long after a takeover from a lagging bookmark](bugs/cycle-after-a-lagging-bookmark.md)
 - [Full records were passed over as remarks or totals](bugs/records-taken-for-remarks.md)
@@ -270,17 +275,13 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A closed connection's plain write still undid a later one in five ways](bugs/closed-connections-still-undo.md)
 - [A server with a full disk said that it was ready, and refused every write](bugs/ready-with-a-full-disk.md)
 - [The status said healthy of a feed that the next crash or restart would stop](bugs/healthy-until-the-next-crash.md)
-- [After a restore, a change of credential locked its publisher out](bugs/change-of-credential-after-a-restore.md)
-- [Empty batches, repeats and refusals in turn kept a publisher looking live](bugs/signs-of-life-that-wrote-nothing.md)
 - [Loads of an empty file kept a publisher looking live](bugs/empty-file-hid-silence.md)
 - [A pinned valuation put its own time out of reach](bugs/pinned-valuation-spoilt-its-time.md)
 - [A prefix that ended within a letter failed through a daemon](bugs/half-a-letter-through-a-daemon.md)
 - [The audit took a joining server for a voter](bugs/audit-took-a-joining-server-for-a-voter.md)
 - [A recovery passed over a damaged log that held more](bugs/recovery-passed-over-a-damaged-log.md)
 - [A recovery passed over a survivor that had kept running](bugs/recovery-passed-over-a-running-survivor.md)
-- [A key from an old copy of the root key overwrote the good one](bugs/overwritten-signing-key.md)
 - [`members` named no disk while a server was off, and `status` overlooked added servers](bugs/members-and-status-with-absent-servers.md)
-- [A disk that hangs keeps restarted servers out (open)](bugs/hung-disk.md)
 - [`rotate-key` replaced a link with a copy of the root key](bugs/root-key-through-a-link.md)
 - [An interrupted `backup` left a folder behind](bugs/interrupted-backup-left-a-folder.md)
 - [`backup` hung for five minutes when the quorum went](bugs/backup-waited-for-a-version.md)

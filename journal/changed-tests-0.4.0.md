@@ -3,7 +3,7 @@
 A model that wrote none of the changes read every line that the existing tests and checkers lost after e6cc970, and every
 change to the manual. The verdicts are model-made, and by reading unless a run is named. This covers the commits up to 4ed120d,
 and [a later reading](#the-later-reading) covers those from d6d4e7a6 to 262ab3d9. [The last reading](#the-last-reading) of those fixes goes up to 232a023a,
-[a fourth](#the-fourth-reading) covers the fixes after b658a80b, and [a fifth](#the-fifth-reading) those after fcab1f36.
+[a fourth](#the-fourth-reading) covers the fixes after b658a80b, [a fifth](#the-fifth-reading) those after fcab1f36, and [a sixth](#the-sixth-reading) those after 4983a83f.
 
     git diff e6cc970 HEAD --diff-filter=MD -- '*_test.cpp' tests lab/simulate lab/bench/check
     git diff e6cc970 HEAD -- docs README.md
@@ -348,3 +348,62 @@ These verdicts are model-made, and by reading unless a run is named. It ran no p
 
 Every test that the README names is a strict expected failure, and each of those has a row. The README lacked the two cases in which a used number still acknowledges a new batch, and now has them.
 The journal lists each bug once. [One](bugs/retry-under-narrower-rights.md) was listed as open with nothing open in it.
+
+## The sixth reading
+
+A sixth model, which wrote none of the changes, read the same two diffs from 4983a83f to 6529978b. It also read what each commit took from tests that were new in that time.
+These verdicts are model-made, and by reading unless a run is named. No seed changed, and no limit of time or size was raised.
+
+### Looser than needed, and tightened
+
+The audit's "Lineages rise" excused a new lineage only if most processes were down. Since 91a413dc it also does if too few of them vote. That is looser, and
+[the old check was wrong](bugs/audit-took-a-joining-server-for-a-voter.md): the manual says that such a start begins a lineage.
+
+But it took a restarted server's own word until the feed was next healthy, and parts of `keys` and `five` restart server after server in a feed that is never healthy. A quorum that was lost there without cause
+would have been excused. A server that votes once it is on air now counts from then on, whatever it says later. The new case of `test_only_a_start_beside_too_few_voters_excuses_a_new_lineage` failed before that.
+One run of `keys` kept "Lineages rise" through its nine lineages, and [broke another check](bugs/weak-signal-at-a-restart.md).
+
+One gap stays. A server that has not been awaited since its restart is asked just after the next kill, and may deny that it votes while a leader is elected. To ask before the kill would change the scenario's timing.
+
+### Looser or replaced, with need
+
+| Check | Verdict |
+|---|---|
+| `Repair.WaitsLongerForAPromisedReplayWhileReportsAreLostButNotForEver` loses a report in every second, where it lost one in 2.5 s. | Looser, with the same bounds. The old workload demanded the minute of staleness that [was the bug](bugs/replay-awaited-through-short-fades.md). It now has its own test, which allows 12 to 13 s. |
+| `PublisherWatch.ARefusalOfLongAgoDiscountsNoWrite` gives a sign of life from another server. | Looser. Its comment assumed that sign, and to forget a refusal without one was the bug. `OnlyTheFirstRefusedWriteAtEachServerCounts` demands the reverse of the old case. |
+| `InflightBatchesTest.ARequestThatWaitedIsASignOfLife...` gives its batch a command. | The same demands. An empty batch is rightly no sign of life now, and has its own test. |
+| The expected failure that replayed seed 8109756 became `LargeModels.ASmallCacheKeepsItsLimitBesideThem`. | Stricter, since it bounds the excess too. The seed was run again, and still fails with the same figures. The simulation's check is unchanged. |
+| Expected failures with other inputs: `juta` for `miljoner`, and some in `WholeFiles.*` | Each input that went is now in a plain test, and the new ones show that the kind of fault stays. The one for titles and accounts now fails even with the feed's names. |
+| Four planted bugs follow their code to other places. | The same faults. Each was run, and was caught. |
+
+### As strict, or stricter
+
+| Check | Verdict |
+|---|---|
+| The expected failures that became plain tests | The same inputs, and the same demands or more |
+| The holdings' test market, with more tickers and names and a fixed time | With the old market and the old `WholeFiles.*`, 92 of 96 tests passed. The other four said only that an expected failure was gone. |
+| `ThreeServers`, `LongKeys`, `LossyLink` and `Disks` | Their fixtures have new steps or parameters, and the old tests keep their inputs and demands. |
+| `BadWeather.AReadEndsThoughTheMonitorsOfASlowLinkFadeEverySecond`, an expected failure | It reads 20 keys where it read 2, and must still end without the fades. |
+
+### What the manual no longer promises
+
+[The promises](../docs/promises.md) are unchanged.
+
+| Change | Do users lose anything? |
+|---|---|
+| An empty batch, a load of no records and lasting repeats are no signs of life. | Yes: a publisher that used them as its pulse must send `PING ALIVE`. The changelog has the step. |
+| A plain load with no name that adds a key also lists the keys that it corrects. | Yes: those can outlast their expiry, in place of a wrong delete. It is a known issue. The changelog lacked the step, and now has it. |
+| `--take-over` may be refused, and without a name it follows no named source. Keys beyond `--prefix` count as given up. | Yes: a second command or a higher limit, in place of a wrong delete. The changelog now says so. |
+| `status` fails if its settings lack some of the feed's servers. | Yes: a monitor with an old file raises an alarm. The changelog lacked the step, and now has it. |
+| After a restore, credentials may be changed at any time. | No, it promises more. But two orders of events still revoke a new one, and the changelog had lost the step for one of them. It is back. |
+| A recovery needs a restart of each survivor, and a look at each damaged log. | Steps, in place of lost updates |
+| Loss at distant monitors, or a report that is 6 s old, causes a handover. | Little: a storm at the monitors can cause a needless one. |
+| A data folder may hold a signing key. | Little: only after a refused key, and only its owner can read it. |
+| More files are refused, more totals are partial, and the manual lists more assumptions about holdings. | Yes: options and aliases. The assumptions are caveats in place of fixes, and the product made them before. |
+
+No page promised how long a terminal waits for a replay. On a link that flickers it may now give up a hole that it would have waited for, which costs time and no wrong answer.
+
+### The lists of known issues
+
+Every test that the README names is a strict expected failure, and each of those has a row. The journal listed four bugs with an expected failure as mended, and four mended ones as open.
+One or two respelled keys in a plain load were open with neither a test nor a row, and now have both. Three faults that the audit found have a line in the README and no expected failure.

@@ -25,7 +25,7 @@ The first test of the sale passed without the fix, because its only line was dou
 
 Some of these were [fixed later](holdings-deductions-and-accents.md).
 
-No fix was tried for these, since each needs a new rule and no tester could have checked it. Each test is an expected failure.
+No fix was tried for these, since each needs a new rule and no tester could have checked it. The first test has since become a plain one, and the others are expected failures.
 
 | File | Result | Test |
 |---|---|---|

@@ -12,4 +12,4 @@
 **What was weighed.** A new spelling of the URL would only make etcd refuse the stale list, and etcd cannot be told whom to ask. So the hung voter would have to be removed while its supervisor answers.
 A supervisor that stopped waiting for its member would next hang in reading the disk. Both need a new state in the rule for old disks, and in its model.
 
-**Tests.** The two expected failures in `test_hung_disk.py`.
+**Tests.** `test_one_of_five_rejoins_while_the_disk_of_the_first_hangs` and `test_a_server_whose_disk_hangs_can_be_stopped_and_replaced` are strict expected failures.

@@ -20,7 +20,7 @@ its file has the bytes of prices that lost their zeros.
 **What stays.** A commented-out row passes in a file that also has a listed key with the mark, and so do six or more whose keys the feed lacks. One or two respelled keys in a plain load
 are still listed. A key with a remark, such as `GE (1)`, is another key, since `NIFTY (APR)` may follow `NIFTY (MAR)` on any day.
 The marks of a missing value are a list, and `TRUE` and `NA` are not on it, since they are tickers.
-`test_a_roll_deletes_no_record_whose_key_became_one_that_may_be_real` is a strict expected failure.
+`test_a_roll_deletes_no_record_whose_key_became_one_that_may_be_real` and `test_one_or_two_respelled_keys_make_no_second_records` are strict expected failures.
 
 **Tests.** `OddRow.ThatIsCommentedOutMakesNoRecord`, `IsNoneWhoseSourceHasKeysThatStartLikeAComment` and `ThatIsATrailerUnderAnUnknownWordMakesNoRecord`;
 `test_a_failed_lookup_or_a_footnote_in_place_of_a_key_stops_a_roll` and `test_keys_that_a_spreadsheet_has_respelled_make_no_second_records`.

@@ -26,7 +26,7 @@ We put that line under each of 31,760 names: those in the real lists, Nasdaq's a
 | 4,653 short names of common shares, by the feed's name | 182 | 92 |
 | 2,258 exchange-traded funds, as 40 under `Fixed Income`, which is right | 2,223 | 2,217 |
 
-91 of the 92 are named as funds or trusts that hold debts, and the other is a share that the list itself calls `Pfd 3`. A bond of such a fund still passes, if its price is within 25% of the fund's share's (`WholeFiles.ABondOfWhatSeemsAFundIsNotValuedAsShares`, an expected failure).
+91 of the 92 are named as funds or trusts that hold debts, and the other is a share that the list itself calls `Pfd 3`. A bond of such a fund still passes, if its price is within 25% of the fund's share's, or [5% since](holdings-deductions-and-accents.md) (`WholeFiles.ABondWithTheVeryLineOfAFundIsNotValuedAsShares`, an expected failure).
 Asking every name with `Fund` to say what debts it holds doubted 155 more exchange-traded funds, so we kept the rule for the last word.
 The cost is a question for `Invesco Preferred` with no figures in a feed with no names.
 The tests are `WholeFiles.OneWordOfDebtOrOfFundsInACompanysNameMakesNoFund` and `AFundHousesOwnBondIsNotItsFund`.

@@ -163,6 +163,15 @@ def test_keys_that_a_spreadsheet_has_respelled_make_no_second_records(feed_of, t
     assert listed(feed.redis()) > set(stripped)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="so few look like new listings")
+@pytest.mark.parametrize("respelled", [["700"], ["700", "5"]])
+def test_one_or_two_respelled_keys_make_no_second_records(feed_of, tmp_path, respelled):
+    keys = [*KEYS, "00700", "00005"]
+    feed = feed_of(prices(keys))
+    load(feed, saved(tmp_path, prices(KEYS + respelled)), check=False)
+    assert listed(feed.redis()) == set(keys)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing compares how two files are written")
 @pytest.mark.parametrize(
     "first, then, field",
