@@ -11,7 +11,7 @@ import pytest
 import redis
 
 from harness import DEADLINE_S, kestrel, wait_until
-from server_rig import edit_settings, members, standbys, wait_for_successor
+from server_rig import edit_settings, members, send_batch, standbys, wait_for_successor
 
 TWO_PUBLISHERS = ("--publisher", "kept", "--publisher", "gone")
 
@@ -226,9 +226,13 @@ def test_a_restore_revokes_a_credential_that_only_a_late_server_lists(make_feed,
 
 
 def restore_without_the_last_server(feed, backup):
-    first, *_, late = feed.servers
-    kestrel("backup", "--config", first.config, backup)
+    kestrel("backup", "--config", feed.servers[0].config, backup)
     feed.kill()
+    restore_and_start_without_the_last(feed, backup)
+
+
+def restore_and_start_without_the_last(feed, backup):
+    first, *_, late = feed.servers
     kestrel("restore", "--config", first.config, backup, "--publishers", "kept,gone")
     present = feed.servers[:-1]
     for server in present:
@@ -337,3 +341,71 @@ def test_a_new_credential_outlasts_a_crash_of_the_restored_server_at_the_start(m
         time.sleep(0.1)
     feed.start()
     assert_renewed(feed, "gone", old)
+
+
+@pytest.mark.parametrize("in_backup", [False, True])
+@pytest.mark.parametrize("narrow", ['key_prefixes = ["K"]', 'fields = ["bid"]'])
+def test_a_restore_keeps_withdrawn_rights_from_a_server_with_old_settings(
+    make_feed, tmp_path, narrow, in_backup
+):
+    """Either the backup or the restored server knows of the withdrawal. Of those that start, one does."""
+    feed = make_feed(*TWO_PUBLISHERS, servers=3)
+    (first, second, away), backup = feed.servers, tmp_path / "feed.backup"
+    informed, stale = (second, first) if in_backup else (first, second)
+
+    def back_up():
+        wait_until(lambda: writes(feed, stale, "kept"), "a write")
+        kestrel("backup", "--config", first.config, backup)
+
+    def is_denied():
+        try:
+            client(feed, stale, "kept").hset("other", "ask", 1)
+        except redis.ResponseError as error:
+            return "may not change" in str(error)
+        return False
+
+    if not in_backup:
+        back_up()
+    for server in (informed, away):
+        edit_settings(server, r'^name = "kept"', f'name = "kept"\n{narrow}')
+        reload(server)
+    wait_until(is_denied, "the rights to commit")
+    if in_backup:
+        back_up()
+    feed.kill()
+    restore_and_start_without_the_last(feed, backup)
+    wait_until(lambda: writes(feed, stale, "kept"), "a write")
+    assert is_denied()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Receipts are kept by the publisher's name")
+def test_a_batch_applies_once_though_its_publisher_is_renamed_before_the_retry(make_feed):
+    feed = make_feed(*TWO_PUBLISHERS)
+    (server,), secret = feed.servers, credential(feed, "kept")
+    send_batch(client(feed, server, "kept"), "run", 1, "K0001", 1)
+    client(feed, server, "gone").hset("K0001", "volume", 2)
+    edit_settings(server, r'^name = "kept"', 'name = "renamed"')
+    reload(server)
+    send_batch(server.redis(username="renamed", password=secret), "run", 1, "K0001", 1)
+    assert client(feed, server, "gone").hget("K0001", "volume") == "2"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The broadcaster's own list decides")
+def test_one_servers_old_list_does_not_forget_a_removed_publisher(make_feed):
+    feed = make_feed(*TWO_PUBLISHERS, servers=3)
+    stale, *others = feed.servers
+    # It missed the edit that took the name off the list, when the publisher came back.
+    edit_settings(stale, r"^name =", 'forgotten_publishers = ["gone"]\nname =')
+    reload(stale)
+    wait_until(lambda: writes(feed, stale, "gone"), "a write")
+    remove(others, "gone")
+    wait_until(lambda: not admits(feed, stale, "gone"), "the revocation")
+
+    def broadcasts():
+        kestrel("handover", "--config", stale.config, "--to", stale.name, check=False)
+        return feed.broadcaster() is stale
+
+    wait_until(broadcasts, "the handover")
+    for _ in range(2):
+        wait_until(lambda: writes(feed, stale, "kept"), "a write")
+    assert silent_on_air(feed) == ["gone"]

@@ -10,10 +10,7 @@ namespace kestrel::engine {
 namespace {
 
 sequencer::Rights rights_of(const resp::PublisherAccount& account) {
-  sequencer::Rights rights{account.key_prefixes, account.fields};
-  std::ranges::sort(rights.key_prefixes);
-  std::ranges::sort(rights.fields);
-  return rights;
+  return sequencer::rights_of(account.key_prefixes, account.fields);
 }
 
 /// A heartbeat from before the restore may list what the operator has deleted since.

@@ -68,11 +68,28 @@ Fingerprint fingerprint_of(FeedId feed, std::string_view credential) {
   return short_digest(salted);
 }
 
+Rights rights_of(std::vector<std::string> key_prefixes, std::vector<std::string> fields) {
+  std::ranges::sort(key_prefixes);
+  std::ranges::sort(fields);
+  return {std::move(key_prefixes), std::move(fields)};
+}
+
 std::uint64_t digest_of(const Rights& rights) {
   Bytes bytes;
   Writer out(bytes);
   write_rights(out, rights);
   return short_digest(bytes);
+}
+
+bool covers(const Rights& wider, const Rights& rights) {
+  const auto is_within = [&](const std::string& prefix) {
+    return std::ranges::any_of(wider.key_prefixes,
+                               [&](const std::string& each) { return prefix.starts_with(each); });
+  };
+  const bool keys = wider.key_prefixes.empty() ||
+                    (!rights.key_prefixes.empty() && std::ranges::all_of(rights.key_prefixes, is_within));
+  return keys && (wider.fields.empty() ||
+                  (!rights.fields.empty() && std::ranges::includes(wider.fields, rights.fields)));
 }
 
 bool is_revoked(const PublisherRoster& roster, Fingerprint credential) {

@@ -19,6 +19,12 @@ void check_names(const settings::ServerConfig& config, const std::vector<std::st
   }
 }
 
+/// The servers that start may have no majority for any rights. Only a majority may widen them.
+void withdraw_rights(sequencer::KnownCredential& known, const settings::PublisherConfig& publisher) {
+  sequencer::Rights checked = sequencer::rights_of(publisher.key_prefixes, publisher.fields);
+  if (!known.rights || !sequencer::covers(checked, *known.rights)) known.rights = std::move(checked);
+}
+
 }  // namespace
 
 void keep_revocations_on_disk(const settings::ServerConfig& server, checkpoint::Checkpoint& backup) {
@@ -53,6 +59,7 @@ std::vector<std::string> settle_credentials(const settings::ServerConfig& server
     if (roster[credential].revoked || (confirmed && std::ranges::count(*confirmed, publisher.name) == 0))
       continue;
     accepted[credential] = {publisher.name};
+    withdraw_rights(roster[credential], publisher);
     names.push_back(publisher.name);
   }
   if (!confirmed && !names.empty()) {
