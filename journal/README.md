@@ -281,6 +281,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [The audit took a joining server for a voter](bugs/audit-took-a-joining-server-for-a-voter.md)
 - [A recovery passed over a damaged log that held more](bugs/recovery-passed-over-a-damaged-log.md)
 - [A recovery passed over a survivor that had kept running](bugs/recovery-passed-over-a-running-survivor.md)
+- [Withdrawn rights after a restore, a renamed publisher, and one server's list of forgotten ones](bugs/old-settings-and-renamed-publishers.md)
 - [`members` named no disk while a server was off, and `status` overlooked added servers](bugs/members-and-status-with-absent-servers.md)
 - [`rotate-key` replaced a link with a copy of the root key](bugs/root-key-through-a-link.md)
 - [An interrupted `backup` left a folder behind](bugs/interrupted-backup-left-a-folder.md)
