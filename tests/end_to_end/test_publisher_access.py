@@ -28,7 +28,12 @@ def admits(feed, server, name):
     try:
         return client(feed, server, name).ping()
     except redis.RedisError as error:
-        assert re.search("WRONGPASS|invalid username-password", str(error))
+        refused = "WRONGPASS|invalid username-password"
+        if not re.search(refused, str(error)):
+            # A login that comes just before a revocation is cut off, and the next is refused.
+            assert re.search("closed by server|reset by peer|Broken pipe", str(error))
+            with pytest.raises(redis.RedisError, match=refused):
+                client(feed, server, name).ping()
         return False
 
 
