@@ -43,5 +43,22 @@ TEST(FirstTurn, TheAnnouncedCycleCoversIt) {
   expect_failure("too short", [&] { EXPECT_GE(feed.desk.status(feed.now).cycle, 8s) << "too short"; });
 }
 
+TEST(FirstTurn, AfterAStartFromAnOldDiskIsAnnouncedAtMostAQuarterTooLong) {
+  // Updates take much of the air until the disk is copied, so the waits in its log are long.
+  NoisyFeed feed({.records = 2000,
+                  .record_bytes = 200,
+                  .updates_per_batch = 14,
+                  .bits_per_second = 1'000'000,
+                  .cache_bytes = 8'000'000});
+  feed.run(16s);
+  Exchange::Disks copy = feed.exchange.copy_disks();
+  feed.sizes.updates_per_batch = 0;
+  feed.run(15s);
+  feed.exchange.cycles().check_announcements();
+  feed.exchange.restart_all_from(std::move(copy), feed.now + 1s);
+  feed.run(25s);
+  expect_failure("was announced", [&] { feed.exchange.cycles().check_announcements(); });
+}
+
 }  // namespace
 }  // namespace kestrel::lab::simulate

@@ -83,6 +83,39 @@ def test_a_terminal_whose_slow_clock_is_corrected_answers(feed, tmp_path):
     assert 0 < age_of(json.loads(output)) < 30
 
 
+def is_ignoring(status):
+    return status.get("cause") == "old_lineage"
+
+
+@pytest.fixture
+def outranked(make_feed, tmp_path):
+    """A restored feed, and a daemon that has heard a higher lineage whose disk has since been lost."""
+    feed, state, backup = make_feed(), tmp_path / "terminal", tmp_path / "backup"
+    (server,) = feed.servers
+    kestrel("backup", "--config", server.config, backup)
+    server.stop()
+    kestrel("restore", "--config", server.config, backup, "--above-lineage", 2**52)
+    feed.start()
+    kestrel("read", "K0001", "--config", feed.terminal_config, "--state", state)
+    server.stop()
+    shutil.rmtree(server.data)
+    kestrel("restore", "--config", server.config, backup)
+    feed.start()
+    with Daemon(feed, state) as daemon:
+        wait_until(lambda: (now := daemon.call("/v1/status")[1])["state"] == "live" or is_ignoring(now))
+        yield feed, daemon
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="servers hear nothing from terminals")
+def test_a_restore_that_terminals_ignore_acknowledges_no_write(outranked):
+    feed, daemon = outranked
+    try:
+        feed.redis().hset("K0001", "volume", 1)
+    except redis.ResponseError:
+        return
+    assert not is_ignoring(daemon.call("/v1/status")[1])
+
+
 def test_a_terminal_that_hears_only_a_replaced_lineage_says_so(make_feed, tmp_path):
     import kestrel as package
 

@@ -76,6 +76,17 @@ def test_a_run_that_reuses_a_name_has_none_of_its_pipeline_acknowledged_or_appli
     assert volumes() == ["2"] * 4
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the bytes of a retry")
+def test_a_later_run_with_the_same_name_and_commands_is_applied_or_refused(feed):
+    send_batch(feed.redis(), "daily", 1, "daily", 0)
+    feed.redis().hset("daily", "volume", 500)
+    try:
+        send_batch(feed.redis(), "daily", 1, "daily", 0)
+    except redis.ResponseError:
+        return
+    assert feed.redis().hget("daily", "volume") == "0"
+
+
 def test_a_load_goes_on_if_the_batch_that_it_withdraws_has_committed(make_feed, tmp_path):
     feed = make_feed()
     (tmp_path / "file.csv").write_text("symbol,volume\nK0001,11\nK0002,12\n")

@@ -1,6 +1,7 @@
 // What a terminal blames when the servers stop committing, and when its own link fails.
 #include <gmock/gmock.h>
 
+#include "expected_failure.h"
 #include "terminal/core/test_rig.h"
 #include "terminal/reception/signal_watch.h"
 
@@ -67,6 +68,22 @@ TEST(SignalWatch, CallsASignalWeakOnlyIfPacketsGoOnArrivingAfterTheLastBlock) {
     const std::string reason = watch.trouble(last_block + 3100ms).value_or(core::Pending()).reason;
     EXPECT_EQ(reason.starts_with("the signal is too weak"), packets_go_on == 3s) << reason;
   }
+}
+
+TEST(SignalWatch, DoesNotCallTheFirstPacketsAfterACrashAWeakSignal) {
+  core::SignalWatch watch;
+  wire::ReceiverCounters counters;
+  const Instant crash(1000s);
+  counters.datagrams = counters.blocks = counters.report_blocks = 1;
+  watch.observe(counters, 0, crash);
+  ++counters.blocks_lost;  // The one that the sender left unfinished.
+  watch.observe(counters, 0, crash + 1s);
+  const Instant back = crash + 3500ms;
+  const auto reason = [&] { return watch.trouble(back).value_or(core::Pending()).reason; };
+  ASSERT_THAT(reason(), HasSubstr("the servers have stopped"));
+  ++counters.datagrams;
+  watch.observe(counters, 0, back);
+  expect_failure("spoiling every report", [&] { EXPECT_THAT(reason(), Not(HasSubstr("too weak"))); });
 }
 
 }  // namespace

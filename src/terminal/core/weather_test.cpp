@@ -1,6 +1,7 @@
 // A broadcaster and a terminal under fades and heavy loss.
 #include <gmock/gmock.h>
 
+#include "expected_failure.h"
 #include "terminal/core/test_traffic.h"
 
 namespace kestrel::terminal_testing {
@@ -317,6 +318,23 @@ TEST_F(HopelessWeather, IsNotClaimedOfOneLongFade) {
   const core::ReadId read = open_records();
   rig.black_out(40s);
   EXPECT_EQ(share_called_weak(read, 30s), 0);
+}
+
+TEST(EndlessRepair, IsNamedAWeakSignal) {
+  Rig rig(noisy_store(kRecords, 20), 8'000'000, 1'000'000);
+  tick_prices(rig, 40);
+  rig.run(10s);
+  ASSERT_EQ(rig.status().condition, core::Condition::kLive);
+  rig.loss = 0.65;
+  rig.run(5s);
+  bool is_clear = false;
+  for (const Instant end = rig.now + 20s; !is_clear && rig.now < end; rig.run(100ms)) {
+    const core::Condition condition = rig.status().condition;
+    is_clear = condition == core::Condition::kLive || condition == core::Condition::kWeakSignal;
+  }
+  expect_failure("neither live nor weak", [&] { EXPECT_TRUE(is_clear) << "neither live nor weak"; });
+  rig.loss = 0.01;
+  EXPECT_TRUE(rig.read({.keys = rig.some_keys(10, kRecords)}, 60s));
 }
 
 class BusyWeather : public testing::TestWithParam<std::uint64_t> {};

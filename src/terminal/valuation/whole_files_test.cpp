@@ -194,8 +194,14 @@ TEST(WholeFiles, AdviceWithTheColumnsOfATradeMakesNoShort) {
 
 TEST(WholeFiles, ASaleBesideSharesOwnedOrASmallStakeIsInDoubt) {
   for (const char* text : {"Symbol,Shares Owned,Shares Sold,Price,Value / AAA,10,4,10,100",
+                           "Symbol,Quantity,Sold Qty,Price,Value / AAA,10,40,10,100",
                            "Symbol,Quantity,Price,Value,My Share / AAA,10,10,100,5%"})
     expect_failure("as it stands", [&] { EXPECT_NE(worth(text), "100 USD") << "as it stands"; });
+}
+
+TEST(WholeFiles, HalvesThatFitTheLinesWeightsAreInDoubt) {
+  const char* text = "Symbol,Quantity,Price,Value,Share / AAA,10,10,100,50% / BBB,5,20,100,50%";
+  expect_failure("as weights", [&] { EXPECT_NE(worth(text), "200 USD") << "as weights"; });
 }
 
 TEST(WholeFiles, AHarmlessSecondCountIsNoDoubt) {
@@ -345,6 +351,12 @@ TEST(WholeFiles, ACoinOrAContractUnderASharesTickerIsInDoubt) {
     EXPECT_EQ(File{.text = text}.value_with_feeds_names(), "100 USD") << text;
 }
 
+TEST(WholeFiles, WholeCoinsUnderTheTickerOfTheirFundAreInDoubt) {
+  const File file{.text = "Symbol,Quantity / AAPL,10 / BTC,2"};
+  expect_failure("as the fund",
+                 [&] { EXPECT_NE(file.value_with_feeds_names(), "2020 USD") << "as the fund"; });
+}
+
 TEST(WholeFiles, AHarmlessNoteOrColumnThatSoundsLikeAnotherKindIsNoDoubt) {
   for (const char* text :
        {"Symbol,Quantity,Price,Value,Notes / AAA,10,10,100,Transferred to IRA",
@@ -417,6 +429,11 @@ TEST(WholeFiles, AnotherSecurityUnderTheSameTickerIsNotValuedAsTheFeeds) {
   expect_doubt(File{.text = "Symbol,Name,Quantity / KO,Kappa Oil Ltd,40"}.value());
   for (const std::string row : {"AAPL,Recibo Apple Inc,40", "KO,卡帕石油,40", "KO,Kappa,40"})
     expect_doubt(File{.text = "Symbol,Name,Quantity / " + row}.value_with_feeds_names());
+}
+
+TEST(WholeFiles, PoundsAreInDoubtBesideAPriceThatMayBeInPence) {
+  const std::string total = worth("Symbol,Quantity,Currency / SHEL,1000,GBP", {}, "", R"({"price": "last"})");
+  expect_failure("as pounds", [&] { EXPECT_NE(total, "25000 GBP") << "as pounds"; });
 }
 
 TEST(WholeFiles, AForwardWithABankIsNoCash) {
