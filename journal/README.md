@@ -133,6 +133,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 ### Open, wholly or in part
 
 - [Other commands under a used number were acknowledged, and never applied](bugs/other-commands-under-a-used-number.md)
+- [Whole coins, halves, a large sale and pence give wrong totals](bugs/coins-halves-and-pence.md)
 - [New rules for drafts and holdings misread some ordinary headers](bugs/regressions-in-drafts-and-doubts.md)
 - [The announced cycle is too long in the first turn after a start from an old disk](bugs/announced-cycle-after-an-old-disk.md)
 - [A repair that does not end is not called a weak signal](bugs/endless-repair-not-called-weak.md)

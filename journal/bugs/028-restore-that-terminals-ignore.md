@@ -10,4 +10,4 @@ higher lineage aired, and then those servers were lost. The restore has the same
 so it acknowledges in both or in neither. Nor may terminals give way, or a stolen key or a replay would take them back.
 
 **What to do.** Give the restore the current `root.key`, check a reference terminal afterwards, and use `--above-lineage` if
-it says `old_lineage`. There is no expected failure, since no program could pass it.
+it says `old_lineage`. The expected failure `test_a_restore_that_terminals_ignore_acknowledges_no_write` shows it, though no program could pass it.

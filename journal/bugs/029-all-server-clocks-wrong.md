@@ -10,4 +10,4 @@ that starts on a link late by the same time gets the same bytes, at the same rea
 from right servers. It must answer in the second case, so it answers in the first. Only a round trip or another source of
 time tells them apart.
 
-**What to do.** Run NTP on the servers. There is no expected failure, since no program could pass it.
+**What to do.** Run NTP on the servers. The expected failure `LateLink.GivesNoOldAnswerThoughTheServersClocksAreAheadByAsMuch` shows the worst case, though no program could pass it.

@@ -9,5 +9,5 @@ older than they say, and with an old or empty state folder they can go backwards
 A delay that grows no faster than a clock may drift is the same case, bit by bit. An unsynchronised terminal forgives up to
 1.1 s of it an hour, since it would otherwise go stale from its own drift.
 
-**What to do.** Synchronise the terminal's clock, or raise `clock_bound_ms` to what it may really be off by. There is no
-expected failure, since no program could pass it.
+**What to do.** Synchronise the terminal's clock, or raise `clock_bound_ms` to what it may really be off by. To the terminal
+it is the same as [servers whose clocks are ahead](029-all-server-clocks-wrong.md), and that expected failure shows it.

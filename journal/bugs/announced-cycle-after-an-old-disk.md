@@ -12,4 +12,5 @@ which is right after a restart. It cannot know that its disk is old, and that a 
 
 **What was weighed.** To forget the waits at every start would shorten the cycle after an ordinary restart, and abort snapshots. No fix was tried, and the audit's check is unchanged.
 
-**No expected failure shows it,** since it depends on where in its turn the disk was copied.
+**Test.** `FirstTurn.AfterAStartFromAnOldDiskIsAnnouncedAtMostAQuarterTooLong` is an expected failure. It copies the disks while updates make the turn long, and starts from them once the
+updates have stopped: 10.5 s is announced against a real 6.6. Under a steady load, the simulation passed the quarter after 5 of 20 copies, and only just.

@@ -7,4 +7,7 @@ where the manual promises `weak_signal`. No answer was wrong, and every other pr
 
 **Likely cause,** from the code alone. `RepairWatch` says that it is losing only if the packets that it lacks grew in four of five seconds. Where repair about keeps pace, they need neither grow nor run out.
 
-**No fix was tried,** and no expected failure shows it. A limit on how long a repair may go without gaining would be the thing to try, against the audit's "No false weak signal".
+**Test.** `EndlessRepair.IsNamedAWeakSignal` is an expected failure. At 1 Mbit/s and 65% loss, three draws of three went 43 s or more with the terminal neither live nor weak, and one with
+twice the updates went over 100 s. Each had given up a gap, so a terminal that never catches up after a skip is of this kind too.
+
+**No fix was tried.** A limit on how long a repair may go without gaining would be the thing to try, against the audit's "No false weak signal".

@@ -5,6 +5,9 @@
 **How it showed.** All servers were killed, and one sent again about 3 s later. At that moment one read on a terminal with no loss was stale with
 "the signal is too weak: packet loss is spoiling every report". The cause was `no_signal`, as it should be, and no answer was wrong.
 
-**Likely cause,** from the code alone. A block that the killed sender left unfinished counts as lost for 10 s. `SignalWatch` then sees packets again before their first report is whole.
+**Likely cause.** A block that the killed sender left unfinished counts as lost for 10 s. `SignalWatch` then sees packets again before their first report is whole.
 
-**What was tried.** Two scripted stops of 3.5 s in the core's rig did not show it, so it has no expected failure. No fix was tried, and the audit's check is unchanged.
+**What was tried.** Two scripted stops of 3.5 s in the core's rig did not show it. No fix was tried, and the audit's check is unchanged.
+
+**Test.** `SignalWatch.DoesNotCallTheFirstPacketsAfterACrashAWeakSignal` is an expected failure. It gives `SignalWatch` the counts of that likely cause, and gets the audit's message.
+A fix would count its second of packets without a report from the end of a silence. `CallsASignalWeakOnlyIfPacketsGoOnArrivingAfterTheLastBlock` would then need packets throughout its 3 s.
