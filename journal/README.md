@@ -214,6 +214,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 - [A committed number was called refused, and the next batch was lost](bugs/retry-under-narrower-rights.md)
 - [A roll did not list some of its file's keys, and another source deleted them](bugs/keys-that-a-roll-did-not-list.md)
+- [Late rules deleted a live key, misread currencies and refused whole files](bugs/late-rules-for-rolls-and-drafts.md)
 - [An abandoned roll stayed unfinished though its file was rolled again](bugs/rerun-did-not-end-a-roll.md)
 - [Replays through a lossy uplink used up a small report's 10 s](bugs/replays-use-up-the-deadline.md)
 - [Scans in a small cache waited for one another for ever](bugs/scans-wait-for-one-another.md)

@@ -7,7 +7,7 @@
 | `draft` on `Price (USD or CAD)` or `Price (GBp unless stated)` ignored a right column of currencies, and totals were wrong and complete. | Any code at the end of the header, or any word for pence, outranked the column. | A remark that allows several currencies names none. If it speaks of pence, no rules are proposed. |
 | Open orders under `Qty to Fill` counted as held, and the total was complete. | Any count with `Fill` was taken for what had been filled. | Not with `to` or `left`. |
 | A list of trades with a running `Balance Units` was partial. | The balance was taken for a second count. | It is no doubt if the list has sales, and each balance is the sum of its symbol's trades so far, in either order. |
-| `Avg Cost (JPY)` on American shares was partial. | The cost was compared with the price as if in one currency. | A cost in such a small unit is not compared with a price in another. |
+| `Avg Cost (JPY)` on American shares was partial. | The cost was compared with the price as if in one currency. | It is open. Not comparing such a cost [gave a wrong total](late-rules-for-rolls-and-drafts.md), and was undone. |
 | An `Exercise Price` of `$0.00` made a line an option. | Only a bare zero meant none. | A zero with a currency does too. |
 | An award counted before its day, if that was spelt `15-03-2028` or with a time, or headed `Vesting`. This was older. | Those forms were not read. | They are. |
 
@@ -18,7 +18,5 @@ Three older cases stay wrong and complete, since each has just the columns of an
 `Shares Owned` beside `Shares Sold` is usually net, and a stake under 10% looks like a weight. No rule was tried for them. The expected failures are `AHarmlessSecondCountIsNoDoubt`,
 `AdviceWithTheColumnsOfATradeMakesNoShort` and `ASaleBesideSharesOwnedOrASmallStakeIsInDoubt`.
 
-**Cost.** A future under a share's ticker, with only a cost in yen, is no longer doubted for that cost.
-
 **Tests.** `Draft.TakesNoCurrencyFromAHeaderThatAllowsSeveral`, and in `WholeFiles`, `WhatAnOrderHasYetToFillIsNotTakenForItsFill`, `ARunningBalanceThatTheTradesBearOutIsNoDoubt`, `ADayOfVestingMayHaveDashesOrATime`
-and `ACostInYenOrAnExercisePriceOfNothingIsNoDoubt`. Each failed without its fix.
+and `AnExercisePriceOfNothingIsNoDoubt`. Each failed without its fix.

@@ -123,6 +123,14 @@ def test_keys_that_are_dates_come_and_go(feed_of, tmp_path):
         assert listed(feed.redis()) == set(keys)
 
 
+@pytest.mark.parametrize("form", ["{} 2027", "25-{}-2027"])
+def test_may_follows_months_whose_names_are_written_in_full(feed_of, tmp_path, form):
+    march, april, may = ("FUT:" + form.format(month) for month in ("March", "April", "May"))
+    feed = feed_of(prices([*KEYS, march, april]))
+    roll(feed, tmp_path, prices([*KEYS, april, may]))
+    assert listed(feed.redis()) == {*KEYS, april, may}
+
+
 def numbered(keys, kept=slice(None), column="No", start=1):
     rows = [f"{key},{n},9.25\n" for n, key in enumerate(keys, start)]
     return f"Symbol,{column},Close\n" + "".join(rows[kept])
@@ -140,6 +148,17 @@ def test_a_roll_deletes_nothing_if_its_row_numbers_show_that_rows_are_missing(
     assert listed(feed.redis()) == set(KEYS)
     roll(feed, tmp_path, numbered(KEYS[5:], column=column, start=start))
     assert listed(feed.redis()) == set(KEYS[5:])
+
+
+@pytest.mark.parametrize("unused", [1, 17])
+def test_a_standing_gap_in_row_numbers_shows_no_missing_row(feed_of, tmp_path, unused):
+    def with_gap(keys):
+        return numbered([*keys[: unused - 1], "GAP", *keys[unused - 1 :]]).replace(f"GAP,{unused},9.25\n", "")
+
+    feed = feed_of(with_gap(KEYS))
+    for keys in (KEYS[1:], [*KEYS[3:], "NEW"]):
+        roll(feed, tmp_path, with_gap(keys))
+        assert listed(feed.redis()) == set(keys)
 
 
 def test_repeated_keys_and_numbers_that_stay_with_their_records_show_no_missing_rows(feed_of, tmp_path):

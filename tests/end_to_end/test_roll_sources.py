@@ -230,6 +230,14 @@ def test_a_roll_lists_its_files_keys_beyond_its_prefix(master, tmp_path):
     assert rolls(master, tmp_path, table(KEYS[6:])) == {*KEYS[:5], *KEYS[6:], *PAIRS}
 
 
+@pytest.mark.parametrize("first", [[], ["--replace", "--prefix", "EQ:B"]])
+def test_a_key_beyond_a_rolls_prefix_stays_while_another_file_of_its_source_has_it(master, tmp_path, first):
+    load(master, saved(tmp_path, table(KEYS[:5] + OTHERS, "close")), "--source", "b", *first)
+    rolls(master, tmp_path, table(KEYS[5:9] + PAIRS, "close"), "--source", "b", "--prefix", "FX:")
+    assert rolls(master, tmp_path, table(KEYS[10:])) == {*KEYS[:9], *KEYS[10:], *OTHERS, *PAIRS}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be in another file of that source")
 @pytest.mark.parametrize("name", [[], ["--source", "b"]])
 def test_a_key_beyond_a_rolls_prefix_expires_once_both_sources_have_dropped_it(master, tmp_path, name):
     def roll_pairs(keys):
@@ -239,6 +247,12 @@ def test_a_key_beyond_a_rolls_prefix_expires_once_both_sources_have_dropped_it(m
     assert rolls(master, tmp_path, table(KEYS[2:])) == {*KEYS, *PAIRS}
     assert roll_pairs(KEYS[1:4]) == set(KEYS), "it deletes nothing beyond its prefix"
     assert rolls(master, tmp_path, table(KEYS[5:])) == {*KEYS[1:4], *KEYS[5:], *PAIRS}
+
+
+def test_a_roll_without_its_prefix_deletes_the_expired_keys_beyond_it(master, tmp_path):
+    rolls(master, tmp_path, table(KEYS[:5] + PAIRS, "close"), "--source", "b", "--prefix", "FX:")
+    rolls(master, tmp_path, table(KEYS[1:]))
+    assert rolls(master, tmp_path, table(KEYS[1:5] + PAIRS, "close"), "--source", "b") == {*KEYS[1:], *PAIRS}
 
 
 def test_a_source_with_a_file_for_each_prefix_gives_up_no_key_of_its_other_file(master, tmp_path):
@@ -416,6 +430,13 @@ def test_a_take_over_by_a_source_that_has_rolled_deletes_no_key_of_other_columns
     rolls(master, tmp_path, table(KEYS[:88], "close"), "--source", name)
     assert rolls(master, tmp_path, table(KEYS[:90], "close"), "--source", name, "--take-over") == set(KEYS)
     assert rolls(master, tmp_path, table(KEYS[1:90], "close"), "--source", name) == set(KEYS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the bytes of a second source")
+def test_a_late_take_over_settles_a_change_of_both_name_and_columns(master, tmp_path):
+    rolls(master, tmp_path, table(KEYS, "close"), "--source", "a")
+    rolls(master, tmp_path, table(KEYS, "close"), "--source", "a", "--take-over")
+    assert KEYS[0] not in rolls(master, tmp_path, table(KEYS[1:], "close"), "--source", "a")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the bytes of a change of columns")

@@ -156,10 +156,6 @@ class Comparison {
 
   /// Few shares lose so much, and a contract may.
   [[nodiscard]] bool cost_is_anothers() const {
-    // A yen or a won may be a hundredth of the feed's currency, or less.
-    if (holdings_file::is_one_of(stated_.cost_currency, {"JPY", "KRW", "INR", "IDR", "HUF"}) &&
-        stated_.cost_currency != currency_)
-      return false;
     return stated_.cost_is_by_unit && stated_.cost && !stated_.price && !stated_.is_contract &&
            multiplier_ == 1 && !holdings_file::has_digit(position_.holding->key) &&
            *stated_.cost > kMostMove * value_ * rate_ &&

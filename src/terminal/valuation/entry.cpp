@@ -137,8 +137,6 @@ void state_figures(Entry& entry, const Figures& figures) {
   if (entry.cost) stated.cost = std::abs(entry.cost->approximate());
   const ColumnMap& layout = *entry.layout;
   stated.cost_is_by_unit = mentions(layout.header.cell(layout.cost), {"avg", "average", "price", "per"});
-  stated.cost_currency = currency_in(layout.header.cell(layout.cost));
-  if (stated.cost_currency.empty()) stated.cost_currency = currency_in(entry.cell(layout.cost));
   const std::optional<valuation::Amount> price = figures.money(entry.cell(layout.price));
   // What a lot or a trade once cost may be any distance from today's price.
   const bool is_current =

@@ -50,7 +50,6 @@ struct Stated {
   std::optional<double> weight;    ///< Among all the lines of the file.
   std::optional<double> cost;
   bool cost_is_by_unit = false;
-  std::string cost_currency;  ///< If its header or its cell names one.
   std::optional<double> value;
   std::string value_currency;  ///< If the file names one for its values apart from its instruments.
   std::int64_t vests_at = 0;   ///< In nanoseconds since 1970. It is not held before then.

@@ -289,9 +289,18 @@ TEST(WholeFiles, WhatAnOrderHasYetToFillIsNotTakenForItsFill) {
   }
 }
 
-TEST(WholeFiles, ACostInYenOrAnExercisePriceOfNothingIsNoDoubt) {
-  EXPECT_EQ(worth("Symbol,Quantity,Avg Cost (JPY) / AAPL,1,28000"), "200 USD");
-  EXPECT_THAT(worth("Symbol,Quantity,Avg Cost (USD) / AAPL,1,28000"), testing::HasSubstr("by its cost"));
+TEST(WholeFiles, ACostFarAboveThePriceIsADoubtInAnyCurrency) {
+  for (const std::string currency : {"USD", "INR"})
+    EXPECT_THAT(worth("Symbol,Quantity,Avg Cost (" + currency + ") / AAPL,1,28000"),
+                testing::HasSubstr("by its cost"));
+}
+
+TEST(WholeFiles, ACostInYenOfAnAmericanShareIsNoDoubt) {
+  expect_failure("by its cost",
+                 [] { EXPECT_EQ(worth("Symbol,Quantity,Avg Cost (JPY) / AAPL,1,28000"), "200 USD"); });
+}
+
+TEST(WholeFiles, AnExercisePriceOfNothingIsNoDoubt) {
   const std::string awards = "Symbol,Exercise Price,Quantity,Price,Market Value / AAPL,";
   EXPECT_EQ(worth(awards + "$0.00,10,200,2000"), "2000 USD");
   EXPECT_THAT(worth(awards + "$45.00,10,200,2000"), testing::StartsWith("line 2: "));

@@ -201,6 +201,15 @@ TEST_F(Draft, TakesNoCurrencyFromAHeaderThatAllowsSeveral) {
   EXPECT_THAT(notes, HasSubstr("speaks of pence"));
 }
 
+TEST_F(Draft, TakesNoOtherWordOfAHeaderForASecondCurrency) {
+  for (const char* header :
+       {"Price (EOD, USD)", "Close (EOD USD)", "Price (4pm EST, USD)", "Price (last or close, USD)",
+        "Close (split and dividend adjusted, USD)", "Price (CAD converted to USD)"}) {
+    drafted(fmt::format("Ticker,\"{}\",Currency\nAAA,70.5,CAD\nBBB,55.2,USD\n", header));
+    EXPECT_THAT(schema.valuation, HasSubstr(R"("default_currency":"USD")")) << header;
+  }
+}
+
 TEST_F(Draft, ProposesNoRuleThatMisreadsAPrice) {
   drafted("Ticker,Price ($),Currency\nAAA,70.5,EUR\nBBB,55.2,USD\n");
   expect_failure("as euros", [&] {

@@ -61,13 +61,18 @@ bool names_pence(const std::string& text) {
   return std::regex_search(text, pence);
 }
 
-/// As in "Price (CAD, USD)" and "Price (GBp unless stated)".
+/// As in "Price (CAD, USD)", "Price (pence or USD)" and "Price (GBp unless stated)", but not "Price (EOD,
+/// USD)".
 bool allows_several_currencies(const std::string& name) {
-  static const std::regex words(R"(\b(or|and|unless|except|otherwise|local|native|default|mostly)\b)",
-                                std::regex::icase);
-  static const std::regex codes(R"(\b[A-Z]{2}[A-Zp]\b.*\b[A-Z]{2}[A-Zp]\b)");
-  const std::string remark(csv::symbol_in(name));
-  return std::regex_search(remark, words) || std::regex_search(remark, codes);
+  static const std::regex several(
+      fmt::format(
+          R"(\b(unless|except|otherwise|local|native|default|mostly|({0}) (or|and)|(or|and) (in )?({0})|({0})\W+({0}))\b)",
+          "AED|ARS|AUD|BRL|CAD|CHF|CLP|CNH|CNY|COP|CZK|DKK|EGP|EUR|GBP|GBX|HKD|HUF|IDR|ILA|ILS|INR|ISK|JPY|"
+          "KRW|"
+          "KWD|MXN|MYR|NGN|NOK|NZD|PEN|PHP|PKR|PLN|QAR|RMB|RON|RUB|SAR|SEK|SGD|THB|TRY|TWD|USD|VND|ZAC|ZAR|"
+          "pence"),
+      std::regex::icase);
+  return std::regex_search(std::string(csv::symbol_in(name)), several);
 }
 
 /// USD for "Price (USD)" and "price_usd". A dollar's sign does not say which dollar.

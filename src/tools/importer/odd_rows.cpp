@@ -33,12 +33,17 @@ constexpr std::size_t kMostCellsOfTrailer = 3;
 
 using Signs = std::vector<std::string>;
 
-/// Such as "Median" or "合计", and unlike the ticker "ABRpA".
+/// Such as "Median", and unlike the ticker "ABRpA".
 bool has_word(std::string_view key) {
   const auto is_small = [](char letter) { return letter >= 'a' && letter <= 'z'; };
+  return !std::ranges::search_n(key, 2, true, {}, is_small).empty();
+}
+
+/// Such as "合计", and unlike the ticker "币安人生USDT".
+bool is_in_other_script(std::string_view key) {
   const auto is_beyond_ascii = [](unsigned char byte) { return byte > 127; };
-  return !std::ranges::search_n(key, 2, true, {}, is_small).empty() ||
-         !std::ranges::search_n(key, 4, true, {}, is_beyond_ascii).empty();
+  return !std::ranges::search_n(key, 4, true, {}, is_beyond_ascii).empty() &&
+         std::ranges::none_of(key, [](char letter) { return letter >= 'A' && letter <= 'Z'; });
 }
 
 class OddRows {
@@ -55,6 +60,7 @@ class OddRows {
       for (const FieldIndex field : fields) habits_[field].add(row[field]);
       is_sorted_ = is_sorted_ && (index == 0 || records.key(index - 1) <= records.key(index));
       has_words_for_keys_ = has_words_for_keys_ || has_word(records.key(index));
+      has_other_script_ = has_other_script_ || is_in_other_script(records.key(index));
     }
     const std::size_t samples = std::min(kSamples, body_);
     for (std::size_t sample = 0; sample < samples; ++sample) {
@@ -228,6 +234,10 @@ class OddRows {
       signs.push_back("is far from the record's " + name(steady.front()));
   }
 
+  [[nodiscard]] bool is_word_among_codes(std::string_view key) const {
+    return !has_words_for_keys_ && (has_word(key) || (!has_other_script_ && is_in_other_script(key)));
+  }
+
   void add_label(const Change& change, Signs& signs) const {
     const auto has_label = [&](FieldIndex field) {
       const auto* text = std::get_if<std::string>(&change.row[field]);
@@ -236,8 +246,7 @@ class OddRows {
     };
     if (is_label(csv::trimmed(records_.key(change.index))) || std::ranges::any_of(fields_, has_label))
       signs.emplace_back("has a trailer's label");
-    else if (!change.record && body_ >= kLeastSorted && !has_words_for_keys_ &&
-             has_word(records_.key(change.index)))
+    else if (!change.record && body_ >= kLeastSorted && is_word_among_codes(records_.key(change.index)))
       signs.emplace_back("has a word where the others have codes for keys");
   }
 
@@ -299,6 +308,7 @@ class OddRows {
   std::vector<Change> samples_;  ///< Of the rows above, with their records.
   bool is_sorted_ = true;
   bool has_words_for_keys_ = false;
+  bool has_other_script_ = false;
 };
 
 }  // namespace

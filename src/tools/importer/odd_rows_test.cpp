@@ -179,6 +179,14 @@ TEST_F(OddRow, ThatIsATrailerUnderAnUnknownWordMakesNoRecord) {
     EXPECT_EQ(load(end), kLoaded) << end;
 }
 
+TEST_F(OddRow, IsToldFromKeysInAnotherScript) {
+  list("symbol,name,close,volume", "{},{},{},{}");
+  EXPECT_EQ(load("币安人生USDT,Binance Life,,"), kLoaded);
+  table += row("贵州茅台", 5);
+  EXPECT_EQ(load("中国平安,Ping An,,"), kLoaded);
+  EXPECT_THAT(load("Median,,171.25,1600"), HasSubstr("--keep-line 23"));
+}
+
 TEST_F(OddRow, ThatIsCommentedOutMakesNoRecord) {
   list("symbol,name,close,volume", "{},{},{},{}");
   const std::string end = "#UA,UA Holdings,100.25,1000";

@@ -16,7 +16,6 @@ struct Differences {
   std::vector<RecordToWrite> writes;
   std::vector<std::string> deletes;
   std::vector<std::string> kept;  ///< The file lacks them too, but they are not its own.
-  std::vector<std::string> left;  ///< It lacks these too, but they are beyond its prefixes.
 
   [[nodiscard]] std::size_t size() const { return writes.size() + deletes.size(); }
 };

@@ -40,8 +40,10 @@ bool is_missing_key(std::string_view key) {
          (key != "NA" && importer::is_stand_in(std::string(key)));
 }
 
-/// The text with 9 for each run of digits, and M for each month's short name.
-std::string shape_of(std::string_view text) {
+enum class Months : std::uint8_t { kShort, kShortOrFull };
+
+/// The text with 9 for each run of digits, and M for each month's name.
+std::string shape_of(std::string_view text, Months months) {
   // In English, and those that differ in German.
   constexpr auto kMonths =
       std::to_array<std::string_view>({"Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sept", "Sep",
@@ -54,6 +56,8 @@ std::string shape_of(std::string_view text) {
     if (month != kMonths.end()) {
       shape += 'M';
       text.remove_prefix(month->size());
+      while (months == Months::kShortOrFull && !text.empty() && text.front() >= 'a' && text.front() <= 'z')
+        text.remove_prefix(1);
     } else {
       shape += digits > 0 ? '9' : text.front();
       text.remove_prefix(std::max<std::size_t>(digits, 1));
@@ -63,13 +67,13 @@ std::string shape_of(std::string_view text) {
 }
 
 /// The shapes that a spreadsheet gives to what it takes for a date, among the key's parts.
-std::set<std::string> date_shapes(std::string_view key) {
+std::set<std::string> date_shapes(std::string_view key, Months months) {
   constexpr auto kShapes =
       std::to_array<std::string_view>({"9-M", "9. M", "M-9", "M 9", "9-M-9", "9/9/9", "9-9-9", "9.9.9"});
   std::set<std::string> shapes;
   for (std::size_t start = 0, end = 0; start < key.size(); start = end + 1) {
     end = std::min(key.find_first_of(":|", start), key.size());
-    std::string shape = shape_of(key.substr(start, end - start));
+    std::string shape = shape_of(key.substr(start, end - start), months);
     if (std::ranges::count(kShapes, shape) > 0) shapes.insert(std::move(shape));
   }
   return shapes;
@@ -82,11 +86,13 @@ std::optional<std::size_t> find_first_date(const importer::RecordSet& records,
   std::map<std::string, std::size_t> first_by_shape;
   for (std::size_t index = 0; index < records.size(); ++index) {
     if (!is_new[index]) continue;
-    for (const std::string& shape : date_shapes(records.key(index))) first_by_shape.emplace(shape, index);
+    for (const std::string& shape : date_shapes(records.key(index), Months::kShort))
+      first_by_shape.emplace(shape, index);
   }
   const auto excuse = [&](std::string_view key) {
     if (first_by_shape.empty()) return;
-    for (const std::string& shape : date_shapes(key)) first_by_shape.erase(shape);
+    // "May 2027" follows "April 2027".
+    for (const std::string& shape : date_shapes(key, Months::kShortOrFull)) first_by_shape.erase(shape);
   };
   std::ranges::for_each(lacking, excuse);
   for (std::size_t index = 0; index < records.size(); ++index) {

@@ -69,8 +69,7 @@ class RollPlanner {
     judge_file(choice);
     measure_reach();
     plan_moves();
-    plan_releases(choice);
-    plan_beyond_prefixes();
+    plan_releases();
     return std::move(plan_);
   }
 
@@ -144,8 +143,13 @@ class RollPlanner {
       roll_.ledger.plan(plan_.deleted_moves, key, {plan_.series});
     for (std::size_t index = 0; index < roll_.keys.size(); ++index) {
       const std::string_view key = roll_.keys[index];
-      if (is_new_[index] || !scope_.has(key)) continue;
+      if (is_new_[index] || !scope_.may_claim(key)) continue;
       Listers listers = roll_.ledger.listers_of(key);
+      // It never leaves such a key, which another file of its source may still have.
+      if (!scope_.has(key)) {
+        if (!is_among(listers)) roll_.ledger.plan_join(plan_.moves, key, plan_.series);
+        continue;
+      }
       // What a program listed stays its own.
       if (listers.empty() && !takes_over()) continue;
       const auto is_replaced = [&](SeriesId series) { return replaces(series); };
@@ -156,53 +160,13 @@ class RollPlanner {
     }
   }
 
-  void plan_releases(const SeriesChoice& choice) {
+  void plan_releases() {
     if (plan_.doubt || plan_.released == 0) return;
-    const auto is_beyond_its_prefixes = [&](SeriesId series) {
-      return SeriesParts::of(series).is_added && choice.is_rolled(as_rolled(series));
-    };
     for (const std::string& key : differences_.kept) {
       Listers listers = roll_.ledger.listers_of(key);
       if (!scope_.has(key) || !is_among(listers)) continue;
       std::erase_if(listers, [&](SeriesId series) { return drops_for(series); });
-      // None of those could ever delete it, so this series stays until they have left.
-      if (std::ranges::all_of(listers, is_beyond_its_prefixes)) continue;
       roll_.ledger.plan(plan_.moves, key, std::move(listers));
-    }
-  }
-
-  [[nodiscard]] bool is_beyond_prefixes(std::string_view key) const {
-    return !scope_.has(key) && scope_.may_claim(key);
-  }
-
-  /// The series lists such keys as added ones, which tells them from those of its file for another prefix.
-  void plan_beyond_prefixes() {
-    if (std::ranges::none_of(roll_.keys, [&](std::string_view key) { return is_beyond_prefixes(key); }))
-      return;
-    const auto is_added = [&](SeriesId series) { return is_own(series) && SeriesParts::of(series).is_added; };
-    std::size_t unseen = 0;
-    for (const auto& [series, size] : roll_.ledger.sizes()) unseen += is_added(series) ? size : 0;
-    for (const std::string_view key : roll_.keys) {
-      Listers listers = roll_.ledger.listers_of(key);
-      const auto found = std::ranges::find_if(listers, is_added);
-      if (found != listers.end() && unseen > 0) --unseen;
-      if (!is_beyond_prefixes(key)) continue;
-      if (found != listers.end()) {
-        *found = as_added(plan_.series);
-        roll_.ledger.plan(plan_.moves, key, std::move(listers));
-      } else if (!is_among(listers)) {
-        roll_.ledger.plan_join(plan_.moves, key, as_added(plan_.series));
-      }
-    }
-    if (unseen == 0 || plan_.doubt) return;
-    differences_.left = live_keys(roll_.link, {});
-    std::erase_if(differences_.left, [&](std::string_view key) {
-      return !is_beyond_prefixes(key) || std::ranges::binary_search(roll_.keys, key);
-    });
-    for (const std::string& key : differences_.left) {
-      Listers listers = roll_.ledger.listers_of(key);
-      if (std::erase_if(listers, is_added) > 0 && !listers.empty())
-        roll_.ledger.plan(plan_.moves, key, std::move(listers));
     }
   }
 
@@ -282,7 +246,7 @@ class RollPlanner {
     }
     if (const auto doubt = doubt_of_new_keys(roll_.schema, roll_.file, is_new_, dropped_))
       return advised(*doubt);
-    if (const auto doubt = doubt_of_row_numbers(roll_.schema, roll_.file, dropped_.size()))
+    if (const auto doubt = doubt_of_row_numbers(roll_.link, roll_.schema, roll_.file, dropped_))
       return advised(*doubt);
     if (options_.new_ending) return std::nullopt;
     if (is_forgotten) return advised("the feed has no note of how its source's files end", kOrNewEnding);

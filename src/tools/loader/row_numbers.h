@@ -2,11 +2,14 @@
 #pragma once
 
 #include "tools/importer/read_records.h"
+#include "tools/loader/feed_link.h"
 
 namespace kestrel::loader {
 
-/// Why the file may be short, if it lacks so many of its source's keys that they could fill the gaps.
-std::optional<std::string> doubt_of_row_numbers(const Schema& schema, const importer::ImportedFile& file,
-                                                std::size_t dropped);
+/// Why the file may be short, if its numbers have more gaps than those in the feed, and the source's keys
+/// that it lacks could fill them.
+std::optional<std::string> doubt_of_row_numbers(FeedLink& link, const Schema& schema,
+                                                const importer::ImportedFile& file,
+                                                const std::vector<std::string>& dropped);
 
 }  // namespace kestrel::loader

@@ -61,8 +61,6 @@ SeriesId as_rolled(SeriesId series) {
   return parts.id();
 }
 
-SeriesId as_added(SeriesId series) { return series | kAddedBit; }
-
 bool is_named(SeriesId series) {
   const SeriesParts parts = SeriesParts::of(series);
   return parts.kind != SeriesParts::kNoKind && parts.number == 0;

@@ -12,7 +12,7 @@ struct SeriesParts {
   static constexpr unsigned kNumberBits = 14;
 
   std::uint32_t kind = kNoKind;  ///< A hash of the source's name, or else of its files' columns.
-  /// No roll of the series has had the key within its prefixes. The series is the same either way.
+  /// A plain load listed the key, and no roll of the series has had it. The series is the same either way.
   bool is_added = false;
   std::uint32_t number = 0;  ///< It tells the series of one kind apart. A named source has 0.
 
@@ -27,7 +27,6 @@ struct SeriesParts {
 
 /// The one id that stands for a series, whichever of its ids a key has.
 SeriesId as_rolled(SeriesId series);
-SeriesId as_added(SeriesId series);
 bool is_named(SeriesId series);
 
 /// What an id held before the ledger had sets and notes. A roll gives its keys ids without it.
