@@ -8,9 +8,12 @@
 
 **Cause.** The restore asks the operator to check the rights in its settings, but kept the backup's. Those stand until a majority agree.
 
-**Fix.** A confirmed publisher gets the rights in the restored server's settings, unless they are only wider than the backup's. A recovery does the same.
+**Fix.** A confirmed publisher gets only the rights that both the restored server's settings and the backup allow. A recovery does the same.
 
-**Cost.** If those settings are too narrow, the publisher is held to them until a majority agree on others.
+**On the way.** The first fix took the settings' rights unless they were only wider. A model tester then exchanged one prefix for another, and a restore on a server that had missed
+the edit gave the old one back. `test_a_restore_gives_back_no_rights_that_were_exchanged_for_others` shows that.
+
+**Cost.** Where the two differ, the publisher is held to what they share, which may be nothing, until a majority agree.
 
 **Test.** `test_a_restore_keeps_withdrawn_rights_from_a_server_with_old_settings` failed without the fix in both cases in which the backup was too old to know.
 

@@ -236,7 +236,7 @@ def restore_without_the_last_server(feed, backup):
     restore_and_start_without_the_last(feed, backup)
 
 
-def restore_and_start_without_the_last(feed, backup):
+def restore_and_start_without_the_last(feed, backup, writer="kept"):
     first, *_, late = feed.servers
     kestrel("restore", "--config", first.config, backup, "--publishers", "kept,gone")
     present = feed.servers[:-1]
@@ -246,7 +246,7 @@ def restore_and_start_without_the_last(feed, backup):
     kestrel("replace", "--config", first.config, late.name, "--confirm-off")
     wait_until(lambda: all(server.status().get("on_air") for server in present), "the restored feed")
     wait_until(lambda: all(each["writes"] for each in members(first)["members"][:-1]), "the voters")
-    wait_until(lambda: writes(feed, first, "kept"), "a write")
+    wait_until(lambda: writes(feed, first, writer), "a write")
 
 
 def writes(feed, server, name):
@@ -381,6 +381,61 @@ def test_a_restore_keeps_withdrawn_rights_from_a_server_with_old_settings(
     restore_and_start_without_the_last(feed, backup)
     wait_until(lambda: writes(feed, stale, "kept"), "a write")
     assert is_denied()
+
+
+@pytest.mark.parametrize("in_backup", [False, True])
+@pytest.mark.parametrize(
+    ("setting", "old", "new", "still_writes"),
+    [
+        ("key_prefixes", ["K", "other"], ["K0", "new"], True),
+        ("fields", ["bid", "ask"], ["bid", "volume"], True),
+        ("key_prefixes", ["other"], ["K"], False),
+        ("fields", ["ask"], ["bid"], False),
+    ],
+)
+def test_a_restore_gives_back_no_rights_that_were_exchanged_for_others(
+    make_feed, tmp_path, setting, old, new, still_writes, in_backup
+):
+    feed = make_feed(*TWO_PUBLISHERS, servers=3, start=False)
+    (first, second, away), backup = feed.servers, tmp_path / "feed.backup"
+    informed, stale = (second, first) if in_backup else (first, second)
+
+    def outcome(key, field):
+        try:
+            client(feed, stale, "kept").hset(key, field, 1)
+        except redis.ResponseError as error:
+            return "may not change" in str(error) and "denied"
+        return "written"
+
+    def may_write(key, field):
+        return wait_until(lambda: outcome(key, field), "an outcome") == "written"
+
+    def exchange(*servers):
+        for server in servers:
+            edit_settings(server, rf"^{setting} = .*", f"{setting} = {json.dumps(new)}")
+            reload(server)
+
+    def back_up():
+        wait_until(lambda: writes(feed, first, "gone"), "a write")
+        kestrel("backup", "--config", first.config, backup)
+
+    for server in feed.servers:
+        edit_settings(server, r'^name = "kept"', f'name = "kept"\n{setting} = {json.dumps(old)}')
+    feed.start()
+    wait_until(lambda: may_write("other", "ask"), "a write under the old rights")
+    if not in_backup:
+        back_up()
+    exchange(informed, away)
+    wait_until(lambda: not may_write("other", "ask"), "the rights to commit")
+    if in_backup:
+        back_up()
+    feed.kill()
+    restore_and_start_without_the_last(feed, backup, writer="gone")
+    wait_until(lambda: writes(feed, stale, "gone"), "a write")
+    assert not may_write("other", "ask")
+    assert may_write("K0001", "bid") is still_writes
+    exchange(stale)
+    wait_until(lambda: may_write("K0001", "bid"), "the new rights")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Receipts are kept by the publisher's name")

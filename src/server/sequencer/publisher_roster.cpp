@@ -4,9 +4,12 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
+#include <set>
 #include <utility>
 
 #include "base/record/commit.h"
+#include "base/record/limits.h"
 
 namespace kestrel::sequencer {
 namespace {
@@ -23,6 +26,23 @@ void write_rights(Writer& out, const Rights& rights) {
 }
 
 Rights read_rights(Reader& in) { return {read_names(in), read_names(in)}; }
+
+/// What both lists allow, if anything. An empty list allows everything.
+template <typename Includes>
+std::optional<std::vector<std::string>> common_names(const std::vector<std::string>& one,
+                                                     const std::vector<std::string>& other,
+                                                     Includes includes) {
+  if (one.empty() || other.empty()) return one.empty() ? other : one;
+  std::set<std::string> common;
+  for (const std::string& first : one) {
+    for (const std::string& second : other) {
+      if (includes(first, second)) common.insert(second);
+      if (includes(second, first)) common.insert(first);
+    }
+  }
+  if (common.empty()) return std::nullopt;
+  return std::vector(common.begin(), common.end());
+}
 
 void write_listings(Writer& out, const ListedCredentials::Listings& listings) {
   out.varint(listings.size());
@@ -81,15 +101,13 @@ std::uint64_t digest_of(const Rights& rights) {
   return short_digest(bytes);
 }
 
-bool covers(const Rights& wider, const Rights& rights) {
-  const auto is_within = [&](const std::string& prefix) {
-    return std::ranges::any_of(wider.key_prefixes,
-                               [&](const std::string& each) { return prefix.starts_with(each); });
-  };
-  const bool keys = wider.key_prefixes.empty() ||
-                    (!rights.key_prefixes.empty() && std::ranges::all_of(rights.key_prefixes, is_within));
-  return keys && (wider.fields.empty() ||
-                  (!rights.fields.empty() && std::ranges::includes(wider.fields, rights.fields)));
+Rights common_rights(const Rights& one, const Rights& other) {
+  const auto keys =
+      common_names(one.key_prefixes, other.key_prefixes,
+                   [](const std::string& wide, const std::string& it) { return it.starts_with(wide); });
+  const auto fields = common_names(one.fields, other.fields, std::equal_to());
+  if (keys && fields) return {*keys, *fields};
+  return {.key_prefixes = {std::string(kMaxKeyBytes + 1, '-')}};  // No key is that long.
 }
 
 bool is_revoked(const PublisherRoster& roster, Fingerprint credential) {

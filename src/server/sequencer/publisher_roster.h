@@ -25,8 +25,8 @@ struct Rights {
 };
 Rights rights_of(std::vector<std::string> key_prefixes, std::vector<std::string> fields);
 std::uint64_t digest_of(const Rights& rights);
-/// Whether `wider` allows all that `rights` do.
-[[nodiscard]] bool covers(const Rights& wider, const Rights& rights);
+/// What both allow, which may be nothing.
+Rights common_rights(const Rights& one, const Rights& other);
 
 struct KnownCredential {
   std::string publisher;  ///< Empty once the operator has said that none of its values remain.

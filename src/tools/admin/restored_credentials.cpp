@@ -21,8 +21,8 @@ void check_names(const settings::ServerConfig& config, const std::vector<std::st
 
 /// The servers that start may have no majority for any rights. Only a majority may widen them.
 void withdraw_rights(sequencer::KnownCredential& known, const settings::PublisherConfig& publisher) {
-  sequencer::Rights checked = sequencer::rights_of(publisher.key_prefixes, publisher.fields);
-  if (!known.rights || !sequencer::covers(checked, *known.rights)) known.rights = std::move(checked);
+  const sequencer::Rights checked = sequencer::rights_of(publisher.key_prefixes, publisher.fields);
+  known.rights = sequencer::common_rights(checked, known.rights.value_or(checked));
 }
 
 }  // namespace

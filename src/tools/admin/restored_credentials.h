@@ -12,8 +12,8 @@ void keep_revocations_on_disk(const settings::ServerConfig& server, checkpoint::
 
 /// Revokes, in `backup`, every credential that the server's settings lack, or whose publisher is not among
 /// `confirmed`. Gives the publishers that are left. Without `confirmed` it throws InputError if any would be:
-/// no disk can tell that it was not copied before a revocation. They get the rights in those settings, unless
-/// these are only wider than the backup's.
+/// no disk can tell that it was not copied before a revocation. They get the rights that both those settings
+/// and the backup allow.
 std::vector<std::string> settle_credentials(const settings::ServerConfig& server,
                                             checkpoint::Checkpoint& backup,
                                             const std::optional<std::vector<std::string>>& confirmed);
