@@ -204,6 +204,12 @@ TEST(WholeFiles, HalvesThatFitTheLinesWeightsAreInDoubt) {
   expect_failure("as weights", [&] { EXPECT_NE(worth(text), "200 USD") << "as weights"; });
 }
 
+TEST(WholeFiles, AnOrderThatIsAllOpenOrABondWithNoCouponIsInDoubt) {
+  for (const char* text : {"Date,Symbol,Side,Quantity,Price,Open Qty / 2025-01-05,AAA,Buy,10,9.90,10",
+                           "Symbol,Coupon,Quantity / BBB,,2 / AAA,0%,6"})
+    expect_failure("as held shares", [&] { EXPECT_NE(worth(text), "100 USD") << "as held shares"; });
+}
+
 TEST(WholeFiles, AHarmlessSecondCountIsNoDoubt) {
   for (const char* text :
        {"Symbol,Quantity,IRA Shares,Price,Value / AAA,10,2,10,100",
