@@ -141,6 +141,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [An old permit outranked a history that had gone on](bugs/old-permit-outranked-later-updates.md)
 - [A server whose restore was done again elsewhere could not join](bugs/superseded-permit-kept-its-server-out.md)
 - [Empty batches, repeats and refusals in turn kept a publisher looking live](bugs/signs-of-life-that-wrote-nothing.md)
+- [Withdrawn rights after a restore, a renamed publisher, and one server's list of forgotten ones](bugs/old-settings-and-renamed-publishers.md)
 - [A list proved a decimal comma, and a column in millions filled a plain field](bugs/numbers-scaled-by-a-list-or-a-name.md)
 - [Some rolls and holdings are still misread after the last fixes](bugs/files-after-the-last-fixes.md)
 - [A roll deleted a key that another source still listed](bugs/roll-deletes-a-shared-key.md)
@@ -152,6 +153,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A roll deleted on a sheet with a date for a key, or with rows filtered out](bugs/dates-for-keys-and-filtered-rows.md)
 - [A load takes a file as written though it is written another way](bugs/files-written-another-way.md)
 - [Keys that a prefixed roll or a correction had joined never expired](bugs/joined-keys-never-expired.md)
+- [Late rules deleted a live key, misread currencies and refused whole files](bugs/late-rules-for-rolls-and-drafts.md)
 - [A named list of what had traded was refused](bugs/traded-list-refused.md)
 - [Rolls deleted under limits, pages and omissions, and after a cut between rows](bugs/short-files-that-looked-usual.md)
 - [Whole files were refused for a name, a code, a weekday or a section](bugs/names-and-sections-refused-rolls.md)
@@ -214,7 +216,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 - [A committed number was called refused, and the next batch was lost](bugs/retry-under-narrower-rights.md)
 - [A roll did not list some of its file's keys, and another source deleted them](bugs/keys-that-a-roll-did-not-list.md)
-- [Late rules deleted a live key, misread currencies and refused whole files](bugs/late-rules-for-rolls-and-drafts.md)
 - [An abandoned roll stayed unfinished though its file was rolled again](bugs/rerun-did-not-end-a-roll.md)
 - [Replays through a lossy uplink used up a small report's 10 s](bugs/replays-use-up-the-deadline.md)
 - [Scans in a small cache waited for one another for ever](bugs/scans-wait-for-one-another.md)
@@ -283,7 +284,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [The audit took a joining server for a voter](bugs/audit-took-a-joining-server-for-a-voter.md)
 - [A recovery passed over a damaged log that held more](bugs/recovery-passed-over-a-damaged-log.md)
 - [A recovery passed over a survivor that had kept running](bugs/recovery-passed-over-a-running-survivor.md)
-- [Withdrawn rights after a restore, a renamed publisher, and one server's list of forgotten ones](bugs/old-settings-and-renamed-publishers.md)
 - [`members` named no disk while a server was off, and `status` overlooked added servers](bugs/members-and-status-with-absent-servers.md)
 - [`rotate-key` replaced a link with a copy of the root key](bugs/root-key-through-a-link.md)
 - [An interrupted `backup` left a folder behind](bugs/interrupted-backup-left-a-folder.md)
