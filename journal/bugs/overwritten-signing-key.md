@@ -25,8 +25,13 @@ operators see and give. To keep the key always would put a secret in every copy 
 
 **Cause.** A key was judged by the committed serial, which is 0 without a state, and may be old until the server has caught up.
 
-**Fix.** Until then, a key below the one in use is refused too.
+**What was tried.** Until it had caught up, a server refused any key below the one in use. A model tester then started a waiting server with a later key by mistake, put the right one back, and sent SIGHUP.
+The server refused the right key and kept the mistaken one, which outlasted a restart. With two such servers the feed moved to that key and barred the third, in one run of two.
 
-**Cost.** A server that was started with a later key by mistake takes the right one only once it has caught up.
+That was worse, so the rule is undone. The two cases look alike to a server with no state: it runs with one serial, and is given a lower one. Only the other servers know which is the mistake.
+To keep both keys and choose after catching up would mend both, but the key is chosen at the start, and that change was not tried.
 
-**Test.** `test_a_server_that_has_yet_to_catch_up_refuses_a_key_below_its_own` failed without the fix.
+**What is left.** This bug is open. The other servers still have the good key, which can be copied back.
+
+**Tests.** `test_a_server_that_has_yet_to_catch_up_refuses_a_key_below_its_own` is the expected failure.
+`test_the_right_key_replaces_a_later_one_that_a_waiting_server_was_started_with` failed with the rule.

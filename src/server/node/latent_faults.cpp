@@ -59,11 +59,9 @@ void LatentFaults::judge_key_file(const settings::ServerConfig& config) {
     throw;
   }
   const wire::SigningKey in_use = node_.transmitter.key();
-  const failover::NodeStatus status = node_.node_status.get();
-  if (status.current_key_serial == 0 && key.seed != settings::read_best_signing_key(config).seed) return;
-  // Until the server has caught up it cannot tell which serials are retired, so none below its own will do.
-  const bool knows = status.role >= failover::Role::kStandby;
-  const std::uint32_t current = std::max(status.current_key_serial, knows ? 0 : in_use.serial);
+  const std::uint32_t current = node_.node_status.get().current_key_serial;
+  // Until the server has its state, it cannot tell which serials are retired.
+  if (current == 0 && key.seed != settings::read_best_signing_key(config).seed) return;
   if (key.seed == in_use.seed || (key.serial >= current && key.serial != in_use.serial))
     return accept_key_file();
   note_bad_key(key.serial, current);
