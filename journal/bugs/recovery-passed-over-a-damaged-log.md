@@ -16,3 +16,18 @@ while that server runs. The status already had a flag for damage, which was unus
 **Cost.** The operator must stop that server and look, even if its log turns out to be the shorter.
 
 **Test.** `test_a_recovery_does_not_pass_over_a_damaged_disk_that_holds_more` failed without the fix, for either kind of damage.
+
+## The advice led to a discarded history
+
+**Found by** a model tester, on real servers.
+
+**How it showed.** A server with a damaged log was off during a restore. After a later double loss, `recover` said to choose "the later version", which was that server's. Only the question about two histories
+then saved the writes since the restore. With two damaged logs, the manual's first step was also refused, since the other server still ran.
+
+**Cause.** Versions can be compared only within a history, and `recover` did not print the lineage.
+
+**Fix.** It prints the lineage, and its advice and the manual put that before the version, as its own comparison of sound logs does. The manual has every server with a damaged log stopped first.
+
+**Cost.** The operator must still stop that server and look, since its status does not give the damaged log's lineage.
+
+**Test.** `test_the_advice_on_a_damaged_log_does_not_lead_to_a_discarded_history` failed without the fix.

@@ -261,6 +261,13 @@ def test_replace_fails_if_too_few_would_be_left_to_take_the_server_off(make_feed
     check_asks(feed, "have gone on without it")
 
 
+def flip_a_bit(server, files, after):
+    with max((server.data / "log").glob(files)).open("r+b") as file:
+        head = file.read(1 << 20)
+        place = file.seek(head.index(after) + 2)
+        file.write(bytes([head[place] ^ 1]))
+
+
 @pytest.mark.parametrize("damaged, after", [("**/*.wal", b"state/"), ("promise", b"")])
 def test_a_recovery_does_not_pass_over_a_damaged_disk_that_holds_more(make_feed, damaged, after):
     feed = make_feed(servers=3)
@@ -271,10 +278,7 @@ def test_a_recovery_does_not_pass_over_a_damaged_disk_that_holds_more(make_feed,
         publish(best, volume)
     feed.kill()
     shutil.rmtree(lost.data)
-    with max((best.data / "log").glob(damaged)).open("r+b") as file:
-        head = file.read(1 << 20)
-        place = file.seek(head.index(after) + 2)
-        file.write(bytes([head[place] ^ 1]))
+    flip_a_bit(best, damaged, after)
     behind.start()
     best.start()
     wait_until(lambda: all("waiting for s2" in log_of(each) for each in (behind, best)), "the disks")
@@ -286,6 +290,37 @@ def test_a_recovery_does_not_pass_over_a_damaged_disk_that_holds_more(make_feed,
     assert offered_version(behind) < offered_version(best)
     recover(best)
     assert int(feed.start().redis().hget("K0001", "volume")) in volumes
+
+
+def offered_lineage(server):
+    return int(re.search(r"lineage is (\d+)", kestrel("recover", server.config, check=False).stdout)[1])
+
+
+def test_the_advice_on_a_damaged_log_does_not_lead_to_a_discarded_history(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    restored, lost, discarded = feed.servers
+    kestrel("backup", "--config", restored.config, tmp_path / "backup")
+    for volume in range(200):
+        publish(discarded, volume)
+    feed.kill()
+    flip_a_bit(discarded, "**/*.wal", b"state/")
+    kestrel("restore", "--config", restored.config, tmp_path / "backup")
+    restored.start()
+    lost.start()
+    wait_until(lambda: restored.status() and lost.status(), "the start")
+    kestrel("replace", "--config", restored.config, discarded.name, "--confirm-off")
+    wait_until(lambda: restored.status().get("on_air"), "the restored feed")
+    publish(restored, 5000)
+    feed.kill()
+    shutil.rmtree(lost.data)
+
+    discarded.start()
+    wait_until(lambda: members(discarded)["members"][2].get("damaged_log"), "the damage")
+    assert "the one with the higher lineage" in kestrel("recover", restored.config, check=False).stderr
+    discarded.stop()
+    assert offered_lineage(restored) > offered_lineage(discarded)
+    recover(restored)
+    assert feed.start().redis().hget("K0001", "volume") == "5000"
 
 
 def test_a_recovery_does_not_pass_over_a_survivor_that_kept_running(make_feed):

@@ -36,7 +36,8 @@ void check_others(const settings::ServerConfig& config, const cluster::Roster& r
     if (cluster::has_damaged_log(status)) {
       throw InputError(fmt::format(
           "{} holds a damaged log, which may go further. Stop it, and run `kestrel recover` there to see. "
-          "Then recover on the one with the later version",
+          "It may be of a history that was discarded, so recover on the one with the higher lineage. Only "
+          "if the lineages are equal, take the later version",
           name));
     }
     if (status && status->phase != cluster::Phase::kSurveyed) {
@@ -60,6 +61,8 @@ void describe(const settings::ServerConfig& config, const admin::Salvage& found)
       std::chrono::floor<std::chrono::seconds>(found.state.time).time_since_epoch().count();
   fmt::print("{} holds {} records at version {}, committed at {:%F %T} UTC.\n", config.name,
              found.state.store.record_count(), found.state.store.version(), fmt::gmtime(time));
+  fmt::print("Its lineage is {}. Between disks, the higher lineage counts first, and then the version.\n",
+             found.state.lineage);
   fmt::print(
       "Any later update is lost, even if it was acknowledged or aired, and publishers must send it again.\n"
       "Their sequence numbers are forgotten. Every terminal drops its cache.\n");
