@@ -351,7 +351,7 @@ The journal lists each bug once. [One](bugs/retry-under-narrower-rights.md) was 
 
 ## The sixth reading
 
-A sixth model, which wrote none of the changes, read the same two diffs from 4983a83f to 2c9ce06e. It also read what each commit took from tests that were new in that time.
+A sixth model, which wrote none of the changes, read the same two diffs from 4983a83f to da91dd7e. It also read what each commit took from tests that were new in that time.
 These verdicts are model-made, and by reading unless a run is named. No seed changed, and no limit of time or size was raised.
 
 ### Looser than needed, and tightened
@@ -375,6 +375,7 @@ One gap stays. A server that has not been awaited since its restart is asked jus
 | The expected failure that replayed seed 8109756 became `LargeModels.ASmallCacheKeepsItsLimitBesideThem`. | Stricter, since it bounds the excess too. The seed was run again, and still fails with the same figures. The simulation's check is unchanged. |
 | Expected failures with other inputs: `juta` for `miljoner`, and some in `WholeFiles.*` | Each input that went is now in a plain test, and the new ones show that the kind of fault stays. The one for titles and accounts now fails even with the feed's names. |
 | `test_a_key_beyond_a_rolls_prefix_expires_once_both_sources_have_dropped_it` and the cost in yen became expected failures. | Looser, with the same inputs and demands. [Their fixes were undone](bugs/late-rules-for-rolls-and-drafts.md), the first with its planted bug, since they deleted a live key and gave a wrong total. Neither was a test at 4983a83f, and each has a row in the README. |
+| `test_a_server_that_has_yet_to_catch_up_refuses_a_key_below_its_own` became an expected failure. | Likewise. [Its rule was undone](bugs/overwritten-signing-key.md), with its planted bug, since it kept a mistaken key. The manual again promises nothing of such a server. |
 | The probe `admits`, in `test_publisher_access.py`, allows one closed connection. | Looser, and the old probe was wrong: a revocation closes a login that came just before it. The next login must still be refused. |
 | Four planted bugs follow their code to other places. | The same faults. Each was run, and was caught. |
 
@@ -396,7 +397,7 @@ One gap stays. A server that has not been awaited since its restart is asked jus
 | An empty batch, a load of no records and lasting repeats are no signs of life. | Yes: a publisher that used them as its pulse must send `PING ALIVE`. The changelog has the step. |
 | A plain load with no name that adds a key also lists the keys that it corrects. | Yes: those can outlast their expiry, in place of a wrong delete. It is a known issue. The changelog lacked the step, and now has it. |
 | `--take-over` may be refused, and without a name it follows no named source. | Yes: a second command, in place of a wrong delete. The changelog has the step. |
-| A key beyond a roll's `--prefix` stays until that source drops it in a roll that covers it. | Yes: it can outlast its expiry for good, in place of a wrong delete. It is a known issue. |
+| A key beyond a roll's `--prefix` stays until that source drops it in a roll that covers it. | Yes: it can outlast its expiry for good, in place of a wrong delete. It is a known issue, and the changelog now has the step. |
 | After a restore, a publisher has only the rights that the backup and the settings share, until a majority agree. | Little: refusals for that time, in place of withdrawn rights |
 | A watch that only just fits can be refused when a field is added. | It is a caveat in place of a fix, with no test or journal file of its own. |
 | `status` fails if its settings lack some of the feed's servers. | Yes: a monitor with an old file raises an alarm. The changelog lacked the step, and now has it. |
