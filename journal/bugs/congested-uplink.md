@@ -14,7 +14,13 @@ To act on any holes that go on for 10 s was rejected, because each short fade at
 
 **Cost.** A storm of over about 7 s at distant monitors can cause a needless handover, at most once a minute and ever more rarely.
 
+**A regression that was kept.** A second model tester put both standbys at a site that lost 45% both ways. The sound broadcaster handed over, and the air stayed at that site for 182 to 217 s (2 of 2).
+A new read timed out at 170 s where it had taken 5. With one standby there and the other off, it stayed for 61 to 73 s. Neither happened before the fix, nor at 35%. Nearby monitors did the same before.
+The broadcaster's own monitor could clear it, but may hear it without the uplink. The fix stays, because the old fault never ended by itself.
+`FailoverCoreTest.KeepsTheAirThoughBothStandbysShareASiteInTheRain` is a strict expected failure.
+
 **What is left.** Reports survive far more loss than pages do, so holes are a late sign. At 7 Mbit/s behind 300 ms, which drops 29%, there were mostly 1 to 3 in 3 s, and neither of two runs handed over in 45 s.
+With 200 or 2,000 updates a second, a queue that is limited in bytes dropped 58 to 78% and caused no handover in 45 to 70 s (5 of 5). It seems to let the small reports through.
 In the simulation an uplink that loses 10 or 20% stays for the 60 s that were watched, with nearby monitors too. A cure needs the monitors to count lost packets and to report that in their heartbeats. That was not built.
 
 **Tests.** `LossyLink.BehindALongQueueCausesAHandoverOnceItLasts` and `FailoverSimulation.ABroadcasterWhoseUplinkLosesTwoFifthsIsReplacedThoughTheMonitorsAreDistant` fail without the fix.

@@ -70,6 +70,23 @@ TEST_F(FailoverCoreTest, NeitherClaimsNorAppendsWhileALaterVersionHasBeenHeard) 
   EXPECT_TRUE(effects.stand_down && !effects.append);
 }
 
+TEST_F(FailoverCoreTest, KeepsTheAirThoughBothStandbysShareASiteInTheRain) {
+  take_over();
+  // Every monitor hears a report 300 ms later, and the broadcaster's own counts no hole.
+  const auto hands_over_in = [&](Duration span) {
+    for (const Instant end = now + span; now < end;) {
+      if (!next_entry().successor.empty()) return true;
+      commit(1ms);
+      seen.watermark.heard = seen.self.newest_heard = version - std::min<Version>(version, 12);
+    }
+    return false;
+  };
+  ASSERT_FALSE(hands_over_in(20s));
+  for (ServerView& peer : seen.peers) peer.recent_holes = 10;
+  ASSERT_FALSE(hands_over_in(5s));
+  expect_failure("handed over", [&] { EXPECT_FALSE(hands_over_in(20s)) << "it handed over"; });
+}
+
 TEST_F(FailoverCoreTest, TrimsNothingWhileAServerCatchesUp) {
   take_over();
   seen.self.checkpoint = seen.peers[0].checkpoint = version;
