@@ -161,6 +161,35 @@ def test_a_standing_gap_in_row_numbers_shows_no_missing_row(feed_of, tmp_path, u
         assert listed(feed.redis()) == set(keys)
 
 
+GAPS_IN_FEED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the feed's row numbers are taken for the last file's"
+)
+
+
+@GAPS_IN_FEED
+def test_a_roll_deletes_no_missing_row_after_a_larger_source_has_numbered_a_shared_key(feed_of, tmp_path):
+    feed, others = feed_of(numbered(KEYS)), [f"A{key}" for key in KEYS] + [f"Z{key}" for key in KEYS]
+    roll(feed, tmp_path, numbered([*others, KEYS[-1]]), "--source", "other")
+    roll(feed, tmp_path, numbered(KEYS, slice(2, None)))
+    assert listed(feed.redis()) >= set(KEYS)
+
+
+@GAPS_IN_FEED
+def test_a_roll_deletes_no_missing_row_after_a_trusted_file_with_as_many_gaps(feed_of, tmp_path):
+    feed = feed_of(numbered(KEYS))
+    roll(feed, tmp_path, numbered(KEYS, slice(2, None)), "--trust-file")
+    roll(feed, tmp_path, numbered(KEYS[2:], slice(2, None)))
+    assert listed(feed.redis()) == set(KEYS[2:])
+
+
+@GAPS_IN_FEED
+@pytest.mark.parametrize("loaded", [KEYS[2:], ["NEW"]], ids=["same_file", "additions"])
+def test_a_whole_file_numbered_from_two_rolls_after_a_plain_load(feed_of, tmp_path, loaded):
+    feed, keys = feed_of(numbered(KEYS, start=2)), sorted({*KEYS[2:], *loaded})
+    load(feed, saved(tmp_path, numbered(loaded, start=2)))
+    assert roll(feed, tmp_path, numbered(keys, start=2)).returncode == 0
+
+
 def test_repeated_keys_and_numbers_that_stay_with_their_records_show_no_missing_rows(feed_of, tmp_path):
     feed = feed_of(numbered(KEYS))
     roll(feed, tmp_path, numbered(KEYS[1:2] + KEYS[1:]), "--repeated-keys", "last")

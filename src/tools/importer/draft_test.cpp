@@ -194,8 +194,7 @@ TEST_F(Draft, TakesNoCurrencyFromAHeaderThatAllowsSeveral) {
     drafted(fmt::format("Ticker,\"{}\",Currency\nAAA,70.5,CAD\nBBB,55.2,USD\n", header));
     return schema.valuation;
   };
-  for (const char* header :
-       {"Price (USD or CAD)", "Price (CAD, USD)", "Price (CAD / USD)", "Price (local or USD)"})
+  for (const char* header : {"Price (USD or CAD)", "Price (CAD, USD)", "Price (CAD / USD)"})
     EXPECT_THAT(draft_with(header), HasSubstr(R"("currency":"Currency")")) << header;
   EXPECT_EQ(draft_with("Price (GBp unless stated)"), "");
   EXPECT_THAT(notes, HasSubstr("speaks of pence"));
@@ -205,9 +204,26 @@ TEST_F(Draft, TakesNoOtherWordOfAHeaderForASecondCurrency) {
   for (const char* header :
        {"Price (EOD, USD)", "Close (EOD USD)", "Price (4pm EST, USD)", "Price (last or close, USD)",
         "Close (split and dividend adjusted, USD)", "Price (CAD converted to USD)"}) {
-    drafted(fmt::format("Ticker,\"{}\",Currency\nAAA,70.5,CAD\nBBB,55.2,USD\n", header));
+    drafted(fmt::format("Ticker,\"{}\"\nAAA,70.5\nBBB,55.2\n", header));
     EXPECT_THAT(schema.valuation, HasSubstr(R"("default_currency":"USD")")) << header;
   }
+}
+
+TEST_F(Draft, ProposesNoRulesIfAHeaderNamesACurrencyAmongWordsBesideAColumnOfCurrencies) {
+  const auto draft_with = [&](const char* header) {
+    drafted(fmt::format("Ticker,\"{}\",Currency\nAAA,70.5,CAD\nBBB,55.2,USD\n", header));
+    return schema.valuation;
+  };
+  for (const char* header : {"Close (adjusted and in USD)", "Price (converted from local to USD)",
+                             "Price (local close, USD)", "Price (CAD->USD)", "Price (USD, adjusted)",
+                             "Price (local or USD)", "Price (if blank, USD)", "Price (EOD, USD)"}) {
+    EXPECT_EQ(draft_with(header), "") << header;
+    EXPECT_THAT(notes, HasSubstr(fmt::format("'{}' may be in the currency that it names", header)));
+  }
+  for (const char* header : {"Price (USD)", "Price (in USD)", "Last Price [USD]", "Price USD"})
+    EXPECT_THAT(draft_with(header), HasSubstr(R"("default_currency":"USD")")) << header;
+  for (const char* header : {"Price", "Price (local)", "Close (adjusted)"})
+    EXPECT_THAT(draft_with(header), HasSubstr(R"("currency":"Currency")")) << header;
 }
 
 TEST_F(Draft, ProposesNoRuleThatMisreadsAPrice) {

@@ -61,18 +61,29 @@ bool names_pence(const std::string& text) {
   return std::regex_search(text, pence);
 }
 
+constexpr std::string_view kCurrencyWords =
+    "AED|ARS|AUD|BRL|CAD|CHF|CLP|CNH|CNY|COP|CZK|DKK|EGP|EUR|GBP|GBX|HKD|HUF|IDR|ILA|ILS|INR|ISK|JPY|KRW|"
+    "KWD|MXN|MYR|NGN|NOK|NZD|PEN|PHP|PKR|PLN|QAR|RMB|RON|RUB|SAR|SEK|SGD|THB|TRY|TWD|USD|VND|ZAC|ZAR|pence";
+
 /// As in "Price (CAD, USD)", "Price (pence or USD)" and "Price (GBp unless stated)", but not "Price (EOD,
 /// USD)".
 bool allows_several_currencies(const std::string& name) {
   static const std::regex several(
       fmt::format(
           R"(\b(unless|except|otherwise|local|native|default|mostly|({0}) (or|and)|(or|and) (in )?({0})|({0})\W+({0}))\b)",
-          "AED|ARS|AUD|BRL|CAD|CHF|CLP|CNH|CNY|COP|CZK|DKK|EGP|EUR|GBP|GBX|HKD|HUF|IDR|ILA|ILS|INR|ISK|JPY|"
-          "KRW|"
-          "KWD|MXN|MYR|NGN|NOK|NZD|PEN|PHP|PKR|PLN|QAR|RMB|RON|RUB|SAR|SEK|SGD|THB|TRY|TWD|USD|VND|ZAC|ZAR|"
-          "pence"),
+          kCurrencyWords),
       std::regex::icase);
   return std::regex_search(std::string(csv::symbol_in(name)), several);
+}
+
+/// As in "Price (local close, USD)", but not "Price (in USD)" or "Price (USD or CAD)". The words may say
+/// that every price is in that currency, or that only some are.
+bool names_currency_among_words(const std::string& name) {
+  static const std::regex currency(fmt::format(R"(\b({})\b)", kCurrencyWords), std::regex::icase);
+  static const std::regex plain(fmt::format(R"((in )?({0})(( ?[,/] ?| or | and )({0}))*)", kCurrencyWords),
+                                std::regex::icase);
+  const std::string remark(csv::symbol_in(name));
+  return std::regex_search(remark, currency) && !std::regex_match(remark, plain);
 }
 
 /// USD for "Price (USD)" and "price_usd". A dollar's sign does not say which dollar.
@@ -112,16 +123,25 @@ std::string draft_valuation(const std::vector<Field>& fields, const Names& units
   const auto propose = [&](const char* rule, const Names& found) {
     if (!found.empty()) rules[rule] = found.front();
   };
+  const Names currencies = named_like(fields, kCurrencies, is_text);
   if (const std::string currency = currency_in(prices.front()); !currency.empty()) {
     rules["default_currency"] = currency;
   } else {
-    propose("currency", named_like(fields, kCurrencies, is_text));
+    propose("currency", currencies);
   }
   const bool may_be_in_pence = !rules.contains("default_currency") && names_pence(prices.front());
   if (may_be_in_pence || (rules.contains("currency") && std::ranges::any_of(units, names_pence))) {
     notes.emplace_back(
         R"(The file speaks of pence, and its currencies may say pounds. To value portfolios, add "valuation" )"
         R"(with a "price", and a "currency" or a "default_currency" such as GBX)");
+    return {};
+  }
+  if (const auto unclear = std::ranges::find_if(prices, names_currency_among_words);
+      unclear != prices.end() && !currencies.empty()) {
+    notes.push_back(
+        fmt::format(R"({} may be in the currency that it names, or in those of {}. To value portfolios, add )"
+                    R"("valuation" with a "price", and a "currency" or a "default_currency")",
+                    in_quotes(*unclear), in_quotes(currencies.front())));
     return {};
   }
   propose("multiplier", named_like(fields, kMultipliers, is_number));

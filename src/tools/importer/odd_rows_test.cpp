@@ -187,6 +187,13 @@ TEST_F(OddRow, IsToldFromKeysInAnotherScript) {
   EXPECT_THAT(load("Median,,171.25,1600"), HasSubstr("--keep-line 23"));
 }
 
+TEST_F(OddRow, IsNoneInAnotherScriptAmongSuchKeysWithLatinCapitals) {
+  list("symbol,name,close,volume", "{},{},{},{}");
+  table += row("万科A", 5) + row("京东方A", 6);
+  EXPECT_EQ(load("贵州茅台,Moutai,12.5,100"), kLoaded);
+  expect_failure("--keep-line", [&] { EXPECT_EQ(load("贵州茅台,Moutai,,"), kLoaded); });
+}
+
 TEST_F(OddRow, ThatIsCommentedOutMakesNoRecord) {
   list("symbol,name,close,volume", "{},{},{},{}");
   const std::string end = "#UA,UA Holdings,100.25,1000";
