@@ -26,3 +26,19 @@ A source that changes its name and its columns, and gives `--take-over` only wit
 **Tests.** `test_a_key_beyond_a_rolls_prefix_stays_while_another_file_of_its_source_has_it`, `test_a_roll_without_its_prefix_deletes_the_expired_keys_beyond_it`,
 `test_a_standing_gap_in_row_numbers_shows_no_missing_row`, `test_may_follows_months_whose_names_are_written_in_full`, `Draft.TakesNoOtherWordOfAHeaderForASecondCurrency`,
 `WholeFiles.ACostFarAboveThePriceIsADoubtInAnyCurrency` and `OddRow.IsToldFromKeysInAnotherScript`. Each failed without its fix.
+
+## What the next model tester found
+
+**Fixed.** Beside a column of currencies, `draft` took that column for `Close (adjusted and in USD)` and `Price (local close, USD)`, and totals were wrong and complete.
+Two lists of words had each guessed wrongly whether such a header means every price or only some. Now `draft` proposes no rules there, and says why, if the brackets hold a currency and any other word but `in`.
+A bare list such as `(USD or CAD)` still takes the column. The cost is that `Price (EOD, USD)` and `Price (local or USD)` need rules written by hand beside such a column.
+`Draft.ProposesNoRulesIfAHeaderNamesACurrencyAmongWordsBesideAColumnOfCurrencies` failed without the fix.
+
+**Open.** No fix was tried for these, since there was no time left to test one. Each has a strict expected failure.
+
+| How it shows | Cause | Test |
+|---|---|---|
+| A filtered file with gaps in its row numbers deletes live keys, if a larger source with the same column shares a key. | `numbering_in_feed` takes the numbers in the feed for those of this source's last file. | `test_a_roll_deletes_no_missing_row_after_a_larger_source_has_numbered_a_shared_key` |
+| So it does on the day after `--trust-file` was given for as many gaps. | Those gaps pass for standing ones. Both cases were refused while every gap counted. | `test_a_roll_deletes_no_missing_row_after_a_trusted_file_with_as_many_gaps` |
+| Rows numbered from 2 refuse a roll that deletes, after a plain load of that file or of additions. | The load leaves more rows in the feed under no higher numbers, which hides the standing gap. | `test_a_whole_file_numbered_from_two_rolls_after_a_plain_load` |
+| A new last `贵州茅台` with no price is refused among keys such as `万科A`. | Keys with a Latin capital do not show that the source uses another script. | `OddRow.IsNoneInAnotherScriptAmongSuchKeysWithLatinCapitals` |
