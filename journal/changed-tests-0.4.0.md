@@ -414,3 +414,8 @@ No page promised how long a terminal waits for a replay. On a link that flickers
 Every test that the README names is a strict expected failure, and each of those has a row. The journal listed six bugs with an expected failure as mended, and four mended ones as open.
 One or two respelled keys in a plain load were open with neither a test nor a row, and now have both. Only the overloaded machine has no expected failure.
 Three expected failures show what no program could mend: a used name with the same commands, a restore that terminals ignore, and clocks that are wrong alike.
+
+### After that reading
+
+Two tests of `Draft` changed with 73e31b4d, and were read by somebody who had not written it. Beside a column of currencies, a header that names one among other words now gets no rules, on purpose.
+`Price (local or USD)` moved to the test of that. Six headers lost their column of currencies in the old test, and only one of them was in the new test. All six are now.

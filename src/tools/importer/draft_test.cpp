@@ -214,9 +214,11 @@ TEST_F(Draft, ProposesNoRulesIfAHeaderNamesACurrencyAmongWordsBesideAColumnOfCur
     drafted(fmt::format("Ticker,\"{}\",Currency\nAAA,70.5,CAD\nBBB,55.2,USD\n", header));
     return schema.valuation;
   };
-  for (const char* header : {"Close (adjusted and in USD)", "Price (converted from local to USD)",
-                             "Price (local close, USD)", "Price (CAD->USD)", "Price (USD, adjusted)",
-                             "Price (local or USD)", "Price (if blank, USD)", "Price (EOD, USD)"}) {
+  for (const char* header :
+       {"Close (adjusted and in USD)", "Price (converted from local to USD)", "Price (local close, USD)",
+        "Price (CAD->USD)", "Price (USD, adjusted)", "Price (local or USD)", "Price (if blank, USD)",
+        "Price (EOD, USD)", "Close (EOD USD)", "Price (4pm EST, USD)", "Price (last or close, USD)",
+        "Close (split and dividend adjusted, USD)", "Price (CAD converted to USD)"}) {
     EXPECT_EQ(draft_with(header), "") << header;
     EXPECT_THAT(notes, HasSubstr(fmt::format("'{}' may be in the currency that it names", header)));
   }
