@@ -42,3 +42,6 @@ A bare list such as `(USD or CAD)` still takes the column. The cost is that `Pri
 | So it does on the day after `--trust-file` was given for as many gaps. | Those gaps pass for standing ones. Both cases were refused while every gap counted. | `test_a_roll_deletes_no_missing_row_after_a_trusted_file_with_as_many_gaps` |
 | Rows numbered from 2 refuse a roll that deletes, after a plain load of that file or of additions. | The load leaves more rows in the feed under no higher numbers, which hides the standing gap. | `test_a_whole_file_numbered_from_two_rolls_after_a_plain_load` |
 | A new last `贵州茅台` with no price is refused among keys such as `万科A`. | Keys with a Latin capital do not show that the source uses another script. | `OddRow.IsNoneInAnotherScriptAmongSuchKeysWithLatinCapitals` |
+
+**One currency in two ways (open).** Since a0cd8b10, `Price (local, JPY)`, `Price (RMB, CNY)` and `Price (GBp/GBX)` are taken for several currencies. The first two get rules with no currency, and the last gets none.
+A model tester found it. No fix was tried. `Draft.TakesACurrencyThatAHeaderNamesInTwoWays` is a strict expected failure.

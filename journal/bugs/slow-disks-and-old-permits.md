@@ -30,3 +30,6 @@ Terminals are stale between versions that are over 600 ms apart in any case.
 
 **Tests.** `test_a_feed_whose_only_disk_is_very_slow_comes_on_air` and `LoneFailoverCore.SendsHoweverSlowItsCommitsAre`. The expected failure is
 `FailoverCoreTest.OneOfSeveralSendsThoughEveryCommitTakesTwoSeconds`, which shows the lease alone.
+
+**Starved processors look the same.** In one run of the whole suite at a load of about 270 on 32 cores, commits took 0.2 to 0.6 s. Four end-to-end tests then waited 120 s in vain for a server to join, all within the same three minutes.
+Earlier in that run, `Supervisor.RemovingTwoLostServersOfFiveGivesBackSlack` got no answer from the log in time. None of these tests was changed, and they passed in the next run, at a load of about 100. The cause was not traced further.

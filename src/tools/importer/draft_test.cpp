@@ -228,6 +228,14 @@ TEST_F(Draft, ProposesNoRulesIfAHeaderNamesACurrencyAmongWordsBesideAColumnOfCur
     EXPECT_THAT(draft_with(header), HasSubstr(R"("currency":"Currency")")) << header;
 }
 
+TEST_F(Draft, TakesACurrencyThatAHeaderNamesInTwoWays) {
+  for (const char* header : {"Price (local, JPY)", "Price (RMB, CNY)", "Price (GBp/GBX)"}) {
+    drafted(fmt::format("Ticker,\"{}\"\nAAA,70.5\nBBB,55.2\n", header));
+    expect_failure("as several",
+                   [&] { EXPECT_THAT(schema.valuation, HasSubstr("default_currency")) << "as several"; });
+  }
+}
+
 TEST_F(Draft, ProposesNoRuleThatMisreadsAPrice) {
   drafted("Ticker,Price ($),Currency\nAAA,70.5,EUR\nBBB,55.2,USD\n");
   expect_failure("as euros", [&] {
