@@ -42,3 +42,23 @@ Release 0.3.0 and commit 83cc2e6c ran in the same way. That commit adds the fixe
 A server takes about 110 to 140 MB more, and a tenth more of a core. In a burst, the slowest updates become readable 20 to 70 ms later. Which fix costs
 that was not traced. The runs are short, with only 4 first reads of whole records on `wide` and 13 on `burst`. The second run of 0.3.0 and the third of
 83cc2e6c each waited 4 s for the host's processors. The later comparison of closed connections' writes by field, which lengthens log entries, is not timed.
+
+## With nearly all fixes
+
+Release 0.3.0 and commit 2c9ce06e ran in the same way, with no warm-up.
+
+| Figure, in the order of the runs | `wide`, 0.3.0 | `wide`, 2c9ce06e | `burst`, 0.3.0 | `burst`, 2c9ce06e |
+|---|---|---|---|---|
+| Acknowledgement, median, ms | 22.5, 24.2, 21.1 | 25.7, 24.8, 25.3 | 26.2, 25.3, 25.7 | 28.2, 28.7, 26.4 |
+| Acknowledgement, p99, ms | 57, 41, 41 | 44, 44, 45 | 65, 63, 59 | 175, 171, 145 |
+| Until readable, median, ms | 30, 32, 30 | 34, 33, 34 | 45, 45, 42 | 73, 62, 55 |
+| Until readable, p99, ms | 57, 52, 50 | 60, 58, 61 | 88, 80, 74 | 209, 210, 183 |
+| The slowest first read of whole records, ms | 14, 20, 10 | 11, 12, 12 | 21, 28, 31 | 34, 38, 26 |
+| A server's share of a core | 0.87, 0.91, 0.89 | 0.99, 0.96, 1.01 | 1.19, 1.27, 1.18 | 1.32, 1.34, 1.29 |
+| A server's memory, MB | 870, 920, 871 | 1,042, 1,026, 1,071 | 1,034, 1,007, 1,034 | 1,212, 1,227, 1,232 |
+| A terminal's share of a core, % | 3.2, 3.4, 3.2 | 3.3, 3.3, 3.4 | 10.6, 11.3, 10.9 | 12.6, 11.1, 10.9 |
+| Answers checked | 213, 203, 174 | 196, 191, 199 | 205, 234, 223 | 232, 228, 218 |
+| Broken promises | None | None | None | None |
+
+A server takes about 170 to 200 MB more, by the medians. In a burst, the slowest updates become readable about 130 ms later, and the median one about 17 ms later.
+Which fixes cost that was not traced. No run waited over 1.4 s for the host's processors.
