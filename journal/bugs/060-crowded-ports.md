@@ -8,8 +8,7 @@ gRPC logged `Failed accept4`, and never accepted again. Writes to the standbys t
 **Cause.** The HTTP server kept any number of refused connections for 5 s each. gRPC 1.51 takes any number before their
 handshakes, and does not arm its listener again after `EMFILE`. `serve` kept the soft limit of 1,024.
 
-**Fix.** Every port has a bound, and the bounds add up to under 1,024 descriptors. gRPC closes an evicted connection
-a moment later, and a model tester once saw 1,326 open during a crowd.
+**Fix.** Every port has a bound, and the bounds add up to under 1,024 descriptors.
 
 - `cluster::RpcServer` accepts for both gRPC ports, and tries again after any failure. Of the connections that have made
   no call it keeps the newest 32. Closing the oldest, and not refusing the newest, lets a real server in during a crowd.
@@ -18,6 +17,10 @@ a moment later, and a model tester once saw 1,326 open during a crowd.
 
 **On the way.** Waiting for a connection's first byte before giving it to gRPC would have stopped only a silent crowd.
 Noticing a dead listener and building the server again would have left checkpoints failing meanwhile.
+
+gRPC closes an evicted connection a moment later, and at first nothing bounded those. A run of the suite showed it, when the sanitizer found no descriptor for its own check and ended the server.
+Crowds took a server to between 1,087 and 1,607 descriptors in eight runs. Those that gRPC has yet to close now count against the 32, and a new connection waits its turn outside gRPC, where the listener can close it at once.
+The first try paused the listener instead. A caller then stood behind the whole crowd, and on a busy machine one backup in eight failed.
 
 **Left.** etcd listens on its own peer port, in its own process, and has no such bound. A crowd there would need as many
 connections as the hard limit allows.

@@ -1,8 +1,10 @@
 """Connections that never log in cost a server a bounded number of descriptors, and none of its listeners."""
 
 import contextlib
+import re
 import resource
 import socket
+from pathlib import Path
 
 import pytest
 
@@ -34,3 +36,15 @@ def test_a_backup_is_made_while_every_port_is_crowded(make_feed, tmp_path, greet
         kestrel("backup", "--config", server.config, tmp_path / "backup")
         kestrel("members", server.config)
     assert "Too many open files" not in server.log.read_text()
+
+
+def test_crowds_never_take_a_server_past_1024_descriptors(make_feed, tmp_path):
+    feed = make_feed()
+    (server,) = feed.servers
+    with contextlib.ExitStack() as crowds:
+        for port in PORTS:
+            crowds.enter_context(crowd(server, port, 1100, b"\x16\x03"))
+        kestrel("backup", "--config", server.config, tmp_path / "backup")
+    # The kernel doubles its table of descriptors when that is full, and never shrinks it.
+    status = Path(f"/proc/{server.process.pid}/status").read_text()
+    assert int(re.search(r"FDSize:\s+(\d+)", status)[1]) <= 1024

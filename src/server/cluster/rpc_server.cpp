@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 #include <grpcpp/support/server_interceptor.h>
+#include <sys/stat.h>
 
+#include <algorithm>
 #include <deque>
+#include <optional>
 #include <thread>
 #include <utility>  // Asio 1.81 uses it without including it.
 
@@ -25,33 +28,68 @@ using asio::ip::tcp;
 using Error = boost::system::error_code;
 
 constexpr Duration kAcceptPause = std::chrono::milliseconds(50);
+constexpr Duration kClosingPause = std::chrono::milliseconds(1);
 constexpr Duration kFarewell = std::chrono::milliseconds(100);
 constexpr int kHandshakeMilliseconds = 10'000;
 /// Ends a connection whose data goes unacknowledged, as gRPC's own listener would.
 constexpr int kUnacknowledgedMilliseconds = 20'000;
 using UnacknowledgedLimit = asio::detail::socket_option::integer<IPPROTO_TCP, TCP_USER_TIMEOUT>;
 
+/// Tells a socket from a later one under the same descriptor. It is 0 once that is closed.
+ino_t inode_of(int descriptor) {
+  struct stat status {};
+  return fstat(descriptor, &status) == 0 ? status.st_ino : 0;
+}
+
 /// The connections that have not yet shown a certificate by making a call. Safe to call from any thread.
 class Strangers {
  public:
-  /// `socket` is a second descriptor for the connection, since gRPC may close its own at any time.
   void add(os::Descriptor socket, std::uint16_t port) {
     const std::scoped_lock lock(mutex_);
-    waiting_.emplace_back(fmt::format(":{}", port), std::move(socket));
+    waiting_.push_back({fmt::format(":{}", port), std::move(socket)});
     if (waiting_.size() <= RpcServer::kMostStrangers) return;
-    shutdown(waiting_.front().second.get(), SHUT_RDWR);
+    const Stranger& oldest = waiting_.front();
+    shutdown(oldest.socket.get(), SHUT_RDWR);
+    if (oldest.is_handed()) closing_.emplace_back(oldest.handed, inode_of(oldest.socket.get()));
     waiting_.pop_front();
+  }
+
+  /// A second descriptor of the newest that gRPC lacks, since it may close its own at any time. It closes
+  /// those that were shut down only in its own time, so they count against the bound until then.
+  std::optional<int> next_to_hand() {
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(closing_, [](const auto& each) { return inode_of(each.first) != each.second; });
+    const auto handed = static_cast<std::size_t>(std::ranges::count_if(waiting_, &Stranger::is_handed));
+    if (handed == waiting_.size() || handed + closing_.size() >= RpcServer::kMostStrangers)
+      return std::nullopt;
+    Stranger& next = *std::ranges::find_if_not(waiting_.rbegin(), waiting_.rend(), &Stranger::is_handed);
+    next.handed = fcntl(next.socket.get(), F_DUPFD_CLOEXEC, 0);
+    return next.is_handed() ? std::optional(next.handed) : std::nullopt;
+  }
+
+  bool are_all_handed() {
+    const std::scoped_lock lock(mutex_);
+    return std::ranges::all_of(waiting_, &Stranger::is_handed);
   }
 
   /// `peer` is gRPC's name for the other end, which ends with its port.
   void called_by(const std::string& peer) {
     const std::scoped_lock lock(mutex_);
-    std::erase_if(waiting_, [&](const auto& stranger) { return peer.ends_with(stranger.first); });
+    std::erase_if(waiting_, [&](const auto& stranger) { return peer.ends_with(stranger.port); });
   }
 
  private:
+  struct Stranger {
+    std::string port;
+    os::Descriptor socket;
+    int handed = -1;  ///< The descriptor that gRPC was given.
+
+    [[nodiscard]] bool is_handed() const { return handed >= 0; }
+  };
+
   std::mutex mutex_;
-  std::deque<std::pair<std::string, os::Descriptor>> waiting_;
+  std::deque<Stranger> waiting_;
+  std::deque<std::pair<int, ino_t>> closing_;
 };
 
 class CallNote final : public rpc::Interceptor {
@@ -105,26 +143,36 @@ class RpcServer::Listener {
  private:
   void accept() {
     acceptor_.async_accept([this](const Error& error, tcp::socket socket) {
-      if (!error && hand_over(std::move(socket))) return accept();
+      if (!error) {
+        admit(std::move(socket));
+        return accept();
+      }
       pause_.expires_after(kAcceptPause);
       pause_.async_wait([this](const Error& /*cancelled*/) { accept(); });
     });
   }
 
-  /// Returns false if the process is out of descriptors.
-  bool hand_over(tcp::socket socket) {
+  void admit(tcp::socket socket) {
     Error gone;
     socket.set_option(tcp::no_delay(true), gone);
     socket.set_option(UnacknowledgedLimit(kUnacknowledgedMilliseconds), gone);
     socket.non_blocking(true, gone);
     const std::uint16_t port = socket.remote_endpoint(gone).port();
-    if (gone) return true;
-    const int second = fcntl(socket.native_handle(), F_DUPFD_CLOEXEC, 0);
-    if (second < 0) return false;
-    strangers_.add({second, "cannot keep a connection"}, port);
-    rpc::ExternalConnectionAcceptor::NewConnectionParameters connection{.fd = socket.release()};
-    server_->HandleNewConnection(&connection);
-    return true;
+    if (gone) return;
+    strangers_.add({socket.release(), "cannot keep a connection"}, port);
+    hand_over();
+  }
+
+  void hand_over() {
+    while (const std::optional<int> descriptor = strangers_.next_to_hand()) {
+      rpc::ExternalConnectionAcceptor::NewConnectionParameters connection{.fd = *descriptor};
+      server_->HandleNewConnection(&connection);
+    }
+    if (strangers_.are_all_handed()) return;
+    closing_pause_.expires_after(kClosingPause);
+    closing_pause_.async_wait([this](const Error& cancelled) {
+      if (!cancelled) hand_over();
+    });
   }
 
   std::unique_ptr<rpc::ExternalConnectionAcceptor> server_;
@@ -132,6 +180,7 @@ class RpcServer::Listener {
   asio::io_context io_;
   tcp::acceptor acceptor_;
   asio::steady_timer pause_{io_};
+  asio::steady_timer closing_pause_{io_};
   std::jthread thread_;
 };
 
