@@ -13,7 +13,7 @@
 
 namespace kestrel::cluster {
 
-namespace supervision = kestrel::supervision::v5;
+namespace supervision = kestrel::supervision::v6;
 namespace etcd = etcdserverpb;
 
 inline constexpr Duration kAskTimeout = std::chrono::seconds(1);

@@ -1,11 +1,11 @@
 #include "server/sequencer/entry.h"
 
 #include "base/record/limits.h"
+#include "server/sequencer/formats.h"
 
 namespace kestrel::sequencer {
 namespace {
 
-constexpr std::uint8_t kEntryFormat = 5;
 constexpr std::uint64_t kNewOrigin = 1;
 constexpr std::uint64_t kRemembered = 2;
 constexpr std::uint64_t kSameReceipt = 4;

@@ -53,7 +53,7 @@ TEST(Entry, IsRefusedWhenCutShortOrOfAnotherFormat) {
   for (std::size_t size = 0; size < bytes.size(); ++size) {
     EXPECT_THROW(decode_entry(ByteView(bytes).first(size)), FormatError) << size;
   }
-  bytes[0] = 6;
+  ++bytes[0];
   EXPECT_THROW(decode_entry(bytes), FormatError);
 }
 

@@ -5,12 +5,10 @@
 #include <map>
 
 #include "server/sequencer/entry.h"
+#include "server/sequencer/formats.h"
 #include "server/sequencer/receipt_queue.h"
 
 namespace kestrel::sequencer {
-
-/// That of a checkpoint's server state, of which the table is the first part.
-inline constexpr std::uint8_t kServerStateFormat = 4;
 
 /// Keeps two publishers apart even if they give the same name.
 std::string series_of(const Batch& batch);
