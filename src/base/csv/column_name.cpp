@@ -106,6 +106,10 @@ bool differ_in_unit(std::string_view one, std::string_view other) {
           (has_telling_case(first) || has_telling_case(second)));
 }
 
+bool same_header(std::string_view one, std::string_view other) {
+  return folded_name(one) == folded_name(other) && !differ_in_unit(one, other);
+}
+
 bool is_scaled_unit(std::string_view unit) {
   return changes_unit(folded_name(unit)) || !minor_units_in(unit).empty();
 }

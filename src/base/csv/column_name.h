@@ -19,6 +19,9 @@ std::string bare_name(std::string_view name);
 /// from pounds in "GBP", or "(m)" from "(M)".
 bool differ_in_unit(std::string_view one, std::string_view other);
 
+/// Whether two headers differ only in spaces, dashes, underscores and the case of letters outside a unit.
+bool same_header(std::string_view one, std::string_view other);
+
 /// What the brackets at the end of a name hold, as "GBP" in "Price (GBP)". It may be empty.
 std::string_view symbol_in(std::string_view name);
 

@@ -93,16 +93,6 @@ bool reads_like_record(std::span<const StoredRow> rows, std::size_t index) {
 
 }  // namespace
 
-StoredRow StoredRow::copy_of(const TableRow& row) {
-  return {row.line, {row.cells.begin(), row.cells.end()}, row.misquoted, row.after_blank};
-}
-
-TableRow StoredRow::view() const { return {line, {cells.begin(), cells.end()}, misquoted, after_blank}; }
-
-std::string_view StoredRow::cell(std::optional<std::size_t> column) const {
-  return column && *column < cells.size() ? trimmed(cells[*column]) : std::string_view();
-}
-
 bool is_value(std::string_view cell) {
   cell = trimmed(cell);
   const auto digits = std::ranges::count_if(cell, is_digit);

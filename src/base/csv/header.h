@@ -10,21 +10,6 @@ namespace kestrel::csv {
 /// A header is looked for in this many rows at the top of a file.
 inline constexpr std::size_t kRowsSearchedForHeader = 100;
 
-/// A row that outlives its reader's next call.
-struct StoredRow {
-  std::uint64_t line = 0;
-  std::vector<std::string> cells;
-  bool misquoted = false;
-  bool after_blank = false;
-  std::size_t dropped_cells = 0;  ///< Empty ones at its end that its owner did not keep.
-
-  static StoredRow copy_of(const TableRow& row);
-  /// Good for as long as this row is unchanged.
-  [[nodiscard]] TableRow view() const;
-  /// Trimmed. Empty past the end, or without a column.
-  [[nodiscard]] std::string_view cell(std::optional<std::size_t> column) const;
-};
-
 struct TableStart {
   std::optional<std::size_t> header;  ///< Its index among the rows. None if the table has no header.
   std::size_t first_row = 0;          ///< The rows before this one are titles, or the header.

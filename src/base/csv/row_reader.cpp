@@ -221,6 +221,16 @@ const TableRow* RowReader::next() { return parser_->next(); }
 char RowReader::separator() const { return parser_->separator(); }
 std::optional<char> RowReader::rival_separator() const { return parser_->rival(); }
 
+StoredRow StoredRow::copy_of(const TableRow& row) {
+  return {row.line, {row.cells.begin(), row.cells.end()}, row.misquoted, row.after_blank};
+}
+
+TableRow StoredRow::view() const { return {line, {cells.begin(), cells.end()}, misquoted, after_blank}; }
+
+std::string_view StoredRow::cell(std::optional<std::size_t> column) const {
+  return column && *column < cells.size() ? trimmed(cells[*column]) : std::string_view();
+}
+
 std::string_view trimmed(std::string_view text) {
   const auto is_space = [](char character) { return character == ' ' || character == '\t'; };
   while (!text.empty() && (is_space(text.front()) || text.starts_with(kNoBreakSpace))) {

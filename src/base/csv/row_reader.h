@@ -19,6 +19,21 @@ struct TableRow {
   bool after_blank = false;  ///< A row with nothing in it came just before.
 };
 
+/// A row that outlives its reader's next call.
+struct StoredRow {
+  std::uint64_t line = 0;
+  std::vector<std::string> cells;
+  bool misquoted = false;
+  bool after_blank = false;
+  std::size_t dropped_cells = 0;  ///< Empty ones at its end that its owner did not keep.
+
+  static StoredRow copy_of(const TableRow& row);
+  /// Good for as long as this row is unchanged.
+  [[nodiscard]] TableRow view() const;
+  /// Trimmed. Empty past the end, or without a column.
+  [[nodiscard]] std::string_view cell(std::optional<std::size_t> column) const;
+};
+
 /// Passes over a byte order mark, a spreadsheet's "sep=;" line, and rows with nothing in any cell.
 /// A cell that keeps its zeros from a spreadsheet by being written ="000001" is read as 000001.
 class RowReader {
