@@ -18,12 +18,6 @@ constexpr std::size_t kLongestTicks = 16;
 
 bool is_digit(char character) { return character >= '0' && character <= '9'; }
 
-std::string_view currency_in(std::string_view cell) {
-  const auto* sign = std::ranges::find_if(
-      kCurrencySigns, [&](std::string_view one) { return cell.find(one) != std::string::npos; });
-  return sign == kCurrencySigns.end() ? "" : *sign;
-}
-
 /// Bonds and their futures are quoted in 32nds or 64ths, with one more digit for a part of one.
 bool could_be_ticks(std::string_view cell) {
   static const std::regex kTicks(R"(\D*\d{1,3}('|’)([0-5]\d|6[0-3])\d\D*)");
@@ -36,8 +30,14 @@ bool could_be_list(std::string_view cell) {
 
 }  // namespace
 
+std::string_view currency_sign(std::string_view cell) {
+  const auto* sign = std::ranges::find_if(
+      kCurrencySigns, [&](std::string_view one) { return cell.find(one) != std::string::npos; });
+  return sign == kCurrencySigns.end() ? "" : *sign;
+}
+
 std::optional<std::string> plain_amount(std::string_view cell, char decimal_mark) {
-  const std::string_view sign = currency_in(cell);
+  const std::string_view sign = currency_sign(cell);
   if (sign.empty()) return csv::plain_number(cell, decimal_mark);
   const std::string_view before = csv::trimmed(cell.substr(0, cell.find(sign)));
   const std::string_view after = csv::trimmed(cell.substr(cell.find(sign) + sign.size()));
@@ -82,7 +82,7 @@ void NumberMarks::add_mark(std::string_view cell, std::uint64_t line) {
 }
 
 void NumberMarks::add_ornaments(std::string_view cell, std::uint64_t line) {
-  if (const std::string_view sign = currency_in(cell); !sign.empty()) {
+  if (const std::string_view sign = currency_sign(cell); !sign.empty()) {
     if (currency_.empty()) currency_ = sign;
     if (sign != currency_ && !other_currency_) other_currency_ = {line, std::string(cell)};
   }

@@ -8,6 +8,9 @@
 
 namespace kestrel::importer {
 
+/// The currency sign in a cell, if it has one.
+std::string_view currency_sign(std::string_view cell);
+
 /// As plain_number, for a cell that may also have a currency sign.
 std::optional<std::string> plain_amount(std::string_view cell, char decimal_mark);
 

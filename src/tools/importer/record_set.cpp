@@ -44,4 +44,14 @@ void RecordSet::drop_repeats(RepeatedKeys kept) {
   if (kept == RepeatedKeys::kKeepLast) std::ranges::reverse(entries_);
 }
 
+std::vector<std::string> RecordSet::take_lines(std::span<const std::uint64_t> lines) {
+  const auto is_taken = [&](const Entry& entry) { return std::ranges::binary_search(lines, entry.line); };
+  std::vector<std::string> keys;
+  for (const Entry& entry : entries_) {
+    if (is_taken(entry)) keys.emplace_back(entry.key());
+  }
+  std::erase_if(entries_, is_taken);
+  return keys;
+}
+
 }  // namespace kestrel::importer

@@ -21,6 +21,8 @@ class RecordSet {
   void sort();
   /// Leaves one record of each key in a sorted set.
   void drop_repeats(RepeatedKeys kept);
+  /// Removes the records of these lines, which are in order, and returns their keys.
+  std::vector<std::string> take_lines(std::span<const std::uint64_t> lines);
 
  private:
   struct Entry {

@@ -66,11 +66,6 @@ void take(const Json& json, std::optional<T>& value) {
   take(json, value.emplace());
 }
 
-struct SavedOptions {
-  ImportOptions options;
-  Names header;
-};
-
 SavedOptions parse_options(const std::string& text) {
   SavedOptions saved;
   Json json = text.empty() ? Json::object() : Json::parse(text);
@@ -86,14 +81,6 @@ SavedOptions parse_options(const std::string& text) {
   if (const char mark = saved.options.decimal_mark.value_or('.'); mark != '.' && mark != ',')
     throw InputError("decimal_mark is neither a point nor a comma");
   return saved;
-}
-
-SavedOptions saved_in(const Schema& schema) {
-  try {
-    return parse_options(schema.import);
-  } catch (const std::exception& error) {
-    throw InputError(fmt::format(R"(the schema's "import" cannot be read: {})", error.what()));
-  }
 }
 
 void add_missing(Names& list, const Names& more, const auto& replaces) {
@@ -270,6 +257,14 @@ std::string dumped(const Json& json) {
 }
 
 }  // namespace
+
+SavedOptions saved_in(const Schema& schema) {
+  try {
+    return parse_options(schema.import);
+  } catch (const std::exception& error) {
+    throw InputError(fmt::format(R"(the schema's "import" cannot be read: {})", error.what()));
+  }
+}
 
 std::string options_to_json(const ImportOptions& options, const Names& columns) {
   Json json = to_json(options);

@@ -6,6 +6,14 @@
 
 namespace kestrel::importer {
 
+struct SavedOptions {
+  ImportOptions options;
+  std::vector<std::string> header;  ///< Of the file that they were given for.
+};
+
+/// Throws InputError.
+SavedOptions saved_in(const Schema& schema);
+
 /// For Schema::import. `columns` are those of the file that the options were given for, if there was one.
 /// Empty if no option is worth remembering.
 std::string options_to_json(const ImportOptions& options, const std::vector<std::string>& columns);

@@ -1,0 +1,43 @@
+// Turns one column's cells into values, as its source declares them.
+#pragma once
+
+#include "base/csv/row_reader.h"
+#include "base/record/time_spelling.h"
+#include "tools/importer/source.h"
+
+namespace kestrel::importer {
+
+/// As a spreadsheet saves a long number or a code such as 92826E108, less its last digits: 9.28E+112.
+bool has_spreadsheet_exponent(std::string_view cell);
+
+class ColumnReader {
+ public:
+  /// `source` must outlive it.
+  ColumnReader(const Source& source, std::size_t column);
+
+  [[nodiscard]] std::size_t column() const { return column_; }
+  [[nodiscard]] const TimeSpelling& times() const { return times_; }
+  /// The cell as the file has it, but trimmed if the source says so.
+  [[nodiscard]] std::string_view written(const csv::TableRow& row) const {
+    return source_.trim ? csv::trimmed(row.cells[column_]) : row.cells[column_];
+  }
+  /// The same, or empty if it stands for no value.
+  [[nodiscard]] std::string_view filled(const csv::TableRow& row) const;
+  /// Throws InputError if the text has an exponent or a line break that the source does not declare.
+  void check_text(std::string_view cell) const;
+  /// Throws InputError, which says what would accept the cell.
+  [[nodiscard]] Value value(const csv::TableRow& row, const Field& field) const;
+
+ private:
+  [[nodiscard]] Value number(std::string_view cell, const Field& field) const;
+  [[nodiscard]] Value timestamp(std::string_view cell, const Field& field) const;
+  [[noreturn]] void refuse(std::string_view cell, std::string_view problem) const;
+
+  const Source& source_;
+  const SourceColumn& declared_;
+  std::size_t column_;
+  std::vector<std::string> no_value_numbers_;  ///< Plain, and without trailing zeros.
+  TimeSpelling times_;
+};
+
+}  // namespace kestrel::importer

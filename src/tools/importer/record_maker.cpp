@@ -1,0 +1,145 @@
+#include "tools/importer/record_maker.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/record/text.h"
+#include "server/store/record_checks.h"
+
+namespace kestrel::importer {
+namespace {
+
+constexpr std::size_t kRowsThatShowALastCell = 10;
+
+std::vector<bool> price_flags(const Schema& schema) {
+  std::vector<bool> flags(schema.fields.size());
+  if (schema.valuation.empty()) return flags;
+  // A lone name iterates as a list of one.
+  for (const nlohmann::json& name :
+       nlohmann::json::parse(schema.valuation).value("price", nlohmann::json())) {
+    if (const auto field = name.is_string() ? schema.find(name.get<std::string>()) : std::nullopt)
+      flags[*field] = true;
+  }
+  return flags;
+}
+
+}  // namespace
+
+RecordMaker::RecordMaker(const Source& source, const Schema& schema)
+    : source_(source),
+      schema_(schema),
+      key_pattern_(source.key.pattern, RE2::Quiet),
+      is_price_(price_flags(schema)),
+      values_(schema.fields.size()) {
+  for (const std::string& label : source.key.columns) key_parts_.emplace_back(source, source.column(label));
+  for (std::size_t column = 0; column < source.columns.size(); ++column) {
+    if (const std::optional<FieldIndex> field = schema.find(source.columns[column].field)) {
+      fields_.push_back(*field);
+      cells_.emplace_back(source, column);
+    }
+  }
+  if (source.deletes) delete_column_ = source.column(source.deletes->column);
+}
+
+void RecordMaker::check_width(const csv::TableRow& row) {
+  if (row.misquoted) throw InputError("a quote is out of place");
+  const std::size_t columns = source_.columns.size();
+  if (row.cells.size() < columns ||
+      std::ranges::any_of(std::span(row.cells).subspan(columns), csv::is_filled))
+    throw InputError(
+        fmt::format("it has {} cells, and the source has {} columns", row.cells.size(), columns));
+  if (row.cells.size() != width_.value_or(row.cells.size())) {
+    throw InputError(
+        fmt::format("it has {} cells, and the first record has {}, so a separator may split a value",
+                    row.cells.size(), *width_));
+  }
+  width_ = row.cells.size();
+  // A cell that fills no field can swallow rows too.
+  for (std::size_t at = 0; at < columns; ++at) {
+    const SourceColumn& column = source_.columns[at];
+    if (column.field.empty() && !column.line_breaks &&
+        row.cells[at].find_first_of("\r\n") != std::string::npos)
+      ColumnReader(source_, at).check_text(row.cells[at]);
+  }
+}
+
+std::string RecordMaker::key_of(const csv::TableRow& row) const {
+  std::string key;
+  for (const ColumnReader& part : key_parts_) {
+    // A mark for no value may be a real key, as the ticker NA is.
+    part.check_text(part.written(row));
+    key.append(&part == key_parts_.data() ? "" : source_.key.joiner).append(part.written(row));
+  }
+  if (key.size() == (key_parts_.size() - 1) * source_.key.joiner.size()) key.clear();
+  check_key(key);
+  if (!source_.key.pattern.empty() && !RE2::FullMatch(key, key_pattern_))
+    throw InputError(
+        fmt::format("the key {} does not fit the pattern {}", in_quotes(key), source_.key.pattern));
+  return key;
+}
+
+const Row& RecordMaker::read(const csv::TableRow& row) {
+  check_width(row);
+  watch_last_cell(row.cells.back());
+  values_[kKeyField] = key_of(row);
+  is_delete_ = delete_column_ && csv::trimmed(row.cells[*delete_column_]) == source_.deletes->cell;
+  for (std::size_t at = 0; at < fields_.size() && !is_delete_; ++at) {
+    const FieldIndex field = fields_[at];
+    values_[field] = cells_[at].value(row, schema_.fields[field]);
+    if (std::holds_alternative<std::int64_t>(values_[field]) &&
+        schema_.fields[field].type != FieldType::kTimestamp)
+      watch_number(csv::trimmed(cells_[at].written(row)), field, row.line);
+  }
+  store::check_record_size(values_);
+  return values_;
+}
+
+void RecordMaker::watch_number(std::string_view cell, FieldIndex field, std::uint64_t line) {
+  const Field& declared = schema_.fields[field];
+  if (is_price_[field] && std::get<std::int64_t>(values_[field]) == 0 &&
+      cell.substr(0, cell.find_first_of("eE")).find_first_of("123456789") != std::string::npos) {
+    throw InputError(fmt::format("field {}: the price {} would be rounded to zero: raise the field's scale",
+                                 in_quotes(declared.name), in_quotes(cell)));
+  }
+  const bool is_whole = declared.type == FieldType::kInt && !source_.decimal_mark;
+  if ((is_mark_proved_ && !is_whole) || cell.find_first_of(".,") == std::string::npos) return;
+  const bool reads_both_ways = plain_amount(cell, '.') && plain_amount(cell, ',');
+  if (reads_both_ways && is_whole) refuse_two_way(declared.name, {line, std::string(cell)});
+  if (reads_both_ways && !two_way_) two_way_ = {line, std::string(cell)};
+  is_mark_proved_ = is_mark_proved_ || (!reads_both_ways && !could_be_time(cell));
+}
+
+void RecordMaker::check_decimal_mark(char separator) const {
+  if (!two_way_ || is_mark_proved_ || separator == source_.separator) return;
+  throw InputError(
+      fmt::format("it has another separator than the source, {}, and nothing shows whether that mark still "
+                  "parts {}. Give "
+                  "--decimal-mark . or --decimal-mark ,",
+                  two_way_->describe(),
+                  two_way_->text.find(source_.decimal_mark.value_or('.')) == std::string::npos ? "thousands"
+                                                                                               : "decimals"));
+}
+
+/// A cell's tail is 0 if it is empty, 1 if it has no decimal mark, and one more for the mark and each
+/// decimal.
+void RecordMaker::watch_last_cell(std::string_view cell) {
+  if (rows_++ > 0) {
+    least_tail_ = std::min(least_tail_, last_tail_);
+    most_tail_ = std::max(most_tail_, last_tail_);
+  }
+  const std::size_t mark = cell.rfind(source_.decimal_mark.value_or('.'));
+  last_tail_ = cell.empty() ? 0 : 1 + cell.size() - std::min(mark, cell.size());
+}
+
+void RecordMaker::check_last_cell() const {
+  const bool is_short = last_tail_ < least_tail_ && (last_tail_ == 0 || least_tail_ == most_tail_);
+  if (rows_ <= kRowsThatShowALastCell || !is_short) return;
+  throw InputError(
+      "its last row has no line break, and ends sooner than all the others, so the file may be cut short. If "
+      "it "
+      "is whole, give --trust-file");
+}
+
+}  // namespace kestrel::importer

@@ -1,0 +1,54 @@
+// Makes records of a table's rows.
+#pragma once
+
+#include <re2/re2.h>
+
+#include "tools/importer/column_reader.h"
+#include "tools/importer/number_cell.h"
+
+namespace kestrel::importer {
+
+/// Each call throws InputError, which says how the row differs from the source.
+class RecordMaker {
+ public:
+  /// Both must outlive it, and have passed check_source.
+  RecordMaker(const Source& source, const Schema& schema);
+
+  [[nodiscard]] const std::vector<FieldIndex>& fields() const { return fields_; }
+  /// Whether the row that was last read names its key as deleted. Only its key has then been read.
+  [[nodiscard]] bool is_delete() const { return is_delete_; }
+  /// Good until the next call.
+  const Row& read(const csv::TableRow& row);
+
+  /// After the last row. Refuses a number such as 1.234 unless something shows what its mark means.
+  void check_decimal_mark(char separator) const;
+  /// For a file that ends within its last row. Refuses a last cell that is shorter than all above it.
+  void check_last_cell() const;
+
+ private:
+  void check_width(const csv::TableRow& row);
+  [[nodiscard]] std::string key_of(const csv::TableRow& row) const;
+  void watch_number(std::string_view cell, FieldIndex field, std::uint64_t line);
+  void watch_last_cell(std::string_view cell);
+
+  const Source& source_;
+  const Schema& schema_;
+  RE2 key_pattern_;
+  std::vector<ColumnReader> key_parts_;
+  std::vector<ColumnReader> cells_;
+  std::vector<FieldIndex> fields_;  ///< One for each of `cells_`.
+  std::vector<bool> is_price_;      ///< By field.
+  std::optional<std::size_t> delete_column_;
+  bool is_delete_ = false;
+  Row values_;
+
+  std::optional<std::size_t> width_;  ///< The first row's.
+  bool is_mark_proved_ = false;
+  std::optional<CellAt> two_way_;
+  std::size_t rows_ = 0;
+  std::size_t last_tail_ = 0;  ///< See watch_last_cell.
+  std::size_t least_tail_ = SIZE_MAX;
+  std::size_t most_tail_ = 0;
+};
+
+}  // namespace kestrel::importer

@@ -1,0 +1,123 @@
+#include "tools/importer/source.h"
+
+#include <fmt/format.h>
+#include <re2/re2.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/csv/column_name.h"
+#include "base/csv/text_source.h"
+#include "base/record/text.h"
+#include "base/record/time_spelling.h"
+#include "tools/importer/number_cell.h"
+
+namespace kestrel::importer {
+namespace {
+
+constexpr std::size_t kLongestSourceName = 64;
+
+void check_source_key(const Source& source) {
+  if (source.key.columns.empty()) throw InputError("the key has no columns");
+  for (const std::string& label : source.key.columns) std::ignore = source.column(label);
+  const RE2 pattern(source.key.pattern, RE2::Quiet);
+  if (!pattern.ok()) throw InputError("the key's pattern is no regular expression: " + pattern.error());
+}
+
+void check_source_columns(const Source& source) {
+  std::set<std::string> fields;
+  for (const SourceColumn& column : source.columns) {
+    const auto refuse = [&](std::string_view problem) {
+      throw InputError(fmt::format("the column {} {}", in_quotes(column.header), problem));
+    };
+    if (!column.field.empty() && !fields.insert(column.field).second)
+      refuse("fills the same field as another");
+    if (column.steady && column.field.empty()) refuse("is steady, and so must fill a field");
+    if (currency_sign(column.sign) != column.sign) refuse("has a sign that is not one of $ € £ ¥ ₹ ₩");
+    std::ignore = TimeSpelling(column.date_formats, source.utc_offset.empty() ? "Z" : source.utc_offset);
+  }
+  if (source.has_header) return;
+  if (source.key.pattern.empty()) throw InputError("a source with no header must have a pattern for its key");
+  if (fields.size() > 1 && !source.nothing_steady &&
+      std::ranges::none_of(source.columns, &SourceColumn::steady)) {
+    throw InputError(
+        "a source with no header must have a steady column, to show when columns change places. If every "
+        "column changes daily, say nothing_steady = true");
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> Source::labels() const {
+  std::vector<std::string> headers;
+  for (const SourceColumn& it : columns)
+    headers.push_back(it.header.empty() ? fmt::format("column_{}", headers.size() + 1) : it.header);
+  return csv::distinct_names(headers);
+}
+
+std::optional<std::size_t> Source::find_column(std::string_view label) const {
+  std::vector<std::string> names = labels();
+  for (const SourceColumn& it : columns) names.push_back(it.field);
+  auto found = std::ranges::find(names, label);
+  if (found == names.end())
+    found = std::ranges::find_if(names, [&](const std::string& it) { return csv::same_header(it, label); });
+  if (found == names.end() || found->empty()) return std::nullopt;
+  return static_cast<std::size_t>(found - names.begin()) % columns.size();
+}
+
+std::size_t Source::column(std::string_view label) const {
+  if (const std::optional<std::size_t> found = find_column(label)) return *found;
+  std::vector<std::string> names = labels();
+  std::ranges::transform(names, names.begin(), in_quotes);
+  throw InputError(
+      fmt::format("there is no column {}. The columns are {}", in_quotes(label), fmt::join(names, ", ")));
+}
+
+void check_source_name(std::string_view name) {
+  static const RE2 kName(R"([\pL\pN_][\pL\pM\pN_.-]*)");
+  if (name.size() <= kLongestSourceName && RE2::FullMatch(std::string(name), kName)) return;
+  throw InputError(fmt::format(
+      "{} cannot name a source: use up to {} bytes of letters, digits and _, with . or - after the first",
+      in_quotes(name), kLongestSourceName));
+}
+
+void check_source(const Source& source) {
+  if (source.columns.empty()) throw InputError("it has no columns");
+  check_source_key(source);
+  check_source_columns(source);
+  if (!source.encoding.empty()) csv::decoded(csv::whole_text(""), source.encoding);
+  if (!source.expires.empty()) std::ignore = source.column(source.expires);
+  if (!source.deletes) return;
+  std::ignore = source.column(source.deletes->column);
+  if (source.deletes->cell.empty()) throw InputError("an empty cell cannot name a delete");
+  if (source.role == Role::kUpdates) throw InputError("a source that only updates cannot have deletes");
+}
+
+void check_source(const Source& source, const Schema& schema) {
+  check_source(source);
+  for (const SourceColumn& column : source.columns) {
+    if (column.field.empty() || schema.find(column.field).value_or(kKeyField) != kKeyField) continue;
+    throw InputError(
+        fmt::format("the column {} fills {}, which is {}", in_quotes(column.header), in_quotes(column.field),
+                    schema.find(column.field) ? "the key: name the column under `key` instead"
+                                              : "no field of the feed: `kestrel add-field` adds one"));
+  }
+  const std::optional<FieldIndex> expiry = expiry_field(source, schema);
+  if (!source.expires.empty() && (!expiry || schema.fields[*expiry].type != FieldType::kTimestamp))
+    throw InputError(fmt::format("the expiry {} must fill a timestamp field", in_quotes(source.expires)));
+}
+
+std::optional<FieldIndex> expiry_field(const Source& source, const Schema& schema) {
+  if (source.expires.empty()) return std::nullopt;
+  return schema.find(source.columns[source.column(source.expires)].field);
+}
+
+std::vector<FieldIndex> steady_fields(const Source& source, const Schema& schema) {
+  std::vector<FieldIndex> fields;
+  for (const SourceColumn& column : source.columns) {
+    if (const auto field = schema.find(column.field); field && column.steady) fields.push_back(*field);
+  }
+  return fields;
+}
+
+}  // namespace kestrel::importer

@@ -1,0 +1,103 @@
+// A source is one provider's successive files: what they say about keys, and their exact layout.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/record/schema.h"
+#include "tools/importer/import_options.h"
+
+namespace kestrel::importer {
+
+inline constexpr std::uint32_t kUsualGraceDays = 30;
+inline constexpr std::uint32_t kMostGraceDays = 3650;
+/// The name of the source that `create` declares.
+inline constexpr std::string_view kFirstSource = "main";
+
+enum class Role : std::uint8_t {
+  kLists,    ///< Its files say which keys exist.
+  kUpdates,  ///< Its files can neither list nor drop a key.
+};
+
+struct SourceColumn {
+  std::string header;      ///< In a file with no header, only a label.
+  std::string field;       ///< Empty if it fills none. The key's field is never named here.
+  bool steady = false;     ///< Its values seldom change from one file to the next.
+  std::string sign;        ///< The one currency sign that its numbers may have.
+  bool exponents = false;  ///< Its cells may be written as 1.2E+5.
+  bool line_breaks = false;
+  std::vector<std::string> no_value;      ///< Cells that stand for no value, as an empty one does.
+  std::vector<std::string> date_formats;  ///< See TimeSpelling.
+
+  bool operator==(const SourceColumn&) const = default;
+};
+
+struct SourceKey {
+  std::vector<std::string> columns;  ///< By header. Their cells are joined.
+  std::string joiner = ":";
+  std::string pattern;  ///< A regular expression for the whole key. Empty admits any.
+
+  bool operator==(const SourceKey&) const = default;
+};
+
+/// A row with `cell` in `column` deletes its key.
+struct DeleteMark {
+  std::string column;
+  std::string cell;
+
+  bool operator==(const DeleteMark&) const = default;
+};
+
+struct Source {
+  std::string name;
+  Role role = Role::kLists;
+  std::uint32_t grace_days = kUsualGraceDays;  ///< How long a dropped key stays marked. 0 deletes it at once.
+  std::string expires;                         ///< The header of a column that fills a timestamp field.
+  std::optional<DeleteMark> deletes;
+  SourceKey key;
+  RepeatedKeys repeated_keys = RepeatedKeys::kRefuse;
+
+  char separator = ',';  ///< The usual one. A file may have any of , ; tab and | instead.
+  std::string encoding;  ///< Empty for UTF-8.
+  bool trim = false;     ///< Text and keys lose the spaces at their ends.
+  /// Naming it also admits thousands separators, and negatives in brackets.
+  std::optional<char> decimal_mark;
+  bool apostrophe_thousands = false;
+  std::string utc_offset;  ///< For times that state none. Empty for UTC.
+
+  bool has_header = true;
+  bool nothing_steady = false;  ///< Lets a source with no header do without a steady column.
+  // Each line is a csv::LinePattern.
+  std::vector<std::string> above;    ///< Every line above the table, in order.
+  std::vector<std::string> between;  ///< Lines that may stand anywhere among the records.
+  std::vector<std::string> below;    ///< Every line below the table, in order.
+  std::vector<SourceColumn> columns;
+
+  /// The headers, with a repeated one numbered as in Bid_2, and an empty one called column_1 or the like.
+  [[nodiscard]] std::vector<std::string> labels() const;
+  /// By its label, or else by the field that it fills. An exact name outranks one in another case.
+  [[nodiscard]] std::optional<std::size_t> find_column(std::string_view label) const;
+  /// The same, but throws InputError, which lists the columns.
+  [[nodiscard]] std::size_t column(std::string_view label) const;
+
+  bool operator==(const Source&) const = default;
+};
+
+/// Reads a source's TOML, and checks all that needs no schema. Messages start with `origin`. Throws
+/// InputError.
+Source parse_source(std::string_view toml, const std::string& origin);
+/// parse_source reads it back unchanged.
+std::string source_to_toml(const Source& source);
+
+/// Each throws InputError.
+void check_source_name(std::string_view name);
+void check_source(const Source& source);
+/// Also checks that the schema has the source's fields, with types that suit them.
+void check_source(const Source& source, const Schema& schema);
+
+/// For a source that has passed check_source with this schema.
+std::optional<FieldIndex> expiry_field(const Source& source, const Schema& schema);
+std::vector<FieldIndex> steady_fields(const Source& source, const Schema& schema);
+
+}  // namespace kestrel::importer

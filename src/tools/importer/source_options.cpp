@@ -1,0 +1,103 @@
+#include "tools/importer/source_options.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/csv/column_name.h"
+
+namespace kestrel::importer {
+namespace {
+
+using ColumnList = std::vector<std::string> SourceColumn::*;
+
+/// The COLUMN of COLUMN=VALUE. Empty if the entry holds for all.
+std::string_view column_named_by(std::string_view entry) {
+  return entry.substr(0, entry.find('=') == std::string::npos ? 0 : entry.find('='));
+}
+
+/// A name from --columns stands for the column in its place.
+std::size_t column_called(const Source& source, const ImportOptions& options, std::string_view name) {
+  const auto given = std::ranges::find(options.column_names, name);
+  const auto place = static_cast<std::size_t>(given - options.column_names.begin());
+  return given != options.column_names.end() && place < source.columns.size() ? place : source.column(name);
+}
+
+/// What a list of options gives to each column, under its name or else to all.
+void add_entries(Source& source, const ImportOptions& options, const std::vector<std::string>& entries,
+                 ColumnList list) {
+  std::vector<std::vector<std::string>> own(source.columns.size());
+  std::vector<std::string> shared;
+  for (const std::string& entry : entries) {
+    const std::string_view name = column_named_by(entry);
+    (name.empty() ? shared : own[column_called(source, options, name)])
+        .push_back(entry.substr(entry.find('=') + 1));
+  }
+  // Marks add up, while a column's own formats replace all others.
+  const bool adds_up = list == &SourceColumn::no_value;
+  for (std::size_t at = 0; at < own.size(); ++at) {
+    std::vector<std::string>& values = source.columns[at].*list;
+    if (adds_up || own[at].empty()) own[at].insert(own[at].end(), shared.begin(), shared.end());
+    if (!adds_up && !own[at].empty()) values.clear();
+    for (const std::string& value : own[at]) {
+      if (std::ranges::count(values, value) == 0) values.push_back(value);
+    }
+  }
+}
+
+bool has_given_names(const Source& source, const std::vector<std::string>& names) {
+  return std::ranges::equal(names, source.columns, [](const std::string& name, const SourceColumn& column) {
+    return column.field.empty() || csv::same_header(name, column.field) ||
+           csv::same_header(name, column.header);
+  });
+}
+
+}  // namespace
+
+void add_options(Source& source, const ImportOptions& options) {
+  if (!options.encoding.empty()) source.encoding = options.encoding;
+  if (options.decimal_mark) source.decimal_mark = options.decimal_mark;
+  if (!options.utc_offset.empty()) source.utc_offset = options.utc_offset;
+  if (options.repeated_keys != RepeatedKeys::kRefuse) source.repeated_keys = options.repeated_keys;
+  source.trim = source.trim || options.trim;
+  source.apostrophe_thousands = source.apostrophe_thousands || options.apostrophe_thousands;
+  add_entries(source, options, options.no_value, &SourceColumn::no_value);
+  add_entries(source, options, options.date_formats, &SourceColumn::date_formats);
+  for (const std::string& name : options.ignored_columns) {
+    SourceColumn& column = source.columns[column_called(source, options, name)];
+    column = {.header = column.header, .line_breaks = true};
+  }
+}
+
+void add_remembered_meanings(Source& source, const ImportOptions& remembered) {
+  ImportOptions meanings{.ignored_columns = remembered.ignored_columns,
+                         .trim = remembered.trim,
+                         .no_value = remembered.no_value,
+                         .date_formats = remembered.date_formats,
+                         .utc_offset = remembered.utc_offset};
+  const auto is_absent = [&](std::string_view name) { return !name.empty() && !source.find_column(name); };
+  const auto is_for_absent = [&](const std::string& entry) { return is_absent(column_named_by(entry)); };
+  std::erase_if(meanings.ignored_columns, is_absent);
+  std::erase_if(meanings.no_value, is_for_absent);
+  std::erase_if(meanings.date_formats, is_for_absent);
+  add_options(source, meanings);
+}
+
+Source source_with_options(Source source, const ImportOptions& options) {
+  const auto refuse = [](std::string_view option) {
+    throw InputError(fmt::format("{} disagrees with the source: leave it out, or change the source", option));
+  };
+  const auto is_same_column = [&](const std::string& given, const std::string& declared) {
+    return column_called(source, options, given) == source.column(declared);
+  };
+  if (!options.column_names.empty() && !has_given_names(source, options.column_names)) refuse("--columns");
+  if (!options.key_columns.empty() &&
+      !std::ranges::equal(options.key_columns, source.key.columns, is_same_column))
+    refuse("--key");
+  if (options.key_joiner.value_or(source.key.joiner) != source.key.joiner) refuse("--key-joiner");
+  if (options.footer_rows > source.below.size()) refuse("--footer-rows");
+  add_options(source, options);
+  return source;
+}
+
+}  // namespace kestrel::importer

@@ -1,0 +1,19 @@
+// What the options of a command add to a source.
+#pragma once
+
+#include "tools/importer/source.h"
+
+namespace kestrel::importer {
+
+/// Takes the options that say how cells are spelled, and leaves ignored columns without a field.
+/// Throws InputError if one names a column that the source lacks.
+void add_options(Source& source, const ImportOptions& options);
+
+/// Adds what the schema remembers about the meaning of cells, for the columns that the source has. Call it
+/// first.
+void add_remembered_meanings(Source& source, const ImportOptions& remembered);
+
+/// The source as it holds for one file. Throws InputError if an option describes another layout or key.
+Source source_with_options(Source source, const ImportOptions& options);
+
+}  // namespace kestrel::importer
