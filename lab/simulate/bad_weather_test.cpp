@@ -7,7 +7,7 @@
 namespace kestrel::lab::simulate {
 namespace {
 
-struct Weather {
+struct Forecast {
   double loss = 0.01;
   Duration fade{};
   Duration every = 1s;
@@ -20,7 +20,7 @@ struct Course {
 };
 
 /// Follows a first read of 100 records for at most that long.
-Course first_read(const FeedSizes& sizes, const Weather& weather, Duration most) {
+Course first_read(const FeedSizes& sizes, const Forecast& weather, Duration most) {
   NoisyFeed feed(sizes);
   feed.run(20s);
   feed.loses = [&, sky = Dice(2, 0)]() mutable {
@@ -44,13 +44,13 @@ Course first_read(const FeedSizes& sizes, const Weather& weather, Duration most)
 }
 
 /// The manual allows two more turns of the disks.
-void expect_end(const FeedSizes& sizes, const Weather& weather) {
+void expect_end(const FeedSizes& sizes, const Forecast& weather) {
   const std::optional<Duration> usual = first_read(sizes, {}, 2min).ended;
   ASSERT_TRUE(usual);
   EXPECT_TRUE(first_read(sizes, weather, 3 * *usual).ended);
 }
 
-void expect_no_end(const FeedSizes& sizes, const Weather& weather) {
+void expect_no_end(const FeedSizes& sizes, const Forecast& weather) {
   const std::optional<Duration> usual = first_read(sizes, {}, 2min).ended;
   ASSERT_TRUE(usual);
   const Course course = first_read(sizes, weather, 8 * *usual);
@@ -115,7 +115,7 @@ TEST(BadWeather, AReadEndsInACacheFarBelowThePlanOnAFullLink) {
                           .cache_bytes = 64'000'000};
   FeedSizes small = planned;
   small.cache_bytes = kLeastCacheBytes;
-  const Weather weather{.fade = 100ms, .every = 10s};
+  const Forecast weather{.fade = 100ms, .every = 10s};
   const std::optional<Duration> usual = first_read(planned, weather, 5min).ended;
   ASSERT_TRUE(usual);
   const Course course = first_read(small, weather, 4 * *usual);

@@ -6,13 +6,13 @@
 namespace kestrel::lab::simulate {
 namespace {
 
-const Schema kSchema{.version = 1,
-                     .fields = {{.name = "key"}, {.name = "note", .type = FieldType::kBytes}},
-                     .groups = {{kKeyField}, {1}}};
+const Schema kFirstSchema{.version = 1,
+                          .fields = {{.name = "key"}, {.name = "note", .type = FieldType::kBytes}},
+                          .groups = {{kKeyField}, {1}}};
 
 TEST(OperatorChanges, ALargeReportStillAirsIfTheRateIsLoweredBeforeItIsHeard) {
   Dice dice(1, 0);
-  Exchange exchange(dice.fork(), {.rate_bits_per_second = 20'000'000}, kSchema, {{"A", std::string()}},
+  Exchange exchange(dice.fork(), {.rate_bits_per_second = 20'000'000}, kFirstSchema, {{"A", std::string()}},
                     [](const Chronicle&) { return Batch(); });
   ServerCluster& cluster = exchange.cluster();
   Time now{};

@@ -7,10 +7,10 @@
 namespace kestrel::lab::simulate {
 namespace {
 
-constexpr std::size_t kRecords = 150;
+constexpr std::size_t kFewRecords = 150;
 constexpr std::size_t kCacheBytes = 300'000;
 
-std::string key_of(std::size_t number) { return fmt::format("K{:03}", number); }
+std::string short_key_of(std::size_t number) { return fmt::format("K{:03}", number); }
 
 std::string noise(Dice& dice) {
   std::string bytes(1000, ' ');
@@ -26,12 +26,12 @@ TEST(SlowLink, ASmallCacheGetsEveryRecordThroughAnOverload) {
                                  {.name = "still", .type = FieldType::kInt}},
                       .groups = {{kKeyField}, {1, 2}}};
   std::vector<Row> rows;
-  for (std::size_t number = 0; number < kRecords; ++number)
-    rows.push_back({key_of(number), noise(dice), std::int64_t{7}});
+  for (std::size_t number = 0; number < kFewRecords; ++number)
+    rows.push_back({short_key_of(number), noise(dice), std::int64_t{7}});
   const auto publish = [&](const Chronicle& /*chronicle*/) {
     Batch batch;
     while (batch.commands.size() < 8)
-      batch.commands.push_back({.key = key_of(dice.below(kRecords)), .fields = {{1, noise(dice)}}});
+      batch.commands.push_back({.key = short_key_of(dice.below(kFewRecords)), .fields = {{1, noise(dice)}}});
     return batch;
   };
   Exchange exchange(dice.fork(), {.rate_bits_per_second = 400'000, .terminal_cache_bytes = kCacheBytes},
@@ -43,7 +43,8 @@ TEST(SlowLink, ASmallCacheGetsEveryRecordThroughAnOverload) {
     for (const Bytes& datagram : exchange.step(now)) desk.receive(datagram, now);
     desk.advance(now);
     if (!read && now > 30s)
-      read = desk.open({.keys = {key_of(0), key_of(kRecords / 2), key_of(kRecords - 1)}});
+      read = desk.open(
+          {.keys = {short_key_of(0), short_key_of(kFewRecords / 2), short_key_of(kFewRecords - 1)}});
     if (read && std::holds_alternative<core::CoreAnswer>(desk.ask(*read, now))) return;
   }
   FAIL() << "the read never finished";

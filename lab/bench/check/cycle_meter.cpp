@@ -11,7 +11,7 @@ constexpr Duration kSamplingPeriod = 20s;
 constexpr Duration kShortestCycle = 5s;
 constexpr Duration kOldestSnapshot = 160s;
 /// A longer silence is an outage.
-constexpr Duration kLongestSilence = 500ms;
+constexpr Duration kLongestLull = 500ms;
 /// What a beacon says stands until the next one has come.
 constexpr Duration kBeaconLife = 3s;
 
@@ -30,7 +30,7 @@ void CycleMeter::on_air(recording::Time at, std::uint32_t epoch) {
 
 void CycleMeter::packet_aired(recording::Time at) {
   if (at <= last_heard_) return;
-  if (!last_heard_ || at - *last_heard_ > kLongestSilence) resumed_[at] = now_;
+  if (!last_heard_ || at - *last_heard_ > kLongestLull) resumed_[at] = now_;
   last_heard_ = at;
   now_ = air_time(at);
 }

@@ -8,20 +8,20 @@
 namespace kestrel::lab::generate {
 namespace {
 
-enum Field : std::uint8_t { kSymbol, kBid, kAsk, kLast, kSerial, kFirstDetail };
+enum BriefField : std::uint8_t { kSymbol, kBriefBid, kBriefAsk, kBriefLast, kSerial, kFirstDetail };
 constexpr int kDetailBytes = 26;
-constexpr std::array kColumns = {Column{"symbol", "text", 12},
-                                 Column{"bid", "decimal", 8, 2},
-                                 Column{"ask", "decimal", 8, 2},
-                                 Column{"last", "decimal", 8, 2},
-                                 Column{"serial", "int"},
-                                 Column{"detail_1", "text", kDetailBytes},
-                                 Column{"detail_2", "text", kDetailBytes},
-                                 Column{"detail_3", "text", kDetailBytes},
-                                 Column{"detail_4", "text", kDetailBytes},
-                                 Column{"detail_5", "text", kDetailBytes},
-                                 Column{"detail_6", "text", kDetailBytes}};
-constexpr std::string_view kPriceFields = R"("bid","ask","last")";
+constexpr std::array kBriefColumns = {Column{"symbol", "text", 12},
+                                      Column{"bid", "decimal", 8, 2},
+                                      Column{"ask", "decimal", 8, 2},
+                                      Column{"last", "decimal", 8, 2},
+                                      Column{"serial", "int"},
+                                      Column{"detail_1", "text", kDetailBytes},
+                                      Column{"detail_2", "text", kDetailBytes},
+                                      Column{"detail_3", "text", kDetailBytes},
+                                      Column{"detail_4", "text", kDetailBytes},
+                                      Column{"detail_5", "text", kDetailBytes},
+                                      Column{"detail_6", "text", kDetailBytes}};
+constexpr std::string_view kBriefPriceFields = R"("bid","ask","last")";
 
 class Brief : public Source {
  public:
@@ -29,12 +29,12 @@ class Brief : public Source {
       : bids_(scenario.records()), random_(scenario.seed, 0), activity_(random_, bids_.size()) {}
 
   void write_schema(TextFile& out) const override {
-    write_table_schema(out, kColumns, fmt::format("[{}]", kPriceFields));
+    write_table_schema(out, kBriefColumns, fmt::format("[{}]", kBriefPriceFields));
   }
 
   std::vector<Readable> write_records(TextFile& out) override {
     std::vector<Readable> listed;
-    write_header(out, kColumns);
+    write_header(out, kBriefColumns);
     for (std::size_t record = 0; record < bids_.size(); ++record) {
       bids_[record] = std::llround(random_.log_normal(3000, 0.8));
       Row row = requote(record);
@@ -48,7 +48,7 @@ class Brief : public Source {
 
   /// The three prices and one detail are 50 bytes.
   std::size_t write_updates(TextFile& out, std::int64_t at_ms, std::size_t wanted) override {
-    Batch batch(kColumns);
+    Batch batch(kBriefColumns);
     for (const std::size_t record : activity_.several_updated(random_, wanted)) {
       Row row = requote(record);
       const std::size_t field = kFirstDetail + random_.below(row.size() - kFirstDetail);
@@ -59,7 +59,7 @@ class Brief : public Source {
     return wanted;
   }
 
-  [[nodiscard]] ReadFields read_fields() const override { return {.few = kPriceFields}; }
+  [[nodiscard]] ReadFields read_fields() const override { return {.few = kBriefPriceFields}; }
 
  private:
   /// Moves the record's prices, and gives a row with only those and the key.
@@ -68,11 +68,11 @@ class Brief : public Source {
     const int step = random_.between(1, 10);
     bid += bid <= step || random_.chance(0.5) ? step : -step;
     const int spread = random_.between(1, 10);
-    Row row(kColumns.size());
+    Row row(kBriefColumns.size());
     row[kSymbol] = fmt::format("SYM{:09}", record);
-    row[kBid] = kColumns[kBid].spell(bid);
-    row[kAsk] = kColumns[kAsk].spell(bid + spread);
-    row[kLast] = kColumns[kLast].spell(bid + random_.between(0, spread));
+    row[kBriefBid] = kBriefColumns[kBriefBid].spell(bid);
+    row[kBriefAsk] = kBriefColumns[kBriefAsk].spell(bid + spread);
+    row[kBriefLast] = kBriefColumns[kBriefLast].spell(bid + random_.between(0, spread));
     return row;
   }
 

@@ -17,9 +17,9 @@ constexpr std::int64_t kHotSetStepMs = 10'000;
 constexpr double kHotSetTurnover = 0.03;  ///< Pairs of families that swap their activity at each step.
 constexpr std::int64_t kMillisecond = 1'000'000;
 
-using Members = std::vector<std::string>;
+using JsonMembers = std::vector<std::string>;
 
-void write_batch(TextFile& out, std::int64_t at_ms, const Members& sets) {
+void write_batch(TextFile& out, std::int64_t at_ms, const JsonMembers& sets) {
   if (!sets.empty()) out.print("{{\"at_ms\":{},\"set\":{{{}}}}}\n", at_ms, fmt::join(sets, ","));
 }
 
@@ -61,7 +61,7 @@ class Market : public Source {
     std::size_t written = write_ticks(out, at_ms, wanted);
     requotes_due_ += static_cast<double>(written) * kRequoteShare / (1 - kRequoteShare);
     while (requotes_due_ > 0 && chain_totals_.back() > 0) {
-      const Members chain = requote_chain(at_ms, universe_.families[random_.weighted(chain_totals_)]);
+      const JsonMembers chain = requote_chain(at_ms, universe_.families[random_.weighted(chain_totals_)]);
       write_batch(out, at_ms, chain);
       const std::size_t requoted = chain.size();
       requotes_due_ -= static_cast<double>(std::max<std::size_t>(requoted, 1));
@@ -134,7 +134,7 @@ class Market : public Source {
 
   std::size_t write_ticks(TextFile& out, std::int64_t at_ms, std::size_t wanted) {
     std::set<std::size_t> touched;
-    Members sets;
+    JsonMembers sets;
     while (sets.size() < wanted) {
       const Family& family = universe_.families[random_.weighted(family_totals_)];
       const std::size_t index =
@@ -159,7 +159,7 @@ class Market : public Source {
   void write_repricing(TextFile& out, std::int64_t at_ms) {
     constexpr std::int64_t kIntervalMs = 2000;
     const auto wanted = static_cast<std::size_t>(scenario_.repriced_at_once * scenario_.scale);
-    Members sets;
+    JsonMembers sets;
     for (std::size_t family = random_.below(universe_.families.size()); sets.size() < wanted; ++family)
       std::ranges::move(requote_chain(at_ms, universe_.families[family % universe_.families.size()]),
                         back_inserter(sets));
@@ -167,10 +167,10 @@ class Market : public Source {
     next_repricing_ms_ += kIntervalMs;
   }
 
-  Members requote_chain(std::int64_t at_ms, Family& family) {
+  JsonMembers requote_chain(std::int64_t at_ms, Family& family) {
     family.spot = random_.log_normal(family.spot, 0.001);
     std::int64_t time = event_time(family, at_ms);
-    Members sets;
+    JsonMembers sets;
     for (std::size_t index = family.begin; index < family.end; ++index) {
       Instrument& instrument = universe_.instruments[index];
       if (!instrument.listed || instrument.kind == Kind::kBond) continue;
@@ -187,7 +187,7 @@ class Market : public Source {
 
   /// Lists what has been away longest, so new series come first and deleted keys are reused later.
   std::size_t write_listings(TextFile& out, std::int64_t at_ms) {
-    Members sets;
+    JsonMembers sets;
     for (; std::ssize(sets) < scenario_.listings_at_once && !unlisted_.empty(); unlisted_.pop_front()) {
       Instrument& instrument = universe_.instruments[unlisted_.front()];
       const Family& family = universe_.families[instrument.family];
@@ -200,7 +200,7 @@ class Market : public Source {
   }
 
   std::size_t write_delistings(TextFile& out, std::int64_t at_ms) {
-    Members keys;
+    JsonMembers keys;
     const std::size_t count = universe_.instruments.size();
     for (std::size_t index = random_.below(count); std::ssize(keys) < scenario_.listings_at_once; ++index) {
       Instrument& instrument = universe_.instruments[index % count];

@@ -11,7 +11,7 @@
 namespace kestrel::lab::generate {
 namespace {
 
-enum Field : std::uint8_t {
+enum RegistryField : std::uint8_t {
   kNumber,
   kName,
   kStanding,
@@ -24,7 +24,7 @@ enum Field : std::uint8_t {
   kStaff,
   kFiled
 };
-constexpr std::array kColumns = {
+constexpr std::array kRegistryColumns = {
     Column{"number", "text", 11},   Column{"name", "text", 40},     Column{"standing", "text", 12},
     Column{"address", "text", 32},  Column{"town", "text", 18},     Column{"purpose", "text", 240},
     Column{"director", "text", 28}, Column{"tax_id", "text", 9},    Column{"parent", "text", 11},
@@ -34,8 +34,8 @@ constexpr std::array kOffices = {"AN", "BK", "CR", "DL", "EW", "HT", "MS", "NV"}
 constexpr std::array kForms = {"Ltd", "GmbH", "& Co.", "Holdings Ltd", "S.A.", "Partners LLP", "B.V.", "Oy"};
 constexpr std::array kStandings = {"active", "active", "active", "dormant", "overdue", "liquidation"};
 constexpr std::array kWays = {"Road", "Street", "Lane", "Square", "Quay", "Park"};
-constexpr std::array kTrades = {"Retail of", "Wholesale of", "Manufacture of",
-                                "Repair of", "Hire of",      "Advice on"};
+constexpr std::array kPurposes = {"Retail of", "Wholesale of", "Manufacture of",
+                                  "Repair of", "Hire of",      "Advice on"};
 constexpr std::array kJoiners = {"and", "for", "with", "or", "in"};
 /// What an amendment changes, besides the time of filing.
 constexpr std::array kAmended = {kStaff,    kStaff,    kStaff,   kStaff,   kStanding,
@@ -55,12 +55,12 @@ class Registry : public Source {
     while (keys_.size() < records) take_number(keys_.size() * kOffices.size() / records);
   }
 
-  void write_schema(TextFile& out) const override { write_table_schema(out, kColumns, ""); }
+  void write_schema(TextFile& out) const override { write_table_schema(out, kRegistryColumns, ""); }
 
   std::vector<Readable> write_records(TextFile& out) override {
     constexpr std::size_t kYearS = 31'536'000;
     std::vector<Readable> listed;
-    write_header(out, kColumns);
+    write_header(out, kRegistryColumns);
     for (std::size_t company = 0; company < keys_.size(); ++company) {
       listed.push_back({keys_[company], activity_.interest(company)});
       write_row(out, whole_row(company, kOpeningS - static_cast<std::int64_t>(random_.below(kYearS))));
@@ -70,7 +70,7 @@ class Registry : public Source {
 
   std::size_t write_updates(TextFile& out, std::int64_t at_ms, std::size_t wanted) override {
     const std::int64_t now_s = kOpeningS + at_ms / 1000;
-    Batch batch(kColumns);
+    Batch batch(kRegistryColumns);
     std::set<std::size_t> touched;
     const auto may_change = [&](std::size_t company) {
       return listed_[company] && touched.insert(company).second;
@@ -124,7 +124,7 @@ class Registry : public Source {
   }
 
   Row filing(std::size_t company, std::int64_t filed_s) {
-    Row row(kColumns.size());
+    Row row(kRegistryColumns.size());
     row[kNumber] = keys_[company];
     row[kFiled] = fmt::to_string(filed_s * kSecondNs);
     return row;
@@ -132,11 +132,11 @@ class Registry : public Source {
 
   Row whole_row(std::size_t company, std::int64_t filed_s) {
     Row row = filing(company, filed_s);
-    for (int field = kName; field < kFiled; ++field) row[field] = draw(static_cast<Field>(field));
+    for (int field = kName; field < kFiled; ++field) row[field] = draw(static_cast<RegistryField>(field));
     return row;
   }
 
-  Row amendment(std::size_t company, Field field, std::int64_t filed_s) {
+  Row amendment(std::size_t company, RegistryField field, std::int64_t filed_s) {
     Row row = filing(company, filed_s);
     row[field] = draw(field);
     return row;
@@ -148,13 +148,13 @@ class Registry : public Source {
   }
 
   std::string purpose() {
-    std::string text = phrase({random_.favourite(kTrades), things_.draw(random_)});
+    std::string text = phrase({random_.favourite(kPurposes), things_.draw(random_)});
     for (int left = random_.between(2, 16); left > 0; --left)
       text = phrase({text, random_.favourite(kJoiners), things_.draw(random_)});
     return text;
   }
 
-  std::string draw(Field field) {
+  std::string draw(RegistryField field) {
     switch (field) {
       case kName:
         return phrase({names_.draw(random_), things_.draw(random_), random_.favourite(kForms)});

@@ -8,19 +8,19 @@
 namespace kestrel::lab::generate {
 namespace {
 
-constexpr std::array kColumns = {Column{"envelope", "text", 10}, Column{"front", "bytes", 87},
-                                 Column{"back", "bytes", 88}};
+constexpr std::array kSealedColumns = {Column{"envelope", "text", 10}, Column{"front", "bytes", 87},
+                                       Column{"back", "bytes", 88}};
 
 class Sealed : public Source {
  public:
   explicit Sealed(const Scenario& scenario)
       : records_(scenario.records()), random_(scenario.seed, 0), activity_(random_, records_) {}
 
-  void write_schema(TextFile& out) const override { write_table_schema(out, kColumns, ""); }
+  void write_schema(TextFile& out) const override { write_table_schema(out, kSealedColumns, ""); }
 
   std::vector<Readable> write_records(TextFile& out) override {
     std::vector<Readable> listed;
-    write_header(out, kColumns);
+    write_header(out, kSealedColumns);
     for (std::size_t record = 0; record < records_; ++record) {
       listed.push_back({key_of(record), activity_.interest(record)});
       write_row(out, {key_of(record), noise(1), noise(2)});
@@ -29,7 +29,7 @@ class Sealed : public Source {
   }
 
   std::size_t write_updates(TextFile& out, std::int64_t at_ms, std::size_t wanted) override {
-    Batch batch(kColumns);
+    Batch batch(kSealedColumns);
     for (const std::size_t record : activity_.several_updated(random_, wanted)) {
       Row row = {key_of(record), "", ""};
       const std::size_t half = 1 + random_.below(2);
@@ -45,7 +45,7 @@ class Sealed : public Source {
  private:
   static std::string key_of(std::size_t record) { return fmt::format("E-{:08}", record); }
   std::string noise(std::size_t column) {
-    return random_.hex(static_cast<std::size_t>(kColumns[column].width));
+    return random_.hex(static_cast<std::size_t>(kSealedColumns[column].width));
   }
 
   std::size_t records_;

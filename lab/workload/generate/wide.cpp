@@ -10,7 +10,7 @@
 namespace kestrel::lab::generate {
 namespace {
 
-enum Field : std::uint8_t {
+enum WideField : std::uint8_t {
   kCode,
   kBuy,
   kSell,
@@ -21,13 +21,13 @@ enum Field : std::uint8_t {
   kSellOrders,
   kOpen,
   kAverage,
-  kTrades,
+  kTradeCount,
   kTurnover,
   kImplied,
   kQuoted,
 
 };
-constexpr std::array kColumns = {
+constexpr std::array kWideColumns = {
     Column{"code", "text", 16},         Column{"buy", "decimal", 8, 3},  Column{"sell", "decimal", 8, 3},
     Column{"traded", "decimal", 8, 3},  Column{"buy_quantity", "int"},   Column{"sell_quantity", "int"},
     Column{"buy_orders", "int", 4},     Column{"sell_orders", "int", 4}, Column{"open", "decimal", 8, 3},
@@ -35,13 +35,13 @@ constexpr std::array kColumns = {
     Column{"implied", "decimal", 4, 5}, Column{"quoted", "timestamp"},   Column{"title", "text", 56},
     Column{"national_id", "text", 6},   Column{"issuer", "text", 14},    Column{"reference", "text", 16},
     Column{"maturity", "timestamp"}};
-constexpr std::string_view kPriceFields = R"("buy","sell","traded")";
+constexpr std::string_view kWidePriceFields = R"("buy","sell","traded")";
 constexpr std::array kProducts = {"Turbo Long",  "Turbo Short", "Call Warrant",
                                   "Put Warrant", "Discount",    "Bonus"};
 
-constexpr double kTradeShare = 0.17;    ///< Of updates.
-constexpr double kRepriceShare = 0.58;  ///< The rest change only what is on offer.
-constexpr double kSweepShare = 0.3;     ///< Of updates go to a product a little after the one before.
+constexpr double kWideTradeShare = 0.17;  ///< Of updates.
+constexpr double kRepriceShare = 0.58;    ///< The rest change only what is on offer.
+constexpr double kSweepShare = 0.3;       ///< Of updates go to a product a little after the one before.
 constexpr double kSerialGap = 400;
 constexpr std::int64_t kOpeningNs = 1'790'000'000'000'000'000;
 constexpr std::int64_t kMillisecondNs = 1'000'000;
@@ -60,11 +60,11 @@ class Wide : public Source {
       : records_(scenario.records()), random_(scenario.seed, 0), activity_(random_, records_) {}
 
   void write_schema(TextFile& out) const override {
-    write_table_schema(out, kColumns, fmt::format("[{}]", kPriceFields));
+    write_table_schema(out, kWideColumns, fmt::format("[{}]", kWidePriceFields));
   }
 
   std::vector<Readable> write_records(TextFile& out) override {
-    write_header(out, kColumns);
+    write_header(out, kWideColumns);
     for (std::size_t number = 0; listed_.size() < records_;) {
       number += 1 + random_.below(9);
       write_family(out, fmt::format("{:07}", number));
@@ -79,7 +79,7 @@ class Wide : public Source {
       product = random_.chance(kSweepShare) ? (product + 1 + random_.below(8)) % records_
                                             : activity_.next_updated(random_);
     }
-    Batch batch(kColumns);
+    Batch batch(kWideColumns);
     for (const std::size_t product : chosen) {
       const Book before = books_[product];
       change(books_[product], at_ms);
@@ -89,7 +89,9 @@ class Wide : public Source {
     return wanted;
   }
 
-  [[nodiscard]] ReadFields read_fields() const override { return {.few = kPriceFields, .link = "reference"}; }
+  [[nodiscard]] ReadFields read_fields() const override {
+    return {.few = kWidePriceFields, .link = "reference"};
+  }
 
  private:
   /// An underlying, and then each issuer's products on it.
@@ -139,10 +141,10 @@ class Wide : public Source {
     book[kBuy] = (1 + std::llround(price) / tick) * tick;
     reprice(book);
     book[kOpen] = (1 + std::llround(random_.log_normal(price, 0.01)) / tick) * tick;
-    for (const Field side : {kBuyQuantity, kSellQuantity}) restock(book, side);
+    for (const WideField side : {kBuyQuantity, kSellQuantity}) restock(book, side);
     book[kAverage] = std::llround(random_.log_normal(price, 0.003) * kAverageDigits);
-    book[kTrades] = std::llround(random_.log_normal(8, 1.3));
-    book[kTurnover] = book[kTrades] * quantity() * book[kBuy] / kTurnoverUnit;
+    book[kTradeCount] = std::llround(random_.log_normal(8, 1.3));
+    book[kTurnover] = book[kTradeCount] * quantity() * book[kBuy] / kTurnoverUnit;
     trade(book);
     for (int since = random_.between(1, 6); since > 0; --since) reprice(book);
     book[kQuoted] = kOpeningNs - static_cast<std::int64_t>(random_.below(kOldestQuoteNs));
@@ -152,7 +154,7 @@ class Wide : public Source {
   std::int64_t quantity() { return 10 * (1 + std::llround(random_.log_normal(80, 1.1))); }
 
   /// `side` is the field of its quantity.
-  void restock(Book& book, Field side) {
+  void restock(Book& book, WideField side) {
     book[side] = quantity();
     book[side == kBuyQuantity ? kBuyOrders : kSellOrders] = 1 + std::llround(random_.exponential(2));
   }
@@ -170,13 +172,13 @@ class Wide : public Source {
     const bool bought = random_.chance(0.5);
     book[kTraded] = book[bought ? kSell : kBuy];
     book[kTurnover] += quantity() * book[kTraded] / kTurnoverUnit;
-    book[kAverage] += (book[kTraded] * kAverageDigits - book[kAverage]) / ++book[kTrades];
+    book[kAverage] += (book[kTraded] * kAverageDigits - book[kAverage]) / ++book[kTradeCount];
   }
 
   void change(Book& book, std::int64_t at_ms) {
     const double kind = random_.unit();
-    if (kind < kTradeShare) trade(book);
-    if (kind < kTradeShare + kRepriceShare) reprice(book);
+    if (kind < kWideTradeShare) trade(book);
+    if (kind < kWideTradeShare + kRepriceShare) reprice(book);
     const std::size_t sides = random_.below(3);
     if (sides != 0) restock(book, kBuyQuantity);
     if (sides != 1) restock(book, kSellQuantity);
@@ -189,7 +191,7 @@ class Wide : public Source {
     Row row(book.size());
     row[kCode] = listed_[product].key;
     for (std::size_t field = kBuy; field < book.size(); ++field) {
-      if (book[field] != before[field]) row[field] = kColumns[field].spell(book[field]);
+      if (book[field] != before[field]) row[field] = kWideColumns[field].spell(book[field]);
     }
     return row;
   }

@@ -12,7 +12,7 @@
 namespace kestrel::csv {
 namespace {
 
-constexpr std::size_t kPieceBytes = 256 * std::size_t{1024};
+constexpr std::size_t kInflatedBytes = 256 * std::size_t{1024};
 constexpr int kGzipOnly = MAX_WBITS + 16;
 
 [[noreturn]] void refuse_unreadable() {
@@ -58,18 +58,18 @@ class Gunzipper {
   std::string_view inflate_some() {
     if (ended_member_) inflateReset(&stream_);
     stream_.next_out = reinterpret_cast<Bytef*>(output_.data());
-    stream_.avail_out = kPieceBytes;
+    stream_.avail_out = kInflatedBytes;
     const int status = inflate(&stream_, Z_NO_FLUSH);
     ended_member_ = status == Z_STREAM_END;
     if (status != Z_OK && !ended_member_)
       throw InputError(stream_.msg == nullptr ? zError(status) : stream_.msg);
-    return {output_.data(), kPieceBytes - stream_.avail_out};
+    return {output_.data(), kInflatedBytes - stream_.avail_out};
   }
 
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_;
   z_stream stream_{};
-  std::string input_ = std::string(kPieceBytes, '\0');
-  std::string output_ = std::string(kPieceBytes, '\0');
+  std::string input_ = std::string(kInflatedBytes, '\0');
+  std::string output_ = std::string(kInflatedBytes, '\0');
   bool is_gzip_ = false;
   bool is_bgzip_ = false;
   bool ended_member_ = false;

@@ -15,7 +15,6 @@ namespace {
 using namespace std::chrono_literals;
 using namespace store_testing;
 
-constexpr GroupIndex kNames = 2;
 constexpr std::size_t kKeys = 400;
 constexpr Duration kInterval = 25ms;
 constexpr Duration kLife = 10s;

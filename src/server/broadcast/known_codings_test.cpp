@@ -12,7 +12,6 @@ namespace {
 using namespace store_testing;
 
 constexpr GroupIndex kPrices = 1;
-constexpr GroupIndex kNames = 2;
 
 /// One page, whose names are too large for one frame.
 store::Store long_names() {

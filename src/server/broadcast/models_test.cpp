@@ -11,7 +11,6 @@ namespace {
 
 using namespace store_testing;
 
-constexpr GroupIndex kNames = 2;
 constexpr std::size_t kModelBytes = 60'000;
 constexpr std::size_t kCacheBytes = 64'000'000;
 

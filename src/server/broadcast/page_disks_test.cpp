@@ -11,8 +11,6 @@ namespace {
 using namespace std::chrono_literals;
 using namespace store_testing;
 
-constexpr GroupIndex kNames = 2;
-
 /// Each piece of work is one small slice of a page.
 class Disks : public testing::Test {
  public:

@@ -33,7 +33,7 @@ constexpr double kMendedFadeSeconds = 0.7;
 constexpr double kFirstWindowShare = 0.25;
 /// For that the windows may grow so many times while reports come this much faster than their lasting rate.
 constexpr double kMostWindowGrowth = 1.5;
-constexpr double kGust = 1.5;
+constexpr double kLossGust = 1.5;
 /// A terminal with no room for the market is filled with the last seconds of the air. It keeps the reports
 /// and the pages, which are about this share of the link, and the window may reach back as far.
 constexpr double kKeptShareOfLink = 0.87;
@@ -99,7 +99,7 @@ BySection<double> window_bytes(const AirSettings& settings, const RepairLoad& lo
   bytes[kFirstSection] = std::max(
       bytes[kFirstSection],
       std::min(load.lasting[kFirstSection] * seconds(settings.repair_window), usual * kFirstWindowShare));
-  const bool gusts = std::max(total(load.reports), total(load.latest)) > total(load.lasting) * kGust;
+  const bool gusts = std::max(total(load.reports), total(load.latest)) > total(load.lasting) * kLossGust;
   const double cut = std::min(usual * (gusts ? kMostWindowGrowth : 1) / (total(bytes) + 1), 1.0);
   BySection<double> wanted{};
   for (const Section section : kSections) {

@@ -12,7 +12,6 @@ using namespace store_testing;
 
 // The planned turn follows from the share, so a share that grew with the turn would make both run away.
 TEST(RowDisks, ALongerTurnNeverHasToCarryMore) {
-  constexpr GroupIndex kNames = 2;
   store::Store store = loaded_store(1000);
   const OnAirClock clock;
   RowDisks rows(store, clock);
@@ -33,7 +32,6 @@ TEST(RowDisks, ALongerTurnNeverHasToCarryMore) {
 
 // Rows are always due, and only their expected size limits how many are given out to be coded.
 TEST(RowDisks, AGroupThatSeemsToFitTheCacheGoesBackToPages) {
-  constexpr GroupIndex kNames = 2;
   store::Store store = loaded_store(1000);
   const OnAirClock clock;
   RowDisks rows(store, clock);
@@ -46,7 +44,6 @@ TEST(RowDisks, AGroupThatSeemsToFitTheCacheGoesBackToPages) {
 }
 
 TEST(RowDisks, ASuccessorCountsNoLongerAWaitThanTheLastSenderKnewOf) {
-  constexpr GroupIndex kNames = 2;
   store::Store store = loaded_store(1000);
   OnAirClock clock;
   RowDisks rows(store, clock);
@@ -62,7 +59,6 @@ TEST(RowDisks, ASuccessorCountsNoLongerAWaitThanTheLastSenderKnewOf) {
 }
 
 TEST(RowDisks, ARecordBeginsToWaitOnlyWhenItsRowHasLeft) {
-  constexpr GroupIndex kNames = 2;
   store::Store store = loaded_store(1000);
   OnAirClock clock;
   RowDisks rows(store, clock);

@@ -15,9 +15,9 @@ namespace {
 using namespace std::chrono_literals;
 using namespace store_testing;
 
-constexpr FeedId kFeed = 7;
+constexpr FeedId kSharedFeed = 7;
 constexpr std::size_t kRecords = 100'000;
-constexpr wire::KeySeed kRoot{1};
+constexpr wire::KeySeed kSharedRoot{1};
 
 std::string noisy_name(std::mt19937_64& random) {
   return fmt::format("{:x}{:x}{:x}{:x}{:x}", random(), random(), random(), random(), random());
@@ -36,7 +36,7 @@ store::Store noisy_names() {
 struct Server {
   Server(store::Store checkpoint, const Executor& executor)
       : store(std::move(checkpoint)),
-        broadcaster(kFeed, 1, wire::certify(kRoot, kFeed, wire::KeySeed{2}, 1),
+        broadcaster(kSharedFeed, 1, wire::certify(kSharedRoot, kSharedFeed, wire::KeySeed{2}, 1),
                     {.rate_bits_per_second = 4'000'000, .terminal_cache_bytes = 8'000'000}, store, executor) {
   }
 
@@ -204,7 +204,7 @@ class Takeovers : public testing::Test {
   Instant jobs_held_until_;
   Instant monitors_deaf_until_;
   std::unique_ptr<Server> sender_;
-  repair::AirReceiver receiver_{kFeed, wire::public_key_of(kRoot)};
+  repair::AirReceiver receiver_{kSharedFeed, wire::public_key_of(kSharedRoot)};
   std::map<std::pair<GroupIndex, PageNumber>, Instant> aired_;
   Duration on_air_{};  ///< A clock that stands still while nothing is heard. The next three are by it.
   std::map<std::pair<GroupIndex, PageNumber>, Duration> turn_began_;

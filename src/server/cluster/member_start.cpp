@@ -11,18 +11,15 @@ namespace kestrel::cluster {
 
 namespace {
 
-using std::chrono::milliseconds;
-using std::chrono::seconds;
-
-constexpr Duration kPollInterval = milliseconds(25);
-constexpr Duration kStatusTimeout = milliseconds(500);
-constexpr Duration kCopyTimeout = seconds(20);
+constexpr Duration kPollInterval = std::chrono::milliseconds(25);
+constexpr Duration kStatusTimeout = std::chrono::milliseconds(500);
+constexpr Duration kCopyTimeout = std::chrono::seconds(20);
 /// Long enough to receive a snapshot of a full log.
-constexpr Duration kProgressPatience = seconds(90);
-constexpr Duration kSponsorPatience = seconds(1);
-constexpr Duration kPromotionPatience = seconds(15);
-constexpr Duration kLearnerPatience = seconds(5);
-constexpr Duration kRestAfterFailedSeed = seconds(10);
+constexpr Duration kProgressPatience = std::chrono::seconds(90);
+constexpr Duration kSponsorPatience = std::chrono::seconds(1);
+constexpr Duration kPromotionPatience = std::chrono::seconds(15);
+constexpr Duration kLearnerPatience = std::chrono::seconds(5);
+constexpr Duration kRestAfterFailedSeed = std::chrono::seconds(10);
 /// A member that may be alive is removed only if this many vote, so that no voter is ever left alone.
 constexpr std::ptrdiff_t kVotersToSpareOne = 3;
 

@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Instant kStart{1h};
+constexpr Instant kFirstPlan{1h};
 
 TEST(TrimPlanner, NeedsAMajorityOfCheckpoints) {
   EXPECT_EQ(safely_checkpointed({90}, 3), 0);
@@ -19,11 +19,11 @@ TEST(TrimPlanner, NeedsAMajorityOfCheckpoints) {
 TEST(TrimPlanner, SparesASmallLogForOneInterval) {
   TrimPlanner planner(60s);
   for (Version version = 1; version <= 100; ++version) planner.applied(version, 1000);
-  EXPECT_EQ(planner.next(40, kStart), std::nullopt);
-  EXPECT_EQ(planner.next(80, kStart + 59s), std::nullopt);
-  EXPECT_EQ(planner.next(80, kStart + 60s), 40);
-  EXPECT_EQ(planner.next(80, kStart + 61s), std::nullopt);
-  EXPECT_EQ(planner.next(70, kStart + 120s), 70) << "a server has lost its checkpoint";
+  EXPECT_EQ(planner.next(40, kFirstPlan), std::nullopt);
+  EXPECT_EQ(planner.next(80, kFirstPlan + 59s), std::nullopt);
+  EXPECT_EQ(planner.next(80, kFirstPlan + 60s), 40);
+  EXPECT_EQ(planner.next(80, kFirstPlan + 61s), std::nullopt);
+  EXPECT_EQ(planner.next(70, kFirstPlan + 120s), 70) << "a server has lost its checkpoint";
 }
 
 TEST(TrimPlanner, TrimsALargeLogAtOnceInStepsAndNeverPastTheCheckpoints) {
@@ -31,7 +31,7 @@ TEST(TrimPlanner, TrimsALargeLogAtOnceInStepsAndNeverPastTheCheckpoints) {
   TrimPlanner planner(600s);
   for (Version version = 1; version <= kSpared + 3; ++version)
     planner.applied(version, TrimPlanner::kStepBytes);
-  Instant now = kStart;
+  Instant now = kFirstPlan;
   EXPECT_EQ(planner.next(2, now), 1);
   EXPECT_EQ(planner.next(2, now), std::nullopt);
   EXPECT_EQ(planner.next(2, now += TrimPlanner::kStepInterval), 2);

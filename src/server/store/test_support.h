@@ -11,6 +11,7 @@ namespace kestrel::store_testing {
 inline constexpr FieldIndex kBid = 1;
 inline constexpr FieldIndex kAsk = 2;
 inline constexpr FieldIndex kName = 3;
+inline constexpr GroupIndex kNames = 2;
 
 inline Schema quote_schema() {
   return {.fields = {{"symbol", FieldType::kText},

@@ -6,13 +6,13 @@
 namespace kestrel::terminal_testing {
 namespace {
 
-constexpr std::size_t kRecords = 150'000;
+constexpr std::size_t kManyRecords = 150'000;
 
 store::Store store_with_long_names() {
   store::StoreBuilder builder(quote_schema());
   std::mt19937_64 random(3);  // NOLINT(cert-*): tests must repeat
   std::string name(120, ' ');
-  for (std::size_t number = 0; number < kRecords; ++number) {
+  for (std::size_t number = 0; number < kManyRecords; ++number) {
     std::ranges::generate(name, [&] { return static_cast<char>(random()); });
     builder.add({numbered_key(number), static_cast<std::int64_t>(random()), Value(), name});
   }
@@ -26,8 +26,8 @@ TEST(LargeMarket, PricesThatTheCacheCannotHoldDoNotWaitForWholeRecords) {
   const Duration cycle = std::ranges::max(rig.broadcaster.status().disks, {}, &wire::DiskPlan::period).period;
   ASSERT_GT(cycle, 160s);
   // One turn for the keys and one for the prices, or for the records.
-  EXPECT_TRUE(rig.read({.keys = rig.some_keys(500, kRecords), .fields = {{"bid"}}}, 120s));
-  EXPECT_TRUE(rig.read({.keys = rig.some_keys(500, kRecords)}, 60s + cycle * 11 / 10));
+  EXPECT_TRUE(rig.read({.keys = rig.some_keys(500, kManyRecords), .fields = {{"bid"}}}, 120s));
+  EXPECT_TRUE(rig.read({.keys = rig.some_keys(500, kManyRecords)}, 60s + cycle * 11 / 10));
 }
 
 }  // namespace

@@ -4,13 +4,13 @@
 namespace kestrel::terminal_testing {
 namespace {
 
-constexpr std::size_t kRecords = 2000;
+constexpr std::size_t kFewRecords = 2000;
 const Descent kFirst{.rank = {10, 20}, .name = 1};
 
 /// A feed whose first key is set to `name` after two seconds. Two of them have the same versions.
 class History : public Rig {
  public:
-  History(const Descent& descent, const std::string& name) : Rig(noisy_store(kRecords, 20)) {
+  History(const Descent& descent, const std::string& name) : Rig(noisy_store(kFewRecords, 20)) {
     loss = 0;
     go_on_as(descent);
     run(2s);

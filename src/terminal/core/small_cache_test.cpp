@@ -6,7 +6,7 @@
 namespace kestrel::terminal_testing {
 namespace {
 
-constexpr std::size_t kCacheBytes = 256'000;
+constexpr std::size_t kSmallCacheBytes = 256'000;
 
 /// The most that the terminal takes after any step of the span.
 std::size_t most_held(Rig& rig, Duration span) {
@@ -23,12 +23,12 @@ core::Query watch_of(std::size_t count) {
 }
 
 TEST(SmallCache, KeepsAWatchThatFitsAndRefusesOneThatWouldTakeItPastItsLimit) {
-  Rig rig(loaded_store(2000), kCacheBytes);
+  Rig rig(loaded_store(2000), kSmallCacheBytes);
   rig.run(10s);
   for (const std::size_t count : {300, 1000}) {
     const core::ReadId watch = rig.terminal->open(watch_of(count));
     rig.await(watch, 0s);
-    EXPECT_LE(most_held(rig, 15s), kCacheBytes) << count;
+    EXPECT_LE(most_held(rig, 15s), kSmallCacheBytes) << count;
     EXPECT_EQ(rig.await(watch, 1s).has_value(), count == 300) << count;
     rig.terminal->close(watch);
   }
@@ -54,7 +54,7 @@ TEST(SmallCache, GivesUpTheReserveOfAWatchThoughItLacksThePagesOfItsKeys) {
 }
 
 TEST(SmallCache, RefusesNoPinnedRangeForTheKeysPastItsLimitOnTheSamePage) {
-  Rig rig(noisy_store(300, 8000), kCacheBytes, 40'000'000);
+  Rig rig(noisy_store(300, 8000), kSmallCacheBytes, 40'000'000);
   rig.loss = 0;
   rig.drops = [](ByteView datagram) { return channel_of(datagram) == wire::Channel::kBulk; };
   rig.run(5s);
@@ -95,7 +95,9 @@ class LongKeys : public testing::Test {
     return builder.finish();
   }
 
-  explicit LongKeys(std::size_t phrase_groups = 0) : rig(market(phrase_groups), kCacheBytes) { rig.run(15s); }
+  explicit LongKeys(std::size_t phrase_groups = 0) : rig(market(phrase_groups), kSmallCacheBytes) {
+    rig.run(15s);
+  }
   std::vector<core::ReadId> scan_each_series(bool watch, std::size_t limit = 2) {
     std::vector<core::ReadId> reads;
     while (reads.size() < kSeries)
@@ -105,7 +107,7 @@ class LongKeys : public testing::Test {
   /// Asks all the reads for a span, and closes those that `ends` picks.
   void ask(std::vector<core::ReadId>& reads, Duration span, const std::function<bool(bool answered)>& ends) {
     for (const Instant end = rig.now + span; rig.now < end && !reads.empty();) {
-      ASSERT_LE(most_held(rig, 2s), kCacheBytes);
+      ASSERT_LE(most_held(rig, 2s), kSmallCacheBytes);
       std::erase_if(reads, [&](core::ReadId read) {
         const bool ended = ends(rig.await(read, 0s).has_value());
         if (ended) rig.terminal->close(read);
@@ -146,11 +148,11 @@ class LargeModels : public LongKeys {
 };
 
 TEST_F(LargeModels, ASmallCacheKeepsItsLimitBesideThem) {
-  ASSERT_LE(most_held(rig, 5s), kCacheBytes);
+  ASSERT_LE(most_held(rig, 5s), kSmallCacheBytes);
   for (const core::ReadId scan : scan_each_series(false)) rig.await(scan, 0s);
   const std::size_t most = most_held(rig, 20s);
-  ASSERT_LE(most, kCacheBytes * 5 / 4);
-  expect_failure("over its limit", [&] { EXPECT_LE(most, kCacheBytes) << "over its limit"; });
+  ASSERT_LE(most, kSmallCacheBytes * 5 / 4);
+  expect_failure("over its limit", [&] { EXPECT_LE(most, kSmallCacheBytes) << "over its limit"; });
 }
 
 /// Can leave out the reports of the first section. The other section's then wait for them.
@@ -168,24 +170,24 @@ class FirstSectionFilter : FrameRelay {
 };
 
 TEST(SmallCache, KeepsItsLimitWhileNoReportOfTheFirstSectionArrives) {
-  Rig rig(loaded_store(2000), kCacheBytes);
+  Rig rig(loaded_store(2000), kSmallCacheBytes);
   rename_too(rig, 8, 200, 2000);
   FirstSectionFilter filter(rig);
   rig.run(5s);
   filter.withholds = true;
-  EXPECT_LE(most_held(rig, 30s), kCacheBytes);
+  EXPECT_LE(most_held(rig, 30s), kSmallCacheBytes);
   filter.withholds = false;
   EXPECT_TRUE(rig.read({.keys = rig.some_keys(10, 2000)}, 30s)) << rig.pending.reason;
 }
 
 TEST(SmallCache, KeepsItsLimitWhileItCannotTuneIn) {
   Rig rig(loaded_store(2000), 4'000'000, 20'000'000);
-  rig.settings.cache_bytes = kCacheBytes;
+  rig.settings.cache_bytes = kSmallCacheBytes;
   rig.power_on();
   rename_too(rig, 200, 200, 2000);
   FirstSectionFilter filter(rig);
   filter.withholds = true;
-  EXPECT_LE(most_held(rig, 3s), kCacheBytes);
+  EXPECT_LE(most_held(rig, 3s), kSmallCacheBytes);
 }
 
 }  // namespace

@@ -13,7 +13,7 @@
 namespace kestrel::http {
 namespace {
 
-using Json = nlohmann::json;
+using InputJson = nlohmann::json;
 
 constexpr int kMaxJsonDepth = 2;
 
@@ -68,25 +68,25 @@ void set_option(ReadCall& call, const std::string& name, const std::string& text
   }
 }
 
-std::vector<std::string> take_strings(const std::string& name, Json& list) {
-  if (!list.is_array() || !std::ranges::all_of(list, &Json::is_string))
+std::vector<std::string> take_strings(const std::string& name, InputJson& list) {
+  if (!list.is_array() || !std::ranges::all_of(list, &InputJson::is_string))
     throw InputError(name + " must be a list of strings");
   std::vector<std::string> strings;
   strings.reserve(list.size());
-  for (Json& item : list) strings.push_back(std::move(item.get_ref<std::string&>()));
+  for (InputJson& item : list) strings.push_back(std::move(item.get_ref<std::string&>()));
   return strings;
 }
 
 /// Stops at the first value past the limits, before a body of many small ones can fill the memory.
-Json parse_within_limits(const std::string& body) {
+InputJson parse_within_limits(const std::string& body) {
   std::size_t values = 0;
   try {
-    return Json::parse(body, [&](int depth, Json::parse_event_t, const Json&) {
+    return InputJson::parse(body, [&](int depth, InputJson::parse_event_t, const InputJson&) {
       if (depth > kMaxJsonDepth) throw InputError("the JSON is nested more deeply than any request");
       if (++values > kMaxKeys + 1000) throw too_many_keys();
       return true;
     });
-  } catch (const Json::exception& error) {
+  } catch (const InputJson::exception& error) {
     throw InputError(fmt::format("the body is not JSON: {}", error.what()));
   }
 }
@@ -122,7 +122,7 @@ void add_query(ReadCall& call, const Parameters& query) {
 }
 
 void add_json(ReadCall& call, const std::string& body) {
-  Json json = parse_within_limits(body);
+  InputJson json = parse_within_limits(body);
   if (!json.is_object()) throw InputError(R"(the body must be an object, such as {"keys": ["A"]})");
   for (const auto& [name, value] : json.items()) {
     if (value.is_null()) continue;

@@ -8,11 +8,11 @@
 namespace kestrel::cli {
 namespace {
 
-using Json = simdjson::dom::element;
+using Element = simdjson::dom::element;
 using JsonList = simdjson::dom::array;
 
 /// Good until the next call. The parser keeps its memory, since a whole scan brings hundreds of lines.
-Json parse(const std::string& text) {
+Element parse(const std::string& text) {
   thread_local simdjson::dom::parser parser;
   return parser.parse(text);
 }
@@ -25,25 +25,25 @@ Enum named(std::string_view name) {
   }
 }
 
-std::string text_in(Json json) { return json.is_null() ? "" : std::string(std::string_view(json)); }
+std::string text_in(Element json) { return json.is_null() ? "" : std::string(std::string_view(json)); }
 
-std::uint64_t count_in(Json json) { return json; }
+std::uint64_t count_in(Element json) { return json; }
 
-std::optional<valuation::Amount> amount_in(Json json) {
+std::optional<valuation::Amount> amount_in(Element json) {
   return valuation::Amount::parse(text_in(json), SIZE_MAX);
 }
 
-Duration span_in(Json milliseconds) {
+Duration span_in(Element milliseconds) {
   return milliseconds.is_null() ? Duration{} : from_seconds(static_cast<double>(milliseconds) / 1000);
 }
 
-Timestamp time_in(Json json) { return Timestamp(Duration(std::stoll(text_in(json)))); }
+Timestamp time_in(Element json) { return Timestamp(Duration(std::stoll(text_in(json)))); }
 
 /// `received` is when the line had the age that it states.
-Stamp stamp_in(Json json, BootTime received) {
+Stamp stamp_in(Element json, BootTime received) {
   Stamp stamp{count_in(json["lineage"]), count_in(json["version"]), time_in(json["time_ns"]),
               span_in(json["age_ms"])};
-  for (const Json name : JsonList(json["silent_publishers"]))
+  for (const Element name : JsonList(json["silent_publishers"]))
     stamp.silent_publishers.push_back(text_in(name));
   stamp.given = received;
   // A daemon of an earlier release does not state this.
@@ -52,15 +52,15 @@ Stamp stamp_in(Json json, BootTime received) {
   return stamp;
 }
 
-FieldInfo field_in(Json json) {
+FieldInfo field_in(Element json) {
   return {text_in(json["name"]), named<FieldInfo::Type>(json["type"]),
           static_cast<std::uint8_t>(count_in(json["scale"])),
           static_cast<std::uint8_t>(count_in(json["group"]))};
 }
 
 /// The values are in the order of the answer's fields.
-Record record_in(Json json, const std::vector<FieldInfo>& fields) {
-  const Json values = json["values"];
+Record record_in(Element json, const std::vector<FieldInfo>& fields) {
+  const Element values = json["values"];
   Record record{text_in(json["key"]), !values.is_null()};
   if (!record.present) return record;
   record.cells.reserve(fields.size());
@@ -78,7 +78,7 @@ Record record_in(Json json, const std::vector<FieldInfo>& fields) {
   return record;
 }
 
-valuation::Position position_in(Json json, const valuation::Holding& holding) {
+valuation::Position position_in(Element json, const valuation::Holding& holding) {
   return {.holding = &holding,
           .matched_name = text_in(json["matched_name"]),
           .price = amount_in(json["price"]),
@@ -101,7 +101,7 @@ std::pair<std::size_t, std::size_t> place_of_age(const std::string& line) {
 Progress progress_from_json(const std::string& text) {
   // An answer may be many megabytes, which its own reader will parse.
   if (text.starts_with(R"({"state":"live",)")) return {};
-  const Json json = parse(text);
+  const Element json = parse(text);
   if (text_in(json["state"]) == "live") return {};
   // A refusal may have a `cause` too, so progress is recognised by its count of records.
   if (json["records_wanted"].error() != simdjson::SUCCESS) throw InputError(text_in(json["reason"]));
@@ -123,31 +123,31 @@ std::string older_by(std::string line, std::chrono::nanoseconds span) {
 
 Answer answer_from_json(const std::string& text) {
   const BootTime received = BootClock::now();
-  const Json json = parse(text);
+  const Element json = parse(text);
   Answer answer{.stamp = stamp_in(json, received), .more = json["more"]};
-  for (const Json field : JsonList(json["fields"])) answer.fields.push_back(field_in(field));
+  for (const Element field : JsonList(json["fields"])) answer.fields.push_back(field_in(field));
   const JsonList records = json["records"];
   answer.records.reserve(records.size());
-  for (const Json record : records) answer.records.push_back(record_in(record, answer.fields));
+  for (const Element record : records) answer.records.push_back(record_in(record, answer.fields));
   return answer;
 }
 
 valuation::Valuation valuation_from_json(const std::string& text, const valuation::Portfolio& portfolio) {
   const BootTime received = BootClock::now();
-  const Json json = parse(text);
+  const Element json = parse(text);
   valuation::Valuation valuation{.stamp = stamp_in(json, received), .unvalued = count_in(json["unvalued"])};
-  for (const Json total : JsonList(json["totals"])) {
+  for (const Element total : JsonList(json["totals"])) {
     valuation.totals.push_back(
         {text_in(total["currency"]), amount_in(total["value"]).value(), count_in(total["positions"])});
   }
-  for (const Json conversion : JsonList(json["conversions"])) {
+  for (const Element conversion : JsonList(json["conversions"])) {
     valuation.conversions.push_back({text_in(conversion["from"]), text_in(conversion["to"]),
                                      amount_in(conversion["rate"]), text_in(conversion["problem"])});
   }
   const JsonList positions = json["positions"];
   if (positions.size() != portfolio.holdings.size())
     throw InputError("the daemon reads this file differently. Is it of another release?");
-  for (const Json position : positions)
+  for (const Element position : positions)
     valuation.positions.push_back(position_in(position, portfolio.holdings[valuation.positions.size()]));
   return valuation;
 }

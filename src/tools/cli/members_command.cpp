@@ -14,7 +14,7 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-Json describe(const cluster::Roster::Row& row) {
+Json row_as_json(const cluster::Roster::Row& row) {
   const cluster::MemberStatus status =
       row.status.value_or(cluster::MemberStatus{.description = "does not answer"});
   return {{"name", row.name},
@@ -62,7 +62,7 @@ struct Members {
     if (std::ranges::none_of(roster.rows(), [](const auto& row) { return row.status.has_value(); }))
       refuse_other_release(config);
     Json members = Json::array();
-    for (const cluster::Roster::Row& row : roster.rows()) members.push_back(describe(row));
+    for (const cluster::Roster::Row& row : roster.rows()) members.push_back(row_as_json(row));
     const std::optional<std::size_t> best = cluster::best_disk(roster.statuses());
     if (json) {
       const Json all{{"quorum", roster.has_quorum()},

@@ -55,7 +55,7 @@ void check_others(const settings::ServerConfig& config, const cluster::Roster& r
   }
 }
 
-void describe(const settings::ServerConfig& config, const admin::Salvage& found) {
+void describe_salvage(const settings::ServerConfig& config, const admin::Salvage& found) {
   for (const std::string& problem : found.problems) fmt::print("Note: {}.\n", problem);
   const std::time_t time =
       std::chrono::floor<std::chrono::seconds>(found.state.time).time_since_epoch().count();
@@ -91,7 +91,7 @@ struct Recover {
     }
     admin::Salvage found = admin::salvage(config);
     check_others(config, roster, found);
-    describe(config, found);
+    describe_salvage(config, found);
     const Version version = found.state.store.version();
     if (accepted != version) {
       if (!config.publishers.empty())
