@@ -14,6 +14,8 @@ function(kestrel_protocol name)
     COMMAND ${PROTOC} -I${PROJECT_SOURCE_DIR}/src --cpp_out=${root} --grpc_out=${root}
             --plugin=protoc-gen-grpc=${GRPC_PLUGIN} ${source}
     DEPENDS ${source})
+  add_custom_target(${name}_headers DEPENDS ${stem}.pb.h)
+  add_dependencies(protocols ${name}_headers)
   add_library(kestrel_${name}_protocol STATIC ${stem}.pb.cc ${stem}.grpc.pb.cc)
   target_compile_options(kestrel_${name}_protocol PRIVATE -w)
   target_include_directories(kestrel_${name}_protocol SYSTEM PUBLIC ${root})

@@ -39,6 +39,7 @@ include(${CMAKE_CURRENT_LIST_DIR}/layers.cmake)
 add_library(kestrel_parts INTERFACE)
 if(NOT KESTREL_TERMINAL_ONLY)
   add_custom_target(tests)
+  add_custom_target(protocols)  # The generated headers, which are all that clang-tidy needs of a build.
 endif()
 
 # Gives ctest a command to run, with a timeout that allows for the sanitizers on two cores.
