@@ -99,6 +99,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 |---|---|---|
 | [plan](plan.md) | Size a feed by running the real broadcaster on its file. The forecasts came within about a tenth of the grid's medians. | |
 | [feed-health](feed-health.md) | Judge health in one function, so that every page, metric and command agrees. | |
+| [failing-destinations](failing-destinations.md) | Withhold the monitors' group when no relay can be reached, and hand over to a server whose probes pass. Of 60 acknowledged writes, 60 had missed the relay, and now none does. | |
 | [revocation](revocation.md) | Commit revocations, so that old settings cannot revive a credential. | |
 | [schema-changes](schema-changes.md) | Rebuild a feed under its old identity, so that terminals need no new file. | |
 | [importing](importing.md) | Refuse what has two readings, and load by comparing with the feed. A load resumes with no saved state. | Its ledger, by unfinished-loads |

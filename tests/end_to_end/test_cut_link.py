@@ -11,6 +11,7 @@ import redis
 
 from harness import kestrel, wait_until
 from server_rig import Publisher, etcd_of, members
+from test_links import set_air
 
 HOSTS = [f"192.0.2.{number}" for number in (1, 2, 3)]
 # Well past the 5 s after which a member that cannot write is replaced.
@@ -54,14 +55,15 @@ def machines():
     ip("link delete switch")
 
 
-def start_feed(make_feed, machines):
+def start_feed(make_feed, machines, *air, healthy=True):
     feed = make_feed("--hosts", ",".join(HOSTS), "--interface", "eth0", servers=3, start=False)
+    set_air(feed, *air)
     access = {"ssl": True, "ssl_ca_certs": feed.folder / "authority.pem"}
     access["password"] = (feed.folder / "publisher.credential").read_text().strip()
     for server in feed.servers:
         server.redis = functools.partial(server.redis, **access)
         server.start(*machines[server.host].wrapper)
-    return feed.start()
+    return feed.start() if healthy else feed
 
 
 def write_bulk(server, stopping):

@@ -139,6 +139,16 @@ def test_rp_filter_is_named_and_its_cure_works(tuner, listener, make_feed, tmp_p
         assert "Company 7" in kestrel(*read).stdout
 
 
+def test_a_list_of_sources_that_lacks_the_sender_is_named(tuner, listener, make_feed, tmp_path):
+    feed = feed_with_a_copy_to(listener, make_feed)
+    line = 'address = "232.1.1.1:9302"\ninterface = "sat0"\nsources = ["198.51.100.8"]\n'
+    with downlink(listener, ("232.1.1.1", 9302)):
+        deaf = kestrel(
+            "read", "K0007", "--config", terminal_file(feed, tmp_path, line), "--timeout", 4, check=False
+        )
+    assert deaf.returncode == 3 and "`sources` let only 198.51.100.8 through" in deaf.stderr
+
+
 def test_the_air_carries_its_dscp(listener, make_feed):
     listener.setsockopt(socket.SOL_IP, socket.IP_RECVTOS, 1)
     feed_with_a_copy_to(listener, make_feed, "dscp = 46")
@@ -178,6 +188,11 @@ def test_the_senders_addresses_reach_the_terminal_file(tmp_path):
     assert (
         'sources = ["192.0.2.1", "192.0.2.2", "192.0.2.3"]' in (tmp_path / "feed/terminal.toml").read_text()
     )
+
+
+def test_an_ipv6_group_is_refused_as_such(tmp_path):
+    refusal = create_with(tmp_path, ('group = "', 'group = "[ff15::77]:7700" # '))
+    assert refusal.returncode == 1 and "only IPv4 works" in refusal.stderr
 
 
 def test_a_new_feed_is_refused_packets_that_its_rate_cannot_carry(tmp_path):

@@ -11,6 +11,8 @@
 namespace kestrel::config {
 
 HostPort HostPort::parse(std::string_view text) {
+  if (std::ranges::count(text, ':') > 1)
+    throw InputError(fmt::format("only IPv4 works, and \"{}\" looks like an IPv6 address", text));
   const std::size_t colon = text.rfind(':');
   if (colon != std::string_view::npos && colon > 0) {
     HostPort parsed{std::string(text.substr(0, colon))};

@@ -64,6 +64,8 @@ UdpAddress UdpAddress::parse(std::string_view text) {
   return {.host = resolve(std::string(text.substr(0, colon))), .port = number};
 }
 
+std::string UdpAddress::host_text() const { return dotted(host); }
+
 std::string UdpAddress::text() const { return fmt::format("{}:{}", dotted(host), port); }
 
 sockaddr_in UdpAddress::to_socket_address() const {

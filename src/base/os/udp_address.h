@@ -24,6 +24,7 @@ struct UdpAddress {
     constexpr int kStep = 1000;
     return {host, static_cast<std::uint16_t>(port + kStep <= UINT16_MAX ? port + kStep : port - kStep)};
   }
+  [[nodiscard]] std::string host_text() const;
   [[nodiscard]] std::string text() const;
   [[nodiscard]] sockaddr_in to_socket_address() const;
   bool operator==(const UdpAddress&) const = default;

@@ -32,10 +32,24 @@ std::optional<std::string> describe_filter(std::string interface) {
       mode, condition, interface);
 }
 
+std::string describe_sources(const std::vector<UdpAddress>& sources) {
+  std::vector<std::string> hosts;
+  std::ranges::transform(sources, std::back_inserter(hosts), &UdpAddress::host_text);
+  return fmt::format("Its `sources` let only {} through. If the sender has another address, add that one",
+                     fmt::join(hosts, ", "));
+}
+
 }  // namespace
 
-std::optional<std::string> diagnose_silence(UdpAddress address, const std::string& interface, bool routed) {
+std::optional<std::string> diagnose_sources(UdpAddress address, const std::vector<UdpAddress>& sources) {
+  if (sources.empty()) return std::nullopt;
+  return fmt::format("nothing arrives on {}. {}", address.text(), describe_sources(sources));
+}
+
+std::optional<std::string> diagnose_silence(UdpAddress address, const std::string& interface, bool routed,
+                                            const std::vector<UdpAddress>& sources) {
   std::vector<std::string> causes;
+  if (!sources.empty()) causes.push_back(describe_sources(sources));
   if (routed) {
     causes.push_back(fmt::format(
         "The routing table chose {} for the group. If the air arrives on another interface, name that one",

@@ -8,7 +8,11 @@
 namespace kestrel::os {
 
 /// Gives the likely causes and their cures, or nothing if no setting stands in the way. `interface` is a
-/// name, or empty for all of them. `routed` says that the routing table chose it.
-std::optional<std::string> diagnose_silence(UdpAddress address, const std::string& interface, bool routed);
+/// name, or empty for all of them. `routed` says that the routing table chose it. `sources` are the only
+/// senders that it hears, if any.
+std::optional<std::string> diagnose_silence(UdpAddress address, const std::string& interface, bool routed,
+                                            const std::vector<UdpAddress>& sources = {});
+/// The same for a listener that has heard the air before, so that only its `sources` can be at fault.
+std::optional<std::string> diagnose_sources(UdpAddress address, const std::vector<UdpAddress>& sources);
 
 }  // namespace kestrel::os

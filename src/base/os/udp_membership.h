@@ -20,6 +20,7 @@ class GroupMembership {
 
   /// The index of the interface that was joined last.
   [[nodiscard]] unsigned interface_index() const { return index_; }
+  [[nodiscard]] const std::vector<UdpAddress>& sources() const { return sources_; }
 
  private:
   void join(unsigned index);

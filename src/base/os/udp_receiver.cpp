@@ -172,9 +172,10 @@ std::optional<std::string> UdpReceiver::rejoin_and_diagnose() {
     return diagnose_silence(local, interface_with(local), false);
   }
   membership_->renew();
-  // On an interface that has worked, silence is a fade.
-  if (heard_on_ == membership_->interface_index()) return std::nullopt;
-  return diagnose_silence(local, interface_name(membership_->interface_index()), routed_);
+  // On an interface that has worked, silence is a fade, unless another server has begun to send.
+  if (heard_on_ == membership_->interface_index()) return diagnose_sources(local, membership_->sources());
+  return diagnose_silence(local, interface_name(membership_->interface_index()), routed_,
+                          membership_->sources());
 }
 
 ClockReading UdpReceiver::read_clocks() const {

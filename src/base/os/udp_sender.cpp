@@ -1,7 +1,10 @@
 #include "base/os/udp_sender.h"
 
 #include <fmt/format.h>
+#include <linux/errqueue.h>
+#include <linux/sockios.h>
 #include <netinet/udp.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <array>
@@ -29,15 +32,23 @@ std::size_t batch_length(std::span<const Bytes> datagrams) {
   return count;
 }
 
-/// Gives whether there were any.
-bool discard_queued_errors(const Descriptor& socket) {
-  bool any = false;
-  for (msghdr nothing{}; recvmsg(socket.get(), &nothing, MSG_ERRQUEUE) >= 0;) any = true;
-  return any;
+/// Gives whether there were any, and leaves in `bounce` the last that says a datagram found no receiver.
+bool take_queued_errors(const Descriptor& socket, int& bounce) {
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(sock_extended_err) + sizeof(sockaddr_in))> control{};
+  for (bool any = false;; any = true) {
+    msghdr message{.msg_control = control.data(), .msg_controllen = control.size()};
+    if (recvmsg(socket.get(), &message, MSG_ERRQUEUE) < 0) return any;
+    sock_extended_err error{};
+    if (const cmsghdr* header = CMSG_FIRSTHDR(&message)) std::memcpy(&error, CMSG_DATA(header), sizeof error);
+    // After "fragmentation needed" the kernel makes smaller packets by itself.
+    if (error.ee_origin == SO_EE_ORIGIN_ICMP && error.ee_errno != EMSGSIZE)
+      bounce = static_cast<int>(error.ee_errno);
+  }
 }
 
 /// Gives errno, or zero.
-int send_segments(const Descriptor& socket, UdpAddress destination, std::span<const Bytes> batch) {
+int send_segments(const Descriptor& socket, UdpAddress destination, std::span<const Bytes> batch,
+                  int& bounce) {
   std::array<iovec, kMaxBatchDatagrams> pieces{};
   for (std::size_t index = 0; index < batch.size(); ++index) {
     pieces[index] = {const_cast<std::uint8_t*>(batch[index].data()), batch[index].size()};
@@ -61,7 +72,7 @@ int send_segments(const Descriptor& socket, UdpAddress destination, std::span<co
   if (sendmsg(socket.get(), &message, 0) >= 0) return 0;
   const int error = errno;
   // With IP_RECVERR, an ICMP error about an earlier datagram fails this call, which must not cost these ones.
-  if (!discard_queued_errors(socket)) return error;
+  if (!take_queued_errors(socket, bounce)) return error;
   return sendmsg(socket.get(), &message, 0) < 0 ? errno : 0;
 }
 
@@ -113,13 +124,20 @@ bool UdpSender::send(std::span<const Bytes> datagrams) {
   return false;
 }
 
+bool UdpSender::holds_packets() const {
+  return std::ranges::any_of(lines_, [](const Line& line) {
+    int bytes = 0;
+    return ioctl(line.socket.get(), SIOCOUTQ, &bytes) == 0 && bytes > 0;
+  });
+}
+
 UdpAddress UdpSender::address_for(const Line& line, ByteView datagram) const {
   const bool apart = line.destination.is_multicast() && is_report_ != nullptr && is_report_(datagram);
   return apart ? line.destination.for_reports() : line.destination;
 }
 
 void UdpSender::send_batch(const Line& line, std::span<const Bytes> batch) {
-  const int error = send_segments(line.socket, address_for(line, batch.front()), batch);
+  const int error = send_segments(line.socket, address_for(line, batch.front()), batch, bounce_);
   if (error == 0) {
     counters_.datagrams += batch.size();
   } else if (batch.size() > 1 && (error == EIO || error == EINVAL || error == EMSGSIZE)) {
@@ -127,6 +145,7 @@ void UdpSender::send_batch(const Line& line, std::span<const Bytes> batch) {
     for (const Bytes& datagram : batch) send_batch(line, {&datagram, 1});
   } else {
     counters_.failed += batch.size();
+    counters_.last_code = error;
     counters_.last_error =
         fmt::format("cannot send to {}: {}", line.destination.text(), std::generic_category().message(error));
   }

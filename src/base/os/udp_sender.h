@@ -1,6 +1,8 @@
 // Sends datagrams to multicast groups and unicast addresses, in as few system calls as the kernel allows.
 #pragma once
 
+#include <utility>
+
 #include "base/os/udp_address.h"
 #include "base/record/bytes.h"
 
@@ -21,6 +23,7 @@ struct SenderCounters {
   std::uint64_t datagrams = 0;
   std::uint64_t failed = 0;
   std::string last_error;  ///< A sentence. The same cause gives the same text, so that a log can fold it.
+  int last_code = 0;       ///< Its errno.
 };
 
 class UdpSender {
@@ -32,6 +35,12 @@ class UdpSender {
   /// Neighbours of one size travel through the kernel as one batch. An interface that was deleted and
   /// made again is found by itself.
   bool send(std::span<const Bytes> datagrams);
+
+  /// The errno of the latest ICMP error that a send has found since the last call, or zero. The kernel took
+  /// that datagram, and it did not arrive. ARP's failure is such an error too.
+  int take_bounce() { return std::exchange(bounce_, 0); }
+  /// Whether a datagram that the kernel took has yet to leave, as while it waits for ARP.
+  [[nodiscard]] bool holds_packets() const;
 
   [[nodiscard]] const SenderCounters& counters() const { return counters_; }
 
@@ -52,6 +61,7 @@ class UdpSender {
   Instant next_choice_;
   std::vector<Line> lines_;
   SenderCounters counters_;
+  int bounce_ = 0;
 };
 
 }  // namespace kestrel::os

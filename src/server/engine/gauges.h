@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/record/basics.h"
+#include "server/failover/reach.h"
 
 namespace kestrel::engine {
 
@@ -19,6 +20,7 @@ struct Gauges {
   FeedTime wall;              ///< At `now`.
   bool synchronised = false;  ///< The kernel's word on `wall`.
   bool disk_full = false;
+  failover::Reach reach;
   std::optional<HeldCheckpoint> checkpoint;
   bool writing_checkpoint = false;
   bool log_reachable = false;  ///< These three are as etcd_log::ReplicatedLog gives them.

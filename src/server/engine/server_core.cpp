@@ -21,6 +21,7 @@ failover::ServerView view_of(const peers::Heartbeat& heartbeat) {
           .ready = heartbeat.ready,
           .broadcasting = heartbeat.broadcasting,
           .disk_full = heartbeat.disk_full,
+          .reach = heartbeat.reach,
           .commit_time = heartbeat.commit_time,
           .newest_heard = heartbeat.newest_heard,
           .checkpoint = heartbeat.checkpoint.value_or(0),

@@ -82,6 +82,7 @@ peers::Heartbeat SharedParts::own_heartbeat(const Gauges& gauges) const {
           .lineage = air.lineage,
           .ready = status.may_send(),
           .disk_full = gauges.disk_full,
+          .reach = gauges.reach,
           .watermark = air.watermark,
           .newest_heard = air.newest,
           .recent_holes = air.recent_holes,

@@ -122,7 +122,8 @@ Instant FailoverCore::claim_due(const Observation& seen) const {
   const std::vector<std::string> order = servers_after(settings_.servers, holder_);
   auto turn = std::ranges::find(order, settings_.self) - order.begin();
   const auto fitter = [&](const ServerView& peer) {
-    return peer.name != holder_ && much_slower(seen.self.commit_time, peer);
+    const bool reaches_more = peer.ready && shortfall(peer) < shortfall(seen.self);
+    return peer.name != holder_ && (reaches_more || much_slower(seen.self.commit_time, peer));
   };
   if (last_sign_of_life_ < newcomer_until_) turn += std::ssize(order);
   if (std::ranges::any_of(seen.peers, fitter)) turn += 2 * std::ssize(order);

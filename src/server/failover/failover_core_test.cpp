@@ -177,6 +177,41 @@ TEST_F(FailoverCoreTest, RefusesBatchesNearTheQuotaOrWhenAMajorityOfDisksAreFull
   EXPECT_EQ(next_entry().refusal, "the log is near its quota: checkpoints are failing");
 }
 
+TEST_F(FailoverCoreTest, HandsOverOnlyToAServerThatIsKnownToReachMore) {
+  take_over();
+  seen.self.reach.failing = {"east"};
+  EXPECT_EQ(next_entry().successor, "") << "nobody has tried it yet";
+  seen.peers[1].reach = {.failing = {"west"}, .proven = {"east"}};
+  EXPECT_EQ(next_entry().successor, "") << "that would only move the fault";
+  seen.peers[0].reach.proven = {"east"};
+  EXPECT_EQ(next_entry().successor, "a");
+}
+
+TEST_F(FailoverCoreTest, PassesOverASuccessorWithAFailingDestination) {
+  take_over();
+  seen.peers[1].reach.failing = {"east"};
+  seen.leaving = true;
+  EXPECT_EQ(next_entry().successor, "a");
+}
+
+TEST_F(FailoverCoreTest, AStandbyWithAFailingDestinationClaimsLast) {
+  apply(1, "a");
+  seen.self.reach.failing = {"east"};
+  EXPECT_GT(time_to_claim(), 330ms);
+}
+
+TEST_F(FailoverCoreTest, RefusesAndStaysWhileNoServerReachesAnyTerminal) {
+  take_over();
+  seen.self.reach = seen.peers[0].reach = seen.peers[1].reach = {.failing = {"east"}, .stranded = true};
+  for (const Instant end = now + 30s; now < end; seen.watermark.heard = 0) {
+    ASSERT_EQ(next_entry().successor, "");
+    commit(1ms);
+  }
+  EXPECT_TRUE(next_entry().refusal.ends_with("no destination that serves terminals can be reached"));
+  seen.peers[0].reach = {};
+  EXPECT_EQ(next_entry().successor, "a");
+}
+
 TEST_F(FailoverCoreTest, ALeavingBroadcasterStaysUntilAnotherIsReady) {
   take_over();
   seen.leaving = true;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "server/failover/link_health.h"
+#include "server/failover/reach.h"
 
 namespace kestrel::failover {
 
@@ -29,6 +30,7 @@ struct ServerView {
   bool ready = false;         ///< Caught up, and willing to broadcast.
   bool broadcasting = false;  ///< It believes so, and its member of the log is running.
   bool disk_full = false;
+  Reach reach;
   Duration commit_time{};  ///< Of a small write through its member, lately.
   Version newest_heard = 0;
   Version checkpoint = 0;

@@ -25,6 +25,13 @@ Duration unwatched_for(const Observation& seen) {
   return std::clamp(least.value_or(Duration()) - kUsualUnwatched, Duration::zero(), sequencer::kMostPatience);
 }
 
+/// No handover could help.
+bool all_stranded(const Observation& seen) {
+  const auto may_do_better = [](const ServerView& peer) { return peer.ready && !peer.reach.stranded; };
+  // With no heartbeats, the others may be well and this server cut off from everything.
+  return seen.self.reach.stranded && !seen.peers.empty() && std::ranges::none_of(seen.peers, may_do_better);
+}
+
 }  // namespace
 
 std::vector<std::string> servers_after(std::vector<std::string> servers, const std::string& name) {
@@ -42,10 +49,12 @@ Effects Leadership::next_entry(const Observation& seen, Instant now) {
   excuse_lapse(now);
   compare_logs(seen, now);
   const LinkHealth::Verdict verdict = link_.judge(seen.report_interval, now, unwatched_for(seen));
-  const bool unheard = verdict == LinkHealth::Verdict::kHandOver;
+  const bool unheard = verdict == LinkHealth::Verdict::kHandOver && !all_stranded(seen);
   Effects effects{.append = Append{successor(seen, unheard), refusal(seen, now)}};
   if (unheard) {
     effects.warning = "no monitor hears this server: handing over";
+  } else if (furthest_reaching(seen) != nullptr) {
+    effects.warning = "another server reaches a destination that this one cannot: handing over";
   } else if (holds_feed_back_) {
     effects.warning = "this server's log commits far more slowly than another's: handing over";
   } else if (too_busy_to_send_ && !effects.append->successor.empty()) {
@@ -81,6 +90,8 @@ void Leadership::excuse_lapse(Instant now) {
 bool Leadership::goes_unheard(Instant now) const { return link_.unheard_for(now) > sequencer::kUnheardLimit; }
 
 std::string Leadership::refusal(const Observation& seen, Instant now) const {
+  if (goes_unheard(now) && seen.self.reach.stranded)
+    return "no monitor hears the air, and no destination that serves terminals can be reached";
   if (goes_unheard(now)) return "no monitor hears the air";
   if (seen.watermark.awaits_pages()) return "reports were given up, and not every page has aired again";
   if (seen.quota_used > kMostQuotaUsed) return "the log is near its quota: checkpoints are failing";
@@ -92,6 +103,7 @@ std::string Leadership::refusal(const Observation& seen, Instant now) const {
 
 std::string Leadership::successor(const Observation& seen, bool unheard) const {
   if (seen.asked_successor && !seen.asked_successor->empty()) return *seen.asked_successor;
+  if (const ServerView* further = furthest_reaching(seen)) return further->name;
   const bool must = unheard || seen.asked_successor;
   if (!must && !seen.leaving && !holds_feed_back_ && !too_busy_to_send_) return "";
   if (const ServerView* next = fittest(seen)) return next->name;
@@ -106,7 +118,19 @@ const ServerView* Leadership::fittest(const Observation& seen) const {
   for (const std::string& name : servers_after(settings_.servers, settings_.self)) {
     const auto peer = std::ranges::find(seen.peers, name, &ServerView::name);
     if (peer == seen.peers.end() || !peer->ready) continue;
-    if (best == nullptr || much_slower(best->commit_time, *peer)) best = &*peer;
+    if (best == nullptr || shortfall(*peer) < shortfall(*best) ||
+        (shortfall(*peer) == shortfall(*best) && much_slower(best->commit_time, *peer)))
+      best = &*peer;
+  }
+  return best;
+}
+
+const ServerView* Leadership::furthest_reaching(const Observation& seen) {
+  const ServerView* best = nullptr;
+  for (const ServerView& peer : seen.peers) {
+    const bool further =
+        peer.ready && peer.age < sequencer::kHeartbeatFreshness && peer.reach.exceeds(seen.self.reach);
+    if (further && (best == nullptr || shortfall(peer) < shortfall(*best))) best = &peer;
   }
   return best;
 }
@@ -114,7 +138,8 @@ const ServerView* Leadership::fittest(const Observation& seen) const {
 void Leadership::compare_logs(const Observation& seen, Instant now) {
   const ServerView* next = fittest(seen);
   // Its own probe is the like of the other's. Its entries alone could be slow for being large.
-  const bool slower = next != nullptr && much_slower(std::min(commit_time_, seen.self.commit_time), *next);
+  const bool slower = next != nullptr && shortfall(*next) <= shortfall(seen.self) &&
+                      much_slower(std::min(commit_time_, seen.self.commit_time), *next);
   slower_since_ = slower ? std::optional(slower_since_.value_or(now)) : std::nullopt;
   // Where commits have long been erratic, as on a starved machine, any server is the slowest at some moment.
   const bool convincing = slower && (slowdown_.is_sudden(now) || now - *slower_since_ >= kLastingLead);

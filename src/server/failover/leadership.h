@@ -11,6 +11,11 @@ std::vector<std::string> servers_after(std::vector<std::string> servers, const s
 /// Whether a server whose commits take this long holds the feed back, where `other` would not.
 bool much_slower(Duration commit_time, const ServerView& other);
 
+/// Lower is better.
+inline auto shortfall(const ServerView& server) {
+  return std::pair(server.reach.stranded, server.reach.failing.size());
+}
+
 /// Tells a log that has just become slow, after a long time without a slow commit, from one that often is.
 class Slowdown {
  public:
@@ -50,8 +55,10 @@ class Leadership {
   [[nodiscard]] std::string refusal(const Observation& seen, Instant now) const;
   /// Empty to carry on.
   [[nodiscard]] std::string successor(const Observation& seen, bool unheard) const;
-  /// The next in line of those that are ready, passing over any with a slow log.
+  /// The next in line of those that are ready, passing over any with a slow log or more failing destinations.
   [[nodiscard]] const ServerView* fittest(const Observation& seen) const;
+  /// The one that would be heard at more destinations than this server is, if any.
+  [[nodiscard]] static const ServerView* furthest_reaching(const Observation& seen);
   void compare_logs(const Observation& seen, Instant now);
 
   const Settings& settings_;

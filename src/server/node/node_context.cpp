@@ -50,11 +50,12 @@ NodeContext::NodeContext(const settings::ServerConfig& settings, etcd_log::Repli
       log(replicated_log),
       trimmer(log, trimmed),
       checkpoints(config, warnings, for_each),
-      sending(config.air, transmitter, warnings),
+      sending(config.air, transmitter, peers, warnings),
       listening(config.air.monitor, monitor, awaited_report) {}
 
 engine::Gauges NodeContext::gauges() const {
-  engine::Gauges gauges{.log_reachable = log.reachable(),
+  engine::Gauges gauges{.reach = sending.status().reach,
+                        .log_reachable = log.reachable(),
                         .commit_time = log.commit_time(),
                         .quota_used = log.quota_used(),
                         .log_memory_bytes = log.memory_bytes()};

@@ -42,6 +42,7 @@ Json air_json(NodeContext& node) {
     room = broadcaster.report_room();
   });
   const auto& [first, other] = air.repair;
+  const uplink::DestinationsStatus destinations = node.sending.status();
   Json json{
       {"sending", air.sending},
       {"rate_bits_per_s", transmitter.rate_bits_per_second()},
@@ -57,7 +58,9 @@ Json air_json(NodeContext& node) {
       {"repair_speed", by_section(first.speed, other.speed)},
       {"history_versions", air.history_versions},
       {"key_serial", transmitter.key_serial()},
-      {"failed_sends", node.sending.failed_sends()},
+      {"failed_sends", destinations.failed_sends},
+      {"unreachable", destinations.causes},
+      {"group_withheld", destinations.group_withheld},
       {"bytes_sent", Json::object()},
       {"disks", disks_json(air)}};
   for (const auto& [use, bytes] : air.bytes_sent) json["bytes_sent"][use] = bytes;

@@ -29,6 +29,7 @@ Bytes encode_heartbeat(const Heartbeat& heartbeat) {
   out.varint(heartbeat.lineage);
   out.varint(heartbeat.ready ? 1 : 0);
   out.varint(heartbeat.disk_full ? 1 : 0);
+  failover::write_reach(out, heartbeat.reach);
   sequencer::write_watermark(out, heartbeat.watermark);
   out.varint(heartbeat.newest_heard);
   out.varint(heartbeat.recent_holes);
@@ -61,6 +62,7 @@ Heartbeat decode_heartbeat(ByteView bytes) {
   heartbeat.lineage = in.varint();
   heartbeat.ready = in.bounded(1) == 1;
   heartbeat.disk_full = in.bounded(1) == 1;
+  heartbeat.reach = failover::read_reach(in);
   heartbeat.watermark = sequencer::read_watermark(in);
   heartbeat.newest_heard = in.varint();
   heartbeat.recent_holes = in.bounded<std::uint32_t>();

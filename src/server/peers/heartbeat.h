@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "server/failover/reach.h"
 #include "server/peers/air_rank.h"
 #include "server/sequencer/delivery_watermark.h"
 #include "server/sequencer/publisher_roster.h"
@@ -14,6 +15,7 @@ struct Heartbeat {
   Lineage lineage = 0;
   bool ready = false;  ///< Caught up, and willing to broadcast.
   bool disk_full = false;
+  failover::Reach reach;
   sequencer::DeliveryWatermark watermark;
   Version newest_heard = 0;
   std::uint32_t recent_holes = 0;     ///< As its monitor counts them.

@@ -124,9 +124,10 @@ broadcast::AirSettings read_air_settings(const config::SettingsTable& table) {
 
 AirConfig read_air(const config::SettingsTable& table) {
   table.allow_only({"group", "interface", "sources", "ttl", "dscp", "encapsulation_overhead", "destinations",
-                    "monitor", "link_delay_ms", "rate_bits_per_s", "max_packet_bytes", "terminal_cache_bytes",
-                    "design_loss", "history_share", "hot_records", "hot_period_s", "hot_share",
-                    "repair_window_s", "repair_share", "first_repair_speed", "other_repair_speed",
+                    "terminals_on_group", "monitor", "link_delay_ms", "rate_bits_per_s", "max_packet_bytes",
+                    "terminal_cache_bytes", "design_loss", "history_share", "hot_records", "hot_period_s",
+                    "hot_share", "repair_window_s", "repair_share", "first_repair_speed",
+                    "other_repair_speed",
                     // The settings files of 0.2.0 may have these two, which have no effect.
                     "first_read_weight", "warm_up_s"});
   AirConfig air;
@@ -152,6 +153,14 @@ AirConfig read_air(const config::SettingsTable& table) {
     table.refuse("monitor", "is missing. Without a `group`, it must say where servers can hear the air");
   }
   air.monitor = table.has("monitor") ? config::read_line(table.table("monitor")) : *air.multicast;
+  // A group that exists for the sake of the monitors must not vouch for the relays.
+  const bool has_other_purpose = air.destinations.empty() || !air.multicast ||
+                                 air.monitor.address != air.multicast->address ||
+                                 air.monitor.interface != air.multicast->interface;
+  air.terminals_on_group = table.flag("terminals_on_group", has_other_purpose);
+  if (!air.terminals_on_group && air.destinations.empty())
+    table.refuse("terminals_on_group",
+                 "is false, and there are no `destinations`, so no terminal would hear");
   return air;
 }
 

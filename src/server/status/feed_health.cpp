@@ -40,6 +40,19 @@ void check_refusals(const std::vector<Report>& reports, Problems& problems) {
   }
 }
 
+void check_destinations(const std::vector<Report>& reports, const Report* broadcaster, Problems& problems) {
+  for (const Report& report : reports) {
+    const Report causes = report.value("/air/unreachable"_json_pointer, Report::object());
+    for (const auto& [address, cause] : causes.items())
+      problems.push_back(fmt::format("{} cannot send the air to {}: {}.", text_at(report, "name"), address,
+                                     cause.get<std::string>()));
+  }
+  if (broadcaster != nullptr && broadcaster->value("/air/group_withheld"_json_pointer, false))
+    problems.emplace_back(
+        "The group is taken to be for the monitors alone. If terminals listen to it too, set "
+        "`terminals_on_group = true` under [air].");
+}
+
 /// Feed time follows a majority of the clocks, so fewer than that show only that they are wrong themselves.
 void check_feed_time(const std::vector<Report>& reports, Problems& problems) {
   std::vector<double> far_off;
@@ -162,6 +175,7 @@ Problems feed_problems(const std::vector<Report>& reports) {
     check_air(broadcaster, problems);
   }
   check_refusals(reports, problems);
+  check_destinations(reports, broadcaster, problems);
   check_feed_time(reports, problems);
   check_loads(broadcaster, problems);
   for (const Report& report : reports) {

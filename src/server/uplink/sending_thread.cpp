@@ -2,25 +2,11 @@
 
 #include <pthread.h>
 
+#include "base/os/clock.h"
 #include "server/settings/key_files.h"
 #include "server/uplink/popularity.h"
 
 namespace kestrel::uplink {
-namespace {
-
-os::SenderSettings sender_settings(const settings::AirConfig& air) {
-  os::SenderSettings settings{.hops = air.ttl, .dscp = air.dscp, .is_report = wire::is_on_report_channel};
-  if (air.multicast) {
-    settings.destinations.push_back(os::UdpAddress::parse(air.multicast->address.to_string()));
-    settings.interface = air.multicast->interface;
-  }
-  for (const config::HostPort& relay : air.destinations) {
-    settings.destinations.push_back(os::UdpAddress::parse(relay.to_string()));
-  }
-  return settings;
-}
-
-}  // namespace
 
 AirSetup read_air_setup(const settings::ServerConfig& config) {
   AirSetup setup{settings::read_best_signing_key(config), config.air.settings};
@@ -30,10 +16,10 @@ AirSetup read_air_setup(const settings::ServerConfig& config) {
 }
 
 SendingThread::SendingThread(const settings::AirConfig& air, Transmitter& transmitter,
-                             peers::FoldedLog& warnings)
+                             const peers::Peers& peers, peers::FoldedLog& warnings)
     : transmitter_(transmitter),
-      warnings_(warnings),
-      sender_(sender_settings(air)),
+      peers_(peers),
+      destinations_(air, [&warnings](const std::string& warning) { warnings.warn(warning); }),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void SendingThread::run(const std::stop_token& stop) {
@@ -42,12 +28,39 @@ void SendingThread::run(const std::stop_token& stop) {
   // for the lowest real-time priority. An unprivileged server may be refused, and runs on.
   const sched_param lowest{.sched_priority = 1};
   pthread_setschedparam(pthread_self(), SCHED_FIFO, &lowest);
-  const Transmitter::Send send = [this](const std::vector<Bytes>& datagrams) {
-    if (sender_.send(datagrams)) return;
-    failed_sends_ = sender_.counters().failed;
-    warnings_.warn(sender_.counters().last_error);
+  bool sent = false;
+  const Transmitter::Send send = [&](const std::vector<Bytes>& datagrams) {
+    if (datagrams.empty()) return;
+    destinations_.send(datagrams, os::local_now());
+    sent = true;
   };
-  while (!stop.stop_requested()) transmitter_.sending_wakeup().wait(stop, transmitter_.send_packets(send));
+  for (Instant review_due; !stop.stop_requested();) {
+    const Duration idle = transmitter_.send_packets(send);
+    const Instant now = os::local_now();
+    if (now >= review_due) {
+      review(std::exchange(sent, false), now);
+      review_due = now + kProbeInterval;
+    }
+    transmitter_.sending_wakeup().wait(stop, std::min(idle, review_due - now));
+  }
+}
+
+void SendingThread::review(bool sending, Instant now) {
+  if (!sending) {
+    std::vector<std::string> wanted;
+    for (const peers::Heartbeat& peer : peers_.live(now)) {
+      if (peer.broadcasting) std::ranges::copy(peer.reach.failing, std::back_inserter(wanted));
+    }
+    destinations_.probe(wanted, now);
+  }
+  DestinationsStatus status = destinations_.status(now);
+  const std::scoped_lock lock(mutex_);
+  status_ = std::move(status);
+}
+
+DestinationsStatus SendingThread::status() const {
+  const std::scoped_lock lock(mutex_);
+  return status_;
 }
 
 }  // namespace kestrel::uplink

@@ -1,11 +1,11 @@
-// The socket and the thread that put a Transmitter's packets on the air.
+// The thread that puts a Transmitter's packets on the air.
 #pragma once
 
 #include <thread>
 
-#include "base/os/udp_sender.h"
 #include "server/peers/folded_log.h"
-#include "server/settings/server_config.h"
+#include "server/peers/heartbeat.h"
+#include "server/uplink/destinations.h"
 #include "server/uplink/transmitter.h"
 
 namespace kestrel::uplink {
@@ -15,18 +15,23 @@ AirSetup read_air_setup(const settings::ServerConfig& config);
 
 class SendingThread {
  public:
-  /// The last two must outlive it. Throws InputError if the interface cannot be used.
-  SendingThread(const settings::AirConfig& air, Transmitter& transmitter, peers::FoldedLog& warnings);
+  /// The last three must outlive it. Throws InputError if the interface cannot be used.
+  SendingThread(const settings::AirConfig& air, Transmitter& transmitter, const peers::Peers& peers,
+                peers::FoldedLog& warnings);
 
-  [[nodiscard]] std::uint64_t failed_sends() const { return failed_sends_; }
+  /// Safe to call from any thread.
+  [[nodiscard]] DestinationsStatus status() const;
 
  private:
   void run(const std::stop_token& stop);
+  /// Probes while this server is not sending, and brings status() up to date.
+  void review(bool sending, Instant now);
 
   Transmitter& transmitter_;
-  peers::FoldedLog& warnings_;
-  os::UdpSender sender_;
-  std::atomic<std::uint64_t> failed_sends_ = 0;
+  const peers::Peers& peers_;
+  Destinations destinations_;
+  mutable std::mutex mutex_;
+  DestinationsStatus status_;
   std::jthread thread_;
 };
 

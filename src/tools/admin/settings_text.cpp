@@ -48,6 +48,8 @@ ttl = 1
 # sources = ["192.0.2.1", "192.0.2.2", "192.0.2.3"]
 # Unicast copies, for relays.
 # destinations = ["192.0.2.7:7701"]
+# With those, say so if terminals hear the group too. Publishing then goes on while no relay can be reached.
+# terminals_on_group = true
 # Where servers listen, to prove that the air is heard. By default, the group.
 # monitor = {{ address = {0}, interface = {1} }})";
 

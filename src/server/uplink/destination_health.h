@@ -1,0 +1,52 @@
+// Judges one destination of the air by what the kernel says of the packets for it. It owns no socket or
+// clock.
+#pragma once
+
+#include <optional>
+
+#include "base/record/basics.h"
+
+namespace kestrel::uplink {
+
+class DestinationHealth {
+ public:
+  /// How the kernel tells of a failure, which decides how long the news is current.
+  enum class Error : std::uint8_t {
+    kRefused,     ///< A send fails at once, as with no route. The next send tells again.
+    kBounced,     ///< A host or router replies with ICMP, which Linux does once a second.
+    kUnresolved,  ///< ARP gives up, which takes it 3 s each time.
+  };
+
+  void failed(Error error, Instant now);
+  /// The kernel has taken packets, which may yet bounce.
+  void accepted();
+  /// An earlier probe has left this machine.
+  void probe_left(Instant now) { probe_left_ = now; }
+  /// Call whenever the real air is sent, after failed() or accepted().
+  void carried_air(Instant now);
+
+  /// The latest packets are known or likely to be lost.
+  [[nodiscard]] bool loses(Instant now) const { return last_error_ && now - *last_error_ <= current_for_; }
+  /// That has lasted.
+  [[nodiscard]] bool failing(Instant now) const { return loses(now) && lasting_; }
+  /// Probes pass, and have for so long that a failure which all servers shared has ended for all of them.
+  [[nodiscard]] bool proven(Instant now) const;
+
+ private:
+  Error error_ = Error::kRefused;
+  Instant first_error_;
+  std::optional<Instant> last_error_;
+  Duration current_for_{};
+  bool lasting_ = false;
+  Instant doubted_until_;
+  std::optional<Instant> probe_left_;
+  /// Probes may pass where the air does not, so each failure of the air doubles the proof that they must
+  /// give.
+  unsigned failures_on_air_ = 0;
+  bool counted_ = false;  ///< The present failure is among those.
+};
+
+/// A standby tries a destination this often, while it or the broadcaster fails there.
+inline constexpr Duration kProbeInterval = std::chrono::milliseconds(100);
+
+}  // namespace kestrel::uplink

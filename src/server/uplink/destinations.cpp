@@ -1,0 +1,92 @@
+#include "server/uplink/destinations.h"
+
+#include <fmt/format.h>
+
+#include "format/wire/packet.h"
+
+namespace kestrel::uplink {
+namespace {
+
+std::pair<DestinationHealth::Error, std::string> explain_bounce(int code) {
+  using enum DestinationHealth::Error;
+  if (code == ECONNREFUSED) return {kBounced, "nothing listens on that port, or a firewall rejects it"};
+  if (code != EHOSTUNREACH) return {kBounced, std::generic_category().message(code)};
+  return {kUnresolved,
+          "the host is unreachable, as when no ARP reply comes. Over a one-way link, add a permanent "
+          "neighbour with `ip neighbour`"};
+}
+
+}  // namespace
+
+Destinations::Destinations(const settings::AirConfig& air, Warn warn) : warn_(std::move(warn)) {
+  for (const config::HostPort& relay : air.destinations) add(relay.to_string(), true, air);
+  if (air.multicast) add(air.multicast->address.to_string(), air.terminals_on_group, air);
+}
+
+void Destinations::add(const std::string& address, bool serves_terminals, const settings::AirConfig& air) {
+  const os::UdpAddress parsed = os::UdpAddress::parse(address);
+  const os::SenderSettings settings{
+      .destinations = {parsed},
+      .interface = air.multicast && parsed.is_multicast() ? air.multicast->interface : "",
+      .hops = air.ttl,
+      .dscp = air.dscp,
+      .is_report = wire::is_on_report_channel};
+  destinations_.push_back({address, serves_terminals, os::UdpSender(settings)});
+}
+
+void Destinations::send_to(Destination& destination, std::span<const Bytes> datagrams, Instant now) {
+  const os::SenderCounters& counters = destination.sender.counters();
+  if (destination.sender.send(datagrams)) {
+    destination.health.accepted();
+  } else {
+    if (!destination.health.loses(now))
+      destination.cause = std::generic_category().message(counters.last_code);
+    destination.health.failed(DestinationHealth::Error::kRefused, now);
+    warn_(counters.last_error);
+  }
+  if (const int code = destination.sender.take_bounce(); code != 0) {
+    auto [error, cause] = explain_bounce(code);
+    destination.health.failed(error, now);
+    destination.cause = std::move(cause);
+    warn_(fmt::format("cannot reach {}: {}", destination.address, destination.cause));
+  }
+}
+
+void Destinations::send(std::span<const Bytes> datagrams, Instant now) {
+  bool towards_terminals = false;
+  for (Destination& destination : destinations_) {
+    if (!destination.serves_terminals && !towards_terminals) continue;
+    send_to(destination, datagrams, now);
+    destination.health.carried_air(now);
+    towards_terminals = towards_terminals || !destination.health.loses(now);
+  }
+}
+
+void Destinations::probe(std::span<const std::string> addresses, Instant now) {
+  const Bytes nothing;
+  for (Destination& destination : destinations_) {
+    const bool awaited = std::exchange(destination.probed, false);
+    if (!destination.health.loses(now) && std::ranges::count(addresses, destination.address) == 0) continue;
+    if (awaited && !destination.sender.holds_packets()) destination.health.probe_left(now);
+    send_to(destination, {&nothing, 1}, now);
+    destination.probed = true;
+  }
+}
+
+DestinationsStatus Destinations::status(Instant now) const {
+  DestinationsStatus status{.reach = {.stranded = true}};
+  for (const Destination& destination : destinations_) {
+    status.failed_sends += destination.sender.counters().failed;
+    if (destination.health.failing(now)) {
+      status.reach.failing.push_back(destination.address);
+      status.causes[destination.address] = destination.cause;
+    } else if (destination.serves_terminals) {
+      status.reach.stranded = false;
+    }
+    if (destination.health.proven(now)) status.reach.proven.push_back(destination.address);
+  }
+  status.group_withheld = status.reach.stranded && !destinations_.back().serves_terminals;
+  return status;
+}
+
+}  // namespace kestrel::uplink

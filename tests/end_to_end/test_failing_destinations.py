@@ -1,0 +1,126 @@
+"""Servers that send to a group for their monitors and to relays, and cannot reach some of those."""
+
+import contextlib
+import itertools
+import time
+
+import pytest
+import redis
+
+from harness import KESTREL, kestrel, wait_until
+from rig.programs import running
+from server_rig import standbys
+from terminal_daemon import Daemon
+from test_cut_link import HOSTS, ip, machines, start_feed  # noqa: F401
+
+
+EAST, WEST = "192.0.2.201", "192.0.2.202"
+# How a server loses a relay, and what the status then says.
+FAULTS = {
+    "no route": ("route add unreachable {}", "No route to host"),
+    "no ARP reply": ("route add {} dev nowhere", "no ARP reply"),
+}
+volumes = itertools.count(1000)
+
+
+class Site:
+    """Three servers, and a terminal behind the relay at EAST. Nothing listens at WEST."""
+
+    def __init__(self, feed, hosts, daemon):
+        self.feed, self.hosts, self.daemon = feed, hosts, daemon
+
+    def route(self, server, command):
+        ip(command.format(EAST), *self.hosts[server.host].wrapper)
+
+    def write(self):
+        """Gives the value if it was acknowledged."""
+        volume = next(volumes)
+        with contextlib.suppress(redis.RedisError):
+            self.feed.servers[0].redis().hset("K0001", "volume", volume)
+            return volume
+
+    def shows(self, volume):
+        status, answer = self.daemon.call("/v1/read?key=K0001&timeout_ms=200")
+        return status == 200 and int(answer["records"][0]["values"]["volume"] or 0) >= volume
+
+    def problems(self):
+        return " ".join(self.feed.servers[0].status()["problems"])
+
+    def takeovers(self):
+        return sum(server.status()["takeovers"] for server in self.feed.servers)
+
+
+@pytest.fixture
+def make_site(make_feed, machines, tmp_path):  # noqa: F811
+    ip(f"address add {EAST}/24 dev switch; address add {WEST}/24 dev switch")
+    for machine in machines.values():
+        ip("link add nowhere up type veth peer void; link set void up arp off", *machine.wrapper)
+
+    def make(*relays, settings=(), healthy=True):
+        addresses = ", ".join(f'"{relay}:7701"' for relay in relays)
+        feed = start_feed(make_feed, machines, f"destinations = [{addresses}]", *settings, healthy=healthy)
+        heading = feed.terminal_config.read_text().partition("[[lines]]")[0]
+        feed.terminal_config.write_text(heading + '[[lines]]\naddress = "127.0.0.1:7900"\n')
+        site = Site(feed, machines, stack.enter_context(Daemon(feed, tmp_path / "daemon")))
+        volume = wait_until(site.write)
+        wait_until(lambda: site.shows(volume))
+        return site
+
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(running(KESTREL, "relay", "--listen", f"{EAST}:7701", "--to", "127.0.0.1:7900"))
+        yield make
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_the_air_goes_to_the_one_server_that_reaches_a_relay_beside_a_dead_one(make_site, fault):
+    command, cause = FAULTS[fault]
+    site = make_site(EAST, WEST, settings=["terminals_on_group = true"], healthy=False)
+    wait_until(lambda: f"{WEST}:7701: nothing listens" in site.problems())
+    old, (other, sound) = site.feed.broadcaster(), standbys(site.feed)
+    for server in (other, old):
+        site.route(server, command)
+    volume = wait_until(site.write)
+    acknowledged = time.monotonic()
+    wait_until(lambda: site.shows(volume))
+    assert time.monotonic() - acknowledged < 10
+    assert site.feed.broadcaster() is sound
+    wait_until(lambda: f"{old.name} cannot send the air to {EAST}:7701" in site.problems())
+    assert cause in site.problems()
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_a_group_that_only_monitors_hear_gets_no_write_acknowledged(make_site, fault):
+    command, cause = FAULTS[fault]
+    site = make_site(EAST)
+    for server in site.feed.servers:
+        site.route(server, command)
+    wait_until(lambda: site.problems().count(cause) == len(HOSTS) and "refused" in site.problems())
+    before = site.takeovers()
+    for _ in range(20):
+        with pytest.raises(redis.ResponseError, match="no destination that serves terminals"):
+            site.feed.servers[0].redis().hset("K0001", "volume", 1)
+        time.sleep(0.5)
+    assert site.takeovers() == before
+    assert "terminals_on_group" in kestrel("status", site.feed.servers[0].config, check=False).stdout
+
+    site.route(standbys(site.feed)[-1], "route delete {}")
+    volume = wait_until(site.write)
+    wait_until(lambda: site.shows(volume))
+
+
+def test_a_write_right_after_the_last_route_is_lost_is_not_acknowledged(make_site):
+    site = make_site(EAST)
+    for server in site.feed.servers:
+        site.route(server, FAULTS["no route"][0])
+    assert site.write() is None
+
+
+def test_a_dead_relay_neither_stops_another_nor_moves_the_air(make_site):
+    site = make_site(WEST, EAST, healthy=False)
+    wait_until(lambda: site.problems().count("nothing listens") == len(HOSTS))
+    before = site.takeovers()
+    for _ in range(20):
+        volume = site.write()
+        wait_until(lambda: site.shows(volume))
+        time.sleep(0.4)
+    assert site.takeovers() == before
