@@ -216,7 +216,7 @@ def test_create_and_plan_read_standard_input(tmp_path):
     assert "with 2 records" in created.stdout
     plan = ["plan", "-", "--updates-per-second", 1]
     kestrel(*plan, "--schema", schema, input=records)
-    assert "give --schema" in kestrel(*plan, input=records, check=False).stderr
+    kestrel(*plan, input=records)
 
 
 def test_nothing_leaves_loopback_in_the_clear(tmp_path):

@@ -97,8 +97,8 @@ std::vector<std::size_t> part_lengths(std::string_view part, std::string_view te
 }
 
 std::string part_for(std::string_view figure, std::optional<std::uint64_t> count) {
-  if (figure == "0" || figure == "1") return std::string(figure);
   if (count && fills_part(kCounts[0], figure, count)) return std::string(kCounts[0]);
+  if (figure == "0" || figure == "1") return std::string(figure);
   return fills_part("<number>", figure, count) ? "<number>" : "<date>";
 }
 

@@ -1,7 +1,7 @@
 #include "tools/cli/air_flags.h"
 
 #include "base/os/file.h"
-#include "tools/importer/read_records.h"
+#include "tools/importer/source_reader.h"
 
 namespace kestrel::cli {
 
@@ -35,7 +35,8 @@ CLI::Option* TrafficFlags::declare(CLI::App& app) {
 
 sizing::Traffic TrafficFlags::read(const Schema& schema) const {
   sizing::Traffic traffic{updates_per_second};
-  if (!sample_file.empty()) traffic.sample = importer::read_updates(sample_file, schema).records;
+  if (!sample_file.empty())
+    traffic.sample = importer::read_sample_updates(importer::InputFile(sample_file), schema);
   return traffic;
 }
 

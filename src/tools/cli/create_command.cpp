@@ -7,8 +7,8 @@
 #include "tools/admin/create_feed.h"
 #include "tools/admin/settings_text.h"
 #include "tools/cli/air_flags.h"
-#include "tools/cli/import_flags.h"
 #include "tools/cli/market_file.h"
+#include "tools/cli/source_draft.h"
 #include "tools/cli/subcommand.h"
 #include "tools/sizing/wording.h"
 
@@ -17,21 +17,20 @@ namespace {
 
 struct Create {
   std::string folder;
-  std::string schema_file;
-  std::string records_file;
   std::string popularity_file;
   std::string settings_file;
   bool print_settings = false;
   bool tls = false;
   admin::Predecessor predecessor;
   admin::FeedOptions options;
-  importer::ImportOptions import_options;
+  MarketFlags market_flags;
   TrafficFlags traffic;
 
   void declare(CLI::App& app) {
     app.add_option("folder", folder, "A new or empty folder to fill");
-    app.add_option("--schema", schema_file, "The feed's schema.json")->check(CLI::ExistingFile);
-    app.add_option("--records", records_file, "A CSV file of initial records, or - for standard input")
+    app.add_option("--schema", market_flags.schema_file, "The feed's schema.json")->check(CLI::ExistingFile);
+    app.add_option("--records", market_flags.records_file,
+                   "A CSV file of initial records, or - for standard input")
         ->check(CLI::ExistingFile | CLI::IsMember({"-"}));
     app.add_option("--popularity", popularity_file, "A CSV file of keys and weights")
         ->check(CLI::ExistingFile);
@@ -44,7 +43,8 @@ struct Create {
     for (CLI::Option* option : declare_air(app, options.air)) option->group("Settings")->excludes(file);
     traffic.declare(app);
     declare_rebuild(app);
-    add_import_options(app, import_options);
+    add_source_terms(app, market_flags.terms);
+    market_flags.declare(app);
   }
 
   void declare_rebuild(CLI::App& app) {
@@ -83,8 +83,7 @@ struct Create {
 
   /// Also fills in the keys of the records.
   [[nodiscard]] store::Store initial_store(std::size_t cache_bytes, loads::KeyLedger& ledger) const {
-    const Market market = read_market(std::string(as_text(os::read_file(schema_file))), records_file,
-                                      import_options, cache_bytes);
+    const Market market = market_flags.read(cache_bytes);
     LedgerChange first_series{{market.note.series}};
     for (std::size_t index = 0; index < market.records.size(); ++index)
       first_series.key_hashes.push_back(loads::key_hash(market.records.key(index)));
@@ -104,7 +103,8 @@ struct Create {
       fmt::print("{}", text);
       return 0;
     }
-    if (folder.empty() || schema_file.empty()) throw InputError("a folder and --schema are required");
+    if (folder.empty() || market_flags.schema_file.empty())
+      throw InputError("a folder and --schema are required");
     admin::check_unused(folder);
     // A bad file is refused here, and not when a server starts.
     if (!popularity_file.empty()) uplink::read_popular_keys(popularity_file, 1);

@@ -3,7 +3,7 @@
 
 #include "tools/cli/import_flags.h"
 #include "tools/cli/subcommand.h"
-#include "tools/importer/draft_schema.h"
+#include "tools/drafting/draft_schema.h"
 
 namespace kestrel::cli {
 namespace {
@@ -18,7 +18,7 @@ struct DraftSchema {
   }
 
   [[nodiscard]] int run() const {
-    const importer::DraftedSchema draft = importer::draft_schema(file, options);
+    const drafting::DraftedSchema draft = drafting::draft_schema(importer::InputFile(file), options);
     print_notes(draft.notes);
     fmt::print("{}\n", schema_to_json(draft.schema));
     return 0;

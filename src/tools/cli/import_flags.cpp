@@ -41,6 +41,7 @@ void add_import_options(CLI::App& app, importer::ImportOptions& options) {
   add("--key-joiner", options.key_joiner, "Between the parts of a key. By default a colon");
   add("--columns", options.column_names, "Names for the columns, in place of any header")->delimiter(',');
   add("--ignore-columns", options.ignored_columns, "Columns to leave out")->delimiter(',');
+  add("--header-line", options.header_line, "The line that has the header, or 0 if there is none");
   add("--footer-rows", options.footer_rows, "Rows at the end that are not records")
       ->check(CLI::Range(std::size_t{0}, importer::kMostFooterRows));
   add("--encoding", options.encoding, "If not UTF-8: such as cp1252 or utf-16");

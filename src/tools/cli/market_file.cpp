@@ -1,13 +1,48 @@
 #include "tools/cli/market_file.h"
 
+#include <fmt/format.h>
+
+#include "base/os/file.h"
 #include "server/store/store_builder.h"
 #include "tools/cli/import_flags.h"
+#include "tools/drafting/draft_schema.h"
 #include "tools/importer/choose_groups.h"
 #include "tools/importer/saved_options.h"
+#include "tools/importer/source_options.h"
+#include "tools/importer/source_reader.h"
 #include "tools/loader/file_memory.h"
 #include "tools/loader/series_id.h"
 
 namespace kestrel::cli {
+namespace {
+
+std::string text_of_file(const std::string& file) { return std::string(as_text(os::read_file(file))); }
+
+/// A drafted source has no name yet, since no command can change it before the feed exists.
+importer::Source drafted_first_source(const MarketFlags& flags, const importer::InputFile& file,
+                                      Schema& schema) {
+  const drafting::DraftedSource draft = drafting::draft_source(file, schema, flags.options, flags.terms);
+  if (!draft.strays.empty()) {
+    throw InputError(
+        fmt::format("{}: the schema has no field for the columns {}: add the fields, or give --columns or "
+                    "--ignore-columns",
+                    file.name(), fmt::join(draft.strays, ", ")));
+  }
+  print_notes(draft.notes);
+  schema.import = draft.import;
+  return draft.source;
+}
+
+importer::Source given_first_source(const MarketFlags& flags, const Schema& schema) {
+  importer::Source source = importer::source_with_options(
+      importer::parse_source(text_of_file(flags.source_file), flags.source_file), flags.options);
+  flags.terms.add_to(source);
+  importer::check_source(source, schema);
+  if (source.role != importer::Role::kLists) throw InputError("a feed's first source must list its keys");
+  return source;
+}
+
+}  // namespace
 
 store::Store Market::build_store() const {
   store::StoreBuilder builder(schema);
@@ -15,26 +50,54 @@ store::Store Market::build_store() const {
   return builder.finish();
 }
 
-Market read_market(const std::string& schema_json, const std::string& records_file,
-                   const importer::ImportOptions& options, std::size_t cache_bytes) {
-  Schema schema = schema_from_json(schema_json);
-  importer::ImportedFile imported;
-  SeriesNote note;
-  if (records_file.empty()) {
-    imported.options = importer::options_to_json(schema, options);
+void MarketFlags::declare(CLI::App& app) {
+  app.add_option("--source", source_file,
+                 "The file's source, as `source draft` prints one. By default it is drafted")
+      ->check(CLI::ExistingFile);
+  add_import_options(app, options);
+}
+
+Market MarketFlags::read(std::size_t cache_bytes) const {
+  std::optional<importer::InputFile> file;
+  if (!records_file.empty()) file.emplace(records_file);
+  std::string schema_json;
+  if (schema_file.empty() && file) {
+    const drafting::DraftedSchema draft = drafting::draft_schema(*file, options);
+    print_notes(draft.notes);
+    schema_json = schema_to_json(draft.schema);
   } else {
-    importer::ImportOptions founding = options;
-    founding.is_first_file = true;
-    imported = importer::read_records(records_file, schema, founding);
-    print_notes(imported.notes);
-    note = {loader::SeriesParts::of(schema, imported, "").id(), "",
-            loader::FileMemory::of(imported).to_note()};
-    schema = importer::schema_for_records(schema_json, imported.records, cache_bytes);
+    schema_json = text_of_file(schema_file);
   }
-  schema.import = imported.options;
-  check_schema(schema);
-  importer::check_saved_options(schema);
-  return {std::move(schema), std::move(imported.records), std::move(note)};
+  Market market{.schema = schema_from_json(schema_json)};
+  const importer::SavedOptions saved = importer::saved_in(market.schema);
+  market.schema.import = importer::options_to_json(importer::merged(options, saved.options), saved.header);
+  if (!source_file.empty()) market.source = given_first_source(*this, market.schema);
+  if (file) {
+    if (!market.source) market.source = drafted_first_source(*this, *file, market.schema);
+    importer::Source unnamed = *market.source;
+    unnamed.name.clear();
+    importer::FileRecords read = importer::read_file(*file, unnamed, market.schema, options.allowances());
+    print_notes(read.notes);
+    if (market.source->name.empty()) market.source->name = importer::kFirstSource;
+    try {  // Until the loader reads through sources.
+      importer::ImportOptions founding = options;
+      founding.is_first_file = true;
+      const importer::ImportedFile old = importer::read_records(records_file, market.schema, founding);
+      market.note = {loader::SeriesParts::of(market.schema, old, "").id(), "",
+                     loader::FileMemory::of(old).to_note()};
+    } catch (const InputError&) {
+      importer::ImportedFile bare;
+      bare.fields = read.fields;
+      market.note.series = loader::SeriesParts::of(market.schema, bare, "").id();
+    }
+    market.records = std::move(read.records);
+    const std::string import = market.schema.import;
+    market.schema = importer::schema_for_records(schema_json, market.records, cache_bytes);
+    market.schema.import = import;
+  }
+  check_schema(market.schema);
+  importer::check_saved_options(market.schema);
+  return market;
 }
 
 }  // namespace kestrel::cli

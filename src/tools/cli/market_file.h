@@ -1,22 +1,35 @@
 // Reads a market's schema and records, for `create` and `plan`.
 #pragma once
 
+#include <CLI/CLI.hpp>
+
 #include "base/record/load_step.h"
 #include "server/store/store.h"
-#include "tools/importer/read_records.h"
+#include "tools/drafting/draft_source.h"
+#include "tools/importer/record_set.h"
 
 namespace kestrel::cli {
 
 struct Market {
   Schema schema;  ///< With its groups chosen, and the options for its files.
   importer::RecordSet records;
-  SeriesNote note;  ///< Of the series that the file starts.
+  std::optional<importer::Source> source;  ///< That of the file, if there is one.
+  SeriesNote note;                         ///< Of the series that the file starts.
 
   [[nodiscard]] store::Store build_store() const;
 };
 
-/// An empty name gives a market without records. Prints the importer's notes. Throws InputError.
-Market read_market(const std::string& schema_json, const std::string& records_file,
-                   const importer::ImportOptions& options, std::size_t cache_bytes);
+struct MarketFlags {
+  std::string schema_file;   ///< Empty for what `draft` proposes.
+  std::string records_file;  ///< Empty for a market without records.
+  std::string source_file;   ///< Empty for a drafted source.
+  drafting::SourceTerms terms;
+  importer::ImportOptions options;
+
+  /// Declares --source and the import options.
+  void declare(CLI::App& app);
+  /// Prints what was guessed. Throws InputError.
+  [[nodiscard]] Market read(std::size_t cache_bytes) const;
+};
 
 }  // namespace kestrel::cli

@@ -138,4 +138,14 @@ Value ColumnReader::timestamp(std::string_view cell, const Field& field) const {
   return *time;
 }
 
+KeyJoiner::KeyJoiner(const Source& source) : joiner_(source.key.joiner) {
+  for (const std::string& label : source.key.columns) parts_.emplace_back(source, source.column(label));
+}
+
+std::string KeyJoiner::joined(const csv::TableRow& row) const {
+  std::string key(parts_.front().written(row));
+  for (const ColumnReader& part : std::span(parts_).subspan(1)) key.append(joiner_).append(part.written(row));
+  return key.size() == (parts_.size() - 1) * joiner_.size() ? "" : key;
+}
+
 }  // namespace kestrel::importer

@@ -40,4 +40,19 @@ class ColumnReader {
   TimeSpelling times_;
 };
 
+/// Makes each row's key of one column or several.
+class KeyJoiner {
+ public:
+  /// `source` must outlive it.
+  explicit KeyJoiner(const Source& source);
+
+  [[nodiscard]] const std::vector<ColumnReader>& parts() const { return parts_; }
+  /// Empty if every part is. A mark for no value stays, since it may be a real key, as the ticker NA is.
+  [[nodiscard]] std::string joined(const csv::TableRow& row) const;
+
+ private:
+  std::vector<ColumnReader> parts_;
+  std::string joiner_;
+};
+
 }  // namespace kestrel::importer

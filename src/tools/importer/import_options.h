@@ -22,6 +22,7 @@ struct ImportOptions {
   std::vector<std::string> column_names;     ///< In place of the file's header, if it has one.
   std::vector<std::string> known_header;     ///< The one that those names replaced in the feed's first file.
   std::vector<std::string> ignored_columns;  ///< Any other column must be a field or a part of the key.
+  std::optional<std::uint64_t> header_line;  ///< 0 for a file with no header.
   std::optional<std::size_t> footer_rows;
   bool footer_is_remembered = false;  ///< From another file, so the rows must look like a footer.
   bool all_rows = false;              ///< No row is taken for a remark or for the header of another table.
@@ -52,6 +53,11 @@ struct ImportOptions {
   std::function<std::optional<Row>(std::string_view)> listed_record;
   bool is_first_file = false;  ///< It founds a feed, so the units that it states become the feed's.
   bool alone = false;          ///< The options that the schema remembers do not apply.
+
+  /// What is left to say once a source holds all the others.
+  [[nodiscard]] ImportOptions allowances() const {
+    return {.max_bad_rows = max_bad_rows, .trusted = trusted};
+  }
 };
 
 }  // namespace kestrel::importer

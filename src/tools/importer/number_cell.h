@@ -39,6 +39,8 @@ class NumberMarks {
   }
   /// Some cell has a decimal comma, as 1.234,5 and 3,05 have, and cannot be a list such as 1,2.
   [[nodiscard]] bool proves_comma() const { return proves_comma_; }
+  /// Some cell has an apostrophe that cannot be a tick's.
+  [[nodiscard]] bool proves_apostrophe() const { return proves_apostrophe_; }
   /// The first cell such as 1.234 or 1,234.
   [[nodiscard]] const std::optional<CellAt>& two_way_cell() const { return two_way_; }
   /// 12.500 beside 800: a program that pads decimals would have written 800.000.

@@ -31,9 +31,9 @@ RecordMaker::RecordMaker(const Source& source, const Schema& schema)
     : source_(source),
       schema_(schema),
       key_pattern_(source.key.pattern, RE2::Quiet),
+      keys_(source),
       is_price_(price_flags(schema)),
       values_(schema.fields.size()) {
-  for (const std::string& label : source.key.columns) key_parts_.emplace_back(source, source.column(label));
   for (std::size_t column = 0; column < source.columns.size(); ++column) {
     if (const std::optional<FieldIndex> field = schema.find(source.columns[column].field)) {
       fields_.push_back(*field);
@@ -66,13 +66,8 @@ void RecordMaker::check_width(const csv::TableRow& row) {
 }
 
 std::string RecordMaker::key_of(const csv::TableRow& row) const {
-  std::string key;
-  for (const ColumnReader& part : key_parts_) {
-    // A mark for no value may be a real key, as the ticker NA is.
-    part.check_text(part.written(row));
-    key.append(&part == key_parts_.data() ? "" : source_.key.joiner).append(part.written(row));
-  }
-  if (key.size() == (key_parts_.size() - 1) * source_.key.joiner.size()) key.clear();
+  for (const ColumnReader& part : keys_.parts()) part.check_text(part.written(row));
+  std::string key = keys_.joined(row);
   check_key(key);
   if (!source_.key.pattern.empty() && !RE2::FullMatch(key, key_pattern_))
     throw InputError(

@@ -34,7 +34,7 @@ class RecordMaker {
   const Source& source_;
   const Schema& schema_;
   RE2 key_pattern_;
-  std::vector<ColumnReader> key_parts_;
+  KeyJoiner keys_;
   std::vector<ColumnReader> cells_;
   std::vector<FieldIndex> fields_;  ///< One for each of `cells_`.
   std::vector<bool> is_price_;      ///< By field.

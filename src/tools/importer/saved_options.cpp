@@ -25,6 +25,7 @@ void for_each_option(const auto& visit, auto&... options) {
   visit("encoding", options.encoding...);
   visit("columns", options.column_names...);
   visit("ignore_columns", options.ignored_columns...);
+  visit("header_line", options.header_line...);
   visit("footer_rows", options.footer_rows...);
   visit("all_rows", options.all_rows...);
   visit("trim", options.trim...);
@@ -92,25 +93,6 @@ void add_missing(Names& list, const Names& more, const auto& replaces) {
 
 bool is_for_same_column(std::string_view one, std::string_view other) {
   return is_same_name(column_of_entry(one), column_of_entry(other));
-}
-
-/// Lists of marks and of ignored columns add up. A date format or a unit replaces those for the same column,
-/// and a date format for all columns replaces all.
-ImportOptions merged(ImportOptions given, const ImportOptions& saved) {
-  add_missing(given.no_value, saved.no_value, std::equal_to());
-  add_missing(given.ignored_columns, saved.ignored_columns, std::equal_to());
-  add_missing(given.date_formats, saved.date_formats, [](std::string_view one, std::string_view other) {
-    return column_of_entry(one).empty() || is_for_same_column(one, other);
-  });
-  add_missing(given.units, saved.units, is_for_same_column);
-  if (given.key_columns.empty()) given.absent_key_column = saved.absent_key_column;
-  given.known_header = saved.known_header;
-  given.footer_is_remembered = !given.footer_rows;
-  given.mark_is_remembered = !given.decimal_mark && saved.decimal_mark;
-  for_each_option(
-      [](const char* /*name*/, auto& value, const auto& other) { value = is_set(value) ? value : other; },
-      given, saved);
-  return given;
 }
 
 /// What any file can take from options that were saved for a file of another kind.
@@ -257,6 +239,25 @@ std::string dumped(const Json& json) {
 }
 
 }  // namespace
+
+/// Lists of marks and of ignored columns add up. A date format or a unit replaces those for the same column,
+/// and a date format for all columns replaces all.
+ImportOptions merged(ImportOptions given, const ImportOptions& saved) {
+  add_missing(given.no_value, saved.no_value, std::equal_to());
+  add_missing(given.ignored_columns, saved.ignored_columns, std::equal_to());
+  add_missing(given.date_formats, saved.date_formats, [](std::string_view one, std::string_view other) {
+    return column_of_entry(one).empty() || is_for_same_column(one, other);
+  });
+  add_missing(given.units, saved.units, is_for_same_column);
+  if (given.key_columns.empty()) given.absent_key_column = saved.absent_key_column;
+  given.known_header = saved.known_header;
+  given.footer_is_remembered = !given.footer_rows;
+  given.mark_is_remembered = !given.decimal_mark && saved.decimal_mark;
+  for_each_option(
+      [](const char* /*name*/, auto& value, const auto& other) { value = is_set(value) ? value : other; },
+      given, saved);
+  return given;
+}
 
 SavedOptions saved_in(const Schema& schema) {
   try {

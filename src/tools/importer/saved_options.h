@@ -14,6 +14,9 @@ struct SavedOptions {
 /// Throws InputError.
 SavedOptions saved_in(const Schema& schema);
 
+/// `given`, with `saved` for whatever it leaves unsaid. Lists of marks and of ignored columns add up.
+ImportOptions merged(ImportOptions given, const ImportOptions& saved);
+
 /// For Schema::import. `columns` are those of the file that the options were given for, if there was one.
 /// Empty if no option is worth remembering.
 std::string options_to_json(const ImportOptions& options, const std::vector<std::string>& columns);

@@ -73,6 +73,13 @@ std::size_t Source::column(std::string_view label) const {
       fmt::format("there is no column {}. The columns are {}", in_quotes(label), fmt::join(names, ", ")));
 }
 
+std::optional<FieldIndex> field_called(const Schema& schema, std::string_view header) {
+  if (const std::optional<FieldIndex> exact = schema.find(header)) return exact;
+  const auto is_alike = [&](const Field& field) { return csv::same_header(field.name, header); };
+  if (std::ranges::count_if(schema.fields, is_alike) != 1) return std::nullopt;
+  return schema.find(std::ranges::find_if(schema.fields, is_alike)->name);
+}
+
 void check_source_name(std::string_view name) {
   static const RE2 kName(R"([\pL\pN_][\pL\pM\pN_.-]*)");
   if (name.size() <= kLongestSourceName && RE2::FullMatch(std::string(name), kName)) return;

@@ -90,6 +90,9 @@ Source parse_source(std::string_view toml, const std::string& origin);
 /// parse_source reads it back unchanged.
 std::string source_to_toml(const Source& source);
 
+/// The field of just this name, or else the only one that differs from it as headers may.
+std::optional<FieldIndex> field_called(const Schema& schema, std::string_view header);
+
 /// Each throws InputError.
 void check_source_name(std::string_view name);
 void check_source(const Source& source);

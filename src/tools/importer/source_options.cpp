@@ -16,13 +16,6 @@ std::string_view column_named_by(std::string_view entry) {
   return entry.substr(0, entry.find('=') == std::string::npos ? 0 : entry.find('='));
 }
 
-/// A name from --columns stands for the column in its place.
-std::size_t column_called(const Source& source, const ImportOptions& options, std::string_view name) {
-  const auto given = std::ranges::find(options.column_names, name);
-  const auto place = static_cast<std::size_t>(given - options.column_names.begin());
-  return given != options.column_names.end() && place < source.columns.size() ? place : source.column(name);
-}
-
 /// What a list of options gives to each column, under its name or else to all.
 void add_entries(Source& source, const ImportOptions& options, const std::vector<std::string>& entries,
                  ColumnList list) {
@@ -53,6 +46,12 @@ bool has_given_names(const Source& source, const std::vector<std::string>& names
 }
 
 }  // namespace
+
+std::size_t column_called(const Source& source, const ImportOptions& options, std::string_view name) {
+  const auto given = std::ranges::find(options.column_names, name);
+  const auto place = static_cast<std::size_t>(given - options.column_names.begin());
+  return given != options.column_names.end() && place < source.columns.size() ? place : source.column(name);
+}
 
 void add_options(Source& source, const ImportOptions& options) {
   if (!options.encoding.empty()) source.encoding = options.encoding;

@@ -5,6 +5,9 @@
 
 namespace kestrel::importer {
 
+/// As Source::column, but a name from --columns stands for the column in its place.
+std::size_t column_called(const Source& source, const ImportOptions& options, std::string_view name);
+
 /// Takes the options that say how cells are spelled, and leaves ignored columns without a field.
 /// Throws InputError if one names a column that the source lacks.
 void add_options(Source& source, const ImportOptions& options);

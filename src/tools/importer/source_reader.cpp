@@ -95,14 +95,6 @@ auto naming_file(const InputFile& file, const std::string& source_name, const au
   }
 }
 
-/// The field of just this name, or else the only one that differs from it as headers may.
-std::optional<FieldIndex> field_called(const Schema& schema, std::string_view header) {
-  if (const std::optional<FieldIndex> exact = schema.find(header)) return exact;
-  const auto is_alike = [&](const Field& field) { return csv::same_header(field.name, header); };
-  if (std::ranges::count_if(schema.fields, is_alike) != 1) return std::nullopt;
-  return schema.find(std::ranges::find_if(schema.fields, is_alike)->name);
-}
-
 Source source_of_header(const csv::TableRow& header, const Schema& schema, const ImportOptions& options) {
   Source source{.role = Role::kUpdates, .key = {.joiner = options.key_joiner.value_or(SourceKey().joiner)}};
   for (const std::string_view cell : header.cells) {

@@ -3,7 +3,7 @@
 
 #include "base/record/schema.h"
 
-namespace kestrel::importer {
+namespace kestrel::drafting {
 
 /// A number with a point and no thousands marks, and not a code such as 007 or 12345E10.
 bool is_plain_number(std::string_view text);
@@ -29,4 +29,4 @@ class DigitTally {
   std::int64_t least_scale_ = 0;   ///< Holds the leading digits of every cell.
 };
 
-}  // namespace kestrel::importer
+}  // namespace kestrel::drafting

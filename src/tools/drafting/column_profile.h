@@ -3,15 +3,19 @@
 
 #include <set>
 
-#include "tools/importer/cell_reader.h"
-#include "tools/importer/digit_tally.h"
+#include "tools/drafting/digit_tally.h"
+#include "tools/importer/column_reader.h"
 #include "tools/importer/number_cell.h"
 
-namespace kestrel::importer {
+namespace kestrel::drafting {
+
+using importer::CellAt;
+using importer::NumberMarks;
 
 class ColumnProfile {
  public:
-  ColumnProfile(const TableFile& table, std::size_t column);
+  /// `source` must outlive it.
+  ColumnProfile(const importer::Source& source, std::size_t column, std::string name);
 
   void add(const csv::TableRow& row);
 
@@ -33,7 +37,7 @@ class ColumnProfile {
   [[nodiscard]] std::string doubt(std::optional<char> decimal_mark) const;
 
   std::string name_;
-  CellReader reader_;
+  importer::ColumnReader reader_;
   bool apostrophe_thousands_;
   std::size_t filled_ = 0;  ///< Placeholders apart.
   std::size_t times_ = 0;
@@ -51,4 +55,4 @@ class ColumnProfile {
   std::optional<CellAt> first_word_;  ///< The first that is no figure.
 };
 
-}  // namespace kestrel::importer
+}  // namespace kestrel::drafting

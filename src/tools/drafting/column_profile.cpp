@@ -1,16 +1,17 @@
-#include "tools/importer/column_profile.h"
+#include "tools/drafting/column_profile.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
 #include <regex>
 
+#include "base/csv/header.h"
 #include "base/record/text.h"
-#include "tools/importer/plausibility.h"
 
-namespace kestrel::importer {
+namespace kestrel::drafting {
 namespace {
+
+using importer::plain_amount;
 
 constexpr std::size_t kLongestNumber = 64;
 constexpr std::size_t kMostPlaceholders = 8;
@@ -59,16 +60,14 @@ std::string advice_for(const CellAt& cell) {
 
 }  // namespace
 
-ColumnProfile::ColumnProfile(const TableFile& table, std::size_t column)
-    : name_(table.columns()[column]),
-      reader_(table, column),
-      apostrophe_thousands_(table.options().apostrophe_thousands) {}
+ColumnProfile::ColumnProfile(const importer::Source& source, std::size_t column, std::string name)
+    : name_(std::move(name)), reader_(source, column), apostrophe_thousands_(source.apostrophe_thousands) {}
 
 void ColumnProfile::add(const csv::TableRow& row) {
-  const std::string_view cell = csv::trimmed(reader_.text(row));
+  const std::string_view cell = csv::trimmed(reader_.filled(row));
   if (cell.empty()) return;
   if (!is_utf8(cell)) throw InputError(in_quotes(cell) + " is not UTF-8: name the file's --encoding");
-  longest_ = std::max(longest_, reader_.text(row).size());
+  longest_ = std::max(longest_, reader_.filled(row).size());
   const bool is_plain = cell.size() <= kLongestNumber && is_plain_number(cell);
   const bool may_be_typed = times_ == filled_ || with_point_.holds() || with_comma_.holds();
   if (!is_plain && may_be_typed && csv::is_placeholder(cell) && placeholders_.size() < kMostPlaceholders) {
@@ -130,14 +129,9 @@ Field ColumnProfile::field(std::optional<char> decimal_mark, std::vector<std::st
 }
 
 void ColumnProfile::note_if_dates(std::vector<std::string>& notes) const {
-  std::int64_t count = 0;
-  std::from_chars(first_.text.data(), first_.text.data() + first_.text.size(), count);
-  const std::string_view unit = other_time_unit(count);
-  if (unit.empty() ||
-      !std::regex_search(name_, std::regex("dat(e|um)|dt$|day|time|expir|matur", std::regex::icase)))
-    return;
-  notes.push_back(fmt::format("Drafted {} as whole numbers: {}. They may be {}", in_quotes(name_),
-                              first_.describe(), unit));
+  if (!std::regex_search(name_, std::regex("dat(e|um)|dt$|day|time|expir|matur", std::regex::icase))) return;
+  notes.push_back(fmt::format("Drafted {} as whole numbers: {}. If that is a time, give its --date-format",
+                              in_quotes(name_), first_.describe()));
 }
 
 std::string ColumnProfile::doubt(std::optional<char> decimal_mark) const {
@@ -157,4 +151,4 @@ std::string ColumnProfile::doubt(std::optional<char> decimal_mark) const {
   return "its cells are not all times, nor all numbers under one --decimal-mark";
 }
 
-}  // namespace kestrel::importer
+}  // namespace kestrel::drafting

@@ -1,20 +1,20 @@
-#include "tools/importer/draft_schema.h"
+#include "tools/drafting/draft_schema.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 
 #include "base/csv/column_name.h"
 #include "base/record/limits.h"
 #include "base/record/text.h"
-#include "tools/importer/column_profile.h"
-#include "tools/importer/draft_valuation.h"
-#include "tools/importer/row_walk.h"
+#include "tools/drafting/column_profile.h"
+#include "tools/drafting/draft_source.h"
+#include "tools/drafting/draft_valuation.h"
 #include "tools/importer/saved_options.h"
-#include "tools/importer/units.h"
+#include "tools/importer/source_options.h"
+#include "tools/importer/source_reader.h"
 
-namespace kestrel::importer {
+namespace kestrel::drafting {
 namespace {
 
 /// Tells whether a column could be the key. It looks for repeats at each doubling, so most columns drop out
@@ -47,25 +47,29 @@ struct Candidate {
   std::vector<std::string> notes;  ///< On the field.
 };
 
-using Notes = std::vector<std::string>;
-
 /// Lower is better. None for a column that is no key, however distinct its cells.
 std::optional<int> rank_as_key(const Field& field) {
-  constexpr auto kSymbols =
-      std::to_array<std::string_view>({"symbol", "ticker", "key", "trading symbol", "tradingsymbol"});
   const std::string name = csv::bare_name(field.name);
-  if (std::ranges::count(kSymbols, name) > 0) return 0;
+  if (is_named_like_symbol(name)) return 0;
   if (field.type == FieldType::kText) return 1;
   if (name == "strike" || name == "strike price") return 0;
   if (field.type == FieldType::kInt) return 2;
   return std::nullopt;
 }
 
-std::string guess_key(std::vector<Candidate>& candidates, Notes& notes) {
+/// A column that the header leaves unnamed, and that is empty or numbers the rows.
+bool is_filler(const Candidate& candidate, const importer::Source& source) {
+  const bool is_row_number = candidate.column == 0 && candidate.field.type == FieldType::kInt;
+  return source.has_header && source.columns[candidate.column].header.empty() &&
+         (candidate.profile.is_empty() || is_row_number);
+}
+
+std::string guess_key(std::vector<Candidate>& candidates, const importer::Source& source, Notes& notes) {
   const Field* best = nullptr;
   for (Candidate& candidate : candidates) {
     const std::optional<int> rank = rank_as_key(candidate.field);
-    if (rank && (best == nullptr || rank < rank_as_key(*best)) && candidate.uniqueness.holds())
+    if (rank && !is_filler(candidate, source) && (best == nullptr || rank < rank_as_key(*best)) &&
+        candidate.uniqueness.holds())
       best = &candidate.field;
   }
   if (best == nullptr)
@@ -80,7 +84,7 @@ void settle_two_way(const ColumnProfile& profile, bool may_assume_point, Notes& 
   const std::optional<CellAt>& cell = profile.marks().two_way_cell();
   if (!cell || !profile.is_numeric('.') || !profile.is_numeric(',')) return;
   if (!may_assume_point || !profile.is_numeric(std::nullopt) || profile.marks().looks_grouped())
-    refuse_two_way(profile.name(), *cell);
+    importer::refuse_two_way(profile.name(), *cell);
   notes.push_back(
       fmt::format("Read {} with a decimal point: {}. If that parts thousands, give --decimal-mark ,",
                   in_quotes(profile.name()), cell->describe()));
@@ -113,7 +117,7 @@ std::optional<char> find_decimal_mark(const std::vector<Candidate>& candidates, 
   return mark;
 }
 
-void add_placeholders(const Candidate& candidate, ImportOptions& options, Notes& notes) {
+void add_placeholders(const Candidate& candidate, importer::ImportOptions& options, Notes& notes) {
   if (candidate.field.type == FieldType::kText) return;
   for (const std::string& mark : candidate.profile.placeholders()) {
     const bool can_be_named = candidate.field.name.find('=') == std::string::npos;
@@ -123,70 +127,85 @@ void add_placeholders(const Candidate& candidate, ImportOptions& options, Notes&
   }
 }
 
-std::string name_of_key(const TableFile& table, const std::vector<std::string>& columns) {
-  if (columns.size() == 1) return table.columns()[table.column(columns.front())];
+std::string name_of_key(const Outline& outline, const importer::ImportOptions& options) {
+  std::vector<std::size_t> parts;
+  for (const std::string& name : options.key_columns)
+    parts.push_back(importer::column_called(outline.source, options, name));
+  if (parts.size() == 1) return outline.names[parts.front()];
   std::string name = "key";
-  while (table.find_column(name)) name += '_';
+  while (
+      std::ranges::any_of(outline.names, [&](const std::string& it) { return csv::same_header(it, name); }))
+    name += '_';
   return name;
 }
 
-std::vector<Candidate> profile_columns(TableFile& table, Notes& notes) {
-  const ImportOptions& options = table.options();
-  for (const std::string& name : options.key_columns) std::ignore = table.column(name);
+/// Leaves out the columns that the options ignore.
+std::vector<Candidate> profile_columns(const importer::InputFile& file, Outline& outline,
+                                       const importer::ImportOptions& options) {
+  importer::Source& source = outline.source;
+  for (std::size_t at = 0; at < source.columns.size(); ++at) source.columns[at].field = outline.names[at];
+  importer::add_options(source, options);
   std::vector<Candidate> candidates;
-  for (std::size_t column = 0; column < table.columns().size(); ++column) {
-    if (!table.ignores(column)) candidates.push_back({.column = column, .profile = {table, column}});
+  for (std::size_t at = 0; at < source.columns.size(); ++at) {
+    if (!source.columns[at].field.empty())
+      candidates.push_back({.column = at, .profile = {source, at, outline.names[at]}});
   }
-  walk_rows(table, options.max_bad_rows, notes, [&](const csv::TableRow& row) {
+  for_each_full_row(file, source, [&](const csv::TableRow& row) {
     for (Candidate& candidate : candidates) {
-      candidate.profile.add(row);
+      try {
+        candidate.profile.add(row);
+      } catch (const InputError& error) {
+        throw InputError(fmt::format("line {}: {}", row.line, error.what()));
+      }
       if (options.key_columns.empty()) candidate.uniqueness.add(row.cells[candidate.column]);
     }
   });
   return candidates;
 }
 
-DraftedSchema draft_table(const std::filesystem::path& file, ImportOptions options) {
-  options.is_first_file = true;
-  TableFile table(csv::unpacked_file(file), options, options.key_columns);
-  DraftedSchema draft;
-  std::vector<Candidate> candidates = profile_columns(table, draft.notes);
+DraftedSchema draft_fields(const importer::InputFile& file, importer::ImportOptions options) {
+  Outline outline = outline_of(file, options, options.key_columns);
+  importer::Source& source = outline.source;
+  DraftedSchema draft{.notes = outline.notes};
+  std::vector<Candidate> candidates = profile_columns(file, outline, options);
   if (!options.decimal_mark)
-    options.decimal_mark = find_decimal_mark(candidates, table.separator(), draft.notes);
+    options.decimal_mark = find_decimal_mark(candidates, source.separator, draft.notes);
+  source.decimal_mark = options.decimal_mark;
   for (Candidate& it : candidates) it.field = it.profile.field(options.decimal_mark, it.notes);
-  std::erase_if(candidates, [&](const Candidate& it) {
-    const bool is_row_number = it.column == 0 && it.field.type == FieldType::kInt;
-    return table.is_unnamed(it.column) && (it.profile.is_empty() || is_row_number);
-  });
-  const std::string key = options.key_columns.empty() ? guess_key(candidates, draft.notes)
-                                                      : name_of_key(table, options.key_columns);
+  const std::string key = options.key_columns.empty() ? guess_key(candidates, source, draft.notes)
+                                                      : name_of_key(outline, options);
   draft.schema.fields.push_back({.name = key});
-  std::vector<Field> well_named;
-  std::vector<std::size_t> number_columns;
   for (const Candidate& candidate : candidates) {
-    if (candidate.field.name == key) continue;
+    if (candidate.field.name == key || is_filler(candidate, source)) continue;
     draft.schema.fields.push_back(candidate.field);
     draft.notes.insert(draft.notes.end(), candidate.notes.begin(), candidate.notes.end());
     add_placeholders(candidate, options, draft.notes);
-    if (has_unit(candidate.field)) number_columns.push_back(candidate.column);
-    if (!table.is_repeated(candidate.column)) well_named.push_back(candidate.field);
+    if (candidate.field.type != FieldType::kText && candidate.profile.marks().proves_apostrophe())
+      options.apostrophe_thousands = true;
   }
-  options.units = check_units(table, number_columns);
   check_fields(draft.schema.fields);
-  draft.schema.valuation = draft_valuation(well_named, options.units, draft.notes);
-  if (!table.has_header()) options.column_names = table.columns();
-  draft.schema.import = options_to_json(options, table.own_names());
+  const DraftedRules rules = draft_valuation(file, source, draft.schema, draft.notes);
+  draft.schema.valuation = rules.json;
+  options.no_value.insert(options.no_value.end(), rules.no_value.begin(), rules.no_value.end());
+  if (!source.has_header) options.column_names = outline.names;
+  draft.schema.import = importer::options_to_json(options, outline.own_names());
   return draft;
 }
 
 }  // namespace
 
-DraftedSchema draft_schema(const std::filesystem::path& file, const ImportOptions& options) {
+DraftedSchema draft_schema(const importer::InputFile& file, const importer::ImportOptions& options) {
+  DraftedSchema draft;
   try {
-    return draft_table(file, options);
+    draft = draft_fields(file, options);
   } catch (const InputError& error) {
-    throw InputError(fmt::format("{}: {}", file.string(), error.what()));
+    throw InputError(fmt::format("{}: {}", file.name(), error.what()));
   }
+  // What `create` would refuse is refused here.
+  const importer::Source source = draft_source(file, draft.schema, {}, {}).source;
+  const Notes read = importer::read_file(file, source, draft.schema, options.allowances()).notes;
+  draft.notes.insert(draft.notes.end(), read.begin(), read.end());
+  return draft;
 }
 
-}  // namespace kestrel::importer
+}  // namespace kestrel::drafting

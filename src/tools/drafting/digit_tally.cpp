@@ -1,9 +1,9 @@
-#include "tools/importer/digit_tally.h"
+#include "tools/drafting/digit_tally.h"
 
 #include <algorithm>
 #include <charconv>
 
-namespace kestrel::importer {
+namespace kestrel::drafting {
 namespace {
 
 constexpr std::int64_t kDigitsIn64Bits = 18;
@@ -82,4 +82,4 @@ std::optional<Field> DigitTally::field(const std::string& name) const {
                static_cast<std::uint8_t>(scale), scale < written_scale_, sizeof(std::int64_t)};
 }
 
-}  // namespace kestrel::importer
+}  // namespace kestrel::drafting

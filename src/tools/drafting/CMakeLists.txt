@@ -1,0 +1,1 @@
+kestrel_part(drafting LINKS kestrel_importer)

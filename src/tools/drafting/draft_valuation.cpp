@@ -1,0 +1,228 @@
+#include "tools/drafting/draft_valuation.h"
+
+#include <fmt/format.h>
+#include <re2/re2.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "base/csv/column_name.h"
+#include "base/record/text.h"
+#include "tools/drafting/draft_source.h"
+#include "tools/importer/column_reader.h"
+#include "tools/importer/number_cell.h"
+
+namespace kestrel::drafting {
+namespace {
+
+// Each pattern is for a name in lower case, without spaces or decoration. The best come first.
+constexpr std::array kPrices = {
+    "(px)?last(sale|trade|traded)?(price?|px)?|ltp|(current|market|latest)price|letzter(kurs)?",
+    "price|px|kurs|preis|prix|cours|precio|prezzo|koers", "(px)?(close|closing|cls)(price?|px)?|schlusskurs",
+    "(px)?(mark|mid|mean)(price?|px)?|nav", "(px)?(settle|settlement|sttlm)(price?|px)?"};
+/// Only for a file with none of the above.
+constexpr std::array kLesserPrices = {
+    "(px|best)?bid(price?|px)?|geld(kurs)?",
+    "adj(usted)?close|prev(ious)?close|(unit|share|clean)price|price[a-z]{3}"};
+/// Not "Market Currency": funds list that beside prices in their own.
+constexpr std::array kCurrencies = {"(price|quote|trading)(currency|ccy|curr?)",
+                                    "currency(code)?|ccy|curr?|crncy|währung|devise"};
+constexpr std::array kMultipliers = {"(contract|price)?(multiplier|mult)|pointvalue",
+                                     "contractsize|kontraktgröße"};
+constexpr std::array kNames = {"(security|instrument|company|long|full)?name|bezeichnung",
+                               "(security)?description|company|security"};
+constexpr std::array kSignsOfContracts = {"(strike|strk)(price?)?", "(newbrd)?lot(size|qty)",
+                                          "(option)?expir(y|ation)(date)?"};
+constexpr std::string_view kCurrencyCodes = "USD|EUR|GBP|GBX|JPY|CHF|CAD|AUD|INR|CNY|HKD|KRW|SEK|NOK|DKK|SGD";
+constexpr std::size_t kMostCurrencies = 200;
+
+/// What a column that a rule may name holds.
+struct RuleColumn {
+  const Field* field;
+  importer::ColumnReader reader;
+  std::optional<std::pair<std::int64_t, std::int64_t>> range;  ///< But for the marks.
+  std::set<std::string> marks;                                 ///< Numbers that vendors write for no value.
+  std::set<std::string> texts;
+  bool has_sign = false;
+
+  void add(const csv::TableRow& row, char decimal_mark) {
+    // -1, a run of nines, or the least or largest number of 32 or 64 bits, whatever its scale.
+    static const RE2 kMark(
+        R"(-10*|-9{3,}0*|9{6,}0*|-?(214748364[78]|429496729[56]|922337203685477[56]\d{3})0*)");
+    const std::string_view cell = csv::trimmed(reader.filled(row));
+    if (field->type == FieldType::kText && !cell.empty() && texts.size() < kMostCurrencies)
+      texts.emplace(cell);
+    const std::optional<std::string> plain = importer::plain_amount(cell, decimal_mark);
+    if (!plain || is_textual(field->type)) return;
+    has_sign = has_sign || !importer::currency_sign(cell).empty();
+    const std::int64_t number = std::get<std::int64_t>(parse_value(*field, *plain));
+    std::string digits = *plain;
+    std::erase(digits, '.');
+    if (RE2::FullMatch(digits, kMark) &&
+        (!digits.starts_with("-1") || number == std::get<std::int64_t>(parse_value(*field, "-1")))) {
+      marks.insert(*plain);
+    } else {
+      range = {std::min(number, range ? range->first : number),
+               std::max(number, range ? range->second : number)};
+    }
+  }
+
+  void describe(std::string_view role, Notes& notes) const {
+    const std::string name = in_quotes(field->name);
+    if (range) {
+      notes.push_back(fmt::format(
+          "The {} {} runs from {} to {}{}", role, name, format_value(*field, range->first),
+          format_value(*field, range->second),
+          range->first < 0 ? ". If a negative one stands for no value, give it to --no-value" : ""));
+    }
+    for (const std::string& mark : marks)
+      notes.push_back(fmt::format("Took {} in {} for a mark of no {}", mark, name, role));
+  }
+};
+
+using RuleColumns = std::vector<RuleColumn>;
+
+/// For each pattern, the column of one of these types that fits it, unless several do.
+RuleColumns named_like(const importer::Source& source, const Schema& schema,
+                       std::span<const char* const> patterns, std::initializer_list<FieldType> types) {
+  RuleColumns found;
+  for (const char* pattern : patterns) {
+    RuleColumns fitting;
+    for (std::size_t at = 0; at < source.columns.size(); ++at) {
+      const importer::SourceColumn& column = source.columns[at];
+      const std::optional<FieldIndex> field = schema.find(column.field);
+      std::string name = csv::bare_name(column.field);
+      std::erase(name, ' ');
+      const bool is_repeated =
+          column.field == column.header &&
+          std::ranges::count(source.columns, column.header, &importer::SourceColumn::header) > 1;
+      if (field && !is_repeated && std::ranges::count(types, schema.fields[*field].type) > 0 &&
+          RE2::FullMatch(name, pattern))
+        fitting.push_back({&schema.fields[*field], {source, at}});
+    }
+    if (fitting.size() == 1) found.push_back(fitting.front());
+  }
+  return found;
+}
+
+bool names_pence(const std::string& text) { return RE2::PartialMatch(text, R"(GBp|GBX|\b[Pp]ence\b)"); }
+
+/// USD for "Price (USD)" and "price_usd", and GBX for "Price (GBp)". A sign or a longer remark names none.
+std::string currency_named_by(const std::string& name) {
+  std::string code;
+  if (!RE2::FullMatch(name, fmt::format(R"((?i)[\pL ]+?[ _]?[(\[]?(?:in )?({}|pence)[)\]]?)", kCurrencyCodes),
+                      &code))
+    return "";
+  if (names_pence(code)) return "GBX";
+  if (csv::is_scaled_unit(code)) return "";
+  std::ranges::transform(code, code.begin(), [](unsigned char letter) { return std::toupper(letter); });
+  return code;
+}
+
+/// A remark, a sign or a code may say what a column's numbers are in.
+bool is_decorated(const std::string& name) {
+  return !RE2::FullMatch(name, R"([\pL\pN _.*-]+)") || RE2::FullMatch(name, "(?i)price[ _-]?[a-z]{3}");
+}
+
+/// Why the price's currency cannot be told, or nothing.
+std::string doubt_on_currency(const importer::Source& source, const RuleColumns& prices,
+                              const RuleColumn* currency) {
+  for (const auto* lines : {&source.above, &source.between, &source.below}) {
+    if (std::ranges::any_of(*lines, names_pence)) return "the file speaks of pence";
+  }
+  if (currency == nullptr) return "";
+  const std::string column = in_quotes(currency->field->name);
+  if (is_decorated(currency->field->name)) return column + " may not be the price's currency";
+  for (const std::string& text : currency->texts) {
+    if (!RE2::FullMatch(text, "[A-Za-z]{3}"))
+      return fmt::format("{} has {}, which is no currency's code", column, in_quotes(text));
+  }
+  for (const RuleColumn& price : prices) {
+    if (is_decorated(price.field->name) || (price.has_sign && currency->texts.size() > 1))
+      return fmt::format("{} may not be in the currencies of {}", in_quotes(price.field->name), column);
+  }
+  return "";
+}
+
+RuleColumns price_columns(const importer::Source& source, const Schema& schema) {
+  RuleColumns found = named_like(source, schema, kPrices, {FieldType::kInt, FieldType::kDecimal});
+  if (found.empty())
+    found = named_like(source, schema, kLesserPrices, {FieldType::kInt, FieldType::kDecimal});
+  // Only those that are quoted as the first is can stand in for it.
+  RuleColumns prices;
+  std::ranges::copy_if(found, std::back_inserter(prices), [&](const RuleColumn& it) {
+    const std::string& first = found.front().field->name;
+    return currency_named_by(it.field->name) == currency_named_by(first) &&
+           csv::symbol_in(it.field->name) == csv::symbol_in(first);
+  });
+  return prices;
+}
+
+void propose_multiplier(const RuleColumn& multiplier, nlohmann::ordered_json& rules, DraftedRules& draft,
+                        Notes& notes) {
+  const std::string& name = multiplier.field->name;
+  rules["multiplier"] = name;
+  multiplier.describe("multiplier", notes);
+  for (const std::string& mark : multiplier.marks) draft.no_value.push_back(fmt::format("{}={}", name, mark));
+}
+
+}  // namespace
+
+DraftedRules draft_valuation(const importer::InputFile& file, const importer::Source& source,
+                             const Schema& schema, Notes& notes) {
+  const auto propose_none = [&](std::string_view reason) {
+    notes.push_back(fmt::format(
+        R"(Proposed no rules for valuing portfolios: {}. Add "valuation" with a "price", and a "currency" or a "default_currency")",
+        reason));
+    return DraftedRules();
+  };
+  RuleColumns prices = price_columns(source, schema);
+  if (prices.empty()) return propose_none("no one column of numbers is named like a price");
+  RuleColumns currencies = named_like(source, schema, kCurrencies, {FieldType::kText, FieldType::kInt});
+  RuleColumns multipliers =
+      named_like(source, schema, kMultipliers, {FieldType::kInt, FieldType::kDecimal, FieldType::kText});
+  for_each_full_row(file, source, [&](const csv::TableRow& row) {
+    for (RuleColumns* columns : {&prices, &currencies, &multipliers}) {
+      for (RuleColumn& column : *columns) column.add(row, source.decimal_mark.value_or('.'));
+    }
+  });
+  nlohmann::ordered_json rules = {{"price", nlohmann::json::array()}, {"no_value", {"0"}}};
+  const std::string named = currency_named_by(prices.front().field->name);
+  const RuleColumn* currency = currencies.empty() ? nullptr : currencies.data();
+  const std::string doubt = named.empty() ? doubt_on_currency(source, prices, currency) : "";
+  if (!doubt.empty()) return propose_none(doubt);
+  if (named.empty() && currency != nullptr && currency->field->type != FieldType::kText)
+    return propose_none(in_quotes(currency->field->name) + " holds no currencies' codes");
+  if (!multipliers.empty() &&
+      (multipliers.front().field->type == FieldType::kText || is_decorated(multipliers.front().field->name)))
+    return propose_none(in_quotes(multipliers.front().field->name) + " is not a plain multiplier");
+  for (const RuleColumn& price : prices) {
+    rules["price"].push_back(price.field->name);
+    for (const std::string& mark : price.marks) rules["no_value"].push_back(mark);
+    price.describe("price", notes);
+  }
+  if (!named.empty()) rules["default_currency"] = named;
+  if (named.empty() && currency != nullptr) rules["currency"] = currency->field->name;
+  if (named.empty() && currency == nullptr)
+    notes.emplace_back(
+        R"(The file names no currency, so totals will have none. If its prices are all in one, add a "default_currency")");
+  DraftedRules draft;
+  if (!multipliers.empty()) {
+    propose_multiplier(multipliers.front(), rules, draft, notes);
+  } else if (const RuleColumns signs =
+                 named_like(source, schema, kSignsOfContracts,
+                            {FieldType::kInt, FieldType::kDecimal, FieldType::kText, FieldType::kTimestamp});
+             !signs.empty()) {
+    notes.push_back(fmt::format(
+        R"(The file has {}, and no multiplier. If holdings count contracts and not units, add a "multiplier" or a "default_multiplier")",
+        in_quotes(signs.front().field->name)));
+  }
+  if (const RuleColumns names = named_like(source, schema, kNames, {FieldType::kText}); !names.empty())
+    rules["name"] = names.front().field->name;
+  draft.json = rules.dump();
+  notes.push_back("Proposed these rules for valuing portfolios, from the columns' names: " + draft.json);
+  return draft;
+}
+
+}  // namespace kestrel::drafting

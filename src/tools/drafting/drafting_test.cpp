@@ -1,0 +1,348 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "base/os/scratch_folder.h"
+#include "tools/drafting/draft_schema.h"
+#include "tools/drafting/draft_source.h"
+#include "tools/importer/source_reader.h"
+
+namespace kestrel::drafting {
+namespace {
+
+using importer::ImportOptions;
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
+
+struct Draft : testing::Test {
+  importer::InputFile saved(std::string_view text) const {
+    std::ofstream(folder.path() / "file.csv", std::ios::binary) << text;
+    return importer::InputFile(folder.path() / "file.csv");
+  }
+
+  /// As `load` does: the records under the last source, with text in quotes, or else the refusal.
+  std::string read(std::string_view text, const ImportOptions& options = {}) {
+    try {
+      const importer::RecordSet records = read_file(saved(text), source, schema, options).records;
+      std::vector<std::string> all;
+      for (std::size_t at = 0; at < records.size(); ++at) all.push_back(spelled(records.row(at)));
+      return fmt::to_string(fmt::join(all, " / "));
+    } catch (const InputError& error) {
+      return error.what();
+    }
+  }
+
+  /// As `create` does: drafts a source under the last schema, and reads the file through its TOML.
+  std::string created(std::string_view text, const ImportOptions& options = {},
+                      const importer::Source* earlier = nullptr) {
+    try {
+      const DraftedSource draft = draft_source(saved(text), schema, options, {.name = "main"}, earlier);
+      if (!draft.strays.empty()) return fmt::format("no field for {}", fmt::join(draft.strays, ", "));
+      notes += fmt::to_string(fmt::join(draft.notes, "\n"));
+      source = importer::parse_source(source_to_toml(draft.source), "main.toml");
+    } catch (const InputError& error) {
+      return error.what();
+    }
+    return read(text);
+  }
+
+  /// Drafts a schema with the options, and creates a feed without them.
+  std::string drafted(std::string_view text, const ImportOptions& options = {}) {
+    try {
+      const DraftedSchema draft = draft_schema(saved(text), options);
+      notes = fmt::to_string(fmt::join(draft.notes, "\n"));
+      schema = schema_from_json(schema_to_json(draft.schema));
+    } catch (const InputError& error) {
+      return error.what();
+    }
+    return created(text);
+  }
+
+  std::string rules_for(std::string_view text) {
+    schema = {};
+    EXPECT_THAT(drafted(text), Not(HasSubstr("file.csv")));
+    return schema.valuation;
+  }
+
+  std::string spelled(const Row& row) const {
+    std::string text = std::get<std::string>(row[kKeyField]);
+    for (std::size_t field = 1; field < row.size(); ++field) {
+      const std::string value = format_value(schema.fields[field], row[field]);
+      text += std::holds_alternative<std::string>(row[field]) ? " '" + value + "'" : " " + value;
+    }
+    return text;
+  }
+
+  std::vector<std::string> steady() const {
+    std::vector<std::string> names;
+    for (const FieldIndex field : steady_fields(source, schema)) names.push_back(schema.fields[field].name);
+    return names;
+  }
+
+  void declare(std::string_view field, std::string_view more = "") {
+    schema = schema_from_json(fmt::format(
+        R"({{"key": "symbol", "fields": [{{"name": "symbol", "type": "text"}}, {{"name": "x", {}}}]{}}})",
+        field, more));
+  }
+
+  os::ScratchFolder folder;
+  Schema schema;
+  importer::Source source;
+  std::string notes;
+};
+
+TEST_F(Draft, ReadsAnOptionChain) {
+  const std::string chain =
+      "Calls,,,Puts,\nBid,Ask,Strike,Bid,Ask\n1.1,1.2,97.5,3.1,3.2\n0.1,0.2,100,4.1,4.2\n";
+  const std::string records = "100 0.1 0.2 4.1 4.2 / 97.5 1.1 1.2 3.1 3.2";
+  EXPECT_EQ(drafted(chain), records);
+  EXPECT_EQ(schema.fields[3].name, "Bid_2");
+  EXPECT_EQ(schema.valuation, "");
+  EXPECT_THAT(read("Puts,,,Calls,\nBid,Ask,Strike,Bid,Ask\n"), HasSubstr("line 1 is 'Puts, Calls'"));
+  EXPECT_EQ(drafted(chain, {.column_names = {"call_bid", "call_ask", "strike", "put_bid", "put_ask"}}),
+            records);
+}
+
+TEST_F(Draft, ReadsHeadersThatAreMissingOrDecorated) {
+  for (const char* top :
+       {"", ",bid\n", "symbol,bid\n-,USD\n", "symbol,bid\n------,---\n", "Prices,\n\nsymbol, bid\n"})
+    EXPECT_EQ(drafted(fmt::format("{}AAA,10\nBBB,5\n", top)), "AAA 10 / BBB 5") << top;
+  EXPECT_EQ(drafted(",symbol,bid,\n0,AAA,10,\n1,BBB,5,\n"), "AAA 10 / BBB 5");
+  EXPECT_EQ(created("BID;Symbol\n7;=\"000001\"\n"), "000001 7");
+  EXPECT_EQ(created("symbol,bid (juta)\nAAA,7\n"), "no field for 'bid (juta)'");
+  EXPECT_EQ(drafted("RIC,Close Price\nAAA,1\n", {.column_names = {"symbol", "close"}}), "AAA 1");
+  EXPECT_EQ(drafted("symbol,2024\nAAA,1\n", {.header_line = 1}), "AAA 1");
+  EXPECT_EQ(drafted("AAA,PENDING\nBBB,0101\n", {.header_line = 0}), "AAA 'PENDING' / BBB '0101'");
+}
+
+TEST_F(Draft, AsksForASeparatorOnlyIfTheHeaderLeavesItOpen) {
+  EXPECT_THAT(drafted("AAPL;164,65\nMSFT;291,60\n"), HasSubstr("--separator"));
+  EXPECT_EQ(drafted("code,sizes\n7201,1;2\n7203,3;4\n", {.key_columns = {"code"}}),
+            "7201 '1;2' / 7203 '3;4'");
+}
+
+TEST_F(Draft, DeclaresWhatFollowsTheRecords) {
+  const std::string table = "symbol,bid,size\nAAA,1,10\nBBB,2,5\n";
+  for (const char* end :
+       {"File Creation Time: 1111202012:13,,", "File Creation Time:,2024-01-02,", "Total,,15", "Total,3,15",
+        ",3,15", "EOF,,", "End of file", "Records,2,", "TRL,2,15", "All prices are delayed by some minutes,,",
+        "# exported by hand", "Prepared by:,Desk,", "\nDate,Symbol,Side,Size\n2024-01-02,AAA,Buy,1",
+        "\nTrades,,\nDay,Symbol,Side\n2024-01-02,AAA,Buy"}) {
+    EXPECT_EQ(drafted(table + end), "AAA 1 10 / BBB 2 5") << end;
+    EXPECT_THAT(notes, HasSubstr("for no record")) << end;
+    EXPECT_THAT(read(table), HasSubstr("does not fit")) << end;
+  }
+}
+
+TEST_F(Draft, DeclaresACountSoThatAShortFileIsRefused) {
+  drafted("NASDAQ 2 constituents, 24 Feb 2025\nsymbol,bid\nAAA,1\nBBB,2\nRecords: 2\n");
+  EXPECT_THAT(source.above, ElementsAre("NASDAQ <number> constituents, <date>"));
+  EXPECT_THAT(source.below, ElementsAre("Records: <count>"));
+  const std::string top = "NASDAQ 2 constituents, 3 March 2025\nsymbol,bid\nAAA,1\n";
+  EXPECT_EQ(read(top + "Records: 1\n"), "AAA 1");
+  EXPECT_THAT(read(top + "Records: 2\n"), HasSubstr("not whole"));
+  std::string rows = "Rows: 30\nsymbol,bid\n";
+  for (int row = 0; row < 30; ++row) rows += fmt::format("K{},1\n", row);
+  drafted(rows + "TRAILER,0000032,x\n");
+  EXPECT_THAT(source.above, ElementsAre("Rows: <count>"));
+  EXPECT_THAT(source.below, ElementsAre("TRAILER, <count+2>, x"));
+}
+
+TEST_F(Draft, TakesNoRecordForARemark) {
+  const std::string start = "symbol,bid,ask\nAAA,1,2\nBBB,3,4\n";
+  EXPECT_EQ(drafted(start + "ABRpA,,\nOPEN,,\nSUM,7,8"), "AAA 1 2 / ABRpA   / BBB 3 4 / OPEN   / SUM 7 8");
+  EXPECT_EQ(drafted(start + "EOF,,", {.footer_rows = 0}), "AAA 1 2 / BBB 3 4 / EOF  ");
+  EXPECT_EQ(drafted(start + "Z9,,", {.footer_rows = 1}), "AAA 1 2 / BBB 3 4");
+  for (const char* cut : {"CCC,5", "CCC", "CCC\nDDD,5,6"})
+    EXPECT_THAT(drafted(start + cut), HasSubstr("line 4")) << cut;
+  EXPECT_THAT(drafted(start + "\nTGX,halted,halted\nCCC,5,6\n"), HasSubstr("line 5 may start another table"));
+  EXPECT_THAT(drafted("name,symbol,price\nAlpha Inc,AAA,1\n# 1 Holdings,BBB,3\n"),
+              testing::EndsWith("'# 1 Holdings' 3"));
+  drafted("BBB,NYSE\nCCC,NYSE\nAAICpA,NYSE\n", {.column_names = {"symbol", "venue"}});
+  EXPECT_EQ(read("AAICpB,Arlington Asset\n"), "AAICpB 'Arlington Asset'");
+}
+
+TEST_F(Draft, DeclaresTitlesBetweenRecords) {
+  for (const std::string title : {"Bonds", "ETFs", "US Equities", "FIXED INCOME", "Section 2", "Öl & Gas"}) {
+    for (const std::string padding : {"", ","}) {
+      const std::string line = title + padding + "\n";
+      EXPECT_EQ(drafted("symbol,bid\n" + line + "AAA,1\n\n" + line + "BBB,2"), "AAA 1 / BBB 2") << line;
+      EXPECT_EQ(source.between.size(), 1);
+      EXPECT_EQ(drafted("name,symbol\nAlpha Ltd,AAA\n" + line + "Beta,BBB"), "AAA 'Alpha Ltd' / BBB 'Beta'")
+          << line;
+    }
+  }
+}
+
+TEST_F(Draft, PinsTheUnitsThatAFileStates) {
+  drafted("Prices in pence\nsymbol,x\n-,GBp\nAAA,1\nBBB,2\n");
+  EXPECT_THAT(read("Prices in GBP\nsymbol,x\n-,GBp\nAAA,1\n"), HasSubstr("line 1"));
+  EXPECT_THAT(read("Prices in pence\nsymbol,x\n-,GBP\nAAA,1\n"), HasSubstr("line 3"));
+}
+
+TEST_F(Draft, ProposesAPatternThatRefusesRespelledKeys) {
+  const auto admits = [&](const std::string& key) { return read("symbol,x\n" + key + ",1\n") == key + " 1"; };
+  drafted("symbol,x\nAAPL,1\nMSFT,2\n");
+  for (const char* key : {"A", "BRK.B", "M&M", "BAJAJ-AUTO", "130A", "EUR/USD"})
+    EXPECT_TRUE(admits(key)) << key;
+  for (const char* key : {"aapl", "AAPL ", "'AAPL", "#AAPL", "Total", "1-Mar", "9.28E+112"})
+    EXPECT_FALSE(admits(key)) << key;
+  drafted("symbol,x\n00700,1\n80700,2\n");
+  EXPECT_TRUE(admits("00005"));
+  EXPECT_FALSE(admits("700"));
+  EXPECT_EQ(drafted("symbol,x\nN|a [b]\\,1\n贵州,2\n"), "N|a [b]\\ 1 / 贵州 2");
+}
+
+TEST_F(Draft, ProposesSteadyColumns) {
+  drafted("symbol,Name,Lot Size,Currency,close,note\nAAA,Alpha,100,USD,1,x\n");
+  EXPECT_THAT(steady(), ElementsAre("Name", "Lot Size", "Currency"));
+  std::string bare;
+  for (int row = 0; row < 20; ++row)
+    bare += fmt::format("K{0},Company {0},20250224,0.05,{1},{0}.5\n", row, 1 + row % 2);
+  drafted(bare);
+  EXPECT_THAT(steady(), ElementsAre("column_2", "column_4", "column_5"));
+  EXPECT_FALSE(source.nothing_steady);
+  drafted("AAA,1,2\nBBB,3,4\n");
+  EXPECT_TRUE(source.nothing_steady);
+  EXPECT_THAT(notes, HasSubstr("nothing will show it if two columns change places"));
+}
+
+TEST_F(Draft, KeepsWhatAnEarlierSourceSaysAndTheFileBearsOut) {
+  drafted("symbol,close,lot\nAAA,1,2\n");
+  const importer::Source earlier = importer::parse_source(R"(name = "main"
+      role = "updates"
+      grace_days = 3
+      key = { columns = ["RIC"], pattern = "[A-C]+" }
+      above = ["By <any>"]
+      columns = [{ header = "RIC" }, { header = "Px", field = "close", no_value = ["0"] }, { header = "lot" }])",
+                                                          "");
+  EXPECT_EQ(created("By Ann\nlot,PX,RIC\n5,0,AAA\n5,7,BBB\nEnd of file\n", {}, &earlier), "AAA   / BBB 7 ");
+  EXPECT_EQ(std::tie(source.role, source.grace_days, source.key, source.above),
+            std::tie(earlier.role, earlier.grace_days, earlier.key, earlier.above));
+  EXPECT_EQ(created("By Ann\nRIC,Px,lot\nZZZ,7,5\n", {}, &earlier), "ZZZ 7 ");
+}
+
+TEST_F(Draft, AppliesARememberedLayoutOnlyToFilesOfItsKind) {
+  const std::string first = "symbol;last;size\nAAA;1,50;1.000\nBBB;0,00;5\nZ9;;\n";
+  EXPECT_EQ(drafted(first, {.footer_rows = 1, .no_value = {"last=0,00"}}), "AAA 1.50 1000 / BBB  5");
+  EXPECT_THAT(read("symbol;last;size\nAAA;1,50;1\nBBB;2;5\n"), HasSubstr("line 3 is 'BBB, 2, 5'"));
+  EXPECT_EQ(created("symbol,last\nAAA,1.250\nBBB,0\n"), "AAA 1.25  / BBB  ");
+  drafted("AAA,1,2\nBBB,3,4\n", {.column_names = {"symbol", "bid", "ask"}});
+  EXPECT_EQ(created("symbol,ask,bid\nCCC,6,5\n"), "CCC 5 6");
+  EXPECT_EQ(created("symbol,high,low\nCCC,9,1\n"), "no field for 'high', 'low'");
+  drafted("symbol,venue,bid\nX,N,1\n", {.key_columns = {"symbol", "venue"}});
+  EXPECT_THAT(created("symbol,bid\nX,1\n"), HasSubstr("lacks a part"));
+  declare(R"("type": "int")", R"(, "import": {"novalue": ["0"]})");
+  EXPECT_THAT(created("symbol,x\nA,0\n"), HasSubstr("'novalue' is not an option"));
+}
+
+TEST_F(Draft, RoundsNothingButNoise) {
+  EXPECT_EQ(drafted("symbol,price\nAAA,0.0000000004\nBBB,60000.5\n"),
+            "AAA 0.0000000004 / BBB 60000.5000000000");
+  EXPECT_EQ(drafted("symbol,price\nAAA,1.234567890123\nBBB,4.0000000000000005e-13\n"),
+            "AAA 1.2345678901230 / BBB 0.0000000000004");
+  EXPECT_EQ(drafted("symbol,price\nAAA,4e-10\nBBB,123456789012\n"), "AAA '4e-10' / BBB '123456789012'");
+  EXPECT_THAT(notes, HasSubstr("18 digits"));
+}
+
+TEST_F(Draft, NeverGuessesBetweenDecimalsAndThousands) {
+  const std::string volumes = "symbol;x\nAAA;1.234\nBBB;12.500\nCCC;800\n";
+  for (const char* text :
+       {volumes.c_str(), "symbol,x\nAAA,12.500\nBBB,800\n", "symbol,x\nAAA,\"1,234\"\n",
+        "symbol\tx\nAAA\t1.234\n", "symbol;x;at\nAAA;164.655;17.30\n", "symbol,x,y\nAAA,10.125,\"1,2\"\n"})
+    EXPECT_THAT(drafted(text), AllOf(HasSubstr("line 2"), HasSubstr("--decimal-mark"))) << text;
+  EXPECT_EQ(drafted(volumes, {.decimal_mark = ','}), "AAA 1234 / BBB 12500 / CCC 800");
+  EXPECT_EQ(drafted("symbol;x;y\nAAA;1.234;2,5\n"), "AAA 1234 2.5");
+  EXPECT_EQ(drafted("symbol;x;y\nAAA;1.234;2.5\n"), "AAA 1.234 2.5");
+  declare(R"("type": "decimal", "scale": 3)");
+  EXPECT_THAT(created(volumes), HasSubstr("--decimal-mark"));
+  EXPECT_EQ(created("symbol,x\nAAA,1.234\n"), "AAA 1.234");
+}
+
+TEST_F(Draft, ReadsFormattedNumbersOrSaysWhyNot) {
+  EXPECT_EQ(drafted("symbol,x\nA,\"$1,234.50\"\nB,($5.00)\nC,N/A\nD,-$2\n"),
+            "A 1234.50 / B -5.00 / C  / D -2.00");
+  EXPECT_THAT(read("symbol,x\nA,€5\n"), HasSubstr("the source declares $"));
+  EXPECT_EQ(drafted("symbol;x\nA;1.234,50 €\nB;-\n"), "A 1234.50 / B ");
+  EXPECT_EQ(drafted("symbol,x\nA,1'234.50\nB,110'165\n"), "A 1234.50 / B 110165.00");
+  for (const char* cell :
+       {"12.5%", "1.2M", "1.5 million", "halted", "USD 5", "99 1/2", "110-165", "110'165", "110'16", "€5"}) {
+    EXPECT_THAT(drafted(fmt::format("symbol,x\nA,$7\nB,{}\n", cell)), HasSubstr(fmt::format("B '{}'", cell)));
+    EXPECT_THAT(notes, HasSubstr("Drafted 'x' as text")) << cell;
+  }
+}
+
+TEST_F(Draft, SeesWhatASpreadsheetOrAStrayQuoteHasDone) {
+  EXPECT_EQ(drafted("symbol,expiry,size\nA,45323,1.25E+04\n"), "A 45323 12500");
+  EXPECT_THAT(notes, HasSubstr("If that is a time"));
+  EXPECT_THAT(drafted("symbol,id\nA,1.23457E+11\n"), HasSubstr("shortened"));
+  EXPECT_THAT(drafted("symbol,name\nAAPL,Apple\n9.28E+112,Visa\n"), HasSubstr("spreadsheet"));
+  EXPECT_THAT(drafted("symbol,name,bid\nAAA,\",1\nBBB,Beta,2\nCCC,\",3\n"), HasSubstr("stray quote"));
+  EXPECT_EQ(drafted("symbol,name,bid\nAAA,\"Alpha,\nInc\",1\n"), "AAA 'Alpha,\nInc' 1");
+  EXPECT_EQ(drafted("symbol,name\nNESN,Nestl\xE9\n", {.encoding = "cp1252"}), "NESN 'Nestlé'");
+  EXPECT_THAT(drafted("symbol,name\nNESN,Nestl\xE9\n"), HasSubstr("--encoding"));
+}
+
+TEST_F(Draft, ProposesValuationRulesFromNames) {
+  EXPECT_EQ(
+      rules_for("Name,Ticker,Strike,Close,Last Sale,Ccy,Multiplier,Lot Size\nAlpha,AAA,5,1,2,USD,100,10\n"),
+      R"({"price":["Last Sale","Close"],"no_value":["0"],"currency":"Ccy","multiplier":"Multiplier","name":"Name"})");
+  EXPECT_EQ(schema.fields[kKeyField].name, "Ticker");
+  EXPECT_THAT(notes, HasSubstr("The multiplier 'Multiplier' runs from 100 to 100"));
+  EXPECT_THAT(rules_for("symbol,bid,ask\nAAA,1,2\n"), HasSubstr(R"("price":["bid"])"));
+  EXPECT_THAT(notes, HasSubstr("names no currency"));
+  EXPECT_EQ(rules_for("symbol,strike,weight\nAAA,1,2\n"), "");
+}
+
+TEST_F(Draft, TakesNoMarkForAPriceOrAMultiplier) {
+  for (const std::string mark :
+       {"-1", "-1.00", "-9999", "999999.99", "2147483647", "-2147483648", "214748.3647", "4294967295"}) {
+    EXPECT_THAT(rules_for("symbol,last\nAAA," + mark + "\nBBB,20.5\n"),
+                HasSubstr(R"("no_value":["0",")" + mark + "\"]"));
+    EXPECT_THAT(drafted("symbol,close,multiplier\nAAA,5," + mark + "\nBBB,5,50\n"),
+                testing::StartsWith("AAA 5  / BBB 5 50"));
+    EXPECT_THAT(notes, HasSubstr("Took " + mark));
+  }
+  for (const std::string price : {"-10", "-0.10", "-37.63", "99.99", "9999"})
+    EXPECT_THAT(rules_for("symbol,last\nAAA," + price + "\n"), HasSubstr(R"("no_value":["0"])")) << price;
+  rules_for("symbol,last\nAAA,-5\n");
+  EXPECT_THAT(notes, HasSubstr("If a negative one stands for no value"));
+  EXPECT_EQ(rules_for("symbol,close,multiplier\nAAA,5,50 USD\n"), "");
+}
+
+TEST_F(Draft, ProposesOnlyACurrencyThatItCanName) {
+  const auto beside = [&](const std::string& header, const std::string& currency = "CAD") {
+    return rules_for(fmt::format("Ticker,\"{}\",Currency\nAAA,70.5,{}\nBBB,55.2,USD\n", header, currency));
+  };
+  for (const auto& [header, currency] : {std::pair{"Price (GBp)", "GBX"},
+                                         {"Price USD", "USD"},
+                                         {"price_usd", "USD"},
+                                         {"Price (in USD)", "USD"},
+                                         {"Last Price [EUR]", "EUR"}})
+    EXPECT_THAT(beside(header), AllOf(HasSubstr(fmt::format(R"("default_currency":"{}")", currency)),
+                                      Not(HasSubstr("Currency"))))
+        << header;
+  EXPECT_THAT(beside("Price"), HasSubstr(R"("currency":"Currency")"));
+  for (const char* header : {"Price ($)", "Price (USD or CAD)", "Price (GBp unless stated)",
+                             "Price (local close, USD)", "Price (local, JPY)", "Price (MXN)", "Price MXN"})
+    EXPECT_EQ(beside(header), "") << header;
+  EXPECT_EQ(beside("Price", "US Dollar"), "");
+  EXPECT_EQ(rules_for("Ticker,Price,Currency\nAAA,$70.5,EUR\nBBB,$55.2,USD\n"), "");
+  EXPECT_EQ(rules_for("Ticker,Price,Currency\nAAA,70.5,840\n"), "");
+  EXPECT_EQ(rules_for("Prices in pence\nTicker,Price,Currency\nAAA,70.5,GBP\nBBB,55.2,GBP\n"), "");
+  EXPECT_THAT(notes, HasSubstr("speaks of pence"));
+  EXPECT_THAT(rules_for("Ticker,\"Price (RMB, CNY)\"\nAAA,70.5\n"), Not(HasSubstr("currency")));
+}
+
+// A limit: the file shows nothing that could tell these from prices.
+TEST_F(Draft, TakesAnUnusualMarkAndPenceBesidePoundsAsWritten) {
+  EXPECT_EQ(rules_for("symbol,last,currency\nVOD,70.5,GBP\nAAA,12345,GBP\n"),
+            R"({"price":["last"],"no_value":["0"],"currency":"currency"})");
+  EXPECT_THAT(notes, HasSubstr("runs from 70.5 to 12345.0"));
+}
+
+}  // namespace
+}  // namespace kestrel::drafting

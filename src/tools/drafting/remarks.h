@@ -1,0 +1,40 @@
+// Guesses which rows of a table are no records: titles, units, totals and trailers.
+#pragma once
+
+#include <span>
+
+#include "base/csv/row_reader.h"
+
+namespace kestrel::drafting {
+
+class RemarkJudge {
+ public:
+  /// `sample` holds the table's first rows, and `key` is the column that is likely to be the key.
+  RemarkJudge(std::span<const csv::StoredRow> sample, std::size_t width, std::size_t key);
+
+  /// A lone cell that is not spelled like a key.
+  [[nodiscard]] bool is_title(const csv::TableRow& row) const;
+  /// For the row below the header: it has neither a key nor a number.
+  [[nodiscard]] bool is_units(const csv::StoredRow& row) const;
+  /// For a row at the end of the table, with so many records above it.
+  [[nodiscard]] bool is_trailer(const csv::StoredRow& row, std::uint64_t records) const;
+  /// It has the table's width, a key like the others, and no word in a column of numbers.
+  [[nodiscard]] bool reads_like_record(const csv::StoredRow& row) const;
+
+ private:
+  /// What most of a column's first cells have.
+  struct Habits {
+    bool is_filled = false;
+    bool has_small_letters = false;
+    bool has_spaces = false;
+    bool is_value = false;
+  };
+
+  [[nodiscard]] bool has_width(const csv::StoredRow& row) const;
+  [[nodiscard]] bool is_unlike_column(std::string_view cell, std::size_t column) const;
+
+  std::vector<Habits> habits_;
+  std::size_t key_;
+};
+
+}  // namespace kestrel::drafting
