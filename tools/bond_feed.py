@@ -79,10 +79,11 @@ class BondFeed:
 
     def publish(self, feed: Feed) -> None:
         client, start = feed.redis(), time.monotonic()
+        run = client.execute_command("KESTREL.OPEN")
         for number in range(MOST_BATCHES):
             time.sleep(max(0, start + number * BATCH_S - time.monotonic()))
             batch = client.pipeline()
-            batch.execute_command("KESTREL.BATCH", "bonds", number + 1)
+            batch.execute_command("KESTREL.BATCH", run, number + 1)
             for update in range(number * BATCH_RECORDS, (number + 1) * BATCH_RECORDS):
                 key, *values = self.record(update % len(self.bonds), update + 1)
                 batch.hset(key, mapping=dict(zip(QUOTE_FIELDS, values)))

@@ -29,5 +29,5 @@ A [0 that reuses a name](052-sequence-from-zero.md) has no digest to differ from
 **Cost.** Log entries are format 5, the server's state format 4, and the calls between servers and between supervisors version 5. A numbered batch takes 8 more bytes in the log, in a checkpoint and of the receipts' 32 MiB,
 and 16 more when it is forwarded. A connection holds up to 128 KiB more. Each word of a `MULTI` is hashed, and that time was not measured. A publisher that builds a retry from fresh values now gets an error.
 
-**Tests.** `test_reused_numbers.py`, `CommandDigestTest.*`, `SequencerTest.OtherCommandsUnderAUsedNumberAreNeverAcknowledged`, `ABatchDoesNotOvertakeOneThatLostItsNumber` and
+**Tests.** `test_runs.py`, `CommandDigestTest.*`, `SequencerTest.OtherCommandsUnderAUsedNumberAreNeverAcknowledged`, `ABatchDoesNotOvertakeOneThatLostItsNumber` and
 `ANumberThatAnEarlierTryTookOnceRightsWidenedAcknowledgesNoOtherBatch`, `BatchGateTest.ASpoiltBatchIsNotRefusedForGoodUnderACredentialThatHasYetToCommit`, and the audit's "Exactly once". `test_three_servers_and_a_terminal_upgrade_by_a_full_stop` opens data of each earlier format.

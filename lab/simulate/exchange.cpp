@@ -58,7 +58,7 @@ void Exchange::restore(Time back_at) {
   state_.emplace(backup_);
   cycles_.begin(backup_.lineage, backup_.store);
   cluster_.restore(backup_, back_at);
-  publishing_.begin_lineage();
+  publishing_.begin_lineage(true);
   next_schema_.reset();
   epochs_.clear();
   delivery_ = Delivery(lineage(), backup_.store.version());
@@ -72,7 +72,7 @@ void Exchange::restart_all(Time back_at) { begin_generation(copy_disks(), back_a
 
 void Exchange::restart_all_from(Disks disks, Time back_at) {
   begin_generation(std::move(disks), back_at);
-  publishing_.begin_lineage();
+  publishing_.begin_lineage(false);
   next_schema_.reset();
   delivery_ = Delivery(lineage(), chronicle().head());
 }

@@ -7,6 +7,8 @@ using Status = resp::Receipt::Status;
 
 /// No simulated record has a key that starts with this.
 constexpr char kMarkPrefix = '~';
+/// Then its publisher starts again, whatever it has in flight.
+constexpr std::uint64_t kBatchesOfRun = 100;
 
 }  // namespace
 
@@ -23,12 +25,19 @@ void Publishing::publish(Batch batch, Time now) {
     start_afresh({index, connection.server, connection.stream}, "the server does not answer");
     if (!cluster_.servers[connection.server] || !cluster_.machines[connection.server].runs(now)) return;
   }
-  const Mark mark = ++marks_;
-  Try& attempt = tries_[mark] = {index, connection.server, connection.stream, std::nullopt, batch.commands};
-  if (connection.numbered) {
-    attempt.sequence = connection.next++;
-    batch.sequence = {fmt::format("series{}", index), *attempt.sequence};
+  if (connection.next > kBatchesOfRun) connection.run.clear();
+  if (!connection.run.empty()) {
+    batch.sequence = {connection.run, connection.next++};
+  } else if (connection.numbered && !connection.opening) {
+    connection.opening = send(index, {.opens_run = true}, now);
   }
+  send(index, std::move(batch), now);
+}
+
+Publishing::Mark Publishing::send(std::size_t index, Batch batch, Time now) {
+  const Connection& connection = connections_[index];
+  const Mark mark = ++marks_;
+  tries_[mark] = {index, connection.server, connection.stream, batch.sequence, batch.commands};
   batch.commands.push_back({Command::Kind::kDelete, fmt::format("{}{}", kMarkPrefix, mark)});
   unanswered_.insert(mark);
   SimulatedServer& server = *cluster_.servers[connection.server];
@@ -38,6 +47,7 @@ void Publishing::publish(Batch batch, Time now) {
     if (cluster_.servers[at]) replies_.emplace_back(mark, std::move(receipt));
   };
   server.parts().submit(connection.stream, std::move(batch), done, server.clock(now));
+  return mark;
 }
 
 void Publishing::rewind() {
@@ -79,8 +89,10 @@ Batch Publishing::committed(const sequencer::Entry& entry) {
     require(std::exchange(last_of_stream_[attempt.stream], mark) < mark,
             "batch {} has committed after a later one of its connection", mark);
     if (attempt.sequence) {
-      const std::uint64_t last = connections_[attempt.connection].last_committed++;
-      require(*attempt.sequence == last + 1, "sequence {} has committed after {}", *attempt.sequence, last);
+      const auto& [run, sequence] = *attempt.sequence;
+      require(last_of_run_.contains(run), "P1: batch {} has committed in a run from before a restore", mark);
+      const std::uint64_t last = last_of_run_.at(run)++;
+      require(sequence == last + 1, "sequence {} has committed after {}", sequence, last);
     }
     attempt.place = {entry.commit.version, position};
     places_[*attempt.place] = mark;
@@ -96,6 +108,12 @@ void Publishing::answered(Mark mark, const resp::Receipt& receipt) {
   ++tally_[fmt::format("batches {}", kKinds.at(static_cast<std::size_t>(receipt.status)))];
   if (receipt.status == Status::kAcknowledged) return check_acknowledgement(mark, receipt);
   if (receipt.reason.ends_with("split it")) ++tally_["batches too large"];
+  if (receipt.code == resp::kNoRunCode) {
+    const std::string& run = attempt.sequence.value().first;
+    require(!last_of_run_.contains(run), "the feed has forgotten the live run of batch {}", mark);
+    ++tally_["batches of lost runs refused"];
+    if (connections_[attempt.connection].run == run) connections_[attempt.connection].run.clear();
+  }
   start_afresh(attempt, receipt.reason);
   if (receipt.status == Status::kUnknown) return;
   require(!attempt.place, "P1: batch {} is refused, and had committed: {}", mark, receipt.reason);
@@ -109,38 +127,54 @@ void Publishing::check_acknowledgement(Mark mark, const resp::Receipt& receipt) 
   require(saved != places_.end(), "P1: batch {} is acknowledged at version {}, and is not saved", mark,
           receipt.version);
   const Try& first = tries_.at(saved->second);
-  const bool repeats =
-      attempt.sequence && first.sequence == attempt.sequence && first.connection == attempt.connection;
+  const bool repeats = attempt.sequence && first.sequence == attempt.sequence;
   require(saved->second == mark || repeats, "P1: batch {} has the receipt of batch {}", mark, saved->second);
   const std::optional<std::string> lacking = lacking_(receipt.version);
   require(!lacking, "P1: batch {} is acknowledged at version {} before the air has had {}", mark,
           receipt.version, lacking.value_or(""));
   acknowledged_ = std::max(acknowledged_, receipt.version);
   Connection& connection = connections_[attempt.connection];
-  connection.acknowledged = std::max(connection.acknowledged, attempt.sequence.value_or(0));
-  if (saved->second == mark) connection.newest_acknowledged = mark;
+  if (!receipt.run.empty()) take_run(mark, receipt.run);
+  if (attempt.sequence && attempt.sequence->first == connection.run)
+    connection.acknowledged = std::max(connection.acknowledged, attempt.sequence->second);
+  if (saved->second == mark && attempt.sequence.has_value() == connection.numbered)
+    connection.newest_acknowledged = mark;
   if (saved->second != mark) ++tally_["repeats given their first receipt"];
   attempt.commands = {};
+}
+
+void Publishing::take_run(Mark mark, const std::string& run) {
+  require(issued_.insert(run).second, "P1: the run {} has been issued twice", run);
+  ++tally_["runs opened"];
+  last_of_run_[run] = 0;
+  Connection& connection = connections_[tries_.at(mark).connection];
+  if (connection.opening != mark) return;
+  connection.opening.reset();
+  connection.run = run;
+  connection.next = 1;
+  connection.acknowledged = 0;
 }
 
 void Publishing::start_afresh(const Try& failed, const std::string& reason) {
   Connection& connection = connections_[failed.connection];
   if (failed.stream != connection.stream) return;
   connection.refusal = reason;
+  connection.opening.reset();
   connection.stream = ++streams_;
   connection.next = connection.acknowledged + 1;
   connection.server = (insisted_at_ ? failed.connection : dice_.bits()) % cluster_.servers.size();
 }
 
-void Publishing::begin_lineage() {
+void Publishing::begin_lineage(bool restored) {
   tries_.clear();
   unanswered_.clear();
   replies_.clear();
   tickets_.clear();
   places_.clear();
+  last_of_run_.clear();
   acknowledged_ = 0;
   for (Connection& connection : connections_)
-    connection = {connection.numbered, connection.server, ++streams_};
+    connection = {connection.numbered, connection.server, ++streams_, restored ? connection.run : ""};
 }
 
 void Publishing::insist() {

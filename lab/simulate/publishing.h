@@ -26,8 +26,9 @@ class Publishing {
   void forwarded(const sequencer::ForwardRequest& request);
   /// Gives the commands that an entry of the log commits, in order.
   Batch committed(const sequencer::Entry& entry);
-  /// The servers have forgotten every receipt, and publishers start their series again.
-  void begin_lineage();
+  /// After a restore, publishers start again under their old runs until those are refused. Otherwise they
+  /// open new ones.
+  void begin_lineage(bool restored);
 
   /// From now on each connection stays with a server of its own.
   void insist();
@@ -44,9 +45,10 @@ class Publishing {
     bool numbered = false;
     std::size_t server = 0;
     std::uint64_t stream = 0;  ///< It changes whenever the publisher starts afresh after a refusal.
+    std::string run;           ///< Its batches are plain until it has one.
+    std::optional<Mark> opening;
     std::uint64_t next = 1;
     std::uint64_t acknowledged = 0;
-    std::uint64_t last_committed = 0;
     Mark newest_acknowledged = 0;
     std::string refusal;
   };
@@ -54,13 +56,15 @@ class Publishing {
     std::size_t connection = 0;
     std::size_t server = 0;
     std::uint64_t stream = 0;
-    std::optional<std::uint64_t> sequence;
+    std::optional<std::pair<std::string, std::uint64_t>> sequence;
     std::vector<Command> commands;  ///< Until it has committed, or certainly never will.
     std::optional<Place> place;
     bool refused = false;
     Duration waited{};  ///< While its server ran.
   };
 
+  Mark send(std::size_t index, Batch batch, Time now);
+  void take_run(Mark mark, const std::string& run);
   void answered(Mark mark, const resp::Receipt& receipt);
   void check_acknowledgement(Mark mark, const resp::Receipt& receipt);
   void start_afresh(const Try& failed, const std::string& reason);
@@ -75,6 +79,8 @@ class Publishing {
   std::map<Mark, Try> tries_;
   std::set<Mark> unanswered_;
   std::map<std::pair<sequencer::OriginId, sequencer::Ticket>, Mark> tickets_;
+  std::set<std::string> issued_;                      ///< Every run, in any lineage.
+  std::map<std::string, std::uint64_t> last_of_run_;  ///< Those of this lineage, and what has committed.
   std::map<Place, Mark> places_;
   std::map<std::uint64_t, Mark> last_of_stream_;
   Version acknowledged_ = 0;

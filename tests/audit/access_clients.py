@@ -17,7 +17,7 @@ def write_as_leaver(plan: Plan, server: int) -> None:
         time.sleep(0.2)
 
 
-def overreaches(key: str) -> list[list[Command]]:
+def overreaches(key: str, run: str) -> list[list[Command]]:
     """`key` has only a bid. Whatever the replies, it must stay listed, and nothing else may change."""
     return [
         [["HDEL", key, "bid"]],
@@ -30,7 +30,7 @@ def overreaches(key: str) -> list[list[Command]]:
         [["HSET", f"{key}+", "bid", ""]],
         [["HSET", f"{key}+", "symbol", f"{key}+"]],
         atomic([["HSET", key, "bid", ""], ["HSET", key, "bid", "2"], ["HDEL", key, "bid"]]),
-        atomic([["KESTREL.BATCH", "limited", 1], ["HDEL", key, "bid"]]),
+        atomic([["KESTREL.BATCH", run, 1], ["HDEL", key, "bid"]]),
         atomic([["HSET", f"{key}+", "bid", "2"], ["DEL", key]]),
     ]
 
@@ -39,11 +39,11 @@ def overreach(plan: Plan) -> None:
     recorder, owner, limited = Recorder(plan.record), Session(0, plan, 3), Session(1, plan, 3, LIMITED)
     for number in itertools.takewhile(lambda _: not plan.reached("quiet"), itertools.count()):
         key = f"L~{plan.branch}-{number}"
-        commands = overreaches(key)[number % len(overreaches(key))]
         look: list[Command] = [["EXISTS", key], ["HGET", key, "ask"], ["EXISTS", f"l{key}", f"{key}+"]]
         with contextlib.suppress(Lost):
             if outcome_of(limited.call([["HSET", key, "bid", "1"]])[0]) == "acknowledged":
-                limited.call(commands)
+                tries = overreaches(key, str(limited.call([["KESTREL.OPEN"]])[0]))
+                limited.call(commands := tries[number % len(tries)])
                 if outcome_of(found := owner.call(atomic(look))[-1]) == "acknowledged":
                     recorder.observe(WITHIN_RIGHTS, f"after {commands}", found, [1, None, 0])
         limited.move_on()

@@ -8,7 +8,7 @@ from bisect import bisect_right
 from audit.history import History
 from audit.plan import Plan
 from audit.record import Answer, Fault, LoadStep, Recorder
-from audit.resp import Command, Lost, Session, insist, outcome_of
+from audit.resp import Command, Lost, Session, insist, open_run, outcome_of
 from audit.server_checks import Cases, unless
 from audit.terminal_checks import name
 
@@ -35,10 +35,11 @@ def load_in_parts(plan: Plan) -> None:
     """Each load begins, goes on for a few seconds through whatever faults come, and ends or is cleared."""
     recorder, dice = Recorder(plan.record), random.Random(f"{plan.seed} loads")
     session, sequence = Session(0, plan, 3), itertools.count(1)
+    run = open_run(session)
 
     def commit(step: LoadStep, *commands: Command) -> None:
         recorder.add(step)
-        batch: list[Command] = [["KESTREL.BATCH", f"loads-{plan.branch}", next(sequence)], *commands]
+        batch: list[Command] = [["KESTREL.BATCH", run, next(sequence)], *commands]
         step.version = insist(session, batch, go_round=True)[0][0]
         recorder.add(step)
 

@@ -7,7 +7,7 @@ from typing import Any
 
 from audit.plan import PATIENCE_S, Plan
 from audit.record import Recorder, Try
-from audit.resp import Command, Lost, Session, atomic, outcome_of
+from audit.resp import Command, Lost, Session, atomic, open_run, outcome_of
 from audit.values import BUSY_KEYS, FIELDS, LISTING_KEYS, QUIET_KEYS, spell, tags_of
 
 PUBLISHERS = 3
@@ -57,6 +57,7 @@ class Publisher:
         self._recorder = Recorder(plan.record)
         # The impatient ones leave tries behind on paused servers, to race with their own retries.
         self._session = Session(number, plan, PATIENCE_S if number == 0 else 1.5)
+        self._run = open_run(self._session)
         self._sequence = 0
         self._pending: list[Batch] = []
         self._done: list[Batch] = []
@@ -105,7 +106,7 @@ class Publisher:
         commands = [command_for(step, batch.tag) for step in batch.steps]
         if batch.purpose == "spoiled":
             commands.append(["HSET", BUSY_KEYS[0], "bid", "not a number"])
-        return atomic([["KESTREL.BATCH", self._name, batch.sequence], *commands])
+        return atomic([["KESTREL.BATCH", self._run, batch.sequence], *commands])
 
     def _send(self, batches: list[Batch]) -> list[Try]:
         server, now = self._session.server, time.time()

@@ -73,13 +73,21 @@ def outcome_of(reply: object) -> str:
     return "nil" if reply is None else "acknowledged"
 
 
+def open_run(session: Session) -> str:
+    return str(_until_acknowledged(session, [["KESTREL.OPEN"]], go_round=True))
+
+
 def insist(session: Session, commands: Sequence[Command], go_round: bool = False) -> list[Any]:
     """Sends one batch until it is acknowledged, to one server or to each in turn."""
+    return list(_until_acknowledged(session, atomic(commands), go_round))
+
+
+def _until_acknowledged(session: Session, commands: Sequence[Command], go_round: bool) -> Any:
     deadline, reply = time.time() + (300 if go_round else 60), None
     while time.time() < deadline:
         with contextlib.suppress(Lost):
-            if outcome_of(reply := session.call(atomic(commands))[-1]) == "acknowledged":
-                return list(reply)
+            if outcome_of(reply := session.call(commands)[-1]) == "acknowledged":
+                return reply
         if go_round:
             session.move_on()
         time.sleep(0.1)

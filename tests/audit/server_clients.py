@@ -173,25 +173,30 @@ def load_market(plan: Plan, share: int) -> None:
 
 
 class MarketSender:
-    """Numbers the batches for the sake of their receipts. After giving one up, it starts a new series."""
+    """Numbers the batches for the sake of their receipts. After giving one up, it opens a new run."""
 
     def __init__(self, plan: Plan, share: int, recorder: Recorder) -> None:
         self._market, self._recorder = Market(plan), recorder
         self._session = Session(share, plan, 3)
-        self._names = (f"market-{plan.branch}-{share}-{number}" for number in itertools.count())
-        self._name, self._sequence = next(self._names), 1
+        self._run, self._sequence = "", 1
 
     def send(self, commands: list[Command]) -> bool:
-        started, batch = time.time(), atomic([["KESTREL.BATCH", self._name, self._sequence], *commands])
-        receipt: list[int] = next(filter(None, (self._try(batch) for _ in range(10))), [])
+        started = time.time()
+        receipt: list[int] = next(filter(None, (self._try(commands) for _ in range(10))), [])
         changes = [self._change(command) for command in commands if is_sampled(str(command[1]))]
         self._recorder.add(MarketBatch(started, receipt, len(commands), changes))
-        self._name, self._sequence = (self._name, self._sequence + 1) if receipt else (next(self._names), 1)
+        self._run, self._sequence = (self._run, self._sequence + 1) if receipt else ("", 1)
         return bool(receipt)
 
-    def _try(self, batch: list[Command]) -> list[int]:
+    def _try(self, commands: list[Command]) -> list[int]:
         with contextlib.suppress(Lost):
-            if outcome_of(reply := self._session.call(batch)[-1]) == "acknowledged":
+            if (
+                not self._run
+                and outcome_of(run := self._session.call([["KESTREL.OPEN"]])[0]) == "acknowledged"
+            ):
+                self._run = run
+            batch = atomic([["KESTREL.BATCH", self._run, self._sequence], *commands])
+            if self._run and outcome_of(reply := self._session.call(batch)[-1]) == "acknowledged":
                 return list(reply[0])
         self._session.move_on()
         time.sleep(0.2)

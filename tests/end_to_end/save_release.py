@@ -12,7 +12,7 @@ from pathlib import Path
 
 from harness import RECORDS, ROOT, SCHEMA, Feed, kestrel
 from rig.network import enter_network_namespace
-from server_rig import send_batch
+from server_rig import open_run, send_batch
 
 
 def write_inputs(place):
@@ -58,7 +58,9 @@ def save_cluster(destination, place):
     options = ["--servers", 3, "--rate", 2_000_000, "--port", 9000, "--group", "239.255.77.1:7600"]
     feed = Feed.create(saved / "feed", *write_inputs(place), *options).start()
     try:
-        (saved / "receipt.json").write_text(json.dumps(send_batch(feed.redis(), "desk", 1, "K0001", 1)))
+        run = open_run(feed.redis())
+        receipt = send_batch(feed.redis(), run, 1, "K0001", 1)
+        (saved / "run.json").write_text(json.dumps({"run": run, "receipt": receipt}))
         kestrel("read", "K0001", "--config", feed.terminal_config, "--state", saved / "state")
         for server in feed.servers:
             server.stop()

@@ -109,10 +109,30 @@ class Uplink(threading.Thread):
         return 8 * most
 
 
-def send_batch(client, name, sequence, key, volume):
+def answered(send):
+    """The reply to a numbered batch or an opening, which is sent again for as long as the manual says."""
+
+    def attempt():
+        try:
+            return send()
+        except redis.ResponseError as error:
+            if not str(error).startswith("TRYAGAIN"):
+                raise
+        except redis.ConnectionError:
+            pass
+        return None
+
+    return wait_until(attempt, "an answer")
+
+
+def open_run(client):
+    return answered(lambda: client.execute_command("KESTREL.OPEN"))
+
+
+def send_batch(client, run, sequence, key, volume):
     """Gives the whole EXEC reply: [[version, position], fields added]."""
     batch = client.pipeline()
-    batch.execute_command("KESTREL.BATCH", name, sequence)
+    batch.execute_command("KESTREL.BATCH", run, sequence)
     batch.hset(key, "volume", volume)
     return batch.execute()
 
@@ -126,8 +146,11 @@ def assert_conflicts(*batch):
 class Publisher(threading.Thread):
     """Lists one new key in each numbered batch, and resends through any of `servers` until it is answered."""
 
-    def __init__(self, servers, name="desk"):
+    def __init__(self, servers, name="desk", run_id=None):
+        """An earlier release has no runs, and needs a name of the test's choice as `run_id`."""
         super().__init__(daemon=True, name=name)
+        self.run_id = run_id
+        self._self_chosen = run_id is not None
         self.clients = [server.redis() for server in servers]
         self.replies = []
         self.errors = []
@@ -138,13 +161,14 @@ class Publisher(threading.Thread):
         return f"{self.name}:{sequence}"
 
     def send(self, client, sequence):
-        return send_batch(client, self.name, sequence, self.key(sequence), sequence)
+        return send_batch(client, self.run_id, sequence, self.key(sequence), sequence)
 
     def run(self):
         while not self._stopping.is_set():
             sequence = len(self.replies) + 1
             try:
                 client = self.clients[len(self.errors) % len(self.clients)]
+                self.run_id = self.run_id or client.execute_command("KESTREL.OPEN")
                 self.replies.append(self.send(client, sequence))
             except redis.RedisError as error:
                 self.errors.append(error)
@@ -158,7 +182,7 @@ class Publisher(threading.Thread):
         self._stopping.set()
         self.join()
 
-    def check(self, server, first_has_digest=True):
+    def check(self, server):
         """Every batch applied once and in order, and `server` holds it and remembers its reply."""
         self.stop()
         sequences = range(1, len(self.replies) + 1)
@@ -166,12 +190,8 @@ class Publisher(threading.Thread):
         assert all(earlier < later for earlier, later in zip(places, places[1:]))
         assert all(reply[1] == 1 for reply in self.replies), "a batch found its key already listed"
         client = server.redis()
-        for sequence in (1, sequences[-1]):
-            other = (client, self.name, sequence, self.key(1), -1)
-            if sequence > 1 or first_has_digest:
-                assert_conflicts(*other)
-            else:
-                assert send_batch(*other) == self.replies[0]
+        for sequence in (sequences[-1],) if self._self_chosen else (1, sequences[-1]):
+            assert_conflicts(client, self.run_id, sequence, self.key(1), -1)
             assert self.send(client, sequence) == self.replies[sequence - 1]
         reads = client.pipeline(transaction=False)
         for sequence in sequences:

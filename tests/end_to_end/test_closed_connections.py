@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import DEADLINE_S, kestrel, wait_until
-from server_rig import assert_conflicts, edit_settings, etcd_of, send_batch, standbys
+from server_rig import etcd_of, standbys
 
 
 def connect(server):
@@ -129,29 +129,3 @@ def test_a_new_broadcaster_knows_which_fields_were_written_before_it(make_feed, 
             return other.recv(200) == b":0\r\n"
 
     wait_until(other_field_commits)  # A server that stalls refuses what waited.
-
-
-def test_a_zero_under_one_credential_says_nothing_of_another(make_feed):
-    feed = make_feed(start=False)
-    (server,) = feed.servers
-    accounts = "".join(f'[[publishers]]\nname = "{name}"\ncredential = "{name * 32}"\n' for name in "ab")
-    edit_settings(server, r"\Z", accounts)
-    feed.start()
-    batch = "AUTH {0} {1}\r\nMULTI\r\nKESTREL.BATCH main {2}\r\nHSET K0001 volume {2}\r\nEXEC\r\n"
-    with connect(server) as link:
-        link.sendall((batch.format("a", "a" * 32, 0) + batch.format("b", "b" * 32, 1) + "QUIT\r\n").encode())
-        assert [line for line in link.makefile() if line.startswith("-")] == []
-
-
-def test_a_sequence_from_zero_survives_a_change_of_connection(make_feed):
-    server = make_feed().servers[0]
-    second = send_batch(server.redis(), "run", 1, "SECOND", 1)
-    first = send_batch(server.redis(), "run", 0, "FIRST", 1)
-    assert send_batch(server.redis(), "run", 1, "SECOND", 1) == second
-    assert send_batch(server.redis(), "run", 0, "FIRST", 1) == first
-    assert_conflicts(server.redis(), "run", 1, "SECOND", 2)
-    assert_conflicts(server.redis(), "run", 0, "FIRST", 2)
-    assert [server.redis().hget(key, "volume") for key in ("FIRST", "SECOND")] == ["1", "1"]
-    server.redis().hset("FIRST", "volume", 3)
-    assert send_batch(server.redis(), "run", 0, "FIRST", 1) == first
-    assert server.redis().hget("FIRST", "volume") == "3"

@@ -162,14 +162,11 @@ def test_a_loader_of_an_earlier_release_is_told_to_upgrade(feed):
 
 
 def test_no_batch_of_an_earlier_releases_loader_commits(feed):
-    def delete(name):
-        feed.redis().pipeline().execute_command("KESTREL.BATCH", name, 1).delete("K0001").execute()
-
-    with pytest.raises(redis.ResponseError, match="upgrade it"):
-        delete("load-0123456789abcdef")
+    with pytest.raises(redis.ResponseError, match="^NORUN"):
+        feed.redis().pipeline().execute_command("KESTREL.BATCH", "load-0123456789abcdef", 1).delete(
+            "K0001"
+        ).execute()
     assert feed.redis().exists("K0001")
-    delete("load-of-yesterday-024")
-    assert not feed.redis().exists("K0001")
 
 
 def test_a_load_names_the_release_of_servers_that_are_too_old(feed, tmp_path):

@@ -198,7 +198,7 @@ def test_a_lone_server_keeps_its_receipts_and_few_checkpoints_through_restarts(m
         server.kill()
         feed.start()
     writer.check(server)
-    assert send_batch(server.redis(), writer.name, len(writer.replies) + 1, "NEXT", 1)[1] == 1
+    assert send_batch(server.redis(), writer.run_id, len(writer.replies) + 1, "NEXT", 1)[1] == 1
     assert len(list((server.data / "checkpoints").iterdir())) <= 2
 
 

@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from harness import Feed, Server, kestrel, wait_until
-from server_rig import edit_settings, members, send_batch
+from server_rig import edit_settings, members, open_run, send_batch
 from terminal_daemon import Daemon
 from test_old_disks import log_of
 
@@ -16,12 +16,15 @@ def feed(make_feed):
     return make_feed("--hosts", "127.0.1.1,127.0.1.2,127.0.1.3", "--tls", "--publisher", "desk", servers=3)
 
 
-def publish(feed, server, sequence):
+def desk(feed, server):
     secret = (feed.folder / "desk.credential").read_text().strip()
-    client = server.redis(
+    return server.redis(
         ssl=True, ssl_ca_certs=feed.folder / "authority.pem", username="desk", password=secret
     )
-    return send_batch(client, "desk", sequence, "K0001", sequence)
+
+
+def publish(feed, server, run, sequence):
+    return send_batch(desk(feed, server), run, sequence, "K0001", sequence)
 
 
 def wait_for_volume(daemon, volume):
@@ -44,7 +47,8 @@ def stop(servers):
 
 def test_growing_from_three_servers_to_five(feed, tmp_path):
     first, added = feed.servers[0], {"s4": "127.0.1.4", "s5": "127.0.1.5"}
-    receipt = publish(feed, first, 1)
+    run = open_run(desk(feed, first))
+    receipt = publish(feed, first, run, 1)
     with Daemon(feed, tmp_path / "state") as daemon:
         lineage = wait_for_volume(daemon, 1)["lineage"]
         entries = "".join(
@@ -70,8 +74,8 @@ def test_growing_from_three_servers_to_five(feed, tmp_path):
         for server in feed.servers[:2]:
             server.kill()
         wait_until(lambda: feed.servers[4].status()["broadcaster"] in ("s3", "s4", "s5"))
-        assert publish(feed, feed.servers[4], 1) == receipt
-        publish(feed, feed.servers[3], 2)
+        assert publish(feed, feed.servers[4], run, 1) == receipt
+        publish(feed, feed.servers[3], run, 2)
         assert wait_for_volume(daemon, 2)["lineage"] == feed.servers[3].status()["lineage"] > lineage
 
 
@@ -82,8 +86,9 @@ def test_moving_to_a_second_site(feed, tmp_path):
         (bundle / "server.toml").write_text(re.sub(r"127\.0\.1\.", "127.0.2.", server.config.read_text()))
     site = Feed(tmp_path / "site" / "feed")
     with Daemon(feed, tmp_path / "state") as daemon:
-        publish(feed, feed.servers[0], 1)
-        publish(feed, feed.servers[1], 2)
+        run = open_run(desk(feed, feed.servers[0]))
+        publish(feed, feed.servers[0], run, 1)
+        publish(feed, feed.servers[1], run, 2)
         lineage = wait_for_volume(daemon, 2)["lineage"]
         kestrel("backup", "--config", feed.servers[0].config, tmp_path / "move.backup")
         stop(feed.servers)
@@ -92,7 +97,7 @@ def test_moving_to_a_second_site(feed, tmp_path):
         try:
             site.start()
             wait_until(lambda: wait_for_volume(daemon, 2)["lineage"] > lineage, "the second site's air")
-            publish(feed, site.servers[2], 1)
+            publish(feed, site.servers[2], open_run(desk(feed, site.servers[2])), 1)
             wait_for_volume(daemon, 1)
         finally:
             site.kill()

@@ -11,7 +11,7 @@ import pytest
 import redis
 
 from harness import DEADLINE_S, kestrel, wait_until
-from server_rig import edit_settings, members, send_batch, standbys, wait_for_successor
+from server_rig import edit_settings, members, open_run, send_batch, standbys, wait_for_successor
 
 TWO_PUBLISHERS = ("--publisher", "kept", "--publisher", "gone")
 
@@ -101,9 +101,10 @@ def test_rights_change_on_an_open_connection_to_a_standby(make_feed):
 def test_a_retry_under_narrower_rights_is_told_that_its_number_has_committed(make_feed, number_first):
     feed = make_feed(*TWO_PUBLISHERS, servers=3)
     server = standbys(feed)[0]
+    run = open_run(client(feed, server, "kept"))
 
     def send(number, field):
-        commands = [("KESTREL.BATCH", "quotes", number), ("HSET", "K0001", field, number)]
+        commands = [("KESTREL.BATCH", run, number), ("HSET", "K0001", field, number)]
         batch = client(feed, server, "kept").pipeline()
         for command in commands if number_first else reversed(commands):
             batch.execute_command(*command)
@@ -438,15 +439,16 @@ def test_a_restore_gives_back_no_rights_that_were_exchanged_for_others(
     wait_until(lambda: may_write("K0001", "bid"), "the new rights")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Receipts are kept by the publisher's name")
 def test_a_batch_applies_once_though_its_publisher_is_renamed_before_the_retry(make_feed):
     feed = make_feed(*TWO_PUBLISHERS)
     (server,), secret = feed.servers, credential(feed, "kept")
-    send_batch(client(feed, server, "kept"), "run", 1, "K0001", 1)
+    run = open_run(client(feed, server, "kept"))
+    send_batch(client(feed, server, "kept"), run, 1, "K0001", 1)
     client(feed, server, "gone").hset("K0001", "volume", 2)
     edit_settings(server, r'^name = "kept"', 'name = "renamed"')
     reload(server)
-    send_batch(server.redis(username="renamed", password=secret), "run", 1, "K0001", 1)
+    with contextlib.suppress(redis.ResponseError):
+        send_batch(server.redis(username="renamed", password=secret), run, 1, "K0001", 1)
     assert client(feed, server, "gone").hget("K0001", "volume") == "2"
 
 

@@ -56,9 +56,10 @@ def test_a_bad_command_spoils_its_whole_batch(feed):
 
 def test_a_numbered_batch_applies_once(feed):
     client = feed.redis()
+    run = client.execute_command("KESTREL.OPEN")
 
     def send(sequence, volume):
-        batch = client.pipeline().execute_command("KESTREL.BATCH", "once", sequence)
+        batch = client.pipeline().execute_command("KESTREL.BATCH", run, sequence)
         return batch.hset("once", "volume", volume).hget("once", "volume").execute()
 
     first = send(1, 10)

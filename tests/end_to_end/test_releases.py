@@ -15,8 +15,6 @@ from terminal_daemon import Daemon
 from test_private_log import PEER_CALLS, SUPERVISOR, certificate_of
 
 RELEASES = sorted((ROOT / "tests" / "releases").iterdir())
-# Log entries of format 4 and a server's state of format 3, which only builds between two releases wrote.
-BEFORE_DIGESTS = ROOT / "tests" / "end_to_end" / "before_digests"
 
 
 @pytest.fixture(params=RELEASES, ids=lambda release: release.name)
@@ -80,7 +78,7 @@ def test_a_saved_cache_is_never_taken_as_current_and_answers_are_right(stored):
     assert [record["values"] for record in answer["records"]] == [None, {"bid": "9.75"}, {"bid": "900.00"}]
 
 
-@pytest.mark.parametrize("release", [*RELEASES, BEFORE_DIGESTS], ids=lambda release: release.name)
+@pytest.mark.parametrize("release", RELEASES, ids=lambda release: release.name)
 def test_three_servers_and_a_terminal_upgrade_by_a_full_stop(release, tmp_path):
     place = tmp_path / "cluster"
     shutil.unpack_archive(release / "cluster.tar.xz", place)
@@ -88,9 +86,9 @@ def test_three_servers_and_a_terminal_upgrade_by_a_full_stop(release, tmp_path):
     try:
         feed.start()
         lineage = feed.servers[0].status()["lineage"]
-        receipt = json.loads((place / "receipt.json").read_text())
-        for server in feed.servers:  # The receipt has no digest, so any commands pass for a repeat.
-            assert send_batch(server.redis(), "desk", 1, "K0001", -1) == receipt
+        for server in feed.servers:  # It may be from a publisher that has started again.
+            with pytest.raises(redis.ResponseError, match="^NORUN a self-chosen name cannot start again"):
+                send_batch(server.redis(), "desk", 1, "K0001", 1)
         for server in feed.servers:
             assert server.stop() == 0
             feed.start()
@@ -135,9 +133,9 @@ def test_the_calls_of_earlier_releases_servers_are_refused(feed):
         (PEER_CALLS, "kestrel.peer.v{}.Peer/Ask"),
         (SUPERVISOR, "kestrel.supervision.v{}.Supervision/Ask"),
     ):
-        for earlier in (1, 2, 3, 4):
+        for earlier in (1, 2, 3, 4, 5):
             assert grpc_status(feed.servers[0], offset, method.format(earlier)) == unimplemented
-        assert grpc_status(feed.servers[0], offset, method.format(5)) != unimplemented
+        assert grpc_status(feed.servers[0], offset, method.format(6)) != unimplemented
 
 
 def test_status_names_a_server_that_does_not_know_this_releases_calls(feed):

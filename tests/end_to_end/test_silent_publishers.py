@@ -9,8 +9,7 @@ import pytest
 import redis
 
 from harness import kestrel as command, wait_until
-from server_rig import edit_settings, send_batch, standbys
-from test_reused_numbers import answered
+from server_rig import answered, edit_settings, open_run, send_batch, standbys
 
 RIGHTS = {
     "keys": 'key_prefixes = ["K01"]',
@@ -79,9 +78,9 @@ def test_a_stuck_publisher_that_still_pings_is_named(make_feed):
 
 
 REFUSED_FOR_GOOD = {
-    "a bad value": ("run", 2, "K0001", "N/A"),
-    "a hole": ("run", 500, "K0001", 2),
-    "a used number": ("run", 1, "K0001", 2),
+    "a bad value": (2, "K0001", "N/A"),
+    "a hole": (500, "K0001", 2),
+    "a used number": (1, "K0001", 2),
 }
 
 
@@ -93,7 +92,8 @@ def test_a_publisher_whose_writes_are_all_refused_for_good_is_named_until_one_co
     broadcaster = feed.start().broadcaster()
     for server in (broadcaster, standbys(feed)[0]):
         client = server.redis(username="quotes", password=publisher["credential"])
-        answered(lambda: send_batch(client, "run", 1, "K0001", 1))
+        run = open_run(client)
+        answered(lambda: send_batch(client, run, 1, "K0001", 1))
         for why, batch in REFUSED_FOR_GOOD.items():
 
             def silent_after(send):
@@ -102,7 +102,7 @@ def test_a_publisher_whose_writes_are_all_refused_for_good_is_named_until_one_co
                 return wait_until(server.status)["silent_publishers"]
 
             wait_until(lambda: not silent_after(lambda: client.hset("K0002", "volume", 1)), "a sign of life")
-            wait_until(lambda: silent_after(lambda: send_batch(client, *batch)), f"its name after {why}")
+            wait_until(lambda: silent_after(lambda: send_batch(client, run, *batch)), f"its name after {why}")
 
 
 def test_a_load_is_a_sign_of_life_though_it_changes_nothing_but_not_if_it_is_refused(make_feed, tmp_path):
@@ -135,12 +135,13 @@ def feed_with_a_deadline(make_feed, servers):
 
 def test_refused_writes_that_take_the_servers_in_turn_are_no_sign_of_life(make_feed):
     feed, clients = feed_with_a_deadline(make_feed, servers=3)
-    answered(lambda: send_batch(clients[0], "run", 1, "K0001", 1))
+    run = open_run(clients[0])
+    answered(lambda: send_batch(clients[0], run, 1, "K0001", 1))
     turns = itertools.cycle(clients)
 
     def silent_after_a_refusal():
         with pytest.raises(redis.ResponseError):
-            send_batch(next(turns), "run", 500, "K0001", 2)
+            send_batch(next(turns), run, 500, "K0001", 2)
         time.sleep(0.5)
         return wait_until(feed.servers[0].status)["silent_publishers"]
 
@@ -150,14 +151,14 @@ def test_refused_writes_that_take_the_servers_in_turn_are_no_sign_of_life(make_f
 @pytest.mark.parametrize("drops_a_bad_batch", [False, True])
 def test_an_empty_batch_is_no_sign_of_life(make_feed, drops_a_bad_batch):
     feed, (client,) = feed_with_a_deadline(make_feed, servers=1)
-    numbers = itertools.count(1)
+    run, numbers = open_run(client), itertools.count(1)
 
     def silent_after_an_empty_batch():
         number = next(numbers)
         if drops_a_bad_batch:
             with pytest.raises(redis.ResponseError):
-                send_batch(client, "run", number, "K0001", "N/A")
-        answered(lambda: client.pipeline().execute_command("KESTREL.BATCH", "run", number).execute())
+                send_batch(client, run, number, "K0001", "N/A")
+        answered(lambda: client.pipeline().execute_command("KESTREL.BATCH", run, number).execute())
         return wait_until(feed.servers[0].status)["silent_publishers"]
 
     wait_until(lambda: all(silent_after_an_empty_batch() for _ in range(6)), "its name to stay")
@@ -179,25 +180,27 @@ def test_a_load_of_a_file_with_no_records_is_no_sign_of_life(make_feed, tmp_path
 
 def test_a_repeat_between_refused_writes_is_no_sign_of_life(make_feed):
     feed, clients = feed_with_a_deadline(make_feed, servers=3)
+    run = open_run(clients[0])
     for number in (1, 2):
-        answered(lambda n=number: send_batch(clients[0], "run", n, "K0001", n))
+        answered(lambda n=number: send_batch(clients[0], run, n, "K0001", n))
 
-    def silent_after_a_restart_under_the_old_name():
+    def silent_after_a_repeat_and_a_conflict():
         for client in clients:
-            answered(lambda c=client: send_batch(c, "run", 1, "K0001", 1))
+            answered(lambda c=client: send_batch(c, run, 1, "K0001", 1))
             with pytest.raises(redis.ResponseError):
-                send_batch(client, "run", 2, "K0001", 99)
+                send_batch(client, run, 2, "K0001", 99)
         return wait_until(feed.servers[0].status)["silent_publishers"]
 
-    wait_until(lambda: all(silent_after_a_restart_under_the_old_name() for _ in range(6)), "its name to stay")
+    wait_until(lambda: all(silent_after_a_repeat_and_a_conflict() for _ in range(6)), "its name to stay")
 
 
 def test_repeats_alone_are_no_sign_of_life(make_feed):
     feed, clients = feed_with_a_deadline(make_feed, servers=3)
+    run = open_run(clients[0])
 
     def silent_after(number):
         for client in clients:
-            answered(lambda c=client: send_batch(c, "run", number, "K0001", 1))
+            answered(lambda c=client: send_batch(c, run, number, "K0001", 1))
         return wait_until(feed.servers[0].status)["silent_publishers"]
 
     wait_until(lambda: all(silent_after(1) for _ in range(6)), "its name to stay")

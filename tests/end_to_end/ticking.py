@@ -17,7 +17,7 @@ class Ticker(Publisher):
 
     def send(self, client, sequence):
         batch = client.pipeline()
-        batch.execute_command("KESTREL.BATCH", self.name, sequence)
+        batch.execute_command("KESTREL.BATCH", self.run_id, sequence)
         for key in (self.key(sequence), *TICKING_KEYS):
             batch.hset(key, "volume", sequence)
         return batch.execute()[:2]

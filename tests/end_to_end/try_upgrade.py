@@ -24,8 +24,8 @@ from server_rig import checkpoint_every_second
 from terminal_daemon import Daemon
 from ticking import Ticker, watching_ticks
 
-COMMITS = {"0.1.0": "a97ffdc", "0.2.0": "b12fc83", "0.3.0": "e6cc970"}
-SAME_AIR = {"0.3.0"}
+COMMITS = {"0.1.0": "a97ffdc", "0.2.0": "b12fc83", "0.3.0": "e6cc970", "0.4.0": "04a0652c"}
+SAME_AIR = {"0.3.0", "0.4.0"}
 
 
 def built_tree(release):
@@ -104,7 +104,7 @@ def upgrade(feed, place, old, same_air):
     ticks = []
     with contextlib.ExitStack() as old_terminal:
         with using(old):
-            publisher = Ticker(feed.start().servers)
+            publisher = Ticker(feed.start().servers, run_id="desk")
             publisher.advance()
             daemon = old_terminal.enter_context(Daemon(feed, place / "state"))
             old_terminal.enter_context(watching_ticks(daemon, ticks))
@@ -125,7 +125,7 @@ def upgrade(feed, place, old, same_air):
     assert list((place / "state").glob("*.floor"))
     with Daemon(feed, place / "state") as daemon, watching_ticks(daemon, ticks):
         publisher.advance(100)
-        publisher.check(feed.servers[0], first_has_digest=False)
+        publisher.check(feed.servers[0])
         after = read_published(daemon, publisher)
         assert not [warning for warning in daemon.call("/v1/status")[1]["warnings"] if "saved" in warning]
     assert after["lineage"] > before["lineage"] and after["version"] > before["version"]

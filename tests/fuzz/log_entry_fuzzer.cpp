@@ -8,7 +8,7 @@ namespace kestrel::fuzz {
 std::vector<Bytes> seeds() {
   const Bytes receipt =
       sequencer::encode_receipt({resp::Receipt::Status::kAcknowledged, "", 5, 1, {{1, {"A", 2}}, {3}}});
-  const sequencer::RetryKey key{"desk", 1};
+  const sequencer::RetryKey key{{7, "desk"}, 1};
   sequencer::RetryTable table;
   table.remember(key, receipt);
   std::vector<Bytes> inputs = {{0}, {1}, {2}};
@@ -34,7 +34,7 @@ void try_input(ByteView input) {
   } else if (kind == 1) {
     sequencer::decode_receipt(in.rest());
   } else {
-    static_cast<void>(sequencer::RetryTable::read(in).receipt({"desk", 1}));
+    static_cast<void>(sequencer::RetryTable::read(in).receipt({{7, "desk"}, 1}));
   }
 }
 

@@ -28,7 +28,8 @@ std::vector<Bytes> seeds() {
   for (const std::string_view text :
        {"*6\r\n$4\r\nHSET\r\n$1\r\na\r\n$3\r\nbid\r\n$6\r\n1.5e+1\r\n$4\r\nblob\r\n$2\r\n0a\r\n*2\r\n$"
         "7\r\nHGETALL\r\n$1\r\na\r\n",
-        "HELLO 3\r\nMULTI\r\nKESTREL.BATCH desk 1\r\nHMSET b name \"x\\x41\" bid ''\r\nHDEL b bid\r\nDEL a "
+        "HELLO 3\r\nKESTREL.OPEN\r\nMULTI\r\nKESTREL.BATCH desk 1\r\nHMSET b name \"x\\x41\" bid ''\r\nHDEL "
+        "b bid\r\nDEL a "
         "b\r\nEXEC\r\n",
         "HSET c bid -2\nSCAN 0 MATCH [a-c]* COUNT 5\nHMGET c bid name\nEXISTS c\nHGET c symbol\nDBSIZE\n",
         "AUTH u p\nCLIENT SETNAME x\nCOMMAND DOCS\nINFO\nSELECT 0\nECHO a\nPING\nMULTI\nDISCARD\nQUIT\n"}) {

@@ -1,7 +1,5 @@
 #include "lab/bench/publisher/publisher.h"
 
-#include <fmt/format.h>
-
 #include <set>
 #include <thread>
 
@@ -41,7 +39,7 @@ Publisher::Publisher(PublisherSettings settings, UnacknowledgedBatches::Recorder
     : settings_(std::move(settings)),
       updates_(settings_.workload),
       next_(updates_.next()),
-      outbox_(fmt::format("lab-{:x}", recording::now().time_since_epoch().count()), std::move(record)),
+      outbox_(std::move(record)),
       connection_(settings_.servers.at(0)) {
   const workload::Layout layout(settings_.workload);
   key_field_ = layout.name_of(layout.key_field());
@@ -90,7 +88,21 @@ std::vector<std::string> Publisher::changed_keys() const {
   return {keys.begin(), keys.end()};
 }
 
+void Publisher::open_run() {
+  connection_.queue("KESTREL.OPEN\r\n");
+  bool answered = false;
+  const auto take = [&](const redisReply& reply) {
+    answered = true;
+    if (reply.type == REDIS_REPLY_STRING) outbox_.open(std::string(text_of(reply)));
+  };
+  for (const recording::Time deadline = recording::now() + kReplyDeadline;
+       !answered && recording::now() < deadline && connection_.exchange(20ms, take);) {
+  }
+  if (!outbox_.is_open()) move_to_next_server();
+}
+
 void Publisher::exchange(Duration timeout) {
+  if (!outbox_.is_open()) return open_run();
   if (!outbox_.awaits_reply()) last_news_ = recording::now();
   connection_.queue(outbox_.take_unsent(recording::now()));
   const bool open = connection_.exchange(timeout, [this](const redisReply& reply) { take_reply(reply); });

@@ -31,6 +31,7 @@ class Publisher {
  private:
   void take_due_batches();
   void note_change(std::string_view key);
+  void open_run();
   void exchange(Duration timeout);
   void take_reply(const redisReply& reply);
   void move_to_next_server();

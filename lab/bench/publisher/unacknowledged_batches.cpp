@@ -28,7 +28,7 @@ std::string UnacknowledgedBatches::take_unsent(recording::Time at) {
     Entry& entry = batches_[sent_];
     if (entry.batch.sent == recording::Time()) entry.batch.sent = at;
     append_command(text, {"MULTI"});
-    append_command(text, {"KESTREL.BATCH", publisher_, std::to_string(oldest_sequence_ + sent_)});
+    append_command(text, {"KESTREL.BATCH", run_, std::to_string(oldest_sequence_ + sent_)});
     text += entry.commands;
     append_command(text, {"EXEC"});
   }

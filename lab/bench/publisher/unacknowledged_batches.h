@@ -15,9 +15,11 @@ class UnacknowledgedBatches {
  public:
   using Recorder = std::function<void(const recording::BatchEnded&)>;
 
-  UnacknowledgedBatches(std::string publisher, Recorder record)
-      : publisher_(std::move(publisher)), record_(std::move(record)) {}
+  explicit UnacknowledgedBatches(Recorder record) : record_(std::move(record)) {}
 
+  /// Takes the reply to KESTREL.OPEN, which must come before any batch is sent.
+  void open(std::string run) { run_ = std::move(run); }
+  [[nodiscard]] bool is_open() const { return !run_.empty(); }
   [[nodiscard]] bool empty() const { return batches_.empty(); }
   [[nodiscard]] bool full() const;
   [[nodiscard]] bool awaits_reply() const { return answered_ < sent_; }
@@ -51,7 +53,7 @@ class UnacknowledgedBatches {
   void give_up_old_batches(recording::Time at);
   void end(Entry& entry, recording::BatchEnded::Outcome outcome, recording::Time at);
 
-  std::string publisher_;
+  std::string run_;
   Recorder record_;
   std::deque<Entry> batches_;
   std::size_t bytes_ = 0;

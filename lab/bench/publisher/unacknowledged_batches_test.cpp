@@ -36,7 +36,7 @@ class OutboxTest : public testing::Test {
   recording::Time time{1s};
   std::vector<Outcome> outcomes;
   UnacknowledgedBatches outbox{
-      "p", [this](const recording::BatchEnded& batch) { outcomes.push_back(batch.outcome); }};
+      [this](const recording::BatchEnded& batch) { outcomes.push_back(batch.outcome); }};
 };
 
 TEST_F(OutboxTest, SendsAYoungRefusedBatchAgain) {

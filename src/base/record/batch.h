@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/record/load_step.h"
+#include "base/record/publisher_id.h"
 #include "base/record/value.h"
 
 namespace kestrel {
@@ -37,19 +38,27 @@ constexpr bool known_to_differ(BatchDigest left, BatchDigest right) {
   return left != 0 && right != 0 && left != right;
 }
 
+/// The second word of the error for a batch that may pass in smaller parts.
+inline constexpr std::string_view kTooLargeCode = "TOOLARGE";
+
+inline std::string too_large(const std::string& reason) {
+  return std::string(kTooLargeCode) + " " + reason + ": split it";
+}
+
 /// Commands that commit together or not at all.
 struct Batch {
   std::string publisher;  ///< The authenticated name. Empty on a feed without credentials.
-  /// The two arguments of KESTREL.BATCH, which make a retry apply once.
+  /// The run and the number that KESTREL.BATCH gave, which make a retry apply once.
   std::optional<std::pair<std::string, std::uint64_t>> sequence;
   std::vector<Command> commands;
   std::vector<LoadStep> load_steps;
   std::vector<KeyClaim> claims;
-  bool follows_zero = false;  ///< Its connection has sent number 0 of its name, so it cannot be the first.
+  bool opens_run = false;  ///< It is KESTREL.OPEN, and has no commands.
   /// The server that took it has refused it, and only asks whether an earlier try of its number committed.
   bool spoilt = false;
-  BatchDigest digest = 0;         ///< Tells a retry from another batch under the same number.
-  BatchDigest digest_before = 0;  ///< That of the number before, if its connection sent that just before it.
+  BatchDigest digest = 0;          ///< Tells a retry from another batch under the same number.
+  BatchDigest digest_before = 0;   ///< That of the number before, if its connection sent that just before it.
+  bool counts_from_start = false;  ///< Its connection has just sent every number from 1 up to it.
   // By the local clock of the server that took the batch.
   Instant received;       ///< When it reached that machine, so it was sent no later.
   Instant open_until;     ///< Its publisher had certainly not closed its connection by then.
@@ -59,6 +68,7 @@ struct Batch {
   std::uint64_t credential = 0;  ///< The fingerprint of the publisher's. Zero on a feed without credentials.
   std::uint64_t rights = 0;      ///< A digest of the rights that it was checked against.
   std::string utc_offset;        ///< The feed's remembered one, if a time in ISO 8601 was read with it.
+  PublisherId publisher_id = kAnonymous;  ///< Whose runs it may name.
 };
 
 }  // namespace record

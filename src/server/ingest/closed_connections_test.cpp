@@ -186,6 +186,7 @@ TEST_F(ClosedConnection, NorANumberedOneThoughARepeatGetsItsFirstReply) {
   const auto numbered = [](std::uint64_t number) {
     return Batch{.sequence = {{"run", number}}, .commands = {set_bid("A", 2)}};
   };
+  retries.remember({{kAnonymous, "run"}}, {});
   Link& old = connect(1);
   send(old, numbered(1));
   pass(100ms);

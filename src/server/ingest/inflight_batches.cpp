@@ -112,6 +112,7 @@ void InflightBatches::settle(const sequencer::Outcome& outcome, Version version,
   const auto open = open_.find(outcome.ticket);
   if (open == open_.end()) return;
   resp::Receipt receipt = sequencer::decode_receipt(outcome.receipt);
+  if (outcome.remember && open->second.submission.batch->opens_run) receipt.run = outcome.remember->run.id;
   // A number that is out of turn is told which is next, and so that the one before it has committed.
   const bool out_of_turn = receipt.status == Status::kRejected && open->second.submission.batch->sequence;
   if (!claims_commit(receipt) && !out_of_turn) {
@@ -135,6 +136,7 @@ void InflightBatches::heard(Lineage lineage, const sequencer::DeliveryWatermark&
     }
     unheard_.erase(unheard_.begin());
   }
+  refuse_behind_unknown(replies);
 }
 
 void InflightBatches::expire(Instant now, Replies& replies) {
@@ -148,6 +150,7 @@ void InflightBatches::expire(Instant now, Replies& replies) {
     if (late) give_up(at.second, replies);
     return late;
   });
+  refuse_behind_unknown(replies);
 }
 
 void InflightBatches::give_up(const Unheard& batch, Replies& replies) {
@@ -158,10 +161,14 @@ void InflightBatches::give_up(const Unheard& batch, Replies& replies) {
 void InflightBatches::give_up(std::uint64_t stream, Done done, const char* reason, Replies& replies) {
   replies.emplace_back(std::move(done), sequencer::refusal(Status::kUnknown, reason));
   const auto found = streams_.find(stream);
-  if (found == streams_.end() || std::exchange(found->second.broken, true)) return;
+  if (found != streams_.end() && !std::exchange(found->second.broken, true)) newly_broken_ = true;
+}
+
+void InflightBatches::refuse_behind_unknown(Replies& replies) {
+  if (!std::exchange(newly_broken_, false)) return;
   for (auto next = open_.upper_bound(offered_); next != open_.end();) {
     const auto held = next++;
-    if (held->second.submission.stream == stream)
+    if (streams_.at(held->second.submission.stream).broken)
       replies.emplace_back(close(held), sequencer::refusal(Status::kTryAgain, kBroken));
   }
 }

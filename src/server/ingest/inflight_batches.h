@@ -78,6 +78,8 @@ class InflightBatches {
   void give_up(std::uint64_t stream, Done done, const char* reason, Replies& replies);
   /// The same for one whose reply waited for the air in vain, unless that was a refusal.
   void give_up(const Unheard& batch, Replies& replies);
+  /// Refuses the held batches of the streams that have been given up, in one pass for any number of those.
+  void refuse_behind_unknown(Replies& replies);
   /// Refuses those of the batches that no epoch holds which may wait no longer.
   void refuse_held(Instant now, Replies& replies);
   void settle(const sequencer::Outcome& outcome, Version version, Replies& replies);
@@ -94,6 +96,7 @@ class InflightBatches {
   std::optional<Instant> last_entry_;  ///< None if its epoch is known to have ended.
   Instant made_;                       ///< The last request.
   bool word_due_ = false;              ///< A request is to be made even if it has no batch.
+  bool newly_broken_ = false;          ///< A stream has been given up, and may still have held batches.
   std::size_t weight_ = 0;
   std::uint64_t lapses_ = 0;
   ReplayMeter replay_;

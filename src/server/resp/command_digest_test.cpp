@@ -79,5 +79,12 @@ TEST_F(CommandDigestTest, ABatchCarriesThatOfTheNumberJustBeforeItOnItsConnectio
   EXPECT_EQ(sent("KESTREL.BATCH p 2\nDEL c").digest_before, 0) << "so a retry is not refused for ever";
 }
 
+TEST_F(CommandDigestTest, ABatchSaysWhetherItsConnectionHasCountedUpToItFromTheStart) {
+  for (const char* number : {"1", "2", "3"})
+    EXPECT_TRUE(sent(std::string("KESTREL.BATCH p ") + number).counts_from_start) << number;
+  for (const char* number : {"q 2", "q 3", "p 3", "p 4"})
+    EXPECT_FALSE(sent(std::string("KESTREL.BATCH ") + number).counts_from_start) << number;
+}
+
 }  // namespace
 }  // namespace kestrel::resp

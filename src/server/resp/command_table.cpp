@@ -16,6 +16,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"multi", Verb::kMulti, kTransaction, 1, 0, "Start an atomic batch"},
     {"exec", Verb::kExec, kTransaction, 1, 0, "Commit the batch"},
     {"kestrel.batch", Verb::kBatch, kWrite, 3, 0, "Number the batch, so that a retry applies once"},
+    {"kestrel.open", Verb::kOpen, kWrite, 1, 0, "Open a run of numbered batches, and give its id"},
     {"hmset", Verb::kHmset, kWrite, -4, 1, "Set fields of a record"},
     {"hdel", Verb::kHdel, kWrite, -3, 1, "Clear fields of a record"},
     {"del", Verb::kDel, kWrite, -2, -1, "Delist keys"},

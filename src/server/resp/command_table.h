@@ -17,6 +17,7 @@ enum class Verb : std::uint8_t {
   kExists,
   kScan,
   kDbsize,
+  kOpen,
   kBatch,
   kLoad,
   kLoads,
@@ -38,7 +39,7 @@ enum class Verb : std::uint8_t {
 
 struct CommandSpec {
   enum class Role : std::uint8_t {
-    kWrite,        ///< Changes records, or numbers the batch that does.
+    kWrite,        ///< Changes records, or numbers the batches that do.
     kRead,         ///< Reads records by key.
     kSurvey,       ///< Reads the store as a whole.
     kTransaction,  ///< Starts or ends a MULTI.

@@ -24,12 +24,15 @@ struct Receipt {
   std::uint32_t position = 0;          ///< Among the batches of that version, from 0.
   std::vector<CommandResult> results;  ///< One for each command.
   std::string code;                    ///< For kRejected, the error's first word if it is not ERR.
+  std::string run;                     ///< The id that a KESTREL.OPEN was given.
 };
 
 /// The code for a repeat of a batch that committed so long ago that its receipt is gone.
 inline constexpr std::string_view kCommittedCode = "COMMITTED";
 /// The code for a batch whose number has committed with other commands.
 inline constexpr std::string_view kConflictCode = "CONFLICT";
+/// The code for a batch whose run the feed does not know, and so cannot tell from a repeat.
+inline constexpr std::string_view kNoRunCode = "NORUN";
 
 inline constexpr std::string_view kOutOfTouch = "the server was out of touch while the write waited";
 inline constexpr std::string_view kOffsetChanged = "the feed's utc_offset changed while the write waited";

@@ -197,17 +197,6 @@ std::string list_notes(const loads::LoadState& state) {
 
 }  // namespace
 
-void refuse_earlier_loader(std::string_view batch_name) {
-  constexpr std::string_view kStart = "load-";
-  constexpr std::size_t kTagDigits = 16;
-  if (batch_name.size() != kStart.size() + kTagDigits || !batch_name.starts_with(kStart) ||
-      batch_name.find_first_not_of("0123456789abcdef", kStart.size()) != std::string_view::npos)
-    return;
-  throw InputError(
-      "this batch is named as by `kestrel load` of an earlier release: upgrade it to the servers' release, "
-      "or name the batch otherwise");
-}
-
 void add_load_command(Work& work, Words words, const PublisherAccount& account) {
   if (const std::optional<KeyClaim::Kind> kind = kind_of_claim(words[1])) {
     KeyClaim& claim = work.batch.claims.emplace_back(parse_claim(*kind, words));

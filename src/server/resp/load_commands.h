@@ -22,8 +22,4 @@ using LoadSurvey = std::function<std::string(const loads::LoadState&)>;
 LoadSurvey load_survey(Verb verb, Words words, const PublisherAccount& account,
                        const Accounts::List& accounts);
 
-/// Throws InputError if only `kestrel load` of an earlier release names its batches so. It would delete
-/// others' keys, or list keys that never expire.
-void refuse_earlier_loader(std::string_view batch_name);
-
 }  // namespace kestrel::resp

@@ -199,7 +199,6 @@ void Session::run(Words words) {
   // Client libraries send a bare PING by themselves, whatever has become of the publisher's source.
   if (spec.verb == Verb::kPing && words.size() == 2 && is_named(words[1], "alive"))
     shared_.feed.heard_from(client_.account()->name, arrival_.last);
-  if (spec.verb == Verb::kBatch) zero_starts_.note(client_.account()->name, words);
   if (spec.verb == Verb::kSchema && schema_ && schema_state_ != CatchUp::State::kCurrent)
     return await_schema(words);
   if (spec.role == Role::kTransaction) return control_transaction(spec.verb);
@@ -225,9 +224,6 @@ void Session::add(Work work) {
   if ((outdated_ || given_up_) && work.writes())
     return reply_error(temporary_refusal(work.effect, given_up_ ? kClosedMeanwhile : kOutOfTouch));
   if (work.writes() && !work.batch.spoilt) shared_.feed.offered_write(writer_of(work.batch), arrival_.last);
-  const auto& sequence = work.batch.sequence;
-  work.batch.follows_zero =
-      sequence && sequence->second == 1 && zero_starts_.has(work.batch.publisher, sequence->first);
   work.batch.received = arrival_.received;
   work.batch.open_until = arrival_.open_until;
   work.batch.round_trip = arrival_.round_trip;
@@ -235,7 +231,8 @@ void Session::add(Work work) {
 }
 
 void Session::queue(const CommandSpec& spec, Words words) {
-  if (spec.role == Role::kLogin || spec.role == Role::kSurvey || spec.verb == Verb::kClient) {
+  if (spec.role == Role::kLogin || spec.role == Role::kSurvey || spec.verb == Verb::kClient ||
+      spec.verb == Verb::kOpen) {
     throw InputError(fmt::format("'{}' is not allowed inside MULTI", spec.name));
   }
   Transaction& open = transaction_.value();
@@ -279,7 +276,7 @@ void Session::control_transaction(Verb verb) {
   if (closed.refusal == kAborted) keep_only_number(closed.work);
   if (Batch& batch = closed.work.batch; batch.sequence) {
     batch.digest = closed.digest.value();
-    batch.digest_before = latest_tries_.follow_with(batch);
+    latest_tries_.follow_with(batch);
   }
   if (!closed.postponed.empty()) return reply_error(temporary_refusal(closed.effect, closed.postponed));
   if (!closed.refusal.empty()) closed.work.spoil(std::move(closed.refusal));
@@ -291,8 +288,10 @@ Work Session::new_work(bool transaction) const {
   return {.schema = schema_,
           .protocol = client_.protocol(),
           .transaction = transaction,
-          .batch = {
-              .publisher = account.name, .credential = account.fingerprint, .rights = account.rights_digest}};
+          .batch = {.publisher = account.name,
+                    .credential = account.fingerprint,
+                    .rights = account.rights_digest,
+                    .publisher_id = first_id_of(account.name)}};
 }
 
 void Session::keep_only_number(Work& work) const {

@@ -6,7 +6,6 @@
 #include "server/resp/command_digest.h"
 #include "server/resp/latest_tries.h"
 #include "server/resp/pipeline.h"
-#include "server/resp/zero_starts.h"
 
 namespace kestrel::resp {
 
@@ -85,7 +84,6 @@ class Session {
   CatchUp::State schema_state_ = CatchUp::State::kUnasked;  ///< As it was before `schema_` was taken.
   Words awaiting_schema_;  ///< The parser's last command, if it is to be run again.
   std::optional<Transaction> transaction_;
-  ZeroStarts zero_starts_;
   LatestTries latest_tries_;
   bool starved_ = true;  ///< No whole command is left to run.
   bool ended_ = false;

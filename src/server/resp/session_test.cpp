@@ -177,7 +177,7 @@ TEST_F(Publishing, BusyConnectionsShareTheWindow) {
 
 TEST_F(Publishing, RefusesABatchPastTheLimit) {
   const std::size_t reads = kMaxTransactionBytes / kMaxRecordBytes;
-  EXPECT_THAT(say("MULTI\n" + repeated("HGETALL a\n", reads) + "EXEC\n"), HasSubstr("-ERR a batch may take"));
+  EXPECT_THAT(say("MULTI\n" + repeated("HGETALL a\n", reads) + "EXEC\n"), HasSubstr("-ERR TOOLARGE a batch may take"));
   EXPECT_EQ(shared.buffered_bytes, 0);
 }
 
@@ -266,15 +266,13 @@ TEST_F(Publishing, AConnectionThatEndsHurriesItsWrites) {
   EXPECT_TRUE(feed.hurried);
 }
 
-TEST_F(Publishing, NumberOneSaysWhetherItsConnectionHasSentAZero) {
-  session.receive(
-      "MULTI\nHSET a bid bad\nKESTREL.BATCH p 0\nEXEC\nMULTI\nKESTREL.BATCH p 1\nEXEC\n"
-      "MULTI\nKESTREL.BATCH q 1\nEXEC\n");
-  session.advance();
-  ASSERT_EQ(feed.waiting.size(), 3);
-  EXPECT_TRUE(feed.waiting[0].first.spoilt);
-  EXPECT_TRUE(feed.waiting[1].first.follows_zero);
-  EXPECT_FALSE(feed.waiting[2].first.follows_zero);
+TEST_F(Publishing, ARunIsOpenedByItselfOrInAPipelineButNotInsideMulti) {
+  EXPECT_EQ(say("KESTREL.OPEN\nHSET a bid 1\nKESTREL.OPEN\n"), "$3 1-0 :1 $3 1-2 ");
+  EXPECT_EQ(say("MULTI\nKESTREL.OPEN\nHSET b bid 1\nEXEC\nEXISTS b\n"),
+            "+OK -ERR 'kestrel.open' is not allowed inside MULTI +QUEUED -EXECABORT Transaction discarded "
+            "because of previous errors. :0 ");
+  feed.outcomes = {Receipt::Status::kTryAgain};
+  EXPECT_THAT(say("KESTREL.OPEN\n"), StartsWith("-TRYAGAIN "));
 }
 
 TEST_F(Publishing, AReadThatMightBeTooLargeForABatchStaysOutOfTheStream) {

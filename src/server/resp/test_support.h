@@ -88,7 +88,9 @@ class ManualFeed : public FeedService {
 
   Receipt planned(store::Planner& planner, const Batch& batch, std::uint32_t position) const {
     try {
-      return {Receipt::Status::kAcknowledged, "", store.version() + 1, position, planner.add(batch)};
+      Receipt receipt{Receipt::Status::kAcknowledged, "", store.version() + 1, position, planner.add(batch)};
+      if (batch.opens_run) receipt.run = std::to_string(receipt.version) + "-" + std::to_string(position);
+      return receipt;
     } catch (const InputError& error) {
       return {Receipt::Status::kRejected, error.what()};
     }

@@ -19,7 +19,7 @@ struct ReplyShape {
 enum class Effect : std::uint8_t {
   kNone,     ///< It only reads.
   kPlain,    ///< It may be applied twice.
-  kNumbered  ///< It has a KESTREL.BATCH, so it is applied once.
+  kNumbered  ///< It has a KESTREL.BATCH, so it is applied once, or it only opens another run.
 };
 
 Effect effect_of(const CommandSpec& spec);

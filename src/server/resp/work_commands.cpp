@@ -79,24 +79,28 @@ void choose_fields(Work& work, ReplyShape& shape, Words names) {
 void number_batch(Work& work, Words words) {
   if (!work.transaction) throw InputError("KESTREL.BATCH belongs between MULTI and EXEC");
   if (work.batch.sequence) throw InputError("a transaction has at most one KESTREL.BATCH");
-  if (words[1].empty() || words[1].size() > kMaxNameBytes || !is_utf8(words[1])) {
-    throw InputError(
-        fmt::format("the publisher in KESTREL.BATCH must be 1 to {} bytes of UTF-8", kMaxNameBytes));
-  }
-  refuse_earlier_loader(words[1]);
+  if (words[1].empty() || words[1].size() > kMaxNameBytes)
+    throw InputError("the run in KESTREL.BATCH must be an id from KESTREL.OPEN");
   work.batch.sequence.emplace(words[1], parse_count(words[2], "the sequence"));
+}
+
+void open_run(Work& work) {
+  // More than it weighs at the broadcaster, so that a flood of them waits in its own connection.
+  constexpr std::size_t kBytesForOpening = 8192;
+  work.batch.opens_run = true;
+  work.bytes += kBytesForOpening;
 }
 
 void check_size(const Work& work) {
   if (work.bytes <= kMaxTransactionBytes) return;
-  throw InputError(fmt::format("a batch may take at most {} MiB, counting {} KiB for each key read: split it",
-                               kMaxTransactionBytes / kMebibyte, kMaxRecordBytes / 1024));
+  throw InputError(too_large(fmt::format("a batch may take at most {} MiB, counting {} KiB for each key read",
+                                         kMaxTransactionBytes / kMebibyte, kMaxRecordBytes / 1024)));
 }
 
 }  // namespace
 
 Effect effect_of(const CommandSpec& spec) {
-  if (spec.verb == Verb::kBatch) return Effect::kNumbered;
+  if (spec.verb == Verb::kBatch || spec.verb == Verb::kOpen) return Effect::kNumbered;
   return spec.role == CommandSpec::Role::kWrite ? Effect::kPlain : Effect::kNone;
 }
 
@@ -114,6 +118,7 @@ void add_command(Work& work, const CommandSpec& spec, Words words, const Publish
       spec.last_key < 0 ? words.subspan(1) : words.subspan(1, static_cast<std::size_t>(spec.last_key));
   const Words arguments = words.subspan(1 + keys.size());
   ReplyShape shape{.verb = spec.verb, .commands = static_cast<std::uint32_t>(keys.size())};
+  if (spec.verb == Verb::kOpen) open_run(work);
   if (spec.verb == Verb::kBatch) number_batch(work, words);
   if (spec.verb == Verb::kLoad) add_load_command(work, words, account);
   if (spec.role == CommandSpec::Role::kRead) choose_fields(work, shape, arguments);

@@ -55,6 +55,8 @@ void write_shape(const Work& work, const ReplyShape& shape, const Receipt& recei
       return;
     case Verb::kHgetall:
       return write_record(*work.schema, row, out);
+    case Verb::kOpen:
+      return out.bulk(receipt.run);
     case Verb::kBatch:
       out.array(2);
       out.integer(receipt.version);
@@ -81,7 +83,8 @@ void write_reply(const Work& work, const Receipt& receipt, std::string& text) {
   RespWriter out(text, work.protocol);
   if (receipt.status == Receipt::Status::kTryAgain)
     return out.error(temporary_refusal(work.effect, receipt.reason));
-  const bool number_is_used = receipt.code == kCommittedCode || receipt.code == kConflictCode;
+  const bool number_is_used =
+      receipt.code == kCommittedCode || receipt.code == kConflictCode || receipt.code == kNoRunCode;
   if (!work.refusal.empty() && receipt.status == Receipt::Status::kRejected && !number_is_used)
     return out.error(work.refusal);
   if (receipt.status == Receipt::Status::kRejected)

@@ -27,7 +27,19 @@ void AdmissionQueue::add(ForwardRequest request, Instant now) {
     queue.batches.push_back(
         {.submission = std::move(submission), .arrived = now, .latest = latest, .forwarded = request.made});
   }
-  for (const std::uint64_t stream : request.ended) ended_[{request.origin, stream}] = now;
+  for (const std::uint64_t stream : request.ended) {
+    ended_[{request.origin, stream}] = now;
+    ends_by_age_.emplace_back(now, Connection(request.origin, stream));
+  }
+}
+
+void AdmissionQueue::forget_old_ends(Instant now) {
+  for (; !ends_by_age_.empty() && now - ends_by_age_.front().first > kReceiptDeadline;
+       ends_by_age_.pop_front()) {
+    const auto& [told, connection] = ends_by_age_.front();
+    if (const auto end = ended_.find(connection); end != ended_.end() && end->second == told)
+      ended_.erase(end);
+  }
 }
 
 bool AdmissionQueue::has_ended(const Waiting& batch) const {
@@ -67,7 +79,7 @@ Instant AdmissionQueue::horizon(Instant now) const {
 
 std::vector<Waiting> AdmissionQueue::take(std::size_t room, Instant now, const Test& accept,
                                           const Test& held) {
-  std::erase_if(ended_, [&](const auto& at) { return now - at.second > kReceiptDeadline; });
+  forget_old_ends(now);
   std::erase_if(queues_, [](const auto& at) { return at.second.batches.empty(); });
   const Instant any_order_until = horizon(now);
   const auto finish = [](const PublisherQueue* queue) {

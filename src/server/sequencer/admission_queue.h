@@ -70,6 +70,7 @@ class AdmissionQueue {
     Instant heard;
   };
 
+  void forget_old_ends(Instant now);
   PublisherQueue& queue_for(const Submission& submission);
   /// Batches that were sent until then may go in any order.
   [[nodiscard]] Instant horizon(Instant now) const;
@@ -78,8 +79,9 @@ class AdmissionQueue {
   std::map<OriginId, Origin> origins_;
   std::uint64_t served_ = 0;  ///< Where a queue that was idle starts, so that it has saved up nothing.
   std::size_t weight_ = 0;
-  std::map<Connection, Instant>
-      ended_;  ///< When each was last said to have, for as long as a batch may wait.
+  /// When each was last said to have, for as long as a batch may wait.
+  std::map<Connection, Instant> ended_;
+  std::deque<std::pair<Instant, Connection>> ends_by_age_;
 };
 
 }  // namespace kestrel::sequencer

@@ -24,17 +24,8 @@ resp::Receipt postponement(std::string_view reason) {
 std::optional<resp::Receipt> BatchGate::check(Submission& submission) {
   std::optional<resp::Receipt> refused = check_this_try(submission);
   if (!refused || (refused->status != Status::kRejected && !submission.batch->spoilt)) return refused;
-  // A publisher gives a refused number to its next batch, and may send this one again under another.
-  const std::optional<RetryKey> key = retry_key_of(*submission.batch);
-  if (!key || !retries_.committed(*key)) return refused;
-  if (retries_.conflicts(*key)) return conflict();
-  // Rows are not given again, since they would take room in the log that nothing has admitted.
-  const std::vector<Command>& commands = submission.batch->commands;
-  if (commands.empty() || std::ranges::count(commands, Command::Kind::kRead, &Command::kind) > 0)
-    return already_committed(retries_, *key, "committed on an earlier try, though this one is refused");
-  resp::Receipt first = answer_to_repeat(retries_, *submission.batch).value();
-  drop_unasked_rows(first, *submission.batch);
-  return first;
+  std::optional<resp::Receipt> first = answer_to_refused_repeat(retries_, *submission.batch);
+  return first ? first : refused;
 }
 
 std::optional<resp::Receipt> BatchGate::check_this_try(Submission& submission) {

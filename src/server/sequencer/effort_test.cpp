@@ -155,9 +155,11 @@ TEST_F(BatchEffort, AStreamOfNewKeysIsNotPlannedOverAndOverInEachVersion) {
 }
 
 TEST_F(BatchEffort, RefusalsAfterAHoleAreAllAlikeSoThatTheLogHoldsOne) {
+  retries.remember({{kAnonymous, "run"}}, {});
   const resp::Receipt fifth = answer_to({.sequence = {{"run", 5}}});
   EXPECT_EQ(fifth.status, Status::kRejected);
   EXPECT_EQ(answer_to({.sequence = {{"run", 6}}}).reason, fifth.reason);
+  EXPECT_EQ(answer_to({.sequence = {{"one", 1}}}).reason, answer_to({.sequence = {{"other", 2}}}).reason);
 }
 
 TEST_F(BatchEffort, ANewKeyInEachOfManyFullPagesMovesFewRecords) {

@@ -10,6 +10,7 @@ constexpr std::uint64_t kNewOrigin = 1;
 constexpr std::uint64_t kRemembered = 2;
 constexpr std::uint64_t kSameReceipt = 4;
 constexpr std::uint64_t kHasDigest = 8;
+constexpr std::uint64_t kSelfChosen = 16;
 constexpr std::uint64_t kHasSilentPublishers = 1;
 constexpr std::uint64_t kHasFootprints = 2;
 /// Refusals come in long runs with one reason. A longer receipt is always spelled, so no entry unpacks
@@ -26,11 +27,12 @@ void write_outcomes(Writer& out, const std::vector<Outcome>& outcomes) {
         before != nullptr && before->size() <= kLongestSameReceipt && *before == outcome.receipt;
     const BatchDigest digest = outcome.remember ? outcome.remember->digest : 0;
     out.varint((outcome.origin != origin ? kNewOrigin : 0) | (outcome.remember ? kRemembered : 0) |
-               (same ? kSameReceipt : 0) | (digest != 0 ? kHasDigest : 0));
+               (same ? kSameReceipt : 0) | (digest != 0 ? kHasDigest : 0) |
+               (outcome.remember && outcome.remember->self_chosen ? kSelfChosen : 0));
     if (outcome.origin != origin) out.fixed(outcome.origin);
     out.signed_varint(static_cast<std::int64_t>(outcome.ticket - ticket));
     if (outcome.remember) {
-      out.text(outcome.remember->series);
+      write_run_name(out, outcome.remember->run);
       out.varint(outcome.remember->sequence);
       if (digest != 0) out.fixed(digest);
     }
@@ -41,20 +43,26 @@ void write_outcomes(Writer& out, const std::vector<Outcome>& outcomes) {
   }
 }
 
-std::vector<Outcome> read_outcomes(Reader& in) {
+RetryKey read_retry_key(Reader& in, std::uint8_t format, std::uint64_t flags) {
+  const bool has_runs = format >= 6;
+  return {.run = has_runs ? read_run_name(in) : read_self_chosen_name(in),
+          .sequence = in.varint(),
+          .digest = (flags & kHasDigest) != 0 ? in.fixed<BatchDigest>() : 0,
+          .self_chosen = !has_runs || (flags & kSelfChosen) != 0};
+}
+
+std::vector<Outcome> read_outcomes(Reader& in, std::uint8_t format) {
   std::vector<Outcome> outcomes;
   OriginId origin = 0;
   Ticket ticket = 0;
   std::optional<ByteView> receipt;
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
-    const std::uint64_t flags = in.bounded(kNewOrigin | kRemembered | kSameReceipt | kHasDigest);
+    const std::uint64_t flags =
+        in.bounded(kNewOrigin | kRemembered | kSameReceipt | kHasDigest | kSelfChosen);
     if ((flags & kNewOrigin) != 0) origin = in.fixed<OriginId>();
     ticket += static_cast<Ticket>(in.signed_varint());
     Outcome& outcome = outcomes.emplace_back(Outcome{.origin = origin, .ticket = ticket});
-    if ((flags & kRemembered) != 0) {
-      outcome.remember = RetryKey{std::string(in.text()), in.varint()};
-      if ((flags & kHasDigest) != 0) outcome.remember->digest = in.fixed<BatchDigest>();
-    }
+    if ((flags & kRemembered) != 0) outcome.remember = read_retry_key(in, format, flags);
     if ((flags & kSameReceipt) == 0) {
       receipt = in.sized();
     } else if (!receipt || receipt->size() > kLongestSameReceipt) {
@@ -143,7 +151,7 @@ Entry decode_entry(ByteView bytes) {
   entry.watermark = read_watermark(in, format >= 4);
   if (in.bounded(1) == 1) entry.schema = read_schema(in);
   entry.commit = read_commit(in);
-  entry.outcomes = read_outcomes(in);
+  entry.outcomes = read_outcomes(in, format);
   if (format >= 2) {
     if (in.bounded(1) == 1) entry.controls = read_controls(in);
     const ByteView bookmark = in.sized();

@@ -8,15 +8,16 @@
 #include "server/sequencer/controls.h"
 #include "server/sequencer/delivery_watermark.h"
 #include "server/sequencer/footprint.h"
-#include "server/sequencer/submission.h"
+#include "server/sequencer/run_name.h"
 
 namespace kestrel::sequencer {
 
-/// Names a batch sent with KESTREL.BATCH.
+/// Names a batch sent with KESTREL.BATCH. In an outcome, number 0 is the KESTREL.OPEN of its run.
 struct RetryKey {
-  std::string series;  ///< The authenticated publisher and the name that it gave, from series_of.
+  RunName run;
   std::uint64_t sequence = 0;
-  BatchDigest digest = 0;  ///< Older entries do not say.
+  BatchDigest digest = 0;    ///< Older entries do not say.
+  bool self_chosen = false;  ///< In an outcome: the run is a name from a release up to 0.4.0.
 
   bool operator==(const RetryKey&) const = default;
 };

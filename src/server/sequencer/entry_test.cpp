@@ -25,7 +25,7 @@ Entry sample_entry() {
       .watermark = {6, 2, 1},
       .schema = quote_schema(),
       .commit = {7, FeedTime(9s), 1, true, {"pricer"}, {1, 2, 3}, {}, 2s, 5s},
-      .outcomes = {{11, 500, RetryKey{"series", 4, 0xD16E57}, encode_receipt(read)},
+      .outcomes = {{11, 500, RetryKey{{9, "run"}, 4, 0xD16E57, true}, encode_receipt(read)},
                    {11, 20, {}, encode_receipt(refusal(resp::Receipt::Status::kTryAgain, "busy"))},
                    {UINT64_MAX, 1, {}, encode_receipt(read)}},
       .controls = Controls{.key_serial = 4,
@@ -64,7 +64,7 @@ TEST(Entry, OfFormatOneChangesNoControl) {
   entry.signs_of_life.clear();
   entry.loads = {};
   entry.footprints.reset();
-  entry.outcomes[0].remember.value().digest = 0;
+  entry.outcomes[0].remember.reset();
   entry.watermark.reaired = 0;
   Bytes bytes = encode_entry(entry);
   bytes.front() = 1;

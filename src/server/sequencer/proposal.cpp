@@ -15,9 +15,8 @@ std::size_t reads_in(const Batch& batch) {
   return std::ranges::count(batch.commands, Command::Kind::kRead, &Command::kind);
 }
 
-bool follows(std::uint64_t sequence, std::optional<std::uint64_t> last, bool follows_zero) {
-  if (last) return sequence > *last && sequence - *last == 1;
-  return sequence == 0 || (sequence == 1 && !follows_zero);
+bool follows(std::uint64_t sequence, std::optional<std::uint64_t> last) {
+  return last && sequence == *last + 1;
 }
 
 }  // namespace
@@ -36,14 +35,14 @@ std::vector<Outcome> Proposal::outcomes_at(Version version) && {
 
 std::vector<const Batch*> ProposalBuilder::plain_writes(std::span<const Waiting> batches) const {
   std::vector<const Batch*> writes;
-  std::map<std::string, RetryKey> latest;
+  std::map<RunName, RetryKey> latest;
   for (const Waiting& waiting : batches) {
     const Batch& batch = *waiting.submission.batch;
     if (reads_in(batch) > 0 || !batch.load_steps.empty() || !batch.claims.empty()) break;
     if (const std::optional<RetryKey> key = retry_key_of(batch)) {
-      const auto [series, first] = latest.try_emplace(key->series);
-      RetryKey& before = series->second;
-      if (!follows(key->sequence, first ? last_in(key->series) : before.sequence, batch.follows_zero)) break;
+      const auto [run, first] = latest.try_emplace(key->run);
+      RetryKey& before = run->second;
+      if (!follows(key->sequence, first ? last_in(key->run) : before.sequence)) break;
       if (first ? follows_conflict(*key, batch) : known_to_differ(before.digest, batch.digest_before)) break;
       before = *key;
     }
@@ -78,93 +77,55 @@ void ProposalBuilder::decide(const Waiting& waiting, std::vector<CommandResult>*
     decision.receipt = std::move(*first);
   } else if (key && follows_conflict(*key, batch)) {
     decision.receipt = refusal(Status::kTryAgain, "the batch before it on this connection was not applied");
+  } else if (key && !follows(key->sequence, last_in(key->run))) {
+    decision.receipt = out_of_turn(*key, last_in(key->run));
   } else {
-    if (key && !follows(key->sequence, last_in(key->series), batch.follows_zero)) {
-      decision.receipt = plan_out_of_turn(*key, batch, waiting.latest);
-    } else {
-      if (planned != nullptr) ledger_.take(batch, *planned);
-      decision.receipt = planned != nullptr ? acknowledge(std::move(*planned)) : plan(batch);
-    }
-    if (key && decision.receipt.status == Status::kAcknowledged) {
-      sequenced_[key->series][key->sequence] = decisions_.size();
-      decision.remember = key;
-    }
+    if (planned != nullptr) ledger_.take(batch, *planned);
+    decision.receipt = planned != nullptr ? acknowledge(std::move(*planned)) : plan(batch);
+    if (decision.receipt.status == Status::kAcknowledged) decision.remember = enter(submission);
   }
   bytes_read_ += bytes_read_by(decision.receipt);
   if (key && !decision.remember) drop_unasked_rows(decision.receipt, batch);
   decisions_.push_back(std::move(decision));
-  decided_.push_back(&batch);
 }
 
-std::optional<std::uint64_t> ProposalBuilder::last_in(const std::string& series) const {
-  const auto decided = sequenced_.find(series);
-  const std::optional<std::uint64_t> committed = retries_.last(series);
-  return decided == sequenced_.end() ? committed
-                                     : std::max(committed.value_or(0), decided->second.rbegin()->first);
+std::optional<RetryKey> ProposalBuilder::enter(const Submission& submission) {
+  if (submission.batch->opens_run) return RetryKey{new_run_name(submission)};
+  std::optional<RetryKey> key = retry_key_of(*submission.batch);
+  if (!key) return std::nullopt;
+  key->self_chosen = retries_.is_self_chosen(key->run);
+  sequenced_[key->run][key->sequence] = decisions_.size();
+  return key;
+}
+
+std::optional<std::uint64_t> ProposalBuilder::last_in(const RunName& run) const {
+  const auto decided = sequenced_.find(run);
+  return decided == sequenced_.end() ? retries_.last(run) : decided->second.rbegin()->first;
 }
 
 std::optional<resp::Receipt> ProposalBuilder::repeat(const RetryKey& key, const Batch& batch) const {
   if (std::optional<resp::Receipt> first = answer_to_repeat(retries_, batch)) return first;
   const std::optional<std::size_t> place = place_of(key);
-  if (!place) return std::nullopt;
+  if (!place && key.sequence > 0) return std::nullopt;
+  std::optional<resp::Receipt> refused = refuse_restart(retries_, key, batch);
+  if (refused || !place) return refused;
   return conflicts(key) ? conflict() : answer_to_repeat(decisions_[*place].receipt, batch);
 }
 
 bool ProposalBuilder::conflicts(const RetryKey& key) const {
   const std::optional<std::size_t> place = place_of(key);
-  return place ? known_to_differ(decided_[*place]->digest, key.digest) : retries_.conflicts(key);
+  return place ? known_to_differ(decisions_[*place].remember.value().digest, key.digest)
+               : retries_.conflicts(key);
 }
 
 bool ProposalBuilder::follows_conflict(const RetryKey& key, const Batch& batch) const {
-  return key.sequence > 0 && conflicts({key.series, key.sequence - 1, batch.digest_before});
+  return key.sequence > 0 && conflicts({key.run, key.sequence - 1, batch.digest_before});
 }
 
 std::optional<std::size_t> ProposalBuilder::place_of(const RetryKey& key) const {
-  const auto series = sequenced_.find(key.series);
-  if (series == sequenced_.end() || !series->second.contains(key.sequence)) return std::nullopt;
-  return series->second.at(key.sequence);
-}
-
-resp::Receipt ProposalBuilder::plan_out_of_turn(const RetryKey& key, const Batch& batch, Instant sent) {
-  const std::optional<std::uint64_t> last = last_in(key.series);
-  if (key.sequence == 0 && batch.load_steps.empty() && batch.claims.empty()) {
-    const std::optional<LaterWrites> later = written_from_one(key.series);
-    // One that was sent after the reply to 1 may be a later run's, whose writes must not be dropped.
-    if (later && !(late_zeros_.began_before(key.series, sent) && later->overlaps(batch)))
-      return plan_before(*later, batch);
-  }
-  // These leave out the batch's own number, so that a run of them is one receipt in the log.
-  std::string reason = "the sequence comes after a hole";
-  if (!last) reason += ", unless its name has been forgotten";
-  if (last && key.sequence <= *last)
-    reason =
-        "the sequence was not applied, as this name began after it, or is too old for an upgraded feed to "
-        "tell";
-  const std::string expected = last ? std::to_string(*last + 1) : batch.follows_zero ? "0" : "0 or 1";
-  return refusal(Status::kRejected, reason + ": the next one is " + expected);
-}
-
-std::optional<LaterWrites> ProposalBuilder::written_from_one(const std::string& series) const {
-  LaterWrites writes;
-  if (retries_.last(series)) {
-    const LaterWrites* committed = late_zeros_.written_from_one(series);
-    if (committed == nullptr) return std::nullopt;
-    writes = *committed;
-  }
-  if (const auto decided = sequenced_.find(series); decided != sequenced_.end()) {
-    for (const auto& [sequence, place] : decided->second) writes.add(*decided_[place]);
-  }
-  return writes;
-}
-
-resp::Receipt ProposalBuilder::plan_before(const LaterWrites& later, const Batch& batch) {
-  resp::Receipt receipt = plan(later.remainder_of(batch, store_.schema().fields.size()));
-  for (std::size_t at = 0; at < receipt.results.size(); ++at) {
-    // A deletion counts keys, though it may have become a clearing of fields.
-    std::uint32_t& count = receipt.results[at].count;
-    if (batch.commands[at].kind == Command::Kind::kDelete) count = std::min(count, 1U);
-  }
-  return receipt;
+  const auto run = sequenced_.find(key.run);
+  if (run == sequenced_.end() || !run->second.contains(key.sequence)) return std::nullopt;
+  return run->second.at(key.sequence);
 }
 
 resp::Receipt ProposalBuilder::plan(const Batch& batch) {

@@ -4,7 +4,6 @@
 #include <map>
 
 #include "server/sequencer/admission_queue.h"
-#include "server/sequencer/late_zeros.h"
 #include "server/sequencer/ledger_draft.h"
 #include "server/sequencer/repeats.h"
 #include "server/store/planner.h"
@@ -37,11 +36,10 @@ class ProposalBuilder {
  public:
   static constexpr std::size_t kMostReadsInBatch = 10'000;
 
-  ProposalBuilder(const store::Store& store, const RetryTable& retries, const LateZeros& late_zeros,
-                  const loads::LoadState& loads, const ForEach& for_each, std::size_t most_effort)
+  ProposalBuilder(const store::Store& store, const RetryTable& retries, const loads::LoadState& loads,
+                  const ForEach& for_each, std::size_t most_effort)
       : store_(store),
         retries_(retries),
-        late_zeros_(late_zeros),
         for_each_(for_each),
         planner_(store, for_each, most_effort),
         unfinished_(loads.unfinished),
@@ -61,8 +59,10 @@ class ProposalBuilder {
   [[nodiscard]] std::vector<const Batch*> plain_writes(std::span<const Waiting> batches) const;
   /// `planned` holds the results, if the planner has taken the batch already.
   void decide(const Waiting& waiting, std::vector<CommandResult>* planned);
-  /// The last that has committed, or is decided here.
-  [[nodiscard]] std::optional<std::uint64_t> last_in(const std::string& series) const;
+  /// For the batch that is being acknowledged. Gives what the retry table is to remember of it.
+  std::optional<RetryKey> enter(const Submission& submission);
+  /// The last number that has committed, or is acknowledged here. None if the run is not known.
+  [[nodiscard]] std::optional<std::uint64_t> last_in(const RunName& run) const;
   /// The answer to a batch whose number has committed, or is acknowledged here.
   [[nodiscard]] std::optional<resp::Receipt> repeat(const RetryKey& key, const Batch& batch) const;
   /// Whether that number has committed, or is acknowledged here, with other commands than the key's.
@@ -71,11 +71,6 @@ class ProposalBuilder {
   [[nodiscard]] bool follows_conflict(const RetryKey& key, const Batch& batch) const;
   /// Where in `decisions_` that number is acknowledged.
   [[nodiscard]] std::optional<std::size_t> place_of(const RetryKey& key) const;
-  /// For any other that is not the next of its series. It was sent no later than `sent`.
-  resp::Receipt plan_out_of_turn(const RetryKey& key, const Batch& batch, Instant sent);
-  /// All that a series which began at 1 has written, here too, if that is known.
-  [[nodiscard]] std::optional<LaterWrites> written_from_one(const std::string& series) const;
-  resp::Receipt plan_before(const LaterWrites& later, const Batch& batch);
   resp::Receipt plan(const Batch& batch);
   /// Throws InputError, and then the batch has no effect.
   std::vector<CommandResult> take(const Batch& batch);
@@ -85,7 +80,6 @@ class ProposalBuilder {
 
   const store::Store& store_;
   const RetryTable& retries_;
-  const LateZeros& late_zeros_;
   ForEach for_each_;
   store::Planner planner_;
   loads::UnfinishedLoads unfinished_;  ///< After the batches so far.
@@ -93,8 +87,7 @@ class ProposalBuilder {
   LedgerDraft ledger_;
   loads::LoadChanges load_changes_;
   std::vector<Decision> decisions_;
-  std::vector<const Batch*> decided_;                                      ///< The batch of each.
-  std::map<std::string, std::map<std::uint64_t, std::size_t>> sequenced_;  ///< Places in `decisions_`.
+  std::map<RunName, std::map<std::uint64_t, std::size_t>> sequenced_;  ///< Places in `decisions_`.
   std::uint32_t position_ = 0;
   std::size_t bytes_read_ = 0;
 };

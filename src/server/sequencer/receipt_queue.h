@@ -1,4 +1,4 @@
-// The receipts of one series, oldest first.
+// The receipts of one run, oldest first.
 #pragma once
 
 #include "base/record/batch.h"

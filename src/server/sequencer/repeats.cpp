@@ -1,32 +1,77 @@
 #include "server/sequencer/repeats.h"
 
+#include <algorithm>
+
 namespace kestrel::sequencer {
+namespace {
+
+resp::Receipt rejection(std::string reason, std::string_view code = {}) {
+  return refusal(resp::Receipt::Status::kRejected, std::move(reason), std::string(code));
+}
+
+/// In place of a number's first reply. `remark` says why that is not given.
+resp::Receipt already_committed(const RetryTable& retries, const RetryKey& key, const std::string& remark) {
+  return rejection("sequence " + std::to_string(key.sequence) + " " + remark +
+                       ": the last one committed is " + std::to_string(retries.last(key.run).value()),
+                   resp::kCommittedCode);
+}
+
+}  // namespace
 
 std::optional<RetryKey> retry_key_of(const Batch& batch) {
   if (!batch.sequence) return std::nullopt;
-  return RetryKey{series_of(batch), batch.sequence->second, batch.digest};
+  return RetryKey{{batch.publisher_id, batch.sequence->first}, batch.sequence->second, batch.digest};
 }
 
 std::optional<resp::Receipt> answer_to_repeat(const RetryTable& retries, const Batch& batch) {
   const std::optional<RetryKey> key = retry_key_of(batch);
   if (!key || !retries.committed(*key)) return std::nullopt;
+  if (std::optional<resp::Receipt> refused = refuse_restart(retries, *key, batch)) return refused;
   if (retries.conflicts(*key)) return conflict();
   if (const Bytes* first = retries.receipt(*key)) return decode_receipt(*first, batch.commands.size());
   return already_committed(retries, *key, "is too old to repeat");
 }
 
-resp::Receipt conflict() {
-  // It names no later number, which a publisher might take to mean that its own earlier ones are saved.
-  return refusal(resp::Receipt::Status::kRejected,
-                 "this batch was not applied, as its name and number were used for other commands",
-                 std::string(resp::kConflictCode));
+std::optional<resp::Receipt> answer_to_refused_repeat(const RetryTable& retries, const Batch& batch) {
+  std::optional<resp::Receipt> first = answer_to_repeat(retries, batch);
+  if (!first || first->status != resp::Receipt::Status::kAcknowledged) return first;
+  // Rows are not given again, since they would take room in the log that nothing has admitted.
+  if (batch.commands.empty() ||
+      std::ranges::count(batch.commands, Command::Kind::kRead, &Command::kind) > 0) {
+    return already_committed(retries, retry_key_of(batch).value(),
+                             "committed on an earlier try, though this one is refused");
+  }
+  drop_unasked_rows(*first, batch);
+  return first;
 }
 
-resp::Receipt already_committed(const RetryTable& retries, const RetryKey& key, const std::string& remark) {
-  return refusal(resp::Receipt::Status::kRejected,
-                 "sequence " + std::to_string(key.sequence) + " " + remark + ": the last one committed is " +
-                     std::to_string(retries.last(key.series).value()),
-                 std::string(resp::kCommittedCode));
+std::optional<resp::Receipt> refuse_restart(const RetryTable& retries, const RetryKey& key,
+                                            const Batch& batch) {
+  const bool from_start = key.sequence <= 1 || batch.counts_from_start;
+  if (!from_start || !retries.is_self_chosen(key.run)) return std::nullopt;
+  return rejection(
+      "a self-chosen name cannot start again: send KESTREL.OPEN, and number batches from 1 under the id "
+      "that it gives. This try changed nothing, but an earlier one may have committed",
+      resp::kNoRunCode);
+}
+
+resp::Receipt conflict() {
+  // It names no later number, which a publisher might take to mean that its own earlier ones are saved.
+  return rejection("this batch was not applied, as its run and number were used for other commands",
+                   resp::kConflictCode);
+}
+
+resp::Receipt out_of_turn(const RetryKey& key, std::optional<std::uint64_t> last) {
+  // These leave out the batch's own run and number, so that many of them are one receipt in the log.
+  if (!last) {
+    return rejection(
+        "the feed never opened this run for you, or has forgotten it: send KESTREL.OPEN, and number "
+        "batches from 1 under the id that it gives. This try changed nothing, but an earlier one may have "
+        "committed",
+        resp::kNoRunCode);
+  }
+  if (key.sequence == 0) return rejection("batches are numbered from 1, under an id from KESTREL.OPEN");
+  return rejection("the sequence comes after a hole: the next one is " + std::to_string(*last + 1));
 }
 
 resp::Receipt answer_to_repeat(const resp::Receipt& first, const Batch& batch) {

@@ -1,8 +1,6 @@
 #include "server/sequencer/retry_table.h"
 
 #include <algorithm>
-#include <functional>
-#include <queue>
 
 #include "base/record/assert.h"
 
@@ -14,53 +12,33 @@ std::size_t cost_of(const KeptReceipt& receipt) {
   return receipt.bytes.size() + kBookkeepingBytes + (receipt.digest == 0 ? 0 : sizeof receipt.digest);
 }
 
-/// A series' name starts with its publisher's, whose length takes one byte.
-std::string_view publisher_in(std::string_view series) {
-  const std::size_t size = series.empty() ? 0 : static_cast<std::uint8_t>(series.front());
-  return size < series.size() ? series.substr(1, size) : "";
-}
-
-/// The series of the publisher that holds the most, as `measure` counts each.
-auto greediest(auto& all_series, const auto& measure) {
-  std::ranges::subrange most(all_series.begin(), all_series.begin());
-  std::size_t most_held = 0;
-  for (auto next = all_series.begin(); next != all_series.end();) {
-    const auto first = next;
-    std::size_t held = 0;
-    for (; next != all_series.end() && publisher_in(next->first) == publisher_in(first->first); ++next)
-      held += measure(next->second);
-    if (held > most_held) most = {first, next};
-    most_held = std::max(most_held, held);
-  }
-  return most;
+/// Changes how much a publisher holds, and its place in the ranking. One that holds nothing has none.
+void set_held(auto& ranking, PublisherId publisher, std::size_t& held, std::size_t amount) {
+  ranking.erase({held, publisher});
+  held = amount;
+  if (held > 0) ranking.emplace(held, publisher);
 }
 
 }  // namespace
 
-std::string series_of(const Batch& batch) {
-  Bytes bytes;
-  Writer out(bytes);
-  out.text(batch.publisher);
-  if (batch.sequence) out.raw(as_bytes(batch.sequence->first));
-  return std::string(as_text(bytes));
-}
-
-std::optional<std::uint64_t> RetryTable::last(const std::string& series) const {
-  const auto found = series_.find(series);
-  if (found == series_.end()) return std::nullopt;
+std::optional<std::uint64_t> RetryTable::last(const RunName& run) const {
+  const auto found = runs_.find(run);
+  if (found == runs_.end()) return std::nullopt;
   return found->second.last;
 }
 
+bool RetryTable::is_self_chosen(const RunName& run) const {
+  const auto found = runs_.find(run);
+  return found != runs_.end() && found->second.self_chosen;
+}
+
 bool RetryTable::committed(const RetryKey& key) const {
-  const auto found = series_.find(key.series);
-  return found != series_.end() && key.sequence >= found->second.first && key.sequence <= found->second.last;
+  return key.sequence > 0 && key.sequence <= last(key.run).value_or(0);
 }
 
 bool RetryTable::conflicts(const RetryKey& key) const {
-  if (!committed(key)) return false;
-  if (const KeptReceipt* kept = find(key)) return known_to_differ(kept->digest, key.digest);
-  const auto& opening = series_.at(key.series).opening_digests;
-  return key.sequence < opening.size() && known_to_differ(opening.at(key.sequence), key.digest);
+  const KeptReceipt* kept = find(key);
+  return kept != nullptr && known_to_differ(kept->digest, key.digest);
 }
 
 const Bytes* RetryTable::receipt(const RetryKey& key) const {
@@ -69,127 +47,136 @@ const Bytes* RetryTable::receipt(const RetryKey& key) const {
 }
 
 const KeptReceipt* RetryTable::find(const RetryKey& key) const {
-  const auto found = series_.find(key.series);
-  if (found == series_.end() || key.sequence > found->second.last) return nullptr;
+  const auto found = runs_.find(key.run);
+  if (found == runs_.end() || key.sequence > found->second.last) return nullptr;
   const ReceiptQueue& receipts = found->second.receipts;
   const std::uint64_t back = found->second.last - key.sequence;
   return back < receipts.size() ? &receipts[receipts.size() - 1 - back] : nullptr;
 }
 
 void RetryTable::remember(const RetryKey& key, const Bytes& receipt) {
-  const auto [at, added] = series_.try_emplace(key.series);
-  Series& series = at->second;
-  series.used_at = ++uses_;
-  KeptReceipt kept{receipt, uses_, key.digest};
-  if (key.sequence < series.opening_digests.size()) series.opening_digests.at(key.sequence) = key.digest;
-  if (key.sequence == 0 && series.first == 1) {
-    put_first(series, std::move(kept));
-  } else {
-    if (added || key.sequence != series.last + 1) series.first = key.sequence;
-    // An entry of format 1 may start afresh a series that its writer had forgotten, and this table has not.
-    while (!series.receipts.empty() && key.sequence != series.last + 1) drop_oldest(series);
-    series.last = key.sequence;
-    add(series, std::move(kept));
+  ++uses_;
+  auto run = runs_.find(key.run);
+  if (run == runs_.end()) run = insert(key.run, {.self_chosen = key.self_chosen, .used_at = uses_});
+  if (key.sequence > 0) {
+    advance(*run, key.sequence);
+    add_receipt(*run, {receipt, uses_, key.digest});
   }
-  if (series.receipts.size() > kMostReceiptsInSeries) drop_oldest(series);
-  if (series_.size() > kMostSeries) forget_idlest_series();
-  while (bytes_ > kMostBytes) drop_oldest_of_greediest();
+  if (run->second.receipts.size() > kMostReceiptsInRun) drop_oldest_receipt(*run);
+  if (runs_.size() > kMostRuns) forget_idlest_run();
+  while (bytes_ > kMostBytes) shed_receipts();
 }
 
-void RetryTable::forget(std::string_view publisher) {
-  std::erase_if(series_, [&](const auto& named) {
-    if (publisher_in(named.first) != publisher) return false;
-    bytes_ -= named.second.bytes;
-    return true;
-  });
+RetryTable::ByAge& RetryTable::kind_of(const Runs::value_type& run) {
+  auto& kinds = holdings_[run.first.publisher].by_last_use;
+  // Self-chosen names are of one kind, so that an older release's entries drop what they dropped there.
+  return run.second.self_chosen || run.second.last >= kinds.size() ? kinds.back() : kinds.at(run.second.last);
 }
 
-void RetryTable::add(Series& series, KeptReceipt receipt) {
-  series.bytes += cost_of(receipt);
+RetryTable::Runs::iterator RetryTable::insert(RunName name, Run run) {
+  const auto [added, is_new] = runs_.emplace(std::move(name), std::move(run));
+  KESTREL_ASSERT(is_new);
+  kind_of(*added).emplace(added->second.used_at, added->first.id);
+  Holding& holding = holdings_.at(added->first.publisher);
+  set_held(by_runs_, added->first.publisher, holding.runs, holding.runs + 1);
+  return added;
+}
+
+void RetryTable::advance(Runs::value_type& run, std::uint64_t sequence) {
+  // In an older release's entries, a name that was forgotten may start again.
+  while (sequence != run.second.last + 1 && !run.second.receipts.empty()) drop_oldest_receipt(run);
+  ByAge::node_type node = kind_of(run).extract({run.second.used_at, run.first.id});
+  run.second.last = sequence;
+  node.value().first = run.second.used_at = uses_;
+  kind_of(run).insert(std::move(node));
+}
+
+void RetryTable::add_receipt(Runs::value_type& run, KeptReceipt receipt) {
+  Holding& holding = holdings_.at(run.first.publisher);
+  if (run.second.receipts.empty()) holding.by_oldest_receipt.emplace(receipt.place, run.first.id);
+  set_held(by_bytes_, run.first.publisher, holding.bytes, holding.bytes + cost_of(receipt));
   bytes_ += cost_of(receipt);
-  series.receipts.push_back(std::move(receipt));
+  run.second.receipts.push_back(std::move(receipt));
 }
 
-void RetryTable::put_first(Series& series, KeptReceipt receipt) {
-  series.first = 0;
-  if (series.receipts.size() < series.last) return;  // Receipts are consecutive, and that of 1 is gone.
-  const ReceiptQueue later = std::exchange(series.receipts, {});
-  receipt.place = later[0].place;
-  add(series, std::move(receipt));
-  for (std::size_t at = 0; at < later.size(); ++at) series.receipts.push_back(later[at]);
+void RetryTable::drop_oldest_receipt(Runs::value_type& run) {
+  ReceiptQueue& receipts = run.second.receipts;
+  KESTREL_ASSERT(!receipts.empty());
+  Holding& holding = holdings_.at(run.first.publisher);
+  set_held(by_bytes_, run.first.publisher, holding.bytes, holding.bytes - cost_of(receipts[0]));
+  bytes_ -= cost_of(receipts[0]);
+  ByAge::node_type node = holding.by_oldest_receipt.extract({receipts[0].place, run.first.id});
+  receipts.pop_front();
+  if (receipts.empty()) return;
+  node.value().first = receipts[0].place;
+  holding.by_oldest_receipt.insert(std::move(node));
 }
 
-void RetryTable::drop_oldest(Series& series) {
-  KESTREL_ASSERT(!series.receipts.empty());
-  series.bytes -= cost_of(series.receipts[0]);
-  bytes_ -= cost_of(series.receipts[0]);
-  series.receipts.pop_front();
+void RetryTable::forget_idlest_run() {
+  const PublisherId publisher = by_runs_.rbegin()->second;
+  Holding& holding = holdings_.at(publisher);
+  ByAge& kind = *std::ranges::max_element(holding.by_last_use, {}, &ByAge::size);
+  const auto idlest = runs_.find({publisher, kind.begin()->second});
+  while (!idlest->second.receipts.empty()) drop_oldest_receipt(*idlest);
+  runs_.erase(idlest);
+  kind.erase(kind.begin());
+  set_held(by_runs_, publisher, holding.runs, holding.runs - 1);
+  if (holding.runs == 0) holdings_.erase(publisher);
 }
 
-void RetryTable::forget_idlest_series() {
-  const auto owned = greediest(series_, [](const Series& /*series*/) { return std::size_t{1}; });
-  const auto idlest = std::ranges::min_element(owned, {}, [](const auto& at) { return at.second.used_at; });
-  bytes_ -= idlest->second.bytes;
-  series_.erase(idlest);
-}
-
-void RetryTable::drop_oldest_of_greediest() {
-  // Finding the oldest takes a pass over every series, so each pass frees this part of the publisher's bytes.
+void RetryTable::shed_receipts() {
   constexpr std::size_t kParts = 32;
-  const auto younger = [](const Series* left, const Series* right) {
-    return left->receipts[0].place > right->receipts[0].place;
-  };
-  std::priority_queue<Series*, std::vector<Series*>, decltype(younger)> by_age(younger);
-  std::size_t held = 0;
-  for (auto& [name, series] : greediest(series_, std::mem_fn(&Series::bytes))) {
-    held += series.bytes;
-    if (!series.receipts.empty()) by_age.push(&series);
-  }
-  for (const std::size_t most = bytes_ - held / kParts; bytes_ >= most;) {
-    Series* oldest = by_age.top();
-    by_age.pop();
-    drop_oldest(*oldest);
-    if (!oldest->receipts.empty()) by_age.push(oldest);
-  }
+  const PublisherId publisher = by_bytes_.rbegin()->second;
+  const Holding& holding = holdings_.at(publisher);
+  for (const std::size_t most = bytes_ - holding.bytes / kParts; bytes_ >= most;)
+    drop_oldest_receipt(*runs_.find({publisher, holding.by_oldest_receipt.begin()->second}));
 }
 
 void RetryTable::write(Writer& out) const {
   out.varint(uses_);
-  out.varint(series_.size());
-  for (const auto& [name, series] : series_) {
-    out.text(name);
-    out.varint(series.last);
-    out.varint(series.used_at);
-    out.varint(series.receipts.size());
-    for (std::size_t at = 0; at < series.receipts.size(); ++at) {
-      out.varint(series.used_at - series.receipts[at].place);
-      out.sized(series.receipts[at].bytes);
-      out.fixed(series.receipts[at].digest);
+  out.varint(runs_.size());
+  for (const auto& [name, run] : runs_) {
+    write_run_name(out, name);
+    out.varint(run.self_chosen ? 1 : 0);
+    out.varint(run.last);
+    out.varint(run.used_at);
+    out.varint(run.receipts.size());
+    for (std::size_t at = 0; at < run.receipts.size(); ++at) {
+      out.varint(run.used_at - run.receipts[at].place);
+      out.sized(run.receipts[at].bytes);
+      out.fixed(run.receipts[at].digest);
     }
-    out.varint(series.first);
-    for (const BatchDigest digest : series.opening_digests) out.fixed(digest);
   }
 }
 
 RetryTable RetryTable::read(Reader& in, std::uint8_t format) {
-  const bool with_places = format >= 3;
-  const auto read_digest = [&] { return format >= 4 ? in.fixed<BatchDigest>() : 0; };
   RetryTable table;
   table.uses_ = in.varint();
-  for (auto names = in.bounded(kMostSeries); names > 0; --names) {
-    Series& series = table.series_[std::string(in.text())];
-    series.last = in.varint();
-    series.used_at = in.varint();
-    for (auto left = in.bounded(kMostReceiptsInSeries); left > 0; --left) {
-      const std::uint64_t back = with_places ? in.varint() : left - 1;
-      const ByteView receipt = in.sized();
-      table.add(series, {{receipt.begin(), receipt.end()}, series.used_at - back, read_digest()});
-    }
-    // Without its receipt, nothing in an older table shows that number 0 committed.
-    series.first = with_places ? in.varint() : series.receipts.size() > series.last ? 0 : 1;
-    for (BatchDigest& digest : series.opening_digests) digest = read_digest();
-  }
+  for (auto left = in.bounded(kMostRuns); left > 0; --left) table.read_run(in, format);
   return table;
+}
+
+void RetryTable::read_run(Reader& in, std::uint8_t format) {
+  const bool has_runs = format >= 5;
+  const bool has_digests = format >= 4;
+  const bool has_places = format >= 3;
+  RunName name = has_runs ? read_run_name(in) : read_self_chosen_name(in);
+  if (runs_.contains(name)) throw FormatError("a run is stored twice");
+  Runs::value_type& run =
+      *insert(std::move(name),
+              {.self_chosen = !has_runs || in.bounded(1) == 1, .last = in.varint(), .used_at = in.varint()});
+  for (auto left = in.bounded(kMostReceiptsInRun); left > 0; --left) {
+    const std::uint64_t back = has_places ? in.varint() : left - 1;
+    const ByteView receipt = in.sized();
+    const BatchDigest digest = has_digests ? in.fixed<BatchDigest>() : 0;
+    const bool of_number_zero = left > run.second.last;
+    if (!of_number_zero)
+      add_receipt(run, {{receipt.begin(), receipt.end()}, run.second.used_at - back, digest});
+  }
+  if (has_runs) return;
+  // The name's first number, and the digests of its numbers 0 and 1.
+  if (has_places) in.varint();
+  if (has_digests) in.raw(2 * sizeof(BatchDigest));
 }
 
 }  // namespace kestrel::sequencer

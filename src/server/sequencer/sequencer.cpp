@@ -72,7 +72,6 @@ Proposal Sequencer::proposal(const store::Store& store, const RetryTable& retrie
                              Instant now) {
   short_of_room_ = needs_time_ = false;
   closed_connections_.begin_version();
-  late_zeros_.pass(now);
   Proposal proposal;
   if (admission.closed.empty()) {
     std::vector<Decision> refused;
@@ -96,8 +95,6 @@ void Sequencer::account(Proposal& proposal, const Admission& admission, Instant 
     if (proposal.decisions[at].receipt.status != Status::kAcknowledged) continue;
     closed_connections_.committed(proposal.spent[at]);
     committed.push_back(proposal.spent[at].submission.batch.get());
-    if (const std::optional<RetryKey>& key = proposal.decisions[at].remember)
-      late_zeros_.committed(key->series, *committed.back());
   }
   proposal.footprints = footprints_of(committed);
   std::size_t bytes_read = 0;
@@ -179,7 +176,7 @@ Proposal Sequencer::fit(std::vector<Waiting> batches, const store::Store& store,
 Sequencer::Trial Sequencer::try_out(const std::vector<Waiting>& batches, const store::Store& store,
                                     const RetryTable& retries, const Admission& admission) {
   const bool alone = batches.size() == 1 && !admission.hurried;
-  ProposalBuilder builder(store, retries, late_zeros_, admission.loads, for_each_,
+  ProposalBuilder builder(store, retries, admission.loads, for_each_,
                           alone ? kMostEffortInBatch : kMostEffortInVersion);
   for (std::span<const Waiting> rest = batches; !rest.empty() && builder.bytes_read() <= kMostBytesRead;)
     rest = rest.subspan(builder.add(rest));
@@ -229,7 +226,7 @@ Proposal Sequencer::turn_away(Waiting batch, const Trial& trial, const Admission
     waiting_.put_back({std::move(batch)});
     return {};
   }
-  return {.decisions = {decide(batch, refusal(status, reason + ": split it"))}};
+  return {.decisions = {decide(batch, refusal(status, too_large(reason)))}};
 }
 
 Proposal Sequencer::turn_away(Waiting batch, const std::exception& failure, const Admission& admission) {

@@ -79,7 +79,6 @@ class Sequencer {
   ForEach for_each_;
   AdmissionQueue waiting_;
   ClosedConnections closed_connections_;
-  LateZeros late_zeros_;
   Instant reads_paid_at_ = Instant::min();          ///< When the reads so far will have kept to their rate.
   double air_for_weight_ = 0.5;                     ///< Learned from recent versions.
   std::size_t most_weight_ = kMostWeightInVersion;  ///< Less, after versions that took too much effort.

@@ -26,6 +26,8 @@ Batch digested(std::uint64_t sequence, std::int64_t bid, BatchDigest before = 0)
 
 class SequencerTest : public testing::Test {
  protected:
+  SequencerTest() { retries.remember({{kAnonymous, "run"}}, {}); }
+
   Ticket submit(Batch batch) {
     const std::size_t weight = weight_of(batch);
     sequencer.add({.epoch = 1,
@@ -35,8 +37,8 @@ class SequencerTest : public testing::Test {
     return last_ticket;
   }
 
-  Ticket submit_numbered(std::uint64_t sequence, std::int64_t bid, const std::string& publisher = "") {
-    return submit({publisher, {{"run", sequence}}, {set_bid("A", bid)}});
+  Ticket submit_numbered(std::uint64_t sequence, std::int64_t bid) {
+    return submit({"", {{"run", sequence}}, {set_bid("A", bid)}});
   }
 
   /// Does not compress.
@@ -188,11 +190,9 @@ TEST_F(SequencerTest, ReadsPutNoMoreInTheLogThanTrimmingFreesAndHoldUpNoOtherPub
 TEST_F(SequencerTest, RefusesABatchAfterAHole) {
   submit_numbered(1, 10);
   const Ticket after_hole = submit_numbered(3, 30);
-  const Ticket other_publisher = submit_numbered(2, 40, "other");
   commit();
   EXPECT_EQ(bid(), Value(10));
   EXPECT_THAT(receipts.at(after_hole).reason, HasSubstr("the next one is 2"));
-  EXPECT_THAT(receipts.at(other_publisher).reason, HasSubstr("the next one is 0 or 1"));
 }
 
 TEST_F(SequencerTest, ReadsSlowDownWhileTheLogHoldsMuchMemory) {
@@ -212,27 +212,14 @@ TEST_F(SequencerTest, ReadsSlowDownWhileTheLogHoldsMuchMemory) {
   EXPECT_GT(bytes_read_in(3s), Sequencer::kMostBytesReadInSecond);
 }
 
-TEST_F(SequencerTest, NumberOneWaitsForAZeroThatItsConnectionHasSent) {
-  const Batch second{.sequence = {{"run", 1}}, .commands = {set_bid("A", 11)}, .follows_zero = true};
-  const Ticket early = submit(second);
-  submit({.commands = {set_bid("B", 1)}});
-  commit();
-  EXPECT_THAT(receipts.at(early).reason, testing::EndsWith("the next one is 0"));
-  submit_numbered(0, 10);
-  submit(second);
-  commit();
-  EXPECT_EQ(bid(), Value(11));
-}
-
 TEST_F(SequencerTest, WithoutItsReceiptANumberIsCalledCommittedOnlyIfItWas) {
-  const std::string series = series_of({"", {{"run", 0}}});
-  for (std::uint64_t sequence = 1; sequence <= RetryTable::kMostReceiptsInSeries + 1; ++sequence)
-    retries.remember({series, sequence}, {});
+  for (std::uint64_t sequence = 1; sequence <= RetryTable::kMostReceiptsInRun + 1; ++sequence)
+    retries.remember({{kAnonymous, "run"}, sequence}, {});
   const Ticket never = submit_numbered(0, 10);
   const Ticket long_ago = submit_numbered(1, 10);
   commit();
   EXPECT_EQ(receipts.at(never).code, "");
-  EXPECT_THAT(receipts.at(never).reason, HasSubstr("was not applied"));
+  EXPECT_THAT(receipts.at(never).reason, HasSubstr("numbered from 1"));
   EXPECT_EQ(receipts.at(long_ago).code, "COMMITTED");
   EXPECT_THAT(receipts.at(long_ago).reason, HasSubstr("too old to repeat: the last one committed is 65537"));
   EXPECT_FALSE(store.find("A"));
@@ -452,34 +439,6 @@ TEST_F(SequencerTest, OnASlowLinkANewKeyIsListedHoweverFullItsPage) {
     commit();
     ASSERT_EQ(receipts.at(ticket).status, Status::kAcknowledged) << count << receipts.at(ticket).reason;
   }
-}
-
-TEST(RetryTable, StaysWithinItsBoundsAndSurvivesACheckpoint) {
-  RetryTable table;
-  const RetryKey anothers{series_of({"another"}), 1};
-  table.remember(anothers, Bytes(10, 1));
-  table.remember({"small", 1}, Bytes(10, 1));
-  for (std::uint64_t sequence = 1; sequence <= 500; ++sequence)
-    table.remember({"large", sequence}, Bytes(100'000));
-  EXPECT_LE(table.bytes(), RetryTable::kMostBytes);
-
-  Bytes saved;
-  Writer out(saved);
-  table.write(out);
-  Reader in(saved);
-  RetryTable copy = RetryTable::read(in);
-  EXPECT_EQ(copy.bytes(), table.bytes());
-  EXPECT_NE(copy.receipt(anothers), nullptr);
-  EXPECT_EQ(copy.receipt({"small", 1}), nullptr) << "it is its publisher's oldest";
-  EXPECT_NE(copy.receipt({"large", 500}), nullptr);
-  EXPECT_EQ(copy.receipt({"large", 1}), nullptr);
-  EXPECT_TRUE(copy.committed({"large", 1}));
-  EXPECT_FALSE(copy.committed({"large", 0}));
-
-  for (std::size_t name = 2; name < RetryTable::kMostSeries; ++name)
-    copy.remember({std::to_string(name), 1}, {});
-  EXPECT_FALSE(copy.last("small"));
-  EXPECT_EQ(copy.last("large"), 500);
 }
 
 }  // namespace

@@ -1,35 +1,12 @@
 #include "server/sequencer/server_state.h"
 
-#include <algorithm>
-#include <set>
-
 namespace kestrel::sequencer {
-namespace {
-
-/// The names that new or renamed credentials bring, any of which may have been a forgotten publisher's.
-std::set<std::string> names_used_afresh(const PublisherRoster& before, const PublisherRoster& after) {
-  std::set<std::string> names;
-  if (std::ranges::none_of(before, [](const auto& each) { return each.second.publisher.empty(); }))
-    return names;
-  for (const auto& [credential, known] : after) {
-    if (!before.contains(credential) || !before.at(credential).publisher.empty())
-      names.insert(known.publisher);
-  }
-  for (const auto& [credential, known] : before) names.erase(known.publisher);
-  return names;
-}
-
-}  // namespace
 
 void ServerState::apply(const Entry& entry) {
   starts_lineage = false;
   if (!entry.commit.silent_part) silent_publishers = entry.commit.silent_publishers;
   if (entry.silent_publishers) silent_publishers = *entry.silent_publishers;
-  if (entry.controls) {
-    for (const std::string& name : names_used_afresh(controls.publishers, entry.controls->publishers))
-      retries.forget(name);
-    controls = *entry.controls;
-  }
+  if (entry.controls) controls = *entry.controls;
   for (const Outcome& outcome : entry.outcomes) {
     if (outcome.remember) retries.remember(*outcome.remember, outcome.receipt);
   }

@@ -36,13 +36,14 @@ void write_batch(Writer& out, const Batch& batch) {
   }
   loads::write_load_steps(out, batch.load_steps);
   loads::write_claims(out, batch.claims);
-  out.varint((batch.follows_zero ? 1 : 0) + (batch.spoilt ? 2 : 0));
+  out.varint((batch.opens_run ? 1 : 0) + (batch.spoilt ? 2 : 0) + (batch.counts_from_start ? 4 : 0));
   write_instant(out, batch.received);
   write_instant(out, batch.open_until);
   out.varint(batch.round_trip.count());
   out.varint(batch.credential);
   out.varint(batch.rights);
   out.text(batch.utc_offset);
+  out.varint(batch.publisher_id);
 }
 
 Command read_command(Reader& in) {
@@ -72,15 +73,17 @@ Batch read_batch(Reader& in) {
   for (auto left = in.bounded(in.remaining()); left > 0; --left) batch.commands.push_back(read_command(in));
   batch.load_steps = loads::read_load_steps(in);
   batch.claims = loads::read_claims(in);
-  const std::uint64_t flags = in.bounded(3);
-  batch.follows_zero = (flags & 1U) != 0;
+  const std::uint64_t flags = in.bounded(7);
+  batch.opens_run = (flags & 1U) != 0;
   batch.spoilt = (flags & 2U) != 0;
+  batch.counts_from_start = (flags & 4U) != 0;
   batch.received = read_instant(in);
   batch.open_until = read_instant(in);
   batch.round_trip = Duration(in.bounded(Duration(std::chrono::hours(1)).count()));
   batch.credential = in.varint();
   batch.rights = in.varint();
   batch.utc_offset = in.text();
+  batch.publisher_id = in.varint();
   return batch;
 }
 
@@ -89,7 +92,9 @@ Batch read_batch(Reader& in) {
 std::size_t weight_of(const Batch& batch) {
   constexpr std::size_t kBytesForEachPart = 4;
   constexpr std::size_t kBytesForReceipt = 16;
-  std::size_t weight = kBytesForReceipt;
+  // So that one version opens only a small part of the runs that the feed remembers.
+  constexpr std::size_t kBytesForRun = 512;
+  std::size_t weight = batch.opens_run ? kBytesForRun : kBytesForReceipt;
   for (const Command& command : batch.commands) {
     weight += kBytesForEachPart + command.key.size();
     for (const auto& [field, value] : command.fields) {

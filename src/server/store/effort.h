@@ -4,7 +4,7 @@
 #include <atomic>
 #include <stdexcept>
 
-#include "base/record/value.h"
+#include "base/record/batch.h"
 
 namespace kestrel::store {
 
@@ -27,8 +27,8 @@ class Effort {
   /// Each of these throws TooMuchEffort once the sum passes the limit.
   void spend(std::size_t values) {
     if (values == 0 || (spent_ += values) <= most_) return;
-    throw TooMuchEffort("the batch lists, delists, moves or reads records with over " +
-                        std::to_string(most_) + " values in all: split it");
+    throw TooMuchEffort(too_large("the batch lists, delists, moves or reads records with over " +
+                                  std::to_string(most_) + " values in all"));
   }
   void spend_on_text(const Value& value) { spend(text_values(value)); }
   void spend_on(const Row& row) {

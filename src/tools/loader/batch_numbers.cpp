@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "base/record/assert.h"
+
 namespace kestrel::loader {
 
 std::string unique_tag() {
@@ -11,15 +13,23 @@ std::string unique_tag() {
   return fmt::format("{:016x}", std::uniform_int_distribution<std::uint64_t>()(source));
 }
 
+void BatchNumbers::open(FeedLink& link) {
+  if (!run_.empty()) return;
+  link.ask({"KESTREL.OPEN"}, [&](ReplyReader& replies) { run_ = replies.next().text().value_or(""); });
+  if (run_.empty()) throw FormatError("the server gave no id for a run");
+}
+
 std::string BatchNumbers::next_batch(std::string_view commands) {
+  KESTREL_ASSERT(!run_.empty());
   std::string request = request_of({"MULTI"});
-  request += request_of({"KESTREL.BATCH", publisher_, std::to_string(++sequence_)});
+  request += request_of({"KESTREL.BATCH", run_, std::to_string(++sequence_)});
   request += commands;
   request += request_of({"EXEC"});
   return request;
 }
 
 void BatchNumbers::commit(FeedLink& link, std::string_view command) {
+  open(link);
   link.send(next_batch(command), [](ReplyReader& replies) { read_batch_replies(replies, 1); });
 }
 
@@ -27,6 +37,7 @@ void BatchNumbers::spend_next(FeedLink& link) {
   try {
     link.send(next_batch(""), [](ReplyReader& replies) { read_batch_replies(replies, 0); });
   } catch (const Conflict&) {  // NOLINT(bugprone-empty-catch): the other try has spent the number.
+  } catch (const NoRun&) {     // NOLINT(bugprone-empty-catch): no try of any number can commit.
   }
 }
 

@@ -54,19 +54,20 @@ class BatchMaker {
   }
 
   /// Goes back to a batch that was too large, and makes them half its size from there on. A server may still
-  /// hold a try of it or of later ones. So the new ones have another name, behind which those follow a hole,
+  /// hold a try of it or of later ones. So the new ones are of another run, behind which those follow a hole,
   /// and of the two that start here only one can take the turns.
-  void split(const Made& refused) {
+  void split(FeedLink& link, const Made& refused) {
     next_ = refused.start;
     turns_ = refused.turns_before;
-    numbers_ = renamed_.emplace();
+    reopened_.emplace().open(link);
+    numbers_ = *reopened_;
     most_records_ = refused.records / 2;
   }
 
   /// For a load of which no batch has committed.
   void withdraw(FeedLink& link) {
     shipment_.numbers.spend_next(link);
-    if (renamed_) renamed_->spend_next(link);
+    if (reopened_) reopened_->spend_next(link);
   }
 
   void read_replies(ReplyReader& replies, const Made& batch) const {
@@ -108,14 +109,10 @@ class BatchMaker {
   const Shipment& shipment_;
   LoadTurns turns_ = shipment_.turns;
   BatchNumbers numbers_ = shipment_.numbers;
-  std::optional<BatchNumbers> renamed_;  ///< As `numbers_` was after the last split.
+  std::optional<BatchNumbers> reopened_;  ///< As `numbers_` was after the last split.
   std::size_t next_ = 0;
   std::size_t most_records_ = SIZE_MAX;
 };
-
-bool asks_to_split(const std::exception& refusal) {
-  return std::string_view(refusal.what()).ends_with("split it");
-}
 
 /// Spares the servers a batch that they would certainly refuse. Only they know what it takes on air.
 bool may_fit_a_batch(const Shipment& shipment) {
@@ -142,25 +139,26 @@ std::uint64_t air_bytes_of(const Differences& differences) {
 bool send_at_once(FeedLink& link, const Shipment& shipment) {
   if (needs_no_batch(shipment)) return true;
   if (!may_fit_a_batch(shipment)) return false;
+  shipment.numbers.open(link);
   BatchMaker maker(shipment);
   BatchMaker::Made batch = maker.make(INFINITY, resp::kMaxTransactionBytes);
   if (!maker.done()) return false;
   unsigned tries = 0;
-  bool given_up = false;
   const auto read = [&](ReplyReader& replies) {
     try {
       maker.read_replies(replies, batch);
     } catch (const TemporaryError& error) {
-      given_up = batch.records > 1 && ++tries == kMostTriesAtOnce;
-      if (!given_up) throw;
-      throw Refusal(error.what());
+      if (batch.records > 1 && ++tries == kMostTriesAtOnce) throw TooLarge(error.what());
+      throw;
     }
   };
   try {
     link.send(std::move(batch.request), read);
-  } catch (const Refusal& refusal) {
+  } catch (const TooLarge&) {
     shipment.numbers.spend_next(link);
-    if (given_up || asks_to_split(refusal)) return false;
+    return false;
+  } catch (const Refusal&) {
+    shipment.numbers.spend_next(link);
     throw;
   }
   return true;
@@ -168,6 +166,7 @@ bool send_at_once(FeedLink& link, const Shipment& shipment) {
 
 void send_in_parts(FeedLink& link, const Shipment& shipment, double air_bytes_per_second,
                    const std::function<void(std::size_t)>& on_progress) {
+  shipment.numbers.open(link);
   BatchMaker maker(shipment);
   std::deque<BatchMaker::Made> unanswered;
   std::size_t acknowledged = 0;
@@ -185,8 +184,8 @@ void send_in_parts(FeedLink& link, const Shipment& shipment, double air_bytes_pe
   const auto read = [&](ReplyReader& replies) {
     try {
       maker.read_replies(replies, unanswered.front());
-    } catch (const TemporaryError& error) {
-      if (asks_to_split(error) && unanswered.front().records > 1) throw Refusal(error.what());
+    } catch (const TooLargeForNow& error) {
+      if (unanswered.front().records > 1) throw TooLarge(error.what());
       throw;
     }
     acknowledged += unanswered.front().records;
@@ -197,13 +196,13 @@ void send_in_parts(FeedLink& link, const Shipment& shipment, double air_bytes_pe
     try {
       link.run({kBatchesInFlight, next, read});
     } catch (const Refusal& refusal) {
-      if (!asks_to_split(refusal) || unanswered.front().records < 2) {
+      if (dynamic_cast<const TooLarge*>(&refusal) == nullptr || unanswered.front().records < 2) {
         // The later batches need no withdrawing, since they follow a hole or are parts of a load that never
         // began.
         if (acknowledged == 0) maker.withdraw(link);
         throw;
       }
-      maker.split(unanswered.front());
+      maker.split(link, unanswered.front());
       unanswered.clear();
     }
   }

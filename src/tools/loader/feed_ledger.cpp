@@ -119,7 +119,10 @@ void FeedLedger::enter(const LedgerMoves& moves) {
     read_batch_replies(replies, unanswered.front());
     unanswered.pop_front();
   };
-  if (!dry_run_ && !moves.empty()) link_.run({kBatchesInFlight, next, read});
+  if (!dry_run_ && !moves.empty()) {
+    numbers.open(link_);
+    link_.run({kBatchesInFlight, next, read});
+  }
   for (const auto& [sets, keys] : moves) {
     LedgerChange change{sets.second};
     std::ranges::transform(keys, std::back_inserter(change.key_hashes), loads::key_hash);

@@ -137,8 +137,8 @@ class Attempt {
   /// slips in after the comparison. A `holder` of the turns is let go just before the first batch.
   void run(const std::filesystem::path& path, const std::vector<ListedLoad>& unfinished,
            const LoadTurns& turns, std::optional<TurnHolder>& holder) {
-    // A feed that is restored from now on forgets this number, and so refuses the next.
-    if (!options_.dry_run) numbers_.spend_next(link_);
+    // A feed that is restored from now on forgets this run, and so refuses its batches.
+    if (!options_.dry_run) numbers_.open(link_);
     compare();
     listener_.on_plan(summarize(differences_, file_.records, pace_));
     if (plan_.foreign_keys > 0) {
@@ -293,7 +293,7 @@ void load_file(const std::filesystem::path& file, const importer::ImportOptions&
       Attempt(link, schema, imported, options, listener).run(file, unfinished, turns, holder);
       break;
     } catch (const Refusal& refusal) {
-      const bool is_forgotten = std::string_view(refusal.what()).find("after a hole") != std::string::npos;
+      const bool is_forgotten = dynamic_cast<const NoRun*>(&refusal) != nullptr;
       const bool is_outdated = is_forgotten || is_turn_taken(refusal) || unfinished_loads(link) != unfinished;
       if (comparisons++ == kMostComparisons || !is_outdated) throw;
       listener.on_note(

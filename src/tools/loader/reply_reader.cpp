@@ -3,8 +3,9 @@
 #include <hiredis/hiredis.h>
 
 #include <span>
+#include <sstream>
 
-#include "tools/loader/server_socket.h"
+#include "base/record/batch.h"
 
 namespace kestrel::loader {
 namespace {
@@ -18,11 +19,17 @@ void throw_any_error(const redisReply& reply) {
   for (const redisReply* element : std::span(reply.element, reply.elements)) throw_any_error(*element);
   if (reply.type != REDIS_REPLY_ERROR) return;
   const std::string text(text_of(reply));
-  if (text.starts_with("COMMITTED")) return;  // A load needs no receipt.
-  if (text.starts_with("TRYAGAIN") || text.starts_with("ERR max number of clients"))
-    throw TemporaryError(text);
-  if (text.starts_with("CONFLICT")) throw Conflict("the server refused: " + text);
-  throw Refusal("the server refused: " + text);
+  std::string code;
+  std::string second_word;
+  std::istringstream(text) >> code >> second_word;
+  if (code == "COMMITTED") return;  // A load needs no receipt.
+  if (code == "TRYAGAIN" && second_word == kTooLargeCode) throw TooLargeForNow(text);
+  if (code == "TRYAGAIN" || text.starts_with("ERR max number of clients")) throw TemporaryError(text);
+  const std::string refused = "the server refused: " + text;
+  if (code == "CONFLICT") throw Conflict(refused);
+  if (code == "NORUN") throw NoRun("the feed has been restored, or has forgotten this load's run");
+  if (second_word == kTooLargeCode) throw TooLarge(refused);
+  throw Refusal(refused);
 }
 
 }  // namespace

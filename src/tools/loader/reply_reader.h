@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/record/basics.h"
+#include "tools/loader/server_socket.h"
 
 struct redisReader;
 struct redisReply;
@@ -23,6 +24,24 @@ class Refusal : public InputError {
 class Conflict : public Refusal {
  public:
   using Refusal::Refusal;
+};
+
+/// The feed does not know the batch's run, as after a restore.
+class NoRun : public Refusal {
+ public:
+  using Refusal::Refusal;
+};
+
+/// The batch may pass in smaller parts.
+class TooLarge : public Refusal {
+ public:
+  using Refusal::Refusal;
+};
+
+/// The same while the log is slow.
+class TooLargeForNow : public TemporaryError {
+ public:
+  using TemporaryError::TemporaryError;
 };
 
 /// A reply or one of its elements. Asking for a shape that it does not have throws FormatError.

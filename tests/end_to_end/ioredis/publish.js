@@ -13,7 +13,8 @@ async function main() {
   await assert.rejects(redis.hset(key, "bid", "x"), /not a decimal/);
   await assert.rejects(redis.multi().del(key).hset(key, "nope", 1).exec(), /EXECABORT/);
 
-  const batch = () => redis.multi().call("KESTREL.BATCH", name, 1).hset(key, "ask", 2).exec();
+  const run = await redis.call("KESTREL.OPEN");
+  const batch = () => redis.multi().call("KESTREL.BATCH", run, 1).hset(key, "ask", 2).exec();
   const first = await batch();
   assert.deepEqual(first[1], [null, 1]);
   assert.deepEqual(await batch(), first);
