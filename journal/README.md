@@ -6,6 +6,13 @@ did. An entry describes the code as it was then, and its figures hold for the co
 
 Start with [the job and the baseline](job-and-baseline.md), and then [the flat disks](flat-disks.md).
 
+## Designs that are not built yet
+
+| Entry | Decision |
+|---|---|
+| [channels](channels.md) | Make each channel a small feed that shares the log and the versions, and move a terminal's channels together. |
+| [air-format-4](air-format-4.md) | Air streams of rows under one-packet seals, make reports reversible, and take nonces from a random salt. |
+
 ## The schedule and the cache
 
 | Entry | Decision, and what it gained | Superseded by |
