@@ -109,7 +109,8 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [failing-destinations](failing-destinations.md) | Withhold the monitors' group when no relay can be reached, and hand over to a server whose probes pass. Of 60 acknowledged writes, 60 had missed the relay, and now none does. | |
 | [revocation](revocation.md) | Commit revocations, so that old settings cannot revive a credential. | |
 | [schema-changes](schema-changes.md) | Rebuild a feed under its old identity, so that terminals need no new file. | |
-| [importing](importing.md) | Refuse what has two readings, and load by comparing with the feed. A load resumes with no saved state. | Its ledger, by unfinished-loads |
+| [importing](importing.md) | Refuse what has two readings, and load by comparing with the feed. A load resumes with no saved state. | Its ledger, by unfinished-loads, and its guesses, by reading-by-source |
+| [reading-by-source](reading-by-source.md) | Guess a file's layout once and write it down. The reader only compares. | |
 | [unfinished-loads](unfinished-loads.md) | Make a load one version, or mark each answer. One roll had given 108 unmarked mixed answers, and now gives none. | |
 | [roll-doubts](roll-doubts.md) | Hold a file against its source's earlier files and the feed's values, in place of lists of words. | Its ids, by roll-memory |
 | [load-leads](load-leads.md) | Four leads on loads were tried, and showed no bug. | |

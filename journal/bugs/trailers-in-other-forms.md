@@ -9,7 +9,7 @@
 values, or at the record.
 
 **Fix.** `odd_rows.cpp` holds the last rows against the rows above and against the record that each would overwrite, which is the feed's or
-an earlier row's. Two [signs](../../docs/importing.md#how-a-file-may-be-written) refuse the file. A row that keeps one of the record's
+an earlier row's. Two signs refuse the file. A row that keeps one of the record's
 names is that record's. A column holds names if its words tell the rows apart and sampled rows leave the feed's as they are. No word was
 added to any list. A first cell that starts with `# ` or `//` is now doubted as one that ends with a colon is.
 

@@ -130,11 +130,14 @@ Value ColumnReader::timestamp(std::string_view cell, const Field& field) const {
                      ? "fits no --date-format"
                      : "is neither integer nanoseconds nor ISO 8601: give its --date-format");
   }
-  // A date such as 20250224, or a count of a longer unit, lands there.
+  // A date such as 20250224, a spreadsheet's day number or a count of a longer unit lands there.
   constexpr std::int64_t kEndOf1970 = 365LL * 86'400 * 1'000'000'000;
+  constexpr std::size_t kDayNumberSize = 5;
   constexpr std::size_t kShortestDate = 8;
-  if (is_count && cell.size() >= kShortestDate && *time > 0 && *time < kEndOf1970)
-    refuse(cell, "would be a time in 1970: give its --date-format, such as milliseconds or %Y%m%d");
+  const bool may_be_other = cell.size() == kDayNumberSize || cell.size() >= kShortestDate;
+  if (is_count && may_be_other && *time > 0 && *time < kEndOf1970 &&
+      std::ranges::count(declared_.date_formats, "nanoseconds") == 0)
+    refuse(cell, "would be a time in 1970: give its --date-format, such as seconds, %Y%m%d or nanoseconds");
   return *time;
 }
 

@@ -52,9 +52,10 @@ void drop_repeated_keys(FileRecords& read, RepeatedKeys rule) {
 }
 
 /// The records stay in the file's order. Returns the lines that name deletes.
-std::vector<std::uint64_t> read_rows(const InputFile& file, const Source& source, const Schema& schema,
+std::vector<std::uint64_t> read_rows(const InputFile& file, Source source, const Schema& schema,
                                      const ImportOptions& options, FileRecords& read) {
   SourceTable table(file, source, options.separator);
+  source.trim = source.trim || table.is_padded();
   RecordMaker maker(source, schema);
   std::vector<std::uint64_t> delete_lines;
   ProblemList bad_rows;

@@ -62,11 +62,11 @@ auto is_misfit(std::string_view difference) {
 }
 
 TEST_F(SourceReader, GivesTheSameRecordsHoweverTheFileWasSaved) {
-  for (const char* text :
-       {"Symbol,Bid,Name\nB,2,\nA,1.5,x y\n", "\xEF\xBB\xBFSYMBOL;bid;Name\r\nA;1.5;x y\r\n;;\r\nB;2;",
-        "\nSymbol\tBid\tName\t\rA\t1.5\tx y\t\rB\t2\t\t\r",
-        "sep=|\nSymbol|Bid|Name\n=\"A\"| 1.5 |\"x y\"\nB|2|\n",
-        "Symbol,Bid,Name\nA,1.5,x y\n\xEF\xBB\xBFSymbol,Bid,Name\nB,2,\n"}) {
+  for (const char* text : {"Symbol,Bid,Name\nB,2,\nA,1.5,x y\n", "Symbol, Bid, Name\nA, 1.5, x y\nB, 2, \n",
+                           "\xEF\xBB\xBFSYMBOL;bid;Name\r\nA;1.5;x y\r\n;;\r\nB;2;",
+                           "\nSymbol\tBid\tName\t\rA\t1.5\tx y\t\rB\t2\t\t\r",
+                           "sep=|\nSymbol|Bid|Name\n=\"A\"| 1.5 |\"x y\"\nB|2|\n",
+                           "Symbol,Bid,Name\nA,1.5,x y\n\xEF\xBB\xBFSymbol,Bid,Name\nB,2,\n"}) {
     EXPECT_EQ(read(text), "A 1.500 x y / B 2.000 ") << text;
     EXPECT_EQ(layout_difference(saved(text), source), std::nullopt) << text;
   }
@@ -167,8 +167,9 @@ TEST_F(SourceReader, SeesWhatCuttingOrAStrayQuoteHasDone) {
 TEST_F(SourceReader, ReadsTimesOnlyAsDeclared) {
   source.columns[1].field = "at";
   EXPECT_EQ(read(head + "A,1970-01-02,\n", {.utc_offset = "+01:00"}), "A 82800000000000 ");
-  for (const char* cell : {"01/02/2024", "1899763200", "20300315", "1.7E+18"})
+  for (const char* cell : {"01/02/2024", "1899763200", "20300315", "46010", "1.7E+18"})
     EXPECT_THAT(read(head + "A," + cell + ",\n"), HasSubstr("--date-format")) << cell;
+  EXPECT_EQ(read(head + "A,46010,\n", {.date_formats = {"nanoseconds"}}), "A 46010 ");
   source.columns[1].date_formats = {"milliseconds"};
   EXPECT_THAT(read(head + "A,1740486400,\n"), HasSubstr("1970"));
   EXPECT_EQ(read(head + "A,1740486400,\n", {.date_formats = {"Bid=seconds"}}), "A 1740486400000000000 ");

@@ -31,6 +31,8 @@ class SourceTable {
   void finish() const;
 
   [[nodiscard]] char separator() const { return rows_->separator(); }
+  /// The header has a space after each separator, so the rows have one too.
+  [[nodiscard]] bool is_padded() const { return is_padded_; }
   /// After the last row: whether the file ends with it, and without a line break.
   [[nodiscard]] bool ends_within_row() const { return source_.below.empty() && !ends_in_break_; }
 
@@ -44,6 +46,7 @@ class SourceTable {
   std::vector<csv::LinePattern> between_;
   std::unique_ptr<csv::RowReader> rows_;
   std::size_t fitted_ = 0;  ///< How many lines and headers fit under the separator that was last tried.
+  bool is_padded_ = false;
   bool ends_in_break_ = true;
   std::vector<csv::StoredRow> above_;
   std::deque<csv::StoredRow> ahead_;  ///< Read and not yet given. At the end, the lines below the table.
