@@ -1,6 +1,7 @@
-"""The terminal library of Kestrel Feed, a one-way broadcast database."""
+"""The terminal library and the publisher of Kestrel Feed, a one-way broadcast database."""
 
 from kestrel._native import Canceller
+from kestrel.publisher import Publisher, PublisherStopped, Receipt
 from kestrel.terminal import Snapshot, Terminal, Transaction, Watch
 from kestrel.values import (
     Aborted,
@@ -28,6 +29,9 @@ __all__ = [
     "Error",
     "Field",
     "Progress",
+    "Publisher",
+    "PublisherStopped",
+    "Receipt",
     "Record",
     "Refused",
     "Snapshot",

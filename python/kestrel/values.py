@@ -115,7 +115,7 @@ class Status:
 
 
 class Error(Exception):
-    """The base of what a terminal raises."""
+    """The base of what a terminal or a publisher raises."""
 
 
 class Unavailable(Error, TimeoutError):
@@ -151,7 +151,7 @@ class Aborted(Error):
 
 
 class Refused(Error, ValueError):
-    """It fails until its cause changes: an unknown field, more than the cache can hold, or bad settings."""
+    """It fails until its cause changes: an unknown field, a bad batch, a full cache, or bad settings."""
 
 
 class Miss(BaseException):

@@ -1,0 +1,207 @@
+"""The Python package's publisher, on real feeds."""
+
+import os
+import signal
+import sys
+import time
+from datetime import datetime, timezone
+from decimal import Decimal
+
+import kestrel
+import pytest
+
+import harness
+from harness import BUILD, DEADLINE_S, ROOT
+from rig.programs import run
+from server_rig import standbys
+from test_rolls import deliver_late, intercepted
+
+SCHEMA = {
+    "key": "symbol",
+    "fields": [
+        {"name": "symbol", "type": "text"},
+        {"name": "price", "type": "decimal", "scale": 9},
+        {"name": "size", "type": "int"},
+        {"name": "time", "type": "timestamp"},
+        {"name": "name", "type": "text"},
+        {"name": "blob", "type": "bytes"},
+    ],
+}
+
+
+@pytest.fixture(scope="module")
+def feed(make_module_feed):
+    return make_module_feed(schema=SCHEMA, records="symbol,price,size\nA,1,1\nB,2,2\n")
+
+
+def addresses(servers):
+    return [f"{server.host}:{server.port}" for server in servers]
+
+
+@pytest.fixture
+def publisher(feed):
+    with kestrel.Publisher(addresses(feed.servers)) as opened:
+        yield opened
+
+
+def test_a_batch_sets_clears_and_delists(feed, publisher):
+    noon = datetime(2024, 1, 1, 12, tzinfo=timezone.utc)
+    fields = {"price": 1e-7, "size": Decimal("1E+3"), "time": noon, "name": "é\r\n", "blob": b"\x00\xff"}
+    first = publisher.publish({"NEW": fields, "A": {"size": None}}, delete=["B"])
+    assert feed.redis().hgetall("NEW") == {
+        "price": "0.000000100",
+        "size": "1000",
+        "time": "1704110400000000000",
+        "name": "é\r\n",
+        "blob": "00ff",
+    }
+    assert (feed.redis().hgetall("A"), feed.redis().exists("B")) == ({"price": "1.000000000"}, 0)
+    assert publisher.publish(delete=["NEW"]).version > first.version
+    for bad in ({"records": {"A": {"size": True}}}, {"records": {"A": {"name": ["x"]}}}, {"delete": "AB"}):
+        with pytest.raises(TypeError):
+            publisher.publish(**bad)
+
+
+def test_batches_share_versions_and_keep_their_order(feed, publisher):
+    sent = [publisher.send({"order": {"size": number}}) for number in range(10_000)]
+    publisher.flush()
+    receipts = [outcome.result(0) for outcome in sent]
+    assert receipts == sorted(set(receipts))
+    assert len({receipt.version for receipt in receipts}) < len(receipts) / 10
+    assert feed.redis().hget("order", "size") == "9999"
+
+
+@pytest.mark.parametrize(
+    "bad, reason",
+    [
+        ({"size": "many"}, "size"),
+        ({"nope": 1}, "unknown field"),
+        ({"name": "n" * 16_000, "blob": bytes(999)}, "bytes"),
+        ({"name": "n" * 5_000_000}, "a request may take at most"),
+    ],
+)
+def test_a_refused_batch_is_told_once_and_stops_no_other(feed, publisher, caplog, bad, reason):
+    before = publisher.send({"kept": {"size": 1}})
+    refused = publisher.send({"spoilt": {"size": 1}, "bad": bad})
+    after = publisher.send({"kept": {"size": 2}})
+    with pytest.raises(kestrel.Refused, match=reason):
+        publisher.flush()
+    assert isinstance(refused.exception(0), kestrel.Refused) and reason in caplog.text
+    assert before.result(0) < after.result(0)
+    with pytest.raises(kestrel.Refused, match=reason):
+        publisher.publish({"bad": bad})
+    assert (feed.redis().hget("kept", "size"), feed.redis().exists("spoilt", "bad")) == ("2", 0)
+
+
+def test_a_batch_whose_reply_was_lost_does_not_undo_a_later_write(feed):
+    lost = []
+
+    def commit_unseen(request):
+        if lost:
+            return None
+        lost.append(deliver_late(feed, request))
+        feed.redis().hset("lost", "size", 2)
+        return b""
+
+    with intercepted(feed, commit_unseen) as address, kestrel.Publisher([address]) as publisher:
+        assert publisher.publish({"lost": {"size": 1}}).version > 0
+    assert feed.redis().hget("lost", "size") == "2"
+
+
+def test_a_lost_reply_to_the_opening_only_wastes_an_id(feed):
+    replies = [b"", b"-TRYAGAIN busy\r\n"]
+    with intercepted(feed, lambda _: replies.pop(0) if replies else None, b"OPEN") as address:
+        with kestrel.Publisher([address]) as publisher:
+            assert publisher.publish({"opened": {"size": 1}}) and not replies
+
+
+@pytest.mark.parametrize("earlier_try_commits", [False, True])
+def test_a_batch_is_called_refused_only_if_no_try_of_it_can_commit(feed, earlier_try_commits):
+    key, tries = f"held-{earlier_try_commits}", []
+
+    def hold_one_try_and_refuse_the_next(request):
+        tries.append(request)
+        if len(tries) == 1:
+            return b""
+        if earlier_try_commits:
+            deliver_late(feed, tries[0])
+        return b"+OK\r\n+QUEUED\r\n+QUEUED\r\n-NOPERM the rights have changed\r\n"
+
+    with intercepted(feed, hold_one_try_and_refuse_the_next) as address:
+        publisher = kestrel.Publisher([address])
+        error = publisher.send({key: {"size": 1}}).exception(DEADLINE_S)
+        deliver_late(feed, tries[0])
+        assert (error is None) == earlier_try_commits == bool(feed.redis().exists(key))
+        publisher.close() if earlier_try_commits else pytest.raises(kestrel.Refused, publisher.close)
+
+
+def test_every_batch_applies_once_and_in_order_while_servers_die_and_pause(make_feed):
+    feed = make_feed(servers=3)
+    broadcaster, (paused, other) = feed.broadcaster(), standbys(feed)
+    sent = []
+
+    def send(batches):
+        for _ in range(batches):
+            sent.append(publisher.send({f"N{len(sent)}": {"volume": 1}, "K0001": {"volume": len(sent)}}))
+            time.sleep(0.001)
+
+    with kestrel.Publisher(addresses([paused, broadcaster, other])) as publisher:
+        send(300)
+        paused.process.send_signal(signal.SIGSTOP)
+        send(300)
+        sent[-1].result(DEADLINE_S)
+        paused.process.send_signal(signal.SIGCONT)
+        send(300)
+        broadcaster.kill()
+        send(300)
+    receipts = [outcome.result(0) for outcome in sent]
+    assert receipts == sorted(set(receipts))
+    assert other.redis().exists(*(f"N{number}" for number in range(1200))) == 1200
+    assert other.redis().hget("K0001", "volume") == "1199"
+
+
+def test_it_stops_at_a_restore_and_when_no_server_works(make_feed, tmp_path):
+    feed = make_feed()
+    (server,) = feed.servers
+    patient, impatient = (kestrel.Publisher(addresses([server]), timeout=each) for each in (DEADLINE_S, 0.5))
+    harness.kestrel("backup", "--config", server.config, tmp_path / "backup")
+    server.stop()
+    with pytest.raises(kestrel.PublisherStopped, match="no server has worked"):
+        impatient.publish({"K0001": {"volume": 1}})
+    harness.kestrel("restore", "--config", server.config, tmp_path / "backup")
+    feed.start()
+    outcome = patient.send({"restored": {"volume": 1}})
+    assert isinstance(outcome.exception(DEADLINE_S), kestrel.PublisherStopped)
+    for call in (patient.send, patient.flush, patient.close):
+        with pytest.raises(kestrel.PublisherStopped, match="restored"):
+            call()
+    assert not feed.redis().exists("restored")
+
+
+def test_tls_and_credentials(make_feed):
+    feed = make_feed("--tls", "--publisher", "quotes")
+    servers, credential = addresses(feed.servers), (feed.folder / "quotes.credential").read_text()
+    good = {"name": "quotes", "credential": credential, "authority": feed.folder / "authority.pem"}
+    with kestrel.Publisher(servers, **good) as publisher:
+        assert publisher.publish({"K0001": {"volume": 1}})
+    with pytest.raises(kestrel.PublisherStopped, match="closed"):
+        publisher.send()
+    stranger = make_feed("--tls", start=False).folder / "authority.pem"
+    for change, reason in (
+        ({"credential": "wrong"}, "WRONGPASS"),
+        ({"credential": ""}, "NOAUTH"),
+        ({"authority": stranger}, "certificate"),
+    ):
+        with pytest.raises(kestrel.Refused, match=reason):
+            kestrel.Publisher(servers, **good | change)
+
+
+def test_a_credential_never_leaves_the_machine_without_tls():
+    with pytest.raises(kestrel.Refused, match="needs TLS"):
+        kestrel.Publisher(["server.invalid:7400"], credential="secret")
+
+
+def test_the_example(feed):
+    command = [sys.executable, ROOT / "examples/publish_prices.py", "size", *addresses(feed.servers)]
+    run(*command, input="X,1\nX,2\n", env=os.environ | {"PYTHONPATH": str(BUILD / "python")})
+    assert feed.redis().hget("X", "size") == "2"
