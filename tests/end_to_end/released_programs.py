@@ -64,6 +64,11 @@ def ending_its_watches(block):
     return ast.unparse(program)
 
 
+def with_a_run(block):
+    """The changelog's step for a publisher that chose its own name."""
+    return re.sub(r'("KESTREL.BATCH", )"[^"]+"', r'\1client.execute_command("KESTREL.OPEN")', block)
+
+
 def check_python_blocks(tree, feed):
     import pandas
 
@@ -78,7 +83,7 @@ def check_python_blocks(tree, feed):
     exec(first.replace("terminal.toml", str(feed.terminal_config)), names)
     with names["kestrel"].Terminal(feed.terminal_config) as names["terminal"]:
         for block in others:
-            exec(ending_its_watches(block), names)
+            exec(ending_its_watches(with_a_run(block)), names)
     assert str(names["price"]) == "164.66" and list(names["chain"]) == ["AAPL.C250"] and names["version"] > 0
 
 

@@ -1,18 +1,19 @@
 """A run's batches apply once and in order, and nothing else is ever acknowledged as one of them."""
 
 import json
+import shutil
 import socket
 
 import pytest
 import redis
 
-from harness import DEADLINE_S, kestrel
+from harness import DEADLINE_S, ROOT, Feed, kestrel, wait_until
 from server_rig import answered, assert_conflicts, open_run, send_batch, standbys
 from test_rolls import deliver_late, intercepted
 
 
 def pipeline_of(client, run, batches, key, volume):
-    """Sends batches 1, 2, ... at once, each to a key of its own. Gives "OK" or the error's first word for each."""
+    """Sends batches 1, 2, ... at once, each to its own key. Gives "OK" or the error's first word for each."""
     pipeline = client.pipeline(transaction=False)
     for number in range(1, batches + 1):
         pipeline.execute_command("MULTI").execute_command("KESTREL.BATCH", run, number)
@@ -129,6 +130,62 @@ def test_a_flood_of_openings_spares_another_publishers_run(make_feed):
         ["OK"],
     ]
     assert pipeline_of(modest, spared, 1, "flood", 2) == ["OK"]
+
+
+@pytest.fixture
+def upgraded(tmp_path):
+    """Three servers of 0.4.0. Batch N of a name set the volume of the key NAME+N to 1, which is now 500.
+
+    "quotes" has the names "daily" (1 to 4) and "zero" (0 to 2), and "news" has its own "daily" (1 and 2). Numbers
+    up to 2 are in one server's checkpoint, and the later ones only in the log.
+    """
+    shutil.unpack_archive(ROOT / "tests/releases/0.4.0/receipts.tar.xz", tmp_path / "upgraded")
+    feed = Feed(tmp_path / "upgraded" / "feed")
+    try:
+        yield feed.start()
+    finally:
+        feed.kill()
+        shutil.rmtree(tmp_path / "upgraded")
+
+
+def test_an_upgraded_feeds_names_go_on_upwards_and_never_start_again(upgraded):
+    receipts = json.loads((upgraded.folder.parent / "receipts.json").read_text())
+
+    def client(name):
+        credential = (upgraded.folder / f"{name}.credential").read_text().strip()
+        return upgraded.redis(username=name, password=credential)
+
+    def check():
+        for publisher, name, number, receipt in receipts:
+            batch = (client(publisher), name, number, f"{name}{number}", 1)
+            if number > 1:
+                assert answered(lambda: send_batch(*batch)) == receipt
+                assert_conflicts(*batch[:-1], 2)
+                continue
+            with pytest.raises(redis.ResponseError, match="^NORUN .* send KESTREL.OPEN"):
+                answered(lambda: send_batch(*batch))
+        assert pipeline_of(client("quotes"), "daily", 4, "daily", 1) == ["NORUN"] * 4
+        assert pipeline_of(client("news"), "zero", 3, "zero", 1) == ["NORUN"] * 3
+        assert {client("news").hget(f"{name}{number}", "volume") for _, name, number, _ in receipts} == {
+            "500"
+        }
+
+    for server in upgraded.servers:
+        kestrel("handover", server.config, "--to", server.name, check=False)
+        wait_until(lambda: upgraded.broadcaster() is server, "the handover")
+        check()
+    for publisher, number in (("quotes", 5), ("news", 3)):
+        receipts.append(
+            [publisher, "daily", number, send_batch(client(publisher), "daily", number, f"daily{number}", 1)]
+        )
+        assert client(publisher).hget(f"daily{number}", "volume") == "1"
+        client(publisher).hset(f"daily{number}", "volume", 500)
+    kestrel("backup", "--config", upgraded.servers[0].config, upgraded.folder / "backup")  # A new checkpoint.
+    upgraded.kill()
+    upgraded.start()
+    check()
+    assert pipeline_of(client("quotes"), open_run(client("quotes")), 4, "daily", 1) == ["OK"] * 4
+    assert client("quotes").hget("daily1", "volume") == "1"
 
 
 def test_a_load_goes_on_if_the_batch_that_it_withdraws_has_committed(make_feed, tmp_path):
