@@ -62,7 +62,7 @@ A model tester measured what that wait costs a distant publisher whose pool of t
 where it had taken 0.12, 0.17 and 0.33 s. Other connections with its credential wait too. One connection is not slowed. The fix is kept, since the bug undid acknowledged writes.
 
 **What is left.** If the close is later still, as behind a larger backlog or a second loss, or never comes, the server gets just what it would from a pooled connection
-that was idle and then wrote, which must commit. Any rule that refuses the one refuses the other. `test_a_write_that_the_network_held_up_on_an_open_connection_does_not_undo_a_later_one` is a strict expected failure.
+that was idle and then wrote, which must commit. Any rule that refuses the one refuses the other. It is [a limit of plain writes](032-plain-writes-apply-twice.md).
 
 **Cost.** A server that lags by over 1 s refuses writes that it used to delay. The peers' protocol is version 4. The broadcaster
 notes every key that is written, in about 45 MB at most by calculation. Its time was not measured.

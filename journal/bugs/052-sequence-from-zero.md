@@ -1,5 +1,7 @@
 # A sequence numbered from 0 lost its first batch
 
+**Superseded by [runs](../runs.md),** which removed the cause, this fix and its tests.
+
 **Found by** a model tester, with no fault.
 
 **How it showed.** Batch 0 was refused, and batch 1, pipelined behind it, committed. The retry of batch 0 was then "too old

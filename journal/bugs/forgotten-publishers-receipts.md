@@ -1,5 +1,7 @@
 # A new publisher got the receipts of a forgotten one
 
+**Superseded by [runs](../runs.md),** which removed the cause, this fix and its tests.
+
 **Found by** a model tester, on real servers.
 
 **How it showed.** A publisher was revoked and forgotten. A new one later got its name, and numbered its batches from 1. Of 12 that were acknowledged, 2 were applied.

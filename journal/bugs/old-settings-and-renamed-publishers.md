@@ -26,7 +26,7 @@ the edit gave the old one back. `test_a_restore_gives_back_no_rights_that_were_e
 **What was weighed.** Nothing was built. To move the receipts at the committed renaming is not enough, since servers use both names before and after it. The broadcaster would also have to replace each batch's
 name or refuse it, and merge the moved receipts with any under the new name. That is a broad change to the rule that applies batches once.
 
-**Test.** `test_a_batch_applies_once_though_its_publisher_is_renamed_before_the_retry` is the expected failure.
+**Mended by [runs](../runs.md),** which belong to a publisher's id. `Runs.BelongToAPublishersIdWhateverItsName` is the test.
 
 ## One server's old list forgets a removed publisher (open)
 

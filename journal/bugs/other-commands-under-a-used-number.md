@@ -22,7 +22,7 @@ and with its receipt into the log and checkpoints. Other commands under a number
 | `kestrel load` takes `CONFLICT` for an answer when it withdraws a batch. | It does so with an empty batch under the same number. |
 
 **What is left.** Two batches with the same commands cannot be told apart. A number above 1 whose receipt is gone gets `COMMITTED` whatever its commands, and a receipt from an older format answers any.
-The expected failure `test_a_later_run_with_the_same_name_and_commands_is_applied_or_refused` shows the first. It cannot pass while such a batch has the very bytes of a retry.
+A batch with the very bytes of a retry could not be told from one while publishers chose their names. [Runs](../runs.md) ended that.
 `RetryTable.OfFormatThreeTakesAnyCommandsForARepeat` shows the last.
 A [0 that reuses a name](052-sequence-from-zero.md) has no digest to differ from, and needed a rule of its own.
 
