@@ -501,6 +501,16 @@ TEST_F(LargeReports, AreNotMissedUntilALaterBlockComes) {
   EXPECT_EQ(receiver.latest_sent(), stream().taken() + 1);
 }
 
+TEST_F(LargeReports, AreMissedEvenIfNoBlockIsHeardToEnd) {
+  for (std::size_t report = 0; report <= wire::kMostRowsInPart; ++report) {
+    Aired aired = next();
+    std::erase_if(aired.frames,
+                  [](const auto& frame) { return holds_alternative<wire::RepairFrame>(frame); });
+    hear_frames(aired);
+  }
+  EXPECT_GT(receiver.latest_sent(), stream().taken());
+}
+
 TEST_F(LargeReports, CountAsSentOnceTheirLastRowOrASumHasCome) {
   for (const std::size_t lost : {0, 1}) {
     Aired aired = next();
