@@ -29,14 +29,14 @@ def verdicts(*options):
     return {promise: verdict for promise, verdict, _ in rows}
 
 
-def test_a_revocation_a_replay_a_new_key_and_a_second_site_keep_every_promise(quiet_disk):
+def test_a_revocation_a_replay_a_new_key_and_a_second_site_keep_every_promise():
     found = verdicts("--scenario", "tour", "--rate-factor", 10, "--cache-factor", 10)
     for promise in ("Copies are whole", "Revoked for good", "Terminals answer again", "As documented"):
         assert found[promise] == "kept"
 
 
-def test_a_run_keeps_every_promise_and_its_doctored_record_does_not(quiet_disk):
-    folder = quiet_disk / "run"
+def test_a_run_keeps_every_promise_and_its_doctored_record_does_not(tmp_path):
+    folder = tmp_path / "run"
     routes = {"Snapshots undone", "Snapshots from history"}  # Only `crowded` is sure to meet both.
     assert len(verdicts("--seconds", 45, "--keep", folder).keys() - routes) == 39
 

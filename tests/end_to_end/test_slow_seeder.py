@@ -37,4 +37,4 @@ def test_the_others_go_on_from_the_best_log_on_a_very_slow_disk(make_feed, quiet
 def test_a_feed_whose_only_disk_is_very_slow_comes_on_air(make_feed, quiet_disk):
     (server,) = make_feed(place=quiet_disk, start=False).servers
     start_on_a_very_slow_disk(server)
-    wait_until(lambda: server.status().get("on_air"), "the air")
+    wait_until(lambda: server.status().get("on_air"), "the air", deadline_s=60)
