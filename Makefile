@@ -2,84 +2,104 @@
 SHELL := /bin/bash
 JOBS ?= $(shell tools/job-count 1500)
 export JOBS
-# A test with a cluster keeps about four cores busy.
-TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 PYTHON := /usr/bin/python3
-PYTEST := $(PYTHON) -m pytest -q -rs -n $(TEST_JOBS) --dist loadfile --durations 5
-# These test the lab, the packages and other programs than `kestrel`, so the sanitizers would add only time.
+# $(call pytest,WORKERS,MARKS)
+pytest = $(PYTHON) -m pytest -q -rfEs -p no:cacheprovider -n $(1) --dist loadgroup --durations 10 -m '$(2)' tests
+# Most end-to-end tests keep half a core busy, and a plain and a sanitized run go side by side.
+TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
+REAL_TIME_JOBS ?= $(shell echo $$(( ($(JOBS) + 2) / 3 )))
+ORDINARY := not real_time and not packaged
+REAL_TIME_PARTS := cluster resp runtime
+REAL_TIME_UNITS := '^($(subst $() ,|,$(REAL_TIME_PARTS)))$$'
+# These test the lab, the tools and other programs than `kestrel`, so the sanitizers would add only time.
 # They cannot run at all in `no_descriptors`, and `body_memory` would measure their memory.
-UNSANITIZED := audit bench body_memory demo layering library_use machines_trial no_descriptors packages python_package supervisor_model traders_page
-# Under the sanitizers, this one's terminal keeps up only with cores to spare, so it runs when all else has ended.
-ALONE := tests/end_to_end/test_everything_at_once.py
+UNSANITIZED := audit bench body_memory demo layering machines_trial no_descriptors python_package stages supervisor_model tidy traders_page
+sanitized_pytest = KESTREL_PROGRAM=$(CURDIR)/build/sanitize/kestrel $(pytest) $(UNSANITIZED:%=--ignore tests/end_to_end/test_%.py)
 
 # These keep the most threads busy, so `make races` runs them.
 THREADED := everything_at_once publisher_access server_restarts takeover terminal_http two_lines
 ADDRESS := address,undefined
 FUZZER := $(ADDRESS),fuzzer-no-link
-# Tests that keep real time come first when stages overlap. Compilers give way to them, and clang-tidy to all.
-NINJA := nice -n 10 ninja -j$(JOBS)
+CONFIGURE := cmake -S . -G Ninja --log-level=WARNING
+NINJA := ninja -j$(JOBS) -k 0
 CTEST := ctest -j$(JOBS) --output-on-failure --no-tests=error
-# Stages overlap only where there are the cores and the memory for several at once.
-STAGES_AT_ONCE ?= $(shell (( $$(tools/job-count 3000) >= 16 )) && echo 12 || echo 1)
-# $(call sanitized,FOLDER,SANITIZERS,TARGETS)
-sanitized = CC=clang-16 CXX=clang++-16 cmake -S . -B $(1) -G Ninja --log-level=WARNING -DKESTREL_SANITIZE=$(2) && $(NINJA) -C $(1) $(3)
+# $(call sanitized,FOLDER,SANITIZERS,TARGETS). The plain build shows that each file compiles alone, so these join them.
+sanitized = CC=clang-16 CXX=clang++-16 $(CONFIGURE) -B $(1) -DKESTREL_SANITIZE=$(2) \
+  -DCMAKE_UNITY_BUILD=ON -DCMAKE_UNITY_BUILD_BATCH_SIZE=16 && $(NINJA) -C $(1) $(3)
 
-.PHONY: all setup everything test lint tidy unit seeds ioredis end-to-end sanitize sanitized-build sanitized-unit \
-        sanitized-end-to-end sanitized-alone fuzz races planted-bugs upgrades release-samples demo package clean
+.PHONY: all setup programs everything test lint tidy unit seeds ioredis end-to-end real-time real-time-unit package-tests \
+        sanitize sanitized-program sanitized-build sanitized-unit sanitized-end-to-end sanitized-real-time fuzz-build \
+        fuzz races planted-sample planted-bugs upgrades release-samples demo package clean
 
 all: setup
-	cmake -S . -B build -G Ninja --log-level=WARNING
+	$(CONFIGURE) -B build
 	ninja -C build -j$(JOBS) kestrel kestrel-lab
 
 setup:
 	@tools/install-packages
 
-everything: setup
-	cmake -S . -B build -G Ninja --log-level=WARNING
+programs: setup
+	$(CONFIGURE) -B build
+	$(NINJA) -C build programs $(REAL_TIME_PARTS:=_test)
+
+everything: programs
 	$(NINJA) -C build
 
 test:
-	$(MAKE) -j$(STAGES_AT_ONCE) --output-sync=target lint unit seeds end-to-end sanitized-unit sanitized-end-to-end fuzz tidy
-	$(MAKE) sanitized-alone
+	@tools/stages
 
 lint: setup
 	tools/lint
 
-tidy: everything
-	nice -n 19 tools/tidy
+tidy: setup
+	tools/tidy
 
 unit: everything
-	$(CTEST) --test-dir build
+	$(CTEST) --test-dir build -E $(REAL_TIME_UNITS)
 
 # About four minutes on two cores.
-seeds: everything
-	nice -n 10 build/kestrel-lab simulate --count 200 --jobs $(JOBS)
+seeds: programs
+	build/kestrel-lab simulate --count 200 --jobs $(JOBS)
 
 # Debian has no ioredis. Without npm, the tests of that client are skipped.
 ioredis: setup
 	-! command -v npm || test -d tests/end_to_end/ioredis/node_modules || npm install --prefix tests/end_to_end/ioredis --no-package-lock --no-audit
 
-end-to-end: package ioredis
-	$(PYTEST) tests
+end-to-end: programs ioredis
+	$(call pytest,$(TEST_JOBS),$(ORDINARY))
 
-sanitize: sanitized-unit sanitized-end-to-end
-	$(MAKE) sanitized-alone
+real-time: programs
+	$(call pytest,$(REAL_TIME_JOBS),real_time)
 
-sanitized-build: setup
-	$(call sanitized,build/sanitize,$(ADDRESS),kestrel tests)
+real-time-unit: programs sanitized-program
+	status=0; for build in build build/sanitize; do $(CTEST) --test-dir $$build -R $(REAL_TIME_UNITS) || status=1; done; exit $$status
+
+package-tests: package
+	CMAKE_BUILD_PARALLEL_LEVEL=$$(( $(JOBS) < 8 ? $(JOBS) : 8 )) $(call pytest,2,packaged)
+
+sanitize:
+	@tools/stages sanitized-unit sanitized-end-to-end sanitized-real-time real-time-unit
+
+sanitized-program: setup
+	$(call sanitized,build/sanitize,$(ADDRESS),kestrel $(REAL_TIME_PARTS:=_test))
+
+sanitized-build: sanitized-program
+	$(NINJA) -C build/sanitize tests
 
 sanitized-unit: sanitized-build
-	$(CTEST) --test-dir build/sanitize
+	$(CTEST) --test-dir build/sanitize -E $(REAL_TIME_UNITS)
 
-sanitized-end-to-end: everything sanitized-build ioredis
-	KESTREL_PROGRAM=$(CURDIR)/build/sanitize/kestrel $(PYTEST) tests --ignore $(ALONE) $(UNSANITIZED:%=--ignore tests/end_to_end/test_%.py)
+sanitized-end-to-end: programs sanitized-program ioredis
+	$(call sanitized_pytest,$(TEST_JOBS),$(ORDINARY))
 
-sanitized-alone: everything sanitized-build
-	KESTREL_PROGRAM=$(CURDIR)/build/sanitize/kestrel $(PYTEST) $(ALONE)
+sanitized-real-time: programs sanitized-program
+	$(call sanitized_pytest,$(REAL_TIME_JOBS),real_time)
 
 # A build of its own, since the fuzzers' counters would halve the speed of every other test.
-fuzz: setup
+fuzz-build: setup
 	$(call sanitized,build/fuzz,$(FUZZER),fuzzers)
+
+fuzz: fuzz-build
 	$(CTEST) --test-dir build/fuzz -R _fuzzer
 
 # ThreadSanitizer. The long unit tests are left out, since they start no thread.
@@ -87,7 +107,10 @@ races: export TSAN_OPTIONS = suppressions=$(CURDIR)/tests/races/libraries.supp
 races: everything
 	$(call sanitized,build/races,thread,kestrel tests)
 	$(CTEST) --test-dir build/races -LE long
-	KESTREL_PROGRAM=$(CURDIR)/build/races/kestrel $(PYTEST) $(THREADED:%=tests/end_to_end/test_%.py)
+	KESTREL_PROGRAM=$(CURDIR)/build/races/kestrel $(PYTHON) -m pytest -q -n $(REAL_TIME_JOBS) --dist loadgroup $(THREADED:%=tests/end_to_end/test_%.py)
+
+planted-sample: everything
+	env -C tests $(PYTHON) -m planted_bugs --jobs $(JOBS) --sample 12
 
 # `make planted-bugs ONLY=P5` plants those whose promise or name matches. Building first fills ccache for its copies.
 planted-bugs: everything
@@ -101,13 +124,13 @@ upgrades: everything
 release-samples: everything
 	$(PYTHON) tests/end_to_end/save_release.py
 	build/inspect_test --gtest_filter='ReleasedAir.*'
-	$(PYTEST) tests/end_to_end/test_releases.py
+	$(PYTHON) -m pytest -q tests/end_to_end/test_releases.py
 
 demo: all
 	@$(PYTHON) tools/demo.py
 
-package: everything
-	nice -n 5 packaging/build-packages
+package: programs
+	packaging/build-packages
 
 clean:
 	rm -rf build

@@ -39,8 +39,24 @@ include(${CMAKE_CURRENT_LIST_DIR}/layers.cmake)
 add_library(kestrel_parts INTERFACE)
 if(NOT KESTREL_TERMINAL_ONLY)
   add_custom_target(tests)
+  add_custom_target(programs)
   add_custom_target(protocols)  # The generated headers, which are all that clang-tidy needs of a build.
 endif()
+
+# Adds to the target `programs` all that the end-to-end tests can run or load, from this folder down.
+function(kestrel_collect_programs folder)
+  get_directory_property(targets DIRECTORY ${folder} BUILDSYSTEM_TARGETS)
+  foreach(target IN LISTS targets)
+    get_target_property(type ${target} TYPE)
+    if(type MATCHES "EXECUTABLE|SHARED|MODULE" AND NOT target MATCHES "_test$")
+      add_dependencies(programs ${target})
+    endif()
+  endforeach()
+  get_directory_property(folders DIRECTORY ${folder} SUBDIRECTORIES)
+  foreach(each IN LISTS folders)
+    kestrel_collect_programs(${each})
+  endforeach()
+endfunction()
 
 # Gives ctest a command to run, with a timeout that allows for the sanitizers on two cores.
 function(kestrel_test name)

@@ -26,13 +26,34 @@ QUIET = [
     "--disable-component-update",
     "--disable-sync",
 ]
-# One worker runs a whole file, so the longest start first.
-LONGEST_FILES = ["audit", "importing", "traders_page", "supervisor_model", "plan", "lineages", "library_use"]
+# These start first, so that they do not end last.
+LONGEST_FILES = """audit plan machines_trial importing traders_page supervisor_model membership daemon_replies
+    current_valuations demo layering publisher_access library_use""".split()
+# tests/pytest.ini explains the marks. A test that needs `quiet_disk` keeps real time too.
+MARKED_FILES = {
+    "real_time": "audit bench closed_connections crowded_ports everything_at_once takeover".split(),
+    "packaged": ["library_use", "packages"],
+}
 
 
+@pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
     places = {f"test_{name}.py": place for place, name in enumerate(LONGEST_FILES)}
     items.sort(key=lambda item: places.get(item.path.name, len(places)))
+    for item in items:
+        name = item.path.stem.removeprefix("test_")
+        for mark, files in MARKED_FILES.items():
+            if name in files:
+                item.add_marker(mark)
+        if "quiet_disk" in item.fixturenames:
+            item.add_marker("real_time")
+        if _shares_a_fixture(item):
+            item.add_marker(pytest.mark.xdist_group(name))
+
+
+def _shares_a_fixture(item):
+    """With `--dist loadgroup` one worker runs such tests of a file, in order. Any worker may run the rest."""
+    return any(each[-1].scope == "module" for each in item._fixtureinfo.name2fixturedefs.values())
 
 
 @pytest.hookimpl(hookwrapper=True)

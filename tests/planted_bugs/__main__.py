@@ -9,9 +9,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from planted_bugs.catalogue import Bug, complaints, read_bugs
+from planted_bugs.catalogue import Bug, complaints, draw, read_bugs
 from planted_bugs.scratch_tree import ScratchTree
-from rig.programs import Failure
+from rig.programs import ROOT, Failure, run
 
 # Most bugs compile one file and run one test, so each core gets a tree. Only a bug in a header needs more.
 JOBS_FOR_A_TREE = 4
@@ -65,6 +65,7 @@ def main() -> None:
     parser.add_argument("only", nargs="?", default="", help="a pattern for a bug's promise and name")
     parser.add_argument("--check", action="store_true", help="only check that each text and test exists")
     parser.add_argument("--jobs", type=int, default=1, help="how many cores to keep busy")
+    parser.add_argument("--sample", type=int, help="plant only this many quick ones, chosen by the commit")
     options = parser.parse_args()
     bugs = [bug for bug in read_bugs() if re.search(options.only, str(bug))]
     if not bugs:
@@ -73,6 +74,8 @@ def main() -> None:
         sys.exit("\n".join([*outdated, "Point these bugs at today's code: see docs/testing.md"]))
     if options.check:
         return
+    if options.sample:
+        bugs = draw(bugs, options.sample, run("git", "rev-parse", "HEAD", cwd=ROOT).stdout)
     caught = plant_all(bugs, options.jobs)
     print(f"{caught} of {len(bugs)} planted bugs were caught")
     sys.exit(0 if caught == len(bugs) else 1)

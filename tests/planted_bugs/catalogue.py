@@ -1,12 +1,15 @@
 """Reads the planted bugs, and finds each one's text and test in today's tree."""
 
 import functools
+import random
 import re
 import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 
 from rig.programs import ROOT, run
+
+REAL_TIME_RIGS = re.compile(r'#include "(server/cluster/test_cluster|terminal/runtime/test_feed)\.h"')
 
 
 class OutOfDate(Exception):
@@ -72,6 +75,17 @@ def read_bugs() -> list[Bug]:
     """Each file is named for a promise."""
     files = (file for file in sorted(tree_files()) if file.match("planted_bugs/*.toml"))
     return [Bug(file.stem, **bug) for file in files for bug in tomllib.loads(source_of(file))["bug"]]
+
+
+def is_quick(bug: Bug) -> bool:
+    """A bug in a header rebuilds much of the tree. A test in real time fails by waiting out a deadline."""
+    real_time = bug.end_to_end or REAL_TIME_RIGS.search(source_of(bug.test_file()))
+    return not real_time and bug.source_file().suffix == ".cpp"
+
+
+def draw(bugs: list[Bug], count: int, seed: str) -> list[Bug]:
+    quick = list(filter(is_quick, bugs))
+    return random.Random(seed).sample(quick, min(count, len(quick)))
 
 
 def complaints(bugs: list[Bug]) -> list[str]:

@@ -177,7 +177,8 @@ TEST_F(Publishing, BusyConnectionsShareTheWindow) {
 
 TEST_F(Publishing, RefusesABatchPastTheLimit) {
   const std::size_t reads = kMaxTransactionBytes / kMaxRecordBytes;
-  EXPECT_THAT(say("MULTI\n" + repeated("HGETALL a\n", reads) + "EXEC\n"), HasSubstr("-ERR TOOLARGE a batch may take"));
+  EXPECT_THAT(say("MULTI\n" + repeated("HGETALL a\n", reads) + "EXEC\n"),
+              HasSubstr("-ERR TOOLARGE a batch may take"));
   EXPECT_EQ(shared.buffered_bytes, 0);
 }
 
