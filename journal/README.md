@@ -88,7 +88,9 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [takeover](takeover.md) | Make sending a lease of 300 ms. Failover takes about 0.6 s and keeps the cycle's place. | Its bookmark, by flat-disks |
 | [replicated-log](replicated-log.md) | Keep the log in etcd, and resend every 70 ms. Losing its leader costs 0.3 s, and not etcd's timeout of 5 s. | |
 | [disk-rule](disk-rule.md) | Trust no disk at any start, so that a rolled-back disk cannot lose acknowledged writes. | |
-| [restore-consent](restore-consent.md) | Let a restore discard only what had been acknowledged when its command ran, and keep a copy of that. | |
+| [restore-consent](restore-consent.md) | Let a restore discard only what had been acknowledged when its command ran, and keep a copy of that. | Its rule, by restore-at-once |
+| [restore-at-once](restore-at-once.md) | Have a restore act on the running servers, so that no clock decides what it discards. | |
+| [impossible-promises](impossible-promises.md) | Prove that no program can mend three known issues, and state them as limits. | |
 | [feed-time](feed-time.md) | Keep a clock that can go back, under a stamp that cannot. A feed recovers from wrong clocks by itself. | |
 | [keys-and-sites](keys-and-sites.md) | Remember the highest key and lineage, so that a server which terminals would ignore refuses writes. | |
 | [lone-server-forks](lone-server-forks.md) | Begin a lineage at each start of a lone server, so that an old disk never mixes two histories. | |

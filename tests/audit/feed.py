@@ -5,6 +5,7 @@ import random
 import re
 import time
 import urllib.request
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from multiprocessing.process import BaseProcess
 from pathlib import Path
@@ -54,6 +55,7 @@ class Feed:
         self.root_key = plan.feed / "root.key"
         self.branch = plan
         self._clients: list[Clients] = []
+        self._before_start: list[Callable[[], None]] = []
         Market(plan).draw_sample(Recorder(replace(plan, branch=1).record))
         self.desks = Desks(plan, self.recorder)
         self.begin_branch(Servers(plan, self.recorder), None)
@@ -74,7 +76,9 @@ class Feed:
 
     def begin_lineage(self, *working: int, heard: bool = True, continues: bool = False) -> Lineage:
         started, working = time.time(), working or tuple(self.site.all)
-        self.site.start(*self.site.all)
+        while self._before_start:
+            self._before_start.pop()()
+        self.site.start(*self.site.stopped())
         self.site.started_without_quorum = None  # This lineage is recorded below.
         self.site.await_sending()
         if heard:
@@ -131,16 +135,32 @@ class Feed:
         self.begin_lineage(continues=True)
         return copy
 
-    def restore(self, site: Servers, backup: Copy, *options: object, without: str = "") -> None:
+    def restore(self, site: Servers, backup: Copy, *options: object, without: str = "", on: int = 0) -> None:
         publishers = ",".join(name for name in PUBLISHER_SETTINGS if name != without)
-        site.must("restore", backup.path, "--root", self.root_key, "--publishers", publishers, *options)
+        options = "--root", self.root_key, "--publishers", publishers, *options
+        self._begin_history(site, on, "restore", backup.path, *options)
 
     def recover(self, site: Servers, on: int) -> None:
         advice = site.command("recover", "--root", self.root_key, on=on)
         if not (version := re.search(r"--accept-loss-after (\d+)", advice.stdout + advice.stderr)):
             raise Stuck(f"recover names no version: {advice}")
         options = "--accept-loss-after", version[1], "--publishers", ",".join(PUBLISHER_SETTINGS)
-        site.must("recover", "--root", self.root_key, *options, on=on)
+        self._begin_history(site, on, "recover", "--root", self.root_key, *options)
+
+    def _begin_history(self, site: Servers, on: int, verb: str, *options: object) -> None:
+        """Servers with logs must run for the command, so it waits until the next branch has set ports."""
+        others = [server for server in site.all if server != on]
+
+        def command_running_servers() -> None:
+            site.start(*others)
+            if not holds_within(60, lambda: all("waiting for" in site.member_state(each) for each in others)):
+                raise Stuck("the servers did not read their disks")
+            site.must(verb, *options, on=on)
+
+        if any(any(site.data(server).glob("log/etcd-*")) for server in others):
+            self._before_start.append(command_running_servers)
+        else:
+            site.must(verb, *options, *(f"--confirm-off=s{server + 1}" for server in others), on=on)
 
     def set_clocks(self, offset: float, *machines: str) -> None:
         """A machine is "s0" and so on for a server, and "t0" and so on for a terminal."""

@@ -130,11 +130,22 @@ class Servers:
     def has_running_quorum(self) -> bool:
         """A restarted server is no part of one until it votes again. Only then is its own word asked for."""
         running = [server for server, process in self._processes.items() if process.poll() is None]
-        voters = [server for server in running if server not in self._joining or self._votes(server)]
+        voters = [
+            server
+            for server in running
+            if server not in self._joining or self.member_state(server) == "voting"
+        ]
         return 2 * len(voters) > len(self.all)
 
-    def _votes(self, server: int) -> bool:
-        return bool(self.status(server).get("log", {}).get("member") == "voting")
+    def member_state(self, server: int) -> str:
+        return str(self.status(server).get("log", {}).get("member", ""))
+
+    def stopped(self) -> list[int]:
+        return [
+            each
+            for each in self.all
+            if each not in self._processes or self._processes[each].poll() is not None
+        ]
 
     def start(self, *servers: int) -> None:
         if not self.has_running_quorum():
@@ -216,7 +227,7 @@ class Servers:
             raise Stuck(
                 f"{servers} were not on air in 90 s:\n{self.command('members', on=servers[0]).stdout}"
             )
-        self._joining.difference_update(filter(self._votes, servers))
+        self._joining.difference_update(each for each in servers if self.member_state(each) == "voting")
         self._note_reseed()
 
     def _note_reseed(self) -> None:

@@ -22,13 +22,10 @@ def test_a_restore_takes_terminals_back_to_the_backup_under_a_higher_lineage(mak
     kestrel("backup", "--config", first.config, backup)
     feed.redis().hset("K0001", "bid", "3.00")
     assert bid_of(read_bid(feed, tmp_path / "sleeping")) == "3.00"
-    assert kestrel("restore", "--config", first.config, backup, check=False).returncode == 1
 
     with watching(feed, tmp_path) as answers:
         wait_until(answers, "a first answer")
-        feed.kill()
-        wait_until(lambda: kestrel("restore", "--config", first.config, backup, check=False).returncode == 0)
-        feed.start()
+        feed.restore(backup)
         wait_until(lambda: answers()[-1]["lineage"] != answers()[0]["lineage"], "the new lineage")
         seen = [(int(answer["lineage"]), bid_of(answer)) for answer in answers()]
     assert seen == sorted(seen) and set(seen) == {(lineage, "3.00"), (seen[-1][0], "2.00")}
@@ -375,17 +372,18 @@ def test_a_restore_on_offline_bundles_establishes_the_current_key(make_feed, tmp
         shutil.rmtree(server.data)
         install(old_key, server)
 
+    restore = ("restore", "--config", first.config, "--confirm-off", "s2,s3")
     for arguments, message in [
         ([backup], "Give the feed's root.key"),
         ([backup, "--root", root], "which key 2 has retired"),
         ([backup, "--key-serial", 2], "which key 2 has retired"),
         ([tmp_path / "later", "--key-serial", 1], "which key 2 has retired"),
     ]:
-        assert message in kestrel("restore", "--config", first.config, *arguments, check=False).stderr
+        assert message in kestrel(*restore, *arguments, check=False).stderr
         assert not first.data.exists()
 
     install(key, first)
-    kestrel("restore", "--config", first.config, backup, "--root", root)
+    kestrel(*restore, backup, "--root", root)
     for server in feed.servers:
         server.start()
     for server in feed.servers[1:]:

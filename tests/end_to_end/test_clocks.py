@@ -106,14 +106,16 @@ def outranked(make_feed, tmp_path):
         yield feed, daemon
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="servers hear nothing from terminals")
-def test_a_restore_that_terminals_ignore_acknowledges_no_write(outranked):
+def test_a_restore_that_terminals_ignore_gives_no_answer_until_it_is_repeated_above(outranked, tmp_path):
     feed, daemon = outranked
-    try:
-        feed.redis().hset("K0001", "volume", 1)
-    except redis.ResponseError:
-        return
-    assert not is_ignoring(daemon.call("/v1/status")[1])
+    feed.redis().hset("K0001", "volume", 1)
+    read = {"keys": ["K0001"], "timeout_ms": 500}
+    status, refusal = daemon.call("/v1/read", read)
+    assert (status, refusal["cause"]) == (503, "old_lineage")
+    kestrel("backup", "--config", feed.servers[0].config, tmp_path / "ignored")
+    feed.restore(tmp_path / "ignored", "--above-lineage", daemon.call("/v1/status")[1]["lineage"])
+    answer = wait_until(lambda: (reply := daemon.call("/v1/read", read))[0] == 200 and reply[1])
+    assert int(answer["records"][0]["values"]["volume"]) == 1
 
 
 def test_a_terminal_that_hears_only_a_replaced_lineage_says_so(make_feed, tmp_path):

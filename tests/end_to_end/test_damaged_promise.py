@@ -28,5 +28,5 @@ def test_a_damaged_promise_does_not_hide_a_restore(make_feed, tmp_path):
     feed.kill()
     promise = first.data / "log" / "promise"
     promise.write_bytes(promise.read_bytes()[:-1])
-    kestrel("restore", "--config", first.config, tmp_path / "backup")
+    feed.restore(tmp_path / "backup")
     assert feed.start().redis().hget("K0001", "bid") == "1.00"

@@ -93,8 +93,9 @@ def test_the_others_start_from_a_restore_on_a_server_with_no_room_for_a_log(make
     feed.redis().hset("K0001", "bid", "2.00")
     kestrel("backup", "--config", cramped.config, tmp_path / "backup")
     feed.kill()
-    shutil.rmtree(cramped.data)
-    kestrel("restore", "--config", cramped.config, tmp_path / "backup")
+    for server in feed.servers:
+        shutil.rmtree(server.data)
+    kestrel("restore", "--config", cramped.config, tmp_path / "backup", "--confirm-off", "s2,s3")
     move_data(cramped, small_disk)
     fill(outside, leaving=50_000_000)
 

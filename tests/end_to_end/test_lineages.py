@@ -12,6 +12,7 @@ from harness import SCHEMA, Feed, kestrel, wait_until
 from one_price import bid_of, read_bid, watching
 from server_rig import Publisher, edit_settings, send_batch
 from terminal_daemon import Daemon
+from test_old_disks import recover
 
 
 @pytest.fixture
@@ -52,6 +53,12 @@ def check_that_it_refuses(site):
     assert status.returncode == 1 and "has been heard on the air" in status.stdout
 
 
+def restore_on_empty_disks(site, backup, *options):
+    first, *others = site.servers
+    off = [word for other in others for word in ("--confirm-off", other.name)]
+    kestrel("restore", "--config", first.config, backup, *off, *options)
+
+
 def power_on(site):
     for server in site.servers:
         server.start()
@@ -63,7 +70,7 @@ def test_an_old_site_gives_way_until_the_feed_is_moved_back(make_feed, second_si
     new = second_site(old)
     kestrel("backup", "--config", old.servers[0].config, tmp_path / "out")
     old.kill()
-    kestrel("restore", "--config", new.servers[0].config, tmp_path / "out")
+    restore_on_empty_disks(new, tmp_path / "out")
     new.start()
     with watching(old, tmp_path) as answers:
         power_on(old)
@@ -78,8 +85,7 @@ def test_an_old_site_gives_way_until_the_feed_is_moved_back(make_feed, second_si
         power_on(old)
         check_that_it_refuses(old)
 
-        old.kill()
-        kestrel("restore", "--config", old.servers[0].config, tmp_path / "back")
+        old.restore(tmp_path / "back")
         old.start()
         assert old.redis().hget("K0001", "bid") == "2.00"
         old.redis().hset("K0001", "bid", "3.00")
@@ -97,9 +103,7 @@ def test_a_running_site_gives_way_to_a_mistaken_restore_and_recovers_its_own_dat
     kestrel("backup", "--config", first.config, tmp_path / "backup")
     feed.redis().hset("K0001", "bid", "2.00")
     far_ahead = 2**52
-    kestrel(
-        "restore", "--config", mistake.servers[0].config, tmp_path / "backup", "--above-lineage", far_ahead
-    )
+    restore_on_empty_disks(mistake, tmp_path / "backup", "--above-lineage", far_ahead)
     mistake.start()
     check_that_it_refuses(feed)
     for server in feed.servers:  # The broadcaster stops at once, and not only when it goes unheard.
@@ -108,8 +112,7 @@ def test_a_running_site_gives_way_to_a_mistaken_restore_and_recovers_its_own_dat
 
     mistake.kill()
     feed.kill()
-    version = re.search(r"--accept-loss-after (\d+)", kestrel("recover", first.config, check=False).stdout)[1]
-    kestrel("recover", first.config, "--accept-loss-after", version)
+    recover(feed, first)
     feed.start()
     assert first.status()["lineage"] > far_ahead
     assert bid_of(read_bid(feed, tmp_path / "terminal")) == "2.00"

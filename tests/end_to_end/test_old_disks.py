@@ -23,9 +23,15 @@ def bids(daemon):
     return [record["values"]["bid"] for record in answer["records"]], int(answer["lineage"])
 
 
-def recover(server):
-    offer = kestrel("recover", server.config, check=False).stdout
-    kestrel("recover", server.config, "--accept-loss-after", re.search(r"loss-after (\d+)", offer)[1])
+def offered_version(server):
+    return int(re.search(r"loss-after (\d+)", kestrel("recover", server.config, check=False).stdout)[1])
+
+
+def recover(feed, server):
+    """Starts the others, which the command must reach."""
+    version = offered_version(server)
+    feed.start_around(server)
+    kestrel("recover", server.config, "--accept-loss-after", version)
 
 
 def log_of(server):
@@ -99,7 +105,7 @@ def test_old_logs_do_not_go_on_while_a_checkpoint_holds_later_writes(make_feed, 
     old[0].kill()
     assert f"{first.name} holds a later checkpoint" in kestrel("recover", old[0].config, check=False).stderr
     first.kill()
-    recover(first)
+    recover(feed, first)
     assert feed.start().redis().hget("K0001", "bid") == "2.00"
 
 
@@ -126,7 +132,7 @@ def test_a_restore_that_was_given_up_discards_no_later_writes(make_feed, tmp_pat
     first, second, restored = feed.servers
     kestrel("backup", "--config", first.config, tmp_path / "backup")
     feed.kill()
-    kestrel("restore", "--config", restored.config, tmp_path / "backup")
+    kestrel("restore", "--config", restored.config, tmp_path / "backup", "--confirm-off", "s1,s2")
     for server in (first, second):
         server.start()
     wait_until(lambda: all("waiting for" in log_of(server) for server in (first, second)), "both to wait")
@@ -136,7 +142,7 @@ def test_a_restore_that_was_given_up_discards_no_later_writes(make_feed, tmp_pat
     feed.kill()
     for server in feed.servers:
         server.start()
-    wait_until(lambda: "have gone on without it" in log_of(first), "the question")
+    wait_until(lambda: "two histories" in log_of(first), "the question")
     restored.kill()
     shutil.rmtree(restored.data)
     assert feed.start().redis().hget("K0001", "bid") == "2.00"
@@ -158,7 +164,7 @@ def test_recover_follows_the_log_past_a_checkpoint_of_a_branch_that_was_left(mak
     first.redis().hset("K0001", "bid", "2.00")
     feed.kill()
     shutil.copytree(tmp_path / "left", first.data / "checkpoints", dirs_exist_ok=True)
-    recover(first)
+    recover(feed, first)
     assert feed.start().redis().hget("K0001", "bid") == "2.00"
 
 
@@ -176,7 +182,7 @@ def test_a_restore_that_is_cut_short_leaves_nothing_that_recover_believes(make_f
     obstacle.rmdir()
     if log_is_lost:
         shutil.rmtree(server.data / "log")
-    recover(server)
+    recover(feed, server)
     assert feed.start().redis().hget("K0001", "bid") == "2.00"
 
 

@@ -10,7 +10,7 @@ from harness import kestrel, wait_until
 from server_rig import Publisher, edit_settings, members
 from terminal_daemon import Daemon
 from test_membership import publish
-from test_old_disks import bids, log_of, recover
+from test_old_disks import bids, log_of, offered_version, recover
 
 
 def start_all(feed):
@@ -37,67 +37,93 @@ def put_back(server):
         (kept / name).rename(server.data / name)
 
 
-def offered_version(server):
-    return int(re.search(r"loss-after (\d+)", kestrel("recover", server.config, check=False).stdout)[1])
-
-
 def go_back(feed):
     """The steps under "Two histories" in docs/operations.md."""
     wait_until(lambda: all(map(has_kept_discards, feed.servers)), "the copies")
     feed.kill()
     for server in feed.servers:
         put_back(server)
-    recover(max(feed.servers, key=offered_version))
+    recover(feed, max(feed.servers, key=offered_version))
 
 
-def test_a_given_up_restore_of_a_later_sites_backup_does_not_win(make_feed, tmp_path):
+def restore_alone(server, backup, *options):
+    """The command reaches no other of three servers."""
+    others = ",".join(sorted({"s1", "s2", "s3"} - {server.name}))
+    return kestrel("restore", "--config", server.config, backup, "--confirm-off", others, *options)
+
+
+def go_on_without(feed, absent):
+    """Gives a publisher whose batches the others have acknowledged."""
+    other = next(server for server in feed.servers if server is not absent)
+    feed.start_around(absent)
+    kestrel("replace", absent.name, "--config", other.config, "--confirm-off")
+    writer = Publisher([other])
+    writer.advance()
+    writer.stop()
+    return writer
+
+
+def test_a_given_up_restore_of_a_later_historys_backup_does_not_win(make_feed, tmp_path):
     feed = make_feed(servers=3)
     first, _, restored = feed.servers
     kestrel("backup", "--config", first.config, tmp_path / "backup")
-    restored.stop()
-    kestrel("restore", "--config", restored.config, tmp_path / "backup")
-    shutil.copy(max((restored.data / "checkpoints").iterdir()), tmp_path / "later")
-    kestrel("restore", "--config", restored.config, tmp_path / "later")
-    kestrel("replace", restored.name, "--config", first.config, "--confirm-off")
-    writer = Publisher([first])
-    writer.advance()
-    writer.stop()
     feed.kill()
-    check_asks(feed, "have gone on without it")
+    restore_alone(restored, tmp_path / "backup")
+    shutil.copy(max((restored.data / "checkpoints").iterdir()), tmp_path / "later")
+    restore_alone(restored, tmp_path / "later")
+    writer = go_on_without(feed, restored)
+    feed.kill()
+    check_asks(feed, "two histories")
+    restored.kill()
+    shutil.rmtree(restored.data)
+    writer.check(feed.start().servers[0])
 
 
 def test_a_recovery_that_was_run_twice_and_given_up_does_not_win(make_feed):
     feed = make_feed(servers=3)
-    *others, recovered = feed.servers
+    recovered = feed.servers[2]
     feed.kill()
-    recover(recovered)
-    recover(recovered)
-    for server in others:
-        server.start()
-    wait_until(lambda: all(log_of(server) for server in others), "the others")
-    kestrel("replace", recovered.name, "--config", others[0].config, "--confirm-off")
-    writer = Publisher(others[:1])
-    writer.advance()
-    writer.stop()
+    for _ in range(2):
+        accept = ("--accept-loss-after", offered_version(recovered))
+        kestrel("recover", recovered.config, *accept, "--confirm-off", "s1,s2")
+    writer = go_on_without(feed, recovered)
     feed.kill()
-    check_asks(feed, "have gone on without it")
+    check_asks(feed, "two histories")
     recovered.kill()
-    recover(recovered)
+    recover(feed, recovered)
     assert not feed.start().redis().exists(writer.key(len(writer.replies)))
 
 
-def test_a_restore_beside_running_servers_discards_no_later_update_unasked(make_feed, tmp_path):
+def test_servers_that_were_wrongly_confirmed_off_lose_no_later_update_unasked(make_feed, tmp_path):
     feed = make_feed(servers=3)
-    first, _, restored = feed.servers
-    kestrel("backup", "--config", first.config, tmp_path / "backup")
+    *others, restored = feed.servers
+    kestrel("backup", "--config", restored.config, tmp_path / "backup")
     restored.stop()
-    kestrel("restore", "--config", restored.config, tmp_path / "backup")
-    first.redis().hset("K0001", "bid", "2.00")
+    for server in others:
+        server.signal(signal.SIGSTOP)
+    restore_alone(restored, tmp_path / "backup")
+    for server in others:
+        server.signal(signal.SIGCONT)
+    publish(others[0], 7)
+    restored.start()
+    wait_until(lambda: "two histories" in log_of(restored), "the restored server to stay out")
     feed.kill()
-    check_asks(feed, "have gone on without it")
-    restored.kill()
-    kestrel("restore", "--config", restored.config, tmp_path / "backup")
-    assert feed.start().redis().hget("K0001", "bid") == "1.00"
+    check_asks(feed, "two histories")
+    feed.restore(tmp_path / "backup")
+    assert feed.start().redis().hget("K0001", "volume") == "100"
+
+
+def test_an_old_restore_does_not_win_beside_a_lost_disk_and_a_damaged_log(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    lost, damaged, restored = feed.servers
+    kestrel("backup", "--config", lost.config, tmp_path / "backup")
+    feed.kill()
+    restore_alone(restored, tmp_path / "backup")
+    go_on_without(feed, restored)
+    feed.kill()
+    shutil.rmtree(lost.data)
+    flip_a_bit(damaged, "**/*.wal", b"state/")
+    check_asks(feed, "two histories: s3 against s2")
 
 
 def test_what_a_restore_discards_can_be_recovered(make_feed, tmp_path):
@@ -120,8 +146,7 @@ def test_the_way_back_keeps_what_was_acknowledged_without_the_restored_server(ma
     kestrel("backup", "--config", first.config, tmp_path / "backup")
     restored.stop()
     first.redis().hset("K0001", "bid", "2.00")
-    feed.kill()
-    kestrel("restore", "--config", restored.config, tmp_path / "backup")
+    feed.restore(tmp_path / "backup", on=restored)
     assert feed.start().redis().hget("K0001", "bid") == "1.00"
     go_back(feed)
     assert feed.start().redis().hget("K0001", "bid") == "2.00"
@@ -163,7 +188,7 @@ def test_a_restore_keeps_the_checkpoints_of_a_disk_that_has_lost_its_log(make_fe
     feed.kill()
     for server in feed.servers:
         shutil.rmtree(server.data / "log")
-    kestrel("restore", "--config", feed.servers[0].config, tmp_path / "backup")
+    feed.restore(tmp_path / "backup")
     feed.start()
     wait_until(lambda: all(any(s.data.glob("discarded/*/checkpoints/*")) for s in feed.servers), "the copies")
 
@@ -173,63 +198,23 @@ def test_a_bundle_is_restored_before_it_has_its_certificates(make_feed, tmp_path
     server = feed.servers[0]
     shutil.copy(next(feed.folder.rglob("*.checkpoint")), tmp_path / "backup")
     (server.bundle / "tls").rename(tmp_path / "tls")
-    assert "were not asked" in kestrel("restore", "--config", server.config, tmp_path / "backup").stderr
+    assert "were not asked" in restore_alone(server, tmp_path / "backup").stderr
     (tmp_path / "tls").rename(server.bundle / "tls")
     feed.start()
 
 
-def test_a_restored_server_joins_the_restore_that_was_done_in_its_place(make_feed, tmp_path):
+@pytest.mark.parametrize("outranked", [False, True])
+def test_a_restore_that_the_others_never_heard_of_is_not_dropped(make_feed, tmp_path, outranked):
     feed = make_feed(servers=3)
-    first, second, absent = feed.servers
-    kestrel("backup", "--config", first.config, tmp_path / "backup")
-    feed.kill()
-    for server in (absent, first):
-        kestrel("restore", "--config", server.config, tmp_path / "backup")
-    for server in (first, second):
-        server.start()
-    wait_until(lambda: log_of(first) and log_of(second), "the others")
-    kestrel("replace", absent.name, "--config", first.config, "--confirm-off")
-    writer = Publisher([first])
-    writer.advance()
-    writer.stop()
-    absent.start()
-    wait_until(lambda: feed.healthy() or "restored below" in log_of(absent), "it to join")
-    assert "restored below" not in log_of(absent)
-    writer.check(absent)
-
-
-def test_a_restore_is_given_up_by_replacing_its_server_while_the_others_run(make_feed, tmp_path):
-    feed = make_feed(servers=3)
-    first, _, restored = feed.servers
-    kestrel("backup", "--config", first.config, tmp_path / "backup")
-    restored.stop()
-    kestrel("restore", "--config", restored.config, tmp_path / "backup")
-    kestrel("replace", restored.name, "--config", first.config, "--confirm-off")
-    writer = Publisher([first])
-    writer.advance()
-    writer.stop()
-    feed.kill()
-    check_asks(feed, "have gone on without it")
-    restored.kill()
-    shutil.rmtree(restored.data)
-    writer.check(feed.start().servers[0])
-
-
-def test_a_restore_below_the_others_lineage_is_not_dropped(make_feed, tmp_path):
-    feed = make_feed(servers=3)
-    first, restore = feed.servers[0], ("restore", tmp_path / "backup", "--config")
-    kestrel("backup", "--config", first.config, tmp_path / "backup")
-    feed.kill()
-    for server in feed.servers[1:]:  # The later of two restores wins, and the earlier is forgotten.
-        kestrel(*restore, server.config, "--above-lineage", 2**52)
+    first, backup = feed.servers[0], tmp_path / "backup"
+    kestrel("backup", "--config", first.config, backup)
+    feed.restore(backup, "--above-lineage", 2**52 if outranked else 0)
     feed.start().redis().hset("K0001", "bid", "2.00")
     feed.kill()
     shutil.rmtree(first.data)
-    kestrel(*restore, first.config)
-    check_asks(feed, "s1 has been restored below")
-    above = log_of(first).split("--above-lineage ")[1].split("`")[0]
-    first.kill()
-    kestrel(*restore, first.config, "--above-lineage", above)
+    restore_alone(first, backup)
+    check_asks(feed, "two histories")
+    feed.restore(backup)
     assert feed.start().redis().hget("K0001", "bid") == "1.00"
 
 
@@ -251,14 +236,15 @@ def test_replace_fails_if_too_few_would_be_left_to_take_the_server_off(make_feed
         kestrel(*replace, server.name)
     feed.servers[2].stop()
     wait_until(lambda: members(feed.servers[0])["quorum"], "the two to write")
-    kestrel("restore", "--config", feed.servers[2].config, tmp_path / "backup")
     refusal = kestrel(*replace, "s3", check=False)
     assert "s3 still counts" in refusal.stderr and "nothing can be lost" not in refusal.stdout
     writer = Publisher(feed.servers[:1])
     writer.advance()
     writer.stop()
+    restore = ("restore", "--config", feed.servers[2].config, tmp_path / "backup", "--confirm-off")
     feed.kill()
-    check_asks(feed, "have gone on without it")
+    kestrel(*restore, "s1,s2,s4,s5")
+    check_asks(feed, "two histories")
 
 
 def flip_a_bit(server, files, after):
@@ -288,7 +274,10 @@ def test_a_recovery_does_not_pass_over_a_damaged_disk_that_holds_more(make_feed,
     assert "s3 holds a damaged log" in kestrel("recover", behind.config, check=False).stderr
     best.stop()
     assert offered_version(behind) < offered_version(best)
-    recover(best)
+    kestrel("recover", best.config, "--accept-loss-after", offered_version(best), "--confirm-off", "s1,s2")
+    check_asks(feed, "two histories")
+    best.stop()
+    recover(feed, best)
     assert int(feed.start().redis().hget("K0001", "volume")) in volumes
 
 
@@ -304,11 +293,10 @@ def test_the_advice_on_a_damaged_log_does_not_lead_to_a_discarded_history(make_f
         publish(discarded, volume)
     feed.kill()
     flip_a_bit(discarded, "**/*.wal", b"state/")
-    kestrel("restore", "--config", restored.config, tmp_path / "backup")
     restored.start()
     lost.start()
     wait_until(lambda: restored.status() and lost.status(), "the start")
-    kestrel("replace", "--config", restored.config, discarded.name, "--confirm-off")
+    kestrel("restore", "--config", restored.config, tmp_path / "backup", "--confirm-off", discarded.name)
     wait_until(lambda: restored.status().get("on_air"), "the restored feed")
     publish(restored, 5000)
     feed.kill()
@@ -319,7 +307,12 @@ def test_the_advice_on_a_damaged_log_does_not_lead_to_a_discarded_history(make_f
     assert "the one with the higher lineage" in kestrel("recover", restored.config, check=False).stderr
     discarded.stop()
     assert offered_lineage(restored) > offered_lineage(discarded)
-    recover(restored)
+    kestrel(
+        "recover", restored.config, "--accept-loss-after", offered_version(restored), "--confirm-off", "s2,s3"
+    )
+    check_asks(feed, "two histories")
+    discarded.kill()
+    shutil.rmtree(discarded.data)
     assert feed.start().redis().hget("K0001", "volume") == "5000"
 
 
@@ -346,5 +339,5 @@ def test_a_recovery_does_not_pass_over_a_survivor_that_kept_running(make_feed):
     behind.start()
     wait_until(lambda: members(behind)["best_disk"] == "s2", "the best disk")
     survivor.stop()
-    recover(survivor)
+    recover(feed, survivor)
     assert feed.start().redis().hget("K0001", "volume") == "19"

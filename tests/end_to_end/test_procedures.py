@@ -92,7 +92,7 @@ def test_moving_to_a_second_site(feed, tmp_path):
         lineage = wait_for_volume(daemon, 2)["lineage"]
         kestrel("backup", "--config", feed.servers[0].config, tmp_path / "move.backup")
         stop(feed.servers)
-        options = ("--root", feed.folder / "root.key", "--publishers", "desk")
+        options = ("--root", feed.folder / "root.key", "--publishers", "desk", "--confirm-off", "s2,s3")
         kestrel("restore", "--config", site.servers[0].config, tmp_path / "move.backup", *options)
         try:
             site.start()

@@ -179,6 +179,15 @@ def test_a_restore_with_old_settings_revives_no_credential(
     assert server.status()["silent_publishers"] == ["gone"]
 
 
+def restore_on_first(feed, backup, publishers):
+    """The others have lost their disks."""
+    first, *others = feed.servers
+    for server in others:
+        shutil.rmtree(server.data)
+    off = ",".join(server.name for server in others)
+    kestrel("restore", "--config", first.config, backup, "--publishers", publishers, "--confirm-off", off)
+
+
 @pytest.mark.parametrize("disk", ["kept", "lost"])
 def test_a_restore_revokes_a_credential_that_only_other_servers_list(make_feed, tmp_path, disk):
     feed = make_feed(*TWO_PUBLISHERS, servers=3, start=False)
@@ -190,7 +199,7 @@ def test_a_restore_revokes_a_credential_that_only_other_servers_list(make_feed, 
     edit_settings(first, r'^\[\[publishers\]\]\nname = "gone"\ncredential = .*\n', "")
     if disk == "lost":
         shutil.rmtree(first.data)
-    kestrel("restore", "--config", first.config, backup, "--publishers", "kept")
+    restore_on_first(feed, backup, "kept")
     feed.start()
     for server in feed.servers:
         client(feed, server, "kept").hset("K0001", "bid", 2)
@@ -206,7 +215,7 @@ def test_a_restore_revokes_a_credential_that_only_a_late_server_lists(make_feed,
     wait_until(lambda: not admits(feed, late, "gone"), "the revocation")
     feed.kill()
     shutil.rmtree(first.data)
-    kestrel("restore", "--config", first.config, backup, "--publishers", "kept")
+    restore_on_first(feed, backup, "kept")
     first.start()
     second.start()
     wait_until(lambda: first.status() and second.status(), "the start")
@@ -239,7 +248,7 @@ def restore_without_the_last_server(feed, backup):
 
 def restore_and_start_without_the_last(feed, backup, writer="kept"):
     first, *_, late = feed.servers
-    kestrel("restore", "--config", first.config, backup, "--publishers", "kept,gone")
+    restore_on_first(feed, backup, "kept,gone")
     present = feed.servers[:-1]
     for server in present:
         server.start()
@@ -318,7 +327,7 @@ def test_a_credential_is_changed_between_a_restore_and_the_start(make_feed, tmp_
     first, backup = feed.servers[0], tmp_path / "feed.backup"
     kestrel("backup", "--config", first.config, backup)
     feed.kill()
-    kestrel("restore", "--config", first.config, backup, "--publishers", "kept")
+    restore_on_first(feed, backup, "kept")
     old = renew_credential(feed, "gone")
     feed.start()
     assert_renewed(feed, "gone", old)
@@ -329,7 +338,7 @@ def test_a_new_credential_outlasts_a_crash_of_the_restored_server_at_the_start(m
     (first, *others), backup = feed.servers, tmp_path / "feed.backup"
     kestrel("backup", "--config", first.config, backup)
     feed.kill()
-    kestrel("restore", "--config", first.config, backup, "--publishers", "kept")
+    restore_on_first(feed, backup, "kept")
     old = renew_credential(feed, "gone")
     for server in feed.servers:
         server.log.write_text("")

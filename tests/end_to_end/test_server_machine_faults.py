@@ -47,7 +47,7 @@ def test_one_clock_an_hour_ahead_does_not_move_feed_time(make_feed, tmp_path):
 
 @pytest.mark.parametrize("cure", ["restore", "recover", "restart"])
 def test_a_new_lineage_starts_feed_time_afresh(make_feed, tmp_path, cure):
-    """Through a restore the last server keeps running, with the old lineage's time."""
+    """Until a restore the last server keeps running, with the old lineage's time."""
     feed = make_feed(servers=1 if cure == "restart" else 3, start=False)
     first, offset = feed.servers[0], tmp_path / "offset"
     offset.write_text("+1h\n")
@@ -59,11 +59,12 @@ def test_a_new_lineage_starts_feed_time_afresh(make_feed, tmp_path, cure):
     for server in feed.servers[:2]:
         server.kill()
     if cure == "restore":
-        kestrel("restore", "--config", first.config, tmp_path / "backup")
         offset.write_text("+0\n")  # A clock that disputes a new lineage's time would stop publishing.
+        feed.restore(tmp_path / "backup")
     if cure == "recover":
         feed.kill()
         plan = kestrel("recover", first.config, check=False).stdout
+        feed.start_around(first)
         kestrel("recover", first.config, "--accept-loss-after", plan.split()[-1])
     feed.start()
     if cure == "restore":
@@ -84,9 +85,10 @@ def test_a_server_that_keeps_its_wrong_clock_through_a_restore_stops_publishing_
     kestrel("backup", "--config", wrong.config, tmp_path / "backup")
     for server in restarted:
         server.kill()
-    kestrel("restore", "--config", restarted[0].config, tmp_path / "backup")
     for server in restarted:
         server.start()
+    wait_until(restarted[0].status, "the start")
+    feed.restore(tmp_path / "backup")
     wait_until(lambda: f"the clock of {wrong.name} is" in str(restarted[0].status().get("problems")))
     wait_until(lambda: kestrel("handover", wrong.config, "--to", wrong.name, check=False).returncode == 0)
     with pytest.raises(redis.ResponseError, match="REFUSED"):

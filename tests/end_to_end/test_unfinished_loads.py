@@ -194,8 +194,7 @@ def test_an_abandoned_load_outlasts_a_failover_a_restart_and_a_restore(make_feed
     assert read_afresh(feed)["unfinished_load"] and unfinished(feed) == names
     load(feed, file)
     assert unfinished(feed) == []
-    feed.kill()
-    wait_until(lambda: kestrel("restore", "--config", first.config, backup, check=False).returncode == 0)
+    feed.restore(backup)
     feed.start()
     assert read_afresh(feed)["unfinished_load"] and unfinished(feed) == names
 

@@ -91,9 +91,7 @@ def check_old_terminal_gives_no_answer(daemon):
 
 def check_old_files_open(feed, place, backed_up):
     assert json.loads(kestrel("inspect", "--from", place / "air", "--json").stdout)["versions"]["missed"] == 0
-    for server in feed.servers:
-        assert server.stop() == 0
-    kestrel("restore", "--config", feed.servers[0].config, place / "backup")
+    feed.restore(place / "backup")
     client = feed.start().redis()
     tick = int(client.hget("K0001", "volume"))
     assert tick >= backed_up and client.exists(*(f"desk:{number}" for number in range(1, tick + 2))) == tick

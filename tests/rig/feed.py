@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 import tomllib
@@ -118,6 +119,25 @@ class Feed:
 
     def redis(self, **options: Any) -> Any:
         return self.broadcaster().redis(**options)
+
+    def start_around(self, server: Server) -> None:
+        """Starts the others, and waits until each has a quorum or has read its disk."""
+        others = [other for other in self.servers if other is not server]
+        for other in others:
+            if not other.running():
+                other.start()
+
+        def settled(other: Server) -> bool:
+            state = other.status().get("log", {}).get("member", "starting")
+            return not re.search("^starting|^joining|reading the disk", state)
+
+        wait_until(lambda: all(map(settled, others)), "the other servers")
+
+    def restore(self, backup: Path, *options: object, on: Server | None = None) -> str:
+        """Restores with the settings of a server that may be stopped, and gives what the command says."""
+        server = on or self.servers[0]
+        self.start_around(server)
+        return str(kestrel("restore", "--config", server.config, backup, *options).stdout)
 
     def kill(self) -> None:
         for server in self.servers:

@@ -54,6 +54,11 @@ struct CheckpointFile {
 };
 
 std::filesystem::path checkpoint_path(const std::filesystem::path& folder, Lineage lineage, Version version);
+/// Where a restore's checkpoint waits. A server deletes it at its start, like any file that it did not
+/// finish.
+inline std::filesystem::path staged_path(const std::filesystem::path& folder) {
+  return folder / "restore.partial";
+}
 /// Newest first, by lineage and then version. A missing folder has none.
 std::vector<CheckpointFile> list_checkpoints(const std::filesystem::path& folder);
 

@@ -25,12 +25,6 @@ struct StoredCheckpoint {
   std::filesystem::path path;
 };
 
-struct EntryGist {
-  FeedTime stamp;
-  FeedTime reading;     ///< Of the feed clock, which can go back where stamps cannot.
-  bool updates = true;  ///< It may have acknowledged something.
-};
-
 struct ClusterSettings {
   FeedId feed = 0;
   std::vector<MemberAddress> members;    ///< One, three or five, in the same order on every server.
@@ -38,14 +32,15 @@ struct ClusterSettings {
   std::string listen_host;               ///< Empty listens on this server's own host.
   std::filesystem::path folder;          ///< For the log alone.
   std::filesystem::path discard_folder;  ///< For what a restore discards.
+  std::filesystem::path staging_file;    ///< For the checkpoint that a restore sends.
   PeerCertificates certificates;
   /// What the server has heard on the air. A log without this has no terminals, and keeps its lineage through
   /// every generation.
   std::function<HeardLineages()> heard;
   /// Newest first.
   std::function<std::vector<StoredCheckpoint>()> checkpoints = [] { return std::vector<StoredCheckpoint>(); };
-  /// Throws FormatError.
-  std::function<EntryGist(ByteView)> read_entry = [](ByteView /*entry*/) { return EntryGist(); };
+  /// The feed clock's reading in an entry, which can go back where stamps cannot. Throws FormatError.
+  std::function<FeedTime(ByteView)> read_clock = [](ByteView /*entry*/) { return FeedTime(); };
 };
 
 inline std::vector<std::string> names_of(const ClusterSettings& settings) {

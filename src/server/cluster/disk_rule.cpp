@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "server/cluster/rival_sites.h"
-
 namespace kestrel::cluster {
 
 namespace {
@@ -99,7 +97,7 @@ bool may_have_held_more(ServerSet lost, const Voters& voters, std::size_t server
 ServerSet checkpointed_beyond(const MemberStatuses& statuses, const LogPosition& best) {
   return those(statuses, [&](const Heard& each) {
     if (!each) return false;
-    const auto& [newest, heard, logs] = each->traces;
+    const auto& [newest, heard] = each->traces;
     return newest > Checkpointed{best.branch, best.head} &&
            (newest.version > best.head || !each->position || heard.lineage >= newest.lineage);
   });
@@ -119,25 +117,35 @@ ServerSet heard_beyond(const MemberStatuses& statuses, const LogPosition& best) 
   });
 }
 
-ServerSet restored_below(const MemberStatuses& statuses, const MemberStatus& best) {
-  ServerSet servers;
-  for (std::size_t server = 0; server < statuses.size(); ++server)
-    servers[server] = is_restored_below(statuses, server, best.position->lineage, best.voters.latest);
-  return servers;
+/// It has only what `kestrel create` gave it.
+bool is_unused(const MemberStatus& status) {
+  return status.lineage == kFirstLineage && status.position && status.position->generation == 0 &&
+         !status.damaged && status.traces.checkpointed <= Checkpointed{kFirstLineage, status.position->head};
 }
 
-Decision restore_again(std::string_view names, Lineage lineage) {
-  return {Action::kWait,
-          fmt::format("{} has been restored below the others' lineage: restore there again with "
-                      "`--above-lineage {}`, or stop it and move its `data` folder away to give that up",
-                      names, lineage)};
+/// The servers whose disks hold a history that the one from `origin` may not take the place of. A server that
+/// a restore has reached never returns to its old history. So that history can have acknowledged nothing
+/// since, unless the remaining servers could commit alone. `voters` are known to have taken up `origin`.
+ServerSet other_histories(const MemberStatuses& statuses, Lineage origin, ServerSet voters = {}) {
+  const ServerSet remaining =
+      those(statuses, [&](const Heard& each) { return !each || each->lineage != origin; }) & ~voters;
+  return those(statuses, [&](const Heard& each) {
+    if (!each || each->lineage == origin || is_unused(*each)) return false;
+    // No clock may say which of two restores was the operator's last word.
+    if (each->lineage > origin || each->restored) return true;
+    const Lineage held = each->lineage != 0 ? each->lineage : each->traces.checkpointed.lineage;
+    return held != 0 && held < origin && each->promise.founding != origin &&
+           may_have_held_more(remaining, each->voters, statuses.size());
+  });
 }
 
-Lineage highest_branch(const MemberStatuses& statuses) {
-  Lineage highest = 0;
-  for (const Heard& each : statuses)
-    highest = std::max(highest, each && each->position ? each->position->branch : 0);
-  return highest;
+Decision choose_a_history(std::string_view one, std::string_view other) {
+  return {
+      Action::kWait,
+      fmt::format("two histories: {} against {}, and no restore has reached both. To discard both, run "
+                  "`kestrel restore` while these servers run. To keep one, stop those that hold the other, "
+                  "and move their `data` folders away",
+                  one, other)};
 }
 
 bool all_answer(const Voters& voters, const MemberStatuses& statuses) {
@@ -228,14 +236,11 @@ Decision DiskRule::decide_joining(const MemberStatuses& statuses, Instant now) {
   const auto leader = std::ranges::find_if(statuses, leads);
   if (leader == statuses.end()) return {Action::kWait, kLeaderOutOfReach};
   const std::size_t sponsor = leader - statuses.begin();
-  if (statuses[sponsor]->lineage < statuses[self_]->lineage) {
-    return {Action::kWait,
-            fmt::format("{} still runs an older lineage: stop every server, then start them. "
-                        "To give the restore up instead, stop this server and move its `data` folder away",
-                        names_[sponsor])};
+  if (const Lineage own = statuses[self_]->lineage; own != 0 && own != statuses[sponsor]->lineage) {
+    if (statuses[self_]->phase == Phase::kStopped) return {Action::kSurvey, "reading the disk"};
+    if (other_histories(statuses, statuses[sponsor]->lineage, statuses[sponsor]->voters.latest)[self_])
+      return choose_a_history(names_[self_], names_of(those(statuses, can_write), " and "));
   }
-  if (is_restored_below(statuses, self_, statuses[sponsor]->lineage, statuses[sponsor]->voters.latest))
-    return restore_again(names_[self_], statuses[sponsor]->branch);
   if (const ServerSet clogged = those(statuses, is_clogged); clogged.any()) {
     if (endure(Trouble::kClogged, now) < kClogPatience) {
       return {Action::kWait, fmt::format("waiting for {} to drop a dead connection", names_of(clogged))};
@@ -261,21 +266,18 @@ Decision DiskRule::decide_seeding(const MemberStatuses& statuses) const {
 
   if (!best) return {Action::kWait, "no server has a log or a permit for one: see `kestrel recover`"};
   const LogPosition& position = *statuses[*best]->position;
-  if (const std::optional<Rivalry> rivalry = find_rivalry(statuses, *best)) {
-    return {
-        Action::kWait,
-        fmt::format("{0} has been restored to version {1}, but the others have gone on without it, and {2} "
-                    "holds a log up to version {3}. To keep that log, stop {0} and move its `data` folder "
-                    "away. To discard it, stop only {0}, and repeat `kestrel restore` or `kestrel recover` "
-                    "there",
-                    names_[rivalry->restored], position.head, names_[rivalry->holder], rivalry->head)};
+  const ServerSet holders =
+      those(statuses, [&](const Heard& each) { return each && each->lineage == position.lineage; });
+  if (const ServerSet others = other_histories(statuses, position.lineage); others.any())
+    return choose_a_history(names_of(holders, " and "), names_of(others, " and "));
+  if (const ServerSet begun = those(statuses, has_damaged_log) & holders;
+      begun.any() && position.generation == 0) {
+    return {Action::kWait, fmt::format("the only log that has begun is damaged: run `kestrel recover` on {}",
+                                       names_of(begun, " or "))};
   }
-  const ServerSet below = restored_below(statuses, *statuses[*best]);
-  if (below.any() && position.generation > 0) return restore_again(names_of(below, " or "), position.branch);
   if (const ServerSet later = checkpointed_beyond(statuses, position); later.any()) {
-    if (const Lineage highest = highest_branch(statuses);
-        position.generation == 0 && position.lineage > kFirstLineage && highest > position.branch)
-      return restore_again(names_[*best], highest);
+    if (const ServerSet others = later & ~holders; statuses[*best]->restored && others.any())
+      return choose_a_history(names_of(holders, " and "), names_of(others, " and "));
     return {Action::kWait,
             fmt::format("the best log ends at version {}, and a checkpoint holds later updates: "
                         "run `kestrel recover` on {}",

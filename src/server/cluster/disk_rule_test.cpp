@@ -22,24 +22,21 @@ MemberStatus failing() { return {.phase = Phase::kVoting, .lineage = 1}; }
 MemberStatus stopped() { return {}; }
 MemberStatus emptied() { return {.phase = Phase::kSurveyed}; }
 MemberStatus holding(Generation generation, std::uint64_t term, std::uint64_t index, Lineage lineage = 1) {
-  return {.phase = Phase::kSurveyed, .position = LogPosition{lineage, generation, term, index}};
+  return {.phase = Phase::kSurveyed,
+          .lineage = lineage,
+          .position = LogPosition{lineage, generation, term, index}};
 }
-MemberStatus permitted(Lineage lineage = 1) { return holding(0, 0, 0, lineage); }
+MemberStatus permitted(Lineage lineage = 1) {
+  MemberStatus status = holding(0, 0, 0, lineage);
+  status.position->branch = lineage;
+  status.restored = lineage != kFirstLineage;
+  return status;
+}
 /// Server a is the lowest bit.
 MemberStatus among(ServerSet voters, ServerSet promoted = {}) {
   MemberStatus status = holding(1, 2, 3);
   status.voters = {voters, voters & ~promoted};
   return status;
-}
-
-/// Each reports its best log as the only one on its disk, with no update since any restore.
-MemberStatuses with_logs(MemberStatuses statuses) {
-  for (std::optional<MemberStatus>& each : statuses) {
-    if (each->position && each->position->generation > 0)
-      each->traces.logs = {{*each->position, each->voters.latest}};
-    each->clock = each->consent.given = FeedTime(std::chrono::hours(1));
-  }
-  return statuses;
 }
 
 DiskRule rule_for(std::size_t self) { return {{"a", "b", "c", "d", "e"}, self}; }
@@ -92,46 +89,42 @@ TEST(DiskRule, NoLogGoesOnOnceALaterLineageOfItsSiteHasBeenHeard) {
   }
 }
 
-TEST(DiskRule, ARestoreDiscardsNoLogThatHasBeenOpenWithoutItsServer) {
-  MemberStatus failed_seed = among(0b001);
-  failed_seed.position->generation = 2;
-  for (const MemberStatus& first : {among(0b011), failed_seed, emptied()}) {
-    const Decision decision = in_the_end(with_logs({first, among(0b011), permitted(9)}), 2);
-    EXPECT_EQ(decision.action, kWait);
-    EXPECT_THAT(decision.reason, HasSubstr("c has been restored to version 0, but the others have gone on"));
+TEST(DiskRule, ARestoreDiscardsNoHistoryThatCouldHaveGoneOnWithoutIt) {
+  MemberStatus damaged = emptied();
+  damaged.lineage = kFirstLineage;
+  damaged.damaged = true;
+  MemberStatus checkpointed = emptied();
+  checkpointed.traces.checkpointed = {3, 100};
+  MemberStatus seeded = permitted(9);
+  seeded.position->generation = 1;
+  for (const MemberStatus& other : {among(0b111), among(0b011), damaged, checkpointed}) {
+    for (const MemberStatus& restored : {permitted(9), seeded}) {
+      for (const MemberStatus& first :
+           {among(0b111), emptied(), MemberStatus{.phase = Phase::kSurveyed, .excused = true}})
+        EXPECT_THAT(in_the_end({first, other, restored}, 2).reason, HasSubstr("two histories: c against"));
+    }
+    EXPECT_EQ(at_once({permitted(9), other, permitted(9)}).action, kSeed) << "it reached a majority";
   }
-  EXPECT_EQ(at_once(with_logs({failed_seed, among(0b111), permitted(9)}), 2).action, kSeed);
-  EXPECT_EQ(at_once(with_logs({permitted(10), among(0b011), permitted(9)})).action, kSeed);
+  EXPECT_EQ(at_once({permitted(9), emptied(), permitted()}).action, kSeed) << "they hold nothing";
 }
 
-TEST(DiskRule, ARecoveryDiscardsALogThatEndsBeforeIt) {
-  MemberStatus stale = among(0b011);
-  stale.position->branch = 20;
-  stale.position->head = 100;
-  MemberStatus recovered = permitted(900);
-  for (const auto& [seen, action] : {std::pair(LogPosition{1, 1, 2, 3, 130}, kSeed),
-                                     {{1, 2, 1, 1, 130}, kSeed},
-                                     {{1, 1, 2, 3, 99}, kWait},
-                                     {{5, 2, 2, 3, 130}, kWait}}) {
-    recovered.consent.seen = {seen};
-    EXPECT_EQ(at_once(with_logs({emptied(), stale, recovered}), 2).action, action);
+TEST(DiskRule, NorOneThatTwoOfFiveWereAQuorumOf) {
+  MemberStatus running = writing();
+  running.lineage = 9;
+  running.voters.latest = 0b00111;
+  for (const auto& [voters, goes_on] : {std::pair(0b11111, true), {0b11100, false}}) {
+    const MemberStatus old = among(voters);
+    EXPECT_EQ(at_once({permitted(9), permitted(9), permitted(9), old, old}).action, goes_on ? kSeed : kWait);
+    EXPECT_EQ(at_once({running, running, kSilent, old, kSilent}, 3).action, goes_on ? kJoin : kWait);
   }
+  EXPECT_EQ(at_once({running, running, running, MemberStatus{.lineage = 1}, kSilent}, 3).action, kSurvey);
 }
 
-TEST(DiskRule, NorDoesOneThatHasSeededAndNeverOpened) {
-  const auto of_restore = [](ServerSet voters, Lineage permit) {
-    MemberStatus status = among(voters);
-    status.position->lineage = 9;
-    status.lineage = permit;
-    return status;
-  };
-  EXPECT_THAT(in_the_end(with_logs({among(0b011), among(0b011), of_restore(0b100, 9)})).reason,
-              HasSubstr("c has been restored to version 0, but the others have gone on"));
-  EXPECT_THAT(in_the_end(with_logs({among(0b011), emptied(), of_restore(0b100, 0)})).reason,
-              HasSubstr("recover` on c"))
-      << "its permit is spent, so it may hold acknowledged updates";
-  EXPECT_EQ(at_once(with_logs({of_restore(0b011, 0), of_restore(0b011, 0), permitted(9)})).action, kSeed)
-      << "the others went on from that restore";
+TEST(DiskRule, APermitDoesNotStartAfreshBesideADamagedLogOfItsOwnHistory) {
+  MemberStatus damaged = emptied();
+  damaged.lineage = 9;
+  damaged.damaged = true;
+  EXPECT_THAT(at_once({permitted(9), damaged, emptied()}).reason, HasSubstr("`kestrel recover` on b"));
 }
 
 TEST(DiskRule, AfterADoubleLossALaterCheckpointIsAdvisedBeforeTheBestLog) {
@@ -155,27 +148,22 @@ TEST(DiskRule, ACheckpointOfALaterLineageIsLaterWhateverItsVersion) {
   EXPECT_THAT(at_once({old, checkpointed, old}).reason, HasSubstr("`kestrel recover` on b"));
 }
 
-TEST(DiskRule, ARestoreBelowTheOthersSiteIsNeverDroppedUnseen) {
-  const MemberStatus later = holding(1, 2, 3, 9);
+TEST(DiskRule, ARestoreBelowTheOthersOriginIsNeverDroppedUnseen) {
   MemberStatus running = writing();
   running.lineage = 9;
-  MemberStatus restored = permitted(5);
-  restored.lineage = 5;
-  for (const MemberStatus& other : {later, running})
-    EXPECT_THAT(in_the_end({restored, other, other}).reason, HasSubstr("a has been restored below"));
-  EXPECT_EQ(at_once({permitted(9), restored, restored}).action, kSeed) << "each server was restored";
-  restored.promise.founding = 9;
-  EXPECT_EQ(at_once({restored, running, running}).action, kJoin);
-  EXPECT_EQ(at_once({MemberStatus{.lineage = kFirstLineage}, running, running}).action, kJoin);
+  for (const MemberStatus& other : {holding(1, 2, 3, 9), permitted(9), running})
+    EXPECT_THAT(in_the_end({permitted(5), other, other}).reason, HasSubstr("two histories"));
+  EXPECT_EQ(at_once({permitted(9), running, running}).action, kJoin);
+  EXPECT_EQ(at_once({permitted(), running, running}).action, kJoin);
 }
 
 TEST(DiskRule, ARestoreBelowTheOthersGenerationIsNotAdvisedAway) {
   MemberStatus other = among(0b111);
   other.position->branch = 20;
+  other.position->head = 300;
   other.traces.checkpointed = {20, 300};
-  MemberStatus restored = permitted(5);
-  restored.position->branch = 5;
-  EXPECT_THAT(at_once({restored, other, other}).reason, HasSubstr("`--above-lineage 20`"));
+  const MemberStatus restored = permitted(5);
+  EXPECT_THAT(at_once({restored, restored, other}).reason, HasSubstr("two histories: a and b against c"));
 }
 
 TEST(DiskRule, ANumberThatAnEarlierReleaseHeardIsNoLaterSiteIfTheLogHasReachedIt) {
@@ -295,7 +283,7 @@ TEST(DiskRule, ASeedNeedsEverySupervisorStoppedAndSurveyed) {
 
 TEST(DiskRule, TheBestLogIsByLineageThenGenerationThenTermThenIndex) {
   const std::vector rising{holding(1, 2, 900), holding(1, 2, 901), holding(1, 3, 5), holding(2, 2, 1),
-                           permitted(2)};
+                           holding(1, 2, 1, 2)};
   for (std::size_t place = 1; place < rising.size(); ++place) {
     const MemberStatuses statuses{rising[place - 1], rising[place], rising[place]};
     EXPECT_EQ(at_once(statuses, 0).action, kWait);
@@ -375,8 +363,7 @@ TEST(DiskRule, ServersThatNeverVotedHaveLostNothing) {
 }
 
 TEST(DiskRule, ARestoredServerDoesNotJoinTheOldLineage) {
-  EXPECT_THAT(in_the_end({MemberStatus{.lineage = 2}, writing(), writing()}).reason,
-              HasSubstr("older lineage"));
+  EXPECT_THAT(in_the_end({permitted(2), writing(), writing()}).reason, HasSubstr("two histories"));
 }
 
 TEST(OwnStatus, APromiseNeedsTheSameStopAndOutlivesTheProcess) {

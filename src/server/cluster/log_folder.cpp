@@ -11,7 +11,6 @@
 
 #include "base/os/checked_file.h"
 #include "base/os/clock.h"
-#include "server/cluster/new_lineage.h"
 #include "server/cluster/permit.h"
 
 namespace kestrel::cluster {
@@ -35,29 +34,12 @@ struct Permit {
   Lineage lineage = 0;
   Version version = 0;
   Predecessor predecessor;
-  Consent consent;
 };
 
 void append_pair(Bytes& bytes, std::uint64_t first, std::uint64_t second) {
   Writer out(bytes);
   out.varint(first);
   out.varint(second);
-}
-
-void write_consent(Writer out, const Consent& consent) {
-  out.varint(consent.given.time_since_epoch().count());
-  out.varint(consent.log_ran ? 1 : 0);
-  for (const LogPosition& seen : consent.seen) {
-    for (const std::uint64_t number : {seen.lineage, seen.generation, seen.term, seen.index, seen.head})
-      out.varint(number);
-  }
-}
-
-Consent read_consent(Reader& in) {
-  Consent consent{.given = FeedTime(Duration(in.varint())), .log_ran = in.varint() != 0};
-  while (!in.done())
-    consent.seen.push_back({in.varint(), in.varint(), in.varint(), in.varint(), in.varint()});
-  return consent;
 }
 
 /// A damaged file counts as a lost one, which the rule for disks allows for.
@@ -78,9 +60,6 @@ std::optional<Permit> read_permit_file(const fs::path& log_folder) {
   return read_if_sound<Permit>(log_folder / kPermitName, kPermitFormat, [](Reader& in) {
     Permit permit{in.varint(), in.varint()};
     if (!in.done()) permit.predecessor = {in.varint(), in.varint()};
-    if (!in.done()) in.varint();  // Unused.
-    if (!in.done()) permit.consent = read_consent(in);
-    if (permit.consent.given == FeedTime()) permit.consent.given = time_of(permit.lineage);
     return permit;
   });
 }
@@ -119,12 +98,17 @@ std::optional<StoredLog> read_member(const fs::path& folder, LogFolder::Accept a
   return std::nullopt;
 }
 
-/// A member's folder names its site once its log has opened, which saves reading that log at each start.
-std::optional<Lineage> site_of(const fs::path& member) {
+/// A member's folder names its origin once its log has opened, which saves reading that log at each start.
+std::optional<Lineage> marked_origin(const fs::path& member) {
   for (const auto& item : fs::directory_iterator(member)) {
     const std::string name = item.path().filename();
     if (name.starts_with(kSitePrefix)) return std::strtoull(name.c_str() + kSitePrefix.size(), nullptr, 10);
   }
+  return std::nullopt;
+}
+
+std::optional<Lineage> origin_of(const fs::path& member) {
+  if (const std::optional<Lineage> marked = marked_origin(member)) return marked;
   const std::optional<StoredLog> log = read_member(member, LogFolder::Accept::kDamagedToo);
   return log ? std::optional(log->position.lineage) : std::nullopt;
 }
@@ -155,13 +139,11 @@ void sync_tree(const fs::path& folder) {
 }
 
 void permit_new_log(const fs::path& log_folder, Lineage lineage, Version version,
-                    const Predecessor& predecessor, const Consent& consent) {
+                    const Predecessor& predecessor) {
   os::make_folder(log_folder);
   Bytes bytes;
   append_pair(bytes, lineage, version);
   append_pair(bytes, predecessor.origin, predecessor.generation);
-  Writer(bytes).varint(0);
-  write_consent(Writer(bytes), consent);
   os::write_checked_file(log_folder / kPermitName, kPermitFormat, bytes);
 }
 
@@ -171,10 +153,12 @@ Lineage permitted_lineage(const fs::path& log_folder) {
 
 LogFolder::LogFolder(const fs::path& path) : path_(absolute(path)), lock_(claim(path_)) {}
 
+LogFolder::LogFolder(const fs::path& path, Unlocked /*tag*/) : path_(absolute(path)) {}
+
 std::optional<StoredLog> LogFolder::read_permit() const {
   const auto permit = read_permit_file(path_);
   if (!permit) return std::nullopt;
-  const auto& [lineage, version, predecessor, consent] = *permit;
+  const auto& [lineage, version, predecessor] = *permit;
   const bool begins_site = predecessor.origin == 0;
   const Lineage origin = begins_site ? lineage : predecessor.origin;
   StoredLog log{{.lineage = origin,
@@ -192,7 +176,13 @@ std::optional<StoredLog> LogFolder::read_permit() const {
 
 Lineage LogFolder::permitted_lineage() const { return cluster::permitted_lineage(path_); }
 
-Consent LogFolder::consent() const { return read_permit_file(path_).value_or(Permit()).consent; }
+Lineage LogFolder::highest_origin() const {
+  const std::optional<StoredLog> permit = read_permit();
+  Lineage highest = permit ? permit->position.lineage : 0;
+  for (const fs::path& folder : member_folders())
+    highest = std::max(highest, marked_origin(folder).value_or(0));
+  return highest;
+}
 
 Promise LogFolder::read_promise() const { return read_promise_file(path_).value_or(Promise()); }
 
@@ -226,7 +216,7 @@ std::optional<StoredLog> LogFolder::best_log(Accept accept, const Visit& visit,
 std::vector<fs::path> LogFolder::members_of_other_sites(const fs::path& own, Lineage site) const {
   std::vector<fs::path> folders = member_folders();
   std::erase_if(folders, [&](const fs::path& folder) {
-    return folder == own || site_of(folder).value_or(site) == site;
+    return folder == own || origin_of(folder).value_or(site) == site;
   });
   return folders;
 }

@@ -16,6 +16,9 @@ class LogFolder {
  public:
   /// Throws InputError if a server or its member is still using it.
   explicit LogFolder(const std::filesystem::path& path);
+  struct Unlocked {};
+  /// Only to read a folder that a server is using. A log that is being written may seem damaged.
+  LogFolder(const std::filesystem::path& path, Unlocked tag);
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   /// A member inherits this, so that the folder stays locked until it too is dead.
@@ -23,7 +26,8 @@ class LogFolder {
 
   /// Zero without a permit.
   [[nodiscard]] Lineage permitted_lineage() const;
-  [[nodiscard]] Consent consent() const;
+  /// Of its permit and of the logs that have opened. It reads no log. Zero if there are none.
+  [[nodiscard]] Lineage highest_origin() const;
   [[nodiscard]] std::optional<StoredLog> read_permit() const;
   void drop_permit();
   [[nodiscard]] Promise read_promise() const;

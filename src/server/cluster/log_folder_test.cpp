@@ -1,7 +1,6 @@
 #include "server/cluster/log_folder.h"
 
 #include "base/os/checked_file.h"
-#include "server/cluster/new_lineage.h"
 #include "server/cluster/test_cluster.h"
 
 namespace kestrel::cluster {
@@ -9,23 +8,14 @@ namespace {
 
 namespace fs = std::filesystem;
 
-TEST(Permit, KeepsItsConsent) {
-  const os::ScratchFolder scratch;
-  const Consent given{FeedTime(std::chrono::hours(5)), {{1, 2, 3, 4, 5}, {6, 7, 8, 9, 10}}, true};
-  permit_new_log(scratch.path(), 900, 70, {}, given);
-  const Consent read = LogFolder(scratch.path()).consent();
-  EXPECT_EQ(read.given, given.given);
-  EXPECT_TRUE(read.log_ran);
-  EXPECT_TRUE(std::ranges::equal(read.seen, given.seen, {}, &LogPosition::rank, &LogPosition::rank));
-}
-
-TEST(Permit, WithoutAConsentIsDatedByItsLineage) {
-  for (const Bytes& bytes : {Bytes{90, 70}, Bytes{90, 70, 0, 0, 20}}) {
+TEST(Permit, OfEachEarlierReleaseOpens) {
+  for (const Bytes& bytes :
+       {Bytes{90, 70}, Bytes{90, 70, 0, 0, 20}, Bytes{90, 70, 0, 0, 0, 9, 1, 1, 2, 3, 4, 5}}) {
     const os::ScratchFolder scratch;
     os::write_checked_file(scratch.path() / "permit", {"log permit", 1}, bytes);
     const LogFolder folder(scratch.path());
     EXPECT_EQ(folder.best_log().value().position.rank(), (LogPosition{.lineage = 90, .head = 70}.rank()));
-    EXPECT_EQ(folder.consent().given, time_of(90));
+    EXPECT_EQ(folder.highest_origin(), 90);
   }
 }
 

@@ -40,7 +40,7 @@ void require_current(const EtcdProgram& program, const MemberStatuses& statuses)
 std::optional<FeedTime> last_reading(const StoredLog& log, const ClusterSettings& settings) {
   try {
     const std::optional<Bytes> entry = log.entry(log.position.head);
-    return entry ? std::optional(settings.read_entry(*entry).reading) : std::nullopt;
+    return entry ? std::optional(settings.read_clock(*entry)) : std::nullopt;
   } catch (const FormatError&) {
     return std::nullopt;
   }
@@ -128,9 +128,8 @@ std::unique_ptr<RunningMember> MemberStarter::launch_alone(const EtcdProgram& pr
   auto member = std::make_unique<RunningMember>(
       settings_, folder_, EtcdLaunch{program, folder_.make_member_folder(), alone, url, true});
   await(*member, "elect itself", {}, [](const etcd::StatusResponse& status) { return status.leader() != 0; });
-  const Lineage site = log.state.head.origin;
   copy_log(*member, std::move(log), generation);
-  status_.prepare_to_vote(site);
+  status_.prepare_to_vote();
   return member;
 }
 
@@ -164,7 +163,7 @@ std::unique_ptr<RunningMember> MemberStarter::join(const MemberStatuses& statuse
   auto member = std::make_unique<RunningMember>(
       settings_, folder_, EtcdLaunch{program, folder, list_for_launch(enrolment->added()), urls});
   await_sound_copy(*member, sponsor, enrolment->committed_index());
-  status_.prepare_to_vote(statuses[sponsor]->lineage);
+  status_.prepare_to_vote();
   await(
       *member, "be promoted", sponsor,
       [&](const etcd::StatusResponse& status) {

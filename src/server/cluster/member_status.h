@@ -17,7 +17,7 @@ using Generation = std::uint64_t;
 /// Of a feed that succeeds no other.
 inline constexpr Lineage kFirstLineage = 1;
 
-/// How far a log on a disk has come. A permit that begins a site is generation 0.
+/// How far a log on a disk has come. A permit that begins a history is generation 0.
 struct LogPosition {
   Lineage lineage = 0;  ///< Of the permit with which the log began.
   Generation generation = 0;
@@ -50,32 +50,10 @@ struct Voters {
   std::uint32_t unlisted = 0;  ///< How many more there are, whom the settings no longer name.
 };
 
-/// The last entry of a log that may have acknowledged something. Most entries of a quiet feed do not.
-struct LastUpdate {
-  Version version = 0;
-  FeedTime time;
-};
-
-/// A log in a member's folder, which a restore would discard.
-struct HeldLog {
-  LogPosition position;
-  ServerSet voters;
-  LastUpdate updated;
-};
-
 /// What a disk holds besides its best log, and which can show that the best of all logs must not go on.
 struct Traces {
   Checkpointed checkpointed;  ///< The newest.
   LineageRank heard;          ///< The latest that the server has heard on the air.
-  std::vector<HeldLog> logs;  ///< Every sound one, also if a permit outranks it.
-};
-
-/// What the operator agreed to lose, by running the command that wrote a permit.
-struct Consent {
-  FeedTime given;  ///< By that server's clock.
-  std::vector<LogPosition>
-      seen;              ///< The logs that the command found, on its disk and on those that answered.
-  bool log_ran = false;  ///< One of them was still taking writes.
 };
 
 enum class Phase : std::uint8_t {
@@ -103,7 +81,7 @@ enum class Disk : std::uint8_t {
 struct MemberStatus {
   Phase phase = Phase::kStopped;
   bool writes = false;     ///< It votes, and its last write committed.
-  Lineage lineage = 0;     ///< With which the log that it votes in began, or else of its permit.
+  Lineage lineage = 0;     ///< The origin of the log that it votes in, or else the highest on its disk.
   std::uint64_t stop = 0;  ///< Drawn afresh whenever the supervisor starts, or its member stops.
   Promise promise;
   std::optional<LogPosition> position;  ///< Once surveyed: the best on its disk.
@@ -123,7 +101,7 @@ struct MemberStatus {
   bool damaged = false;
   FeedTime clock;  ///< Its wall clock's reading.
   Disk disk = Disk::kSound;
-  Consent consent;                   ///< Of its permit.
+  bool restored = false;             ///< `lineage` is that of a restore whose log it has yet to open.
   Lineage branch = 0;                ///< While it votes: the lineage that its log has on air.
   std::vector<std::string> servers;  ///< The names in its settings, in their order.
 };

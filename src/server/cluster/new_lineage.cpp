@@ -57,10 +57,6 @@ Lineage lineage_after(Lineage known, FeedTime now) {
   return above(known, microseconds_of(now), kLongestRandomStep);
 }
 
-FeedTime time_of(Lineage site) {
-  return FeedTime(std::chrono::microseconds(std::min(site, microseconds_of(FeedTime::max()))));
-}
-
 Lineage lineage_of_next_generation(const etcd_log::LogState& log, const HeardLineages& heard, FeedTime now,
                                    std::optional<FeedTime> last_reading) {
   const etcd_log::LogHead& head = log.head;

@@ -9,9 +9,6 @@ namespace kestrel::cluster {
 /// A lineage above `known`. The disk may have forgotten later ones, so the clock orders it above those.
 Lineage lineage_after(Lineage known, FeedTime now);
 
-/// The time at which a restore's clock gives that lineage.
-FeedTime time_of(Lineage site);
-
 /// The lineage of the next generation of a log. The clock orders it above those of the log's earlier
 /// generations. It is above all that has been `heard`, unless a later site has. `last_reading` is the feed
 /// clock's at the log's last entry.

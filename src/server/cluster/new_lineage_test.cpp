@@ -4,8 +4,6 @@
 
 #include <set>
 
-#include "expected_failure.h"
-
 namespace kestrel::cluster {
 namespace {
 
@@ -122,14 +120,19 @@ TEST(Lineage, FollowsAClockThatWasSlowAndHasBeenSet) {
             lineage_of_next_generation(log_of(1), {}, now + 2s));
 }
 
-// Half a million numbers are 14 hours of a restored site's clock, which a slow clock must not pass.
-TEST(Lineage, OfARestoredSiteDiffersBetweenCopiesOfAShortRunAfterTheClockHasGoneBack) {
+// Half a million numbers are 14 hours of a restored feed's clock, which a slow clock must not pass. So the
+// numbers may be equal, and terminals go by the names.
+TEST(Lineage, IsNamedDifferentlyInCopiesOfAShortRunAfterTheClockHasGoneBack) {
   const FeedTime now(500'000h);
   etcd_log::LogState log = log_of(lineage_after(1, now));
   run_generation(log, now + 1h, 1s);
-  std::set<Lineage> chosen;
-  for (int start = 0; start < 10; ++start) chosen.insert(lineage_of_next_generation(log, {}, now, now + 1h));
-  expect_failure("two share a number", [&] { EXPECT_GT(chosen.size(), 5) << "two share a number"; });
+  std::set<std::uint64_t> names;
+  for (int start = 0; start < 10; ++start) {
+    etcd_log::LogState copy = log;
+    branch(copy, lineage_of_next_generation(copy, {}, now, now + 1h));
+    names.insert(copy.head.name);
+  }
+  EXPECT_EQ(names.size(), 10);
 }
 
 TEST(Lineage, DiffersBetweenCopiesOfARestoreThatIsAheadOfTheClock) {
@@ -150,15 +153,16 @@ TEST(Lineage, GoesByAClockThatNoMinorityMoves) {
             FeedTime(5h));
 }
 
-// A start with every clock a day ahead is, to its disks, a start a day later.
-TEST(Lineage, OfAnOldDiskIsAboveOneThatAFastClockHasGiven) {
+// A start with every clock a day ahead is, to its disks, a start a day later. Old disks cannot know of it.
+TEST(Lineage, OfAnOldDiskPassesOneThatAFastClockHasGivenOnceThatIsHeardOrItsTimeHasCome) {
   const FeedTime now(500'000h);
   const etcd_log::LogState copy = log_of(1);
   etcd_log::LogState log = copy;
   run_generation(log, now + 24h, 1h);
-  expect_failure("terminals ignore it", [&] {
-    EXPECT_GT(lineage_of_next_generation(copy, {}, now + 1h), log.head.lineage) << "terminals ignore it";
-  });
+  const Lineage forgotten = log.head.lineage;
+  EXPECT_GT(lineage_of_next_generation(copy, {forgotten, {1, forgotten}}, now + 1h), forgotten);
+  EXPECT_GT(lineage_of_next_generation(copy, {}, now + 25h), forgotten);
+  EXPECT_GT(lineage_after(copy.head.lineage, now + 1h), forgotten) << "a recovery cures it at once";
 }
 
 TEST(Lineage, OfAnAbandonedSiteStaysBelowItsSuccessor) {

@@ -34,18 +34,23 @@ void OwnStatus::describe(const std::string& description) {
 }
 
 void OwnStatus::stopped() {
+  const Lineage origin = folder_.highest_origin();
+  const std::optional<StoredLog> permit = folder_.read_permit();
   const std::scoped_lock lock(mutex_);
   voter_ = nullptr;
   last_seen_joining_.reset();
   status_ = {.stop = etcd_log::unique_number(), .description = status_.description};
-  status_.lineage = folder_.permitted_lineage();
-  status_.consent = folder_.consent();
+  status_.lineage = origin;
+  status_.restored = permit && permit->position.generation == 0 && permit->position.lineage == origin &&
+                     origin != kFirstLineage;
   keeper_.try_disk();
 }
 
 void OwnStatus::surveyed(const std::optional<LogPosition>& position, const Voters& voters,
-                         const Traces& traces) {
+                         const Traces& traces, Lineage origin) {
   const std::scoped_lock lock(mutex_);
+  status_.restored = status_.restored && origin <= status_.lineage;
+  status_.lineage = std::max(status_.lineage, origin);
   status_.phase = Phase::kSurveyed;
   status_.position = position;
   status_.traces = traces;
@@ -92,10 +97,7 @@ bool OwnStatus::hangs(Instant now) const {
   return status_.phase == Phase::kStarting && last_seen_joining_ && now - *last_seen_joining_ > kLongestStep;
 }
 
-void OwnStatus::prepare_to_vote(Lineage site) {
-  // Once it votes, nothing shows that this permit was given up for a later one.
-  if (const Lineage permitted = folder_.permitted_lineage(); permitted != 0 && permitted < site)
-    folder_.drop_permit();
+void OwnStatus::prepare_to_vote() {
   // It is starting, so it makes no other promise meanwhile.
   keeper_.await_stored(keeper_.set({keeper_.get().generation, 0}));
 }
@@ -107,7 +109,7 @@ void OwnStatus::voting(std::shared_ptr<etcd_log::EtcdClient> member, LineageRank
   status_.phase = Phase::kVoting;
   status_.lineage = log.origin;
   status_.branch = log.lineage;
-  status_.traces.logs.clear();
+  status_.restored = false;
   status_.position.reset();
   status_.damaged = false;
   status_.holds_on = true;

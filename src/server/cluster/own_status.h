@@ -21,8 +21,9 @@ class OwnStatus {
   /// Logs each change.
   void describe(const std::string& description);
   void stopped();
+  /// `origin` is the highest of its logs, damaged ones included.
   void surveyed(const std::optional<LogPosition>& position, const Voters& voters = {},
-                const Traces& traces = {});
+                const Traces& traces = {}, Lineage origin = 0);
   /// Reads the disk again. Gives nothing unless it is surveyed.
   [[nodiscard]] std::optional<StoredLog> surveyed_log() const;
   void note_room(std::uint64_t bytes);
@@ -37,7 +38,7 @@ class OwnStatus {
   /// would keep every other server out.
   [[nodiscard]] bool hangs(Instant now) const;
   /// From here on its disk may hold acknowledged entries, so losing it is a loss.
-  void prepare_to_vote(Lineage site);
+  void prepare_to_vote();
   void voting(std::shared_ptr<etcd_log::EtcdClient> member, LineageRank log, std::uint32_t etcd_minor);
   void wrote(bool follows, const Voters& voters = {});
   void failed_to_write(const Voters& voters);

@@ -4,13 +4,6 @@
 
 namespace kestrel::cluster {
 
-namespace {
-
-/// A server that is only busy can miss the first call, which has to connect as well.
-constexpr Duration kSilenceTimeout = std::chrono::seconds(5);
-
-}  // namespace
-
 struct Roster::Calls {
   SupervisorLinks links;
   std::size_t sponsor = 0;
@@ -44,10 +37,6 @@ MemberStatuses Roster::statuses() const {
   MemberStatuses statuses;
   for (const Row& row : rows_) statuses.push_back(row.status);
   return statuses;
-}
-
-std::optional<LogPosition> Roster::running_log() {
-  return calls_->members ? calls_->links.read_head(calls_->sponsor) : std::nullopt;
 }
 
 std::size_t Roster::find_silent(const std::string& name) const {

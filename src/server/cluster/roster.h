@@ -32,8 +32,6 @@ class Roster {
   [[nodiscard]] bool has_quorum() const;
 
   [[nodiscard]] MemberStatuses statuses() const;
-  /// How far the log has come by now. Gives nothing without a quorum.
-  std::optional<LogPosition> running_log();
 
   /// These three throw InputError unless the server is one of the feed's and is silent when asked again.
   [[nodiscard]] std::size_t find_silent(const std::string& name) const;

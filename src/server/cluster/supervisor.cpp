@@ -31,21 +31,6 @@ bool is_sound_voter(const std::optional<MemberStatus>& status) {
   return status && status->writes && !status->damaged;
 }
 
-/// If no entry that is kept has an update, the last one that was trimmed may have.
-LastUpdate last_update(const StoredLog& log, const ClusterSettings& settings) {
-  LastUpdate last{log.position.head, FeedTime::max()};
-  try {
-    for (; const std::optional<Bytes> entry = log.entry(last.version); --last.version) {
-      const EntryGist gist = settings.read_entry(*entry);
-      last.time = gist.stamp;
-      if (gist.updates) break;
-    }
-  } catch (const FormatError&) {
-    // An entry that cannot be read may hold anything.
-  }
-  return last;
-}
-
 }  // namespace
 
 /// Carries out what the rule decides.
@@ -57,7 +42,8 @@ class Supervisor::Parts {
         keeper_(folder_),
         status_(folder_, keeper_),
         links_(settings_),
-        endpoint_(settings_, status_),
+        staging_(settings_.staging_file),
+        endpoint_(settings_, status_, staging_),
         rule_(names_of(settings_), settings_.self),
         log_(slot_),
         starter_(settings_, folder_, links_, status_, stopping_.get_token()),
@@ -65,6 +51,7 @@ class Supervisor::Parts {
 
   etcd_log::ReplicatedLog& log() { return log_; }
   [[nodiscard]] std::string describe() const { return status_.get().description; }
+  [[nodiscard]] std::optional<Checkpointed> ordered_restore() const { return staging_.ordered(); }
 
  private:
   void run(const std::stop_token& stop) {
@@ -163,10 +150,13 @@ class Supervisor::Parts {
     if (const auto checkpoints = settings_.checkpoints(); !checkpoints.empty())
       traces.checkpointed = checkpoints[0].state;
     std::vector<LogPosition> passed_over;
-    const auto pass_over = [&](const StoredLog& log) { passed_over.push_back(log.position); };
+    Lineage origin = 0;
+    const auto pass_over = [&](const StoredLog& log) {
+      origin = std::max(origin, log.position.lineage);
+      passed_over.push_back(log.position);
+    };
     const auto trace = [&](const StoredLog& log) {
-      traces.logs.push_back(
-          {log.position, voters_of(log.members, settings_).latest, last_update(log, settings_)});
+      origin = std::max(origin, log.position.lineage);
       if (forgetful) pass_over(log);
     };
     std::optional<StoredLog> best = folder_.best_log(LogFolder::Accept::kSoundOnly, trace, pass_over);
@@ -175,8 +165,8 @@ class Supervisor::Parts {
       return !best || std::tie(log.lineage, log.generation) >=
                           std::tie(best->position.lineage, best->position.generation);
     }));
-    if (!best) return status_.surveyed({}, {}, traces);
-    status_.surveyed(best->position, voters_of(best->members, settings_), traces);
+    if (!best) return status_.surveyed({}, {}, traces, origin);
+    status_.surveyed(best->position, voters_of(best->members, settings_), traces, origin);
   }
 
   void adopt(std::unique_ptr<RunningMember> member) {
@@ -303,6 +293,7 @@ class Supervisor::Parts {
   PromiseKeeper keeper_;
   OwnStatus status_;
   SupervisorLinks links_;
+  RestoreStaging staging_;
   SupervisorEndpoint endpoint_;
   DiskRule rule_;
   std::stop_source stopping_;
@@ -334,5 +325,7 @@ Supervisor::~Supervisor() = default;
 etcd_log::ReplicatedLog& Supervisor::log() { return parts_->log(); }
 
 std::string Supervisor::describe() const { return parts_->describe(); }
+
+std::optional<Checkpointed> Supervisor::ordered_restore() const { return parts_->ordered_restore(); }
 
 }  // namespace kestrel::cluster

@@ -24,6 +24,10 @@ class Supervisor {
   /// A sentence for the operator: what the member is doing, or what it waits for.
   [[nodiscard]] std::string describe() const;
 
+  /// The state in the staging file, once a restore has ordered this server to go on from it. The owner must
+  /// then stop the server, give its disk that checkpoint with a permit, and start it again.
+  [[nodiscard]] std::optional<Checkpointed> ordered_restore() const;
+
  private:
   class Parts;
   std::unique_ptr<Parts> parts_;

@@ -16,22 +16,18 @@ using supervision::Request;
 
 constexpr Duration kMarkerTimeout = std::chrono::milliseconds(500);
 constexpr int kMostThreads = 32;
-constexpr int kMostRequestBytes = 4096;
+constexpr int kMostRequestBytes = kRestorePartBytes + 4096;
 
 class Service final : public supervision::Supervision::Service {
  public:
-  Service(const ClusterSettings& settings, OwnStatus& status)
-      : feed_(settings.feed),
-        name_(settings.members[settings.self].name),
-        servers_(names_of(settings)),
-        member_port_(settings.members[settings.self].member_port),
-        status_(status) {}
+  Service(const ClusterSettings& settings, OwnStatus& status, RestoreStaging& staging)
+      : settings_(settings), self_(settings.members[settings.self]), status_(status), staging_(staging) {}
 
   Status Ask(ServerContext* /*context*/, const Request* request, supervision::MemberStatus* reply) override {
     return answer(*request, [&] {
       MemberStatus status = status_.get();
-      status.clogged = status.writes && has_clogged_link(member_port_);
-      status.servers = servers_;
+      status.clogged = status.writes && has_clogged_link(self_.member_port);
+      status.servers = names_of(settings_);
       *reply = write_status(status);
       return !status_.hangs(os::local_now());
     });
@@ -64,9 +60,45 @@ class Service final : public supervision::Supervision::Service {
 
   Status Excuse(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
     return answer(*request, [&] {
-      if (request->absent() >= servers_.size()) return false;
+      if (request->absent() >= settings_.members.size()) return false;
       status_.excuse(request->absent(), os::local_now());
       return true;
+    });
+  }
+
+  Status RecallLineage(ServerContext* /*context*/, const Request* request,
+                       supervision::MemberStatus::Position* reply) override {
+    return answer(*request, [&] {
+      const MemberStatus status = status_.get();
+      Lineage known = std::max({status.lineage, status.branch, status.promise.founding,
+                                status.position.value_or(LogPosition()).branch,
+                                settings_.heard ? settings_.heard().highest : 0});
+      for (const StoredCheckpoint& each : settings_.checkpoints())
+        known = std::max(known, each.state.lineage);
+      reply->set_branch(known);
+      return true;
+    });
+  }
+
+  Status StageRestore(ServerContext* /*context*/, grpc::ServerReader<Request>* parts,
+                      etcd::Empty* /*reply*/) override {
+    Request first;
+    if (!parts->Read(&first)) return Status::CANCELLED;
+    return answer(first, [&] {
+      return staging_.stage({first.lineage(), first.version()}, [&](os::AtomicFile& file) {
+        for (Request next = first; !next.part().empty();) {
+          file.write(as_bytes(next.part()));
+          if (!parts->Read(&next)) return false;
+        }
+        return true;
+      });
+    });
+  }
+
+  Status OrderRestore(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
+    return answer(*request, [&] {
+      return request->lineage() > status_.get().lineage &&
+             staging_.order({request->lineage(), request->version()});
     });
   }
 
@@ -133,7 +165,7 @@ class Service final : public supervision::Supervision::Service {
 
  private:
   Status answer(const Request& request, const std::function<bool()>& act) {
-    if (request.feed() != feed_ || request.addressee() != name_) {
+    if (request.feed() != settings_.feed || request.addressee() != self_.name) {
       return {grpc::INVALID_ARGUMENT, "this is another server, or of another feed"};
     }
     try {
@@ -153,17 +185,17 @@ class Service final : public supervision::Supervision::Service {
     });
   }
 
-  FeedId feed_;
-  std::string name_;
-  std::vector<std::string> servers_;
-  std::uint16_t member_port_;
+  const ClusterSettings& settings_;
+  const MemberAddress& self_;
   OwnStatus& status_;
+  RestoreStaging& staging_;
 };
 
 }  // namespace
 
-SupervisorEndpoint::SupervisorEndpoint(const ClusterSettings& settings, OwnStatus& status)
-    : service_(std::make_unique<Service>(settings, status)) {
+SupervisorEndpoint::SupervisorEndpoint(const ClusterSettings& settings, OwnStatus& status,
+                                       RestoreStaging& staging)
+    : service_(std::make_unique<Service>(settings, status, staging)) {
   grpc::ServerBuilder builder;
   builder.SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(kMostThreads));
   builder.SetMaxReceiveMessageSize(kMostRequestBytes);

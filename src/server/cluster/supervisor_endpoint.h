@@ -3,6 +3,7 @@
 
 #include "server/cluster/cluster_settings.h"
 #include "server/cluster/own_status.h"
+#include "server/cluster/restore_staging.h"
 #include "server/cluster/rpc_server.h"
 
 namespace kestrel::cluster {
@@ -10,7 +11,7 @@ namespace kestrel::cluster {
 class SupervisorEndpoint {
  public:
   /// Throws InputError if it cannot listen.
-  SupervisorEndpoint(const ClusterSettings& settings, OwnStatus& status);
+  SupervisorEndpoint(const ClusterSettings& settings, OwnStatus& status, RestoreStaging& staging);
 
  private:
   std::unique_ptr<grpc::Service> service_;

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "base/os/file.h"
 #include "server/etcd_log/rpc.h"
 
 namespace kestrel::cluster {
@@ -18,13 +19,6 @@ constexpr Duration kReadLogTimeout = std::chrono::minutes(10);
 
 LogPosition read_position(const supervision::MemberStatus::Position& at) {
   return {at.lineage(), at.generation(), at.term(), at.index(), at.head(), at.branch(), at.bytes()};
-}
-
-void write_held_log(const HeldLog& log, supervision::MemberStatus::HeldLog& message) {
-  write_position(log.position, *message.mutable_position());
-  message.set_voters(log.voters.to_ulong());
-  message.set_updated_version(log.updated.version);
-  message.set_updated_ns(log.updated.time.time_since_epoch().count());
 }
 
 std::optional<MemberStatus> read_status(const supervision::MemberStatus& message) {
@@ -50,13 +44,7 @@ std::optional<MemberStatus> read_status(const supervision::MemberStatus& message
       .disk = static_cast<Disk>(std::min(message.disk(), static_cast<std::uint32_t>(Disk::kUnwritable)))};
   status.servers.assign(message.servers().begin(), message.servers().end());
   status.branch = message.branch();
-  status.consent = {.given = FeedTime(Duration(message.consent_ns())), .log_ran = message.consent_log_ran()};
-  for (const auto& seen : message.consent_seen()) status.consent.seen.push_back(read_position(seen));
-  for (const auto& log : message.logs()) {
-    status.traces.logs.push_back({read_position(log.position()),
-                                  log.voters(),
-                                  {log.updated_version(), FeedTime(Duration(log.updated_ns()))}});
-  }
+  status.restored = message.restored();
   if (message.has_position()) status.position = read_position(message.position());
   return status;
 }
@@ -99,10 +87,7 @@ supervision::MemberStatus write_status(const MemberStatus& status) {
   message.set_clock_ns(status.clock.time_since_epoch().count());
   message.mutable_servers()->Assign(status.servers.begin(), status.servers.end());
   message.set_branch(status.branch);
-  message.set_consent_ns(status.consent.given.time_since_epoch().count());
-  message.set_consent_log_ran(status.consent.log_ran);
-  for (const LogPosition& seen : status.consent.seen) write_position(seen, *message.add_consent_seen());
-  for (const HeldLog& log : status.traces.logs) write_held_log(log, *message.add_logs());
+  message.set_restored(status.restored);
   message.set_description(status.description);
   if (status.position) write_position(*status.position, *message.mutable_position());
   return message;
@@ -137,10 +122,10 @@ SupervisorLinks::SupervisorLinks(const ClusterSettings& settings) {
   }
 }
 
-MemberStatuses SupervisorLinks::ask_all() {
+MemberStatuses SupervisorLinks::ask_all(Duration timeout) {
   std::vector<std::future<std::optional<MemberStatus>>> answers;
   for (std::size_t server = 0; server < links_.size(); ++server) {
-    answers.push_back(std::async(std::launch::async, [this, server] { return ask(server); }));
+    answers.push_back(std::async(std::launch::async, [=, this] { return ask(server, timeout); }));
   }
   MemberStatuses statuses;
   for (auto& answer : answers) statuses.push_back(answer.get());
@@ -183,6 +168,39 @@ bool SupervisorLinks::excuse(std::size_t server, std::size_t absent) {
   supervision::Request request = links_[server].envelope;
   request.set_absent(absent);
   return etcd_log::call(*links_[server].stub, &Stub::Excuse, request, kChangeTimeout).has_value();
+}
+
+std::optional<Lineage> SupervisorLinks::recall_lineage(std::size_t server) {
+  const auto known =
+      etcd_log::call(*links_[server].stub, &Stub::RecallLineage, links_[server].envelope, kChangeTimeout);
+  return known ? std::optional(known->branch()) : std::nullopt;
+}
+
+void SupervisorLinks::stage_restore(std::size_t server, Checkpointed state,
+                                    const std::filesystem::path& file) {
+  const os::Descriptor source = os::open_for_reading(file);
+  supervision::Request request = links_[server].envelope;
+  request.set_lineage(state.lineage);
+  request.set_version(state.version);
+  grpc::ClientContext context;
+  context.set_deadline(etcd_log::rpc_deadline(kReadLogTimeout));
+  etcd::Empty reply;
+  const auto parts = links_[server].stub->StageRestore(&context, &reply);
+  Bytes part(kRestorePartBytes);
+  // An empty part ends the file, so that one which is cut short is never taken for whole.
+  do {
+    request.set_part(part.data(), os::read_fully(source, part));
+  } while (parts->Write(request) && !request.part().empty());
+  parts->WritesDone();
+  if (const grpc::Status status = parts->Finish(); !status.ok())
+    throw std::runtime_error(status.error_message());
+}
+
+bool SupervisorLinks::order_restore(std::size_t server, Checkpointed state) {
+  supervision::Request request = links_[server].envelope;
+  request.set_lineage(state.lineage);
+  request.set_version(state.version);
+  return etcd_log::call(*links_[server].stub, &Stub::OrderRestore, request, kChangeTimeout).has_value();
 }
 
 std::optional<etcd::MemberListResponse> SupervisorLinks::list_members(std::size_t server) {

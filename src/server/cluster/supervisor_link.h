@@ -17,6 +17,10 @@ namespace supervision = kestrel::supervision::v6;
 namespace etcd = etcdserverpb;
 
 inline constexpr Duration kAskTimeout = std::chrono::seconds(1);
+/// For the operator's commands. A server that is only busy can miss a first call, which has to connect as
+/// well.
+inline constexpr Duration kSilenceTimeout = std::chrono::seconds(5);
+inline constexpr std::size_t kRestorePartBytes = 256 << 10;
 
 /// Each call gives nothing, or false, if it is refused or has no answer in time.
 class SupervisorLinks {
@@ -24,12 +28,17 @@ class SupervisorLinks {
   explicit SupervisorLinks(const ClusterSettings& settings);
 
   /// Asks all at once.
-  MemberStatuses ask_all();
+  MemberStatuses ask_all(Duration timeout = kAskTimeout);
   std::optional<MemberStatus> ask(std::size_t server, Duration timeout = kAskTimeout);
   bool obtain_promise(std::size_t server, const MemberStatus& reported, const Promise& promise);
   /// The best log on that server's disk, without its members.
   std::optional<StoredLog> read_log(std::size_t server, const std::stop_token& stop);
   bool excuse(std::size_t server, std::size_t absent);
+
+  std::optional<Lineage> recall_lineage(std::size_t server);
+  /// Throws std::runtime_error, with the server's reason, if it did not store the file.
+  void stage_restore(std::size_t server, Checkpointed state, const std::filesystem::path& file);
+  bool order_restore(std::size_t server, Checkpointed state);
 
   std::optional<etcd::MemberListResponse> list_members(std::size_t server);
   /// How far the running log has come, without its term and index.

@@ -96,6 +96,10 @@ TEST(Supervisor, TwoLostDisksWaitForTheOperatorWhoStartsANewLineage) {
   cluster.stop(kB);
   permit_new_log(cluster.folder(kB), TestCluster::kLineage + 1, 5);
   cluster.start(kB);
+  EXPECT_TRUE(cluster.says(kA, "two histories: b against c"));
+  cluster.stop(kA);
+  permit_new_log(cluster.folder(kA), TestCluster::kLineage + 1, 5);
+  cluster.start(kA);
   const etcd_log::LogHead head = cluster.log(kC).write_marker(kTestPatience).value();
   EXPECT_EQ(head.lineage, TestCluster::kLineage + 1);
   EXPECT_EQ(head.version, 5);

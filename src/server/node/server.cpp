@@ -43,17 +43,14 @@ cluster::ClusterSettings supervisor_settings(const settings::ServerConfig& confi
     return HeardLineages{heard.lineage, heard.latest};
   };
   settings.discard_folder = config.data_folder / "discarded";
+  settings.staging_file = checkpoint::staged_path(config.checkpoint_folder());
   settings.checkpoints = [&config] {
     std::vector<cluster::StoredCheckpoint> files;
     for (const checkpoint::CheckpointFile& file : checkpoint::list_checkpoints(config.checkpoint_folder()))
       files.push_back({{file.lineage, file.version}, file.path});
     return files;
   };
-  settings.read_entry = [](ByteView bytes) {
-    const sequencer::Entry entry = sequencer::decode_entry(bytes);
-    return cluster::EntryGist{entry.commit.time, entry.commit.reading(),
-                              !entry.outcomes.empty() || entry.schema.has_value()};
-  };
+  settings.read_clock = [](ByteView bytes) { return sequencer::decode_entry(bytes).commit.reading(); };
   return settings;
 }
 
@@ -130,6 +127,10 @@ std::vector<std::string> Server::reload(const settings::ServerConfig& config) {
   node.access.reload(config);
   node.publishers.reload(config.publishers, os::local_now());
   return settings::changed_settings(parts_->fixed_settings, fixed_settings);
+}
+
+std::optional<cluster::Checkpointed> Server::ordered_restore() const {
+  return parts_->supervisor.ordered_restore();
 }
 
 void Server::leave() {

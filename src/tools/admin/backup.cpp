@@ -6,9 +6,7 @@
 #include "base/os/file.h"
 #include "base/os/scratch_folder.h"
 #include "server/peers/peer_calls.h"
-#include "server/settings/key_files.h"
-#include "server/uplink/highest_air.h"
-#include "tools/admin/lineage.h"
+#include "server/sequencer/server_state.h"
 
 namespace kestrel::admin {
 namespace {
@@ -33,16 +31,6 @@ std::filesystem::path fetch_fresh_checkpoint(const settings::ServerConfig& confi
     }
   }
   throw InputError("no server could give a backup:" + reasons);
-}
-
-void require_current_key(const settings::ServerConfig& server, std::uint32_t current) {
-  const std::uint32_t held = settings::read_signing_key(server).serial;
-  if (held >= current) return;
-  throw InputError(
-      fmt::format("{} holds key {}, which key {} has retired, so terminals would refuse it. Put that key, or "
-                  "a new one from "
-                  "`kestrel rotate-key`, in every server's bundle, and run this again",
-                  server.signing_key_file.string(), held, current));
 }
 
 }  // namespace
@@ -81,18 +69,6 @@ checkpoint::Checkpoint read_backup_for_rehearsal(const std::filesystem::path& fi
   state.controls.held_to_restore.clear();
   backup.server_state = sequencer::encode_server_state(state);
   return backup;
-}
-
-Lineage restore(const settings::ServerConfig& server, checkpoint::Checkpoint backup,
-                const peers::AirRank& heard) {
-  sequencer::ServerState state = sequencer::decode_server_state(backup.server_state);
-  state.controls.key_serial =
-      std::max({state.controls.key_serial, heard.key_serial, uplink::read_highest_air(server).key_serial});
-  require_current_key(server, state.controls.key_serial);
-  // Receipts from the old history must not answer retries in the new one.
-  state.retries = {};
-  return begin_lineage(server, cluster::LogFolder(server.log_folder()), std::move(backup), std::move(state),
-                       heard.lineage);
 }
 
 }  // namespace kestrel::admin

@@ -1,10 +1,9 @@
-// Takes a backup of a running feed, and starts a feed again from one. A backup is a checkpoint file.
+// Takes a backup of a running feed, and reads one. A backup is a checkpoint file.
 #pragma once
 
 #include <stop_token>
 
 #include "server/checkpoint/checkpoint.h"
-#include "server/peers/air_rank.h"
 #include "server/settings/server_config.h"
 
 namespace kestrel::admin {
@@ -19,11 +18,5 @@ checkpoint::Checkpoint read_backup(const std::filesystem::path& file, FeedId fee
 /// Reads a backup of another feed as if it were of `feed`, whose keys it then goes by.
 /// Throws InputError if it is of that very feed.
 checkpoint::Checkpoint read_backup_for_rehearsal(const std::filesystem::path& file, FeedId feed);
-
-/// Gives a stopped server the backup, under a new lineage, and gives that lineage. `heard` is what terminals
-/// may have heard though neither the backup nor the disk knows of it. Throws InputError if the server is
-/// running, or if its signing key is retired.
-Lineage restore(const settings::ServerConfig& server, checkpoint::Checkpoint backup,
-                const peers::AirRank& heard);
 
 }  // namespace kestrel::admin

@@ -5,9 +5,7 @@
 #include <algorithm>
 
 #include "base/record/text.h"
-#include "server/cluster/log_folder.h"
 #include "server/sequencer/server_state.h"
-#include "tools/admin/salvage.h"
 
 namespace kestrel::admin {
 namespace {
@@ -27,16 +25,8 @@ void withdraw_rights(sequencer::KnownCredential& known, const settings::Publishe
 
 }  // namespace
 
-void keep_revocations_on_disk(const settings::ServerConfig& server, checkpoint::Checkpoint& backup) {
-  if (!exists(server.data_folder)) return;
-  const cluster::LogFolder folder(server.log_folder());
-  std::optional<checkpoint::Checkpoint> disk;
-  try {
-    disk = replay(server, folder.best_log(cluster::LogFolder::Accept::kDamagedToo)).state;
-  } catch (const std::runtime_error&) {
-    return;  // A lost or damaged disk is the usual reason for a restore.
-  }
-  const sequencer::ServerState on_disk = sequencer::decode_server_state(disk->server_state);
+void keep_revocations(const checkpoint::Checkpoint& present, checkpoint::Checkpoint& backup) {
+  const sequencer::ServerState on_disk = sequencer::decode_server_state(present.server_state);
   sequencer::ServerState state = sequencer::decode_server_state(backup.server_state);
   for (const auto& [credential, known] : on_disk.controls.publishers) {
     if (known.revoked) state.controls.publishers.try_emplace(credential, known).first->second.revoked = true;

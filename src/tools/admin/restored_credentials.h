@@ -7,8 +7,8 @@
 
 namespace kestrel::admin {
 
-/// Revokes, in `backup`, every credential that the stopped server's disk knows to be revoked.
-void keep_revocations_on_disk(const settings::ServerConfig& server, checkpoint::Checkpoint& backup);
+/// Revokes, in `backup`, every credential that the `present` state knows to be revoked.
+void keep_revocations(const checkpoint::Checkpoint& present, checkpoint::Checkpoint& backup);
 
 /// Revokes, in `backup`, every credential that the server's settings lack, or whose publisher is not among
 /// `confirmed`. Gives the publishers that are left. Without `confirmed` it throws InputError if any would be:

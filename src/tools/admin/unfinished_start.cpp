@@ -2,6 +2,7 @@
 
 #include "base/os/checked_file.h"
 #include "base/os/file.h"
+#include "server/cluster/log_folder.h"
 
 namespace kestrel::admin {
 namespace {
@@ -12,21 +13,34 @@ std::filesystem::path note_of(const settings::ServerConfig& server) {
   return server.data_folder / "starting-lineage";
 }
 
-}  // namespace
-
-void start_lineage(const settings::ServerConfig& server, const checkpoint::Checkpoint& checkpoint,
-                   const cluster::Predecessor& predecessor, const cluster::Consent& consent) {
-  const Version version = checkpoint.store.version();
+void start_with(const settings::ServerConfig& server, cluster::Checkpointed state,
+                const cluster::Predecessor& predecessor,
+                const std::function<void(const std::filesystem::path&)>& place_checkpoint) {
   undo_unfinished_start(server);
   os::make_folder(server.checkpoint_folder());
   Bytes note;
-  Writer(note).varint(checkpoint.lineage);
+  Writer(note).varint(state.lineage);
   os::write_checked_file(note_of(server), kNoteFormat, note);
-  checkpoint::write_checkpoint(
-      checkpoint::checkpoint_path(server.checkpoint_folder(), checkpoint.lineage, version), checkpoint);
-  cluster::permit_new_log(server.log_folder(), checkpoint.lineage, version, predecessor, consent);
+  place_checkpoint(checkpoint::checkpoint_path(server.checkpoint_folder(), state.lineage, state.version));
+  cluster::permit_new_log(server.log_folder(), state.lineage, state.version, predecessor);
   remove(note_of(server));
   os::sync_folder(server.data_folder);
+}
+
+}  // namespace
+
+void start_lineage(const settings::ServerConfig& server, const checkpoint::Checkpoint& checkpoint,
+                   const cluster::Predecessor& predecessor) {
+  start_with(server, {checkpoint.lineage, checkpoint.store.version()}, predecessor,
+             [&](const std::filesystem::path& file) { checkpoint::write_checkpoint(file, checkpoint); });
+}
+
+void start_staged_lineage(const settings::ServerConfig& server, cluster::Checkpointed staged) {
+  const cluster::LogFolder locked(server.log_folder());
+  start_with(server, staged, {}, [&](const std::filesystem::path& file) {
+    rename(checkpoint::staged_path(server.checkpoint_folder()), file);
+    os::sync_folder(server.checkpoint_folder());
+  });
 }
 
 std::optional<Lineage> unfinished_lineage(const settings::ServerConfig& server) {

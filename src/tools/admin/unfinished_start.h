@@ -11,7 +11,9 @@ namespace kestrel::admin {
 /// Writes the checkpoint, and permits a log that continues it. If this is cut short, it has done both or
 /// neither. The server must be stopped for all of these.
 void start_lineage(const settings::ServerConfig& server, const checkpoint::Checkpoint& checkpoint,
-                   const cluster::Predecessor& predecessor = {}, const cluster::Consent& consent = {});
+                   const cluster::Predecessor& predecessor = {});
+/// The same with the checkpoint that a restore has staged.
+void start_staged_lineage(const settings::ServerConfig& server, cluster::Checkpointed staged);
 
 /// The lineage whose start was cut short before it took effect, if any.
 std::optional<Lineage> unfinished_lineage(const settings::ServerConfig& server);

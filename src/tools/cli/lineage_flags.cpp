@@ -10,6 +10,10 @@
 namespace kestrel::cli {
 
 void LineageFlags::declare(CLI::App& app) {
+  app.add_option("--confirm-off", confirmed_off_,
+                 "Servers that you vouch are switched off, and not merely cut off")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   CLI::Option* root = app.add_option(
       "--root", root_file_,
       "The feed's root.key, which records the current signing key. By default, the one beside the bundle");

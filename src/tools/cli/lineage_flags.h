@@ -13,6 +13,8 @@ class LineageFlags {
  public:
   void declare(CLI::App& app);
 
+  [[nodiscard]] const std::vector<std::string>& confirmed_off() const { return confirmed_off_; }
+
   /// The key's serial is zero if nothing tells it. `config_file` is where `config` came from.
   /// Throws InputError for another feed's root key.
   [[nodiscard]] peers::AirRank heard(const settings::ServerConfig& config,
@@ -26,6 +28,7 @@ class LineageFlags {
   std::optional<std::vector<std::string>> publishers_;
   std::filesystem::path root_file_;
   peers::AirRank heard_;
+  std::vector<std::string> confirmed_off_;
 };
 
 }  // namespace kestrel::cli

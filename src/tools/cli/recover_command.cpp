@@ -4,8 +4,8 @@
 
 #include "server/cluster/roster.h"
 #include "server/peers/part_settings.h"
-#include "tools/admin/backup.h"
 #include "tools/admin/data_folder.h"
+#include "tools/admin/restore.h"
 #include "tools/admin/salvage.h"
 #include "tools/cli/lineage_flags.h"
 #include "tools/cli/subcommand.h"
@@ -100,12 +100,11 @@ struct Recover {
       fmt::print("Nothing has been changed. To go ahead, add --accept-loss-after {}\n", version);
       return 1;
     }
+    admin::Restoration restoration(config, flags.confirmed_off());
     const std::string publishers = flags.settle_credentials(config, found.state);
-    const Lineage lineage = admin::restore(config, std::move(found.state), flags.heard(config, file));
-    fmt::print("{}", publishers);
-    fmt::print(
-        "{} will start lineage {}. Start every server, with an empty `data` folder where it is lost.\n",
-        config.name, lineage);
+    const Lineage lineage = restoration.begin(std::move(found.state), flags.heard(config, file));
+    fmt::print("Recovered as lineage {}.\n{}", lineage, publishers);
+    fmt::print("{}", restoration.finish(lineage));
     return 0;
   }
 };

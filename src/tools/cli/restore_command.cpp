@@ -3,6 +3,7 @@
 
 #include "tools/admin/backup.h"
 #include "tools/admin/data_folder.h"
+#include "tools/admin/restore.h"
 #include "tools/admin/restored_credentials.h"
 #include "tools/cli/lineage_flags.h"
 #include "tools/cli/subcommand.h"
@@ -15,12 +16,15 @@ struct Restore {
   std::string backup_file;
   LineageFlags flags;
   bool rehearsal = false;
+  bool dry_run = false;
 
   void declare(CLI::App& app) {
-    app.add_option("--config", config_file, "The server.toml of a stopped server")->required();
+    app.add_option("--config", config_file, "The server.toml of the server on this machine")->required();
     app.add_option("backup", backup_file, "A file that `kestrel backup` wrote")->required();
     flags.declare(app);
     app.add_flag("--rehearsal", rehearsal, "Restore another feed's backup, under this feed's id and keys");
+    app.add_flag("--dry-run", dry_run, "Say what each server would give up, and change nothing");
+    app.footer("It acts at once on every server that runs. All updates after the backup are discarded.");
   }
 
   [[nodiscard]] int run() const {
@@ -35,15 +39,20 @@ struct Restore {
           "--root, or "
           "its `last_serial` as --key-serial");
     }
-    if (!rehearsal) admin::keep_revocations_on_disk(config, backup);
+    admin::Restoration restoration(config, flags.confirmed_off());
+    if (const auto present = rehearsal ? std::nullopt : restoration.present_state())
+      admin::keep_revocations(*present, backup);
     const std::string accepted = rehearsal ? "" : flags.settle_credentials(config, backup);
-    const Lineage lineage = admin::restore(config, backup, heard);
-    fmt::print("Restored {} records at version {} to {}, as lineage {}\n", backup.store.record_count(),
-               backup.store.version(), config.name, lineage);
-    fmt::print("{}", accepted);
-    fmt::print(
-        "Stop any server that still runs, then start them all. Updates after that version will be gone.\n"
-        "If another is acknowledged from now on, the servers will ask for this command again\n");
+    const std::string held =
+        fmt::format("{} records at version {}", backup.store.record_count(), backup.store.version());
+    fmt::print("{}", restoration.describe());
+    if (dry_run) {
+      fmt::print("The backup holds {}. Nothing has been changed.\n", held);
+      return 0;
+    }
+    const Lineage lineage = restoration.begin(std::move(backup), heard);
+    fmt::print("Restored {}, as lineage {}. Later updates are gone.\n{}", held, lineage, accepted);
+    fmt::print("{}", restoration.finish(lineage));
     return 0;
   }
 };

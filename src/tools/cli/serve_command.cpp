@@ -9,6 +9,7 @@
 #include "server/node/server.h"
 #include "tools/admin/data_folder.h"
 #include "tools/admin/lone_start.h"
+#include "tools/admin/unfinished_start.h"
 #include "tools/cli/subcommand.h"
 
 namespace kestrel::cli {
@@ -48,19 +49,34 @@ struct Serve {
     keep_freed_memory();
     node::exit_on_uncaught_failure();
     os::raise_descriptor_limit();
-    const settings::ServerConfig config = settings::load_server_config(file);
+    while (true) {
+      const settings::ServerConfig config = settings::load_server_config(file);
+      const std::optional<cluster::Checkpointed> restored = serve(config, signals);
+      if (!restored) return 0;
+      admin::start_staged_lineage(config, *restored);
+    }
+  }
+
+  /// Returns when it is told to stop, or with the checkpoint from which a restore has it start again.
+  [[nodiscard]] std::optional<cluster::Checkpointed> serve(const settings::ServerConfig& config,
+                                                           const sigset_t& signals) const {
     admin::claim_data_folder(config);
     admin::prepare_disk(config);
     node::Server running(config);
     for (int signal = 0; signal != SIGTERM && signal != SIGINT;) {
       running.check();
+      if (const std::optional<cluster::Checkpointed> restored = running.ordered_restore()) {
+        spdlog::warn("restored to version {} as lineage {}: starting again", restored->version,
+                     restored->lineage);
+        return restored;
+      }
       const timespec wait{.tv_sec = 0, .tv_nsec = 50'000'000};
       signal = sigtimedwait(&signals, nullptr, &wait);
       if (signal == SIGHUP) reload(running);
     }
     spdlog::info("stopping");
     running.leave();
-    return 0;
+    return std::nullopt;
   }
 
   void reload(node::Server& running) const {

@@ -4,7 +4,7 @@ import time
 from audit.feed import Feed
 from audit.plan import LEAVER
 from audit.record import Revocation
-from audit.servers import PUBLISHER_SETTINGS, publisher_section
+from audit.servers import publisher_section
 
 
 def revoke_behind_a_servers_back(feed: Feed) -> int:
@@ -39,12 +39,12 @@ def revoke(feed: Feed) -> None:
         feed.shut_down()
         if offline:
             site.unpack_offline_bundles()
-            refusal = site.command("restore", backup.path, "--root", feed.root_key)
+            refusal = site.command("restore", backup.path, "--root", feed.root_key, "--confirm-off=s2,s3")
             feed.expect("a restore on old settings asks for the publishers", refusal.returncode != 0)
             feed.restore(site, backup, without=LEAVER)
         else:
             # Its disk knows of the revocation, which holds although the leaver is named.
-            site.must("restore", backup.path, "--publishers", ",".join(PUBLISHER_SETTINGS), on=outdated)
+            feed.restore(site, backup, on=outdated)
         feed.begin_branch(site, backup)
         feed.await_answers("a restore")
         feed.faults.inflict("kill all")

@@ -75,7 +75,8 @@ def change_keys(feed: Feed) -> None:
 
     feed.shut_down()
     site.unpack_offline_bundles()
-    refusal = site.command("restore", backup.path, "--root", feed.root_key, "--publishers", "audit")
+    options = "--root", feed.root_key, "--publishers", "audit", "--confirm-off=s2,s3"
+    refusal = site.command("restore", backup.path, *options)
     feed.expect("a restore with a retired key fails", refusal.returncode != 0)
     install(site, key, 0, 1)
     feed.restore(site, backup)

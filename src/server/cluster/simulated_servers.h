@@ -2,21 +2,25 @@
 // I/O.
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "server/cluster/disk_rule.h"
-#include "server/cluster/new_lineage.h"
-#include "server/cluster/rival_sites.h"
 
 namespace kestrel::cluster {
 
-class SimulatedSites {
+class SimulatedServers {
  public:
   /// What a restore or a recovery meets.
-  enum class Setting : std::uint8_t { kPlain, kCutOff, kFarAbove };
+  enum class Setting : std::uint8_t {
+    kPlain,
+    kCutOff,       ///< It reaches no other server, and the operator wrongly vouches that they are off.
+    kInterrupted,  ///< It ends after its first order.
+    kFastClock,
+  };
 
   /// A feed that runs, and has acknowledged an update.
-  explicit SimulatedSites(std::size_t servers) : servers_(servers) {
+  explicit SimulatedServers(std::size_t servers) : servers_(servers) {
     servers_[0].permit = Permit{kFirstLineage};
     start_all();
     write();
@@ -26,11 +30,8 @@ class SimulatedSites {
   [[nodiscard]] bool serves() const { return open_ && can_write(); }
   /// Empty unless a log has opened that the operator did not ask for.
   [[nodiscard]] const std::string& violation() const { return violation_; }
-  /// The server that the others name as restored, if they wait for that.
-  [[nodiscard]] std::optional<std::size_t> questioned() const {
-    const std::string reason = decide(0).reason;
-    return reason.find("has been restored") == 2 ? std::optional<std::size_t>(reason[0] - 'a') : std::nullopt;
-  }
+  [[nodiscard]] bool asks() const { return decide(0).reason.starts_with("two histories"); }
+  [[nodiscard]] bool serves_last_restore() const { return serves() && origin() == last_restore_; }
 
   // Each of these says whether it could be done.
 
@@ -38,7 +39,6 @@ class SimulatedSites {
     if (!serves() || acknowledged_.size() == Updates().size()) return false;
     live_.updates.set(acknowledged_.size());
     acknowledged_.push_back(now_);
-    live_.held.updated = {live_.held.position.head + 1, now_};
     return pass_time();
   }
 
@@ -63,24 +63,20 @@ class SimulatedSites {
     return any && pass_time();
   }
 
-  bool restore(std::size_t server, Setting setting = Setting::kPlain) { return permit(server, {}, setting); }
+  bool restore(std::size_t server, Setting setting = Setting::kPlain) { return begin(server, {}, setting); }
   bool recover(std::size_t server) {
     const std::optional<Log> best = best_log(servers_[server]);
-    return best && !serves() && permit(server, *best, Setting::kPlain);
+    return best && !serves() && !servers_[server].runs && begin(server, *best, Setting::kPlain);
   }
 
   /// As `kestrel replace` does, also where that fails.
   bool give_up(std::size_t server) {
     if (servers_[server].runs) return false;
-    if (!serves() && !emptied_) {
-      for (std::size_t other = 0; other < size(); ++other) excused_[other] = !servers_[other].runs;
-      if (excused_.count() < majority_of(size())) settle();
-      excused_.reset();
-    }
+    if (!serves() && !emptied_) excuse_the_stopped();
     if (!serves()) return false;
-    if (live_.held.voters.count() > majority_of(size())) live_.held.voters.reset(server);
+    if (live_.voters.count() > majority_of(size())) live_.voters.reset(server);
     if (const auto& permit = servers_[server].permit;
-        permit && !live_.held.voters[server] && permit->lineage != site())
+        permit && !live_.voters[server] && permit->lineage != origin())
       given_up_.push_back(permit->lineage);
     return pass_time();
   }
@@ -96,33 +92,34 @@ class SimulatedSites {
  private:
   using Updates = std::bitset<64>;
   struct Log {
-    HeldLog held;
+    LogPosition position;
+    ServerSet voters;
     Updates updates;
   };
   struct Permit {
     Lineage lineage = 0;
     Log state;
-    Consent consent;
   };
   struct Server {
     bool runs = false;
     Promise promise;
     std::optional<Permit> permit;
-    std::map<Lineage, Log> logs;  ///< By site.
+    std::map<Lineage, Log> logs;  ///< By origin.
   };
 
-  [[nodiscard]] Lineage site() const { return live_.held.position.lineage; }
-  [[nodiscard]] bool can_write() const { return members_.count() >= majority_of(live_.held.voters.count()); }
+  [[nodiscard]] Lineage origin() const { return live_.position.lineage; }
+  [[nodiscard]] bool can_write() const { return members_.count() >= majority_of(live_.voters.count()); }
 
   static std::optional<Log> best_log(const Server& server) {
     std::optional<Log> best;
     if (const auto& permit = server.permit) {
-      best = {
-          {{.lineage = permit->lineage, .head = permit->state.held.position.head, .branch = permit->lineage}},
-          permit->state.updates};
+      best = {.position = {.lineage = permit->lineage,
+                           .head = permit->state.position.head,
+                           .branch = permit->lineage},
+              .updates = permit->state.updates};
     }
-    for (const auto& [site, log] : server.logs) {
-      if (!best || log.held.position.rank() > best->held.position.rank()) best = log;
+    for (const auto& [origin, log] : server.logs) {
+      if (!best || log.position.rank() > best->position.rank()) best = log;
     }
     return best;
   }
@@ -131,18 +128,18 @@ class SimulatedSites {
     const Server& server = servers_[place];
     if (excused_[place]) return MemberStatus{.phase = Phase::kSurveyed, .excused = true};
     if (!server.runs) return std::nullopt;
-    MemberStatus status{.phase = Phase::kSurveyed, .promise = server.promise, .clock = now_};
-    if (server.permit)
-      std::tie(status.lineage, status.consent) = std::tie(server.permit->lineage, server.permit->consent);
+    MemberStatus status{.phase = Phase::kSurveyed, .promise = server.promise};
     if (members_[place]) {
       status.phase = Phase::kVoting;
       status.writes = can_write();
-      status.lineage = site();
-      status.voters = {live_.held.voters, live_.held.voters};
+      status.lineage = origin();
+      status.voters = {live_.voters, live_.voters};
     } else if (const std::optional<Log> best = best_log(server)) {
-      status.position = best->held.position;
-      status.voters = {best->held.voters, best->held.voters};
-      for (const auto& [site, log] : server.logs) status.traces.logs.push_back(log.held);
+      status.position = best->position;
+      status.voters = {best->voters, best->voters};
+      status.lineage = best->position.lineage;
+      status.restored =
+          server.permit && server.permit->lineage == status.lineage && status.lineage != kFirstLineage;
     }
     return status;
   }
@@ -160,23 +157,39 @@ class SimulatedSites {
     return rule.decide(all, Instant(std::chrono::hours(1)));
   }
 
-  bool permit(std::size_t place, const Log& state, Setting setting) {
-    Server& server = servers_[place];
-    if (server.runs) return false;
-    std::vector<LogPosition> own;
-    for (const auto& [site, log] : server.logs) own.push_back(log.held.position);
-    const bool reaches = setting != Setting::kCutOff;
-    const Consent consent =
-        consent_to(own, reaches ? statuses() : MemberStatuses(),
-                   reaches && serves() ? std::optional(live_.held.position) : std::nullopt, now_);
-    Lineage known = std::max(server.promise.founding, server.permit ? server.permit->lineage : 0);
-    for (const LogPosition& seen : consent.seen) known = std::max(known, seen.branch);
-    const FeedTime clock = now_ + std::chrono::hours(setting == Setting::kFarAbove ? 24 : 0);
+  void excuse_the_stopped() {
+    for (std::size_t other = 0; other < size(); ++other) excused_[other] = !servers_[other].runs;
+    if (excused_.count() < majority_of(size())) settle();
+    excused_.reset();
+  }
+
+  /// As admin::Restoration does.
+  bool begin(std::size_t place, const Log& state, Setting setting) {
+    std::vector<std::size_t> reached;
+    for (std::size_t server = 0; server < size(); ++server) {
+      if (servers_[server].runs && (setting != Setting::kCutOff || server == place))
+        reached.push_back(server);
+    }
+    const bool majority = reached.size() >= majority_of(size());
+    if (!servers_[place].runs) reached.insert(reached.begin(), place);
+    Lineage known = 0;
+    for (const std::size_t server : reached) {
+      known = std::max(known, servers_[server].promise.founding);
+      if (const std::optional<Log> best = best_log(servers_[server]))
+        known = std::max(known, best->position.branch);
+    }
+    if (majority && !servers_[place].runs) reached.erase(reached.begin());
+    if (setting == Setting::kInterrupted) reached.resize(1);
     // A random step would make the runs differ.
-    const Lineage lineage = std::max(lineage_after(0, clock), known + 1 + commanded_.size());
-    server.permit = {lineage, state, consent};
-    commanded_[lineage] = now_;
-    return pass_time();
+    last_restore_ = std::max<Lineage>(1000 * (now_ + (setting == Setting::kFastClock ? 10'000 : 0)),
+                                      known + 1 + commanded_.size());
+    commanded_[last_restore_] = now_;
+    for (const std::size_t server : reached) {
+      servers_[server].permit = {last_restore_, state};
+      members_.reset(server);
+    }
+    if (majority && setting != Setting::kInterrupted) excuse_the_stopped();
+    return settle();
   }
 
   bool settle(std::size_t starts = SIZE_MAX) {
@@ -205,51 +218,50 @@ class SimulatedSites {
                           std::max(decision.promise.founding, server.promise.founding)};
     }
     live_ = *best_log(servers_[decision.sponsor]);
-    live_.held.position.generation = decision.promise.generation;
-    live_.held.position.index = 0;
-    ++live_.held.position.branch;
-    live_.held.voters.reset();
+    live_.position.generation = decision.promise.generation;
+    live_.position.index = 0;
+    ++live_.position.branch;
+    live_.voters.reset();
     open_ = false;
   }
 
   void join(std::size_t place) {
     Server& server = servers_[place];
-    if (server.permit && server.permit->lineage < site()) server.permit.reset();
     server.promise.founding = 0;
     members_.set(place);
-    live_.held.voters.set(place);
-    if (!open_ && live_.held.voters.count() >= majority_of(size())) open();
+    live_.voters.set(place);
+    if (!open_ && live_.voters.count() >= majority_of(size())) open();
     commit();
   }
 
   void open() {
     open_ = true;
-    if (std::exchange(opened_site_, site()) == site()) return;
-    if (std::ranges::count(given_up_, site()) > 0) violation_ = "a restore that was given up has won";
+    if (std::exchange(opened_origin_, origin()) == origin()) return;
+    if (std::ranges::count(given_up_, origin()) > 0) violation_ = "a restore that was given up has won";
     for (std::size_t update = 0; update < acknowledged_.size(); ++update) {
-      if (kept_[update] && !live_.updates[update] && acknowledged_[update] > commanded_[site()])
+      if (kept_[update] && !live_.updates[update] && acknowledged_[update] > commanded_[origin()])
         violation_ = "an update from after the restore is discarded";
     }
   }
 
   void commit() {
-    ++live_.held.position.index;
+    ++live_.position.index;
     if (open_) kept_ = live_.updates;
     for (std::size_t place = 0; place < size(); ++place) {
       if (!members_[place]) continue;
       if (open_ && emptied_ == place) emptied_.reset();
       if (open_) servers_[place] = {.runs = true, .promise = servers_[place].promise};
-      servers_[place].logs[site()] = live_;
+      servers_[place].logs[origin()] = live_;
     }
   }
 
   /// A feed commits versions without updates too.
   bool pass_time() {
     if (serves()) {
-      ++live_.held.position.head;
+      ++live_.position.head;
       commit();
     }
-    now_ += std::chrono::seconds(10);
+    ++now_;
     return true;
   }
 
@@ -259,13 +271,14 @@ class SimulatedSites {
   Log live_;
   bool open_ = false;
   std::optional<std::size_t> emptied_;
-  FeedTime now_{std::chrono::hours(500'000)};
+  std::uint64_t now_ = 1;  ///< Counts steps. Only the judge and the choice of a number read it.
 
-  std::vector<FeedTime> acknowledged_;
+  std::vector<std::uint64_t> acknowledged_;
   Updates kept_;  ///< By the log that was open last.
-  Lineage opened_site_ = kFirstLineage;
-  std::map<Lineage, FeedTime> commanded_;
+  Lineage opened_origin_ = kFirstLineage;
+  std::map<Lineage, std::uint64_t> commanded_;
   std::vector<Lineage> given_up_;
+  Lineage last_restore_ = 0;
   std::string violation_;
 };
 

@@ -1,0 +1,248 @@
+#include "tools/admin/restore.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "base/os/clock.h"
+#include "base/os/scratch_folder.h"
+#include "server/cluster/new_lineage.h"
+#include "server/peers/part_settings.h"
+#include "server/sequencer/server_state.h"
+#include "server/settings/key_files.h"
+#include "server/status/server_reports.h"
+#include "server/uplink/highest_air.h"
+#include "tools/admin/backup.h"
+#include "tools/admin/salvage.h"
+#include "tools/admin/unfinished_start.h"
+
+namespace kestrel::admin {
+namespace {
+
+constexpr Duration kRestartPatience = std::chrono::minutes(2);
+
+bool holds_before_restart_is_late(const std::function<bool()>& condition) {
+  for (const Instant deadline = os::local_now() + kRestartPatience; !condition();) {
+    if (os::local_now() > deadline) return false;
+    os::sleep_until(os::local_now() + std::chrono::milliseconds(100));
+  }
+  return true;
+}
+
+/// A bundle may be restored before it is certified.
+bool has_certificates(const settings::ServerConfig& server) {
+  if (!server.tls) return true;
+  for (const auto& file : {server.tls->authority, server.tls->certificate, server.tls->key}) {
+    if (exists(file)) continue;
+    spdlog::warn("{} is missing, so the other servers were not asked. Run `kestrel certify` before the start",
+                 file.string());
+    return false;
+  }
+  return true;
+}
+
+void require_current_key(const settings::ServerConfig& server, std::uint32_t current) {
+  const std::uint32_t held = settings::read_signing_key(server).serial;
+  if (held >= current) return;
+  throw InputError(
+      fmt::format("{} holds key {}, which key {} has retired, so terminals would refuse it. Put that key, or "
+                  "a new one from `kestrel rotate-key`, in every server's bundle, and run this again",
+                  server.signing_key_file.string(), held, current));
+}
+
+std::string describe_loss(const std::optional<cluster::LogPosition>& log) {
+  if (!log) return "gives up whatever its disk holds";
+  return fmt::format("gives up lineage {}, which has reached version {}", log->branch, log->head);
+}
+
+}  // namespace
+
+Restoration::Restoration(settings::ServerConfig config, const std::vector<std::string>& confirmed_off)
+    : config_(std::move(config)), statuses_(config_.servers.size()) {
+  for (const std::string& name : confirmed_off) {
+    if (std::ranges::count(config_.servers, name, &settings::ServerAddress::name) == 0)
+      throw InputError("the feed has no server called " + name);
+  }
+  if (has_certificates(config_))
+    statuses_ = links_.emplace(peers::cluster_settings_of(config_)).ask_all(cluster::kSilenceTimeout);
+  cluster::ServerSet unconfirmed;
+  for (std::size_t server = 0; server < statuses_.size(); ++server) {
+    const std::string& name = config_.servers[server].name;
+    if (statuses_[server]) {
+      answering_.push_back(server);
+    } else if (name != config_.name) {
+      off_.set(server);
+      unconfirmed[server] = std::ranges::count(confirmed_off, name) == 0;
+    }
+  }
+  if (unconfirmed.any()) {
+    throw InputError(fmt::format(
+        "no answer from {}, so nothing has been changed. Start every server that you can, even one with an "
+        "empty disk, and run this again. Name those that stay switched off, as in --confirm-off {}",
+        names_of(unconfirmed), names_of(off_)));
+  }
+  if (is_stopped_here() && exists(config_.log_folder())) own_disk_.emplace(config_.log_folder());
+}
+
+bool Restoration::is_stopped_here() const { return answering_.size() + off_.count() < statuses_.size(); }
+
+bool Restoration::majority_answers() const {
+  return answering_.size() >= cluster::majority_of(statuses_.size());
+}
+
+std::string Restoration::names_of(cluster::ServerSet servers) const {
+  std::vector<std::string> names;
+  for (std::size_t server = 0; server < statuses_.size(); ++server) {
+    if (servers[server]) names.push_back(config_.servers[server].name);
+  }
+  return fmt::format("{}", fmt::join(names, ","));
+}
+
+std::string Restoration::describe() {
+  std::string lines;
+  for (std::size_t server = 0; server < statuses_.size(); ++server) {
+    std::string fate = "is off, so what it holds is unknown";
+    if (const std::optional<cluster::MemberStatus>& status = statuses_[server]) {
+      fate = describe_loss(status->writes ? links_.value().read_head(server) : status->position);
+    } else if (!off_[server]) {
+      const auto log =
+          own_disk_ ? own_disk_->best_log(cluster::LogFolder::Accept::kDamagedToo) : std::nullopt;
+      fate = "is stopped, and " + describe_loss(log ? std::optional(log->position) : std::nullopt);
+    }
+    lines += fmt::format("{} {}.\n", config_.servers[server].name, fate);
+  }
+  return lines;
+}
+
+std::optional<checkpoint::Checkpoint> Restoration::present_state() const {
+  // A feed or a disk that cannot be read is the usual reason for a restore.
+  if (std::ranges::any_of(answering_, [&](std::size_t server) { return statuses_[server]->writes; })) {
+    try {
+      const os::ScratchFolder scratch;
+      return take_backup(config_, scratch.path() / "present", {});
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("{}", error.what());
+    }
+  }
+  try {
+    const cluster::LogFolder folder(config_.log_folder(), cluster::LogFolder::Unlocked());
+    return replay(config_, folder.best_log(cluster::LogFolder::Accept::kDamagedToo)).state;
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
+Lineage Restoration::highest_known(std::uint32_t key_serial) {
+  Lineage known = 0;
+  for (const std::size_t server : answering_) {
+    const std::optional<Lineage> recalled = links_.value().recall_lineage(server);
+    if (!recalled)
+      throw InputError(config_.servers[server].name + " no longer answers, so nothing has been changed");
+    known = std::max(known, *recalled);
+  }
+  if (own_disk_) {
+    known = std::max({known, own_disk_->highest_origin(), own_disk_->permitted_lineage(),
+                      own_disk_->read_promise().founding});
+    std::ignore = own_disk_->best_log(
+        cluster::LogFolder::Accept::kSoundOnly,
+        [&](const cluster::StoredLog& log) { known = std::max(known, log.position.branch); });
+  }
+  for (const checkpoint::CheckpointFile& file : checkpoint::list_checkpoints(config_.checkpoint_folder()))
+    known = std::max(known, file.lineage);
+  const peers::AirRank heard = uplink::read_highest_air(config_);
+  return heard.key_serial >= key_serial ? std::max(known, heard.lineage) : known;
+}
+
+Lineage Restoration::begin(checkpoint::Checkpoint state, const peers::AirRank& heard) {
+  sequencer::ServerState server_state = sequencer::decode_server_state(state.server_state);
+  std::uint32_t& key_serial = server_state.controls.key_serial;
+  key_serial = std::max({key_serial, heard.key_serial, uplink::read_highest_air(config_).key_serial});
+  require_current_key(config_, key_serial);
+  // Receipts from the old history must not answer retries in the new one.
+  server_state.retries = {};
+  server_state.starts_lineage = true;
+  state.server_state = sequencer::encode_server_state(server_state);
+  state.lineage = cluster::lineage_after(std::max({heard.lineage, state.lineage, highest_known(key_serial)}),
+                                         os::wall_now());
+
+  stage(state);
+  // If the others can go on alone, a permit on a stopped disk could only grow old.
+  if (!majority_answers() && is_stopped_here()) {
+    if (!own_disk_) own_disk_.emplace(config_.log_folder());
+    start_lineage(config_, state);
+  }
+  cluster::ServerSet missed;
+  for (const std::size_t server : answering_)
+    missed[server] = !links_.value().order_restore(server, {state.lineage, state.store.version()});
+  if (missed.any()) {
+    throw std::runtime_error(fmt::format(
+        "{} did not confirm the restore, though others may have begun it. Run this again", names_of(missed)));
+  }
+  // An earlier restore's permit would keep this server out.
+  if (majority_answers() && own_disk_) own_disk_->drop_permit();
+  own_disk_.reset();
+  return state.lineage;
+}
+
+void Restoration::stage(const checkpoint::Checkpoint& state) {
+  if (answering_.empty()) return;
+  const os::ScratchFolder scratch;
+  const std::filesystem::path file = scratch.path() / "restored";
+  checkpoint::write_checkpoint(file, state);
+  for (const std::size_t server : answering_) {
+    try {
+      links_.value().stage_restore(server, {state.lineage, state.store.version()}, file);
+    } catch (const std::runtime_error& error) {
+      throw InputError(fmt::format(
+          "{} did not take the restored state, so nothing has been changed: {}. Repair it, or switch it off "
+          "and name it in --confirm-off",
+          config_.servers[server].name, error.what()));
+    }
+  }
+}
+
+void Restoration::await_quorum(Lineage lineage) {
+  const bool opened = holds_before_restart_is_late([&] {
+    const cluster::MemberStatuses now = links_.value().ask_all();
+    const auto has_begun = [&](std::size_t server) { return now[server] && now[server]->lineage == lineage; };
+    if (!std::ranges::all_of(answering_, has_begun)) return false;
+    for (std::size_t absent = 0; absent < now.size(); ++absent) {
+      if (statuses_[absent] || now[absent]) continue;
+      for (const std::size_t server : answering_) links_->excuse(server, absent);
+    }
+    const auto writers =
+        std::ranges::count_if(answering_, [&](std::size_t server) { return now[server]->writes; });
+    return std::cmp_greater_equal(writers, cluster::majority_of(now.size()));
+  });
+  if (!opened) {
+    throw std::runtime_error(
+        "the servers took the restore, but have no quorum yet. `kestrel members` says what each waits for");
+  }
+}
+
+std::string Restoration::finish(Lineage lineage) {
+  if (!majority_answers()) {
+    if (off_.none()) return "Start the server.\n";
+    return fmt::format(
+        "Start the stopped servers. If {} may have gone on alone with an earlier history, all wait and ask "
+        "for "
+        "this command again.\n",
+        names_of(off_));
+  }
+  await_quorum(lineage);
+  bool on_air = false;
+  holds_before_restart_is_late([&] {
+    const std::vector<status::Report> reports = status::gather_reports(config_);
+    on_air =
+        std::ranges::any_of(reports, [](const status::Report& each) { return each.value("on_air", false); });
+    return on_air || std::ranges::any_of(reports, [](const status::Report& each) {
+             return !each.value("refusing", "").empty();
+           });
+  });
+  std::string lines =
+      on_air ? "The feed goes on from there." : "The feed is not on air yet: see `kestrel status`.";
+  lines += " Each server keeps what it gave up in data/discarded.\n";
+  if (answering_.size() < statuses_.size()) lines += "A stopped server does the same when you start it.\n";
+  return lines;
+}
+
+}  // namespace kestrel::admin
