@@ -5,7 +5,7 @@
 #include "lab/crowd/listener.h"
 #include "lab/crowd/real_run.h"
 #include "lab/crowd/wait_model.h"
-#include "lab/simulate/parallel.h"
+#include "lab/parallel.h"
 
 namespace kestrel::lab::crowd {
 namespace {
@@ -111,7 +111,7 @@ Outcome compare_with_run(const std::filesystem::path& recording, const recording
   std::array tallies{Tally(watched), Tally(watched), Tally(watched)};
   Agreement agreement;
   const std::vector<std::size_t> numbers = run.terminals();
-  simulate::for_each_number(numbers.size(), threads, [&](std::size_t place) {
+  for_each_number(numbers.size(), threads, [&](std::size_t place) {
     const std::optional<RealTerminal> real = real_run.terminal(numbers[place]);
     if (!real) return;
     const Twin twin(air, *real);

@@ -5,7 +5,7 @@
 #include "lab/crowd/counting_listener.h"
 #include "lab/crowd/listener.h"
 #include "lab/crowd/wait_model.h"
-#include "lab/simulate/parallel.h"
+#include "lab/parallel.h"
 #include "lab/workload/generate/random.h"
 
 namespace kestrel::lab::crowd {
@@ -61,8 +61,7 @@ class Crowd {
   }
 
   Outcome run() {
-    simulate::for_each_number(members_.size(), settings_.threads,
-                              [this](std::size_t number) { model(number); });
+    for_each_number(members_.size(), settings_.threads, [this](std::size_t number) { model(number); });
     Figures figures = tally_.summary(map_.beacon.cycle);
     std::vector<std::size_t> numbers(members_.size());
     std::iota(numbers.begin(), numbers.end(), 0);
@@ -113,7 +112,7 @@ class Crowd {
 
   [[nodiscard]] Figures compare(const std::vector<std::size_t>& numbers) const {
     std::vector<Experience> full(numbers.size());
-    simulate::for_each_number(numbers.size(), settings_.threads, [&](std::size_t place) {
+    for_each_number(numbers.size(), settings_.threads, [&](std::size_t place) {
       full[place] =
           run_full_terminal(air_, map_, settings_.link.terminal_cache_bytes, losses_of(numbers[place]),
                             settings_.warm_up, members_[numbers[place]].ask);

@@ -3,7 +3,7 @@
 
 #include <mutex>
 
-#include "lab/simulate/parallel.h"
+#include "lab/parallel.h"
 #include "lab/simulate/simulation.h"
 
 namespace kestrel::lab::simulate {

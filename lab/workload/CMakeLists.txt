@@ -1,1 +1,1 @@
-kestrel_part(workload LINKS kestrel_record csv PACKAGES simdjson libxxhash)
+kestrel_part(workload LINKS kestrel_record kestrel_os csv PACKAGES simdjson libxxhash)

@@ -1,5 +1,7 @@
 #include "lab/workload/link_profile.h"
 
+#include <set>
+
 #include "lab/workload/json_file.h"
 
 namespace kestrel::lab::workload {
@@ -26,7 +28,30 @@ std::uint64_t seed_of(Json json) {
   return seed->is_uint64() ? static_cast<std::uint64_t>(*seed) : static_cast<std::int64_t>(*seed);
 }
 
+std::vector<TerminalGroup> read_groups(Json json, std::size_t usual_cache_bytes) {
+  std::set<std::string_view> channels;
+  for (const Json channel : list_at(json, "channels")) channels.emplace(channel["name"]);
+  std::vector<TerminalGroup> groups;
+  for (const Json entry : list_at(json, "terminals")) {
+    TerminalGroup& group =
+        groups.emplace_back(TerminalGroup{number_or(entry, "share", 1), usual_cache_bytes});
+    if (member(entry, "cache_bytes")) group.cache_bytes = count_at(entry, "cache_bytes");
+    for (const Json name : list_at(entry, "channels")) {
+      if (!channels.contains(group.channels.emplace_back(name)))
+        throw InputError("a group of terminals hears the unknown channel '" + group.channels.back() + "'");
+    }
+  }
+  return groups;
+}
+
 }  // namespace
+
+std::size_t LinkProfile::group_of(std::size_t terminal) const {
+  std::size_t group = 0;
+  for (double end = 0; group + 1 < groups.size() && position_of(terminal) >= (end += groups[group].share);)
+    ++group;
+  return group;
+}
 
 LinkProfile read_link_profile(const std::filesystem::path& workload) {
   LinkProfile link;
@@ -50,6 +75,9 @@ LinkProfile read_link_profile(const std::filesystem::path& workload) {
                             number_or(fade, "loss", 1)});
     }
   });
+  if (const auto file = workload / "channels.json"; exists(file))
+    read_json(file, [&link](Json json) { link.groups = read_groups(json, link.terminal_cache_bytes); });
+  if (link.groups.empty()) link.groups = {{.cache_bytes = link.terminal_cache_bytes}};
   return link;
 }
 

@@ -1,4 +1,4 @@
-// A workload's link.json.
+// A workload's link.json, and the groups of terminals in its channels.json.
 #pragma once
 
 #include <filesystem>
@@ -25,6 +25,13 @@ struct Fade {
   double loss = 1;
 };
 
+/// Terminals with the same cache and channels.
+struct TerminalGroup {
+  double share = 1;
+  std::size_t cache_bytes = 0;
+  std::vector<std::string> channels;  ///< None if the workload has none.
+};
+
 struct LinkProfile {
   std::uint64_t rate_bits_per_second = 0;
   std::size_t max_packet_bytes = 0;
@@ -38,6 +45,13 @@ struct LinkProfile {
   double duplicate_share = 0;
   std::vector<LossClass> loss;
   std::vector<Fade> fades;
+  /// They take consecutive shares of the positions. The last has any terminals that are left over.
+  std::vector<TerminalGroup> groups;
+
+  [[nodiscard]] double position_of(std::size_t terminal) const {
+    return (static_cast<double>(terminal) + 0.5) / static_cast<double>(terminals);
+  }
+  [[nodiscard]] std::size_t group_of(std::size_t terminal) const;
 };
 
 /// Throws InputError.

@@ -8,7 +8,7 @@ namespace kestrel::lab::workload {
 
 Weather::Weather(const LinkProfile& link, std::size_t terminal)
     : link_(link), random_(combine(link.seed, terminal)) {
-  const double position = (static_cast<double>(terminal) + 0.5) / static_cast<double>(link.terminals);
+  const double position = link.position_of(terminal);
   double first = 0;
   for (const LossClass& loss : link.loss) {
     if (position >= first && position < first + loss.share) loss_ = loss;

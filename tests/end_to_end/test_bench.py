@@ -118,6 +118,8 @@ def test_the_result_has_every_figure(run):
         assert listening["count"] == result["wait_s"][kind]["count"]
     for name in ["cycle_s", "air_mbit_s", "terminal_rss_mb", "terminal_cpu_share"]:
         assert result[name] > 0
+    assert 0 < result["lab"]["terminal_cpu_share"] < result["terminal_cpu_share"]
+    assert 0 < result["lab"]["publishers_cores"] < result["lab"]["cores"]
     assert {"watched_fresh_share", "recovery_s", "answers_from_old_versions"} <= set(result)
     assert result["terminals"]["count"] == 5 and result["air"]["announced_cycle_s"] > 0
 
@@ -140,6 +142,44 @@ def test_the_crowds_model_has_the_gaps_that_the_processes_had(run, workload):
     for column in ["processes", "model_same_packets", "model_own_draws"]:
         assert result[column]["gaps_over_100_ms"] >= 1 and result[column]["unnoticed"] == 0
         assert result[column]["terminals_that_cannot_answer"]["most"] >= 1
+
+
+def test_several_publishers_go_on_through_the_loss_of_a_distant_site(workload, tmp_path):
+    grouped = shutil.copytree(workload, tmp_path / "grouped")
+    groups = [{"share": 0.5, "channels": ["k"]}, {"share": 0.5, "channels": ["k"], "cache_bytes": 9_000_000}]
+    channels = {"channels": [{"name": "k", "prefixes": ["k"]}], "terminals": groups}
+    (grouped / "channels.json").write_text(json.dumps(channels))
+    options = ["--servers", 5, "--sites", "2,2,1", "--round-trips", "30,30,30", "--lose-site-at", 3]
+    options += ["--skew-ms", 100, "--terminals", 2, "--seconds", 8, "--late-share", 0]
+    code, result = lab("bench", grouped, *options, "--json")
+    assert (code, result["violation_examples"], result["troubles"]) == (0, [], [])
+    assert result["answers_checked"] >= 20 and result["answers_unchecked"] == 0
+    assert result["air"]["takeovers"] >= 1 and result["publishing"]["publishers"] == 3
+    assert result["ack_ms"]["p50"] > 30, "a majority needs another site"
+    assert result["publishing"]["behind_s"] > 1, "the lost site's publisher was never told"
+    assert [(it["terminals"], it["cache_bytes"]) for it in result["groups"]] == [(1, 4e6), (1, 9e6)]
+    assert set(result["worst_group_wait_s"]) == set(result["wait_s"])
+
+
+def test_the_sink_is_offered_every_update(workload, tmp_path):
+    short = shutil.copytree(workload, tmp_path / "short")
+    draw = random.Random(2)
+    write_lines(short / "updates.jsonl", (update(draw, number // 10) for number in range(1000)))
+    code, result = lab("offer", short, "--publishers", 4)
+    assert (code, result["updates_taken"]) == (0, 6000)
+
+
+@pytest.mark.parametrize(
+    "options, complaint",
+    [
+        ("--servers 5 --sites 2,1", "--sites has 3 servers, and the feed has 5"),
+        ("--sites 2,2,1 --round-trips 8,20", "3 sites need 3 round trips"),
+        ("--sites 2,1 --lose-site-at 5", "none has most of the servers"),
+    ],
+)
+def test_sites_that_do_not_add_up_are_refused(workload, options, complaint):
+    done = subprocess.run([KESTREL_LAB, "bench", workload, *options.split()], capture_output=True, text=True)
+    assert done.returncode == 1 and complaint in done.stderr
 
 
 def test_a_bad_workload_is_refused_by_file_and_line(workload, tmp_path):

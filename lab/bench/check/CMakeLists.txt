@@ -1,1 +1,1 @@
-kestrel_part(check LINKS kestrel_recording PACKAGES absl_flat_hash_map)
+kestrel_part(check LINKS kestrel_recording kestrel_generate PACKAGES absl_flat_hash_map)

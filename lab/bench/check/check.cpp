@@ -5,6 +5,8 @@
 #include "lab/bench/check/terminal_figures.h"
 #include "lab/bench/check/value_check.h"
 #include "lab/bench/check/wait_figures.h"
+#include "lab/parallel.h"
+#include "lab/workload/generate/consolidated.h"
 
 namespace kestrel::lab::check {
 namespace {
@@ -13,6 +15,7 @@ constexpr std::size_t kTroublesListed = 20;
 
 struct Conduct {
   Spell run;
+  Duration skew{};
   std::vector<recording::FaultMade> faults;
   std::vector<recording::Trouble> troubles;
   std::map<std::string, std::vector<double>> back_in_seconds;
@@ -21,7 +24,11 @@ struct Conduct {
 Conduct read_conduct(const recording::RunFolder& run) {
   Conduct conduct;
   recording::read_events(
-      run.run_log(), [&](const recording::RunStarted& started) { conduct.run.from = started.at; },
+      run.run_log(),
+      [&](const recording::RunStarted& started) {
+        conduct.run.from = started.at;
+        conduct.skew = started.skew;
+      },
       [&](const recording::RunEnded& ended) { conduct.run.to = ended.at; },
       [&](const recording::FaultMade& fault) { conduct.faults.push_back(fault); },
       [&](const recording::ServersBack& back) {
@@ -42,6 +49,21 @@ void note_troubles(const TerminalRecord& terminal, recording::Time end,
   if (std::max(last_news, last_silence) < end - std::chrono::seconds(30)) {
     troubles.push_back(
         {last_news, fmt::format("terminal {} had no new version from here on", terminal.number)});
+  }
+}
+
+/// Judges them on many threads, a few at a time, and then hands them over in order.
+void judge_terminals(const recording::RunFolder& run, const Evidence& evidence, Findings& findings,
+                     const std::function<void(TerminalRecord&)>& take) {
+  const std::vector<std::size_t> numbers = run.terminals();
+  for (std::size_t first = 0; first < numbers.size();) {
+    std::vector<std::unique_ptr<TerminalRecord>> terminals(std::min(allowed_cores(), numbers.size() - first));
+    for_each_number(terminals.size(), [&](std::size_t index) {
+      terminals[index] = std::make_unique<TerminalRecord>(run, numbers[first + index], evidence.run.to);
+      judge_terminal(*terminals[index], evidence, findings);
+    });
+    for (const auto& terminal : terminals) take(*terminal);
+    first += terminals.size();
   }
 }
 
@@ -77,9 +99,15 @@ void print_lines(const std::string& name, const Result& value) {  // NOLINT(misc
 }  // namespace
 
 Result check_run(const std::filesystem::path& workload, const recording::RunFolder& run) {
+  return check_run(workload, *generate::open_updates(workload), run);
+}
+
+Result check_run(const std::filesystem::path& workload, const workload::Updates& updates,
+                 const recording::RunFolder& run) {
   Conduct conduct = read_conduct(run);
   Findings findings(conduct.run.from);
-  const workload::LinkProfile link = workload::read_link_profile(workload);
+  workload::LinkProfile link = workload::read_link_profile(workload);
+  link.delay += conduct.skew;
   const AirRecord air(run.tap_log(), conduct.run.from, findings);
   air.judge_lineages(conduct.faults, findings);
   const PublishingRecord publishing(run.publisher_log(), air, findings);
@@ -92,17 +120,15 @@ Result check_run(const std::filesystem::path& workload, const recording::RunFold
   TerminalFigures figures(evidence);
   RecoveryFigures recoveries(evidence);
   ValueCheck values;
-  for (const std::size_t number : run.terminals()) {
-    TerminalRecord terminal(run, number, conduct.run.to);
-    judge_terminal(terminal, evidence, findings);
+  judge_terminals(run, evidence, findings, [&](TerminalRecord& terminal) {
     waits.add(terminal);
     pins.add(terminal);
     figures.add(terminal);
     recoveries.add(terminal);
     note_troubles(terminal, conduct.run.to, conduct.troubles);
     values.add(terminal);
-  }
-  values.run(workload, publishing, findings);
+  });
+  values.run(workload, updates, publishing, findings);
 
   Result result = {{"violations", findings.total()}};
   for (const char* name :
@@ -117,7 +143,7 @@ Result check_run(const std::filesystem::path& workload, const recording::RunFold
   pins.describe(result);
   figures.describe(result);
   recoveries.describe(result);
-  publishing.describe(result);
+  publishing.describe(result, evidence.run.from, evidence.run.to);
   air.describe(result);
   return result;
 }

@@ -707,7 +707,105 @@ TEST_F(CheckTest, CatchesAnUpdateOfWhichOnlyOneSectionAired) {
 
 TEST_F(CheckTest, CatchesAcknowledgementsThatGoBack) {
   publisher[1] = acknowledgement(1, 60);
+  publisher.resize(3);
   expect_only("P6");
+}
+
+/// The two batches come from two publishers, whose receipts lie in the log in the other order.
+class TwoPublishers : public CheckTest {
+ protected:
+  TwoPublishers() {
+    std::swap(publisher[0], publisher[1]);
+    deletion().publisher = 1;
+  }
+
+  recording::BatchEnded& deletion() { return std::get<recording::BatchEnded>(publisher[0]); }
+  recording::BatchEnded& quotes() { return std::get<recording::BatchEnded>(publisher[1]); }
+};
+
+TEST_F(TwoPublishers, AreReplayedInTheOrderOfTheirReceipts) {
+  deletion() = acknowledgement(1, 70);
+  deletion().publisher = 1;
+  quotes().position = 1;
+  publisher[3] = recording::ReadBack{0, "B", whole("B", 210)};
+  answer_prices(75, 75);
+  const Result result = check();
+  EXPECT_EQ(result["violations"], 0) << result["violation_examples"];
+  EXPECT_EQ(result["answers_checked"], 1);
+  deletion().position = 2;
+  EXPECT_EQ(check()["violations_by_promise"]["P2"], 1);
+}
+
+TEST_F(TwoPublishers, NeverShareAPlace) {
+  deletion() = acknowledgement(1, 70);
+  deletion().publisher = 1;
+  publisher.resize(3);
+  expect_only("P6");
+}
+
+TEST_F(TwoPublishers, NeverCommitBeforeABatchThatHadBeenAcknowledged) {
+  quotes().at = at(70.1);
+  quotes().version = 80;
+  quotes().position = 1;
+  publisher.resize(3);
+  expect_only("P6");
+}
+
+TEST_F(TwoPublishers, LeaveUncheckedOnlyTheAnswersThatABatchOfUnknownOutcomeCouldBeIn) {
+  publisher.emplace_back(recording::BatchEnded{.line = 2, .records = 1, .due = at(71), .at = at(72)});
+  answer_prices(60, 60);
+  answer_prices(75, 75);
+  const Result result = check();
+  EXPECT_EQ(result["answers_checked"], 1);
+  EXPECT_EQ(result["answers_unchecked"], 1);
+  EXPECT_EQ(result["healthy"], false);
+}
+
+TEST_F(TwoPublishers, AreAsFarBehindAsTheLatestBatchWhetherOrNotItWasSent) {
+  quotes().left = quotes().due + 2s;
+  EXPECT_EQ(check()["publishing"]["behind_s"], 2.0);
+  publisher.emplace_back(recording::PublisherStopped{1, 396, 7s});
+  const Result figures = check()["publishing"];
+  EXPECT_EQ(figures["behind_s"], 7.0);
+  EXPECT_EQ(figures["due_per_s"], 2.0);
+  EXPECT_EQ(figures["taken_per_s"], 0.02);
+  EXPECT_NEAR(figures["longest_ack_gap_s"].get<double>(), 10, 1e-6);
+}
+
+TEST_F(CheckTest, TakesEachKindOfWaitFromItsWorstGroup) {
+  write("link.json", R"({"rate_bits_per_s": 8e5, "max_packet_bytes": 1500, "terminals": 2,
+                         "terminal_cache_bytes": 1e6})");
+  write("channels.json", R"({"channels": [{"name": "all", "prefixes": [""]}], "terminals": [
+      {"share": 0.5, "channels": ["all"]}, {"share": 0.5, "channels": ["all"], "cache_bytes": 9e6}]})");
+  answer(ask(0, 0, recording::Purpose::kPowerOn), 4, 3, {quote("A", 100), quote("B", 200)});
+  answer_prices(65.25, 65);
+  {
+    const recording::RunFolder run{folder.path()};
+    recording::EventWriter other_plan(run.terminal(1, "plan"));
+    other_plan.write(plan[1]);
+    other_plan.write(recording::Ask{0, 0, 70s});
+  }
+  const Result result = check();
+  EXPECT_EQ(result["groups"][0]["wait_s"]["new_prices"]["max"], 0.25);
+  EXPECT_EQ(result["groups"][1]["cache_bytes"], 9'000'000);
+  EXPECT_EQ(result["worst_group_wait_s"]["new_prices"]["p50"], 1e9);
+  EXPECT_EQ(result["worst_group_wait_s"]["power_on_prices"]["p99"], 4.0);
+}
+
+TEST_F(CheckTest, LeavesTheSkewOutOfTheAge) {
+  conduct[0] = recording::RunStarted{kStart, 100ms};
+  terminal.insert(terminal.end(), {recording::Readable{at(69.01), 69}, recording::Readable{at(70.05), 70}});
+  EXPECT_NEAR(check()["age_ms"]["p50"].get<double>(), 50, 1);
+}
+
+TEST_F(CheckTest, FollowsAKeyThatOnlyAnUpdateNames) {
+  write("records.csv", "symbol,bid,parent\nA,1,B\nB,2.00,\nC,3,\n");
+  write("updates.jsonl", R"({"at_ms": 69900, "set": {"A": {"parent": "C"}, "C": {"bid": "4"}}})");
+  publisher = {acknowledgement(0, 70)};
+  answer(ask(85, 1), 85.5, 85, {whole("A", 100, "C"), whole("C", 400)});
+  EXPECT_EQ(check()["violations"], 0);
+  answer(ask(86, 1), 86.5, 86, {whole("A", 100, "C"), whole("C", 300)});
+  expect_only("P2");
 }
 
 TEST(Histogram, GivesNearestRanksToAThousandth) {

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <mutex>
 
 #include "lab/bench/check/histogram.h"
 #include "lab/bench/recording/run_clock.h"
@@ -23,7 +24,9 @@ class Findings {
  public:
   explicit Findings(recording::Time start) : start_(start) {}
 
+  /// May be called from many threads.
   void broke(Promise promise, recording::Time at, std::string_view how) {
+    const std::scoped_lock lock(mutex_);
     const auto number = static_cast<std::size_t>(promise);
     ++total_;
     if (++counts_.at(number - 1) > kExamples) return;
@@ -46,6 +49,7 @@ class Findings {
   static constexpr std::uint64_t kExamples = 5;  // For each promise.
 
   recording::Time start_;
+  std::mutex mutex_;
   std::uint64_t total_ = 0;
   std::array<std::uint64_t, 6> counts_{};
   std::vector<std::string> examples_;

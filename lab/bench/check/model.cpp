@@ -5,55 +5,75 @@
 namespace kestrel::lab::check {
 
 Model::Model(const std::filesystem::path& workload, const workload::Layout& layout,
-             std::set<std::size_t> followed)
-    : layout_(layout), followed_(std::move(followed)) {
+             std::span<const workload::Digest> keys, const std::set<std::size_t>& followed)
+    : layout_(layout), columns_(layout.field_count()), key_columns_(columns_) {
+  for (const std::size_t field : followed) key_columns_.at(field) = static_cast<std::uint32_t>(columns_++);
+  for (const workload::Digest key : keys) rows_.try_emplace(key, rows_.size());
+  cells_.resize(rows_.size() * columns_);
   std::vector<std::size_t> fields;
   std::size_t key_column = 0;
-  workload::read_csv(workload / "records.csv", [&](workload::CsvRow cells) {
-    if (fields.empty()) {
-      for (const std::string& name : cells) fields.push_back(layout_.index_of(name));
-      key_column = std::ranges::find(fields, layout_.key_field()) - fields.begin();
-      if (key_column == fields.size()) throw InputError("the header lacks the key");
-      return;
-    }
+  const auto read_header = [&](workload::CsvRow names) {
+    for (const std::string& name : names) fields.push_back(layout_.index_of(name));
+    key_column = std::ranges::find(fields, layout_.key_field()) - fields.begin();
+    if (key_column == fields.size()) throw InputError("the header lacks the key");
+  };
+  workload::read_csv(workload / "records.csv", read_header, [&](workload::CsvRow cells) {
     if (cells.size() != fields.size()) throw InputError("the row is not as long as the header");
-    Row& row = list(cells[key_column]);
-    for (std::size_t column = 0; column < cells.size(); ++column) set(row, fields[column], cells[column]);
+    const auto found = rows_.find(workload::digest_text(cells[key_column]));
+    if (found == rows_.end()) return;
+    std::vector<Change> changes;
+    changes.reserve(columns_);
+    for (std::size_t column = 0; column < cells.size(); ++column)
+      add_change(changes, found->second, fields[column], cells[column]);
+    apply(changes);
   });
 }
 
-Model::Row& Model::list(std::string_view key) {
-  Row& row = rows_.try_emplace(workload::digest_text(key), layout_.field_count()).first->second;
-  set(row, layout_.key_field(), key);
-  return row;
+void Model::add_change(std::vector<Change>& changes, std::uint32_t row, std::size_t field,
+                       std::string_view spelling) const {
+  changes.push_back({row, static_cast<std::uint32_t>(field), layout_.digest(field, spelling)});
+  if (key_columns_[field] != 0)
+    changes.push_back(
+        {row, key_columns_[field], spelling.empty() ? workload::kNoValue : workload::digest_text(spelling)});
 }
 
-void Model::set(Row& row, std::size_t field, std::string_view spelling) {
-  row[field] = layout_.digest(field, spelling);
-  if (!spelling.empty() && followed_.contains(field))
-    key_of_value_[row[field]] = workload::digest_text(spelling);
-}
-
-void Model::apply(const workload::UpdateBatch& batch) {
+std::vector<Model::Change> Model::changes_in(const workload::UpdateBatch& batch) const {
+  std::vector<Change> changes;
   for (const workload::UpdateBatch::Set& update : batch.sets) {
-    Row& row = list(update.key);
-    for (const auto& [name, spelling] : update.fields) set(row, layout_.index_of(name), spelling);
+    const auto found = rows_.find(workload::digest_text(update.key));
+    if (found == rows_.end()) continue;
+    for (const auto& [name, spelling] : update.fields)
+      add_change(changes, found->second, layout_.index_of(name), spelling);
+    add_change(changes, found->second, layout_.key_field(), update.key);
   }
-  for (const std::string_view key : batch.deletions) rows_.erase(workload::digest_text(key));
+  for (const std::string_view key : batch.deletions) {
+    if (const auto found = rows_.find(workload::digest_text(key)); found != rows_.end())
+      changes.push_back({found->second, kDelisting});
+  }
+  return changes;
+}
+
+void Model::apply(std::span<const Change> changes) {
+  for (const Change& change : changes) {
+    workload::Digest* row = &cells_[change.row * columns_];
+    if (change.column == kDelisting) {
+      std::fill_n(row, columns_, workload::kNoValue);
+    } else {
+      row[change.column] = change.value;
+    }
+  }
 }
 
 workload::Digest Model::record(workload::Digest key, std::span<const std::uint32_t> fields) const {
-  const auto found = rows_.find(key);
-  if (found == rows_.end()) return workload::digest_absent(key);
+  const workload::Digest* row = row_of(key);
+  if (row[layout_.key_field()] == workload::kNoValue) return workload::digest_absent(key);
   workload::Digest digest = workload::digest_listed(key);
-  for (const std::size_t field : fields) digest += workload::digest_field(field, found->second[field]);
+  for (const std::size_t field : fields) digest += workload::digest_field(field, row[field]);
   return digest;
 }
 
 workload::Digest Model::follow(workload::Digest key, std::size_t field) const {
-  const auto found = rows_.find(key);
-  if (found == rows_.end() || found->second[field] == workload::kNoValue) return workload::kNoValue;
-  return key_of_value_.at(found->second[field]);
+  return row_of(key)[key_columns_[field]];
 }
 
 }  // namespace kestrel::lab::check

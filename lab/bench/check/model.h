@@ -1,4 +1,4 @@
-// The market as it should stand: the initial records, and the batches applied so far.
+// Some of the market's records as they should stand: the initial ones, with the batches applied so far.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -13,26 +13,45 @@ namespace kestrel::lab::check {
 
 class Model {
  public:
-  /// Loads records.csv. Values of the `followed` fields are also kept as keys.
-  Model(const std::filesystem::path& workload, const workload::Layout& layout,
-        std::set<std::size_t> followed);
+  /// One cell's new value, or the delisting of a record.
+  struct Change {
+    std::uint32_t row = 0;
+    std::uint32_t column = 0;
+    workload::Digest value = 0;
+  };
 
-  void apply(const workload::UpdateBatch& batch);
+  /// Loads the records of `keys` from records.csv, and knows nothing of any other. Values of the `followed`
+  /// fields are also kept as keys.
+  Model(const std::filesystem::path& workload, const workload::Layout& layout,
+        std::span<const workload::Digest> keys, const std::set<std::size_t>& followed);
+
+  /// What a batch does to the model's records. May be called from many threads.
+  [[nodiscard]] std::vector<Change> changes_in(const workload::UpdateBatch& batch) const;
+  void apply(std::span<const Change> changes);
 
   [[nodiscard]] workload::Digest record(workload::Digest key, std::span<const std::uint32_t> fields) const;
   /// The key that a followed field names, or kNoValue.
   [[nodiscard]] workload::Digest follow(workload::Digest key, std::size_t field) const;
+  /// Whether the change makes a followed field name the key that is its value.
+  [[nodiscard]] bool names_key(const Change& change) const {
+    return change.column >= layout_.field_count() && change.value != workload::kNoValue;
+  }
 
  private:
-  using Row = std::vector<workload::Digest>;
+  static constexpr std::uint32_t kDelisting = UINT32_MAX;
 
-  Row& list(std::string_view key);
-  void set(Row& row, std::size_t field, std::string_view spelling);
+  void add_change(std::vector<Change>& changes, std::uint32_t row, std::size_t field,
+                  std::string_view spelling) const;
+  [[nodiscard]] const workload::Digest* row_of(workload::Digest key) const {
+    return &cells_[rows_.at(key) * columns_];
+  }
 
   const workload::Layout& layout_;
-  std::set<std::size_t> followed_;
-  absl::flat_hash_map<workload::Digest, Row> rows_;
-  absl::flat_hash_map<workload::Digest, workload::Digest> key_of_value_;
+  /// A row has a column for each field, and then one for each followed field as a key.
+  std::size_t columns_;
+  std::vector<std::uint32_t> key_columns_;  ///< By field. Zero for one that is not followed.
+  absl::flat_hash_map<workload::Digest, std::uint32_t> rows_;
+  std::vector<workload::Digest> cells_;  ///< A record is listed if its key field has a value.
 };
 
 }  // namespace kestrel::lab::check

@@ -6,6 +6,17 @@ namespace {
 constexpr Duration kOnAirWithin = std::chrono::seconds(10);
 constexpr std::size_t kRefusalsNamed = 8;
 
+std::pair<std::uint64_t, std::uint64_t> place_of(const PublishingRecord::Receipt& receipt) {
+  return {receipt.version, receipt.position};
+}
+
+void went_back(const PublishingRecord::Receipt& receipt, const PublishingRecord::Receipt& before,
+               Findings& findings) {
+  findings.broke(Promise::kNoRewind, receipt.acknowledged,
+                 fmt::format("line {} was acknowledged as {}.{}, after {}.{}", receipt.line + 1,
+                             receipt.version, receipt.position, before.version, before.position));
+}
+
 }  // namespace
 
 PublishingRecord::PublishingRecord(const std::filesystem::path& publisher_log, const AirRecord& air,
@@ -13,56 +24,112 @@ PublishingRecord::PublishingRecord(const std::filesystem::path& publisher_log, c
     : air_(air) {
   recording::read_events(
       publisher_log, [&](const recording::BatchEnded& batch) { add(batch, findings); },
+      [this](const recording::PublisherStopped& stopped) {
+        publishers_.try_emplace(stopped.publisher);
+        never_sent_ += stopped.updates_due;
+        behind_ = std::max(behind_, stopped.behind);
+      },
       [this](const recording::ReadBack& read) { read_backs_.push_back(read); });
+  for (const auto& [number, publisher] : publishers_) {
+    if (publisher.has_unknown)
+      known_below_ = std::min(known_below_, publisher.last.value_or(Receipt()).version);
+  }
+  std::ranges::stable_sort(receipts_, {}, place_of);
+  judge_order(findings);
+  judge_airing(findings);
 }
 
 void PublishingRecord::add(const recording::BatchEnded& batch, Findings& findings) {
+  using enum recording::BatchEnded::Outcome;
+  Publisher& publisher = publishers_[batch.publisher];
   updates_ += batch.records;
-  if (!batch.refusal.empty() || batch.outcome == recording::BatchEnded::Outcome::kGivenUp) {
+  last_outcome_ = std::max(last_outcome_, batch.at);
+  behind_ = std::max(behind_, (batch.outcome == kAcknowledged ? batch.left : batch.at) - batch.due);
+  if (!batch.refusal.empty() || batch.outcome == kGivenUp) {
     refused_ += batch.records;
     const bool named = refusals_.size() < kRefusalsNamed || refusals_.contains(batch.refusal);
     refusals_[named ? batch.refusal : "others"] += batch.records;
   }
-  if (batch.outcome == recording::BatchEnded::Outcome::kGivenUp) given_up_ += batch.records;
-  if (batch.outcome == recording::BatchEnded::Outcome::kUnknown) ++unknown_;
-  if (batch.outcome != recording::BatchEnded::Outcome::kAcknowledged) return;
+  if (batch.outcome == kGivenUp) given_up_ += batch.records;
+  if (batch.outcome == kUnknown) {
+    ++unknown_;
+    publisher.has_unknown = true;
+  }
+  if (batch.outcome != kAcknowledged) return;
 
-  const std::pair place(batch.version, batch.position);
-  if (!receipts_.empty() && place <= last_place_) {
-    findings.broke(Promise::kNoRewind, batch.at,
-                   fmt::format("line {} was acknowledged as {}.{}, after {}.{}", batch.line + 1, place.first,
-                               place.second, last_place_.first, last_place_.second));
-  }
-  last_place_ = place;
-  const recording::Time aired = air_.aired(batch.version);
-  if (aired > batch.at + kOnAirWithin || aired < batch.sent) {
-    findings.broke(
-        Promise::kSavedAndAired, batch.at,
-        fmt::format("line {} was acknowledged in version {}, which {}", batch.line + 1, batch.version,
-                    aired < batch.sent ? "had aired before it was sent" : "did not air in 10 s"));
-  } else {
-    time_to_air_.add(aired - batch.sent);
-  }
+  const Receipt& receipt = receipts_.emplace_back(
+      Receipt{batch.line, batch.version, batch.position, batch.records, batch.sent, batch.at});
+  if (publisher.last && place_of(receipt) <= place_of(*publisher.last))
+    went_back(receipt, *publisher.last, findings);
+  publisher.last = receipt;
   acknowledgement_.add(batch.at - batch.sent);
   lateness_.add(batch.sent - batch.due);
-  receipts_.push_back({batch.line, batch.version, batch.records, batch.sent, batch.at});
 }
 
-bool PublishingRecord::accounts_for(std::uint64_t version) const {
-  return all_known() || version < last_place_.first;
+// Across publishers, no two batches share a place, and none comes before one that was acknowledged by the
+// time that it was sent.
+void PublishingRecord::judge_order(Findings& findings) {
+  first_acknowledged_from_.resize(receipts_.size());
+  const Receipt* first = nullptr;
+  for (std::size_t index = receipts_.size(); index-- > 0;) {
+    const Receipt& receipt = receipts_[index];
+    if (first != nullptr && publishers_.size() > 1) {
+      if (first->acknowledged < receipt.sent) went_back(receipt, *first, findings);
+      if (place_of(receipts_[index + 1]) == place_of(receipt))
+        went_back(receipts_[index + 1], receipt, findings);
+    }
+    if (first == nullptr || receipt.acknowledged < first->acknowledged) first = &receipt;
+    first_acknowledged_from_[index] = first->acknowledged;
+  }
+}
+
+void PublishingRecord::judge_airing(Findings& findings) {
+  std::optional<std::uint64_t> version;
+  recording::Time aired;
+  for (const Receipt& receipt : receipts_) {
+    if (std::exchange(version, receipt.version) != receipt.version) aired = air_.aired(receipt.version);
+    if (aired <= receipt.acknowledged + kOnAirWithin && aired >= receipt.sent) {
+      time_to_air_.add(aired - receipt.sent);
+      continue;
+    }
+    findings.broke(
+        Promise::kSavedAndAired, receipt.acknowledged,
+        fmt::format("line {} was acknowledged in version {}, which {}", receipt.line + 1, receipt.version,
+                    aired < receipt.sent ? "had aired before it was sent" : "did not air in 10 s"));
+  }
 }
 
 recording::Time PublishingRecord::committed_by(std::uint64_t version) const {
   const auto receipt = std::ranges::lower_bound(receipts_, version, {}, &Receipt::version);
-  return std::min(air_.first_seen(version),
-                  receipt == receipts_.end() ? recording::Time::max() : receipt->acknowledged);
+  return std::min(air_.first_seen(version), receipt == receipts_.end()
+                                                ? recording::Time::max()
+                                                : first_acknowledged_from_[receipt - receipts_.begin()]);
 }
 
-void PublishingRecord::describe(Result& result) const {
+Duration PublishingRecord::longest_gap() const {
+  std::vector<recording::Time> times = {last_outcome_};
+  std::ranges::transform(receipts_, std::back_inserter(times), &Receipt::acknowledged);
+  std::ranges::sort(times);
+  Duration longest{};
+  for (std::size_t index = 1; index < times.size(); ++index)
+    longest = std::max(longest, times[index] - times[index - 1]);
+  return longest;
+}
+
+void PublishingRecord::describe(Result& result, recording::Time start, recording::Time end) const {
   constexpr Duration kUnit = std::chrono::milliseconds(1);
+  std::uint64_t taken = 0;
+  for (const Receipt& receipt : receipts_) taken += receipt.acknowledged <= end ? receipt.records : 0;
+  const double run_s = seconds(std::max(end - start, kUnit));
   result["ack_ms"] = acknowledgement_.summary(kUnit);
   result["refused_share"] = share(refused_, updates_);
-  result["publishing"] = {{"updates", updates_},
+  result["publishing"] = {{"publishers", publishers_.size()},
+                          {"updates", updates_},
+                          {"updates_never_sent", never_sent_},
+                          {"due_per_s", static_cast<double>(updates_ + never_sent_) / run_s},
+                          {"taken_per_s", static_cast<double>(taken) / run_s},
+                          {"behind_s", seconds(behind_)},
+                          {"longest_ack_gap_s", seconds(longest_gap())},
                           {"batches_acknowledged", receipts_.size()},
                           {"batches_of_unknown_outcome", unknown_},
                           {"given_up_share", share(given_up_, updates_)},

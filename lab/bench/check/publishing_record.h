@@ -1,4 +1,4 @@
-// What the publisher sent and was told.
+// What the publishers sent and were told.
 #pragma once
 
 #include "lab/bench/check/air_record.h"
@@ -10,6 +10,7 @@ class PublishingRecord {
   struct Receipt {
     std::uint64_t line = 0;
     std::uint64_t version = 0;
+    std::uint64_t position = 0;
     std::uint32_t records = 0;
     recording::Time sent;
     recording::Time acknowledged;
@@ -18,23 +19,40 @@ class PublishingRecord {
   /// Holds each acknowledgement against P1 and P6.
   PublishingRecord(const std::filesystem::path& publisher_log, const AirRecord& air, Findings& findings);
 
-  /// In the order sent.
+  /// In the order in which they took effect.
   [[nodiscard]] const std::vector<Receipt>& receipts() const { return receipts_; }
   [[nodiscard]] const std::vector<recording::ReadBack>& read_backs() const { return read_backs_; }
   /// Whether every batch that this version could hold has a known outcome.
-  [[nodiscard]] bool accounts_for(std::uint64_t version) const;
+  [[nodiscard]] bool accounts_for(std::uint64_t version) const {
+    return all_known() || version < known_below_;
+  }
   [[nodiscard]] bool all_known() const { return unknown_ == 0; }
   /// The latest that a version can have been committed, or Time::max().
   [[nodiscard]] recording::Time committed_by(std::uint64_t version) const;
 
-  void describe(Result& result) const;
+  /// Rates are over the run, from `start` to `end`.
+  void describe(Result& result, recording::Time start, recording::Time end) const;
 
  private:
+  struct Publisher {
+    std::optional<Receipt> last;
+    bool has_unknown = false;
+  };
+
   void add(const recording::BatchEnded& batch, Findings& findings);
+  void judge_order(Findings& findings);
+  void judge_airing(Findings& findings);
+  /// Between two acknowledgements, or from the last of them to the last outcome.
+  [[nodiscard]] Duration longest_gap() const;
 
   const AirRecord& air_;
   std::vector<Receipt> receipts_;
-  std::pair<std::uint64_t, std::uint64_t> last_place_;
+  std::vector<recording::Time> first_acknowledged_from_;  ///< For each receipt, of it and all later ones.
+  std::map<std::uint32_t, Publisher> publishers_;
+  std::uint64_t known_below_ = UINT64_MAX;
+  recording::Time last_outcome_;
+  Duration behind_{};
+  std::uint64_t never_sent_ = 0;
   std::vector<recording::ReadBack> read_backs_;
   Histogram acknowledgement_;
   Histogram lateness_;

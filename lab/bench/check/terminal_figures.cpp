@@ -5,7 +5,9 @@ using namespace std::chrono_literals;
 
 void TerminalFigures::add(const TerminalRecord& terminal) {
   Duration processor{};
+  Duration lab_processor{};
   Duration lived{};
+  std::uint64_t resident_bytes = 0;
   for (const Life& life : terminal.lives) {
     add_ages(life);
     for (const recording::FaultMade& fault : evidence_.faults) add_failover(life, fault);
@@ -13,8 +15,9 @@ void TerminalFigures::add(const TerminalRecord& terminal) {
     gaps_abandoned_ += std::ranges::count_if(
         life.gaps, [](const Gap& gap) { return !gap.repaired && gap.open.to != recording::Time::max(); });
     processor += life.usage.processor;
+    lab_processor += life.usage.lab_processor;
     lived += std::max(life.usage.at - life.on.from, Duration::zero());
-    totals_.peak_resident_bytes = std::max(totals_.peak_resident_bytes, life.usage.peak_resident_bytes);
+    resident_bytes = std::max(resident_bytes, life.usage.peak_resident_bytes);
     totals_.packets += life.usage.packets;
     totals_.packets_dropped += life.usage.packets_dropped;
     totals_.kernel_drops += life.usage.kernel_drops;
@@ -22,8 +25,12 @@ void TerminalFigures::add(const TerminalRecord& terminal) {
     totals_.pages_revalidated += life.usage.pages_revalidated;
   }
   if (lived == Duration::zero()) return;
-  ++terminals_;
-  processor_shares_ += seconds(processor) / seconds(lived);
+  for (Cost* cost : {&cost_, &by_group_[evidence_.link.group_of(terminal.number)]}) {
+    ++cost->terminals;
+    cost->peak_resident_bytes = std::max(cost->peak_resident_bytes, resident_bytes);
+    cost->shares += seconds(processor) / seconds(lived);
+    cost->lab_shares += seconds(lab_processor) / seconds(lived);
+  }
 }
 
 // Every update that was sent once the terminal was first readable, and that became readable in its life.
@@ -63,8 +70,16 @@ void TerminalFigures::add_failover(const Life& life, const recording::FaultMade&
 
 void TerminalFigures::describe(Result& result) const {
   result["age_ms"] = ages_.summary(1ms);
-  result["terminal_rss_mb"] = static_cast<double>(totals_.peak_resident_bytes) / 1e6;
-  result["terminal_cpu_share"] = terminals_ == 0 ? 0 : processor_shares_ / static_cast<double>(terminals_);
+  result["terminal_rss_mb"] = cost_.resident_mb();
+  result["terminal_cpu_share"] = cost_.mean(cost_.shares);
+  result["lab"]["terminal_cpu_share"] = cost_.mean(cost_.lab_shares);
+  for (std::size_t group = 0; group < by_group_.size(); ++group) {
+    const Cost& cost = by_group_[group];
+    result["groups"][group].update({{"terminals", cost.terminals},
+                                    {"cache_bytes", evidence_.link.groups[group].cache_bytes},
+                                    {"rss_mb", cost.resident_mb()},
+                                    {"product_cpu_share", cost.mean(cost.shares - cost.lab_shares)}});
+  }
   result["failover_s"] = failovers_.summary(1s);
   result["full_restart_s"] = full_restarts_.summary(1s);
   result["failovers"] = Result::array();
@@ -74,7 +89,8 @@ void TerminalFigures::describe(Result& result) const {
                                    {"failover_s", outcome.first.summary(1s)},
                                    {"caches_dropped", outcome.second}});
   }
-  result["terminals"].update({{"count", terminals_},
+  result["terminals"].update({{"count", cost_.terminals},
+                              {"product_cpu_share", cost_.mean(cost_.shares - cost_.lab_shares)},
                               {"gaps", gaps_},
                               {"gaps_not_repaired", gaps_abandoned_},
                               {"caches_dropped_in_failover", abandoned_in_failover_},

@@ -2,34 +2,11 @@
 
 #include <numeric>
 
+#include "lab/bench/check/replay.h"
 #include "lab/bench/check/right_answer.h"
 
 namespace kestrel::lab::check {
 namespace {
-
-/// The model, moving forward through the versions.
-class Replay {
- public:
-  Replay(const std::filesystem::path& workload, const workload::Layout& layout,
-         std::set<std::size_t> followed, std::span<const PublishingRecord::Receipt> receipts)
-      : model_(workload, layout, std::move(followed)), updates_(workload), receipts_(receipts) {}
-
-  const Model& at(std::uint64_t version) {
-    for (; !receipts_.empty() && receipts_.front().version <= version; receipts_ = receipts_.subspan(1)) {
-      const workload::UpdateBatch* batch = nullptr;
-      for (; line_ <= receipts_.front().line; ++line_) batch = updates_.next();
-      if (batch == nullptr) throw InputError("the recording does not belong to this workload");
-      model_.apply(*batch);
-    }
-    return model_;
-  }
-
- private:
-  Model model_;
-  workload::UpdateStream updates_;
-  std::span<const PublishingRecord::Receipt> receipts_;
-  std::uint64_t line_ = 0;
-};
 
 std::string describe_difference(std::size_t terminal, const recording::Answered& given,
                                 const recording::Answered& right) {
@@ -68,16 +45,19 @@ void ValueCheck::add(TerminalRecord& terminal) {
   }
 }
 
-void ValueCheck::run(const std::filesystem::path& workload, const PublishingRecord& publishing,
-                     Findings& findings) {
-  std::set<std::size_t> followed;
+void ValueCheck::run(const std::filesystem::path& workload, const workload::Updates& updates,
+                     const PublishingRecord& publishing, Findings& findings) {
+  Questions questions;
   for (const auto& [terminal, portfolios] : portfolios_) {
-    for (const PlannedPortfolio& portfolio : portfolios) {
-      if (portfolio.shape.follows) followed.insert(portfolio.shape.followed_field);
-    }
+    for (const PlannedPortfolio& portfolio : portfolios) questions.add(portfolio);
   }
+  for (const recording::ReadBack& read : publishing.read_backs())
+    questions.keys.push_back(workload::digest_text(read.key));
+  std::vector<Replay::Commit> commits;
+  for (const PublishingRecord::Receipt& receipt : publishing.receipts())
+    commits.push_back({receipt.line, receipt.version});
   const workload::Layout layout(workload);
-  Replay replay(workload, layout, followed, publishing.receipts());
+  Replay replay(workload, layout, updates, std::move(commits), std::move(questions));
   std::ranges::sort(claims_, {}, [](const Claim& claim) { return claim.answer.version; });
   for (const auto& [terminal, answer] : claims_) {
     if (!publishing.accounts_for(answer.version)) break;

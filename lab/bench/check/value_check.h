@@ -3,6 +3,7 @@
 
 #include "lab/bench/check/publishing_record.h"
 #include "lab/bench/check/terminal_record.h"
+#include "lab/workload/updates.h"
 
 namespace kestrel::lab::check {
 
@@ -12,7 +13,8 @@ class ValueCheck {
   void add(TerminalRecord& terminal);
 
   /// Judges P2 for answers, and P1 for what the servers read back at the end.
-  void run(const std::filesystem::path& workload, const PublishingRecord& publishing, Findings& findings);
+  void run(const std::filesystem::path& workload, const workload::Updates& updates,
+           const PublishingRecord& publishing, Findings& findings);
   void describe(Result& result) const;
 
  private:

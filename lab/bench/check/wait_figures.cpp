@@ -52,7 +52,8 @@ void WaitFigures::add(const TerminalRecord& terminal) {
     const bool in_time = answered[ask.id] <= std::min(due + kLongestWait, evidence_.run.to);
     const std::optional<Wait> wait =
         in_time ? std::optional(wait_of(steps[ask.id], due, terminal.deafness)) : std::nullopt;
-    waits_.add(ask, portfolio, due - on >= kTuningIn, !is_first, wait);
+    for (Waits* waits : {&waits_, &by_group_[evidence_.link.group_of(terminal.number)]})
+      waits->add(ask, portfolio, due - on >= kTuningIn, !is_first, wait);
     if (!is_first && portfolio.standing && first->second <= due)
       wait ? warm_watches_.add(wait->whole) : warm_watches_.add_endless();
   }
@@ -69,8 +70,24 @@ void WaitFigures::add_age(const recording::Answered& answer) {
   if (born != recording::Time::max()) ages_.add(answer.at - born);
 }
 
+void WaitFigures::describe_groups(Result& result) const {
+  Result worst;
+  for (std::size_t group = 0; group < by_group_.size(); ++group) {
+    Result own;
+    by_group_[group].describe(own);
+    for (const auto& kind : own["wait_s"].items()) {
+      Result& spread = worst[kind.key()];
+      if (spread.is_null() || spread["count"] == 0 || kind.value()["p99"] > spread["p99"])
+        spread = kind.value();
+    }
+    result["groups"][group]["wait_s"] = own["wait_s"];
+  }
+  result["worst_group_wait_s"] = worst;
+}
+
 void WaitFigures::describe(Result& result) const {
   waits_.describe(result);
+  describe_groups(result);
   result["other_wait_s"]["watched_warm"] = warm_watches_.summary(std::chrono::seconds(1));
   result["answer_age_s"] = ages_.summary(std::chrono::seconds(1));
   result["answers_from_old_versions"] = from_old_versions_;

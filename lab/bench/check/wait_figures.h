@@ -8,16 +8,19 @@ namespace kestrel::lab::check {
 
 class WaitFigures {
  public:
-  explicit WaitFigures(const Evidence& evidence) : evidence_(evidence) {}
+  explicit WaitFigures(const Evidence& evidence)
+      : evidence_(evidence), by_group_(evidence.link.groups.size()) {}
 
   void add(const TerminalRecord& terminal);
   void describe(Result& result) const;
 
  private:
   void add_age(const recording::Answered& answer);
+  void describe_groups(Result& result) const;
 
   const Evidence& evidence_;
   Waits waits_;
+  std::vector<Waits> by_group_;
   std::map<std::string, std::uint64_t> refusals_;
   Histogram warm_watches_;  ///< Repeats of a watch that had already been answered once.
   Histogram ages_;

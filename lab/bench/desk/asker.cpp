@@ -57,8 +57,7 @@ void Asker::read_current(const Holding& holding, const recording::Ask& ask, cons
   recording::Answered answered{.ask = ask, .began = recording::now()};
   const Answer answer = holding.watch ? holding.watch->read(wait) : terminal_.read(holding.request, wait);
   answered.at = recording::now();
-  add_records(answered, answer);
-  record(answered, answer.stamp);
+  record(answered, answer);
 }
 
 Duration Asker::pause_between_steps(const recording::Ask& ask) const {
@@ -77,8 +76,7 @@ void Asker::read_pinned(const Holding& holding, const recording::Ask& ask, const
     recording::Answered answered{
         .ask = ask, .step = step, .began = began, .at = recording::now(), .paused = paused};
     began = answered.at;
-    add_records(answered, answer);
-    record(answered, answer.stamp);
+    record(answered, answer);
     return answer;
   };
   const auto& keys = holding.request.keys;
@@ -130,12 +128,15 @@ void Asker::add_records(recording::Answered& answered, const Answer& answer) con
   }
 }
 
-void Asker::record(recording::Answered& answered, const Stamp& stamp) const {
-  answered.given = recording::run_time(stamp.given.time_since_epoch());
-  answered.lineage = stamp.lineage;
-  answered.version = stamp.version;
-  log_.write(std::move(answered));
-  log_.flush();
+void Asker::record(recording::Answered& answered, const Answer& answer) const {
+  lab_time_.count([&] {
+    add_records(answered, answer);
+    answered.given = recording::run_time(answer.stamp.given.time_since_epoch());
+    answered.lineage = answer.stamp.lineage;
+    answered.version = answer.stamp.version;
+    log_.write(std::move(answered));
+    log_.flush();
+  });
 }
 
 }  // namespace kestrel::lab::desk

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "kestrel/terminal.h"
+#include "lab/bench/desk/lab_time.h"
 #include "lab/bench/recording/event_log.h"
 #include "lab/workload/layout.h"
 
@@ -16,8 +17,8 @@ struct Holding {
 
 class Asker {
  public:
-  Asker(Terminal& terminal, const workload::Layout& layout, recording::EventWriter& log)
-      : terminal_(terminal), layout_(layout), log_(log) {}
+  Asker(Terminal& terminal, const workload::Layout& layout, recording::EventWriter& log, LabTime& lab_time)
+      : terminal_(terminal), layout_(layout), log_(log), lab_time_(lab_time) {}
 
   [[nodiscard]] std::shared_ptr<const Holding> hold(recording::Portfolio portfolio) const;
   /// Returns once the read has been answered or cancelled, or at the deadline.
@@ -31,12 +32,13 @@ class Asker {
   [[nodiscard]] Duration pause_between_steps(const recording::Ask& ask) const;
   void read_pinned(const Holding& holding, const recording::Ask& ask, const Wait& wait) const;
   void add_records(recording::Answered& answered, const Answer& answer) const;
-  void record(recording::Answered& answered, const Stamp& stamp) const;
+  void record(recording::Answered& answered, const Answer& answer) const;
   [[nodiscard]] Request followers(const Holding& holding, const Answer& answer) const;
 
   Terminal& terminal_;
   const workload::Layout& layout_;
   recording::EventWriter& log_;
+  LabTime& lab_time_;
   std::stop_source stopping_;
 };
 

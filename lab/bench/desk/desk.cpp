@@ -39,7 +39,7 @@ Desk::Desk(DeskSettings settings, recording::Time power_on)
       layout_(settings_.workload),
       log_(settings_.run.terminal(settings_.terminal, "log")),
       terminal_(settings_.terminal_file, options()),
-      asker_(terminal_, layout_, log_),
+      asker_(terminal_, layout_, log_, lab_time_),
       listener_([this] { listen(); }),
       planner_([this](const std::stop_token& stop) { follow_plan(stop); }) {}
 
@@ -53,21 +53,23 @@ TerminalOptions Desk::options() {
   log_.write(recording::Started{power_on_});
   const workload::LinkProfile link = workload::read_link_profile(settings_.workload);
   return {.state_folder = settings_.run.terminal(settings_.terminal, "state"),
-          .cache_bytes = link.terminal_cache_bytes,
+          .cache_bytes = link.groups[link.group_of(settings_.terminal)].cache_bytes,
           .saves_cache = settings_.saves_cache,
           .wrap_source = [this, link](std::unique_ptr<PacketSource> sockets) {
             return std::make_unique<WeatherSource>(std::move(sockets), link, settings_.terminal,
-                                                   settings_.start, log_, counts_);
+                                                   settings_.start, log_, counts_, lab_time_);
           }};
 }
 
 void Desk::report() {
-  const recording::ProcessUsage usage = recording::usage_of(getpid());
   const TerminalStatus status = terminal_.status();
-  log_.write(recording::Usage{recording::now(), usage.processor, usage.peak_resident_bytes, counts_.packets,
-                              counts_.dropped, counts_.kernel_drops, status.reading("pages_loaded"),
-                              status.reading("pages_revalidated")});
-  log_.flush();
+  lab_time_.count([&] {
+    const recording::ProcessUsage usage = recording::usage_of(getpid());
+    log_.write(recording::Usage{recording::now(), usage.processor, usage.peak_resident_bytes, counts_.packets,
+                                counts_.dropped, counts_.kernel_drops, status.reading("pages_loaded"),
+                                status.reading("pages_revalidated"), lab_time_.total()});
+    log_.flush();
+  });
   if (unfinished_ == 0) std::ofstream(settings_.run.terminal(settings_.terminal, "done")).put('\n');
 }
 

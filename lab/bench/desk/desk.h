@@ -52,6 +52,7 @@ class Desk {
   workload::Layout layout_;
   recording::EventWriter log_;
   PacketCounts counts_;
+  LabTime lab_time_;
   Terminal terminal_;
   Asker asker_;
   std::atomic<std::size_t> unfinished_ = 1;  ///< Open reads, awaited probes, and the plan itself.

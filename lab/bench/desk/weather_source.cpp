@@ -11,19 +11,26 @@ constexpr Duration kShortestSilence = std::chrono::milliseconds(100);
 
 WeatherSource::WeatherSource(std::unique_ptr<PacketSource> sockets, const workload::LinkProfile& link,
                              std::size_t terminal, recording::Time start, recording::EventWriter& log,
-                             PacketCounts& counts)
+                             PacketCounts& counts, LabTime& lab_time)
     : sockets_(std::move(sockets)),
       reports_{{link, terminal, 0}},
       others_{{link, terminal, 1}},
       start_(start),
       log_(log),
-      counts_(counts) {}
+      counts_(counts),
+      stopwatch_(lab_time) {}
 
 void WeatherSource::take(const std::function<void(PacketSource&, const PacketSink&)>& how,
                          const PacketSink& sink) {
   const BootTime began = BootClock::now();
   any_delivered_ = false;
-  how(*sockets_, [&](const Packet& packet) { receive(packet, began, sink); });
+  stopwatch_.next_drain();
+  how(*sockets_, [&](const Packet& packet) {
+    stopwatch_.start();
+    receive(packet, began, sink);
+    stopwatch_.stop();
+  });
+  stopwatch_.start();
   release(reports_, began, sink);
   release(others_, began, sink);
   const recording::Time time = recording::run_time(began.time_since_epoch());
@@ -33,6 +40,7 @@ void WeatherSource::take(const std::function<void(PacketSource&, const PacketSin
     counts_.dropped += dropped_.packets.size();
     log_.write(std::exchange(dropped_, {}));
   }
+  stopwatch_.stop();
   if (time < next_count_) return;
   next_count_ = time + std::chrono::seconds(1);
   counts_.kernel_drops = overflows();
@@ -80,13 +88,16 @@ void WeatherSource::release(Port& port, BootTime until, const PacketSink& sink) 
 }
 
 void WeatherSource::deliver(const Packet& packet, const PacketSink& sink) {
-  if (!wire::is_on_report_channel(packet.bytes)) return sink(packet);
-  const recording::Time arrival = recording::run_time(packet.arrival.time_since_epoch());
-  any_delivered_ = true;
-  notice_silence(arrival);
-  if (std::exchange(silent_, false)) log_.write(recording::SilenceEnded{arrival});
-  last_delivered_ = std::max(last_delivered_, arrival);
+  if (wire::is_on_report_channel(packet.bytes)) {
+    const recording::Time arrival = recording::run_time(packet.arrival.time_since_epoch());
+    any_delivered_ = true;
+    notice_silence(arrival);
+    if (std::exchange(silent_, false)) log_.write(recording::SilenceEnded{arrival});
+    last_delivered_ = std::max(last_delivered_, arrival);
+  }
+  stopwatch_.stop();
   sink(packet);
+  stopwatch_.start();
 }
 
 void WeatherSource::notice_silence(recording::Time at) {

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "kestrel/packet_source.h"
+#include "lab/bench/desk/lab_time.h"
 #include "lab/bench/recording/event_log.h"
 #include "lab/workload/weather.h"
 
@@ -19,10 +20,10 @@ struct PacketCounts {
 
 class WeatherSource : public PacketSource {
  public:
-  /// `log` and `counts` must outlive it.
+  /// `log`, `counts` and `lab_time` must outlive it.
   WeatherSource(std::unique_ptr<PacketSource> sockets, const workload::LinkProfile& link,
                 std::size_t terminal, recording::Time start, recording::EventWriter& log,
-                PacketCounts& counts);
+                PacketCounts& counts, LabTime& lab_time);
 
   void drain(const PacketSink& sink) override { take(&PacketSource::drain, sink); }
   void drain_reports(const PacketSink& sink) override { take(&PacketSource::drain_reports, sink); }
@@ -53,6 +54,7 @@ class WeatherSource : public PacketSource {
   recording::Time start_;
   recording::EventWriter& log_;
   PacketCounts& counts_;
+  PacketStopwatch stopwatch_;
   std::vector<Held::node_type> spares_;
   recording::PacketsDropped dropped_;
   recording::Time last_delivered_ = recording::now();  ///< Silence is that of the reports.

@@ -1,6 +1,6 @@
 #include "lab/bench/publisher/publisher.h"
 
-#include <set>
+#include <random>
 #include <thread>
 
 namespace kestrel::lab::publisher {
@@ -13,19 +13,14 @@ using namespace std::chrono_literals;
 constexpr Duration kReplyDeadline = 1500ms;
 constexpr Duration kPatientReplyDeadline = 10s;
 constexpr Duration kRetryPause = 20ms;
-constexpr std::size_t kKeptKeys = 20'000;
+constexpr Duration kLongestPoll = 20ms;
+// A publisher that has fallen behind stops this long after the last batch was due, so that every run ends.
+constexpr Duration kOvertime = 10s;
 
-std::string spell(const workload::UpdateBatch& batch, std::string_view key_field) {
-  std::string commands;
-  std::vector<std::string_view> words;
-  for (const workload::UpdateBatch::Set& set : batch.sets) {
-    words = {"HSET", set.key};
-    for (const auto& [name, value] : set.fields) words.insert(words.end(), {name, value});
-    if (set.fields.empty()) words.insert(words.end(), {key_field, set.key});
-    append_command(commands, words);
-  }
-  for (const std::string_view key : batch.deletions) append_command(commands, {"DEL", key});
-  return commands;
+std::vector<std::string> keys_in(const workload::UpdateBatch& batch) {
+  std::vector<std::string> keys(batch.deletions.begin(), batch.deletions.end());
+  for (const workload::UpdateBatch::Set& set : batch.sets) keys.emplace_back(set.key);
+  return keys;
 }
 
 bool is_receipt(const redisReply& reply) {
@@ -35,68 +30,83 @@ bool is_receipt(const redisReply& reply) {
 
 }  // namespace
 
-Publisher::Publisher(PublisherSettings settings, UnacknowledgedBatches::Recorder record)
-    : settings_(std::move(settings)),
-      updates_(settings_.workload),
-      next_(updates_.next()),
-      outbox_(std::move(record)),
-      connection_(settings_.servers.at(0)) {
-  const workload::Layout layout(settings_.workload);
-  key_field_ = layout.name_of(layout.key_field());
-}
+Publisher::Publisher(const PublisherSettings& settings, std::uint32_t number)
+    : settings_(settings),
+      lines_(settings.updates->lines()),
+      number_(number),
+      line_(number),
+      spelled_(*settings.updates, settings.key_field, number, settings.count),
+      outbox_(settings.record),
+      server_(number % settings.servers.size()),
+      connection_(settings.servers[server_]) {}
 
-void Publisher::run(const std::stop_token& stop, Duration patience) {
-  while (next_ != nullptr && !stop.stop_requested()) {
-    take_due_batches();
-    const bool awaits_time = next_ != nullptr && !outbox_.full();
-    exchange(awaits_time ? std::clamp<Duration>(settings_.start + next_->at - recording::now(), 0s, 20ms)
-                         : 20ms);
-  }
-  if (next_ == nullptr) ran_out_at_ = std::max(recording::now(), settings_.start);
-  for (const recording::Time deadline = recording::now() + patience;
+Duration Publisher::run(const std::stop_token& stop) {
+  while (has_lines() && !stop.stop_requested() && recording::now() < due(lines_.size() - 1) + kOvertime)
+    exchange(take_due_batches());
+  if (!stop.stop_requested()) ran_out_at_ = std::max(recording::now(), settings_.start);
+  record_backlog();
+  const Duration spelling = spelled_.stop();
+  for (const recording::Time deadline = recording::now() + settings_.patience;
        !outbox_.empty() && recording::now() < deadline;)
-    exchange(20ms);
+    exchange(kLongestPoll);
   outbox_.abandon(recording::now());
+  return spelling + os::thread_time();
 }
 
-void Publisher::take_due_batches() {
+Duration Publisher::take_due_batches() {
   const recording::Time time = recording::now();
-  for (; next_ != nullptr && settings_.start + next_->at <= time && !outbox_.full();
-       next_ = updates_.next()) {
-    const auto records = static_cast<std::uint32_t>(next_->records());
-    outbox_.add({.line = line_++, .records = records, .due = settings_.start + next_->at},
-                spell(*next_, key_field_), records);
-    for (const workload::UpdateBatch::Set& set : next_->sets) note_change(set.key);
-    for (const std::string_view key : next_->deletions) note_change(key);
+  for (; has_lines() && !outbox_.full(); line_ += settings_.count) {
+    if (due(line_) > time) return std::min(due(line_) - time, kLongestPoll);
+    std::optional<std::string> commands = spelled_.take();
+    if (!commands) return 1ms;
+    const std::uint32_t records = lines_[line_].records;
+    outbox_.add({.line = line_, .records = records, .due = due(line_), .sent = time, .publisher = number_},
+                std::move(*commands), records);
   }
+  return kLongestPoll;
 }
 
-void Publisher::note_change(std::string_view key) {
-  if (++changes_ <= kKeptKeys) {
-    latest_keys_.emplace_back(key);
-    sampled_keys_.emplace_back(key);
-    return;
+void Publisher::record_backlog() const {
+  const recording::Time time = recording::now();
+  recording::PublisherStopped stopped{number_};
+  for (std::size_t line = line_; line < lines_.size() && due(line) + kLongestPoll < time;
+       line += settings_.count) {
+    stopped.updates_due += lines_[line].records;
+    stopped.behind = std::max(stopped.behind, time - due(line));
   }
-  latest_keys_[changes_ % kKeptKeys] = key;
-  if (const auto slot = workload::combine(changes_, 0) % changes_; slot < kKeptKeys)
-    sampled_keys_[slot] = key;
+  settings_.record(stopped);
 }
 
-std::vector<std::string> Publisher::changed_keys() const {
-  std::set<std::string> keys(latest_keys_.begin(), latest_keys_.end());
-  keys.insert(sampled_keys_.begin(), sampled_keys_.end());
-  return {keys.begin(), keys.end()};
+std::vector<std::string> Publisher::changed_keys(std::size_t count) const {
+  constexpr std::size_t kSampledInBatch = 10;
+  std::vector<std::size_t> lines;
+  for (std::size_t line = number_; line < line_; line += settings_.count) lines.push_back(line);
+  workload::UpdateBuffer buffer;
+  std::vector<std::string> keys;
+  std::mt19937_64 random(number_);
+  const auto sample_last = [&](std::size_t most) {
+    std::ranges::sample(keys_in(settings_.updates->read(lines.back(), buffer)), std::back_inserter(keys),
+                        static_cast<std::ptrdiff_t>(most), random);
+    lines.pop_back();
+  };
+  while (!lines.empty() && keys.size() < count) sample_last(count - keys.size());
+  std::ranges::shuffle(lines, random);
+  const std::size_t from_each = std::max(kSampledInBatch, count / (lines.size() + 1));
+  while (!lines.empty() && keys.size() < 2 * count) sample_last(from_each);
+  return keys;
 }
 
 void Publisher::open_run() {
-  connection_.queue("KESTREL.OPEN\r\n");
+  std::string command;
+  append_command(command, {"KESTREL.OPEN"});
+  connection_.queue(command);
   bool answered = false;
   const auto take = [&](const redisReply& reply) {
     answered = true;
     if (reply.type == REDIS_REPLY_STRING) outbox_.open(std::string(text_of(reply)));
   };
-  for (const recording::Time deadline = recording::now() + kReplyDeadline;
-       !answered && recording::now() < deadline && connection_.exchange(20ms, take);) {
+  for (const recording::Time deadline = recording::now() + kPatientReplyDeadline;
+       !answered && recording::now() < deadline && connection_.exchange(kLongestPoll, take);) {
   }
   if (!outbox_.is_open()) move_to_next_server();
 }
@@ -104,8 +114,9 @@ void Publisher::open_run() {
 void Publisher::exchange(Duration timeout) {
   if (!outbox_.is_open()) return open_run();
   if (!outbox_.awaits_reply()) last_news_ = recording::now();
-  connection_.queue(outbox_.take_unsent(recording::now()));
-  const bool open = connection_.exchange(timeout, [this](const redisReply& reply) { take_reply(reply); });
+  if (connection_.has_room()) connection_.queue(outbox_.take_unsent(recording::now()));
+  const bool open = connection_.exchange(
+      timeout, [this](const redisReply& reply) { take_reply(reply); }, outbox_.has_unsent());
   const bool patient = last_news_ - last_difficulty_ < kPatientReplyDeadline;
   const bool overdue = recording::now() - last_news_ > (patient ? kPatientReplyDeadline : kReplyDeadline);
   if (outbox_.stalled() || (overdue && ++servers_left_in_silence_ >= settings_.servers.size()))

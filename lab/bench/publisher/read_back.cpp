@@ -59,22 +59,22 @@ bool is_serving(const os::UdpAddress& server, const workload::Layout& layout) {
   return read_back(server, layout, {"0"}).has_value();
 }
 
-std::vector<std::string> record_read_backs(const std::vector<os::UdpAddress>& servers,
+std::vector<std::string> record_read_backs(const std::map<std::size_t, os::UdpAddress>& servers,
                                            const workload::Layout& layout,
                                            const std::vector<std::string>& keys,
                                            recording::EventWriter& log) {
   std::vector<std::string> troubles;
   const recording::Time deadline = recording::now() + std::chrono::seconds(60);
-  for (std::uint32_t server = 0; server < servers.size(); ++server) {
-    auto records = read_back(servers[server], layout, keys);
+  for (const auto& [server, address] : servers) {
+    auto records = read_back(address, layout, keys);
     while (!records && recording::now() < deadline) {
       std::this_thread::sleep_for(std::chrono::milliseconds(500));
-      records = read_back(servers[server], layout, keys);
+      records = read_back(address, layout, keys);
     }
     if (!records)
       troubles.push_back("server " + std::to_string(server + 1) + " answered no reads at the end");
     for (std::size_t index = 0; records && index < keys.size(); ++index) {
-      log.write(recording::ReadBack{server, keys[index], (*records)[index]});
+      log.write(recording::ReadBack{static_cast<std::uint32_t>(server), keys[index], (*records)[index]});
     }
   }
   return troubles;

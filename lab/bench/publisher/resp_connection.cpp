@@ -1,21 +1,33 @@
 #include "lab/bench/publisher/resp_connection.h"
 
-#include <fmt/format.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+
+#include <algorithm>
+#include <charconv>
 
 namespace kestrel::lab::publisher {
 
 void append_command(std::string& out, std::span<const std::string_view> words) {
-  const auto append_count = [&out](char mark, std::size_t count) {
-    const fmt::format_int digits(count);
-    out.append(1, mark).append(digits.data(), digits.size()).append("\r\n");
+  constexpr std::size_t kLongestFraming = 25;
+  std::size_t most = kLongestFraming;
+  for (const std::string_view word : words) most += word.size() + kLongestFraming;
+  const std::size_t begin = out.size();
+  out.resize(begin + most);
+  char* end = &out[begin];
+  const auto end_line = [&end] { end = std::copy_n("\r\n", 2, end); };
+  const auto append_count = [&](char mark, std::size_t count) {
+    *end++ = mark;
+    end = std::to_chars(end, out.data() + out.size(), count).ptr;
+    end_line();
   };
   append_count('*', words.size());
   for (const std::string_view word : words) {
     append_count('$', word.size());
-    out.append(word).append("\r\n");
+    end = std::ranges::copy(word, end).out;
+    end_line();
   }
+  out.resize(end - out.data());
 }
 
 RespConnection::RespConnection(const os::UdpAddress& server)
@@ -36,9 +48,10 @@ bool RespConnection::send_some() {
   return true;
 }
 
-bool RespConnection::exchange(Duration timeout, const std::function<void(const redisReply&)>& on_reply) {
+bool RespConnection::exchange(Duration timeout, const std::function<void(const redisReply&)>& on_reply,
+                              bool has_more) {
   const bool writable = send_some();
-  pollfd ready{socket_.get(), static_cast<std::int16_t>(unsent_.empty() ? POLLIN : POLLIN | POLLOUT)};
+  pollfd ready{socket_.get(), static_cast<std::int16_t>(has_room() && !has_more ? POLLIN : POLLIN | POLLOUT)};
   const auto whole = std::chrono::floor<std::chrono::seconds>(timeout);
   const timespec span{whole.count(), (timeout - whole).count()};
   ppoll(&ready, 1, &span, nullptr);

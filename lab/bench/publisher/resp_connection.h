@@ -26,9 +26,12 @@ class RespConnection {
   explicit RespConnection(const os::UdpAddress& server);
 
   void queue(std::string_view commands) { unsent_ += commands; }
+  /// Whether the kernel has taken all that was queued.
+  [[nodiscard]] bool has_room() const { return unsent_.empty(); }
   /// Sends what it can, waits up to `timeout` for the server, and hands over the replies that have come.
-  /// Gives false once the connection is lost.
-  bool exchange(Duration timeout, const std::function<void(const redisReply&)>& on_reply);
+  /// With `has_more`, room to send ends the wait too. Gives false once the connection is lost.
+  bool exchange(Duration timeout, const std::function<void(const redisReply&)>& on_reply,
+                bool has_more = false);
   /// Whether any byte has left for the server.
   [[nodiscard]] bool has_sent() const { return has_sent_; }
 

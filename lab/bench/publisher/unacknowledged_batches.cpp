@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t kMostInFlight = 4096;
 constexpr std::size_t kMostBytes = std::size_t{64} * 1024 * 1024;
+constexpr std::size_t kBytesAtOnce = std::size_t{256} * 1024;
 constexpr Duration kPatience = std::chrono::seconds(2);
 constexpr std::size_t kFramingCommands = 3;  // MULTI, KESTREL.BATCH and EXEC.
 
@@ -24,9 +25,9 @@ void UnacknowledgedBatches::add(recording::BatchEnded batch, std::string command
 
 std::string UnacknowledgedBatches::take_unsent(recording::Time at) {
   std::string text;
-  for (; !refused_ && sent_ < batches_.size(); ++sent_) {
+  for (; has_unsent() && text.size() < kBytesAtOnce; ++sent_) {
     Entry& entry = batches_[sent_];
-    if (entry.batch.sent == recording::Time()) entry.batch.sent = at;
+    entry.batch.left = at;
     append_command(text, {"MULTI"});
     append_command(text, {"KESTREL.BATCH", run_, std::to_string(oldest_sequence_ + sent_)});
     text += entry.commands;

@@ -22,12 +22,13 @@ class UnacknowledgedBatches {
   [[nodiscard]] bool is_open() const { return !run_.empty(); }
   [[nodiscard]] bool empty() const { return batches_.empty(); }
   [[nodiscard]] bool full() const;
+  [[nodiscard]] bool has_unsent() const { return !refused_ && sent_ < batches_.size(); }
   [[nodiscard]] bool awaits_reply() const { return answered_ < sent_; }
   /// A refusal has stopped the sending, and every reply is in. Call rewind() after a pause.
   [[nodiscard]] bool stalled() const { return refused_ && !awaits_reply(); }
 
   void add(recording::BatchEnded batch, std::string commands, std::size_t command_count);
-  /// The RESP text of the batches that may be sent now.
+  /// The RESP text of the next batches that may be sent now. It stops after a few hundred kilobytes.
   std::string take_unsent(recording::Time at);
 
   /// Counts a reply, and gives whether it is the one to an EXEC. One of the next two calls must then follow.

@@ -13,7 +13,8 @@ namespace kestrel::lab::recording {
 // ---- run.log: written by whoever conducts the run.
 
 struct RunStarted {
-  Time at;  ///< The workload's time zero.
+  Time at;          ///< The workload's time zero.
+  Duration skew{};  ///< What was added to the delay of link.json.
 };
 /// Reads still open at this time never got an answer.
 struct RunEnded {
@@ -167,11 +168,12 @@ struct Usage {
   std::uint64_t kernel_drops = 0;
   std::uint64_t pages_loaded = 0;
   std::uint64_t pages_revalidated = 0;
+  Duration lab_processor{};  ///< The part of `processor` that went on the weather and on this recording.
 };
 
 // ---- publisher.log
 
-/// One for each line of updates.jsonl that fell due, in no particular order.
+/// One for each batch that a publisher took up. Each publisher's acknowledgements are in the order sent.
 struct BatchEnded {
   enum class Outcome : std::uint8_t { kAcknowledged, kGivenUp, kUnknown };
   std::uint64_t line = 0;
@@ -183,6 +185,14 @@ struct BatchEnded {
   Time at;
   std::uint64_t version = 0;
   std::uint64_t position = 0;
+  std::uint32_t publisher = 0;
+  Time left;  ///< When its connection had room for it, on its last try.
+};
+/// A publisher takes up no more batches.
+struct PublisherStopped {
+  std::uint32_t publisher = 0;
+  std::uint64_t updates_due = 0;  ///< In the batches that it never came to.
+  Duration behind{};              ///< How late the first of those was.
 };
 /// A record as one server gave it back, after the last batch had ended.
 struct ReadBack {
@@ -295,6 +305,6 @@ using Event =
                  SilenceBegan, SilenceEnded, Usage, BatchEnded, ReadBack, PacketAired, BlockAired,
                  ReportAired, PageAired, BeaconAired, AirTotals, ServersBack, RowsAired, StillInGap,
                  ProbeBegan, PricesResumed, RepairAired, RepairAnnounced, ReportRepaired, DeafnessChanged,
-                 ValuesAired, SumAired, PageOpenedOrClosed>;
+                 ValuesAired, SumAired, PageOpenedOrClosed, PublisherStopped>;
 
 }  // namespace kestrel::lab::recording

@@ -6,20 +6,40 @@
 
 #include "base/os/scratch_folder.h"
 #include "base/os/stop_signal.h"
+#include "lab/bench/recording/process_usage.h"
 #include "lab/bench/run/faults.h"
 #include "lab/bench/run/machine.h"
+#include "lab/workload/generate/consolidated.h"
 
 namespace kestrel::lab::bench {
 namespace {
 
 using namespace std::chrono_literals;
 
-void fit_to_machine(BenchSettings& settings, check::Result& notes) {
-  const workload::LinkProfile link = workload::read_link_profile(settings.workload);
+Sites sites_of(const BenchSettings& settings) {
+  Sites sites(settings.sites.empty() ? std::vector{settings.servers.value_or(3)} : settings.sites,
+              settings.round_trips_ms);
+  if (settings.servers ? sites.servers() != settings.servers : sites.servers() != 3 && sites.servers() != 5) {
+    throw InputError(fmt::format("--sites has {} servers, and the feed has {}", sites.servers(),
+                                 settings.servers ? std::to_string(*settings.servers) : "3 or 5"));
+  }
+  if (settings.lose_site_at && 2 * std::ranges::max(settings.sites) > sites.servers())
+    throw InputError("--lose-site-at needs sites of which none has most of the servers");
+  return sites;
+}
+
+/// The feed airs all of its records as one channel, which has one delay.
+Duration draw_skew(const workload::LinkProfile& link, double most_ms) {
+  std::mt19937_64 random(workload::combine(link.seed, 0));
+  return std::chrono::milliseconds(random() % (static_cast<std::uint64_t>(most_ms) + 1));
+}
+
+void fit_to_machine(BenchSettings& settings, const workload::LinkProfile& link, std::size_t servers,
+                    check::Result& notes) {
   const Machine machine = Machine::measure();
   const std::size_t asked = settings.plan.terminals == 0 ? link.terminals : settings.plan.terminals;
   const std::size_t fit = machine.terminals_that_fit(link, file_size(settings.workload / "records.csv"),
-                                                     settings.servers, settings.terminals_per_core);
+                                                     servers, settings.terminals_per_core);
   settings.plan.terminals = std::min({asked, link.terminals, fit});
   if (settings.plan.terminals == asked) return;
   const std::string note = fmt::format(
@@ -35,6 +55,7 @@ void make_faults(const BenchSettings& settings, Stage& stage, recording::Time st
   std::multimap<Duration, std::function<void()>> timed;
   if (settings.kill_broadcaster_at)
     timed.emplace(*settings.kill_broadcaster_at, [&] { faults.make("kill-broadcaster"); });
+  if (settings.lose_site_at) timed.emplace(*settings.lose_site_at, [&] { faults.lose_site(); });
   if (settings.pause_terminals_at)
     timed.emplace(*settings.pause_terminals_at,
                   [&] { faults.pause_terminals(stage.desks().running(), settings.pause); });
@@ -48,11 +69,8 @@ void make_faults(const BenchSettings& settings, Stage& stage, recording::Time st
   }
 }
 
-/// Gives the figures about the servers that only the machine that runs them can know.
-check::Result record_run(const BenchSettings& settings, const recording::RunFolder& run, Duration asking) {
-  tell("creating the feed and starting its servers");
-  Stage stage(settings.workload, run, settings.servers, settings.fault_seed || settings.kill_broadcaster_at,
-              settings.history_share);
+/// Gives the figures that only the machine that runs the servers can know.
+check::Result record_run(const BenchSettings& settings, Stage& stage, Duration asking) {
   const Duration processor_before = stage.servers().processor_time();
   tell(fmt::format("playing {} terminals for {:.0f} s", settings.plan.terminals, seconds(asking)));
   const recording::Time start = stage.begin();
@@ -61,7 +79,7 @@ check::Result record_run(const BenchSettings& settings, const recording::RunFold
     recorder.emplace(
         CommandLine{sibling_program("kestrel"), "inspect", "--config", stage.servers().terminal_file(),
                     "--seconds", "86400", "--record", settings.air_file},
-        run.path / "inspect.out");
+        stage.run().path / "inspect.out");
   }
   make_faults(settings, stage, start, asking);
   stage.finish();
@@ -69,40 +87,32 @@ check::Result record_run(const BenchSettings& settings, const recording::RunFold
     recorder->signal(SIGINT);
     if (recorder->exit_status(true) != 0) stage.record_trouble(recorder->obituary());
   }
-  return {{"count", settings.servers},
-          {"rss_mb", static_cast<double>(stage.servers().peak_resident_bytes()) / 1e6},
-          {"cpu_share",
-           seconds(stage.servers().processor_time() - processor_before) / seconds(recording::now() - start)},
-          {"start_up_s", seconds(stage.start_up_time())}};
+  const double span = seconds(recording::now() - start);
+  const Servers& servers = stage.servers();
+  const std::optional<Duration> creating = servers.creating_time();
+  return {{"servers",
+           {{"count", servers.size()},
+            {"rss_mb", static_cast<double>(servers.peak_resident_bytes()) / 1e6},
+            {"cpu_share", seconds(servers.processor_time() - processor_before) / span},
+            {"create_s", creating ? check::Result(seconds(*creating)) : check::Result()},
+            {"start_up_s", seconds(stage.start_up_time())}}},
+          {"lab",
+           {{"cores", seconds(stage.own_time()) / span},
+            {"publishers_cores", seconds(stage.publishers_time()) / span},
+            {"rss_mb", static_cast<double>(recording::usage_of(getpid()).peak_resident_bytes) / 1e6}}}};
 }
 
-}  // namespace
-
-check::Result run_bench(BenchSettings settings) {
-  settings.workload = absolute(settings.workload);
-  check::Result notes = check::Result::array();
-  fit_to_machine(settings, notes);
-  enter_private_network();
-  os::catch_stop_signals();
-
-  const os::ScratchFolder scratch;
-  const recording::RunFolder run{settings.keep.empty() ? scratch.path() : absolute(settings.keep)};
-  create_directories(run.path);
-  if (!is_empty(run.path)) throw InputError(run.path.string() + " is not empty");
-  const Duration asking = recording::write_plans(settings.workload, run, settings.plan);
-  const check::Result servers = record_run(settings, run, asking);
-
-  tell("checking every answer");
-  check::Result result = check::check_run(settings.workload, run);
-  result["servers"].update(servers);
+void add_notes(const check::Result& result, Duration asking, check::Result& notes) {
   if (os::stop_requested()) {
     notes.push_back("the run was interrupted");
   } else if (result["run_s"] < seconds(asking)) {
     notes.push_back("the updates ran out before every read was due");
   }
   if (result["wait_s"]["all"]["count"] == 0) notes.push_back("no terminal was on for 60 s before a read");
-  if (result["publishing"]["sent_late_ms"]["p99"] > 1000) {
-    notes.push_back("the publisher fell behind, so the feed was offered less than the workload's rate");
+  if (const auto& publishing = result["publishing"];
+      publishing["sent_late_ms"]["p99"] > 1000 ||
+      (publishing["behind_s"] > 1 && publishing["updates_never_sent"] > 0)) {
+    notes.push_back("the publishers fell behind, so the feed was offered less than the workload's rate");
   }
   if (result["air"]["missed_by_the_link"] != 0)
     notes.push_back("the bench's link lost packets for want of time");
@@ -110,6 +120,56 @@ check::Result run_bench(BenchSettings settings) {
     notes.push_back(fmt::format(
         "terminals fell behind or were paused, and the kernel dropped {} of their datagrams", drops.dump()));
   if (result["wait_s"]["all"]["max"] >= 1e9) notes.push_back("some reads were never answered");
+}
+
+}  // namespace
+
+check::Result run_bench(BenchSettings settings) {
+  settings.workload = absolute(settings.workload);
+  const workload::LinkProfile link = workload::read_link_profile(settings.workload);
+  const Sites sites = sites_of(settings);
+  const Duration skew = draw_skew(link, settings.most_skew_ms);
+  check::Result notes = check::Result::array();
+  fit_to_machine(settings, link, sites.servers(), notes);
+  if (exists(settings.workload / "channels.json"))
+    notes.push_back("the feed airs one channel, so every terminal heard all of the workload's");
+  if (settings.most_skew_ms > 0)
+    notes.push_back(fmt::format("the feed's one channel had a skew of {} ms", skew / 1ms));
+  enter_private_network();
+  os::catch_stop_signals();
+
+  const os::ScratchFolder scratch;
+  const recording::RunFolder run{settings.keep.empty() ? scratch.path() : absolute(settings.keep)};
+  create_directories(run.path);
+  if (!is_empty(run.path)) throw InputError(run.path.string() + " is not empty");
+  const recording::Time began = recording::now();
+  const Duration asking = recording::write_plans(settings.workload, run, settings.plan);
+  const auto updates = generate::open_updates(settings.workload);
+  const Duration preparing = recording::now() - began;
+
+  tell("creating the feed and starting its servers");
+  auto stage = std::make_unique<Stage>(
+      StageSettings{
+          .workload = settings.workload,
+          .sites = sites,
+          .separate_hosts = settings.fault_seed || settings.kill_broadcaster_at || sites.count() > 1,
+          .history_share = settings.history_share,
+          .publishers = settings.publishers > 0
+                            ? settings.publishers
+                            : std::max(publisher::publishers_needed(*updates), sites.count()),
+          .skew = skew,
+          .saved_feed = settings.saved_feed},
+      *updates, run);
+  const check::Result measured = record_run(settings, *stage, asking);
+  const recording::Time start = stage->start();
+  stage.reset();
+
+  tell("checking every answer");
+  check::Result result = check::check_run(settings.workload, *updates, run);
+  result.update(measured, true);
+  result["lab"]["preparing_s"] = seconds(preparing);
+  result["lab"]["verdict_after_s"] = seconds(recording::now() - start) - result["run_s"].get<double>();
+  add_notes(result, asking, notes);
   result["notes"] = notes;
   return result;
 }

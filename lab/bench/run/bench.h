@@ -9,16 +9,22 @@ namespace kestrel::lab::bench {
 struct BenchSettings {
   std::filesystem::path workload;
   recording::PlanSettings plan;
-  std::size_t servers = 3;
+  std::optional<std::size_t> servers;  ///< Nothing means those of the sites, or else three.
+  std::vector<std::size_t> sites;
+  std::vector<double> round_trips_ms;
+  std::size_t publishers = 0;  ///< Zero means as many as the workload and the sites need.
+  double most_skew_ms = 0;
   std::size_t terminals_per_core = 20;  ///< The most that are played at 40 Mbit/s.
   std::optional<double> history_share;  ///< Nothing leaves the servers their default.
   std::optional<std::uint64_t> fault_seed;
   std::vector<std::string> fault_kinds;
   std::optional<Duration> kill_broadcaster_at;
+  std::optional<Duration> lose_site_at;
   std::optional<Duration> pause_terminals_at;
   Duration pause = std::chrono::seconds(12);
   std::filesystem::path air_file;  ///< Where `kestrel inspect` records the air, if anywhere.
-  std::filesystem::path keep;      ///< A new folder for the recording and the logs. Empty keeps nothing.
+  std::filesystem::path saved_feed;
+  std::filesystem::path keep;  ///< A new folder for the recording and the logs. Empty keeps nothing.
 };
 
 /// Call before any thread has started. The process stays in the bench's network namespace.

@@ -21,6 +21,10 @@ void add_bench(CLI::App& app) {
   add_workload(command, settings->workload);
   add_plan_options(command, settings->plan);
   command.add_option("--servers", settings->servers, "How many servers")->check(CLI::IsMember({3, 5}));
+  auto* sites = add_sites(command, settings->sites, settings->round_trips_ms);
+  add_publishers(command, settings->publishers);
+  command.add_option("--skew-ms", settings->most_skew_ms, "Each channel has a further delay of up to this")
+      ->check(CLI::Range(0.0, 2000.0));
   command.add_option("--per-core", settings->terminals_per_core, "The most terminals to a core at 40 Mbit/s")
       ->check(CLI::Range(1, 1000));
   command.add_option("--history-share", settings->history_share, "The share of the air for old versions")
@@ -34,12 +38,17 @@ void add_bench(CLI::App& app) {
       ->needs(faults);
   add_seconds(command, "--kill-broadcaster-at", settings->kill_broadcaster_at, "Kill the broadcaster once")
       ->excludes(faults);
+  add_seconds(command, "--lose-site-at", settings->lose_site_at, "The broadcaster's site goes dark for good")
+      ->needs(sites)
+      ->excludes(faults);
   auto* pause = add_seconds(command, "--pause-terminals-at", settings->pause_terminals_at,
                             "Pause all the terminals once")
                     ->excludes(faults);
   add_seconds(command, "--pause-for", settings->pause, "How long that pause lasts, if not 12 s")
       ->needs(pause);
   command.add_option("--record-air", settings->air_file, "Also record the air in this file");
+  command.add_option("--feed", settings->saved_feed,
+                     "Save the new feed in this folder, or start from the one there");
   command.add_option("--keep", settings->keep, "Keep the recording and the logs in this new folder");
   const auto* json = command.add_flag("--json")->description("Print the result as JSON");
   command.callback([settings, json] { report(run_bench(*settings), json->count() > 0); });

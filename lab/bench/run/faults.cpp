@@ -64,6 +64,20 @@ void Faults::make_until(recording::Time end, std::vector<std::string> kinds) {
 
 bool Faults::make(const std::string& kind) {
   (this->*makers().at(kind))();
+  return await_servers_after(kind);
+}
+
+void Faults::lose_site() {
+  const Sites& sites = stage_.network().sites();
+  const Group group = sites.servers_in(sites.site_of(broadcaster()));
+  announce("lost with their site", group, Effect::kStops);
+  for (const std::size_t server : group) stage_.servers().process(server)->signal_group(SIGSTOP);
+  for (const std::size_t server : group) stage_.network().unplug(server);
+  for (const std::size_t server : group) stage_.servers().kill(server);
+  await_servers_after("lose-site");
+}
+
+bool Faults::await_servers_after(const std::string& kind) {
   const recording::Time undone = recording::now();
   if (!stage_.await_servers()) {
     stage_.record_trouble("the servers had not all come back two minutes after " + kind);

@@ -19,12 +19,15 @@ class Faults {
   void make_until(recording::Time end, std::vector<std::string> kinds);
   /// Gives false if the servers did not come back.
   bool make(const std::string& kind);
+  /// The broadcaster's site goes dark for the rest of the run, and closes no connection.
+  void lose_site();
   void pause_terminals(const std::vector<std::size_t>& terminals, Duration span);
 
  private:
   using Maker = void (Faults::*)();
   using Group = std::vector<std::size_t>;
   static const std::map<std::string, Maker>& makers();
+  bool await_servers_after(const std::string& kind);
 
   void kill_broadcaster() { kill({broadcaster()}); }
   void kill_minority() { kill(minority()); }

@@ -1,20 +1,17 @@
 #include "lab/bench/run/machine.h"
 
 #include <fmt/format.h>
-#include <sched.h>
 
 #include <algorithm>
 #include <fstream>
 
 #include "lab/bench/recording/process_usage.h"
+#include "lab/parallel.h"
 
 namespace kestrel::lab::bench {
 
 Machine Machine::measure() {
-  cpu_set_t allowed{};
-  sched_getaffinity(0, sizeof allowed, &allowed);
-  Machine machine{static_cast<std::size_t>(CPU_COUNT(&allowed)),
-                  1024 * recording::labelled_number("/proc/meminfo", "MemAvailable:")};
+  Machine machine{allowed_cores(), 1024 * recording::labelled_number("/proc/meminfo", "MemAvailable:")};
   // A control group without a limit says "max".
   if (std::uint64_t limit = 0; std::ifstream("/sys/fs/cgroup/memory.max") >> limit) {
     machine.free_bytes = std::min(machine.free_bytes, limit);
@@ -30,7 +27,10 @@ std::size_t Machine::terminals_that_fit(const workload::LinkProfile& link, std::
   constexpr std::uint64_t kServerBaseBytes = 300'000'000;
   constexpr std::uint64_t kTerminalBaseBytes = 20'000'000;
   const std::uint64_t for_servers = servers * (kServerBaseBytes + 2 * records_file_bytes);
-  const std::uint64_t for_terminal = kTerminalBaseBytes + link.terminal_cache_bytes;
+  std::uint64_t caches = 0;
+  for (std::size_t terminal = 0; terminal < link.terminals; ++terminal)
+    caches += link.groups[link.group_of(terminal)].cache_bytes;
+  const std::uint64_t for_terminal = kTerminalBaseBytes + caches / link.terminals;
   if (for_servers + for_terminal > free_bytes) {
     throw InputError(fmt::format("this workload needs {} MB of memory for its servers, and {} MB is free",
                                  for_servers / 1'000'000, free_bytes / 1'000'000));

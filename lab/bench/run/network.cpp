@@ -52,20 +52,40 @@ void enter_private_network() {
   raise_loopback();
 }
 
-Network::Network(std::size_t hosts, bool separate, std::filesystem::path log)
-    : hosts_(hosts), log_(std::move(log)), home_(current_namespace()) {
+Network::Network(Sites sites, bool separate, std::filesystem::path log)
+    : sites_(std::move(sites)), log_(std::move(log)), home_(current_namespace()) {
   if (!separate) return;
   ip("link add name switch type bridge");
   attach("switch", "127.1.0.254");
-  for (std::size_t host = 0; host < hosts; ++host) {
+  for (std::size_t host = 0; host < size(); ++host) {
     if (unshare(CLONE_NEWNET) != 0) os::throw_errno("cannot make a network namespace");
-    const os::Descriptor& space = namespaces_.emplace_back(current_namespace());
+    namespaces_.emplace_back(current_namespace());
     raise_loopback();
     enter(home_);
-    ip(fmt::format("link add name port{} up master switch type veth peer name cable netns /proc/{}/fd/{}",
-                   host, getpid(), space.get()));
+    ip(fmt::format("link add name port{} up master switch type veth peer name cable netns {}", host,
+                   namespace_file(host)));
     on_host(host, [&] { attach("cable", address(host)); });
   }
+  if (sites_.count() > 1) join_sites();
+}
+
+void Network::join_sites() {
+  std::vector<os::Descriptor> tunnels;
+  for (std::size_t host = 0; host < size(); ++host) {
+    on_host(host, [&] {
+      tunnels.push_back(open_tunnel("far"));
+      ip("link set far txqueuelen 10000 up");
+      for (std::size_t other = 0; other < size(); ++other) {
+        if (sites_.site_of(other) != sites_.site_of(host))
+          ip(fmt::format("route add {} dev far src {}", address(other), address(host)));
+      }
+    });
+  }
+  router_ = std::make_unique<Router>(sites_, std::move(tunnels));
+}
+
+std::string Network::namespace_file(std::size_t host) const {
+  return fmt::format("/proc/{}/fd/{}", getpid(), namespaces_.at(host).get());
 }
 
 // The hosts keep loopback addresses, so that a fault run has the very settings of any other run.
@@ -92,12 +112,21 @@ void Network::on_host(std::size_t host, const std::function<void()>& action) con
   if (separate()) enter(home_);
 }
 
-// The sender is given a hardware address for the receiver that nobody has.
+// Within a site, the sender is given a hardware address for the receiver that nobody has.
 void Network::set_blocked(std::size_t from, std::size_t to, bool blocked) const {
+  if (sites_.site_of(from) != sites_.site_of(to)) return router_->set_blocked(from, to, blocked);
   on_host(from, [&] {
     ip(fmt::format("neighbour replace {} dev cable lladdr 02:00:00:00:00:ff nud permanent", address(to)));
     if (!blocked) ip(fmt::format("neighbour del {} dev cable", address(to)));
   });
+}
+
+void Network::unplug(std::size_t host) const {
+  ip(fmt::format("link set port{} down", host));
+  for (std::size_t other = 0; router_ && other < size(); ++other) {
+    router_->set_blocked(host, other, true);
+    router_->set_blocked(other, host, true);
+  }
 }
 
 void Network::ip(const std::string& arguments) const {

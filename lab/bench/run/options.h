@@ -24,6 +24,28 @@ CLI::Option* add_seconds(CLI::App& command, const std::string& name, Span& span,
       ->type_name("SECONDS");
 }
 
+inline void add_publishers(CLI::App& command, std::size_t& count) {
+  command.add_option("--publishers", count, "How many publishers take the batches in turn")
+      ->check(CLI::Range(1, 64));
+}
+
+/// Gives the option `--sites`.
+inline CLI::Option* add_sites(CLI::App& command, std::vector<std::size_t>& sizes,
+                              std::vector<double>& round_trips_ms) {
+  CLI::Option* sites = command.add_option("--sites", sizes, "The servers in each site, such as 2,2,1")
+                           ->delimiter(',')
+                           ->allow_extra_args(false)
+                           ->check(CLI::Range(1, 16));
+  command
+      .add_option("--round-trips", round_trips_ms,
+                  "Milliseconds between sites 1 and 2, 1 and 3, 2 and 3, and so on")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(CLI::Range(0.0, 2000.0))
+      ->needs(sites);
+  return sites;
+}
+
 inline void add_plan_options(CLI::App& command, recording::PlanSettings& plan) {
   command
       .add_option("--terminals", plan.terminals, "Play this many of the workload's terminals, evenly spread")

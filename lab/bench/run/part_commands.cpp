@@ -6,6 +6,7 @@
 #include "lab/bench/run/options.h"
 #include "lab/bench/run/stage.h"
 #include "lab/command.h"
+#include "lab/workload/generate/consolidated.h"
 
 namespace kestrel::lab::bench {
 namespace {
@@ -17,6 +18,7 @@ struct PartOptions {
   recording::RunFolder run;
   recording::PlanSettings plan;
   std::vector<std::string> servers;
+  std::size_t publishers = 0;
   std::optional<std::int64_t> start_ms;
   Duration length = 24h * 365;
   std::string listen;
@@ -44,29 +46,36 @@ void wait_for(recording::Time end, const std::function<bool()>& finished) {
 }
 
 void play(const PartOptions& options) {
-  const publisher::PublisherSettings settings{options.workload, parse_addresses(options.servers),
-                                              options.start()};
+  const workload::Layout layout(options.workload);
+  const auto batches = generate::open_updates(options.workload);
   std::optional<recording::EventWriter> log;
   if (!options.run.path.empty()) log.emplace(options.run.publisher_log());
-  std::map<bool, std::uint64_t> updates;
-  publisher::Publisher publisher(settings, [&](const recording::BatchEnded& batch) {
-    updates[batch.outcome == recording::BatchEnded::Outcome::kAcknowledged] += batch.records;
-    if (log) log->write(batch);
-  });
-  std::stop_source stop;
-  auto publishing = std::async(std::launch::async, [&] { publisher.run(stop.get_token(), log ? 90s : 1s); });
+  std::array<std::atomic<std::uint64_t>, 2> updates{};  // By whether they were acknowledged.
+  const publisher::PublisherSettings settings{
+      .updates = batches.get(),
+      .key_field = layout.name_of(layout.key_field()),
+      .servers = parse_addresses(options.servers),
+      .start = options.start(),
+      .count = options.publishers > 0 ? options.publishers : publisher::publishers_needed(*batches),
+      .patience = log ? 90s : 1s,
+      .record = [&](const recording::Event& event) {
+        if (const auto* batch = std::get_if<recording::BatchEnded>(&event))
+          updates[batch->outcome == recording::BatchEnded::Outcome::kAcknowledged ? 1 : 0] += batch->records;
+        if (log) log->write(event);
+      }};
+  publisher::Publishers publishers(settings);
   wait_for(settings.start + options.length,
-           [&] { return publishing.wait_for(0s) == std::future_status::ready; });
+           [&] { return publishers.ran_out_at() != recording::Time::max(); });
   const recording::Time end = recording::now();
-  stop.request_stop();
-  publishing.get();
-  fmt::print("{} record updates were acknowledged, and {} were not\n", updates[true], updates[false]);
+  publishers.finish();
+  fmt::print("{} record updates were acknowledged, and {} were not\n", updates[1].load(), updates[0].load());
   if (!log) return;
   recording::EventWriter run_log(options.run.run_log());
   run_log.write(recording::RunStarted{settings.start});
   run_log.write(recording::RunEnded{end});
-  for (auto& trouble : publisher::record_read_backs(settings.servers, workload::Layout(options.workload),
-                                                    publisher.changed_keys(), *log)) {
+  std::map<std::size_t, os::UdpAddress> servers;
+  for (const os::UdpAddress& address : settings.servers) servers.emplace(servers.size(), address);
+  for (auto& trouble : publisher::record_read_backs(servers, layout, publishers.changed_keys(), *log)) {
     run_log.write(recording::Trouble{recording::now(), std::move(trouble)});
   }
 }
@@ -111,6 +120,7 @@ void add_parts(CLI::App& app) {
   CLI::App& player = add_part(app, options, "play", "Publish a workload's updates to a running feed", play);
   player.add_option("--to", options->servers, "The servers, as host:port")->required()->delimiter(',');
   add_times(player);
+  add_publishers(player, options->publishers);
 
   add_plan_options(add_part(app, options, "plan", "Write a plan for each terminal of a run",
                             [](const PartOptions& given) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include "base/os/file.h"
 #include "lab/bench/recording/process_usage.h"
 
 namespace kestrel::lab::bench {
@@ -30,13 +31,13 @@ os::UdpSender multicast_to(const char* group) {
 }  // namespace
 
 Servers::Servers(const std::filesystem::path& workload, const workload::LinkProfile& link,
-                 const Network& network, std::filesystem::path folder)
+                 const Network& network, std::filesystem::path folder, const std::filesystem::path& saved)
     : network_(network), folder_(std::move(folder)), processes_(network.size()) {
   std::vector<std::string> hosts;
   for (std::size_t server = 0; server < size(); ++server) hosts.push_back(network.address(server));
-  CommandLine command = {sibling_program("kestrel"), "create", folder_};
-  const auto option = [&command](const char* name, const auto& value) {
-    command.insert(command.end(), {name, fmt::to_string(value)});
+  CommandLine options;
+  const auto option = [&options](const char* name, const auto& value) {
+    options.insert(options.end(), {name, fmt::to_string(value)});
   };
   option("--schema", (workload / "schema.json").string());
   option("--records", (workload / "records.csv").string());
@@ -51,19 +52,44 @@ Servers::Servers(const std::filesystem::path& workload, const workload::LinkProf
   option("--rate", link.rate_bits_per_second);
   option("--max-packet-bytes", link.max_packet_bytes);
   option("--cache-bytes", link.terminal_cache_bytes);
-  run_to_end(command, folder_.parent_path() / "create.out");
+  create(options, saved);
   point_terminals_at_downlink(terminal_file(), link.delay);
+}
+
+void Servers::create(const CommandLine& options, const std::filesystem::path& saved) {
+  const std::filesystem::path log = folder_.parent_path() / "create.out";
+  const std::string wanted = fmt::format("{}", fmt::join(options, " "));
+  if (!saved.empty() && exists(saved / "options")) {
+    if (const std::string made(as_text(os::read_file(saved / "options"))); made != wanted)
+      throw InputError(
+          fmt::format("{} was created with {}, and this run needs {}", saved.string(), made, wanted));
+    return run_to_end({"cp", "-aT", saved / "feed", folder_}, log);
+  }
+  if (!saved.empty() && !create_directories(saved) && !is_empty(saved))
+    throw InputError(saved.string() + " is not empty, and holds no feed of the bench's");
+  CommandLine command = {sibling_program("kestrel"), "create", folder_};
+  command.insert(command.end(), options.begin(), options.end());
+  const recording::Time began = recording::now();
+  run_to_end(command, log);
+  creating_time_ = recording::now() - began;
+  if (saved.empty()) return;
+  run_to_end({"cp", "-aT", folder_, saved / "feed"}, log);
+  std::ofstream(saved / "options") << wanted;
 }
 
 std::filesystem::path Servers::bundle(std::size_t server) const {
   return folder_ / fmt::format("s{}", server + 1);
 }
 
-std::vector<os::UdpAddress> Servers::addresses() const {
-  std::vector<os::UdpAddress> addresses;
+os::UdpAddress Servers::address(std::size_t server) const {
+  return os::UdpAddress::parse(
+      fmt::format("{}:{}", network_.address(server), kFirstPort + kPortsPerServer * server));
+}
+
+std::map<std::size_t, os::UdpAddress> Servers::addresses() const {
+  std::map<std::size_t, os::UdpAddress> addresses;
   for (std::size_t server = 0; server < size(); ++server) {
-    addresses.push_back(os::UdpAddress::parse(
-        fmt::format("{}:{}", network_.address(server), kFirstPort + kPortsPerServer * server)));
+    if (process(server) != nullptr) addresses.emplace(server, address(server));
   }
   return addresses;
 }

@@ -1,6 +1,7 @@
 // A feed's `kestrel serve` processes.
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "lab/bench/link/link.h"
@@ -11,12 +12,16 @@ namespace kestrel::lab::bench {
 
 class Servers {
  public:
-  /// Creates the feed in `folder`, and starts nothing.
+  /// Creates the feed in `folder`, and starts nothing. `saved` is empty, or a folder that keeps a copy of the
+  /// new feed, which later runs start from.
   Servers(const std::filesystem::path& workload, const workload::LinkProfile& link, const Network& network,
-          std::filesystem::path folder);
+          std::filesystem::path folder, const std::filesystem::path& saved);
 
   [[nodiscard]] std::size_t size() const { return processes_.size(); }
-  [[nodiscard]] std::vector<os::UdpAddress> addresses() const;
+  /// For publishers.
+  [[nodiscard]] os::UdpAddress address(std::size_t server) const;
+  /// Of those that have not been killed.
+  [[nodiscard]] std::map<std::size_t, os::UdpAddress> addresses() const;
   [[nodiscard]] std::filesystem::path terminal_file() const { return folder_ / "terminal.toml"; }
   [[nodiscard]] std::filesystem::path data_folder(std::size_t server) const {
     return bundle(server) / "data";
@@ -39,15 +44,19 @@ class Servers {
   [[nodiscard]] std::uint64_t peak_resident_bytes() const { return peak_resident_bytes_; }
   /// The most that one process has used.
   [[nodiscard]] Duration processor_time() const { return processor_time_; }
+  /// Nothing if the feed was copied.
+  [[nodiscard]] std::optional<Duration> creating_time() const { return creating_time_; }
 
  private:
   [[nodiscard]] std::filesystem::path bundle(std::size_t server) const;
+  void create(const CommandLine& options, const std::filesystem::path& saved);
 
   const Network& network_;
   std::filesystem::path folder_;
   std::vector<std::unique_ptr<Process>> processes_;
   std::uint64_t peak_resident_bytes_ = 0;
   Duration processor_time_{};
+  std::optional<Duration> creating_time_;
 };
 
 }  // namespace kestrel::lab::bench

@@ -4,6 +4,7 @@
 
 #include "base/os/stop_signal.h"
 #include "lab/bench/publisher/read_back.h"
+#include "lab/bench/recording/process_usage.h"
 
 namespace kestrel::lab::bench {
 namespace {
@@ -15,25 +16,31 @@ constexpr Duration kLongestRecovery = 120s;
 /// Each batch costs the kernel a copy for every terminal, so a crowd gets fewer and larger ones.
 Duration downlink_tick(std::size_t terminals) { return terminals <= 250 ? 2ms : 5ms; }
 
+workload::LinkProfile skewed_link(const StageSettings& settings) {
+  workload::LinkProfile link = workload::read_link_profile(settings.workload);
+  link.delay += settings.skew;
+  return link;
+}
+
 }  // namespace
 
 void tell(std::string_view news) { fmt::print(stderr, "kestrel-lab: {}\n", news); }
 
-Stage::Stage(std::filesystem::path workload, const recording::RunFolder& run, std::size_t servers,
-             bool separate_hosts, std::optional<double> history_share)
-    : workload_(std::move(workload)),
+Stage::Stage(StageSettings settings, const workload::Updates& updates, const recording::RunFolder& run)
+    : settings_(std::move(settings)),
+      updates_(updates),
       run_(run),
-      layout_(workload_),
-      profile_(workload::read_link_profile(workload_)),
+      layout_(settings_.workload),
+      profile_(skewed_link(settings_)),
       run_log_(run.run_log()),
       publisher_log_(run.publisher_log()),
-      network_(servers, separate_hosts, run.path / "network.out"),
-      servers_(workload_, profile_, network_, run.path / "feed"),
+      network_(settings_.sites, settings_.separate_hosts, run.path / "network.out"),
+      servers_(settings_.workload, profile_, network_, run.path / "feed", settings_.saved_feed),
       link_(profile_, servers_.open_uplinks(), Servers::open_downlink(),
             downlink_tick(run.terminals().size()), run.tap_log()) {
-  if (history_share) servers_.set_history_share(*history_share);
+  if (settings_.history_share) servers_.set_history_share(*settings_.history_share);
   const recording::Time began = recording::now();
-  for (std::size_t server = 0; server < servers; ++server) servers_.start(server);
+  for (std::size_t server = 0; server < servers_.size(); ++server) servers_.start(server);
   if (!await_servers()) throw InputError("the servers did not start: " + servers_.process(0)->obituary());
   while (link_.last_carried() == recording::Time()) {
     if (recording::now() - began > kLongestRecovery)
@@ -43,18 +50,22 @@ Stage::Stage(std::filesystem::path workload, const recording::RunFolder& run, st
   start_up_time_ = recording::now() - began;
 }
 
-Stage::~Stage() { stop_publishing_.request_stop(); }
-
 recording::Time Stage::begin() {
   start_ =
       std::chrono::ceil<std::chrono::milliseconds>(recording::now() + 1s + run_.terminals().size() * 5ms);
-  run_log_.write(recording::RunStarted{start_});
-  desks_ = std::make_unique<Desks>(workload_, run_, servers_.terminal_file(), start_);
-  publisher_ = std::make_unique<publisher::Publisher>(
-      publisher::PublisherSettings{workload_, servers_.addresses(), start_},
-      [this](const recording::BatchEnded& batch) { publisher_log_.write(batch); });
-  publishing_ = std::async(std::launch::async,
-                           [this] { publisher_->run(stop_publishing_.get_token(), kLongestRecovery / 2); });
+  run_log_.write(recording::RunStarted{start_, settings_.skew});
+  own_time_ = -recording::usage_of(getpid()).processor;
+  desks_ = std::make_unique<Desks>(settings_.workload, run_, servers_.terminal_file(), start_);
+  publisher::PublisherSettings publishing{
+      .updates = &updates_,
+      .key_field = layout_.name_of(layout_.key_field()),
+      .start = start_,
+      .count = settings_.publishers,
+      .patience = kLongestRecovery / 2,
+      .record = [this](const recording::Event& event) { publisher_log_.write(event); }};
+  for (const std::size_t server : settings_.sites.interleaved())
+    publishing.servers.push_back(servers_.address(server));
+  publishers_ = std::make_unique<publisher::Publishers>(std::move(publishing));
   return start_;
 }
 
@@ -69,15 +80,13 @@ void Stage::pass(Duration span) {
     }
     if (!desks_) continue;
     for (std::string& ending : desks_->supervise()) record_trouble(std::move(ending));
-
-    if (publishing_.valid() && publishing_.wait_for(0s) == std::future_status::ready) publishing_.get();
   } while (recording::now() < until && !os::stop_requested());
 }
 
 bool Stage::await_servers() {
   const recording::Time deadline = recording::now() + kLongestRecovery;
-  for (const os::UdpAddress& server : servers_.addresses()) {
-    while (!publisher::is_serving(server, layout_)) {
+  for (const auto& [server, address] : servers_.addresses()) {
+    while (!publisher::is_serving(address, layout_)) {
       if (recording::now() > deadline) return false;
       pass(100ms);
     }
@@ -86,18 +95,19 @@ bool Stage::await_servers() {
 }
 
 bool Stage::over() const {
-  return os::stop_requested() || publisher_->ran_out_at() != recording::Time::max();
+  return os::stop_requested() || publishers_->ran_out_at() != recording::Time::max();
 }
 
 void Stage::finish() {
   while (!desks_->done() && !over()) pass(200ms);
-  run_log_.write(recording::RunEnded{std::min(recording::now(), publisher_->ran_out_at())});
+  run_log_.write(recording::RunEnded{std::min(recording::now(), publishers_->ran_out_at())});
   run_log_.flush();
-  stop_publishing_.request_stop();
+  publishers_->request_stop();
   desks_.reset();
-  if (publishing_.valid()) publishing_.get();
-  for (auto& trouble : publisher::record_read_backs(servers_.addresses(), layout_, publisher_->changed_keys(),
-                                                    publisher_log_)) {
+  publishers_time_ = publishers_->finish();
+  own_time_ += recording::usage_of(getpid()).processor;
+  for (auto& trouble : publisher::record_read_backs(servers_.addresses(), layout_,
+                                                    publishers_->changed_keys(), publisher_log_)) {
     record_trouble(std::move(trouble));
   }
   if (recording::now() - link_.last_carried() > 5s) record_trouble("the air was silent at the end");

@@ -1,35 +1,44 @@
-// All that is running during a bench: the servers, the link, the publisher and the terminals.
+// All that is running during a bench: the servers, the link, the publishers and the terminals.
 #pragma once
 
-#include <future>
-
-#include "lab/bench/publisher/publisher.h"
+#include "lab/bench/publisher/publishers.h"
 #include "lab/bench/run/desks.h"
 #include "lab/bench/run/servers.h"
+#include "lab/workload/layout.h"
 
 namespace kestrel::lab::bench {
 
 /// Tells the person who is waiting, on standard error.
 void tell(std::string_view news);
 
+struct StageSettings {
+  std::filesystem::path workload;
+  Sites sites;
+  bool separate_hosts = false;
+  std::optional<double> history_share;
+  std::size_t publishers = 1;
+  Duration skew{};  ///< Added to the link's delay.
+  std::filesystem::path saved_feed;
+};
+
 class Stage {
  public:
-  /// Creates the feed and starts its servers. The run's folder already holds the plans.
-  Stage(std::filesystem::path workload, const recording::RunFolder& run, std::size_t servers,
-        bool separate_hosts, std::optional<double> history_share);
+  /// Creates the feed and starts its servers. The run's folder already holds the plans. `updates` must
+  /// outlive it.
+  Stage(StageSettings settings, const workload::Updates& updates, const recording::RunFolder& run);
   Stage(const Stage&) = delete;
   Stage& operator=(const Stage&) = delete;
-  ~Stage();
+  ~Stage() = default;
 
-  /// Starts the terminals and the publisher, and gives the workload's time zero.
+  /// Starts the terminals and the publishers, and gives the workload's time zero.
   recording::Time begin();
   /// Lets time pass while it watches over the processes.
   void pass(Duration span);
-  /// Waits until every server answers reads. Gives false if that takes too long.
+  /// Waits until every server that has not been killed answers reads. Gives false if that takes too long.
   bool await_servers();
   /// Whether the updates have run out, or the bench has been interrupted.
   [[nodiscard]] bool over() const;
-  /// Waits for the last read or update, stops the terminals and the publisher, and reads the servers back.
+  /// Waits for the last read or update, stops the terminals and the publishers, and reads the servers back.
   void finish();
 
   void record(const recording::FaultMade& fault);
@@ -41,10 +50,15 @@ class Stage {
   Servers& servers() { return servers_; }
   link::Link& link() { return link_; }
   Desks& desks() { return *desks_; }
+  [[nodiscard]] recording::Time start() const { return start_; }
   [[nodiscard]] Duration start_up_time() const { return start_up_time_; }
+  /// After finish(): the processor time of the bench's own process from begin(), and its publishers' part.
+  [[nodiscard]] Duration own_time() const { return own_time_; }
+  [[nodiscard]] Duration publishers_time() const { return publishers_time_; }
 
  private:
-  std::filesystem::path workload_;
+  StageSettings settings_;
+  const workload::Updates& updates_;
   recording::RunFolder run_;
   workload::Layout layout_;
   workload::LinkProfile profile_;
@@ -54,11 +68,11 @@ class Stage {
   Servers servers_;
   link::Link link_;
   Duration start_up_time_{};
+  Duration own_time_{};
+  Duration publishers_time_{};
   recording::Time start_;
   std::unique_ptr<Desks> desks_;
-  std::unique_ptr<publisher::Publisher> publisher_;
-  std::stop_source stop_publishing_;
-  std::future<void> publishing_;
+  std::unique_ptr<publisher::Publishers> publishers_;
 };
 
 }  // namespace kestrel::lab::bench

@@ -1,5 +1,6 @@
 #include "lab/measure/grid/answer_check.h"
 
+#include "lab/bench/check/replay.h"
 #include "lab/bench/check/right_answer.h"
 
 namespace kestrel::lab::grid {
@@ -13,23 +14,24 @@ void AnswerCheck::add(const ReadRecord& read, Verdict& verdict) {
 }
 
 void AnswerCheck::run(const std::filesystem::path& workload, std::span<const Duration> committed_at) {
-  std::set<std::size_t> followed;
+  check::Questions questions;
   std::vector<check::PlannedPortfolio> planned;
-  for (const recording::Portfolio& portfolio : portfolios_) {
-    planned.push_back(check::planned(portfolio));
-    if (portfolio.follows) followed.insert(portfolio.followed_field);
+  for (const recording::Portfolio& portfolio : portfolios_)
+    questions.add(planned.emplace_back(check::planned(portfolio)));
+  const auto updates = workload::index_updates(workload);
+  std::vector<check::Replay::Commit> commits;
+  for (std::uint64_t version = 0; const workload::Updates::Line& line : updates->lines()) {
+    while (version < committed_at.size() && line.at >= committed_at[version]) ++version;
+    commits.push_back({commits.size(), version});
   }
   const workload::Layout layout(workload);
-  check::Model model(workload, layout, followed);
-  workload::UpdateStream updates(workload);
-  const workload::UpdateBatch* batch = updates.next();
+  check::Replay replay(workload, layout, *updates, std::move(commits), std::move(questions));
   std::ranges::sort(claims_, {}, [](const Claim& claim) { return claim.answer->version; });
   for (const auto& [answer, portfolio, verdict] : claims_) {
-    const bool made = answer->version < committed_at.size();
-    for (; made && batch != nullptr && batch->at < committed_at[answer->version]; batch = updates.next())
-      model.apply(*batch);
     const bool right =
-        made && check::right_answer(model, planned[portfolio], answer->step).digest == answer->digest;
+        answer->version < committed_at.size() &&
+        check::right_answer(replay.at(answer->version), planned[portfolio], answer->step).digest ==
+            answer->digest;
     ++verdict->answers_checked;
     verdict->violations += right ? 0 : 1;
   }

@@ -59,7 +59,7 @@ Carousel::Carousel(const workload::LinkProfile& link, const recording::RunFolder
       run_(run),
       file_(std::move(file)),
       parity_(std::move(parity)),
-      network_(run.terminals().size(), true, run.path / "network.out"),
+      network_(bench::Sites({run.terminals().size()}, {}), true, run.path / "network.out"),
       from_sender_({air(), "lo"}),
       limit_(link.rate_bits_per_second, link.max_packet_bytes) {
   for (const std::size_t terminal : run.terminals()) {

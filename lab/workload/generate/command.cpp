@@ -20,6 +20,7 @@ struct Options {
   std::optional<int> terminals;
   std::optional<std::string> weather;
   std::optional<double> loss;
+  bool updates_file = false;
 };
 
 void run(const Options& options) {
@@ -33,6 +34,7 @@ void run(const Options& options) {
   scenario.terminals = options.terminals.value_or(scenario.terminals);
   if (options.weather) scenario.weather = weathers().at(*options.weather);
   scenario.loss = options.loss.value_or(scenario.loss);
+  scenario.updates_file = options.updates_file;
   write_workload(scenario, options.folder);
 }
 
@@ -44,7 +46,7 @@ void add_commands(CLI::App& app) {
   command.add_option("--scale", options->scale, "Multiplies the records, update rate, link rate and cache")
       ->check(CLI::Range(0.02, 10.0));
   command.add_option("--updates-per-second", options->updates_per_s, "The update rate, whatever the scale")
-      ->check(CLI::Range(1.0, 2e6));
+      ->check(CLI::Range(1.0, 1e7));
   command.add_option("--cache-mb", options->cache_mb, "Each terminal's cache, whatever the scale")
       ->check(CLI::Range(1.0, 1e5));
   command.add_option("--seconds", options->seconds, "How long reads are asked for")
@@ -57,6 +59,7 @@ void add_commands(CLI::App& app) {
       ->check(CLI::IsMember(weathers()));
   command.add_option("--loss", options->loss, "The share of packets lost outside fades (default 0.01)")
       ->check(CLI::Range(0.0, 1.0));
+  command.add_flag("--updates-file", options->updates_file, "Write updates.jsonl for `consolidated` too");
   command.add_option("--seed", options->seed, "Equal seeds give equal files");
   command.callback([options] { run(*options); });
 }

@@ -68,7 +68,7 @@ Json fades(const Scenario& scenario) {
 }  // namespace
 
 void write_link(TextFile& out, const Scenario& scenario) {
-  const double bits_per_s = 40e6 * scenario.scale;
+  const double bits_per_s = scenario.bits_per_s * scenario.scale;
   const Json link = {{"rate_bits_per_s", std::llround(bits_per_s)},
                      {"max_packet_bytes", std::llround(kPacketBytes)},
                      {"terminals", scenario.terminals},

@@ -48,9 +48,7 @@ class Market : public Source {
       const Instrument& instrument = universe_.instruments[index];
       if (!instrument.listed) continue;
       const Family& family = universe_.families[instrument.family];
-      const double following =
-          std::sqrt(family.activity * instrument.activity) * (instrument.expiry == 0 ? 8 : 1);
-      listed.push_back({key_of(family, instrument), random_.log_normal(following, 1.6)});
+      listed.push_back({key_of(family, instrument), draw_interest(random_, family, instrument)});
       out.print("{}\n", csv_row(universe_, index));
     }
     return listed;
@@ -114,15 +112,15 @@ class Market : public Source {
     live[kLast] = live[live[kBid] > 0 && random_.chance(0.5) ? kBid : kAsk];
     live[kHigh] = std::max(live[kHigh], live[kLast]);
     live[kLow] = live[kLow] < 0 ? live[kLast] : std::min(live[kLow], live[kLast]);
-    live[kLastSize] = random_size(random_, instrument);
+    live[kLastSize] = random_size(random_, instrument.kind);
     live[kVolume] += live[kLastSize];
   }
 
   void move_quote(const Family& family, Instrument& instrument) {
     LiveValues& live = instrument.live;
     const bool bid_side = random_.chance(0.5);
-    live[bid_side ? kBidSize : kAskSize] = random_size(random_, instrument);
-    if (random_.chance(0.1)) live[bid_side ? kAskSize : kBidSize] = random_size(random_, instrument);
+    live[bid_side ? kBidSize : kAskSize] = random_size(random_, instrument.kind);
+    if (random_.chance(0.1)) live[bid_side ? kAskSize : kBidSize] = random_size(random_, instrument.kind);
     if (!random_.chance(0.3)) return;
     std::int64_t& price = live[bid_side ? kBid : kAsk];
     const std::int64_t tick = tick_size(family, instrument, static_cast<double>(price));
@@ -148,7 +146,7 @@ class Market : public Source {
       } else {
         move_quote(family, instrument);
       }
-      stamp(random_, family, instrument, event_time(family, at_ms));
+      stamp(random_, kVenues[family.venue], instrument.live, event_time(family, at_ms));
       sets.push_back(json_update(universe_, index, before));
     }
     write_batch(out, at_ms, sets);
@@ -177,9 +175,10 @@ class Market : public Source {
       const LiveValues before = instrument.live;
       requote(random_, family, instrument);
       for (const Live size : {kBidSize, kAskSize}) {
-        if (random_.chance(0.3)) instrument.live[size] = random_size(random_, instrument);
+        if (random_.chance(0.3)) instrument.live[size] = random_size(random_, instrument.kind);
       }
-      stamp(random_, family, instrument, time += std::llround(300 + random_.exponential(4000)));
+      stamp(random_, kVenues[family.venue], instrument.live,
+            time += std::llround(300 + random_.exponential(4000)));
       sets.push_back(json_update(universe_, index, before));
     }
     return sets;
@@ -192,7 +191,7 @@ class Market : public Source {
       Instrument& instrument = universe_.instruments[unlisted_.front()];
       const Family& family = universe_.families[instrument.family];
       instrument.listed = true;
-      stamp(random_, family, instrument, event_time(family, at_ms));
+      stamp(random_, kVenues[family.venue], instrument.live, event_time(family, at_ms));
       sets.push_back(json_listing(universe_, unlisted_.front()));
     }
     write_batch(out, at_ms, sets);

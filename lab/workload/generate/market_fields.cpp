@@ -43,15 +43,14 @@ constexpr std::size_t kFirstLiveField = kFields.size() - kLiveFields;
 constexpr std::array kKindCodes = {"EQ", "FUND", "BOND", "FUT", "CALL", "PUT"};
 constexpr std::array kMultipliers = {1, 1, 10, 1000, 100, 100};
 
-std::string spell_whole(std::int64_t number) { return number < 0 ? "" : fmt::to_string(number); }
-
-std::string spell_price(std::int64_t price) {
-  return price < 0 ? "" : fmt::format("{}.{:04}", price / kUnit, price % kUnit);
+std::string spell_live(std::size_t field, std::int64_t value) {
+  std::string text;
+  append_live(text, field, value);
+  return text;
 }
 
-std::string spell_live(const LiveValues& live, std::size_t field) {
-  return field <= kLow ? spell_price(live[field]) : spell_whole(live[field]);
-}
+std::string spell_whole(std::int64_t number) { return spell_live(kVolume, number); }
+std::string spell_price(std::int64_t price) { return spell_live(kLast, price); }
 
 std::array<std::string, kFields.size()> cells_of(const Universe& universe, std::size_t index) {
   const Instrument& instrument = universe.instruments[index];
@@ -60,7 +59,7 @@ std::array<std::string, kFields.size()> cells_of(const Universe& universe, std::
   const bool dated = instrument.expiry != 0;
   std::array<std::string, kFields.size()> cells = {
       key_of(family, instrument),
-      isin_of(family, instrument, index),
+      isin_of(family, instrument, universe.first_serial + index),
       name_of(family, instrument),
       kKindCodes[kind],
       std::string(kVenues[family.venue].code),
@@ -73,7 +72,7 @@ std::array<std::string, kFields.size()> cells_of(const Universe& universe, std::
       spell_price(instrument.previous_close),
       spell_whole(instrument.open_interest)};
   for (std::size_t field = 0; field < kLiveFields; ++field) {
-    cells[kFirstLiveField + field] = spell_live(instrument.live, field);
+    cells[kFirstLiveField + field] = spell_live(field, instrument.live[field]);
   }
   return cells;
 }
@@ -108,6 +107,27 @@ std::string csv_row(const Universe& universe, std::size_t index) {
   return fmt::to_string(fmt::join(cells_of(universe, index), ","));
 }
 
+std::vector<std::pair<std::string_view, std::string>> named_cells(const Universe& universe,
+                                                                  std::size_t index) {
+  std::vector<std::pair<std::string_view, std::string>> named;
+  for (std::size_t field = 0; std::string & cell : cells_of(universe, index)) {
+    if (!cell.empty()) named.emplace_back(kFields[field].name, std::move(cell));
+    ++field;
+  }
+  return named;
+}
+
+std::string_view live_field_name(std::size_t field) { return kFields[kFirstLiveField + field].name; }
+
+void append_live(std::string& text, std::size_t field, std::int64_t value) {
+  if (value < 0) return;
+  const fmt::format_int whole(field <= kLow ? value / kUnit : value);
+  text.append(whole.data(), whole.size());
+  if (field > kLow) return;
+  const fmt::format_int fraction(kUnit + value % kUnit);  // Its leading 1 keeps the zeros.
+  text.append(1, '.').append(fraction.data() + 1, fraction.size() - 1);
+}
+
 std::string json_listing(const Universe& universe, std::size_t index) {
   const auto cells = cells_of(universe, index);
   std::string object;
@@ -122,7 +142,7 @@ std::string json_update(const Universe& universe, std::size_t index, const LiveV
   std::string object;
   for (std::size_t field = 0; field < kLiveFields; ++field) {
     if (instrument.live[field] == before[field]) continue;
-    add_member(object, kFirstLiveField + field, spell_live(instrument.live, field));
+    add_member(object, kFirstLiveField + field, spell_live(field, instrument.live[field]));
   }
   return fmt::format(R"("{}":{{{}}})", key_of(universe.families[instrument.family], instrument), object);
 }

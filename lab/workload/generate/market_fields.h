@@ -12,6 +12,13 @@ void write_market_schema(TextFile& out);
 std::string csv_header();
 std::string csv_row(const Universe& universe, std::size_t index);
 
+/// The name and the spelling of each field that has a value, the key first.
+std::vector<std::pair<std::string_view, std::string>> named_cells(const Universe& universe,
+                                                                  std::size_t index);
+std::string_view live_field_name(std::size_t field);
+/// Appends at most 20 characters, and none for a negative value.
+void append_live(std::string& text, std::size_t field, std::int64_t value);
+
 /// Members of a batch's "set" object: a whole record, or the fields that differ from `before`.
 std::string json_listing(const Universe& universe, std::size_t index);
 std::string json_update(const Universe& universe, std::size_t index, const LiveValues& before);

@@ -47,11 +47,11 @@ std::int64_t nearest_tick(const Family& family, const Instrument& instrument, do
   return std::max<std::int64_t>(1, std::llround(price / static_cast<double>(tick))) * tick;
 }
 
-std::int64_t random_size(Random& random, const Instrument& instrument) {
-  if (instrument.expiry == 0) {
+std::int64_t random_size(Random& random, Kind kind) {
+  if (kind == Kind::kShare || kind == Kind::kFund) {
     return random.chance(0.8) ? 100 * std::llround(1 + random.log_normal(3, 1.2)) : random.between(1, 999);
   }
-  if (instrument.kind == Kind::kBond) return 1000 * std::llround(1 + random.log_normal(50, 1.2));
+  if (kind == Kind::kBond) return 1000 * std::llround(1 + random.log_normal(50, 1.2));
   return std::llround(1 + random.log_normal(30, 1.3));
 }
 
@@ -66,15 +66,14 @@ void requote(Random& random, const Family& family, Instrument& instrument) {
   instrument.live[kAsk] = (ask / tick + 1) * tick;
 }
 
-void stamp(Random& random, const Family& family, Instrument& instrument, std::int64_t time) {
-  const Venue& venue = kVenues[family.venue];
+void stamp(Random& random, const Venue& venue, LiveValues& live, std::int64_t time) {
   const double seconds = static_cast<double>(time - kSessionOpen) / 1e9;
   // Venues are busiest at the open, and their pace wanders.
   const double paced_seconds = seconds + 2000 * std::log1p(seconds / 600) + 20 * std::sin(seconds / 47);
   const std::int64_t sequence = std::llround(paced_seconds * venue.messages_per_s);
-  instrument.live[kSequence] = std::max(instrument.live[kSequence] + 1, sequence);
-  instrument.live[kExchangeTime] = std::max(instrument.live[kExchangeTime] + 1, time);
-  instrument.live[kReceiveTime] = time + std::llround(venue.latency_ns + random.log_normal(40e3, 0.8));
+  live[kSequence] = std::max(live[kSequence] + 1, sequence);
+  live[kExchangeTime] = std::max(live[kExchangeTime] + 1, time);
+  live[kReceiveTime] = time + std::llround(venue.latency_ns + random.log_normal(40e3, 0.8));
 }
 
 }  // namespace kestrel::lab::generate

@@ -10,11 +10,11 @@ namespace kestrel::lab::generate {
 double fair_value(const Family& family, const Instrument& instrument, double spot);
 std::int64_t tick_size(const Family& family, const Instrument& instrument, double price);
 std::int64_t nearest_tick(const Family& family, const Instrument& instrument, double price);
-std::int64_t random_size(Random& random, const Instrument& instrument);
+std::int64_t random_size(Random& random, Kind kind);
 
 /// Sets the bid and the ask around the fair value.
 void requote(Random& random, const Family& family, Instrument& instrument);
 /// Sets both timestamps, and a sequence number that the venue might have reached by then.
-void stamp(Random& random, const Family& family, Instrument& instrument, std::int64_t time);
+void stamp(Random& random, const Venue& venue, LiveValues& live, std::int64_t time);
 
 }  // namespace kestrel::lab::generate

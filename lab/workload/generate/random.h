@@ -18,6 +18,7 @@ class Random {
   /// Each `stream` of a seed is independent of the others.
   Random(std::uint64_t seed, std::uint64_t stream) : engine_(seed * 0x9E3779B97F4A7C15U + stream) {}
 
+  std::mt19937_64& engine() { return engine_; }
   std::uint64_t bits() { return engine_(); }
   double unit() { return static_cast<double>(bits() >> 11U) * 0x1p-53; }
   bool chance(double probability) { return unit() < probability; }

@@ -1,5 +1,6 @@
 #include "lab/workload/generate/reads.h"
 
+#include <deque>
 #include <queue>
 #include <unordered_set>
 
@@ -105,17 +106,22 @@ class Portfolios {
 
 }  // namespace
 
-void write_reads(TextFile& out, const Scenario& scenario, const std::vector<Readable>& records,
+void write_reads(TextFile& out, const Scenario& scenario, std::span<const std::vector<Readable>> audiences,
                  ReadFields fields) {
   Random random(scenario.seed, 1);
   Random watch_random(scenario.seed, 6);
-  Portfolios portfolios(random, scenario, records, fields);
+  std::deque<Portfolios> by_audience;
+  for (const std::vector<Readable>& records : audiences)
+    by_audience.emplace_back(random, scenario, records, fields);
+  const auto portfolios_of = [&](std::size_t terminal) -> Portfolios& {
+    return by_audience[(2 * terminal + 1) * audiences.size() / 2 / scenario.terminals];
+  };
   std::vector<Portfolio> standing;
   std::priority_queue<DueRead, std::vector<DueRead>, std::greater<>> due;
   for (int terminal = 0; terminal < scenario.terminals; ++terminal) {
     const Choice choice =
         watch_random.chance(scenario.hot_watch_share) ? Choice::kHottest : Choice::kByInterest;
-    standing.push_back(portfolios.filled({choice, random.chance(kWholeWatchShare)}));
+    standing.push_back(portfolios_of(terminal).filled({choice, random.chance(kWholeWatchShare)}));
     due.push({static_cast<std::int64_t>(random.below(kWatchPeriodMs)), terminal, true});
     due.push({std::llround(random.exponential(kFirstReadGapMs)), terminal, false});
   }
@@ -124,6 +130,7 @@ void write_reads(TextFile& out, const Scenario& scenario, const std::vector<Read
     due.pop();
     const Portfolio first_read{random.chance(0.5) ? Choice::kUniform : Choice::kByInterest,
                                random.chance(0.5), random.chance(scenario.dependent_share)};
+    Portfolios& portfolios = portfolios_of(read.terminal);
     Portfolio& watchlist = standing[read.terminal];
     if (read.watch && watch_random.chance(scenario.watch_change_share))
       watchlist = portfolios.changed(watchlist);

@@ -59,6 +59,14 @@ const std::map<std::string, Scenario>& scenarios() {
         .weather = Weather::kMostlyBursts,
         .tail_seconds = 400}},
       {"sealed", {.dataset = Dataset::kSealed, .hot_watch_share = 0.5, .tail_seconds = 600}},
+      {"consolidated",
+       {.dataset = Dataset::kConsolidated,
+        .full_records = 20e6,
+        .bits_per_s = 400e6,
+        .updates_per_s = 1e6,
+        .surge = {3, 10},
+        .listings_per_s = 10,
+        .repriced_at_once = 50'000}},
   };
   return kScenarios;
 }

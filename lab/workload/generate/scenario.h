@@ -7,7 +7,7 @@
 
 namespace kestrel::lab::generate {
 
-enum class Dataset : std::uint8_t { kMarket, kHostile, kWide, kRegistry, kBrief, kSealed };
+enum class Dataset : std::uint8_t { kMarket, kHostile, kWide, kRegistry, kBrief, kSealed, kConsolidated };
 enum class Weather : std::uint8_t {
   kClear,
   kBurstyLoss,
@@ -33,15 +33,16 @@ struct Surge {
 /// Counts and rates are those of scale 1.
 struct Scenario {
   Dataset dataset = Dataset::kMarket;
+  double full_records = 2e6;
+  double bits_per_s = 40e6;
   double updates_per_s = 20'000;
   Surge surge;
   bool gusts = false;  ///< The rate keeps its mean, and is four times as high in a gust as between two.
   double listings_per_s = 1;  ///< As many keys are deleted.
   int listings_at_once = 1;
-  double repriced_at_once =
-      0;                       ///< Records in the atomic batch of whole chains that comes every other second.
-  double dependent_share = 0;  ///< Of first reads.
-  double hot_watch_share = 0;  ///< Of watchlists are drawn from the most popular records alone.
+  double repriced_at_once = 0;  ///< Records in the atomic batch of whole chains that comes every few seconds.
+  double dependent_share = 0;   ///< Of first reads.
+  double hot_watch_share = 0;   ///< Of watchlists are drawn from the most popular records alone.
   double watch_change_share = 0;  ///< Of a watchlist's repeats replace a tenth of its keys.
   Weather weather = Weather::kClear;
   double loss = 0.01;  ///< Of packets, apart from fades and a storm's bursts.
@@ -54,8 +55,9 @@ struct Scenario {
   int terminals = 1000;
   double scale = 1;
   std::uint64_t seed = 1;
+  bool updates_file = false;  ///< Updates that are a function of the seed are written out all the same.
 
-  [[nodiscard]] std::size_t records() const { return static_cast<std::size_t>(2'000'000 * scale); }
+  [[nodiscard]] std::size_t records() const { return static_cast<std::size_t>(full_records * scale); }
   /// Record updates a second, scaled, at a moment of the run.
   [[nodiscard]] double update_rate(std::int64_t at_ms) const;
 };

@@ -37,4 +37,11 @@ class TextFile {
   fmt::memory_buffer buffer_;
 };
 
+/// `fill` is given the TextFile.
+void write_text_file(const std::filesystem::path& path, const auto& fill) {
+  TextFile file(path);
+  fill(file);
+  file.finish();
+}
+
 }  // namespace kestrel::lab::generate

@@ -79,10 +79,10 @@ void add_trading(Random& random, const Family& family, Instrument& instrument) {
   };
   instrument.live[kHigh] = std::max(instrument.live[kLast], beyond_last(random.exponential(swing)));
   instrument.live[kLow] = std::min(instrument.live[kLast], beyond_last(-random.exponential(swing)));
-  instrument.live[kLastSize] = random_size(random, instrument);
+  instrument.live[kLastSize] = random_size(random, instrument.kind);
   const double trades = random.log_normal(20 * family.activity * instrument.activity, 0.7);
   instrument.live[kVolume] = instrument.live[kLastSize] +
-                             std::llround(trades * static_cast<double>(random_size(random, instrument)));
+                             std::llround(trades * static_cast<double>(random_size(random, instrument.kind)));
 }
 
 void open_books(Random& random, const Family& family, std::span<Instrument> members) {
@@ -96,12 +96,12 @@ void open_books(Random& random, const Family& family, std::span<Instrument> memb
       member.open_interest = std::llround(random.log_normal(300 * member.activity, 1.2));
     }
     requote(random, family, member);
-    member.live[kBidSize] = random_size(random, member);
-    member.live[kAskSize] = random_size(random, member);
+    member.live[kBidSize] = random_size(random, member.kind);
+    member.live[kAskSize] = random_size(random, member.kind);
     member.live[kLast] = member.live[kHigh] = member.live[kLow] = member.live[kLastSize] = -1;
     if (random.chance(member.expiry == 0 ? 0.98 : 0.75)) add_trading(random, family, member);
     const double age = std::fmod(random.exponential(600e9 / (family.activity * member.activity)), kSession);
-    stamp(random, family, member, kRunStart - 100'000'000 - std::llround(age * 0.999));
+    stamp(random, kVenues[family.venue], member.live, kRunStart - 100'000'000 - std::llround(age * 0.999));
   }
 }
 
@@ -144,6 +144,12 @@ Universe make_universe(Random& random, std::size_t records) {
     universe.families.push_back(std::move(family));
   }
   return universe;
+}
+
+double draw_interest(Random& random, const Family& family, const Instrument& instrument) {
+  const double following =
+      std::sqrt(family.activity * instrument.activity) * (instrument.expiry == 0 ? 8 : 1);
+  return random.log_normal(following, 1.6);
 }
 
 }  // namespace kestrel::lab::generate

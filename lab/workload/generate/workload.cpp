@@ -1,6 +1,7 @@
 #include "lab/workload/generate/workload.h"
 
 #include "lab/workload/generate/brief.h"
+#include "lab/workload/generate/consolidated.h"
 #include "lab/workload/generate/hostile.h"
 #include "lab/workload/generate/link.h"
 #include "lab/workload/generate/market.h"
@@ -38,17 +39,15 @@ const std::filesystem::path& made(const std::filesystem::path& folder) {
 
 WorkloadWriter::WorkloadWriter(const Scenario& scenario, const std::filesystem::path& folder)
     : scenario_(scenario), source_(source_of(scenario)), updates_(made(folder) / "updates.jsonl") {
-  const auto write = [&](const char* name, const auto& fill) {
-    TextFile file(folder / name);
-    fill(file);
-    file.finish();
-  };
   std::vector<Readable> records;
-  write("schema.json", [&](TextFile& out) { source_->write_schema(out); });
-  write("link.json", [&](TextFile& out) { write_link(out, scenario); });
-  write("records.csv", [&](TextFile& out) { records = source_->write_records(out); });
-  write("popularity.csv", [&](TextFile& out) { write_popularity(out, scenario, records); });
-  write("reads.jsonl", [&](TextFile& out) { write_reads(out, scenario, records, source_->read_fields()); });
+  write_text_file(folder / "schema.json", [&](TextFile& out) { source_->write_schema(out); });
+  write_text_file(folder / "link.json", [&](TextFile& out) { write_link(out, scenario); });
+  write_text_file(folder / "records.csv", [&](TextFile& out) { records = source_->write_records(out); });
+  write_text_file(folder / "popularity.csv",
+                  [&](TextFile& out) { write_popularity(out, scenario, records); });
+  write_text_file(folder / "reads.jsonl", [&](TextFile& out) {
+    write_reads(out, scenario, {&records, 1}, source_->read_fields());
+  });
 }
 
 void WorkloadWriter::write_updates_until(std::chrono::milliseconds end) {
@@ -64,6 +63,7 @@ void WorkloadWriter::write_updates_until(std::chrono::milliseconds end) {
 }
 
 void write_workload(const Scenario& scenario, const std::filesystem::path& folder) {
+  if (scenario.dataset == Dataset::kConsolidated) return write_consolidated(scenario, made(folder));
   WorkloadWriter(scenario, folder)
       .write_updates_until(std::chrono::seconds(scenario.seconds + scenario.tail_seconds));
 }

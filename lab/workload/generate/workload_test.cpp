@@ -11,20 +11,24 @@
 #include <sstream>
 #include <utility>
 
+#include "lab/parallel.h"
 #include "lab/workload/digest.h"
+#include "lab/workload/generate/consolidated.h"
 #include "lab/workload/generate/fades.h"
 
 namespace kestrel::lab::generate {
 namespace {
 
 using nlohmann::json;
+using namespace std::chrono_literals;
 
 class Workload : public testing::Test {
  protected:
   void TearDown() override { std::filesystem::remove_all(folder_); }
 
-  void write(const std::string& name, int seconds) {
+  void write(const std::string& name, int seconds, bool updates_file = false) {
     Scenario scenario = scenarios().at(name);
+    scenario.updates_file = updates_file;
     scenario.scale = 0.02;
     scenario.seconds = seconds;
     scenario.tail_seconds = 5;
@@ -52,6 +56,8 @@ class Workload : public testing::Test {
     }
     return {cells.begin() + 1, cells.end()};
   }
+
+  [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
 
  private:
   std::filesystem::path folder_ = testing::TempDir() + "workload-" + std::to_string(getpid());
@@ -123,6 +129,91 @@ TEST_F(Workload, TheWorkloadsThatHaveTargetsAreFrozen) {
       digest = workload::combine(workload::digest_text(contents(file)), digest);
     EXPECT_EQ(fmt::format("{:016x}", digest), expected) << name;
   }
+}
+
+workload::Digest digest_of(const workload::UpdateBatch& batch) {
+  workload::Digest digest = batch.at.count();
+  const auto add = [&digest](std::string_view text) {
+    digest = workload::combine(workload::digest_text(text), digest);
+  };
+  for (const workload::UpdateBatch::Set& set : batch.sets) {
+    add(set.key);
+    for (const auto& [name, value] : set.fields) {
+      add(name);
+      add(value);
+    }
+  }
+  std::ranges::for_each(batch.deletions, add);
+  return digest;
+}
+
+/// The last line is read first, and on any thread.
+workload::Digest digest_of(const workload::Updates& updates) {
+  std::atomic<workload::Digest> sum = 0;
+  for_each_number(updates.lines().size(), [&](std::size_t number) {
+    workload::UpdateBuffer buffer;
+    const std::size_t line = updates.lines().size() - 1 - number;
+    sum += workload::combine(digest_of(updates.read(line, buffer)), line);
+  });
+  return sum;
+}
+
+// It is one test, because each making of the market takes seconds.
+TEST_F(Workload, ConsolidatedIsFrozenAndHasTheShapeOfItsTarget) {
+  write("consolidated", 87);
+  const auto updates = open_updates(folder());
+  workload::Digest digest = digest_of(*updates);
+  for (const char* file :
+       {"schema.json", "records.csv", "reads.jsonl", "popularity.csv", "link.json", "channels.json"})
+    digest = workload::combine(workload::digest_text(contents(file)), digest);
+  EXPECT_EQ(fmt::format("{:016x}", digest), "cc1989afbe1f8e8a");
+
+  const std::vector<std::string> keys = column(0);
+  EXPECT_EQ(keys.size(), 400'000U);
+  EXPECT_EQ(std::ranges::adjacent_find(keys, std::greater_equal()), keys.end());
+  std::map<std::string, std::size_t> sizes;
+  for (const std::string& key : keys) ++sizes[key.substr(0, 1)];
+  EXPECT_EQ(sizes.size(), 16U);
+  const json groups = json::parse(contents("channels.json"))["terminals"];
+  for (std::size_t group = 0; group < 5; ++group) {
+    std::size_t heard = 0;
+    for (const json& channel : groups[group]["channels"]) heard += sizes.at(channel);
+    EXPECT_LE(heard, group < 4 ? 80'000U : 400'000U);
+    EXPECT_EQ(groups[group]["cache_bytes"], group < 4 ? 1'280'000 : 12'800'000);
+  }
+  for (const std::string& line : lines("reads.jsonl")) {
+    const json read = json::parse(line);
+    std::set<json> spanned;
+    for (const json& key : read["symbols"]) spanned.insert(key.get<std::string>().substr(0, 1));
+    const auto heard = groups[read["terminal"].get<std::size_t>() / 2]["channels"].get<std::set<json>>();
+    ASSERT_TRUE(spanned.size() > 1 && std::ranges::includes(heard, spanned)) << line;
+  }
+
+  for (const auto& [from, busy, rate] :
+       {std::tuple(0s, 'D', 20'000), {50s, 'K', 20'000}, {85s, 'H', 60'000}}) {
+    double all = 0;
+    double in_busy = 0;
+    std::size_t largest = 0;
+    workload::UpdateBuffer buffer;
+    for (std::size_t line = 0; line < updates->lines().size(); ++line) {
+      if (updates->lines()[line].at < from || updates->lines()[line].at >= from + 5s) continue;
+      const workload::UpdateBatch& batch = updates->read(line, buffer);
+      ASSERT_EQ(batch.records(), updates->lines()[line].records);
+      all += static_cast<double>(batch.records());
+      for (const workload::UpdateBatch::Set& set : batch.sets) in_busy += set.key.starts_with(busy) ? 1 : 0;
+      largest = std::max(largest, batch.records());
+    }
+    EXPECT_NEAR(all / 5, rate, 200);
+    EXPECT_GT(in_busy / all, 0.5);
+    EXPECT_GE(largest, 1000U);
+  }
+}
+
+TEST_F(Workload, ConsolidatedHasTheSameUpdatesInAFile) {
+  write("consolidated", 1, true);
+  const workload::Digest written = digest_of(*open_updates(folder()));
+  ASSERT_TRUE(std::filesystem::remove(folder() / "updates.jsonl"));
+  EXPECT_EQ(digest_of(*open_updates(folder())), written);
 }
 
 TEST_F(Workload, BriefRecordsCompressToAboutHalfAndAnUpdateRewritesAQuarter) {
