@@ -1,5 +1,7 @@
 # Revoking a publisher
 
+Superseded by [publishers live in the log](publishers-in-the-log.md).
+
 **The problem.** Removing a publisher and sending SIGHUP logged success and changed nothing. Rereading the file
 mends that on one server. It does not mend a server that was down meanwhile, or a restore onto old bundles, and the
 removed publisher's prices went on passing as live.

@@ -91,7 +91,7 @@ std::vector<settings::PublisherConfig> HostileInput::publishers() {
   for (std::size_t number = 0; number < all.size(); ++number) {
     all[number] = {.name = fmt::format("{:p>{}}", number, name_bytes),
                    .credential = noise(32),
-                   .key_prefixes = {noise(dice_.count(1, kMaxKeyBytes))},
+                   .rights = {.key_prefixes = {noise(dice_.count(1, kMaxKeyBytes))}},
                    .silence_deadline = deadline};
   }
   return all;

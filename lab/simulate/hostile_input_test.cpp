@@ -21,16 +21,17 @@ class HostileFeed : public testing::TestWithParam<int> {
   explicit HostileFeed(bool wide = false)
       : input(wide ? HostileInput(dice.fork()).widened() : HostileInput(dice.fork())) {
     for (ServerDisk& disk : exchange.cluster().disks) {
-      disk.config.publishers = publishers;
-      disk.config.publishers.push_back({.name = "writer", .credential = "the writer's"});
+      disk.config.publishers.sections = publishers;
+      disk.config.publishers.sections.push_back(writer);
     }
+    exchange.publishing().log_in(signed_by(writer));
   }
 
-  /// A feed that has publishers takes no anonymous batch.
-  Batch from_writer(Batch batch) {
-    batch.credential =
-        sequencer::fingerprint_of(exchange.cluster().disks.front().config.feed, "the writer's");
-    return batch;
+  static Batch signed_by(const settings::PublisherConfig& publisher) {
+    return {.publisher = publisher.name,
+            .credential = publishers::fingerprint_of(publishers::hash_of(kFeed, publisher.credential)),
+            .rights = publishers::digest_of(publisher.rights),
+            .publisher_id = first_id_of(publisher.name)};
   }
 
   /// Gives whether `done` came true within the span.
@@ -41,8 +42,10 @@ class HostileFeed : public testing::TestWithParam<int> {
       desk.advance(now);
       if (!publishers.empty() && dice.chance(liveliness)) {
         SimulatedServer& server = *exchange.cluster().servers.front();
-        server.parts().publishers.heard_from(publishers[dice.below(publishers.size())].name,
-                                             server.clock(now));
+        Batch ping = signed_by(publishers[dice.below(publishers.size())]);
+        ping.alive = true;
+        server.parts().submit(
+            UINT64_MAX - ++pings, std::move(ping), [](const resp::Receipt&) {}, server.clock(now));
       }
     }
     return done();
@@ -62,13 +65,15 @@ class HostileFeed : public testing::TestWithParam<int> {
   Dice dice{static_cast<std::uint64_t>(GetParam()), 0};
   HostileInput input;
   const std::vector<settings::PublisherConfig> publishers = input.publishers();
+  const settings::PublisherConfig writer{.name = "writer", .credential = "the writer's"};
+  std::uint64_t pings = 0;
   const double liveliness = dice.maybe(0.001, 1);
   std::function<Batch()> next_batch = [] { return Batch(); };
   Exchange exchange{dice.fork(),
                     input.air(),
                     input.first_schema(),
                     input.records(),
-                    [this](const Chronicle& /*chronicle*/) { return from_writer(next_batch()); },
+                    [this](const Chronicle& /*chronicle*/) { return next_batch(); },
                     {.servers = dice.pick<std::size_t>({1, 3, 3})},
                     /*connections=*/4};
   SimulatedTerminal desk{dice.fork(), exchange.truth(), desk_settings(64'000'000, {}), {}, {}};
@@ -174,8 +179,7 @@ TEST_P(WideHostileFeed, BearsRepeatsScansAndSlowDisks) {
     scan.note(batch);
     if (dice.chance(0.4)) {
       exchange.publishing().rewind();
-      for (std::size_t left = dice.count(1, 8); left > 0; --left)
-        exchange.publishing().publish(from_writer(batch), now);
+      for (std::size_t left = dice.count(1, 8); left > 0; --left) exchange.publishing().publish(batch, now);
     }
     return batch;
   };
@@ -208,7 +212,7 @@ TEST(SilentCrowd, LeavesASlowLinkFreeAndIsNamedInAnswers) {
   while (names.size() < 300) {
     const std::string& name = names.emplace_back(fmt::format("market-maker-{:04}", names.size()));
     for (ServerDisk& disk : exchange.cluster().disks)
-      disk.config.publishers.push_back({name, name, {name}, {}, 1s});
+      disk.config.publishers.sections.push_back({name, name, {{name}}, 1s});
   }
   SimulatedTerminal desk(dice.fork(), exchange.truth(), desk_settings(1'000'000, {}), {}, {});
   const core::ReadId read = desk.open({.keys = {"A"}});

@@ -7,6 +7,8 @@ using Status = resp::Receipt::Status;
 
 /// No simulated record has a key that starts with this.
 constexpr char kMarkPrefix = '~';
+/// No try has this mark.
+constexpr std::uint64_t kPing = 0;
 /// Then its publisher starts again, whatever it has in flight.
 constexpr std::uint64_t kBatchesOfRun = 100;
 
@@ -39,6 +41,10 @@ Publishing::Mark Publishing::send(std::size_t index, Batch batch, Time now) {
   const Mark mark = ++marks_;
   tries_[mark] = {index, connection.server, connection.stream, batch.sequence, batch.commands};
   batch.commands.push_back({Command::Kind::kDelete, fmt::format("{}{}", kMarkPrefix, mark)});
+  batch.publisher = identity_.publisher;
+  batch.publisher_id = identity_.publisher_id;
+  batch.credential = identity_.credential;
+  batch.rights = identity_.rights;
   unanswered_.insert(mark);
   SimulatedServer& server = *cluster_.servers[connection.server];
   batch.received = batch.open_until = server.clock(now);
@@ -68,9 +74,11 @@ void Publishing::step(Time now, Duration length) {
 }
 
 void Publishing::forwarded(const sequencer::ForwardRequest& request) {
-  for (const sequencer::Submission& submission : request.submissions)
+  for (const sequencer::Submission& submission : request.submissions) {
+    const Batch& batch = *submission.batch;
     tickets_[{submission.origin, submission.ticket}] =
-        std::stoull(submission.batch->commands.back().key.substr(1));
+        batch.alive ? kPing : std::stoull(batch.commands.back().key.substr(1));
+  }
 }
 
 Batch Publishing::committed(const sequencer::Entry& entry) {
@@ -83,6 +91,7 @@ Batch Publishing::committed(const sequencer::Entry& entry) {
   }
   Batch all;
   for (const auto& [position, mark] : taken) {
+    if (mark == kPing) continue;
     Try& attempt = tries_.at(mark);
     require(!attempt.place, "P1: batch {} has committed twice", mark);
     require(!attempt.refused, "P1: batch {} has committed after it was refused", mark);

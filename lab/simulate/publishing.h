@@ -17,6 +17,8 @@ class Publishing {
   /// Every other connection numbers its batches, starting with the second.
   Publishing(Dice dice, ServerCluster& cluster, std::size_t connections, Lacking lacking);
 
+  /// Every batch is from the publisher of this one from now on.
+  void log_in(Batch identity) { identity_ = std::move(identity); }
   /// Sends it on any connection.
   void publish(Batch batch, Time now);
   /// Each connection that numbers its batches goes back, and sends acknowledged numbers again.
@@ -72,6 +74,7 @@ class Publishing {
   Dice dice_;
   ServerCluster& cluster_;
   Lacking lacking_;
+  Batch identity_;
   std::vector<Connection> connections_;
   std::uint64_t streams_ = 0;
   Mark marks_ = 0;

@@ -20,10 +20,10 @@ from audit.record import Recorder, Trouble
 FIRST_GROUP_ID = 61000
 OWN_PORTS = ["status_port", "peer_port", "etcd_peer_port", "supervisor_port"]
 PUBLISHER_SETTINGS = {
-    "audit": "",
+    "audit": "occasional = true\n",
     SLEEPER: f"silence_deadline_ms = {round(SILENCE_DEADLINE_S * 1000)}\n",
-    LIMITED: 'key_prefixes = ["L~"]\nfields = ["bid"]\n',
-    LEAVER: "",
+    LIMITED: 'key_prefixes = ["L~"]\nfields = ["bid"]\noccasional = true\n',
+    LEAVER: "occasional = true\n",
 }
 
 
@@ -119,7 +119,7 @@ class Servers:
         return self.bundle(server) / "data"
 
     def command(self, verb: str, *options: object, on: int = 0) -> "subprocess.CompletedProcess[str]":
-        words = [self._plan.kestrel, verb, "--config", self.settings(on), *options]
+        words = [self._plan.kestrel, verb, *options, "--config", self.settings(on)]
         command = [*self._plan.with_clock(f"s{on}"), *map(str, words)]
         return subprocess.run(command, capture_output=True, text=True)
 

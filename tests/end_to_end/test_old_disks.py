@@ -6,9 +6,9 @@ import shutil
 import pytest
 
 from harness import kestrel, wait_until
+from publisher_rig import TWO_PUBLISHERS, admits, publisher
 from server_rig import Publisher, checkpoint_every_second
 from terminal_daemon import Daemon
-from test_publisher_access import TWO_PUBLISHERS, admits, remove
 
 
 def copy(source, target):
@@ -193,7 +193,7 @@ def test_a_copy_of_a_whole_server_revives_no_credential(make_feed, tmp_path, ver
     checkpoint_now(server, tmp_path)
     feed.kill()
     copy(server.bundle, tmp_path / "whole")
-    remove(feed.start().servers, "gone")
+    publisher(feed.start(), "remove", "gone")
     wait_until(lambda: server.status()["silent_publishers"] == ["gone"], "the revocation")
     feed.kill()
     copy(tmp_path / "whole", server.bundle)

@@ -7,8 +7,8 @@ import pytest
 import redis
 
 from harness import DEADLINE_S, wait_until
-from server_rig import edit_settings, standbys
-from test_publisher_access import client, credential, reload, remove
+from publisher_rig import client, credential, publisher
+from server_rig import standbys
 
 
 def refusal(writer, *command):
@@ -24,34 +24,21 @@ def test_narrower_rights_bind_a_server_that_missed_them(make_feed):
     missed = standbys(feed)[0]
     writer = client(feed, missed, "vendor")
     assert writer.hset("new", "ask", 1) == 1
-    for server in feed.servers:
-        if server is not missed:
-            edit_settings(server, r'^name = "vendor"', 'name = "vendor"\nfields = ["bid"]')
-            reload(server)
-    wait_until(
-        lambda: "may not change the field" in refusal(writer, "HSET", "new", "ask", 1), "the new rights"
-    )
-    assert "may not delete" in refusal(writer, "DEL", "new")
+    missed.process.send_signal(signal.SIGSTOP)
+    try:
+        publisher(feed, "set", "vendor", "--fields", "bid")
+    finally:
+        missed.process.send_signal(signal.SIGCONT)
+    assert refusal(writer, "HSET", "new", "ask", 2)
+    wait_until(lambda: "may not delete" in refusal(writer, "DEL", "new"), "the new rights")
     assert writer.hset("new", "bid", 1) == 1
-
-
-def test_a_feed_that_has_lost_its_last_publisher_is_still_closed_after_a_restart(make_feed):
-    feed = make_feed("--publisher", "gone")
-    server = feed.servers[0]
-    client(feed, server, "gone").hset("K0001", "bid", 1)
-    remove(feed.servers, "gone")
-    server.stop()
-    feed.start()
-    with pytest.raises(redis.AuthenticationError):
-        server.redis().hset("K0001", "bid", 2)
 
 
 @pytest.mark.parametrize("waiting", ["PING ALIVE", "HSET K0001 bid 1"])
 def test_what_waited_at_a_paused_server_neither_commits_nor_revives_its_publisher(make_feed, waiting):
-    feed = make_feed("--publisher", "quotes", "--publisher", "desk", servers=3, start=False)
-    for server in feed.servers:
-        edit_settings(server, r'^name = "quotes"', 'name = "quotes"\nsilence_deadline_ms = 2000')
-    feed.start()
+    feed = make_feed("--publisher", "quotes", "--publisher", "desk", servers=3)
+    publisher(feed, "set", "quotes", "--silence-deadline-ms", 2000)
+    publisher(feed, "set", "desk", "--occasional")
     paused, other = standbys(feed)
     desk = client(feed, other, "desk")
 

@@ -4,7 +4,6 @@ import json
 import os
 import re
 import signal
-import tomllib
 import urllib.error
 import urllib.request
 
@@ -12,6 +11,7 @@ import pytest
 import redis
 
 from harness import ROOT, kestrel, wait_until
+from publisher_rig import credential, publisher
 from server_rig import Publisher, Uplink, edit_settings, standbys
 
 
@@ -149,15 +149,12 @@ def test_a_batch_too_large_for_the_link_is_rejected_with_the_limit(make_feed):
 
 
 def test_a_silent_publisher_shows_in_answers_until_it_speaks_to_any_server(make_feed):
-    feed = make_feed("--publisher", "pricer", servers=3, start=False)
-    for server in feed.servers:
-        edit_settings(server, r'^name = "pricer"', 'name = "pricer"\nsilence_deadline_ms = 1000')
-    feed.start()
+    feed = make_feed("--publisher", "pricer", servers=3)
+    publisher(feed, "set", "pricer", "--silence-deadline-ms", 1000)
     wait_until(lambda: feed.broadcaster().status()["silent_publishers"] == ["pricer"])
     assert read_from_air(feed, "K0001")["silent_publishers"] == ["pricer"]
 
-    credential = tomllib.loads(feed.servers[0].config.read_text())["publishers"][0]["credential"]
-    client = standbys(feed)[0].redis(username="pricer", password=credential)
+    client = standbys(feed)[0].redis(username="pricer", password=credential(feed, "pricer"))
 
     def is_heard():
         client.execute_command("PING", "ALIVE")

@@ -37,7 +37,8 @@ EXTREMES = {
 
 @pytest.mark.parametrize("line", [r"^format = .*", r"^\[\[servers\]\]", r"^\[air\]", r"^\[\[publishers\]\]"])
 def test_the_manual_names_every_setting(make_feed, line):
-    (server,) = make_feed("--publisher", "desk", start=False).servers
+    (server,) = make_feed(start=False).servers
+    server.config.write_text(server.config.read_text() + "[[publishers]]\n")
     edit_settings(server, line, r"\g<0>\nunheard_of = 1")
     refusal = kestrel("serve", server.config, check=False).stderr
     names = refusal.strip().partition("The settings here are: ")[2].split(", ")

@@ -3,31 +3,35 @@
 import contextlib
 import itertools
 import time
-import tomllib
 
 import pytest
 import redis
 
 from harness import kestrel as command, wait_until
-from server_rig import answered, edit_settings, open_run, send_batch, standbys
+from publisher_rig import client as log_in, publisher, silent_on_air
+from server_rig import answered, open_run, send_batch, standbys
 
 RIGHTS = {
-    "keys": 'key_prefixes = ["K01"]',
-    "fields": 'fields = ["volume"]',
-    "both": 'key_prefixes = ["K02", "X"]\nfields = ["bid"]',
+    "keys": ["--key-prefixes", "K01"],
+    "fields": ["--fields", "volume"],
+    "both": ["--key-prefixes", "K02,X", "--fields", "bid"],
 }
+
+
+def feed_with_a_deadline(make_feed, servers, deadline_ms=1000):
+    """Gives the feed, and a client of its publisher at each server."""
+    feed = make_feed("--publisher", "quotes", servers=servers)
+    publisher(feed, "set", "quotes", "--silence-deadline-ms", deadline_ms)
+    return feed, [log_in(feed, server, "quotes") for server in feed.servers]
 
 
 @pytest.fixture(scope="module")
 def terminal(make_module_feed, tmp_path_factory):
     import kestrel
 
-    feed = make_module_feed("--publisher", ",".join(RIGHTS), start=False)
+    feed = make_module_feed()
     for name, rights in RIGHTS.items():
-        edit_settings(
-            feed.servers[0], f'^name = "{name}"', f'name = "{name}"\nsilence_deadline_ms = 100\n{rights}'
-        )
-    feed.start()
+        publisher(feed, "add", name, "--silence-deadline-ms", 100, *rights)
     wait_until(lambda: len(feed.servers[0].status()["silent_publishers"]) == len(RIGHTS))
     with kestrel.Terminal(feed.terminal_config, state_folder=tmp_path_factory.mktemp("state")) as opened:
         yield opened
@@ -61,11 +65,8 @@ def test_a_transaction_names_those_of_all_its_reads(terminal):
 
 
 def test_a_stuck_publisher_that_still_pings_is_named(make_feed):
-    feed = make_feed("--publisher", "quotes", start=False)
+    feed, (client,) = feed_with_a_deadline(make_feed, 1, 2000)
     server = feed.servers[0]
-    edit_settings(server, '^name = "quotes"', 'name = "quotes"\nsilence_deadline_ms = 2000')
-    (publisher,) = tomllib.loads(server.config.read_text())["publishers"]
-    client = feed.start().redis(username="quotes", password=publisher["credential"])
     client.hset("K0001", "bid", "2.00")
     # On this link, 30 versions take 3 s or more.
     overdue, named = wait_until(server.status)["version"] + 30, []
@@ -85,13 +86,9 @@ REFUSED_FOR_GOOD = {
 
 
 def test_a_publisher_whose_writes_are_all_refused_for_good_is_named_until_one_commits(make_feed):
-    feed = make_feed("--publisher", "quotes", servers=3, start=False)
-    for server in feed.servers:
-        edit_settings(server, '^name = "quotes"', 'name = "quotes"\nsilence_deadline_ms = 2000')
-    (publisher,) = tomllib.loads(feed.servers[0].config.read_text())["publishers"]
-    broadcaster = feed.start().broadcaster()
-    for server in (broadcaster, standbys(feed)[0]):
-        client = server.redis(username="quotes", password=publisher["credential"])
+    feed, _ = feed_with_a_deadline(make_feed, 3, 2000)
+    for server in (feed.broadcaster(), standbys(feed)[0]):
+        client = log_in(feed, server, "quotes")
         run = open_run(client)
         answered(lambda: send_batch(client, run, 1, "K0001", 1))
         for why, batch in REFUSED_FOR_GOOD.items():
@@ -106,10 +103,8 @@ def test_a_publisher_whose_writes_are_all_refused_for_good_is_named_until_one_co
 
 
 def test_a_load_is_a_sign_of_life_though_it_changes_nothing_but_not_if_it_is_refused(make_feed, tmp_path):
-    feed = make_feed("--publisher", "quotes", start=False)
+    feed, _ = feed_with_a_deadline(make_feed, 1, 2000)
     (server,) = feed.servers
-    edit_settings(server, '^name = "quotes"', 'name = "quotes"\nsilence_deadline_ms = 2000')
-    feed.start()
     file = tmp_path / "roll.csv"
 
     def silent_after_roll(keys):
@@ -124,13 +119,28 @@ def test_a_load_is_a_sign_of_life_though_it_changes_nothing_but_not_if_it_is_ref
     wait_until(lambda: not silent_after_roll(40), "a sign of life")
 
 
-def feed_with_a_deadline(make_feed, servers):
-    """Gives the feed, and a client of its publisher at each server."""
-    feed = make_feed("--publisher", "quotes", servers=servers, start=False)
-    for server in feed.servers:
-        edit_settings(server, '^name = "quotes"', 'name = "quotes"\nsilence_deadline_ms = 1000')
-    password = (feed.folder / "quotes.credential").read_text().strip()
-    return feed.start(), [server.redis(username="quotes", password=password) for server in feed.servers]
+def test_a_closed_session_raises_no_alarm_until_it_should_have_reopened(make_feed):
+    feed, clients = feed_with_a_deadline(make_feed, servers=3)
+    reopens = time.time() + 6
+    assert clients[0].execute_command("KESTREL.SESSION", "CLOSED", int(reopens * 1e9)) == "OK"
+    command("handover", "--config", feed.servers[0].config)
+    wait_until(lambda: feed.servers[1].status()["silent_publishers"], "its name")
+    assert time.time() > reopens
+    assert silent_on_air(feed) == ["quotes"]
+    with pytest.raises(redis.ResponseError, match="within 31 days"):
+        clients[1].execute_command("KESTREL.SESSION", "CLOSED", "2200-01-01T09:00:00Z")
+
+
+def test_by_default_a_dead_publisher_is_named_but_not_one_that_only_loads(make_feed, tmp_path):
+    feed = make_feed("--publisher", "files,quotes")
+    (server,) = feed.servers
+    (tmp_path / "prices.csv").write_text("symbol,volume\nK0001,7\n")
+    command("load", tmp_path / "prices.csv", "--config", server.config, "--publisher", "files")
+    written = time.time()
+    log_in(feed, server, "quotes").hset("K0001", "bid", 1)
+    time.sleep(25)
+    assert wait_until(lambda: server.status()["silent_publishers"], "a name") == ["quotes"]
+    assert time.time() > written + 29
 
 
 def test_refused_writes_that_take_the_servers_in_turn_are_no_sign_of_life(make_feed):

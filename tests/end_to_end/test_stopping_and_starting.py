@@ -3,12 +3,12 @@
 import contextlib
 import socket
 import time
-import tomllib
 
 import pytest
 
 from harness import DEADLINE_S, kestrel, wait_until
-from server_rig import Uplink, edit_settings, standbys
+from publisher_rig import credential, publisher
+from server_rig import Uplink, standbys
 from test_server_machine_faults import with_wall_clock
 
 
@@ -42,12 +42,10 @@ def test_a_start_with_a_clock_centuries_ahead_leaves_a_log_that_opens(make_feed,
 
 @pytest.mark.parametrize("all_restart", [False, True])
 def test_a_restarted_server_gives_a_quiet_publisher_no_new_deadline(make_feed, all_restart):
-    feed, deadline_s = make_feed("--publisher", "desk", servers=3, start=False), 12
-    for server in feed.servers:
-        edit_settings(server, '^name = "desk"', f'name = "desk"\nsilence_deadline_ms = {deadline_s * 1000}')
-    server = feed.start().broadcaster()
-    credential = tomllib.loads(server.config.read_text())["publishers"][0]["credential"]
-    server.redis(username="desk", password=credential).hset("K0001", "volume", 1)
+    feed, deadline_s = make_feed("--publisher", "desk", servers=3), 12
+    publisher(feed, "set", "desk", "--silence-deadline-ms", deadline_s * 1000)
+    server = feed.broadcaster()
+    server.redis(username="desk", password=credential(feed, "desk")).hset("K0001", "volume", 1)
     written = time.monotonic()
     time.sleep(deadline_s / 2)
     assert server.stop() == 0

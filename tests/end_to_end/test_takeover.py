@@ -4,13 +4,13 @@ import os
 import signal
 import subprocess
 import time
-import tomllib
 
 import pytest
 import redis
 
 from harness import DEADLINE_S, KESTREL, kestrel, wait_until
-from server_rig import UPLINK_HOST, Publisher, Uplink, edit_settings, etcd_of, standbys, wait_for_successor
+from publisher_rig import credential, publisher as change_publisher
+from server_rig import UPLINK_HOST, Publisher, Uplink, etcd_of, standbys, wait_for_successor
 
 RATE = 2_000_000
 
@@ -81,16 +81,13 @@ def test_a_killed_broadcaster_is_replaced_and_its_publishers_retry_elsewhere(clu
 
 
 def test_a_successor_knows_that_a_publisher_wrote_just_before_the_takeover(make_feed):
-    """Each publisher writes once, so that the last few commit after the broadcaster's last heartbeat."""
+    """Each publisher writes once, so that the last few commit just before the broadcaster dies."""
     names = [f"p{number}" for number in range(20)]
     options = (word for name in names for word in ("--publisher", name))
-    # At this rate versions come four times as often as heartbeats.
-    feed = make_feed(*options, servers=3, rate=40_000_000, start=False)
-    for server in feed.servers:
-        for name in names:
-            edit_settings(server, f'^name = "{name}"', f'name = "{name}"\nsilence_deadline_ms = 6000')
-    publishers = tomllib.loads(feed.servers[0].config.read_text())["publishers"]
-    logins = [{"username": each["name"], "password": each["credential"]} for each in publishers]
+    feed = make_feed(*options, servers=3, rate=40_000_000)
+    for name in names:
+        change_publisher(feed, "set", name, "--silence-deadline-ms", 6000)
+    logins = [{"username": name, "password": credential(feed, name)} for name in names]
     judged = 0
     for turn in range(20):
         old = feed.start().broadcaster()

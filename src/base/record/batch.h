@@ -59,6 +59,7 @@ struct Batch {
   BatchDigest digest = 0;          ///< Tells a retry from another batch under the same number.
   BatchDigest digest_before = 0;   ///< That of the number before, if its connection sent that just before it.
   bool counts_from_start = false;  ///< Its connection has just sent every number from 1 up to it.
+  bool alive = false;              ///< It is PING ALIVE, and has no commands.
   // By the local clock of the server that took the batch.
   Instant received;       ///< When it reached that machine, so it was sent no later.
   Instant open_until;     ///< Its publisher had certainly not closed its connection by then.
@@ -69,6 +70,7 @@ struct Batch {
   std::uint64_t rights = 0;      ///< A digest of the rights that it was checked against.
   std::string utc_offset;        ///< The feed's remembered one, if a time in ISO 8601 was read with it.
   PublisherId publisher_id = kAnonymous;  ///< Whose runs it may name.
+  std::optional<FeedTime> reopens;        ///< From KESTREL.SESSION. One that is past opens the session.
 };
 
 }  // namespace record

@@ -4,7 +4,6 @@
 
 #include "base/record/assert.h"
 #include "server/etcd_log/replicated_log.h"
-#include "server/resp/writer.h"
 
 namespace kestrel::engine {
 namespace {
@@ -13,8 +12,6 @@ namespace {
 constexpr std::size_t kHeavyWeight = std::size_t{512} << 10U;
 constexpr Duration kHeavyProposalWait = std::chrono::milliseconds(40);
 constexpr std::size_t kLeastBytesFreedApart = std::size_t{16} << 10U;
-/// How often the log restates when each publisher was last heard.
-constexpr Version kVersionsForReminder = 8;
 /// No other version commits while the log takes in the pieces of one entry.
 constexpr Duration kLongestAppend = std::chrono::seconds(4);
 
@@ -41,10 +38,9 @@ std::vector<sequencer::ServerClock> clocks_in_touch(std::span<const peers::Heart
 
 }  // namespace
 
-LeaderSession::LeaderSession(SharedParts& node, etcd_log::LogHead log, Epoch epoch,
-                             sequencer::FeedClock& clock, sequencer::LoggedWrites earlier)
+LeaderSession::LeaderSession(SharedParts& node, Epoch epoch, sequencer::FeedClock& clock,
+                             sequencer::LoggedWrites earlier)
     : node_(node),
-      log_(std::move(log)),
       epoch_(epoch),
       clock_(clock),
       sequencer_(node.for_each, std::move(earlier)),
@@ -73,7 +69,11 @@ void LeaderSession::begin(const failover::Append& order, std::span<const peers::
   const sequencer::FeedClock::Review& timing = draft.timing = clock_.review(
       clocks_in_touch(heartbeats, now), state_machine.controls().clocks, state_machine.time_floor(), now);
   refusing_ = timing.doubt.empty() ? order.refusal : timing.doubt;
-  sequencer::Admission admission{.closed = refusing_, .loads = state_machine.loads()};
+  sequencer::Controls wanted = wanted_controls(heartbeats);
+  if (std::string wait = change_publishers(wanted.publishers, now); !wait.empty())
+    refusing_ = std::move(wait);
+  sequencer::Admission admission{
+      .closed = refusing_, .loads = state_machine.loads(), .time = state_machine.time_floor()};
   const sequencer::DeliveryWatermark watermark = node_.monitor.view().watermark;
   // Giving reports up is no sign that the feed is on air.
   uplink::Transmitter::Room air =
@@ -84,7 +84,6 @@ void LeaderSession::begin(const failover::Append& order, std::span<const peers::
       std::ranges::max(heartbeats, {}, &peers::Heartbeat::log_memory_bytes).log_memory_bytes;
   admission.largest = air.largest_report;
   admission.room = std::min(air.report_room, admission.largest);
-  sequencer::Controls wanted = wanted_controls(heartbeats);
   admission.publishers = wanted.publishers;
   if (work_.schema && !heavy_proposal_) {
     if (work_.schema->version == state_machine.store().schema().version + 1) entry.schema = work_.schema;
@@ -114,12 +113,7 @@ std::optional<sequencer::Entry> LeaderSession::finish(Instant now) {
     if (entry.commit.changes.size() >= kLeastBytesFreedApart)
       node_.heavy_plans([batches = std::move(draft.proposal->spent)]() mutable { batches.clear(); });
     entry.loads = std::move(draft.proposal->loads);
-    for (const sequencer::Decision& decision : draft.proposal->decisions) {
-      if (decision.writer.empty()) continue;
-      resp::is_repeat(decision.receipt, state_machine.version())
-          ? node_.publishers.repeated_write(decision.writer, now)
-          : node_.publishers.judged_write(decision.writer, decision.receipt.status, now);
-    }
+    entry.signs_of_life = std::move(draft.proposal->signs_of_life);
     entry.outcomes = std::move(*draft.proposal).outcomes_at(entry.commit.version);
   }
 
@@ -127,22 +121,22 @@ std::optional<sequencer::Entry> LeaderSession::finish(Instant now) {
   KESTREL_ASSERT(entry.commit.time > state_machine.time_floor());
   state_machine.loads().stamp(entry.loads, entry.commit);
   entry.commit.schema_version = entry.schema ? entry.schema->version : state_machine.store().schema().version;
-  if (state_machine.time() != FeedTime{})
-    node_.publishers.last_version_at(
-        now - std::max(entry.commit.time - state_machine.time(), Duration::zero()), state_machine.time());
-  name_silent_publishers(entry, now);
-  entry.signs_of_life = node_.publishers.news(now);
-  if (entry.commit.version % kVersionsForReminder == 0 || !entry.successor.empty())
-    entry.signs_of_life.merge(node_.publishers.reminder(state_machine.silent_publishers(), now));
+  name_silent_publishers(entry);
   entry.watermark = node_.monitor.view().watermark;
   return std::move(entry);
 }
 
-void LeaderSession::name_silent_publishers(sequencer::Entry& entry, Instant now) {
-  const std::vector<std::string>& before = node_.state_machine.silent_publishers();
-  std::vector<std::string> names = node_.publishers.silent(before, now, node_.access.removed());
-  wire::SilentList silent = node_.publishers.scopes(names, node_.state_machine.store().schema());
-  for (const std::string& name : names) silent.try_emplace(name);
+void LeaderSession::name_silent_publishers(sequencer::Entry& entry) {
+  const StateMachine& state_machine = node_.state_machine;
+  const std::vector<std::string>& before = state_machine.silent_publishers();
+  const publishers::PublisherTable& table =
+      (entry.controls ? *entry.controls : state_machine.controls()).publishers;
+  wire::SilentList silent = state_machine.silence_after(entry).silent(table, state_machine.store().schema());
+  if (table.revision == 0) {  // An upgrade has yet to enter the publishers.
+    for (const std::string& name : before) silent.try_emplace(name);
+  }
+  std::vector<std::string> names;
+  for (const auto& [name, scope] : silent) names.push_back(name);
   const double link_bytes = static_cast<double>(node_.transmitter.rate_bits_per_second()) / 8 *
                             seconds(node_.transmitter.report_interval());
   silent_list_.write(silent, link_bytes, entry.commit);
@@ -156,13 +150,16 @@ sequencer::Controls LeaderSession::wanted_controls(std::span<const peers::Heartb
   const std::uint32_t offered = node_.transmitter.offered_key_serial();
   if (offered > controls.key_serial && holders_of_key(heartbeats, offered) == node_.config.servers.size())
     controls.key_serial = offered;
-  std::vector<sequencer::ListedCredentials> listed;
-  for (const peers::Heartbeat& heartbeat : heartbeats) listed.push_back(heartbeat.credentials);
-  // The batches of a heavy proposal were judged by the roster as it is, so that stays until they commit.
-  if (heavy_proposal_) return controls;
-  node_.access.hold_to_restore(controls, heartbeats, node_.peers, log_);
-  node_.access.update(controls, listed);
   return controls;
+}
+
+std::string LeaderSession::change_publishers(publishers::PublisherTable& table, Instant now) {
+  // The batches of a heavy proposal were judged by the table as it is, so that stays until they commit.
+  if (heavy_proposal_) return {};
+  for (publishers::PublisherTable& later : std::exchange(work_.publishers, {})) {
+    if (later.revision == table.revision + 1) table = std::move(later);
+  }
+  return table.revision > 0 ? std::string() : node_.access.enter_first(table, node_.peers.live(now));
 }
 
 void LeaderSession::propose(Draft& draft, sequencer::Admission admission, Instant now) {

@@ -12,8 +12,7 @@ namespace kestrel::engine {
 /// Used by the server's core alone. Sending stops when it is destroyed.
 class LeaderSession {
  public:
-  LeaderSession(SharedParts& node, etcd_log::LogHead log, Epoch epoch, sequencer::FeedClock& clock,
-                sequencer::LoggedWrites earlier);
+  LeaderSession(SharedParts& node, Epoch epoch, sequencer::FeedClock& clock, sequencer::LoggedWrites earlier);
   ~LeaderSession();
   LeaderSession(const LeaderSession&) = delete;
   LeaderSession& operator=(const LeaderSession&) = delete;
@@ -52,11 +51,12 @@ class LeaderSession {
 
   /// The committed controls, with whatever this server would change in them.
   [[nodiscard]] sequencer::Controls wanted_controls(std::span<const peers::Heartbeat> heartbeats) const;
+  /// Makes the operator's changes. Gives the reason if nothing may be published yet.
+  std::string change_publishers(publishers::PublisherTable& table, Instant now);
   void propose(Draft& draft, sequencer::Admission admission, Instant now);
-  void name_silent_publishers(sequencer::Entry& entry, Instant now);
+  void name_silent_publishers(sequencer::Entry& entry);
 
   SharedParts& node_;
-  etcd_log::LogHead log_;  ///< As it was at the takeover.
   Epoch epoch_;
   sequencer::FeedClock& clock_;
   std::string refusing_;

@@ -1,14 +1,12 @@
-// Who may publish through this server: those in its settings, less the credentials that the feed has revoked.
+// This server's copy of the committed publishers, for its other threads.
 #pragma once
 
 #include <functional>
 #include <mutex>
-#include <set>
 
-#include "server/etcd_log/replicated_log.h"
+#include "base/record/batch.h"
 #include "server/peers/heartbeat.h"
 #include "server/resp/resp_settings.h"
-#include "server/sequencer/controls.h"
 #include "server/settings/server_config.h"
 
 namespace kestrel::engine {
@@ -21,42 +19,39 @@ class PublisherAccess {
   explicit PublisherAccess(const settings::ServerConfig& config);
 
   /// `listener` is given the accounts whenever they may have changed, unless the feed is open to anybody.
-  /// It is open only until this server's settings or the committed roster name a publisher.
   void tell(Listener listener);
-  /// Takes the publishers afresh. Adding a revoked credential to a running server's settings puts it back,
-  /// once a majority list it.
-  void reload(const settings::ServerConfig& config);
-  void committed(const sequencer::PublisherRoster& roster);
+  void committed(const publishers::PublisherTable& table);
+  [[nodiscard]] publishers::PublisherTable table() const;
 
-  /// For the other servers.
-  [[nodiscard]] sequencer::ListedCredentials listed() const;
-  /// After a restore, each server's settings are judged once, when it is first heard. A credential that the
-  /// roster lacks may have been revoked in the lost history, so it is new only if servers that have been
-  /// judged list it too. If none of those is in touch, what `peers` last heard from them in this `log`
-  /// counts. The broadcaster calls this before update().
-  void hold_to_restore(sequencer::Controls& controls, std::span<const peers::Heartbeat> heartbeats,
-                       const peers::Peers& peers, const etcd_log::LogHead& log) const;
-  /// Makes the changes that the broadcaster is to commit.
-  void update(sequencer::Controls& controls, std::span<const sequencer::ListedCredentials> heard) const;
-  /// Those whose values may remain in the feed, though they can no longer change them.
-  [[nodiscard]] std::set<std::string> removed() const;
+  /// Takes the settings' [[publishers]] afresh. They count only until the log has publishers.
+  void reload(const settings::ServerConfig& config);
+  [[nodiscard]] bool lists_publishers() const;
+  /// Of those, for the other servers.
+  [[nodiscard]] std::uint64_t listed_digest() const;
+  /// For the broadcaster. It enters the first publishers in a `table` that has had none, once a majority of
+  /// the servers are in touch and all of those list the same. Gives the reason if nothing may be published
+  /// until then.
+  [[nodiscard]] std::string enter_first(publishers::PublisherTable& table,
+                                        std::span<const peers::Heartbeat> others) const;
+  /// Empty unless the settings disagree with the log. It is to follow the server's name in a sentence.
+  [[nodiscard]] std::string fault() const;
+
+  /// Counts the commands of a batch that are not reads.
+  void count_writes(const Batch& batch);
+  /// By publisher, since this server started. A feed without credentials has none.
+  [[nodiscard]] std::map<std::string, std::uint64_t> writes() const;
 
  private:
-  void take(const settings::ServerConfig& config);
-  void list();
   void announce() const;
 
   FeedId feed_;
-  std::vector<std::string> servers_;
+  std::size_t servers_;
   mutable std::mutex mutex_;
-  std::map<sequencer::Fingerprint, resp::PublisherAccount> accounts_;
-  bool open_ = true;
-  std::map<sequencer::Fingerprint, std::uint64_t> put_back_;  ///< As in a Listing.
-  std::set<sequencer::Fingerprint> added_;                    ///< By a reload, and not in the roster yet.
-  sequencer::ListedCredentials listed_;
-  std::vector<std::string> forgotten_;
-  sequencer::PublisherRoster roster_;
+  settings::ListedPublishers listed_;
+  std::uint64_t listed_digest_ = 0;
+  std::optional<publishers::PublisherTable> table_;  ///< Once the server has its state.
   Listener listener_;
+  std::map<std::string, std::uint64_t> writes_;
 };
 
 }  // namespace kestrel::engine

@@ -224,7 +224,7 @@ void ServerCore::carry_out(const failover::Effects& effects) {
     spdlog::info("broadcasting from version {}, in epoch {}", node_.state_machine.version() + 1,
                  *effects.lead);
     ++status_.takeovers;
-    session_.emplace(node_, marker_.value(), *effects.lead, clock_, logged_writes_);
+    session_.emplace(node_, *effects.lead, clock_, logged_writes_);
   }
   if (effects.give_up) node_.learn(node_.state_machine.lineage(), *effects.give_up);
   if (effects.send_after) session_.value().send_after(*effects.send_after);
@@ -291,14 +291,6 @@ void ServerCore::handle(const sequencer::LogInbox::Delivered& delivered, Instant
     return part_from_log("the feed has a new lineage", now);
   entry.lineage = marker_->lineage;
   if (delivered.version > marker_.value().version) clock_.observe(entry.commit, delivered.arrival);
-  // The feed clock dates an entry that comes late or is replayed.
-  if (const std::optional<FeedTime> time = clock_.read(delivered.arrival);
-      time && entry.commit.set_back == clock_.set_back()) {
-    node_.publishers.take(entry.signs_of_life,
-                          delivered.arrival - std::max(*time - entry.commit.reading(), Duration::zero()));
-  } else {
-    node_.publishers.take(entry.signs_of_life, entry.commit.time);
-  }
   apply({.entry = std::move(entry), .bytes = delivered.entry.size(), .stage_began = now}, delivered.arrival);
 }
 

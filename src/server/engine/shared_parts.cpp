@@ -4,7 +4,6 @@
 
 #include "base/record/text.h"
 #include "server/failover/leadership.h"
-#include "server/resp/writer.h"
 
 namespace kestrel::engine {
 namespace {
@@ -30,7 +29,6 @@ SharedParts::SharedParts(const settings::ServerConfig& settings, Host host)
       heavy_plans(std::move(host.heavy_plans)),
       heartbeat_wakeups(config.servers.size()),
       access(config),
-      publishers(config.publishers, host.clock()),
       transmitter(config.feed, std::move(host.air), std::move(host.slow_jobs), std::move(host.clock)),
       state_machine(transmitter, for_each),
       forwarder(host.origin),
@@ -39,33 +37,21 @@ SharedParts::SharedParts(const settings::ServerConfig& settings, Host host)
 
 void SharedParts::submit(std::uint64_t stream, Batch batch, ingest::InflightBatches::Done done, Instant now,
                          const resp::ClosedTest& closed) {
-  if (!batch.publisher.empty()) publishers.count_writes(batch);
-  if (std::string writer = resp::writer_of(batch); !writer.empty() && publishers.has_deadline(writer)) {
-    done = [this, writer = std::move(writer), now, before = node_status.version(),
-            reply = std::move(done)](resp::Receipt receipt) {
-      resp::is_repeat(receipt, before) ? publishers.repeated_write(writer, now)
-                                       : publishers.judged_write(writer, receipt.status, now);
-      reply(std::move(receipt));
-    };
-  }
+  if (!batch.publisher.empty()) access.count_writes(batch);
   forwarder.submit(stream, std::move(batch), std::move(done), now, closed);
 }
 
 bool SharedParts::take_request(sequencer::ForwardRequest request, Instant now) {
   sequencer::mark_if_late(request, node_status.get().version, transmitter.report_interval());
-  if (!leader_inbox.offer(request, now)) return false;
-  // The heartbeat that tells of a batch can come later than the batch's acknowledgement.
-  publishers.take(request, node_status.get().feed_time(now), now);
-  return true;
+  return leader_inbox.offer(std::move(request), now);
 }
 
-bool SharedParts::take_heartbeat(peers::Heartbeat heartbeat, Instant now) {
+void SharedParts::take_heartbeat(peers::Heartbeat heartbeat, Instant now) {
   if (std::ranges::count(other_servers(config), heartbeat.name) == 0)
     throw InputError("it knows no other server named " + in_quotes(heartbeat.name));
   highest_air.raise(heartbeat.highest_air);
   learn(heartbeat.lineage, heartbeat.watermark);
-  publishers.take(heartbeat, node_status.get().feed_time(now), now);
-  return peers.receive(std::move(heartbeat), now);
+  peers.receive(std::move(heartbeat), now);
 }
 
 void SharedParts::learn(Lineage lineage, const sequencer::DeliveryWatermark& watermark) {
@@ -92,8 +78,7 @@ peers::Heartbeat SharedParts::own_heartbeat(const Gauges& gauges) const {
           .highest_air = highest_air.get(),
           .wall = within_reach(gauges.wall),
           .feed_time = status.feed_time(gauges.now),
-          .publishers = publishers.ages(gauges.now),
-          .credentials = access.listed(),
+          .listed_publishers = access.listed_digest(),
           .broadcasting = status.role == failover::Role::kBroadcaster && gauges.log_reachable,
           .commit_time = gauges.commit_time,
           .synchronised = gauges.synchronised,

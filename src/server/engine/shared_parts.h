@@ -7,7 +7,6 @@
 #include "server/failover/node_status.h"
 #include "server/ingest/batch_forwarder.h"
 #include "server/ingest/leader_inbox.h"
-#include "server/ingest/publisher_watch.h"
 #include "server/uplink/awaited_report.h"
 #include "server/uplink/monitor.h"
 
@@ -36,8 +35,7 @@ struct SharedParts {
   /// Takes batches that another server forwards. Says whether this one is the broadcaster of their epoch.
   bool take_request(sequencer::ForwardRequest request, Instant now);
   /// Throws InputError if it is from no other server of this feed.
-  /// False if it must be sent again with its credentials whole.
-  bool take_heartbeat(peers::Heartbeat heartbeat, Instant now);
+  void take_heartbeat(peers::Heartbeat heartbeat, Instant now);
   /// Takes in what another server has heard, and acknowledges the batches that waited for it.
   void learn(Lineage lineage, const sequencer::DeliveryWatermark& watermark);
 
@@ -54,7 +52,6 @@ struct SharedParts {
   peers::Peers peers;
   std::vector<os::Wakeup> heartbeat_wakeups;  ///< By server, for when there is news for it.
   PublisherAccess access;
-  ingest::PublisherWatch publishers;
   ingest::LeaderInbox leader_inbox;
   uplink::Transmitter transmitter;
   StateMachine state_machine;

@@ -40,6 +40,9 @@ class StateMachine {
   [[nodiscard]] const store::Store& store() const { return state().store(); }
   [[nodiscard]] const sequencer::RetryTable& retries() const { return state().server_state().retries; }
   [[nodiscard]] const sequencer::Controls& controls() const { return state().server_state().controls; }
+  [[nodiscard]] publishers::Silence silence_after(const sequencer::Entry& entry) const {
+    return state().server_state().silence_after(entry);
+  }
   [[nodiscard]] const std::vector<std::string>& silent_publishers() const {
     return state().server_state().silent_publishers;
   }

@@ -60,7 +60,6 @@ std::optional<sequencer::ForwardRequest> InflightBatches::take_request(Instant n
   for (auto next = open_.upper_bound(offered_); next != open_.end() && weight < kRequestWeight; ++next) {
     request.submissions.push_back(next->second.submission);
     weight += next->second.submission.weight;
-    request.accepted = reading_ + (next->second.accepted - *last_entry_);
     offered_ = next->first;
     // The end is told again with each batch, since this may be another broadcaster.
     if (const std::uint64_t stream = next->second.submission.stream;
@@ -99,7 +98,6 @@ void InflightBatches::applied(const sequencer::Entry& entry, Instant now, Replie
     offered_ = 0;
   }
   version_ = entry.commit.version;
-  reading_ = entry.commit.reading();
   const bool lapsed = replay_.replays(entry.commit.time, now);
   if (lapsed) {
     outdated_ = last_ticket_;

@@ -89,7 +89,6 @@ class InflightBatches {
   sequencer::Ticket offered_ = 0;   ///< Batches up to this ticket may be in the hands of the present epoch.
   sequencer::Ticket outdated_ = 0;  ///< Batches up to this ticket waited while the server was out of touch.
   Version version_ = 0;
-  FeedTime reading_;  ///< Of the feed clock, in the last entry.
   Lineage lineage_ = 0;
   Epoch epoch_ = 0;
   std::string broadcaster_;

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "server/ingest/publisher_watch.h"
 #include "server/sequencer/admission_queue.h"
 #include "server/sequencer/timing.h"
 
@@ -326,17 +325,6 @@ TEST_F(InflightBatchesTest, APauseOfTheWholeFeedOrAStepOfItsClockIsNoLapse) {
   follow(1, 1h, 25ms, 2);
   EXPECT_THAT(offered(), ElementsAre(1));
   EXPECT_EQ(inflight.lapses(), 0);
-}
-
-TEST_F(InflightBatchesTest, ARequestThatWaitedIsASignOfLifeFromWhenItsBatchWasTaken) {
-  PublisherWatch broadcaster({{.name = "quotes", .silence_deadline = 1s}}, now);
-  follow(10, 25ms, 25ms);
-  now += 10ms;
-  inflight.submit(1, {.publisher = "quotes", .commands = {{.key = "K"}}}, nullptr, now, replies);
-  const Bytes sent =
-      sequencer::encode_forward_request(inflight.take_request(now).value_or(sequencer::ForwardRequest()));
-  broadcaster.take(sequencer::decode_forward_request(sent), stamp + 10ms + 5s, now + 5s);
-  EXPECT_EQ(broadcaster.ages(now + 5s).at("quotes"), 5s);
 }
 
 }  // namespace

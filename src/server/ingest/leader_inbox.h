@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "base/record/schema.h"
+#include "server/publishers/publisher_table.h"
 #include "server/sequencer/submission.h"
 
 namespace kestrel::ingest {
@@ -15,6 +16,7 @@ class LeaderInbox {
     std::vector<sequencer::ForwardRequest> requests;  ///< Bounded by each origin's InflightBatches.
     std::optional<std::string> successor;             ///< Empty text leaves the choice to the broadcaster.
     std::optional<Schema> schema;
+    std::vector<publishers::PublisherTable> publishers;  ///< Each is to follow the revision before its own.
   };
 
   void open(Epoch epoch) {
@@ -41,6 +43,11 @@ class LeaderInbox {
     work_.schema = std::move(schema);
     return epoch_ != 0;
   }
+  bool propose(publishers::PublisherTable table) {
+    const std::scoped_lock lock(mutex_);
+    if (epoch_ != 0) work_.publishers.push_back(std::move(table));
+    return epoch_ != 0;
+  }
 
   /// Adds what has been left since the last call to `work`.
   void move_into(Work& work) {
@@ -48,6 +55,7 @@ class LeaderInbox {
     for (sequencer::ForwardRequest& request : work_.requests) work.requests.push_back(std::move(request));
     if (work_.successor) work.successor = work_.successor;
     if (work_.schema) work.schema = work_.schema;
+    for (publishers::PublisherTable& table : work_.publishers) work.publishers.push_back(std::move(table));
     work_ = {};
   }
 

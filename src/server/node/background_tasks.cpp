@@ -81,16 +81,10 @@ void keep_store_in_huge_pages(const NodeContext& node, const std::stop_token& st
 void send_heartbeats(NodeContext& node, peers::PeerClient& peer, os::Wakeup& news,
                      const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "kestrel-beat");
-  const auto send = [&](bool whole) {
-    peers::Heartbeat heartbeat = node.own_heartbeat(node.gauges());
-    if (!whole) heartbeat.credentials.abridge();
-    const Bytes bytes = peers::encode_heartbeat(heartbeat);
-    const Duration timeout = std::max(timeout_for(bytes), sequencer::kHeartbeatLifetime / 2);
-    return peer.ask(peers::PeerRequest::kHeartbeat, bytes, timeout) == Bytes{1};
-  };
   for (; !stop.stop_requested(); news.wait(stop, sequencer::kHeartbeatInterval)) {
     try {
-      if (!send(false)) send(true);
+      peer.ask(peers::PeerRequest::kHeartbeat, peers::encode_heartbeat(node.own_heartbeat(node.gauges())),
+               sequencer::kHeartbeatLifetime / 2);
     } catch (const peers::PeerError& error) {
       node.warnings.warn(error.what());
     }

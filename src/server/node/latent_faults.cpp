@@ -33,6 +33,7 @@ void LatentFaults::look(Instant now) {
   next_look_ = now + kLookInterval;
   note(kDataFolder, has_left(node_.config.data_folder, data_folder_) ? "has lost its data folder" : "");
   note(kDeafness, is_deaf() ? "does not hear the air" : "");
+  note(kPublishers, node_.access.fault());
 }
 
 bool LatentFaults::is_deaf() {

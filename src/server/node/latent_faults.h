@@ -23,7 +23,7 @@ class LatentFaults {
   [[nodiscard]] std::vector<std::string> list() const;
 
  private:
-  enum Kind : std::uint8_t { kKeyFile, kDataFolder, kDeafness, kKinds };
+  enum Kind : std::uint8_t { kKeyFile, kDataFolder, kDeafness, kPublishers, kKinds };
 
   /// Empty once the fault is gone.
   void note(Kind kind, const std::string& fault);

@@ -73,6 +73,36 @@ Bytes present_schema(const NodeContext& node) {
   return bytes;
 }
 
+Bytes present_publishers(const NodeContext& node) {
+  if (!node.catch_up()) throw InputError("it is not caught up");
+  const publishers::PublisherTable table = node.access.table();
+  if (table.revision == 0 && (!table.is_open() || node.access.lists_publishers()))
+    throw InputError("the feed has yet to take its publishers from the settings: see `kestrel status`");
+  Bytes bytes;
+  Writer out(bytes);
+  publishers::write_table(out, table);
+  return bytes;
+}
+
+/// An unfinished load is its publisher's by name, so that name must stay until it ends.
+void keep_names_of_loaders(const NodeContext& node, const publishers::PublisherTable& later) {
+  const publishers::PublisherTable present = node.access.table();
+  node.state_machine.read([&](const store::Store* store) {
+    if (store == nullptr) return;
+    for (const loads::UnfinishedLoad& load : node.state_machine.loads().unfinished) {
+      const std::optional<PublisherId> id = present.find(load.publisher);
+      if (!id || !later.rows.contains(*id) || later.find(load.publisher) == id) continue;
+      throw InputError("finish the load " + in_quotes(load.name) + " before you rename its publisher");
+    }
+  });
+}
+
+void change_publishers(NodeContext& node, Reader arguments) {
+  publishers::PublisherTable later = publishers::read_table(arguments);
+  keep_names_of_loaders(node, later);
+  if (!node.leader_inbox.propose(std::move(later))) throw InputError("it is not the broadcaster");
+}
+
 }  // namespace
 
 peers::PeerServer::Handlers peer_handlers_of(NodeContext& node, std::function<std::string()> status) {
@@ -80,8 +110,8 @@ peers::PeerServer::Handlers peer_handlers_of(NodeContext& node, std::function<st
                                                           ByteView arguments) -> Bytes {
     switch (request) {
       case peers::PeerRequest::kHeartbeat:
-        return {static_cast<std::uint8_t>(
-            node.take_heartbeat(peers::decode_heartbeat(arguments), os::local_now()))};
+        node.take_heartbeat(peers::decode_heartbeat(arguments), os::local_now());
+        return {};
       case peers::PeerRequest::kForward:
         return {static_cast<std::uint8_t>(
             node.take_request(sequencer::decode_forward_request(arguments), os::local_now()))};
@@ -99,6 +129,11 @@ peers::PeerServer::Handlers peer_handlers_of(NodeContext& node, std::function<st
         return present_schema(node);
       case peers::PeerRequest::kExtendSchema:
         extend_schema(node, Reader(arguments));
+        return {};
+      case peers::PeerRequest::kPublishers:
+        return present_publishers(node);
+      case peers::PeerRequest::kChangePublishers:
+        change_publishers(node, Reader(arguments));
         return {};
     }
     throw InputError("this release does not know that request");

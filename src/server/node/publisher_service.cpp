@@ -40,12 +40,18 @@ std::unique_ptr<resp::PublishStream> PublisherService::open_stream(resp::ClosedT
   return std::make_unique<Stream>(node_, ++streams_, std::move(closed));
 }
 
-void PublisherService::heard_from(const std::string& publisher, Instant when) {
-  if (!publisher.empty()) node_.publishers.heard_from(publisher, when);
-}
-
-void PublisherService::offered_write(const std::string& publisher, Instant when) {
-  if (!publisher.empty()) node_.publishers.offered_write(publisher, when);
+void PublisherService::show_life(Batch ping) {
+  // Pings get no reply from the feed, so nothing else keeps a flood of them from crowding writes out.
+  constexpr Duration kLeastInterval = std::chrono::milliseconds(publishers::kLeastDeadlineMs) / 4;
+  const Instant now = os::local_now();
+  {
+    const std::scoped_lock lock(mutex_);
+    Instant& next = next_pings_[ping.publisher_id];
+    if (now < next) return;
+    next = now + kLeastInterval;
+  }
+  node_.submit(
+      ++streams_, std::move(ping), [](const resp::Receipt& /*receipt*/) {}, now);
 }
 
 void PublisherService::read(std::function<void(const store::Store*)> reader) {

@@ -17,8 +17,7 @@ class PublisherService final : public resp::FeedService {
   void read(std::function<void(const store::Store*)> reader) override;
   [[nodiscard]] const loads::LoadState& loads() const override { return node_.state_machine.loads(); }
   [[nodiscard]] Lineage lineage() const override { return node_.state_machine.lineage(); }
-  void heard_from(const std::string& publisher, Instant when) override;
-  void offered_write(const std::string& publisher, Instant when) override;
+  void show_life(Batch ping) override;
 
  private:
   using Readers = std::vector<std::function<void(const store::Store*)>>;
@@ -30,6 +29,7 @@ class PublisherService final : public resp::FeedService {
   std::atomic<std::uint64_t> streams_ = 0;
   std::mutex mutex_;
   Readers readers_;
+  std::map<PublisherId, Instant> next_pings_;
   os::Wakeup wakeup_;
   std::jthread thread_;
 };

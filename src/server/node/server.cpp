@@ -16,6 +16,7 @@
 #include "server/sequencer/timing.h"
 #include "server/settings/fixed_settings.h"
 #include "server/settings/peer_key.h"
+#include "server/settings/shared_settings.h"
 #include "server/status/server_reports.h"
 #include "server/status/status_server.h"
 
@@ -62,6 +63,12 @@ struct Server::Parts {
     fixed_settings = settings::fixed_settings_of(config);
   }
 
+  [[nodiscard]] std::shared_ptr<const settings::SharedSettings> shared_with(
+      const settings::ServerConfig& last_read) const {
+    return std::make_shared<settings::SharedSettings>(
+        settings::shared_settings_of(config, last_read.air.settings));
+  }
+
   resp::RespSettings resp_settings() {
     resp::RespSettings settings = peers::resp_settings_of(config);
     settings.warn = [this](const std::string& message) { resp_log.warn(message); };
@@ -77,6 +84,7 @@ struct Server::Parts {
   status::Report report() {
     status::Report own = own_report(node, supervisor.describe(), resp_server.counters());
     own["latent_faults"] = latent_faults.list();
+    own["shared_settings"] = *shared_settings.load();
     return own;
   }
 
@@ -93,6 +101,7 @@ struct Server::Parts {
 
   settings::ServerConfig config;
   settings::FixedSettings fixed_settings;
+  std::atomic<std::shared_ptr<const settings::SharedSettings>> shared_settings{shared_with(config)};
   peers::FoldedLog resp_log;  ///< Apart from the warnings in the status, which anybody may read.
   os::Descriptor folder_lock = claim_folder(config.data_folder);
   cluster::Supervisor supervisor{supervisor_settings(config)};
@@ -125,7 +134,7 @@ std::vector<std::string> Server::reload(const settings::ServerConfig& config) {
   NodeContext& node = parts_->node;
   node.transmitter.reload(uplink::read_air_setup(config));
   node.access.reload(config);
-  node.publishers.reload(config.publishers, os::local_now());
+  parts_->shared_settings = parts_->shared_with(config);
   return settings::changed_settings(parts_->fixed_settings, fixed_settings);
 }
 

@@ -85,7 +85,7 @@ Json publishing_json(const NodeContext& node, const resp::RespCounters& counters
           {"refused_connections", counters.refused_connections},
           {"failed_logins", counters.failed_logins},
           {"unanswered", forwarder.unanswered},
-          {"writes", node.publishers.writes()},
+          {"writes", node.access.writes()},
           {"lately", {{"batches", lately.batches}, {"refused", lately.refused}, {"reason", lately.reason}}},
           {"batches",
            {{"acknowledged", count(resp::Receipt::Status::kAcknowledged)},

@@ -40,12 +40,7 @@ Bytes encode_heartbeat(const Heartbeat& heartbeat) {
   write_time(out, heartbeat.wall);
   out.varint(heartbeat.feed_time ? 1 : 0);
   if (heartbeat.feed_time) write_time(out, *heartbeat.feed_time);
-  out.varint(heartbeat.publishers.size());
-  for (const auto& [name, ago] : heartbeat.publishers) {
-    out.text(name);
-    out.signed_varint(ago.count());
-  }
-  heartbeat.credentials.write(out);
+  out.varint(heartbeat.listed_publishers);
   out.varint(heartbeat.broadcasting ? 1 : 0);
   out.signed_varint(heartbeat.commit_time.count());
   out.varint(heartbeat.synchronised ? 1 : 0);
@@ -72,11 +67,7 @@ Heartbeat decode_heartbeat(ByteView bytes) {
   heartbeat.highest_air = read_air_rank(in);
   heartbeat.wall = read_time(in);
   if (in.bounded(1) == 1) heartbeat.feed_time = read_time(in);
-  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
-    const std::string name(in.text());
-    heartbeat.publishers[name] = read_span(in);
-  }
-  heartbeat.credentials = sequencer::ListedCredentials::read(in);
+  heartbeat.listed_publishers = in.varint();
   heartbeat.broadcasting = in.bounded(1) == 1;
   heartbeat.commit_time = read_span(in);
   heartbeat.synchronised = in.bounded(1) == 1;
@@ -86,17 +77,10 @@ Heartbeat decode_heartbeat(ByteView bytes) {
   return heartbeat;
 }
 
-bool Peers::receive(Heartbeat heartbeat, Instant now) {
+void Peers::receive(Heartbeat heartbeat, Instant now) {
   const std::scoped_lock lock(mutex_);
-  if (!heartbeat.credentials.whole()) {
-    const auto known = latest_.find(heartbeat.name);
-    if (known == latest_.end() || known->second.first.credentials != heartbeat.credentials) return false;
-    heartbeat.credentials = known->second.first.credentials;
-  }
-  if (heartbeat.lineage != 0) last_listed_[heartbeat.name] = {heartbeat.lineage, heartbeat.credentials};
   auto& latest = latest_[heartbeat.name];
   latest = {std::move(heartbeat), now};
-  return true;
 }
 
 std::vector<Heartbeat> Peers::live(Instant now) const {
@@ -111,12 +95,6 @@ std::vector<Heartbeat> Peers::live(Instant now) const {
     if (heartbeat.feed_time) *heartbeat.feed_time += age;
   }
   return heartbeats;
-}
-
-std::optional<Peers::Listed> Peers::last_listed(const std::string& name) const {
-  const std::scoped_lock lock(mutex_);
-  const auto found = last_listed_.find(name);
-  return found == last_listed_.end() ? std::nullopt : std::optional(found->second);
 }
 
 }  // namespace kestrel::peers

@@ -1,12 +1,12 @@
 // What each server tells the others about itself, several times a second.
 #pragma once
 
+#include <map>
 #include <mutex>
 
 #include "server/failover/reach.h"
 #include "server/peers/air_rank.h"
 #include "server/sequencer/delivery_watermark.h"
-#include "server/sequencer/publisher_roster.h"
 
 namespace kestrel::peers {
 
@@ -25,15 +25,14 @@ struct Heartbeat {
   AirRank highest_air;
   FeedTime wall;
   std::optional<FeedTime> feed_time;
-  std::map<std::string, Duration> publishers;  ///< How long ago it heard from each one with a deadline.
-  sequencer::ListedCredentials credentials;
-  bool broadcasting = false;           ///< It believes so, and its member of the log is running.
-  Duration commit_time{};              ///< Of a small write through that member, lately.
-  bool synchronised = false;           ///< The kernel's word on `wall`.
-  SetBack set_back{};                  ///< Of `feed_time`.
-  bool catching_up = false;            ///< It reaches the log, and needs the entries after some checkpoint.
-  std::uint64_t log_memory_bytes = 0;  ///< Of its member.
-  Duration age{};                      ///< Not sent. Peers::live fills it in.
+  std::uint64_t listed_publishers = 0;  ///< A digest of those in its settings.
+  bool broadcasting = false;            ///< It believes so, and its member of the log is running.
+  Duration commit_time{};               ///< Of a small write through that member, lately.
+  bool synchronised = false;            ///< The kernel's word on `wall`.
+  SetBack set_back{};                   ///< Of `feed_time`.
+  bool catching_up = false;             ///< It reaches the log, and needs the entries after some checkpoint.
+  std::uint64_t log_memory_bytes = 0;   ///< Of its member.
+  Duration age{};                       ///< Not sent. Peers::live fills it in.
 
   bool operator==(const Heartbeat&) const = default;
 };
@@ -45,22 +44,13 @@ Heartbeat decode_heartbeat(ByteView bytes);
 /// The other servers' latest heartbeats. Safe to call from any thread.
 class Peers {
  public:
-  /// Takes none whose credentials are abridged and new to it, and says whether it took this one.
-  bool receive(Heartbeat heartbeat, Instant now);
+  void receive(Heartbeat heartbeat, Instant now);
   /// Those that are recent, with their clocks moved on to `now`.
   [[nodiscard]] std::vector<Heartbeat> live(Instant now) const;
-
-  struct Listed {
-    Lineage lineage = 0;
-    sequencer::ListedCredentials credentials;
-  };
-  /// By the last heartbeat in which that server had a lineage, however old.
-  [[nodiscard]] std::optional<Listed> last_listed(const std::string& name) const;
 
  private:
   mutable std::mutex mutex_;
   std::map<std::string, std::pair<Heartbeat, Instant>> latest_;
-  std::map<std::string, Listed> last_listed_;
 };
 
 }  // namespace kestrel::peers

@@ -28,15 +28,13 @@ cluster::ClusterSettings cluster_settings_of(const settings::ServerConfig& confi
 }
 
 resp::RespSettings resp_settings_of(const settings::ServerConfig& config) {
-  resp::RespSettings settings{.address = config.listen_host, .port = config.self().resp_port};
+  resp::RespSettings settings{
+      .address = config.listen_host, .port = config.self().resp_port, .feed = config.feed};
   if (config.tls) {
     settings.tls_certificate = config.tls->certificate;
     settings.tls_key = config.tls->key;
   }
-  for (const settings::PublisherConfig& publisher : config.publishers) {
-    settings.publishers.push_back(
-        {publisher.name, publisher.credential, publisher.key_prefixes, publisher.fields});
-  }
+  if (!config.on_loopback()) settings.publishers.emplace();
   return settings;
 }
 

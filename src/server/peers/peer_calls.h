@@ -17,6 +17,8 @@ enum class PeerRequest : std::uint8_t {
   kSchema,
   kExtendSchema,
   kCheckpointNow,  ///< Answers once it holds a checkpoint with all that was committed before the call.
+  kPublishers,     ///< As all that was committed before the call leaves them.
+  kChangePublishers,
 };
 
 /// A PeerError ends with this if the server does not know this release's calls.

@@ -2,11 +2,8 @@
 
 #include <fmt/format.h>
 #include <openssl/crypto.h>
-#include <openssl/sha.h>
 
 #include <algorithm>
-#include <array>
-#include <set>
 
 #include "base/record/text.h"
 #include "server/resp/resp_writer.h"
@@ -14,39 +11,39 @@
 namespace kestrel::resp {
 namespace {
 
-using Digest = std::array<std::uint8_t, SHA256_DIGEST_LENGTH>;
-
-Digest digest_of(std::string_view text) {
-  Digest digest{};
-  SHA256(as_bytes(text).data(), text.size(), digest.data());
-  return digest;
-}
-
 [[noreturn]] void refuse(const PublisherAccount& account, std::string_view act) {
   throw CodedError(fmt::format("NOPERM publisher {} may not {}", in_quotes(account.name), act));
 }
 
 }  // namespace
 
-void check_accounts(const std::vector<PublisherAccount>& accounts) {
-  std::set<std::string_view> names;
-  std::set<std::string_view> credentials;
-  for (const PublisherAccount& account : accounts) {
-    if (account.name.empty() || !names.insert(account.name).second) {
-      throw InputError("every publisher needs a name of its own, unlike " + in_quotes(account.name));
-    }
-    if (account.credential.empty() || !credentials.insert(account.credential).second) {
-      throw InputError(fmt::format("publisher {} needs a credential of its own", in_quotes(account.name)));
-    }
+PublisherAccount account_of(PublisherId id, const publishers::Publisher& publisher,
+                            const publishers::CredentialHash& credential) {
+  return {.name = publisher.name,
+          .credential = credential,
+          .key_prefixes = publisher.rights.key_prefixes,
+          .fields = publisher.rights.fields,
+          .may_list = publisher.rights.may_list,
+          .id = id,
+          .fingerprint = publishers::fingerprint_of(credential),
+          .rights_digest = publishers::digest_of(publisher.rights)};
+}
+
+std::vector<PublisherAccount> accounts_of(const publishers::PublisherTable& table) {
+  std::vector<PublisherAccount> accounts;
+  for (const auto& [id, publisher] : table.rows) {
+    for (const publishers::CredentialHash& credential : publisher.credentials)
+      accounts.push_back(account_of(id, publisher, credential));
   }
+  return accounts;
 }
 
 const PublisherAccount* authenticate(const std::vector<PublisherAccount>& accounts,
-                                     std::optional<std::string_view> name, std::string_view credential) {
-  const Digest given = digest_of(credential);
+                                     std::optional<std::string_view> name,
+                                     const publishers::CredentialHash& credential) {
   const PublisherAccount* found = nullptr;
   for (const PublisherAccount& account : accounts) {
-    const bool same = CRYPTO_memcmp(given.data(), digest_of(account.credential).data(), given.size()) == 0;
+    const bool same = CRYPTO_memcmp(credential.data(), account.credential.data(), credential.size()) == 0;
     if (same && (!name || *name == account.name)) found = &account;
   }
   return found;

@@ -5,16 +5,19 @@
 
 #include "base/record/batch.h"
 #include "base/record/schema.h"
+#include "server/publishers/publisher_table.h"
 #include "server/resp/resp_settings.h"
 
 namespace kestrel::resp {
 
-/// Throws InputError for accounts that could not be told apart, or that need no secret.
-void check_accounts(const std::vector<PublisherAccount>& accounts);
+PublisherAccount account_of(PublisherId id, const publishers::Publisher& publisher,
+                            const publishers::CredentialHash& credential);
+std::vector<PublisherAccount> accounts_of(const publishers::PublisherTable& table);
 
 /// Null if none matches. The time taken tells nothing about any credential.
 const PublisherAccount* authenticate(const std::vector<PublisherAccount>& accounts,
-                                     std::optional<std::string_view> name, std::string_view credential);
+                                     std::optional<std::string_view> name,
+                                     const publishers::CredentialHash& credential);
 
 /// Throws a NOPERM error, or confines the command's effect to what the account owns. Every publisher may read
 /// everything.

@@ -20,9 +20,10 @@ struct Access : testing::Test {
 
   ManualFeed feed;
   std::vector<std::string> warnings;
-  ListenerState shared{.feed = feed,
-                       .accounts = Accounts({{"quotes", "one", {}, {"bid"}}, {"admin", "two"}}),
-                       .warn = [this](const std::string& message) { warnings.push_back(message); }};
+  ListenerState shared{
+      .feed = feed,
+      .accounts = Accounts(std::vector{account("quotes", "one", {{}, {"bid"}}), account("admin", "two")}),
+      .warn = [this](const std::string& message) { warnings.push_back(message); }};
   Session session{shared, [] {}, "192.0.2.1"};
 };
 
@@ -42,7 +43,7 @@ TEST_F(Access, APublisherOfSomeFieldsListsOnlyByGivingOneAValue) {
 TEST_F(Access, ARevokedConnectionCommitsNothingMore) {
   say("AUTH two\n");
   hold_back("HSET a bid 1\nMULTI\nHSET b bid 1\n");
-  shared.accounts.replace({{"admin", "three"}});
+  shared.accounts.replace({account("admin", "three")});
   EXPECT_THAT(say("EXEC\n"), StartsWith(":0 -NOPERM"));
   EXPECT_TRUE(session.finished());
   EXPECT_EQ(feed.store.record_count(), 0);
@@ -51,17 +52,17 @@ TEST_F(Access, ARevokedConnectionCommitsNothingMore) {
 TEST_F(Access, NarrowerRightsReachWritesThatWereAlreadyReceived) {
   say("AUTH two\n");
   hold_back("HSET a bid 1\nHSET b name x\nHDEL a bid\nMULTI\nHSET c name x\n");
-  shared.accounts.replace({{"admin", "two", {}, {"bid"}}});
+  shared.accounts.replace({account("admin", "two", {{}, {"bid"}})});
   EXPECT_THAT(say("EXEC\nSCAN 0\n"),
               testing::MatchesRegex(R"(:0 :1 -NOPERM .* :1 \+OK \+QUEUED -NOPERM .* \*1 \$1 a )"));
-  shared.accounts.replace({{"admin", "two"}});
+  shared.accounts.replace({account("admin", "two")});
   EXPECT_EQ(say("HSET b name x\n"), ":1 ");
 }
 
 TEST_F(Access, AnotherLoginDoesNotShelterARevokedPublishersWrites) {
   say("AUTH two\n");
   hold_back("HSET a bid 1\nAUTH one\n");
-  shared.accounts.replace({{"quotes", "one", {}, {"bid"}}});
+  shared.accounts.replace({account("quotes", "one", {{}, {"bid"}})});
   EXPECT_THAT(say(""), StartsWith(":0 -NOPERM"));
   EXPECT_EQ(feed.store.record_count(), 0);
 }
@@ -75,7 +76,7 @@ TEST_F(Access, LosingTheLastPublisherLetsNobodyIn) {
 TEST_F(Access, TheFirstPublisherEndsAnonymousConnections) {
   ListenerState open{.feed = feed};
   Session anonymous(open, [] {});
-  open.accounts.replace({{"admin", "two"}});
+  open.accounts.replace({account("admin", "two")});
   EXPECT_EQ(converse(feed, anonymous, "HSET a bid 1\n"), "");
   EXPECT_TRUE(anonymous.finished());
 }
@@ -93,17 +94,41 @@ TEST_F(Access, WritesAfterAnotherLoginWaitForThoseBefore) {
   EXPECT_THAT(say("HGET a bid\n"), testing::EndsWith(" :0 $4 3.00 "));
 }
 
-TEST_F(Access, APingOrAWriteIsASignOfLifeFromWhenItArrived) {
-  const auto heard_after = [&](std::string_view input, int second) {
-    session.receive(input, {Instant(std::chrono::seconds(second))});
-    say("");
-    return seconds(feed.heard["quotes"].time_since_epoch());
+TEST_F(Access, OnlyAPingAliveThatHasNotWaitedIsOfferedToTheLog) {
+  say("AUTH one\nPING\nPING health-check\nMULTI\nPING\nEXEC\n");
+  EXPECT_TRUE(feed.pings.empty());
+  EXPECT_EQ(say("ping alive\n"), "$5 alive ");
+  ASSERT_EQ(feed.pings.size(), 1);
+  EXPECT_TRUE(feed.pings[0].alive);
+  EXPECT_EQ(feed.pings[0].publisher_id, first_id_of("quotes"));
+  feed.lapsed_at = Instant(std::chrono::seconds(1));
+  say("PING ALIVE\n");
+  EXPECT_EQ(feed.pings.size(), 1);
+}
+
+TEST_F(Access, AServerThatIsStartingCallsNoCredentialWrong) {
+  feed.starting = true;
+  EXPECT_THAT(say("AUTH newcomer three\n"), StartsWith("-TRYAGAIN"));
+  feed.starting = false;
+  EXPECT_THAT(say("AUTH newcomer three\n"), StartsWith("-WRONGPASS"));
+}
+
+TEST_F(Access, ASessionClosesUntilATimeThatCanBeReadOneWayOnly) {
+  const auto reopening = [&](const std::string& words) {
+    session.receive("KESTREL.SESSION " + words + "\n");
+    session.advance();
+    const FeedTime time = feed.waiting.at(0).first.reopens.value();
+    EXPECT_EQ(say(""), "+OK ");
+    return time;
   };
-  EXPECT_EQ(heard_after("AUTH one\nPING ALIVE\n", 1), 1);
-  EXPECT_EQ(heard_after("HSET a bid 1\n", 2), 2);
-  EXPECT_EQ(heard_after("HGET a bid\n", 3), 2);
-  EXPECT_EQ(heard_after("PING\nPING health-check\nMULTI\nPING\nEXEC\n", 4), 2);
-  EXPECT_EQ(heard_after("ping alive\n", 5), 5);
+  say("AUTH one\n");
+  const FeedTime monday(std::chrono::seconds(1'799'677'800));
+  EXPECT_EQ(reopening("CLOSED 2027-01-11T09:30:00-05:00"), monday);
+  EXPECT_EQ(reopening("closed 1799677800000000000"), monday);
+  EXPECT_EQ(reopening("OPEN"), FeedTime());
+  for (const std::string bad :
+       {"CLOSED", "CLOSED 1799677800", "CLOSED 2027-01-11T09:30:00", "CLOSED soon", "OPEN 1", "SHUT"})
+    EXPECT_THAT(say("KESTREL.SESSION " + bad + "\n"), StartsWith("-ERR")) << bad;
 }
 
 }  // namespace

@@ -14,9 +14,9 @@ class Accounts {
   using List = std::shared_ptr<const std::vector<PublisherAccount>>;
 
   Accounts() = default;
-  /// With none, anybody may publish until some are named.
-  explicit Accounts(std::vector<PublisherAccount> accounts) {
-    if (!accounts.empty()) replace(std::move(accounts));
+  /// Without a list, anybody may publish until one is given.
+  explicit Accounts(std::optional<std::vector<PublisherAccount>> accounts) {
+    if (accounts) replace(std::move(*accounts));
   }
 
   /// With none, nobody may publish: losing its last publisher must not open a feed to everybody.

@@ -44,6 +44,7 @@ ClientState::ClientState(ListenerState& shared, std::string host)
       id_(++shared.accepted_connections) {}
 
 bool ClientState::refresh_account() {
+  knows_publishers_ = shared_.feed.schema() != nullptr;  // First, since the accounts come before the schema.
   const Accounts::List before = std::exchange(accounts_, shared_.accounts.current());
   if (before == accounts_ || account_ == nullptr) return false;
   const PublisherAccount* renewed = authenticate(*accounts_, account_->name, account_->credential);
@@ -98,15 +99,21 @@ std::string ClientState::answer(Verb verb, Words words) {
 
 void ClientState::log_in(std::optional<std::string_view> name, std::string_view credential) {
   if (!accounts_ && name == "default") return;
-  if (!accounts_) {  // ioredis carries on if it finds these words.
-    throw InputError(
-        "AUTH called without any password configured for the default user: this feed names no publishers");
-  }
   // Clients that were given only a password send it for the user "default".
-  const PublisherAccount* account =
-      authenticate(*accounts_, name == "default" ? std::nullopt : name, credential);
-  if (account == nullptr) refuse_login(name);
-  account_ = account;
+  const PublisherAccount* account = accounts_
+                                        ? authenticate(*accounts_, name == "default" ? std::nullopt : name,
+                                                       publishers::hash_of(shared_.feed_id, credential))
+                                        : nullptr;
+  if (account != nullptr) {
+    account_ = account;
+    return;
+  }
+  // Until it has caught up, a server does not know the feed's publishers.
+  if (!knows_publishers_) throw CodedError(temporary_refusal(Effect::kNone, kStarting));
+  if (accounts_) refuse_login(name);
+  // ioredis carries on if it finds these words.
+  throw InputError(
+      "AUTH called without any password configured for the default user: this feed names no publishers");
 }
 
 void ClientState::refuse_login(std::optional<std::string_view> name) {

@@ -42,6 +42,7 @@ class ClientState {
   std::string name_;
   Protocol protocol_ = Protocol::kResp2;
   unsigned failed_logins_ = 0;
+  bool knows_publishers_ = false;  ///< The server had caught up when `accounts_` were taken.
   bool leaving_ = false;
 };
 

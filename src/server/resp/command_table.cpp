@@ -32,6 +32,8 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"kestrel.loads", Verb::kLoads, kSurvey, 1, 0, "List the unfinished loads"},
     {"kestrel.ledger", Verb::kLedger, kSurvey, -2, 0, "Give a piece of the key ledger"},
     {"kestrel.schema", Verb::kSchema, kLocal, 1, 0, "Give the schema as JSON"},
+    {"kestrel.session", Verb::kSession, kWrite, -2, 0,
+     "Close this publisher's session until a time, or open it"},
     {"discard", Verb::kDiscard, kTransaction, 1, 0, "Abandon the batch"},
     {"hello", Verb::kHello, kLogin, -1, 0, "Choose the protocol version, and authenticate"},
     {"auth", Verb::kAuth, kLogin, -2, 0, "Authenticate as a publisher"},

@@ -23,6 +23,7 @@ enum class Verb : std::uint8_t {
   kLoads,
   kLedger,
   kSchema,
+  kSession,
   kMulti,
   kExec,
   kDiscard,

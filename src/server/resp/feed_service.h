@@ -71,10 +71,8 @@ class FeedService {
   [[nodiscard]] virtual const loads::LoadState& loads() const = 0;
   /// The same for that version's lineage.
   [[nodiscard]] virtual Lineage lineage() const = 0;
-  /// A publisher's PING ALIVE reached this machine at `when`.
-  virtual void heard_from(const std::string& publisher, Instant when) = 0;
-  /// The same for a write, which the feed may yet refuse.
-  virtual void offered_write(const std::string& publisher, Instant when) = 0;
+  /// Offers a PING ALIVE to the log. Nobody waits for the outcome.
+  virtual void show_life(Batch ping) = 0;
 };
 
 }  // namespace kestrel::resp

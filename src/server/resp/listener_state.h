@@ -17,6 +17,7 @@ struct ListenerState {
   /// Tells the operator what a publisher cannot. Called from any thread, and perhaps very often.
   std::function<void(const std::string&)> warn = [](const std::string& /*message*/) {};
   std::size_t max_buffered_bytes = kMaxBufferedBytes;
+  FeedId feed_id = 0;
   std::shared_ptr<Scanner> scanner = std::make_shared<Scanner>();
 
   std::atomic<std::uint64_t> connections = 0;

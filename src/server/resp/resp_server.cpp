@@ -8,7 +8,6 @@
 #include <thread>
 
 #include "base/http/asio.h"
-#include "server/resp/access.h"
 #include "server/resp/connection.h"
 #include "server/resp/dated_socket.h"
 
@@ -25,8 +24,7 @@ constexpr std::string_view kTooMany = "-ERR max number of clients reached\r\n";
 
 tcp::endpoint safe_endpoint(const RespSettings& settings, asio::io_context& context) {
   tcp::endpoint endpoint = http::resolve(context, {settings.address, settings.port});
-  if (!endpoint.address().is_loopback() &&
-      (settings.tls_certificate.empty() || settings.publishers.empty())) {
+  if (!endpoint.address().is_loopback() && (settings.tls_certificate.empty() || !settings.publishers)) {
     throw InputError(
         fmt::format("{} is not a loopback address, so publishing on it needs a TLS certificate and at "
                     "least one publisher with a credential",
@@ -55,10 +53,12 @@ std::unique_ptr<asio::ssl::context> tls_context(const RespSettings& settings) {
 class RespServer::Listener {
  public:
   Listener(const RespSettings& settings, FeedService& feed)
-      : shared_{.feed = feed, .accounts = Accounts(settings.publishers), .warn = settings.warn},
+      : shared_{.feed = feed,
+                .accounts = Accounts(settings.publishers),
+                .warn = settings.warn,
+                .feed_id = settings.feed},
         max_connections_(settings.max_connections),
         tls_(tls_context(settings)) {
-    check_accounts(settings.publishers);
     try {
       acceptor_ = tcp::acceptor(accepting_, safe_endpoint(settings, accepting_));
     } catch (const boost::system::system_error& error) {
@@ -136,7 +136,6 @@ RespServer::RespServer(const RespSettings& settings, FeedService& feed)
 RespServer::~RespServer() = default;
 
 void RespServer::change_publishers(std::vector<PublisherAccount> publishers) {
-  check_accounts(publishers);
   listener_->shared().accounts.replace(std::move(publishers));
 }
 

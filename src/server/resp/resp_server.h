@@ -25,7 +25,7 @@ class RespServer {
   RespServer(const RespServer&) = delete;
   RespServer& operator=(const RespServer&) = delete;
 
-  /// Takes effect on open connections too. With none, nobody may publish. Throws InputError.
+  /// Takes effect on open connections too. With none, nobody may publish.
   void change_publishers(std::vector<PublisherAccount> publishers);
 
   [[nodiscard]] std::uint16_t port() const;

@@ -24,10 +24,8 @@ TEST(RespServer, RefusesUnsafeSettingsBeforeItListens) {
   using testing::HasSubstr;
   EXPECT_EQ(refusal_of({.port = 0}), "");
   EXPECT_THAT(refusal_of({.address = "0.0.0.0", .port = 0}), HasSubstr("needs a TLS certificate"));
-  EXPECT_THAT(refusal_of({.address = "0.0.0.0", .port = 0, .publishers = {{"a", "one"}}}),
+  EXPECT_THAT(refusal_of({.address = "0.0.0.0", .port = 0, .publishers = std::vector{account("a", "one")}}),
               HasSubstr("needs a TLS"));
-  EXPECT_THAT(refusal_of({.port = 0, .publishers = {{"a", ""}}}), HasSubstr("needs a credential"));
-  EXPECT_THAT(refusal_of({.port = 0, .publishers = {{"a", "one"}, {"b", "one"}}}), HasSubstr("of its own"));
   EXPECT_THAT(refusal_of({.port = 0, .tls_certificate = "missing.pem"}),
               HasSubstr("cannot use the certificate"));
 }

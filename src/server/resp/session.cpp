@@ -5,7 +5,6 @@
 #include "base/record/time_spelling.h"
 #include "server/resp/access.h"
 #include "server/resp/load_commands.h"
-#include "server/resp/writer.h"
 
 namespace kestrel::resp {
 namespace {
@@ -197,8 +196,7 @@ void Session::run(Words words) {
   const CommandSpec& spec = find_command(words);
   if (!logged_in() && spec.role != Role::kLogin) throw CodedError(std::string(kNoAuth));
   // Client libraries send a bare PING by themselves, whatever has become of the publisher's source.
-  if (spec.verb == Verb::kPing && words.size() == 2 && is_named(words[1], "alive"))
-    shared_.feed.heard_from(client_.account()->name, arrival_.last);
+  if (spec.verb == Verb::kPing && words.size() == 2 && is_named(words[1], "alive")) show_life();
   if (spec.verb == Verb::kSchema && schema_ && schema_state_ != CatchUp::State::kCurrent)
     return await_schema(words);
   if (spec.role == Role::kTransaction) return control_transaction(spec.verb);
@@ -207,6 +205,16 @@ void Session::run(Words words) {
     return pipeline_.add_reply(client_.answer(spec.verb, words));
   }
   run_alone(spec, words);
+}
+
+void Session::show_life() {
+  // One that has waited too long says nothing of the present.
+  if (client_.account()->id == kAnonymous || outdated_ || given_up_) return;
+  Batch ping = new_work(false).batch;
+  ping.alive = true;
+  ping.received = arrival_.received;
+  ping.open_until = arrival_.open_until;
+  shared_.feed.show_life(std::move(ping));
 }
 
 void Session::run_alone(const CommandSpec& spec, Words words) {
@@ -223,7 +231,6 @@ void Session::run_alone(const CommandSpec& spec, Words words) {
 void Session::add(Work work) {
   if ((outdated_ || given_up_) && work.writes())
     return reply_error(temporary_refusal(work.effect, given_up_ ? kClosedMeanwhile : kOutOfTouch));
-  if (work.writes() && !work.batch.spoilt) shared_.feed.offered_write(writer_of(work.batch), arrival_.last);
   work.batch.received = arrival_.received;
   work.batch.open_until = arrival_.open_until;
   work.batch.round_trip = arrival_.round_trip;
@@ -291,7 +298,7 @@ Work Session::new_work(bool transaction) const {
           .batch = {.publisher = account.name,
                     .credential = account.fingerprint,
                     .rights = account.rights_digest,
-                    .publisher_id = first_id_of(account.name)}};
+                    .publisher_id = account.id}};
 }
 
 void Session::keep_only_number(Work& work) const {

@@ -67,6 +67,7 @@ class Session {
   /// For a command that needs the feed's latest schema, which this server is not known to have.
   void await_schema(Words words);
   void run(Words words);
+  void show_life();
   void run_alone(const CommandSpec& spec, Words words);
   void queue(const CommandSpec& spec, Words words);
   void follow_schema(Transaction& open) const;

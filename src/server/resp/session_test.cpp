@@ -196,7 +196,8 @@ TEST_F(Publishing, AHoarderCannotStopSmallBatches) {
 TEST(Publishers, WriteOnlyWhatTheyOwn) {
   ManualFeed feed;
   ListenerState shared{.feed = feed,
-                       .accounts = Accounts({{"quotes", "one", {"US:"}, {"bid"}}, {"admin", "two"}})};
+                       .accounts = Accounts(std::vector{account("quotes", "one", {{"US:"}, {"bid"}}),
+                                                        account("admin", "two")})};
   Session session(shared, [] {});
   const auto say = [&](std::string_view input) { return converse(feed, session, input); };
   for (const char* early : {"HGET a bid\n", "PING\n", "MULTI\n", "HELLO 3\n"}) {
@@ -207,9 +208,7 @@ TEST(Publishers, WriteOnlyWhatTheyOwn) {
   for (const char* foreign : {"HSET DE:a bid 1\n", "HSET US:a name x\n", "HDEL US:a name\n", "DEL US:a\n"}) {
     EXPECT_THAT(say(foreign), StartsWith("-NOPERM"));
   }
-  EXPECT_THAT(feed.heard, ElementsAre(testing::Key("quotes")));
   EXPECT_THAT(say("HELLO 2 AUTH admin two\nDEL US:a\n"), EndsWith(" :1 "));
-  EXPECT_THAT(feed.heard, ElementsAre(testing::Key("admin"), testing::Key("quotes")));
   say(repeated("AUTH guess\n", kMaxFailedLogins));
   EXPECT_TRUE(session.finished());
 }

@@ -3,12 +3,18 @@
 
 #include <algorithm>
 #include <deque>
-#include <map>
 
+#include "server/resp/access.h"
 #include "server/resp/session.h"
 #include "server/store/planner.h"
 
 namespace kestrel::resp {
+
+inline PublisherAccount account(const std::string& name, std::string_view credential,
+                                publishers::Rights rights = {}) {
+  return account_of(first_id_of(name), {.name = name, .rights = std::move(rights)},
+                    publishers::hash_of(0, credential));
+}
 
 class ManualFeed : public FeedService {
  public:
@@ -24,8 +30,7 @@ class ManualFeed : public FeedService {
   }
   [[nodiscard]] const loads::LoadState& loads() const override { return load_state; }
   [[nodiscard]] Lineage lineage() const override { return 1; }
-  void heard_from(const std::string& publisher, Instant when) override { heard[publisher] = when; }
-  void offered_write(const std::string& publisher, Instant when) override { heard_from(publisher, when); }
+  void show_life(Batch ping) override { pings.push_back(std::move(ping)); }
 
   /// Makes one version of the waiting batches. Any in `outcomes` meet those instead, oldest first.
   void commit() {
@@ -63,7 +68,7 @@ class ManualFeed : public FeedService {
   std::vector<std::pair<Batch, std::function<void(Receipt)>>> waiting;
   std::vector<std::function<void(const store::Store*)>> readers;
   std::deque<Receipt::Status> outcomes;
-  std::map<std::string, Instant> heard;
+  std::vector<Batch> pings;
   std::size_t reads_in_batches = 0;
   std::uint64_t lapse_count = 0;
   Instant lapsed_at;

@@ -7,6 +7,7 @@
 #include "base/record/time_spelling.h"
 #include "server/resp/access.h"
 #include "server/resp/load_commands.h"
+#include "server/resp/reopening.h"
 #include "server/resp/work.h"
 
 namespace kestrel::resp {
@@ -120,6 +121,7 @@ void add_command(Work& work, const CommandSpec& spec, Words words, const Publish
   ReplyShape shape{.verb = spec.verb, .commands = static_cast<std::uint32_t>(keys.size())};
   if (spec.verb == Verb::kOpen) open_run(work);
   if (spec.verb == Verb::kBatch) number_batch(work, words);
+  if (spec.verb == Verb::kSession) work.batch.reopens = reopening_in(words);
   if (spec.verb == Verb::kLoad) add_load_command(work, words, account);
   if (spec.role == CommandSpec::Role::kRead) choose_fields(work, shape, arguments);
   for (const std::string_view key : keys) {

@@ -46,6 +46,7 @@ void write_shape(const Work& work, const ReplyShape& shape, const Receipt& recei
       return out.integer(total_count(results));
     case Verb::kHmset:
     case Verb::kLoad:
+    case Verb::kSession:
       return out.status("OK");
     case Verb::kHmget:
       out.array(shape.fields.size());

@@ -1,5 +1,7 @@
 #include "server/sequencer/batch_gate.h"
 
+#include <algorithm>
+
 #include "base/record/time_spelling.h"
 #include "server/resp/access.h"
 #include "server/resp/resp_writer.h"
@@ -10,9 +12,8 @@ namespace {
 
 using Status = resp::Receipt::Status;
 
-constexpr std::string_view kNotListed = "a majority of the servers do not list this credential";
-constexpr std::string_view kRightsDiffer =
-    "the publisher's rights have changed, or differ between the servers' settings";
+constexpr std::string_view kPublisherChanged =
+    "the publisher's rights or name changed while the write waited";
 
 resp::Receipt denial(std::string reason) { return refusal(Status::kRejected, std::move(reason), "NOPERM"); }
 resp::Receipt postponement(std::string_view reason) {
@@ -29,9 +30,11 @@ std::optional<resp::Receipt> BatchGate::check(Submission& submission) {
 }
 
 std::optional<resp::Receipt> BatchGate::check_this_try(Submission& submission) {
-  if (submission.batch->spoilt) return judge_spoilt(*submission.batch);
   if (std::optional<resp::Receipt> refused = check_publisher(submission)) return refused;
+  if (submission.batch->spoilt) return refusal(Status::kRejected, "the batch is spoilt");
   if (submission.late) return postponement(resp::kOutOfTouch);
+  if (time_ != FeedTime() && submission.batch->reopens > time_ + publishers::kLongestClosure)
+    return refusal(Status::kRejected, "a session must reopen within 31 days");
   const std::string& relied_on = submission.batch->utc_offset;
   if (relied_on.empty()) return std::nullopt;
   if (utc_offset_.empty()) utc_offset_ = utc_offset_of(schema_);
@@ -39,35 +42,31 @@ std::optional<resp::Receipt> BatchGate::check_this_try(Submission& submission) {
   return std::nullopt;
 }
 
-resp::Receipt BatchGate::judge_spoilt(const Batch& batch) const {
-  const auto known = roster_.find(batch.credential);
-  // An earlier try may be on its way through a server that admits it.
-  if (known == roster_.end() && batch.credential != 0) return postponement(kNotListed);
-  if (known != roster_.end() && known->second.rights && digest_of(*known->second.rights) != batch.rights)
-    return postponement(kRightsDiffer);
-  return refusal(Status::kRejected, "the batch is spoilt");
+const resp::PublisherAccount* BatchGate::account_of(const Batch& batch) {
+  if (const auto met = accounts_.find(batch.credential); met != accounts_.end()) return &met->second;
+  const auto row = table_.rows.find(batch.publisher_id);
+  if (row == table_.rows.end()) return nullptr;
+  const std::vector<publishers::CredentialHash>& good = row->second.credentials;
+  const auto credential = std::ranges::find(good, batch.credential, publishers::fingerprint_of);
+  if (credential == good.end()) return nullptr;
+  return &(accounts_[batch.credential] = resp::account_of(row->first, row->second, *credential));
 }
 
 std::optional<resp::Receipt> BatchGate::check_publisher(Submission& submission) {
-  const Fingerprint credential = submission.batch->credential;
-  if (credential == 0)
-    return roster_.empty() ? std::nullopt : std::optional(denial("this feed needs a credential"));
-  const auto known = roster_.find(credential);
-  // A credential that the roster lacks could never be revoked.
-  if (known == roster_.end()) return postponement(kNotListed);
-  if (known->second.revoked) return denial("this credential has been revoked");
-  const std::optional<Rights>& rights = known->second.rights;
-  return rights ? check_rights(submission, *rights) : std::nullopt;
+  const Batch& batch = *submission.batch;
+  if (batch.credential == 0)
+    return table_.is_open() ? std::nullopt : std::optional(denial("this feed needs a credential"));
+  const resp::PublisherAccount* account = account_of(batch);
+  if (account == nullptr) return denial("this credential has been revoked");
+  if (batch.publisher != account->name) return postponement(kPublisherChanged);
+  if (batch.rights == account->rights_digest) return std::nullopt;
+  // Another try may be on its way through a server that admits it.
+  return batch.spoilt ? postponement(kPublisherChanged) : check_rights(submission, *account);
 }
 
-std::optional<resp::Receipt> BatchGate::check_rights(Submission& submission, const Rights& rights) {
-  const auto [digest, added] = digests_.try_emplace(submission.batch->credential);
-  if (added) digest->second = digest_of(rights);
-  if (submission.batch->rights == digest->second || rights == Rights()) return std::nullopt;
-
+std::optional<resp::Receipt> BatchGate::check_rights(Submission& submission,
+                                                     const resp::PublisherAccount& account) {
   Batch batch = *submission.batch;
-  const resp::PublisherAccount account{
-      .name = batch.publisher, .key_prefixes = rights.key_prefixes, .fields = rights.fields};
   try {
     for (Command& command : batch.commands) resp::apply_rights(account, schema_, command);
   } catch (const resp::CodedError& error) {
@@ -75,7 +74,7 @@ std::optional<resp::Receipt> BatchGate::check_rights(Submission& submission, con
     return denial(std::string(text.substr(text.find(' ') + 1)));
   }
   // A load's first and last keys come here cut short, so they cannot be checked again.
-  if (!batch.load_steps.empty() || !batch.claims.empty()) return postponement(kRightsDiffer);
+  if (!batch.load_steps.empty() || !batch.claims.empty()) return postponement(kPublisherChanged);
   submission.batch = std::make_shared<const Batch>(std::move(batch));
   return std::nullopt;
 }

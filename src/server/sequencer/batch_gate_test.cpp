@@ -11,52 +11,61 @@ namespace {
 using namespace store_testing;
 using testing::StartsWith;
 
-constexpr Fingerprint kCredential = 5;
+using publishers::digest_of;
+using publishers::Rights;
+
+constexpr PublisherId kVendor = 5;
+const publishers::CredentialHash kCredential = publishers::hash_of(0, "secret");
 
 struct BatchGateTest : testing::Test {
   /// The first word of the reply, and the reason. The batch comes as another server forwards it.
   std::string verdict(const Batch& batch) {
     const ForwardRequest request{1, {{1, 1, 1, std::make_shared<Batch>(batch)}}};
     passed = decode_forward_request(encode_forward_request(request)).submissions.at(0);
-    const std::optional<resp::Receipt> refused = BatchGate(roster, schema, retries).check(passed);
+    const std::optional<resp::Receipt> refused = BatchGate(table, schema, retries, now).check(passed);
     if (!refused) return "OK";
     if (refused->status == resp::Receipt::Status::kAcknowledged)
       return "version " + std::to_string(refused->version);
     return (refused->status == resp::Receipt::Status::kTryAgain ? "TRYAGAIN" : refused->code) + " " +
            refused->reason;
   }
-  /// From a server whose settings allow the publisher everything.
+  /// From a server that still believes that the publisher may write everything.
   static Batch from_vendor(std::vector<Command> commands) {
     return {.publisher = "vendor",
             .commands = std::move(commands),
-            .credential = kCredential,
-            .rights = digest_of({})};
+            .credential = publishers::fingerprint_of(kCredential),
+            .rights = digest_of({}),
+            .publisher_id = kVendor};
   }
 
   Schema schema = loaded_store(1).schema();
-  PublisherRoster roster{{kCredential, {"vendor", false, Rights()}}};
+  publishers::PublisherTable table{1, {{kVendor, {"vendor", {kCredential}}}}};
+  Rights& rights = table.named("vendor").rights;
+  FeedTime now{std::chrono::years(57)};
   RetryTable retries;
   Submission passed;
 };
 
-TEST_F(BatchGateTest, OnlyACredentialThatTheRosterHoldsGoodMayWrite) {
+TEST_F(BatchGateTest, OnlyACredentialThatTheLogHoldsGoodMayWrite) {
   const Batch batch = from_vendor({set_bid("A", 1)});
   EXPECT_EQ(verdict(batch), "OK");
-  roster[kCredential].revoked = true;
+  table.revoke_credentials("vendor");
   EXPECT_EQ(verdict(batch), "NOPERM this credential has been revoked");
-  roster.clear();
-  EXPECT_THAT(verdict(batch), StartsWith("TRYAGAIN a majority"));
+  table.give_credential("vendor", publishers::hash_of(0, "its next"));
+  EXPECT_EQ(verdict(batch), "NOPERM this credential has been revoked");
 }
 
 TEST_F(BatchGateTest, AFeedThatHasHadAPublisherTakesNoAnonymousWrite) {
-  roster[kCredential].revoked = true;
+  table.revoke_credentials("vendor");
   EXPECT_THAT(verdict({.commands = {set_bid("A", 1)}}), StartsWith("NOPERM"));
-  roster.clear();
+  table.forget("vendor");
+  EXPECT_THAT(verdict({.commands = {set_bid("A", 1)}}), StartsWith("NOPERM"));
+  table = {};
   EXPECT_EQ(verdict({.commands = {set_bid("A", 1)}}), "OK");
 }
 
 TEST_F(BatchGateTest, TheCommittedRightsBindAServerWithWiderOnes) {
-  roster[kCredential].rights = {{"US:"}, {schema.fields[kBid].name}};
+  rights = {{"US:"}, {schema.fields[kBid].name}};
   EXPECT_EQ(verdict(from_vendor({set_bid("DE:A", 1)})),
             "NOPERM publisher 'vendor' may not change the key 'DE:A'");
   EXPECT_THAT(verdict(from_vendor({{Command::Kind::kDelete, "US:A"}})), StartsWith("NOPERM"));
@@ -69,10 +78,10 @@ TEST_F(BatchGateTest, ANumberThatHasCommittedIsNeverCalledRefused) {
   batch.sequence = {"quotes", 1};
   Batch spoilt = batch;
   spoilt.spoilt = true;
-  roster.at(kCredential).rights = Rights{.key_prefixes = {"B"}};
+  rights = Rights{.key_prefixes = {"B"}};
   EXPECT_THAT(verdict(batch), StartsWith("NOPERM"));
   EXPECT_THAT(verdict(spoilt), StartsWith("TRYAGAIN"));
-  spoilt.rights = digest_of(roster.at(kCredential).rights.value());
+  spoilt.rights = digest_of(rights);
   EXPECT_THAT(verdict(spoilt), testing::EndsWith("spoilt"));
 
   retries.remember(retry_key_of(batch).value(),
@@ -81,7 +90,7 @@ TEST_F(BatchGateTest, ANumberThatHasCommittedIsNeverCalledRefused) {
   EXPECT_EQ(verdict(spoilt), "version 7");
   spoilt.commands.clear();
   EXPECT_THAT(verdict(spoilt), StartsWith("COMMITTED"));
-  roster.at(kCredential).revoked = true;
+  table.revoke_credentials("vendor");
   EXPECT_EQ(verdict(batch), "version 7");
   batch.commands.push_back({.kind = Command::Kind::kRead, .key = "A"});
   EXPECT_THAT(verdict(batch), StartsWith("COMMITTED"));
@@ -101,17 +110,23 @@ TEST_F(BatchGateTest, ARefusedBatchDoesNotGetTheReplyOfOtherCommands) {
   EXPECT_THAT(verdict(batch), StartsWith("CONFLICT"));
 }
 
-TEST_F(BatchGateTest, ASpoiltBatchIsNotRefusedForGoodUnderACredentialThatHasYetToCommit) {
+TEST_F(BatchGateTest, AWriteUnderAFormerNameIsRefusedForNow) {
+  table.rename("vendor", "renamed");
+  EXPECT_THAT(verdict(from_vendor({set_bid("A", 1)})), StartsWith("TRYAGAIN"));
+}
+
+TEST_F(BatchGateTest, ASessionMustReopenWithinAMonth) {
   Batch batch = from_vendor({});
-  batch.sequence = {"quotes", 1};
-  batch.spoilt = true;
-  batch.credential = kCredential + 1;
-  EXPECT_THAT(verdict(batch), StartsWith("TRYAGAIN a majority"));
+  batch.reopens = now + std::chrono::days(31);
+  EXPECT_EQ(verdict(batch), "OK");
+  EXPECT_EQ(passed.batch->reopens, batch.reopens);
+  batch.reopens = now + std::chrono::years(1);
+  EXPECT_THAT(verdict(batch), testing::EndsWith("within 31 days"));
 }
 
 TEST_F(BatchGateTest, LoadCommandsMustHaveBeenReadUnderTheCommittedRights) {
   const Rights narrow{{"US:"}};
-  roster[kCredential].rights = narrow;
+  rights = narrow;
   Batch batch = from_vendor({});
   batch.claims = {{1, {"DE:A"}}};
   EXPECT_THAT(verdict(batch), StartsWith("TRYAGAIN"));

@@ -5,7 +5,15 @@
 namespace kestrel::sequencer {
 namespace {
 
-enum Tag : std::uint8_t { kEnd, kKeySerial, kPublishersWithoutRights, kClocks, kPublishers, kHeldToRestore };
+enum Tag : std::uint8_t {
+  kEnd,
+  kKeySerial,
+  kRosterWithoutRights,
+  kClocks,
+  kRoster,
+  kHeldToRestore,
+  kPublishers
+};
 
 }  // namespace
 
@@ -14,17 +22,13 @@ void write_controls(Writer& out, const Controls& controls) {
     out.varint(kKeySerial);
     out.varint(controls.key_serial);
   }
-  if (!controls.publishers.empty()) {
+  if (!controls.publishers.is_open()) {
     out.varint(kPublishers);
-    write_roster(out, controls.publishers);
+    publishers::write_table(out, controls.publishers);
   }
   if (controls.clocks != ClockRecord()) {
     out.varint(kClocks);
     write_clock_record(out, controls.clocks);
-  }
-  if (!controls.held_to_restore.empty()) {
-    out.varint(kHeldToRestore);
-    write_names(out, controls.held_to_restore);
   }
   out.varint(kEnd);
 }
@@ -38,17 +42,20 @@ Controls read_controls(Reader& in) {
       case kKeySerial:
         controls.key_serial = in.bounded<std::uint32_t>();
         break;
-      case kPublishersWithoutRights:
-        controls.publishers = read_roster(in, false);
+      case kRosterWithoutRights:
+        controls.publishers = publishers::read_earlier_roster(in, false);
+        break;
+      case kRoster:
+        controls.publishers = publishers::read_earlier_roster(in, true);
         break;
       case kPublishers:
-        controls.publishers = read_roster(in);
+        controls.publishers = publishers::read_table(in);
         break;
       case kClocks:
         controls.clocks = read_clock_record(in);
         break;
       case kHeldToRestore:
-        controls.held_to_restore = read_names(in);
+        read_names(in);  // Only 0.4.0 used these.
         break;
       default:
         throw FormatError("it holds a control that only a later release knows");

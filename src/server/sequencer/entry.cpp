@@ -91,6 +91,13 @@ std::vector<Footprint> read_footprints(Reader& in) {
   return footprints;
 }
 
+void skip_publishers_ages(Reader& in) {
+  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
+    in.text();
+    in.signed_varint();
+  }
+}
+
 void write_result(Writer& out, const CommandResult& result) {
   out.varint(std::uint64_t{result.count} * 2 + (result.row.empty() ? 0 : 1));
   if (result.row.empty()) return;
@@ -124,11 +131,7 @@ Bytes encode_entry(const Entry& entry) {
   out.varint(entry.controls ? 1 : 0);
   if (entry.controls) write_controls(out, *entry.controls);
   out.sized(entry.bookmark);
-  out.varint(entry.signs_of_life.size());
-  for (const auto& [name, ago] : entry.signs_of_life) {
-    out.text(name);
-    out.signed_varint(ago.count());
-  }
+  publishers::write_signs_of_life(out, entry.signs_of_life);
   loads::write_load_changes(out, entry.loads);
   out.varint((entry.silent_publishers ? kHasSilentPublishers : 0) | (entry.footprints ? kHasFootprints : 0));
   if (entry.silent_publishers) write_names(out, *entry.silent_publishers);
@@ -156,9 +159,10 @@ Entry decode_entry(ByteView bytes) {
     if (in.bounded(1) == 1) entry.controls = read_controls(in);
     const ByteView bookmark = in.sized();
     entry.bookmark.assign(bookmark.begin(), bookmark.end());
-    for (auto left = in.bounded(in.remaining()); left > 0; --left) {
-      const std::string name(in.text());
-      entry.signs_of_life[name] = Duration(in.signed_varint());
+    if (format >= 6) {
+      entry.signs_of_life = publishers::read_signs_of_life(in);
+    } else {
+      skip_publishers_ages(in);
     }
   }
   if (format >= 3) {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/record/commit.h"
+#include "server/publishers/silence.h"
 #include "server/resp/feed_service.h"
 #include "server/sequencer/controls.h"
 #include "server/sequencer/delivery_watermark.h"
@@ -43,8 +44,7 @@ struct Entry {
   std::vector<Outcome> outcomes;
   std::optional<Controls> controls;  ///< All of them, if any has changed.
   Bytes bookmark;                    ///< The broadcaster's place in the schedule.
-  /// Publishers with a deadline that have been heard since the entry before, and how long before this one.
-  std::map<std::string, Duration> signs_of_life;
+  publishers::SignsOfLife signs_of_life;
   loads::LoadChanges loads;
   /// All of the silent publishers, if they have changed and the commit names only a part of them.
   std::optional<std::vector<std::string>> silent_publishers;

@@ -31,7 +31,7 @@ Entry sample_entry() {
       .controls = Controls{.key_serial = 4,
                            .clocks = {5s, FeedTime(6s), FeedTime(7s), {{"s2", ClockStanding::kExcused}}}},
       .bookmark = {4, 5},
-      .signs_of_life = {{"pricer", 3ms}},
+      .signs_of_life = {{5, {true, FeedTime(3ms)}}, {6, {}}},
       .loads = {loads::UnfinishedLoads{{"day", "files", "roll", LoadScope("A", "B", {}), 2, FeedTime(8s)}},
                 {.keys = {{{7, 8}, {1, UINT64_MAX}}}, .notes = {{7, "EQ:", "note"}}},
                 {{255, 3}}},
@@ -125,8 +125,7 @@ TEST(ForwardRequest, ComesBackAsItWasWritten) {
 }
 
 TEST(Heartbeat, TellsACheckpointAtVersionZeroFromNone) {
-  peers::Heartbeat heartbeat{
-      .name = "s1", .ready = true, .wall = FeedTime(5s), .publishers = {{"pricer", 2s}}};
+  peers::Heartbeat heartbeat{.name = "s1", .ready = true, .wall = FeedTime(5s), .listed_publishers = 7};
   EXPECT_EQ(peers::decode_heartbeat(peers::encode_heartbeat(heartbeat)), heartbeat);
   heartbeat.checkpoint = 0;
   heartbeat.broadcasting = true;
@@ -138,35 +137,15 @@ TEST(Heartbeat, TellsACheckpointAtVersionZeroFromNone) {
   EXPECT_EQ(peers::decode_heartbeat(peers::encode_heartbeat(heartbeat)), heartbeat);
 }
 
-TEST(Heartbeat, CarriesRightsOnlyToAServerThatLacksThem) {
-  const auto with_prefixes = [](std::size_t count) {
-    return ListedCredentials({{7, {"quotes", {std::vector<std::string>(count, "prefix")}}}});
-  };
-  peers::Peers peers;
-  const auto send = [&](ListedCredentials credentials, bool whole) {
-    if (!whole) credentials.abridge();
-    const Bytes bytes = peers::encode_heartbeat({.name = "s2", .credentials = credentials});
-    EXPECT_EQ(bytes.size() > 100, whole);
-    return peers.receive(peers::decode_heartbeat(bytes), Instant(1s));
-  };
-  EXPECT_FALSE(send(with_prefixes(250), false));
-  EXPECT_TRUE(peers.live(Instant(1s)).empty());
-  EXPECT_TRUE(send(with_prefixes(250), true));
-  EXPECT_TRUE(send(with_prefixes(250), false));
-  EXPECT_FALSE(send(with_prefixes(249), false));
-  EXPECT_EQ(peers.live(Instant(1s)).at(0).credentials.listings(), with_prefixes(250).listings());
-}
-
 TEST(Heartbeat, NoTimeInItOverflowsWhenItIsMovedOn) {
   const peers::Heartbeat wild{.monitor_lag = Duration::max(),
                               .wall = FeedTime::max(),
                               .feed_time = FeedTime::min(),
-                              .publishers = {{"pricer", Duration::min()}},
                               .commit_time = Duration::max()};
   const peers::Heartbeat read = peers::decode_heartbeat(peers::encode_heartbeat(wild));
   EXPECT_EQ(read.wall, kLatestTime);
   EXPECT_EQ(read.feed_time, FeedTime());
-  for (const Duration span : {read.monitor_lag, read.commit_time, read.publishers.at("pricer")})
+  for (const Duration span : {read.monitor_lag, read.commit_time})
     EXPECT_TRUE(span >= -std::chrono::years(1) && span <= std::chrono::years(1));
 }
 

@@ -4,7 +4,6 @@
 
 #include "base/record/assert.h"
 #include "format/report_codec/section_codec.h"
-#include "server/resp/writer.h"
 
 namespace kestrel::sequencer {
 namespace {
@@ -70,8 +69,7 @@ std::size_t ProposalBuilder::add(std::span<const Waiting> batches) {
 void ProposalBuilder::decide(const Waiting& waiting, std::vector<CommandResult>* planned) {
   const Submission& submission = waiting.submission;
   const Batch& batch = *submission.batch;
-  Decision decision{
-      .origin = submission.origin, .ticket = submission.ticket, .writer = resp::writer_of(batch)};
+  Decision decision{.origin = submission.origin, .ticket = submission.ticket};
   const std::optional<RetryKey> key = retry_key_of(batch);
   if (std::optional<resp::Receipt> first = key ? repeat(*key, batch) : std::nullopt) {
     decision.receipt = std::move(*first);

@@ -13,7 +13,6 @@ namespace kestrel::sequencer {
 struct Decision {
   OriginId origin = 0;
   Ticket ticket = 0;
-  std::string writer;  ///< From resp::writer_of.
   std::optional<RetryKey> remember;
   /// An acknowledgement at version 0 stands for the version that commits this decision.
   resp::Receipt receipt;
@@ -25,6 +24,7 @@ struct Proposal {
   std::vector<Decision> decisions;
   loads::LoadChanges loads;
   std::vector<Footprint> footprints;
+  publishers::SignsOfLife signs_of_life;
   std::vector<Waiting> spent;  ///< Its batches, which take long enough to free for that to be done later.
 
   [[nodiscard]] std::vector<Outcome> outcomes_at(Version version) &&;

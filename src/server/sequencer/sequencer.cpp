@@ -4,7 +4,6 @@
 
 #include "base/record/assert.h"
 #include "format/report_codec/section_codec.h"
-#include "server/resp/writer.h"
 #include "server/sequencer/batch_gate.h"
 #include "server/sequencer/timing.h"
 
@@ -16,10 +15,8 @@ using Status = resp::Receipt::Status;
 constexpr std::string_view kMightUndo = "the connection is closed, and the write might undo a later one";
 
 Decision decide(const Waiting& batch, resp::Receipt receipt) {
-  return {.origin = batch.submission.origin,
-          .ticket = batch.submission.ticket,
-          .writer = resp::writer_of(*batch.submission.batch),
-          .receipt = std::move(receipt)};
+  return {
+      .origin = batch.submission.origin, .ticket = batch.submission.ticket, .receipt = std::move(receipt)};
 }
 
 bool reads(const Waiting& batch) {
@@ -76,7 +73,7 @@ Proposal Sequencer::proposal(const store::Store& store, const RetryTable& retrie
   if (admission.closed.empty()) {
     std::vector<Decision> refused;
     std::vector<Waiting> batches = choose(admission.room, retries, now, refused);
-    pass_through(BatchGate(admission.publishers, store.schema(), retries), batches, refused);
+    pass_through(BatchGate(admission.publishers, store.schema(), retries, admission.time), batches, refused);
     proposal = fit(std::move(batches), store, retries, admission);
     std::ranges::move(refused, std::back_inserter(proposal.decisions));
   }
@@ -95,6 +92,8 @@ void Sequencer::account(Proposal& proposal, const Admission& admission, Instant 
     if (proposal.decisions[at].receipt.status != Status::kAcknowledged) continue;
     closed_connections_.committed(proposal.spent[at]);
     committed.push_back(proposal.spent[at].submission.batch.get());
+    const bool is_repeat = proposal.decisions[at].receipt.version != 0;
+    if (!is_repeat) publishers::note_sign_of_life(proposal.signs_of_life, *committed.back());
   }
   proposal.footprints = footprints_of(committed);
   std::size_t bytes_read = 0;

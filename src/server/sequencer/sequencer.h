@@ -14,8 +14,9 @@ struct Admission {
   loads::LoadState loads;              ///< The committed one, against which a batch of a load is judged.
   std::size_t most_logged = SIZE_MAX;  ///< The most bytes of changes and reads that the log commits in time.
   bool hurried = false;  ///< No entry is written meanwhile, so there is no time for a batch of great effort.
-  PublisherRoster publishers;          ///< As the next version leaves them.
-  std::uint64_t log_memory_bytes = 0;  ///< The most that any member of the log holds.
+  publishers::PublisherTable publishers;  ///< As the next version leaves them.
+  std::uint64_t log_memory_bytes = 0;     ///< The most that any member of the log holds.
+  FeedTime time;                          ///< Of the last version, if there is one.
 };
 
 class Sequencer {

@@ -118,12 +118,14 @@ TEST_F(SequencerTest, WhilePublishingIsClosedASpoiltRepeatIsNotGivenAReplyThatIt
 TEST_F(SequencerTest, ANumberThatAnEarlierTryTookOnceRightsWidenedAcknowledgesNoOtherBatch) {
   Batch batch = digested(1, 1);
   batch.publisher = "vendor";
-  batch.credential = 5;
-  admission.publishers = {{5, {"vendor", false, Rights{.key_prefixes = {"B"}}}}};
+  const publishers::CredentialHash credential = publishers::hash_of(0, "secret");
+  batch.credential = publishers::fingerprint_of(credential);
+  admission.publishers.add(batch.publisher_id, {.name = "vendor", .rights = {.key_prefixes = {"B"}}},
+                           credential);
   const Ticket retry = submit(batch);
   commit();
   ASSERT_EQ(receipts.at(retry).code, "NOPERM");
-  admission.publishers.at(5).rights = Rights();
+  admission.publishers.named("vendor").rights = {};
   const Ticket held_up = submit(batch);
   commit();
   ASSERT_EQ(receipts.at(held_up).status, Status::kAcknowledged);

@@ -4,12 +4,20 @@ namespace kestrel::sequencer {
 
 void ServerState::apply(const Entry& entry) {
   starts_lineage = false;
+  silence = silence_after(entry);
   if (!entry.commit.silent_part) silent_publishers = entry.commit.silent_publishers;
   if (entry.silent_publishers) silent_publishers = *entry.silent_publishers;
   if (entry.controls) controls = *entry.controls;
   for (const Outcome& outcome : entry.outcomes) {
     if (outcome.remember) retries.remember(*outcome.remember, outcome.receipt);
   }
+}
+
+publishers::Silence ServerState::silence_after(const Entry& entry) const {
+  publishers::Silence after = silence;
+  const publishers::PublisherTable& table = entry.controls ? entry.controls->publishers : controls.publishers;
+  after.pass(entry.commit.reading(), entry.signs_of_life, table, silent_publishers);
+  return after;
 }
 
 Bytes encode_server_state(const ServerState& state) {
@@ -20,6 +28,7 @@ Bytes encode_server_state(const ServerState& state) {
   write_names(out, state.silent_publishers);
   out.varint(state.starts_lineage ? 1 : 0);
   write_controls(out, state.controls);
+  state.silence.write(out);
   return bytes;
 }
 
@@ -33,6 +42,7 @@ ServerState decode_server_state(ByteView bytes) {
   if (format == 1) return state;
   state.starts_lineage = in.bounded(1) == 1;
   state.controls = read_controls(in);
+  if (format >= 5) state.silence = publishers::Silence::read(in);
   return state;
 }
 

@@ -10,8 +10,11 @@ struct ServerState {
   std::vector<std::string> silent_publishers;
   Controls controls;
   bool starts_lineage = true;  ///< No entry of this lineage has been applied yet.
+  publishers::Silence silence;
 
   void apply(const Entry& entry);
+  /// What `silence` becomes by that entry, which need not name the silent publishers yet.
+  [[nodiscard]] publishers::Silence silence_after(const Entry& entry) const;
 };
 
 Bytes encode_server_state(const ServerState& state);

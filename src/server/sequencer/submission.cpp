@@ -44,6 +44,8 @@ void write_batch(Writer& out, const Batch& batch) {
   out.varint(batch.rights);
   out.text(batch.utc_offset);
   out.varint(batch.publisher_id);
+  out.varint((batch.alive ? 1 : 0) + (batch.reopens ? 2 : 0));
+  if (batch.reopens) out.varint(batch.reopens->time_since_epoch().count());
 }
 
 Command read_command(Reader& in) {
@@ -84,6 +86,9 @@ Batch read_batch(Reader& in) {
   batch.rights = in.varint();
   batch.utc_offset = in.text();
   batch.publisher_id = in.varint();
+  const std::uint64_t presence = in.bounded(3);
+  batch.alive = (presence & 1U) != 0;
+  if ((presence & 2U) != 0) batch.reopens = FeedTime(Duration(in.bounded(INT64_MAX)));
   return batch;
 }
 
@@ -123,7 +128,6 @@ Bytes encode_forward_request(const ForwardRequest& request) {
   Writer out(bytes);
   out.varint(request.epoch);
   out.varint(request.seen);
-  out.signed_varint(request.accepted.time_since_epoch().count());
   out.fixed(request.origin);
   write_instant(out, request.made);
   out.varint(request.follows_answer ? 1 : 0);
@@ -144,7 +148,6 @@ ForwardRequest decode_forward_request(ByteView bytes) {
   ForwardRequest request;
   request.epoch = in.bounded<Epoch>();
   request.seen = in.varint();
-  request.accepted = FeedTime(Duration(in.signed_varint()));
   request.origin = in.fixed<OriginId>();
   request.made = read_instant(in);
   request.follows_answer = in.bounded(1) == 1;

@@ -28,8 +28,7 @@ struct Submission {
 struct ForwardRequest {
   Epoch epoch = 0;
   std::vector<Submission> submissions;
-  Version seen = 0;   ///< The last that its origin had applied when it made the request.
-  FeedTime accepted;  ///< The feed clock when the origin took the last of them, or a little earlier.
+  Version seen = 0;  ///< The last that its origin had applied when it made the request.
   OriginId origin = 0;
   Instant made;                 ///< By the origin's clock. It rises with each request.
   bool follows_answer = false;  ///< The request before it had been taken, and the answer had come.

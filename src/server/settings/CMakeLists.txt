@@ -1,1 +1,1 @@
-kestrel_part(settings LINKS kestrel_config kestrel_os kestrel_broadcast PACKAGES spdlog)
+kestrel_part(settings LINKS kestrel_config kestrel_os kestrel_broadcast kestrel_publishers PACKAGES spdlog)

@@ -9,27 +9,10 @@
 #include "base/os/udp_sender.h"
 #include "base/record/limits.h"
 #include "server/broadcast/loss_limit.h"
+#include "server/settings/names.h"
 
 namespace kestrel::settings {
 namespace {
-
-constexpr std::size_t kMaxNameBytes = 64;
-
-/// Names go into folder names, etcd's options, logs and the air.
-std::string read_name(const config::SettingsTable& table, std::string_view key,
-                      std::set<std::string>& taken) {
-  std::string name = table.text(key);
-  const bool plain = std::ranges::all_of(name, [](unsigned char letter) {
-    return std::isalnum(letter) != 0 || letter == '-' || letter == '_' || letter == '.';
-  });
-  if (!plain || name.empty() || name.size() > kMaxNameBytes || name[0] == '.' || name[0] == '-') {
-    table.refuse(key,
-                 fmt::format("wanted up to {} letters, digits, dots, dashes and underscores, found \"{}\"",
-                             kMaxNameBytes, name));
-  }
-  if (!taken.insert(name).second) table.refuse(key, fmt::format("\"{}\" is used twice", name));
-  return name;
-}
 
 std::string read_host(const config::SettingsTable& table) {
   std::string host = table.text("host");
@@ -164,40 +147,17 @@ AirConfig read_air(const config::SettingsTable& table) {
   return air;
 }
 
-std::vector<PublisherConfig> read_publishers(const config::SettingsTable& root) {
-  std::vector<PublisherConfig> publishers;
-  std::set<std::string> names;
-  for (const config::SettingsTable& table : root.tables("publishers")) {
-    table.allow_only({"name", "credential", "key_prefixes", "fields", "silence_deadline_ms"});
-    PublisherConfig& publisher = publishers.emplace_back();
-    publisher.name = read_name(table, "name", names);
-    publisher.credential = table.text("credential");
-    if (publisher.credential.empty()) table.refuse("credential", "must not be empty");
-    if (std::ranges::count(publishers, publisher.credential, &PublisherConfig::credential) > 1)
-      table.refuse("credential", "is another publisher's too");
-    publisher.key_prefixes = table.texts("key_prefixes");
-    publisher.fields = table.texts("fields");
-    for (const char* key : {"key_prefixes", "fields"}) {
-      if (table.has(key) && table.texts(key).empty())
-        table.refuse(key, "is empty. To allow all, leave it out");
-    }
-    if (table.has("silence_deadline_ms")) {
-      publisher.silence_deadline =
-          std::chrono::milliseconds(table.integer("silence_deadline_ms", 100, INT32_MAX));
-    }
-  }
-  return publishers;
-}
-
 TlsFiles read_tls(const config::SettingsTable& table) {
   table.allow_only({"authority", "certificate", "key"});
   return {table.path("authority"), table.path("certificate"), table.path("key")};
 }
 
 void require_credentials(const config::SettingsTable& root, const ServerConfig& config) {
-  if (config.on_loopback() || !config.publishers.empty()) return;
-  root.refuse("publishers",
-              "servers off loopback need a [[publishers]] section with a name and a credential");
+  if (config.on_loopback() || !config.publishers.sections.empty()) return;
+  root.refuse(
+      "publishers",
+      "servers off loopback need a [[publishers]] section with a name and a credential. To rebuild a feed, "
+      "add what `kestrel publisher list --toml` prints");
 }
 
 ServerConfig read_shared_settings(const config::SettingsTable& root) {
@@ -207,8 +167,7 @@ ServerConfig read_shared_settings(const config::SettingsTable& root) {
   }
   config.servers = read_servers(root);
   config.air = read_air(root.table("air"));
-  config.publishers = read_publishers(root);
-  config.forgotten_publishers = root.texts("forgotten_publishers");
+  config.publishers = read_listed_publishers(root);
   return config;
 }
 
@@ -232,7 +191,6 @@ ServerConfig read_server_config(const config::SettingsTable& root) {
   config.listen_host = root.text("listen_host", config.self().host);
   if (!config.on_loopback() && !config.tls)
     root.refuse("tls", "is missing. Servers off loopback must use TLS");
-  require_credentials(root, config);
   return config;
 }
 

@@ -8,6 +8,7 @@
 #include "base/config/address.h"
 #include "format/wire/keys.h"
 #include "server/broadcast/air_settings.h"
+#include "server/settings/listed_publishers.h"
 
 namespace kestrel::settings {
 
@@ -35,14 +36,6 @@ struct AirConfig {
   Duration link_delay{};  ///< The least time from the sender to a monitor.
 };
 
-struct PublisherConfig {
-  std::string name;
-  std::string credential;
-  std::vector<std::string> key_prefixes;     ///< Empty allows every key.
-  std::vector<std::string> fields;           ///< Empty allows every field.
-  std::optional<Duration> silence_deadline;  ///< Without one, it is never reported silent.
-};
-
 /// PEM files. The certificate names this server's host, and serves for both ends of a connection.
 struct TlsFiles {
   std::filesystem::path authority;
@@ -62,9 +55,8 @@ struct ServerConfig {
   Duration checkpoint_interval = std::chrono::minutes(1);  ///< Sooner when publishers write a great deal.
   std::vector<ServerAddress> servers;                      ///< 1, 3 or 5, in the same order on every server.
   AirConfig air;
-  std::vector<PublisherConfig> publishers;        ///< With none, anybody may publish. That needs loopback.
-  std::vector<std::string> forgotten_publishers;  ///< Removed ones, of whose values none remain.
-  std::optional<TlsFiles> tls;                    ///< Always present if any server is off loopback.
+  ListedPublishers publishers;
+  std::optional<TlsFiles> tls;  ///< Always present if any server is off loopback.
 
   [[nodiscard]] const ServerAddress& self() const;
   [[nodiscard]] bool on_loopback() const;

@@ -101,6 +101,22 @@ void check_unlisted(const std::vector<Report>& reports, Problems& problems) {
   }
 }
 
+/// The air would change with the broadcaster.
+void check_shared_settings(const std::vector<Report>& reports, Problems& problems) {
+  const auto first =
+      std::ranges::find_if(reports, [](const Report& each) { return each.contains("shared_settings"); });
+  for (const Report& report : reports) {
+    const Report settings = report.value("shared_settings", Report::object());
+    for (const auto& setting : settings.items()) {
+      const std::string other = first->at("shared_settings").value(setting.key(), "");
+      if (setting.value() == other) continue;
+      problems.push_back(fmt::format("{} is {} on {} and {} on {}, but must be the same on every server.",
+                                     setting.key(), other, text_at(*first, "name"),
+                                     setting.value().get<std::string>(), text_at(report, "name")));
+    }
+  }
+}
+
 /// Empty if the server could take over now, and the log could spare another.
 std::string trouble_of(const Report& report, const Report* broadcaster) {
   if (!answers(report)) return runs_other_release(report) ? "runs another release" : "does not answer";
@@ -188,6 +204,7 @@ Problems feed_problems(const std::vector<Report>& reports) {
   }
   check_links(reports, problems);
   check_unlisted(reports, problems);
+  check_shared_settings(reports, problems);
   return problems;
 }
 

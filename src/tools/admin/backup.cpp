@@ -65,8 +65,7 @@ checkpoint::Checkpoint read_backup_for_rehearsal(const std::filesystem::path& fi
   }
   sequencer::ServerState state = sequencer::decode_server_state(backup.server_state);
   state.controls.key_serial = 0;
-  state.controls.publishers.clear();
-  state.controls.held_to_restore.clear();
+  state.controls.publishers = {};
   backup.server_state = sequencer::encode_server_state(state);
   return backup;
 }

@@ -7,7 +7,6 @@
 #include "base/config/settings_table.h"
 #include "base/os/clock.h"
 #include "base/os/file.h"
-#include "base/record/text.h"
 #include "server/cluster/new_lineage.h"
 #include "server/sequencer/server_state.h"
 #include "server/settings/key_files.h"
@@ -22,16 +21,6 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kServerFile = "server.toml";
 
-void check_publishers_fields(const NewFeed& feed) {
-  for (const settings::PublisherConfig& publisher : feed.settings.publishers) {
-    for (const std::string& field : publisher.fields) {
-      if (feed.store.schema().find(field)) continue;
-      throw InputError(fmt::format("publisher {} may write the field {}, which the schema does not have",
-                                   in_quotes(publisher.name), in_quotes(field)));
-    }
-  }
-}
-
 class FeedWriter {
  public:
   FeedWriter(fs::path folder, NewFeed feed) : folder_(std::move(folder)), feed_(std::move(feed)) {
@@ -42,6 +31,7 @@ class FeedWriter {
       signing_key_ = wire::certify(root_.seed, root_.feed, wire::random_seed(), root_.last_serial);
     }
     feed_.settings.feed = root_.feed;
+    controls_.publishers = settings::with_first_publishers({}, feed_.settings.publishers, root_.feed);
     feed_.settings.root_key = wire::public_key_of(root_.seed);
     if (feed_.tls && !authority_)
       authority_ = cluster::make_authority("Kestrel Feed " + config::feed_id_text(root_.feed));
@@ -53,7 +43,8 @@ class FeedWriter {
       os::write_file(folder_ / "authority.pem", as_bytes(authority_->certificate));
       os::write_file(folder_ / "authority.key", as_bytes(authority_->key), os::kPrivateFile);
     }
-    for (const settings::PublisherConfig& publisher : feed_.settings.publishers) {
+    for (const settings::PublisherConfig& publisher : feed_.settings.publishers.sections) {
+      if (publisher.credential.empty()) continue;
       os::write_file(folder_ / (publisher.name + ".credential"), as_bytes(publisher.credential + "\n"),
                      os::kPrivateFile);
     }
@@ -71,7 +62,7 @@ class FeedWriter {
     lineage_ = cluster::lineage_after(predecessor.above_lineage, os::wall_now());
     signing_key_ = next_signing_key(predecessor.root_file, predecessor.above_serial);
     root_ = settings::read_root_key(predecessor.root_file);
-    server_state_ = sequencer::encode_server_state({.controls = {.key_serial = signing_key_.serial}});
+    controls_.key_serial = signing_key_.serial;
   }
 
   void write_bundle(const settings::ServerAddress& server) const {
@@ -89,14 +80,16 @@ class FeedWriter {
       config.tls = {relative(files.authority, bundle), relative(files.certificate, bundle),
                     relative(files.key, bundle)};
     }
-    os::write_file(bundle / kServerFile, as_bytes(server_heading_text(config) + feed_.settings_text),
+    os::write_file(bundle / kServerFile,
+                   as_bytes(server_heading_text(config) + without_publishers(feed_.settings_text)),
                    os::kPrivateFile);
 
     config = settings::load_server_config(bundle / kServerFile);
     os::write_file(config.signing_key_file, as_bytes(settings::signing_key_text(signing_key_)),
                    os::kPrivateFile);
     if (!config.tls) settings::write_peer_key(config.peer_key_file, peer_key_);
-    start_lineage(config, {root_.feed, lineage_, {}, feed_.store, server_state_, {.ledger = feed_.ledger}});
+    const Bytes server_state = sequencer::encode_server_state({.controls = controls_});
+    start_lineage(config, {root_.feed, lineage_, {}, feed_.store, server_state, {.ledger = feed_.ledger}});
   }
 
   fs::path folder_;
@@ -104,7 +97,7 @@ class FeedWriter {
   settings::RootKey root_;
   wire::SigningKey signing_key_;
   Lineage lineage_ = cluster::kFirstLineage;
-  Bytes server_state_;
+  sequencer::Controls controls_;
   wire::KeySeed peer_key_ = wire::random_seed();
   std::optional<cluster::CertifiedKey> authority_;
 };
@@ -138,7 +131,8 @@ void check_unused(const fs::path& folder) {
 }
 
 FeedId create_feed(const fs::path& folder, NewFeed feed) {
-  check_publishers_fields(feed);
+  for (const settings::PublisherConfig& publisher : feed.settings.publishers.sections)
+    publishers::check_fields(publisher.name, publisher.rights, feed.store.schema());
   os::make_folder(folder);
   check_unused(folder);
   try {

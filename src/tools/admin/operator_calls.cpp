@@ -60,6 +60,24 @@ void wait_for_standbys(const settings::ServerConfig& config, const Schema& schem
   comes_true([&] { return std::ranges::all_of(config.servers, has_it); });
 }
 
+publishers::PublisherTable publishers_of(PeerClient& server, Duration timeout) {
+  const Bytes bytes = server.ask(PeerRequest::kPublishers, {}, timeout);
+  Reader in(bytes);
+  return publishers::read_table(in);
+}
+
+/// A server answers once it has applied what is committed, and so knows every new credential.
+void wait_for_logins(const settings::ServerConfig& config) {
+  for (const settings::ServerAddress& address : config.servers) {
+    try {
+      PeerClient server(config, address);
+      publishers_of(server, kCallTimeout);
+    } catch (const PeerError&) {
+      continue;  // The change stands, and the broadcaster holds this one's writes to it.
+    }
+  }
+}
+
 }  // namespace
 
 std::string hand_over(const settings::ServerConfig& config, const std::string& successor) {
@@ -95,6 +113,31 @@ Schema change_schema(const settings::ServerConfig& config,
   if (present != wanted) throw PeerError("another change came at the same time: see `kestrel schema`");
   wait_for_standbys(config, present);
   return present;
+}
+
+publishers::PublisherTable live_publishers(const settings::ServerConfig& config) {
+  PeerClient broadcaster = broadcaster_in(gather(config), config);
+  return publishers_of(broadcaster, kChangeTimeout);
+}
+
+void change_publishers(const settings::ServerConfig& config,
+                       const std::function<void(publishers::PublisherTable&)>& change) {
+  PeerClient broadcaster = broadcaster_in(gather(config), config);
+  publishers::PublisherTable present = publishers_of(broadcaster, kChangeTimeout);
+  while (true) {
+    publishers::PublisherTable wanted = present;
+    change(wanted);
+    if (wanted == present) return;
+    ++wanted.revision;
+    Bytes bytes;
+    Writer out(bytes);
+    publishers::write_table(out, wanted);
+    broadcaster.ask(PeerRequest::kChangePublishers, bytes, kChangeTimeout);
+    wait_until(
+        [&] { return (present = publishers_of(broadcaster, kChangeTimeout)).revision >= wanted.revision; },
+        "the change has not committed yet: see `kestrel publisher list`, and run the command again");
+    if (present == wanted) return wait_for_logins(config);
+  }
 }
 
 }  // namespace kestrel::admin

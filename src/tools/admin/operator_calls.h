@@ -18,4 +18,11 @@ Schema live_schema(const settings::ServerConfig& config);
 Schema change_schema(const settings::ServerConfig& config,
                      const std::function<Schema(const Schema&)>& change);
 
+publishers::PublisherTable live_publishers(const settings::ServerConfig& config);
+
+/// Commits what `change` makes of the live publishers, unless that is no change. If another change comes
+/// first, `change` is called again.
+void change_publishers(const settings::ServerConfig& config,
+                       const std::function<void(publishers::PublisherTable&)>& change);
+
 }  // namespace kestrel::admin

@@ -4,66 +4,108 @@
 
 #include <algorithm>
 
-#include "base/record/text.h"
 #include "server/sequencer/server_state.h"
 
 namespace kestrel::admin {
 namespace {
 
-void check_names(const settings::ServerConfig& config, const std::vector<std::string>& names) {
-  for (const std::string& name : names) {
-    if (!name.empty() && std::ranges::count(config.publishers, name, &settings::PublisherConfig::name) == 0)
-      throw InputError("the settings have no publisher named " + in_quotes(name));
+using publishers::PublisherTable;
+
+/// The backup's records may hold values of a publisher that has been forgotten since, so it is named again.
+void add_forgotten(PublisherTable& later, const PublisherTable& backup) {
+  for (auto [id, publisher] : backup.rows) {
+    publisher.credentials.clear();
+    if (!later.find(publisher.name)) later.rows.try_emplace(id, std::move(publisher));
   }
 }
 
-/// The servers that start may have no majority for any rights. Only a majority may widen them.
-void withdraw_rights(sequencer::KnownCredential& known, const settings::PublisherConfig& publisher) {
-  const sequencer::Rights checked = sequencer::rights_of(publisher.key_prefixes, publisher.fields);
-  known.rights = sequencer::common_rights(checked, known.rights.value_or(checked));
+/// For a state from before publishers were in the log. Neither it nor the settings can be shown to be the
+/// later, so each publisher gets the rights that both allow.
+PublisherTable with_listed_publishers(const PublisherTable& table, const settings::ServerConfig& server) {
+  PublisherTable entered = settings::with_first_publishers(table, server.publishers, server.feed);
+  for (auto& [id, publisher] : entered.rows) {
+    for (const publishers::CredentialHash& credential : publisher.credentials) {
+      const auto known = table.earlier.find(publishers::fingerprint_of(credential));
+      if (known != table.earlier.end())
+        publisher.rights = publishers::common_rights(publisher.rights, known->second.rights);
+    }
+  }
+  return entered;
+}
+
+std::vector<std::string> names_with_credentials(const PublisherTable& table) {
+  std::vector<std::string> names;
+  for (const auto& [id, publisher] : table.rows) {
+    if (!publisher.removed()) names.push_back(publisher.name);
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+/// `revoked` are those that the feed itself is known to have revoked.
+void keep_only(PublisherTable& table, const std::string& name, const publishers::CredentialHash& credential,
+               const std::set<publishers::Fingerprint>& revoked) {
+  table.revoke_credentials(name);
+  if (const auto fingerprint = publishers::fingerprint_of(credential); !revoked.contains(fingerprint))
+    table.revoked.erase(fingerprint);
+  table.give_credential(name, credential);
 }
 
 }  // namespace
 
 void keep_revocations(const checkpoint::Checkpoint& present, checkpoint::Checkpoint& backup) {
-  const sequencer::ServerState on_disk = sequencer::decode_server_state(present.server_state);
   sequencer::ServerState state = sequencer::decode_server_state(backup.server_state);
-  for (const auto& [credential, known] : on_disk.controls.publishers) {
-    if (known.revoked) state.controls.publishers.try_emplace(credential, known).first->second.revoked = true;
+  PublisherTable& table = state.controls.publishers;
+  PublisherTable other = sequencer::decode_server_state(present.server_state).controls.publishers;
+  // Revisions of two histories cannot be compared, and the later history has what the operator did last.
+  const bool is_later =
+      other.revision > 0 && (table.revision == 0 || std::pair(present.lineage, other.revision) >
+                                                        std::pair(backup.lineage, table.revision));
+  if (is_later) {
+    std::swap(table, other);
+    add_forgotten(table, other);
+  }
+  if (table.revision == 0) table.earlier.merge(other.earlier);
+  table.revoked.merge(other.revoked);
+  for (auto& [id, publisher] : table.rows) {
+    std::erase_if(publisher.credentials, [&](const publishers::CredentialHash& credential) {
+      return table.revoked.contains(publishers::fingerprint_of(credential));
+    });
   }
   backup.server_state = sequencer::encode_server_state(state);
 }
 
-std::vector<std::string> settle_credentials(const settings::ServerConfig& server,
-                                            checkpoint::Checkpoint& backup,
-                                            const std::optional<std::vector<std::string>>& confirmed) {
-  if (confirmed) check_names(server, *confirmed);
+SettledPublishers settle_credentials(const settings::ServerConfig& server, checkpoint::Checkpoint& backup,
+                                     const std::optional<std::vector<std::string>>& confirmed) {
   sequencer::ServerState state = sequencer::decode_server_state(backup.server_state);
-  sequencer::PublisherRoster& roster = state.controls.publishers;
-
-  sequencer::PublisherRoster accepted;
-  std::vector<std::string> names;
-  for (const settings::PublisherConfig& publisher : server.publishers) {
-    const sequencer::Fingerprint credential = sequencer::fingerprint_of(server.feed, publisher.credential);
-    roster.try_emplace(credential, publisher.name);
-    if (roster[credential].revoked || (confirmed && std::ranges::count(*confirmed, publisher.name) == 0))
-      continue;
-    accepted[credential] = {publisher.name};
-    withdraw_rights(roster[credential], publisher);
-    names.push_back(publisher.name);
-  }
-  if (!confirmed && !names.empty()) {
+  PublisherTable& table = state.controls.publishers;
+  const std::set<publishers::Fingerprint> revoked = table.revoked;
+  if (table.revision == 0) table = with_listed_publishers(table, server);
+  if (const std::vector<std::string> names = names_with_credentials(table); !confirmed && !names.empty()) {
     throw InputError(fmt::format(
-        "this server may have missed a revocation, so its settings may hold a credential or rights that "
-        "were withdrawn. Check them, and name the publishers that are still good, as in --publishers {}. "
-        "The others' credentials will be revoked",
+        "a credential or rights may have been withdrawn since this state was saved. Name the publishers that "
+        "have lost neither, as in --publishers {}. Write NAME=FILE for one whose credential has changed. The "
+        "others will be removed",
         fmt::join(names, ",")));
   }
-  for (auto& [credential, known] : roster) known.revoked = !accepted.contains(credential);
-  state.controls.held_to_restore.clear();
-  if (confirmed || !roster.empty()) state.controls.held_to_restore.push_back(server.name);
+  std::set<std::string> kept;
+  for (const std::string& word : confirmed.value_or(std::vector<std::string>())) {
+    if (word.empty()) continue;
+    const std::string name = word.substr(0, word.find('='));
+    kept.insert(table.named(name).name);
+    if (name == word) continue;
+    const std::string credential = settings::read_credential(word.substr(name.size() + 1));
+    keep_only(table, name, publishers::hash_of(server.feed, credential), revoked);
+  }
+  SettledPublishers settled;
+  for (const auto& [id, publisher] : table.rows) {
+    if (!kept.contains(publisher.name)) table.revoke_credentials(publisher.name);
+    if (publisher.removed()) settled.revoked.push_back(publisher.name);
+  }
+  settled.good = names_with_credentials(table);
+  std::ranges::sort(settled.revoked);
   backup.server_state = sequencer::encode_server_state(state);
-  return names;
+  return settled;
 }
 
 }  // namespace kestrel::admin

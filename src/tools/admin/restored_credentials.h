@@ -1,5 +1,4 @@
-// Which credentials a restored or recovered feed accepts. A backup cannot know of a later revocation, nor can
-// an old bundle.
+// Which credentials a restored or recovered feed accepts. A backup cannot know of a later revocation.
 #pragma once
 
 #include "server/checkpoint/checkpoint.h"
@@ -7,15 +6,19 @@
 
 namespace kestrel::admin {
 
-/// Revokes, in `backup`, every credential that the `present` state knows to be revoked.
+/// Gives `backup` the publishers of the feed's `present` state, if those are later, and every revocation that
+/// either knows of.
 void keep_revocations(const checkpoint::Checkpoint& present, checkpoint::Checkpoint& backup);
 
-/// Revokes, in `backup`, every credential that the server's settings lack, or whose publisher is not among
-/// `confirmed`. Gives the publishers that are left. Without `confirmed` it throws InputError if any would be:
-/// no disk can tell that it was not copied before a revocation. They get the rights that both those settings
-/// and the backup allow.
-std::vector<std::string> settle_credentials(const settings::ServerConfig& server,
-                                            checkpoint::Checkpoint& backup,
-                                            const std::optional<std::vector<std::string>>& confirmed);
+struct SettledPublishers {
+  std::vector<std::string> good;
+  std::vector<std::string> revoked;
+};
+
+/// Removes, in `backup`, every publisher that is not among `confirmed`. Each of those is a name, or NAME=FILE
+/// for one that is to have only the credential in that file. Without `confirmed` it throws InputError if any
+/// publisher is left, since no state can tell that it was not copied before a revocation.
+SettledPublishers settle_credentials(const settings::ServerConfig& server, checkpoint::Checkpoint& backup,
+                                     const std::optional<std::vector<std::string>>& confirmed);
 
 }  // namespace kestrel::admin

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <regex>
+#include <sstream>
 
 #include "base/config/shared_settings.h"
 #include "base/record/text.h"
@@ -60,13 +62,16 @@ destinations = [{2}]
 monitor = {{ address = {0}, interface = {1} }})";
 
 constexpr std::string_view kPublishersComment =
-    R"(# With no [[publishers]], anybody who can connect may publish. That is allowed on loopback alone.
+    R"(# [[publishers]] are read when the feed is created. From then on, `kestrel publisher` changes them.
+# With none, anybody who can connect may publish. That is allowed on loopback alone.
 # [[publishers]]
 # name = "equities"
 # credential = "a long random secret"
 # key_prefixes = ["EQ:"]        # leave out to allow every key
 # fields = ["bid", "ask"]       # leave out to allow every field
-# silence_deadline_ms = 5000    # answers name the publisher once it has been silent this long
+# may_list = false              # it may not list new keys
+# silence_deadline_ms = 30000   # answers name the publisher once it has been silent this long
+# occasional = true             # or it has no deadline
 )";
 
 constexpr std::string_view kTerminalSettings =
@@ -123,22 +128,68 @@ std::string air_text(const FeedOptions& options, bool on_loopback) {
                      fmt::arg("hot", air.hot_records));
 }
 
-std::string publishers_text(std::vector<std::string> names, bool on_loopback) {
+std::string first_publishers_text(std::vector<std::string> names, bool on_loopback) {
   if (names.empty() && !on_loopback) names.emplace_back("publisher");
   std::string text(kPublishersComment);
   for (const std::string& name : names) {
     text += fmt::format("\n[[publishers]]\nname = {}\ncredential = \"{}\"\n", toml_text(name),
-                        to_hex(as_text(wire::random_seed())));
+                        random_credential());
   }
+  return text;
+}
+
+std::string list_line(std::string_view name, std::vector<std::string> values) {
+  std::ranges::transform(values, values.begin(), toml_text);
+  return fmt::format("{} = [{}]\n", name, fmt::join(values, ", "));
+}
+
+std::string section_text(const publishers::Publisher& publisher) {
+  std::vector<std::string> hashes;
+  for (const publishers::CredentialHash& hash : publisher.credentials)
+    hashes.push_back(to_hex(as_text(hash)));
+  std::string text = fmt::format("\n[[publishers]]\nname = {}\n", toml_text(publisher.name));
+  text += list_line("credential_hashes", hashes);
+  if (!publisher.rights.key_prefixes.empty())
+    text += list_line("key_prefixes", publisher.rights.key_prefixes);
+  if (!publisher.rights.fields.empty()) text += list_line("fields", publisher.rights.fields);
+  if (!publisher.rights.may_list) text += "may_list = false\n";
+  if (publisher.occasional) text += "occasional = true\n";
+  if (publisher.silence_deadline)
+    text +=
+        fmt::format("silence_deadline_ms = {}\n", *publisher.silence_deadline / std::chrono::milliseconds(1));
   return text;
 }
 
 }  // namespace
 
+std::string random_credential() { return to_hex(as_text(wire::random_seed())); }
+
+std::string without_publishers(const std::string& feed_settings) {
+  static const std::regex kHeader(R"(^\s*\[)");
+  static const std::regex kPublishersHeader(R"(^\s*\[\[\s*publishers\s*\]\])");
+  std::string text;
+  std::istringstream lines(feed_settings);
+  bool in_section = false;
+  for (std::string line; std::getline(lines, line);) {
+    if (std::regex_search(line, kHeader)) in_section = std::regex_search(line, kPublishersHeader);
+    if (!in_section) text += line + '\n';
+  }
+  if (const std::size_t at = text.find(kPublishersComment); at != std::string::npos)
+    text.replace(at, kPublishersComment.size(),
+                 "# The log has the publishers: see `kestrel publisher list`.\n");
+  return text;
+}
+
+std::string publishers_text(const publishers::PublisherTable& table) {
+  std::string text;
+  for (const auto& [id, publisher] : table.rows) text += section_text(publisher);
+  return text;
+}
+
 std::string feed_settings_text(const FeedOptions& options) {
   const bool on_loopback = std::ranges::all_of(options.hosts, config::is_loopback);
   return servers_text(options) + air_text(options, on_loopback) +
-         publishers_text(options.publishers, on_loopback);
+         first_publishers_text(options.publishers, on_loopback);
 }
 
 std::string server_heading_text(const settings::ServerConfig& config) {

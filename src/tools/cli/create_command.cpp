@@ -139,8 +139,9 @@ struct Create {
     }
     line("terminal.toml",
          feed.predecessor ? "for new terminals. The others keep their file" : "for every terminal");
-    for (const settings::PublisherConfig& publisher : feed.settings.publishers)
-      line(publisher.name + ".credential", "for that publisher");
+    for (const settings::PublisherConfig& publisher : feed.settings.publishers.sections) {
+      if (!publisher.credential.empty()) line(publisher.name + ".credential", "for that publisher");
+    }
     if (feed.tls) line("authority.pem", "for publishers, to check the servers' certificates");
     if (feed.tls) line("authority.key", "secret: move it offline");
     line("root.key", "secret: move it offline");

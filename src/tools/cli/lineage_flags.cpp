@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-
 #include "server/settings/key_files.h"
 #include "tools/admin/restored_credentials.h"
 
@@ -26,24 +24,19 @@ void LineageFlags::declare(CLI::App& app) {
       ->check(CLI::Range(Lineage{0}, Lineage{1} << 62U));
   app.add_option_function<std::vector<std::string>>(
          "--publishers", [this](const std::vector<std::string>& names) { publishers_ = names; },
-         "Those whose credentials in these settings are still good. The others' are revoked")
+         "Those whose credentials are still good, or NAME=FILE for a changed one. The rest are removed")
       ->delimiter(',')
       ->allow_extra_args(false);
 }
 
 std::string LineageFlags::settle_credentials(const settings::ServerConfig& config,
                                              checkpoint::Checkpoint& state) const {
-  const std::vector<std::string> names = admin::settle_credentials(config, state, publishers_);
-  std::vector<std::string> revoked;
-  for (const settings::PublisherConfig& publisher : config.publishers) {
-    if (std::ranges::count(names, publisher.name) == 0) revoked.push_back(publisher.name);
-  }
+  const admin::SettledPublishers settled = admin::settle_credentials(config, state, publishers_);
   const auto line = [](std::string_view fate, const std::vector<std::string>& those) {
     if (those.empty()) return std::string();
-    return fmt::format("These publishers' credentials in the settings {}: {}\n", fate,
-                       fmt::join(those, ", "));
+    return fmt::format("These publishers' credentials {}: {}\n", fate, fmt::join(those, ", "));
   };
-  return line("stay good", names) + line("are revoked, so they need new ones", revoked);
+  return line("stay good", settled.good) + line("are revoked, so they need new ones", settled.revoked);
 }
 
 peers::AirRank LineageFlags::heard(const settings::ServerConfig& config,

@@ -104,12 +104,8 @@ struct Load {
     for (const settings::ServerAddress& server : config.servers)
       chosen.servers.push_back({server.host, server.resp_port});
     if (config.tls) chosen.authority = config.tls->authority;
-    if (config.publishers.empty() || !credential_file.empty()) return;
-    const auto found =
-        std::ranges::find(config.publishers, chosen.publisher, &settings::PublisherConfig::name);
-    if (found == config.publishers.end())
-      throw InputError("name one of the feed's publishers with --publisher");
-    chosen.credential = found->credential;
+    if (!chosen.publisher.empty() && credential_file.empty())
+      chosen.credential = settings::credential_near(config_file, config.publishers, chosen.publisher);
   }
 
   [[nodiscard]] loader::FeedAccess chosen_access() const {
@@ -117,10 +113,7 @@ struct Load {
     chosen.patience = from_seconds(patience_seconds);
     for (const std::string& server : servers) chosen.servers.push_back(config::HostPort::parse(server));
     if (!config_file.empty()) take_config(chosen);
-    if (!credential_file.empty()) {
-      chosen.credential = as_text(os::read_file(credential_file));
-      chosen.credential.erase(chosen.credential.find_last_not_of("\r\n") + 1);
-    }
+    if (!credential_file.empty()) chosen.credential = settings::read_credential(credential_file);
     return chosen;
   }
 

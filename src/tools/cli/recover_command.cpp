@@ -4,6 +4,7 @@
 
 #include "server/cluster/roster.h"
 #include "server/peers/part_settings.h"
+#include "server/sequencer/server_state.h"
 #include "tools/admin/data_folder.h"
 #include "tools/admin/restore.h"
 #include "tools/admin/salvage.h"
@@ -94,9 +95,8 @@ struct Recover {
     describe_salvage(config, found);
     const Version version = found.state.store.version();
     if (accepted != version) {
-      if (!config.publishers.empty())
-        fmt::print(
-            "Name the publishers whose credentials in these settings are still good, as --publishers.\n");
+      if (!sequencer::decode_server_state(found.state.server_state).controls.publishers.is_open())
+        fmt::print("Name the publishers whose credentials are still good, as --publishers.\n");
       fmt::print("Nothing has been changed. To go ahead, add --accept-loss-after {}\n", version);
       return 1;
     }

@@ -40,8 +40,7 @@ struct Restore {
           "its `last_serial` as --key-serial");
     }
     admin::Restoration restoration(config, flags.confirmed_off());
-    if (const auto present = rehearsal ? std::nullopt : restoration.present_state())
-      admin::keep_revocations(*present, backup);
+    if (const auto present = restoration.present_state()) admin::keep_revocations(*present, backup);
     const std::string accepted = rehearsal ? "" : flags.settle_credentials(config, backup);
     const std::string held =
         fmt::format("{} records at version {}", backup.store.record_count(), backup.store.version());

@@ -40,7 +40,7 @@ struct Serve {
   void declare(CLI::App& app) {
     app.add_option("config,--config", file, "The server.toml in this server's bundle")->required();
     app.footer(
-        "SIGTERM hands over the air and stops. SIGHUP rereads the publishers, the air's settings and the "
+        "SIGTERM hands over the air and stops. SIGHUP rereads the air's settings and the "
         "signing key.");
   }
 
@@ -83,7 +83,7 @@ struct Serve {
     try {
       for (const std::string& name : running.reload(settings::load_server_config(file)))
         spdlog::warn("{} has changed, but needs a restart", name);
-      spdlog::info("reread the publishers, the air's settings and the signing key");
+      spdlog::info("reread the air's settings and the signing key");
     } catch (const std::runtime_error& error) {
       spdlog::error("keeping the old settings: {}", error.what());
     }

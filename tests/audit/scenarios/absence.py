@@ -6,7 +6,7 @@ from audit.feed import Feed
 from audit.plan import LEAVER, PATIENCE_S, Stuck
 from audit.record import Revocation
 from audit.resp import Lost, Session, atomic, insist, outcome_of
-from audit.servers import holds_within, publisher_section
+from audit.servers import holds_within
 
 KEY = "A~absence"
 
@@ -48,10 +48,7 @@ def revoke(feed: Feed) -> None:
     site, sessions, key = feed.site, connect_to_each(feed, LEAVER), f"{KEY}-revoked"
 
     def change(paused: int) -> None:
-        for server in others_than(feed, paused):
-            site.edit(server, lambda text: text.replace(publisher_section(LEAVER), ""))
-            site.reload(server)
-        time.sleep(5)  # The manual gives no time for it.
+        site.must("publisher", "remove", LEAVER, on=others_than(feed, paused)[0])
         feed.recorder.add(Revocation(LEAVER, time.time()))
         sessions[paused].send([["HSET", key, "volume", 1]])
 

@@ -4,19 +4,15 @@ import time
 from audit.feed import Feed
 from audit.plan import LEAVER
 from audit.record import Revocation
-from audit.servers import publisher_section
 
 
 def revoke_behind_a_servers_back(feed: Feed) -> int:
-    """Gives the server that was off, and still lists the publisher."""
+    """Gives the server that was off, and so has missed it."""
     site = feed.site
     absent, *others = feed.dice.sample(site.all, len(site.all))
     site.kill(absent)
     site.await_air(*others)
-    for server in others:
-        site.edit(server, lambda text: text.replace(publisher_section(LEAVER), ""))
-        site.reload(server)
-    time.sleep(5)  # The manual gives no time for it.
+    site.must("publisher", "remove", LEAVER, on=others[0])
     feed.recorder.add(Revocation(LEAVER, time.time()))
     site.start(absent)
     site.await_health("a revocation")
@@ -27,8 +23,7 @@ def revoke(feed: Feed) -> None:
     site, before = feed.site, feed.backup()
     outdated = revoke_behind_a_servers_back(feed)
     site.command("handover", "--to", f"s{outdated + 1}")
-    feed.await_answers("the server with old settings took over")
-    site.reload(outdated)  # Its settings have not changed, so this adds nothing back.
+    feed.await_answers("the server that missed it took over")
     time.sleep(3)
     for kind in ("empty", "kill all", ""):
         feed.faults.inflict(kind)

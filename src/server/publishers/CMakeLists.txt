@@ -1,0 +1,1 @@
+kestrel_part(publishers LINKS kestrel_record PACKAGES openssl)

@@ -1,0 +1,123 @@
+#include "server/publishers/silence.h"
+
+#include <algorithm>
+
+namespace kestrel::publishers {
+namespace {
+
+/// Beyond every deadline.
+constexpr Duration kLongestQuiet = std::chrono::milliseconds(kMostDeadlineMs + 1);
+
+constexpr std::uint64_t kIsLive = 1;
+constexpr std::uint64_t kHasReopening = 2;
+
+void write_moment(Writer& out, FeedTime time) {
+  out.varint(std::max(time, FeedTime()).time_since_epoch().count());
+}
+FeedTime read_moment(Reader& in) { return FeedTime(Duration(in.bounded(INT64_MAX))); }
+
+WriteScope scope_of(const Publisher& publisher, const Schema& schema) {
+  // A removed one may have had wider rights, and all that it ever wrote is frozen.
+  if (publisher.removed()) return {};
+  WriteScope scope{publisher.rights.key_prefixes};
+  for (const std::string& field : publisher.rights.fields) {
+    if (const std::optional<FieldIndex> index = schema.find(field)) scope.fields.push_back(*index);
+  }
+  return compact_scope(std::move(scope));
+}
+
+}  // namespace
+
+void note_sign_of_life(SignsOfLife& signs, const Batch& batch) {
+  const auto changes = [](const Command& command) { return command.kind != Command::Kind::kRead; };
+  const bool loads = !batch.load_steps.empty() || !batch.claims.empty();
+  const bool live = batch.alive || batch.reopens || (!loads && std::ranges::any_of(batch.commands, changes));
+  if (batch.publisher_id == kAnonymous || !(loads || live)) return;
+  SignOfLife& sign = signs[batch.publisher_id];
+  sign.live = sign.live || live;
+  if (batch.reopens) sign.reopens = batch.reopens;
+}
+
+void write_signs_of_life(Writer& out, const SignsOfLife& signs) {
+  out.varint(signs.size());
+  for (const auto& [id, sign] : signs) {
+    out.fixed(id);
+    out.varint((sign.live ? kIsLive : 0) | (sign.reopens ? kHasReopening : 0));
+    if (sign.reopens) write_moment(out, *sign.reopens);
+  }
+}
+
+SignsOfLife read_signs_of_life(Reader& in) {
+  SignsOfLife signs;
+  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
+    SignOfLife& sign = signs[in.fixed<PublisherId>()];
+    const std::uint64_t flags = in.bounded(kIsLive | kHasReopening);
+    sign.live = (flags & kIsLive) != 0;
+    if ((flags & kHasReopening) != 0) sign.reopens = read_moment(in);
+  }
+  return signs;
+}
+
+void Silence::Watch::hear(const SignOfLife& sign) {
+  quiet = {};
+  habit = std::max(habit, sign.live ? Habit::kLive : Habit::kOnlyLoads);
+  reopens = sign.reopens.value_or(reopens);
+}
+
+bool Silence::Watch::is_overdue(const Publisher& publisher) const {
+  if (!publisher.silence_deadline && (publisher.occasional || habit == Habit::kOnlyLoads)) return false;
+  return quiet > publisher.silence_deadline.value_or(kDefaultDeadline);
+}
+
+void Silence::pass(FeedTime time, const SignsOfLife& signs, const PublisherTable& table,
+                   const std::vector<std::string>& named_before) {
+  const Duration gap = std::clamp(time - std::exchange(time_, time), Duration::zero(), kLongestQuiet);
+  std::erase_if(watches_, [&](const auto& watch) { return !table.rows.contains(watch.first); });
+  for (const auto& [id, publisher] : table.rows) {
+    const auto [place, is_new] = watches_.try_emplace(id);
+    Watch& watch = place->second;
+    if (is_new) {
+      if (std::ranges::binary_search(named_before, publisher.name)) watch.quiet = kLongestQuiet;
+    } else {
+      const Duration open_for = std::max(time - watch.reopens, Duration::zero());
+      watch.quiet = std::min(watch.quiet + std::min(gap, open_for), kLongestQuiet);
+    }
+    // A clock that is set back must not close a session again.
+    if (watch.reopens <= time) watch.reopens = {};
+    if (const auto sign = signs.find(id); sign != signs.end()) watch.hear(sign->second);
+  }
+}
+
+WriteScopes Silence::silent(const PublisherTable& table, const Schema& schema) const {
+  WriteScopes scopes;
+  for (const auto& [id, publisher] : table.rows) {
+    if (publisher.removed() || watches_.at(id).is_overdue(publisher))
+      scopes[publisher.name] = scope_of(publisher, schema);
+  }
+  return scopes;
+}
+
+void Silence::write(Writer& out) const {
+  write_moment(out, time_);
+  out.varint(watches_.size());
+  for (const auto& [id, watch] : watches_) {
+    out.fixed(id);
+    out.varint(watch.quiet.count());
+    out.varint(static_cast<std::uint64_t>(watch.habit));
+    write_moment(out, watch.reopens);
+  }
+}
+
+Silence Silence::read(Reader& in) {
+  Silence silence;
+  silence.time_ = read_moment(in);
+  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
+    Watch& watch = silence.watches_[in.fixed<PublisherId>()];
+    watch.quiet = Duration(in.bounded(kLongestQuiet.count()));
+    watch.habit = static_cast<Habit>(in.bounded(static_cast<std::uint64_t>(Habit::kLive)));
+    watch.reopens = read_moment(in);
+  }
+  return silence;
+}
+
+}  // namespace kestrel::publishers

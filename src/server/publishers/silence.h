@@ -1,0 +1,60 @@
+// Which publishers are silent. That follows from the log's entries alone, so it is the same on every server.
+#pragma once
+
+#include "base/record/batch.h"
+#include "base/record/commit.h"
+#include "server/publishers/publisher_table.h"
+
+namespace kestrel::publishers {
+
+/// No session stays closed for longer, so that a mistyped date does not hide a publisher's death for good.
+inline constexpr Duration kLongestClosure = std::chrono::days(31);
+
+/// What one version's batches show of a publisher.
+struct SignOfLife {
+  bool live = false;                ///< Not all of them were loads.
+  std::optional<FeedTime> reopens;  ///< From the last KESTREL.SESSION among them.
+
+  bool operator==(const SignOfLife&) const = default;
+};
+using SignsOfLife = std::map<PublisherId, SignOfLife>;
+
+/// Takes a batch that commits for the first time. One that only reads or spends a number shows nothing.
+void note_sign_of_life(SignsOfLife& signs, const Batch& batch);
+void write_signs_of_life(Writer& out, const SignsOfLife& signs);
+/// Throws FormatError.
+SignsOfLife read_signs_of_life(Reader& in);
+
+/// All time counts, that of an outage too: values that could not change are no less old.
+class Silence {
+ public:
+  /// Takes the next entry's parts. `table` is as that entry leaves it. Those of its publishers that are new
+  /// here start their deadlines, unless they are among the sorted `named_before`, as at an upgrade.
+  void pass(FeedTime time, const SignsOfLife& signs, const PublisherTable& table,
+            const std::vector<std::string>& named_before);
+
+  /// Those that are removed or past their deadlines, each with what it may have written.
+  [[nodiscard]] WriteScopes silent(const PublisherTable& table, const Schema& schema) const;
+
+  void write(Writer& out) const;
+  /// Throws FormatError.
+  static Silence read(Reader& in);
+  bool operator==(const Silence&) const = default;
+
+ private:
+  enum class Habit : std::uint8_t { kUnheard, kOnlyLoads, kLive };
+  struct Watch {
+    Duration quiet{};  ///< Since its last sign of life, or the reopening of its session.
+    Habit habit = Habit::kUnheard;
+    FeedTime reopens;
+
+    void hear(const SignOfLife& sign);
+    [[nodiscard]] bool is_overdue(const Publisher& publisher) const;
+    bool operator==(const Watch&) const = default;
+  };
+
+  FeedTime time_;
+  std::map<PublisherId, Watch> watches_;
+};
+
+}  // namespace kestrel::publishers

@@ -1,0 +1,129 @@
+#include "server/publishers/silence.h"
+
+#include <gmock/gmock.h>
+
+namespace kestrel::publishers {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr PublisherId kQuotes = 7;
+const Batch kWrite{.commands = {{.key = "A"}}};
+const Batch kLoad{.commands = {{.key = "A"}}, .load_steps = {{}}};
+
+struct Silent : testing::Test {
+  Silent() {
+    table.add(kQuotes, {.name = "quotes"}, hash_of(0, "secret"));
+    after(0s);
+  }
+
+  /// The names in a version that comes so long after the last. Each is made by a server that has just
+  /// started.
+  std::vector<std::string> after(Duration gap, std::vector<Batch> batches = {}) {
+    SignsOfLife signs;
+    for (Batch& batch : batches) {
+      batch.publisher_id = kQuotes;
+      note_sign_of_life(signs, batch);
+    }
+    Bytes bytes;
+    Writer out(bytes);
+    silence.write(out);
+    write_signs_of_life(out, signs);
+    Reader in(bytes);
+    silence = Silence::read(in);
+    silence.pass(now += gap, read_signs_of_life(in), table, names);
+    names.clear();
+    for (const auto& [name, scope] : silence.silent(table, schema)) names.push_back(name);
+    return names;
+  }
+  Publisher& quotes() { return table.named("quotes"); }
+
+  Schema schema{.fields = {{"key"}, {"bid", FieldType::kInt}}};
+  PublisherTable table;
+  Silence silence;
+  FeedTime now{std::chrono::years(57)};
+  std::vector<std::string> names;
+};
+
+TEST_F(Silent, IsOneThatHasShownNoLifeForThirtySecondsUntilItDoes) {
+  for (const Batch& sign : {kWrite, Batch{.alive = true}}) {
+    EXPECT_THAT(after(30s), IsEmpty());
+    EXPECT_THAT(after(1ms), ElementsAre("quotes"));
+    EXPECT_THAT(after(1ms, {sign}), IsEmpty());
+  }
+}
+
+TEST_F(Silent, IsOneThatOnlyReadsOrSpendsNumbers) {
+  const Batch read{.commands = {{.kind = Command::Kind::kRead, .key = "A"}}};
+  EXPECT_THAT(after(31s, {read, {.sequence = {{"run", 1}}}, {.opens_run = true}}), ElementsAre("quotes"));
+}
+
+TEST_F(Silent, IsNoOccasionalOneUntilItIsRemoved) {
+  quotes().occasional = true;
+  EXPECT_THAT(after(1000h), IsEmpty());
+  table.revoke_credentials("quotes");
+  EXPECT_THAT(after(1ms), ElementsAre("quotes"));
+  table.forget("quotes");
+  EXPECT_THAT(after(1ms), IsEmpty());
+}
+
+TEST_F(Silent, IsNoneThatOnlyLoadsUnlessItIsGivenADeadline) {
+  after(1s, {kLoad});
+  EXPECT_THAT(after(26h), IsEmpty());
+  quotes().silence_deadline = 25h;
+  EXPECT_THAT(after(1ms), ElementsAre("quotes"));
+  EXPECT_THAT(after(1ms, {kLoad}), IsEmpty());
+}
+
+TEST_F(Silent, IsOneThatHasWrittenPricesThoughItLoadsAfterwards) {
+  after(1s, {kWrite});
+  after(1s, {kLoad});
+  EXPECT_THAT(after(31s), ElementsAre("quotes"));
+}
+
+TEST_F(Silent, IsOneThatDiesOvernightButNotAtTheClose) {
+  after(0s, {{.reopens = now + 17h}});
+  EXPECT_THAT(after(1h, {kWrite}), IsEmpty()) << "a late correction";
+  EXPECT_THAT(after(16h + 30s), IsEmpty());
+  EXPECT_THAT(after(1ms), ElementsAre("quotes"));
+}
+
+TEST_F(Silent, IsOneThatOpensEarlyAndDies) {
+  after(0s, {{.reopens = now + 17h}});
+  after(1h, {{.reopens = FeedTime()}});
+  EXPECT_THAT(after(31s), ElementsAre("quotes"));
+}
+
+TEST_F(Silent, IsOneThatDiesAfterTheClockIsSetBackToBeforeItsReopening) {
+  after(0s, {{.reopens = now + 1h}});
+  after(1h, {kWrite});
+  after(-30min);
+  EXPECT_THAT(after(31s), ElementsAre("quotes"));
+}
+
+TEST_F(Silent, IsNoLessSoForAChangeOfNameOrCredential) {
+  after(31s);
+  table.give_credential("quotes", hash_of(0, "its next"));
+  table.rename("quotes", "prices");
+  EXPECT_THAT(after(1ms), ElementsAre("prices"));
+}
+
+TEST_F(Silent, IsOneThatWasNamedBeforeAnUpgrade) {
+  table.add(8, {.name = "old"}, hash_of(0, "old"));
+  table.add(9, {.name = "young"}, hash_of(0, "young"));
+  names = {"old"};
+  EXPECT_THAT(after(1ms), ElementsAre("old"));
+}
+
+TEST_F(Silent, OneHasTheScopeOfItsRightsUntilItIsRemoved) {
+  quotes().rights = {{"US."}, {"bid"}};
+  after(31s);
+  EXPECT_EQ(silence.silent(table, schema).at("quotes"), (WriteScope{{"US."}, {1}}));
+  table.revoke_credentials("quotes");
+  EXPECT_EQ(silence.silent(table, schema).at("quotes"), WriteScope());
+}
+
+}  // namespace
+}  // namespace kestrel::publishers

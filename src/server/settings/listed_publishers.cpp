@@ -1,0 +1,150 @@
+#include "server/settings/listed_publishers.h"
+
+#include <algorithm>
+
+#include "base/config/settings_table.h"
+#include "base/os/file.h"
+#include "base/record/text.h"
+#include "server/settings/names.h"
+
+namespace kestrel::settings {
+namespace {
+
+using publishers::CredentialHash;
+using publishers::Publisher;
+using publishers::PublisherTable;
+
+void read_credentials(const config::SettingsTable& table, PublisherConfig& publisher) {
+  if (!table.has("credential_hashes")) {
+    publisher.credential = table.text("credential");
+    if (publisher.credential.empty()) table.refuse("credential", "must not be empty");
+    return;
+  }
+  if (table.has("credential")) table.refuse("credential", "cannot stand beside credential_hashes");
+  for (const std::string& text : table.texts("credential_hashes")) {
+    CredentialHash& hash = publisher.credential_hashes.emplace_back();
+    if (text.size() != 2 * hash.size() || text.find_first_not_of("0123456789abcdef") != std::string::npos)
+      table.refuse("credential_hashes", "wanted what `kestrel publisher list --toml` prints");
+    std::ranges::copy(from_hex(text), hash.begin());
+  }
+}
+
+PublisherConfig read_section(const config::SettingsTable& table, std::set<std::string>& names) {
+  table.allow_only({"name", "credential", "credential_hashes", "key_prefixes", "fields", "may_list",
+                    "silence_deadline_ms", "occasional"});
+  PublisherConfig publisher{.name = read_name(table, "name", names)};
+  read_credentials(table, publisher);
+  for (const char* key : {"key_prefixes", "fields"}) {
+    if (table.has(key) && table.texts(key).empty()) table.refuse(key, "is empty. To allow all, leave it out");
+  }
+  publisher.rights =
+      publishers::sorted({table.texts("key_prefixes"), table.texts("fields"), table.flag("may_list", true)});
+  publisher.occasional = table.flag("occasional", false);
+  if (table.has("silence_deadline_ms")) {
+    if (publisher.occasional) table.refuse("silence_deadline_ms", "an occasional publisher has no deadline");
+    publisher.silence_deadline = std::chrono::milliseconds(
+        table.integer("silence_deadline_ms", publishers::kLeastDeadlineMs, publishers::kMostDeadlineMs));
+  }
+  return publisher;
+}
+
+Publisher row_of(const PublisherConfig& listed, FeedId feed) {
+  Publisher row{listed.name, listed.credential_hashes, listed.rights, listed.silence_deadline,
+                listed.occasional};
+  if (!listed.credential.empty()) row.credentials = {publishers::hash_of(feed, listed.credential)};
+  return row;
+}
+
+void enter_listed(PublisherTable& table, Publisher row) {
+  for (const auto& [credential, known] : table.earlier) {
+    const auto is_it = [&, it = credential](const auto& hash) {
+      return publishers::fingerprint_of(hash) == it;
+    };
+    if (known.publisher == row.name || std::ranges::any_of(row.credentials, is_it))
+      row.occasional = !row.silence_deadline;
+  }
+  std::erase_if(row.credentials, [&](const CredentialHash& hash) {
+    return table.revoked.contains(publishers::fingerprint_of(hash));
+  });
+  const PublisherId id = first_id_of(row.name);
+  table.rows[id] = std::move(row);
+}
+
+}  // namespace
+
+ListedPublishers read_listed_publishers(const config::SettingsTable& root) {
+  ListedPublishers listed{.forgotten = root.texts("forgotten_publishers")};
+  std::set<std::string> names;
+  std::set<CredentialHash> credentials;
+  for (const config::SettingsTable& table : root.tables("publishers")) {
+    const PublisherConfig& publisher = listed.sections.emplace_back(read_section(table, names));
+    for (const CredentialHash& hash : row_of(publisher, 0).credentials) {
+      if (!credentials.insert(hash).second) table.refuse("credential", "is another publisher's too");
+    }
+  }
+  return listed;
+}
+
+std::string read_credential(const std::filesystem::path& file) {
+  std::string credential(as_text(os::read_file(file)));
+  credential.erase(credential.find_last_not_of("\r\n") + 1);
+  if (credential.empty()) throw InputError(file.string() + " holds no credential");
+  return credential;
+}
+
+std::string credential_near(const std::filesystem::path& server_file, const ListedPublishers& listed,
+                            const std::string& name) {
+  const std::filesystem::path bundle = canonical(server_file).parent_path();
+  const std::string file = name + ".credential";
+  for (const std::filesystem::path& folder : {bundle, bundle.parent_path()}) {
+    if (exists(folder / file)) return read_credential(folder / file);
+  }
+  const auto section = std::ranges::find(listed.sections, name, &PublisherConfig::name);
+  if (section != listed.sections.end() && !section->credential.empty()) return section->credential;
+  throw InputError(in_quotes(file) + " is neither in the bundle nor beside it: give --credential-file");
+}
+
+std::uint64_t digest_of(const ListedPublishers& listed, FeedId feed) {
+  if (listed.sections.empty() && listed.forgotten.empty()) return 0;
+  Bytes bytes;
+  Writer out(bytes);
+  publishers::write_table(out, with_first_publishers({}, listed, feed));
+  for (const std::string& name : std::set(listed.forgotten.begin(), listed.forgotten.end())) out.text(name);
+  return publishers::short_digest(bytes);
+}
+
+PublisherTable with_first_publishers(PublisherTable table, const ListedPublishers& listed, FeedId feed) {
+  if (table.is_open() && listed.sections.empty()) return table;
+  table.revision = 1;
+  for (const PublisherConfig& section : listed.sections) enter_listed(table, row_of(section, feed));
+  for (const auto& [id, row] : table.rows) {
+    for (const CredentialHash& hash : row.credentials) table.earlier.erase(publishers::fingerprint_of(hash));
+  }
+  for (const auto& [credential, known] : std::exchange(table.earlier, {})) {
+    table.revoked.insert(credential);
+    table.rows.try_emplace(first_id_of(known.publisher),
+                           Publisher{.name = known.publisher, .rights = known.rights, .occasional = true});
+  }
+  for (const std::string& name : listed.forgotten) {
+    if (table.find(name) && table.named(name).removed()) table.forget(name);
+  }
+  return table;
+}
+
+std::optional<std::string> first_difference(const PublisherTable& table, const ListedPublishers& listed,
+                                            FeedId feed) {
+  std::map<std::string, Publisher> unmatched;
+  for (const PublisherConfig& section : listed.sections) unmatched[section.name] = row_of(section, feed);
+  for (const auto& [id, row] : table.rows) {
+    if (std::ranges::count(listed.forgotten, row.name) > 0 && row.removed()) return row.name;
+    auto section = unmatched.extract(row.name);
+    if (!section && (row.removed() || listed.sections.empty())) continue;
+    if (!section) return row.name;
+    // An upgrade makes a publisher occasional that had no deadline.
+    section.mapped().occasional |= row.occasional;
+    if (section.mapped() != row) return row.name;
+  }
+  return unmatched.empty() ? std::nullopt : std::optional(unmatched.begin()->first);
+}
+
+}  // namespace kestrel::settings

@@ -1,0 +1,25 @@
+#include "server/settings/shared_settings.h"
+
+#include <fmt/format.h>
+
+namespace kestrel::settings {
+
+SharedSettings shared_settings_of(const ServerConfig& started, const broadcast::AirSettings& air) {
+  using fmt::to_string;
+  return {{"air.group", started.air.multicast ? started.air.multicast->address.to_string() : "none"},
+          {"air.rate_bits_per_s", to_string(air.rate_bits_per_second)},
+          {"air.max_packet_bytes", to_string(air.max_packet_bytes)},
+          {"air.encapsulation_overhead", to_string(air.encapsulation_overhead)},
+          {"air.terminal_cache_bytes", to_string(air.terminal_cache_bytes)},
+          {"air.design_loss", to_string(air.design_loss)},
+          {"air.history_share", air.history_share ? to_string(*air.history_share) : "none"},
+          {"air.hot_records", to_string(air.hot_records)},
+          {"air.hot_period_s", to_string(seconds(air.hot_period))},
+          {"air.hot_share", to_string(air.hot_share)},
+          {"air.repair_window_s", to_string(seconds(air.repair_window))},
+          {"air.repair_share", to_string(air.repair_share)},
+          {"air.first_repair_speed", to_string(air.first_repair_speed)},
+          {"air.other_repair_speed", to_string(air.other_repair_speed)}};
+}
+
+}  // namespace kestrel::settings

@@ -1,0 +1,16 @@
+// The settings on which a feed's servers must agree, or the air would change with the broadcaster.
+#pragma once
+
+#include <map>
+
+#include "server/settings/server_config.h"
+
+namespace kestrel::settings {
+
+/// Each one's value, by its name in the file.
+using SharedSettings = std::map<std::string, std::string>;
+
+/// Of a server that was started with `started`, and has last read `air`.
+SharedSettings shared_settings_of(const ServerConfig& started, const broadcast::AirSettings& air);
+
+}  // namespace kestrel::settings

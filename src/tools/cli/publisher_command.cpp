@@ -1,0 +1,240 @@
+// `kestrel publisher`: changes who may publish to a running feed. Each change is one entry of the log.
+#include <fmt/format.h>
+
+#include "base/os/file.h"
+#include "base/record/limits.h"
+#include "base/record/text.h"
+#include "server/peers/peer_calls.h"
+#include "server/settings/names.h"
+#include "tools/admin/operator_calls.h"
+#include "tools/admin/settings_text.h"
+#include "tools/cli/publisher_list.h"
+#include "tools/cli/subcommand.h"
+
+namespace kestrel::cli {
+namespace {
+
+using publishers::PublisherTable;
+
+/// The options of `add` and `set`. What none of them names stays as it is.
+struct PublisherTerms {
+  std::vector<std::string> key_prefixes;
+  std::vector<std::string> fields;
+  bool all_keys = false;
+  bool all_fields = false;
+  std::optional<bool> may_list;
+  std::optional<std::int64_t> deadline_ms;
+  bool default_deadline = false;
+  bool occasional = false;
+
+  void declare(CLI::App& app) {
+    const CLI::Validator is_prefix(
+        [](const std::string& prefix) {
+          return prefix.empty() || prefix.size() > kMaxKeyBytes || !is_utf8(prefix)
+                     ? "no key starts like that"
+                     : "";
+        },
+        "");
+    auto* keys = app.add_option("--key-prefixes", key_prefixes, "It may change only the keys under these");
+    keys->delimiter(',')->allow_extra_args(false)->check(is_prefix);
+    app.add_flag("--all-keys", all_keys, "It may change every key, as a new one may")->excludes(keys);
+    auto* some = app.add_option("--fields", fields, "It may change only these fields");
+    some->delimiter(',')->allow_extra_args(false);
+    app.add_flag("--all-fields", all_fields, "It may change every field, as a new one may")->excludes(some);
+    app.add_option("--may-list", may_list, "true or false: whether it may list new keys, as a new one may");
+    auto* deadline =
+        app.add_option("--silence-deadline-ms", deadline_ms,
+                       "Answers name it once it has been silent this long, even if it only loads");
+    deadline->check(CLI::Range(publishers::kLeastDeadlineMs, publishers::kMostDeadlineMs));
+    auto* usual = app.add_flag("--default-deadline", default_deadline,
+                               "30 s, or none while it has only run loads, as a new one has");
+    app.add_flag("--occasional", occasional, "It has no deadline")
+        ->excludes(deadline, usual->excludes(deadline));
+  }
+
+  void apply(publishers::Publisher& publisher) const {
+    publishers::Rights& rights = publisher.rights;
+    if (all_keys || !key_prefixes.empty()) rights.key_prefixes = key_prefixes;
+    if (all_fields || !fields.empty()) rights.fields = fields;
+    rights.may_list = may_list.value_or(rights.may_list);
+    rights = publishers::sorted(std::move(rights));
+    if (!deadline_ms && !default_deadline && !occasional) return;
+    publisher.occasional = occasional;
+    publisher.silence_deadline.reset();
+    if (deadline_ms) publisher.silence_deadline = std::chrono::milliseconds(*deadline_ms);
+  }
+};
+
+PublisherId random_publisher_id() {
+  return std::max<PublisherId>(Reader(wire::random_seed()).fixed<PublisherId>() >> 1U, 1);
+}
+
+struct PublisherCommand {
+  CLI::App* actions = nullptr;
+  std::filesystem::path config_file;
+  std::string name;
+  std::string new_name;
+  PublisherTerms terms;
+  std::filesystem::path credential_file;
+  std::filesystem::path out_file;
+  bool keep_old = false;
+  bool finish = false;
+  bool json = false;
+  bool toml = false;
+
+  void declare(CLI::App& app) {
+    actions = app.require_subcommand(1);
+    CLI::App& add = declare_change("add", "Add a publisher, with a new credential");
+    terms.declare(add);
+    declare_credential(add);
+
+    CLI::App& set = declare_change("set", "Change a publisher's rights, deadline or name");
+    terms.declare(set);
+    set.add_option("--rename", new_name, "Its new name")->check(settings::fault_in_name);
+
+    CLI::App& rotate = declare_change("rotate", "Give a publisher a new credential, and revoke its others");
+    const auto [given, out] = declare_credential(rotate);
+    auto* keep = rotate.add_flag("--keep-old", keep_old, "Leave its other credentials good, until --finish");
+    rotate.add_flag("--finish", finish, "Only revoke all but its newest")->excludes(keep, given, out);
+
+    declare_change("remove", "Revoke a publisher's credentials. Answers name it as silent from then on");
+    declare_change("forget", "Stop naming a removed publisher, once none of its values remain");
+
+    CLI::App& list = declare_action("list", "Show the feed's publishers");
+    list.add_flag("--toml", toml, "Print [[publishers]] sections, for rebuilding the feed")
+        ->excludes(list.add_flag("--json", json, "Print JSON"));
+  }
+
+  CLI::App& declare_action(const char* action, const char* summary) {
+    CLI::App& app = *actions->add_subcommand(action, summary);
+    app.add_option("--config", config_file, "Any server's server.toml")->required();
+    return app;
+  }
+
+  CLI::App& declare_change(const char* action, const char* summary) {
+    CLI::App& app = declare_action(action, summary);
+    app.add_option("name", name, "The publisher")->required()->check(settings::fault_in_name);
+    return app;
+  }
+
+  std::pair<CLI::Option*, CLI::Option*> declare_credential(CLI::App& app) {
+    auto* given = app.add_option("--credential-file", credential_file, "Use the credential in this file");
+    auto* out = app.add_option(
+        "--out", out_file,
+        "Where a random one goes. By default, NAME.credential in the feed's folder, or else here");
+    return {given->check(CLI::ExistingFile), out->excludes(given)};
+  }
+
+  [[nodiscard]] int run() const {
+    const settings::ServerConfig config = settings::load_server_config(config_file);
+    const std::string action = actions->get_subcommands().front()->get_name();
+    if (action == "list") {
+      const PublisherTable table = admin::live_publishers(config);
+      fmt::print("{}", toml   ? admin::publishers_text(table)
+                       : json ? publishers_json(table)
+                              : publishers_lines(table));
+      return 0;
+    }
+    if (!terms.fields.empty())
+      publishers::check_fields(name, {.fields = terms.fields}, admin::live_schema(config));
+    if (action == "add") add(config);
+    if (action == "set") set(config);
+    if (action == "rotate") rotate(config);
+    if (action == "remove") remove(config);
+    if (action == "forget") forget(config);
+    return 0;
+  }
+
+  void add(const settings::ServerConfig& config) const {
+    publishers::Publisher publisher{.name = name};
+    terms.apply(publisher);
+    const PublisherId id = random_publisher_id();
+    issue_credential(config, [&](PublisherTable& table, const publishers::CredentialHash& credential) {
+      table.add(id, publisher, credential);
+      publisher.credentials = {credential};
+    });
+    fmt::print("Added {}", publisher_line(publisher));
+  }
+
+  void set(const settings::ServerConfig& config) const {
+    std::string line;
+    std::optional<PublisherId> id;
+    const std::string& later_name = new_name.empty() ? name : new_name;
+    admin::change_publishers(config, [&](PublisherTable& table) {
+      if (!id) id = table.find(name);
+      // It has its new name already if a second change came just after this one.
+      const std::string present_name = id && table.rows.contains(*id) ? table.rows.at(*id).name : name;
+      terms.apply(table.named(present_name));
+      table.rename(present_name, later_name);
+      line = publisher_line(table.named(later_name));
+    });
+    fmt::print("{}", line);
+  }
+
+  void rotate(const settings::ServerConfig& config) const {
+    if (finish) {
+      admin::change_publishers(config, [&](PublisherTable& table) { table.revoke_credentials(name, 1); });
+    } else {
+      issue_credential(config, [&](PublisherTable& table, const publishers::CredentialHash& credential) {
+        table.give_credential(name, credential);
+        if (!keep_old) table.revoke_credentials(name, 1);
+      });
+    }
+    fmt::print("The earlier credentials of {} {}.\n", name,
+               keep_old ? "stay good until --finish" : "are revoked");
+  }
+
+  void remove(const settings::ServerConfig& config) const {
+    admin::change_publishers(config, [&](PublisherTable& table) { table.revoke_credentials(name); });
+    fmt::print("Removed {}. Every answer names it as silent until `kestrel publisher forget`.\n", name);
+  }
+
+  void forget(const settings::ServerConfig& config) const {
+    bool offered = false;
+    admin::change_publishers(config, [&](PublisherTable& table) {
+      if (!std::exchange(offered, true) || table.find(name)) table.forget(name);
+    });
+    fmt::print("Answers no longer name {}.\n", name);
+  }
+
+  /// `kestrel create` put the others in the folder that holds the bundles.
+  [[nodiscard]] std::filesystem::path usual_file() const {
+    const std::filesystem::path feed = canonical(config_file).parent_path().parent_path();
+    return (exists(feed / "terminal.toml") ? feed : std::filesystem::path()) / (name + ".credential");
+  }
+
+  /// A random credential is saved before it commits, and replaces the file of an earlier one only afterwards.
+  void issue_credential(
+      const settings::ServerConfig& config,
+      const std::function<void(PublisherTable&, const publishers::CredentialHash&)>& give) const {
+    const bool random = credential_file.empty();
+    const std::string credential =
+        random ? admin::random_credential() : settings::read_credential(credential_file);
+    const publishers::CredentialHash hash = publishers::hash_of(config.feed, credential);
+    const std::filesystem::path file = out_file.empty() ? usual_file() : out_file;
+    const std::string unsettled = fmt::format("{}.{:016x}", file.string(), publishers::fingerprint_of(hash));
+    bool offered = false;
+    try {
+      admin::change_publishers(config, [&](PublisherTable& table) {
+        const std::optional<PublisherId> id = table.find(name);
+        if (offered && id && std::ranges::count(table.rows.at(*id).credentials, hash) > 0) return;
+        give(table, hash);
+        if (random) os::write_file(unsettled, as_bytes(credential + "\n"), os::kPrivateFile);
+        offered = true;
+      });
+    } catch (const peers::PeerError& error) {
+      if (!random || !offered) throw;
+      throw peers::PeerError(
+          fmt::format("{}. If it has committed, the credential is in {}", error.what(), unsettled));
+    }
+    if (!random) return;
+    std::filesystem::rename(unsettled, file);
+    fmt::print("The credential is in {}\n", file.string());
+  }
+};
+
+const Subcommand<PublisherCommand> kPublisher("publisher",
+                                              "Add, change, remove or list a running feed's publishers");
+
+}  // namespace
+}  // namespace kestrel::cli

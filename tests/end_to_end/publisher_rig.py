@@ -1,0 +1,46 @@
+"""A feed's publishers, as tests log in as them and change them."""
+
+import json
+import re
+
+import pytest
+import redis
+
+from harness import kestrel
+
+TWO_PUBLISHERS = ("--publisher", "kept", "--publisher", "gone")
+
+
+def credential(feed, name):
+    return (feed.folder / f"{name}.credential").read_text().strip()
+
+
+def client(feed, server, name, secret=None):
+    return server.redis(username=name, password=secret or credential(feed, name))
+
+
+def admits(feed, server, name, secret=None):
+    try:
+        return client(feed, server, name, secret).ping()
+    except redis.RedisError as error:
+        refused = "WRONGPASS|invalid username-password"
+        if not re.search(refused, str(error)):
+            # A login that comes just before a revocation is cut off, and the next is refused.
+            assert re.search("closed by server|reset by peer|Broken pipe", str(error))
+            with pytest.raises(redis.RedisError, match=refused):
+                client(feed, server, name, secret).ping()
+        return False
+
+
+def publisher(feed, *words, check=True):
+    """Runs `kestrel publisher`."""
+    return kestrel("publisher", *words, "--config", feed.servers[0].config, check=check)
+
+
+def listed(feed):
+    return {each["name"]: each for each in json.loads(publisher(feed, "list", "--json").stdout)}
+
+
+def silent_on_air(feed, key="K0001"):
+    answer = kestrel("read", key, "--json", "--config", feed.terminal_config).stdout
+    return json.loads(answer)["silent_publishers"]
