@@ -16,6 +16,7 @@ TEST_P(QuickSeeds, KeepEveryPromise) {
   const RunResult result = simulate(GetParam());
   EXPECT_EQ(result.failure.value_or(""), "");
   EXPECT_GT(result.tally.at("declared answers"), 0);
+  EXPECT_GT(result.tally.at("runs opened"), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Simulation, QuickSeeds, testing::Range(1, 7));
