@@ -161,6 +161,14 @@ class Publisher:
         """A sign of life, for while the source works and has nothing new. It does not wait."""
         self._add(_Batch([spell("PING", "ALIVE")]))
 
+    def close_session(self, until: datetime) -> None:
+        """The market is closed, so silence raises no alarm before that time, which must have a zone."""
+        self._add(_Batch([spell("KESTREL.SESSION", "CLOSED", _spelled(until))], awaited=True)).result()
+
+    def open_session(self) -> None:
+        """For a market that reopens early."""
+        self._add(_Batch([spell("KESTREL.SESSION", "OPEN")], awaited=True)).result()
+
     def flush(self) -> None:
         """Waits for every batch so far. Raises the first refusal of one sent since the last flush."""
         with self._changed:

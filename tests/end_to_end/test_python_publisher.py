@@ -4,17 +4,18 @@ import os
 import signal
 import sys
 import time
-from datetime import datetime, timezone
+from datetime import datetime, timedelta, timezone
 from decimal import Decimal
 
 import kestrel
 import pytest
 
 import harness
-from harness import BUILD, DEADLINE_S, ROOT
+from harness import BUILD, DEADLINE_S, ROOT, wait_until
 from rig.programs import run
 from server_rig import standbys
 from test_rolls import deliver_late, intercepted
+from test_silent_publishers import feed_with_a_deadline
 
 SCHEMA = {
     "key": "symbol",
@@ -194,6 +195,26 @@ def test_tls_and_credentials(make_feed):
     ):
         with pytest.raises(kestrel.Refused, match=reason):
             kestrel.Publisher(servers, **good | change)
+
+
+def test_signs_of_life_and_sessions(make_feed):
+    feed, _ = feed_with_a_deadline(make_feed, servers=1)
+    credential = (feed.folder / "quotes.credential").read_text()
+
+    def is_silent():
+        return wait_until(feed.servers[0].status)["silent_publishers"] == ["quotes"]
+
+    with kestrel.Publisher(addresses(feed.servers), name="quotes", credential=credential) as publisher:
+        publisher.publish({"K0001": {"volume": 1}})
+        wait_until(is_silent, "its name")
+        wait_until(lambda: publisher.alive() or not is_silent(), "a sign of life")
+        with pytest.raises(kestrel.Refused, match="offset"):
+            publisher.close_session(datetime.now() + timedelta(hours=1))
+        publisher.close_session(datetime.now(timezone.utc) + timedelta(hours=1))
+        time.sleep(2)
+        assert not is_silent()
+        publisher.open_session()
+        wait_until(is_silent, "its name")
 
 
 def test_a_credential_never_leaves_the_machine_without_tls():
