@@ -5,7 +5,6 @@
 namespace kestrel::resp {
 namespace {
 
-using testing::ElementsAre;
 using testing::EndsWith;
 using testing::HasSubstr;
 using testing::StartsWith;

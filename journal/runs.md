@@ -1,0 +1,77 @@
+# Only the log creates a run
+
+## The problem
+
+Up to 0.4.0 a publisher chose a name for its numbered batches, and the feed took any name that it did not know for a new one. A model tester, and a
+model's study of the promises, showed five faults of that. None needs a machine to fail.
+
+| Fault | What happened |
+|---|---|
+| A publisher starts again under its old name, with the same first batches | They were acknowledged and not applied. They have the very bytes of retries. |
+| The table forgets a name | The retry of its batch 1 applied again, and undid a later write. That took 16,384 newer names, or 1.1 to 2.9 s. |
+| A publisher is renamed | The same, since receipts were kept under its name. |
+| Numbers could start at 0 or 1 | A 0 that came late needed 200 lines of its own, and was still refused in some orders, or left an empty record. |
+| A new name for each batch | Each eviction walked the table twice. At 10,000 a second, the feed stopped for 25.6 s. |
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Digests of the commands, as in 0.4.0 | They catch other commands under a used number, and stay. They cannot catch the same commands. |
+| Tell publishers to draw a random name | 0.4.0's manual did. It does nothing for eviction, since a forgotten name still looks new. |
+| Keep self-chosen names behind a right | The losses would stay for whoever has the right, and the upgrade would have to grant it to all. |
+| **The log issues the ids, and an unknown id is an error** | Built. Forgetting is now always safe, so the table's limits are no longer part of any promise. It costs one round trip at each start, and breaks every program that chose a name. |
+
+**The id** is the origin and the ticket of the `KESTREL.OPEN`. The study proposed lineage, version and position. But two starts from copies of one disk can get one lineage's
+number, and would then issue one id to two publishers. The origin is drawn at random by each server process, and a ticket commits at most once, so this needs no clock and no new state.
+A lost reply only wastes an id. A run is kept under its publisher's id, so a rename keeps it, and another publisher cannot use it. A restore empties the table.
+
+**`KESTREL.OPEN` is refused inside `MULTI`.** No batch could use the id before the reply, and a resent transaction would have to decide which run it had opened.
+
+## Names that are already stored
+
+They go on upwards, so that a publisher can run on through the upgrade. A repeat of 0 or 1 gets `NORUN`, since it may be a restart. That alone was not enough: a restarted
+publisher pipelines 1, 2 and 3, and 2 and 3 would get their old receipts. So a connection marks the batches that count on from its 0 or 1, and those get `NORUN` too if they are repeats.
+Retiring the name at the first 0 or 1 would cover other connections as well, but one stray start would then stop a publisher that is running soundly under it.
+What is left is a publisher that ignores the error of batch 1, and sends batch 2 with its old commands on a new connection.
+
+Each server replays the old release's entries on its own checkpoint, so the order of eviction for stored names is as it was. It can differ only where two publishers hold exactly
+as much, or a late 0 or a reused publisher's name lies in the replayed entries. That is harmless, since a run that one table lacks comes back with its next committed batch, with all its earlier numbers used.
+
+## Eviction without a walk
+
+Each publisher has its runs ordered by last use and by oldest receipt, and the publishers are ranked by runs and by bytes. Every step is logarithmic. The study's trial evicted a thirty-second at once,
+which cut the stop to 0.3 s, but still walked.
+
+The publisher with the most runs gives way. Within it there are three kinds, with no batch, one, or more, and the largest kind loses its idlest. Plain least-recently-used would let a flood push out
+its own publisher's live run, and on a feed without credentials everybody is one publisher. Dropping unused runs first fails the other way: once old runs fill the table, each new run would be
+pushed out by the next. An opening weighs 512 bytes, so one version opens at most 1,024 runs, and publishers share that fairly.
+
+Three servers, a terminal and the clients shared three cores of a busy machine. Each figure is from one run of 12 s, while another connection wrote without a pause.
+
+| Load | Build | The other's longest wait | Terminal stale |
+|---|---|---|---|
+| A new self-chosen name for each batch, 10,000 a second | 0.4.0 | 25.6 s | 518 of 601 looks |
+| The same, now all refused | With runs | 0.1 s | 0 of 610 |
+| A new run for each batch, 10,000 a second, all 120,000 acknowledged | With runs | 0.1 s | 0 of 609 |
+| Only openings, as fast as they go: 699,000 | With runs | 0.05 s | 0 of 612 |
+| A new connection for each write: 67,400 | With runs | 0.08 s | 0 of 283 |
+
+## The other tables that publishers can fill
+
+| Table | Before | Now |
+|---|---|---|
+| Names that a connection had numbered from 0 | Up to 16,384, searched for each batch 0 or 1 | Deleted, with the late zeros |
+| Connections that have ended, at the broadcaster | Walked at every version | They expire from a queue. |
+| Held batches, when a connection's outcome is unknown | Up to 250,000, walked for each such connection | One pass for all of them |
+| Unanswered batches | Walked for deadlines every 100 ms | The same. No input adds a pass. |
+| Queues of waiting batches | Lined up once for each version | The same. They hold only what waits, for 3 s at most. |
+| A connection's latest tries, scan cursors, recent and logged writes | Bounded, and looked up by key | The same |
+
+The second and third were found by reading. Neither was seen to stop a feed.
+
+## The Python publisher
+
+It speaks RESP itself, in about 40 lines. Client libraries resend on their own, and the package would gain its first dependency. It works on a thread of its own, since a batch must be
+sent again even if the program never calls again. When a batch is refused, it commits an empty one under that number before it says so. Otherwise an earlier try that some server
+still holds could commit after the caller was told that it never would. It does not open a new run by itself after `NORUN`: a restore has lost acknowledged updates, and only the caller has the current values.
