@@ -767,8 +767,8 @@ TEST_F(TwoPublishers, AreAsFarBehindAsTheLatestBatchWhetherOrNotItWasSent) {
   publisher.emplace_back(recording::PublisherStopped{1, 396, 7s});
   const Result figures = check()["publishing"];
   EXPECT_EQ(figures["behind_s"], 7.0);
-  EXPECT_EQ(figures["due_per_s"], 2.0);
   EXPECT_EQ(figures["taken_per_s"], 0.02);
+  EXPECT_EQ(figures["updates_never_sent"], 396);
   EXPECT_NEAR(figures["longest_ack_gap_s"].get<double>(), 10, 1e-6);
 }
 

@@ -126,7 +126,6 @@ void PublishingRecord::describe(Result& result, recording::Time start, recording
   result["publishing"] = {{"publishers", publishers_.size()},
                           {"updates", updates_},
                           {"updates_never_sent", never_sent_},
-                          {"due_per_s", static_cast<double>(updates_ + never_sent_) / run_s},
                           {"taken_per_s", static_cast<double>(taken) / run_s},
                           {"behind_s", seconds(behind_)},
                           {"longest_ack_gap_s", seconds(longest_gap())},
