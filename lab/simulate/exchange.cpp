@@ -182,6 +182,7 @@ void Exchange::committed(ByteView bytes) {
     const std::optional<Version> awaited = delivery_.first_awaited_change();
     if (awaited && std::distance(epochs_.upper_bound(*awaited), epochs_.end()) > 1) calm_for_ = {};
   }
+  if (on_entry) on_entry(entry);
   if (entry.schema) history.extend_schema(*entry.schema);
   const Batch batches = publishing_.committed(entry);
   delivery_.committed(entry.commit.version, bytes.size(), batches);

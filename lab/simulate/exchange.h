@@ -68,6 +68,8 @@ class Exchange {
   /// The epoch of the entry with that report.
   [[nodiscard]] Epoch epoch_of(Version version) const;
 
+  std::function<void(const sequencer::Entry&)> on_entry;  ///< Is shown each as it commits.
+
  private:
   struct Allowance {
     std::uint64_t bits_per_second = 0;
