@@ -6,6 +6,8 @@ set(KESTREL_BELOW_terminal base format terminal)
 set(KESTREL_BELOW_tools base format server terminal tools)
 # Only servers train models, so the terminal library must not carry the trainers.
 set(KESTREL_NOT_FOR_terminal page_training)
+# No guess may enter a complete total, so what reads and values holdings must not see what guesses.
+set(KESTREL_NOT_FOR_valuation proposer)
 
 # Gives the current folder's part an include folder that holds only its own headers.
 function(kestrel_layer name scope)
@@ -45,7 +47,8 @@ function(kestrel_check_links target)
     endif()
     list(APPEND seen ${link})
     kestrel_place(${link} other_layer other)
-    if(other_layer AND (NOT other_layer IN_LIST KESTREL_BELOW_${layer} OR other IN_LIST KESTREL_NOT_FOR_${layer}))
+    if(other_layer AND (NOT other_layer IN_LIST KESTREL_BELOW_${layer} OR other IN_LIST KESTREL_NOT_FOR_${layer}
+                        OR other IN_LIST KESTREL_NOT_FOR_${part}))
       message(SEND_ERROR "${linker_of_${link}} brings src/${other_layer}/${other} into src/${layer}/${part}")
       continue()
     endif()

@@ -117,6 +117,7 @@ def _fail_on_reports(folder):
 @pytest.fixture(autouse=True)
 def private_state_folder(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path / "config"))
 
 
 @pytest.fixture

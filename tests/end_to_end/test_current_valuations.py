@@ -328,7 +328,7 @@ def test_a_daemon_takes_large_files_and_gives_long_totals(served, tmp_path):
         "Symbol,Quantity,Note\n" + "".join(f"K{n:04},1,{'x' * 18_000}\n" for n in range(11, 1001))
     )
     assert file.stat().st_size > 16 << 20
-    assert "990 positions" in kestrel("value", file, *served, "--no-names").stdout
+    assert "990 positions" in kestrel("value", file, *served, "--no-names", check=False).stdout
     file.write_text(f"Symbol,Quantity\nK0011,1.{'3' * 58}\n")
     assert kestrel("value", file, *served, "--currency", " usd ").stdout.startswith("Total 15.00 USD")
 

@@ -1,14 +1,16 @@
 """A broker's export, valued by the command."""
 
+import contextlib
 import json
 import os
 import signal
 import subprocess
 import time
 
+import pytest
 from harness import DEADLINE_S, SCHEMA, kestrel
 from rig import programs
-from terminal_daemon import Daemon
+from terminal_daemon import Daemon, next_update
 
 EXPORT = """\
 "Positions for account Joint ...123 as of 04:15 PM ET"
@@ -26,58 +28,118 @@ Trade Date,Transaction Type,Symbol,Quantity,Net Amount
 """
 
 
-def test_a_total_is_complete_only_when_every_row_is_accounted_for(make_feed, tmp_path):
-    feed, file = make_feed(), tmp_path / "positions.csv"
+SHORT = "Side:Short=minus"
 
+
+def form(**parts):
+    body = "".join(
+        f'--b\r\nContent-Disposition: form-data; name="{name}"\r\n\r\n{text}\r\n'
+        for name, text in parts.items()
+    )
+    return (body + "--b--\r\n").encode(), {"Content-Type": "multipart/form-data; boundary=b"}
+
+
+def valuer(feed, folder):
     def value(text, *options):
+        file = folder / "positions.csv"
         file.write_text(text)
-        return kestrel("value", file, "--config", feed.terminal_config, "--no-names", *options, check=False)
+        return kestrel(
+            "value", file, "--config", feed.terminal_config, "--state", folder, *options, check=False
+        )
 
-    whole = value(EXPORT.format(more="", total="10,400.00"))
-    assert whole.returncode == 0 and whole.stdout.startswith("Total 10,648.75 USD")
+    return value
 
-    pending = value(EXPORT.format(more="Pending Activity,,,,,$12.00,\n", total="10,412.00"), "--json")
-    last = json.loads(pending.stdout)["positions"][-1]
-    assert pending.returncode == 4 and last["quantity"] is None
-    assert last["problem"] == "no quantity: 'Pending Activity, $12.00'"
 
+@pytest.mark.parametrize("through_daemon", [False, True])
+def test_a_file_is_confirmed_once_and_then_asks_only_about_what_is_new(make_feed, tmp_path, through_daemon):
+    feed = make_feed()
+    value, today = valuer(feed, tmp_path), EXPORT.format(more="", total="10,400.00")
+    with Daemon(feed, tmp_path) if through_daemon else contextlib.nullcontext():
+        first = value(today)
+        assert first.returncode == 4 and first.stdout.startswith("UNCONFIRMED total 10,648.75 USD")
+        assert "--set 'Side:Short=CHOICE'" in first.stdout
+        answer = json.loads(value(today, "--json").stdout)
+        assert answer["partial"] and f"--confirm {answer['confirm']}" in first.stdout
+        confirm = ["--confirm", answer["confirm"], "--set", "column 3 of table 2=free"]
+
+        assert "'Side:Short' is still open" in value(today, *confirm).stdout
+        assert "another reading" in value(today, *confirm[2:], "--set", SHORT, "--confirm", "0").stdout
+        misspelt = value(today, *confirm, "--set", SHORT, "--set", "Sid:Long=skip")
+        assert misspelt.returncode == 1 and "no question 'Sid:Long'" in misspelt.stderr
+        assert value(today).returncode == 4
+        done = value(today, *confirm, "--set", SHORT)
+        assert done.returncode == 0 and done.stdout.startswith("Total 10,648.75 USD"), done.stdout
+
+    tomorrow = value(
+        today.replace("04:15", "09:30").replace("$500.00", "$600.00").replace("10,400", "10,500")
+    )
+    assert tomorrow.returncode == 0 and tomorrow.stdout.startswith("Total 10,748.75 USD")
+    pending = value(EXPORT.format(more="Pending Activity,,,,,$12.00,\n", total="10,412.00"), *confirm[:2])
+    assert pending.returncode == 4 and "'Pending Activity, $12.00' is new" in pending.stdout
     cut_short = value(EXPORT.format(more="", total="15,400.00"))
-    assert cut_short.returncode == 4 and "do not add up to this total" in cut_short.stdout
-
-    unnamed = value("Code,Held\nK0010,1\n")
-    assert unnamed.returncode == 1 and "--quantity-column" in unnamed.stderr
+    assert cut_short.stdout.startswith("PARTIAL") and "do not add up to this total" in cut_short.stdout
 
 
-def test_the_options_that_a_message_offers_complete_the_total(make_feed, tmp_path):
-    feed, file = make_feed(), tmp_path / "positions.csv"
-    file.write_text("Day,Pot,Symbol,Free,Pledged\nMon,a,K0010,1,1\nTue,a,K0010,4,5\nTue,b,K0010,1,0\n")
-    options = ["--quantity-column", "Free"]
+def test_a_firm_confirms_once_for_all_its_desks(make_feed, tmp_path):
+    feed = make_feed()
+    value = valuer(feed, tmp_path)
+    text = "Day,Symbol,Free,Pledged\nMon,K0010,1,1\nTue,K0010,4,6\n"
+    printed = value(text, "--quantity-column", "Free+Pledged", "--only", "Day=Tue", "--print-layout")
+    layout = tmp_path / "ours.toml"
+    layout.write_text(printed.stdout)
+    assert value(text).returncode == 4
+    assert value(text, "--layout", layout).stdout.startswith("Total 102.50 USD")
+    firms = feed.terminal_config.parent / "layouts"
+    firms.mkdir()
+    layout.rename(firms / layout.name)
+    assert value(text).stdout.startswith("Total 102.50 USD")
+    with Daemon(feed, tmp_path) as daemon:
+        assert daemon.call("/v1/value", text)[1]["layout"] == "ours"
+    (firms / "ours.toml").write_text("format = 1\nrepeat = true\n")
+    broken = value(text)
+    assert broken.returncode == 1 and "ours.toml: line 2: 'repeat'" in broken.stderr
 
-    def value():
-        return kestrel("value", file, "--config", feed.terminal_config, "--no-names", *options, check=False)
 
-    for offered in [
-        ("--quantity-column", "Free+Pledged"),
-        ("--only", "Day=Tue"),
-        ("--ignore-columns", "Pot"),
-    ]:
-        asked = value()
-        assert asked.returncode == 4 and "{} '{}'".format(*offered) in asked.stdout
-        options = [*(options if offered[0] not in options else []), *offered]
-    done = value()
-    assert done.returncode == 0 and done.stdout.startswith("Total 102.50 USD")
+def test_what_is_confirmed_over_http_serves_streams_and_the_command(make_feed, tmp_path):
+    feed = make_feed()
+    text = "Symbol,Buy Qty,Sell Qty\nk0010,5,1\n"
+    with Daemon(feed, tmp_path) as daemon:
+        first = daemon.call("/v1/value", text)[1]
+        questions = {question["id"]: question for question in first["review"]["questions"]}
+        assert questions["Sell Qty"]["choice"] is None and questions["alias k0010"]["choices"] == ["K0010"]
+        choices = {"Buy Qty": "quantity", "Sell Qty": "subtract", "alias k0010": "K0010"}
+        chosen = form(holdings=text, choices=json.dumps(choices))
+        preview = daemon.call("/v1/value", *chosen)[1]
+        assert preview["reading"] == "unconfirmed" and preview["totals"][0]["value"] == "41.00"
+        confirmed = daemon.call(f"/v1/value?confirm={preview['confirm']}", *chosen)[1]
+        assert confirmed["saved"] and not confirmed["partial"]
+        with daemon.open("/v1/value/watch", text.replace("5", "9")) as lines:
+            update = next_update(lines, lambda update: update["state"] == "live")
+        assert update["reading"] == "layout" and update["totals"][0]["value"] == "82.00"
+    assert valuer(feed, tmp_path)(text).stdout.startswith("Total 41.00 USD")
 
 
-def test_the_feeds_names_tell_a_bond_from_a_fund_even_if_they_are_not_shown(make_feed, tmp_path):
+def test_a_files_names_are_held_against_the_feeds_even_if_those_are_not_shown(make_feed, tmp_path):
     schema = SCHEMA | {"valuation": SCHEMA["valuation"] | {"name": "name"}}
-    records = "symbol,last,currency,name\nACME,60,USD,Acme Corp\nDEBT,70,USD,Total Bond ETF\n"
-    feed, file = make_feed(schema=schema, records=records), tmp_path / "positions.csv"
-    file.write_text("Symbol,Asset Class,Quantity\nACME,Bonds,10\nDEBT,Bonds,1000\n")
+    records = "symbol,last,currency,name\nACME,60,USD,Acme Corp\nTSCO,70,USD,Tractor Supply\n"
+    value = valuer(make_feed(schema=schema, records=records), tmp_path)
     for options in [], ["--no-names"]:
-        done = kestrel("value", file, "--config", feed.terminal_config, *options, check=False)
-        assert done.returncode == 4 and "70,000.00 USD" in done.stdout.splitlines()[0]
-        assert "another security than the feed's ACME" in done.stdout
-        assert ("Total Bond ETF" in done.stdout) == (not options)
+        done = value("Symbol,Name,Quantity\nACME,Acme,10\nTSCO,Tesco PLC,10\n", *options)
+        assert done.returncode == 4 and "the feed calls it 'Tractor Supply'" in done.stdout
+        assert ("Acme Corp" in done.stdout) == (not options)
+
+
+def test_a_share_that_falls_by_half_while_it_is_watched_stays_in_the_total(make_feed, tmp_path):
+    feed = make_feed()
+    with Daemon(feed, tmp_path) as daemon, daemon.open(
+        "/v1/value/watch", "Symbol,Qty,Price\nK0010,2,10\n"
+    ) as lines:
+        assert not next_update(lines, lambda update: update["state"] == "live")["partial"]
+        feed.redis().hset("K0010", "last", "4")
+        fallen = next_update(
+            lines, lambda update: update["state"] == "live" and update["positions"][0]["price"] == "4.00"
+        )
+        assert not fallen["partial"] and fallen["totals"][0]["value"] == "8.00"
 
 
 def test_a_daemon_is_allowed_the_time_that_a_slow_file_takes(make_feed, tmp_path):

@@ -277,6 +277,7 @@ def test_real_holdings_files(shared_data, make_feed, tmp_path, file, columns, ma
     wanted = {currency: Decimal(amount) for currency, amount in cash.items()}
     wanted["USD"] += sum(quantity * price for _, quantity, price in shares)
     assert {total["currency"]: Decimal(total["value"]) for total in valuation["totals"]} == wanted
+    assert valuation["reading"] == "layout", valuation["assumed"]
     positions = {position["symbol"]: position for position in valuation["positions"]}
     assert len(positions) == len(rows) - 1 and positions["BRKB"]["matched_name"] == "Name of BRK.B"
     assert valuation["unvalued"] == 2, "a money market fund and a future are not in this feed"

@@ -10,7 +10,7 @@
 namespace kestrel::http {
 namespace {
 
-constexpr std::size_t kMaxParts = 4;
+constexpr std::size_t kMaxParts = 5;
 constexpr std::size_t kMaxPartHeadBytes = 16'384;
 
 InputError malformed(const std::string& reason) { return InputError("the form is malformed: " + reason); }

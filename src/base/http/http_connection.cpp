@@ -50,6 +50,10 @@ HttpConnection::HttpConnection(Tcp::socket socket, ListenerState& server)
       admitted_(server.connections.size() - server.refused.size() < server.service.max_connections),
       stream_(std::move(socket)),
       hang_up_timer_(stream_.get_executor()) {
+  socklen_t size = sizeof client_end_;
+  getpeername(stream_.socket().native_handle(), reinterpret_cast<sockaddr*>(&client_end_), &size);
+  size = sizeof server_end_;
+  getsockname(stream_.socket().native_handle(), reinterpret_cast<sockaddr*>(&server_end_), &size);
   server_.connections.insert(this);
   if (admitted_) return;
   server_.refused.push_back(this);

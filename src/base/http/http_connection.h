@@ -7,6 +7,7 @@
 
 #include "base/http/http_server.h"
 #include "base/http/web_socket.h"
+#include "base/os/socket_owner.h"
 
 namespace kestrel::http {
 
@@ -39,6 +40,9 @@ class HttpConnection final : public Caller, public std::enable_shared_from_this<
   [[nodiscard]] std::stop_token stop_token() const override { return stop_.get_token(); }
   void send_line(std::string line) override;
   void allow_pause(Duration pause) override { allowed_pause_ = pause; }
+  [[nodiscard]] std::optional<uid_t> user() const override {
+    return os::socket_owner(client_end_, server_end_);
+  }
 
  private:
   using Parser = http::request_parser<http::string_body>;
@@ -80,6 +84,8 @@ class HttpConnection final : public Caller, public std::enable_shared_from_this<
   http::response<http::buffer_body> response_;
   std::optional<http::response_serializer<http::buffer_body>> serializer_;  ///< Once the reply has begun.
   std::optional<WebSocket> web_socket_;  ///< If the client has asked for one. It then carries the reply.
+  sockaddr_in client_end_{};
+  sockaddr_in server_end_{};
 };
 
 }  // namespace kestrel::http

@@ -1,8 +1,11 @@
 // Requests and replies as a server's handler sees them.
 #pragma once
 
+#include <sys/types.h>
+
 #include <map>
 #include <memory>
+#include <optional>
 #include <stop_token>
 #include <vector>
 
@@ -60,6 +63,8 @@ class Caller {
   virtual void send_line(std::string line) = 0;
   /// For the rest of this reply, the caller may take nothing for this long, if that is longer than usual.
   virtual void allow_pause(Duration) {}
+  /// Nothing unless the caller is on this machine.
+  [[nodiscard]] virtual std::optional<uid_t> user() const { return {}; }
 };
 
 }  // namespace kestrel::http

@@ -33,9 +33,10 @@ Service service_of(Routes& routes) {
 
 }  // namespace
 
-Gateway::Gateway(Terminal& terminal, FeedId feed, const config::HostPort& address,
+Gateway::Gateway(Terminal& terminal, FeedId feed, LayoutFolders layouts, const config::HostPort& address,
                  const OnListening& on_listening) try
-    : routes_(terminal, feed), server_(on_loopback(address), service_of(routes_), on_listening) {
+    : routes_(terminal, feed, std::move(layouts)),
+      server_(on_loopback(address), service_of(routes_), on_listening) {
 } catch (const CannotListen& error) {
   throw InputError(fmt::format("{}. Choose another with --listen", error.what()));
 }

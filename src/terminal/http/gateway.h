@@ -11,7 +11,8 @@ class Gateway {
  public:
   /// Starts serving. Port 0 takes any free port. The terminal outlives it.
   /// Throws InputError if the address is not loopback or is in use.
-  Gateway(Terminal& terminal, FeedId feed, const config::HostPort& address, const OnListening& on_listening);
+  Gateway(Terminal& terminal, FeedId feed, LayoutFolders layouts, const config::HostPort& address,
+          const OnListening& on_listening);
 
   [[nodiscard]] config::HostPort address() const { return server_.address(); }
   [[nodiscard]] std::string metrics() const { return routes_.metrics(); }

@@ -91,17 +91,37 @@ InputJson parse_within_limits(const std::string& body) {
   }
 }
 
-void set_option(ValueCall& call, valuation::HoldingsOptions& file, const std::string& name,
-                const std::string& text) {
-  const std::map<std::string_view, std::string*> texts = {
-      {"key_column", &file.key_column},         {"quantity_column", &file.quantity_column},
-      {"ignore_columns", &file.ignore_columns}, {"only", &file.only},
-      {"decimal_mark", &file.decimal_mark},     {"encoding", &file.encoding},
-      {"currency", &call.options.currency}};
+/// A part that is a JSON object of strings.
+std::map<std::string, std::string> texts_in(Form& form, const std::string& part) {
+  if (form[part].empty()) return {};
+  const nlohmann::json json = parse_within_limits(form[part]);
+  if (!json.is_object() || !std::ranges::all_of(json, &nlohmann::json::is_string))
+    throw InputError(part + " must be a JSON object of strings");
+  return json.get<std::map<std::string, std::string>>();
+}
+
+valuation::SavedLayout layout_in(const std::string& name, const std::string& text) try {
+  return {name, valuation::parse_layout(text)};
+} catch (const InputError& error) {
+  throw InputError(fmt::format("the layout {}: {}", in_quotes(name), error.what()));
+}
+
+void set_option(ValueCall& call, const std::string& name, const std::string& text) {
+  valuation::Choices& file = call.file.choices;
+  const std::map<std::string_view, std::string*> texts = {{"key_column", &file.key_column},
+                                                          {"quantity_column", &file.quantity_column},
+                                                          {"ignore_columns", &file.ignore_columns},
+                                                          {"only", &file.only},
+                                                          {"decimal_mark", &file.decimal_mark},
+                                                          {"encoding", &call.encoding},
+                                                          {"confirm", &call.code},
+                                                          {"currency", &call.options.currency}};
   if (const auto found = texts.find(name); found != texts.end()) {
     *found->second = text;
   } else if (name == "price") {
     call.options.prices.push_back(text);
+  } else if (name == "review" || name == "strict") {
+    (name == "review" ? call.file.wants_review : call.file.is_strict) = flag(name, text);
   } else if (name == "names") {
     call.options.names = flag(name, text);
   } else if (!set_timing(call.timing, name, text)) {
@@ -168,13 +188,17 @@ ReadCall read_call(const HttpRequest& request) {
 
 ValueCall value_call(HttpRequest request) {
   ValueCall call;
-  valuation::HoldingsOptions file;
-  for (const auto& [name, text] : request.query) set_option(call, file, name, text);
+  for (const auto& [name, text] : request.query) set_option(call, name, text);
   call.options.at = call.timing.at;
   Form body = parse_form(request.header("content-type"), std::move(request.body));
-  const valuation::Aliases aliases = valuation::read_aliases(csv::whole_text(std::move(body["aliases"])));
-  call.portfolio = valuation::read_holdings(
-      csv::whole_text(std::move(body[body.contains("") ? "" : "holdings"])), file, aliases);
+  call.file.aliases = valuation::read_aliases(csv::whole_text(std::move(body["aliases"])));
+  call.file.sheet = valuation::read_holdings(
+      csv::whole_text(std::move(body[body.contains("") ? "" : "holdings"])), call.encoding);
+  call.file.choices.answers = texts_in(body, "choices");
+  for (const auto& [name, text] : texts_in(body, "layouts"))
+    call.file.layouts.push_back(layout_in(name, text));
+  call.has_one_layout = body.contains("layout");
+  if (call.has_one_layout) call.file.layouts = {layout_in("given", body["layout"])};
   return call;
 }
 

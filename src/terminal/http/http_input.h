@@ -35,7 +35,10 @@ struct ReadCall {
 };
 
 struct ValueCall {
-  valuation::Portfolio portfolio;
+  valuation::HoldingsFile file;
+  bool has_one_layout = false;  ///< The saved ones are not to be added to the file's.
+  std::string code;             ///< To confirm.
+  std::string encoding;
   valuation::ValuerOptions options;
   Timing timing;
 };

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/record/basics.h"
+#include "terminal/http/review_json.h"
 
 namespace kestrel::http {
 namespace {
@@ -101,6 +102,7 @@ void write_position(std::string& out, const valuation::Position& position) {
   member("currency", position.currency);
   member("value", position.value ? position.value->text(2) : "");
   member("problem", position.problem);
+  member("dropped_on", position.dropped_on);
   out += '}';
 }
 
@@ -148,11 +150,12 @@ std::string to_json(const Progress& progress) {
         progress.expected_wait > Duration{} ? Json(milliseconds(progress.expected_wait)) : Json()}});
 }
 
-std::string to_json(const valuation::Valuation& valuation, const valuation::Portfolio& portfolio) {
+std::string to_json(const valuation::Valuation& valuation, bool with_review) {
   Json json = stamped(valuation.stamp);
   json["partial"] = valuation.partial();
   json["unvalued"] = valuation.unvalued;
-  json["skipped_lines"] = portfolio.skipped_lines;
+  json["dropped"] = valuation.dropped;
+  json["skipped_lines"] = valuation.portfolio->skipped_lines;
   json["totals"] = describe(valuation.totals);
   json["subtotals"] = describe(valuation.subtotals);
   json["convertible"] = valuation.convertible;
@@ -163,6 +166,7 @@ std::string to_json(const valuation::Valuation& valuation, const valuation::Port
                                    {"rate", or_null(conversion.rate)},
                                    {"problem", or_null(conversion.problem)}});
   }
+  add_reading(json, valuation, with_review);
   return with_list(std::move(json), valuation.stamp, "positions", valuation.positions, write_position);
 }
 

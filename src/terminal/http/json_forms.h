@@ -8,7 +8,8 @@ namespace kestrel::http {
 /// Each is one object on one line. Field values are strings, since JSON's numbers are not exact.
 std::string to_json(const Answer& answer, bool changes_only = false);
 std::string to_json(const Progress& progress);
-std::string to_json(const valuation::Valuation& valuation, const valuation::Portfolio& portfolio);
+/// A stream leaves the review out while it is unchanged.
+std::string to_json(const valuation::Valuation& valuation, bool with_review = true);
 std::string to_json(const FeedInfo& feed);
 std::string to_json(const TerminalStatus& status);
 std::string to_json(const Aborted& abort);

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "terminal/http/http_output.h"
+#include "terminal/proposer/proposer.h"
 
 namespace kestrel::http {
 namespace {
@@ -133,19 +134,32 @@ void Routes::watch(const ReadCall& call, Caller& caller) {
   });
 }
 
+valuation::Valuer Routes::valuer_for(ValueCall& call, const Caller& caller) {
+  if (!call.has_one_layout) {
+    std::ranges::move(valuation::layouts_with_shipped({layouts_.of(caller.user()), layouts_.firm}),
+                      std::back_inserter(call.file.layouts));
+  }
+  return {terminal_, std::move(call.file), proposer::propose, std::move(call.options)};
+}
+
 Reply Routes::value(ValueCall call, Caller& caller) {
-  valuation::Valuer valuer(terminal_, std::move(call.portfolio), std::move(call.options));
-  return last_line({to_json(valuer.value(wait_for(call.timing, caller)), valuer.portfolio())}, call.timing,
-                   terminal_);
+  valuation::Valuer valuer = valuer_for(call, caller);
+  const Wait wait = wait_for(call.timing, caller);
+  return last_line({to_json(call.code.empty() ? valuer.value(wait)
+                                              : valuer.confirm(call.code, layouts_.of(caller.user()), wait))},
+                   call.timing, terminal_);
 }
 
 void Routes::watch_value(ValueCall call, Caller& caller) {
   refuse_pin(call.timing);
-  valuation::Valuer valuer(terminal_, std::move(call.portfolio), std::move(call.options));
+  if (!call.code.empty()) throw InputError("a watch confirms nothing. Use /v1/value");
+  valuation::Valuer valuer = valuer_for(call, caller);
+  std::shared_ptr<const valuation::Portfolio> reviewed;
   stream(caller, terminal_, call.timing.interval, [&](const Wait& wait) -> std::optional<Reply> {
     const std::optional<valuation::ValuationUpdate> update = valuer.next(wait);
     if (!update) return {};
-    return Reply{update->valuation ? to_json(*update->valuation, valuer.portfolio())
+    const auto last = std::exchange(reviewed, update->valuation ? update->valuation->portfolio : nullptr);
+    return Reply{update->valuation ? to_json(*update->valuation, reviewed != last)
                                    : to_json(update->progress)};
   });
 }

@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "terminal/http/caller_layouts.h"
 #include "terminal/http/http_input.h"
 
 namespace kestrel::http {
@@ -10,7 +11,8 @@ namespace kestrel::http {
 class Routes {
  public:
   /// The terminal outlives it.
-  Routes(Terminal& terminal, FeedId feed) : terminal_(terminal), feed_(feed) {}
+  Routes(Terminal& terminal, FeedId feed, LayoutFolders layouts = {})
+      : terminal_(terminal), feed_(feed), layouts_(std::move(layouts)) {}
 
   /// May be called from many threads.
   Reply handle(HttpRequest request, Caller& caller);
@@ -28,11 +30,13 @@ class Routes {
   Reply read(const ReadCall& call, Caller& caller);
   Reply scan_all(const ReadCall& call, Caller& caller);
   [[noreturn]] void watch(const ReadCall& call, Caller& caller);
+  valuation::Valuer valuer_for(ValueCall& call, const Caller& caller);
   Reply value(ValueCall call, Caller& caller);
   [[noreturn]] void watch_value(ValueCall call, Caller& caller);
 
   Terminal& terminal_;
   FeedId feed_;
+  LayoutFolders layouts_;
   std::atomic<std::size_t> open_calls_ = 0;
   std::atomic<std::size_t> answer_bytes_ = 0;
 };

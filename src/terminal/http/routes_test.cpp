@@ -1,5 +1,7 @@
 #include "terminal/http/routes.h"
 
+#include <nlohmann/json.hpp>
+
 #include "terminal/http/json_forms.h"
 #include "terminal/runtime/test_feed.h"
 
@@ -9,6 +11,8 @@ namespace {
 struct PatientCaller final : http::Caller {
   [[nodiscard]] std::stop_token stop_token() const override { return {}; }
   void send_line(std::string) override { throw std::runtime_error("it streams"); }
+  [[nodiscard]] std::optional<uid_t> user() const override { return owner; }
+  std::optional<uid_t> owner;
 };
 
 TEST(Routes, LargeAnswersThatClientsHaveNotTakenShareOneBound) {
@@ -31,10 +35,34 @@ TEST(Routes, LargeAnswersThatClientsHaveNotTakenShareOneBound) {
   EXPECT_EQ(ask("/v1/read", 10).status, 200);
 }
 
+TEST(Routes, NobodysConfirmationChangesAnotherUsersTotal) {
+  TestFeed feed;
+  Terminal terminal(feed.file(), feed.options());
+  const std::filesystem::path folder = feed.file().parent_path();
+  http::Routes routes(terminal, TestFeed::kFeed, {folder / "firm", folder / "own", folder / "others", 1000});
+  const auto value = [&](std::optional<uid_t> user, const std::string& code = "") {
+    PatientCaller caller;
+    caller.owner = user;
+    const http::HttpRequest request{.method = "POST",
+                                    .path = "/v1/value",
+                                    .query = {{"price", "bid"}, {"confirm", code}},
+                                    .body = "Main book\nSymbol,Qty\n" + numbered_key(1) + ",5\n"};
+    return nlohmann::json::parse(routes.handle(request, caller).body);
+  };
+  const std::string code = value(1001)["confirm"];
+  EXPECT_THROW(value(std::nullopt, code), InputError);
+  EXPECT_TRUE(value(1001, code)["saved"]);
+  EXPECT_EQ(value(1001)["reading"], "layout");
+  for (const std::optional<uid_t> other :
+       {std::optional<uid_t>(1000), std::optional<uid_t>(1002), std::optional<uid_t>()})
+    EXPECT_EQ(value(other)["reading"], "unconfirmed");
+  EXPECT_FALSE(std::filesystem::exists(folder / "firm"));
+}
+
 TEST(JsonForms, AnAgeHasTheTimeSinceTheTerminalGaveTheAnswer) {
   const Stamp stamp{.age = std::chrono::seconds(1), .given = BootClock::now() - std::chrono::seconds(4)};
   for (const std::string& line :
-       {http::to_json(Answer{.stamp = stamp}), http::to_json(valuation::Valuation{.stamp = stamp}, {})}) {
+       {http::to_json(Answer{.stamp = stamp}), http::to_json(valuation::Valuation{.stamp = stamp})}) {
     constexpr std::string_view kAge = R"("age_ms":)";
     EXPECT_GE(std::stod(line.substr(line.find(kAge) + kAge.size())), 5000) << line;
   }

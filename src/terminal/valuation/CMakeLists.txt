@@ -1,4 +1,5 @@
-kestrel_part(valuation LINKS kestrel_csv kestrel_runtime TEST_LINKS kestrel_broadcast kestrel_store)
-if(TARGET valuation_test)
-  target_compile_definitions(valuation_test PRIVATE KESTREL_HOLDINGS="${PROJECT_SOURCE_DIR}/tests/holdings")
-endif()
+kestrel_part(valuation LINKS kestrel_csv kestrel_runtime PACKAGES tomlplusplus libxxhash
+             TEST_LINKS kestrel_broadcast kestrel_store)
+
+# The program looks for the shipped layouts in ../share/kestrel/layouts, and in a build tree beside itself.
+file(CREATE_LINK ${PROJECT_SOURCE_DIR}/layouts ${PROJECT_BINARY_DIR}/layouts SYMBOLIC)

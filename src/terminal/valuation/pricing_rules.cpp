@@ -5,6 +5,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "base/record/drop_mark.h"
 #include "base/record/text.h"
 
 namespace kestrel::valuation {
@@ -95,6 +96,7 @@ std::vector<std::string> PricingRules::fields() const {
   std::ranges::for_each(prices, add);
   add(currency);
   add(multiplier);
+  add(drop_mark);
   return names;
 }
 
@@ -110,6 +112,8 @@ std::string PricingRules::rate_key_for(std::string_view from, std::string_view t
 PricingRules pricing_rules(const FeedInfo& feed, const std::vector<std::string>& prices) {
   PricingRules rules = parse(feed.valuation);
   if (!prices.empty()) rules.prices = prices;
+  const auto mark = std::ranges::find(feed.fields, kDropMarkName, &FieldInfo::name);
+  if (mark != feed.fields.end() && mark->type == FieldInfo::Type::kInt) rules.drop_mark = kDropMarkName;
   if (rules.prices.empty()) {
     throw UnusableRules("the feed does not say which field is the price. Choose with --price from: " +
                         numeric_fields(feed));

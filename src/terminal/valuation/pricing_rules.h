@@ -19,6 +19,7 @@ struct PricingRules {
   std::string currency;
   std::string multiplier;
   std::string name;
+  std::string drop_mark;
 
   std::string default_currency;
   std::optional<Amount> default_multiplier;

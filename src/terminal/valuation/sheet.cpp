@@ -2,28 +2,24 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-
+#include "base/csv/row_reader.h"
 #include "base/record/basics.h"
 #include "base/record/text.h"
-#include "terminal/valuation/portfolio.h"
-#include "terminal/valuation/wording.h"
 
-namespace kestrel::holdings_file {
+namespace kestrel::valuation {
 namespace {
 
-constexpr std::size_t kMaxRows = valuation::kMaxHoldings + 1000;
-constexpr std::size_t kMaxCells = 40 * valuation::kMaxHoldings;
+constexpr std::size_t kMaxRows = kMaxHoldings + 1000;
+constexpr std::size_t kMaxCells = 40 * kMaxHoldings;
 
-csv::StoredRow copy_of(const csv::TableRow& row) {
+Row copy_of(const csv::TableRow& row) {
   if (row.misquoted)
     throw InputError(fmt::format("line {}: a quote is out of place or never closed", row.line));
-  csv::StoredRow copy{.line = row.line, .after_blank = row.after_blank};
-  const auto last = std::find_if(row.cells.rbegin(), row.cells.rend(),
-                                 [](auto cell) { return !csv::trimmed(cell).empty(); });
-  copy.dropped_cells = static_cast<std::size_t>(last - row.cells.rbegin());
-  copy.cells.reserve(static_cast<std::size_t>(last.base() - row.cells.begin()));
-  for (auto cell = row.cells.begin(); cell != last.base(); ++cell) {
+  const auto end = std::find_if(row.cells.rbegin(), row.cells.rend(), csv::is_filled).base();
+  if (end - row.cells.begin() > std::ptrdiff_t{kMaxColumns})
+    throw InputError(fmt::format("line {}: it has more than {} columns", row.line, kMaxColumns));
+  Row copy{.line = row.line, .width = row.cells.size()};
+  for (auto cell = row.cells.begin(); cell != end; ++cell) {
     if (!is_utf8(*cell)) {
       throw InputError(
           fmt::format("line {}: {} is not UTF-8. Save the file as UTF-8, or give --encoding (such as cp1252)",
@@ -34,8 +30,6 @@ csv::StoredRow copy_of(const csv::TableRow& row) {
   return copy;
 }
 
-}  // namespace
-
 Sheet read_sheet(csv::TextSource source) {
   csv::RowReader reader([source = std::move(source), total = std::size_t{0}]() mutable {
     const std::string_view piece = source();
@@ -43,28 +37,41 @@ Sheet read_sheet(csv::TextSource source) {
       throw InputError("this is a zip file or an Excel workbook: unpack it, or save the sheet as CSV");
     if (total == 0 && piece.starts_with("\x1f\x8b")) throw InputError("this is a gzip file: unpack it first");
     total += piece.size();
-    if (total > valuation::kMaxHoldingsBytes)
-      throw InputError(fmt::format("the file passes {} bytes", valuation::kMaxHoldingsBytes));
+    if (total > kMaxHoldingsBytes)
+      throw InputError(fmt::format("the file passes {} bytes", kMaxHoldingsBytes));
     return piece;
   });
   Sheet sheet;
   std::size_t cells = 0;
   while (const csv::TableRow* row = reader.next()) {
-    cells += sheet.emplace_back(copy_of(*row)).cells.size();
-    if (sheet.size() > kMaxRows || cells > kMaxCells) {
-      throw InputError(
-          fmt::format("the file passes {} holdings or {} cells", valuation::kMaxHoldings, kMaxCells));
-    }
+    Row copy = copy_of(*row);
+    cells += copy.cells.size();
+    if (!copy.cells.empty()) sheet.rows.push_back(std::move(copy));
+    if (sheet.rows.size() > kMaxRows || cells > kMaxCells)
+      throw InputError(fmt::format("the file passes {} holdings or {} cells", kMaxHoldings, kMaxCells));
   }
+  sheet.separator = reader.separator();
   return sheet;
 }
 
-std::string text_of(const csv::StoredRow& row) {
-  std::string text;
-  for (const std::string& cell : row.cells) {
-    if (!is_blank(cell)) text.append(text.empty() ? "" : ", ").append(cell);
-  }
-  return text.empty() ? fmt::to_string(fmt::join(row.cells, ", ")) : text;
+}  // namespace
+
+Sheet read_holdings(csv::TextSource source, const std::string& encoding) {
+  Sheet sheet = read_sheet(encoding.empty() ? std::move(source) : csv::decoded(std::move(source), encoding));
+  if (sheet.rows.empty()) throw InputError("the file has no holdings");
+  return sheet;
 }
 
-}  // namespace kestrel::holdings_file
+Aliases read_aliases(csv::TextSource source) {
+  Aliases aliases;
+  for (const Row& row : read_sheet(std::move(source)).rows) {
+    if (row.cells.size() != 2 || row.cells[0].empty())
+      throw InputError(fmt::format("line {}: an alias is a spelling and then the feed's key", row.line));
+    if (aliases.emplace(row.cells[0], row.cells[1]).first->second != row.cells[1])
+      throw InputError(
+          fmt::format("line {}: {} has another alias already", row.line, in_quotes(row.cells[0])));
+  }
+  return aliases;
+}
+
+}  // namespace kestrel::valuation

@@ -1,17 +1,39 @@
-// A small file of rows, held whole.
+// A holdings file as rows of cells, and its aliases.
 #pragma once
 
-#include "base/csv/header.h"
+#include <map>
+#include <optional>
+#include <vector>
 
-namespace kestrel::holdings_file {
+#include "base/csv/text_source.h"
 
-/// Cells are trimmed, and rows have no empty ones at the end.
-using Sheet = std::vector<csv::StoredRow>;
+namespace kestrel::valuation {
 
-/// Throws InputError for broken quotes, text that is not UTF-8, and a file past the limits.
-Sheet read_sheet(csv::TextSource source);
+inline constexpr std::size_t kMaxHoldings = 100'000;
+inline constexpr std::size_t kMaxHoldingsBytes = std::size_t{32} << 20U;
+inline constexpr std::size_t kMaxColumns = 500;
 
-/// The cells that say something, for showing a row to its owner.
-std::string text_of(const csv::StoredRow& row);
+struct Row {
+  std::uint64_t line = 0;
+  std::vector<std::string> cells;  ///< Trimmed, and with no empty ones at the end.
+  std::size_t width = 0;           ///< As it was written, with those.
 
-}  // namespace kestrel::holdings_file
+  /// Empty past the end, or without a column.
+  [[nodiscard]] std::string_view cell(std::optional<std::size_t> column) const {
+    return column && *column < cells.size() ? std::string_view(cells[*column]) : "";
+  }
+};
+
+struct Sheet {
+  std::vector<Row> rows;  ///< None is empty.
+  char separator = ',';
+};
+
+/// From a symbol or a name in a holdings file to a key of the feed, or to "cash:" and a currency.
+using Aliases = std::map<std::string, std::string, std::less<>>;
+
+/// `encoding` is as iconv names it, or empty for UTF-8. These throw an InputError that names the line.
+Sheet read_holdings(csv::TextSource source, const std::string& encoding = "");
+Aliases read_aliases(csv::TextSource source);
+
+}  // namespace kestrel::valuation

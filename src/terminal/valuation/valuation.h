@@ -1,6 +1,9 @@
 // What a portfolio is worth at one version.
 #pragma once
 
+#include <memory>
+
+#include "terminal/valuation/market.h"
 #include "terminal/valuation/portfolio.h"
 #include "terminal/valuation/pricing_rules.h"
 
@@ -9,14 +12,13 @@ namespace kestrel::valuation {
 struct Position {
   const Holding* holding = nullptr;  ///< In the portfolio that was valued.
   std::string matched_name;          ///< The feed's name for the instrument, once that is in hand.
-  bool lacks_name = false;           ///< The feed has names, and the answer does not.
   std::optional<Amount> price;
   std::string price_field;
   std::optional<Amount> multiplier;
-  bool multiplier_is_missing = false;  ///< The feed has a field for it, and the default stands in.
   std::string currency;
   std::optional<Amount> value;  ///< In `currency`. Without it, `problem` says why.
   std::string problem;
+  std::string dropped_on;  ///< The day on which its last source dropped the key, so its price may be frozen.
 };
 
 struct Total {
@@ -34,23 +36,35 @@ struct Conversion {
 
 struct Valuation {
   Stamp stamp;
+  std::shared_ptr<const Portfolio> portfolio = std::make_shared<Portfolio>();
   std::vector<Total> totals;     ///< The currency that was asked for first, and then by size.
   std::vector<Total> subtotals;  ///< Before any conversion.
   std::vector<Conversion> conversions;
   std::vector<Position> positions;  ///< In the file's order.
   std::size_t unvalued = 0;
+  std::size_t dropped = 0;   ///< Positions that are counted, though their keys were dropped.
+  std::string saved_layout;  ///< As TOML, if this call confirmed one.
+  std::string not_saved;     ///< Why it did not, if it was asked to.
   bool convertible = false;  ///< Whether the feed's rules say where its rates are.
 
-  /// Whether the totals leave out a position, or may mix the prices from before and after a load.
-  [[nodiscard]] bool partial() const { return unvalued > 0 || stamp.unfinished_load; }
+  [[nodiscard]] bool unconfirmed() const { return portfolio->basis == Basis::kUnconfirmed; }
+  /// Whether the totals rest on a guess, leave out a position, or have prices that may be frozen or of two
+  /// loads.
+  [[nodiscard]] bool partial() const {
+    return unconfirmed() || unvalued > 0 || dropped > 0 || stamp.unfinished_load ||
+           !stamp.silent_publishers.empty();
+  }
 };
 
 /// The age with the time since the terminal gave the answer, which valuing or spelling a large one takes.
 std::chrono::nanoseconds age_now(const Stamp& stamp);
 
+/// Tells the market of the answer's records. Says whether a file might now be read otherwise.
+bool learn_quotes(Market& market, const PricingRules& rules, const Answer& answer);
+
 /// `answer` has the rules' fields for each instrument in order, and then for any rates. With a `currency`,
 /// totals are converted to it where the answer has a rate.
-Valuation value_portfolio(const Portfolio& portfolio, const PricingRules& rules, const Answer& answer,
-                          const std::string& currency = "");
+Valuation value_portfolio(std::shared_ptr<const Portfolio> portfolio, const PricingRules& rules,
+                          const Answer& answer, const std::string& currency = "");
 
 }  // namespace kestrel::valuation

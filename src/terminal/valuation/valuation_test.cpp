@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/record/basics.h"
+#include "terminal/valuation/reader.h"
 
 namespace kestrel::valuation {
 namespace {
@@ -27,11 +28,17 @@ class Valuing : public testing::Test {
  protected:
   Valuation value(const std::string& holdings, std::vector<Record> records,
                   const std::string& currency = "") {
-    portfolio_ = read_holdings(csv::whole_text(holdings));
+    const Sheet sheet = read_holdings(csv::whole_text(holdings));
+    Layout layout = standard_layout(sheet).value();
+    layout.aliases = {{"Euros", "cash:EUR"}};
     const FeedInfo info = feed(R"({"price": ["last", "close"], "no_value": "0", "currency": "currency",
                                    "multiplier": "lot", "rate_key": "{from}/{to}"})");
-    return value_portfolio(portfolio_, pricing_rules(info),
-                           {.fields = info.fields, .records = std::move(records)}, currency);
+    const Answer answer{.fields = info.fields, .records = std::move(records)};
+    Market market;
+    learn_quotes(market, pricing_rules(info), answer);
+    const Portfolio portfolio{.holdings = read_by_layout(sheet, layout, {}, market).holdings,
+                              .basis = Basis::kStandard};
+    return value_portfolio(std::make_shared<Portfolio>(portfolio), pricing_rules(info), answer, currency);
   }
 
   static std::vector<std::string> totals(const Valuation& valuation) {
@@ -39,9 +46,6 @@ class Valuing : public testing::Test {
     for (const Total& total : valuation.totals) texts.push_back(total.value.text() + " " + total.currency);
     return texts;
   }
-
- private:
-  Portfolio portfolio_;
 };
 
 TEST_F(Valuing, TakesNoMinorUnitForItsCurrency) {
@@ -80,14 +84,14 @@ TEST_F(Valuing, CountsNothingMissingAsZeroOrOne) {
 }
 
 TEST_F(Valuing, DoubtsAMatchInAnotherCurrencyThanTheFileStates) {
-  const Valuation valuation = value("Ticker,Shares,Market Currency\nA,1,USD\nB,1,USD\n",
+  const Valuation valuation = value("Ticker,Shares,Currency\nA,1,USD\nB,1,USD\n",
                                     {quote("A", 7, {}, "USD", 1), quote("B", 9, {}, "CHF", 1)});
   EXPECT_THAT(totals(valuation), ElementsAre("7 USD"));
   EXPECT_EQ(valuation.positions[1].problem, "in CHF, not USD: give an alias");
 }
 
 TEST_F(Valuing, ConvertsOnlyCurrenciesWithARate) {
-  const std::string holdings = "Symbol,Name,Quantity\nA,,1\nB,,1\nC,,1\nEUR,EUR CASH,10\n";
+  const std::string holdings = "Symbol,Quantity\nA,1\nB,1\nC,1\nEuros,10\n";
   const Decimal price{250, 2};
   const std::vector<Record> records = {quote("A", price, {}, "USD", 1),
                                        quote("B", price, {}, "EUR", 1),
@@ -108,11 +112,35 @@ TEST_F(Valuing, PutsTheLargestTotalFirst) {
   EXPECT_THAT(totals(valuation), ElementsAre("9 USD", "2 EUR"));
 }
 
+TEST_F(Valuing, IsPartialWhileAPublisherOfItsKeysIsSilent) {
+  Valuation valuation = value("A,1\n", {quote("A", 1, {}, "USD", 1)});
+  EXPECT_FALSE(valuation.partial());
+  valuation.stamp.silent_publishers = {"ticks"};
+  EXPECT_TRUE(valuation.partial());
+}
+
+TEST(DroppedKeys, AreCountedAndNamedAndMakeTheTotalPartial) {
+  const FeedInfo info{1, {{"last", Type::kInt}, {"dropped_on", Type::kInt}}, R"({"price": "last"})"};
+  const PricingRules rules = pricing_rules(info);
+  EXPECT_THAT(rules.fields(), ElementsAre("last", "dropped_on"));
+  const Holding holding{.quantity = Amount(Decimal{2, 0})};
+  const auto portfolio =
+      std::make_shared<Portfolio>(Portfolio{.holdings = {holding, holding}, .basis = Basis::kStandard});
+  const Valuation valuation =
+      value_portfolio(portfolio, rules,
+                      {.fields = info.fields, .records = {{"A", true, {5, {}}}, {"B", true, {7, 20250225}}}});
+  EXPECT_EQ(valuation.totals.at(0).value.text(), "24");
+  EXPECT_EQ(valuation.positions[1].dropped_on, "2025-02-25");
+  EXPECT_EQ(valuation.dropped, 1);
+  EXPECT_TRUE(valuation.partial());
+}
+
 TEST(PricingRules, RefusesRulesThatDoNotFitTheFeed) {
   for (const char* rules :
        {"", "[]", R"({"price": "currency"})", R"({"price": "mid"})", R"({"price": 3})",
         R"({"price": "last", "no_value": "none"})", R"({"price": "last", "rate_key": "{from}"})",
         R"({"price": "last", "multipler": "lot"})", R"({"price": "last", "no_value": 9223372036.854775807})",
+        R"({"price": "last", "default_multiplier": 0})", R"({"price": "last", "default_multiplier": "-1"})",
         R"({"price": "last", "no_value": 9999999999.999999999})"}) {
     EXPECT_THROW(pricing_rules(feed(rules)), InputError) << rules;
   }

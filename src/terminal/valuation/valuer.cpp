@@ -2,14 +2,15 @@
 
 #include <algorithm>
 
-#include "base/csv/header.h"
+#include "base/csv/row_reader.h"
 #include "terminal/runtime/handles.h"
-#include "terminal/valuation/wording.h"
+#include "terminal/valuation/cells.h"
 
 namespace kestrel::valuation {
 namespace {
 
 constexpr std::size_t kMaxRates = 1000;
+constexpr Duration kLongestForHints = std::chrono::seconds(2);
 
 std::vector<std::string> instrument_keys(const Portfolio& portfolio) {
   std::vector<std::string> keys;
@@ -31,11 +32,14 @@ void replace_watch(std::optional<Watch>& watch, Terminal& terminal, const Reques
 
 Duration latest_for_names(const TerminalStatus& status) { return status.oldest_allowed * 7 / 8; }
 
-Valuer::Valuer(Terminal& terminal, Portfolio portfolio, ValuerOptions options)
-    : terminal_(terminal), portfolio_(std::move(portfolio)), options_(std::move(options)) {
+Valuer::Valuer(Terminal& terminal, HoldingsFile file, Proposer proposer, ValuerOptions options)
+    : terminal_(terminal),
+      file_(std::move(file)),
+      proposer_(std::move(proposer)),
+      options_(std::move(options)) {
   // A rate's key has the currency as the feed spells it, which for pence may be GBp.
   options_.currency = std::string(csv::trimmed(options_.currency));
-  if (options_.currency != "GBp") options_.currency = holdings_file::currency_code(options_.currency);
+  if (options_.currency != "GBp") options_.currency = currency_code(options_.currency);
   if (options_.at) snapshot_ = terminal_.pin(options_.at);
 }
 
@@ -55,9 +59,13 @@ Valuation Valuer::value(const Wait& wait) {
   follow_rules(wait);
   if (snapshot_) return value_pinned(wait);
   bool is_final = false;
+  bool had_hints = false;
   const auto read = [&] {
     // The prices tell which rates are needed, so they come first, or the names could take the rates' time.
-    const bool awaits_names = knows_rates_ || options_.currency.empty();
+    const bool awaits_names = market_.wanted().empty() && (knows_rates_ || options_.currency.empty());
+    collect_hints(
+        Wait(std::clamp<Duration>(wait.deadline - Wait::Clock::now(), {}, kLongestForHints), wait.stop));
+    had_hints = hints_.has_value();
     std::optional<Answer> named = read_with_names(awaits_names ? wait : Wait(std::chrono::seconds(0)));
     is_final = awaits_names || named || !with_names_;
     return named ? std::move(*named) : prices_.value().read(wait);
@@ -66,14 +74,35 @@ Valuation Valuer::value(const Wait& wait) {
     const Answer answer = under_current_rules(wait, read);
     if (!has_own_rules(answer)) {
       await_news(wait);
-    } else if (std::optional<Valuation> valuation = complete(answer); valuation && is_final) {
+    } else if (std::optional<Valuation> valuation = complete(answer);
+               valuation && is_final && (had_hints || !hints_)) {
       return std::move(*valuation);
     }
   }
 }
 
+Valuation Valuer::confirm(std::string_view code, const std::filesystem::path& folder, const Wait& wait) {
+  Valuation valuation = value(wait);
+  if (!valuation.unconfirmed()) return valuation;
+  valuation.not_saved = obstacle_to_confirming(*valuation.portfolio, code);
+  if (!valuation.not_saved.empty()) return valuation;
+  const Layout layout = layout_to_confirm(*valuation.portfolio);
+  file_.layouts = {{layout_name(layout), layout}};
+  file_.choices = {};
+  is_outdated_ = true;
+  Valuation confirmed = value(wait);
+  if (confirmed.unconfirmed()) {
+    confirmed.not_saved = "the choices do not account for the whole file";
+  } else {
+    save_layout(folder, layout);
+    confirmed.saved_layout = to_toml(layout);
+  }
+  return confirmed;
+}
+
 std::optional<ValuationUpdate> Valuer::next(const Wait& wait) {
   const auto read = [&] {
+    collect_hints(Wait(std::chrono::seconds(0)));
     std::optional<WatchUpdate> update = prices_.value().next(wait);
     if (!update || !update->answer) return update;
     if (std::optional<Answer> named = read_with_names(Wait(std::chrono::seconds(0))))
@@ -103,11 +132,46 @@ bool Valuer::take_rules(FeedInfo feed) {
   if (are_same) return false;
   feed_.reset();
   rules_ = pricing_rules(feed, options_.prices);
-  request_ = {.keys = instrument_keys(portfolio_), .fields = rules_.fields()};
-  knows_rates_ = false;
-  start_watches();
+  market_ = Market(!rules_.name.empty());
+  request_ = {};
+  read_file();
   feed_ = std::move(feed);
   return true;
+}
+
+bool Valuer::read_file() {
+  portfolio_ = std::make_shared<const Portfolio>(settle(file_, proposer_, market_));
+  is_outdated_ = false;
+  std::vector<std::string> keys = instrument_keys(*portfolio_);
+  std::set<std::string> others = market_.wanted();
+  for (const std::string& key : keys) others.erase(key);
+  keys.insert(keys.end(), others.begin(), others.end());
+  hints_.reset();
+  try {
+    const std::set<std::string>& wished = market_.wished();
+    if (!wished.empty() && !snapshot_)
+      hints_ = terminal_.watch({{wished.begin(), wished.end()}, rules_.fields()});
+  } catch (const Refused&) {
+    hints_.reset();  // The cache has no room for them.
+  }
+  const bool starts_on_names =
+      market_.awaits_names() && !std::exchange(needs_names_, true) && !options_.names;
+  if (request_.fields && keys == files_keys_ && !starts_on_names) return false;
+  files_keys_ = keys;
+  request_ = {.keys = std::move(keys), .fields = rules_.fields()};
+  knows_rates_ = false;
+  start_watches();
+  return true;
+}
+
+void Valuer::collect_hints(const Wait& wait) try {
+  if (!hints_) return;
+  is_outdated_ = learn_quotes(market_, rules_, hints_->read(wait)) || is_outdated_;
+  hints_.reset();
+} catch (const Unavailable&) {
+  return;  // Asked again next time.
+} catch (const Refused&) {
+  hints_.reset();
 }
 
 bool Valuer::has_own_rules(const Answer& answer) const {
@@ -122,6 +186,8 @@ void Valuer::await_news(const Wait& wait) {
 }
 
 std::optional<Valuation> Valuer::complete(const Answer& answer) {
+  const bool has_news = learn_quotes(market_, rules_, answer) || is_outdated_;
+  if (has_news && (read_file() || !market_.wanted().empty())) return {};
   Valuation valuation = valuation_of(answer);
   knows_rates_ = !ask_for_rates(valuation);
   if (!knows_rates_) return {};
@@ -136,7 +202,7 @@ bool Valuer::ask_for_rates(const Valuation& valuation) {
     std::string key = rules_.rate_key_for(conversion.from, conversion.to);
     // Rates follow the instruments, and a pair may also be held as an instrument.
     const auto rates = request_.keys.begin() +
-                       std::ranges::count(portfolio_.holdings, Holding::Kind::kInstrument, &Holding::kind);
+                       std::ranges::count(portfolio_->holdings, Holding::Kind::kInstrument, &Holding::kind);
     if (std::find(rates, request_.keys.end(), key) == request_.keys.end())
       request_.keys.push_back(std::move(key));
   }
@@ -147,9 +213,8 @@ bool Valuer::ask_for_rates(const Valuation& valuation) {
 
 void Valuer::start_watches() {
   replace_watch(prices_, terminal_, request_);
-  const auto needs_name = [](const Holding& holding) { return holding.stated.needs_name(); };
   try {
-    if ((options_.names || std::ranges::any_of(portfolio_.holdings, needs_name)) && !rules_.name.empty()) {
+    if ((options_.names || needs_names_) && !rules_.name.empty()) {
       replace_watch(with_names_, terminal_, request_with_names());
     } else {
       with_names_.reset();
@@ -214,7 +279,8 @@ Valuation Valuer::value_pinned(const Wait& wait) {
   std::optional<Answer> last = read_pinned_names(valuation->stamp, wait);
   // A read of no keys throws if the snapshot has ended meanwhile, or if the terminal is not live.
   if (!last) last = snapshot_.value().read({.fields = request_.fields}, wait);
-  if (!last->records.empty()) valuation = valuation_of(*last);
+  if (!last->records.empty()) valuation = complete(*last);
+  if (!valuation) return value_pinned(wait);
   valuation->stamp.age = last->stamp.age;
   valuation->stamp.given = last->stamp.given;
   return std::move(*valuation);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "kestrel/terminal.h"
+#include "terminal/valuation/settlement.h"
 #include "terminal/valuation/valuation.h"
 
 namespace kestrel::valuation {
@@ -23,16 +24,17 @@ struct ValuationUpdate {
 /// The age of a pinned version at which its names are given up, which leaves time to answer before it ends.
 Duration latest_for_names(const TerminalStatus& status);
 
-/// For one thread at a time. The terminal outlives it, and it outlives its valuations. Its calls throw what
+/// For one thread at a time. The terminal outlives it. Its calls throw what
 /// the terminal's do, and InputError if the feed's rules cannot be used.
 class Valuer {
  public:
-  Valuer(Terminal& terminal, Portfolio portfolio, ValuerOptions options);
-
-  [[nodiscard]] const Portfolio& portfolio() const { return portfolio_; }
+  Valuer(Terminal& terminal, HoldingsFile file, Proposer proposer, ValuerOptions options);
 
   /// Waits for the names too, but goes without them at the deadline, or before a pinned version is too old.
   Valuation value(const Wait& wait);
+  /// The same, but an unconfirmed reading that has this code and no open question is first saved in the
+  /// folder.
+  Valuation confirm(std::string_view code, const std::filesystem::path& folder, const Wait& wait);
   /// As Watch::next. Numbers never wait for names.
   std::optional<ValuationUpdate> next(const Wait& wait);
 
@@ -47,7 +49,11 @@ class Valuer {
   [[nodiscard]] bool has_own_rules(const Answer& answer) const;
   /// Waits for a later version. Throws Unavailable at the deadline.
   void await_news(const Wait& wait);
-  /// Gives nothing if the answer showed that more rates are needed. They are then asked for.
+  /// Reads the file by what is known of the market. Says whether other keys or fields are now asked for.
+  bool read_file();
+  /// Takes the near matches for unknown symbols, if they come in time.
+  void collect_hints(const Wait& wait);
+  /// Gives nothing if the answer showed that other keys or more rates are needed. They are then asked for.
   std::optional<Valuation> complete(const Answer& answer);
   /// Says whether any were missing.
   bool ask_for_rates(const Valuation& valuation);
@@ -64,17 +70,24 @@ class Valuer {
   [[nodiscard]] Valuation valuation_of(const Answer& answer) const;
 
   Terminal& terminal_;
-  Portfolio portfolio_;
+  HoldingsFile file_;
+  Proposer proposer_;
+  Market market_;
+  std::shared_ptr<const Portfolio> portfolio_;
+  bool is_outdated_ = false;  ///< The market or the layouts have changed since `portfolio_` was read.
+  bool needs_names_ = false;  ///< To check the file's by.
   ValuerOptions options_;
   std::optional<Snapshot> snapshot_;
   std::optional<FeedInfo> feed_;               ///< What `rules_` came from.
   std::map<std::uint32_t, FeedInfo> schemas_;  ///< Those seen while a pin was read, by version.
   PricingRules rules_;
   std::set<std::uint32_t> ruled_schemas_;  ///< The versions of the schema that were seen to have them.
-  Request request_;                        ///< The instruments, then the rates.
+  Request request_;                        ///< The instruments, then the rates or the cells that may be keys.
+  std::vector<std::string> files_keys_;    ///< Those of `request_`, without the rates.
   bool knows_rates_ = false;               ///< The last answer to `request_` showed no need of more.
   std::optional<Watch> prices_;
   std::optional<Watch> with_names_;
+  std::optional<Watch> hints_;
 };
 
 }  // namespace kestrel::valuation

@@ -89,7 +89,21 @@ TextRow row_of(const valuation::Position& position) {
           holding.name.empty() ? "" : "(" + holding.name + ")"};
 }
 
-std::string cautions(const valuation::Valuation& valuation, const valuation::Portfolio& portfolio) {
+std::string near_matches(const valuation::Valuation& valuation, const valuation::Holding& holding) {
+  if (!valuation.portfolio->review) return {};
+  const std::vector<valuation::Question>& questions = valuation.portfolio->review->questions;
+  const auto found = std::ranges::find(questions, "alias " + holding.symbol, &valuation::Question::id);
+  if (found == questions.end() || !found->open || found->choices.empty()) return {};
+  return fmt::format(", which has {}", fmt::join(found->choices, " and "));
+}
+
+std::string for_shell(std::string_view text) {
+  std::string quoted = "'";
+  for (const char byte : text) quoted += byte == '\'' ? std::string("'\\''") : std::string(1, byte);
+  return quoted + "'";
+}
+
+std::string cautions(const valuation::Valuation& valuation) {
   std::string text;
   for (const valuation::Conversion& conversion : valuation.conversions) {
     text += "\n" + printable(conversion.rate ? fmt::format("{} converted to {} at {}", conversion.from,
@@ -98,13 +112,20 @@ std::string cautions(const valuation::Valuation& valuation, const valuation::Por
                                                            in_quotes(conversion.from), conversion.to,
                                                            conversion.problem));
   }
-  if (!portfolio.skipped_lines.empty())
-    text += fmt::format("\nSkipped as notes or totals: line {}", fmt::join(portfolio.skipped_lines, ", "));
+  if (!valuation.portfolio->skipped_lines.empty())
+    text += fmt::format("\nSkipped: line {}", fmt::join(valuation.portfolio->skipped_lines, ", "));
   std::vector<TextRow> rows;
   for (const valuation::Position& position : valuation.positions) {
-    if (!position.value)
-      rows.push_back(
-          {fmt::format("  line {}", position.holding->line), position.holding->symbol, position.problem});
+    const valuation::Holding& holding = *position.holding;
+    if (!position.value) {
+      rows.push_back({fmt::format("  line {}", holding.line), holding.symbol,
+                      position.problem + near_matches(valuation, holding)});
+    } else if (!position.dropped_on.empty()) {
+      text +=
+          "\n" + printable(fmt::format(
+                     "Line {}: {} is counted, but its source dropped it on {}, so its price may be frozen",
+                     holding.line, holding.symbol, position.dropped_on));
+    }
   }
   return rows.empty() ? text : text + "\nNot valued:" + table(std::move(rows), "<<<");
 }
@@ -169,19 +190,45 @@ std::string summarise(const valuation::Valuation& valuation, bool dated, std::st
     totals.push_back(total.value.grouped(2) +
                      (total.currency.empty() ? "" : " " + printable(total.currency)));
   if (totals.empty()) totals.emplace_back("nothing");
-  return fmt::format("{} {}{}{} of {} positions, {}", valuation.partial() ? "PARTIAL total" : "Total",
+  return fmt::format("{} {}{}{} of {} positions, {}",
+                     valuation.unconfirmed() ? "UNCONFIRMED total"
+                     : valuation.partial()   ? "PARTIAL total"
+                                             : "Total",
                      fmt::join(totals, " + "), separator, valuation.positions.size() - valuation.unvalued,
                      valuation.positions.size(), describe(valuation.stamp, dated));
 }
 
-std::string describe(const valuation::Valuation& valuation, const valuation::Portfolio& portfolio, bool dated,
-                     std::size_t most_rows) {
+std::string describe_reading(const valuation::Valuation& valuation) {
+  const valuation::Portfolio& portfolio = *valuation.portfolio;
+  if (portfolio.basis == valuation::Basis::kStandard) return {};
+  if (!valuation.unconfirmed())
+    return (valuation.saved_layout.empty() ? "\nRead by the layout " : "\nSaved the layout ") +
+           printable(portfolio.layout_name);
+  std::string text =
+      valuation.not_saved.empty() ? "" : "\nNot confirmed, since " + printable(valuation.not_saved);
+  text += portfolio.layout_name.empty() ? "\nAssumed:"
+                                        : "\nBeyond the layout " + printable(portfolio.layout_name) + ":";
+  for (const std::string& sentence : portfolio.assumed) text += "\n  " + printable(sentence);
+  std::string settings;
+  for (const valuation::Question& question :
+       portfolio.review ? portfolio.review->questions : std::vector<valuation::Question>()) {
+    if (!question.blocks()) continue;
+    const std::string subject = question.id.ends_with(question.text) ? "" : in_quotes(question.text) + ": ";
+    settings += "\n" + printable(fmt::format("  --set {}  {}{} ({})", for_shell(question.id + "=CHOICE"),
+                                             subject, question.why, fmt::join(question.choices, " | ")));
+  }
+  return text + "\nIf that is right, add --confirm " + portfolio.code +
+         (settings.empty() ? "" : " and a choice for each of these:" + settings);
+}
+
+std::string describe(const valuation::Valuation& valuation, bool dated, std::size_t most_rows) {
   std::vector<TextRow> rows = {{"Symbol", "Quantity", "Price", "Value", "", "Matched name"}};
   for (const valuation::Position& position : valuation.positions) {
     if (position.value && rows.size() <= most_rows) rows.push_back(row_of(position));
   }
   // The summary comes last, so that its age has the time that the rest took.
-  const std::string rest = cautions(valuation, portfolio) + "\n" + table(std::move(rows), "<>>><<<");
+  const std::string rest =
+      describe_reading(valuation) + cautions(valuation) + "\n" + table(std::move(rows), "<>>><<<");
   return summarise(valuation, dated, "\n") + rest;
 }
 

@@ -23,9 +23,10 @@ std::string summarise(const Answer& answer, bool dated);
 std::string table_of(const Answer& answer, bool with_header = true);
 /// The totals, then their version.
 std::string summarise(const valuation::Valuation& valuation, bool dated, std::string_view separator = ": ");
-/// That, then the lines that could not be valued, then at most `most_rows` positions.
-std::string describe(const valuation::Valuation& valuation, const valuation::Portfolio& portfolio, bool dated,
-                     std::size_t most_rows = SIZE_MAX);
+/// What was assumed of the file, and how to confirm it. Each line follows a newline.
+std::string describe_reading(const valuation::Valuation& valuation);
+/// Both, then the lines that could not be valued, then at most `most_rows` positions.
+std::string describe(const valuation::Valuation& valuation, bool dated, std::size_t most_rows = SIZE_MAX);
 
 /// What replaces the screen with as much of the text as fits.
 std::string as_screen(std::string_view text);

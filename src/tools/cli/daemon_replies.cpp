@@ -86,7 +86,62 @@ valuation::Position position_in(Element json, const valuation::Holding& holding)
           .multiplier = amount_in(json["multiplier"]),
           .currency = text_in(json["currency"]),
           .value = amount_in(json["value"]),
-          .problem = text_in(json["problem"])};
+          .problem = text_in(json["problem"]),
+          .dropped_on = text_in(json["dropped_on"])};
+}
+
+std::vector<std::string> texts_in(Element json) {
+  std::vector<std::string> texts;
+  for (const Element text : JsonList(json)) texts.push_back(text_in(text));
+  return texts;
+}
+
+valuation::Holding holding_in(Element json) {
+  using enum valuation::Holding::Kind;
+  const std::optional<valuation::Amount> quantity = amount_in(json["quantity"]);
+  return {.line = count_in(json["line"]),
+          .symbol = text_in(json["symbol"]),
+          .name = text_in(json["name"]),
+          .quantity = quantity.value_or(valuation::Amount()),
+          .has_quantity = quantity.has_value(),
+          .kind = bool(json["cash"])      ? kCash
+                  : json["key"].is_null() ? kUnclear
+                                          : kInstrument,
+          .key = text_in(json["key"])};
+}
+
+valuation::Review review_in(Element json, std::string layout_text) {
+  using enum valuation::Question::Kind;
+  valuation::Review review{.layout_text = std::move(layout_text)};
+  for (const Element question : JsonList(json["questions"])) {
+    const bool is_alias = text_in(question["kind"]) == "alias";
+    review.questions.push_back({.id = text_in(question["id"]),
+                                .kind = is_alias ? kAlias : kLine,
+                                .text = text_in(question["text"]),
+                                .why = text_in(question["why"]),
+                                .choices = texts_in(question["choices"]),
+                                .open = is_alias ? question["choice"].is_null() : bool(question["blocks"])});
+  }
+  return review;
+}
+
+std::shared_ptr<valuation::Portfolio> portfolio_in(Element json) {
+  if (json["reading"].error() != simdjson::SUCCESS)
+    throw InputError("the daemon is of an earlier release. Restart it");
+  const auto portfolio = std::make_shared<valuation::Portfolio>(valuation::Portfolio{
+      .basis =
+          static_cast<valuation::Basis>(std::ranges::find(valuation::kBasisNames, text_in(json["reading"])) -
+                                        valuation::kBasisNames.begin()),
+      .layout_name = text_in(json["layout"]),
+      .code = text_in(json["confirm"]),
+      .assumed = texts_in(json["assumed"])});
+  for (const Element line : JsonList(json["skipped_lines"]))
+    portfolio->skipped_lines.push_back(count_in(line));
+  for (const Element position : JsonList(json["positions"]))
+    portfolio->holdings.push_back(holding_in(position));
+  if (json["review"].is_object())
+    portfolio->review = review_in(json["review"], text_in(json["proposed_layout"]));
+  return portfolio;
 }
 
 /// The start and the size of the number of milliseconds.
@@ -132,10 +187,15 @@ Answer answer_from_json(const std::string& text) {
   return answer;
 }
 
-valuation::Valuation valuation_from_json(const std::string& text, const valuation::Portfolio& portfolio) {
+valuation::Valuation valuation_from_json(const std::string& text) {
   const BootTime received = BootClock::now();
   const Element json = parse(text);
-  valuation::Valuation valuation{.stamp = stamp_in(json, received), .unvalued = count_in(json["unvalued"])};
+  valuation::Valuation valuation{.stamp = stamp_in(json, received),
+                                 .portfolio = portfolio_in(json),
+                                 .unvalued = count_in(json["unvalued"]),
+                                 .dropped = count_in(json["dropped"]),
+                                 .saved_layout = bool(json["saved"]) ? text_in(json["proposed_layout"]) : "",
+                                 .not_saved = text_in(json["not_saved"])};
   for (const Element total : JsonList(json["totals"])) {
     valuation.totals.push_back(
         {text_in(total["currency"]), amount_in(total["value"]).value(), count_in(total["positions"])});
@@ -144,11 +204,9 @@ valuation::Valuation valuation_from_json(const std::string& text, const valuatio
     valuation.conversions.push_back({text_in(conversion["from"]), text_in(conversion["to"]),
                                      amount_in(conversion["rate"]), text_in(conversion["problem"])});
   }
-  const JsonList positions = json["positions"];
-  if (positions.size() != portfolio.holdings.size())
-    throw InputError("the daemon reads this file differently. Is it of another release?");
-  for (const Element position : positions)
-    valuation.positions.push_back(position_in(position, portfolio.holdings[valuation.positions.size()]));
+  for (const Element position : JsonList(json["positions"]))
+    valuation.positions.push_back(
+        position_in(position, valuation.portfolio->holdings[valuation.positions.size()]));
   return valuation;
 }
 

@@ -14,7 +14,6 @@ std::chrono::nanoseconds age_in(const std::string& line);
 std::string older_by(std::string line, std::chrono::nanoseconds span);
 /// Each cell that has a value is its text.
 Answer answer_from_json(const std::string& text);
-/// `portfolio` is the one that was valued.
-valuation::Valuation valuation_from_json(const std::string& text, const valuation::Portfolio& portfolio);
+valuation::Valuation valuation_from_json(const std::string& text);
 
 }  // namespace kestrel::cli

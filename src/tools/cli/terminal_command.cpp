@@ -73,8 +73,11 @@ struct RunTerminal {
           spdlog::warn("`read` and `value` will need --daemon: {}", error.what());
       }
     };
+    const http::LayoutFolders layouts{valuation::firm_layout_folder(terminal_flags.config),
+                                      valuation::own_layout_folder(), settings.state_folder / "layouts",
+                                      geteuid()};
     // Whoever has had an answer over HTTP must also find the daemon by its state folder.
-    const http::Gateway gateway(*terminal, settings.feed, address, announce);
+    const http::Gateway gateway(*terminal, settings.feed, layouts, address, announce);
     spdlog::info("Serving http://{}/", gateway.address().to_string());
     std::optional<http::PageServer> metrics;
     if (metrics_address) {

@@ -1,7 +1,11 @@
 // `kestrel value`: what a holdings file is worth, at one version.
+#include <nlohmann/json.hpp>
+
 #include "base/http/form_data.h"
 #include "base/record/basics.h"
+#include "base/record/text.h"
 #include "terminal/http/json_forms.h"
+#include "terminal/proposer/proposer.h"
 #include "tools/cli/answer_csv.h"
 #include "tools/cli/answer_text.h"
 #include "tools/cli/daemon_replies.h"
@@ -21,6 +25,8 @@ auto from_file(const std::string& file, std::string& copy, const Parse& parse) {
     return parse([&copy, source = csv::unpacked_file(file)] {
       const std::string_view piece = source();
       copy += piece;
+      if (copy.size() > valuation::kMaxHoldingsBytes)
+        throw InputError("the file passes " + std::to_string(valuation::kMaxHoldingsBytes) + " bytes");
       return piece;
     });
   } catch (const InputError& error) {
@@ -33,7 +39,12 @@ struct ValuePortfolio {
   AnswerFlags flags;
   std::string file;
   std::string alias_file;
-  valuation::HoldingsOptions file_options;
+  std::string layout_file;
+  std::string encoding;
+  std::string code;
+  std::vector<std::string> settings;
+  bool prints_layout = false;
+  valuation::Choices choices;
   valuation::ValuerOptions options;
   http::Form texts;  ///< Of the files, for a daemon.
   Duration parsing{};
@@ -43,15 +54,21 @@ struct ValuePortfolio {
     terminal_flags.declare(app);
     flags.declare(app);
     app.add_option("--aliases", alias_file, "A CSV file of spellings and the feed's keys for them");
-    app.add_option("--key-column", file_options.key_column, "The symbols' column, by header or number");
-    app.add_option("--quantity-column", file_options.quantity_column,
+    app.add_option("--confirm", code, "Save the reading that gave this code, for all files of its layout")
+        ->excludes("--watch");
+    app.add_option("--set", settings, "QUESTION=CHOICE, such as 'Side:Short=minus' or 'line 7=skip'")
+        ->allow_extra_args(false);
+    app.add_option("--layout", layout_file, "Read the file by this layout, instead of the saved ones");
+    app.add_flag("--print-layout", prints_layout, "Print the layout as TOML, instead of the total")
+        ->excludes("--watch");
+    app.add_option("--key-column", choices.key_column, "The symbols' column, by header or number");
+    app.add_option("--quantity-column", choices.quantity_column,
                    "The quantities' column, by header or number. A+B adds up two");
-    app.add_option("--ignore-columns", file_options.ignore_columns,
+    app.add_option("--ignore-columns", choices.ignore_columns,
                    "Columns to leave unread, separated by commas");
-    app.add_option("--only", file_options.only, "COLUMN=VALUE: skip the rows that have another value there");
-    app.add_option("--decimal-mark", file_options.decimal_mark,
-                   "'.' or ',', where the quantities do not tell");
-    app.add_option("--encoding", file_options.encoding, "The file's encoding, if it is not UTF-8");
+    app.add_option("--only", choices.only, "COLUMN=VALUE: skip the rows that have another value there");
+    app.add_option("--decimal-mark", choices.decimal_mark, "'.' or ',', where the figures do not tell");
+    app.add_option("--encoding", encoding, "The file's encoding, if it is not UTF-8");
     app.add_option("--price", options.prices, "Price fields in order of choice, instead of the feed's")
         ->delimiter(',')
         ->allow_extra_args(false);
@@ -59,78 +76,120 @@ struct ValuePortfolio {
     app.add_flag("!--no-names", options.names, "Do not collect the instruments' names");
   }
 
-  [[nodiscard]] valuation::Portfolio load() {
-    const valuation::Aliases aliases = alias_file.empty()
-                                           ? valuation::Aliases()
-                                           : from_file(alias_file, texts["aliases"], valuation::read_aliases);
-    return from_file(file, texts["holdings"], [&](csv::TextSource text) {
-      return valuation::read_holdings(std::move(text), file_options, aliases);
-    });
+  [[nodiscard]] valuation::SavedLayouts layouts() {
+    if (layout_file.empty())
+      return valuation::layouts_with_shipped(
+          {valuation::own_layout_folder(), valuation::firm_layout_folder(terminal_flags.config)});
+    std::string& text = texts["layout"];
+    return {{std::filesystem::path(layout_file).stem(),
+             from_file(layout_file, text, [&](const csv::TextSource& source) {
+               while (!source().empty()) continue;
+               return valuation::parse_layout(text);
+             })}};
   }
 
-  [[nodiscard]] std::string text_of(const valuation::ValuationUpdate& update,
-                                    const valuation::Portfolio& portfolio) const {
-    if (!update.valuation) return flags.text_of(update.progress);
-    if (flags.json) return http::to_json(*update.valuation, portfolio);
+  [[nodiscard]] valuation::HoldingsFile load() {
+    for (const std::string& setting : settings) {
+      const std::size_t equals = setting.rfind('=');
+      if (equals == std::string::npos)
+        throw InputError("--set takes QUESTION=CHOICE, not " + in_quotes(setting));
+      choices.answers[setting.substr(0, equals)] = setting.substr(equals + 1);
+    }
+    valuation::HoldingsFile holdings{
+        .choices = choices, .layouts = layouts(), .wants_review = prints_layout, .is_strict = true};
+    if (!alias_file.empty())
+      holdings.aliases = from_file(alias_file, texts["aliases"], valuation::read_aliases);
+    holdings.sheet = from_file(file, texts["holdings"], [&](csv::TextSource text) {
+      return valuation::read_holdings(std::move(text), encoding);
+    });
+    return holdings;
+  }
+
+  [[nodiscard]] std::string text_of(const valuation::Valuation& valuation) const {
+    if (prints_layout) return valuation.portfolio->review.value().layout_text;
+    if (flags.json) return http::to_json(valuation);
     if (flags.csv) {
-      std::string rows = to_csv(*update.valuation);
-      std::cerr << summarise(*update.valuation, flags.dated()) << '\n';
+      std::string rows = to_csv(valuation);
+      std::cerr << summarise(valuation, flags.dated()) << describe_reading(valuation) << '\n';
       return rows;
     }
-    if (!flags.watch) return describe(*update.valuation, portfolio, flags.dated());
-    return flags.fills_screen() ? describe(*update.valuation, portfolio, flags.dated(), kMostScreenRows)
-                                : summarise(*update.valuation, flags.dated());
+    if (!flags.watch) return describe(valuation, flags.dated());
+    return flags.fills_screen() ? describe(valuation, flags.dated(), kMostScreenRows)
+                                : summarise(valuation, flags.dated());
   }
 
-  [[nodiscard]] DaemonCall daemon_call() const {
+  [[nodiscard]] int status_of(const valuation::Valuation& valuation) const {
+    return valuation.partial() && !prints_layout ? kPartialStatus : 0;
+  }
+
+  [[nodiscard]] DaemonCall daemon_call(const valuation::SavedLayouts& layouts) {
     DaemonCall call{flags.watch ? "/v1/value/watch" : "/v1/value",
-                    {{"key_column", file_options.key_column},
-                     {"quantity_column", file_options.quantity_column},
-                     {"ignore_columns", file_options.ignore_columns},
-                     {"only", file_options.only},
-                     {"decimal_mark", file_options.decimal_mark},
-                     {"encoding", file_options.encoding},
+                    {{"key_column", choices.key_column},
+                     {"quantity_column", choices.quantity_column},
+                     {"ignore_columns", choices.ignore_columns},
+                     {"only", choices.only},
+                     {"decimal_mark", choices.decimal_mark},
+                     {"encoding", encoding},
                      {"currency", options.currency},
-                     {"names", options.names ? "1" : "0"}}};
+                     {"names", options.names ? "1" : "0"},
+                     {"review", prints_layout ? "1" : "0"},
+                     {"strict", "1"},
+                     {"confirm", code}}};
     for (const std::string& price : options.prices) call.query.emplace_back("price", price);
+    const auto spell = [](const nlohmann::json& json) {
+      return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+    };
+    texts["choices"] = spell(choices.answers);
+    // The daemon may be another user's, which cannot read this one's folder.
+    std::map<std::string, std::string> own;
+    for (const valuation::SavedLayout& saved : layouts) {
+      if (!saved.is_shipped)
+        own[own.contains(saved.name) ? saved.name + " (the firm's)" : saved.name] = to_toml(saved.layout);
+    }
+    if (layout_file.empty()) texts["layouts"] = spell(own);
     std::tie(call.content_type, call.body) = http::encode_form(texts);
     call.parsing = parsing;
     return call;
   }
 
-  [[nodiscard]] int ask(const DaemonClient& daemon, const valuation::Portfolio& portfolio) const {
+  [[nodiscard]] int ask(const DaemonClient& daemon, const DaemonCall& call) const {
     const auto format = [&](const std::string& json) {
-      return flags.json ? json : text_of({.valuation = valuation_from_json(json, portfolio)}, portfolio);
+      return flags.json ? json : text_of(valuation_from_json(json));
     };
-    if (flags.watch) return flags.until_stopped(daemon, daemon_call(), format);
+    if (flags.watch) return flags.until_stopped(daemon, call, format);
     return flags.in_pieces([&](const Wait& wait, const AnswerFlags::Print& print) {
-      const std::string json = daemon.ask(daemon_call(), wait, options.at);
-      const valuation::ValuationUpdate update{.valuation = valuation_from_json(json, portfolio)};
-      print(flags.json ? older_by(json, BootClock::now() - update.valuation->stamp.given)
-                       : text_of(update, portfolio));
-      return update.valuation->partial() ? kPartialStatus : 0;
+      const std::string json = daemon.ask(call, wait, options.at);
+      const valuation::Valuation valuation = valuation_from_json(json);
+      if (!valuation.saved_layout.empty() && !valuation::own_layout_folder().empty())
+        valuation::save_layout(valuation::own_layout_folder(),
+                               valuation::parse_layout(valuation.saved_layout));
+      print(flags.json && !prints_layout ? older_by(json, BootClock::now() - valuation.stamp.given)
+                                         : text_of(valuation));
+      return status_of(valuation);
     });
   }
 
   int run() {
     options.at = flags.pinned_time();
     const BootTime begun = BootClock::now();
-    valuation::Portfolio portfolio = load();
+    valuation::HoldingsFile holdings = load();
     parsing = BootClock::now() - begun;
-    if (const auto daemon = flags.find_daemon(terminal_flags)) return ask(*daemon, portfolio);
+    if (const auto daemon = flags.find_daemon(terminal_flags))
+      return ask(*daemon, daemon_call(holdings.layouts));
     const std::unique_ptr<Terminal> terminal = terminal_flags.open();
-    valuation::Valuer valuer(*terminal, std::move(portfolio), options);
+    valuation::Valuer valuer(*terminal, std::move(holdings), proposer::propose, options);
     if (!flags.watch) {
       return flags.once([&](const Wait& wait) {
-        const valuation::ValuationUpdate update{.valuation = valuer.value(wait)};
-        return std::pair(text_of(update, valuer.portfolio()),
-                         update.valuation->partial() ? kPartialStatus : 0);
+        const valuation::Valuation valuation =
+            code.empty() ? valuer.value(wait) : valuer.confirm(code, valuation::own_layout_folder(), wait);
+        return std::pair(text_of(valuation), status_of(valuation));
       });
     }
     return flags.until_stopped(*terminal, [&](const Wait& wait) -> std::optional<AnswerFlags::Update> {
       const std::optional<valuation::ValuationUpdate> update = valuer.next(wait);
       if (!update) return {};
-      return {{text_of(*update, valuer.portfolio()), update->valuation.has_value()}};
+      return {{update->valuation ? text_of(*update->valuation) : flags.text_of(update->progress),
+               update->valuation.has_value()}};
     });
   }
 };

@@ -1,0 +1,233 @@
+#include <algorithm>
+
+#include "base/record/basics.h"
+#include "terminal/proposer/draft.h"
+#include "terminal/proposer/words.h"
+#include "terminal/valuation/cells.h"
+
+namespace kestrel::proposer {
+namespace {
+
+using namespace valuation;
+
+constexpr std::size_t kMostSnapshots = 40;
+constexpr std::size_t kMostSummedRows = 1000;
+
+bool is_listed(Draft& draft, std::size_t index) {
+  const RowReading& use = draft.reading.rows[index];
+  if (use.identity && use.holding) return draft.market.lists(draft.reading.holdings[*use.holding].key);
+  const std::string symbol(draft.sheet.rows[index].cell(draft.table_of(use).find(Role::kSymbol)));
+  return !symbol.empty() && draft.market.need(symbol).listed;
+}
+
+std::set<std::string> currencies_of(Draft& draft) {
+  std::set<std::string> currencies;
+  for (const Holding& holding : draft.reading.holdings) {
+    if (holding.kind == Holding::Kind::kInstrument && draft.market.lists(holding.key) &&
+        !is_currency(holding.symbol))
+      currencies.insert(draft.market.need(holding.key).currency);
+  }
+  return currencies;
+}
+
+/// A choice to count, negate or skip a security holds for that very row. Any other holds for its wording.
+void set_rule(Draft& draft, std::size_t index, const Guess& guess) {
+  const RowReading& use = draft.reading.rows[index];
+  const Effect effect = guess.rule.effect;
+  const bool is_for_row = use.identity && (effect == Effect::kCount || effect == Effect::kMinus ||
+                                           (effect == Effect::kSkip && is_listed(draft, index)));
+  if (use.identity) draft.layout.rows.erase(*use.identity);
+  if (!is_for_row) {
+    draft.layout.lines[use.line_key] = guess.rule;
+  } else {
+    if (use.is_ruled && !use.is_exempt) draft.layout.lines.erase(use.line_key);
+    draft.layout.rows[*use.identity] = guess.rule;
+  }
+  if (!guess.why.empty()) draft.reasons[draft.line_id(index)] = guess.why;
+}
+
+/// Whether the rows from this one on, which have no symbol, add up to the holding above them.
+bool starts_lots(const Draft& draft, std::size_t index) {
+  const std::vector<RowReading>& rows = draft.reading.rows;
+  if (index == 0 || !rows[index - 1].identity) return false;
+  Amount sum;
+  for (std::size_t next = index; next < rows.size() && rows[next].quantity && !rows[next].identity; ++next)
+    sum += *rows[next].quantity;
+  return sum == rows[index - 1].quantity;
+}
+
+bool is_sum(const Draft& draft, std::size_t index) {
+  const std::vector<RowReading>& rows = draft.reading.rows;
+  const bool is_labelled = kTotalWords.in(draft.sheet.rows[index].cells.front());
+  if (!rows[index].quantity || (!is_labelled && index + 1 < rows.size())) return false;
+  const bool may_be_ticker = !rows[index].value && draft.market.lists(draft.sheet.rows[index].cells.front());
+  Amount sum;
+  for (std::size_t count = 1; count <= std::min(index, kMostSummedRows) && rows[index - count].identity;
+       ++count) {
+    sum += rows[index - count].quantity.value();
+    if (sum == rows[index].quantity && (count > 1 || (is_labelled && !may_be_ticker))) return true;
+  }
+  return false;
+}
+
+void guess_lines(Draft& draft) {
+  const std::set<std::string> currencies = currencies_of(draft);
+  const std::string currency = currencies.size() == 1 ? *currencies.begin() : "";
+  for (std::size_t index = 0; index < draft.reading.rows.size(); ++index) {
+    const RowReading& use = draft.reading.rows[index];
+    if (use.is_ruled || !use.holding || use.effect == Effect::kCash || (use.is_aliased && use.identity))
+      continue;
+    if (use.identity ? draft.base.known.contains(use.identity->symbol)
+                     : draft.layout.lines.contains(use.line_key))
+      continue;
+    std::optional<Guess> guess = guess_line(
+        {draft.sheet.rows[index], draft.table_of(use), use, is_listed(draft, index), is_sum(draft, index),
+         currency, currencies.size() > 1, use.place.table < draft.base.tables.size()});
+    if (!use.identity && starts_lots(draft, index))
+      guess = {{.effect = Effect::kSkip, .open = true}, "is it part of the row above?"};
+    if (guess) set_rule(draft, index, *guess);
+  }
+}
+
+void doubt_holdings(Draft& draft) {
+  for (std::size_t index = 0; index < draft.reading.rows.size(); ++index) {
+    const RowReading& use = draft.reading.rows[index];
+    if (!use.holding || !use.identity || use.is_ruled || use.is_aliased || use.is_borne_out) continue;
+    const Holding& holding = draft.reading.holdings[*use.holding];
+    if (holding.kind != Holding::Kind::kInstrument || !holding.doubt.empty() ||
+        !draft.market.lists(holding.key))
+      continue;
+    if (draft.layout.rows.contains(*use.identity) || draft.layout.lines.contains(use.line_key)) continue;
+    const auto known = draft.base.known.find(holding.symbol);
+    if (known != draft.base.known.end() &&
+        (is_blank(holding.name) || known->second.contains(folded(holding.name))))
+      continue;
+    if (std::string why = doubt_of(holding, draft.sheet.rows[index], draft.market); !why.empty())
+      set_rule(draft, index, {{.open = true}, std::move(why)});
+  }
+}
+
+void reopen_changed_rows(Draft& draft) {
+  std::set<RowIdentity> present;
+  std::set<std::string> symbols;
+  for (const RowReading& use : draft.reading.rows) {
+    if (!use.identity || draft.layout.rows.empty()) continue;
+    present.insert(*use.identity);
+    symbols.insert(use.identity->symbol);
+  }
+  std::erase_if(draft.layout.rows, [&](const auto& row) {
+    return symbols.contains(row.first.symbol) && !present.contains(row.first);
+  });
+  for (const News& news : draft.reading.news) {
+    if (news.kind == News::Kind::kChangedRow)
+      set_rule(draft, news.row, {{.open = true}, "it has changed since a choice was made on it"});
+  }
+}
+
+/// Each date has the same number of rows, and the symbols repeat.
+bool are_snapshots(const std::vector<std::string_view>& cells, std::size_t symbols) {
+  const std::set<std::string_view> dates(cells.begin(), cells.end());
+  return symbols > 1 && dates.size() > 1 && dates.size() <= kMostSnapshots &&
+         dates.size() * symbols == cells.size() &&
+         std::ranges::all_of(dates, [](auto cell) { return shape_of(cell) == kDate; });
+}
+
+void guess_column(Draft& draft, std::size_t table, std::size_t number) {
+  Column& column = draft.layout.tables[table].columns[number];
+  std::vector<std::string_view> cells;
+  std::vector<Amount> quantities;
+  std::set<std::string_view> symbols;
+  std::set<std::string_view> dates;
+  std::map<std::string, Guess> guesses;
+  for (std::size_t index = 0; index < draft.reading.rows.size(); ++index) {
+    const RowReading& use = draft.reading.rows[index];
+    if (use.place.table != table || !use.identity ||
+        (use.effect != Effect::kCount && use.effect != Effect::kMinus))
+      continue;
+    const std::string_view cell = draft.sheet.rows[index].cell(number);
+    const auto [key, rule] = listing_of(column, cell, use.quantity, draft.reading.decimal_mark);
+    if (key == kOneDate) dates.insert(cell);
+    if (key.empty() || rule != nullptr) continue;
+    if (column.counts()) guesses[key] = {{.open = true}, "is the quantity in units of the security?"};
+    cells.push_back(cell);
+    quantities.push_back(use.quantity.value());
+    symbols.insert(use.identity->symbol);
+  }
+  if (dates.size() > 1)
+    guesses[std::string(kDate)] = {{.open = true}, "the rows had one date, and now have several"};
+  if (!column.counts() && are_snapshots(cells, symbols.size())) {
+    for (const std::string_view cell : cells)
+      guesses[folded(cell)] = {{.open = true}, "is this the list of another day?"};
+  } else if (!column.counts() && !cells.empty()) {
+    guesses.merge(guess_values(column, cells, quantities));
+  }
+  for (auto& [key, guess] : guesses) {
+    if (column.values.try_emplace(key, guess.rule).second && guess.rule.open)
+      draft.reasons[draft.column_id(table, number) + ":" + key] = std::move(guess.why);
+  }
+}
+
+void take_only(Draft& draft, std::size_t table, std::size_t number) {
+  const std::string& only = draft.choices.only;
+  if (only.empty()) return;
+  const std::size_t equals = only.find('=');
+  if (equals == std::string::npos) throw InputError("--only takes COLUMN=VALUE");
+  Column& column = draft.layout.tables[table].columns[number];
+  if (folded(column.header) != folded(only.substr(0, equals)) &&
+      std::to_string(number + 1) != only.substr(0, equals))
+    return;
+  for (std::size_t index = 0; index < draft.reading.rows.size(); ++index) {
+    const std::string cell = folded(draft.sheet.rows[index].cell(number));
+    if (draft.reading.rows[index].place.table != table || !draft.reading.rows[index].identity || cell.empty())
+      continue;
+    column.values[cell] = {cell == folded(only.substr(equals + 1)) ? Effect::kCount : Effect::kSkip};
+  }
+}
+
+/// An answer may name a cell, such as one account's number, that the column lists only by its shape.
+void take_values(Draft& draft, std::size_t table, std::size_t number) {
+  Column& column = draft.layout.tables[table].columns[number];
+  const std::string prefix = draft.column_id(table, number) + ":";
+  for (const auto& [id, answer] : draft.choices.answers) {
+    if (!id.starts_with(prefix)) continue;
+    const std::string key = folded(id.substr(prefix.size()));
+    const auto has_it = [&](const Row& row) { return !key.empty() && folded(row.cell(number)) == key; };
+    if (column.values.contains(key) || std::ranges::any_of(draft.sheet.rows, has_it))
+      column.values[key] = parse_rule(*draft.answer(id));
+  }
+}
+
+}  // namespace
+
+void draft_lines(Draft& draft) {
+  draft.reread();
+  reopen_changed_rows(draft);
+  guess_lines(draft);
+  doubt_holdings(draft);
+  for (std::size_t index = 0; index < draft.reading.rows.size(); ++index) {
+    const std::string* answer = draft.answer(draft.line_id(index));
+    if (answer != nullptr && !draft.reading.rows[index].place.is_header && *answer != "header")
+      set_rule(draft, index, {parse_rule(*answer)});
+  }
+}
+
+void draft_values(Draft& draft) {
+  if (draft.layout.lines != draft.base.lines || draft.layout.rows != draft.base.rows) draft.reread();
+  // A second pass lists the values of rows that the owner's choices have brought back.
+  for (int pass = 0; pass < 2; ++pass) {
+    const std::vector<Table> before = draft.layout.tables;
+    for (std::size_t table = 0; table < before.size(); ++table) {
+      for (std::size_t number = 0; number < before[table].columns.size(); ++number) {
+        if (before[table].columns[number].role != Role::kListed && !before[table].columns[number].counts())
+          continue;
+        guess_column(draft, table, number);
+        take_only(draft, table, number);
+        take_values(draft, table, number);
+      }
+    }
+    if (before == draft.layout.tables) return;
+    draft.reread();
+  }
+}
+
+}  // namespace kestrel::proposer

@@ -1,0 +1,257 @@
+// From a first try, through the owner's choices, to tomorrow's file.
+#include <gmock/gmock.h>
+
+#include "terminal/proposer/test_desk.h"
+#include "terminal/proposer/words.h"
+
+namespace kestrel::valuation {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::StartsWith;
+
+TEST(Words, AreCapped) {
+  std::ptrdiff_t words = 0;
+  for (const proposer::Words& list : proposer::kAllWords) words += std::ranges::count(list.entries, ' ') + 1;
+  EXPECT_LE(words, 190);
+  EXPECT_LE(std::ranges::count(proposer::kWarningWords.entries, ' ') + 1, 45);
+}
+
+TEST(StandardFormat, NeedsNoStepHoweverItIsSaved) {
+  for (const char* text :
+       {"AAA,10 / BBB,5", "Symbol,Quantity / AAA,10 / BBB,5", "TICKER;qty\r\n;\r\nAAA;10,0\r\nBBB;5\r\n",
+        "shares\tsymbol\tAvg Cost / 10\tAAA\t8 /  / 5\tBBB\t",
+        "Key|Units|Price|Value / AAA|10|10|100 / BBB|5|21|105"})
+    EXPECT_EQ(Desk().value(text), "200 USD") << text;
+}
+
+TEST(StandardFormat, HasNoOtherLineColumnOrRepeat) {
+  for (const char* text : {"Main book / Symbol,Quantity / AAA,10", "Symbol,Quantity,Note / AAA,10,",
+                           "AAA,4 / AAA,6", "AAA,10 / Cash,0", "AAA,10,9", "Symbol,Quantity / AAA,10 / End"})
+    EXPECT_EQ(Desk().value(text), "unconfirmed 100 USD") << text;
+}
+
+TEST(Confirming, AnOrdinaryFileTakesOneStepAndTomorrowsNone) {
+  Desk desk;
+  const std::string today =
+      "EOD Positions 2027-01-07 / Main book / Papier,Antal,Sector,Gain / AAA,10,Tech,4.5 / BBB,5,Food,1";
+  EXPECT_EQ(desk.value(today), "unconfirmed 200 USD");
+  EXPECT_THAT(desk.open(), IsEmpty());
+  EXPECT_EQ(desk.confirm(today), "200 USD");
+  EXPECT_EQ(desk.value("eod positions 2027-01-08\r\n\r\nPAPIER;ANTAL;SECTOR;GAIN\r\nCCC;1,5;tech;-3\r\n"),
+            "150 USD");
+  EXPECT_EQ(desk.value("Papier,Antal,Sector,Gain / AAA,10,Sold,1"), "unconfirmed 100 USD");
+  EXPECT_THAT(desk.last.portfolio->assumed,
+              ElementsAre("Line 2: 'Sold' is new under 'Sector'.", HasSubstr("'Sold'")));
+}
+
+TEST(Confirming, NeedsTheCodeOfThisReading) {
+  Desk desk;
+  desk.value("Title / Symbol,Qty / AAA,1");
+  const std::string code = desk.last.portfolio->code;
+  EXPECT_EQ(obstacle_to_confirming(*desk.last.portfolio, code), "");
+  desk.value("Other title / Symbol,Qty / AAA,1");
+  EXPECT_THAT(obstacle_to_confirming(*desk.last.portfolio, code), HasSubstr("another reading"));
+}
+
+TEST(Confirming, AShortIsNeverTakenWithoutAChoice) {
+  Desk desk;
+  const std::string text = "Symbol,Qty,Pos Dir / AAA,30,Long / BBB,5,Short";
+  EXPECT_EQ(desk.value(text), "unconfirmed 200 USD");
+  EXPECT_EQ(desk.confirm(text), "'Pos Dir:Short' is still open");
+  EXPECT_EQ(desk.confirm(text, {{"Pos Dir:Short", "minus"}}), "200 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty,Pos Dir / AAA,1,SHORT / BBB,-1,Short"), "-30 USD");
+}
+
+TEST(Confirming, AColumnCanBeSubtractedOrLeftOut) {
+  Desk desk;
+  const std::string trades = "Symbol,Buy Qty,Sell Qty / AAA,10,4 / BBB,,1";
+  EXPECT_EQ(desk.value(trades), "unconfirmed 40 USD");
+  EXPECT_THAT(desk.open(), ElementsAre("Buy Qty", "Sell Qty"));
+  EXPECT_EQ(desk.confirm(trades, {{"Buy Qty", "quantity"}, {"Sell Qty", "subtract"}}), "40 USD");
+  const std::string dated = "Symbol,Trade Date Quantity,Settled Quantity / AAA,10,4";
+  desk.value(dated);
+  EXPECT_THAT(desk.open(), ElementsAre("Trade Date Quantity", "Settled Quantity"));
+  EXPECT_EQ(desk.confirm(dated, {{"Trade Date Quantity", "quantity"}, {"Settled Quantity", "free"}}),
+            "100 USD");
+}
+
+TEST(Confirming, ASecondQuantityThatWasEqualOrZeroAsksOnceItDiffers) {
+  Desk desk;
+  EXPECT_EQ(desk.confirm("Symbol,Qty,Settled Qty,Lent Qty / AAA,10,10,0"), "100 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty,Settled Qty,Lent Qty / AAA,7,7,0"), "70 USD");
+  EXPECT_THAT(desk.value("Symbol,Qty,Settled Qty,Lent Qty / AAA,7,3,0"), StartsWith("unconfirmed"));
+  EXPECT_THAT(desk.value("Symbol,Qty,Settled Qty,Lent Qty / AAA,7,7,2"), StartsWith("unconfirmed"));
+}
+
+TEST(Confirming, ATrailerMayCountTheRows) {
+  Desk desk;
+  EXPECT_EQ(desk.value("AAA,10 / BBB,5 / CCC,1 / TRAILER,3"), "partial 300 USD");
+  EXPECT_EQ(desk.confirm("AAA,10 / BBB,5 / CCC,1 / TRAILER,3", {{"line 4", "total"}}), "300 USD");
+  EXPECT_EQ(desk.value("AAA,10 / BBB,5 / TRAILER,2"), "200 USD");
+  EXPECT_EQ(desk.value("AAA,10 / BBB,5 / TRAILER,3"), "partial 200 USD");
+}
+
+TEST(Confirming, AFileThatLacksItsTotalAsksAgain) {
+  Desk desk;
+  EXPECT_EQ(desk.confirm("Symbol,Qty,Worth / AAA,10,100 / BBB,5,100 / Total,,200"), "200 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty,Worth / AAA,10,100"), "unconfirmed 100 USD");
+}
+
+TEST(Confirming, ATitleCanMakeShortsOrLeaveRowsOut) {
+  Desk desk;
+  const std::string text = "Symbol,Qty / Lyhyet / BBB,5 / Myydyt / CCC,1 / Pitkät / AAA,30";
+  EXPECT_EQ(desk.confirm(text, {{"line 2", "minus below"}, {"line 4", "skip below"}}), "200 USD");
+}
+
+TEST(Confirming, AChoiceOnOneRowPassesToNoOther) {
+  Desk desk;
+  EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,30 / BBB,5", {{"line 3", "minus"}}), "200 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty / AAA,20 / BBB,5"), "100 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty / AAA,30 / BBB,6"), "unconfirmed 420 USD");
+  EXPECT_THAT(desk.open(), ElementsAre("line 3"));
+  EXPECT_EQ(desk.value("Symbol,Qty / CCC,1"), "100 USD");
+}
+
+TEST(Confirming, ALayoutWithNoHeaderServesOnlyItsOwnSymbols) {
+  Desk desk;
+  EXPECT_EQ(desk.confirm("AAA,10,9.5 / BBB,5,18.5", {{"column 2", "quantity"}}), "200 USD");
+  EXPECT_EQ(desk.value("AAA,20,9.5 / BBB,5,18.5"), "300 USD");
+  EXPECT_THAT(desk.value("KO,55.5,10 / IBM,90.5,5"), StartsWith("unconfirmed"));
+}
+
+TEST(Confirming, AWrongChoiceCanBeChanged) {
+  Desk desk;
+  const std::string text = "Symbol,Qty,Side / AAA,30,L / BBB,5,S";
+  EXPECT_EQ(desk.confirm(text, {{"Side:L", "count"}, {"Side:S", "count"}}), "400 USD");
+  EXPECT_EQ(desk.confirm(text, {{"Side:S", "minus"}}), "200 USD");
+  EXPECT_EQ(desk.value(text), "200 USD");
+}
+
+TEST(Confirming, TwoLayoutsThatDisagreeLeaveItUnconfirmedUntilOneOverrules) {
+  Desk desk;
+  Desk firm;
+  const std::string text = "Symbol,Qty,Book / AAA,30,Main / BBB,5,Hedge";
+  desk.confirm(text, {{"Book:Hedge", "minus"}});
+  firm.confirm(text);
+  desk.file.layouts.push_back({"firm", firm.file.layouts.at(0).layout});
+  EXPECT_THAT(desk.value(text), StartsWith("unconfirmed"));
+  EXPECT_EQ(desk.confirm(text), "200 USD");
+}
+
+TEST(Confirming, ANumberThatEitherMarkExplainsIsAskedAbout) {
+  Desk desk;
+  EXPECT_EQ(desk.confirm("AAA,\"1,234\""), "'decimal mark' is still open");
+  EXPECT_EQ(desk.confirm("Symbol;Qty / AAA;1.234", {{"decimal mark", ","}}), "12340 USD");
+  EXPECT_EQ(desk.value("Symbol;Qty / AAA;2.000"), "20000 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty / AAA,2.000"), "20 USD");
+  EXPECT_THAT(desk.value("Symbol,Qty / AAA,\"2,000\""), StartsWith("unconfirmed"));
+}
+
+TEST(Aliases, NearMatchesAreOfferedAndAChosenOneIsKept) {
+  Desk desk;
+  const std::string text = "Symbol,Qty / aapl,1 / BBB/WS,5 / MSFT US Equity,1";
+  EXPECT_EQ(desk.value(text), "partial ");
+  Answers answers;
+  for (const Question& question : desk.questions()) {
+    if (question.kind == Question::Kind::kAlias) answers[question.id] = question.choices.at(0);
+  }
+  EXPECT_EQ(answers,
+            (Answers{{"alias aapl", "AAPL"}, {"alias BBB/WS", "BBB.WS"}, {"alias MSFT US Equity", "MSFT"}}));
+  EXPECT_EQ(desk.confirm(text, answers), "610 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty / aapl,2"), "400 USD");
+}
+
+TEST(Aliases, ACurrencysCodeIsNotTakenForAKey) {
+  Desk desk;
+  desk.file.aliases = {{"Money", "USD"}};
+  EXPECT_EQ(desk.value("AAA,10 / Money,50"), "partial 100 USD");
+  EXPECT_THAT(desk.last.positions[1].problem, HasSubstr("cash:USD or key:USD"));
+  desk.file.aliases = {{"Money", "cash:USD"}};
+  EXPECT_EQ(desk.value("AAA,10 / Money,50"), "150 USD");
+}
+
+TEST(Names, ANewOneIsUnconfirmedUntilTheFeedsBearsItOut) {
+  Desk desk{.feed = "price currency name"};
+  EXPECT_EQ(desk.confirm("Symbol,Name,Qty / KO,Coca-Cola Co,1"), "60 USD");
+  desk.names_have_aired = false;
+  EXPECT_EQ(desk.value("Symbol,Name,Qty / KO,Coca-Cola Co,2"), "120 USD");
+  EXPECT_EQ(desk.value("Symbol,Name,Qty / AAPL,Apple Inc,1"), "unconfirmed 200 USD");
+  EXPECT_THAT(desk.confirm("Symbol,Name,Qty / T,Tesco PLC,1"), HasSubstr("have not aired"));
+  desk.names_have_aired = true;
+  EXPECT_EQ(desk.value("Symbol,Name,Qty / AAPL,Apple Inc,1"), "200 USD");
+  EXPECT_EQ(desk.confirm("Symbol,Name,Qty / T,Tesco PLC,1"), "'line 2' is still open");
+}
+
+TEST(Checks, TakeALineOutOfAConfirmedTotal) {
+  const std::string header = "Symbol,Qty,Price,Value,Currency,Note / AAA,10,10,100,USD,x / ";
+  for (const char* row : {"BBB,5,200,1000,USD,x", "BBB,5,20,10000,USD,x", "BBB,5,20,-100,USD,x",
+                          "BBB,5,20,100,CAD,x", "BBB,5"}) {
+    Desk desk;
+    ASSERT_EQ(desk.confirm(header + "BBB,5,20,100,USD,x", {{"Note", "free"}}), "200 USD");
+    EXPECT_EQ(desk.value(header + row), "partial 100 USD") << row;
+  }
+}
+
+TEST(Checks, NoticeAListThatWasPastedTwice) {
+  Desk desk;
+  EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,4 / AAA,6", {{"repeats", "add"}}), "100 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty / AAA,10 / BBB,5 / AAA,10 / BBB,5"), "partial 200 USD");
+}
+
+TEST(Checks, ValuesInAnotherCurrencyBlameNoMultiplier) {
+  EXPECT_EQ(
+      Desk().confirm("Ticker,Shares,Current Price,Current Value / AAA,10,10.00,73.00 / BBB,10,20.00,146.00"),
+      "300 USD");
+}
+
+TEST(Checks, AFilesCurrencyNeverSuppliesTheFeeds) {
+  Desk desk{.feed = "price"};
+  EXPECT_EQ(desk.value("Symbol,Qty,Currency / SHEL,10,GBP"), "250");
+  EXPECT_EQ(desk.value("Symbol,Qty,Currency / SHEL,10,GBP / AAA,1,USD"), "partial ");
+}
+
+TEST(Checks, APriceThatFallsWhileItIsWatchedStaysInTheTotal) {
+  const HoldingsFile file{.sheet = read_holdings(csv::whole_text("Symbol,Qty,Price\nAAA,10,10\n"))};
+  Market market;
+  market.learn("AAA", {true, 10, "USD"});
+  EXPECT_FALSE(market.learn("AAA", {true, 4, "USD"}));
+  const Portfolio portfolio = settle(file, proposer::propose, market);
+  EXPECT_EQ(portfolio.basis, Basis::kStandard);
+  EXPECT_EQ(portfolio.holdings.at(0).doubt, "");
+}
+
+TEST(Doubts, ABareCoinOptionOrBondAsksOnce) {
+  for (const auto& [text, choice, total] : {std::tuple("BTC,0.5", "count", "5 USD"),
+                                            {"AAA240621C10,2", "times 100", "400 USD"},
+                                            {"BOND29,5000", "times 0.01", "4900 USD"}}) {
+    Desk desk;
+    EXPECT_EQ(desk.confirm(text), "'line 1' is still open");
+    EXPECT_EQ(desk.confirm(text, {{"line 1", choice}}), total);
+  }
+}
+
+TEST(Review, AFileWithNothingToGoOnStillShowsItsRowsAndColumns) {
+  Desk desk;
+  for (const char* text : {"hello", "a,b / c,d", "Price,Cost / 1.5,2.5"}) {
+    EXPECT_EQ(desk.value(text), "unconfirmed ");
+    EXPECT_THAT(desk.last.portfolio->review.value().rows, testing::Not(IsEmpty()));
+    EXPECT_EQ(desk.questions().at(0).kind, Question::Kind::kColumn);
+  }
+}
+
+TEST(Review, IsBoundedAndKeepsTheOddRows) {
+  std::string text = "Symbol,Qty,Note\n";
+  for (int row = 0; row < 3000; ++row) text += fmt::format("AAA,1,note {}\n", row);
+  Desk desk;
+  desk.value(text + "Cash,5\n");
+  const Review& review = desk.last.portfolio->review.value();
+  EXPECT_EQ(review.rows.size(), 500);
+  EXPECT_EQ(review.rows.back().use, "cash");
+  EXPECT_LT(review.questions.size(), 100);
+}
+
+}  // namespace
+}  // namespace kestrel::valuation

@@ -1,0 +1,176 @@
+#include "terminal/proposer/rules.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/csv/line_pattern.h"
+#include "base/record/text.h"
+#include "terminal/proposer/words.h"
+#include "terminal/valuation/cells.h"
+
+namespace kestrel::proposer {
+namespace {
+
+using namespace valuation;
+
+constexpr std::size_t kLongestTitle = 80;
+constexpr std::string_view kMayChange = "it may change what is held";
+
+Guess open_guess(Effect effect, std::string_view why) {
+  return {{.effect = effect, .open = true}, std::string(why)};
+}
+
+bool is_flag(std::string_view cell) {
+  return cell.empty() || cell == "0" || cell == "1" || cell == "2" || cell == "-1";
+}
+
+Guess guess_word(const Column& column, const std::string& key, bool has_sides, bool has_longs,
+                 bool is_alone) {
+  if (key == kBlank || key == kZero || key == "0") return {};
+  if (key.starts_with('<'))
+    return kWarningWords.in(column.header) ? open_guess(Effect::kCount, kMayChange) : Guess();
+  const bool sells = (kSellWords.in(key) || key == "s") != kClosingWords.in(key);
+  if (sells && has_sides && !kGainWords.in(column.header))
+    return has_longs ? open_guess(Effect::kMinus, "a short or a sale?") : Guess{{Effect::kMinus}};
+  if (kDetailWords.are(key))
+    return open_guess(is_alone ? Effect::kCount : Effect::kSkip, "is it part of another row?");
+  const bool is_odd_side = has_sides && !kBuyWords.in(key) && key != "b" && key != "l";
+  const bool is_code = key.size() == 1 && key != "-";
+  return is_odd_side || is_code ||
+                 (key == "-" && has_longs && column.header.size() < 12 && !kGainWords.in(column.header)) ||
+                 kWarningWords.in(key) || kWarningWords.in(column.header)
+             ? open_guess(Effect::kCount, kMayChange)
+             : Guess();
+}
+
+Guess guess_cash(const UnruledRow& line, const std::string& text) {
+  const std::string_view symbol = line.row.cell(line.table.find(Role::kSymbol));
+  std::string currency = is_currency(symbol) ? std::string(symbol) : currency_named_in(text);
+  for (const Role role : {Role::kValue, Role::kConvertedValue}) {
+    const std::optional<std::size_t> values = line.table.find(role);
+    const std::string named = values ? currency_named_in(line.table.columns[*values].header) : "";
+    if (currency.empty() || (!line.use.quantity && is_currency(named))) currency = named;
+  }
+  const bool is_named = !currency.empty() && (currency != "$" || is_same_currency("$", line.currency));
+  if (currency.empty() || currency == "$") currency = line.currency;
+  if (currency.empty()) return open_guess(Effect::kUnclear, "cash in which currency?");
+  const bool is_sure = is_named && kCashWords.in(text) && !kWarningWords.in(text) && line.use.place.table;
+  return {{Effect::kCash, currency, !is_sure}, is_sure ? "" : "is it cash, and in this currency?"};
+}
+
+std::optional<Guess> guess_holding(const UnruledRow& line, const std::string& text) {
+  const std::string& symbol = line.use.identity.value().symbol;
+  const bool is_priced = line.use.price && *line.use.price != 1 && *line.use.price != 100;
+  if (is_currency(symbol) && !line.use.is_borne_out) return guess_cash(line, text);
+  if (line.is_sum && !kCashWords.in(text) &&
+      (!line.is_listed || kTotalWords.in(line.row.cells.front()) || kTotalWords.in(symbol)))
+    return open_guess(Effect::kTotal, "it is the sum of the rows above");
+  if (shape_of(symbol) == kDate && !line.is_listed)
+    return open_guess(Effect::kSkip, "is it part of the row above?");
+  if (line.is_listed && line.use.is_borne_out) return {};
+  if (kCashWords.in(line.is_listed || line.is_in_known_table ? symbol : text) &&
+      (!is_priced || kCashWords.in(symbol)))
+    return guess_cash(line, text);
+  if (kTotalWords.in(symbol))
+    return line.is_listed ? open_guess(Effect::kCount, "a holding or a total?") : Guess{{Effect::kTotal}};
+  return {};
+}
+
+}  // namespace
+
+std::map<std::string, Guess> guess_values(const Column& column, const std::vector<std::string_view>& cells,
+                                          const std::vector<Amount>& quantities) {
+  std::map<std::string, bool> keys;  // And whether a row with it has a positive quantity.
+  const bool are_flags = column.values.empty() && std::ranges::all_of(cells, is_flag) &&
+                         !kGainWords.in(column.header) && !kQuantityWords.in(column.header) &&
+                         std::ranges::any_of(cells, [](auto cell) { return cell > "0" || cell == "-1"; });
+  bool equal_quantities = column.values.empty() && kQuantityWords.in(column.header);
+  for (std::size_t row = 0; row < cells.size(); ++row) {
+    keys[are_flags && !cells[row].empty() ? folded(cells[row]) : shape_of(cells[row])] |=
+        quantities[row].positive();
+    equal_quantities = equal_quantities && any_number_in(cells[row]) == quantities[row];
+  }
+  if (equal_quantities && !kWarningWords.in(column.header)) return {{std::string(kSameQuantity), {}}};
+  const auto any_key = [&](const Words& words, std::string_view letters) {
+    return std::ranges::any_of(keys, [&](const auto& key) {
+      return words.in(key.first) || (key.first.size() == 1 && letters.find(key.first) != std::string::npos);
+    });
+  };
+  const bool has_sides = kSideWords.in(column.header)
+                             ? any_key(kSellWords, "s") || any_key(kBuyWords, "")
+                             : column.header.empty() && any_key(kSellWords, "") && any_key(kBuyWords, "");
+  std::map<std::string, Guess> guesses;
+  for (const auto& [key, has_longs] : keys)
+    guesses[key] = guess_word(column, key, has_sides, has_longs, keys.size() == 1);
+  if (keys.size() == 1 && keys.contains(std::string(kDate)) && column.values.empty() &&
+      std::ranges::count(cells, cells.front()) == std::ssize(cells))
+    return {{std::string(kOneDate), guesses.begin()->second}};
+  // What is likely to come tomorrow, and is no more telling than what has come.
+  const bool is_gain = kGainWords.in(column.header) || column.header.find('%') != std::string::npos;
+  const bool has_figures = keys.contains(std::string(kNumber)) || keys.contains(std::string(kNegative));
+  if (kWarningWords.in(column.header) || (!has_figures && !(is_gain && keys.contains(std::string(kZero)))))
+    return guesses;
+  for (const std::string_view shape : {kNumber, kZero}) guesses.try_emplace(std::string(shape));
+  for (const std::string_view shape : {kNegative, kBlank, std::string_view("-")}) {
+    if (is_gain) guesses.try_emplace(std::string(shape));
+  }
+  return guesses;
+}
+
+std::optional<Guess> guess_line(const UnruledRow& line) {
+  const std::string text = csv::line_text(line.row.cells);
+  if (line.use.identity) return guess_holding(line, text);
+  if (line.is_listed && !kTotalWords.in(line.row.cell(line.table.find(Role::kSymbol))) &&
+      !kCashWords.in(text))
+    return open_guess(Effect::kUnclear, "it has a symbol and no quantity");
+  if (!line.use.line_key.ends_with(kNumber)) {
+    if (kTradeWords.are(text)) return open_guess(Effect::kSkipBelow, "are the rows below it held?");
+    if (text.size() > kLongestTitle || !kWarningWords.in(text)) return Guess{{Effect::kSkip}};
+    const bool heads_shorts = kSellWords.in(text) && words_of(text).size() < 3 && !has_number(line.row);
+    return open_guess(heads_shorts ? Effect::kMinusBelow : Effect::kSkip, "it may change what the rows mean");
+  }
+  if (kTotalWords.in(text) && (line.use.place.table || (!kGainWords.in(text) && !kCostWords.in(text)))) {
+    const bool needs_rates = line.has_several_currencies && line.table.find(Role::kValue);
+    return needs_rates ? Guess{{Effect::kSkip}} : Guess{{Effect::kTotal}};
+  }
+  if (line.is_sum) return open_guess(Effect::kTotal, "it is the sum of the rows above");
+  if (kCashWords.in(text) || is_currency(line.row.cell(line.table.find(Role::kSymbol))))
+    return guess_cash(line, text);
+  if (!line.use.place.table) return open_guess(Effect::kSkip, "is this amount held or owed?");
+  if (words_of(line.use.line_key) == words_of(kNumber) && !line.use.quantity) return Guess{{Effect::kTotal}};
+  return open_guess(line.use.quantity || line.use.value ? Effect::kUnclear : Effect::kSkip,
+                    "it has a figure, and is no holding");
+}
+
+std::string doubt_of(const Holding& holding, const Row& row, Market& market) {
+  const Quote& quote = market.need(holding.key);
+  if (kCoinWords.are(holding.key)) return "a coin, or a fund or a company with its ticker?";
+  if (!is_blank(holding.name)) {
+    const std::string_view name = market.name(holding.key);
+    const std::vector<std::string> words = words_of(holding.name);
+    if (!name.empty() &&
+        std::ranges::find_first_of(
+            words, words_of(name).empty() ? words : std::vector{words_of(name).front()}) == words.end())
+      return "the feed calls it " + in_quotes(name);
+    if (kWarningWords.in(holding.name) && !kWarningWords.in(name))
+      return "its name may be that of another security";
+  }
+  if (quote.multiplier || holding.multiplier) return {};
+  const auto digits =
+      std::ranges::count_if(holding.key, [](char byte) { return byte >= '0' && byte <= '9'; });
+  const bool is_long_code = digits > 4 && holding.key.size() > 8;
+  const std::size_t letter = holding.key.find_last_not_of("0123456789.");
+  if (is_long_code && letter > 6 && letter + 1 < holding.key.size() &&
+      (holding.key[letter] == 'C' || holding.key[letter] == 'P'))
+    return "an option? The feed gives no multiplier";
+  const auto is_cost_in_percent = [&](const std::string& cell) {
+    const double cost = any_number_in(cell).value_or(Amount()).approximate() / holding.quantity.approximate();
+    return cost > 0.6 && cost < 1.4 && cost != 1;
+  };
+  const bool is_like_bond = (digits > 1 || std::ranges::any_of(row.cells, is_cost_in_percent)) &&
+                            std::fmod(holding.quantity.approximate(), 1000) == 0 && quote.price > 60 &&
+                            quote.price < 140;
+  return is_like_bond ? "a bond, priced in percent? The feed gives no multiplier" : "";
+}
+
+}  // namespace kestrel::proposer

@@ -1,0 +1,38 @@
+// Guesses what a value or a line does to its row. A guess that would change the total is left open.
+#pragma once
+
+#include "terminal/proposer/tables.h"
+#include "terminal/valuation/reader.h"
+
+namespace kestrel::proposer {
+
+struct Guess {
+  valuation::Rule rule;
+  std::string why;
+};
+
+/// The keys under which a column is to list these cells, which it has not had. `quantities` are their rows'.
+std::map<std::string, Guess> guess_values(const valuation::Column& column,
+                                          const std::vector<std::string_view>& cells,
+                                          const std::vector<valuation::Amount>& quantities);
+
+/// A row that the layout has no rule for, as it was read without one.
+struct UnruledRow {
+  const valuation::Row& row;
+  const valuation::Table& table;  ///< Empty above the first.
+  const valuation::RowReading& use;
+  bool is_listed = false;  ///< The feed has its symbol.
+  bool is_sum = false;     ///< Its quantity is that of some rows just above it.
+  std::string currency;    ///< Of all the file's instruments, if they share one.
+  bool has_several_currencies = false;
+  bool is_in_known_table = false;  ///< Its layout says what its columns mean.
+};
+
+/// Nothing for a holding.
+std::optional<Guess> guess_line(const UnruledRow& line);
+
+/// Why a holding with nothing in its row to bear it out may not be the feed's security. Empty if there is no
+/// sign.
+std::string doubt_of(const valuation::Holding& holding, const valuation::Row& row, valuation::Market& market);
+
+}  // namespace kestrel::proposer

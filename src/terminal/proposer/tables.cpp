@@ -1,0 +1,438 @@
+#include "terminal/proposer/tables.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "terminal/proposer/near_matches.h"
+#include "terminal/proposer/words.h"
+#include "terminal/valuation/cells.h"
+
+namespace kestrel::proposer {
+namespace {
+
+using namespace valuation;
+
+constexpr std::size_t kMostProbes = 300;
+constexpr std::size_t kLongestProbe = 32;
+constexpr std::size_t kSampleRows = 200;
+constexpr double kFar = 1e9;
+
+bool is_whole(std::string_view cell) { return cell.find_first_not_of("0123456789") == std::string::npos; }
+
+std::size_t filled_cells(const Row& row) { return row.cells.size() - std::ranges::count(row.cells, ""); }
+
+bool names_columns(const Row& row) {
+  const auto has = [&](const Words& words) {
+    return std::ranges::any_of(row.cells,
+                               [&](const std::string& cell) { return cell.size() < 40 && words.in(cell); });
+  };
+  return has(kSymbolWords) && (has(kQuantityWords) || has(kLooseQuantityWords));
+}
+
+/// Whether the row has a word above each of the other's figures but one, and no symbol above its symbols.
+bool stands_over(const Row& row, const Row& below, const Lookup& lookup) {
+  std::size_t named = 0;
+  std::size_t unnamed = 0;
+  for (std::size_t column = 0; column < below.cells.size(); ++column) {
+    const std::string_view header = row.cell(column);
+    if (any_number_in(below.cells[column])) {
+      ++(shape_of(header) == kBlank || is_blank(header) ? unnamed : named);
+    } else if (lookup.quote(below.cells[column]) != nullptr && lookup.quote(header) != nullptr &&
+               !kSymbolWords.in(header)) {
+      return false;
+    }
+  }
+  return named > 0 && unnamed <= named / 2 + 1 &&
+         std::ranges::none_of(row.cells, [](const std::string& cell) { return shape_of(cell) == kDate; });
+}
+
+class RoleGuesser {
+ public:
+  RoleGuesser(Table& table, const std::set<std::size_t>& fixed, const Rows& body, const Lookup& lookup)
+      : table_(table), fixed_(fixed), lookup_(lookup) {
+    for (const Row* row : body) {
+      if (rows_.size() < kSampleRows && has_figure(*row)) rows_.push_back(row);
+    }
+  }
+
+  void guess() {
+    if (rows_.empty()) return;
+    if (!table_.find(Role::kSymbol)) guess_symbols();
+    if (!table_.find(Role::kSymbol)) return;
+    collect_figures();
+    if (!table_.find(Role::kQuantity)) guess_quantities();
+    if (!table_.find(Role::kQuantity)) return;
+    guess_prices();
+    guess_values();
+    guess_by_header(Role::kName, kNameWords);
+    guess_by_header(Role::kMultiplier, kMultiplierWords);
+    guess_currencies();
+    guess_the_rest();
+  }
+
+ private:
+  using Series = std::vector<double>;  ///< One for each row. Zero stands for none.
+
+  [[nodiscard]] const std::string& header(std::size_t column) const { return table_.columns[column].header; }
+
+  /// Those that have no role yet.
+  [[nodiscard]] std::vector<std::size_t> columns_where(const auto& is_wanted) const {
+    std::vector<std::size_t> columns;
+    for (std::size_t column = 0; column < table_.columns.size(); ++column) {
+      if (table_.columns[column].role == Role::kListed && !fixed_.contains(column) && is_wanted(column))
+        columns.push_back(column);
+    }
+    return columns;
+  }
+  [[nodiscard]] std::vector<std::size_t> figures_where(const auto& is_wanted) const {
+    return columns_where([&](std::size_t column) { return figures_.contains(column) && is_wanted(column); });
+  }
+
+  [[nodiscard]] std::set<std::string_view> cells_of(std::size_t column) const {
+    std::set<std::string_view> cells;
+    for (const Row* row : rows_) {
+      if (!is_blank(row->cell(column))) cells.insert(row->cell(column));
+    }
+    return cells;
+  }
+
+  void guess_symbols() {
+    const auto merit = [&](std::size_t column) {
+      const std::set<std::string_view> cells = cells_of(column);
+      const bool is_named = kSymbolWords.in(header(column)) && !kNotOwnWords.in(header(column));
+      const bool is_figures =
+          std::ranges::all_of(cells, [](auto cell) { return any_number_in(cell).has_value(); });
+      const auto listed = std::ranges::count_if(
+          cells, [&](auto cell) { return lookup_.quote(cell) != nullptr && !is_currency(cell); });
+      return std::tuple(listed * (is_named     ? 4
+                                  : is_figures ? 1
+                                               : 2),
+                        is_named && !cells.empty(), !is_figures, cells.size());
+    };
+    const std::vector<std::size_t> columns = columns_where([](std::size_t) { return true; });
+    if (columns.empty()) return;
+    const std::size_t best = std::ranges::max(columns, {}, merit);
+    // An owner who has taken the role from its only likely column wants the table skipped.
+    const bool is_likely = std::get<0>(merit(best)) > 0 || std::get<1>(merit(best));
+    if (is_likely || fixed_.empty() || table_.find(Role::kQuantity))
+      table_.columns[best].role = Role::kSymbol;
+  }
+
+  void collect_figures() {
+    const std::optional<std::size_t> symbols = table_.find(Role::kSymbol);
+    const auto is_unlisted = [&](const Row* row) { return lookup_.quote(row->cell(symbols)) == nullptr; };
+    if (!std::ranges::all_of(rows_, is_unlisted)) std::erase_if(rows_, is_unlisted);
+    std::ptrdiff_t lead_of_commas = 0;
+    for (const Row* row : rows_) {
+      const Quote* quote = quotes_.emplace_back(lookup_.quote(row->cell(symbols)));
+      prices_.push_back(quote == nullptr ? 0 : quote->price.value_or(0));
+      for (const std::string& cell : row->cells)
+        lead_of_commas += (figure_in(cell, ',') ? 1 : 0) - (figure_in(cell, '.') ? 1 : 0);
+    }
+    for (std::size_t column = 0; column < table_.columns.size(); ++column) {
+      Series series;
+      std::size_t found = 0;
+      for (const Row* row : rows_) {
+        std::optional<Figure> figure = figure_in(row->cell(column), lead_of_commas > 0 ? ',' : '.');
+        if (figure && figure->unit == "%") figure.reset();
+        series.push_back(figure ? figure->amount.approximate() : 0);
+        found += figure && (any_number_in(row->cell(column)) || kQuantityWords.in(header(column)) ||
+                            table_.columns.size() == 2)
+                     ? 1
+                     : 0;
+      }
+      if (found > 0 && header(column).find('%') == std::string::npos) figures_[column] = std::move(series);
+    }
+  }
+
+  /// The median of one over the other, or 0 if no row has both.
+  static double ratio(const Series& one, const Series& other) {
+    Series ratios;
+    for (std::size_t row = 0; row < one.size(); ++row) {
+      if (one[row] != 0 && other[row] != 0) ratios.push_back(std::abs(one[row] / other[row]));
+    }
+    std::ranges::sort(ratios);
+    return ratios.empty() ? 0 : ratios[ratios.size() / 2];
+  }
+  static double distance(double ratio) { return ratio == 0 ? kFar : std::max(ratio, 1 / ratio); }
+  [[nodiscard]] double distance(std::size_t column, const Series& wanted) const {
+    return distance(ratio(figures_.at(column), wanted));
+  }
+
+  [[nodiscard]] Series worths(std::size_t quantities) const {
+    Series series = figures_.contains(quantities) ? figures_.at(quantities) : Series(rows_.size());
+    for (std::size_t row = 0; row < series.size(); ++row)
+      series[row] *=
+          prices_[row] *
+          (quotes_[row] != nullptr && quotes_[row]->multiplier ? quotes_[row]->multiplier->approximate() : 1);
+    return series;
+  }
+
+  [[nodiscard]] bool is_money(std::size_t column) const {
+    const std::string& name = header(column);
+    return kPriceWords.in(name) || kValueWords.in(name) || kCostWords.in(name) || kGainWords.in(name);
+  }
+
+  /// Whether this column times the feed's prices gives another.
+  [[nodiscard]] bool is_borne_out(std::size_t quantities) const {
+    const Series wanted = worths(quantities);
+    return distance(quantities, prices_) > 1.01 &&
+           !figures_where([&](std::size_t column) {
+              return column != quantities && distance(column, wanted) < 1.2 &&
+                     (kValueWords.in(header(column)) || distance(column, prices_) > 1.2);
+            }).empty();
+  }
+
+  void guess_quantities() {
+    const auto merit = [&](std::size_t column) {
+      const std::string& name = header(column);
+      const bool is_named = kQuantityWords.in(name) && !kPriceWords.in(name) && !kGainWords.in(name);
+      const bool is_plain = is_named && !kWarningWords.in(name);
+      const bool are_whole =
+          std::ranges::all_of(figures_.at(column), [](double size) { return size == std::round(size); });
+      return std::tuple(is_plain, is_plain && kNetWords.in(name) && !kValueWords.in(name),
+                        kQuantityWords.are(name) && !is_money(column), is_borne_out(column), is_named,
+                        !is_money(column), kLooseQuantityWords.in(name),
+                        std::ranges::max(figures_.at(column)) < 1e7, are_whole);
+    };
+    const std::vector<std::size_t> columns = figures_where([](std::size_t) { return true; });
+    if (columns.empty()) return;
+    const std::size_t best = std::ranges::max(columns, {}, merit);
+    const bool is_named = kQuantityWords.in(header(best));
+    if (!is_named && is_money(best) && !is_borne_out(best)) return;
+    table_.columns[best].role = Role::kQuantity;
+    const bool is_alone =
+        columns.size() == 1 && (header(best).empty() || kLooseQuantityWords.are(header(best)));
+    table_.columns[best].open =
+        is_named ? kWarningWords.in(header(best)) && !is_borne_out(best) : !is_alone && !is_borne_out(best);
+  }
+
+  [[nodiscard]] bool is_current(std::size_t column) const {
+    const std::string& name = header(column);
+    return !kCostWords.in(name) && !kGainWords.in(name) && (is_money(column) || !kQuantityWords.in(name));
+  }
+
+  /// The nearest to `wanted` of those with such a header, or else one that is very near.
+  [[nodiscard]] std::optional<std::size_t> nearest(const Words& words, const Series& wanted) const {
+    std::vector<std::size_t> columns = figures_where([&](std::size_t column) {
+      return is_current(column) && words.in(header(column)) && !kWarningWords.in(header(column)) &&
+             (&words == &kValueWords || !kValueWords.in(header(column)));
+    });
+    if (columns.empty())
+      columns = figures_where([&](std::size_t column) {
+        const auto has_sign = [](double one, double other) { return one * other >= 0; };
+        return is_current(column) && distance(column, wanted) < 1.1 &&
+               std::ranges::equal(figures_.at(column), wanted, has_sign);
+      });
+    if (columns.empty()) return {};
+    return std::ranges::min(columns, {}, [&](std::size_t column) { return distance(column, wanted); });
+  }
+
+  void guess_prices() {
+    if (table_.find(Role::kPrice) || table_.find(Role::kPriceInHundredths)) return;
+    const std::optional<std::size_t> column = nearest(kPriceWords, prices_);
+    if (!column) return;
+    const double move = ratio(figures_.at(*column), prices_);
+    table_.columns[*column].role = distance(move / 100) < 1.5 ? Role::kPriceInHundredths : Role::kPrice;
+    // With nothing beside it, a price that is far from the feed's may well be what was paid.
+    if (distance(move) > 1.5 && distance(move / 100) > 1.5 && move != 0 && figures_.size() == 2) {
+      table_.columns[*column].role = Role::kListed;
+      table_.columns[*column].open = true;
+    } else {
+      for (std::size_t row = 0; row < rows_.size(); ++row) {
+        const double own = figures_.at(*column)[row] / (table_.find(Role::kPrice) ? 1 : 100);
+        prices_[row] = own == 0 ? prices_[row] : own;
+      }
+    }
+  }
+
+  void guess_values() {
+    if (table_.find(Role::kValue) || table_.find(Role::kConvertedValue)) return;
+    const Series wanted = worths(table_.find(Role::kQuantity).value());
+    const std::optional<std::size_t> column = nearest(kValueWords, wanted);
+    if (!column) return;
+    std::map<std::string, Series> by_currency;
+    for (std::size_t row = 0; row < rows_.size(); ++row) {
+      if (quotes_[row] != nullptr)
+        by_currency.try_emplace(quotes_[row]->currency, rows_.size()).first->second[row] = wanted[row];
+    }
+    const double slack = table_.find(Role::kPrice) ? 1.03 : 1.5;
+    Column& values = table_.columns[*column];
+    values.role = Role::kValue;
+    std::string own_currency;
+    for (const auto& [currency, part] : by_currency) {
+      const double off = distance(*column, part);
+      if (off < slack && own_currency.empty()) own_currency = currency;
+      if (off < slack || off == kFar) continue;
+      // A round factor is more like a multiplier than a rate.
+      if (off > 5 && std::abs(off / 5 - std::round(off / 5)) < 0.001 * off && by_currency.size() == 1 &&
+          currency_named_in(values.header).empty())
+        return;
+      values.role = Role::kConvertedValue;
+      values.open = values.open || off > 2;
+    }
+    if (values.role == Role::kConvertedValue)
+      values.currency =
+          is_currency(currency_named_in(values.header)) ? currency_named_in(values.header) : own_currency;
+  }
+
+  void guess_by_header(Role role, const Words& words) {
+    const std::vector<std::size_t> columns = columns_where(
+        [&](std::size_t column) { return words.in(header(column)) && !kNotOwnWords.in(header(column)); });
+    if (!columns.empty() && !table_.find(role)) table_.columns[columns.front()].role = role;
+  }
+
+  /// Of several, the one that agrees best with the feed.
+  void guess_currencies() {
+    const std::vector<std::size_t> columns = columns_where([&](std::size_t column) {
+      return kCurrencyWords.in(header(column)) && !kNotOwnWords.in(header(column)) &&
+             !figures_.contains(column);
+    });
+    if (columns.empty() || table_.find(Role::kCurrency)) return;
+    const auto agreement = [&](std::size_t column) {
+      std::size_t agreed = 0;
+      for (std::size_t row = 0; row < rows_.size(); ++row)
+        agreed +=
+            quotes_[row] != nullptr && is_same_currency(rows_[row]->cell(column), quotes_[row]->currency) ? 1
+                                                                                                          : 0;
+      return agreed;
+    };
+    table_.columns[std::ranges::max(columns, {}, agreement)].role = Role::kCurrency;
+  }
+
+  void guess_the_rest() {
+    const std::size_t quantities = table_.find(Role::kQuantity).value();
+    for (const std::size_t column : columns_where([](std::size_t) { return true; })) {
+      const std::set<std::string_view> cells = cells_of(column);
+      const auto is_code = [](std::string_view cell) {
+        return cell.size() > 5 &&
+               cell.find_first_not_of("0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ") == std::string::npos &&
+               cell.find_first_of("0123456789") != std::string::npos;
+      };
+      // Each new holding would bring a new identifier.
+      if (cells.size() == rows_.size() && cells.size() > 1 && std::ranges::all_of(cells, is_code) &&
+          !std::ranges::all_of(cells, is_whole))
+        table_.columns[column].role = Role::kFree;
+      if (!figures_.contains(column) || !figures_.contains(quantities)) continue;
+      const Series& series = figures_.at(column);
+      const bool is_count = kQuantityWords.in(header(column)) && !kPriceWords.in(header(column)) &&
+                            !kValueWords.in(header(column));
+      if (!is_count || series == figures_.at(quantities) || series == Series(series.size())) continue;
+      table_.columns[column].open = true;
+      if (kNetWords.in(header(quantities)) || kQuantityWords.are(header(quantities))) continue;
+      table_.columns[quantities].open = !fixed_.contains(quantities);
+      if (kSellWords.in(header(column)) && kBuyWords.in(header(quantities)))
+        table_.columns[column].role = Role::kSubtract;
+    }
+  }
+
+  Table& table_;
+  const std::set<std::size_t>& fixed_;
+  const Lookup& lookup_;
+  Rows rows_;
+  std::vector<const Quote*> quotes_;
+  Series prices_;  ///< The feed's, and then the file's own where it has them.
+  std::map<std::size_t, Series> figures_;
+};
+
+}  // namespace
+
+std::string currency_named_in(std::string_view text) {
+  for (const std::string& word : words_of(text)) {
+    const std::string code = currency_code(word);
+    if (is_currency(code) && text.find(code) != std::string::npos) return code;
+  }
+  for (const std::string_view sign : {"€", "£", "¥", "₹", "$"}) {
+    if (text.find(sign) != std::string::npos) return currency_of_mark(sign);
+  }
+  return {};
+}
+
+bool has_figure(const Row& row) {
+  const auto is_count = [](const std::string& cell) {
+    const std::string_view number = std::string_view(cell).substr(0, cell.rfind(' '));
+    return any_number_in(number) && kQuantityWords.in(cell.substr(number.size()));
+  };
+  return has_number(row) || std::ranges::any_of(row.cells, is_count);
+}
+
+Lookup::Lookup(const Sheet& sheet, const Aliases& aliases, Market& market)
+    : aliases_(aliases), market_(market) {
+  std::set<std::string> probes;
+  for (const Row& row : std::span(sheet.rows).first(std::min(sheet.rows.size(), kSampleRows))) {
+    if (probes.size() > kMostProbes || !has_figure(row)) continue;
+    for (const std::string& cell : row.cells) {
+      const bool may_be_key =
+          is_whole(cell) ? cell.size() > 2 : !shape_of(cell).starts_with('<') || cell == "NA";
+      if (!may_be_key || (cell.size() > kLongestProbe && !aliases.contains(cell))) continue;
+      for (std::string& key : keys_for(cell)) probes.insert(std::move(key));
+    }
+  }
+  for (const std::string& key : probes) market.need(key);
+}
+
+std::vector<std::string> Lookup::keys_for(std::string_view cell) const {
+  if (const auto alias = aliases_.find(cell); alias != aliases_.end()) return {alias->second};
+  std::vector<std::string> keys = {std::string(cell)};
+  // A word with one capital is a name, such as Cash or Tech.
+  const bool is_name =
+      cell.size() > 1 && cell[0] >= 'A' && cell[0] <= 'Z' && cell[1] >= 'a' && cell[1] <= 'z';
+  const bool is_plain = cell.find_first_not_of("0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ") == std::string::npos;
+  if (is_name || is_plain) return keys;
+  const std::vector<std::string> others = other_spellings(cell);
+  keys.insert(keys.end(), others.begin(),
+              others.begin() +
+                  std::min<std::ptrdiff_t>(std::ssize(others), cell.find(' ') == std::string::npos ? 1 : 2));
+  return keys;
+}
+
+const Quote* Lookup::quote(std::string_view cell) const {
+  for (const std::string& key : keys_for(cell)) {
+    if (market_.lists(key)) return &market_.need(key);
+  }
+  return nullptr;
+}
+
+bool Lookup::is_holding(const Row& row) const {
+  return has_figure(row) &&
+         std::ranges::any_of(row.cells, [&](const std::string& cell) { return quote(cell) != nullptr; });
+}
+
+std::vector<std::size_t> guess_headers(const Sheet& sheet, const Lookup& lookup) {
+  std::vector<std::size_t> headers;
+  std::optional<std::size_t> by_shape;
+  std::optional<std::size_t> waiting;  // The last row of words, while no row with figures has followed it.
+  bool has_holdings = false;
+  for (std::size_t index = 0; index < sheet.rows.size(); ++index) {
+    const Row& row = sheet.rows[index];
+    if (!has_figure(row)) {
+      if (filled_cells(row) < 2) continue;
+      if (names_columns(row)) {
+        headers.push_back(index);
+        waiting.reset();
+      } else if (headers.empty() || has_holdings || headers.back() + 1 < index) {
+        if (!waiting || filled_cells(row) >= filled_cells(sheet.rows[*waiting])) waiting = index;
+      }
+      continue;
+    }
+    const bool is_holding = (waiting || !has_holdings) && lookup.is_holding(row);
+    if (waiting && stands_over(sheet.rows[*waiting], row, lookup)) {
+      const bool is_first = headers.empty() && !has_holdings;
+      if (is_holding &&
+          (is_first || filled_cells(sheet.rows[*waiting]) >= std::max<std::size_t>(filled_cells(row), 3)))
+        headers.push_back(*waiting);
+      if (!has_holdings && !by_shape) by_shape = waiting;
+    }
+    has_holdings = has_holdings || is_holding;
+    waiting.reset();
+  }
+  if (headers.empty() && by_shape) headers.push_back(*by_shape);
+  return headers;
+}
+
+void guess_roles(Table& table, const std::set<std::size_t>& fixed, const Rows& body, const Lookup& lookup) {
+  RoleGuesser(table, fixed, body, lookup).guess();
+}
+
+}  // namespace kestrel::proposer

@@ -1,0 +1,144 @@
+#include "terminal/valuation/cells.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/csv/column_name.h"
+#include "base/csv/header.h"
+#include "base/csv/line_pattern.h"
+#include "base/csv/plain_number.h"
+
+namespace kestrel::valuation {
+namespace {
+
+constexpr std::string_view kDigits = "0123456789";
+constexpr std::size_t kLongestUnit = 12;
+
+bool is_capital(char letter) { return letter >= 'A' && letter <= 'Z'; }
+bool is_small(char letter) { return letter >= 'a' && letter <= 'z'; }
+bool is_dash(std::string_view cell) { return cell == "-" || cell == "–" || cell == "—" || cell == "−"; }
+
+bool take_out(std::string& text, std::string_view part) {
+  const std::size_t at = text.find(part);
+  if (at != std::string::npos) text.erase(at, part.size());
+  return at != std::string::npos;
+}
+
+}  // namespace
+
+std::string currency_code(std::string_view text) {
+  if (text == "GBp") return "GBX";
+  std::string code(text);
+  if (text.size() == 3 && is_capital(text[0]) && is_capital(text[1]) && is_small(text[2])) return code;
+  for (char& letter : code) letter = is_small(letter) ? static_cast<char>(letter - 'a' + 'A') : letter;
+  return code;
+}
+
+bool is_currency(std::string_view code) {
+  constexpr auto kCodes = std::to_array<std::string_view>(
+      {"AED", "AUD", "BRL", "CAD", "CHF", "CLP", "CNH", "CNY", "CZK", "DKK", "EUR", "GBP",
+       "GBX", "HKD", "HUF", "IDR", "ILS", "INR", "JPY", "KRW", "MXN", "MYR", "NOK", "NZD",
+       "PHP", "PLN", "RUB", "SAR", "SEK", "SGD", "THB", "TRY", "TWD", "USD", "ZAR"});
+  return std::ranges::binary_search(kCodes, code);
+}
+
+std::string currency_of_mark(std::string_view mark) {
+  static const std::map<std::string_view, std::string_view> kSigns = {
+      {"$", "$"},     {"US$", "USD"}, {"C$", "CAD"},  {"CA$", "CAD"}, {"A$", "AUD"},
+      {"HK$", "HKD"}, {"R$", "BRL"},  {"€", "EUR"},   {"£", "GBP"},   {"¥", "JPY"},
+      {"₹", "INR"},   {"₩", "KRW"},   {"GBp", "GBX"}, {"p", "GBX"}};
+  if (const auto sign = kSigns.find(mark); sign != kSigns.end()) return std::string(sign->second);
+  return std::string(is_currency(mark) ? mark : "");
+}
+
+bool is_same_currency(std::string_view stated, std::string_view code) {
+  if (stated == "$") return code.ends_with('D') || code == "MXN";
+  return currency_code(stated) == currency_code(code);
+}
+
+std::optional<Figure> figure_in(std::string_view cell, char decimal_mark) {
+  std::size_t first = cell.find_first_of(kDigits);
+  if (first == std::string::npos) return {};
+  if (first > 0 && cell[first - 1] == decimal_mark) --first;
+  const std::size_t end = cell.find_last_of(kDigits) + 1;
+  std::string before(cell.substr(0, first));
+  std::string after(cell.substr(end));
+  if (before.size() > kLongestUnit || after.size() > kLongestUnit) return {};
+  const std::optional<std::string> plain = csv::plain_number(cell.substr(first, end - first), decimal_mark);
+  const std::optional<Amount> size = plain ? Amount::parse(*plain) : std::nullopt;
+  if (!size) return {};
+  const bool is_negative =
+      take_out(before, "-") || take_out(before, "−") || take_out(before, "–") ||
+      (after.find(')') != std::string::npos && take_out(before, "(") && take_out(after, ")")) ||
+      (csv::trimmed(after) == "-" && take_out(after, "-"));
+  if (!is_negative) take_out(before, "+");
+  const std::string_view prefix = csv::trimmed(before);
+  if (!prefix.empty() && (prefix == "p" || currency_of_mark(prefix).empty())) return {};
+  const std::string_view suffix = after.size() == 1 && after[0] == decimal_mark ? "" : csv::trimmed(after);
+  return Figure{is_negative ? -*size : *size, std::string(suffix.empty() ? prefix : suffix)};
+}
+
+std::optional<Amount> any_number_in(std::string_view cell) {
+  std::optional<Figure> figure = figure_in(cell, '.');
+  if (!figure) figure = figure_in(cell, ',');
+  if (!figure || (!figure->unit.empty() && figure->unit != "%" && currency_of_mark(figure->unit).empty()))
+    return {};
+  return std::move(figure->amount);
+}
+
+bool has_number(const Row& row) {
+  return std::ranges::any_of(row.cells,
+                             [](const std::string& cell) { return any_number_in(cell).has_value(); });
+}
+
+bool is_blank(std::string_view cell) {
+  return cell.find_first_not_of('-') == std::string::npos || is_dash(cell);
+}
+
+std::string folded(std::string_view cell) {
+  if (is_dash(cell)) return "-";
+  // A dash at the start may be a minus.
+  return (cell.starts_with('-') ? "-" : "") + std::string(csv::trimmed(csv::folded_name(cell)));
+}
+
+std::vector<std::string> words_of(std::string_view text) {
+  std::vector<std::string> words(1);
+  for (const char byte : folded(text)) {
+    if (is_small(byte) || (byte >= '0' && byte <= '9') || (byte & 0x80) != 0) {
+      words.back() += byte;
+    } else if (!words.back().empty()) {
+      words.emplace_back();
+    }
+  }
+  if (words.back().empty()) words.pop_back();
+  return words;
+}
+
+std::string shape_of(std::string_view cell) {
+  // A lone dash may be a sign.
+  if (cell.empty() || (!is_dash(cell) && csv::is_placeholder(cell))) return std::string(kBlank);
+  if (const std::optional<Amount> number = any_number_in(cell))
+    return std::string(number->sign() == 0 ? kZero : number->positive() ? kNumber : kNegative);
+  static const csv::LinePattern kDatePattern(kDate);
+  const bool may_be_date = cell.size() > 4 && cell.find_first_of(kDigits) != std::string::npos;
+  return may_be_date && kDatePattern.matches(cell) ? std::string(kDate) : folded(cell);
+}
+
+std::string wording_of(const Row& row, std::optional<std::size_t> symbol) {
+  std::vector<std::string> parts;
+  std::string_view figures;
+  for (std::size_t column = 0; column < row.cells.size(); ++column) {
+    const std::string& cell = row.cells[column];
+    if (column == symbol) {
+      parts.push_back(folded(cell));
+    } else if (const std::optional<Amount> number = any_number_in(cell)) {
+      if (figures != kNumber) figures = number->sign() == 0 ? kZero : kNumber;
+    } else if (!csv::is_placeholder(cell)) {
+      parts.push_back(folded(csv::pattern_for({&cell, 1})));
+    }
+  }
+  parts.emplace_back(figures);
+  return csv::line_text(parts);
+}
+
+}  // namespace kestrel::valuation

@@ -1,0 +1,278 @@
+#include "terminal/valuation/checks.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/csv/header.h"
+#include "base/record/text.h"
+#include "terminal/valuation/cells.h"
+
+namespace kestrel::valuation {
+namespace {
+
+/// A file's price over the feed's. Beyond these a split or another security is likelier than a move.
+constexpr double kMostFall = 1.8;
+constexpr double kMostRise = 2.8;
+constexpr double kNearRatio = 1.25;
+/// A value over quantity times price, which may differ by accrued interest or the time of day.
+constexpr double kMostMisfit = 1.1;
+constexpr std::size_t kMostFailedTotals = 100;
+
+bool is_within(double ratio, double most) { return ratio < most && ratio > 1 / most; }
+bool may_be_move(double ratio) { return ratio < kMostFall && ratio > 1 / kMostRise; }
+
+class Checker {
+ public:
+  Checker(const Sheet& sheet, const Layout& layout, Market& market, Reading& reading)
+      : sheet_(sheet), layout_(layout), market_(market), reading_(reading) {}
+
+  void run() {
+    survey();
+    for_each_line([&](const Line& line) {
+      if (line.holding.doubt.empty()) line.holding.doubt = doubt_of(line);
+      if (line.quote.listed) check_name(line);
+    });
+    check_pasted_twice();
+    check_totals();
+  }
+
+ private:
+  struct Line {
+    std::size_t index;
+    const Row& row;
+    const Table& table;
+    RowReading& use;
+    Holding& holding;
+    const Quote& quote;
+
+    [[nodiscard]] std::string_view cell(Role role) const { return row.cell(table.find(role)); }
+    [[nodiscard]] double multiplier() const {
+      const std::optional<Amount>& one = quote.multiplier ? quote.multiplier : holding.multiplier;
+      return one ? one->approximate() : 1;
+    }
+    /// Its value over what its quantity and its own price, or else the feed's, come to.
+    [[nodiscard]] std::optional<double> misfit() const {
+      const std::optional<double> price = use.price && *use.price != 0 ? use.price : quote.price;
+      const double expected = holding.quantity.approximate() * price.value_or(0) * multiplier();
+      if (!use.value || expected == 0) return {};
+      return expected < 0 ? std::abs(*use.value / expected) : *use.value / expected;
+    }
+    [[nodiscard]] bool is_converted() const {
+      const std::optional<std::size_t> column = table.find(Role::kConvertedValue);
+      return column && cell(Role::kValue).empty() && table.columns[*column].currency != quote.currency;
+    }
+  };
+
+  void for_each_line(const auto& visit) {
+    for (std::size_t index = 0; index < reading_.rows.size(); ++index) {
+      RowReading& use = reading_.rows[index];
+      if (!use.holding) continue;
+      Holding& holding = reading_.holdings[*use.holding];
+      if (holding.kind == Holding::Kind::kCash) check_cash(use, holding);
+      if (holding.kind != Holding::Kind::kInstrument) continue;
+      visit(Line{index, sheet_.rows[index], layout_.tables[use.place.table.value()], use, holding,
+                 market_.need(holding.key)});
+    }
+  }
+
+  void survey() {
+    for_each_line([&](const Line& line) {
+      line.use.worth = line.holding.quantity.approximate() * line.quote.price.value_or(0) * line.multiplier();
+      if (const auto misfit = line.misfit(); misfit && line.is_converted())
+        rates_[line.quote.currency].push_back(*misfit);
+      if (line.quote.listed && line.quote.currency.empty() && !is_blank(line.cell(Role::kCurrency)))
+        unchecked_currencies_.insert(currency_code(line.cell(Role::kCurrency)));
+      std::size_t& narrowest = narrowest_.emplace(&line.table, line.row.width).first->second;
+      narrowest = std::min(narrowest, line.row.width);
+    });
+    for (auto& [currency, rates] : rates_) std::ranges::sort(rates);
+  }
+
+  void check_cash(RowReading& use, Holding& holding) const {
+    use.worth = holding.quantity.approximate();
+    const bool has_own_value = use.place.table && layout_.tables[*use.place.table].find(Role::kValue);
+    if (has_own_value && use.quantity && use.value && use.worth != *use.value &&
+        !is_within(std::abs(*use.value / use.worth), 2))
+      holding.doubt = "its quantity and its value are different amounts of cash";
+  }
+
+  std::string doubt_of(const Line& line) {
+    if (!line.quote.listed) return {};
+    if (line.holding.multiplier &&
+        (!line.holding.multiplier->positive() ||
+         (line.quote.multiplier && line.quote.multiplier != line.holding.multiplier))) {
+      return fmt::format("the file's multiplier is {}, but the feed's is {}", line.holding.multiplier->text(),
+                         line.quote.multiplier ? line.quote.multiplier->text() : "1");
+    }
+    if (const std::string stated = other_currency(line); !stated.empty()) {
+      if (line.use.is_aliased || line.use.is_exempt) return {};
+      return fmt::format("in {}, not {}: give an alias", line.quote.currency, stated);
+    }
+    if (unchecked_currencies_.size() > 1 && line.quote.currency.empty())
+      return "the file has several currencies, and the feed does not say which its prices are in";
+    const std::string doubt = doubt_of_figures(line);
+    return line.use.is_exempt ? "" : doubt.empty() ? doubt_of_width(line) : doubt;
+  }
+
+  /// The one that the row states for its price, if that is not the feed's.
+  [[nodiscard]] std::string other_currency(const Line& line) const {
+    const std::optional<Figure> price = figure_in(line.cell(Role::kPrice), reading_.decimal_mark);
+    std::string stated = currency_code(line.cell(Role::kCurrency));
+    if (is_blank(stated) || csv::is_placeholder(stated)) stated = price ? currency_of_mark(price->unit) : "";
+    if (const std::string code = currency_of_mark(stated); !code.empty()) stated = code;
+    if (stated == "GBX" && line.table.find(Role::kPriceInHundredths)) stated = "GBP";
+    return line.quote.currency.empty() || is_same_currency(stated, line.quote.currency) ? "" : stated;
+  }
+
+  std::string doubt_of_figures(const Line& line) {
+    if (!line.quote.price) return {};
+    for (const Role role : {Role::kPrice, Role::kValue, Role::kMultiplier}) {
+      const std::string_view cell = line.cell(role);
+      if (!cell.empty() && !csv::is_placeholder(cell) && !figure_in(cell, reading_.decimal_mark))
+        return fmt::format("its {} {} is no number", name_of(role), in_quotes(cell));
+    }
+    const bool has_price = line.use.price && *line.use.price != 0;
+    const double move = has_price && *line.quote.price != 0 ? *line.use.price / *line.quote.price : 1;
+    if (!may_be_move(move))
+      return fmt::format("the file's price is {:g}, and the feed's {:g}: a split, or another security?",
+                         *line.use.price, *line.quote.price);
+    std::optional<double> misfit = line.misfit();
+    if (misfit && line.is_converted()) {
+      const std::vector<double>& rates = rates_[line.quote.currency];
+      *misfit /= std::abs(rates[rates.size() / 2]);
+    }
+    // A value is rounded, which tells on a very small one.
+    const bool is_tiny = misfit && std::abs(*line.use.value) < 1 && std::abs(line.use.worth) < 1;
+    if (misfit && !is_tiny && !(has_price ? is_within(*misfit, kMostMisfit) : may_be_move(*misfit)))
+      return fmt::format("its value is {:.3g} times what its quantity and {} price give", *misfit,
+                         has_price ? "its" : "the feed's");
+    if (line.use.value.value_or(0) != 0 && line.use.quantity == Amount() &&
+        line.table.find(Role::kSubtract) == std::nullopt)
+      return "it has a value and no quantity";
+    line.use.is_borne_out =
+        has_price ? is_within(move, kNearRatio)
+                  : misfit && (!line.is_converted() || rates_[line.quote.currency].size() > 2) &&
+                        is_within(*misfit, kNearRatio);
+    return {};
+  }
+
+  [[nodiscard]] std::string doubt_of_width(const Line& line) const {
+    if (line.row.width > std::max(narrowest_.at(&line.table), line.table.columns.size()))
+      return "it has more cells than the other rows: does a number have an unquoted separator?";
+    const bool is_cut = line.index + 1 == sheet_.rows.size() && line.row.width < line.table.columns.size() &&
+                        !line.use.price && !line.use.value &&
+                        !line.table.columns[line.row.width].values.contains(kBlank) &&
+                        !line.table.columns[line.row.width].header.empty();
+    return is_cut ? "the file ends in the middle of this row" : "";
+  }
+
+  /// A name that the layout has not had passes if the line's figures or the feed's own name bear it out.
+  void check_name(const Line& line) {
+    if (is_blank(line.holding.name) || line.use.is_aliased || line.use.is_borne_out ||
+        !line.holding.doubt.empty())
+      return;
+    const auto known = layout_.known.find(line.holding.symbol);
+    if (known != layout_.known.end() && known->second.contains(folded(line.holding.name))) return;
+    const std::vector<std::string> words = words_of(line.holding.name);
+    const std::string_view feeds_name = market_.name(line.holding.key);
+    const std::vector<std::string> feeds_words = words_of(feeds_name);
+    const auto is_feeds = [&](const std::string& word) { return std::ranges::count(feeds_words, word) > 0; };
+    const bool has_figures = line.use.price || line.use.value;
+    if (has_figures && feeds_name.empty() && !market_.awaits_names()) return;
+    if (!words.empty() && (has_figures ? is_feeds(words.front()) : std::ranges::all_of(words, is_feeds)))
+      return;
+    reading_.news.push_back({News::Kind::kName, line.index,
+                             fmt::format("Line {}: the name {} is new for {}.", line.row.line,
+                                         in_quotes(line.holding.name), in_quotes(line.holding.symbol))});
+  }
+
+  void check_pasted_twice() {
+    std::vector<Line> lines;
+    if (layout_.repeats) for_each_line([&](const Line& line) { lines.push_back(line); });
+    const std::size_t half = lines.size() / 2;
+    if (half < 2 || lines.size() % 2 != 0 || lines[0].row.cells == lines[1].row.cells) return;
+    for (std::size_t at = 0; at < half; ++at) {
+      if (lines[at].row.cells != lines[half + at].row.cells) return;
+    }
+    for (std::size_t at = half; at < lines.size(); ++at) {
+      if (!lines[at].use.is_exempt) lines[at].holding.doubt = "the whole list is repeated";
+    }
+  }
+
+  /// Whether the figures of some run of rows that ends before `end`, or of all the rows, come to `total`.
+  [[nodiscard]] bool adds_up(double total, std::size_t end, const auto& figure_of, bool is_rough) const {
+    for (const std::size_t last : {end, reading_.rows.size()}) {
+      std::array<double, 3> sums{};  // The net, the gross, and the net without cash.
+      double rows = 0;
+      const auto fits = [&](double sum) {
+        const double slack =
+            (sum == std::round(sum) && std::abs(sum) > 1000 ? 0.5 : 0.005) * rows + 1e-6 * std::abs(sum);
+        return std::abs(std::abs(sum) - std::abs(total)) <= slack || (is_rough && may_be_move(total / sum));
+      };
+      for (std::size_t index = last; index-- > 0;) {
+        const RowReading& use = reading_.rows[index];
+        if (use.effect == Effect::kTotal || (!use.holding && !use.identity)) continue;
+        const double figure = use.effect == Effect::kMinus ? -std::abs(figure_of(use)) : figure_of(use);
+        sums = {sums[0] + figure, sums[1] + std::abs(figure),
+                sums[2] + (use.effect == Effect::kCash ? 0 : figure)};
+        ++rows;
+        if (last == end && std::ranges::any_of(sums, fits)) return true;
+      }
+      if (std::ranges::any_of(sums, fits)) return true;
+    }
+    return false;
+  }
+
+  [[nodiscard]] bool total_holds(std::size_t index) const {
+    const RowReading& total = reading_.rows[index];
+    const auto value_of = [](const RowReading& use) { return use.value.value_or(use.worth); };
+    const auto quantity_of = [](const RowReading& use) {
+      return use.quantity.value_or(Amount()).approximate();
+    };
+    // A row that is skipped as a lot or a closed position may or may not be in the file's total.
+    const auto held_value_of = [&](const RowReading& use) { return use.holding ? value_of(use) : 0; };
+    const double figure = total.value.value_or(quantity_of(total));
+    const bool is_rough =
+        std::ranges::none_of(reading_.rows, [](const RowReading& use) { return use.identity && use.value; });
+    if (figure == 0 || adds_up(figure, index, held_value_of, is_rough) ||
+        adds_up(figure, index, value_of, false))
+      return true;
+    return (!total.value || sheet_.rows[index].cells.size() <= 2) &&
+           (adds_up(figure, index, quantity_of, false) ||
+            adds_up(
+                figure, index, [](const RowReading&) { return 1.0; }, false));
+  }
+
+  void check_totals() {
+    std::size_t failed = 0;
+    for (std::size_t index = 0; index < reading_.rows.size() && failed < kMostFailedTotals; ++index) {
+      if (reading_.rows[index].effect != Effect::kTotal || total_holds(index)) continue;
+      ++failed;
+      reading_.rows[index].holding = reading_.holdings.size();
+      reading_.holdings.push_back(
+          {.line = sheet_.rows[index].line,
+           .symbol = *std::ranges::find_if_not(sheet_.rows[index].cells, &std::string::empty),
+           .kind = Holding::Kind::kUnclear,
+           .doubt = "the rows do not add up to this total"});
+    }
+  }
+
+  const Sheet& sheet_;
+  const Layout& layout_;
+  Market& market_;
+  Reading& reading_;
+  std::map<std::string, std::vector<double>>
+      rates_;  ///< That converted values imply, by the price's currency.
+  std::set<std::string> unchecked_currencies_;
+  std::map<const Table*, std::size_t> narrowest_;
+};
+
+}  // namespace
+
+void check_reading(const Sheet& sheet, const Layout& layout, Market& market, Reading& reading) {
+  Checker(sheet, layout, market, reading).run();
+}
+
+}  // namespace kestrel::valuation

@@ -1,0 +1,73 @@
+#include "terminal/valuation/layout.h"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/csv/column_name.h"
+#include "base/record/basics.h"
+#include "base/record/text.h"
+#include "terminal/valuation/cells.h"
+
+namespace kestrel::valuation {
+namespace {
+
+constexpr auto kEffectNames = std::to_array<std::string_view>(
+    {"count", "minus", "skip", "cash", "total", "times", "owed", "minus below", "skip below"});
+
+}  // namespace
+
+std::string Rule::text() const {
+  if (effect == Effect::kUnclear) return {};
+  return std::string(kEffectNames.at(static_cast<std::size_t>(effect))) + (argument.empty() ? "" : " ") +
+         argument;
+}
+
+Rule parse_rule(std::string_view text) {
+  const std::string_view argument = text.substr(std::min(text.find(' '), text.size() - 1) + 1);
+  const auto is_letter = [](char byte) { return (byte | ' ') >= 'a' && (byte | ' ') <= 'z'; };
+  const bool is_owed = text.starts_with("owed ");
+  if ((is_owed || text.starts_with("cash ")) && argument.size() == 3 &&
+      std::ranges::all_of(argument, is_letter))
+    return {is_owed ? Effect::kOwed : Effect::kCash, currency_code(argument)};
+  if (text.starts_with("times ") && Amount::parse(argument)) return {Effect::kTimes, std::string(argument)};
+  const auto* name = std::ranges::find(kEffectNames, text);
+  if (name != kEffectNames.end() && text != "times")
+    return {static_cast<Effect>(name - kEffectNames.begin())};
+  throw InputError(
+      in_quotes(text) +
+      " is not one of: count, minus, skip, cash USD, owed USD, total, times 100, minus below, skip below");
+}
+
+Role parse_role(std::string_view text) {
+  const auto* name = std::ranges::find(kRoleNames, text);
+  if (name != kRoleNames.end()) return static_cast<Role>(name - kRoleNames.begin());
+  throw InputError(fmt::format("{} is not one of: {}", in_quotes(text), fmt::join(kRoleNames, ", ")));
+}
+
+std::optional<std::size_t> Table::find(Role role) const {
+  const auto found = std::ranges::find(columns, role, &Column::role);
+  if (found == columns.end()) return {};
+  return found - columns.begin();
+}
+
+bool Table::has_header() const {
+  return std::ranges::any_of(columns, [](const Column& column) { return !column.header.empty(); });
+}
+
+bool Table::is_headed_by(const Row& row) const {
+  if (row.cells.size() > columns.size()) return false;
+  for (std::size_t column = 0; column < columns.size(); ++column) {
+    const std::string& header = columns[column].header;
+    if (header.empty() != row.cell(column).empty() || !csv::same_header(header, row.cell(column)))
+      return false;
+  }
+  return true;
+}
+
+std::string fingerprint(std::string_view text) {
+  return fmt::format("{:08x}", XXH32(text.data(), text.size(), 0));
+}
+
+}  // namespace kestrel::valuation

@@ -1,0 +1,115 @@
+// What the columns and lines of a kind of holdings file mean. docs/holdings.md describes the TOML.
+#pragma once
+
+#include <array>
+#include <set>
+
+#include "terminal/valuation/amount.h"
+#include "terminal/valuation/sheet.h"
+
+namespace kestrel::valuation {
+
+enum class Role : std::uint8_t {
+  kSymbol,
+  kQuantity,
+  kSubtract,
+  kName,
+  kPrice,
+  kPriceInHundredths,
+  kValue,
+  kConvertedValue,
+  kCurrency,
+  kMultiplier,
+  kListed,  ///< Only the values that the layout lists may stand in it.
+  kFree,
+};
+inline constexpr auto kRoleNames =
+    std::to_array<std::string_view>({"symbol", "quantity", "subtract", "name", "price", "price in hundredths",
+                                     "value", "converted value", "currency", "multiplier", "listed", "free"});
+
+enum class Effect : std::uint8_t {
+  kCount,
+  kMinus,  ///< A positive quantity becomes negative.
+  kSkip,
+  kCash,
+  kTotal,  ///< It is checked against the rows.
+  kTimes,
+  kOwed,        ///< Cash whose positive amount becomes negative.
+  kMinusBelow,  ///< Of a title, on the rows up to the next one.
+  kSkipBelow,
+  kUnclear,  ///< Only in a proposal.
+};
+
+/// What a value or a line does to its row.
+struct Rule {
+  Effect effect = Effect::kCount;
+  std::string argument;  ///< The currency of cash, if the row does not give it, or the factor.
+  bool open = false;     ///< It is only a guess, and its owner must choose.
+
+  [[nodiscard]] std::string text() const;
+  bool operator==(const Rule&) const = default;
+};
+using Rules = std::map<std::string, Rule, std::less<>>;
+
+/// These throw InputError.
+Rule parse_rule(std::string_view text);
+Role parse_role(std::string_view text);
+inline std::string_view name_of(Role role) { return kRoleNames.at(static_cast<std::size_t>(role)); }
+
+struct Column {
+  std::string header;
+  Role role = Role::kListed;
+  Rules values;          ///< By folded cell or by shape. In a column of quantities, by unit.
+  std::string currency;  ///< Of converted values, if it is known.
+  bool open = false;
+
+  [[nodiscard]] bool counts() const { return role == Role::kQuantity || role == Role::kSubtract; }
+  bool operator==(const Column&) const = default;
+};
+
+/// One with no column of symbols holds something else, and is skipped.
+struct Table {
+  std::vector<Column> columns;
+
+  [[nodiscard]] std::optional<std::size_t> find(Role role) const;
+  [[nodiscard]] bool has_header() const;
+  [[nodiscard]] bool is_headed_by(const Row& row) const;
+  bool operator==(const Table&) const = default;
+};
+
+/// One row with a symbol and a quantity. A choice on it must not pass to another row or another day's
+/// quantity.
+struct RowIdentity {
+  std::string symbol;
+  std::string wording;
+  std::string quantity;
+  std::int64_t earlier = 0;  ///< Rows of the file that are the same in these.
+
+  auto operator<=>(const RowIdentity&) const = default;
+};
+
+struct Layout {
+  std::vector<Table> tables;
+  Rules lines;  ///< By wording. Those with <any> are patterns.
+  std::map<RowIdentity, Rule> rows;
+  std::optional<Rule> repeats;  ///< Whether the rows of one symbol are added up.
+  Aliases aliases;
+  char decimal_mark = 0;  ///< For numbers that either would explain, in a file with this separator.
+  char separator = ',';
+
+  // What the files that were confirmed had.
+  std::set<std::string> required;  ///< Lines, so that a file cut short is noticed.
+  std::map<std::string, std::set<std::string>, std::less<>> known;  ///< Symbols, and their folded names.
+  std::set<std::string> overrules;                                  ///< The fingerprints of other layouts.
+
+  bool operator==(const Layout&) const = default;
+};
+
+/// An open choice is written as "?", which parse_layout refuses.
+std::string to_toml(const Layout& layout);
+/// Throws InputError.
+Layout parse_layout(std::string_view toml);
+/// Eight hex digits.
+std::string fingerprint(std::string_view text);
+
+}  // namespace kestrel::valuation

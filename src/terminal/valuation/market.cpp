@@ -1,0 +1,42 @@
+#include "terminal/valuation/market.h"
+
+namespace kestrel::valuation {
+
+const Quote& Market::find(const std::string& key, std::set<std::string>& misses) {
+  static const Quote kUnknown;
+  if (const auto found = quotes_.find(key); found != quotes_.end()) return found->second;
+  misses.insert(key);
+  return kUnknown;
+}
+
+const Quote& Market::need(const std::string& key) { return find(key, wanted_); }
+const Quote& Market::wish(const std::string& key) { return find(key, wished_); }
+
+std::string_view Market::name(const std::string& key) {
+  const Quote& quote = need(key);
+  if (quote.name) return *quote.name;
+  awaits_names_ = awaits_names_ || (has_names_ && (quote.listed || !knows(key)));
+  return {};
+}
+
+bool Market::learn(const std::string& key, Quote quote) {
+  const auto [place, is_new] = quotes_.try_emplace(key);
+  Quote& known = place->second;
+  const bool is_same = !is_new && known.listed == quote.listed && known.currency == quote.currency &&
+                       known.multiplier == quote.multiplier && (known.price || !quote.price);
+  if (!is_same) {
+    known = std::move(quote);
+    return true;
+  }
+  if (known.name || !quote.name) return false;
+  known.name = std::move(quote.name);
+  return awaits_names_;
+}
+
+void Market::forget_questions() {
+  wanted_.clear();
+  wished_.clear();
+  awaits_names_ = false;
+}
+
+}  // namespace kestrel::valuation

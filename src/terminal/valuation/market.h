@@ -1,0 +1,53 @@
+// What the feed said of each key when it was first seen. Files are checked against this, so that a price that
+// moves while it is watched never takes its line out of the total.
+#pragma once
+
+#include <set>
+#include <unordered_map>
+#include <utility>
+
+#include "terminal/valuation/amount.h"
+
+namespace kestrel::valuation {
+
+struct Quote {
+  bool listed = false;
+  std::optional<double> price;
+  std::string currency;
+  std::optional<Amount> multiplier;
+  std::optional<std::string> name;  ///< Nothing until it has aired.
+};
+
+/// It notes what it was asked and did not know. Whoever owns it then fetches that, and asks again.
+class Market {
+ public:
+  explicit Market(bool has_names = false) : has_names_(has_names) {}
+
+  /// An unknown key is wanted, and is given as not listed meanwhile.
+  const Quote& need(const std::string& key);
+  /// The same for a key that no total waits for.
+  const Quote& wish(const std::string& key);
+  /// Notes nothing.
+  [[nodiscard]] bool knows(const std::string& key) const { return quotes_.contains(key); }
+  [[nodiscard]] bool lists(const std::string& key) const { return knows(key) && quotes_.at(key).listed; }
+  /// Empty if the feed has none, or if it is awaited.
+  std::string_view name(const std::string& key);
+
+  /// Says whether a file might now be read otherwise.
+  bool learn(const std::string& key, Quote quote);
+  void forget_questions();
+  [[nodiscard]] const std::set<std::string>& wanted() const { return wanted_; }
+  [[nodiscard]] const std::set<std::string>& wished() const { return wished_; }
+  [[nodiscard]] bool awaits_names() const { return awaits_names_; }
+
+ private:
+  const Quote& find(const std::string& key, std::set<std::string>& misses);
+
+  bool has_names_;
+  bool awaits_names_ = false;
+  std::unordered_map<std::string, Quote> quotes_;
+  std::set<std::string> wanted_;
+  std::set<std::string> wished_;
+};
+
+}  // namespace kestrel::valuation

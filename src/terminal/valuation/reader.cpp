@@ -1,0 +1,390 @@
+#include "terminal/valuation/reader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <unordered_set>
+
+#include "base/csv/header.h"
+#include "base/csv/line_pattern.h"
+#include "base/record/text.h"
+#include "terminal/valuation/cells.h"
+#include "terminal/valuation/checks.h"
+
+namespace kestrel::valuation {
+namespace {
+
+constexpr std::size_t kMostNews = 1000;
+
+/// What the layout's rules together do to a row.
+struct Verdict {
+  Effect effect = Effect::kCount;
+  std::string currency;
+  Amount factor = Amount(Decimal{1, 0});
+
+  [[nodiscard]] bool counts() const { return effect == Effect::kCount || effect == Effect::kMinus; }
+
+  /// The first rule that makes the row something other than a holding decides.
+  void apply(const Rule& rule) {
+    if (!counts() || rule.effect == Effect::kCount) return;
+    if (rule.effect == Effect::kTimes) {
+      factor *= Amount::parse(rule.argument).value_or(Amount());
+    } else {
+      effect = rule.effect;
+      currency = rule.argument;
+    }
+  }
+};
+
+class Reader {
+ public:
+  Reader(const Sheet& sheet, const Layout& layout, const Aliases& aliases)
+      : sheet_(sheet), layout_(layout), aliases_(aliases) {
+    for (const auto& [wording, rule] : layout.lines) {
+      if (wording.find("<any>") != std::string::npos) patterns_.emplace_back(wording);
+    }
+  }
+
+  Reading read() && {
+    const std::vector<Place> places = places_in(sheet_, layout_);
+    const DecimalMark mark = decimal_mark_in(sheet_, layout_, places);
+    reading_.decimal_mark = mark.mark;
+    reading_.rows.reserve(places.size());
+    for (index_ = 0; index_ < places.size(); ++index_) {
+      const Place& place = reading_.rows.emplace_back(RowReading{.place = places[index_]}).place;
+      table_ = place.table ? &layout_.tables[*place.table] : &kNoTable;
+      if (!place.is_header) read_row();
+      if (index_ == mark.unclear_row)
+        tell(News::Kind::kFile, "a quantity can be read with either decimal mark");
+    }
+    look_for_what_is_missing();
+    return std::move(reading_);
+  }
+
+ private:
+  inline static const Table kNoTable;
+
+  [[nodiscard]] const Row& row() const { return sheet_.rows[index_]; }
+  [[nodiscard]] std::string_view cell(Role role) const { return row().cell(table_->find(role)); }
+  [[nodiscard]] std::optional<Figure> figure(Role role) const {
+    return figure_in(cell(role), reading_.decimal_mark);
+  }
+
+  void tell(News::Kind kind, std::string_view what) {
+    if (++told_[kind] <= kMostNews || kind == News::Kind::kChangedRow)
+      reading_.news.push_back({kind, index_, fmt::format("Line {}: {}.", row().line, what)});
+  }
+
+  const Rule* find_line_rule(RowReading& use) {
+    auto found = layout_.lines.find(use.line_key);
+    // An amount may fall to zero. One that was zero may not grow unseen.
+    if (found == layout_.lines.end() && use.line_key.ends_with(kZero))
+      found = layout_.lines.find(use.line_key.substr(0, use.line_key.size() - kZero.size()).append(kNumber));
+    if (found == layout_.lines.end() && !patterns_.empty()) {
+      const std::string text = folded(csv::line_text(row().cells));
+      const auto pattern =
+          std::ranges::find_if(patterns_, [&](const auto& one) { return one.matches(text); });
+      if (pattern != patterns_.end()) found = layout_.lines.find(pattern->text());
+    }
+    if (found == layout_.lines.end()) return nullptr;
+    use.line_key = *met_lines_.insert(found->first).first;
+    return &found->second;
+  }
+
+  const Rule* find_rule(RowReading& use) {
+    const bool is_holding = use.quantity && !is_blank(cell(Role::kSymbol));
+    use.line_key = wording_of(row(), is_holding ? table_->find(Role::kSymbol) : std::nullopt);
+    if (!is_holding) return find_line_rule(use);
+    use.identity = {std::string(cell(Role::kSymbol)), use.line_key, use.quantity->text()};
+    use.identity->earlier = likes_[use.line_key + "\n" + use.identity->quantity]++;
+    const auto found = layout_.rows.find(*use.identity);
+    if (found == layout_.rows.end()) return find_line_rule(use);
+    met_rows_.insert(found->first);
+    use.is_exempt = true;
+    return &found->second;
+  }
+
+  /// Gives what the layout does not list.
+  std::vector<std::string> apply_values(const RowReading& use, Verdict& verdict) {
+    std::vector<std::string> unlisted;
+    for (std::size_t number = 0; number < table_->columns.size(); ++number) {
+      const Column& column = table_->columns[number];
+      if (column.role != Role::kListed && !column.counts()) continue;
+      const auto [key, rule] = listing_of(column, row().cell(number), use.quantity, reading_.decimal_mark);
+      if (key.empty()) continue;
+      if (rule != nullptr) verdict.apply(*rule);
+      const bool is_other_date =
+          key == kOneDate && use.identity &&
+          dates_.emplace(&column, row().cell(number)).first->second != row().cell(number);
+      if (rule == nullptr || is_other_date)
+        unlisted.push_back(
+            fmt::format("{} is new under {}", in_quotes(row().cell(number)), in_quotes(column.header)));
+    }
+    if (row().cells.size() > table_->columns.size())
+      unlisted.emplace_back("it has more cells than its table");
+    return unlisted;
+  }
+
+  void read_row() {
+    RowReading& use = reading_.rows.back();
+    const bool holds_symbols = table_->find(Role::kSymbol).has_value();
+    if (holds_symbols) use.quantity = quantity_in(row(), *table_, reading_.decimal_mark);
+    read_figures(use);
+    const Rule* rule = find_rule(use);
+    use.is_ruled = rule != nullptr;
+    Verdict verdict;
+    if (rule != nullptr) verdict.apply(*rule);
+    if (rule != nullptr && !use.identity && take_title(verdict.effect)) return;
+    if (rule == nullptr && !holds_symbols && row().cells.size() <= table_->columns.size() &&
+        has_number(row()))
+      return;
+    const std::vector<std::string> unlisted =
+        holds_symbols ? apply_values(use, verdict) : std::vector<std::string>();
+    if (section_ == Effect::kSkip && use.identity) verdict.effect = Effect::kSkip;
+    verdict.apply({use.identity ? section_ : Effect::kCount});
+    section_has_rows_ = section_has_rows_ || use.identity;
+    if (verdict.counts() && !use.identity) {
+      if (rule == nullptr) tell(News::Kind::kLine, in_quotes(csv::line_text(row().cells)) + " is new");
+      verdict.effect = Effect::kUnclear;
+    }
+    if (verdict.counts()) {
+      for (const std::string& what : unlisted) tell(News::Kind::kValue, what);
+    }
+    use.effect = verdict.effect == Effect::kMinusBelow || verdict.effect == Effect::kSkipBelow
+                     ? Effect::kUnclear
+                     : verdict.effect;
+    if (use.effect != Effect::kSkip && use.effect != Effect::kTotal) add_holding(use, verdict);
+  }
+
+  /// Says whether the row is one.
+  bool take_title(Effect effect) {
+    const bool opens_section = effect == Effect::kMinusBelow || effect == Effect::kSkipBelow;
+    if (opens_section || (effect == Effect::kSkip && section_has_rows_ && !has_number(row()))) {
+      section_ = effect == Effect::kMinusBelow ? Effect::kMinus
+                 : opens_section               ? Effect::kSkip
+                                               : Effect::kCount;
+      section_has_rows_ = false;
+    }
+    return opens_section;
+  }
+
+  [[nodiscard]] std::optional<Figure> value_figure() const {
+    const std::optional<Figure> value = figure(Role::kValue);
+    return value ? value : figure(Role::kConvertedValue);
+  }
+
+  /// Of a line that does not follow the table's columns.
+  [[nodiscard]] std::optional<Amount> only_number() const {
+    std::optional<Amount> only;
+    for (const std::string& text : row().cells) {
+      const std::optional<Figure> found = figure_in(text, reading_.decimal_mark);
+      if (!found || !any_number_in(text) || found->unit == "%") continue;
+      if (only && *only != found->amount) return {};
+      only = found->amount;
+    }
+    return only;
+  }
+
+  void read_figures(RowReading& use) const {
+    if (const auto price = figure(Role::kPrice)) use.price = price->amount.approximate();
+    if (const auto price = figure(Role::kPriceInHundredths)) use.price = price->amount.approximate() / 100;
+    if (const auto value = value_figure()) use.value = value->amount.approximate();
+    if (use.value || use.quantity || row().cells.size() > 2) return;
+    if (const auto number = only_number()) use.value = number->approximate();
+  }
+
+  /// A name takes precedence, since one symbol may stand for two securities.
+  [[nodiscard]] const std::string* alias_of(const Holding& holding) const {
+    for (const Aliases* aliases : {&aliases_, &layout_.aliases}) {
+      for (const std::string* spelling : {&holding.name, &holding.symbol}) {
+        if (const auto found = aliases->find(*spelling); found != aliases->end()) return &found->second;
+      }
+    }
+    return nullptr;
+  }
+
+  void add_holding(RowReading& use, Verdict verdict) {
+    use.holding = reading_.holdings.size();
+    Holding& holding = reading_.holdings.emplace_back(Holding{.line = row().line,
+                                                              .symbol = std::string(cell(Role::kSymbol)),
+                                                              .name = std::string(cell(Role::kName))});
+    if (is_blank(holding.symbol) || (!use.identity && any_number_in(holding.symbol)))
+      holding.symbol = *std::ranges::find_if_not(row().cells, &std::string::empty);
+    if (is_blank(holding.name)) holding.name.clear();
+    const std::string* alias = alias_of(holding);
+    use.is_aliased = alias != nullptr;
+    const bool is_minus = use.effect == Effect::kMinus || use.effect == Effect::kOwed;
+    if (use.effect == Effect::kOwed) use.effect = Effect::kCash;
+    if (alias != nullptr && alias->starts_with("cash:")) {
+      use.effect = Effect::kCash;
+      verdict.currency = currency_code(alias->substr(alias->find(':') + 1));
+    }
+    const std::optional<Amount> quantity =
+        use.effect == Effect::kCash ? cash_amount(use, holding) : use.quantity;
+    holding.has_quantity = quantity.has_value();
+    holding.quantity = quantity.value_or(Amount());
+    holding.quantity *= verdict.factor;
+    if (is_minus && holding.quantity.positive()) holding.quantity = -holding.quantity;
+    if (use.effect == Effect::kCash) {
+      name_cash(holding, verdict.currency);
+    } else if (use.effect == Effect::kUnclear) {
+      holding.doubt = use.identity ? "it is not known what this line is"
+                      : quantity   ? "no symbol"
+                                   : "no quantity";
+    } else {
+      name_instrument(holding, alias);
+    }
+    if (!holding.doubt.empty()) holding.kind = Holding::Kind::kUnclear;
+  }
+
+  std::optional<Amount> cash_amount(RowReading& use, Holding& holding) const {
+    std::optional<Amount> amount = use.quantity;
+    const std::optional<Figure> value = value_figure();
+    if (value && (!amount || (amount->sign() == 0 && table_->find(Role::kValue)))) amount = value->amount;
+    if (!amount) amount = only_number();
+    if (!amount) holding.doubt = "the amount of cash is unclear";
+    if (amount && !use.value) use.value = amount->approximate();
+    return amount;
+  }
+
+  void name_cash(Holding& holding, const std::string& currency) const {
+    holding.kind = Holding::Kind::kCash;
+    holding.key = currency.empty() ? currency_code(cell(Role::kCurrency)) : currency;
+    if (is_blank(holding.key)) holding.doubt = "cash in which currency? Choose one, such as 'cash USD'";
+  }
+
+  void name_instrument(Holding& holding, const std::string* alias) {
+    constexpr std::string_view kKeyMark = "key:";
+    holding.key =
+        alias == nullptr ? holding.symbol : alias->substr(alias->starts_with(kKeyMark) ? kKeyMark.size() : 0);
+    if (alias != nullptr && is_currency(*alias))
+      holding.doubt = fmt::format("is its alias cash or a security? Write cash:{0} or key:{0}", *alias);
+    if (const auto multiplier = figure(Role::kMultiplier)) holding.multiplier = multiplier->amount;
+    // Aliases by name tell two securities under one symbol apart.
+    if (!held_.insert(holding.symbol + "\n" + holding.key).second && !layout_.repeats)
+      tell(News::Kind::kRepeat, in_quotes(holding.symbol) + " has several rows");
+  }
+
+  void look_for_what_is_missing() {
+    std::set<std::string_view> changed;
+    for (const auto& [identity, rule] : layout_.rows) {
+      if (rule.effect != Effect::kCount && !met_rows_.contains(identity)) changed.insert(identity.symbol);
+    }
+    for (index_ = 0; index_ < reading_.rows.size(); ++index_) {
+      const RowReading& use = reading_.rows[index_];
+      if (use.identity && !use.is_exempt && changed.contains(use.identity->symbol))
+        tell(News::Kind::kChangedRow,
+             "a choice was made on " + in_quotes(use.identity->symbol) + ", whose row has changed");
+    }
+    for (const std::string& line : layout_.required) {
+      if (!met_lines_.contains(line))
+        reading_.news.push_back(
+            {News::Kind::kMissingLine, 0, "The line " + in_quotes(line) + " is missing."});
+    }
+    if (reading_.holdings.empty()) reading_.news.push_back({News::Kind::kFile, 0, "No row is a holding."});
+  }
+
+  const Sheet& sheet_;
+  const Layout& layout_;
+  const Aliases& aliases_;
+  std::vector<csv::LinePattern> patterns_;
+  Reading reading_;
+  std::size_t index_ = 0;
+  const Table* table_ = &kNoTable;
+  Effect section_ = Effect::kCount;
+  bool section_has_rows_ = false;
+  std::unordered_map<std::string, std::int64_t> likes_;
+  std::unordered_set<std::string> held_;
+  std::map<const Column*, std::string_view> dates_;
+  std::map<News::Kind, std::size_t> told_;
+  std::set<std::string> met_lines_;
+  std::set<RowIdentity> met_rows_;
+};
+
+}  // namespace
+
+std::vector<Place> places_in(const Sheet& sheet, const Layout& layout) {
+  const auto index_of = [&](const auto& is_wanted) -> std::optional<std::size_t> {
+    const auto found = std::ranges::find_if(layout.tables, is_wanted);
+    if (found == layout.tables.end()) return {};
+    return found - layout.tables.begin();
+  };
+  std::vector<Place> places;
+  std::optional<std::size_t> table = index_of([](const Table& one) { return !one.has_header(); });
+  for (const Row& row : sheet.rows) {
+    const std::optional<std::size_t> headed =
+        index_of([&](const Table& one) { return one.is_headed_by(row); });
+    if (headed) table = headed;
+    places.push_back({table, headed.has_value()});
+  }
+  return places;
+}
+
+DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std::vector<Place>& places) {
+  std::size_t points = 0;
+  std::size_t commas = 0;
+  std::optional<std::size_t> unclear;
+  for (std::size_t index = 0; index < places.size(); ++index) {
+    if (!places[index].table || places[index].is_header) continue;
+    const std::vector<Column>& columns = layout.tables[*places[index].table].columns;
+    for (std::size_t column = 0; column < columns.size(); ++column) {
+      const Role role = columns[column].role;
+      const std::string_view cell = sheet.rows[index].cell(column);
+      const bool has_figures =
+          columns[column].counts() || (role >= Role::kPrice && role <= Role::kConvertedValue);
+      if (!has_figures || cell.find_first_of(".,") == std::string::npos) continue;
+      const std::optional<Figure> by_point = figure_in(cell, '.');
+      const std::optional<Figure> by_comma = figure_in(cell, ',');
+      if (by_point.has_value() != by_comma.has_value()) ++(by_point ? points : commas);
+      // Where commas part the cells, a bare point is the decimal mark.
+      const bool is_plain = sheet.separator == ',' && cell.find(',') == std::string::npos;
+      if (by_point && by_comma && by_point->amount != by_comma->amount && !is_plain && !unclear)
+        unclear = index;
+    }
+  }
+  if ((points > 0) != (commas > 0)) return {points > 0 ? '.' : ',', true};
+  if (layout.decimal_mark != 0 && layout.separator == sheet.separator) return {layout.decimal_mark};
+  return {commas > points || (commas == points && sheet.separator == ';') ? ',' : '.', false, unclear};
+}
+
+std::optional<Amount> quantity_in(const Row& row, const Table& table, char decimal_mark) {
+  std::optional<Amount> net;
+  for (std::size_t column = 0; column < table.columns.size(); ++column) {
+    if (!table.columns[column].counts() || row.cell(column).empty() || csv::is_placeholder(row.cell(column)))
+      continue;
+    const std::optional<Figure> figure = figure_in(row.cell(column), decimal_mark);
+    if (!figure) return {};
+    if (!net) net.emplace();
+    // Sales may be written with their minus.
+    *net += table.columns[column].role == Role::kSubtract && figure->amount.positive() ? -figure->amount
+                                                                                       : figure->amount;
+  }
+  return net;
+}
+
+std::pair<std::string, const Rule*> listing_of(const Column& column, std::string_view cell,
+                                               const std::optional<Amount>& quantity, char decimal_mark) {
+  const auto listing = [&](std::string_view key) {
+    const auto found = column.values.find(key);
+    return std::pair(std::string(key), found == column.values.end() ? nullptr : &found->second);
+  };
+  if (column.counts() || column.values.contains(kSameQuantity)) {
+    const std::optional<Figure> figure = figure_in(cell, decimal_mark);
+    if (column.counts()) return listing(figure ? folded(figure->unit) : "");
+    if (figure && figure->amount == quantity) return listing(kSameQuantity);
+  }
+  const std::string shape = shape_of(cell);
+  if (!shape.starts_with('<') || shape == kBlank) return listing(shape);
+  if (const std::string literal = folded(cell); column.values.contains(literal)) return listing(literal);
+  return listing(shape == kDate && !column.values.contains(kDate) && column.values.contains(kOneDate)
+                     ? kOneDate
+                     : shape);
+}
+
+Reading read_by_layout(const Sheet& sheet, const Layout& layout, const Aliases& aliases, Market& market) {
+  Reading reading = Reader(sheet, layout, aliases).read();
+  check_reading(sheet, layout, market, reading);
+  return reading;
+}
+
+}  // namespace kestrel::valuation

@@ -1,0 +1,71 @@
+// Reads a holdings file by a layout. It knows no words: whatever the layout does not account for is news.
+#pragma once
+
+#include "terminal/valuation/market.h"
+#include "terminal/valuation/portfolio.h"
+
+namespace kestrel::valuation {
+
+/// For each row, the table that it stands in, and whether it is that table's header.
+struct Place {
+  std::optional<std::size_t> table;
+  bool is_header = false;
+};
+std::vector<Place> places_in(const Sheet& sheet, const Layout& layout);
+
+struct DecimalMark {
+  char mark = '.';
+  bool is_shown = false;  ///< By the file's own figures.
+  std::optional<std::size_t>
+      unclear_row;  ///< It has a quantity that the other mark would make another number.
+};
+/// The mark that alone explains the file's quantities, prices and values, or else the layout's.
+DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std::vector<Place>& places);
+
+/// The net of the row's columns of quantities. Nothing if all are blank, or one is no number.
+std::optional<Amount> quantity_in(const Row& row, const Table& table, char decimal_mark);
+
+/// The key under which the column lists this cell, and its rule if it does.
+std::pair<std::string, const Rule*> listing_of(const Column& column, std::string_view cell,
+                                               const std::optional<Amount>& quantity, char decimal_mark);
+
+/// What was made of a row.
+struct RowReading {
+  Place place;
+  Effect effect = Effect::kSkip;
+  std::string line_key;                 ///< Its key in the layout's lines, whether or not it has one.
+  std::optional<RowIdentity> identity;  ///< If it has a symbol and a quantity.
+  bool is_ruled = false;                ///< The layout's lines or rows have it.
+  std::optional<std::size_t> holding;   ///< Its index among the holdings.
+
+  // For the checks.
+  std::optional<Amount> quantity;  ///< As it is written.
+  std::optional<double> price;
+  std::optional<double> value;
+  bool is_exempt = false;     ///< Its owner has seen this very row, and chosen.
+  bool is_aliased = false;    ///< So its name and its currency may differ from the feed's.
+  bool is_borne_out = false;  ///< Its price or value is near the feed's.
+  double worth = 0;           ///< At the market's first prices.
+};
+
+struct News {
+  enum class Kind : std::uint8_t { kLine, kValue, kName, kChangedRow, kMissingLine, kRepeat, kFile };
+  Kind kind = Kind::kLine;
+  std::size_t row = 0;
+  std::string text;  ///< A sentence.
+};
+
+struct Reading {
+  std::vector<RowReading> rows;  ///< One for each of the sheet's.
+  std::vector<Holding> holdings;
+  std::vector<News> news;  ///< With none, the layout fits the file.
+  char decimal_mark = '.';
+};
+
+/// `aliases` take precedence over the layout's.
+Reading read_by_layout(const Sheet& sheet, const Layout& layout, const Aliases& aliases, Market& market);
+
+/// The layout of a file in the standard format, which docs/holdings.md defines.
+std::optional<Layout> standard_layout(const Sheet& sheet);
+
+}  // namespace kestrel::valuation

@@ -1,0 +1,240 @@
+#include "terminal/valuation/settlement.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <span>
+
+#include "base/record/basics.h"
+#include "base/record/text.h"
+#include "terminal/valuation/cells.h"
+
+namespace kestrel::valuation {
+namespace {
+
+constexpr std::size_t kMostReviewRows = 500;
+constexpr std::size_t kMostReviewCells = 60;
+constexpr std::size_t kLongestReviewCell = 200;
+constexpr std::size_t kMostNewsTold = 20;
+
+/// The reading to start from.
+struct Start {
+  Basis basis = Basis::kUnconfirmed;
+  std::string name;
+  Layout layout;
+  Reading reading;
+};
+
+/// A table with no header could be anybody's, so most of its symbols must be ones that were confirmed.
+bool concerns(const Layout& layout, const Sheet& sheet) {
+  const std::vector<Place> places = places_in(sheet, layout);
+  std::size_t known = 0;
+  std::size_t rows = 0;
+  for (std::size_t index = 0; index < places.size(); ++index) {
+    if (!places[index].table) continue;
+    const Table& table = layout.tables[*places[index].table];
+    const Row& row = sheet.rows[index];
+    if (places[index].is_header && table.find(Role::kSymbol)) return true;
+    if (table.has_header() || row.cells.size() < 2 || layout.lines.contains(wording_of(row))) continue;
+    if (row.cells.size() > table.columns.size() ||
+        (rows == 0 && !quantity_in(row, table, '.') && !has_number(row)))
+      return false;
+    ++rows;
+    known += layout.known.contains(row.cell(table.find(Role::kSymbol))) ? 1 : 0;
+  }
+  return rows > 0 && (2 * known > rows || layout.known.empty());
+}
+
+std::string fingerprint_of(const Layout& layout) { return fingerprint(to_toml(layout)); }
+
+std::vector<const SavedLayout*> candidates_for(const HoldingsFile& file) {
+  std::vector<const SavedLayout*> candidates;
+  std::set<std::string> overruled;
+  for (const SavedLayout& saved : file.layouts) {
+    if (!concerns(saved.layout, file.sheet)) continue;
+    candidates.push_back(&saved);
+    overruled.insert(saved.layout.overrules.begin(), saved.layout.overrules.end());
+  }
+  const bool has_own = !std::ranges::all_of(candidates, &SavedLayout::is_shipped);
+  std::erase_if(candidates, [&](const SavedLayout* saved) {
+    return (has_own && saved->is_shipped) || overruled.contains(fingerprint_of(saved->layout));
+  });
+  return candidates;
+}
+
+/// The saved layout with the least news. It is settled if it has none, and no other that fits disagrees.
+Start saved_start(const HoldingsFile& file, Market& market) {
+  std::vector<Start> starts;
+  for (const SavedLayout* saved : candidates_for(file))
+    starts.push_back({Basis::kLayout, saved->name, saved->layout,
+                      read_by_layout(file.sheet, saved->layout, file.aliases, market)});
+  if (starts.empty()) return {};
+  std::ranges::stable_sort(starts, {}, [](const Start& start) { return start.reading.news.size(); });
+  Start& best = starts.front();
+  std::set<std::string> overruled = {fingerprint_of(best.layout)};
+  for (const Start& rival : std::span(starts).subspan(1)) {
+    if (rival.reading.holdings == best.reading.holdings) continue;
+    overruled.insert(fingerprint_of(rival.layout));
+    best.reading.news.push_back(
+        {News::Kind::kFile, 0,
+         fmt::format("The layout {} reads this file otherwise.", in_quotes(rival.name))});
+  }
+  best.layout.overrules.merge(overruled);
+  if (!best.reading.news.empty()) best.basis = Basis::kUnconfirmed;
+  return std::move(best);
+}
+
+Start start_for(const HoldingsFile& file, Market& market) {
+  Start saved = saved_start(file, market);
+  std::optional<Layout> standard = standard_layout(file.sheet);
+  if (saved.basis == Basis::kLayout || !standard) return saved;
+  Reading reading = read_by_layout(file.sheet, *standard, file.aliases, market);
+  const bool has_saved = !saved.layout.tables.empty();
+  const bool is_disputed =
+      has_saved && (saved.reading.holdings != reading.holdings ||
+                    std::ranges::count(saved.reading.news, News::Kind::kChangedRow, &News::kind) > 0);
+  if (!reading.news.empty() || is_disputed) return saved;
+  // What is confirmed from here replaces the saved layout, so it must keep what that knew.
+  return {Basis::kStandard, "", has_saved ? std::move(saved.layout) : std::move(*standard),
+          std::move(reading)};
+}
+
+std::ptrdiff_t doubts_in(const Reading& reading) {
+  return std::ranges::count_if(reading.holdings,
+                               [](const Holding& holding) { return !holding.doubt.empty(); });
+}
+
+bool is_odd(const RowReading& use, const Reading& reading, const Market& market) {
+  if (!use.holding || use.is_ruled) return true;
+  const Holding& holding = reading.holdings[*use.holding];
+  return !holding.doubt.empty() || (holding.kind == Holding::Kind::kInstrument && !market.lists(holding.key));
+}
+
+std::string_view use_of(const RowReading& use) {
+  constexpr auto kUses = std::to_array<std::string_view>({"count", "minus", "skip", "cash", "total"});
+  const auto effect = static_cast<std::size_t>(use.effect);
+  return use.place.is_header ? "header" : effect < kUses.size() ? kUses.at(effect) : "unclear";
+}
+
+Row shortened(const Row& row) {
+  Row copy{.line = row.line};
+  for (const std::string& cell : std::span(row.cells).first(std::min(row.cells.size(), kMostReviewCells))) {
+    std::size_t size = std::min(cell.size(), kLongestReviewCell);
+    while (size < cell.size() && (cell[size] & 0xC0) == 0x80) --size;
+    copy.cells.push_back(cell.substr(0, size));
+  }
+  return copy;
+}
+
+Review review_of(const Sheet& sheet, const Reading& reading, Proposal proposal, const Market& market) {
+  Review review{.line_choices = std::move(proposal.line_choices),
+                .questions = std::move(proposal.questions),
+                .unused = std::move(proposal.unused),
+                .waiting = market.awaits_names(),
+                .layout = std::move(proposal.layout)};
+  review.layout_text = to_toml(review.layout);
+  const auto odd = [&](const RowReading& use) { return is_odd(use, reading, market); };
+  std::size_t odd_left =
+      std::min<std::size_t>(std::ranges::count_if(reading.rows, odd), kMostReviewRows * 9 / 10);
+  std::size_t others_left = kMostReviewRows - odd_left;
+  for (std::size_t index = 0; index < sheet.rows.size(); ++index) {
+    const RowReading& use = reading.rows[index];
+    std::size_t& left = odd(use) && odd_left > 0 ? odd_left : others_left;
+    if (left == 0) continue;
+    --left;
+    review.rows.push_back({shortened(sheet.rows[index]), use.place.table, use_of(use)});
+  }
+  review.rows_left_out = sheet.rows.size() - review.rows.size();
+  return review;
+}
+
+Portfolio portfolio_of(const Sheet& sheet, Reading reading) {
+  Portfolio portfolio{.holdings = std::move(reading.holdings)};
+  std::ranges::stable_sort(portfolio.holdings, {}, &Holding::line);
+  for (std::size_t index = 0; index < sheet.rows.size(); ++index) {
+    const RowReading& use = reading.rows[index];
+    if (use.place.table && !use.place.is_header && !use.holding)
+      portfolio.skipped_lines.push_back(sheet.rows[index].line);
+  }
+  return portfolio;
+}
+
+}  // namespace
+
+Portfolio settle(const HoldingsFile& file, const Proposer& propose, Market& market) {
+  market.forget_questions();
+  Start start = start_for(file, market);
+  if (!market.wanted().empty() && !start.layout.tables.empty())
+    return portfolio_of(file.sheet, std::move(start.reading));
+
+  // A file with the standard headers may yet have prices in pence, or values in another currency.
+  if (start.basis == Basis::kStandard && start.layout.overrules.empty() && doubts_in(start.reading) > 0) {
+    const Layout fresh = propose(file.sheet, {}, file.aliases, {}, market).layout;
+    if (doubts_in(read_by_layout(file.sheet, fresh, file.aliases, market)) < doubts_in(start.reading))
+      start = {};
+  }
+  Proposal proposal = propose(file.sheet, start.layout, file.aliases, file.choices, market);
+  const Reading preview = read_by_layout(file.sheet, proposal.layout, file.aliases, market);
+  if (!market.wanted().empty()) return portfolio_of(file.sheet, preview);
+  if (file.is_strict && !proposal.unused.empty())
+    throw InputError("the file raises no question " + in_quotes(proposal.unused.front()));
+  const auto sameness = [](const Layout& layout) {
+    return std::tie(layout.tables, layout.aliases, layout.rows);
+  };
+  const bool is_unchanged =
+      preview.holdings == start.reading.holdings &&
+      (file.choices.answers.empty() || sameness(proposal.layout) == sameness(start.layout));
+  const bool is_settled = start.basis != Basis::kUnconfirmed && is_unchanged &&
+                          std::ranges::none_of(proposal.questions, &Question::blocks);
+
+  Portfolio portfolio = portfolio_of(file.sheet, is_settled ? start.reading : preview);
+  portfolio.layout_name = start.name;
+  if (is_settled) {
+    portfolio.basis = start.basis;
+  } else {
+    for (const News& news :
+         std::span(start.reading.news).first(std::min(start.reading.news.size(), kMostNewsTold)))
+      portfolio.assumed.push_back(news.text);
+    std::ranges::move(proposal.assumed, std::back_inserter(portfolio.assumed));
+    // One code serves for whatever is chosen, so that a refusal can be answered in one step.
+    Choices options = file.choices;
+    options.answers.clear();
+    portfolio.code = fingerprint_of(
+        options == file.choices ? proposal.layout
+                                : propose(file.sheet, start.layout, file.aliases, options, market).layout);
+  }
+  const bool is_amiss =
+      !is_settled || !proposal.unused.empty() ||
+      std::ranges::any_of(preview.rows,
+                          [&](const RowReading& use) {
+                            return use.holding && !use.is_ruled && is_odd(use, preview, market);
+                          }) ||
+      doubts_in(preview) > 0;
+  if (is_amiss || file.wants_review)
+    portfolio.review = review_of(file.sheet, preview, std::move(proposal), market);
+  return portfolio;
+}
+
+std::string obstacle_to_confirming(const Portfolio& portfolio, std::string_view code) {
+  if (portfolio.basis != Basis::kUnconfirmed) return {};
+  const Review& review = portfolio.review.value();
+  if (review.waiting) return "the feed's names have not aired yet, and the file's are checked against them";
+  if (code != portfolio.code) return "the code is of another reading than this one";
+  if (const auto open = std::ranges::find_if(review.questions, &Question::blocks);
+      open != review.questions.end())
+    return in_quotes(open->id) + " is still open";
+  return portfolio.holdings.empty() ? "no row is a holding" : "";
+}
+
+Layout layout_to_confirm(const Portfolio& portfolio) {
+  Layout layout = portfolio.review.value().layout;
+  const auto is_open = [](const auto& entry) { return entry.second.open; };
+  std::erase_if(layout.lines, is_open);
+  std::erase_if(layout.rows, is_open);
+  for (Table& table : layout.tables) {
+    for (Column& column : table.columns) std::erase_if(column.values, is_open);
+  }
+  return parse_layout(to_toml(layout));
+}
+
+}  // namespace kestrel::valuation
