@@ -15,7 +15,8 @@ using Members = std::map<std::uint64_t, Member>;
 
 Member parse_member(const nlohmann::json& record) {
   Member member;
-  member.set_id(record.at("id").get<std::uint64_t>());
+  // Damage can turn the id into a real number. `get` would cast that, however large.
+  member.set_id(record.at("id").get_ref<const std::uint64_t&>());
   member.set_name(record.value("name", ""));
   member.set_is_learner(record.value("isLearner", false));
   for (const auto& url : record.at("peerURLs")) member.add_peer_urls(url.get<std::string>());
