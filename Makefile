@@ -28,8 +28,8 @@ sanitized = CC=clang-16 CXX=clang++-16 $(CONFIGURE) -B $(1) -DKESTREL_SANITIZE=$
   -DCMAKE_UNITY_BUILD=ON -DCMAKE_UNITY_BUILD_BATCH_SIZE=16 && $(NINJA) -C $(1) $(3)
 
 .PHONY: all setup programs everything test lint tidy unit seeds ioredis end-to-end real-time real-time-unit package-tests \
-        sanitize sanitized-program sanitized-build sanitized-unit sanitized-end-to-end sanitized-real-time fuzz-build \
-        fuzz races planted-sample planted-bugs upgrades release-samples demo package clean
+        sanitize sanitized-program sanitized-build sanitized-unit sanitized-end-to-end sanitized-real-time \
+        sanitized-real-time-unit fuzz-build fuzz races planted-sample planted-bugs upgrades release-samples demo package clean
 
 all: setup
 	$(CONFIGURE) -B build
@@ -71,14 +71,14 @@ end-to-end: programs ioredis
 real-time: programs
 	$(call pytest,$(REAL_TIME_JOBS),real_time)
 
-real-time-unit: programs sanitized-program
-	status=0; for build in build build/sanitize; do $(CTEST) --test-dir $$build -R $(REAL_TIME_UNITS) || status=1; done; exit $$status
+real-time-unit: programs
+	$(CTEST) --test-dir build -R $(REAL_TIME_UNITS)
 
 package-tests: package
 	CMAKE_BUILD_PARALLEL_LEVEL=$$(( $(JOBS) < 8 ? $(JOBS) : 8 )) $(call pytest,2,packaged)
 
 sanitize:
-	@tools/stages sanitized-unit sanitized-end-to-end sanitized-real-time real-time-unit
+	@tools/stages sanitized-unit sanitized-end-to-end sanitized-real-time sanitized-real-time-unit
 
 sanitized-program: setup
 	$(call sanitized,build/sanitize,$(ADDRESS),kestrel $(REAL_TIME_PARTS:=_test))
@@ -94,6 +94,9 @@ sanitized-end-to-end: programs sanitized-program ioredis
 
 sanitized-real-time: programs sanitized-program
 	$(call sanitized_pytest,$(REAL_TIME_JOBS),real_time)
+
+sanitized-real-time-unit: sanitized-program
+	$(CTEST) --test-dir build/sanitize -R $(REAL_TIME_UNITS)
 
 # A build of its own, since the fuzzers' counters would halve the speed of every other test.
 fuzz-build: setup

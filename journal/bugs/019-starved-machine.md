@@ -14,5 +14,5 @@ on the scheduler, and would starve the tests beside it.
 
 **A whole scan in the sanitized tests.** In two runs of `make test` beside other work, at loads of about 100 and 200 on 32 cores, the cramped
 case of `test_everything_at_once.py` finished no whole scan in 120 s under the sanitizers. On a nearly idle machine it passed 3 of 3, with one or two scans
-in each run aborted, mostly for want of [old values](008-aborts-in-waves.md). The loaded runs did not record why their scans failed. The test is unchanged, and
-its sanitized run now comes after the other stages. The plain one still runs beside them.
+in each run aborted, mostly for want of [old values](008-aborts-in-waves.md). The loaded runs did not record why their scans failed. That has since been
+[traced](../ci-stages.md#the-three-changes-that-hid-faults). The test is unchanged, and runs on cores that no compiler uses.
