@@ -115,10 +115,11 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [importing](importing.md) | Refuse what has two readings, and load by comparing with the feed. A load resumes with no saved state. | Its ledger, by unfinished-loads, and its guesses, by reading-by-source |
 | [reading-by-source](reading-by-source.md) | Guess a file's layout once and write it down. The reader only compares. | |
 | [unfinished-loads](unfinished-loads.md) | Make a load one version, or mark each answer. One roll had given 108 unmarked mixed answers, and now gives none. | |
-| [roll-doubts](roll-doubts.md) | Hold a file against its source's earlier files and the feed's values, in place of lists of words. | Its ids, by roll-memory |
+| [roll-doubts](roll-doubts.md) | Hold a file against its source's earlier files and the feed's values, in place of lists of words. | By marking-dropped-keys |
 | [load-leads](load-leads.md) | Four leads on loads were tried, and showed no bug. | |
-| [roll-memory](roll-memory.md) | Keep the set of series for each key, and a note of each source's files, in place of bits in one id. | |
-| [roll-ownership](roll-ownership.md) | Let a roll delete only keys that its own series listed. A doubt keeps them, or refuses the roll. | Its ids, by roll-memory |
+| [roll-memory](roll-memory.md) | Keep the set of series for each key, and a note of each source's files, in place of bits in one id. | By marking-dropped-keys |
+| [roll-ownership](roll-ownership.md) | Let a roll delete only keys that its own series listed. A doubt keeps them, or refuses the roll. | By marking-dropped-keys |
+| [marking-dropped-keys](marking-dropped-keys.md) | Keep declared sources in the log, and mark a dropped key in place of deleting it. | |
 
 ## Checking and measuring
 

@@ -29,11 +29,13 @@ TERMINAL = "127.0.0.1:7800"
 CHECKED = ["bid", "ask"]
 DAY_NS = 86_400 * 10**9
 
-Quote = list[Decimal | None] | None  # None for a key that is not listed.
+Quote = list[Decimal | None] | None  # None for a key that is not listed, or is marked as dropped.
 
 
 def quote_of(values: dict[str, str] | None) -> Quote:
-    return None if values is None else [Decimal(values[f]) if values.get(f) else None for f in CHECKED]
+    if values is None or values.get("dropped_on"):
+        return None
+    return [Decimal(values[f]) if values.get(f) else None for f in CHECKED]
 
 
 def next_day(row: dict[str, str]) -> dict[str, str]:
@@ -65,7 +67,7 @@ def write_next_day(today: Path, tomorrow: Path) -> dict[str, tuple[Quote, Quote]
 
 def read(keys: list[str]) -> tuple[dict[str, Quote], dict[str, Any]]:
     """Asks until the terminal answers. Gives the quotes and the whole answer."""
-    body = json.dumps({"keys": keys, "fields": CHECKED}).encode()
+    body = json.dumps({"keys": keys, "fields": [*CHECKED, "dropped_on"]}).encode()
     request = urllib.request.Request(f"http://{TERMINAL}/v1/read", body, {"Content-Type": "application/json"})
     while True:
         with contextlib.suppress(urllib.error.URLError):

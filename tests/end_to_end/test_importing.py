@@ -78,15 +78,20 @@ def test_the_overnight_roll_between_two_real_days(shared_data, make_feed):
     first, second = sorted(shared_data.glob("nse-fo-bhavcopy-*.zip"))
     schema = json.loads(kestrel("draft", first).stdout)
     feed = make_feed("--no-value", "LastPric=0.00", schema=schema, records=first, rate=40_000_000)
+    first_values = contents(feed.redis(), fields := ["FinInstrmId", "ClsPric", "TtlTrfVal"])
     load(feed, second, "--replace")
     assert feed.redis().hget("ABCAPITAL25MAR125PE", "LastPric") is None
     with zipfile.ZipFile(second) as archive:
         rows = csv.DictReader(io.StringIO(archive.read(archive.namelist()[0]).decode()))
-    fields = ["FinInstrmId", "ClsPric", "TtlTrfVal"]
     wanted = {row["FinInstrmNm"]: [Decimal(row[field]) for field in fields] for row in rows}
     found = contents(feed.redis(), fields)
     assert {key: [Decimal(value) for value in values] for key, values in found.items()} == wanted
     assert f"{len(wanted)} unchanged" in load(feed, second, "--replace", "--dry-run").stdout
+    load(feed, first, "--replace")
+    marked = {key for key, (mark,) in contents(feed.redis(), ["dropped_on"]).items() if mark}
+    assert marked == set(wanted) - set(first_values) and marked
+    kestrel("source", "purge", "main", "--config", feed.servers[0].config)
+    assert contents(feed.redis(), fields) == first_values
 
 
 def test_replace_changes_only_the_files_columns(make_feed, tmp_path):
@@ -94,17 +99,18 @@ def test_replace_changes_only_the_files_columns(make_feed, tmp_path):
     rows = "".join(f"K{n:04},{'' if n == 7 else n * 100}\n" for n in range(3, 1002))
     file = saved(tmp_path, "symbol,volume\n" + rows)
     before = contents(feed.redis(), ["bid", "volume"])
-    plan = load(feed, file, "--replace", "--take-over", "--dry-run").stdout
+    drafted = kestrel("source", "draft", file, "--name", "main").stdout
+    kestrel("source", "apply", "-", "--config", feed.servers[0].config, input=drafted)
+    plan = load(feed, file, "--replace", "--dry-run").stdout
     for line in [
         "1 to list: 'K1001'",
         "1 to change: 'K0007'",
-        "2 to delete: 'K0001' 'K0002'",
+        "2 to mark as dropped: 'K0001' 'K0002'",
         "997 unchanged",
     ]:
         assert line in plan
     assert contents(feed.redis(), ["bid", "volume"]) == before
-    load(feed, file, "--replace", "--take-over", "--prefix", "K0002", "--max-delete-percent", 100)
-    del before["K0002"]
+    load(feed, file, "--replace")
     assert contents(feed.redis(), ["bid", "volume"]) == before | {
         "K0007": ["7.00", None],
         "K1001": [None, "100100"],
@@ -124,12 +130,11 @@ def test_a_stated_footer_and_decimal_mark_are_obeyed_and_remembered(make_feed, t
     feed = make_feed(*options, schema=schema, records=file)
     assert contents(feed.redis(), ["bid"]) == {"A": ["1250"], "B": ["2500"]}
 
-    load(feed, export("3.750", "End of the export;"))
+    load(feed, export("3.750", "END;2"))
     assert contents(feed.redis(), ["bid"]) == {"A": ["3750"], "B": ["2500"]}
     no_footer = export("4.000", "C;5.000")
     assert load(feed, no_footer, check=False).returncode == 1
-    load(feed, no_footer, "--footer-rows", 0)
-    assert contents(feed.redis(), ["bid"]) == {"A": ["4000"], "B": ["2500"], "C": ["5000"]}
+    assert feed.redis().hget("A", "bid") == "3750"
 
 
 def test_a_short_or_damaged_file_deletes_nothing(feed, tmp_path):
@@ -167,6 +172,8 @@ def test_a_zip_that_was_written_to_a_pipe_is_read_only_if_it_is_whole(tmp_path, 
 def slow_load(feed, tmp_path, bid):
     """Starts a load that takes some seconds, and returns once it has begun to publish."""
     file = saved(tmp_path, "symbol,bid\n" + "".join(f"K{n:04},{bid}\n" for n in range(1, 3001)))
+    drafted = kestrel("source", "draft", file, "--name", "bids", "--config", feed.servers[0].config).stdout
+    kestrel("source", "apply", "-", "--config", feed.servers[0].config, input=drafted)
     command = [KESTREL, "load", file, "--config", feed.servers[0].config, "--air-percent", "6"]
     process = subprocess.Popen(command)
     wait_until(lambda: feed.redis().hget("K0001", "bid") == bid, "the first batch")

@@ -1,164 +1,156 @@
-"""The feed itself knows which keys its files listed, whichever machine a roll runs on."""
+"""The feed keeps its sources and their keys through faults and upgrades, and every reader sees a mark."""
 
+import json
 import shutil
 
 import pytest
 import redis
 
-from harness import ROOT, Feed, kestrel, wait_until
+from harness import RECORDS, ROOT, Feed, kestrel, wait_until
+from publisher_rig import credential, publisher
+from terminal_daemon import Daemon
 from test_importing import load, saved
-from test_rolls import intercepted
+from test_rolls import declare, intercepted, marks
+from test_unfinished_loads import terminal_of
 
 KEYS = [f"K{n:04}" for n in range(1, 1001)]
-EXPIRING = [f"EXPIRING{n}" for n in range(89)]
+RELEASES = sorted((ROOT / "tests" / "releases").iterdir())
 
 
-def file_of(tmp_path, keys):
-    """It has the columns of the file that the feed was created from."""
-    rows = "".join(f"{key},1.00,1.50,1.25,USD,100,Company 1\n" for key in keys)
-    return saved(tmp_path, "symbol,bid,ask,last,currency,volume,name\n" + rows)
+def file_without(tmp_path, *keys):
+    """The file that the feed was created from, less those keys."""
+    return saved(tmp_path, "".join(line for line in RECORDS.splitlines(True) if not line.startswith(keys)))
 
 
-def roll(server, file, *options):
-    return kestrel("load", file, "--config", server.config, "--replace", *options)
+def source(feed, *words, **settings):
+    return kestrel("source", *words, "--config", feed.servers[0].config, **settings)
 
 
-def listed(feed):
-    return set(feed.broadcaster().redis().scan_iter(count=10_000))
+def marked(feed):
+    return [key for key, is_marked in marks(feed.broadcaster().redis()).items() if is_marked]
 
 
-def test_a_roll_deletes_what_expired_after_the_last_rolls_server_is_replaced(make_feed, tmp_path):
+def test_every_reader_sees_the_mark_and_the_values(make_feed, tmp_path):
+    feed = make_feed()
+    assert "dropped_on" in json.loads(feed.redis().execute_command("KESTREL.SCHEMA"))["groups"][0]
+    assert "1 to mark as dropped: 'K0002'" in load(feed, file_without(tmp_path, "K0002"), "--replace").stdout
+    record = feed.redis().hgetall("K0002")
+    assert record["last"] == "2.25" and len(day := record["dropped_on"]) == len("20250225")
+    assert day in kestrel("read", "K0002", "--config", feed.terminal_config).stdout
+    with Daemon(feed, tmp_path / "daemon") as daemon:
+        assert daemon.call("/v1/read?key=K0002")[1]["records"][0]["values"]["dropped_on"] == day
+    with terminal_of(feed, tmp_path / "state") as terminal:
+        assert terminal.read(["K0002"])["K0002"]["dropped_on"] == int(day)
+    load(feed, saved(tmp_path, RECORDS), "--replace")
+    assert marked(feed) == []
+
+
+def test_the_commands_for_sources(make_feed, tmp_path):
+    feed = make_feed()
+    declare(feed, file_without(tmp_path, "K00"), "second")
+    assert "--source" in load(feed, tmp_path / "file.csv", check=False).stderr
+    load(feed, tmp_path / "file.csv", "--source", "second")
+    source(feed, "rename", "main", "first")
+    assert 'name = "first"' in source(feed, "show", "first").stdout
+    source(feed, "retire", "first", "--dry-run")
+    assert marked(feed) == []
+    source(feed, "retire", "first")
+    assert marked(feed) == KEYS[:99]
+    source(feed, "purge", "first", "--keys", saved(tmp_path, b"\xef\xbb\xbfK0001\r\nK0002\r\n\r\n"))
+    rows = [line.split() for line in source(feed, "list").stdout.splitlines()[1:]]
+    assert rows == [["first", "retired", "0", "97", "30"], ["second", "lists", "901", "0", "30"]]
+    source(feed, "purge", "first")
+    assert list(marks(feed.redis())) == KEYS[99:]
+
+
+@pytest.mark.parametrize(
+    "option", ["--take-over", "--new-ending", "--delete-others", "--prefix=K", "--import-ledger"]
+)
+def test_an_option_that_guessed_names_its_successor(option):
+    done = kestrel("load", "file.csv", "--replace", option, check=False)
+    assert done.returncode == 2 and "kestrel source" in done.stderr
+
+
+def test_a_replaced_server_and_a_backup_know_the_sources_and_the_retired_keys(make_feed, tmp_path):
     feed = make_feed(servers=3, start=False)
-    lost, other, _ = feed.servers
+    lost, backup = feed.servers[0], tmp_path / "backup"
     spare = shutil.copytree(lost.bundle, tmp_path / "spare", ignore=shutil.ignore_patterns("data"))
     feed.start()
-    roll(lost, file_of(tmp_path, KEYS + EXPIRING))
-    other.redis().hset("EURUSD", "bid", "1.10")
+    load(feed, file_without(tmp_path, "K0001"), "--replace")
+    source(feed, "purge", "main")
     lost.kill()
     wait_until(lambda: shutil.rmtree(lost.bundle, ignore_errors=True) or not lost.bundle.exists())
     shutil.copytree(spare, lost.bundle)
     feed.start()
-    assert "89 to delete" in roll(lost, file_of(tmp_path, KEYS)).stdout
-    assert listed(feed) == {*KEYS, "EURUSD"}
-
-
-def test_a_backup_has_the_ledger_of_its_own_version(make_feed, tmp_path):
-    feed = make_feed()
-    server, backup = feed.servers[0], tmp_path / "backup"
-    roll(server, file_of(tmp_path, KEYS + EXPIRING))
-    feed.redis().hset("EURUSD", "bid", "1.10")
-    kestrel("backup", "--config", server.config, backup)
-    roll(server, file_of(tmp_path, KEYS))
-    server.stop()
-    shutil.rmtree(server.data)
-    kestrel("restore", "--config", server.config, backup)
+    kestrel("backup", "--config", lost.config, backup)
+    load(feed, saved(tmp_path, RECORDS), "--replace")
+    feed.restore(backup)
     feed.start()
-    kestrel("load", file_of(tmp_path, KEYS), "--replace", "--server", f"{server.host}:{server.port}")
-    assert listed(feed) == {*KEYS, "EURUSD"}
-
-
-def test_a_key_that_moves_to_another_page_stays_in_its_series(make_feed, tmp_path):
-    feed = make_feed()
-    others = [f"{key}-{n}" for key in KEYS for n in range(2)]
-    writes = feed.redis().pipeline(transaction=False)
-    for key in others:
-        writes.hset(key, "bid", "1.00")
-    writes.execute()
-    roll(feed.servers[0], file_of(tmp_path, KEYS[:1]), "--max-delete-percent", 100)
-    assert listed(feed) == {KEYS[0], *others}
-
-
-def test_a_publisher_cannot_take_keys_that_it_may_not_write(make_feed, tmp_path):
-    feed = make_feed(start=False)
-    with open(feed.servers[0].config, "a") as settings:
-        settings.write(f'\n[[publishers]]\nname = "files"\ncredential = "{"a" * 32}"\n')
-        settings.write(f'[[publishers]]\nname = "fx"\ncredential = "{"b" * 32}"\nkey_prefixes = ["FX:"]\n')
-    feed.start()
-    feed.redis(username="fx", password="b" * 32).execute_command("KESTREL.LOAD", "OWN", 7, "K0001")
-    assert (
-        "1 to delete: 'K0001'"
-        in roll(feed.servers[0], file_of(tmp_path, KEYS[1:]), "--publisher", "files").stdout
+    feed.redis().pipeline().hset("K0001", "bid", "1.10").hset("EURUSD", "bid", "1.10").execute()
+    kestrel(
+        "load", file_without(tmp_path, "K0001", "K0002"), "--replace", "--server", f"{lost.host}:{lost.port}"
     )
+    assert marked(feed) == ["K0001", "K0002"]
+
+
+def test_no_server_lets_a_publisher_that_may_not_list_create_a_key(make_feed):
+    feed = make_feed("--publisher", "ticks", servers=3)
+    publisher(feed, "set", "ticks", "--may-list", "false")
+    for server in feed.servers:
+        ticks = server.redis(username="ticks", password=credential(feed, "ticks"))
+        with pytest.raises(redis.ResponseError, match="may not list"):
+            ticks.hset("NEW", "bid", "1.00")
+        ticks.hset("K0001", "bid", "1.00")
+        assert not ticks.exists("NEW")
+
+
+def test_a_key_that_moves_to_another_page_stays_its_sources(make_feed, tmp_path):
+    feed = make_feed()
+    writes = feed.redis().pipeline(transaction=False)
+    for key in KEYS:
+        writes.hset(f"{key}-0", "bid", "1.00").hset(f"{key}-1", "bid", "1.00")
+    writes.execute()
+    load(feed, file_without(tmp_path, "K0"), "--replace", "--max-delete-percent", 100)
+    assert marked(feed) == KEYS[:-1]
 
 
 @pytest.fixture
-def upgraded(tmp_path):
-    """A feed from 0.2.0, whose bundle's ledger has K0001 to K1000. K0002 has gone, and NEW came over RESP."""
-    shutil.unpack_archive(ROOT / "tests" / "releases" / "0.2.0" / "stored.tar.xz", tmp_path / "stored")
+def upgraded(request, tmp_path):
+    """A release's feed, which was created with K0001 to K1000. K0002 has gone, and NEW came over RESP."""
+    shutil.unpack_archive(request.param / "stored.tar.xz", tmp_path / "stored")
     feed = Feed(tmp_path / "stored" / "feed")
     yield feed.start()
     feed.kill()
     shutil.rmtree(feed.servers[0].data)
 
 
-def ledger_of(feed):
-    return feed.servers[0].bundle / "loads" / "keys"
+@pytest.mark.parametrize("upgraded", RELEASES, ids=lambda release: release.name, indirect=True)
+def test_the_ledger_of_every_release_is_adopted(upgraded, tmp_path):
+    file = file_without(tmp_path, "K0001", "K0002")
+    refused = load(upgraded, file, "--replace", check=False)
+    assert refused.returncode == 1 and "--adopt" in refused.stderr
+    rows = [line.split() for line in source(upgraded, "list").stdout.splitlines()[3:]]
+    (series,) = (row[0] for row in rows if "'K0001'" in row)
+    with Daemon(upgraded, tmp_path / "state") as daemon:
+        assert "dropped_on" not in daemon.call("/v1/read?key=K0001")[1]["records"][0]["values"]
+        declare(upgraded, file, "main", adopt=[series])
+        load(upgraded, file, "--replace")
+        # Release 0.1.0 kept no ledger, so nothing tells its files' keys from others.
+        assert marked(upgraded) == (["K0001", "NEW"] if len(rows) == 1 else ["K0001"])
+        wait_until(lambda: daemon.call("/v1/read?key=K0001")[1]["records"][0]["values"].get("dropped_on"))
 
 
-def test_a_roll_imports_its_bundles_ledger(upgraded, tmp_path):
-    file = file_of(tmp_path, KEYS[10:])
-    assert "9 to delete" in load(upgraded, file, "--replace", "--dry-run").stdout
-    assert (
-        upgraded.redis().execute_command("KESTREL.LEDGER", "PIECE", 0) == "" and ledger_of(upgraded).exists()
-    )
-    load(upgraded, file, "--replace")
-    assert listed(upgraded) == {*KEYS[10:], "NEW"} and not ledger_of(upgraded).exists()
-
-
-def test_an_imported_ledger_serves_without_its_bundle(upgraded, tmp_path):
-    server = upgraded.servers[0]
-    assert "took 999 keys" in kestrel("load", "--import-ledger", "--config", server.config).stderr
-    kestrel("load", file_of(tmp_path, KEYS[10:]), "--replace", "--server", f"{server.host}:{server.port}")
-    assert listed(upgraded) == {*KEYS[10:], "NEW"}
-
-
-def test_a_bundles_ledger_adds_to_the_feeds_and_takes_nothing_from_it(upgraded, tmp_path):
-    server = upgraded.servers[0]
-    client = upgraded.redis()
-    client.execute_command("KESTREL.LOAD", "OWN", 7, *KEYS[100:], "NEW")
-    client.execute_command("KESTREL.LOAD", "OWN", 8, "K0003")
-    kestrel("load", "--import-ledger", "--config", server.config)
-    roll(server, file_of(tmp_path, KEYS[10:]), "--take-over")
-    assert listed(upgraded) == {*KEYS[10:], "K0003"}
-
-
-def test_without_a_ledger_a_roll_keeps_the_records_unlike_its_rows(upgraded, tmp_path):
-    ledger_of(upgraded).unlink()
-    client = upgraded.redis()
-    client.hset("EURUSD", "bid", "1.10")
-    client.hset("B1", mapping={"currency": "EUR", "bid": "1.10"})
-    rows = "".join(f"{key},USD,1.00\n" for key in KEYS[1:])
-    file = saved(tmp_path, "symbol,currency,bid\n" + rows)
-    assert "no ledger" in load(upgraded, file, "--replace", check=False).stderr and client.exists("K0001")
-    load(upgraded, file, "--replace", "--take-over")
-    assert [client.exists(key) for key in ["K0001", "EURUSD", "B1"]] == [0, 1, 1]
-
-
-def test_a_second_bundles_ledger_claims_no_key_that_was_listed_again(upgraded, tmp_path):
-    stale = ledger_of(upgraded).read_bytes()
-    load(upgraded, file_of(tmp_path, KEYS[10:]), "--replace")
-    upgraded.redis().hset("K0001", mapping=upgraded.redis().hgetall("K0500"))
-    ledger_of(upgraded).write_bytes(stale)
-    load(upgraded, file_of(tmp_path, KEYS[10:]), "--replace")
-    assert upgraded.redis().exists("K0001")
-
-
-def test_a_series_of_an_earlier_release_goes_on_only_with_files_like_its_records(upgraded, tmp_path):
-    prices = saved(tmp_path, "symbol,bid\n" + "".join(f"{key},1.00\n" for key in KEYS[10:]))
-    assert "unlike its rows" in load(upgraded, prices, "--replace", check=False).stderr
-    assert upgraded.redis().exists("K0001")
-
-
-def test_a_damaged_ledger_deletes_nothing(upgraded, tmp_path):
-    ledger_of(upgraded).write_bytes(ledger_of(upgraded).read_bytes()[:-1])
-    done = load(upgraded, file_of(tmp_path, KEYS[10:]), "--replace", check=False)
+@pytest.mark.parametrize("upgraded", RELEASES[1:2], ids=["0.2.0"], indirect=True)
+def test_a_bundles_damaged_ledger_is_an_error(upgraded):
+    ledger = upgraded.servers[0].bundle / "loads" / "keys"
+    ledger.write_bytes(ledger.read_bytes()[:-1])
+    done = source(upgraded, "list", check=False)
     assert done.returncode == 1 and "damaged" in done.stderr
-    assert upgraded.redis().exists("K0001")
 
 
 def test_a_loader_of_an_earlier_release_is_told_to_upgrade(feed):
     with pytest.raises(redis.ResponseError, match="upgrade it"):
-        feed.redis().execute_command("KESTREL.LEDGER", 0)
+        feed.redis().execute_command("KESTREL.LEDGER", "NOTES")
 
 
 def test_no_batch_of_an_earlier_releases_loader_commits(feed):
@@ -169,8 +161,7 @@ def test_no_batch_of_an_earlier_releases_loader_commits(feed):
     assert feed.redis().exists("K0001")
 
 
-def test_a_load_names_the_release_of_servers_that_are_too_old(feed, tmp_path):
-    info = b"# Server\r\nkestrel_version:0.3.0\r\n"
-    with intercepted(feed, lambda _: b"$%d\r\n%b\r\n" % (len(info), info), b"INFO") as address:
-        done = kestrel("load", file_of(tmp_path, KEYS), "--server", address, "--patience", 0, check=False)
-    assert done.returncode == 1 and "the servers run release '0.3.0'" in done.stderr
+def test_a_load_names_the_release_of_servers_that_know_no_sources(feed, tmp_path):
+    with intercepted(feed, lambda _: b"-ERR KESTREL.LEDGER takes PIECE\r\n", b"SOURCES") as address:
+        done = kestrel("load", saved(tmp_path, RECORDS), "--server", address, check=False)
+    assert done.returncode == 1 and "the servers run release" in done.stderr

@@ -201,10 +201,12 @@ def test_an_abandoned_load_outlasts_a_failover_a_restart_and_a_restore(make_feed
 
 def test_only_a_load_that_leaves_nothing_of_an_abandoned_one_finishes_it(make_feed, tmp_path):
     feed = make_feed()
-    abandon(feed, day(tmp_path, "2.00", KEYS[:-10]), "--replace", "--take-over")
+    drafted = kestrel("source", "draft", day(tmp_path, "2.00"), "--name", "main").stdout
+    kestrel("source", "apply", "-", "--config", feed.servers[0].config, input=drafted)
+    abandon(feed, day(tmp_path, "2.00", KEYS[:-10]), "--replace")
     (name,) = unfinished(feed)
     assert name in load(feed, day(tmp_path, "3.00", KEYS[:5])).stderr
-    assert name in load(feed, day(tmp_path, "2.00", KEYS[:-10])).stderr, "its deletes are still to do"
+    assert name in load(feed, day(tmp_path, "2.00", KEYS[:-10])).stderr, "its drops are still to do"
     load(feed, day(tmp_path, "4.00", KEYS[20:]), "--replace")
     assert unfinished(feed) == [] and not read_afresh(feed)["unfinished_load"]
 
@@ -225,8 +227,8 @@ def test_a_load_that_is_cleared_while_it_runs_sends_no_more(make_feed, tmp_path)
         ["BEGIN", "name", "source", "A", "B", "no such field"],
         ["BEGIN", "n" * 65, "source", "A", "B"],
         ["PART", "never begun"],
-        ["OWN", "0", "K0001"],
-        ["OWN", "7", *range(70_000)],
+        ["DROP", "no such source", "K0001"],
+        ["LIST", "main", *range(70_000)],
         ["TURN", "256", "0"],
         ["TURN", "0", "99"],
         ["OTHER", "name"],

@@ -3,6 +3,8 @@
 #include <set>
 #include <thread>
 
+#include "base/record/drop_mark.h"
+
 namespace kestrel::lab::desk {
 namespace {
 
@@ -113,14 +115,21 @@ Request Asker::followers(const Holding& holding, const Answer& answer) const {
 
 void Asker::add_records(recording::Answered& answered, const Answer& answer) const {
   answered.route = static_cast<std::uint8_t>(answer.route);
+  constexpr std::size_t kNoWorkloadField = SIZE_MAX;
   std::vector<std::size_t> fields;
-  for (const FieldInfo& field : answer.fields) fields.push_back(layout_.index_of(field.name));
+  for (const FieldInfo& field : answer.fields)
+    fields.push_back(field.name == kDropMarkName ? kNoWorkloadField : layout_.index_of(field.name));
   for (const Record& record : answer.records) {
     const workload::Digest key = workload::digest_text(record.key);
     workload::Digest digest = record.present ? workload::digest_listed(key) : workload::digest_absent(key);
     for (std::size_t column = 0; column < record.cells.size(); ++column) {
       const Cell& cell = record.cells[column];
-      const bool is_key = fields.at(column) == layout_.key_field();
+      // No workload drops a key, so a mark makes the answer wrong.
+      if (fields.at(column) == kNoWorkloadField) {
+        digest += to_text(cell).size();
+        continue;
+      }
+      const bool is_key = fields[column] == layout_.key_field();
       digest += workload::digest_field(
           fields[column], is_key ? workload::digest_text(to_text(cell)) : visit(CellDigest{}, cell));
     }

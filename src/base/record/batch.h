@@ -22,6 +22,7 @@ struct Command {
   std::string key;
   std::vector<std::pair<FieldIndex, Value>> fields;
   bool keeps_listing = false;  ///< A kSet does not list a new key, and a kClear does not delist.
+  bool may_list = true;        ///< Otherwise a kSet that would list a new key is refused.
 };
 
 struct CommandResult {
@@ -52,7 +53,7 @@ struct Batch {
   std::optional<std::pair<std::string, std::uint64_t>> sequence;
   std::vector<Command> commands;
   std::vector<LoadStep> load_steps;
-  std::vector<KeyClaim> claims;
+  std::vector<SourceClaim> claims;
   bool opens_run = false;  ///< It is KESTREL.OPEN, and has no commands.
   /// The server that took it has refused it, and only asks whether an earlier try of its number committed.
   bool spoilt = false;

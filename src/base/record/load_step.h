@@ -37,48 +37,33 @@ struct LoadStep {
   bool operator==(const LoadStep&) const = default;
 };
 
-/// Names a series, which is the successive files from one provider, such as each day's list of instruments.
+/// The key ledger's name for whoever lists a key: a source, or a series of files from before there were
+/// sources.
 using SeriesId = std::uint64_t;
-inline constexpr SeriesId kNoSeries = 0;
 
-/// The series that list one key, the earliest first.
+/// Those that list one key, the earliest first.
 using Listers = std::vector<SeriesId>;
 
-/// Asks for a change to the key ledger. It holds only for keys that are listed after the batch's commands.
-struct KeyClaim {
+/// What a batch says for a source. It takes effect after the batch's commands, and only for keys that are
+/// then listed.
+struct SourceClaim {
   enum class Kind : std::uint8_t {
-    kOwn,  ///< The series alone lists the keys, or with `from` it takes that one's place.
-    /// It names no keys, and the batch acts for the series: that gets the keys which the batch lists, and a
-    /// delete passes over a key that is not that series' alone.
-    kFor,
-    kJoin,   ///< The series lists the keys too. It passes over those that no series lists.
-    kLeave,  ///< The series no longer lists the keys. It passes over those that no other series lists.
-    kNote,   ///< Its one key, if it has any, is the prefix of a SeriesNote.
+    kList,    ///< The source lists the keys, which lose any mark.
+    kDrop,    ///< It no longer lists the keys. Those that no other lists are marked.
+    kDelete,  ///< The same, but they are deleted.
+    kDeclare,
+    kRename,
+    kRetire,
+    kUpdatesOnly,  ///< It names no source. The batch's writes pass over keys that are not listed.
   };
-  SeriesId series = kNoSeries;
+  Kind kind = Kind::kList;
+  std::string source;
   std::vector<std::string> keys;
-  std::optional<SeriesId> from;  ///< It passes over keys that are not in this series, which may be none.
-  Kind kind = Kind::kOwn;
-  std::string note;  ///< For kNote.
+  std::string text;               ///< For kDeclare the declaration, and for kRename the new name.
+  std::vector<SeriesId> adopted;  ///< For kDeclare: the series whose keys become the source's.
+  bool of_any_publisher = false;  ///< The source that it changes need not be the batch's publisher's.
 
-  bool operator==(const KeyClaim&) const = default;
-};
-
-/// Says which series list some keys in the key ledger. There may be none.
-struct LedgerChange {
-  Listers listers;
-  std::vector<std::uint64_t> key_hashes;
-
-  bool operator==(const LedgerChange&) const = default;
-};
-
-/// What a loader remembers of the files that give a series its keys under a prefix.
-struct SeriesNote {
-  SeriesId series = kNoSeries;
-  std::string prefix;
-  std::string text;
-
-  bool operator==(const SeriesNote&) const = default;
+  bool operator==(const SourceClaim&) const = default;
 };
 
 }  // namespace record

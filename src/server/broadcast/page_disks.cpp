@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "base/record/drop_mark.h"
+
 namespace kestrel::broadcast {
 namespace {
 
@@ -35,11 +37,12 @@ void PageDisks::overheard(const wire::Frame& frame, std::size_t frame_bytes) {
 
 Disk PageDisks::disk_of(GroupIndex group) const {
   if (rows_.carries(group)) return kRowDisk;
-  return group <= kFirstGroup ? kQuickDisk : kFlatDisk;
+  return group <= kFirstGroup || group == mark_group_ ? kQuickDisk : kFlatDisk;
 }
 
 ByDisk<double> PageDisks::take_stock(Duration elapsed, std::size_t terminal_cache_bytes) {
   rows_.settle(elapsed);
+  mark_group_ = added_mark_group(store_.schema());
   group_bytes_ = sizes_.by_group();
   disk_bytes_ = {};
   for (std::size_t index = 0; index < group_bytes_.size(); ++index) {
@@ -242,7 +245,8 @@ std::vector<wire::DiskPlan> PageDisks::describe() const {
     const Disk disk = disk_of(group);
     const auto kind = disk == kRowDisk ? wire::DiskPlan::Kind::kRows : wire::DiskPlan::Kind::kPages;
     auto plan = std::ranges::find_if(disks, [&](const wire::DiskPlan& other) {
-      return other.kind == kind && (other.groups & groups_of(kOtherSection)) != 0;
+      GroupSet groups = other.groups & groups_of(kOtherSection);
+      return groups != 0 && disk_of(take_lowest(groups)) == disk;
     });
     if (plan == disks.end()) plan = disks.insert(plan, {.kind = kind, .period = periods_[disk]});
     plan->groups |= only(group);

@@ -84,6 +84,7 @@ class PageDisks {
   Instant rows_swept_by_ = Instant::max();
 
   std::vector<double> group_bytes_;
+  std::optional<GroupIndex> mark_group_;  ///< See added_mark_group.
   ByDisk<double> disk_bytes_{};
   ByDisk<double> air_{};
   ByDisk<Duration> periods_{};

@@ -85,6 +85,7 @@ void LeaderSession::begin(const failover::Append& order, std::span<const peers::
   admission.largest = air.largest_report;
   admission.room = std::min(air.report_room, admission.largest);
   admission.publishers = wanted.publishers;
+  if (!work_.schema) work_.schema = state_machine.loads().schema_wanted(state_machine.store().schema());
   if (work_.schema && !heavy_proposal_) {
     if (work_.schema->version == state_machine.store().schema().version + 1) entry.schema = work_.schema;
     work_.schema.reset();

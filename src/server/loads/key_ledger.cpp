@@ -35,23 +35,6 @@ std::vector<std::uint64_t> read_hashes(Reader& in) {
 
 std::uint64_t key_hash(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
 
-Listers after_claim(Listers listers, const KeyClaim& claim) {
-  const auto has = [&](SeriesId series) { return std::ranges::count(listers, series) > 0; };
-  if (claim.kind == KeyClaim::Kind::kJoin) {
-    const std::size_t told = listers.size() - (has(kUntoldSeries) ? 1 : 0);
-    const SeriesId joining = told < kMostListers ? claim.series : kUntoldSeries;
-    if (!listers.empty() && !has(claim.series) && !has(joining)) listers.push_back(joining);
-  } else if (claim.kind == KeyClaim::Kind::kLeave) {
-    if (listers.size() > 1) std::erase(listers, claim.series);
-  } else if (!claim.from || (claim.from == kNoSeries && listers.empty())) {
-    listers = {claim.series};
-  } else if (has(*claim.from) && claim.from != claim.series && claim.from != kUntoldSeries) {
-    std::erase(listers, claim.series);
-    std::ranges::replace(listers, *claim.from, claim.series);
-  }
-  return listers;
-}
-
 std::pair<std::ptrdiff_t, std::ptrdiff_t> KeyLedger::Bucket::places_of(std::uint64_t hash) const {
   const auto [start, end] = std::ranges::equal_range(hashes, hash);
   return {start - hashes.begin(), end - hashes.begin()};
@@ -62,6 +45,15 @@ std::span<const SeriesId> KeyLedger::listers_of(std::uint64_t hash) const {
   const Bucket& bucket = *buckets_[bucket_of(hash)];
   const auto [start, end] = bucket.places_of(hash);
   return {bucket.series.begin() + start, bucket.series.begin() + end};
+}
+
+void KeyLedger::for_each(const std::function<void(std::span<const SeriesId>)>& visit) const {
+  for (const auto& bucket : buckets_) {
+    for (std::size_t start = 0, end = 0; start < bucket->hashes.size(); start = end) {
+      while (end < bucket->hashes.size() && bucket->hashes[end] == bucket->hashes[start]) ++end;
+      visit(std::span(bucket->series).subspan(start, end - start));
+    }
+  }
 }
 
 std::map<SeriesId, std::size_t> KeyLedger::sizes() const {
@@ -79,6 +71,16 @@ void KeyLedger::start() {
 void KeyLedger::apply(const LedgerChange& change) {
   start();
   for (const std::uint64_t hash : change.key_hashes) assign(hash, change.listers);
+}
+
+void KeyLedger::apply_within(const LedgerChange& change, std::size_t most) {
+  start();
+  for (const std::uint64_t hash : change.key_hashes) {
+    assign(hash, change.listers);
+    const Bucket& bucket = *buckets_[bucket_of(hash)];
+    if (bucket.hashes.size() > most / kBuckets)
+      forget(bucket.hashes[std::ranges::min_element(bucket.series) - bucket.series.begin()]);
+  }
 }
 
 void KeyLedger::assign(std::uint64_t hash, std::span<const SeriesId> listers) {
@@ -118,31 +120,6 @@ void KeyLedger::read_piece(Reader& in, bool has_short_ids) {
   }
 }
 
-void write_claims(Writer& out, const std::vector<KeyClaim>& claims) {
-  out.varint(claims.size());
-  for (const KeyClaim& claim : claims) {
-    out.varint(claim.series);
-    out.varint(claim.keys.size());
-    for (const std::string& key : claim.keys) out.text(key);
-    out.varint(static_cast<std::uint64_t>(claim.kind));
-    if (claim.kind == KeyClaim::Kind::kNote) out.text(claim.note);
-    out.varint(claim.from ? 1 : 0);
-    if (claim.from) out.varint(*claim.from);
-  }
-}
-
-std::vector<KeyClaim> read_claims(Reader& in) {
-  std::vector<KeyClaim> claims;
-  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
-    KeyClaim& claim = claims.emplace_back(KeyClaim{in.varint()});
-    for (auto keys = in.bounded(in.remaining()); keys > 0; --keys) claim.keys.emplace_back(in.text());
-    claim.kind = static_cast<KeyClaim::Kind>(in.bounded(static_cast<std::uint64_t>(KeyClaim::Kind::kNote)));
-    if (claim.kind == KeyClaim::Kind::kNote) claim.note = in.text();
-    if (in.bounded(1) == 1) claim.from = in.varint();
-  }
-  return claims;
-}
-
 void write_ledger_changes(Writer& out, const std::vector<LedgerChange>& changes) {
   out.varint(changes.size());
   for (const LedgerChange& change : changes) {
@@ -155,9 +132,9 @@ void write_ledger_changes(Writer& out, const std::vector<LedgerChange>& changes)
 std::vector<LedgerChange> read_ledger_changes(Reader& in, bool has_sets) {
   std::vector<LedgerChange> changes;
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
-    Listers listers(has_sets ? in.bounded(kMostListers + 1) : 1);
+    Listers listers(has_sets ? in.bounded(in.remaining()) : 1);
     for (SeriesId& series : listers) series = in.varint();
-    std::erase(listers, kNoSeries);
+    std::erase(listers, SeriesId{0});
     changes.push_back({std::move(listers), read_hashes(in)});
   }
   return changes;

@@ -1,30 +1,24 @@
-// Which keys were listed by files, so that a roll deletes only those of its own earlier files.
+// Which sources list each key, so that a roll drops only its own.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 
 #include "base/record/load_step.h"
-#include "server/loads/series_notes.h"
 
 namespace kestrel::loads {
 
 /// The ledger knows a key by these 64 bits.
 std::uint64_t key_hash(std::string_view key);
 
-/// A key has at most this many series, and then kUntoldSeries, which stands for all further ones.
-inline constexpr std::size_t kMostListers = 8;
-inline constexpr SeriesId kUntoldSeries = UINT64_MAX;
+/// Gives some keys these listers. There may be none.
+struct LedgerChange {
+  Listers listers;
+  std::vector<std::uint64_t> key_hashes;
 
-struct LedgerChanges {
-  std::vector<LedgerChange> keys;
-  std::vector<SeriesNote> notes;
-
-  bool operator==(const LedgerChanges&) const = default;
+  bool operator==(const LedgerChange&) const = default;
 };
-
-/// What the claim makes of the series of a listed key that it names.
-Listers after_claim(Listers listers, const KeyClaim& claim);
 
 /// Knows the series that list each key. It is part of the committed state, and never airs. A copy is cheap,
 /// since it shares what neither has changed.
@@ -33,19 +27,18 @@ class KeyLedger {
   /// It is written in this many pieces, so that no reply to a loader is very long.
   static constexpr std::size_t kPieces = 16;
 
-  /// A feed from an earlier release has no ledger until the first change to it, and so knows nothing of any
-  /// key.
+  /// It takes no room until its first change.
   [[nodiscard]] bool started() const { return !buckets_.empty(); }
   /// Valid until the ledger changes.
   [[nodiscard]] std::span<const SeriesId> listers_of(std::uint64_t hash) const;
+  /// Visits each key's listers.
+  void for_each(const std::function<void(std::span<const SeriesId>)>& visit) const;
   /// The number of keys in each series that has any.
   [[nodiscard]] std::map<SeriesId, std::size_t> sizes() const;
-  [[nodiscard]] const SeriesNotes& notes() const { return notes_; }
 
-  /// From now on a key that is not in the ledger is known not to come from a file.
-  void start();
   void apply(const LedgerChange& change);
-  void apply(const SeriesNote& note) { notes_.apply(note); }
+  /// The same, but beyond about `most` entries it forgets those with the lowest ids.
+  void apply_within(const LedgerChange& change, std::size_t most);
   /// For a key that is no longer listed. Whoever lists it next owns it.
   void forget(std::uint64_t hash);
 
@@ -66,16 +59,14 @@ class KeyLedger {
     [[nodiscard]] std::pair<std::ptrdiff_t, std::ptrdiff_t> places_of(std::uint64_t hash) const;
   };
 
+  void start();
   void assign(std::uint64_t hash, std::span<const SeriesId> listers);
 
   std::vector<std::shared_ptr<const Bucket>> buckets_;
-  SeriesNotes notes_;
 };
 
 void write_ledger_changes(Writer& out, const std::vector<LedgerChange>& changes);
-void write_claims(Writer& out, const std::vector<KeyClaim>& claims);
 /// These throw FormatError.
-std::vector<KeyClaim> read_claims(Reader& in);
 std::vector<std::uint64_t> read_hashes(Reader& in);  ///< A count, and that many.
 /// Without `has_sets`, each change has one series, which may be none.
 std::vector<LedgerChange> read_ledger_changes(Reader& in, bool has_sets);

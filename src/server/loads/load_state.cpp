@@ -1,23 +1,49 @@
 #include "server/loads/load_state.h"
 
+#include "base/record/drop_mark.h"
+
 namespace kestrel::loads {
 namespace {
 
 // The flags of the changes.
 constexpr std::uint64_t kHasLoads = 1;
 constexpr std::uint64_t kHasTurns = 2;
-constexpr std::uint64_t kHasSetsAndNotes = 4;
+constexpr std::uint64_t kHasSetsAndNotes = 4;  ///< Only from release 0.4.0.
+constexpr std::uint64_t kHasSetsAndSources = 8;
 // The flags of the state. Release 0.3.0 had only the first, and then series ids of 32 bits.
 constexpr std::uint64_t kHasLedger = 1;
 constexpr std::uint64_t kHasTurnsAndLongIds = 2;
-constexpr std::uint64_t kHasNotes = 4;
+constexpr std::uint64_t kHasNotes = 4;  ///< Only from release 0.4.0.
+constexpr std::uint64_t kHasSources = 8;
+constexpr std::uint64_t kHasRetiredKeys = 16;
+
+/// The notes held what loaders had guessed about each series' files. A source declares that.
+void skip_notes(Reader& in) {
+  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
+    in.varint();
+    in.text();
+    in.text();
+  }
+}
+
+void write_pieces(Writer& out, const KeyLedger& ledger) {
+  for (std::size_t piece = 0; ledger.started() && piece < KeyLedger::kPieces; ++piece)
+    ledger.write_piece(piece, out);
+}
+
+KeyLedger read_pieces(Reader& in, bool has_short_ids) {
+  KeyLedger ledger;
+  for (std::size_t piece = 0; piece < KeyLedger::kPieces; ++piece) ledger.read_piece(in, has_short_ids);
+  return ledger;
+}
 
 }  // namespace
 
 void LoadState::apply(const LoadChanges& changes) {
   if (changes.unfinished) unfinished = *changes.unfinished;
+  sources.apply(changes.ledger.sources);
   for (const LedgerChange& change : changes.ledger.keys) ledger.apply(change);
-  for (const SeriesNote& note : changes.ledger.notes) ledger.apply(note);
+  for (const LedgerChange& change : changes.ledger.retired) retired.apply_within(change, kMostRetiredKeys);
   update(turns, changes.turns);
 }
 
@@ -29,45 +55,80 @@ void LoadState::stamp(LoadChanges& changes, Commit& commit) const {
   }
 }
 
+std::optional<Schema> LoadState::schema_wanted(const Schema& present) const {
+  if (sources.size() == 0 || present.find(kDropMarkName)) return std::nullopt;
+  try {
+    return extended_by_drop_mark(present);
+  } catch (const InputError&) {
+    return std::nullopt;  // Other fields took the last room meanwhile. Each drop is refused with that reason.
+  }
+}
+
+void LoadState::declare_first_source(std::string name, std::string text) {
+  sources.apply({{0, {std::move(name), std::move(text)}}});
+}
+
+void LoadState::enter_first_record(std::string_view key, const Value& mark) {
+  const auto* number = std::get_if<std::int64_t>(&mark);
+  const Membership membership{0, number == nullptr ? std::nullopt : day_of_mark(*number)};
+  ledger.apply({{membership.id()}, {key_hash(key)}});
+}
+
 void write_load_changes(Writer& out, const LoadChanges& changes) {
-  const bool changes_ledger = !changes.ledger.keys.empty() || !changes.ledger.notes.empty();
+  const bool changes_ledger = changes.ledger != LedgerChanges();
   out.varint((changes.unfinished ? kHasLoads : 0) | (changes.turns.empty() ? 0 : kHasTurns) |
-             (changes_ledger ? kHasSetsAndNotes : 0));
+             (changes_ledger ? kHasSetsAndSources : 0));
   if (changes.unfinished) write_loads(out, *changes.unfinished);
   if (!changes.turns.empty()) write_turns(out, changes.turns);
   write_ledger_changes(out, changes.ledger.keys);
-  if (changes_ledger) write_notes(out, changes.ledger.notes);
+  if (!changes_ledger) return;
+  write_ledger_changes(out, changes.ledger.retired);
+  write_sources(out, changes.ledger.sources);
 }
 
 LoadChanges read_load_changes(Reader& in) {
   LoadChanges changes;
-  const std::uint64_t flags = in.bounded(kHasLoads | kHasTurns | kHasSetsAndNotes);
+  const std::uint64_t flags = in.bounded(2 * kHasSetsAndSources - 1);
   if ((flags & kHasLoads) != 0) changes.unfinished = read_loads(in);
   if ((flags & kHasTurns) != 0) changes.turns = read_turns(in);
-  changes.ledger.keys = read_ledger_changes(in, (flags & kHasSetsAndNotes) != 0);
-  if ((flags & kHasSetsAndNotes) != 0) changes.ledger.notes = read_notes(in);
+  changes.ledger.keys = read_ledger_changes(in, (flags & (kHasSetsAndNotes | kHasSetsAndSources)) != 0);
+  if ((flags & kHasSetsAndNotes) != 0) skip_notes(in);
+  if ((flags & kHasSetsAndSources) == 0) return changes;
+  changes.ledger.retired = read_ledger_changes(in, true);
+  changes.ledger.sources = read_sources(in);
   return changes;
 }
 
 void write_load_state(Writer& out, const LoadState& state) {
   write_loads(out, state.unfinished);
-  out.varint((state.ledger.started() ? kHasLedger : 0) | kHasTurnsAndLongIds | kHasNotes);
+  out.varint((state.ledger.started() ? kHasLedger : 0) | kHasTurnsAndLongIds | kHasSources |
+             (state.retired.started() ? kHasRetiredKeys : 0));
   write_turns(out, state.turns);
-  write_notes(out, state.ledger.notes().all());
-  if (!state.ledger.started()) return;
-  for (std::size_t piece = 0; piece < KeyLedger::kPieces; ++piece) state.ledger.write_piece(piece, out);
+  write_sources(out, state.sources.changes_since({}));
+  write_pieces(out, state.ledger);
+  write_pieces(out, state.retired);
 }
 
 LoadState read_load_state(Reader& in) {
   LoadState state{.unfinished = read_loads(in)};
-  const std::uint64_t flags = in.bounded(kHasLedger | kHasTurnsAndLongIds | kHasNotes);
+  const std::uint64_t flags = in.bounded(2 * kHasRetiredKeys - 1);
   const bool is_older = (flags & kHasTurnsAndLongIds) == 0;
   if (!is_older) state.turns = read_turns(in);
-  if ((flags & kHasNotes) != 0) {
-    for (const SeriesNote& note : read_notes(in)) state.ledger.apply(note);
-  }
-  if ((flags & kHasLedger) == 0) return state;
-  for (std::size_t piece = 0; piece < KeyLedger::kPieces; ++piece) state.ledger.read_piece(in, is_older);
+  if ((flags & kHasNotes) != 0) skip_notes(in);
+  if ((flags & kHasSources) != 0) state.sources.apply(read_sources(in));
+  if ((flags & kHasLedger) != 0) state.ledger = read_pieces(in, is_older);
+  if ((flags & kHasRetiredKeys) != 0) state.retired = read_pieces(in, false);
+  return state;
+}
+
+void write_dated_sources(Writer& out, const LoadState& state) {
+  out.varint(state.today.time_since_epoch().count());
+  write_sources(out, state.sources.changes_since({}));
+}
+
+LoadState read_dated_sources(Reader& in) {
+  LoadState state{.today = Day(std::chrono::days(in.bounded(INT32_MAX)))};
+  state.sources.apply(read_sources(in));
   return state;
 }
 

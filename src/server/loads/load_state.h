@@ -2,11 +2,24 @@
 #pragma once
 
 #include "base/record/commit.h"
+#include "base/record/schema.h"
 #include "server/loads/key_ledger.h"
+#include "server/loads/sources.h"
 #include "server/loads/turns.h"
 #include "server/loads/unfinished_loads.h"
 
 namespace kestrel::loads {
+
+/// Beyond about this many retired keys, the feed forgets those that were dropped first.
+inline constexpr std::size_t kMostRetiredKeys = std::size_t{1} << 22U;
+
+struct LedgerChanges {
+  std::vector<LedgerChange> keys;
+  std::vector<LedgerChange> retired;
+  SourceChanges sources;
+
+  bool operator==(const LedgerChanges&) const = default;
+};
 
 /// What one version's batches do to that state.
 struct LoadChanges {
@@ -19,19 +32,36 @@ struct LoadChanges {
 
 struct LoadState {
   UnfinishedLoads unfinished;
-  KeyLedger ledger;
+  KeyLedger ledger;  ///< Of the keys that are listed.
+  /// Of the keys that a source dropped and that have since been deleted. A write lists one again with its
+  /// mark.
+  KeyLedger retired;
+  Sources sources;
   Turns turns;
+  Day today;  ///< Of the last version. It is not stored, since that version's time is.
 
+  void set_time(FeedTime time) {
+    today = Day(std::chrono::floor<std::chrono::days>(time.time_since_epoch()));
+  }
   void apply(const LoadChanges& changes);
   /// Completes the next version once it has its time: the commit says what is unfinished after `changes`,
   /// and the loads that have a batch in it take its time.
   void stamp(LoadChanges& changes, Commit& commit) const;
+  /// The next schema, if the feed has a source but not yet the mark's field.
+  [[nodiscard]] std::optional<Schema> schema_wanted(const Schema& present) const;
+
+  /// For a new feed: declares the source of its records, or enters one of them with its mark's value.
+  void declare_first_source(std::string name, std::string text);
+  void enter_first_record(std::string_view key, const Value& mark);
 };
 
 void write_load_changes(Writer& out, const LoadChanges& changes);
 void write_load_state(Writer& out, const LoadState& state);
+/// The day and the sources, as a loader is told them.
+void write_dated_sources(Writer& out, const LoadState& state);
 /// These throw FormatError.
 LoadChanges read_load_changes(Reader& in);
 LoadState read_load_state(Reader& in);
+LoadState read_dated_sources(Reader& in);
 
 }  // namespace kestrel::loads

@@ -161,38 +161,70 @@ TEST(KeyLedger, ReadsAStateAndChangesWithoutSetsOrNotes) {
   EXPECT_EQ(listers_of(state.ledger, 12), Listers{8});
 }
 
-TEST(KeyLedger, AKeyWithTooManySeriesIsNeverLeftToOne) {
-  using enum KeyClaim::Kind;
-  EXPECT_EQ(after_claim({}, {.series = 1, .kind = kJoin}), Listers{});
-  Listers listers{1};
-  for (SeriesId series = 1; series <= 20; ++series)
-    listers = after_claim(listers, {.series = series, .kind = kJoin});
-  EXPECT_EQ(listers, (Listers{1, 2, 3, 4, 5, 6, 7, 8, kUntoldSeries}));
-  for (SeriesId series = 1; series <= 20; ++series)
-    listers = after_claim(listers, {.series = series, .kind = kLeave});
-  EXPECT_EQ(listers, Listers{kUntoldSeries});
-  EXPECT_EQ(after_claim({1}, {.series = 1, .kind = kLeave}), Listers{1});
-  EXPECT_EQ(after_claim({1, 2, 3}, {.series = 3, .from = 1}), (Listers{3, 2}));
-  EXPECT_EQ(after_claim({1, 2}, {.series = 3, .from = kNoSeries}), (Listers{1, 2}));
+TEST(KeyLedger, ReadsPastTheNotesOfAnEarlierRelease) {
+  Bytes bytes;
+  Writer out(bytes);
+  const auto write_note = [&] {
+    for (const int number : {1, 7}) out.varint(number);
+    out.text("EQ:");
+    out.text("what its files were like");
+  };
+  for (const int number : {0, 6, 0}) out.varint(number);  // No loads, long ids and notes, and no turns.
+  write_note();
+  for (const int number : {4, 1, 2, 7, 8, 1}) out.varint(number);  // Sets and notes: a key to two series.
+  out.fixed(std::uint64_t{10});
+  write_note();
+  Reader in(bytes);
+  LoadState state = read_load_state(in);
+  state.apply(read_load_changes(in));
+  EXPECT_TRUE(in.done());
+  EXPECT_EQ(listers_of(state.ledger, 10), (Listers{7, 8}));
 }
 
-TEST(SeriesNotes, AreBoundedAndSurviveBeingWritten) {
-  for (const std::size_t bytes : {std::size_t{1}, 4 * SeriesNotes::kMostBytes / SeriesNotes::kMostNotes}) {
+TEST(KeyLedger, ForgetsTheEarliestRetiredKeysBeyondItsBound) {
+  constexpr std::size_t kMost = 8192;
+  KeyLedger retired;
+  const auto id_of = [](int day) { return Membership{0, Day(std::chrono::days(day))}.id(); };
+  for (int day = 1; day <= 40; ++day) {
+    LedgerChange change{{id_of(day)}};
+    for (int key = 0; key < 1000; ++key)
+      change.key_hashes.push_back(key_hash(std::to_string(1000 * day + key)));
+    retired.apply_within(change, kMost);
+  }
+  std::size_t kept = 0;
+  for (const auto& [id, size] : retired.sizes()) kept += size;
+  EXPECT_LE(kept, kMost);
+  EXPECT_GT(retired.sizes()[id_of(40)], 950);
+  EXPECT_LT(retired.sizes()[id_of(1)], 50);
+}
+
+TEST(Sources, AFullTableIsAnErrorThatChangesNothing) {
+  for (const std::size_t bytes : {std::size_t{1}, Sources::kMostTextBytes}) {
     LoadState state;
-    for (SeriesId series = 1; series <= 2 * SeriesNotes::kMostNotes; ++series)
-      state.ledger.apply(SeriesNote{series, "EQ:", std::string(bytes, 'n')});
-    state.apply({.ledger = {.notes = {{1, "EQ:", ""}, {2, "EQ:", "x"}}}});
-    const SeriesNotes notes = copied(state).ledger.notes();
-    EXPECT_EQ(notes.all().size() + 1, std::min(SeriesNotes::kMostNotes, SeriesNotes::kMostBytes / bytes));
-    EXPECT_EQ(notes.of(2), (std::vector<SeriesNote>{{2, "EQ:", "x"}}));
+    const auto declare = [&](const std::string& name) {
+      state.sources.take(
+          {.kind = SourceClaim::Kind::kDeclare, .source = name, .text = std::string(bytes, 't')}, "");
+    };
+    const std::size_t room = std::min(Sources::kMostSources, Sources::kMostBytes / bytes);
+    while (state.sources.size() < room) declare(std::to_string(state.sources.size()));
+    EXPECT_THROW(declare("more"), InputError);
+    declare("0");
+    EXPECT_EQ(copied(state).sources.size(), room);
   }
 }
 
-TEST(KeyLedger, AnEmptyOneDiffersFromNone) {
-  LoadState state;
-  EXPECT_FALSE(copied(state).ledger.started());
-  state.ledger.apply(LedgerChange());
-  EXPECT_TRUE(copied(state).ledger.started());
+TEST(Sources, AreChangedOnlyByTheirOwnOrAnUnlimitedPublisher) {
+  using enum SourceClaim::Kind;
+  Sources sources;
+  sources.take({.kind = kDeclare, .source = "master", .adopted = {7}, .of_any_publisher = true}, "files");
+  sources.take({.kind = kDeclare, .source = "rates"}, "fx");
+  for (const SourceClaim::Kind kind : {kDeclare, kRename, kRetire})
+    EXPECT_THROW(sources.take({.kind = kind, .source = "master", .text = "mine"}, "fx"), InputError);
+  EXPECT_THROW(sources.take({.kind = kDeclare, .source = "rates", .adopted = {7}}, "fx"), InputError);
+  EXPECT_THROW(sources.take({.kind = kRename, .source = "rates", .text = "master"}, "fx"), InputError);
+  sources.take({.kind = kRename, .source = "rates", .text = "spot"}, "fx");
+  sources.take({.kind = kRetire, .source = "spot", .of_any_publisher = true}, "files");
+  EXPECT_TRUE(sources[1].is_retired);
 }
 
 }  // namespace

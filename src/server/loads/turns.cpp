@@ -11,7 +11,9 @@ Turns turns_taken(const Turns& turns, const Batch& batch) {
   Turns taken;
   for (const LoadStep& step : batch.load_steps) {
     for (const auto& [turn, count] : step.turns) {
-      if (count != count_of(turns, turn)) throw InputError(std::string(kTurnTaken));
+      if (count != count_of(turns, turn))
+        throw InputError(std::string(kOutdatedCode) +
+                         " another load has changed the feed since this one looked");
       taken[turn] = count_after(count, step.kind == LoadStep::Kind::kHold);
     }
   }

@@ -5,8 +5,8 @@
 
 namespace kestrel::loads {
 
-/// The reason for which a batch is refused if one of its turns has another count.
-inline constexpr std::string_view kTurnTaken = "another load has changed the feed since this one looked";
+/// The second word of the error for a batch one of whose turns has another count.
+inline constexpr std::string_view kOutdatedCode = "OUTDATED";
 
 /// A turn's count starts at zero and only grows. It is odd while the last load to take it has more to send.
 constexpr bool is_held(std::uint64_t count) { return count % 2 == 1; }

@@ -55,6 +55,7 @@ void apply_rights(const PublisherAccount& account, const Schema& schema, Command
   if (!account.key_prefixes.empty() && std::ranges::none_of(account.key_prefixes, starts_key)) {
     refuse(account, "change the key " + in_quotes(command.key));
   }
+  command.may_list = account.may_list;
   if (account.fields.empty()) return;
   if (command.kind == Command::Kind::kDelete)
     refuse(account, "delete records, since it may change only some fields");

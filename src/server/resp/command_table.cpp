@@ -27,7 +27,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"exists", Verb::kExists, kRead, -2, -1, "Count the keys that are listed"},
     {"scan", Verb::kScan, kSurvey, -2, 0, "Walk the keys in order"},
     {"dbsize", Verb::kDbsize, kSurvey, 1, 0, "Count the records"},
-    {"kestrel.load", Verb::kLoad, kWrite, -3, 0,
+    {"kestrel.load", Verb::kLoad, kWrite, -2, 0,
      "Mark the batch as part of a load, or enter keys in the ledger"},
     {"kestrel.loads", Verb::kLoads, kSurvey, 1, 0, "List the unfinished loads"},
     {"kestrel.ledger", Verb::kLedger, kSurvey, -2, 0, "Give a piece of the key ledger"},

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <array>
+
 #include "base/record/text.h"
 #include "server/resp/access.h"
 
@@ -47,6 +49,7 @@ Turns parse_turns(Words words) {
 }
 
 LoadStep parse_step(const Schema& schema, Words words) {
+  expect_words(words, 3, SIZE_MAX);
   if (is_named(words[1], "turn")) return {.kind = Kind::kTurn, .turns = parse_turns(words.subspan(2))};
   if (is_named(words[1], "hold")) return {.kind = Kind::kHold, .turns = parse_turns(words.subspan(2))};
   LoadStep step{.load = checked_name(words[2], "name")};
@@ -63,9 +66,10 @@ LoadStep parse_step(const Schema& schema, Words words) {
     step.kind = Kind::kClear;
     if (words.size() == 4) step.batches = parse_count(words[3], "the count of batches");
   } else {
-    throw InputError(fmt::format(
-        "unknown subcommand {}: use BEGIN, PART, END, CLEAR, TURN, HOLD, OWN, MOVE, JOIN, LEAVE, NOTE or FOR",
-        in_quotes(words[1])));
+    throw InputError(
+        fmt::format("unknown subcommand {}: use BEGIN, PART, END, CLEAR, TURN, HOLD, "
+                    "LIST, DROP, DELETE, SOURCE, RENAME, RETIRE or UPDATES",
+                    in_quotes(words[1])));
   }
   return step;
 }
@@ -78,59 +82,69 @@ void confine(LoadStep& step, const Schema& schema, const PublisherAccount& accou
   }
 }
 
-/// A file may repeat, unchanged, keys that its publisher may not delete. Those stay with their owners, since
-/// a key's series decides who deletes it.
-void confine(KeyClaim& claim, const PublisherAccount& account) {
-  const WriteScope own{.key_prefixes = account.key_prefixes};
+/// The prefixes of the keys that the publisher may list, drop and delete.
+std::vector<std::string> prefixes_to_roll(const PublisherAccount& account) {
+  if (!account.fields.empty() || !account.may_list) return {};
+  return account.key_prefixes.empty() ? std::vector<std::string>{""} : account.key_prefixes;
+}
+
+/// A file may repeat, unchanged, keys that its publisher may not delete. Those stay with their sources.
+void confine(SourceClaim& claim, const PublisherAccount& account) {
+  const WriteScope own{.key_prefixes = prefixes_to_roll(account)};
   std::erase_if(claim.keys,
-                [&](const std::string& key) { return !account.fields.empty() || !own.has_key(key); });
-  if (claim.kind == KeyClaim::Kind::kFor && !account.fields.empty()) claim.kind = KeyClaim::Kind::kOwn;
+                [&](const std::string& key) { return own.key_prefixes.empty() || !own.has_key(key); });
+  claim.of_any_publisher = is_unlimited(account) && account.may_list;
 }
 
-std::optional<KeyClaim::Kind> kind_of_claim(std::string_view word) {
-  using enum KeyClaim::Kind;
-  if (is_named(word, "own") || is_named(word, "move")) return kOwn;
-  if (is_named(word, "for")) return kFor;
-  if (is_named(word, "join")) return kJoin;
-  if (is_named(word, "leave")) return kLeave;
-  return is_named(word, "note") ? std::optional(kNote) : std::nullopt;
+std::optional<SourceClaim::Kind> kind_of_claim(std::string_view word) {
+  using enum SourceClaim::Kind;
+  constexpr std::array<std::pair<std::string_view, SourceClaim::Kind>, 7> kKinds{{{"list", kList},
+                                                                                  {"drop", kDrop},
+                                                                                  {"delete", kDelete},
+                                                                                  {"source", kDeclare},
+                                                                                  {"rename", kRename},
+                                                                                  {"retire", kRetire},
+                                                                                  {"updates", kUpdatesOnly}}};
+  for (const auto& [name, kind] : kKinds) {
+    if (is_named(word, name)) return kind;
+  }
+  return std::nullopt;
 }
 
-KeyClaim parse_claim(KeyClaim::Kind kind, Words words) {
-  KeyClaim claim{.series = parse_count(words[2], "the series"), .kind = kind};
-  if (claim.series == kNoSeries) throw InputError("the series must be 1 or more");
-  if (kind == KeyClaim::Kind::kFor) expect_words(words, 3, 3);
-  if (kind == KeyClaim::Kind::kNote) {
-    expect_words(words, 5, 5);
-    if (words[3].size() > kMaxKeyBytes || words[4].size() > loads::SeriesNotes::kMostNoteBytes) {
-      throw InputError(fmt::format("a note has at most {} bytes, and its prefix {}",
-                                   loads::SeriesNotes::kMostNoteBytes, kMaxKeyBytes));
-    }
-    claim.keys.emplace_back(words[3]);
-    claim.note = words[4];
+SourceClaim parse_claim(SourceClaim::Kind kind, Words words) {
+  using enum SourceClaim::Kind;
+  SourceClaim claim{.kind = kind};
+  if (kind == kUpdatesOnly) {
+    expect_words(words, 2, 2);
     return claim;
   }
-  if (is_named(words[1], "move")) {
-    expect_words(words, 4, SIZE_MAX);
-    claim.from = parse_count(words[3], "the series");
+  expect_words(words, 3, kind == kRetire ? 3 : SIZE_MAX);
+  claim.source = checked_name(words[2], "source");
+  if (kind == kDeclare) {
+    expect_words(words, 4, 4 + loads::Sources::kMostAdopted);
+    claim.text = words[3];
+    for (const std::string_view word : words.subspan(4))
+      claim.adopted.push_back(parse_count(word, "the series"));
+  } else if (kind == kRename) {
+    expect_words(words, 4, 4);
+    claim.text = checked_name(words[3], "source");
+  } else {
+    std::ranges::for_each(words.subspan(3), check_key);
+    claim.keys.assign(words.begin() + 3, words.end());
   }
-  const Words keys = words.subspan(claim.from ? 4 : 3);
-  std::ranges::for_each(keys, check_key);
-  claim.keys.assign(keys.begin(), keys.end());
   return claim;
 }
 
 void check_size(const Batch& batch) {
   if (batch.load_steps.size() + batch.claims.size() > kMaxLoadCommands)
     throw InputError(fmt::format("a batch may have at most {} KESTREL.LOAD commands", kMaxLoadCommands));
-  if (std::ranges::count(batch.claims, KeyClaim::Kind::kFor, &KeyClaim::kind) > 1 ||
-      std::ranges::count(batch.claims, KeyClaim::Kind::kNote, &KeyClaim::kind) > 1)
-    throw InputError("a batch has at most one KESTREL.LOAD FOR, and one NOTE");
+  if (std::ranges::count(batch.claims, SourceClaim::Kind::kDeclare, &SourceClaim::kind) > 1)
+    throw InputError("a batch has at most one KESTREL.LOAD SOURCE");
   std::size_t keys = 0;
-  for (const KeyClaim& claim : batch.claims) keys += claim.keys.size();
+  for (const SourceClaim& claim : batch.claims) keys += claim.keys.size();
   if (keys > kMaxLedgerKeys)
     throw InputError(
-        fmt::format("a batch may enter at most {} keys in the ledger: split it", kMaxLedgerKeys));
+        too_large(fmt::format("a batch may enter at most {} keys in the ledger", kMaxLedgerKeys)));
 }
 
 std::string list_loads(const loads::UnfinishedLoads& loads, const std::optional<std::string>& publisher) {
@@ -148,23 +162,12 @@ std::string list_loads(const loads::UnfinishedLoads& loads, const std::optional<
   return text;
 }
 
-/// The prefixes of the keys that the publisher may delete, and then those of the other publishers.
-std::string list_prefixes(const PublisherAccount& account, const Accounts::List& accounts) {
-  std::vector<std::string> own = account.key_prefixes;
-  if (own.empty()) own.emplace_back();
-  if (!account.fields.empty()) own.clear();
-  std::vector<std::string> others;
-  for (const PublisherAccount& other :
-       accounts ? std::span(*accounts) : std::span<const PublisherAccount>()) {
-    if (other.name != account.name) std::ranges::copy(other.key_prefixes, std::back_inserter(others));
-  }
+std::string list_prefixes(const PublisherAccount& account) {
+  const std::vector<std::string> prefixes = prefixes_to_roll(account);
   std::string text;
   RespWriter out(text);
-  out.array(2);
-  for (const std::vector<std::string>* prefixes : {&own, &others}) {
-    out.array(prefixes->size());
-    for (const std::string& prefix : *prefixes) out.bulk(prefix);
-  }
+  out.array(prefixes.size());
+  for (const std::string& prefix : prefixes) out.bulk(prefix);
   return text;
 }
 
@@ -186,10 +189,10 @@ std::string ledger_piece(const loads::KeyLedger& ledger, std::size_t piece) {
   return text;
 }
 
-std::string list_notes(const loads::LoadState& state) {
+std::string list_sources(const loads::LoadState& state) {
   Bytes bytes;
-  Writer notes_out(bytes);
-  loads::write_notes(notes_out, state.ledger.notes().all());
+  Writer sources_out(bytes);
+  loads::write_dated_sources(sources_out, state);
   std::string text;
   RespWriter(text).bulk(as_text(bytes));
   return text;
@@ -198,10 +201,10 @@ std::string list_notes(const loads::LoadState& state) {
 }  // namespace
 
 void add_load_command(Work& work, Words words, const PublisherAccount& account) {
-  if (const std::optional<KeyClaim::Kind> kind = kind_of_claim(words[1])) {
-    KeyClaim& claim = work.batch.claims.emplace_back(parse_claim(*kind, words));
+  if (const std::optional<SourceClaim::Kind> kind = kind_of_claim(words[1])) {
+    SourceClaim& claim = work.batch.claims.emplace_back(parse_claim(*kind, words));
     confine(claim, account);
-    work.bytes += sizeof claim + claim.note.size();
+    work.bytes += sizeof claim + claim.text.size() + sizeof(SeriesId) * claim.adopted.size();
     for (const std::string& key : claim.keys) work.bytes += sizeof(std::string) + key.size();
   } else {
     constexpr std::size_t kBytesForATurn = 48;
@@ -213,12 +216,11 @@ void add_load_command(Work& work, Words words, const PublisherAccount& account) 
 }
 
 void apply_rights_to_loads(Work& work, const PublisherAccount& account) {
-  for (KeyClaim& claim : work.batch.claims) confine(claim, account);
+  for (SourceClaim& claim : work.batch.claims) confine(claim, account);
   for (LoadStep& step : work.batch.load_steps) confine(step, *work.schema, account);
 }
 
-LoadSurvey load_survey(Verb verb, Words words, const PublisherAccount& account,
-                       const Accounts::List& accounts) {
+LoadSurvey load_survey(Verb verb, Words words, const PublisherAccount& account) {
   if (verb == Verb::kLoads) {
     const auto publisher = is_unlimited(account) ? std::nullopt : std::optional(account.name);
     return [publisher](const loads::LoadState& state) { return list_loads(state.unfinished, publisher); };
@@ -226,16 +228,13 @@ LoadSurvey load_survey(Verb verb, Words words, const PublisherAccount& account,
   const bool is_piece = is_named(words[1], "piece");
   if (words.size() != (is_piece ? 3 : 2)) refuse_arity("kestrel.ledger");
   if (is_named(words[1], "turns")) return list_turns;
-  if (is_named(words[1], "notes")) return list_notes;
+  if (is_named(words[1], "sources")) return list_sources;
   if (is_named(words[1], "prefixes"))
-    return [text = list_prefixes(account, accounts)](const loads::LoadState&) { return text; };
-  // A loader of 0.3.0 names only a number. It would misread the piece, and enter keys before they are listed.
+    return [text = list_prefixes(account)](const loads::LoadState&) { return text; };
   if (!is_piece) {
     throw InputError(
-        "KESTREL.LEDGER takes PIECE, NOTES, TURNS or PREFIXES. If this is `kestrel load` of 0.3.0, upgrade "
-        "it to "
-        "the "
-        "servers' release");
+        "KESTREL.LEDGER takes PIECE, SOURCES, TURNS or PREFIXES. If this is `kestrel load` of an earlier "
+        "release, upgrade it to the servers' release");
   }
   const std::uint64_t piece = parse_count(words[2], "the piece");
   if (piece >= loads::KeyLedger::kPieces)

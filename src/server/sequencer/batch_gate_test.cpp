@@ -128,7 +128,7 @@ TEST_F(BatchGateTest, LoadCommandsMustHaveBeenReadUnderTheCommittedRights) {
   const Rights narrow{{"US:"}};
   rights = narrow;
   Batch batch = from_vendor({});
-  batch.claims = {{1, {"DE:A"}}};
+  batch.claims = {{.source = "main", .keys = {"DE:A"}}};
   EXPECT_THAT(verdict(batch), StartsWith("TRYAGAIN"));
   batch.rights = digest_of(narrow);
   EXPECT_EQ(verdict(batch), "OK");

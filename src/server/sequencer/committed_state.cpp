@@ -19,7 +19,9 @@ void forget_delisted(const Replaced& replaced, const store::Store& store, loads:
 CommittedState::CommittedState(checkpoint::Checkpoint checkpoint, ForEach for_each)
     : checkpoint_(std::move(checkpoint)),
       server_state_(decode_server_state(std::exchange(checkpoint_.server_state, {}))),
-      for_each_(std::move(for_each)) {}
+      for_each_(std::move(for_each)) {
+  checkpoint_.loads.set_time(checkpoint_.time);
+}
 
 void CommittedState::apply(const Entry& entry, const AroundWrite& around, std::optional<Changes> decoded) {
   store::Store& store = checkpoint_.store;
@@ -38,6 +40,7 @@ void CommittedState::apply(const Entry& entry, const AroundWrite& around, std::o
     const std::shared_ptr<store::PastVersion> past = snapshot_.lock();
     Replaced replaced = past ? past->apply(store, changes_, for_each_) : store.apply(changes_, for_each_);
     checkpoint_.loads.apply(entry.loads);
+    checkpoint_.loads.set_time(entry.commit.time);
     forget_delisted(replaced, store, checkpoint_.loads.ledger);
     return replaced;
   };

@@ -33,7 +33,9 @@ Entry sample_entry() {
       .bookmark = {4, 5},
       .signs_of_life = {{5, {true, FeedTime(3ms)}}, {6, {}}},
       .loads = {loads::UnfinishedLoads{{"day", "files", "roll", LoadScope("A", "B", {}), 2, FeedTime(8s)}},
-                {.keys = {{{7, 8}, {1, UINT64_MAX}}}, .notes = {{7, "EQ:", "note"}}},
+                {.keys = {{{7, 8}, {1, UINT64_MAX}}},
+                 .retired = {{{9}, {2}}},
+                 .sources = {{0, {"main", "text", "files", true, {7}}}}},
                 {{255, 3}}},
       .footprints = {{{7, 6}, {UINT32_MAX, kWholeRecord}}}};
 }
@@ -109,7 +111,7 @@ TEST(ForwardRequest, ComesBackAsItWasWritten) {
                     {{"run", 9}},
                     {set_bid("A", -1), delete_key("B")},
                     {{LoadStep::Kind::kClear, "day", "roll", LoadScope("A", "B", {}), 3, true}},
-                    {{7, {"A", "B"}}}};
+                    {{SourceClaim::Kind::kDrop, "main", {"A", "B"}, "text", {7}, true}}};
   const ForwardRequest request = decode_forward_request(encode_forward_request(
       {.epoch = 4, .submissions = {{1, 2, 3, std::make_shared<Batch>(batch), 0}}, .origin = 1}));
   ASSERT_EQ(request.submissions.size(), 1);

@@ -2,69 +2,171 @@
 
 #include <algorithm>
 
+#include "base/record/drop_mark.h"
+#include "base/record/text.h"
+
 namespace kestrel::sequencer {
 namespace {
 
-/// The batch's series alone, or none.
-Listers listers_for(const Batch& batch) {
-  const auto claim = std::ranges::find(batch.claims, KeyClaim::Kind::kFor, &KeyClaim::kind);
-  return claim == batch.claims.end() ? Listers() : Listers{claim->series};
+using loads::Membership;
+
+/// None unless the listers are those of a dropped key.
+std::optional<Membership> drop_in(const Listers& listers) {
+  const std::optional<Membership> only = listers.size() == 1 ? Membership::of(listers.front()) : std::nullopt;
+  return only && only->dropped ? only : std::nullopt;
+}
+
+Batch without_listing(Batch batch) {
+  for (Command& command : batch.commands) command.keeps_listing = true;
+  return batch;
+}
+
+std::vector<loads::LedgerChange> as_ledger_changes(
+    std::map<Listers, std::vector<std::uint64_t>>& by_listers) {
+  std::vector<loads::LedgerChange> changes;
+  changes.reserve(by_listers.size());
+  for (auto& [listers, hashes] : by_listers) changes.push_back({listers, std::move(hashes)});
+  return changes;
 }
 
 }  // namespace
 
+LedgerDraft::LedgerDraft(const store::Store& store, const loads::LoadState& loads)
+    : store_(store), loads_(loads), mark_(drop_mark_of(store.schema())) {}
+
 LedgerDraft::Standing LedgerDraft::standing_of(std::string_view key) const {
   const std::uint64_t hash = loads::key_hash(key);
-  const auto found = changed_.find(hash);
-  if (found != changed_.end()) return found->second;
-  const std::span<const SeriesId> listers = ledger_.listers_of(hash);
-  return {store_.find(key).has_value(), {listers.begin(), listers.end()}};
+  if (const auto found = changed_.find(hash); found != changed_.end()) return found->second;
+  const bool listed = store_.find(key).has_value();
+  const std::span<const SeriesId> listers = (listed ? loads_.ledger : loads_.retired).listers_of(hash);
+  return {listed, {listers.begin(), listers.end()}};
 }
 
-std::optional<Batch> LedgerDraft::without_foreign_deletes(const Batch& batch) const {
-  const Listers own = listers_for(batch);
-  const auto is_foreign = [&](const Command& command) {
-    return command.kind == Command::Kind::kDelete && standing_of(command.key).listers != own;
-  };
-  if (own.empty() || std::ranges::none_of(batch.commands, is_foreign)) return std::nullopt;
-  Batch narrowed = batch;
-  for (Command& command : narrowed.commands) {
-    if (is_foreign(command)) command.kind = Command::Kind::kClear;  // It names no field.
-  }
-  return narrowed;
-}
-
-void LedgerDraft::take(const Batch& batch, std::span<const CommandResult> results) {
-  const Listers own = listers_for(batch);
-  for (std::size_t at = 0; at < results.size(); ++at) {
-    if (const std::optional<bool> listed = results[at].listed)
-      changed_[loads::key_hash(batch.commands[at].key)] = {*listed, *listed ? own : Listers()};
-  }
-  for (const KeyClaim& claim : batch.claims) {
-    if (claim.kind == KeyClaim::Kind::kNote) {
-      for (const std::string& prefix : claim.keys) notes_.push_back({claim.series, prefix, claim.note});
+std::vector<loads::SourceNumber> LedgerDraft::take_sources(const Batch& batch,
+                                                           loads::Sources& sources) const {
+  using enum SourceClaim::Kind;
+  std::vector<loads::SourceNumber> numbers;
+  for (const SourceClaim& claim : batch.claims) {
+    loads::SourceNumber& number = numbers.emplace_back();
+    if (claim.kind == kUpdatesOnly) continue;
+    // This throws if the schema cannot gain the mark.
+    if (!mark_) extended_by_drop_mark(store_.schema());
+    if (claim.kind == kDeclare || claim.kind == kRename || claim.kind == kRetire) {
+      sources.take(claim, batch.publisher);
       continue;
     }
-    has_claims_ = true;
-    for (const std::string& key : claim.keys) {
-      const Standing now = standing_of(key);
-      if (now.listed) changed_[loads::key_hash(key)] = {true, loads::after_claim(now.listers, claim)};
+    number = sources.number_of(claim.source);
+    if (!mark_) throw InputError("the feed is about to gain the field for marks. Try again");
+    if (claim.kind == kList && sources[number].is_retired)
+      throw InputError("the source " + in_quotes(claim.source) + " is retired");
+  }
+  return numbers;
+}
+
+std::vector<CommandResult> LedgerDraft::plan(const Batch& batch, store::Planner& planner) {
+  using enum SourceClaim::Kind;
+  if (batch.claims.empty()) {
+    std::vector<CommandResult> results = planner.add(batch);
+    follow(batch, results, planner);
+    return results;
+  }
+  loads::Sources sources = sources_.value_or(loads_.sources);
+  const std::vector<loads::SourceNumber> numbers = take_sources(batch, sources);
+  const bool only_updates = std::ranges::count(batch.claims, kUpdatesOnly, &SourceClaim::kind) > 0;
+  std::vector<CommandResult> results =
+      only_updates ? planner.add(without_listing(batch)) : planner.add(batch);
+  sources_ = std::move(sources);
+  for (std::size_t at = 0; at < results.size(); ++at) follow(batch.commands[at], results[at]);
+  for (std::size_t at = 0; at < numbers.size(); ++at) {
+    const SourceClaim& claim = batch.claims[at];
+    for (const std::string& key : claim.keys)
+      claim.kind == kList ? list(numbers[at], key) : drop(numbers[at], key, claim.kind == kDelete);
+  }
+  plan_consequences(planner);
+  return results;
+}
+
+void LedgerDraft::follow(const Batch& batch, std::span<const CommandResult> results,
+                         store::Planner& planner) {
+  for (std::size_t at = 0; at < results.size(); ++at) follow(batch.commands[at], results[at]);
+  plan_consequences(planner);
+}
+
+void LedgerDraft::follow(const Command& command, const CommandResult& result) {
+  const auto is_mark = [&](const auto& field) { return field.first == mark_; };
+  const bool clears_mark =
+      command.kind == Command::Kind::kClear && std::ranges::any_of(command.fields, is_mark);
+  if (!result.listed && !clears_mark) return;
+  const Standing before = standing_of(command.key);
+  const std::optional<Membership> dropped = drop_in(before.listers);
+  if (!result.listed && !(dropped && before.listed)) return;
+  // A dropped key stays dropped however often it is deleted and listed, until somebody takes its mark away.
+  Standing now{result.listed.value_or(true), dropped && !clears_mark ? before.listers : Listers()};
+  if (dropped && now.listed) set_mark(command.key, clears_mark ? std::nullopt : dropped->dropped);
+  changed_[loads::key_hash(command.key)] = std::move(now);
+}
+
+void LedgerDraft::list(loads::SourceNumber source, const std::string& key) {
+  const Standing before = standing_of(key);
+  if (!before.listed) return;
+  Listers listers = drop_in(before.listers) ? Listers() : before.listers;
+  listers.push_back(Membership{source}.id());
+  changed_[loads::key_hash(key)] = {true, sources_.value().resolve(listers)};
+  set_mark(key, std::nullopt);
+}
+
+void LedgerDraft::drop(loads::SourceNumber source, const std::string& key, bool deletes) {
+  const Standing before = standing_of(key);
+  Listers others = sources_.value().resolve(before.listers);
+  const auto is_own = [&](SeriesId id) {
+    const std::optional<Membership> membership = Membership::of(id);
+    return membership && membership->source == source;
+  };
+  if (!before.listed || std::erase_if(others, is_own) == 0) return;
+  Standing& now = changed_[loads::key_hash(key)] = {true, others};
+  if (!others.empty()) return;
+  now = {!deletes, {Membership{source, loads_.today}.id()}};
+  if (deletes) {
+    consequences_.push_back({.kind = Command::Kind::kDelete, .key = key});
+  } else {
+    set_mark(key, loads_.today);
+  }
+}
+
+void LedgerDraft::set_mark(const std::string& key, std::optional<loads::Day> day) {
+  if (!mark_) return;
+  consequences_.push_back(
+      {.key = key, .fields = {{*mark_, day ? Value(mark_of_day(*day)) : Value()}}, .keeps_listing = true});
+}
+
+void LedgerDraft::plan_consequences(store::Planner& planner) {
+  if (consequences_.empty()) return;
+  const Batch all{.commands = std::exchange(consequences_, {})};
+  try {
+    planner.add(all);
+  } catch (const InputError&) {
+    // A record is too near the limit of its size to take a mark, and the batch can no longer be refused. Such
+    // a key is deleted only once it has been marked.
+    for (const Command& command : all.commands) {
+      try {
+        planner.add({.commands = {command}});
+      } catch (const InputError&) {  // NOLINT(bugprone-empty-catch): this is that record.
+      }
     }
   }
 }
 
 loads::LedgerChanges LedgerDraft::changes() const {
-  std::map<Listers, std::vector<std::uint64_t>> by_series;
+  std::map<Listers, std::vector<std::uint64_t>> keys;
+  std::map<Listers, std::vector<std::uint64_t>> retired;
   for (const auto& [hash, now] : changed_) {
-    if (now.listed && !std::ranges::equal(now.listers, ledger_.listers_of(hash)))
-      by_series[now.listers].push_back(hash);
+    if (now.listed && !std::ranges::equal(now.listers, loads_.ledger.listers_of(hash)))
+      keys[now.listers].push_back(hash);
+    const Listers retirers = now.listed ? Listers() : now.listers;
+    if (!std::ranges::equal(retirers, loads_.retired.listers_of(hash))) retired[retirers].push_back(hash);
   }
-  // A claim starts the ledger, even if it gets no key.
-  if (has_claims_ && !ledger_.started()) by_series.try_emplace(Listers());
-  std::vector<LedgerChange> changes;
-  changes.reserve(by_series.size());
-  for (auto& [listers, hashes] : by_series) changes.push_back({listers, std::move(hashes)});
-  return {std::move(changes), notes_};
+  return {as_ledger_changes(keys), as_ledger_changes(retired),
+          sources_ ? sources_->changes_since(loads_.sources) : loads::SourceChanges()};
 }
 
 }  // namespace kestrel::sequencer

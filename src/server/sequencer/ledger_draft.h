@@ -1,42 +1,49 @@
-// The key ledger as a version's batches leave it, one after another.
+// The sources, the key ledger and the marks, as a version's batches leave them one after another.
 #pragma once
 
 #include <map>
 
-#include "base/record/batch.h"
-#include "server/loads/key_ledger.h"
-#include "server/store/store.h"
+#include "server/loads/load_state.h"
+#include "server/store/planner.h"
 
 namespace kestrel::sequencer {
 
-/// It follows each command, since a key that one version delists and lists again only looks edited there.
+/// It follows each command, since a key that one version delists and lists again only looks edited there. It
+/// gives the planner the marks and deletes that follow from a batch, so they commit with it.
 class LedgerDraft {
  public:
   /// Both must outlive it, and not change meanwhile.
-  LedgerDraft(const store::Store& store, const loads::KeyLedger& ledger) : store_(store), ledger_(ledger) {}
+  LedgerDraft(const store::Store& store, const loads::LoadState& loads);
 
-  /// If the batch acts for a series and deletes keys that are not its alone: a copy in which those deletes do
-  /// nothing.
-  [[nodiscard]] std::optional<Batch> without_foreign_deletes(const Batch& batch) const;
-  /// For a batch that commits, with the results of its commands.
-  void take(const Batch& batch, std::span<const CommandResult> results);
-  /// They name only listed keys, so the ledger cannot outgrow the store. Applying a version forgets the keys
-  /// that it delists.
+  /// Plans a batch and follows it. Throws InputError, and then the batch has no effect.
+  std::vector<CommandResult> plan(const Batch& batch, store::Planner& planner);
+  /// For a batch without claims that the planner has taken, with these results.
+  void follow(const Batch& batch, std::span<const CommandResult> results, store::Planner& planner);
+  /// They give listers only to listed keys, so the ledger cannot outgrow the store. Applying a version
+  /// forgets the keys that it delists.
   [[nodiscard]] loads::LedgerChanges changes() const;
 
  private:
   struct Standing {
     bool listed = false;
-    Listers listers;
+    Listers listers;  ///< If it is not listed: the source that retired it, if any did.
   };
 
+  /// The source of each of the batch's claims on keys, as the claims before it leave the sources.
+  std::vector<loads::SourceNumber> take_sources(const Batch& batch, loads::Sources& sources) const;
   [[nodiscard]] Standing standing_of(std::string_view key) const;
+  void follow(const Command& command, const CommandResult& result);
+  void list(loads::SourceNumber source, const std::string& key);
+  void drop(loads::SourceNumber source, const std::string& key, bool deletes);
+  void set_mark(const std::string& key, std::optional<loads::Day> day);
+  void plan_consequences(store::Planner& planner);
 
   const store::Store& store_;
-  const loads::KeyLedger& ledger_;
+  const loads::LoadState& loads_;
+  std::optional<FieldIndex> mark_;
+  std::optional<loads::Sources> sources_;      ///< Once a batch has had a claim.
   std::map<std::uint64_t, Standing> changed_;  ///< By the key's hash.
-  std::vector<SeriesNote> notes_;
-  bool has_claims_ = false;
+  std::vector<Command> consequences_;          ///< Of the batch in hand.
 };
 
 }  // namespace kestrel::sequencer

@@ -78,7 +78,7 @@ void ProposalBuilder::decide(const Waiting& waiting, std::vector<CommandResult>*
   } else if (key && !follows(key->sequence, last_in(key->run))) {
     decision.receipt = out_of_turn(*key, last_in(key->run));
   } else {
-    if (planned != nullptr) ledger_.take(batch, *planned);
+    if (planned != nullptr) ledger_.follow(batch, *planned, planner_);
     decision.receipt = planned != nullptr ? acknowledge(std::move(*planned)) : plan(batch);
     if (decision.receipt.status == Status::kAcknowledged) decision.remember = enter(submission);
   }
@@ -142,12 +142,10 @@ std::vector<CommandResult> ProposalBuilder::take(const Batch& batch) {
   std::optional<loads::UnfinishedLoads> after;
   if (!batch.load_steps.empty()) after = loads::after_batch(unfinished_, batch);
   const Turns taken = loads::turns_taken(turns_, batch);
-  const std::optional<Batch> narrowed = ledger_.without_foreign_deletes(batch);
-  std::vector<CommandResult> results = planner_.add(narrowed ? *narrowed : batch);
+  std::vector<CommandResult> results = ledger_.plan(batch, planner_);
   loads::update(turns_, taken);
   loads::update(load_changes_.turns, taken);
   if (after) load_changes_.unfinished = unfinished_ = std::move(*after);
-  ledger_.take(batch, results);
   return results;
 }
 

@@ -44,7 +44,7 @@ class ProposalBuilder {
         planner_(store, for_each, most_effort),
         unfinished_(loads.unfinished),
         turns_(loads.turns),
-        ledger_(store, loads.ledger) {}
+        ledger_(store, loads) {}
 
   /// Decides the first of `batches`, and as many after it as can be planned together. Returns how many.
   std::size_t add(std::span<const Waiting> batches);

@@ -8,6 +8,7 @@ namespace kestrel::sequencer {
 namespace {
 
 constexpr std::uint64_t kKeepsListing = 4;  ///< Added to a command's kind.
+constexpr std::uint64_t kMayNotList = 8;    ///< Likewise.
 static_assert(static_cast<std::uint64_t>(Command::Kind::kRead) == kKeepsListing - 1);
 
 void write_instant(Writer& out, Instant time) {
@@ -26,7 +27,8 @@ void write_batch(Writer& out, const Batch& batch) {
   }
   out.varint(batch.commands.size());
   for (const Command& command : batch.commands) {
-    out.varint(static_cast<std::uint64_t>(command.kind) + (command.keeps_listing ? kKeepsListing : 0));
+    out.varint(static_cast<std::uint64_t>(command.kind) + (command.keeps_listing ? kKeepsListing : 0) +
+               (command.may_list ? 0 : kMayNotList));
     out.text(command.key);
     out.varint(command.fields.size());
     for (const auto& [field, value] : command.fields) {
@@ -50,9 +52,10 @@ void write_batch(Writer& out, const Batch& batch) {
 
 Command read_command(Reader& in) {
   Command command;
-  const std::uint64_t code = in.bounded(2 * kKeepsListing - 1);
+  const std::uint64_t code = in.bounded(2 * kMayNotList - 1);
   command.kind = static_cast<Command::Kind>(code % kKeepsListing);
-  command.keeps_listing = code >= kKeepsListing;
+  command.keeps_listing = (code & kKeepsListing) != 0;
+  command.may_list = (code & kMayNotList) == 0;
   command.key = in.text();
   const std::size_t count = in.bounded(in.remaining());
   command.fields.reserve(std::min(count, kMaxFields));
@@ -108,8 +111,8 @@ std::size_t weight_of(const Batch& batch) {
     }
   }
   for (const LoadStep& step : batch.load_steps) weight += sizeof step + kBytesForEachPart * step.turns.size();
-  for (const KeyClaim& claim : batch.claims) {
-    weight += sizeof claim.series + claim.note.size();
+  for (const SourceClaim& claim : batch.claims) {
+    weight += claim.source.size() + claim.text.size() + sizeof(SeriesId) * (1 + claim.adopted.size());
     for (const std::string& key : claim.keys) weight += sizeof(std::uint64_t) + key.size();
   }
   return weight;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/record/text.h"
 #include "server/store/record_checks.h"
 
 namespace kestrel::store {
@@ -30,6 +31,9 @@ CommandResult PendingChanges::run(const Schema& schema, const Command& command, 
 
 std::uint32_t PendingChanges::set(const Schema& schema, const Command& command, Effort& effort) {
   if (!listed_ && command.keeps_listing) return 0;
+  if (!listed_ && !command.may_list)
+    throw InputError("the feed has no key " + in_quotes(command.key) +
+                     ", and this publisher may not list one");
   if (!listed_) check_key(command.key);
   bool grew = false;
   std::uint32_t gained = 0;

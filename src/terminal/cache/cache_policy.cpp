@@ -46,6 +46,7 @@ GroupSet CachePolicy::groups_with_room() const {
     bytes += plan.bytes;
     if (bytes >= cache_bytes_ || plan.kind != wire::DiskPlan::Kind::kPages) return with_room;
     if (group <= kFirstGroup) with_room |= only(group);
+    if (group == kFirstGroup) with_room |= with_prices_;
   }
   return layout_.all_groups();
 }
@@ -267,9 +268,9 @@ void CachePolicy::give_up(Saving saving, std::size_t bytes, Instant now) {
     case Saving::kHoles:
       return close_holes(now);
     case Saving::kOtherPages:
-      return evict(groups_of(kOtherSection), now);
+      return evict(groups_of(kOtherSection) & ~with_prices_, now);
     case Saving::kFirstGroupPages:
-      return evict(only(kFirstGroup), now);
+      return evict(only(kFirstGroup) | with_prices_, now);
     case Saving::kLongRing:
       return cut(kFirstSection, Keep::kForPagesInFlight, share_of(cache_bytes_, kWindowShare));
     case Saving::kKeyPages:

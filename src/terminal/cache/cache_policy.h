@@ -39,6 +39,8 @@ class CachePolicy {
   void hold_for(std::vector<Version> versions) { holds_ = std::move(versions); }
   /// No recoding starts while this is set.
   void set_short_of_time(bool is_short) { short_of_time_ = is_short; }
+  /// That later group is evicted only with the first.
+  void keep_with_prices(std::optional<GroupIndex> group) { with_prices_ = group ? only(*group) : 0; }
   /// Pages of keys that are not to be evicted.
   void protect(std::set<PageNumber> key_pages) { protected_ = std::move(key_pages); }
   /// Call with the version of each page or row that comes, so that the ring reaches back far enough for the
@@ -106,6 +108,7 @@ class CachePolicy {
   std::vector<Version> holds_;
   BySection<Version> holds_from_{};  ///< Earlier ones have been given up for want of memory.
   std::set<PageNumber> protected_;
+  GroupSet with_prices_ = 0;
   BySection<double> lag_{};  ///< In versions: how late pages have lately come.
   bool short_of_time_ = false;
   Instant tidied_;

@@ -1,5 +1,7 @@
 #include "terminal/cache/local_cache.h"
 
+#include "base/record/drop_mark.h"
+
 namespace kestrel::core {
 
 LocalCache::LocalCache(Schema schema, repair::ReportReceiver& reports, const CoreSettings& settings)
@@ -10,7 +12,9 @@ LocalCache::LocalCache(Schema schema, repair::ReportReceiver& reports, const Cor
              ReportRing(kOtherSection, reports.stream(kOtherSection), schema_, settings.for_each)},
       pages_(layout_, reader_, rings_, cache_bytes_),
       policy_(layout_, reader_, pages_, rings_, old_values_, disks_, settings),
-      lookup_(reader_, pages_, rings_) {}
+      lookup_(reader_, pages_, rings_) {
+  policy_.keep_with_prices(added_mark_group(*schema_));
+}
 
 void LocalCache::extend(Schema later) {
   const auto extends = [](const auto& longer, const auto& shorter) {
@@ -21,6 +25,7 @@ void LocalCache::extend(Schema later) {
   }
   schema_ = std::make_shared<const Schema>(std::move(later));
   field_counts_.note(*schema_);
+  policy_.keep_with_prices(added_mark_group(*schema_));
   const GroupSet old_groups = std::exchange(layout_, Layout(*schema_)).all_groups();
   // No report in the later schema has been applied, so at the last one the new groups had no values.
   if (head_.version == 0) return;

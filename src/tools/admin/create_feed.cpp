@@ -89,7 +89,7 @@ class FeedWriter {
                    os::kPrivateFile);
     if (!config.tls) settings::write_peer_key(config.peer_key_file, peer_key_);
     const Bytes server_state = sequencer::encode_server_state({.controls = controls_});
-    start_lineage(config, {root_.feed, lineage_, {}, feed_.store, server_state, {.ledger = feed_.ledger}});
+    start_lineage(config, {root_.feed, lineage_, {}, feed_.store, server_state, feed_.loads});
   }
 
   fs::path folder_;

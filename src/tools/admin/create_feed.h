@@ -3,7 +3,7 @@
 
 #include "server/checkpoint/checkpoint.h"
 #include "server/cluster/certificates.h"
-#include "server/loads/key_ledger.h"
+#include "server/loads/load_state.h"
 #include "server/settings/server_config.h"
 
 namespace kestrel::admin {
@@ -22,7 +22,7 @@ struct NewFeed {
   std::optional<std::filesystem::path> popularity_file;
   bool tls = false;
   std::optional<Predecessor> predecessor;
-  loads::KeyLedger ledger;
+  loads::LoadState loads;
 };
 
 /// Throws InputError unless the folder is missing or empty.

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/record/drop_mark.h"
 #include "base/record/schema_json.h"
 #include "base/record/text.h"
 #include "terminal/runtime/translate.h"
@@ -14,6 +15,11 @@ namespace kestrel::admin {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+std::vector<Field> without_mark(std::vector<Field> fields) {
+  std::erase_if(fields, [](const Field& field) { return field.name == kDropMarkName; });
+  return fields;
+}
 
 /// A file may predate `add-field`, and may leave the later groups to the product.
 void require_same_layout(const Schema& live, const Schema& given, std::size_t stated_groups) {
@@ -28,8 +34,8 @@ void require_same_layout(const Schema& live, const Schema& given, std::size_t st
   }
   for (std::size_t group = kFirstGroup; group <= stated_groups && group < given.groups.size(); ++group) {
     const auto index = static_cast<GroupIndex>(group);
-    if (group >= live.groups.size() ||
-        !std::ranges::is_permutation(given.fields_of(index), live.fields_of(index)))
+    if (group >= live.groups.size() || !std::ranges::is_permutation(without_mark(given.fields_of(index)),
+                                                                    without_mark(live.fields_of(index))))
       refuse(fmt::format("group {}", group));
   }
 }

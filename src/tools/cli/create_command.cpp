@@ -81,14 +81,10 @@ struct Create {
             add_list("--publisher", options.publishers, "Make a credential for a publisher of this name")};
   }
 
-  /// Also fills in the keys of the records.
-  [[nodiscard]] store::Store initial_store(std::size_t cache_bytes, loads::KeyLedger& ledger) const {
+  /// Also fills in the records' source.
+  [[nodiscard]] store::Store initial_store(std::size_t cache_bytes, loads::LoadState& loads) const {
     const Market market = market_flags.read(cache_bytes);
-    LedgerChange first_series{{market.note.series}};
-    for (std::size_t index = 0; index < market.records.size(); ++index)
-      first_series.key_hashes.push_back(loads::key_hash(market.records.key(index)));
-    ledger.apply(first_series);
-    ledger.apply(market.note);
+    loads = market.build_loads();
     return market.build_store();
   }
 
@@ -108,11 +104,10 @@ struct Create {
     admin::check_unused(folder);
     // A bad file is refused here, and not when a server starts.
     if (!popularity_file.empty()) uplink::read_popular_keys(popularity_file, 1);
-    loads::KeyLedger ledger;
-    ledger.start();  // Even a feed without records has one.
-    admin::NewFeed feed{text, settings, initial_store(settings.air.settings.terminal_cache_bytes, ledger),
+    loads::LoadState loads;
+    admin::NewFeed feed{text, settings, initial_store(settings.air.settings.terminal_cache_bytes, loads),
                         std::nullopt, tls || !settings.on_loopback()};
-    feed.ledger = std::move(ledger);
+    feed.loads = std::move(loads);
     if (!popularity_file.empty()) feed.popularity_file = popularity_file;
     if (!predecessor.root_file.empty()) {
       feed.predecessor = predecessor;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/os/file.h"
+#include "base/record/drop_mark.h"
 #include "server/store/store_builder.h"
 #include "tools/cli/import_flags.h"
 #include "tools/drafting/draft_schema.h"
@@ -10,8 +11,6 @@
 #include "tools/importer/saved_options.h"
 #include "tools/importer/source_options.h"
 #include "tools/importer/source_reader.h"
-#include "tools/loader/file_memory.h"
-#include "tools/loader/series_id.h"
 
 namespace kestrel::cli {
 namespace {
@@ -50,6 +49,18 @@ store::Store Market::build_store() const {
   return builder.finish();
 }
 
+loads::LoadState Market::build_loads() const {
+  loads::LoadState loads;
+  if (!source) return loads;
+  loads.declare_first_source(source->name, importer::source_to_toml(*source));
+  const FieldIndex mark = drop_mark_of(schema).value();
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    const Row row = records.row(index);
+    loads.enter_first_record(records.key(index), mark < row.size() ? row[mark] : Value());
+  }
+  return loads;
+}
+
 void MarketFlags::declare(CLI::App& app) {
   app.add_option("--source", source_file,
                  "The file's source, as `source draft` prints one. By default it is drafted")
@@ -79,23 +90,12 @@ Market MarketFlags::read(std::size_t cache_bytes) const {
     importer::FileRecords read = importer::read_file(*file, unnamed, market.schema, options.allowances());
     print_notes(read.notes);
     if (market.source->name.empty()) market.source->name = importer::kFirstSource;
-    try {  // Until the loader reads through sources.
-      importer::ImportOptions founding = options;
-      founding.is_first_file = true;
-      const importer::ImportedFile old = importer::read_records(records_file, market.schema, founding);
-      market.note = {loader::SeriesParts::of(market.schema, old, "").id(), "",
-                     loader::FileMemory::of(old).to_note()};
-    } catch (const InputError&) {
-      importer::ImportedFile bare;
-      bare.fields = read.fields;
-      market.note.series = loader::SeriesParts::of(market.schema, bare, "").id();
-    }
     market.records = std::move(read.records);
     const std::string import = market.schema.import;
     market.schema = importer::schema_for_records(schema_json, market.records, cache_bytes);
     market.schema.import = import;
   }
-  check_schema(market.schema);
+  market.schema = with_drop_mark(std::move(market.schema));
   importer::check_saved_options(market.schema);
   return market;
 }

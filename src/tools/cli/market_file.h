@@ -3,7 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "base/record/load_step.h"
+#include "server/loads/load_state.h"
 #include "server/store/store.h"
 #include "tools/drafting/draft_source.h"
 #include "tools/importer/record_set.h"
@@ -14,9 +14,9 @@ struct Market {
   Schema schema;  ///< With its groups chosen, and the options for its files.
   importer::RecordSet records;
   std::optional<importer::Source> source;  ///< That of the file, if there is one.
-  SeriesNote note;                         ///< Of the series that the file starts.
 
   [[nodiscard]] store::Store build_store() const;
+  [[nodiscard]] loads::LoadState build_loads() const;
 };
 
 struct MarketFlags {

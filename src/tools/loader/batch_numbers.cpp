@@ -41,10 +41,9 @@ void BatchNumbers::spend_next(FeedLink& link) {
   }
 }
 
-Reply read_batch_replies(ReplyReader& replies, std::size_t commands) {
+void read_batch_replies(ReplyReader& replies, std::size_t commands) {
   constexpr std::size_t kFramingCommands = 3;
-  for (std::size_t left = commands + kFramingCommands; left > 1; --left) replies.next();
-  return replies.next();
+  for (std::size_t left = commands + kFramingCommands; left > 0; --left) replies.next();
 }
 
 }  // namespace kestrel::loader

@@ -28,7 +28,7 @@ class BatchNumbers {
   std::uint64_t sequence_ = 0;
 };
 
-/// Reads all the replies to a batch of that many commands, and gives the last, which is EXEC's.
-Reply read_batch_replies(ReplyReader& replies, std::size_t commands);
+/// Reads all the replies to a batch of that many commands.
+void read_batch_replies(ReplyReader& replies, std::size_t commands);
 
 }  // namespace kestrel::loader

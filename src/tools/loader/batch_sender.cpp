@@ -6,7 +6,6 @@
 #include "base/os/clock.h"
 #include "base/record/batch.h"
 #include "server/resp/resp_limits.h"
-#include "server/resp/resp_writer.h"
 
 namespace kestrel::loader {
 namespace {
@@ -14,12 +13,10 @@ namespace {
 /// About one version's worth, so that live updates never wait long behind a batch.
 constexpr Duration kAirTimeOfBatch = std::chrono::milliseconds(25);
 constexpr std::size_t kMostBatchBytes = 512 * std::size_t{1024};
-/// The servers keep the whole of a deleted record for each old version on air.
-constexpr std::uint32_t kAirBytesForADelete = 128;
 /// A feed that is too busy for one large batch may still take small ones.
 constexpr unsigned kMostTriesAtOnce = 3;
 
-/// Spells the writes and then the deletes as one run of commands.
+/// Spells a plan's steps as one run of batches.
 class BatchMaker {
  public:
   explicit BatchMaker(const Shipment& shipment) : shipment_(shipment) {}
@@ -33,22 +30,23 @@ class BatchMaker {
     LoadTurns turns_before;
   };
 
-  [[nodiscard]] bool done() const { return next_ == shipment_.differences.size(); }
+  [[nodiscard]] bool done() const { return next_ == shipment_.plan.size(); }
 
   Made make(double air_bytes, std::size_t request_bytes) {
     Made batch{.start = next_, .turns_before = turns_};
-    std::string commands;
+    BatchText text(shipment_.schema, shipment_.file, shipment_.plan);
     const bool first = next_ == 0;
-    for (; !done() && batch.air_bytes <= air_bytes && commands.size() < request_bytes &&
+    for (; !done() && batch.air_bytes <= air_bytes && text.has_room(request_bytes) &&
            batch.records < most_records_;
-         ++batch.records)
-      batch.air_bytes += append_command(next_++, commands);
-    std::vector<std::string> marks = shipment_.marks.commands(first, done());
-    marks.push_back(turns_.take(!done()));
-    if (shipment_.series != kNoSeries)
-      marks.push_back(request_of({"KESTREL.LOAD", "FOR", std::to_string(shipment_.series)}));
-    for (const std::string& mark : marks) commands += mark;
-    batch.commands = batch.records + marks.size();
+         ++batch.records) {
+      batch.air_bytes += shipment_.plan.air_bytes_of(next_);
+      text.add_step(next_++);
+    }
+    if (first) text.add_declaration();
+    for (const std::string& mark : shipment_.marks.commands(first, done())) text.add_command(mark);
+    text.add_command(turns_.take(!done()));
+    const auto [commands, count] = std::move(text).finish();
+    batch.commands = count;
     batch.request = numbers_.next_batch(commands);
     return batch;
   }
@@ -70,42 +68,7 @@ class BatchMaker {
     if (reopened_) reopened_->spend_next(link);
   }
 
-  void read_replies(ReplyReader& replies, const Made& batch) const {
-    const Reply results = read_batch_replies(replies, batch.commands);
-    const Differences& differences = shipment_.differences;
-    for (std::size_t at = std::max(batch.start, differences.writes.size()); at < batch.start + batch.records;
-         ++at) {
-      // The first result is KESTREL.BATCH's.
-      if (results.is_array() && results[1 + at - batch.start].is_zero())
-        shipment_.on_kept(differences.deletes[at - differences.writes.size()]);
-    }
-  }
-
  private:
-  std::uint32_t append_command(std::size_t number, std::string& request) const {
-    const Differences& differences = shipment_.differences;
-    if (number >= differences.writes.size()) {
-      request += request_of({"DEL", differences.deletes[number - differences.writes.size()]});
-      return kAirBytesForADelete;
-    }
-    // Every column is sent, so that the record equals its row even if somebody has changed it since it was
-    // read.
-    const RecordToWrite& write = differences.writes[number];
-    const importer::ImportedFile& file = shipment_.file;
-    const Row row = file.records.row(write.index);
-    resp::RespWriter out(request);
-    const auto add = [&](FieldIndex field) {
-      out.bulk(shipment_.schema.fields[field].name);
-      out.bulk(format_value(shipment_.schema.fields[field], row[field]));
-    };
-    out.array(4 + 2 * file.fields.size());
-    out.bulk("HSET");
-    out.bulk(file.records.key(write.index));
-    add(kKeyField);
-    for (const FieldIndex field : file.fields) add(field);
-    return write.air_bytes;
-  }
-
   const Shipment& shipment_;
   LoadTurns turns_ = shipment_.turns;
   BatchNumbers numbers_ = shipment_.numbers;
@@ -116,25 +79,19 @@ class BatchMaker {
 
 /// Spares the servers a batch that they would certainly refuse. Only they know what it takes on air.
 bool may_fit_a_batch(const Shipment& shipment) {
-  const std::size_t values = shipment.differences.writes.size() * shipment.file.fields.size();
-  return shipment.differences.size() * sizeof(Command) + values * sizeof(std::pair<FieldIndex, Value>) <=
+  const std::size_t values = shipment.plan.writes.size() * shipment.file.fields.size();
+  return shipment.plan.size() * sizeof(Command) + values * sizeof(std::pair<FieldIndex, Value>) <=
          resp::kMaxTransactionBytes;
 }
 
 /// A file that changes nothing still gets a batch, which shows that its source is alive. One with no records
 /// shows no such thing.
 bool needs_no_batch(const Shipment& shipment) {
-  return shipment.file.records.size() == 0 && shipment.differences.size() == 0 &&
-         shipment.marks.commands(true, true).empty();
+  return shipment.file.records.size() == 0 && shipment.plan.size() == 0 &&
+         shipment.plan.declaration.empty() && shipment.marks.commands(true, true).empty();
 }
 
 }  // namespace
-
-std::uint64_t air_bytes_of(const Differences& differences) {
-  std::uint64_t total = kAirBytesForADelete * differences.deletes.size();
-  for (const RecordToWrite& write : differences.writes) total += write.air_bytes;
-  return total;
-}
 
 bool send_at_once(FeedLink& link, const Shipment& shipment) {
   if (needs_no_batch(shipment)) return true;
@@ -146,7 +103,7 @@ bool send_at_once(FeedLink& link, const Shipment& shipment) {
   unsigned tries = 0;
   const auto read = [&](ReplyReader& replies) {
     try {
-      maker.read_replies(replies, batch);
+      read_batch_replies(replies, batch.commands);
     } catch (const TemporaryError& error) {
       if (batch.records > 1 && ++tries == kMostTriesAtOnce) throw TooLarge(error.what());
       throw;
@@ -183,7 +140,7 @@ void send_in_parts(FeedLink& link, const Shipment& shipment, double air_bytes_pe
   };
   const auto read = [&](ReplyReader& replies) {
     try {
-      maker.read_replies(replies, unanswered.front());
+      read_batch_replies(replies, unanswered.front().commands);
     } catch (const TooLargeForNow& error) {
       if (unanswered.front().records > 1) throw TooLarge(error.what());
       throw;

@@ -1,4 +1,4 @@
-// Publishes the differences between a file and a feed: as one batch, or in parts that are paced to the air.
+// Publishes a plan: as one batch, or in parts that are paced to the air.
 #pragma once
 
 #include "tools/loader/batch_numbers.h"
@@ -10,24 +10,19 @@ namespace kestrel::loader {
 /// All that one load sends.
 struct Shipment {
   const Schema& schema;
-  const importer::ImportedFile& file;
-  const Differences& differences;
+  const importer::FileRecords& file;
+  const LoadPlan& plan;
   const LoadMarks& marks;
   const LoadTurns& turns;
   BatchNumbers& numbers;  ///< It moves on only past a batch that is withdrawn.
-  SeriesId series;        ///< It gets each key that a batch lists, and only its keys are deleted.
-  std::function<void(std::string_view key)> on_kept;  ///< For a delete that the servers passed over.
 };
 
 /// Returns false if the feed cannot take it all in one batch. No try of that batch can commit afterwards.
 bool send_at_once(FeedLink& link, const Shipment& shipment);
 
-/// A record is never split between two batches, and deletes come last. `on_progress` hears how many writes
-/// and deletes have been acknowledged.
+/// A record is never split between two batches, and drops come last. `on_progress` hears how many of the
+/// plan's steps have been acknowledged.
 void send_in_parts(FeedLink& link, const Shipment& shipment, double air_bytes_per_second,
                    const std::function<void(std::size_t)>& on_progress);
-
-/// What `send_in_parts` paces by.
-std::uint64_t air_bytes_of(const Differences& differences);
 
 }  // namespace kestrel::loader

@@ -6,14 +6,12 @@
 
 #include "server/loads/key_ledger.h"
 #include "tools/loader/batch_numbers.h"
-#include "tools/loader/series_id.h"
 
 namespace kestrel::loader {
 namespace {
 
 constexpr std::size_t kMostFileNameBytes = 48;
 constexpr std::size_t kTagDigits = 6;
-constexpr char kPartMark = '+';
 
 /// Gives a load a name that an operator can recognise, and type without quotes.
 std::string name_for(const std::filesystem::path& file) {
@@ -25,7 +23,7 @@ std::string name_for(const std::filesystem::path& file) {
   return name + "@" + unique_tag().substr(0, kTagDigits);
 }
 
-std::string source_of(std::string_view kind, const importer::ImportedFile& file, std::uint64_t hash) {
+std::string kind_by_hash(std::string_view kind, const importer::FileRecords& file, std::uint64_t hash) {
   Bytes identity;
   Writer(identity).fixed(hash);
   std::vector<FieldIndex> fields = file.fields;
@@ -52,33 +50,31 @@ void send_clear(FeedLink& link, std::string_view name) {
   BatchNumbers().commit(link, request_of({"KESTREL.LOAD", "CLEAR", name}));
 }
 
-std::string source_of_file(const importer::ImportedFile& file) {
-  return source_of("file", file, hash_of_keys(file.records));
+std::string kind_of_file(const importer::FileRecords& file) {
+  std::uint64_t sum = 0;
+  for (std::size_t index = 0; index < file.records.size(); ++index)
+    sum += loads::key_hash(file.records.key(index));
+  for (const std::string& key : file.deletes) sum -= loads::key_hash(key);
+  return kind_by_hash("file", file, sum);
 }
 
-std::string source_of_roll(const importer::ImportedFile& file, const RollPlan& plan) {
-  return source_of("roll", file, plan.reach) + kPartMark +
-         source_of("keys", file, plan.bounds + hash_of_keys(file.records));
+std::string kind_of_load(std::string_view verb, const importer::FileRecords& file, std::string_view source) {
+  return kind_by_hash(verb, file, loads::key_hash(source));
 }
 
-bool sources_match(std::string_view one, std::string_view other) {
-  const auto first = [](std::string_view source) { return source.substr(0, source.find(kPartMark)); };
-  const auto last = [](std::string_view source) { return source.substr(source.rfind(kPartMark) + 1); };
-  return first(one) == first(other) || last(one) == last(other);
-}
+LoadMarks::LoadMarks(const std::filesystem::path& file, std::string kind, std::vector<ListedLoad> finishes)
+    : name_(name_for(file)), kind_(std::move(kind)), finishes_(std::move(finishes)) {}
 
-LoadMarks::LoadMarks(const std::filesystem::path& file, std::string source, std::vector<ListedLoad> finishes)
-    : name_(name_for(file)), source_(std::move(source)), finishes_(std::move(finishes)) {}
-
-void LoadMarks::cover(const Schema& schema, const importer::ImportedFile& file,
-                      const Differences& differences) {
-  std::vector<std::string_view> keys(differences.deletes.begin(), differences.deletes.end());
-  for (const RecordToWrite& write : differences.writes) keys.push_back(file.records.key(write.index));
+void LoadMarks::cover(const Schema& schema, const importer::FileRecords& file, const LoadPlan& plan) {
+  std::vector<std::string_view> keys;
+  keys.reserve(plan.size());
+  for (const KeyToClaim& claim : plan.claims) keys.emplace_back(claim.key);
+  for (const RecordToWrite& write : plan.writes) keys.push_back(file.records.key(write.index));
   if (keys.empty()) return;
   const auto [first, last] = std::ranges::minmax(keys);
   scope_ = {std::string(first), std::string(last)};
-  // A key that comes or goes changes the answer for every field.
-  if (!differences.deletes.empty() || std::ranges::any_of(differences.writes, &RecordToWrite::is_new)) return;
+  // A key that comes, goes or is marked changes the answer for every field.
+  if (!plan.claims.empty() || std::ranges::any_of(plan.writes, &RecordToWrite::lists)) return;
   for (const FieldIndex field : file.fields) scope_.push_back(schema.fields[field].name);
 }
 
@@ -89,7 +85,7 @@ std::vector<std::string> LoadMarks::commands(bool first, bool last) const {
   for (const ListedLoad& load : finishes_)
     commands.push_back(request_of({"KESTREL.LOAD", "CLEAR", load.name, load.batches}));
   if (last) return commands;
-  std::vector<std::string_view> words{"KESTREL.LOAD", "BEGIN", name_, source_};
+  std::vector<std::string_view> words{"KESTREL.LOAD", "BEGIN", name_, kind_};
   words.insert(words.end(), scope_.begin(), scope_.end());
   commands.push_back(request_of(words));
   return commands;

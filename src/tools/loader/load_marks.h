@@ -1,15 +1,15 @@
 // How a load makes itself known to the feed, and recognises the abandoned loads that it finishes.
 #pragma once
 
-#include "base/record/load_step.h"
-#include "tools/loader/roll_plan.h"
+#include "tools/loader/feed_link.h"
+#include "tools/loader/load_plan.h"
 
 namespace kestrel::loader {
 
 /// An unfinished load, as the feed lists it.
 struct ListedLoad {
   std::string name;
-  std::string source;
+  std::string kind;
   std::string batches;
 
   bool operator==(const ListedLoad&) const = default;
@@ -19,31 +19,27 @@ struct ListedLoad {
 std::vector<ListedLoad> unfinished_loads(FeedLink& link);
 void send_clear(FeedLink& link, std::string_view name);
 
-/// A source says which abandoned loads a new one finishes. Files with the same keys and columns share a
-/// source, since each overwrites all that the other wrote.
-std::string source_of_file(const importer::ImportedFile& file);
-/// A roll's source has two parts. Rolls with the same columns and reach share the first even if their keys
-/// differ, since a roll also deletes the keys that the other listed. Other sources' rolls can change the
-/// reach, so the second stands for just the columns, the keys and the bounds.
-std::string source_of_roll(const importer::ImportedFile& file, const RollPlan& plan);
-/// Whether the two sources are the same in their first part or in their last.
-bool sources_match(std::string_view one, std::string_view other);
+/// A load finishes the abandoned ones of its kind. Files with the same keys and columns are of one kind,
+/// since each overwrites all that the other wrote.
+std::string kind_of_file(const importer::FileRecords& file);
+/// So are one source's rolls with the same columns, since a roll also drops the keys that the other listed.
+std::string kind_of_load(std::string_view verb, const importer::FileRecords& file, std::string_view source);
 
 /// The KESTREL.LOAD commands that go with each batch of one load.
 class LoadMarks {
  public:
   /// The load's first batch clears `finishes`, and is refused if any of them has committed another batch
   /// since it was listed.
-  LoadMarks(const std::filesystem::path& file, std::string source, std::vector<ListedLoad> finishes);
+  LoadMarks(const std::filesystem::path& file, std::string kind, std::vector<ListedLoad> finishes);
 
   /// Takes the keys and fields that the load may change.
-  void cover(const Schema& schema, const importer::ImportedFile& file, const Differences& differences);
+  void cover(const Schema& schema, const importer::FileRecords& file, const LoadPlan& plan);
   /// A load's only batch needs no mark of its own.
   [[nodiscard]] std::vector<std::string> commands(bool first, bool last) const;
 
  private:
   std::string name_;
-  std::string source_;
+  std::string kind_;
   std::vector<ListedLoad> finishes_;
   std::vector<std::string> scope_;  ///< The first key, the last, and any fields.
 };

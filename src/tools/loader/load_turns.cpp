@@ -1,13 +1,13 @@
 #include "tools/loader/load_turns.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/os/clock.h"
 #include "server/loads/key_ledger.h"
 #include "server/loads/turns.h"
 #include "server/resp/request_parser.h"
 #include "tools/loader/batch_numbers.h"
-#include "tools/loader/ownership.h"
 
 namespace kestrel::loader {
 namespace {
@@ -18,14 +18,17 @@ constexpr Duration kPause = std::chrono::milliseconds(200);
 /// leave a paused server, and the time for which the feed gives no answer does not count.
 constexpr auto kMostStillPauses = (kReplyTimeout + std::chrono::seconds(2)) / kPause;
 
+std::string_view namespace_of(std::string_view key) { return key.substr(0, key.find_first_of(":|") + 1); }
+
 bool any_is_held(const Turns& counts) {
   return std::ranges::any_of(counts, loads::is_held, &Turns::value_type::second);
 }
 
 }  // namespace
 
-LoadTurns::LoadTurns(const importer::ImportedFile& file, bool is_roll) {
-  if (is_roll) counts_[kTurnOfRolls] = 0;
+LoadTurns::LoadTurns(const importer::FileRecords& file, std::string_view source, bool drops) {
+  if (drops) counts_[kTurnOfRolls] = 0;
+  if (!source.empty()) counts_[loads::key_hash(source) % kTurnOfRolls] = 0;
   const std::vector<FieldIndex> fields = file.fields.empty() ? std::vector{kKeyField} : file.fields;
   std::set<std::uint64_t> starts;
   if (file.records.size() == 0) starts.insert(0);  // Every load has a turn.
@@ -83,10 +86,6 @@ TurnHolder::TurnHolder(const FeedAccess& access, LoadTurns& turns) : link_(acces
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the load's own batch meets the same.
     }
   });
-}
-
-bool is_turn_taken(const InputError& refusal) {
-  return std::string_view(refusal.what()).ends_with(loads::kTurnTaken);
 }
 
 }  // namespace kestrel::loader

@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "base/record/load_step.h"
-#include "tools/importer/read_records.h"
+#include "tools/importer/source_reader.h"
 #include "tools/loader/feed_link.h"
 
 namespace kestrel::loader {
@@ -13,8 +13,9 @@ namespace kestrel::loader {
 /// them, so it is refused if another load has come between the comparison and that batch.
 class LoadTurns {
  public:
-  /// Two loads share a turn if both are rolls, or if they have a column and a namespace in common.
-  LoadTurns(const importer::ImportedFile& file, bool is_roll);
+  /// Two loads share a turn if both drop keys, if both act for one source, or if they have a column and a
+  /// namespace in common. `source` is empty for a load that lists no key.
+  LoadTurns(const importer::FileRecords& file, std::string_view source, bool drops);
 
   /// Learns the counts, once no other load that holds one of the turns is moving.
   void await(FeedLink& link, const std::function<void()>& on_wait);
@@ -31,14 +32,12 @@ class LoadTurns {
 /// alone for as long as it lives.
 class TurnHolder {
  public:
-  /// Throws Refusal if one of them has been taken since they were awaited.
+  /// Throws TurnTaken if one of them has been taken since they were awaited.
   TurnHolder(const FeedAccess& access, LoadTurns& turns);
 
  private:
   FeedLink link_;
   std::jthread thread_;
 };
-
-bool is_turn_taken(const InputError& refusal);
 
 }  // namespace kestrel::loader

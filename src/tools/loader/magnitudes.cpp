@@ -5,7 +5,7 @@
 #include <cmath>
 
 #include "base/record/text.h"
-#include "tools/importer/units.h"
+#include "tools/loader/load_plan.h"
 
 namespace kestrel::loader {
 namespace {
@@ -29,8 +29,8 @@ constexpr std::size_t kLeastTenfold = 10;
 void Magnitudes::add(std::size_t index, FieldIndex field, const Value& live, const Value& given) {
   const auto* before = std::get_if<std::int64_t>(&live);
   const auto* after = std::get_if<std::int64_t>(&given);
-  if (!importer::has_unit(schema_.fields[field]) || before == nullptr || after == nullptr || *before == 0 ||
-      *after == 0)
+  if (schema_.fields[field].type == FieldType::kTimestamp || before == nullptr || after == nullptr ||
+      *before == 0 || *after == 0)
     return;
   Column& column = columns_[field];
   ++column.compared;
@@ -46,14 +46,12 @@ void Magnitudes::add(std::size_t index, FieldIndex field, const Value& live, con
   if (move.given.size() < kLeastValues) move.given.insert(*after);
 }
 
-bool Magnitudes::is_change_of_unit(const Column& column, int power) const {
+bool Magnitudes::is_change_of_unit(const Column& column, int power) {
   const Move& move = column.moves.at(power);
   const auto share = [&](std::size_t count) {
     return static_cast<double>(count) / static_cast<double>(column.compared);
   };
-  // What is left of numbers that were split may be 1 in every row.
-  const bool differ = (file_.has_spare_cells && power == -3) ||
-                      (move.live.size() == kLeastValues && move.given.size() == kLeastValues);
+  const bool differ = move.live.size() == kLeastValues && move.given.size() == kLeastValues;
   if (std::abs(power) == 1)
     return differ && move.count >= kLeastTenfold && share(move.count) >= kLeastExplained;
   const std::size_t others = column.compared - column.steady - move.count;
@@ -66,13 +64,16 @@ void Magnitudes::check() const {
     const Field& field = schema_.fields[index];
     for (const auto& [power, move] : columns_[index].moves) {
       if (!is_change_of_unit(columns_[index], power)) continue;
-      throw InputError(fmt::format(
-          "nothing was changed: {} values of {} are about {:.0f} times {} than the feed's, so they may be in "
-          "another unit or split at a separator. Line {} has {} for {}, and the feed {}. If they are right, "
-          "give --trust-file",
-          move.count, in_quotes(field.name), std::pow(10, std::abs(power)), power > 0 ? "larger" : "smaller",
-          file_.records.line(move.example), format_value(field, file_.records.row(move.example)[index]),
-          in_quotes(file_.records.key(move.example)), format_value(field, move.example_was)));
+      throw LoadRefused(
+          Objection::kOtherUnit,
+          fmt::format("{} values of {} are about {:.0f} times {} than the feed's, so they may be in "
+                      "another unit or split at a separator. Line {} has {} for {}, and the feed {}. If they "
+                      "are right, "
+                      "give --trust-file",
+                      move.count, in_quotes(field.name), std::pow(10, std::abs(power)),
+                      power > 0 ? "larger" : "smaller", file_.records.line(move.example),
+                      format_value(field, file_.records.row(move.example)[index]),
+                      in_quotes(file_.records.key(move.example)), format_value(field, move.example_was)));
     }
   }
 }

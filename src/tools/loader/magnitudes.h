@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "tools/importer/read_records.h"
+#include "tools/importer/source_reader.h"
 
 namespace kestrel::loader {
 
@@ -13,12 +13,12 @@ namespace kestrel::loader {
 class Magnitudes {
  public:
   /// Both must outlive it.
-  Magnitudes(const Schema& schema, const importer::ImportedFile& file)
+  Magnitudes(const Schema& schema, const importer::FileRecords& file)
       : schema_(schema), file_(file), columns_(schema.fields.size()) {}
 
   /// For the file's record of that index.
   void add(std::size_t index, FieldIndex field, const Value& live, const Value& given);
-  /// Throws InputError if a column seems to be in another unit than the feed's.
+  /// Throws LoadRefused if a column seems to be in another unit than the feed's.
   void check() const;
 
  private:
@@ -36,10 +36,10 @@ class Magnitudes {
     std::map<int, Move> moves;  ///< By the power.
   };
 
-  [[nodiscard]] bool is_change_of_unit(const Column& column, int power) const;
+  [[nodiscard]] static bool is_change_of_unit(const Column& column, int power);
 
   const Schema& schema_;
-  const importer::ImportedFile& file_;
+  const importer::FileRecords& file_;
   std::vector<Column> columns_;
 };
 

@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "base/record/batch.h"
+#include "server/loads/turns.h"
 
 namespace kestrel::loader {
 namespace {
@@ -29,14 +30,11 @@ void throw_any_error(const redisReply& reply) {
   if (code == "CONFLICT") throw Conflict(refused);
   if (code == "NORUN") throw NoRun("the feed has been restored, or has forgotten this load's run");
   if (second_word == kTooLargeCode) throw TooLarge(refused);
+  if (second_word == loads::kOutdatedCode) throw TurnTaken(refused);
   throw Refusal(refused);
 }
 
 }  // namespace
-
-bool Reply::is_array() const { return reply_->type == REDIS_REPLY_ARRAY; }
-
-bool Reply::is_zero() const { return reply_->type == REDIS_REPLY_INTEGER && reply_->integer == 0; }
 
 std::size_t Reply::size() const {
   if (reply_->type != REDIS_REPLY_ARRAY) throw FormatError("the server's reply is not an array");

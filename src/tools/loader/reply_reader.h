@@ -32,6 +32,12 @@ class NoRun : public Refusal {
   using Refusal::Refusal;
 };
 
+/// Another load has taken one of the batch's turns since this one looked.
+class TurnTaken : public Refusal {
+ public:
+  using Refusal::Refusal;
+};
+
 /// The batch may pass in smaller parts.
 class TooLarge : public Refusal {
  public:
@@ -49,9 +55,6 @@ class Reply {
  public:
   explicit Reply(std::shared_ptr<const redisReply> reply) : reply_(std::move(reply)) {}
 
-  [[nodiscard]] bool is_array() const;
-  /// It is the integer 0.
-  [[nodiscard]] bool is_zero() const;
   /// Of an array.
   [[nodiscard]] std::size_t size() const;
   [[nodiscard]] Reply operator[](std::size_t index) const;

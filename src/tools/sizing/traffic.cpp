@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/record/drop_mark.h"
+
 namespace kestrel::sizing {
 namespace {
 
@@ -29,6 +31,7 @@ Command UpdateSource::made_up() {
   if (schema.groups.size() <= kFirstGroup) return command;
   std::uniform_int_distribution<std::int64_t> step(-kLargestStep, kLargestStep);
   for (const FieldIndex field : schema.groups[kFirstGroup]) {
+    if (schema.fields[field].name == kDropMarkName) continue;
     if (const auto* number = std::get_if<std::int64_t>(&row[field]))
       command.fields.emplace_back(field, wrapping_add(*number, step(random_)));
   }

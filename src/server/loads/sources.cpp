@@ -1,0 +1,178 @@
+#include "server/loads/sources.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/record/commit.h"
+#include "base/record/text.h"
+
+namespace kestrel::loads {
+namespace {
+
+constexpr unsigned kDayShift = 16;
+constexpr unsigned kTagShift = 40;
+/// The high bits of a source's ids. No release's loader gave a series an id with these.
+constexpr SeriesId kSourceTag = 0x15;
+
+void write_series(Writer& out, const std::vector<SeriesId>& series) {
+  out.varint(series.size());
+  for (const SeriesId one : series) out.varint(one);
+}
+
+std::vector<SeriesId> read_series(Reader& in) {
+  std::vector<SeriesId> series(in.bounded(in.remaining()));
+  for (SeriesId& one : series) one = in.varint();
+  return series;
+}
+
+}  // namespace
+
+std::optional<Membership> Membership::of(SeriesId id) {
+  if (id >> kTagShift != kSourceTag) return std::nullopt;
+  Membership membership{static_cast<SourceNumber>(id)};
+  if (const SeriesId day = (id - (kSourceTag << kTagShift)) >> kDayShift; day > 0)
+    membership.dropped = Day(std::chrono::days(day - 1));
+  return membership;
+}
+
+SeriesId Membership::id() const {
+  const SeriesId day = dropped ? static_cast<SeriesId>(dropped->time_since_epoch().count()) + 1 : 0;
+  return kSourceTag << kTagShift | day << kDayShift | source;
+}
+
+std::optional<SourceNumber> Sources::find(std::string_view name) const {
+  const auto found = std::ranges::find(sources_, name, &DeclaredSource::name);
+  return found == sources_.end() ? std::nullopt : std::optional<SourceNumber>(found - sources_.begin());
+}
+
+SourceNumber Sources::number_of(std::string_view name) const {
+  if (const std::optional<SourceNumber> number = find(name)) return *number;
+  throw InputError(fmt::format("the feed has no source {}. `kestrel source list` shows those that it has",
+                               in_quotes(name)));
+}
+
+Listers Sources::resolve(std::span<const SeriesId> stored) const {
+  Listers listers;
+  for (SeriesId id : stored) {
+    if (const auto adopter = adopters_.find(id); adopter != adopters_.end())
+      id = Membership{adopter->second}.id();
+    if (std::ranges::count(listers, id) == 0) listers.push_back(id);
+  }
+  return listers;
+}
+
+DeclaredSource Sources::declared(const SourceClaim& claim, SourceNumber number, DeclaredSource source) const {
+  source.text = claim.text;
+  source.is_retired = false;
+  std::size_t adopted = adopters_.size();
+  for (const SeriesId series : claim.adopted) {
+    if (std::ranges::count(source.adopted, series) > 0) continue;
+    if (Membership::of(series) || adopters_.contains(series))
+      throw InputError(fmt::format("the series {} is another source's", series));
+    source.adopted.push_back(series);
+    ++adopted;
+  }
+  std::size_t bytes = source.text.size();
+  for (std::size_t other = 0; other < size(); ++other)
+    bytes += other == number ? 0 : sources_[other]->text.size();
+  if (number >= kMostSources || source.text.size() > kMostTextBytes || bytes > kMostBytes ||
+      adopted > kMostAdopted) {
+    throw InputError(fmt::format(
+        "a feed has at most {} sources, of {} KiB each and {} MiB in all, which adopt at most {} series. A "
+        "retired source can be renamed and used again",
+        kMostSources, kMostTextBytes >> 10U, kMostBytes >> 20U, kMostAdopted));
+  }
+  return source;
+}
+
+void Sources::take(const SourceClaim& claim, const std::string& publisher) {
+  using enum SourceClaim::Kind;
+  if (claim.kind == kDeclare && !find(claim.source)) {
+    const auto number = static_cast<SourceNumber>(size());
+    return apply(
+        {{number, declared(claim, number,
+                           {.name = claim.source, .publisher = claim.of_any_publisher ? "" : publisher})}});
+  }
+  const SourceNumber number = number_of(claim.source);
+  DeclaredSource source = (*this)[number];
+  if (!claim.of_any_publisher && source.publisher != publisher) {
+    throw InputError(
+        fmt::format("publisher {} has limited rights, and so may change only the sources that it declared",
+                    in_quotes(publisher)));
+  }
+  if (claim.kind == kDeclare) {
+    source = declared(claim, number, std::move(source));
+  } else if (claim.kind == kRename) {
+    if (find(claim.text))
+      throw InputError(fmt::format("the feed has a source {} already", in_quotes(claim.text)));
+    source.name = claim.text;
+  } else {
+    source.is_retired = true;
+  }
+  apply({{number, std::move(source)}});
+}
+
+void Sources::apply(const SourceChanges& changes) {
+  for (const auto& [number, source] : changes) {
+    if (number > size()) throw FormatError("a source's number is out of order");
+    if (number == size()) sources_.emplace_back();
+    sources_[number] = std::make_shared<const DeclaredSource>(source);
+    for (const SeriesId series : source.adopted) adopters_[series] = number;
+  }
+}
+
+SourceChanges Sources::changes_since(const Sources& earlier) const {
+  SourceChanges changes;
+  for (std::size_t number = 0; number < size(); ++number) {
+    if (number >= earlier.size() || sources_[number] != earlier.sources_[number])
+      changes.emplace(number, *sources_[number]);
+  }
+  return changes;
+}
+
+void write_sources(Writer& out, const SourceChanges& sources) {
+  out.varint(sources.size());
+  for (const auto& [number, source] : sources) {
+    out.varint(number);
+    out.text(source.name);
+    out.text(source.text);
+    out.text(source.publisher);
+    out.varint(source.is_retired ? 1 : 0);
+    write_series(out, source.adopted);
+  }
+}
+
+SourceChanges read_sources(Reader& in) {
+  SourceChanges sources;
+  for (auto left = in.bounded(Sources::kMostSources); left > 0; --left) {
+    const auto number = in.bounded<SourceNumber>(Sources::kMostSources - 1);
+    sources[number] = {std::string(in.text()), std::string(in.text()), std::string(in.text()),
+                       in.bounded(1) == 1, read_series(in)};
+  }
+  return sources;
+}
+
+void write_claims(Writer& out, const std::vector<SourceClaim>& claims) {
+  out.varint(claims.size());
+  for (const SourceClaim& claim : claims) {
+    out.varint(static_cast<std::uint64_t>(claim.kind));
+    out.text(claim.source);
+    write_names(out, claim.keys);
+    out.text(claim.text);
+    write_series(out, claim.adopted);
+    out.varint(claim.of_any_publisher ? 1 : 0);
+  }
+}
+
+std::vector<SourceClaim> read_claims(Reader& in) {
+  constexpr auto kLastKind = static_cast<std::uint64_t>(SourceClaim::Kind::kUpdatesOnly);
+  std::vector<SourceClaim> claims;
+  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
+    claims.push_back({static_cast<SourceClaim::Kind>(in.bounded(kLastKind)), std::string(in.text()),
+                      read_names(in), std::string(in.text()), read_series(in), in.bounded(1) == 1});
+  }
+  return claims;
+}
+
+}  // namespace kestrel::loads

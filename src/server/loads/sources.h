@@ -1,0 +1,75 @@
+// The sources that a feed has declared, and the ids by which its key ledger knows them.
+#pragma once
+
+#include <chrono>
+#include <map>
+#include <memory>
+
+#include "base/record/load_step.h"
+
+namespace kestrel::loads {
+
+/// A source keeps its number for good, whatever it is called.
+using SourceNumber = std::uint16_t;
+using Day = std::chrono::sys_days;
+
+/// What the ledger holds for a key and one source. A marked key has just one, which says when it was dropped.
+struct Membership {
+  SourceNumber source = 0;
+  std::optional<Day> dropped;
+
+  /// None for a series of an earlier release.
+  static std::optional<Membership> of(SeriesId id);
+  /// A later drop has a higher id.
+  [[nodiscard]] SeriesId id() const;
+};
+
+struct DeclaredSource {
+  std::string name;
+  std::string text;         ///< The loader's TOML. The servers do not read it.
+  std::string publisher;    ///< Set if a publisher with limited rights declared it, and so may change it.
+  bool is_retired = false;  ///< It lists no more keys.
+  std::vector<SeriesId> adopted;  ///< The keys of these series are its own.
+
+  bool operator==(const DeclaredSource&) const = default;
+};
+
+using SourceChanges = std::map<SourceNumber, DeclaredSource>;
+
+/// A copy is cheap, since it shares the sources.
+class Sources {
+ public:
+  static constexpr std::size_t kMostSources = 1024;
+  static constexpr std::size_t kMostTextBytes = std::size_t{256} << 10U;
+  static constexpr std::size_t kMostAdopted = 4096;  ///< By all sources together.
+  static constexpr std::size_t kMostBytes = std::size_t{16} << 20U;
+
+  [[nodiscard]] std::size_t size() const { return sources_.size(); }
+  [[nodiscard]] const DeclaredSource& operator[](SourceNumber number) const { return *sources_.at(number); }
+  [[nodiscard]] std::optional<SourceNumber> find(std::string_view name) const;
+  /// The same, but throws InputError.
+  [[nodiscard]] SourceNumber number_of(std::string_view name) const;
+  /// A key's listers, with each adopted series replaced by its source.
+  [[nodiscard]] Listers resolve(std::span<const SeriesId> stored) const;
+
+  /// Takes a kDeclare, kRename or kRetire. Throws InputError, and then nothing has changed.
+  void take(const SourceClaim& claim, const std::string& publisher);
+  /// Throws FormatError if they leave a number out.
+  void apply(const SourceChanges& changes);
+  [[nodiscard]] SourceChanges changes_since(const Sources& earlier) const;
+
+ private:
+  [[nodiscard]] DeclaredSource declared(const SourceClaim& claim, SourceNumber number,
+                                        DeclaredSource source) const;
+
+  std::vector<std::shared_ptr<const DeclaredSource>> sources_;
+  std::map<SeriesId, SourceNumber> adopters_;
+};
+
+void write_sources(Writer& out, const SourceChanges& sources);
+void write_claims(Writer& out, const std::vector<SourceClaim>& claims);
+/// These throw FormatError.
+SourceChanges read_sources(Reader& in);
+std::vector<SourceClaim> read_claims(Reader& in);
+
+}  // namespace kestrel::loads

@@ -1,0 +1,114 @@
+#include "tools/loader/load_plan.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/record/text.h"
+#include "server/resp/load_commands.h"
+#include "server/resp/resp_writer.h"
+#include "tools/loader/feed_link.h"
+
+namespace kestrel::loader {
+namespace {
+
+constexpr std::size_t kKeysShown = 5;
+/// The servers keep the whole of a deleted record for each old version on air.
+constexpr std::uint32_t kAirBytesForADelete = 128;
+constexpr std::uint32_t kAirBytesForAMark = 16;
+/// The rest are for the load's steps and turns.
+constexpr std::size_t kMostClaimsInBatch = resp::kMaxLoadCommands / 4;
+
+std::string_view verb_of(SourceClaim::Kind kind) {
+  if (kind == SourceClaim::Kind::kList) return "LIST";
+  return kind == SourceClaim::Kind::kDrop ? "DROP" : "DELETE";
+}
+
+}  // namespace
+
+void LoadSummary::Keys::add(std::string_view key) {
+  if (++count <= kKeysShown) first.emplace_back(key);
+}
+
+std::string LoadSummary::Keys::sample() const {
+  std::vector<std::string> shown;
+  std::ranges::transform(first, std::back_inserter(shown), in_quotes);
+  if (count > shown.size()) shown.emplace_back("...");
+  return fmt::to_string(fmt::join(shown, " "));
+}
+
+std::uint32_t LoadPlan::air_bytes_of(std::size_t step) const {
+  if (step < writes.size()) return writes[step].air_bytes;
+  return claims[step - writes.size()].kind == SourceClaim::Kind::kDelete ? kAirBytesForADelete
+                                                                         : kAirBytesForAMark;
+}
+
+std::uint64_t LoadPlan::air_bytes() const {
+  std::uint64_t total = 0;
+  for (std::size_t step = 0; step < size(); ++step) total += air_bytes_of(step);
+  return total;
+}
+
+void BatchText::add_step(std::size_t step) {
+  if (step >= plan_.writes.size()) {
+    const KeyToClaim& one = plan_.claims[step - plan_.writes.size()];
+    return claim(one.kind, one.source, one.key);
+  }
+  // Every column is sent, so that the record equals its row even if somebody has changed it since it was
+  // read.
+  const RecordToWrite& write = plan_.writes[step];
+  const Row row = file_.records.row(write.index);
+  resp::RespWriter out(text_);
+  const auto add = [&](FieldIndex field) {
+    out.bulk(schema_.fields[field].name);
+    out.bulk(format_value(schema_.fields[field], row[field]));
+  };
+  out.array(4 + 2 * file_.fields.size());
+  out.bulk("HSET");
+  out.bulk(file_.records.key(write.index));
+  add(kKeyField);
+  for (const FieldIndex field : file_.fields) add(field);
+  ++commands_;
+  writes_ = true;
+  if (write.lists) claim(SourceClaim::Kind::kList, plan_.source, file_.records.key(write.index));
+}
+
+void BatchText::claim(SourceClaim::Kind kind, std::string_view source, std::string_view key) {
+  claims_[{kind, source}].push_back(key);
+  ++claimed_keys_;
+  claimed_bytes_ += key.size();
+}
+
+void BatchText::add_declaration() {
+  if (plan_.declaration.empty()) return;
+  std::vector<std::string_view> words{"KESTREL.LOAD"};
+  words.insert(words.end(), plan_.declaration.begin(), plan_.declaration.end());
+  add_command(request_of(words));
+}
+
+void BatchText::add_command(std::string_view spelled) {
+  text_ += spelled;
+  ++commands_;
+}
+
+bool BatchText::has_room(std::size_t bytes) const {
+  return text_.size() + claimed_bytes_ < bytes && claimed_keys_ < resp::kMaxLedgerKeys &&
+         claims_.size() < kMostClaimsInBatch;
+}
+
+std::pair<std::string, std::size_t> BatchText::finish() && {
+  // A command of this many keys is well within a request's limits.
+  constexpr std::size_t kKeysInCommand = 4096;
+  if (writes_ && plan_.source.empty()) add_command(request_of({"KESTREL.LOAD", "UPDATES"}));
+  for (const auto& [heading, keys] : claims_) {
+    for (std::size_t start = 0; start < keys.size(); start += kKeysInCommand) {
+      std::vector<std::string_view> words{"KESTREL.LOAD", verb_of(heading.first), heading.second};
+      std::ranges::copy(std::span(keys).subspan(start, std::min(kKeysInCommand, keys.size() - start)),
+                        std::back_inserter(words));
+      add_command(request_of(words));
+    }
+  }
+  return {std::move(text_), commands_};
+}
+
+}  // namespace kestrel::loader

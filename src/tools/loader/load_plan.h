@@ -1,0 +1,111 @@
+// What a load is to send, and how that is spelled.
+#pragma once
+
+#include <map>
+
+#include "base/record/load_step.h"
+#include "tools/importer/source_reader.h"
+
+namespace kestrel::loader {
+
+/// Why a load changed nothing, where the feed's state or the file's values are the reason.
+enum class Objection : std::uint8_t {
+  kNoSource,         ///< No source fits the file.
+  kSeveralSources,   ///< More than one does.
+  kWrongRole,        ///< The source or the publisher may not do what was asked.
+  kUnadoptedSeries,  ///< Some keys still belong to a series of an earlier release.
+  kBadRows,
+  kNewKeys,  ///< A correction has keys that the feed lacks.
+  kTooManyDrops,
+  kUnsteady,
+  kOtherUnit,
+  kNotMarked,  ///< A key to purge is not one that the source has marked.
+};
+
+class LoadRefused : public InputError {
+ public:
+  LoadRefused(Objection why, const std::string& reason)
+      : InputError("nothing was changed: " + reason), objection(why) {}
+
+  Objection objection;
+};
+
+struct LoadSummary {
+  struct Keys {
+    std::size_t count = 0;
+    std::vector<std::string> first;  ///< A few, to show.
+
+    void add(std::string_view key);
+    /// The first, in quotes.
+    [[nodiscard]] std::string sample() const;
+  };
+  Keys listed;
+  Keys changed;
+  Keys unmarked;
+  Keys joined;  ///< The feed has them as they are, and the source now lists them too.
+  Keys marked;
+  Keys deleted;
+  Keys kept;     ///< The source gives them up or names them as deleted, but they are not its own alone.
+  Keys unknown;  ///< The feed lacks them, and the source may not list them.
+  std::size_t unchanged = 0;
+};
+
+struct RecordToWrite {
+  std::size_t index = 0;        ///< In the file's records.
+  std::uint32_t air_bytes = 0;  ///< An estimate of the change's size on air.
+  bool lists = false;           ///< The plan's source is to list the key.
+};
+
+/// A kList, kDrop or kDelete of a key that is not written.
+struct KeyToClaim {
+  SourceClaim::Kind kind = SourceClaim::Kind::kDrop;
+  std::string source;
+  std::string key;
+};
+
+struct LoadPlan {
+  std::string source;  ///< Empty if the writes must list no key.
+  std::vector<std::string>
+      declaration;  ///< The words of a KESTREL.LOAD that goes with the first batch, if any.
+  std::vector<RecordToWrite> writes;
+  std::vector<KeyToClaim> claims;
+  LoadSummary summary;
+  std::size_t source_keys = 0;   ///< For a roll: the unmarked keys that its source had.
+  std::size_t dropped_keys = 0;  ///< Those of them that the file lacks.
+
+  /// The writes and then the claims are the plan's steps.
+  [[nodiscard]] std::size_t size() const { return writes.size() + claims.size(); }
+  [[nodiscard]] std::uint32_t air_bytes_of(std::size_t step) const;
+  [[nodiscard]] std::uint64_t air_bytes() const;
+};
+
+/// Spells some of a plan's steps as the commands of one batch.
+class BatchText {
+ public:
+  /// All must outlive it.
+  BatchText(const Schema& schema, const importer::FileRecords& file, const LoadPlan& plan)
+      : schema_(schema), file_(file), plan_(plan) {}
+
+  void add_step(std::size_t step);
+  void add_declaration();
+  void add_command(std::string_view spelled);
+  /// Whether a batch may have another step, within about that many bytes.
+  [[nodiscard]] bool has_room(std::size_t bytes) const;
+  /// The commands, and how many they are.
+  [[nodiscard]] std::pair<std::string, std::size_t> finish() &&;
+
+ private:
+  void claim(SourceClaim::Kind kind, std::string_view source, std::string_view key);
+
+  const Schema& schema_;
+  const importer::FileRecords& file_;
+  const LoadPlan& plan_;
+  std::string text_;
+  std::size_t commands_ = 0;
+  std::map<std::pair<SourceClaim::Kind, std::string_view>, std::vector<std::string_view>> claims_;
+  std::size_t claimed_keys_ = 0;
+  std::size_t claimed_bytes_ = 0;
+  bool writes_ = false;
+};
+
+}  // namespace kestrel::loader

@@ -1,0 +1,124 @@
+#include "tools/loader/old_series.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/os/checked_file.h"
+#include "base/record/text.h"
+
+namespace kestrel::loader {
+namespace {
+
+/// Release 0.4.0 set this in the ids of keys that a series' plain loads had added.
+constexpr SeriesId kAddedBit = SeriesId{1} << 37U;
+constexpr os::FileFormat kBundleLedgerFormat{"key ledger", 1};
+constexpr const char* kUnlisted = "unlisted";
+
+std::string name_of_series(SeriesId id) { return fmt::format("series-{:x}", id & ~kAddedBit); }
+
+loads::KeyLedger read_bundle_ledger(const std::filesystem::path& bundle) {
+  const std::filesystem::path file = bundle / "loads" / "keys";
+  loads::KeyLedger ledger;
+  if (bundle.empty() || !std::filesystem::exists(file)) return ledger;
+  try {
+    const Bytes bytes = os::read_checked_file(file, kBundleLedgerFormat);
+    Reader in(bytes);
+    for (auto series = in.bounded<std::uint32_t>(); series > 0; --series)
+      ledger.apply({{series}, loads::read_hashes(in)});
+    return ledger;
+  } catch (const FormatError& error) {
+    throw InputError(fmt::format("{} is damaged ({}): copy it from another bundle, or remove it",
+                                 file.string(), error.what()));
+  }
+}
+
+/// A series that the source has adopted may be named again, so that a command can be repeated.
+bool was_adopted(const std::string& name, const std::string& source, const loads::Sources& sources) {
+  const std::optional<loads::SourceNumber> number = sources.find(source);
+  return number && (name.starts_with("bundle-") ||
+                    std::ranges::count(sources[*number].adopted, name, name_of_series) > 0);
+}
+
+void check_declaration(const importer::Source& source, bool adopts, const FeedView& feed) {
+  importer::check_source(source, feed.schema);
+  if (source.role == importer::Role::kLists) return;
+  if (adopts) throw LoadRefused(Objection::kWrongRole, "a source that only updates keys cannot adopt any");
+  const std::optional<loads::SourceNumber> number = feed.state.sources.find(source.name);
+  const FeedView::Counts counts = number ? feed.counts()[*number] : FeedView::Counts();
+  if (counts.listed + counts.marked > 0) {
+    throw LoadRefused(Objection::kWrongRole,
+                      fmt::format("{} has keys, which nothing would drop if it only updated. Retire and "
+                                  "purge it first, or use another name",
+                                  in_quotes(source.name)));
+  }
+}
+
+}  // namespace
+
+std::vector<OldSeries> old_series(const FeedView& feed, const std::filesystem::path& bundle) {
+  const loads::KeyLedger in_bundle = read_bundle_ledger(bundle);
+  std::map<std::string, OldSeries> by_name;
+  for (const std::string& key : feed.records.keys()) {
+    const Listers listers = feed.listers_of(key);
+    if (listers.empty()) {
+      const std::span<const SeriesId> known = in_bundle.listers_of(loads::key_hash(key));
+      by_name[known.empty() ? kUnlisted : fmt::format("bundle-{}", known.front())].keys.push_back(key);
+    }
+    for (const SeriesId id : listers) {
+      if (loads::Membership::of(id)) continue;
+      OldSeries& series = by_name[name_of_series(id)];
+      if (std::ranges::count(series.ids, id) == 0) series.ids.push_back(id);
+      if (series.keys.empty() || series.keys.back() != key) series.keys.push_back(key);
+    }
+  }
+  std::vector<OldSeries> all;
+  all.reserve(by_name.size());
+  for (auto& [name, series] : by_name) all.push_back({name, std::move(series.ids), std::move(series.keys)});
+  return all;
+}
+
+void require_all_adopted(const FeedView& feed) {
+  std::set<std::string> names;
+  for (const auto& [id, size] : feed.state.ledger.sizes()) {
+    if (!loads::Membership::of(feed.state.sources.resolve({&id, 1}).front()))
+      names.insert(name_of_series(id));
+  }
+  if (names.empty()) return;
+  throw LoadRefused(Objection::kUnadoptedSeries,
+                    fmt::format("no source has adopted {}, so no roll could drop those keys. {}",
+                                fmt::join(names, ", "), kHowToAdopt));
+}
+
+LoadPlan plan_declaration(const importer::Source& source, const std::vector<std::string>& names,
+                          const std::vector<OldSeries>& series, const FeedView& feed) {
+  check_declaration(source, !names.empty(), feed);
+  LoadPlan plan{.declaration = {"SOURCE", source.name, importer::source_to_toml(source)}};
+  for (const std::string& name : names) {
+    const auto found = std::ranges::find(series, name, &OldSeries::name);
+    if (found != series.end()) {
+      for (const SeriesId id : found->ids) plan.declaration.push_back(std::to_string(id));
+    } else if (name != kUnlisted && !was_adopted(name, source.name, feed.state.sources)) {
+      throw InputError(fmt::format(
+          "nothing was changed: there is no {} to adopt. `kestrel source list` shows what there is",
+          in_quotes(name)));
+    }
+  }
+  return plan;
+}
+
+LoadPlan plan_adoption(const std::string& source, const std::vector<std::string>& names,
+                       const std::vector<OldSeries>& series) {
+  LoadPlan plan;
+  for (const OldSeries& one : series) {
+    if (!one.ids.empty() || std::ranges::count(names, one.name) == 0) continue;
+    for (const std::string& key : one.keys) {
+      plan.claims.push_back({SourceClaim::Kind::kList, source, key});
+      plan.summary.joined.add(key);
+    }
+  }
+  return plan;
+}
+
+}  // namespace kestrel::loader

@@ -1,0 +1,262 @@
+#include "tools/loader/planning.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/record/drop_mark.h"
+#include "base/record/text.h"
+#include "tools/loader/magnitudes.h"
+#include "tools/loader/old_series.h"
+#include "tools/loader/steadiness.h"
+
+namespace kestrel::loader {
+namespace {
+
+using ClaimKind = SourceClaim::Kind;
+
+constexpr std::uint32_t kAirBytesForAnId = 2;
+/// However small its change, a record costs the servers the same work.
+constexpr std::uint32_t kLeastAirBytes = 16;
+
+/// What a plain difference takes. The air's coding does better on all but noise, so pacing errs on the slow
+/// side.
+std::uint32_t air_bytes_for(const Value& before, const Value& after) {
+  if (const auto* text = std::get_if<std::string>(&after))
+    return 1 + static_cast<std::uint32_t>(text->size());
+  if (!has_value(after)) return 1;
+  const auto number = [](const Value& value) { return has_value(value) ? std::get<std::int64_t>(value) : 0; };
+  const std::uint64_t code = zigzag(wrapping_subtract(number(after), number(before)));
+  return 1 + static_cast<std::uint32_t>(std::bit_width(code)) / 7;
+}
+
+FieldIndex mark_field(const FeedView& feed) {
+  if (const std::optional<FieldIndex> mark = drop_mark_of(feed.schema)) return *mark;
+  extended_by_drop_mark(feed.schema);  // This throws the reason, if the feed never can.
+  throw InputError("nothing was changed: the feed is about to gain the field for marks. Try again");
+}
+
+/// Compares a file's records with the feed's.
+class WritePlanner {
+ public:
+  WritePlanner(const SourcedFile& file, const FeedView& feed, LoadPlan& plan)
+      : file_(file), feed_(feed), plan_(plan) {}
+
+  void run(std::span<const std::string_view> keys, const LoadRules& rules) {
+    std::vector<FieldIndex> fields = file_.content.fields;
+    if (file_.lists()) fields.push_back(mark_field(feed_));
+    feed_.records.read(keys, fields,
+                       [this](std::size_t index, const std::optional<Row>& live) { compare(index, live); });
+    if (rules.trusted) return;
+    // A few rows under a header are no sample of their source.
+    const bool is_part = file_.lists() && !rules.replace && file_.source.has_header;
+    steadiness_.check(is_part ? feed_.counts()[file_.number.value()].listed : 0);
+    magnitudes_.check();
+  }
+
+ private:
+  void compare(std::size_t index, const std::optional<Row>& live) {
+    const std::string_view key = file_.content.records.key(index);
+    LoadSummary& summary = plan_.summary;
+    if (!live && !file_.lists()) return summary.unknown.add(key);
+    const std::uint32_t air_bytes = air_bytes_of(index, live);
+    const bool may_list = file_.lists() && feed_.may_roll(key);
+    const std::optional<loads::Membership> member =
+        may_list ? feed_.membership(key, file_.number.value()) : std::nullopt;
+    const bool unmarks = may_list && live && (has_value(live->back()) || (member && member->dropped));
+    const bool lists = may_list && (!live || !member || unmarks);
+    if (air_bytes == 0 && !lists) {
+      ++summary.unchanged;
+      return;
+    }
+    if (!live || unmarks) {
+      (live ? summary.unmarked : summary.listed).add(key);
+    } else {
+      (air_bytes > 0 ? summary.changed : summary.joined).add(key);
+    }
+    // A key that only joins the source is written too, since its other sources may delete it meanwhile.
+    plan_.writes.push_back({index, std::max(air_bytes + kAirBytesForAnId, kLeastAirBytes), lists});
+  }
+
+  /// Zero if the feed has the record as the file does.
+  std::uint32_t air_bytes_of(std::size_t index, const std::optional<Row>& live) {
+    const Row row = file_.content.records.row(index);
+    const Value none;
+    std::uint32_t air_bytes = live ? 0 : air_bytes_for(none, row[kKeyField]);
+    for (std::size_t at = 0; at < file_.content.fields.size(); ++at) {
+      const FieldIndex field = file_.content.fields[at];
+      const Value& before = live ? (*live)[at] : none;
+      magnitudes_.add(index, field, before, row[field]);
+      steadiness_.add(index, field, before, row[field]);
+      if (before != row[field]) air_bytes += air_bytes_for(before, row[field]);
+    }
+    return air_bytes;
+  }
+
+  const SourcedFile& file_;
+  const FeedView& feed_;
+  LoadPlan& plan_;
+  Magnitudes magnitudes_{feed_.schema, file_.content};
+  Steadiness steadiness_{feed_.schema, file_.source, file_.content};
+};
+
+/// An expiry may be a date, so the whole day that follows it must be over. Zero is what vendors write for
+/// none.
+bool has_expired(const Value& expiry, loads::Day today) {
+  const auto* time = std::get_if<std::int64_t>(&expiry);
+  return time != nullptr && *time > 0 && Duration(*time) <= (today - std::chrono::days(1)).time_since_epoch();
+}
+
+void plan_claim(ClaimKind kind, const std::string& source, std::string_view key, const FeedView& feed,
+                LoadPlan& plan) {
+  plan.claims.push_back({kind, source, std::string(key)});
+  if (feed.listers_of(key).size() > 1) return plan.summary.kept.add(key);
+  (kind == ClaimKind::kDelete ? plan.summary.deleted : plan.summary.marked).add(key);
+}
+
+/// For keys that a source has, and no longer lists.
+void plan_drops(loads::SourceNumber number, std::span<const std::string_view> keys, const FeedView& feed,
+                LoadPlan& plan) {
+  const importer::Source source = feed.source(number);
+  const std::optional<FieldIndex> expiry = importer::expiry_field(source, feed.schema);
+  std::vector<FieldIndex> fields{mark_field(feed)};
+  if (expiry) fields.push_back(*expiry);
+  feed.records.read(keys, fields, [&](std::size_t index, const std::optional<Row>& values) {
+    if (!values) return;
+    // The grace counts only while the record shows its mark.
+    const std::optional<loads::Day> dropped =
+        has_value(values->front()) ? feed.membership(keys[index], number).value().dropped : std::nullopt;
+    const bool is_due = source.grace_days == 0 || (expiry && has_expired(values->back(), feed.state.today)) ||
+                        (dropped && feed.state.today - *dropped >= std::chrono::days(source.grace_days));
+    if (is_due || !dropped)
+      plan_claim(is_due ? ClaimKind::kDelete : ClaimKind::kDrop, source.name, keys[index], feed, plan);
+  });
+}
+
+/// The keys among `live` that the source has, and that the publisher may drop.
+std::vector<std::string_view> keys_of(loads::SourceNumber source, const std::vector<std::string>& live,
+                                      const FeedView& feed) {
+  std::vector<std::string_view> keys;
+  for (const std::string& key : live) {
+    if (feed.may_roll(key) && feed.membership(key, source)) keys.emplace_back(key);
+  }
+  return keys;
+}
+
+void plan_roll(const SourcedFile& file, std::span<const std::string_view> in_file, const FeedView& feed,
+               LoadPlan& plan) {
+  const loads::SourceNumber number = file.number.value();
+  const std::vector<std::string> live = feed.records.keys();
+  std::vector<std::string_view> absent;
+  for (const std::string_view key : keys_of(number, live, feed)) {
+    const std::size_t unmarked = feed.membership(key, number).value().dropped ? 0 : 1;
+    plan.source_keys += unmarked;
+    if (std::ranges::binary_search(in_file, key) || std::ranges::binary_search(file.content.deletes, key))
+      continue;
+    absent.push_back(key);
+    plan.dropped_keys += unmarked;
+  }
+  plan_drops(number, absent, feed, plan);
+  // A retired source has no rolls of its own to end its keys' grace.
+  const std::vector<FeedView::Counts> counts = feed.counts();
+  for (loads::SourceNumber other = 0; other < counts.size(); ++other) {
+    if (!feed.state.sources[other].is_retired || counts[other].listed + counts[other].marked == 0) continue;
+    std::vector<std::string_view> left = keys_of(other, live, feed);
+    std::erase_if(left, [&](std::string_view key) { return std::ranges::binary_search(in_file, key); });
+    plan_drops(other, left, feed, plan);
+  }
+}
+
+void plan_named_deletes(const SourcedFile& file, const FeedView& feed, LoadPlan& plan) {
+  const std::vector<std::string_view> keys(file.content.deletes.begin(), file.content.deletes.end());
+  feed.records.read(keys, {}, [&](std::size_t index, const std::optional<Row>& values) {
+    if (!values) return;
+    if (!feed.may_roll(keys[index]) || !feed.membership(keys[index], file.number.value()))
+      return plan.summary.kept.add(keys[index]);
+    plan_claim(ClaimKind::kDelete, file.source.name, keys[index], feed, plan);
+  });
+}
+
+void require_right_to_drop(const FeedView& feed) {
+  if (feed.prefixes.empty()) {
+    throw LoadRefused(
+        Objection::kWrongRole,
+        "this publisher may change only some fields or may not list keys, so it cannot drop any");
+  }
+}
+
+}  // namespace
+
+LoadPlan plan_load(const SourcedFile& file, const LoadRules& rules, const FeedView& feed) {
+  if (rules.replace) {
+    require_right_to_drop(feed);
+    require_all_adopted(feed);
+  }
+  std::vector<std::string_view> keys;
+  keys.reserve(file.content.records.size());
+  for (std::size_t index = 0; index < file.content.records.size(); ++index)
+    keys.push_back(file.content.records.key(index));
+  LoadPlan plan{.source = file.lists() ? file.source.name : ""};
+  WritePlanner(file, feed, plan).run(keys, rules);
+  if (!file.number && plan.summary.unknown.count > 0) {
+    throw LoadRefused(
+        Objection::kNewKeys,
+        fmt::format("the file fits no source, so it can only correct records, but the feed lacks {} of its "
+                    "keys: {}. To list "
+                    "them, declare its source with `kestrel source draft` and `kestrel source apply`",
+                    plan.summary.unknown.count, plan.summary.unknown.sample()));
+  }
+  if (file.lists()) plan_named_deletes(file, feed, plan);
+  if (rules.replace) plan_roll(file, keys, feed, plan);
+  return plan;
+}
+
+/// A key that is left to other sources counts too, since their next roll may then mark it.
+void guard_drops(const LoadPlan& plan, const LoadRules& rules) {
+  if (plan.dropped_keys == 0) return;
+  const double percent = 100 * static_cast<double>(plan.dropped_keys) / static_cast<double>(plan.source_keys);
+  if (percent <= rules.max_delete_percent) return;
+  throw LoadRefused(
+      Objection::kTooManyDrops,
+      fmt::format("the file lacks {} of {} live keys, which is more than {}%. If its source should drop them "
+                  "all, give --max-delete-percent {}",
+                  plan.dropped_keys, plan.source_keys, rules.max_delete_percent, std::ceil(percent)));
+}
+
+LoadPlan plan_retirement(loads::SourceNumber source, const FeedView& feed) {
+  LoadPlan plan{.declaration = {"RETIRE", feed.state.sources[source].name}};
+  const std::vector<std::string> live = feed.records.keys();
+  plan_drops(source, keys_of(source, live, feed), feed, plan);
+  return plan;
+}
+
+LoadPlan plan_purge(loads::SourceNumber source, const std::optional<std::vector<std::string>>& keys,
+                    const FeedView& feed) {
+  require_right_to_drop(feed);
+  const std::string& name = feed.state.sources[source].name;
+  const std::vector<std::string> live = feed.records.keys();
+  std::vector<std::string> wanted = keys.value_or(live);
+  std::ranges::sort(wanted);
+  wanted.erase(std::unique(wanted.begin(), wanted.end()), wanted.end());
+  LoadPlan plan;
+  LoadSummary::Keys others;
+  for (const std::string& key : wanted) {
+    const std::optional<loads::Membership> member = feed.membership(key, source);
+    if (member && member->dropped && feed.may_roll(key)) {
+      plan_claim(ClaimKind::kDelete, name, key, feed, plan);
+    } else if (keys) {
+      (std::ranges::binary_search(live, key) ? others : plan.summary.unknown).add(key);
+    }
+  }
+  if (others.count > 0) {
+    throw LoadRefused(
+        Objection::kNotMarked,
+        fmt::format(
+            "{} of the keys are not marked as dropped by {}, or are beyond this publisher's rights: {}",
+            others.count, in_quotes(name), others.sample()));
+  }
+  return plan;
+}
+
+}  // namespace kestrel::loader

@@ -1,0 +1,99 @@
+// Finds the source by which a file is read.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/record/drop_mark.h"
+#include "base/record/text.h"
+#include "tools/loader/old_series.h"
+#include "tools/loader/planning.h"
+
+namespace kestrel::loader {
+namespace {
+
+struct Fit {
+  std::vector<loads::SourceNumber> fitting;
+  std::vector<loads::SourceNumber> others;
+  std::string differences;  ///< A line for each of the others.
+};
+
+Fit fit_of(const importer::InputFile& file, const importer::ImportOptions& options, const FeedView& feed) {
+  Fit fit;
+  for (loads::SourceNumber number = 0; number < feed.state.sources.size(); ++number) {
+    if (feed.state.sources[number].is_retired) continue;
+    std::optional<std::string> difference;
+    try {
+      difference = importer::layout_difference(file, feed.source(number), options);
+    } catch (const InputError& error) {
+      difference = error.what();  // Another source's encoding or separator may suit it.
+    }
+    (difference ? fit.others : fit.fitting).push_back(number);
+    if (difference)
+      fit.differences += fmt::format("\n  {}: {}", feed.state.sources[number].name, *difference);
+  }
+  return fit;
+}
+
+SourcedFile read_as(loads::SourceNumber number, const importer::InputFile& file, bool replace,
+                    const importer::ImportOptions& options, const FeedView& feed) {
+  SourcedFile read{feed.source(number), number};
+  const std::string name = in_quotes(read.source.name);
+  if (feed.state.sources[number].is_retired)
+    throw LoadRefused(Objection::kWrongRole,
+                      fmt::format("the source {} is retired. Apply it again to use it", name));
+  if (replace && !read.lists()) {
+    throw LoadRefused(Objection::kWrongRole,
+                      fmt::format("the source {} only updates keys, so leave out --replace", name));
+  }
+  read.content = importer::read_file(file, read.source, feed.schema, options);
+  return read;
+}
+
+SourcedFile read_by_fit(const importer::InputFile& file, bool replace, const importer::ImportOptions& options,
+                        const FeedView& feed) {
+  const Fit fit = fit_of(file, options, feed);
+  if (fit.fitting.size() == 1) return read_as(fit.fitting.front(), file, replace, options, feed);
+  if (!fit.fitting.empty()) {
+    std::vector<std::string> names;
+    for (const loads::SourceNumber number : fit.fitting)
+      names.push_back(in_quotes(feed.state.sources[number].name));
+    throw LoadRefused(Objection::kSeveralSources,
+                      fmt::format("{} fits the sources {}. Name one with --source", file.name(),
+                                  fmt::join(names, " and ")));
+  }
+  std::optional<importer::Source> correction;
+  std::string differences = fit.differences;
+  try {
+    if (!replace) correction = importer::correction_source(file, feed.schema, options);
+  } catch (const InputError& error) {
+    differences += fmt::format("\n  As a correction: {}", error.what());
+  }
+  if (correction)
+    return {*correction, std::nullopt, importer::read_file(file, *correction, feed.schema, options)};
+  const std::string name = fit.others.size() == 1 ? feed.state.sources[fit.others.front()].name : "NAME";
+  throw LoadRefused(
+      Objection::kNoSource,
+      fmt::format("{0} fits no source of the feed.{1}\nTo declare its source, or to accept a source's new "
+                  "layout, run this and "
+                  "read what it writes. Another provider's file needs a name of its own.\n"
+                  "  kestrel source draft {0} --name {2} > {2}.toml\n  kestrel source apply {2}.toml{3}",
+                  file.name(), differences, name,
+                  feed.state.sources.size() == 0 ? fmt::format("\n{}", kHowToAdopt) : ""));
+}
+
+}  // namespace
+
+SourcedFile read_by_source(const importer::InputFile& file, std::string_view name, bool replace,
+                           const importer::ImportOptions& options, const FeedView& feed) {
+  SourcedFile read = name.empty() ? read_by_fit(file, replace, options, feed)
+                                  : read_as(feed.state.sources.number_of(name), file, replace, options, feed);
+  // An export of the feed has the mark's column, but only the feed marks keys.
+  if (const std::optional<FieldIndex> mark = drop_mark_of(feed.schema))
+    std::erase(read.content.fields, *mark);
+  if (replace && read.content.bad_rows > 0)
+    throw LoadRefused(Objection::kBadRows,
+                      "--replace would drop the keys of the bad rows, so mend them first");
+  return read;
+}
+
+}  // namespace kestrel::loader
