@@ -14,20 +14,9 @@ import harness
 from harness import BUILD, DEADLINE_S, ROOT, wait_until
 from rig.programs import run
 from server_rig import standbys
+from test_python_package import SCHEMA
 from test_rolls import deliver_late, intercepted
 from test_silent_publishers import feed_with_a_deadline
-
-SCHEMA = {
-    "key": "symbol",
-    "fields": [
-        {"name": "symbol", "type": "text"},
-        {"name": "price", "type": "decimal", "scale": 9},
-        {"name": "size", "type": "int"},
-        {"name": "time", "type": "timestamp"},
-        {"name": "name", "type": "text"},
-        {"name": "blob", "type": "bytes"},
-    ],
-}
 
 
 @pytest.fixture(scope="module")
@@ -47,18 +36,18 @@ def publisher(feed):
 
 def test_a_batch_sets_clears_and_delists(feed, publisher):
     noon = datetime(2024, 1, 1, 12, tzinfo=timezone.utc)
-    fields = {"price": 1e-7, "size": Decimal("1E+3"), "time": noon, "name": "é\r\n", "blob": b"\x00\xff"}
+    fields = {"price": 1e-7, "size": Decimal("1E+3"), "time": noon, "link": "é\r\n", "blob": b"\x00\xff"}
     first = publisher.publish({"NEW": fields, "A": {"size": None}}, delete=["B"])
     assert feed.redis().hgetall("NEW") == {
         "price": "0.000000100",
         "size": "1000",
         "time": "1704110400000000000",
-        "name": "é\r\n",
+        "link": "é\r\n",
         "blob": "00ff",
     }
     assert (feed.redis().hgetall("A"), feed.redis().exists("B")) == ({"price": "1.000000000"}, 0)
     assert publisher.publish(delete=["NEW"]).version > first.version
-    for bad in ({"records": {"A": {"size": True}}}, {"records": {"A": {"name": ["x"]}}}, {"delete": "AB"}):
+    for bad in ({"records": {"A": {"size": True}}}, {"records": {"A": {"link": ["x"]}}}, {"delete": "AB"}):
         with pytest.raises(TypeError):
             publisher.publish(**bad)
 
@@ -77,8 +66,8 @@ def test_batches_share_versions_and_keep_their_order(feed, publisher):
     [
         ({"size": "many"}, "size"),
         ({"nope": 1}, "unknown field"),
-        ({"name": "n" * 16_000, "blob": bytes(999)}, "bytes"),
-        ({"name": "n" * 5_000_000}, "a request may take at most"),
+        ({"link": "n" * 16_000, "blob": bytes(999)}, "bytes"),
+        ({"link": "n" * 5_000_000}, "a request may take at most"),
     ],
 )
 def test_a_refused_batch_is_told_once_and_stops_no_other(feed, publisher, caplog, bad, reason):

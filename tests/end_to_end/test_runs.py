@@ -136,8 +136,8 @@ def test_a_flood_of_openings_spares_another_publishers_run(make_feed):
 def upgraded(tmp_path):
     """Three servers of 0.4.0. Batch N of a name set the volume of the key NAME+N to 1, which is now 500.
 
-    "quotes" has the names "daily" (1 to 4) and "zero" (0 to 2), and "news" has its own "daily" (1 and 2). Numbers
-    up to 2 are in one server's checkpoint, and the later ones only in the log.
+    "quotes" has the names "daily" (1 to 4) and "zero" (0 to 2), and "news" has its own "daily" (1 and 2).
+    Numbers up to 2 are in one server's checkpoint, and the later ones only in the log.
     """
     shutil.unpack_archive(ROOT / "tests/releases/0.4.0/receipts.tar.xz", tmp_path / "upgraded")
     feed = Feed(tmp_path / "upgraded" / "feed")
