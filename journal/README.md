@@ -82,6 +82,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | Entry | Decision, and what it gained | Superseded by |
 |---|---|---|
 | [sequencing](sequencing.md) | Put every batch's outcome in the log. Through 16 takeovers, none of 27,370 batches was left in doubt. | |
+| [runs](runs.md) | Let only the log create a run of numbered batches, and evict without a walk. A flood of names had stopped the feed for 25 s. | |
 | [admission](admission.md) | Admit batches by the bytes that really air. That ended five ways for legal input to stop the feed or starve a publisher. | |
 | [front-door](front-door.md) | Keep many batches in flight on a connection: 134,000 plain writes a second, where waiting for each gives 40. | |
 | [closed-connections](closed-connections.md) | A batch overwrites another connection's write only if its own connection was open after that was sent. | |
@@ -146,7 +147,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Open, wholly or in part
 
-- [Other commands under a used number were acknowledged, and never applied](bugs/other-commands-under-a-used-number.md)
 - [Whole coins, halves, a large sale and pence give wrong totals](bugs/coins-halves-and-pence.md)
 - [New rules for drafts and holdings misread some ordinary headers](bugs/regressions-in-drafts-and-doubts.md)
 - [The announced cycle is too long in the first turn after a start from an old disk](bugs/announced-cycle-after-an-old-disk.md)
@@ -212,7 +212,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [After a restore, a change of credential locked its publisher out](bugs/change-of-credential-after-a-restore.md)
 - [A key from an old copy of the root key overwrote the good one](bugs/overwritten-signing-key.md)
 - [A closed connection's writes committed over later ones](bugs/051-write-after-close.md)
-- [A sequence numbered from 0 lost its first batch](bugs/052-sequence-from-zero.md)
 - [A range watch beyond the cache went dark at the first removals](bugs/100-range-watch-reserve.md)
 - [A pin by time aborts in a fade that repair covers](bugs/108-pin-over-long-fade.md)
 - [Core tests passed by their draws, on air without a lineage's name](bugs/rig-without-a-name.md)
@@ -228,6 +227,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [Other commands under a used number were acknowledged, and never applied](bugs/other-commands-under-a-used-number.md)
+- [A sequence numbered from 0 lost its first batch](bugs/052-sequence-from-zero.md)
 - [A damaged member's id was cast from a real number](bugs/damaged-member-id.md)
 - [A committed number was called refused, and the next batch was lost](bugs/retry-under-narrower-rights.md)
 - [A roll did not list some of its file's keys, and another source deleted them](bugs/keys-that-a-roll-did-not-list.md)
