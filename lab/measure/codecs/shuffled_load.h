@@ -2,7 +2,7 @@
 #pragma once
 
 #include "server/store/store.h"
-#include "tools/importer/read_records.h"
+#include "tools/importer/record_set.h"
 
 namespace kestrel::lab::codecs {
 

@@ -1,1 +1,1 @@
-kestrel_part(updater LINKS kestrel_workload kestrel_os kestrel_store kestrel_importer kestrel_uplink)
+kestrel_part(updater LINKS kestrel_workload kestrel_os kestrel_store kestrel_drafting kestrel_uplink)

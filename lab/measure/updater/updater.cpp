@@ -4,7 +4,9 @@
 
 #include "base/os/file.h"
 #include "server/store/store_builder.h"
+#include "tools/drafting/draft_source.h"
 #include "tools/importer/choose_groups.h"
+#include "tools/importer/source_reader.h"
 
 namespace kestrel::lab::updater {
 namespace {
@@ -30,8 +32,10 @@ Batch batch_of(const Schema& schema, const workload::UpdateBatch& updates) {
 std::pair<Schema, importer::RecordSet> read_records(const std::filesystem::path& workload,
                                                     std::size_t cache_bytes) {
   const std::string json(as_text(os::read_file(workload / "schema.json")));
+  const Schema declared = schema_from_json(json);
+  const importer::InputFile file(workload / "records.csv");
   importer::RecordSet records =
-      importer::read_records(workload / "records.csv", schema_from_json(json)).records;
+      importer::read_file(file, drafting::draft_source(file, declared, {}, {}).source, declared).records;
   Schema schema = importer::schema_for_records(json, records, cache_bytes);
   return {std::move(schema), std::move(records)};
 }

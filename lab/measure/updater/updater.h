@@ -3,7 +3,7 @@
 
 #include "lab/workload/updates.h"
 #include "server/store/planner.h"
-#include "tools/importer/read_records.h"
+#include "tools/importer/record_set.h"
 
 namespace kestrel::lab::updater {
 

@@ -49,17 +49,12 @@ void add_import_options(CLI::App& app, importer::ImportOptions& options) {
       "MARK or COLUMN=MARK: a cell that stands for no value. May be repeated");
   add("--date-format", options.date_formats,
       "FORMAT or COLUMN=FORMAT, such as %d/%m/%Y or seconds. May be repeated");
-  add("--unit", options.units,
-      "UNIT or COLUMN=UNIT: the feed's numbers are in this unit, which the file states. May be repeated");
   add("--utc-offset", options.utc_offset, "Such as +05:30, for times that state none. By default UTC");
   add("--max-bad-rows", options.max_bad_rows, "Leave out up to this many bad rows")
       ->check(CLI::NonNegativeNumber);
   app.add_flag("--trim", options.trim, "Remove the spaces at the ends of text")->group(kGroup);
-  add("--keep-line", options.kept_lines, "A line that is a record, though it may not look like one");
-  app.add_flag("--all-rows", options.all_rows, "Take no row for a remark, a total or another table")
-      ->group(kGroup);
   app.add_flag("--trust-file", options.trusted,
-               "The file is whole, and no line that is passed over is a record")
+               "Overrule the checks on values. The file must still fit its source")
       ->group(kGroup);
   app.add_flag("--apostrophe-thousands", options.apostrophe_thousands,
                "110'165 is a whole number, and not ticks")
@@ -67,6 +62,13 @@ void add_import_options(CLI::App& app, importer::ImportOptions& options) {
   app.add_flag("--only-these-options", options.alone, "Do without the options that the schema remembers")
       ->group(kGroup);
   add_choices(app, options);
+  for (const char* gone : {"--keep-line", "--all-rows", "--unit"}) {
+    const auto refuse = [gone](const auto& /*values*/) -> bool {
+      throw CLI::ValidationError(
+          gone, "is gone. A source declares the lines that are no records: see `kestrel source draft`");
+    };
+    app.add_option(gone, CLI::callback_t(refuse))->expected(0, 1)->group("");
+  }
 }
 
 void print_notes(const std::vector<std::string>& notes) {

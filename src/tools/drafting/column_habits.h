@@ -4,8 +4,8 @@
 #include <set>
 
 #include "tools/drafting/notes.h"
+#include "tools/drafting/number_marks.h"
 #include "tools/importer/column_reader.h"
-#include "tools/importer/number_cell.h"
 
 namespace kestrel::drafting {
 
@@ -23,7 +23,7 @@ class ColumnHabits {
   /// It holds words, or few different numbers that are no dates.
   [[nodiscard]] bool looks_steady() const;
   /// Gathered only where the decimal mark may be in doubt.
-  [[nodiscard]] const importer::NumberMarks& marks() const { return marks_; }
+  [[nodiscard]] const NumberMarks& marks() const { return marks_; }
 
  private:
   void add_number(std::string_view cell, std::uint64_t line);
@@ -40,7 +40,7 @@ class ColumnHabits {
   std::string_view sign_;
   bool has_exponents_ = false;
   bool has_line_breaks_ = false;
-  importer::NumberMarks marks_;
+  NumberMarks marks_;
 };
 
 }  // namespace kestrel::drafting

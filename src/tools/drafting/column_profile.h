@@ -4,13 +4,10 @@
 #include <set>
 
 #include "tools/drafting/digit_tally.h"
+#include "tools/drafting/number_marks.h"
 #include "tools/importer/column_reader.h"
-#include "tools/importer/number_cell.h"
 
 namespace kestrel::drafting {
-
-using importer::CellAt;
-using importer::NumberMarks;
 
 class ColumnProfile {
  public:

@@ -198,7 +198,7 @@ class SourceDrafter {
                             [&](const ColumnHabits& it) { return it.marks().settles_point(separator); }))
       return;
     for (std::size_t at = 0; at < habits.size(); ++at) {
-      const importer::NumberMarks& marks = habits[at].marks();
+      const NumberMarks& marks = habits[at].marks();
       if (marks.two_way_cell() && !marks.proves_point())
         importer::refuse_two_way(outline_.names[at], *marks.two_way_cell());
     }

@@ -239,6 +239,43 @@ TEST_F(Draft, AppliesARememberedLayoutOnlyToFilesOfItsKind) {
   EXPECT_THAT(created("symbol,x\nA,0\n"), HasSubstr("'novalue' is not an option"));
 }
 
+TEST_F(Draft, FollowsItsOptions) {
+  EXPECT_EQ(drafted("X NA 1.234,5 0 19700102 ?\nY 0 0,00 NA NA ?\nTotal\n",
+                    {.separator = ' ',
+                     .column_names = {"venue", "code", "bid", "size", "at", "extra"},
+                     .ignored_columns = {"extra"},
+                     .footer_rows = 1,
+                     .key_columns = {"venue", "code"},
+                     .no_value = {"NA", "bid=0,00"},
+                     .date_formats = {"at=%Y%m%d"},
+                     .decimal_mark = ','}),
+            "X:NA 'X'  1234.5 0 86400000000000 / Y:0 'Y' 0   ");
+}
+
+TEST_F(Draft, ProposesTypesThatLoseNothing) {
+  drafted(
+      "size,code,name,price,noise,day,us_day,none\n1,007,a,1.50,0.9997799999999999,2024-02-01,01/02/2024,\n"
+      "2,007,b,2,1.1e-05,2024-02-01T10:00:00Z,01/02/2024,\n");
+  std::vector<std::string> fields;
+  for (const Field& it : schema.fields)
+    fields.push_back(
+        fmt::format("{} {} {}{}", it.name, type_name(it.type), it.scale, it.rounds ? " rounds" : ""));
+  EXPECT_THAT(fields,
+              ElementsAre("name text 0", "size int 0", "code text 0", "price decimal 2",
+                          "noise decimal 9 rounds", "day timestamp 0", "us_day text 0", "none text 0"));
+  EXPECT_THAT(notes, HasSubstr("--date-format"));
+}
+
+TEST_F(Draft, GivesASourceThatNoLaterRemarkOrJoinedFileFits) {
+  const std::string table = "symbol,name,last,volume\nAAA,Alpha,1.5,100\nKEY,KeyCorp,15.5,200\n";
+  drafted(table);
+  for (const char* row :
+       {"Most active,KEY,1.5,88000", "# Most active,KEY,1.5,88000", "Total,,17,300", "#AAA,Alpha,1.5,100",
+        "NOTE 2030,,99.5,", "KEY,2,,", "symbol,name,volume,last\nBBB,Beta,5,2", "Page 1 of 2",
+        "<html>Timeout</html>,,,", ",,GBp,"})
+    EXPECT_THAT(read(table + row + "\n"), HasSubstr("line 4")) << row;
+}
+
 TEST_F(Draft, RoundsNothingButNoise) {
   EXPECT_EQ(drafted("symbol,price\nAAA,0.0000000004\nBBB,60000.5\n"),
             "AAA 0.0000000004 / BBB 60000.5000000000");

@@ -1,8 +1,8 @@
-// How a feed's files are read, as its schema remembers it.
+// The options that a feed's first file was drafted with, as its schema remembers them.
 #pragma once
 
 #include "base/record/schema.h"
-#include "tools/importer/table_file.h"
+#include "tools/importer/import_options.h"
 
 namespace kestrel::importer {
 
@@ -13,27 +13,14 @@ struct SavedOptions {
 
 /// Throws InputError.
 SavedOptions saved_in(const Schema& schema);
-
-/// `given`, with `saved` for whatever it leaves unsaid. Lists of marks and of ignored columns add up.
-ImportOptions merged(ImportOptions given, const ImportOptions& saved);
-
-/// For Schema::import. `columns` are those of the file that the options were given for, if there was one.
-/// Empty if no option is worth remembering.
-std::string options_to_json(const ImportOptions& options, const std::vector<std::string>& columns);
-
-/// The schema's options with `given` on top, for a feed that is created without a file. Throws InputError.
-std::string options_to_json(const Schema& schema, const ImportOptions& given);
-
-/// The same, for a feed that is created from this file. It keeps the options for columns that the file lacks.
-std::string options_to_json(const Schema& schema, const ImportOptions& given, const TableFile& table);
-
-/// Throws InputError if the options that the schema remembers cannot be read.
+/// Throws InputError if the options that the schema remembers cannot be used.
 void check_saved_options(const Schema& schema);
 
-/// Opens a file with the options given, and with the schema's for whatever those leave unsaid. What cells
-/// mean holds for every file. How a file is laid out holds only for one with the remembered columns. Throws
-/// InputError.
-std::unique_ptr<TableFile> open_table(const std::filesystem::path& file, const Schema& schema,
-                                      const ImportOptions& given, std::vector<std::string>& notes);
+/// `given`, with `saved` for whatever it leaves unsaid. Lists of marks and of ignored columns add up. A date
+/// format replaces those for the same column, and one for all columns replaces all.
+ImportOptions merged(ImportOptions given, const ImportOptions& saved);
+
+/// For Schema::import. Empty if no option is worth remembering. Throws InputError.
+std::string options_to_json(const ImportOptions& options, const std::vector<std::string>& header);
 
 }  // namespace kestrel::importer

@@ -11,18 +11,13 @@ namespace {
 
 using ColumnList = std::vector<std::string> SourceColumn::*;
 
-/// The COLUMN of COLUMN=VALUE. Empty if the entry holds for all.
-std::string_view column_named_by(std::string_view entry) {
-  return entry.substr(0, entry.find('=') == std::string::npos ? 0 : entry.find('='));
-}
-
 /// What a list of options gives to each column, under its name or else to all.
 void add_entries(Source& source, const ImportOptions& options, const std::vector<std::string>& entries,
                  ColumnList list) {
   std::vector<std::vector<std::string>> own(source.columns.size());
   std::vector<std::string> shared;
   for (const std::string& entry : entries) {
-    const std::string_view name = column_named_by(entry);
+    const std::string_view name = column_of_entry(entry);
     (name.empty() ? shared : own[column_called(source, options, name)])
         .push_back(entry.substr(entry.find('=') + 1));
   }
@@ -75,7 +70,7 @@ void add_remembered_meanings(Source& source, const ImportOptions& remembered) {
                          .date_formats = remembered.date_formats,
                          .utc_offset = remembered.utc_offset};
   const auto is_absent = [&](std::string_view name) { return !name.empty() && !source.find_column(name); };
-  const auto is_for_absent = [&](const std::string& entry) { return is_absent(column_named_by(entry)); };
+  const auto is_for_absent = [&](const std::string& entry) { return is_absent(column_of_entry(entry)); };
   std::erase_if(meanings.ignored_columns, is_absent);
   std::erase_if(meanings.no_value, is_for_absent);
   std::erase_if(meanings.date_formats, is_for_absent);

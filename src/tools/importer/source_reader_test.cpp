@@ -215,7 +215,7 @@ TEST_F(SourceReader, ReadsNoUtf8InAnotherEncoding) {
 }
 
 TEST_F(SourceReader, TakesAHeaderOfFieldNamesForACorrection) {
-  schema.import = R"({"no_value": ["bid=-1", "absent=0"]})";
+  schema.import = R"({"no_value": ["bid=-1", "absent=0"], "all_rows": true, "unit": ["pence"]})";
   EXPECT_EQ(correct("NAME;id;bid;\nx;a;-1;\n"), "a x ");
   EXPECT_EQ(source.role, Role::kUpdates);
   EXPECT_EQ(correct("ric,lot,note\na,5,x\n", {.ignored_columns = {"note"}, .key_columns = {"ric"}}), "a 5");
