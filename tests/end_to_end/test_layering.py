@@ -48,6 +48,15 @@ def test_a_part_sees_only_the_headers_of_what_it_links(tree):
         assert f"{header}: No such file" in errors_from_including(header)
 
 
+@pytest.mark.parametrize("reader", ["importer", "loader"])
+def test_nothing_that_reads_a_load_sees_the_guesses(tree, reader):
+    probe = min((tree / "src/tools" / reader).glob("*.cpp"))
+    header = "tools/drafting/draft_source.h"
+    assert (tree / "src" / header).is_file()
+    probe.write_text(f'#include "{header}"\n')
+    assert f"{header}: No such file" in errors_of(tree, "ninja", "-C", "build", f"{probe}^")
+
+
 def test_a_part_links_only_downwards(tree):
     for part, link in [("core", "store"), ("runtime", "etcd_protocol"), ("wire", "page_training")]:
         with open(next(tree.glob(f"src/*/{part}/CMakeLists.txt")), "a") as rules:

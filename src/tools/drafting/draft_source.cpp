@@ -74,7 +74,8 @@ class SourceDrafter {
     try {
       options_ = importer::merged(given_, saved_.options);
       outline_ = outline_of(file_, options_, known, earlier_);
-      const bool is_same = std::ranges::equal(outline_.own_names(), saved_.header, csv::same_header);
+      const bool is_same = std::ranges::equal(outline_.own_names(), saved_.header, csv::same_header) ||
+                           outline_.source.labels() == saved_.header;
       const bool is_own = earlier_ != nullptr && earlier_->has_header;
       if (is_same || is_own || saved_.header.empty()) return true;
     } catch (const InputError&) {

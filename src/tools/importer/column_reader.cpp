@@ -134,9 +134,12 @@ Value ColumnReader::timestamp(std::string_view cell, const Field& field) const {
   constexpr std::int64_t kEndOf1970 = 365LL * 86'400 * 1'000'000'000;
   constexpr std::size_t kDayNumberSize = 5;
   constexpr std::size_t kShortestDate = 8;
+  const auto is_exact = [](const std::string& it) {
+    return it == "nanoseconds" || it.find('%') != std::string::npos;
+  };
   const bool may_be_other = cell.size() == kDayNumberSize || cell.size() >= kShortestDate;
   if (is_count && may_be_other && *time > 0 && *time < kEndOf1970 &&
-      std::ranges::count(declared_.date_formats, "nanoseconds") == 0)
+      std::ranges::none_of(declared_.date_formats, is_exact))
     refuse(cell, "would be a time in 1970: give its --date-format, such as seconds, %Y%m%d or nanoseconds");
   return *time;
 }

@@ -38,7 +38,7 @@ struct ImportOptions {
 
   /// What is left to say once a source holds all the others.
   [[nodiscard]] ImportOptions allowances() const {
-    return {.max_bad_rows = max_bad_rows, .trusted = trusted};
+    return {.encoding = encoding, .max_bad_rows = max_bad_rows, .trusted = trusted};
   }
 };
 
