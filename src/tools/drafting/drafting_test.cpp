@@ -144,6 +144,8 @@ TEST_F(Draft, DeclaresACountSoThatAShortFileIsRefused) {
   const std::string top = "NASDAQ 2 constituents, 3 March 2025\nsymbol,bid\nAAA,1\n";
   EXPECT_EQ(read(top + "Records: 1\n"), "AAA 1");
   EXPECT_THAT(read(top + "Records: 2\n"), HasSubstr("not whole"));
+  EXPECT_EQ(drafted("HDR,20250224,1\nAAA,1,2\nBBB,3,4\nTRL,2\n"), "AAA 1 2 / BBB 3 4");
+  EXPECT_THAT(source.below, ElementsAre("TRL, <count>"));
   std::string rows = "Rows: 30\nsymbol,bid\n";
   for (int row = 0; row < 30; ++row) rows += fmt::format("K{},1\n", row);
   drafted(rows + "TRAILER,0000032,x\n");
@@ -155,6 +157,10 @@ TEST_F(Draft, TakesNoRecordForARemark) {
   const std::string start = "symbol,bid,ask\nAAA,1,2\nBBB,3,4\n";
   EXPECT_EQ(drafted(start + "ABRpA,,\nOPEN,,\nSUM,7,8"), "AAA 1 2 / ABRpA   / BBB 3 4 / OPEN   / SUM 7 8");
   EXPECT_EQ(drafted(start + "EOF,,", {.footer_rows = 0}), "AAA 1 2 / BBB 3 4 / EOF  ");
+  EXPECT_EQ(drafted("symbol,name,bid\nAAA,Alpha,1\nBBB,Beta,2\nEND,Endeavour,\n"),
+            "AAA 'Alpha' 1 / BBB 'Beta' 2 / END 'Endeavour' ");
+  EXPECT_EQ(drafted("name,bid\nAlpha Inc,1\nBeta Inc,2\nTotal SA,\n"),
+            "Alpha Inc 1 / Beta Inc 2 / Total SA ");
   EXPECT_EQ(drafted(start + "Z9,,", {.footer_rows = 1}), "AAA 1 2 / BBB 3 4");
   for (const char* cut : {"CCC,5", "CCC", "CCC\nDDD,5,6"})
     EXPECT_THAT(drafted(start + cut), HasSubstr("line 4")) << cut;

@@ -54,7 +54,10 @@ csv::TableStart guess_table_start(std::span<const StoredRow> rows, const importe
     return count > 1 ? count : 0;
   };
   const csv::TableStart start = csv::find_table(rows, score);
-  if (!start.header) return start;
+  static const RE2 kOpening("HDR|HEADER");
+  const bool opens = !start.header && start.first_row + 1 < rows.size() &&
+                     RE2::FullMatch(std::string(rows[start.first_row].cell(0)), kOpening);
+  if (!start.header) return {.first_row = start.first_row + (opens ? 1 : 0)};
   const StoredRow& header = rows[*start.header];
   const bool is_sure = score(header) > 0 || csv::names_above_values(rows, *start.header) > 0 ||
                        std::ranges::any_of(header.cells, csv::is_key_name);

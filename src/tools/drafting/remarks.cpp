@@ -77,7 +77,14 @@ bool RemarkJudge::is_trailer(const csv::StoredRow& row, std::uint64_t records) c
   for (std::size_t column = 0; column < habits_.size(); ++column)
     has_gap = has_gap || (habits_[column].is_filled && row.cell(column).empty());
   const bool has_count = std::ranges::count(row.cells, std::to_string(records), csv::trimmed) > 0;
-  if (is_label(row.cell(0)) && (has_gap || has_count || is_unlike_column(row.cell(0), 0))) return true;
+  // END is a ticker beside a name, and "Total SA" a name among names.
+  const std::string_view first = row.cell(0);
+  const bool is_named =
+      reads_like_record(row) && std::ranges::any_of(std::span(row.cells).subspan(1), csv::is_name);
+  const bool may_be_real =
+      is_named || (has_space(first) && first.find(':') == std::string::npos && has_width(row));
+  if (is_label(first) && (is_unlike_column(first, 0) || (!may_be_real && (has_gap || has_count))))
+    return true;
   // A record that was cut short must stay a bad row.
   return has_gap && is_unlike_column(row.cell(key_), key_) &&
          (!has_width(row) || !reads_like_record(row) || is_title(row.view()));
