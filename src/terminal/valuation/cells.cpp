@@ -4,9 +4,10 @@
 #include <array>
 
 #include "base/csv/column_name.h"
-#include "base/csv/header.h"
 #include "base/csv/line_pattern.h"
+#include "base/csv/placeholder.h"
 #include "base/csv/plain_number.h"
+#include "base/csv/row_reader.h"
 
 namespace kestrel::valuation {
 namespace {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/csv/header.h"
+#include "base/csv/placeholder.h"
 #include "base/record/text.h"
 #include "terminal/valuation/cells.h"
 

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <unordered_set>
 
-#include "base/csv/header.h"
 #include "base/csv/line_pattern.h"
+#include "base/csv/placeholder.h"
 #include "base/record/text.h"
 #include "terminal/valuation/cells.h"
 #include "terminal/valuation/checks.h"

@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "base/csv/column_name.h"
-#include "base/csv/header.h"
+#include "base/csv/placeholder.h"
 #include "base/record/text.h"
 
 namespace kestrel::drafting {

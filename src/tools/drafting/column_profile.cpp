@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <regex>
 
-#include "base/csv/header.h"
+#include "base/csv/placeholder.h"
 #include "base/record/text.h"
 
 namespace kestrel::drafting {

@@ -8,9 +8,9 @@
 #include <deque>
 
 #include "base/csv/column_name.h"
-#include "base/csv/header.h"
 #include "base/csv/line_pattern.h"
 #include "base/record/text.h"
+#include "tools/drafting/header.h"
 #include "tools/drafting/remarks.h"
 
 namespace kestrel::drafting {
@@ -19,7 +19,7 @@ namespace {
 using csv::StoredRow;
 using Names = std::vector<std::string>;
 
-constexpr std::size_t kSampleRows = 2 * csv::kRowsSearchedForHeader;
+constexpr std::size_t kSampleRows = 2 * kRowsSearchedForHeader;
 constexpr std::size_t kMostLinesAround = 100;
 /// In a smaller file, a number is too often just above the count by chance.
 constexpr std::uint64_t kRecordsThatShowACount = 20;
@@ -37,8 +37,8 @@ std::size_t filled_width(const StoredRow& row) {
                                   std::find_if(row.cells.rbegin(), row.cells.rend(), csv::is_filled));
 }
 
-csv::TableStart guess_table_start(std::span<const StoredRow> rows, const importer::ImportOptions& options,
-                                  const Names& known_names) {
+TableStart guess_table_start(std::span<const StoredRow> rows, const importer::ImportOptions& options,
+                             const Names& known_names) {
   if (options.header_line > 0U) {
     const auto at = static_cast<std::size_t>(std::ranges::find(rows, *options.header_line, &StoredRow::line) -
                                              rows.begin());
@@ -53,16 +53,16 @@ csv::TableStart guess_table_start(std::span<const StoredRow> rows, const importe
     const std::size_t count = count_known_names(row, known);
     return count > 1 ? count : 0;
   };
-  const csv::TableStart start = csv::find_table(rows, score);
+  const TableStart start = find_table(rows, score);
   static const RE2 kOpening("HDR|HEADER");
   const bool opens = !start.header && start.first_row + 1 < rows.size() &&
                      RE2::FullMatch(std::string(rows[start.first_row].cell(0)), kOpening);
   if (!start.header) return {.first_row = start.first_row + (opens ? 1 : 0)};
   const StoredRow& header = rows[*start.header];
-  const bool is_sure = score(header) > 0 || csv::names_above_values(rows, *start.header) > 0 ||
-                       std::ranges::any_of(header.cells, csv::is_key_name);
+  const bool is_sure = score(header) > 0 || names_above_values(rows, *start.header) > 0 ||
+                       std::ranges::any_of(header.cells, is_key_name);
   const bool is_record = options.header_line == 0U || (!options.column_names.empty() && !is_sure);
-  return is_record ? csv::TableStart{.first_row = *start.header} : start;
+  return is_record ? TableStart{.first_row = *start.header} : start;
 }
 
 /// Reads a file once, and keeps only its first and last rows.
@@ -80,12 +80,12 @@ class Outliner {
   }
 
   Outline run(const Names& known_names) {
-    const csv::TableStart start = guess_table_start(top_, options_, known_names);
+    const TableStart start = guess_table_start(top_, options_, known_names);
     const std::span<const StoredRow> sample = std::span(top_).subspan(start.first_row);
     const Names header = start.header ? top_[*start.header].cells : Names();
     name_columns(header, sample);
     const RemarkJudge judge(sample, outline_.names.size(), likely_key(known_names));
-    csv::TableBody body(header);
+    TableBody body(header);
     for (const StoredRow& row : sample) {
       if (&row == sample.data() && start.header && judge.is_units(row)) {
         declare_between(row);
@@ -152,10 +152,10 @@ class Outliner {
     return key == names.end() ? 0 : static_cast<std::size_t>(key - names.begin());
   }
 
-  void take(const csv::TableRow& row, const RemarkJudge& judge, csv::TableBody& body) {
-    const csv::RowKind kind = body.classify(row);
-    if (kind == csv::RowKind::kRepeatedHeader) return;
-    if (kind == csv::RowKind::kOtherHeader && !other_table_) other_table_ = row.line;
+  void take(const csv::TableRow& row, const RemarkJudge& judge, TableBody& body) {
+    const RowKind kind = body.classify(row);
+    if (kind == RowKind::kRepeatedHeader) return;
+    if (kind == RowKind::kOtherHeader && !other_table_) other_table_ = row.line;
     StoredRow stored;
     if (tail_.size() == std::max(kMostLinesAround, options_.footer_rows.value_or(0))) stored = settle_first();
     // Assigning reuses the memory of a settled row.

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "base/csv/header.h"
+#include "tools/drafting/header.h"
 
 namespace kestrel::drafting {
 namespace {
@@ -36,7 +36,7 @@ RemarkJudge::RemarkJudge(std::span<const csv::StoredRow> sample, std::size_t wid
       return 2 * std::ranges::count_if(full, [&](const auto* row) { return has(row->cell(column)); }) >
              std::ssize(full);
     };
-    habits_.push_back({most(csv::is_filled), most(has_small_letter), most(has_space), most(csv::is_value)});
+    habits_.push_back({most(csv::is_filled), most(has_small_letter), most(has_space), most(is_value)});
   }
 }
 
@@ -68,7 +68,7 @@ bool RemarkJudge::is_title(const csv::TableRow& row) const {
 bool RemarkJudge::is_units(const csv::StoredRow& row) const {
   const std::string_view key = row.cell(key_);
   return habits_[key_].is_filled && key.find_first_not_of("-=") == std::string::npos &&
-         std::ranges::none_of(row.cells, csv::is_value);
+         std::ranges::none_of(row.cells, is_value);
 }
 
 bool RemarkJudge::is_trailer(const csv::StoredRow& row, std::uint64_t records) const {
@@ -80,7 +80,7 @@ bool RemarkJudge::is_trailer(const csv::StoredRow& row, std::uint64_t records) c
   // END is a ticker beside a name, and "Total SA" a name among names.
   const std::string_view first = row.cell(0);
   const bool is_named =
-      reads_like_record(row) && std::ranges::any_of(std::span(row.cells).subspan(1), csv::is_name);
+      reads_like_record(row) && std::ranges::any_of(std::span(row.cells).subspan(1), is_name);
   const bool may_be_real =
       is_named || (has_space(first) && first.find(':') == std::string::npos && has_width(row));
   if (is_label(first) && (is_unlike_column(first, 0) || (!may_be_real && (has_gap || has_count))))
@@ -93,7 +93,7 @@ bool RemarkJudge::is_trailer(const csv::StoredRow& row, std::uint64_t records) c
 bool RemarkJudge::reads_like_record(const csv::StoredRow& row) const {
   if (!has_width(row) || row.cell(key_).empty()) return false;
   for (std::size_t column = 0; column < habits_.size(); ++column) {
-    if (column != key_ && habits_[column].is_value && csv::is_name(row.cell(column))) return false;
+    if (column != key_ && habits_[column].is_value && is_name(row.cell(column))) return false;
   }
   return true;
 }

@@ -1,21 +1,17 @@
-#include "base/csv/header.h"
+#include "tools/drafting/header.h"
 
 #include <gmock/gmock.h>
 
 #include <array>
 
-#include "base/csv/column_name.h"
-
-namespace kestrel::csv {
+namespace kestrel::drafting {
 namespace {
-
-using testing::ElementsAre;
 
 /// One letter for each row: title, Header, body, Repeated header, Other header. It stops at the last.
 std::string outline(std::string text, const HeaderScore& score = {}) {
-  std::vector<StoredRow> rows;
-  RowReader reader(whole_text(std::move(text)));
-  while (const TableRow* row = reader.next()) rows.push_back(StoredRow::copy_of(*row));
+  std::vector<csv::StoredRow> rows;
+  csv::RowReader reader(csv::whole_text(std::move(text)));
+  while (const csv::TableRow* row = reader.next()) rows.push_back(csv::StoredRow::copy_of(*row));
   const TableStart start = find_table(rows, score);
   std::string letters(start.first_row, 't');
   if (start.header) letters[*start.header] = 'H';
@@ -31,8 +27,9 @@ TEST(Header, IsFoundBelowTitles) {
   EXPECT_EQ(outline("Calls,,,Puts,\nBid,Ask,Strike,Bid,Ask\n1,2,3,4,5\n"), "tHb");
   EXPECT_EQ(outline("symbol,2023,2024\nAAA,1,2\n"), "Hb");
   EXPECT_EQ(outline("a,b\nx,y\nz,w\n"), "Hbb");
-  EXPECT_EQ(outline("a,b,c\nx,y\n1,2\n", [](const StoredRow& row) { return row.cell(0) == "x" ? 1U : 0U; }),
-            "tHb");
+  EXPECT_EQ(
+      outline("a,b,c\nx,y\n1,2\n", [](const csv::StoredRow& row) { return row.cell(0) == "x" ? 1U : 0U; }),
+      "tHb");
 }
 
 TEST(Header, IsNeverARecord) {
@@ -50,18 +47,5 @@ TEST(Header, EndsTheTableWhereAnotherStarts) {
   EXPECT_EQ(outline(table + "CCC,five\n\nDDD,N/A\n\nCash,--\nEEE,1\n"), "Hbbbbbb");
 }
 
-TEST(ColumnName, IsKnownThroughItsDecoration) {
-  const std::vector<std::string> header = {"Qty (Quantity)", " QTY* ",    "#qty",    "<Qty>",
-                                           "Qty.",           "Qty [1]:",  "Qty (%)", "Qty (000s)",
-                                           "Qty sold",       "STÜCK_ZAHL"};
-  EXPECT_THAT(columns_called(header, std::to_array<std::string_view>({"qty", "stück zahl"})),
-              ElementsAre(0, 1, 2, 3, 4, 5, 9));
-}
-
-TEST(ColumnName, IsNumberedWhereItRepeats) {
-  const std::vector<std::string> header = {"Bid", "", "Bid", "", "Bid_2", "Bid"};
-  EXPECT_THAT(distinct_names(header), ElementsAre("Bid", "", "Bid_3", "", "Bid_2", "Bid_4"));
-}
-
 }  // namespace
-}  // namespace kestrel::csv
+}  // namespace kestrel::drafting

@@ -5,7 +5,7 @@
 
 #include "base/csv/row_reader.h"
 
-namespace kestrel::csv {
+namespace kestrel::drafting {
 
 /// A header is looked for in this many rows at the top of a file.
 inline constexpr std::size_t kRowsSearchedForHeader = 100;
@@ -16,29 +16,23 @@ struct TableStart {
 };
 
 /// How well a row's cells match the names that the caller expects. Zero for not at all.
-using HeaderScore = std::function<std::size_t(const StoredRow&)>;
+using HeaderScore = std::function<std::size_t(const csv::StoredRow&)>;
 
 /// The header is the first row with the best score. If none scores, the shape of the rows decides: the table
 /// starts at the first full row, which is its header unless it reads like the rows below it.
-TableStart find_table(std::span<const StoredRow> rows, const HeaderScore& score = {});
+TableStart find_table(std::span<const csv::StoredRow> rows, const HeaderScore& score = {});
 
 /// Whether the row has only names, some of them above columns of numbers or dates in the rows that follow it.
 /// Returns the number of such columns.
-std::size_t names_above_values(std::span<const StoredRow> rows, std::size_t index);
+std::size_t names_above_values(std::span<const csv::StoredRow> rows, std::size_t index);
 
 /// A number, an amount, a date or a time: it has digits, and no more letters than a month or a currency has.
 bool is_value(std::string_view cell);
 /// Any other filled cell that is no placeholder.
 bool is_name(std::string_view cell);
 
-/// A cell such as "--", "N/A" or "#N/A", which files write where they have no value.
-bool is_placeholder(std::string_view cell);
-
 /// A name for a column of keys that cannot be a key itself. "Code" is one, and the ticker CODE is not.
 bool is_key_name(std::string_view cell);
-
-/// A word in small letters that titles of sections are made of, such as "bonds" or "positions".
-bool is_section_word(std::string_view word);
 
 enum class RowKind : std::uint8_t {
   kBody,            ///< A record, or else a total, a title or a remark.
@@ -56,17 +50,13 @@ class TableBody {
   /// names in the columns of numbers. One of those two is enough if it is set apart by a blank row or a
   /// title, shares a name with this table's header, or names a key. Among text, it takes two of the header's
   /// names, or the same name for a key in the first column.
-  RowKind classify(const TableRow& row);
-  /// The first rows have mostly numbers or dates in this column.
-  [[nodiscard]] bool holds_values(std::size_t column) const {
-    return column < value_leads_.size() && value_leads_[column] > 0;
-  }
+  RowKind classify(const csv::TableRow& row);
 
  private:
-  [[nodiscard]] bool repeats_header(const TableRow& row) const;
-  [[nodiscard]] bool is_other_header(const TableRow& row) const;
-  [[nodiscard]] bool shares_names(const TableRow& row) const;
-  void learn(const TableRow& row);
+  [[nodiscard]] bool repeats_header(const csv::TableRow& row) const;
+  [[nodiscard]] bool is_other_header(const csv::TableRow& row) const;
+  [[nodiscard]] bool shares_names(const csv::TableRow& row) const;
+  void learn(const csv::TableRow& row);
 
   std::vector<std::string> names_;  ///< Folded.
   std::vector<int>
@@ -75,4 +65,4 @@ class TableBody {
   bool after_title_ = false;
 };
 
-}  // namespace kestrel::csv
+}  // namespace kestrel::drafting
