@@ -18,6 +18,7 @@ class ColumnHabits {
 
   /// Adds the sign, exponents, line breaks and marks for no value that the cells had.
   void declare(importer::SourceColumn& column, Notes& notes) const;
+  [[nodiscard]] std::size_t filled() const { return filled_; }
   /// Its field's name says that it describes the instrument, and it has values.
   [[nodiscard]] bool is_named_steady() const;
   /// It holds words, or few different numbers that are no dates.

@@ -21,6 +21,9 @@ using importer::SavedOptions;
 using importer::Source;
 using importer::SourceColumn;
 
+/// Among fewer, one or two true changes would be refused as too large a share.
+constexpr std::size_t kValuesThatShowAShare = 20;
+
 /// The options that would give this source's layout again.
 SavedOptions layout_of(const Source& source) {
   SavedOptions layout{.options = {.encoding = source.encoding}};
@@ -213,8 +216,10 @@ class SourceDrafter {
       SourceColumn& column = source.columns[at];
       const bool is_nameless =
           !source.has_header || std::ranges::count(source.columns, column.header, &SourceColumn::header) > 1;
+      const bool is_named =
+          habits[at].is_named_steady() && (is_nameless || habits[at].filled() >= kValuesThatShowAShare);
       if (std::ranges::count(kept_columns_, at) == 0)
-        column.steady = habits[at].is_named_steady() || (is_nameless && habits[at].looks_steady());
+        column.steady = is_named || (is_nameless && habits[at].looks_steady());
       if (column.steady) steady.push_back(in_quotes(column.field));
     }
     source.nothing_steady = !source.has_header && steady.empty();

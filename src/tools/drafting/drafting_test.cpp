@@ -203,7 +203,11 @@ TEST_F(Draft, ProposesAPatternThatRefusesRespelledKeys) {
 }
 
 TEST_F(Draft, ProposesSteadyColumns) {
-  drafted("symbol,Name,Lot Size,Currency,close,note\nAAA,Alpha,100,USD,1,x\n");
+  std::string headed = "symbol,Name,Lot Size,Currency,close,note\nAAA,Alpha,100,USD,1,x\n";
+  drafted(headed);
+  EXPECT_THAT(steady(), testing::IsEmpty());
+  for (int row = 0; row < 20; ++row) headed += fmt::format("K{},Alpha,100,USD,1,x\n", row);
+  drafted(headed);
   EXPECT_THAT(steady(), ElementsAre("Name", "Lot Size", "Currency"));
   std::string bare;
   for (int row = 0; row < 20; ++row)
