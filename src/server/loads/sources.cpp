@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
+#include <set>
 
 #include "base/record/commit.h"
 #include "base/record/text.h"
@@ -41,6 +43,12 @@ SeriesId Membership::id() const {
   return kSourceTag << kTagShift | day << kDayShift | source;
 }
 
+std::vector<SourceNumber> Sources::numbers() const {
+  std::vector<SourceNumber> numbers(size());
+  std::iota(numbers.begin(), numbers.end(), SourceNumber{0});
+  return numbers;
+}
+
 std::optional<SourceNumber> Sources::find(std::string_view name) const {
   const auto found = std::ranges::find(sources_, name, &DeclaredSource::name);
   return found == sources_.end() ? std::nullopt : std::optional<SourceNumber>(found - sources_.begin());
@@ -66,9 +74,10 @@ DeclaredSource Sources::declared(const SourceClaim& claim, SourceNumber number, 
   source.text = claim.text;
   source.is_retired = false;
   std::size_t adopted = adopters_.size();
-  for (const SeriesId series : claim.adopted) {
-    if (std::ranges::count(source.adopted, series) > 0) continue;
-    if (Membership::of(series) || adopters_.contains(series))
+  for (const SeriesId series : std::set(claim.adopted.begin(), claim.adopted.end())) {
+    const auto adopter = adopters_.find(series);
+    if (adopter != adopters_.end() && adopter->second == number) continue;
+    if (Membership::of(series) || adopter != adopters_.end())
       throw InputError(fmt::format("the series {} is another source's", series));
     source.adopted.push_back(series);
     ++adopted;

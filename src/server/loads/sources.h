@@ -45,6 +45,7 @@ class Sources {
   static constexpr std::size_t kMostBytes = std::size_t{16} << 20U;
 
   [[nodiscard]] std::size_t size() const { return sources_.size(); }
+  [[nodiscard]] std::vector<SourceNumber> numbers() const;
   [[nodiscard]] const DeclaredSource& operator[](SourceNumber number) const { return *sources_.at(number); }
   [[nodiscard]] std::optional<SourceNumber> find(std::string_view name) const;
   /// The same, but throws InputError.

@@ -38,8 +38,8 @@ struct DraftSource {
     loader::LiveFeed feed = flags.open();
     const loader::FeedView view = feed.view(loader::LiveFeed::Ledger::kLeftOut);
     std::vector<importer::Source> declared;
-    while (declared.size() < view.state.sources.size())
-      declared.push_back(view.source(static_cast<loads::SourceNumber>(declared.size())));
+    for (const loads::SourceNumber number : view.state.sources.numbers())
+      declared.push_back(view.source(number));
     return draft.run(&view.schema, declared);
   }
 };
@@ -78,7 +78,7 @@ struct ListSources {
     const loader::FeedView view = feed.view(loader::LiveFeed::Ledger::kWhole);
     const std::vector<loader::FeedView::Counts> counts = view.counts();
     fmt::print("{:<24} {:<8} {:>9} {:>9} {:>10}\n", "source", "role", "keys", "marked", "grace_days");
-    for (loads::SourceNumber number = 0; number < counts.size(); ++number) {
+    for (const loads::SourceNumber number : view.state.sources.numbers()) {
       const importer::Source source = view.source(number);
       const char* role = source.role == importer::Role::kLists ? "lists" : "updates";
       fmt::print("{:<24} {:<8} {:>9} {:>9} {:>10}\n", source.name,

@@ -160,7 +160,7 @@ void plan_roll(const SourcedFile& file, std::span<const std::string_view> in_fil
   plan_drops(number, absent, feed, plan);
   // A retired source has no rolls of its own to end its keys' grace.
   const std::vector<FeedView::Counts> counts = feed.counts();
-  for (loads::SourceNumber other = 0; other < counts.size(); ++other) {
+  for (const loads::SourceNumber other : feed.state.sources.numbers()) {
     if (!feed.state.sources[other].is_retired || counts[other].listed + counts[other].marked == 0) continue;
     std::vector<std::string_view> left = keys_of(other, live, feed);
     std::erase_if(left, [&](std::string_view key) { return std::ranges::binary_search(in_file, key); });

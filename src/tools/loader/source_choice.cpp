@@ -19,7 +19,7 @@ struct Fit {
 
 Fit fit_of(const importer::InputFile& file, const importer::ImportOptions& options, const FeedView& feed) {
   Fit fit;
-  for (loads::SourceNumber number = 0; number < feed.state.sources.size(); ++number) {
+  for (const loads::SourceNumber number : feed.state.sources.numbers()) {
     if (feed.state.sources[number].is_retired) continue;
     std::optional<std::string> difference;
     try {
@@ -76,7 +76,8 @@ SourcedFile read_by_fit(const importer::InputFile& file, bool replace, const imp
       fmt::format("{0} fits no source of the feed.{1}\nTo declare its source, or to accept a source's new "
                   "layout, run this and "
                   "read what it writes. Another provider's file needs a name of its own.\n"
-                  "  kestrel source draft {0} --name {2} > {2}.toml\n  kestrel source apply {2}.toml{3}",
+                  "  kestrel source draft {0} --name {2} --config SERVER.toml > {2}.toml\n  kestrel source "
+                  "apply {2}.toml --config SERVER.toml{3}",
                   file.name(), differences, name,
                   feed.state.sources.size() == 0 ? fmt::format("\n{}", kHowToAdopt) : ""));
 }
