@@ -59,7 +59,10 @@ def test_every_type_is_exact_and_absent_is_none(terminal):
         "size": -5,
         "time": 1700000000123456789,
     }
-    assert dict(answer) == {"A1": record | {"link": "é", "blob": b"\0\xff"}, "nothing": None}
+    assert dict(answer) == {
+        "A1": record | {"link": "é", "blob": b"\0\xff", "dropped_on": None},
+        "nothing": None,
+    }
     assert terminal.scan("A", ["price", "size"])["A2"] == {"price": Decimal("1e-9"), "size": None}
     assert terminal.fields()[1].scale == 9 and terminal.status().stamp.version >= answer.stamp.version
 
