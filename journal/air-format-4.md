@@ -71,6 +71,9 @@ a sum with a short window, and repair is a sum with a long one. Blocks, their Re
 | 12 | Seats' keys, never encrypted, on one channel of each carrier | Seals of its own, in the clear | One that has the keys |
 | 13 | Files | Manifests | One that has them |
 
+The schema says which groups report in stream 1. A price field or the mark of dropped keys that is added later can then join
+them, where format 3 leaves it with the other groups.
+
 Unknown streams and frames are skipped. Streams 0 to 4 go to a group's second port. Each stream's manifest entries are a
 frame of their own, so skipping a stream also skips its digests.
 

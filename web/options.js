@@ -15,7 +15,7 @@ export function showOptions(options) {
 
 /** The terminal names a choice by its command-line flag. Here it has a label. */
 export function inPageTerms(reason) {
-  return reason.replace("--decimal-mark . or --decimal-mark ,", "--decimal-mark").replace(/--([a-z-]+)/g, (flag, name) => {
+  return reason.replace(/--([a-z-]+)/g, (flag, name) => {
     const label = form.elements.namedItem(name.replaceAll("-", "_"))?.labels[0].firstChild.textContent.trim();
     return label ? `“${label}” under Options` : flag;
   });

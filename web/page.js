@@ -4,20 +4,23 @@ import { forgetFold, hideCautions, showCautions } from "./cautions.js";
 import { copyOf, whenRead } from "./copies.js";
 import { chosenOptions, inPageTerms, showOptions } from "./options.js";
 import { forgetPositions, hidePositions, showPositions } from "./positions.js";
+import { forgetReview, holdReview, listenToReview, showNotSaved, showReview } from "./review.js";
 import { forget, handOn, load, save } from "./saved.js";
-import { Stream } from "./stream.js";
+import { saveLayout, Stream } from "./stream.js";
 import { element, grouped, setText } from "./text.js";
 import { hideTotals, showTotals } from "./totals.js";
 
 const BADGES = { empty: "No portfolio", waiting: "Waiting", stale: "Stale", refused: "Not loaded", live: "Live" };
 const WELCOME = [element("notice-title").textContent, element("notice-text").textContent];
 
-// With files, it also has their copies as `holdings` and `aliases`. It is `valued` once most positions have had a value, or the trader keeps it.
+// With files, it also has their copies as `holdings` and `aliases`, and the `choices` that are yet to be confirmed.
+// It is `valued` once most positions have had a value, or the trader keeps it.
 // Until then a file may be the wrong one, so `previous` keeps the last portfolio that was valued.
 let portfolio = { options: {} };
 let fresh = null; // The holdings that were read from a file since the page was loaded. Any others are a saved copy.
 let stream = null;
 let unsaved = false;
+let reviewing = false; // The trader has asked to see a file whose reading is settled.
 
 function setState(state, badge = BADGES[state]) {
   document.body.dataset.state = state;
@@ -30,6 +33,7 @@ function showNotice(state, title, text, detail = "") {
   hideTotals();
   hideCautions();
   hidePositions();
+  holdReview();
   setState(state);
   setText(element("notice-title"), title);
   setText(element("notice-text"), text.charAt(0).toUpperCase() + text.slice(1));
@@ -68,6 +72,7 @@ function showValuation(update) {
   setText(element("time"), new Date(Number(BigInt(update.time_ns) / 1000000n)).toISOString().slice(11, 23));
   setText(element("count"), `${update.positions.length - update.unvalued} of ${update.positions.length}`);
   showCautions(update, notes());
+  showReview(update, portfolio.choices ?? {});
   showPositions(update);
 }
 
@@ -122,7 +127,7 @@ function restart() {
   showFiles(portfolio);
   if (!portfolio.holdings) return showNotice("empty", ...WELCOME);
   showProgress({ reason: "Reading the portfolio." });
-  stream = new Stream(portfolio, show);
+  stream = new Stream(portfolio, show, reviewing);
 }
 
 function change(parts) {
@@ -135,6 +140,8 @@ function change(parts) {
 function switchTo(next) {
   forgetPositions();
   forgetFold();
+  forgetReview();
+  reviewing = false;
   portfolio = next;
   change({});
 }
@@ -150,12 +157,35 @@ function takeFile(file, use) {
   if (file) reading = Promise.allSettled([copyOf(file), reading]).then(([{ value: copy }]) => use(copy));
 }
 
-/** Options answer one file's questions, so the next starts without them. */
+/** Options and choices answer one file's questions, so the next starts without them. */
 function openHoldings(holdings) {
   fresh = holdings;
-  switchTo({ ...portfolio, ...onTrial(), holdings, options: portfolio.holdings ? {} : portfolio.options });
+  switchTo({ ...portfolio, ...onTrial(), holdings, choices: null, options: portfolio.holdings ? {} : portfolio.options });
 }
 
+function choose(id, choice) {
+  const { [id]: replaced, ...others } = portfolio.choices ?? {};
+  showNotSaved("");
+  change({ choices: choice ? { ...others, [id]: choice } : others });
+}
+
+async function confirmLayout(code) {
+  const confirmed = portfolio;
+  stream.stop();
+  showProgress({ reason: "Saving the layout." });
+  const reason = await saveLayout(confirmed, code);
+  if (portfolio !== confirmed) return;
+  if (!reason) return switchTo({ ...portfolio, choices: null });
+  showNotSaved(inPageTerms(reason));
+  restart();
+}
+
+function askForReview() {
+  reviewing = true;
+  restart();
+}
+
+listenToReview({ choose, confirm: confirmLayout, ask: askForReview });
 element("holdings").addEventListener("change", (event) => takeFile(event.target.files[0], openHoldings));
 element("option-form").addEventListener("change", ({ target }) => {
   if (target.id === "aliases") takeFile(target.files[0], (aliases) => change({ ...onTrial(), aliases }));

@@ -13,13 +13,27 @@ const RETRY_MS = 1000;
 const NOT_ANSWERING = { state: "stale", reason: "The terminal on this machine is not answering." };
 const BUSY = { state: "stale", reason: "The terminal is busy. Trying again." };
 
-/** The messages that ask for a valuation: a form's type, and the form. */
-async function request({ holdings, aliases }) {
+async function formOf({ holdings, aliases, choices }) {
   const form = new FormData();
   form.set("holdings", await contentsOf(holdings), "holdings");
   if (aliases) form.set("aliases", await contentsOf(aliases), "aliases");
-  const encoded = new Response(form);
+  if (choices) form.set("choices", JSON.stringify(choices));
+  return form;
+}
+
+/** The messages that ask for a valuation: a form's type, and the form. */
+async function request(portfolio) {
+  const encoded = new Response(await formOf(portfolio));
   return [encoded.headers.get("Content-Type"), await encoded.blob()];
+}
+
+/** Has the terminal save the file's layout under the trader's choices. Gives the reason if it did not. */
+export async function saveLayout(portfolio, confirm) {
+  const query = new URLSearchParams({ ...portfolio.options, confirm });
+  const answer = await fetch(`/v1/value?${query}`, { method: "POST", body: await formOf(portfolio) })
+    .then((reply) => reply.json())
+    .catch(() => NOT_ANSWERING);
+  return answer.saved ? null : answer.not_saved ?? answer.reason;
 }
 
 export class Stream {
@@ -30,9 +44,10 @@ export class Stream {
   #probe;
   #deliveries = 0;
 
-  constructor(portfolio, show) {
+  /** With `reviewing`, a file whose reading is settled gets a review too. */
+  constructor(portfolio, show, reviewing = false) {
     this.#show = show;
-    this.#run(portfolio);
+    this.#run(portfolio, reviewing ? { review: 1 } : {});
   }
 
   stop() {
@@ -40,10 +55,10 @@ export class Stream {
     this.#end?.({});
   }
 
-  async #run(portfolio) {
+  async #run(portfolio, extra) {
     const problem = portfolio.holdings.problem ?? portfolio.aliases?.problem;
     if (problem) return this.#deliver({ state: "refused", reason: problem });
-    const query = new URLSearchParams({ ...portfolio.options, interval_ms: INTERVAL_MS });
+    const query = new URLSearchParams({ ...portfolio.options, ...extra, interval_ms: INTERVAL_MS });
     const messages = await request(portfolio);
     if (messages[1].size > MOST_BYTES) this.#deliver({ state: "refused", reason: TOO_LARGE });
     while (!this.#stopped) {

@@ -2,6 +2,13 @@
 
 export const element = (id) => document.getElementById(id);
 
+/** An element with these properties. Strings among its contents become text. */
+export function make(tag, properties, ...contents) {
+  const node = Object.assign(document.createElement(tag), properties);
+  node.append(...contents);
+  return node;
+}
+
 /** Groups thousands, and rounds half away from zero if `places` is given. Never goes through a float. */
 export function grouped(decimal, places) {
   let [whole, fraction = ""] = decimal.replace("-", "").split(".");

@@ -1,6 +1,6 @@
 // The portfolio's totals: one for each currency that was not converted.
 
-import { children, element, grouped, money, setText } from "./text.js";
+import { children, element, grouped, make, money, setText } from "./text.js";
 
 const MOST_OFFERED = 4;
 
@@ -33,7 +33,7 @@ function offerOneTotal(totals, { conversions, convertible }) {
   element("one-total").hidden = !apart;
   setText(element("one-total-text"), `Each currency is totalled apart. ${advice}`);
   const offered = apart && convertible ? totals.filter(({ currency }) => currency).slice(0, MOST_OFFERED) : [];
-  const create = () => Object.assign(document.createElement("button"), { className: "chip" });
+  const create = () => make("button", { className: "chip" });
   children(element("currencies"), offered.length, create).forEach((button, index) => {
     button.value = offered[index].currency;
     setText(button, `Total in ${button.value}`);
@@ -41,18 +41,15 @@ function offerOneTotal(totals, { conversions, convertible }) {
 }
 
 export function showTotals(valuation) {
-  const { subtotals, conversions, partial } = valuation;
+  const { subtotals, conversions, partial, reading } = valuation;
   const totals = orderedTotals(valuation);
-  const create = () => {
-    const line = document.createElement("p");
-    line.append(document.createElement("span"), document.createElement("small"));
-    return line;
-  };
+  const create = () => make("p", {}, make("span"), make("small"));
   children(element("totals"), Math.max(totals.length, 1), create).forEach((line, index) => {
     setText(line.firstChild, totals[index] ? grouped(totals[index].value, 2) : "Nothing valued");
     setText(line.lastChild, totals[index]?.currency ?? "");
   });
   element("totals").classList.toggle("partial", partial);
+  element("totals").classList.toggle("unconfirmed", reading === "unconfirmed");
   const rates = new Map(conversions.map(({ from, rate }) => [from, rate]));
   const parts = subtotals
     .filter(({ currency }) => rates.get(currency) !== null)

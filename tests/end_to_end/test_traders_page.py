@@ -105,11 +105,14 @@ def test_the_value_follows_the_feed_and_record_text_stays_text(page, feed):
     page.wait_for("200,000,000,000,000,000.23")
 
 
-def test_an_unclear_file_is_settled_by_options_and_aliases(page):
+def choose_decimal_mark(page, mark):
+    menu = wait_until(lambda: page.browser.find_elements(By.CSS_SELECTOR, '[data-id="decimal mark"].open'))[0]
+    Select(menu).select_by_value(mark)
+
+
+def test_an_unclear_file_is_settled_by_a_choice_and_aliases(page):
     page.choose("#holdings", 'symbol,quantity\nfour,"1,000"\n')
-    assert "“Decimal mark” under Options" in page.wait_for("could be 1000 or 1.000")
-    page.find("summary").click()
-    Select(page.find("[name=decimal_mark]")).select_by_value(".")
+    choose_decimal_mark(page, ".")
     page.choose("#aliases", "four,K0004\n")
     assert "4,250.00" in page.wait_for("Company 4")
 
@@ -171,33 +174,32 @@ def test_a_file_past_the_limit_is_refused(page):
     page.wait_for("too large")
 
 
-def test_one_files_options_do_not_apply_to_the_next(page):
+def test_one_files_choices_do_not_apply_to_the_next(page):
     page.choose("#holdings", 'symbol,quantity\nK0010,"1,500"\n')
-    page.wait_for("could be 1500")
-    page.find("summary").click()
-    Select(page.find("[name=decimal_mark]")).select_by_value(",")
+    choose_decimal_mark(page, ",")
     page.wait_for("15.38")
     page.choose("#holdings", 'symbol,quantity\nK0010,"1,200"\n')
-    page.wait_for("could be 1200")
+    choose_decimal_mark(page, ".")
+    page.wait_for("12,300.00")
 
 
 def test_options_and_aliases_last_until_they_are_removed(page):
-    page.choose("#holdings", "tag,held\nten,2\n")
-    page.wait_for("“Symbol column” under Options")
+    page.choose("#holdings", "symbol,quantity\nten,2\n")
+    page.wait_for("not in the feed")
     page.find("summary").click()
-    page.find("[name=key_column]").send_keys("tag", Keys.TAB, "held", Keys.TAB)
+    page.find("[name=price]").send_keys("ask", Keys.TAB)
     page.choose("#aliases", "this is no alias file\n")
-    page.wait_for("of the aliases")
+    page.wait_for("an alias is a spelling")
     page.find("summary").click()
     page.find("#remove-aliases").click()
     page.wait_for("not in the feed")
     page.choose("#aliases", "ten,K0010\n")
-    page.wait_for("20.50")
+    page.wait_for("21.00")
     page.browser.get("about:blank")
     page.browser.back()
-    page.wait_for("20.50")
+    page.wait_for("21.00")
     page.browser.refresh()
-    page.wait_for("20.50")
+    page.wait_for("21.00")
     page.find("#close").click()
     page.browser.refresh()
     page.wait_for("Open a portfolio")
@@ -281,18 +283,17 @@ def test_a_saved_copy_says_when_it_was_read(page):
 @pytest.mark.parametrize(
     "selector, wrong, words",
     [
-        ("#holdings", "Dear client,\nwe write to you about fees.\n", "cannot be valued"),
+        ("#holdings", "Dear client,\nwe write to you about fees.\n", "Nothing valued"),
         ("#holdings", "apples,3\npears,4\n", "Nothing valued"),
         ("#holdings", "K0001,1\n" * (17 << 17), "too large"),
-        ("#aliases", "this is no alias file\n", "of the aliases"),
+        ("#aliases", "this is no alias file\n", "an alias is a spelling"),
     ],
-    ids=["refused", "unknown", "large", "aliases"],
+    ids=["letter", "unknown", "large", "aliases"],
 )
 def test_a_wrong_file_does_not_replace_a_good_one(page, selector, wrong, words):
-    page.find("summary").click()
-    Select(page.find("[name=decimal_mark]")).select_by_value(".")
     page.choose("#aliases", "mine,K0361\n")
     page.choose("#holdings", 'symbol,quantity\nmine,"1,000"\n', "good.csv")
+    choose_decimal_mark(page, ".")
     page.wait_for("361,250.00")
     page.choose(selector, wrong, "wrong.csv")
     page.wait_for(words)
@@ -558,7 +559,8 @@ def test_a_large_portfolio_is_sorted_searched_and_kept(page, feed, daemon, tmp_p
         "BBB 21 JUN 24 190 C,",
     ]
     page.choose("#holdings", "\n".join(["symbol,quantity", *lines]))
-    assert "no quantity: 'BBB 21 JUN 24 190 C'" in page.wait_for("1998 of 2000")
+    assert "'BBB 21 JUN 24 190 C': skip" in page.wait_for("1998 of 1999")
+    page.find("#reading").click()
     wait_until(lambda: page.symbols()[:1] == ["K0700"], "the largest position")
     page.wait_for("−6,302,250,000.00 USD")
     assert page.run(CUT_OFF) == []
@@ -577,7 +579,7 @@ def test_a_large_portfolio_is_sorted_searched_and_kept(page, feed, daemon, tmp_p
         page.browser.save_screenshot(str(tmp_path / "stale.png"))
     finally:
         feed.servers[0].signal(signal.SIGCONT)
-    page.wait_for("1998 of 2000")
+    page.wait_for("1998 of 1999")
     daemon.__exit__()
     try:
         page.wait_for("not answering")

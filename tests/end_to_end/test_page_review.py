@@ -1,0 +1,138 @@
+"""A trader settles how a file is read on the page alone."""
+
+import pytest
+from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
+from selenium.webdriver.support.select import Select
+
+from harness import SCHEMA, wait_until
+from terminal_daemon import Daemon
+from test_traders_page import MARKUP, Page
+
+RECORDS = """symbol,last,currency,name
+AAPL,100,USD,Apple Inc
+MSFT,200,USD,Microsoft Corp
+BRK.B,300,USD,Berkshire Hathaway Inc
+USD,40,USD,ProShares Ultra Semiconductors
+"""
+
+
+class Review(Page):
+    def open(self, text, words):
+        self.choose("#holdings", text)
+        return self.wait_for(words)
+
+    def control(self, name):
+        """By its accessible name, once the total under the last choice is on the screen."""
+        wait_until(lambda: self.find("body").get_attribute("data-state") == "live")
+        selector = f'#review [aria-label="{name}"]'
+        return wait_until(lambda: self.browser.find_elements(By.CSS_SELECTOR, selector), name)[0]
+
+    def pick(self, name, choice):
+        menu = self.control(name)
+        self.browser.execute_script("arguments[0].dispatchEvent(new Event('pointerdown'))", menu)
+        Select(menu).select_by_value(choice)
+
+    def is_open(self, name):
+        return self.control(name).get_attribute("value") == ""
+
+    def shows(self, total, label=""):
+        def summary():
+            return self.run("const t = document.getElementById('totals'); return [t.innerText, t.className]")
+
+        wait_until(lambda: (now := summary())[0].startswith(total) and now[1] == label, f"{label} {total}")
+
+    def shows_unconfirmed(self, total):
+        self.shows(total, "partial unconfirmed")
+
+    def confirm(self, total):
+        self.shows_unconfirmed(total)
+        wait_until(self.find("#confirm").is_enabled, "no open question")
+        self.find("#confirm").click()
+        self.shows(total)
+
+
+@pytest.fixture(scope="module")
+def feed(make_module_feed):
+    schema = SCHEMA | {"valuation": SCHEMA["valuation"] | {"name": "name"}}
+    return make_module_feed(schema=schema, records=RECORDS)
+
+
+@pytest.fixture
+def page(browser, feed, tmp_path):
+    with Daemon(feed, tmp_path / "state") as daemon:
+        browser.get(daemon.url)
+        yield Review(browser, tmp_path)
+
+
+def test_a_side_is_asked_with_nothing_preselected_and_tomorrows_file_needs_no_step(page):
+    page.open("Symbol,Qty,Pos Dir\nAAPL,10,Long\nMSFT,2,Short\n", "Check how this file is read")
+    assert page.is_open("Pos Dir is “Short”") and not page.find("#confirm").is_enabled()
+    page.pick("Pos Dir is “Long”", "count")
+    page.pick("Pos Dir is “Short”", "minus")
+    page.confirm("600.00")
+    page.choose("#holdings", "symbol;qty;pos dir\r\nMSFT;5;Long\r\n\r\nBRK.B;1;Short\r\n")
+    page.shows("700.00")
+    page.choose("#holdings", "Symbol,Qty,Pos Dir\nAAPL,10,Long\nMSFT,2,Closed\n")
+    assert page.is_open("Pos Dir is “Closed”")
+
+
+def test_a_column_is_subtracted(page):
+    page.open("Symbol,Buy Qty,Sell Qty\nAAPL,10,4\nMSFT,3,1\n", "Check how this file is read")
+    assert page.is_open("Role of Sell Qty")
+    page.pick("Role of Buy Qty", "quantity")
+    page.pick("Role of Sell Qty", "subtract")
+    page.confirm("1,000.00")
+
+
+def test_one_of_two_quantities_is_chosen(page):
+    page.open("Symbol,Trade Date Quantity,Settled Quantity\nAAPL,10,8\nMSFT,3,3\n", "Check how")
+    page.pick("Role of Trade Date Quantity", "free")
+    page.pick("Role of Settled Quantity", "quantity")
+    page.confirm("1,400.00")
+
+
+@pytest.mark.parametrize("title", ["EOD Positions", "Main book"])
+def test_a_title_and_a_trailer_are_skipped(page, title):
+    page.open(f"{title}\nSymbol,Quantity\nAAPL,1\nMSFT,1\nBRK.B,1\nTRAILER,3\n", "Check how")
+    page.pick("Line 6", "skip")
+    page.confirm("600.00")
+    page.choose("#holdings", f"{title}\nSymbol,Quantity\nAAPL,2\nMSFT,1\nTRAILER,2\n")
+    page.shows("400.00")
+
+
+def test_aliases_are_typed_or_taken_from_the_near_matches(page):
+    page.open("Symbol,Quantity\nBRK/B,1\naapl,1\nMSFT US Equity,1\nmine,5\n", "Nothing valued")
+    if not page.find("#review").get_attribute("open"):
+        page.find("#reading").click()
+    for key, total in [("BRK.B", "300.00"), ("AAPL", "400.00"), ("MSFT", "600.00")]:
+        wait_until(lambda: page.browser.find_elements(By.CSS_SELECTOR, f'button[value="{key}"]'))[0].click()
+        page.shows_unconfirmed(total)
+    page.control("The feed's key for mine").send_keys("AAPL", Keys.ENTER)
+    page.confirm("1,100.00")
+    page.choose("#holdings", "Symbol,Quantity\nBRK/B,2\nmine,1\n")
+    page.shows("700.00")
+
+
+def test_cash_is_not_taken_for_the_fund_of_its_name(page):
+    page.choose("#aliases", "CASH,USD\n")
+    page.open("Symbol,Quantity\nAAPL,1\nCASH,500\n", "Check how")
+    page.pick("Line 3", "cash USD")
+    page.confirm("600.00")
+
+
+def test_a_settled_reading_can_be_changed_and_is_then_unconfirmed(page):
+    page.open("AAPL,1\nMSFT,1\n", "Read as the standard format")
+    page.find("#reading").click()
+    page.pick("Line 2", "minus")
+    page.shows_unconfirmed("−100.00")
+    page.reload("Check how")
+    page.pick("Line 2", "")
+    page.shows("300.00")
+
+
+def test_a_file_in_another_language_is_valued_and_its_text_stays_text(page):
+    page.open(f"{MARKUP}\nWertpapier;Stück;{MARKUP}\nAAPL;1,5;{MARKUP}\nMSFT;2;x\n", "Check how")
+    page.shows_unconfirmed("550.00")
+    assert page.find("#file-rows").text.count(MARKUP) >= 3
+    assert not page.browser.find_elements(By.TAG_NAME, "img")

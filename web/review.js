@@ -1,0 +1,92 @@
+// The panel in which a trader checks how a file is read, answers what is open, and confirms it.
+
+import { fileRows } from "./file_rows.js";
+import { isOpen, OTHER_CASH, questionLine } from "./questions.js";
+import { element, make, setText } from "./text.js";
+
+const MOST_UNFOLDED = 8;
+const panel = element("review");
+let review = null; // A stream sends it only when it has changed.
+let code = null; // That of the reading on the screen, while it can be confirmed.
+
+function draw(choices) {
+  const focused = panel.contains(document.activeElement) ? document.activeElement : null;
+  const typed = focused?.matches("input") ? focused.value : null;
+  const { questions, rows_left_out: leftOut } = review;
+  element("file-rows").replaceChildren(...fileRows(review, choices));
+  const placed = new Set([...element("file-rows").querySelectorAll("[data-id]")].map(({ dataset }) => dataset.id));
+  const others = questions.filter(({ id }) => !placed.has(id));
+  const matters = (question) => isOpen(question) || question.id in choices || question.choice !== "count" || others.length <= MOST_UNFOLDED;
+  const list = (some) => some.map((question) => questionLine(question, questions, choices[question.id]));
+  element("questions").replaceChildren(...list(others.filter(matters)));
+  const counted = list(others.filter((question) => !matters(question)));
+  element("counted-values").replaceChildren(...counted);
+  element("counted").hidden = !counted.length;
+  setText(element("left-out"), leftOut ? `${leftOut} ordinary rows are not shown.` : "");
+
+  const same = [...panel.querySelectorAll(focused?.localName ?? "none")].find(({ dataset }) => dataset.id && dataset.id === focused.dataset.id);
+  if (typed !== null && same) same.value = typed;
+  same?.focus({ preventScroll: true });
+}
+
+function showState({ reading, layout, confirm }) {
+  const unconfirmed = reading === "unconfirmed";
+  const open = review?.questions.filter(isOpen).length ?? 0;
+  const settled = layout ? `Read by the layout ${layout}` : "Read as the standard format";
+  if (unconfirmed && !panel.classList.contains("unconfirmed")) panel.open = true;
+  panel.classList.toggle("unconfirmed", unconfirmed);
+  setText(element("reading"), unconfirmed ? "Check how this file is read, and confirm it" : `${settled}. Show its rows, give aliases or change it`);
+  code = unconfirmed && !open ? confirm : null;
+  element("confirm").hidden = !unconfirmed;
+  element("confirm").disabled = !code;
+  element("next-open").hidden = !open;
+  setText(element("next-open"), open === 1 ? "1 question is open" : `${open} questions are open`);
+}
+
+export function showReview(valuation, choices) {
+  panel.hidden = false;
+  if ("review" in valuation) {
+    review = valuation.review;
+    element("review-body").hidden = !review;
+    element("assumed").replaceChildren(...valuation.assumed.map((sentence) => make("li", {}, sentence)));
+    if (review) draw(choices);
+  }
+  showState(valuation);
+}
+
+/** Nothing can be confirmed until its total has been on the screen. */
+export function holdReview() {
+  code = null;
+  element("confirm").disabled = true;
+}
+
+export function forgetReview() {
+  holdReview();
+  review = null;
+  panel.hidden = true;
+  panel.open = false;
+  panel.classList.remove("unconfirmed");
+  for (const id of ["file-rows", "questions", "counted-values", "assumed"]) element(id).replaceChildren();
+  showNotSaved("");
+}
+
+export function showNotSaved(reason) {
+  setText(element("not-saved"), reason);
+}
+
+/** `choose` takes a question's id and its answer, which is empty to take it back. `ask` is for a review that has not come. */
+export function listenToReview({ choose, confirm, ask }) {
+  panel.addEventListener("change", ({ target: { dataset, value } }) => {
+    const currency = value === OTHER_CASH && prompt("The currency's three letters, such as EUR");
+    if (value !== OTHER_CASH) choose(dataset.id, value.trim());
+    else choose(dataset.id, /^[a-z]{3}$/i.test(currency) ? `cash ${currency.toUpperCase()}` : "");
+  });
+  panel.addEventListener("click", ({ target }) => {
+    if (!target.matches("button[data-id]")) return;
+    target.parentNode.querySelector("input").value = target.value;
+    choose(target.dataset.id, target.value);
+  });
+  panel.addEventListener("toggle", () => panel.open && !review && ask());
+  element("confirm").addEventListener("click", () => confirm(code));
+  element("next-open").addEventListener("click", () => panel.querySelector("select.open")?.focus());
+}
