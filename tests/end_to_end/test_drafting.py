@@ -8,9 +8,7 @@ from harness import kestrel
 from test_importing import contents, load, saved
 
 DAY_ONE = "symbol,venue,last\n" + "".join(f"K{n},NSE,{n}.50\n" for n in range(10))
-DAY_TWO = DAY_ONE.replace("K0,NSE,0.50\n", "").replace(
-    "K9,NSE,9.50", "K9,NSE,0.00\nNEW,NSE,0"
-)
+DAY_TWO = DAY_ONE.replace("K0,NSE,0.50\n", "").replace("K9,NSE,9.50", "K9,NSE,0.00\nNEW,NSE,0")
 
 
 @pytest.fixture
@@ -31,17 +29,12 @@ def test_a_drafted_feed_values_a_portfolio(feed_of, tmp_path):
         'Beta,="000001",N/A,20,USD,100\nFile Creation Time: 12:13,,,,,\n'
     )
     holdings = saved(tmp_path, "Symbol,Quantity\nAAA,10\n000001,5\n")
-    assert (
-        "20,105.00"
-        in kestrel("value", holdings, "--config", feed.folder / "terminal.toml").stdout
-    )
+    assert "20,105.00" in kestrel("value", holdings, "--config", feed.folder / "terminal.toml").stdout
 
 
 def test_a_roll_reads_the_file_as_create_did(make_feed, tmp_path):
     schema = json.loads(kestrel("draft", saved(tmp_path, DAY_ONE)).stdout)
-    feed = make_feed(
-        "--no-value", "last=0.00", schema=schema, records=saved(tmp_path, DAY_ONE)
-    )
+    feed = make_feed("--no-value", "last=0.00", schema=schema, records=saved(tmp_path, DAY_ONE))
     kestrel("add-field", "bid", "--type", "int", "--config", feed.servers[0].config)
     load(feed, "-", "--replace", input=DAY_TWO)
     prices = contents(feed.redis(), ["last"])
@@ -57,34 +50,22 @@ def test_the_commands_that_a_refusal_names_accept_the_file(feed_of, tmp_path):
     assert refused.returncode == 1 and "kestrel source draft" in refused.stderr
     assert feed.redis().hget("K9", "last") == "9.50"
     source = tmp_path / "main.toml"
-    source.write_text(
-        kestrel("source", "draft", file, "--name", "main", *config).stdout
-    )
+    source.write_text(kestrel("source", "draft", file, "--name", "main", *config).stdout)
     kestrel("source", "apply", source, *config)
     load(feed, file, "--replace")
-    assert feed.redis().hget("K9", "last") is None and feed.redis().hget(
-        "K0", "dropped_on"
-    )
+    assert feed.redis().hget("K9", "last") is None and feed.redis().hget("K0", "dropped_on")
 
 
 def test_create_declares_a_source_that_was_edited(make_feed, tmp_path):
     schema = json.loads(kestrel("draft", saved(tmp_path, DAY_ONE)).stdout)
     (tmp_path / "schema.json").write_text(json.dumps(schema))
     file = saved(tmp_path, DAY_ONE.replace("last", "Px (INR)"))
-    draft = kestrel(
-        "source", "draft", file, "--name", "nse", "--schema", tmp_path / "schema.json"
-    ).stdout
+    draft = kestrel("source", "draft", file, "--name", "nse", "--schema", tmp_path / "schema.json").stdout
     source = tmp_path / "nse.toml"
     source.write_text(draft.replace('"Px (INR)"', '"Px (INR)", field = "last"'))
     feed = make_feed("--source", source, "--grace-days", 0, schema=schema, records=file)
     assert feed.redis().hget("K9", "last") == "9.50"
-    load(
-        feed,
-        saved(tmp_path, DAY_TWO.replace("last", "Px (INR)")),
-        "--replace",
-        "--source",
-        "nse",
-    )
+    load(feed, saved(tmp_path, DAY_TWO.replace("last", "Px (INR)")), "--replace", "--source", "nse")
     assert not feed.redis().exists("K0")
 
 
@@ -95,9 +76,7 @@ def test_columns_of_a_file_with_no_header_cannot_change_places(feed_of, tmp_path
     assert feed.redis().hmget("K1", "column_2", "column_3") == ["1.25", "5"]
 
 
-@pytest.mark.parametrize(
-    "option", [["--keep-line", "3"], ["--all-rows"], ["--unit", "pence"]]
-)
+@pytest.mark.parametrize("option", [["--keep-line", "3"], ["--all-rows"], ["--unit", "pence"]])
 def test_an_option_that_steered_a_guess_names_its_successor(tmp_path, option):
     done = kestrel("draft", saved(tmp_path, DAY_ONE), *option, check=False)
     assert done.returncode == 2 and "kestrel source draft" in done.stderr

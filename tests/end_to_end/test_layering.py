@@ -44,11 +44,7 @@ def test_a_part_sees_only_the_headers_of_what_it_links(tree):
         return errors_of(tree, "ninja", "-C", "build", f"{probe}^")
 
     assert errors_from_including("base/record/basics.h") is None
-    for header in (
-        "server/store/store.h",
-        "format/page_training/page_trainer.h",
-        "base/os/clock.h",
-    ):
+    for header in ("server/store/store.h", "format/page_training/page_trainer.h", "base/os/clock.h"):
         assert f"{header}: No such file" in errors_from_including(header)
 
 
@@ -58,29 +54,17 @@ def test_nothing_that_reads_a_load_sees_the_guesses(tree, reader):
     header = "tools/drafting/draft_source.h"
     assert (tree / "src" / header).is_file()
     probe.write_text(f'#include "{header}"\n')
-    assert f"{header}: No such file" in errors_of(
-        tree, "ninja", "-C", "build", f"{probe}^"
-    )
+    assert f"{header}: No such file" in errors_of(tree, "ninja", "-C", "build", f"{probe}^")
 
 
 def test_a_part_links_only_downwards(tree):
-    for part, link in [
-        ("core", "store"),
-        ("runtime", "etcd_protocol"),
-        ("wire", "page_training"),
-    ]:
+    for part, link in [("core", "store"), ("runtime", "etcd_protocol"), ("wire", "page_training")]:
         with open(next(tree.glob(f"src/*/{part}/CMakeLists.txt")), "a") as rules:
-            rules.write(
-                f"target_link_libraries(kestrel_{part} PRIVATE kestrel_{link})\n"
-            )
+            rules.write(f"target_link_libraries(kestrel_{part} PRIVATE kestrel_{link})\n")
     with open(tree / "src/base/csv/CMakeLists.txt", "a") as rules:
         rules.write("target_link_libraries(kestrel_csv PRIVATE kestrel_bits)\n")
     errors = configure(tree)
     assert "kestrel_core brings src/server/store into src/terminal/core" in errors
-    assert (
-        "kestrel_runtime brings src/server/etcd_log into src/terminal/runtime" in errors
-    )
-    assert (
-        "kestrel_wire brings src/format/page_training into src/terminal/core" in errors
-    )
+    assert "kestrel_runtime brings src/server/etcd_log into src/terminal/runtime" in errors
+    assert "kestrel_wire brings src/format/page_training into src/terminal/core" in errors
     assert "kestrel_csv brings src/format/bits into src/base/csv" in errors

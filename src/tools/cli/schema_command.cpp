@@ -27,8 +27,14 @@ struct ShowOrRevise {
       return 0;
     }
     const std::string json(as_text(os::read_file(schema_file)));
-    const Schema schema =
-        admin::change_schema(config, [&](const Schema& live) { return admin::revised_schema(live, json); });
+    std::string earlier_import;
+    const Schema schema = admin::change_schema(config, [&](const Schema& live) {
+      earlier_import = live.import;
+      return admin::revised_schema(live, json);
+    });
+    if (schema.import != earlier_import)
+      fmt::print(stderr,
+                 "The import options change no declared source. For that, use `kestrel source apply`\n");
     fmt::print("The schema is at version {}, with those rules and options.\n", schema.version);
     return 0;
   }
