@@ -6,7 +6,10 @@ namespace kestrel::settings {
 
 SharedSettings shared_settings_of(const ServerConfig& started, const broadcast::AirSettings& air) {
   using fmt::to_string;
-  return {{"air.group", started.air.multicast ? started.air.multicast->address.to_string() : "none"},
+  std::vector<std::string> servers;
+  for (const ServerAddress& server : started.servers) servers.push_back(server.name);
+  return {{"the order of [[servers]]", to_string(fmt::join(servers, ", "))},
+          {"air.group", started.air.multicast ? started.air.multicast->address.to_string() : "none"},
           {"air.rate_bits_per_s", to_string(air.rate_bits_per_second)},
           {"air.max_packet_bytes", to_string(air.max_packet_bytes)},
           {"air.encapsulation_overhead", to_string(air.encapsulation_overhead)},
