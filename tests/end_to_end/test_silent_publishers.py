@@ -10,6 +10,7 @@ import redis
 from harness import kestrel as command, wait_until
 from publisher_rig import client as log_in, publisher, silent_on_air
 from server_rig import answered, open_run, send_batch, standbys
+from test_rolls import declare
 
 RIGHTS = {
     "keys": ["--key-prefixes", "K01"],
@@ -107,13 +108,17 @@ def test_a_load_is_a_sign_of_life_though_it_changes_nothing_but_not_if_it_is_ref
     (server,) = feed.servers
     file = tmp_path / "roll.csv"
 
-    def silent_after_roll(keys):
+    def save(keys):
         file.write_text("symbol,volume\n" + "".join(f"N{number},1\n" for number in range(keys)))
+        return file
+
+    def silent_after_roll(keys):
         options = ["--config", server.config, "--publisher", "quotes", "--source", "vendor"]
-        done = command("load", file, "--replace", *options, check=False)
+        done = command("load", save(keys), "--replace", *options, check=False)
         assert (done.returncode == 0) == (keys == 40), done.stderr
         return wait_until(server.status)["silent_publishers"]
 
+    declare(feed, save(40), "vendor", access=["--publisher", "quotes"])
     silent_after_roll(40)
     wait_until(lambda: silent_after_roll(10), "its name while its rolls are refused")
     wait_until(lambda: not silent_after_roll(40), "a sign of life")
