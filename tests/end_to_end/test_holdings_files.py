@@ -102,7 +102,7 @@ def test_a_firm_confirms_once_for_all_its_desks(make_feed, tmp_path):
 
 def test_what_is_confirmed_over_http_serves_streams_and_the_command(make_feed, tmp_path):
     feed = make_feed()
-    text = "Symbol,Buy Qty,Sell Qty\nk0010,5,1\n"
+    text = "Symbol,Buy Qty,Sell Qty\nk0010,5,1\nK0020,0,0\n"
     with Daemon(feed, tmp_path) as daemon:
         first = daemon.call("/v1/value", text)[1]
         questions = {question["id"]: question for question in first["review"]["questions"]}

@@ -6,19 +6,24 @@
 
 namespace kestrel::proposer {
 
-struct Draft {
-  const valuation::Sheet& sheet;
-  const valuation::Layout& base;
-  const valuation::Aliases& aliases;
-  const valuation::Choices& choices;
-  valuation::Market& market;
-  valuation::Layout layout;
-  valuation::Reading reading;                  ///< By `layout`, as it stood at the last reread().
-  std::map<std::string, std::string> reasons;  ///< Why a question is open, by its id.
-  std::set<std::string> used;                  ///< The ids of the answers that were taken.
-  bool mark_is_open = false;
+inline constexpr const char* kSpellingId = "spelling";
+inline constexpr const char* kNearMatches = "near matches";
+inline constexpr const char* kAsWritten = "as written";
 
-  void reread() { reading = read_by_layout(sheet, layout, aliases, market); }
+struct Draft {
+  valuation::FileReader& reader;
+  const valuation::Layout& base;
+  const valuation::Choices& choices;
+  const valuation::Sheet& sheet = reader.sheet();
+  valuation::Market& market = reader.market();
+  valuation::Layout layout = base;
+  std::shared_ptr<const valuation::Reading> reading;  ///< By `layout`, as it stood at the last reread().
+  std::map<std::string, std::string> reasons;         ///< Why a question is open, by its id.
+  std::set<std::string> used;                         ///< The ids of the answers that were taken.
+  bool mark_is_open = false;
+  std::size_t respelled = 0;  ///< Symbols whose near matches were taken as their aliases.
+
+  void reread() { reading = reader.read_rows(layout); }
   /// The owner's, or null.
   const std::string* answer(const std::string& id);
   [[nodiscard]] const valuation::Table& table_of(const valuation::RowReading& use) const;
@@ -31,6 +36,7 @@ struct Draft {
 };
 
 void draft_tables(Draft& draft);
+void draft_aliases(Draft& draft);
 void draft_lines(Draft& draft);
 void draft_values(Draft& draft);
 valuation::Proposal describe(Draft& draft);

@@ -1,7 +1,11 @@
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <ranges>
 
 #include "base/record/basics.h"
 #include "terminal/proposer/draft.h"
+#include "terminal/proposer/near_matches.h"
 #include "terminal/proposer/words.h"
 #include "terminal/valuation/cells.h"
 
@@ -10,19 +14,21 @@ namespace {
 
 using namespace valuation;
 
+constexpr std::size_t kMostRespelled = 2000;
+constexpr std::size_t kSpellingsTried = 3;
 constexpr std::size_t kMostSnapshots = 40;
 constexpr std::size_t kMostSummedRows = 1000;
 
 bool is_listed(Draft& draft, std::size_t index) {
-  const RowReading& use = draft.reading.rows[index];
-  if (use.identity && use.holding) return draft.market.lists(draft.reading.holdings[*use.holding].key);
+  const RowReading& use = draft.reading->rows[index];
+  if (use.identity && use.holding) return draft.market.lists(draft.reading->holdings[*use.holding].key);
   const std::string symbol(draft.sheet.rows[index].cell(draft.table_of(use).find(Role::kSymbol)));
   return !symbol.empty() && draft.market.need(symbol).listed;
 }
 
 std::set<std::string> currencies_of(Draft& draft) {
   std::set<std::string> currencies;
-  for (const Holding& holding : draft.reading.holdings) {
+  for (const Holding& holding : draft.reading->holdings) {
     if (holding.kind == Holding::Kind::kInstrument && draft.market.lists(holding.key) &&
         !is_currency(holding.symbol))
       currencies.insert(draft.market.need(holding.key).currency);
@@ -32,7 +38,7 @@ std::set<std::string> currencies_of(Draft& draft) {
 
 /// A choice to count, negate or skip a security holds for that very row. Any other holds for its wording.
 void set_rule(Draft& draft, std::size_t index, const Guess& guess) {
-  const RowReading& use = draft.reading.rows[index];
+  const RowReading& use = draft.reading->rows[index];
   const Effect effect = guess.rule.effect;
   const bool is_for_row = use.identity && (effect == Effect::kCount || effect == Effect::kMinus ||
                                            (effect == Effect::kSkip && is_listed(draft, index)));
@@ -48,7 +54,7 @@ void set_rule(Draft& draft, std::size_t index, const Guess& guess) {
 
 /// Whether the rows from this one on, which have no symbol, add up to the holding above them.
 bool starts_lots(const Draft& draft, std::size_t index) {
-  const std::vector<RowReading>& rows = draft.reading.rows;
+  const std::vector<RowReading>& rows = draft.reading->rows;
   if (index == 0 || !rows[index - 1].identity) return false;
   Amount sum;
   for (std::size_t next = index; next < rows.size() && rows[next].quantity && !rows[next].identity; ++next)
@@ -57,7 +63,7 @@ bool starts_lots(const Draft& draft, std::size_t index) {
 }
 
 bool is_sum(const Draft& draft, std::size_t index) {
-  const std::vector<RowReading>& rows = draft.reading.rows;
+  const std::vector<RowReading>& rows = draft.reading->rows;
   const bool is_labelled = kTotalWords.in(draft.sheet.rows[index].cells.front());
   if (!rows[index].quantity || (!is_labelled && index + 1 < rows.size())) return false;
   const bool may_be_ticker = !rows[index].value && draft.market.lists(draft.sheet.rows[index].cells.front());
@@ -65,7 +71,9 @@ bool is_sum(const Draft& draft, std::size_t index) {
   for (std::size_t count = 1; count <= std::min(index, kMostSummedRows) && rows[index - count].identity;
        ++count) {
     sum += rows[index - count].quantity.value();
-    if (sum == rows[index].quantity && (count > 1 || (is_labelled && !may_be_ticker))) return true;
+    const bool has_all = count == index || !rows[index - count - 1].identity;
+    if (sum == rows[index].quantity && (is_labelled ? count > 1 || !may_be_ticker : count > 1 && has_all))
+      return true;
   }
   return false;
 }
@@ -73,16 +81,17 @@ bool is_sum(const Draft& draft, std::size_t index) {
 void guess_lines(Draft& draft) {
   const std::set<std::string> currencies = currencies_of(draft);
   const std::string currency = currencies.size() == 1 ? *currencies.begin() : "";
-  for (std::size_t index = 0; index < draft.reading.rows.size(); ++index) {
-    const RowReading& use = draft.reading.rows[index];
+  for (std::size_t index = 0; index < draft.reading->rows.size(); ++index) {
+    const RowReading& use = draft.reading->rows[index];
     if (use.is_ruled || !use.holding || use.effect == Effect::kCash || (use.is_aliased && use.identity))
       continue;
     if (use.identity ? draft.base.known.contains(use.identity->symbol)
                      : draft.layout.lines.contains(use.line_key))
       continue;
-    std::optional<Guess> guess = guess_line(
-        {draft.sheet.rows[index], draft.table_of(use), use, is_listed(draft, index), is_sum(draft, index),
-         currency, currencies.size() > 1, use.place.table < draft.base.tables.size()});
+    std::optional<Guess> guess =
+        guess_line({draft.sheet.rows[index], draft.table_of(use), use, is_listed(draft, index),
+                    is_sum(draft, index), currency, index + 1 == draft.sheet.rows.size(),
+                    currencies.size() > 1, use.place.table < draft.base.tables.size()});
     if (!use.identity && starts_lots(draft, index))
       guess = {{.effect = Effect::kSkip, .open = true}, "is it part of the row above?"};
     if (guess) set_rule(draft, index, *guess);
@@ -90,10 +99,10 @@ void guess_lines(Draft& draft) {
 }
 
 void doubt_holdings(Draft& draft) {
-  for (std::size_t index = 0; index < draft.reading.rows.size(); ++index) {
-    const RowReading& use = draft.reading.rows[index];
+  for (std::size_t index = 0; index < draft.reading->rows.size(); ++index) {
+    const RowReading& use = draft.reading->rows[index];
     if (!use.holding || !use.identity || use.is_ruled || use.is_aliased || use.is_borne_out) continue;
-    const Holding& holding = draft.reading.holdings[*use.holding];
+    const Holding& holding = draft.reading->holdings[*use.holding];
     if (holding.kind != Holding::Kind::kInstrument || !holding.doubt.empty() ||
         !draft.market.lists(holding.key))
       continue;
@@ -110,7 +119,7 @@ void doubt_holdings(Draft& draft) {
 void reopen_changed_rows(Draft& draft) {
   std::set<RowIdentity> present;
   std::set<std::string> symbols;
-  for (const RowReading& use : draft.reading.rows) {
+  for (const RowReading& use : draft.reading->rows) {
     if (!use.identity || draft.layout.rows.empty()) continue;
     present.insert(*use.identity);
     symbols.insert(use.identity->symbol);
@@ -118,7 +127,7 @@ void reopen_changed_rows(Draft& draft) {
   std::erase_if(draft.layout.rows, [&](const auto& row) {
     return symbols.contains(row.first.symbol) && !present.contains(row.first);
   });
-  for (const News& news : draft.reading.news) {
+  for (const News& news : draft.reading->news) {
     if (news.kind == News::Kind::kChangedRow)
       set_rule(draft, news.row, {{.open = true}, "it has changed since a choice was made on it"});
   }
@@ -139,13 +148,13 @@ void guess_column(Draft& draft, std::size_t table, std::size_t number) {
   std::set<std::string_view> symbols;
   std::set<std::string_view> dates;
   std::map<std::string, Guess> guesses;
-  for (std::size_t index = 0; index < draft.reading.rows.size(); ++index) {
-    const RowReading& use = draft.reading.rows[index];
+  for (std::size_t index = 0; index < draft.reading->rows.size(); ++index) {
+    const RowReading& use = draft.reading->rows[index];
     if (use.place.table != table || !use.identity ||
         (use.effect != Effect::kCount && use.effect != Effect::kMinus))
       continue;
     const std::string_view cell = draft.sheet.rows[index].cell(number);
-    const auto [key, rule] = listing_of(column, cell, use.quantity, draft.reading.decimal_mark);
+    const auto [key, rule] = listing_of(column, cell, use.quantity, draft.reading->decimal_mark);
     if (key == kOneDate) dates.insert(cell);
     if (key.empty() || rule != nullptr) continue;
     if (column.counts()) guesses[key] = {{.open = true}, "is the quantity in units of the security?"};
@@ -176,9 +185,10 @@ void take_only(Draft& draft, std::size_t table, std::size_t number) {
   if (folded(column.header) != folded(only.substr(0, equals)) &&
       std::to_string(number + 1) != only.substr(0, equals))
     return;
-  for (std::size_t index = 0; index < draft.reading.rows.size(); ++index) {
+  for (std::size_t index = 0; index < draft.reading->rows.size(); ++index) {
     const std::string cell = folded(draft.sheet.rows[index].cell(number));
-    if (draft.reading.rows[index].place.table != table || !draft.reading.rows[index].identity || cell.empty())
+    if (draft.reading->rows[index].place.table != table || !draft.reading->rows[index].identity ||
+        cell.empty())
       continue;
     column.values[cell] = {cell == folded(only.substr(equals + 1)) ? Effect::kCount : Effect::kSkip};
   }
@@ -199,22 +209,55 @@ void take_values(Draft& draft, std::size_t table, std::size_t number) {
 
 }  // namespace
 
+void draft_aliases(Draft& draft) {
+  draft.reread();
+  for (const RowReading& use : draft.reading->rows) {
+    // A symbol that is given an alias is a holding, whatever it was taken for.
+    if (use.identity && !use.holding && !use.is_exempt &&
+        draft.choices.answers.contains("alias " + use.identity->symbol))
+      draft.layout.lines.erase(use.line_key);
+  }
+  const std::string* answer = draft.answer(kSpellingId);
+  if (answer != nullptr && *answer != kNearMatches && *answer != kAsWritten)
+    throw InputError(fmt::format("the spelling is either '{}' or '{}'", kNearMatches, kAsWritten));
+  std::set<std::string> unknown;
+  bool has_listed = false;
+  for (const Holding& holding : draft.reading->holdings) {
+    if (holding.kind != Holding::Kind::kInstrument) continue;
+    const bool is_aliased = holding.key != holding.symbol;
+    has_listed = has_listed || (draft.market.lists(holding.key) && !is_aliased);
+    if (!is_aliased && !draft.market.lists(holding.key) && unknown.size() < kMostRespelled)
+      unknown.insert(holding.symbol);
+  }
+  if (!draft.market.wanted().empty() || (answer != nullptr ? *answer == kAsWritten : has_listed)) return;
+  Aliases matches;
+  for (const std::string& symbol : unknown) {
+    const std::vector<std::string> spellings = other_spellings(symbol);
+    for (const std::string& key : spellings | std::views::take(kSpellingsTried)) {
+      if (draft.market.need(key).listed && !is_currency(key)) matches.emplace(symbol, key);
+    }
+  }
+  if (answer == nullptr && matches.size() < unknown.size()) return;
+  draft.respelled = matches.size();
+  draft.layout.aliases.merge(matches);
+}
+
 void draft_lines(Draft& draft) {
   draft.reread();
   reopen_changed_rows(draft);
   guess_lines(draft);
   doubt_holdings(draft);
-  for (std::size_t index = 0; index < draft.reading.rows.size(); ++index) {
+  for (std::size_t index = 0; index < draft.reading->rows.size(); ++index) {
     const std::string* answer = draft.answer(draft.line_id(index));
-    if (answer != nullptr && !draft.reading.rows[index].place.is_header && *answer != "header")
+    if (answer != nullptr && !draft.reading->rows[index].place.is_header && *answer != "header")
       set_rule(draft, index, {parse_rule(*answer)});
   }
 }
 
 void draft_values(Draft& draft) {
-  if (draft.layout.lines != draft.base.lines || draft.layout.rows != draft.base.rows) draft.reread();
+  draft.reread();
   // A second pass lists the values of rows that the owner's choices have brought back.
-  for (int pass = 0; pass < 2; ++pass) {
+  for (int pass = 0; pass < (draft.choices == Choices() ? 1 : 2); ++pass) {
     const std::vector<Table> before = draft.layout.tables;
     for (std::size_t table = 0; table < before.size(); ++table) {
       for (std::size_t number = 0; number < before[table].columns.size(); ++number) {

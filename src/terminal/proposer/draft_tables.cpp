@@ -144,8 +144,8 @@ void draft_tables(Draft& draft) {
   if (!draft.layout.tables.empty()) draft.reread();
   std::optional<Lookup> lookup;
   if (draft.layout.tables.empty() ||
-      std::ranges::count(draft.reading.news, News::Kind::kLine, &News::kind) > 0)
-    lookup.emplace(draft.sheet, draft.aliases, draft.market);
+      std::ranges::count(draft.reading->news, News::Kind::kLine, &News::kind) > 0)
+    lookup.emplace(draft.sheet, draft.reader.aliases(), draft.market);
   const std::size_t first_new = add_tables(draft, lookup ? &*lookup : nullptr);
   std::vector<Table>& tables = draft.layout.tables;
   const std::vector<Place> places = places_in(draft.sheet, draft.layout);
@@ -157,7 +157,7 @@ void draft_tables(Draft& draft) {
     std::vector<Column>& columns = tables[*places[index].table].columns;
     if (row.cells.size() > columns.size() && has_figure(row)) columns.resize(row.cells.size());
   }
-  if (first_new < tables.size() && !lookup) lookup.emplace(draft.sheet, draft.aliases, draft.market);
+  if (first_new < tables.size() && !lookup) lookup.emplace(draft.sheet, draft.reader.aliases(), draft.market);
   bool has_holdings = false;
   for (std::size_t number = 0; number < tables.size(); ++number) {
     const std::set<std::size_t> fixed = take_roles(draft, number);

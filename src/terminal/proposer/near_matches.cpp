@@ -15,6 +15,8 @@ std::vector<std::string> other_spellings(std::string_view symbol) {
       spellings.push_back(spelling);
   };
   const std::string first_word = whole.substr(0, whole.find(' '));
+  if (const std::size_t bracket = whole.rfind('('); bracket != std::string::npos && whole.ends_with(')'))
+    add(whole.substr(bracket + 1, whole.size() - bracket - 2));
   add(whole);
   add(first_word.substr(first_word.find(':') + 1));
   for (const std::string& form : {first_word, whole}) {

@@ -27,14 +27,14 @@ void draft_repeats(Draft& draft) {
   const std::string* answer = draft.answer("repeats");
   if (answer != nullptr && *answer != "add")
     throw InputError("the only choice for repeats is add. Otherwise skip some of the rows");
-  if (!draft.layout.repeats && std::ranges::count(draft.reading.news, News::Kind::kRepeat, &News::kind) > 0)
+  if (!draft.layout.repeats && std::ranges::count(draft.reading->news, News::Kind::kRepeat, &News::kind) > 0)
     draft.layout.repeats = Rule{.open = answer == nullptr};
 }
 
 /// Keeps what tomorrow's file will be held against.
 void remember(Draft& draft) {
   draft.layout.required.clear();
-  for (const RowReading& use : draft.reading.rows) {
+  for (const RowReading& use : draft.reading->rows) {
     const auto rule = draft.layout.lines.find(use.line_key);
     const bool is_total = use.effect == Effect::kTotal && rule != draft.layout.lines.end();
     // The last total shows that the file is whole. Files of another kind may have shared this layout without
@@ -42,7 +42,7 @@ void remember(Draft& draft) {
     if (is_total && (draft.base.lines.empty() || draft.base.required.contains(use.line_key)))
       draft.layout.required = {use.line_key};
     if (!use.holding || !use.identity) continue;
-    const Holding& holding = draft.reading.holdings[*use.holding];
+    const Holding& holding = draft.reading->holdings[*use.holding];
     if (use.is_ruled || !draft.table_of(use).has_header()) draft.layout.known.try_emplace(holding.symbol);
     if (!is_blank(holding.name) && !use.is_borne_out && holding.doubt.empty() &&
         draft.market.lists(holding.key))
@@ -69,21 +69,21 @@ std::string Draft::column_id(std::size_t table, std::size_t column) const {
   std::size_t namesakes = 0;
   for (const Table& other : std::span(layout.tables).first(table + 1))
     namesakes += std::ranges::count(other.columns, header, &Column::header);
-  const bool is_taken = header == "repeats" || header == "decimal mark" || header.starts_with("line ") ||
-                        header.starts_with("alias ");
+  const bool is_taken = header == "repeats" || header == kSpellingId || header == "decimal mark" ||
+                        header.starts_with("line ") || header.starts_with("alias ");
   if (!header.empty() && namesakes == 1 && !is_taken && header.find_first_of(":\n") == std::string::npos)
     return header;
   return table == 0 ? fmt::format("column {}", column + 1)
                     : fmt::format("column {} of table {}", column + 1, table + 1);
 }
 
-Proposal propose(const Sheet& sheet, const Layout& base, const Aliases& aliases, const Choices& choices,
-                 Market& market) {
-  Draft draft{sheet, base, aliases, choices, market, base};
+Proposal propose(FileReader& reader, const Layout& base, const Choices& choices) {
+  Draft draft{reader, base, choices};
   take_aliases(draft);
   draft_tables(draft);
+  draft_aliases(draft);
   draft_lines(draft);
-  if (!market.wanted().empty()) return {std::move(draft.layout)};
+  if (!draft.market.wanted().empty()) return {std::move(draft.layout)};
   draft_values(draft);
   draft_repeats(draft);
   remember(draft);

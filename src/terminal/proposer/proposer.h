@@ -7,8 +7,7 @@
 namespace kestrel::proposer {
 
 /// A valuation::Proposer.
-valuation::Proposal propose(const valuation::Sheet& sheet, const valuation::Layout& base,
-                            const valuation::Aliases& aliases, const valuation::Choices& choices,
-                            valuation::Market& market);
+valuation::Proposal propose(valuation::FileReader& reader, const valuation::Layout& base,
+                            const valuation::Choices& choices);
 
 }  // namespace kestrel::proposer

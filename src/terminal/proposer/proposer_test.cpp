@@ -152,8 +152,8 @@ TEST(Confirming, ANumberThatEitherMarkExplainsIsAskedAbout) {
 
 TEST(Aliases, NearMatchesAreOfferedAndAChosenOneIsKept) {
   Desk desk;
-  const std::string text = "Symbol,Qty / aapl,1 / BBB/WS,5 / MSFT US Equity,1";
-  EXPECT_EQ(desk.value(text), "partial ");
+  const std::string text = "Symbol,Qty / aapl,1 / BBB/WS,5 / MSFT US Equity,1 / AAA,0";
+  EXPECT_EQ(desk.value(text), "partial 0 USD");
   Answers answers;
   for (const Question& question : desk.questions()) {
     if (question.kind == Question::Kind::kAlias) answers[question.id] = question.choices.at(0);
@@ -162,6 +162,35 @@ TEST(Aliases, NearMatchesAreOfferedAndAChosenOneIsKept) {
             (Answers{{"alias aapl", "AAPL"}, {"alias BBB/WS", "BBB.WS"}, {"alias MSFT US Equity", "MSFT"}}));
   EXPECT_EQ(desk.confirm(text, answers), "610 USD");
   EXPECT_EQ(desk.value("Symbol,Qty / aapl,2"), "400 USD");
+}
+
+TEST(Aliases, AFileThatSpellsEverySymbolOtherwiseTakesOneChoice) {
+  Desk desk;
+  const std::string text = "Ticker,Shares / AAPL US Equity,1 / NYSE:KO,1 / Microsoft (MSFT),1";
+  EXPECT_EQ(desk.value(text), "unconfirmed 660 USD");
+  EXPECT_THAT(desk.open(), ElementsAre("spelling"));
+  EXPECT_EQ(desk.value(text, {{"spelling", "as written"}}), "partial ");
+  EXPECT_EQ(desk.confirm(text, {{"spelling", "near matches"}}), "660 USD");
+}
+
+TEST(Aliases, MakeAHoldingOfWhatWasTakenForATotal) {
+  Desk desk;
+  const std::string text = "Symbol,Qty / AAA,1 / BBB,1 / mine,2";
+  desk.value(text);
+  EXPECT_THAT(desk.open(), ElementsAre("line 4"));
+  EXPECT_EQ(desk.questions().back().id, "alias mine");
+  EXPECT_EQ(desk.confirm(text, {{"line 4", "total"}}), "30 USD");
+  EXPECT_EQ(desk.confirm(text, {{"alias mine", "CCC"}}), "230 USD");
+}
+
+TEST(Guesses, NeedNoKnownHeader) {
+  for (const char* text :
+       {"#,Papier,Meine / 1,AAA,10 / 2,BBB,5", "Symbol,Long,Short / AAA,30, / BBB,,5", "10,AAA / 5,BBB",
+        "Τίτλος;Τεμάχια;Τιμή;Αξία / AAA;10;9,90;99,00 / BBB;5;20,20;101,00 / Σύνολο;;;200,00"}) {
+    Desk desk;
+    EXPECT_EQ(desk.value(text), "unconfirmed 200 USD") << text;
+    EXPECT_EQ(desk.last.unvalued, 0) << text;
+  }
 }
 
 TEST(Aliases, ACurrencysCodeIsNotTakenForAKey) {
@@ -205,6 +234,12 @@ TEST(Checks, ValuesInAnotherCurrencyBlameNoMultiplier) {
   EXPECT_EQ(
       Desk().confirm("Ticker,Shares,Current Price,Current Value / AAA,10,10.00,73.00 / BBB,10,20.00,146.00"),
       "300 USD");
+}
+
+TEST(Checks, NoRateOfExchangeExplainsABondInPercent) {
+  EXPECT_EQ(Desk().value("Symbol,Qty,Price,Value / EEE,10,5,50 / BOND29,5000,98,4500"), "partial 50 EUR");
+  EXPECT_EQ(Desk().value("Symbol,Qty,Price,Value / AAA,10,10,100 / JJJ,10,2500,170"),
+            "unconfirmed 25000 JPY; 100 USD");
 }
 
 TEST(Checks, AFilesCurrencyNeverSuppliesTheFeeds) {

@@ -28,10 +28,10 @@ class Describer {
  public:
   explicit Describer(Draft& draft) : draft_(draft) {
     std::set<std::string> currencies;
-    for (const RowReading& use : draft.reading.rows) {
+    for (const RowReading& use : draft.reading->rows) {
       if (!use.holding) continue;
       gross_ += std::abs(use.worth);
-      const Holding& holding = draft.reading.holdings[*use.holding];
+      const Holding& holding = draft.reading->holdings[*use.holding];
       if (holding.kind == Holding::Kind::kCash) currencies.insert(holding.key);
       if (draft.market.lists(holding.key)) currencies.insert(draft.market.need(holding.key).currency);
     }
@@ -49,10 +49,10 @@ class Describer {
     ask_about_file();
     for (std::size_t table = 0; table < draft_.layout.tables.size(); ++table) {
       const auto is_in = [&](const RowReading& use) { return use.place.table == table; };
-      if (std::ranges::any_of(draft_.reading.rows, is_in)) ask_about_table(table);
+      if (std::ranges::any_of(draft_.reading->rows, is_in)) ask_about_table(table);
     }
-    for (std::size_t index = 0; index < draft_.reading.rows.size(); ++index) {
-      if (draft_.reading.rows[index].place.is_header) continue;
+    for (std::size_t index = 0; index < draft_.reading->rows.size(); ++index) {
+      if (draft_.reading->rows[index].place.is_header) continue;
       ask_about_line(index);
       ask_about_symbol(index);
     }
@@ -88,10 +88,24 @@ class Describer {
            .text = "Which is the decimal mark?",
            .why = "a figure can be read with either",
            .choices = {".", ","},
-           .assumed = {draft_.reading.decimal_mark},
+           .assumed = {draft_.reading->decimal_mark},
            .open = draft_.mark_is_open,
            .is_new = true});
-      proposal_.assumed.push_back(fmt::format("The decimal mark is '{}'.", draft_.reading.decimal_mark));
+      proposal_.assumed.push_back(fmt::format("The decimal mark is '{}'.", draft_.reading->decimal_mark));
+    }
+    if (const bool is_answered = draft_.used.contains(kSpellingId); draft_.respelled > 0 || is_answered) {
+      add({.id = kSpellingId,
+           .kind = Question::Kind::kFile,
+           .text = "The feed spells the symbols otherwise. Are its near matches taken?",
+           .why = "a near match may be another security",
+           .lines = draft_.respelled,
+           .choices = {kNearMatches, kAsWritten},
+           .assumed = is_answered ? draft_.choices.answers.at(kSpellingId) : kNearMatches,
+           .open = !is_answered,
+           .is_new = true});
+      if (draft_.respelled > 0)
+        proposal_.assumed.push_back(
+            fmt::format("Symbols that are read as their near matches: {}.", draft_.respelled));
     }
     if (draft_.layout.repeats && !draft_.base.repeats) {
       add({.id = "repeats",
@@ -148,11 +162,11 @@ class Describer {
         table < draft_.base.tables.size() && number < draft_.base.tables[table].columns.size();
     std::vector<Question> questions;
     std::map<std::string, std::size_t> places;
-    for (std::size_t index = 0; index < draft_.reading.rows.size(); ++index) {
-      const RowReading& use = draft_.reading.rows[index];
+    for (std::size_t index = 0; index < draft_.reading->rows.size(); ++index) {
+      const RowReading& use = draft_.reading->rows[index];
       if (use.place.table != table || !use.identity) continue;
       const std::string_view cell = draft_.sheet.rows[index].cell(number);
-      const auto [key, rule] = listing_of(column, cell, use.quantity, draft_.reading.decimal_mark);
+      const auto [key, rule] = listing_of(column, cell, use.quantity, draft_.reading->decimal_mark);
       if (rule == nullptr) continue;
       const auto [place, is_first] = places.emplace(key, questions.size());
       if (is_first) {
@@ -211,9 +225,9 @@ class Describer {
   }
 
   void ask_about_line(std::size_t index) {
-    const RowReading& use = draft_.reading.rows[index];
+    const RowReading& use = draft_.reading->rows[index];
     const Rule* rule = rule_of(draft_.layout, use);
-    const Holding* holding = use.holding ? &draft_.reading.holdings[*use.holding] : nullptr;
+    const Holding* holding = use.holding ? &draft_.reading->holdings[*use.holding] : nullptr;
     const bool is_unknown = holding != nullptr && holding->kind == Holding::Kind::kInstrument &&
                             !draft_.market.lists(holding->key);
     const std::string why = is_unknown ? "not in the feed" : holding != nullptr ? holding->doubt : "";
@@ -252,9 +266,14 @@ class Describer {
   }
 
   void ask_about_symbol(std::size_t index) {
-    const RowReading& use = draft_.reading.rows[index];
-    if (!use.holding || !use.identity) return;
-    const Holding& holding = draft_.reading.holdings[*use.holding];
+    const RowReading& use = draft_.reading->rows[index];
+    if (!use.identity) return;
+    // A row that is only guessed to be no holding may yet be one.
+    const Rule* rule = rule_of(draft_.layout, use);
+    if (!use.holding && (rule == nullptr || !rule->open)) return;
+    const Holding guessed{
+        .line = draft_.sheet.rows[index].line, .symbol = use.identity->symbol, .key = use.identity->symbol};
+    const Holding& holding = use.holding ? draft_.reading->holdings[*use.holding] : guessed;
     const auto alias = draft_.layout.aliases.find(holding.symbol);
     const bool is_aliased = alias != draft_.layout.aliases.end();
     const bool is_unknown = holding.kind == Holding::Kind::kInstrument && !draft_.market.lists(holding.key);

@@ -72,7 +72,7 @@ std::optional<Guess> guess_holding(const UnruledRow& line, const std::string& te
       (!is_priced || kCashWords.in(symbol)))
     return guess_cash(line, text);
   if (kTotalWords.in(symbol))
-    return line.is_listed ? open_guess(Effect::kCount, "a holding or a total?") : Guess{{Effect::kTotal}};
+    return open_guess(line.is_listed ? Effect::kCount : Effect::kTotal, "a holding or a total?");
   return {};
 }
 
@@ -138,6 +138,8 @@ std::optional<Guess> guess_line(const UnruledRow& line) {
     return guess_cash(line, text);
   if (!line.use.place.table) return open_guess(Effect::kSkip, "is this amount held or owed?");
   if (words_of(line.use.line_key) == words_of(kNumber) && !line.use.quantity) return Guess{{Effect::kTotal}};
+  if (line.use.value && !line.use.quantity && line.row.cells.size() > 2 && line.is_last)
+    return open_guess(Effect::kTotal, "it has a value, and is no holding");
   return open_guess(line.use.quantity || line.use.value ? Effect::kUnclear : Effect::kSkip,
                     "it has a figure, and is no holding");
 }

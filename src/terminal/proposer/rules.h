@@ -24,6 +24,7 @@ struct UnruledRow {
   bool is_listed = false;  ///< The feed has its symbol.
   bool is_sum = false;     ///< Its quantity is that of some rows just above it.
   std::string currency;    ///< Of all the file's instruments, if they share one.
+  bool is_last = false;
   bool has_several_currencies = false;
   bool is_in_known_table = false;  ///< Its layout says what its columns mean.
 };

@@ -47,6 +47,12 @@ bool stands_over(const Row& row, const Row& below, const Lookup& lookup) {
          std::ranges::none_of(row.cells, [](const std::string& cell) { return shape_of(cell) == kDate; });
 }
 
+bool numbers_rows(const std::vector<double>& series) {
+  return series.size() > 1 && std::ranges::adjacent_find(series, [](double one, double next) {
+                                return next != one + 1;
+                              }) == series.end();
+}
+
 class RoleGuesser {
  public:
   RoleGuesser(Table& table, const std::set<std::size_t>& fixed, const Rows& body, const Lookup& lookup)
@@ -193,7 +199,7 @@ class RoleGuesser {
           std::ranges::all_of(figures_.at(column), [](double size) { return size == std::round(size); });
       return std::tuple(is_plain, is_plain && kNetWords.in(name) && !kValueWords.in(name),
                         kQuantityWords.are(name) && !is_money(column), is_borne_out(column), is_named,
-                        !is_money(column), kLooseQuantityWords.in(name),
+                        !is_money(column), kLooseQuantityWords.in(name), !numbers_rows(figures_.at(column)),
                         std::ranges::max(figures_.at(column)) < 1e7, are_whole);
     };
     const std::vector<std::size_t> columns = figures_where([](std::size_t) { return true; });
@@ -316,8 +322,9 @@ class RoleGuesser {
         table_.columns[column].role = Role::kFree;
       if (!figures_.contains(column) || !figures_.contains(quantities)) continue;
       const Series& series = figures_.at(column);
-      const bool is_count = kQuantityWords.in(header(column)) && !kPriceWords.in(header(column)) &&
-                            !kValueWords.in(header(column));
+      const bool is_count = (kQuantityWords.in(header(column)) ||
+                             (kSellWords.are(header(column)) && kBuyWords.are(header(quantities)))) &&
+                            !kPriceWords.in(header(column)) && !kValueWords.in(header(column));
       if (!is_count || series == figures_.at(quantities) || series == Series(series.size())) continue;
       table_.columns[column].open = true;
       if (kNetWords.in(header(quantities)) || kQuantityWords.are(header(quantities))) continue;

@@ -27,9 +27,11 @@ bool Words::in(std::string_view text) const {
   for (std::string_view rest = entries; !rest.empty();) {
     const std::string_view entry = rest.substr(0, rest.find(' '));
     rest.remove_prefix(std::min(entry.size() + 1, rest.size()));
-    const std::string sought = entry.ends_with('*') ? std::string(entry.substr(0, entry.size() - 1))
-                                                    : "_" + std::string(entry) + "_";
-    if (joined.find(sought) != std::string::npos) return true;
+    const bool is_part = entry.ends_with('*');
+    const std::string_view word = entry.substr(0, entry.size() - (is_part ? 1 : 0));
+    for (std::size_t at = joined.find(word); at != std::string::npos; at = joined.find(word, at + 1)) {
+      if (is_part || (joined[at - 1] == '_' && joined[at + word.size()] == '_')) return true;
+    }
   }
   return false;
 }

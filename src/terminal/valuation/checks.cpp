@@ -23,6 +23,15 @@ constexpr std::size_t kMostFailedTotals = 100;
 bool is_within(double ratio, double most) { return ratio < most && ratio > 1 / most; }
 bool may_be_move(double ratio) { return ratio < kMostFall && ratio > 1 / kMostRise; }
 
+/// No currency's unit is worth many times that of these, so such a ratio is a multiplier and not a rate.
+bool may_be_rate(double rate, std::string_view from, std::string_view to) {
+  constexpr auto kLargeUnits =
+      std::to_array<std::string_view>({"AUD", "CAD", "CHF", "EUR", "GBP", "NZD", "SGD", "USD"});
+  constexpr double kMostApart = 5;
+  return rate > 0 && (rate > 1 / kMostApart || !std::ranges::binary_search(kLargeUnits, from)) &&
+         (rate < kMostApart || !std::ranges::binary_search(kLargeUnits, to));
+}
+
 class Checker {
  public:
   Checker(const Sheet& sheet, const Layout& layout, Market& market, Reading& reading)
@@ -141,7 +150,9 @@ class Checker {
     std::optional<double> misfit = line.misfit();
     if (misfit && line.is_converted()) {
       const std::vector<double>& rates = rates_[line.quote.currency];
-      *misfit /= std::abs(rates[rates.size() / 2]);
+      const double rate = std::abs(rates[rates.size() / 2]);
+      const std::string& target = line.table.columns[line.table.find(Role::kConvertedValue).value()].currency;
+      if (may_be_rate(rate, line.quote.currency, target)) *misfit /= rate;
     }
     // A value is rounded, which tells on a very small one.
     const bool is_tiny = misfit && std::abs(*line.use.value) < 1 && std::abs(line.use.worth) < 1;

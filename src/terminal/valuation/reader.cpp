@@ -49,7 +49,11 @@ class Reader {
     const std::vector<Place> places = places_in(sheet_, layout_);
     const DecimalMark mark = decimal_mark_in(sheet_, layout_, places);
     reading_.decimal_mark = mark.mark;
+    reading_.shows_mark = mark.is_shown;
     reading_.rows.reserve(places.size());
+    reading_.holdings.reserve(places.size());
+    likes_.reserve(places.size());
+    held_.reserve(places.size());
     for (index_ = 0; index_ < places.size(); ++index_) {
       const Place& place = reading_.rows.emplace_back(RowReading{.place = places[index_]}).place;
       table_ = place.table ? &layout_.tables[*place.table] : &kNoTable;
@@ -338,7 +342,8 @@ DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std:
       if (by_point.has_value() != by_comma.has_value()) ++(by_point ? points : commas);
       // Where commas part the cells, a bare point is the decimal mark.
       const bool is_plain = sheet.separator == ',' && cell.find(',') == std::string::npos;
-      if (by_point && by_comma && by_point->amount != by_comma->amount && !is_plain && !unclear)
+      if (by_point && by_comma && by_point->amount != by_comma->amount && !is_plain &&
+          columns[column].counts() && !unclear)
         unclear = index;
     }
   }
@@ -385,6 +390,23 @@ Reading read_by_layout(const Sheet& sheet, const Layout& layout, const Aliases& 
   Reading reading = Reader(sheet, layout, aliases).read();
   check_reading(sheet, layout, market, reading);
   return reading;
+}
+
+std::shared_ptr<const Reading> FileReader::read(const Layout& layout) {
+  reading_.reset();
+  reading_ = std::make_shared<Reading>(read_by_layout(sheet_, layout, aliases_, market_));
+  layout_ = layout;
+  return reading_;
+}
+
+std::shared_ptr<const Reading> FileReader::read_rows(const Layout& layout) {
+  const auto rules = [](const Layout& one) {
+    return std::tie(one.tables, one.lines, one.rows, one.repeats, one.aliases);
+  };
+  const auto mark = [](const Layout& one) { return std::tie(one.decimal_mark, one.separator); };
+  const bool is_same =
+      reading_ && rules(layout) == rules(layout_) && (reading_->shows_mark || mark(layout) == mark(layout_));
+  return is_same ? reading_ : read(layout);
 }
 
 }  // namespace kestrel::valuation

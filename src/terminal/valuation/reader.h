@@ -1,6 +1,8 @@
 // Reads a holdings file by a layout. It knows no words: whatever the layout does not account for is news.
 #pragma once
 
+#include <memory>
+
 #include "terminal/valuation/market.h"
 #include "terminal/valuation/portfolio.h"
 
@@ -60,10 +62,33 @@ struct Reading {
   std::vector<Holding> holdings;
   std::vector<News> news;  ///< With none, the layout fits the file.
   char decimal_mark = '.';
+  bool shows_mark = false;  ///< So the layout's made no difference.
 };
 
 /// `aliases` take precedence over the layout's.
 Reading read_by_layout(const Sheet& sheet, const Layout& layout, const Aliases& aliases, Market& market);
+
+/// Reads one file by one layout after another. A large file is slow to read, so it keeps the last reading.
+class FileReader {
+ public:
+  FileReader(const Sheet& sheet, const Aliases& aliases, Market& market)
+      : sheet_(sheet), aliases_(aliases), market_(market) {}
+
+  std::shared_ptr<const Reading> read(const Layout& layout);
+  /// The last reading, if the layout reads every row as that one's did. Its news may then be out of date.
+  std::shared_ptr<const Reading> read_rows(const Layout& layout);
+
+  [[nodiscard]] const Sheet& sheet() const { return sheet_; }
+  [[nodiscard]] const Aliases& aliases() const { return aliases_; }
+  [[nodiscard]] Market& market() const { return market_; }
+
+ private:
+  const Sheet& sheet_;
+  const Aliases& aliases_;
+  Market& market_;
+  Layout layout_;
+  std::shared_ptr<const Reading> reading_;
+};
 
 /// The layout of a file in the standard format, which docs/holdings.md defines.
 std::optional<Layout> standard_layout(const Sheet& sheet);

@@ -22,7 +22,8 @@ struct Start {
   Basis basis = Basis::kUnconfirmed;
   std::string name;
   Layout layout;
-  Reading reading;
+  std::shared_ptr<const Reading> reading = std::make_shared<Reading>();
+  std::vector<std::string> news;
 };
 
 /// A table with no header could be anybody's, so most of its symbols must be ones that were confirmed.
@@ -62,38 +63,36 @@ std::vector<const SavedLayout*> candidates_for(const HoldingsFile& file) {
   return candidates;
 }
 
-/// The saved layout with the least news. It is settled if it has none, and no other that fits disagrees.
-Start saved_start(const HoldingsFile& file, Market& market) {
+/// The saved layout with the least news. It is settled if it has none, and no other disagrees.
+Start saved_start(const HoldingsFile& file, FileReader& reader) {
   std::vector<Start> starts;
   for (const SavedLayout* saved : candidates_for(file))
-    starts.push_back({Basis::kLayout, saved->name, saved->layout,
-                      read_by_layout(file.sheet, saved->layout, file.aliases, market)});
+    starts.push_back({Basis::kLayout, saved->name, saved->layout, reader.read(saved->layout)});
   if (starts.empty()) return {};
-  std::ranges::stable_sort(starts, {}, [](const Start& start) { return start.reading.news.size(); });
+  std::ranges::stable_sort(starts, {}, [](const Start& start) { return start.reading->news.size(); });
   Start& best = starts.front();
+  std::ranges::transform(best.reading->news, std::back_inserter(best.news), &News::text);
   std::set<std::string> overruled = {fingerprint_of(best.layout)};
   for (const Start& rival : std::span(starts).subspan(1)) {
-    if (rival.reading.holdings == best.reading.holdings) continue;
+    if (rival.reading->holdings == best.reading->holdings) continue;
     overruled.insert(fingerprint_of(rival.layout));
-    best.reading.news.push_back(
-        {News::Kind::kFile, 0,
-         fmt::format("The layout {} reads this file otherwise.", in_quotes(rival.name))});
+    best.news.push_back(fmt::format("The layout {} reads this file otherwise.", in_quotes(rival.name)));
   }
   best.layout.overrules.merge(overruled);
-  if (!best.reading.news.empty()) best.basis = Basis::kUnconfirmed;
+  if (!best.news.empty()) best.basis = Basis::kUnconfirmed;
   return std::move(best);
 }
 
-Start start_for(const HoldingsFile& file, Market& market) {
-  Start saved = saved_start(file, market);
-  std::optional<Layout> standard = standard_layout(file.sheet);
-  if (saved.basis == Basis::kLayout || !standard) return saved;
-  Reading reading = read_by_layout(file.sheet, *standard, file.aliases, market);
+Start start_for(const HoldingsFile& file, FileReader& reader) {
+  Start saved = saved_start(file, reader);
+  std::optional<Layout> standard = saved.basis == Basis::kLayout ? std::nullopt : standard_layout(file.sheet);
+  if (!standard) return saved;
+  std::shared_ptr<const Reading> reading = reader.read(*standard);
   const bool has_saved = !saved.layout.tables.empty();
   const bool is_disputed =
-      has_saved && (saved.reading.holdings != reading.holdings ||
-                    std::ranges::count(saved.reading.news, News::Kind::kChangedRow, &News::kind) > 0);
-  if (!reading.news.empty() || is_disputed) return saved;
+      has_saved && (saved.reading->holdings != reading->holdings ||
+                    std::ranges::count(saved.reading->news, News::Kind::kChangedRow, &News::kind) > 0);
+  if (!reading->news.empty() || is_disputed) return saved;
   // What is confirmed from here replaces the saved layout, so it must keep what that knew.
   return {Basis::kStandard, "", has_saved ? std::move(saved.layout) : std::move(*standard),
           std::move(reading)};
@@ -148,8 +147,8 @@ Review review_of(const Sheet& sheet, const Reading& reading, Proposal proposal, 
   return review;
 }
 
-Portfolio portfolio_of(const Sheet& sheet, Reading reading) {
-  Portfolio portfolio{.holdings = std::move(reading.holdings)};
+Portfolio portfolio_of(const Sheet& sheet, const Reading& reading) {
+  Portfolio portfolio{.holdings = reading.holdings};
   std::ranges::stable_sort(portfolio.holdings, {}, &Holding::line);
   for (std::size_t index = 0; index < sheet.rows.size(); ++index) {
     const RowReading& use = reading.rows[index];
@@ -159,59 +158,61 @@ Portfolio portfolio_of(const Sheet& sheet, Reading reading) {
   return portfolio;
 }
 
+/// Whether a line has no value, or a choice no effect.
+bool is_amiss(const Reading& reading, const Proposal& proposal, const Market& market) {
+  const auto is_unknown = [&](const Holding& holding) {
+    return holding.kind == Holding::Kind::kInstrument && !market.lists(holding.key);
+  };
+  return !proposal.unused.empty() || doubts_in(reading) > 0 ||
+         std::ranges::any_of(reading.holdings, is_unknown);
+}
+
+/// One code serves for whatever is answered, so that open questions and the code can be given in one step.
+std::string code_of(const Proposal& proposal, const Start& start, Choices choices, const Proposer& propose,
+                    FileReader& reader) {
+  if (choices.answers.empty()) return fingerprint_of(proposal.layout);
+  choices.answers.clear();
+  return fingerprint_of(propose(reader, start.layout, choices).layout);
+}
+
 }  // namespace
 
 Portfolio settle(const HoldingsFile& file, const Proposer& propose, Market& market) {
   market.forget_questions();
-  Start start = start_for(file, market);
+  FileReader reader(file.sheet, file.aliases, market);
+  Start start = start_for(file, reader);
   if (!market.wanted().empty() && !start.layout.tables.empty())
-    return portfolio_of(file.sheet, std::move(start.reading));
-
+    return portfolio_of(file.sheet, *start.reading);
   // A file with the standard headers may yet have prices in pence, or values in another currency.
-  if (start.basis == Basis::kStandard && start.layout.overrules.empty() && doubts_in(start.reading) > 0) {
-    const Layout fresh = propose(file.sheet, {}, file.aliases, {}, market).layout;
-    if (doubts_in(read_by_layout(file.sheet, fresh, file.aliases, market)) < doubts_in(start.reading))
-      start = {};
-  }
-  Proposal proposal = propose(file.sheet, start.layout, file.aliases, file.choices, market);
-  const Reading preview = read_by_layout(file.sheet, proposal.layout, file.aliases, market);
-  if (!market.wanted().empty()) return portfolio_of(file.sheet, preview);
+  if (start.basis == Basis::kStandard && start.layout.overrules.empty() && doubts_in(*start.reading) > 0 &&
+      doubts_in(*reader.read_rows(propose(reader, {}, {}).layout)) < doubts_in(*start.reading))
+    start = {};
+
+  Proposal proposal = propose(reader, start.layout, file.choices);
+  const std::shared_ptr<const Reading> preview = reader.read_rows(proposal.layout);
+  if (!market.wanted().empty()) return portfolio_of(file.sheet, *preview);
   if (file.is_strict && !proposal.unused.empty())
     throw InputError("the file raises no question " + in_quotes(proposal.unused.front()));
-  const auto sameness = [](const Layout& layout) {
+  const auto rules = [](const Layout& layout) {
     return std::tie(layout.tables, layout.aliases, layout.rows);
   };
-  const bool is_unchanged =
-      preview.holdings == start.reading.holdings &&
-      (file.choices.answers.empty() || sameness(proposal.layout) == sameness(start.layout));
+  const bool is_unchanged = preview->holdings == start.reading->holdings &&
+                            (file.choices.answers.empty() || rules(proposal.layout) == rules(start.layout));
   const bool is_settled = start.basis != Basis::kUnconfirmed && is_unchanged &&
                           std::ranges::none_of(proposal.questions, &Question::blocks);
 
-  Portfolio portfolio = portfolio_of(file.sheet, is_settled ? start.reading : preview);
+  Portfolio portfolio = portfolio_of(file.sheet, is_settled ? *start.reading : *preview);
   portfolio.layout_name = start.name;
   if (is_settled) {
     portfolio.basis = start.basis;
   } else {
-    for (const News& news :
-         std::span(start.reading.news).first(std::min(start.reading.news.size(), kMostNewsTold)))
-      portfolio.assumed.push_back(news.text);
+    portfolio.assumed = start.news;
+    portfolio.assumed.resize(std::min(start.news.size(), kMostNewsTold));
     std::ranges::move(proposal.assumed, std::back_inserter(portfolio.assumed));
-    // One code serves for whatever is chosen, so that a refusal can be answered in one step.
-    Choices options = file.choices;
-    options.answers.clear();
-    portfolio.code = fingerprint_of(
-        options == file.choices ? proposal.layout
-                                : propose(file.sheet, start.layout, file.aliases, options, market).layout);
+    portfolio.code = code_of(proposal, start, file.choices, propose, reader);
   }
-  const bool is_amiss =
-      !is_settled || !proposal.unused.empty() ||
-      std::ranges::any_of(preview.rows,
-                          [&](const RowReading& use) {
-                            return use.holding && !use.is_ruled && is_odd(use, preview, market);
-                          }) ||
-      doubts_in(preview) > 0;
-  if (is_amiss || file.wants_review)
-    portfolio.review = review_of(file.sheet, preview, std::move(proposal), market);
+  if (!is_settled || file.wants_review || is_amiss(*preview, proposal, market))
+    portfolio.review = review_of(file.sheet, *preview, std::move(proposal), market);
   return portfolio;
 }
 

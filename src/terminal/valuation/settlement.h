@@ -31,8 +31,7 @@ struct Proposal {
 };
 
 /// Amends `base`, which may be empty, until it accounts for the file. Throws InputError for a bad choice.
-using Proposer =
-    std::function<Proposal(const Sheet&, const Layout& base, const Aliases&, const Choices&, Market&)>;
+using Proposer = std::function<Proposal(FileReader&, const Layout& base, const Choices&)>;
 
 struct HoldingsFile {
   Sheet sheet;

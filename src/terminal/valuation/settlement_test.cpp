@@ -24,9 +24,7 @@ Portfolio settled(const std::string& text, const SavedLayouts& layouts, const Pr
   return settle({.sheet = read_holdings(csv::whole_text(text)), .layouts = layouts}, propose, market);
 }
 
-Proposal unamended(const Sheet&, const Layout& base, const Aliases&, const Choices&, Market&) {
-  return {base};
-}
+Proposal unamended(FileReader&, const Layout& base, const Choices&) { return {base}; }
 
 TEST(Settlement, NoProposerCanMakeATotalComplete) {
   const auto sure_of_itself = [](auto&&...) { return Proposal{parse_layout(kSideLayout)}; };
@@ -36,7 +34,7 @@ TEST(Settlement, NoProposerCanMakeATotalComplete) {
 }
 
 TEST(Settlement, NoProposerCanChangeACompleteTotal) {
-  const auto meddler = [](const Sheet&, Layout base, auto&&...) {
+  const auto meddler = [](FileReader&, Layout base, auto&&...) {
     base.tables[0].columns[1].role = Role::kSubtract;
     return Proposal{base};
   };

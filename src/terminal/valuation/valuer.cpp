@@ -10,6 +10,7 @@ namespace kestrel::valuation {
 namespace {
 
 constexpr std::size_t kMaxRates = 1000;
+constexpr Duration kSlowReading = std::chrono::milliseconds(200);
 constexpr Duration kLongestForHints = std::chrono::seconds(2);
 
 std::vector<std::string> instrument_keys(const Portfolio& portfolio) {
@@ -116,6 +117,7 @@ std::optional<ValuationUpdate> Valuer::next(const Wait& wait) {
       if (!has_own_rules(*update->answer)) continue;
       if (std::optional<Valuation> valuation = complete(*update->answer))
         return ValuationUpdate{update->progress, std::move(valuation)};
+      if (Wait::Clock::now() > wait.deadline) break;  // So that a stream can show that it is alive.
     }
   } catch (const Unavailable& unavailable) {
     return ValuationUpdate{unavailable.progress()};
@@ -187,7 +189,10 @@ void Valuer::await_news(const Wait& wait) {
 
 std::optional<Valuation> Valuer::complete(const Answer& answer) {
   const bool has_news = learn_quotes(market_, rules_, answer) || is_outdated_;
-  if (has_news && (read_file() || !market_.wanted().empty())) return {};
+  const BootTime begun = BootClock::now();
+  // An answer that has aged while a large file was read is asked for again.
+  if (has_news && (read_file() || !market_.wanted().empty() || BootClock::now() - begun > kSlowReading))
+    return {};
   Valuation valuation = valuation_of(answer);
   knows_rates_ = !ask_for_rates(valuation);
   if (!knows_rates_) return {};

@@ -17,6 +17,8 @@ namespace {
 
 constexpr int kPartialStatus = 4;
 constexpr std::size_t kMostScreenRows = 200;
+/// The daemon also reads the cells by a layout, which this command leaves to it.
+constexpr Duration kReadingACell = std::chrono::microseconds(5);
 
 /// Puts the file's name before whatever is wrong with it. Keeps a copy of its text, since it may be a pipe.
 template <class Parse>
@@ -174,6 +176,7 @@ struct ValuePortfolio {
     const BootTime begun = BootClock::now();
     valuation::HoldingsFile holdings = load();
     parsing = BootClock::now() - begun;
+    for (const valuation::Row& row : holdings.sheet.rows) parsing += kReadingACell * row.cells.size();
     if (const auto daemon = flags.find_daemon(terminal_flags))
       return ask(*daemon, daemon_call(holdings.layouts));
     const std::unique_ptr<Terminal> terminal = terminal_flags.open();
