@@ -39,6 +39,7 @@ void draft_tables(Draft& draft);
 void draft_aliases(Draft& draft);
 void draft_lines(Draft& draft);
 void draft_values(Draft& draft);
+void draft_repeats(Draft& draft);
 valuation::Proposal describe(Draft& draft);
 
 }  // namespace kestrel::proposer

@@ -116,6 +116,26 @@ void doubt_holdings(Draft& draft) {
   }
 }
 
+/// A symbol's first or last row may be the sum of its others.
+void doubt_sums(Draft& draft) {
+  std::map<std::string_view, std::vector<std::size_t>> lots;
+  for (std::size_t index = 0; index < draft.reading->rows.size() && draft.layout.repeats; ++index) {
+    const RowReading& use = draft.reading->rows[index];
+    if (use.identity && use.effect == Effect::kCount) lots[use.identity->symbol].push_back(index);
+  }
+  for (const auto& [symbol, rows] : lots) {
+    if (rows.size() < 3) continue;
+    Amount sum;
+    for (const std::size_t index : rows) sum += draft.reading->rows[index].quantity.value();
+    for (const std::size_t index : {rows.front(), rows.back()}) {
+      Amount twice = draft.reading->rows[index].quantity.value();
+      twice *= Amount(Decimal{2, 0});
+      if (twice == sum && !draft.reading->rows[index].is_ruled)
+        set_rule(draft, index, {{.open = true}, "it is the sum of the symbol's other rows"});
+    }
+  }
+}
+
 void reopen_changed_rows(Draft& draft) {
   std::set<RowIdentity> present;
   std::set<std::string> symbols;
@@ -271,6 +291,15 @@ void draft_values(Draft& draft) {
     if (before == draft.layout.tables) return;
     draft.reread();
   }
+}
+
+void draft_repeats(Draft& draft) {
+  const std::string* answer = draft.answer("repeats");
+  if (answer != nullptr && *answer != "add")
+    throw InputError("the only choice for repeats is add. Otherwise skip some of the rows");
+  if (!draft.layout.repeats && std::ranges::count(draft.reading->news, News::Kind::kRepeat, &News::kind) > 0)
+    draft.layout.repeats = Rule{.open = answer == nullptr};
+  doubt_sums(draft);
 }
 
 }  // namespace kestrel::proposer

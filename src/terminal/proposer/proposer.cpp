@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/record/basics.h"
 #include "terminal/proposer/draft.h"
 #include "terminal/valuation/cells.h"
 
@@ -23,14 +22,6 @@ void take_aliases(Draft& draft) {
   }
 }
 
-void draft_repeats(Draft& draft) {
-  const std::string* answer = draft.answer("repeats");
-  if (answer != nullptr && *answer != "add")
-    throw InputError("the only choice for repeats is add. Otherwise skip some of the rows");
-  if (!draft.layout.repeats && std::ranges::count(draft.reading->news, News::Kind::kRepeat, &News::kind) > 0)
-    draft.layout.repeats = Rule{.open = answer == nullptr};
-}
-
 /// Keeps what tomorrow's file will be held against.
 void remember(Draft& draft) {
   draft.layout.required.clear();
@@ -43,9 +34,12 @@ void remember(Draft& draft) {
       draft.layout.required = {use.line_key};
     if (!use.holding || !use.identity) continue;
     const Holding& holding = draft.reading->holdings[*use.holding];
-    if (use.is_ruled || !draft.table_of(use).has_header()) draft.layout.known.try_emplace(holding.symbol);
-    if (!is_blank(holding.name) && !use.is_borne_out && holding.doubt.empty() &&
-        draft.market.lists(holding.key))
+    if (holding.kind != Holding::Kind::kInstrument) continue;
+    // A symbol that is known raises no more doubts, so one that has a rule by its wording must not be.
+    if (use.is_exempt || (!use.is_ruled && !draft.table_of(use).has_header()))
+      draft.layout.known.try_emplace(holding.symbol);
+    if (!is_blank(holding.name) && (use.is_exempt || !use.is_ruled) && !use.is_borne_out &&
+        holding.doubt.empty() && draft.market.lists(holding.key))
       draft.layout.known[holding.symbol].insert(folded(holding.name));
   }
 }
@@ -86,6 +80,7 @@ Proposal propose(FileReader& reader, const Layout& base, const Choices& choices)
   if (!draft.market.wanted().empty()) return {std::move(draft.layout)};
   draft_values(draft);
   draft_repeats(draft);
+  draft.reread();
   remember(draft);
   return describe(draft);
 }

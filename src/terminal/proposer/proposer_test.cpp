@@ -224,6 +224,31 @@ TEST(Checks, TakeALineOutOfAConfirmedTotal) {
   }
 }
 
+TEST(Confirming, LeavesLaterTrapsOfAKnownKindInDoubt) {
+  for (const auto& [first, later] :
+       {std::pair("Symbol,Qty / AAA,4 / AAA,7", "Symbol,Qty / AAA,10 / AAA,4 / AAA,6"),
+        {"Symbol,Qty,Filled / BBB,10,10", "Symbol,Qty,Filled / BBB,10,4"},
+        {"Symbol,Qty,Vested / AAA,10,2020-01-02", "Symbol,Qty,Vested / AAA,10,2099-01-02"},
+        {"Symbol,Qty,Value / AAA,1,10 / USD,5,5", "Symbol,Qty,Value / AAA,1,10 / USD,-5,5"}}) {
+    Desk desk;
+    desk.value(first);
+    Answers guesses;
+    for (const Question& question : desk.questions()) {
+      if (question.blocks()) guesses[question.id] = question.assumed;
+    }
+    desk.confirm(first, guesses);
+    ASSERT_FALSE(desk.last.partial()) << first;
+    desk.value(later);
+    EXPECT_TRUE(desk.last.partial()) << later;
+  }
+}
+
+TEST(Confirming, CashUnderOtherWordsIsNotTakenForTheFundOfItsCode) {
+  Desk desk;
+  EXPECT_EQ(desk.confirm("Symbol,Name,Qty / AAA,,1 / USD,Cash,5"), "15 USD");
+  EXPECT_EQ(desk.value("Symbol,Name,Qty / AAA,,1 / USD,,5"), "unconfirmed 15 USD");
+}
+
 TEST(Checks, NoticeAListThatWasPastedTwice) {
   Desk desk;
   EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,4 / AAA,6", {{"repeats", "add"}}), "100 USD");

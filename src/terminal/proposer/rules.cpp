@@ -84,13 +84,16 @@ std::map<std::string, Guess> guess_values(const Column& column, const std::vecto
   const bool are_flags = column.values.empty() && std::ranges::all_of(cells, is_flag) &&
                          !kGainWords.in(column.header) && !kQuantityWords.in(column.header) &&
                          std::ranges::any_of(cells, [](auto cell) { return cell > "0" || cell == "-1"; });
-  bool equal_quantities = column.values.empty() && kQuantityWords.in(column.header);
+  const bool is_risky = kWarningWords.in(column.header);
+  bool equal_quantities = column.values.empty() && (is_risky || kQuantityWords.in(column.header));
   for (std::size_t row = 0; row < cells.size(); ++row) {
-    keys[are_flags && !cells[row].empty() ? folded(cells[row]) : shape_of(cells[row])] |=
-        quantities[row].positive();
+    const std::string shape = shape_of(cells[row]);
+    const bool is_literal = (are_flags && shape != kBlank) || (is_risky && shape == kDate);
+    keys[is_literal ? folded(cells[row]) : shape] |= quantities[row].positive();
     equal_quantities = equal_quantities && any_number_in(cells[row]) == quantities[row];
   }
-  if (equal_quantities && !kWarningWords.in(column.header)) return {{std::string(kSameQuantity), {}}};
+  if (equal_quantities)
+    return {{std::string(kSameQuantity), is_risky ? open_guess(Effect::kCount, kMayChange) : Guess()}};
   const auto any_key = [&](const Words& words, std::string_view letters) {
     return std::ranges::any_of(keys, [&](const auto& key) {
       return words.in(key.first) || (key.first.size() == 1 && letters.find(key.first) != std::string::npos);
@@ -102,14 +105,15 @@ std::map<std::string, Guess> guess_values(const Column& column, const std::vecto
   std::map<std::string, Guess> guesses;
   for (const auto& [key, has_longs] : keys)
     guesses[key] = guess_word(column, key, has_sides, has_longs, keys.size() == 1);
+  if (keys.contains("+") && keys.contains("-") && !keys.at("-"))
+    guesses["-"] = open_guess(Effect::kMinus, "is it the quantity's sign?");
   if (keys.size() == 1 && keys.contains(std::string(kDate)) && column.values.empty() &&
       std::ranges::count(cells, cells.front()) == std::ssize(cells))
     return {{std::string(kOneDate), guesses.begin()->second}};
   // What is likely to come tomorrow, and is no more telling than what has come.
   const bool is_gain = kGainWords.in(column.header) || column.header.find('%') != std::string::npos;
   const bool has_figures = keys.contains(std::string(kNumber)) || keys.contains(std::string(kNegative));
-  if (kWarningWords.in(column.header) || (!has_figures && !(is_gain && keys.contains(std::string(kZero)))))
-    return guesses;
+  if (is_risky || (!has_figures && !(is_gain && keys.contains(std::string(kZero))))) return guesses;
   for (const std::string_view shape : {kNumber, kZero}) guesses.try_emplace(std::string(shape));
   for (const std::string_view shape : {kNegative, kBlank, std::string_view("-")}) {
     if (is_gain) guesses.try_emplace(std::string(shape));

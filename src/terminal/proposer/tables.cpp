@@ -216,21 +216,24 @@ class RoleGuesser {
 
   [[nodiscard]] bool is_current(std::size_t column) const {
     const std::string& name = header(column);
-    return !kCostWords.in(name) && !kGainWords.in(name) && (is_money(column) || !kQuantityWords.in(name));
+    return !kWarningWords.in(name) && !kCostWords.in(name) && !kGainWords.in(name) &&
+           (is_money(column) || !kQuantityWords.in(name));
   }
 
   /// The nearest to `wanted` of those with such a header, or else one that is very near.
   [[nodiscard]] std::optional<std::size_t> nearest(const Words& words, const Series& wanted) const {
-    std::vector<std::size_t> columns = figures_where([&](std::size_t column) {
-      return is_current(column) && words.in(header(column)) && !kWarningWords.in(header(column)) &&
-             (&words == &kValueWords || !kValueWords.in(header(column)));
-    });
-    if (columns.empty())
+    const auto may_be = [&](std::size_t column) {
+      return is_current(column) && (&words == &kValueWords || !kValueWords.in(header(column)));
+    };
+    const auto has_sign = [](double one, double other) { return one * other >= 0; };
+    std::vector<std::size_t> columns =
+        figures_where([&](std::size_t column) { return may_be(column) && words.in(header(column)); });
+    if (columns.empty()) {
       columns = figures_where([&](std::size_t column) {
-        const auto has_sign = [](double one, double other) { return one * other >= 0; };
-        return is_current(column) && distance(column, wanted) < 1.1 &&
+        return may_be(column) && distance(column, wanted) < 1.1 &&
                std::ranges::equal(figures_.at(column), wanted, has_sign);
       });
+    }
     if (columns.empty()) return {};
     return std::ranges::min(columns, {}, [&](std::size_t column) { return distance(column, wanted); });
   }

@@ -101,9 +101,12 @@ class Checker {
 
   void check_cash(RowReading& use, Holding& holding) const {
     use.worth = holding.quantity.approximate();
-    const bool has_own_value = use.place.table && layout_.tables[*use.place.table].find(Role::kValue);
-    if (has_own_value && use.quantity && use.value && use.worth != *use.value &&
-        !is_within(std::abs(*use.value / use.worth), 2))
+    if (!use.quantity || !use.value || use.quantity->sign() == 0) return;
+    const Table& table = layout_.tables[use.place.table.value()];
+    const std::optional<std::size_t> converted =
+        table.find(Role::kValue) ? std::nullopt : table.find(Role::kConvertedValue);
+    const double rate = *use.value / use.quantity->approximate();
+    if (converted ? !may_be_rate(rate, holding.key, table.columns[*converted].currency) : !is_within(rate, 2))
       holding.doubt = "its quantity and its value are different amounts of cash";
   }
 
@@ -181,7 +184,7 @@ class Checker {
 
   /// A name that the layout has not had passes if the line's figures or the feed's own name bear it out.
   void check_name(const Line& line) {
-    if (is_blank(line.holding.name) || line.use.is_aliased || line.use.is_borne_out ||
+    if (is_blank(line.holding.name) || line.use.is_ruled || line.use.is_aliased || line.use.is_borne_out ||
         !line.holding.doubt.empty())
       return;
     const auto known = layout_.known.find(line.holding.symbol);
