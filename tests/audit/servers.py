@@ -127,6 +127,14 @@ class Servers:
         if (result := self.command(verb, *options, on=on)).returncode != 0:
             raise Stuck(f"{result.args} failed:\n{result.stdout}{result.stderr}")
 
+    def declare_source(self, name: str, file: Path) -> None:
+        """As `source draft` proposes it for that file."""
+        declared = file.with_suffix(".toml")
+        declared.write_text(
+            self.command("source", "draft", file, "--name", name, "--publisher", "audit").stdout
+        )
+        self.must("source", "apply", declared, "--publisher", "audit")
+
     def has_running_quorum(self) -> bool:
         """A restarted server is no part of one until it votes again. Only then is its own word asked for."""
         running = [server for server, process in self._processes.items() if process.poll() is None]

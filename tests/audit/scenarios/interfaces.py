@@ -31,14 +31,19 @@ def roll(feed: Feed) -> None:
     for night in range(3):
         rows = (f"R~{number},{night + 1},{NO_TRADE}\n" for number in range(night, night + 50))
         file.write_text("".join(["symbol,bid,volume\n", *rows]))
+        if night == 0:
+            feed.site.declare_source("nightly", file)
         feed.site.restart(feed.site.broadcaster())
         feed.site.must("load", file, "--replace", "--publisher", "audit")
         found = insist(
             Session(0, feed.branch, PATIENCE_S),
-            [["EXISTS", f"R~{night - 1}"], ["HMGET", f"R~{night}", "bid", "volume"]],
+            [["HGET", f"R~{night - 1}", "dropped_on"], ["HMGET", f"R~{night}", "bid", "volume"]],
         )
-        feed.expect(f"roll {night}", found, [0, [f"{night + 1}.0000", None]])
+        feed.expect(f"roll {night}", [bool(found[0]), found[1]], [night > 0, [f"{night + 1}.0000", None]])
         feed.site.await_health("a roll")
+    feed.site.must("source", "purge", "nightly", "--publisher", "audit")
+    left = insist(Session(0, feed.branch, PATIENCE_S), [["EXISTS", f"R~{number}"] for number in range(3)])
+    feed.expect("a purge", left, [0, 0, 1])
 
 
 def log_answers_plain_http() -> bool:

@@ -39,8 +39,11 @@ def start_load(feed: Feed, day: int, *options: str) -> "subprocess.Popen[bytes]"
     dice, file = random.Random(day), feed.plan.scratch / "day.csv"
     rows = (f"~day{number:04},{day},{random_text(dice, 20)}\n" for number in range(LOADED_RECORDS))
     file.write_text("".join(["symbol,volume,name\n", *rows]))
+    if day == 1:
+        feed.site.declare_source("days", file)
     command = [feed.plan.kestrel, "load", str(file), f"--config={feed.site.settings(0)}", "--publisher=audit"]
-    return subprocess.Popen([*command, *options], stdout=subprocess.DEVNULL)
+    # Every name changes from day to day, which a drafted source would refuse.
+    return subprocess.Popen([*command, "--trust-file", *options], stdout=subprocess.DEVNULL)
 
 
 def follow_load(feed: Feed, load: "subprocess.Popen[bytes]", day: int) -> None:
