@@ -34,7 +34,9 @@ def write_portfolio(market: Path, portfolio: Path) -> None:
     with (market / "popularity.csv").open(newline="") as popular, portfolio.open("w", newline="") as holdings:
         writer = csv.writer(holdings)
         writer.writerow(["symbol", "quantity"])
-        for place, row in enumerate(itertools.islice(csv.DictReader(popular), INSTRUMENTS)):
+        # A ticker of three letters may be a currency's code, which a first valuation asks about.
+        rows = (row for row in csv.DictReader(popular) if len(row["symbol"]) > 3)
+        for place, row in enumerate(itertools.islice(rows, INSTRUMENTS)):
             writer.writerow([row["symbol"], 100 * (1 + place % 9)])
 
 

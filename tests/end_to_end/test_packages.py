@@ -42,7 +42,7 @@ def test_the_packages_hold_the_manual_the_alerts_and_the_dashboard(installed):
     manual = (installed / "usr/share/doc/kestrel").resolve()
     assert (manual / "README.md").is_file() and list(dead_links(manual)) == []
     shipped = {file.name for file in (installed / "usr/share/kestrel").iterdir()}
-    assert shipped == {"server-alerts.yml", "terminal-alerts.yml", "dashboard.json"}
+    assert shipped == {"server-alerts.yml", "terminal-alerts.yml", "dashboard.json", "layouts"}
 
 
 def test_the_packages_value_500_contracts_of_a_real_exchange_file(
@@ -63,6 +63,9 @@ def test_the_packages_value_500_contracts_of_a_real_exchange_file(
     total = 3 * sum(prices.values())
     valued = kestrel("value", holdings, "--price", "ClsPric", "--config", feed.terminal_config, "--json")
     assert Decimal(json.loads(valued.stdout)["totals"][0]["value"]) == total
+    holdings.write_text(f"Instrument,Qty.,Avg. cost,LTP,Cur. val,P&L,Net chg.,Day chg.\n{changed},3,,,,,,\n")
+    valued = kestrel("value", holdings, "--price", "ClsPric", "--config", feed.terminal_config, "--json")
+    assert json.loads(valued.stdout)["layout"] == "zerodha"
 
     script = shutil.copy(ROOT / "examples/value_portfolio.py", tmp_path)
     positions = [f"{key}=3" for key in prices]

@@ -8,6 +8,13 @@
 
 namespace kestrel::proposer {
 
+/// Guesses look at no more rows than this.
+inline constexpr std::size_t kSampleRows = 200;
+
+inline bool is_whole(std::string_view cell) {
+  return cell.find_first_not_of("0123456789") == std::string::npos;
+}
+
 using Rows = std::vector<const valuation::Row*>;
 
 /// The first that the text names, by its code or its sign.

@@ -6,7 +6,6 @@
 #include <unordered_set>
 
 #include "base/csv/line_pattern.h"
-#include "base/csv/placeholder.h"
 #include "base/record/text.h"
 #include "terminal/valuation/cells.h"
 #include "terminal/valuation/checks.h"
@@ -306,85 +305,6 @@ class Reader {
 };
 
 }  // namespace
-
-std::vector<Place> places_in(const Sheet& sheet, const Layout& layout) {
-  const auto index_of = [&](const auto& is_wanted) -> std::optional<std::size_t> {
-    const auto found = std::ranges::find_if(layout.tables, is_wanted);
-    if (found == layout.tables.end()) return {};
-    return found - layout.tables.begin();
-  };
-  std::vector<Place> places;
-  std::optional<std::size_t> table = index_of([](const Table& one) { return !one.has_header(); });
-  for (const Row& row : sheet.rows) {
-    const std::optional<std::size_t> headed =
-        index_of([&](const Table& one) { return one.is_headed_by(row); });
-    if (headed) table = headed;
-    places.push_back({table, headed.has_value()});
-  }
-  return places;
-}
-
-DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std::vector<Place>& places) {
-  std::size_t points = 0;
-  std::size_t commas = 0;
-  std::optional<std::size_t> unclear;
-  for (std::size_t index = 0; index < places.size(); ++index) {
-    if (!places[index].table || places[index].is_header) continue;
-    const std::vector<Column>& columns = layout.tables[*places[index].table].columns;
-    for (std::size_t column = 0; column < columns.size(); ++column) {
-      const Role role = columns[column].role;
-      const std::string_view cell = sheet.rows[index].cell(column);
-      const bool has_figures =
-          columns[column].counts() || (role >= Role::kPrice && role <= Role::kConvertedValue);
-      if (!has_figures || cell.find_first_of(".,") == std::string::npos) continue;
-      const std::optional<Figure> by_point = figure_in(cell, '.');
-      const std::optional<Figure> by_comma = figure_in(cell, ',');
-      if (by_point.has_value() != by_comma.has_value()) ++(by_point ? points : commas);
-      // Where commas part the cells, a bare point is the decimal mark.
-      const bool is_plain = sheet.separator == ',' && cell.find(',') == std::string::npos;
-      if (by_point && by_comma && by_point->amount != by_comma->amount && !is_plain &&
-          columns[column].counts() && !unclear)
-        unclear = index;
-    }
-  }
-  if ((points > 0) != (commas > 0)) return {points > 0 ? '.' : ',', true};
-  if (layout.decimal_mark != 0 && layout.separator == sheet.separator) return {layout.decimal_mark};
-  return {commas > points || (commas == points && sheet.separator == ';') ? ',' : '.', false, unclear};
-}
-
-std::optional<Amount> quantity_in(const Row& row, const Table& table, char decimal_mark) {
-  std::optional<Amount> net;
-  for (std::size_t column = 0; column < table.columns.size(); ++column) {
-    if (!table.columns[column].counts() || row.cell(column).empty() || csv::is_placeholder(row.cell(column)))
-      continue;
-    const std::optional<Figure> figure = figure_in(row.cell(column), decimal_mark);
-    if (!figure) return {};
-    if (!net) net.emplace();
-    // Sales may be written with their minus.
-    *net += table.columns[column].role == Role::kSubtract && figure->amount.positive() ? -figure->amount
-                                                                                       : figure->amount;
-  }
-  return net;
-}
-
-std::pair<std::string, const Rule*> listing_of(const Column& column, std::string_view cell,
-                                               const std::optional<Amount>& quantity, char decimal_mark) {
-  const auto listing = [&](std::string_view key) {
-    const auto found = column.values.find(key);
-    return std::pair(std::string(key), found == column.values.end() ? nullptr : &found->second);
-  };
-  if (column.counts() || column.values.contains(kSameQuantity)) {
-    const std::optional<Figure> figure = figure_in(cell, decimal_mark);
-    if (column.counts()) return listing(figure ? folded(figure->unit) : "");
-    if (figure && figure->amount == quantity) return listing(kSameQuantity);
-  }
-  const std::string shape = shape_of(cell);
-  if (!shape.starts_with('<') || shape == kBlank) return listing(shape);
-  if (const std::string literal = folded(cell); column.values.contains(literal)) return listing(literal);
-  return listing(shape == kDate && !column.values.contains(kDate) && column.values.contains(kOneDate)
-                     ? kOneDate
-                     : shape);
-}
 
 Reading read_by_layout(const Sheet& sheet, const Layout& layout, const Aliases& aliases, Market& market) {
   Reading reading = Reader(sheet, layout, aliases).read();

@@ -5,31 +5,9 @@
 
 #include "terminal/valuation/market.h"
 #include "terminal/valuation/portfolio.h"
+#include "terminal/valuation/table_cells.h"
 
 namespace kestrel::valuation {
-
-/// For each row, the table that it stands in, and whether it is that table's header.
-struct Place {
-  std::optional<std::size_t> table;
-  bool is_header = false;
-};
-std::vector<Place> places_in(const Sheet& sheet, const Layout& layout);
-
-struct DecimalMark {
-  char mark = '.';
-  bool is_shown = false;  ///< By the file's own figures.
-  std::optional<std::size_t>
-      unclear_row;  ///< It has a quantity that the other mark would make another number.
-};
-/// The mark that alone explains the file's quantities, prices and values, or else the layout's.
-DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std::vector<Place>& places);
-
-/// The net of the row's columns of quantities. Nothing if all are blank, or one is no number.
-std::optional<Amount> quantity_in(const Row& row, const Table& table, char decimal_mark);
-
-/// The key under which the column lists this cell, and its rule if it does.
-std::pair<std::string, const Rule*> listing_of(const Column& column, std::string_view cell,
-                                               const std::optional<Amount>& quantity, char decimal_mark);
 
 /// What was made of a row.
 struct RowReading {
