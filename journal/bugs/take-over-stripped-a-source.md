@@ -18,7 +18,7 @@ An unnamed source with half of its keys in the file still lost them. And where a
 
 **Cause.** The series that listed the keys first was followed, however many others could be meant.
 
-**Fix.** `take_over.cpp` collects the candidates, and follows one only if [its columns or naming and its keys agree](../../docs/loading.md#taking-over-a-series).
+**Fix.** `take_over.cpp` collects the candidates, and follows one only if [its columns or naming and its keys agree](../../docs/loading.md).
 Otherwise it refuses. Its advice is a take-over with the source's previous file, which has that series' columns and keys and so deletes nothing, or a new name with no take-over.
 
 **Considered.** Following the best fit alone would strip the day's prices when their master gets a name. Refusing every take-over beside a second source would leave
