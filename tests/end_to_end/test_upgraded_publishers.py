@@ -12,7 +12,7 @@ import signal
 import pytest
 import redis
 
-from harness import ROOT, Feed, kestrel, wait_until
+from harness import ROOT, Feed, wait_until
 from publisher_rig import admits, client, listed, publisher, silent_on_air
 from server_rig import send_batch
 
