@@ -41,19 +41,19 @@ reader's own result under a standard or saved layout, and the proposer can at mo
 ## What it gives
 
 The files of the old tests were logged as those ran, and are now data in `tests/holdings`. Those of `portfolio_test.cpp`,
-which did not value its files, were not kept. All are model-written, and the proposer was mended against them: its first
-run had 654 ordinary files right.
+which did not value its files, were given totals or became unit tests. All are model-written, and the proposer was mended against them: its first
+run had 654 of 684 ordinary files right.
 
 | | Files |
 |---|---|
-| Ordinary, with the right number and every line valued at first try | 680 of 684 |
+| Ordinary, with the right number and every line valued at first try | 683 of 688 |
 | Of those, complete with no step | 53 |
-| Ordinary, with a question that must be answered | 301. Most were written to look suspicious. |
-| Misleading, and wrong and complete at first try | 0 of 745 |
-| With a known total, and right and complete under their true layout | 883 of 898. Eleven of the rest need a price or a row that is not there. |
-| Misleading, and wrong after a confirmation that nobody read | 279 |
-| The same, if every question also takes the guess | 636 |
-| Misleading, and wrong at a desk that had confirmed all the ordinary files | 59 |
+| Ordinary, with a question that must be answered | 303. Most were written to look suspicious. |
+| Misleading, and wrong and complete at first try | 0 of 754 |
+| With a known total, and right and complete under their true layout | 887 of 902. Eleven of the rest need a price or a row that is not there. |
+| Misleading, and wrong after a confirmation that nobody read | 279 of 745 |
+| The same, if every question also takes the guess | 636 of 745 |
+| Misleading, and wrong at a desk that had confirmed all the ordinary files | 59 of 745 |
 
 The last row is the design's limit. A confirmed column of numbers passes any number, so `Filled` may fall below its order,
 and a new name passes beside a fitting price even if it says `SOLD`.

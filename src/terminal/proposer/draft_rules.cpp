@@ -116,14 +116,27 @@ void doubt_holdings(Draft& draft) {
   }
 }
 
-/// A symbol's first or last row may be the sum of its others.
-void doubt_sums(Draft& draft) {
+void doubt_other_names(Draft& draft, const std::vector<std::size_t>& rows) {
+  std::string first;
+  for (const std::size_t index : rows) {
+    const RowReading& use = draft.reading->rows[index];
+    const std::vector<std::string> words = words_of(draft.reading->holdings[use.holding.value()].name);
+    if (words.empty() || use.is_aliased || use.is_borne_out) continue;
+    if (first.empty()) first = words.front();
+    if (words.front() != first && !use.is_ruled)
+      set_rule(draft, index, {{.open = true}, "its symbol has another name above"});
+  }
+}
+
+/// A symbol's rows may be of two securities, and its first or last may be the sum of the others.
+void doubt_repeats(Draft& draft) {
   std::map<std::string_view, std::vector<std::size_t>> lots;
   for (std::size_t index = 0; index < draft.reading->rows.size() && draft.layout.repeats; ++index) {
     const RowReading& use = draft.reading->rows[index];
     if (use.identity && use.effect == Effect::kCount) lots[use.identity->symbol].push_back(index);
   }
   for (const auto& [symbol, rows] : lots) {
+    if (rows.size() > 1) doubt_other_names(draft, rows);
     if (rows.size() < 3) continue;
     Amount sum;
     for (const std::size_t index : rows) sum += draft.reading->rows[index].quantity.value();
@@ -299,7 +312,7 @@ void draft_repeats(Draft& draft) {
     throw InputError("the only choice for repeats is add. Otherwise skip some of the rows");
   if (!draft.layout.repeats && std::ranges::count(draft.reading->news, News::Kind::kRepeat, &News::kind) > 0)
     draft.layout.repeats = Rule{.open = answer == nullptr};
-  doubt_sums(draft);
+  doubt_repeats(draft);
 }
 
 }  // namespace kestrel::proposer

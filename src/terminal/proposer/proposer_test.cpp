@@ -193,6 +193,14 @@ TEST(Guesses, NeedNoKnownHeader) {
   }
 }
 
+TEST(Aliases, ByNameTellApartCompaniesThatShareATicker) {
+  Desk desk;
+  const std::string text = "Ticker,Name,Shares / AAA,Bank,1 / AAA,Drugs,2";
+  EXPECT_EQ(desk.confirm(text, {{"repeats", "add"}}), "'line 3' is still open");
+  desk.file.aliases = {{"Drugs", "BBB"}};
+  EXPECT_EQ(desk.confirm(text), "50 USD");
+}
+
 TEST(Aliases, ACurrencysCodeIsNotTakenForAKey) {
   Desk desk;
   desk.file.aliases = {{"Money", "USD"}};

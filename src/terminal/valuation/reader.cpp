@@ -6,6 +6,7 @@
 #include <unordered_set>
 
 #include "base/csv/line_pattern.h"
+#include "base/record/basics.h"
 #include "base/record/text.h"
 #include "terminal/valuation/cells.h"
 #include "terminal/valuation/checks.h"
@@ -60,6 +61,8 @@ class Reader {
       if (index_ == mark.unclear_row)
         tell(News::Kind::kFile, "a quantity can be read with either decimal mark");
     }
+    if (reading_.holdings.size() > kMaxHoldings)
+      throw InputError(fmt::format("the file passes {} holdings", kMaxHoldings));
     look_for_what_is_missing();
     return std::move(reading_);
   }
