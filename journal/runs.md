@@ -64,11 +64,13 @@ Three servers, a terminal and the clients shared three cores of a busy machine. 
 | Names that a connection had numbered from 0 | Up to 16,384, searched for each batch 0 or 1 | Deleted, with the late zeros |
 | Connections that have ended, at the broadcaster | Walked at every version | They expire from a queue. |
 | Held batches, when a connection's outcome is unknown | Up to 250,000, walked for each such connection | One pass for all of them |
+| Sources, up to 1,024 with 4,096 adopted series | Copied for each batch that named one | Copied only to change one, and such batches weigh more |
 | Unanswered batches | Walked for deadlines every 100 ms | The same. No input adds a pass. |
 | Queues of waiting batches | Lined up once for each version | The same. They hold only what waits, for 3 s at most. |
 | A connection's latest tries, scan cursors, recent and logged writes | Bounded, and looked up by key | The same |
 
-The second and third were found by reading. Neither was seen to stop a feed.
+The ends and the held batches were found by reading, and neither was seen to stop a feed. The sources were. With 1,000 of them, a flood of tiny batches kept another
+publisher waiting for 4.9 s if each named a source, and 7.5 s if each retired one. Now that is 0.06 and 0.10 s. A flood of parts of one of 64 unfinished loads costs 0.07 s. Each figure is from one run of 6 s.
 
 ## The Python publisher
 

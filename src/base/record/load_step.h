@@ -63,6 +63,11 @@ struct SourceClaim {
   std::vector<SeriesId> adopted;  ///< For kDeclare: the series whose keys become the source's.
   bool of_any_publisher = false;  ///< The source that it changes need not be the batch's publisher's.
 
+  [[nodiscard]] bool changes_source() const {
+    return kind == Kind::kDeclare || kind == Kind::kRename || kind == Kind::kRetire;
+  }
+  /// In bytes. Finding a source, and even more changing one, takes time for each that the feed has.
+  [[nodiscard]] std::size_t least_weight() const { return changes_source() ? 4096 : 256; }
   bool operator==(const SourceClaim&) const = default;
 };
 

@@ -204,7 +204,10 @@ void add_load_command(Work& work, Words words, const PublisherAccount& account) 
   if (const std::optional<SourceClaim::Kind> kind = kind_of_claim(words[1])) {
     SourceClaim& claim = work.batch.claims.emplace_back(parse_claim(*kind, words));
     confine(claim, account);
-    work.bytes += sizeof claim + claim.text.size() + sizeof(SeriesId) * claim.adopted.size();
+    // More than it weighs at the broadcaster, so that a flood of them waits in its own connection.
+    constexpr std::size_t kBytesForWeight = 8;
+    work.bytes +=
+        kBytesForWeight * claim.least_weight() + claim.text.size() + sizeof(SeriesId) * claim.adopted.size();
     for (const std::string& key : claim.keys) work.bytes += sizeof(std::string) + key.size();
   } else {
     constexpr std::size_t kBytesForATurn = 48;

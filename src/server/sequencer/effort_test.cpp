@@ -162,6 +162,15 @@ TEST_F(BatchEffort, RefusalsAfterAHoleAreAllAlikeSoThatTheLogHoldsOne) {
   EXPECT_EQ(answer_to({.sequence = {{"one", 1}}}).reason, answer_to({.sequence = {{"other", 2}}}).reason);
 }
 
+TEST_F(BatchEffort, OneVersionTakesFewOfTheSmallBatchesThatSearchOrChangeTheSources) {
+  using enum SourceClaim::Kind;
+  for (const auto& [kind, most] : {std::pair(kList, 2048), std::pair(kRetire, 128)}) {
+    sequencer = Sequencer();
+    for (int count = 0; count < 10'000; ++count) submit({.claims = {{kind, "source"}}});
+    EXPECT_LE(sequencer.proposal(store, retries, admission, {}).decisions.size(), most);
+  }
+}
+
 TEST_F(BatchEffort, ANewKeyInEachOfManyFullPagesMovesFewRecords) {
   constexpr std::size_t kPages = 120;
   store = store_of(kPages * kLoadedSlotsPerPage, kMaxFields, "x");

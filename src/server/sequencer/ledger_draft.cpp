@@ -51,7 +51,7 @@ std::vector<loads::SourceNumber> LedgerDraft::take_sources(const Batch& batch,
     if (claim.kind == kUpdatesOnly) continue;
     // This throws if the schema cannot gain the mark.
     if (!mark_) extended_by_drop_mark(store_.schema());
-    if (claim.kind == kDeclare || claim.kind == kRename || claim.kind == kRetire) {
+    if (claim.changes_source()) {
       sources.take(claim, batch.publisher);
       continue;
     }
@@ -70,12 +70,15 @@ std::vector<CommandResult> LedgerDraft::plan(const Batch& batch, store::Planner&
     follow(batch, results, planner);
     return results;
   }
-  loads::Sources sources = sources_.value_or(loads_.sources);
-  const std::vector<loads::SourceNumber> numbers = take_sources(batch, sources);
+  if (!sources_) sources_ = loads_.sources;
+  // Only a batch that changes the sources pays for a copy, which is dropped if the batch is refused.
+  std::optional<loads::Sources> changed;
+  if (std::ranges::any_of(batch.claims, &SourceClaim::changes_source)) changed = sources_;
+  const std::vector<loads::SourceNumber> numbers = take_sources(batch, changed ? *changed : *sources_);
   const bool only_updates = std::ranges::count(batch.claims, kUpdatesOnly, &SourceClaim::kind) > 0;
   std::vector<CommandResult> results =
       only_updates ? planner.add(without_listing(batch)) : planner.add(batch);
-  sources_ = std::move(sources);
+  if (changed) sources_ = std::move(changed);
   for (std::size_t at = 0; at < results.size(); ++at) follow(batch.commands[at], results[at]);
   for (std::size_t at = 0; at < numbers.size(); ++at) {
     const SourceClaim& claim = batch.claims[at];

@@ -112,6 +112,7 @@ std::size_t weight_of(const Batch& batch) {
   }
   for (const LoadStep& step : batch.load_steps) weight += sizeof step + kBytesForEachPart * step.turns.size();
   for (const SourceClaim& claim : batch.claims) {
+    weight += claim.least_weight();
     weight += claim.source.size() + claim.text.size() + sizeof(SeriesId) * (1 + claim.adopted.size());
     for (const std::string& key : claim.keys) weight += sizeof(std::uint64_t) + key.size();
   }
