@@ -59,7 +59,7 @@ def write_next_day(today: Path, tomorrow: Path) -> dict[str, tuple[Quote, Quote]
             if after:
                 writer.writerow(after)
             if draw < 0.05:
-                writer.writerow(row | {"symbol": row["symbol"] + "~2"})
+                writer.writerow(row | {"symbol": row["symbol"] + ".2"})
             if number % 20 == 0:
                 sample[row["symbol"]] = (quote_of(row), quote_of(after))
     return sample
