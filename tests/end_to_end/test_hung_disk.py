@@ -35,7 +35,6 @@ def test_one_of_five_rejoins_while_the_disk_of_the_first_hangs(make_feed, tmp_pa
         wait_until(lambda: restarted.status().get("ready"), "its return", deadline_s=30)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its supervisor waits for the member to end")
 def test_a_server_whose_disk_hangs_can_be_stopped_and_replaced(make_feed, tmp_path):
     first, _, hung = make_feed(servers=3).servers
     with hung_syncs(hung, tmp_path / "trace") as tracer:
@@ -44,3 +43,15 @@ def test_a_server_whose_disk_hangs_can_be_stopped_and_replaced(make_feed, tmp_pa
         hung.process.terminate()
         wait_until(lambda: not hung.running(), "its end", deadline_s=30)
         kestrel("replace", "--config", first.config, hung.name, "--confirm-off")
+
+
+def test_a_server_whose_member_cannot_end_falls_silent_and_is_done_without(make_feed, tmp_path):
+    first, restarted, hung = make_feed(servers=3).servers
+    with hung_syncs(hung, tmp_path / "trace") as tracer:
+        tracer.send_signal(signal.SIGSTOP)
+        wait_until(lambda: not members(first)["members"][2]["reachable"], "its silence")
+        restarted.kill()
+        restarted.start()
+        wait_until(restarted.status, "the start")
+        kestrel("replace", "--config", first.config, hung.name, "--confirm-off")
+        wait_until(lambda: restarted.status().get("on_air"), "the two to go on")

@@ -1,41 +1,70 @@
 #include "server/cluster/clogged_links.h"
 
+#include <linux/inet_diag.h>
+#include <linux/rtnetlink.h>
+#include <linux/sock_diag.h>
+#include <netinet/in.h>
 #include <netinet/tcp.h>
 
-#include <fstream>
-#include <sstream>
+#include <array>
+#include <cstring>
+#include <vector>
+
+#include "base/os/descriptor.h"
 
 namespace kestrel::cluster {
-
 namespace {
 
-/// Less than this cannot fill a socket's buffer, though the kernel charges a small write many times its size.
-constexpr std::uint64_t kCloggedBytes = 1000;
+constexpr const char* kNoSocketList = "cannot list the member's connections";
 
-}  // namespace
+void ask_for_sockets(const os::Descriptor& kernel, std::uint8_t family, std::uint16_t port) {
+  const struct {
+    nlmsghdr header;
+    inet_diag_req_v2 body;
+  } request{{.nlmsg_len = sizeof request,
+             .nlmsg_type = SOCK_DIAG_BY_FAMILY,
+             .nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP},
+            {.sdiag_family = family,
+             .sdiag_protocol = IPPROTO_TCP,
+             .idiag_ext = 1U << (INET_DIAG_SKMEMINFO - 1U),
+             // When a cut link comes back, a dead peer's late FIN may arrive while the write stays stuck.
+             .idiag_states = (1U << TCP_ESTABLISHED) | (1U << TCP_CLOSE_WAIT),
+             .id = {.idiag_sport = htons(port)}}};
+  if (send(kernel.get(), &request, sizeof request, 0) < 0) os::throw_errno(kNoSocketList);
+}
 
-bool lists_clogged_link(std::istream& table, std::uint16_t member_port) {
-  for (std::string line; std::getline(table, line);) {
-    std::istringstream fields(line);
-    std::string skipped;
-    unsigned port = 0;
-    unsigned state = 0;
-    std::uint64_t unacknowledged = 0;
-    unsigned timeouts = 0;
-    // slot: address:port address:port state unacknowledged:unread timer:expiry timeouts
-    std::getline(fields >> skipped, skipped, ':');
-    fields >> std::hex >> port >> skipped >> state >> unacknowledged >> skipped >> skipped >> timeouts;
-    // When a cut link comes back, a dead peer's late FIN clears the count, but the write stays stuck.
-    const bool stuck = state == TCP_CLOSE_WAIT || (state == TCP_ESTABLISHED && timeouts > 0);
-    if (port == member_port && stuck && unacknowledged >= kCloggedBytes) return true;
+bool is_nearly_full(nlmsghdr& socket) {
+  auto left = static_cast<int>(socket.nlmsg_len - NLMSG_SPACE(sizeof(inet_diag_msg)));
+  auto* item = reinterpret_cast<rtattr*>(static_cast<inet_diag_msg*>(NLMSG_DATA(&socket)) + 1);
+  for (; RTA_OK(item, left); item = RTA_NEXT(item, left)) {
+    if (item->rta_type != INET_DIAG_SKMEMINFO) continue;
+    std::array<std::uint32_t, SK_MEMINFO_WMEM_QUEUED + 1> memory{};
+    std::memcpy(memory.data(), RTA_DATA(item), sizeof memory);
+    return memory[SK_MEMINFO_WMEM_QUEUED] >= memory[SK_MEMINFO_SNDBUF] / 10 * 9;
   }
   return false;
 }
 
+bool lists_clogged_link(std::uint8_t family, std::uint16_t port) {
+  const os::Descriptor kernel(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG),
+                              kNoSocketList);
+  ask_for_sockets(kernel, family, port);
+  std::vector<nlmsghdr> buffer(2048);
+  while (true) {
+    auto left = recv(kernel.get(), buffer.data(), buffer.size() * sizeof(nlmsghdr), 0);
+    if (left < 0) os::throw_errno(kNoSocketList);
+    for (nlmsghdr* each = buffer.data(); NLMSG_OK(each, left); each = NLMSG_NEXT(each, left)) {
+      if (each->nlmsg_type != SOCK_DIAG_BY_FAMILY) return false;
+      if (is_nearly_full(*each)) return true;
+    }
+  }
+}
+
+}  // namespace
+
 bool has_clogged_link(std::uint16_t member_port) {
-  std::ifstream ipv4("/proc/net/tcp");
-  std::ifstream ipv6("/proc/net/tcp6");
-  return lists_clogged_link(ipv4, member_port) || lists_clogged_link(ipv6, member_port);
+  // Go listens on every IPv4 address through an IPv6 socket.
+  return lists_clogged_link(AF_INET, member_port) || lists_clogged_link(AF_INET6, member_port);
 }
 
 }  // namespace kestrel::cluster

@@ -1,41 +1,61 @@
 #include "server/cluster/clogged_links.h"
 
 #include <gtest/gtest.h>
+#include <netinet/in.h>
 
-#include <sstream>
+#include <vector>
+
+#include "base/os/descriptor.h"
 
 namespace kestrel::cluster {
 namespace {
 
-bool is_clogged(const std::string& row) {
-  std::istringstream table("  sl  local_address rem_address   st tx_queue rx_queue tr tm->when retrnsmt\n" +
-                           row);
-  return lists_clogged_link(table, 0x1CEB);
+/// A connection on loopback whose caller reads nothing.
+class CloggedLinks : public testing::Test {
+ protected:
+  void SetUp() override {
+    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    auto* named = reinterpret_cast<sockaddr*>(&address);
+    socklen_t size = sizeof address;
+    ASSERT_EQ(bind(listener_.get(), named, size), 0);
+    ASSERT_EQ(listen(listener_.get(), 1), 0);
+    ASSERT_EQ(getsockname(listener_.get(), named, &size), 0);
+    ASSERT_EQ(connect(caller_.get(), named, size), 0);
+    accepted_ = os::Descriptor(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK), "cannot accept");
+    const int fixed_buffer = 64'000;
+    ASSERT_EQ(setsockopt(accepted_.get(), SOL_SOCKET, SO_SNDBUF, &fixed_buffer, sizeof fixed_buffer), 0);
+    port_ = ntohs(address.sin_port);
+  }
+
+  bool send_more() {
+    const std::vector<char> bytes(1000);
+    return send(accepted_.get(), bytes.data(), bytes.size(), 0) > 0;
+  }
+  /// A late acknowledgement can make room again.
+  bool fills() {
+    for (int round = 0; round < 100 && !has_clogged_link(port_); ++round) {
+      while (send_more()) {
+      }
+    }
+    return has_clogged_link(port_);
+  }
+
+  os::Descriptor listener_{socket(AF_INET, SOCK_STREAM, 0), "no socket"};
+  os::Descriptor caller_{socket(AF_INET, SOCK_STREAM, 0), "no socket"};
+  os::Descriptor accepted_;
+  std::uint16_t port_ = 0;
+};
+
+TEST_F(CloggedLinks, AreFullOnTheMembersPort) {
+  ASSERT_TRUE(send_more());
+  EXPECT_FALSE(has_clogged_link(port_));
+  EXPECT_TRUE(fills());
+  EXPECT_FALSE(has_clogged_link(1));
 }
 
-TEST(CloggedLinks, AreOpenFullAndTimingOutOnTheMembersPort) {
-  EXPECT_TRUE(
-      is_clogged("  12: 0100007F:1CEB 0200007F:A1B2 01 0003F000:00000000 01:00000140 00000004 0 0 99"));
-  EXPECT_FALSE(
-      is_clogged("  12: 0100007F:1CEC 0200007F:1CEB 01 0003F000:00000000 01:00000140 00000004 0 0 99"));
-  EXPECT_FALSE(
-      is_clogged("  12: 0100007F:1CEB 0200007F:A1B2 04 0003F000:00000000 01:00000140 00000004 0 0 99"));
-  EXPECT_FALSE(
-      is_clogged("  12: 0100007F:1CEB 0200007F:A1B2 01 00000100:0003F000 01:00000140 00000004 0 0 99"));
-  EXPECT_FALSE(
-      is_clogged("  12: 0100007F:1CEB 0200007F:A1B2 01 0003F000:00000000 01:00000140 00000000 0 0 99"));
-}
-
-TEST(CloggedLinks, CanBeFullOfAFewKilobytesOfSmallWrites) {
-  EXPECT_TRUE(
-      is_clogged("  12: 0100007F:1CEB 0200007F:A1B2 01 000018F6:00000000 01:00000140 00000004 0 0 99"));
-}
-
-TEST(CloggedLinks, StayCloggedWhenThePeerHasClosedItsEnd) {
-  EXPECT_TRUE(
-      is_clogged("  12: 0100007F:1CEB 0200007F:A1B2 08 0000467B:00000001 01:000000BA 00000000 0 0 99"));
-  EXPECT_FALSE(
-      is_clogged("  12: 0100007F:1CEB 0200007F:A1B2 08 00000000:00000001 00:00000000 00000000 0 0 99"));
+TEST_F(CloggedLinks, StayCloggedWhenThePeerHasClosedItsEnd) {
+  ASSERT_EQ(shutdown(caller_.get(), SHUT_WR), 0);
+  EXPECT_TRUE(fills());
 }
 
 }  // namespace

@@ -135,6 +135,7 @@ std::unique_ptr<RunningMember> MemberStarter::launch_alone(const EtcdProgram& pr
 
 void MemberStarter::copy_log(RunningMember& member, StoredLog log, Generation generation) {
   const auto send = [&](const etcd_log::EtcdTransaction& batch) {
+    status_.begin_step(kCopyTimeout + OwnStatus::kLongestStep);
     require(!stop_.stop_requested() && member.client->transact(batch.request(), kCopyTimeout),
             "the new member did not take the log");
   };
@@ -154,7 +155,7 @@ void MemberStarter::copy_log(RunningMember& member, StoredLog log, Generation ge
 std::unique_ptr<RunningMember> MemberStarter::join(const MemberStatuses& statuses, std::size_t sponsor) {
   const EtcdProgram program = find_etcd();
   require_current(program, statuses);
-  status_.joining(os::local_now());
+  status_.joining();
   remove_dead_members(sponsor);
   const std::filesystem::path folder = folder_.make_member_folder();
   const auto enrolment = links_.add_learner(sponsor, peer_url(settings_, settings_.self));
@@ -181,7 +182,7 @@ void MemberStarter::await_sound_copy(RunningMember& member, std::size_t sponsor,
     await(member, "catch up", sponsor,
           [&](const etcd::StatusResponse& status) { return status.applied_index() >= index; });
     const auto keep_joining = [&] {
-      status_.joining(os::local_now());
+      status_.begin_step();
       require(!stop_.stop_requested(), "the server is stopping");
     };
     require(etcd_log::check_whole_copy(*member.client, keep_joining), "the new member's copy cannot be read");
@@ -242,7 +243,7 @@ void MemberStarter::await(RunningMember& member, std::string_view goal, std::opt
   Instant sponsored = progressed;
   std::uint64_t applied = 0;
   for (;; os::sleep_until(os::local_now() + kPollInterval)) {
-    if (sponsor) status_.joining(os::local_now());
+    status_.begin_step();
     require(!stop_.stop_requested(), failure + "the server is stopping");
     require(member.process.is_running(), failure + "it ended, see " + (folder_.path() / "etcd.log").string());
     if (const auto status = member.client->status(kStatusTimeout)) {

@@ -38,7 +38,6 @@ void OwnStatus::stopped() {
   const std::optional<StoredLog> permit = folder_.read_permit();
   const std::scoped_lock lock(mutex_);
   voter_ = nullptr;
-  last_seen_joining_.reset();
   status_ = {.stop = etcd_log::unique_number(), .description = status_.description};
   status_.lineage = origin;
   status_.restored = permit && permit->position.generation == 0 && permit->position.lineage == origin &&
@@ -85,17 +84,14 @@ bool OwnStatus::begin_seeding(Generation generation) {
   return true;
 }
 
-void OwnStatus::joining(Instant now) {
+void OwnStatus::joining() {
   const std::scoped_lock lock(mutex_);
   status_.phase = Phase::kStarting;
-  last_seen_joining_ = now;
 }
 
-bool OwnStatus::hangs(Instant now) const {
-  constexpr Duration kLongestStep = std::chrono::seconds(20);
-  const std::scoped_lock lock(mutex_);
-  return status_.phase == Phase::kStarting && last_seen_joining_ && now - *last_seen_joining_ > kLongestStep;
-}
+void OwnStatus::begin_step(Duration longest) { step_due_ = os::local_now() + longest; }
+
+bool OwnStatus::hangs() const { return os::local_now() > step_due_.load(); }
 
 void OwnStatus::prepare_to_vote() {
   // It is starting, so it makes no other promise meanwhile.

@@ -12,6 +12,9 @@ namespace kestrel::cluster {
 
 class OwnStatus {
  public:
+  /// Long enough to read a full log.
+  static constexpr Duration kLongestStep = std::chrono::seconds(20);
+
   OwnStatus(LogFolder& folder, PromiseKeeper& keeper);
 
   [[nodiscard]] MemberStatus get() const;
@@ -32,11 +35,12 @@ class OwnStatus {
   bool promise(std::uint64_t stop, const Promise& promise, bool may_forget = false);
   /// Refuses if another seeder has obtained a later promise.
   bool begin_seeding(Generation generation);
-  /// Call as it begins to join, and for as long as it is not held up in that.
-  void joining(Instant now);
-  /// Whether it is stuck in joining, as on a disk that hangs. It must then count as silent, or its learner
-  /// would keep every other server out.
-  [[nodiscard]] bool hangs(Instant now) const;
+  void joining();
+  /// The supervisor's loop calls this at each step, with the time that the step may take.
+  void begin_step(Duration longest = kLongestStep);
+  /// Whether a step is overdue, as on a disk that hangs. The server must then count as silent. Otherwise it
+  /// would seem to vote or to start for ever, and its learner would keep every other server out.
+  [[nodiscard]] bool hangs() const;
   /// From here on its disk may hold acknowledged entries, so losing it is a loss.
   void prepare_to_vote();
   void voting(std::shared_ptr<etcd_log::EtcdClient> member, LineageRank log, std::uint32_t etcd_minor);
@@ -60,7 +64,7 @@ class OwnStatus {
   mutable std::mutex mutex_;
   MemberStatus status_;
   std::atomic<bool> copy_doubted_ = false;
-  std::optional<Instant> last_seen_joining_;
+  std::atomic<Instant> step_due_ = Instant::max();
   std::map<std::size_t, Instant> excused_until_;
   std::shared_ptr<etcd_log::EtcdClient> voter_;
 };

@@ -5,13 +5,15 @@
 namespace kestrel::cluster {
 
 struct Roster::Calls {
+  explicit Calls(const ClusterSettings& settings) : links(settings) {}
+
   SupervisorLinks links;
   std::size_t sponsor = 0;
   std::optional<etcd::MemberListResponse> members;  ///< From the sponsor.
 };
 
 Roster::Roster(ClusterSettings settings)
-    : settings_(std::move(settings)), calls_(std::make_unique<Calls>(Calls{SupervisorLinks(settings_)})) {
+    : settings_(std::move(settings)), calls_(std::make_unique<Calls>(settings_)) {
   const MemberStatuses statuses = calls_->links.ask_all();
   for (std::size_t server = 0; server < statuses.size(); ++server) {
     rows_.push_back({settings_.members[server].name, "?", statuses[server]});

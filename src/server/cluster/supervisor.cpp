@@ -24,6 +24,8 @@ constexpr Duration kBusyInterval = std::chrono::milliseconds(50);
 constexpr Duration kPauseAfterFailure = std::chrono::milliseconds(300);
 constexpr Duration kProbeTimeout = std::chrono::milliseconds(1500);
 constexpr Duration kCallTimeout = std::chrono::milliseconds(500);
+/// A member that is stuck in the kernel does not end, though it can do nothing more.
+constexpr Duration kLongestKill = std::chrono::seconds(2);
 /// If every disk is slow, etcd's leadership goes round once in this time.
 constexpr Duration kYieldInterval = std::chrono::seconds(30);
 
@@ -58,6 +60,7 @@ class Supervisor::Parts {
     const std::stop_callback end_start(stop, [this] { stopping_.request_stop(); });
     while (!stop.stop_requested()) {
       Duration rest = kPauseAfterFailure;
+      status_.begin_step();
       try {
         if (member_) {
           check_member();
@@ -268,7 +271,9 @@ class Supervisor::Parts {
     slot_.set(nullptr);
     if (std::exchange(seeding_, false) && member_ && !open_) starter_.note_failed_seed();
     open_ = unread_ = false;
+    status_.begin_step(kLongestKill);
     member_.reset();
+    status_.begin_step();
     status_.stopped();
   }
 

@@ -29,7 +29,7 @@ class Service final : public supervision::Supervision::Service {
       status.clogged = status.writes && has_clogged_link(self_.member_port);
       status.servers = names_of(settings_);
       *reply = write_status(status);
-      return !status_.hangs(os::local_now());
+      return !status_.hangs();
     });
   }
 

@@ -2,8 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <future>
-
+#include "base/os/clock.h"
 #include "base/os/file.h"
 #include "server/etcd_log/rpc.h"
 
@@ -106,7 +105,7 @@ std::shared_ptr<grpc::ServerCredentials> server_credentials(const ClusterSetting
   return grpc::SslServerCredentials(options);
 }
 
-SupervisorLinks::SupervisorLinks(const ClusterSettings& settings) {
+SupervisorLinks::SupervisorLinks(const ClusterSettings& settings) : searches_(settings.members.size()) {
   // Pings replace a connection that a partition has left waiting for TCP's next retransmission.
   grpc::ChannelArguments arguments = etcd_log::direct_channel_arguments();
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepAliveMilliseconds);
@@ -122,13 +121,40 @@ SupervisorLinks::SupervisorLinks(const ClusterSettings& settings) {
   }
 }
 
+void SupervisorLinks::search_for(std::size_t server) {
+  searches_[server] = std::async(std::launch::async, [this, server] {
+    const Instant began = os::local_now();
+    // A call that is refused costs no time either.
+    return ask(server) || os::local_now() - began < kAskTimeout / 2;
+  });
+}
+
+bool SupervisorLinks::is_known_silent(std::size_t server) {
+  std::future<bool>& search = searches_[server];
+  if (!search.valid()) return false;
+  if (search.wait_for(Duration()) != std::future_status::ready) return true;
+  if (search.get()) return false;
+  search_for(server);
+  return true;
+}
+
 MemberStatuses SupervisorLinks::ask_all(Duration timeout) {
-  std::vector<std::future<std::optional<MemberStatus>>> answers;
+  const Instant began = os::local_now();
+  std::vector<std::future<std::pair<std::optional<MemberStatus>, Instant>>> answers(links_.size());
   for (std::size_t server = 0; server < links_.size(); ++server) {
-    answers.push_back(std::async(std::launch::async, [=, this] { return ask(server, timeout); }));
+    if (is_known_silent(server)) continue;
+    answers[server] = std::async(std::launch::async, [=, this] {
+      std::optional<MemberStatus> status = ask(server, timeout);
+      return std::pair(std::move(status), os::local_now());
+    });
   }
-  MemberStatuses statuses;
-  for (auto& answer : answers) statuses.push_back(answer.get());
+  MemberStatuses statuses(links_.size());
+  for (std::size_t server = 0; server < links_.size(); ++server) {
+    if (!answers[server].valid()) continue;
+    auto [status, ended] = answers[server].get();
+    if (!status && ended - began >= kAskTimeout / 2) search_for(server);
+    statuses[server] = std::move(status);
+  }
   return statuses;
 }
 

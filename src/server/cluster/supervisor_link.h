@@ -3,6 +3,7 @@
 
 #include <grpcpp/security/credentials.h>
 
+#include <future>
 #include <stop_token>
 
 #include "server/cluster/cluster_settings.h"
@@ -26,8 +27,11 @@ inline constexpr std::size_t kRestorePartBytes = 256 << 10;
 class SupervisorLinks {
  public:
   explicit SupervisorLinks(const ClusterSettings& settings);
+  SupervisorLinks(const SupervisorLinks&) = delete;
+  SupervisorLinks& operator=(const SupervisorLinks&) = delete;
 
-  /// Asks all at once.
+  /// Asks all at once. One that was silent last time is called in the background, and counts as silent until
+  /// such a call is answered. For one thread at a time.
   MemberStatuses ask_all(Duration timeout = kAskTimeout);
   std::optional<MemberStatus> ask(std::size_t server, Duration timeout = kAskTimeout);
   bool obtain_promise(std::size_t server, const MemberStatus& reported, const Promise& promise);
@@ -49,6 +53,9 @@ class SupervisorLinks {
   bool promote_member(std::size_t server, etcd_log::MemberId member);
 
  private:
+  [[nodiscard]] bool is_known_silent(std::size_t server);
+  void search_for(std::size_t server);
+
   using Stub = supervision::Supervision::Stub;
   struct Link {
     supervision::Request envelope;
@@ -57,6 +64,7 @@ class SupervisorLinks {
   };
 
   std::vector<Link> links_;
+  std::vector<std::future<bool>> searches_;  ///< For each server whose last call timed out.
 };
 
 /// How long a supervisor gives its member for a change of membership.

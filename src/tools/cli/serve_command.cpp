@@ -10,17 +10,19 @@
 #include "tools/admin/data_folder.h"
 #include "tools/admin/lone_start.h"
 #include "tools/admin/unfinished_start.h"
+#include "tools/cli/stop_signal.h"
 #include "tools/cli/subcommand.h"
 
 namespace kestrel::cli {
 namespace {
 
-/// Call before any thread starts, so that all of them inherit the mask.
+/// Call before any thread starts, so that all of them inherit the mask. Gives the set of SIGHUP alone.
 sigset_t block_signals() {
   sigset_t signals;
   sigemptyset(&signals);
   for (const int signal : {SIGTERM, SIGINT, SIGHUP}) sigaddset(&signals, signal);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  for (const int signal : {SIGTERM, SIGINT}) sigdelset(&signals, signal);
   return signals;
 }
 
@@ -45,34 +47,35 @@ struct Serve {
   }
 
   [[nodiscard]] int run() const {
-    const sigset_t signals = block_signals();
+    const sigset_t hangup = block_signals();
     keep_freed_memory();
     node::exit_on_uncaught_failure();
     os::raise_descriptor_limit();
-    while (true) {
+    const StopSignal stop;
+    while (!stop.has_come()) {
       const settings::ServerConfig config = settings::load_server_config(file);
-      const std::optional<cluster::Checkpointed> restored = serve(config, signals);
-      if (!restored) return 0;
-      admin::start_staged_lineage(config, *restored);
+      const std::optional<cluster::Checkpointed> restored = serve(config, stop, hangup);
+      if (restored) admin::start_staged_lineage(config, *restored);
     }
+    return 0;
   }
 
   /// Returns when it is told to stop, or with the checkpoint from which a restore has it start again.
   [[nodiscard]] std::optional<cluster::Checkpointed> serve(const settings::ServerConfig& config,
-                                                           const sigset_t& signals) const {
+                                                           const StopSignal& stop,
+                                                           const sigset_t& hangup) const {
     admin::claim_data_folder(config);
     admin::prepare_disk(config);
     node::Server running(config);
-    for (int signal = 0; signal != SIGTERM && signal != SIGINT;) {
+    while (!stop.has_come()) {
       running.check();
       if (const std::optional<cluster::Checkpointed> restored = running.ordered_restore()) {
         spdlog::warn("restored to version {} as lineage {}: starting again", restored->version,
                      restored->lineage);
         return restored;
       }
-      const timespec wait{.tv_sec = 0, .tv_nsec = 50'000'000};
-      signal = sigtimedwait(&signals, nullptr, &wait);
-      if (signal == SIGHUP) reload(running);
+      const timespec wait{.tv_sec = 0, .tv_nsec = 20'000'000};
+      if (sigtimedwait(&hangup, nullptr, &wait) == SIGHUP) reload(running);
     }
     spdlog::info("stopping");
     running.leave();
