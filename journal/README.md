@@ -91,6 +91,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [disk-rule](disk-rule.md) | Trust no disk at any start, so that a rolled-back disk cannot lose acknowledged writes. | |
 | [restore-consent](restore-consent.md) | Let a restore discard only what had been acknowledged when its command ran, and keep a copy of that. | Its rule, by restore-at-once |
 | [restore-at-once](restore-at-once.md) | Have a restore act on the running servers, so that no clock decides what it discards. | |
+| [sites-and-silent-voters](sites-and-silent-voters.md) | Acknowledge what two sites hold, judge a disk by its own syncs, and remove silent voters, so that a restart after a loss needs no operator. | |
 | [impossible-promises](impossible-promises.md) | Prove that no program can mend three known issues, and state them as limits. | |
 | [feed-time](feed-time.md) | Keep a clock that can go back, under a stamp that cannot. A feed recovers from wrong clocks by itself. | |
 | [keys-and-sites](keys-and-sites.md) | Remember the highest key and lineage, so that a server which terminals would ignore refuses writes. | |
@@ -194,7 +195,6 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A terminal with a fast clock is stale until somebody sets it](bugs/016-stale-until-clock-is-set.md)
 - [A wrong server clock can stop publishing, or overrule the right one](bugs/017-wrong-server-clocks.md)
 - [Three servers stop when one is down and another restarts](bugs/018-one-down-and-one-restarted.md)
-- [A disk that hangs keeps restarted servers out](bugs/hung-disk.md)
 - [A starved machine answers almost nothing](bugs/019-starved-machine.md)
 - [A broadcaster with a congested uplink never handed over](bugs/congested-uplink.md)
 - [Monitors that fade or are deaf hold back the pages](bugs/replays-hold-back-pages.md)
@@ -230,6 +230,7 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [Other commands under a used number were acknowledged, and never applied](bugs/other-commands-under-a-used-number.md)
 - [A sequence numbered from 0 lost its first batch](bugs/052-sequence-from-zero.md)
 - [A damaged member's id was cast from a real number](bugs/damaged-member-id.md)
+- [A disk that hangs keeps restarted servers out](bugs/hung-disk.md)
 - [A committed number was called refused, and the next batch was lost](bugs/retry-under-narrower-rights.md)
 - [A roll did not list some of its file's keys, and another source deleted them](bugs/keys-that-a-roll-did-not-list.md)
 - [An abandoned roll stayed unfinished though its file was rolled again](bugs/rerun-did-not-end-a-roll.md)

@@ -1,6 +1,6 @@
 # Three servers stop when one is down and another restarts
 
-**Open.** It comes from [the rule for disks](../disk-rule.md). The feed waits for the third server, or for `kestrel replace --confirm-off`.
+**Open in part.** Silent voters are [now removed](../sites-and-silent-voters.md), as the third paragraph proposed. It comes from [the rule for disks](../disk-rule.md). The feed waits for the third server, or for `kestrel replace --confirm-off`.
 
 **Why it cannot be mended from the disks.** Let A run, B restart and C be silent. In one history B's disk is current. In
 another, B and C acknowledged a write that A lacks, and B came back with an older copy of its disk. A and B hold the same

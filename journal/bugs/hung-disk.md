@@ -1,6 +1,6 @@
 # A disk that hangs keeps restarted servers out
 
-**Found by** a model tester, on real servers with a frozen file system. Both faults are open.
+**Found by** a model tester, on real servers with a frozen file system. Both faults were [mended later](../sites-and-silent-voters.md#hung-disks), and the rest of this entry is from before that.
 
 | How it showed | Cause |
 |---|---|

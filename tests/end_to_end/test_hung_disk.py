@@ -3,8 +3,6 @@
 import contextlib
 import signal
 
-import pytest
-
 from harness import kestrel, wait_until
 from rig.programs import running
 from server_rig import etcd_of, members
@@ -23,7 +21,6 @@ def hung_syncs(server, log):
             server.kill()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A new member asks the hung one who it is")
 def test_one_of_five_rejoins_while_the_disk_of_the_first_hangs(make_feed, tmp_path):
     hung, restarted, *others = make_feed(servers=5).servers
     # Its supervisor waits for the disk too, and so does not end the member.

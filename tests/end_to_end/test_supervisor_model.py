@@ -29,7 +29,9 @@ def search(folder, model, *macros):
     "model",
     [
         "supervisors.pml SERVERS=1",
-        "supervisors.pml SERVERS=3",
+        "supervisors.pml SERVERS=3 REMOVALS",
+        "voters.pml SERVERS=3 STEPS=4",
+        "voters.pml SERVERS=3 STEPS=4 REPLACED",
         "voters.pml STEPS=2",
         "voters.pml STEPS=3 REPLACED",
     ],
@@ -49,10 +51,11 @@ def test_no_story_loses_a_write_or_gets_stuck(tmp_path, model):
         ("OPEN_ALONE", [LOST_WRITE]),
         ("DISCARD_EARLY", [STUCK]),
         ("FORGET_FOUNDING", [STUCK]),
+        ("SPARE_A_VOTER REMOVALS", [LOST_WRITE, SEED_BESIDE_A_LIVE_CLUSTER]),
     ],
 )
 def test_each_part_of_the_rule_is_needed(tmp_path, flaw, failures):
-    violated = re.search(r"assertion violated (.*)", search(tmp_path, "supervisors.pml", flaw))
+    violated = re.search(r"assertion violated (.*)", search(tmp_path, "supervisors.pml", *flaw.split()))
     assert violated and any(failure in violated[1] for failure in failures)
 
 
@@ -66,8 +69,15 @@ def test_each_part_of_the_rule_is_needed(tmp_path, flaw, failures):
         ("SPARE_FOR_FEW STEPS=3 REPLACED", "leader."),
         ("SPARE_PENDING STEPS=3 REPLACED", "leader."),
         ("SPARE_PROMISED STEPS=3 REPLACED", "leader."),
+        ("SPARE_RESTARTED SERVERS=3 STEPS=4 REPLACED", "leader.generation"),
+        ("REMOVE_TO_ONE SERVERS=3 STEPS=3 REPLACED", "acknowledged"),
+        ("VOTER_OF_THREE STEPS=2 REPLACED", "acknowledged"),
+        ("VOTER_OF_NEW_FOUR STEPS=3 REPLACED", "acknowledged"),
+        ("VOTER_TWO_SILENT STEPS=2", "leader.generation"),
+        ("VOTER_AND_LOSS STEPS=2", "leader.generation"),
+        ("VOTER_PROMISED STEPS=3", "leader."),
     ],
 )
-def test_each_part_of_the_rule_for_five_is_needed(tmp_path, macros, failure):
+def test_each_part_of_the_rule_for_missing_servers_is_needed(tmp_path, macros, failure):
     violated = re.search(r"assertion violated (.*)", search(tmp_path, "voters.pml", *macros.split()))
     assert violated and failure in violated[1]

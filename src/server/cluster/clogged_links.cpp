@@ -15,9 +15,7 @@
 namespace kestrel::cluster {
 namespace {
 
-constexpr const char* kNoSocketList = "cannot list the member's connections";
-
-void ask_for_sockets(const os::Descriptor& kernel, std::uint8_t family, std::uint16_t port) {
+bool ask_for_sockets(const os::Descriptor& kernel, std::uint8_t family, std::uint16_t port) {
   const struct {
     nlmsghdr header;
     inet_diag_req_v2 body;
@@ -30,7 +28,7 @@ void ask_for_sockets(const os::Descriptor& kernel, std::uint8_t family, std::uin
              // When a cut link comes back, a dead peer's late FIN may arrive while the write stays stuck.
              .idiag_states = (1U << TCP_ESTABLISHED) | (1U << TCP_CLOSE_WAIT),
              .id = {.idiag_sport = htons(port)}}};
-  if (send(kernel.get(), &request, sizeof request, 0) < 0) os::throw_errno(kNoSocketList);
+  return send(kernel.get(), &request, sizeof request, 0) > 0;
 }
 
 bool is_nearly_full(nlmsghdr& socket) {
@@ -46,13 +44,14 @@ bool is_nearly_full(nlmsghdr& socket) {
 }
 
 bool lists_clogged_link(std::uint8_t family, std::uint16_t port) {
-  const os::Descriptor kernel(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG),
-                              kNoSocketList);
-  ask_for_sockets(kernel, family, port);
+  const int opened = socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG);
+  if (opened < 0) return false;
+  const os::Descriptor kernel(opened, "cannot list the member's connections");
+  if (!ask_for_sockets(kernel, family, port)) return false;
   std::vector<nlmsghdr> buffer(2048);
   while (true) {
     auto left = recv(kernel.get(), buffer.data(), buffer.size() * sizeof(nlmsghdr), 0);
-    if (left < 0) os::throw_errno(kNoSocketList);
+    if (left <= 0) return false;
     for (nlmsghdr* each = buffer.data(); NLMSG_OK(each, left); each = NLMSG_NEXT(each, left)) {
       if (each->nlmsg_type != SOCK_DIAG_BY_FAMILY) return false;
       if (is_nearly_full(*each)) return true;

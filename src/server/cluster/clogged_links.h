@@ -8,7 +8,7 @@
 namespace kestrel::cluster {
 
 /// Whether a connection that was accepted on that port has a send buffer that is full, or nearly so. One that
-/// merely goes unanswered holds up no write. Throws std::system_error if the kernel does not say.
+/// merely goes unanswered holds up no write. False if the kernel does not say.
 bool has_clogged_link(std::uint16_t member_port);
 
 }  // namespace kestrel::cluster

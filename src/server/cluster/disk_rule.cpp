@@ -16,6 +16,8 @@ using Heard = std::optional<MemberStatus>;
 constexpr const char* kLeaderOutOfReach = "others can write, but etcd's leader is out of reach";
 /// With fewer, one bad disk could hide a commit or a later generation from the rest.
 constexpr std::size_t kVotersToStandAlone = 3;
+/// Every quorum of so many has two voters besides any one, and only one disk may be old.
+constexpr std::size_t kVotersToSpareAVoter = 4;
 
 bool is_silent(const Heard& status) { return !status; }
 bool is_excused(const Heard& status) { return status && status->excused; }
@@ -149,8 +151,13 @@ Decision choose_a_history(std::string_view one, std::string_view other) {
 }
 
 bool all_answer(const Voters& voters, const MemberStatuses& statuses) {
-  return !voters.pending && voters.unlisted == 0 && voters.latest.count() >= kVotersToStandAlone &&
+  return !voters.pending && voters.unlisted == 0 && voters.latest.count() >= majority_of(statuses.size()) &&
          (voters.latest & those(statuses, is_silent)).none();
+}
+
+bool all_but_one_of_many_answer(const Voters& voters, const MemberStatuses& statuses) {
+  return voters.unlisted == 0 && those(statuses, is_silent).count() == 1 &&
+         std::min(voters.latest.count(), voters.earlier.count()) >= kVotersToSpareAVoter;
 }
 
 Generation last_promised(const MemberStatuses& statuses) {
@@ -159,10 +166,22 @@ Generation last_promised(const MemberStatuses& statuses) {
   return last;
 }
 
+/// One of two voters may have been confirmed off while the other went on with the third server, and the
+/// other's disk may have forgotten that. A voter that has run ever since was neither of them.
+bool has_current_voter(const MemberStatuses& statuses, const MemberStatus& best) {
+  const ServerSet current = those(statuses, [&](const Heard& each) {
+    return each && each->unbroken && each->position &&
+           each->position->generation == best.position->generation;
+  });
+  return best.voters.latest.count() >= kVotersToStandAlone || (current & best.voters.latest).any();
+}
+
 /// Servers that were taken off the voters have no later commit, unless a later generation took them back.
 bool can_spare_the_silent(const MemberStatuses& statuses, const MemberStatus& best) {
-  return all_answer(best.voters, statuses) && last_promised(statuses) <= best.position->generation &&
-         those(statuses, is_excused).none() && lost_logs(statuses, *best.position).count() <= 1;
+  if (last_promised(statuses) > best.position->generation || those(statuses, is_excused).any()) return false;
+  const std::size_t lost = lost_logs(statuses, *best.position).count();
+  return (all_answer(best.voters, statuses) && has_current_voter(statuses, best) && lost <= 1) ||
+         (all_but_one_of_many_answer(best.voters, statuses) && lost == 0);
 }
 
 }  // namespace
@@ -211,7 +230,8 @@ Decision DiskRule::decide_voting(const MemberStatuses& statuses, Instant now) {
     if (endure(Trouble::kLagging, now) >= kLaggingPatience) decision.action = Action::kStop;
   } else if (those(statuses, can_write).any()) {
     decision.reason = kLeaderOutOfReach;
-  } else if (silent.any() && !all_answer(statuses[self_]->voters, statuses)) {
+  } else if (silent.any() && !all_answer(statuses[self_]->voters, statuses) &&
+             !all_but_one_of_many_answer(statuses[self_]->voters, statuses)) {
     // No seed is possible, and a running member may yet regain its quorum.
     decision.reason = wait_for(silent, "answer").reason;
   } else {

@@ -340,6 +340,41 @@ TEST(DiskRule, ThreeVotersNeedNotWaitForServersThatWereTakenOff) {
   EXPECT_EQ(decide(running, stopped()), kStop);
 }
 
+TEST(DiskRule, TwoVotersNeedNotWaitForTheThirdServerIfOneHasNeverRestarted) {
+  const MemberStatus restarted = among(0b011);
+  MemberStatus unbroken = restarted;
+  unbroken.unbroken = true;
+  EXPECT_EQ(at_once({restarted, unbroken, kSilent}).action, kSeed);
+  EXPECT_EQ(at_once({unbroken, emptied(), kSilent}).action, kSeed);
+  EXPECT_EQ(at_once({restarted, restarted, kSilent}).action, kWait);
+  EXPECT_EQ(at_once({unbroken, kSilent, restarted}).action, kWait) << "b and c may have gone on";
+  MemberStatus later = restarted;
+  later.position->generation = 2;
+  EXPECT_EQ(at_once({later, unbroken, kSilent}).action, kWait) << "b never voted in that generation";
+  MemberStatus running = failing();
+  running.voters.latest = 0b011;
+  EXPECT_EQ(in_the_end({running, stopped(), kSilent}).action, kStop);
+}
+
+TEST(DiskRule, FourOrFiveVotersNeedNotWaitForOneOfThem) {
+  const auto decide = [](const MemberStatus& most, const std::optional<MemberStatus>& fourth) {
+    return at_once({most, most, most, fourth, kSilent}).action;
+  };
+  const MemberStatus of_five = among(0b11111);
+  EXPECT_EQ(decide(of_five, of_five), kSeed);
+  EXPECT_EQ(decide(among(0b10111), of_five), kSeed);
+  EXPECT_EQ(decide(among(0b10011), of_five), kWait);
+  EXPECT_EQ(decide(among(0b10111, 0b00100), of_five), kWait) << "the leader may not have counted c yet";
+  EXPECT_EQ(decide(of_five, kSilent), kWait);
+  EXPECT_EQ(decide(of_five, emptied()), kWait);
+  MemberStatus promised = of_five;
+  promised.promise.generation = 2;
+  EXPECT_EQ(decide(of_five, promised), kWait);
+  MemberStatus running = failing();
+  running.voters = of_five.voters;
+  EXPECT_EQ(in_the_end({running, running, stopped(), stopped(), kSilent}).action, kStop);
+}
+
 TEST(DiskRule, AServerThatCannotReachTheLeaderChangesNothing) {
   EXPECT_EQ(in_the_end({failing(), following(), kSilent}).action, kWait);
   EXPECT_EQ(in_the_end({stopped(), following(), kSilent}).action, kWait);
@@ -364,6 +399,36 @@ TEST(DiskRule, ServersThatNeverVotedHaveLostNothing) {
 
 TEST(DiskRule, ARestoredServerDoesNotJoinTheOldLineage) {
   EXPECT_THAT(in_the_end({permitted(2), writing(), writing()}).reason, HasSubstr("two histories"));
+}
+
+TEST(OwnStatus, NotesAStopThoughItsFolderIsGone) {
+  const os::ScratchFolder scratch;
+  LogFolder folder(scratch.path() / "log");
+  PromiseKeeper keeper(folder);
+  OwnStatus own(folder, keeper);
+  own.joining();
+  rename(folder.path(), scratch.path() / "moved");
+  own.stopped();
+  EXPECT_EQ(own.get().phase, Phase::kStopped);
+}
+
+TEST(OwnStatus, IsUnbrokenOnlyWithTheLogThatThisProcessLastVotedWith) {
+  const os::ScratchFolder scratch;
+  LogFolder folder(scratch.path());
+  PromiseKeeper keeper(folder);
+  OwnStatus own(folder, keeper);
+  const auto is_unbroken_with = [&](Generation generation) {
+    own.stopped();
+    own.surveyed(LogPosition{.generation = generation});
+    return own.get().unbroken;
+  };
+  EXPECT_FALSE(is_unbroken_with(0));
+  EXPECT_FALSE(is_unbroken_with(4));
+  own.voting(nullptr, {.generation = 4}, 4);
+  EXPECT_FALSE(is_unbroken_with(3));
+  EXPECT_TRUE(is_unbroken_with(4));
+  own.joining();
+  EXPECT_FALSE(is_unbroken_with(4));
 }
 
 TEST(OwnStatus, APromiseNeedsTheSameStopAndOutlivesTheProcess) {

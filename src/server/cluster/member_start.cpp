@@ -65,6 +65,12 @@ std::size_t count_voters(const etcd::MemberListResponse& members) {
   return std::ranges::count(members.members(), false, &etcd::Member::is_learner);
 }
 
+bool remove_and_settle(etcd_log::EtcdClient& leader, etcd_log::MemberId member) {
+  if (!leader.remove(member, kMembershipTimeout)) return false;
+  leader.probe(kStatusTimeout);
+  return true;
+}
+
 Duration patience_with(const std::optional<MemberStatus>& sponsor, bool promoting) {
   return promoting && (!sponsor || sponsor->phase == Phase::kVoting) ? kPromotionPatience : kSponsorPatience;
 }

@@ -6,6 +6,7 @@
 #include "server/cluster/etcd_process.h"
 #include "server/cluster/own_status.h"
 #include "server/cluster/supervisor_link.h"
+#include "server/cluster/sync_meter.h"
 
 namespace kestrel::cluster {
 
@@ -14,12 +15,14 @@ struct RunningMember {
       : folder(launch.folder),
         etcd_minor(launch.program.minor),
         process(settings, home, launch),
-        client(std::make_shared<etcd_log::EtcdClient>(folder)) {}
+        client(std::make_shared<etcd_log::EtcdClient>(folder)),
+        syncs(folder) {}
 
   std::filesystem::path folder;
   std::uint32_t etcd_minor;
   EtcdProcess process;
   std::shared_ptr<etcd_log::EtcdClient> client;
+  SyncMeter syncs;
 };
 
 /// Both ways throw std::runtime_error, with the member dead, if a step fails. The old log is untouched.
@@ -66,6 +69,8 @@ bool belongs_to(const etcd::Member& member, const ClusterSettings& settings, std
 const etcd::Member* find_member(const etcd::MemberListResponse& members, const ClusterSettings& settings,
                                 std::size_t server);
 std::size_t count_voters(const etcd::MemberListResponse& members);
+/// A disk learns that a removal is committed only along with the next entry, so this writes one.
+bool remove_and_settle(etcd_log::EtcdClient& leader, etcd_log::MemberId member);
 /// How long a new member waits for a sponsor that cannot write. A promotion that has been asked for may yet
 /// commit, and a member that left then would take the quorum with it.
 Duration patience_with(const std::optional<MemberStatus>& sponsor, bool promoting);

@@ -34,8 +34,14 @@ void OwnStatus::describe(const std::string& description) {
 }
 
 void OwnStatus::stopped() {
-  const Lineage origin = folder_.highest_origin();
-  const std::optional<StoredLog> permit = folder_.read_permit();
+  Lineage origin = 0;
+  std::optional<StoredLog> permit;
+  try {
+    permit = folder_.read_permit();
+    origin = folder_.highest_origin();
+  } catch (const std::system_error& error) {
+    spdlog::warn("log: {}", error.what());  // The member has stopped, whatever became of its disk.
+  }
   const std::scoped_lock lock(mutex_);
   voter_ = nullptr;
   status_ = {.stop = etcd_log::unique_number(), .description = status_.description};
@@ -52,6 +58,7 @@ void OwnStatus::surveyed(const std::optional<LogPosition>& position, const Voter
   status_.lineage = std::max(status_.lineage, origin);
   status_.phase = Phase::kSurveyed;
   status_.position = position;
+  status_.unbroken = voted_in_ != 0 && position && position->generation == voted_in_;
   status_.traces = traces;
   status_.voters = voters;
 }
@@ -81,12 +88,16 @@ bool OwnStatus::begin_seeding(Generation generation) {
   const std::scoped_lock lock(mutex_);
   if (keeper_.get().generation != generation) return false;
   status_.phase = Phase::kStarting;
+  status_.unbroken = false;
+  voted_in_ = 0;
   return true;
 }
 
 void OwnStatus::joining() {
   const std::scoped_lock lock(mutex_);
   status_.phase = Phase::kStarting;
+  status_.unbroken = false;
+  voted_in_ = 0;
 }
 
 void OwnStatus::begin_step(Duration longest) { step_due_ = os::local_now() + longest; }
@@ -98,13 +109,14 @@ void OwnStatus::prepare_to_vote() {
   keeper_.await_stored(keeper_.set({keeper_.get().generation, 0}));
 }
 
-void OwnStatus::voting(std::shared_ptr<etcd_log::EtcdClient> member, LineageRank log,
+void OwnStatus::voting(std::shared_ptr<etcd_log::EtcdClient> member, const etcd_log::LogState& log,
                        std::uint32_t etcd_minor) {
   const std::scoped_lock lock(mutex_);
   voter_ = std::move(member);
   status_.phase = Phase::kVoting;
-  status_.lineage = log.origin;
-  status_.branch = log.lineage;
+  status_.lineage = log.head.origin;
+  status_.branch = log.head.lineage;
+  voted_in_ = log.generation;
   status_.restored = false;
   status_.position.reset();
   status_.damaged = false;

@@ -43,7 +43,8 @@ class OwnStatus {
   [[nodiscard]] bool hangs() const;
   /// From here on its disk may hold acknowledged entries, so losing it is a loss.
   void prepare_to_vote();
-  void voting(std::shared_ptr<etcd_log::EtcdClient> member, LineageRank log, std::uint32_t etcd_minor);
+  void voting(std::shared_ptr<etcd_log::EtcdClient> member, const etcd_log::LogState& log,
+              std::uint32_t etcd_minor);
   void wrote(bool follows, const Voters& voters = {});
   void failed_to_write(const Voters& voters);
   void hold_on(bool holds_on);
@@ -63,6 +64,7 @@ class OwnStatus {
   PromiseKeeper& keeper_;
   mutable std::mutex mutex_;
   MemberStatus status_;
+  Generation voted_in_ = 0;  ///< By its last member. Zero once it has begun to start another.
   std::atomic<bool> copy_doubted_ = false;
   std::atomic<Instant> step_due_ = Instant::max();
   std::map<std::size_t, Instant> excused_until_;

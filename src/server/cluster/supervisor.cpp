@@ -10,6 +10,7 @@
 #include "server/cluster/discards.h"
 #include "server/cluster/disk_rule.h"
 #include "server/cluster/member_start.h"
+#include "server/cluster/roll_call.h"
 #include "server/cluster/supervisor_endpoint.h"
 #include "server/etcd_log/etcd_log.h"
 #include "server/etcd_log/member_reads.h"
@@ -26,6 +27,8 @@ constexpr Duration kProbeTimeout = std::chrono::milliseconds(1500);
 constexpr Duration kCallTimeout = std::chrono::milliseconds(500);
 /// A member that is stuck in the kernel does not end, though it can do nothing more.
 constexpr Duration kLongestKill = std::chrono::seconds(2);
+constexpr Duration kSlowSync = etcd_log::kSlowCommit / 2;
+constexpr Duration kMeasureInterval = std::chrono::seconds(1);
 /// If every disk is slow, etcd's leadership goes round once in this time.
 constexpr Duration kYieldInterval = std::chrono::seconds(30);
 
@@ -45,8 +48,9 @@ class Supervisor::Parts {
         status_(folder_, keeper_),
         links_(settings_),
         staging_(settings_.staging_file),
-        endpoint_(settings_, status_, staging_),
+        endpoint_(settings_, status_, staging_, links_),
         rule_(names_of(settings_), settings_.self),
+        roll_call_(settings_, links_),
         log_(slot_),
         starter_(settings_, folder_, links_, status_, stopping_.get_token()),
         thread_([this](const std::stop_token& stop) { run(stop); }) {}
@@ -68,7 +72,8 @@ class Supervisor::Parts {
           check_disk();
         }
         act();
-        const bool calm = open_ && status_.get().writes && log_.commit_time() <= etcd_log::kSlowCommit;
+        const bool calm = open_ && status_.get().writes &&
+                          (log_.commit_time() <= etcd_log::kSlowCommit || is_merely_distant());
         rest = calm ? kCalmInterval : kBusyInterval;
       } catch (const std::runtime_error& error) {
         status_.describe(error.what());
@@ -83,7 +88,7 @@ class Supervisor::Parts {
   void act() {
     // A member that can write has nothing to learn from the others.
     MemberStatuses statuses =
-        status_.get().writes ? MemberStatuses(settings_.members.size()) : links_.ask_all();
+        status_.get().writes ? MemberStatuses(settings_.members.size()) : links_.ask_all(kAskTimeout, true);
     status_.complete(statuses, settings_.self, os::local_now());
     const std::string dispute = silence_other_lists(statuses);
     const Decision decision = rule_.decide(statuses, os::local_now());
@@ -178,14 +183,17 @@ class Supervisor::Parts {
     const std::optional<etcd_log::LogState> state = etcd_log::read_sound_state(*member_->client);
     if (!state) throw std::runtime_error("the new member does not answer");
     head_ = state->head;
-    status_.voting(member_->client, head_.descent().rank, member_->etcd_minor);
+    status_.voting(member_->client, *state, member_->etcd_minor);
     check_member();
   }
 
   void check_member() {
     if (!member_->process.is_running()) throw std::runtime_error("the member has ended");
     if (slot_.holds_damage()) throw std::runtime_error("the member's database is damaged");
-    if (!probe()) return status_.failed_to_write(voters());
+    if (!probe()) {
+      roll_call_.forget();
+      return status_.failed_to_write(voters());
+    }
     etcd_log::read_sound_state(*member_->client);
     scrub();
     const auto status = member_->client->status(kProbeTimeout);
@@ -194,6 +202,11 @@ class Supervisor::Parts {
     if (status) log_.note_bytes_in_use(status->bytes_in_use());
     log_.note_memory(member_->process.memory_bytes());
     if (!open_) open_if_replicated();
+    if (leads && open_) {
+      roll_call_.take(*member_->client);
+    } else {
+      roll_call_.forget();
+    }
     if (leads) {
       yield_if_slow();
       yield_if_doubted();
@@ -236,14 +249,24 @@ class Supervisor::Parts {
     // One slow moment of the disk's must not lengthen the timeouts for good.
     if (wrote) member_->client->expect_commits_to_take(std::min(keeper_.sync_time(), log_.commit_time()));
     slow_spell_.note(took);
+    judge_disk(took);
     if (took <= etcd_log::kSlowCommit) yield_not_before_ = {};
     return wrote;
   }
 
-  /// A slow leader slows every member's commits, and a slow follower only its own. Only trying tells whether
-  /// this member is the cause.
+  /// A commit may be slow for the distance between sites, or for another member's disk.
+  void judge_disk(Duration commit_time) {
+    if (commit_time <= etcd_log::kSlowCommit) return log_.note_slow_disk(false);
+    if (is_merely_distant() && os::local_now() < measure_not_before_) return;
+    measure_not_before_ = os::local_now() + kMeasureInterval;
+    if (const std::optional<Duration> sync = member_->syncs.measure()) log_.note_slow_disk(*sync > kSlowSync);
+  }
+
+  [[nodiscard]] bool is_merely_distant() const { return slow_spell_.lasts() && !log_.has_slow_disk(); }
+
+  /// A leader with a slow disk slows every member's commits, and a follower only its own.
   void yield_if_slow() {
-    if (!slow_spell_.lasts() || os::local_now() < yield_not_before_) return;
+    if (!slow_spell_.lasts() || !log_.has_slow_disk() || os::local_now() < yield_not_before_) return;
     yield_not_before_ = os::local_now() + kYieldInterval;
     spdlog::warn("commits take {:.0f} ms: offering etcd's leadership to another member",
                  1000 * seconds(probes_.front()));
@@ -301,6 +324,7 @@ class Supervisor::Parts {
   RestoreStaging staging_;
   SupervisorEndpoint endpoint_;
   DiskRule rule_;
+  RollCall roll_call_;
   std::stop_source stopping_;
   etcd_log::MemberSlot slot_;
   etcd_log::EtcdLog log_;
@@ -316,6 +340,7 @@ class Supervisor::Parts {
   Instant scrub_not_before_;
   etcd_log::SlowSpell slow_spell_;
   Instant yield_not_before_;
+  Instant measure_not_before_;
   Instant heed_doubt_not_before_;
   std::jthread thread_;
 };

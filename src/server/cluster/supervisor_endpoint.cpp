@@ -3,6 +3,7 @@
 #include "base/os/clock.h"
 #include "server/cluster/clogged_links.h"
 #include "server/cluster/etcd_process.h"
+#include "server/cluster/member_start.h"
 #include "server/cluster/supervisor_link.h"
 #include "server/etcd_log/member_reads.h"
 
@@ -14,19 +15,24 @@ using grpc::ServerContext;
 using grpc::Status;
 using supervision::Request;
 
-constexpr Duration kMarkerTimeout = std::chrono::milliseconds(500);
+/// Shorter than the leader waits for the answer.
+constexpr Duration kRelayedAskTimeout = kAskTimeout / 2;
 constexpr int kMostThreads = 32;
 constexpr int kMostRequestBytes = kRestorePartBytes + 4096;
 
 class Service final : public supervision::Supervision::Service {
  public:
-  Service(const ClusterSettings& settings, OwnStatus& status, RestoreStaging& staging)
-      : settings_(settings), self_(settings.members[settings.self]), status_(status), staging_(staging) {}
+  Service(const ClusterSettings& settings, OwnStatus& status, RestoreStaging& staging, SupervisorLinks& links)
+      : settings_(settings),
+        self_(settings.members[settings.self]),
+        status_(status),
+        staging_(staging),
+        links_(links) {}
 
   Status Ask(ServerContext* /*context*/, const Request* request, supervision::MemberStatus* reply) override {
     return answer(*request, [&] {
       MemberStatus status = status_.get();
-      status.clogged = status.writes && has_clogged_link(self_.member_port);
+      status.clogged = request->about_links() && status.writes && has_clogged_link(self_.member_port);
       status.servers = names_of(settings_);
       *reply = write_status(status);
       return !status_.hangs();
@@ -63,6 +69,13 @@ class Service final : public supervision::Supervision::Service {
       if (request->absent() >= settings_.members.size()) return false;
       status_.excuse(request->absent(), os::local_now());
       return true;
+    });
+  }
+
+  Status Hear(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
+    return answer(*request, [&] {
+      return request->absent() < settings_.members.size() &&
+             links_.ask(request->absent(), kRelayedAskTimeout);
     });
   }
 
@@ -127,12 +140,8 @@ class Service final : public supervision::Supervision::Service {
   }
 
   Status RemoveMember(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
-    return forward(*request, [&](etcd_log::EtcdClient& member) {
-      if (!member.remove(request->member(), kMembershipTimeout)) return false;
-      // A disk learns that an entry is committed along with the next one.
-      member.probe(kMarkerTimeout);
-      return true;
-    });
+    return forward(
+        *request, [&](etcd_log::EtcdClient& member) { return remove_and_settle(member, request->member()); });
   }
 
   Status AddLearner(ServerContext* /*context*/, const Request* request,
@@ -189,13 +198,14 @@ class Service final : public supervision::Supervision::Service {
   const MemberAddress& self_;
   OwnStatus& status_;
   RestoreStaging& staging_;
+  SupervisorLinks& links_;
 };
 
 }  // namespace
 
 SupervisorEndpoint::SupervisorEndpoint(const ClusterSettings& settings, OwnStatus& status,
-                                       RestoreStaging& staging)
-    : service_(std::make_unique<Service>(settings, status, staging)) {
+                                       RestoreStaging& staging, SupervisorLinks& links)
+    : service_(std::make_unique<Service>(settings, status, staging, links)) {
   grpc::ServerBuilder builder;
   builder.SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(kMostThreads));
   builder.SetMaxReceiveMessageSize(kMostRequestBytes);

@@ -5,13 +5,15 @@
 #include "server/cluster/own_status.h"
 #include "server/cluster/restore_staging.h"
 #include "server/cluster/rpc_server.h"
+#include "server/cluster/supervisor_link.h"
 
 namespace kestrel::cluster {
 
 class SupervisorEndpoint {
  public:
   /// Throws InputError if it cannot listen.
-  SupervisorEndpoint(const ClusterSettings& settings, OwnStatus& status, RestoreStaging& staging);
+  SupervisorEndpoint(const ClusterSettings& settings, OwnStatus& status, RestoreStaging& staging,
+                     SupervisorLinks& links);
 
  private:
   std::unique_ptr<grpc::Service> service_;

@@ -43,6 +43,7 @@ std::optional<MemberStatus> read_status(const supervision::MemberStatus& message
       .disk = static_cast<Disk>(std::min(message.disk(), static_cast<std::uint32_t>(Disk::kUnwritable)))};
   status.servers.assign(message.servers().begin(), message.servers().end());
   status.branch = message.branch();
+  status.unbroken = message.unbroken();
   status.restored = message.restored();
   if (message.has_position()) status.position = read_position(message.position());
   return status;
@@ -86,6 +87,7 @@ supervision::MemberStatus write_status(const MemberStatus& status) {
   message.set_clock_ns(status.clock.time_since_epoch().count());
   message.mutable_servers()->Assign(status.servers.begin(), status.servers.end());
   message.set_branch(status.branch);
+  message.set_unbroken(status.unbroken);
   message.set_restored(status.restored);
   message.set_description(status.description);
   if (status.position) write_position(*status.position, *message.mutable_position());
@@ -138,13 +140,13 @@ bool SupervisorLinks::is_known_silent(std::size_t server) {
   return true;
 }
 
-MemberStatuses SupervisorLinks::ask_all(Duration timeout) {
+MemberStatuses SupervisorLinks::ask_all(Duration timeout, bool about_links) {
   const Instant began = os::local_now();
   std::vector<std::future<std::pair<std::optional<MemberStatus>, Instant>>> answers(links_.size());
   for (std::size_t server = 0; server < links_.size(); ++server) {
     if (is_known_silent(server)) continue;
     answers[server] = std::async(std::launch::async, [=, this] {
-      std::optional<MemberStatus> status = ask(server, timeout);
+      std::optional<MemberStatus> status = ask(server, timeout, about_links);
       return std::pair(std::move(status), os::local_now());
     });
   }
@@ -158,8 +160,10 @@ MemberStatuses SupervisorLinks::ask_all(Duration timeout) {
   return statuses;
 }
 
-std::optional<MemberStatus> SupervisorLinks::ask(std::size_t server, Duration timeout) {
-  const auto message = etcd_log::call(*links_[server].stub, &Stub::Ask, links_[server].envelope, timeout);
+std::optional<MemberStatus> SupervisorLinks::ask(std::size_t server, Duration timeout, bool about_links) {
+  supervision::Request request = links_[server].envelope;
+  request.set_about_links(about_links);
+  const auto message = etcd_log::call(*links_[server].stub, &Stub::Ask, request, timeout);
   if (!message) etcd_log::reconnect_now(*links_[server].channel);
   return message ? read_status(*message) : std::nullopt;
 }
@@ -194,6 +198,12 @@ bool SupervisorLinks::excuse(std::size_t server, std::size_t absent) {
   supervision::Request request = links_[server].envelope;
   request.set_absent(absent);
   return etcd_log::call(*links_[server].stub, &Stub::Excuse, request, kChangeTimeout).has_value();
+}
+
+bool SupervisorLinks::hears(std::size_t server, std::size_t absent) {
+  supervision::Request request = links_[server].envelope;
+  request.set_absent(absent);
+  return etcd_log::call(*links_[server].stub, &Stub::Hear, request, kAskTimeout).has_value();
 }
 
 std::optional<Lineage> SupervisorLinks::recall_lineage(std::size_t server) {

@@ -32,12 +32,15 @@ class SupervisorLinks {
 
   /// Asks all at once. One that was silent last time is called in the background, and counts as silent until
   /// such a call is answered. For one thread at a time.
-  MemberStatuses ask_all(Duration timeout = kAskTimeout);
-  std::optional<MemberStatus> ask(std::size_t server, Duration timeout = kAskTimeout);
+  MemberStatuses ask_all(Duration timeout = kAskTimeout, bool about_links = false);
+  /// `clogged` is filled in only for a call `about_links`.
+  std::optional<MemberStatus> ask(std::size_t server, Duration timeout = kAskTimeout,
+                                  bool about_links = false);
   bool obtain_promise(std::size_t server, const MemberStatus& reported, const Promise& promise);
   /// The best log on that server's disk, without its members.
   std::optional<StoredLog> read_log(std::size_t server, const std::stop_token& stop);
   bool excuse(std::size_t server, std::size_t absent);
+  bool hears(std::size_t server, std::size_t absent);
 
   std::optional<Lineage> recall_lineage(std::size_t server);
   /// Throws std::runtime_error, with the server's reason, if it did not store the file.

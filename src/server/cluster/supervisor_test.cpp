@@ -136,16 +136,45 @@ TEST(Supervisor, TwoGoOnWithoutTheThirdOnlyOnTheOperatorsWord) {
   cluster.expect_entries(kC, 1, 20);
 }
 
+bool is_taken_off(TestCluster& cluster, std::size_t server) {
+  return eventually([&] { return Roster(cluster.settings(kA)).rows()[server].seat == "none"; });
+}
+
+TEST(Supervisor, TwoGoOnByThemselvesOnceTheThirdIsRemovedThoughOneComesBackWithAnOldDisk) {
+  TestCluster cluster(3);
+  ASSERT_NO_FATAL_FAILURE(cluster.create());
+  cluster.crash(kB);
+  cluster.save_disk(kB);
+  cluster.start(kB);
+  ASSERT_TRUE(cluster.all_serve());
+  cluster.crash(kC);
+  ASSERT_TRUE(is_taken_off(cluster, kC));
+  cluster.append(kA, 1, 10);
+  cluster.crash(kB);
+  cluster.roll_back_disk(kB);
+  cluster.start(kB);
+  cluster.expect_entries(kB, 1, 10);
+  cluster.append(kB, 11, 20);
+  cluster.start(kC);
+  cluster.expect_entries(kC, 1, 20);
+}
+
+TEST(Supervisor, FourOfFiveGoOnThoughAllHaveRestarted) {
+  TestCluster cluster(5);
+  ASSERT_NO_FATAL_FAILURE(cluster.create());
+  cluster.append(kA, 1, 10);
+  cluster.crash_all();
+  for (std::size_t server = 1; server < cluster.size(); ++server) cluster.start(server);
+  cluster.expect_entries(kB, 1, 10);
+}
+
 TEST(Supervisor, RemovingTwoLostServersOfFiveGivesBackSlack) {
   TestCluster cluster(5);
   ASSERT_NO_FATAL_FAILURE(cluster.create());
   cluster.crash(3);
   cluster.crash(4);
   cluster.append(kA, 1, 1);
-  for (const char* name : {"d", "e"}) {
-    EXPECT_TRUE(
-        eventually([&] { return Roster(cluster.settings(kA)).remove_voter(name) == Removal::kDone; }));
-  }
+  EXPECT_TRUE(is_taken_off(cluster, 3) && is_taken_off(cluster, 4));
   cluster.crash(kC);
   cluster.append(kA, 2, 10);
   EXPECT_EQ(Roster(cluster.settings(kA)).remove_voter("c"), Removal::kNotNeeded);
@@ -156,9 +185,10 @@ TEST(Supervisor, TwoLostDisksOfFiveWaitForTheOperatorIfTheyWereAQuorum) {
   ASSERT_NO_FATAL_FAILURE(cluster.create());
   cluster.crash(3);
   cluster.crash(4);
+  // The leader may take them off first.
   for (const char* name : {"d", "e"}) {
     ASSERT_TRUE(
-        eventually([&] { return Roster(cluster.settings(kA)).remove_voter(name) == Removal::kDone; }));
+        eventually([&] { return Roster(cluster.settings(kA)).remove_voter(name) != Removal::kUnconfirmed; }));
   }
   cluster.crash(kC);
   cluster.append(kA, 1, 10);

@@ -23,10 +23,11 @@ struct Gauges {
   failover::Reach reach;
   std::optional<HeldCheckpoint> checkpoint;
   bool writing_checkpoint = false;
-  bool log_reachable = false;  ///< These three are as etcd_log::ReplicatedLog gives them.
+  bool log_reachable = false;  ///< These are as etcd_log::ReplicatedLog gives them.
   Duration commit_time{};
   double quota_used = 0;
   std::uint64_t log_memory_bytes = 0;
+  bool slow_disk = false;
 };
 
 }  // namespace kestrel::engine

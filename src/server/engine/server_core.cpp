@@ -189,6 +189,7 @@ void ServerCore::decide(const Gauges& gauges, bool log_has_news) {
   // One with an empty disk has no lineage yet, so it is not among the heartbeats.
   seen.peer_catches_up = std::ranges::any_of(node_.peers.live(now), &peers::Heartbeat::catching_up);
   seen.quota_used = gauges.quota_used;
+  seen.slow_disk = gauges.slow_disk;
   const failover::Effects effects = failover_.value().step(seen, now);
   carry_out(effects);
   if (effects.claim) claim(*effects.claim, heartbeats, now);
@@ -214,6 +215,8 @@ failover::Observation ServerCore::observe(std::span<const peers::Heartbeat> hear
                              .report_interval = node_.transmitter.report_interval()};
   seen.self.ready = status_.may_send();
   std::ranges::transform(heartbeats.first(heartbeats.size() - 1), std::back_inserter(seen.peers), view_of);
+  for (failover::ServerView& peer : seen.peers)
+    peer.at_another_site = is_at_another_site(node_.config, peer.name);
   return seen;
 }
 
@@ -323,6 +326,7 @@ void ServerCore::apply(Passing passing, Instant alive_at) {
 void ServerCore::finish_applying(const Gauges& gauges) {
   auto [entry, entry_bytes, took, began, decoded] = std::exchange(applied_, std::nullopt).value();
   logged_writes_.applied(entry, gauges.now);
+  node_.note_applied(entry.lineage, entry.commit.version, gauges.now);
   node_.learn(entry.lineage, entry.watermark);
   effects_.checkpoint = checkpoints_.applied(node_.state_machine, entry_bytes, entry.watermark.heard,
                                              node_.checkpoint_wanted, gauges);
@@ -348,7 +352,15 @@ void ServerCore::claim(const failover::Claim& order, std::span<const peers::Hear
   for (const peers::Heartbeat& heartbeat : heartbeats) {
     if (heartbeat.feed_time) clock_.keep_up_with(*heartbeat.feed_time, heartbeat.set_back, now);
   }
-  if (clock_.may_lead(heartbeats.size(), node_.state_machine.controls().clocks, now)) {
+  // A server that was heard and has since been silent for long is not one that is still starting.
+  const auto is_awaited = [&](const std::string& server) {
+    return std::ranges::count(heartbeats, server, &peers::Heartbeat::name) == 0 &&
+           now - node_.peers.last_heard(server).value_or(now) < sequencer::FeedClock::kStartWait;
+  };
+  const std::size_t servers = node_.config.servers.size();
+  const bool complete =
+      heartbeats.size() > servers / 2 && std::ranges::none_of(other_servers(node_.config), is_awaited);
+  if (clock_.may_lead(complete ? servers : heartbeats.size(), node_.state_machine.controls().clocks, now)) {
     effects_.errand = order;
   } else {
     carry_out(failover_.value().claim_ended(etcd_log::LogResult::kRefused, now));

@@ -15,8 +15,7 @@ uplink::Monitor::Listeners listeners_for(SharedParts& node) {
     for (std::size_t index = 0; index < node.config.servers.size(); ++index) {
       if (node.config.servers[index].name == broadcaster) node.heartbeat_wakeups[index].notify();
     }
-    const uplink::Monitor::View air = node.monitor.view();
-    node.forwarder.heard(air.lineage, air.watermark);
+    node.release_receipts();
   };
   return {on_heard, [&node](const wire::Block& block) { node.transmitter.overhear(block); }};
 }
@@ -28,6 +27,8 @@ SharedParts::SharedParts(const settings::ServerConfig& settings, Host host)
       for_each(std::move(host.for_each)),
       heavy_plans(std::move(host.heavy_plans)),
       heartbeat_wakeups(config.servers.size()),
+      sites(
+          std::ranges::any_of(server_names(config), std::bind_front(is_at_another_site, std::cref(config)))),
       access(config),
       transmitter(config.feed, std::move(host.air), std::move(host.slow_jobs), std::move(host.clock)),
       state_machine(transmitter, for_each),
@@ -50,14 +51,28 @@ void SharedParts::take_heartbeat(peers::Heartbeat heartbeat, Instant now) {
   if (std::ranges::count(other_servers(config), heartbeat.name) == 0)
     throw InputError("it knows no other server named " + in_quotes(heartbeat.name));
   highest_air.raise(heartbeat.highest_air);
+  if (is_at_another_site(config, heartbeat.name))
+    sites.applied_elsewhere(heartbeat.lineage, heartbeat.applied);
   learn(heartbeat.lineage, heartbeat.watermark);
   peers.receive(std::move(heartbeat), now);
 }
 
 void SharedParts::learn(Lineage lineage, const sequencer::DeliveryWatermark& watermark) {
   monitor.merge(lineage, watermark);
-  const uplink::Monitor::View air = monitor.view();
+  release_receipts();
+}
+
+void SharedParts::release_receipts() {
+  uplink::Monitor::View air = monitor.view();
+  air.watermark.heard = std::min(air.watermark.heard, sites.safe(air.lineage));
   forwarder.heard(air.lineage, air.watermark);
+}
+
+void SharedParts::note_applied(Lineage lineage, Version version, Instant now) {
+  sites.applied_here(lineage, version, now);
+  for (std::size_t index = 0; index < config.servers.size(); ++index) {
+    if (config.servers[index].site != config.self().site) heartbeat_wakeups[index].notify();
+  }
 }
 
 peers::Heartbeat SharedParts::own_heartbeat(const Gauges& gauges) const {
@@ -84,7 +99,8 @@ peers::Heartbeat SharedParts::own_heartbeat(const Gauges& gauges) const {
           .synchronised = gauges.synchronised,
           .set_back = status.set_back,
           .catching_up = status.role < failover::Role::kStandby && gauges.log_reachable && !gauges.disk_full,
-          .log_memory_bytes = gauges.log_reachable ? gauges.log_memory_bytes : 0};
+          .log_memory_bytes = gauges.log_reachable ? gauges.log_memory_bytes : 0,
+          .applied = status.role >= failover::Role::kStandby ? sites.applied(air.lineage) : 0};
 }
 
 std::vector<peers::Heartbeat> SharedParts::heartbeats(const Gauges& gauges) const {
@@ -98,6 +114,11 @@ std::vector<peers::Heartbeat> SharedParts::heartbeats(const Gauges& gauges) cons
 std::size_t holders_of_key(std::span<const peers::Heartbeat> heartbeats, std::uint32_t serial) {
   return std::ranges::count_if(
       heartbeats, [&](const peers::Heartbeat& heartbeat) { return heartbeat.key_serial >= serial; });
+}
+
+bool is_at_another_site(const settings::ServerConfig& config, const std::string& server) {
+  return std::ranges::find(config.servers, server, &settings::ServerAddress::name)->site !=
+         config.self().site;
 }
 
 std::vector<std::string> server_names(const settings::ServerConfig& config) {

@@ -3,6 +3,7 @@
 
 #include "server/engine/gauges.h"
 #include "server/engine/publisher_access.h"
+#include "server/engine/site_watch.h"
 #include "server/engine/state_machine.h"
 #include "server/failover/node_status.h"
 #include "server/ingest/batch_forwarder.h"
@@ -38,6 +39,10 @@ struct SharedParts {
   void take_heartbeat(peers::Heartbeat heartbeat, Instant now);
   /// Takes in what another server has heard, and acknowledges the batches that waited for it.
   void learn(Lineage lineage, const sequencer::DeliveryWatermark& watermark);
+  /// Acknowledges the batches that have been heard, and that enough sites hold.
+  void release_receipts();
+  /// Tells the other sites that this server holds that version.
+  void note_applied(Lineage lineage, Version version, Instant now);
 
   [[nodiscard]] peers::Heartbeat own_heartbeat(const Gauges& gauges) const;
   /// The recent heartbeats of this server's lineage, with its own last.
@@ -51,6 +56,7 @@ struct SharedParts {
   std::atomic<bool> checkpoint_wanted = false;  ///< Set it to have one written at the next entry.
   peers::Peers peers;
   std::vector<os::Wakeup> heartbeat_wakeups;  ///< By server, for when there is news for it.
+  SiteWatch sites;
   PublisherAccess access;
   ingest::LeaderInbox leader_inbox;
   uplink::Transmitter transmitter;
@@ -63,6 +69,7 @@ struct SharedParts {
 
 /// How many of those servers hold that signing key, or a later one.
 std::size_t holders_of_key(std::span<const peers::Heartbeat> heartbeats, std::uint32_t serial);
+bool is_at_another_site(const settings::ServerConfig& config, const std::string& server);
 std::vector<std::string> server_names(const settings::ServerConfig& config);
 /// The other servers' names, starting with the one after this server in the settings and wrapping round.
 std::vector<std::string> other_servers(const settings::ServerConfig& config);

@@ -233,6 +233,21 @@ TEST_F(FailoverCoreTest, ASlowBroadcasterHandsOverOnlyToAQuickServer) {
   EXPECT_EQ(next_entry().successor, "a");
 }
 
+TEST_F(FailoverCoreTest, ADistantBroadcasterHandsOverOnlyIfItsOwnDiskIsSlow) {
+  take_over();
+  seen.self.commit_time = 120ms;
+  for (ServerView& peer : seen.peers) {
+    peer.commit_time = 3ms;
+    peer.at_another_site = true;
+  }
+  for (int entry = 0; entry < 20; ++entry) {
+    ASSERT_EQ(next_entry().successor, "");
+    commit(120ms);
+  }
+  seen.slow_disk = true;
+  EXPECT_EQ(next_entry().successor, "c");
+}
+
 class FailoverCoreJoiningLate : public FailoverCoreTest {
  protected:
   FailoverCoreJoiningLate() : FailoverCoreTest({0, true}, 1) {}

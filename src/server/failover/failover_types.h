@@ -36,6 +36,7 @@ struct ServerView {
   Version checkpoint = 0;
   std::uint32_t recent_holes = 0;  ///< In the air, as its monitor hears it.
   Duration monitor_lag{};          ///< As of that heartbeat.
+  bool at_another_site = false;
 };
 
 struct Observation {
@@ -48,6 +49,7 @@ struct Observation {
   std::optional<std::string> asked_successor;  ///< By the operator. Empty text leaves the choice open.
   double quota_used = 0;
   Duration report_interval{};
+  bool slow_disk = false;  ///< By the syncs of this server's member.
 };
 
 /// An entry that has been applied.

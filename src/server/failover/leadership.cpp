@@ -138,7 +138,9 @@ const ServerView* Leadership::furthest_reaching(const Observation& seen) {
 void Leadership::compare_logs(const Observation& seen, Instant now) {
   const ServerView* next = fittest(seen);
   // Its own probe is the like of the other's. Its entries alone could be slow for being large.
+  // Between sites, the distance from etcd's leader may be all that differs.
   const bool slower = next != nullptr && shortfall(*next) <= shortfall(seen.self) &&
+                      (seen.slow_disk || !next->at_another_site) &&
                       much_slower(std::min(commit_time_, seen.self.commit_time), *next);
   slower_since_ = slower ? std::optional(slower_since_.value_or(now)) : std::nullopt;
   // Where commits have long been erratic, as on a starved machine, any server is the slowest at some moment.

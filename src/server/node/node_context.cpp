@@ -58,7 +58,8 @@ engine::Gauges NodeContext::gauges() const {
                         .log_reachable = log.reachable(),
                         .commit_time = log.commit_time(),
                         .quota_used = log.quota_used(),
-                        .log_memory_bytes = log.memory_bytes()};
+                        .log_memory_bytes = log.memory_bytes(),
+                        .slow_disk = log.has_slow_disk()};
   checkpoints.describe(gauges);
   const auto [now, wall, wall_error] = os::read_wall_clock();
   gauges.now = now;

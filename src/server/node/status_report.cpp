@@ -128,6 +128,8 @@ status::Report own_report(NodeContext& node, const std::string& member, const re
   const bool heard = heartbeat.watermark.heard > std::max(heartbeat.watermark.given_up, status.base) &&
                      status.unheard_for < sequencer::kUnheardLimit / 2;
   return {{"name", node.config.name},
+          {"site", node.config.self().site.empty() ? Json() : Json(node.config.self().site)},
+          {"only_site_left", live && node.sites.is_alone()},
           {"reachable", true},
           {"ready", status.ready()},
           {"role", kRoleNames.at(static_cast<std::size_t>(status.role))},

@@ -47,6 +47,7 @@ Bytes encode_heartbeat(const Heartbeat& heartbeat) {
   out.varint(heartbeat.set_back.count());
   out.varint(heartbeat.catching_up ? 1 : 0);
   out.varint(heartbeat.log_memory_bytes);
+  out.varint(heartbeat.applied);
   return bytes;
 }
 
@@ -74,6 +75,7 @@ Heartbeat decode_heartbeat(ByteView bytes) {
   heartbeat.set_back = read_set_back(in);
   heartbeat.catching_up = in.bounded(1) == 1;
   heartbeat.log_memory_bytes = in.varint();
+  heartbeat.applied = in.varint();
   return heartbeat;
 }
 
@@ -81,6 +83,12 @@ void Peers::receive(Heartbeat heartbeat, Instant now) {
   const std::scoped_lock lock(mutex_);
   auto& latest = latest_[heartbeat.name];
   latest = {std::move(heartbeat), now};
+}
+
+std::optional<Instant> Peers::last_heard(const std::string& server) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = latest_.find(server);
+  return found == latest_.end() ? std::nullopt : std::optional(found->second.second);
 }
 
 std::vector<Heartbeat> Peers::live(Instant now) const {

@@ -32,6 +32,7 @@ struct Heartbeat {
   SetBack set_back{};                   ///< Of `feed_time`.
   bool catching_up = false;             ///< It reaches the log, and needs the entries after some checkpoint.
   std::uint64_t log_memory_bytes = 0;   ///< Of its member.
+  Version applied = 0;                  ///< Its disk holds the log this far. Zero until it has caught up.
   Duration age{};                       ///< Not sent. Peers::live fills it in.
 
   bool operator==(const Heartbeat&) const = default;
@@ -47,6 +48,7 @@ class Peers {
   void receive(Heartbeat heartbeat, Instant now);
   /// Those that are recent, with their clocks moved on to `now`.
   [[nodiscard]] std::vector<Heartbeat> live(Instant now) const;
+  [[nodiscard]] std::optional<Instant> last_heard(const std::string& server) const;
 
  private:
   mutable std::mutex mutex_;

@@ -40,7 +40,7 @@ FixedSettings fixed_settings_of(const ServerConfig& config) {
   for (const config::HostPort& relay : air.destinations)
     settings["air.destinations"] += relay.to_string() + " ";
   for (const ServerAddress& it : config.servers) {
-    settings["servers"] += fmt::format("{} {} {} {} {} {} {}\n", it.name, it.host, it.resp_port,
+    settings["servers"] += fmt::format("{} {} {} {} {} {} {} {}\n", it.name, it.site, it.host, it.resp_port,
                                        it.status_port, it.peer_port, it.etcd_peer_port, it.supervisor_port);
   }
   return settings;

@@ -49,9 +49,12 @@ std::vector<ServerAddress> read_servers(const config::SettingsTable& root) {
   std::set<std::string> addresses;
   for (const config::SettingsTable& table : root.tables("servers")) {
     table.allow_only(
-        {"name", "host", "port", "status_port", "peer_port", "etcd_peer_port", "supervisor_port"});
+        {"name", "site", "host", "port", "status_port", "peer_port", "etcd_peer_port", "supervisor_port"});
     servers.push_back({read_name(table, "name", names), read_host(table)});
     read_ports(table, servers.back(), addresses);
+    if (std::set<std::string> any; table.has("site")) servers.back().site = read_name(table, "site", any);
+    if (servers.back().site.empty() != servers.front().site.empty())
+      table.refuse("site", "wanted a site for every server or for none");
   }
   if (servers.size() != 1 && servers.size() != 3 && servers.size() != 5) {
     root.refuse("servers", fmt::format("wanted 1, 3 or 5 [[servers]] sections, found {}", servers.size()));

@@ -21,6 +21,7 @@ struct ServerAddress {
   std::uint16_t peer_port = 0;    ///< Between `kestrel serve` processes.
   std::uint16_t etcd_peer_port = 0;
   std::uint16_t supervisor_port = 0;  ///< Between the supervisors of the etcd members.
+  std::string site;                   ///< A place that can be lost whole. Empty for all, or for none.
 
   bool operator==(const ServerAddress&) const = default;
 };

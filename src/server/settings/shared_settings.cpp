@@ -7,8 +7,13 @@ namespace kestrel::settings {
 SharedSettings shared_settings_of(const ServerConfig& started, const broadcast::AirSettings& air) {
   using fmt::to_string;
   std::vector<std::string> servers;
-  for (const ServerAddress& server : started.servers) servers.push_back(server.name);
+  std::vector<std::string> sites;
+  for (const ServerAddress& server : started.servers) {
+    servers.push_back(server.name);
+    if (!server.site.empty()) sites.push_back(server.site);
+  }
   return {{"the order of [[servers]]", to_string(fmt::join(servers, ", "))},
+          {"servers.site", sites.empty() ? "none" : to_string(fmt::join(sites, ","))},
           {"air.group", started.air.multicast ? started.air.multicast->address.to_string() : "none"},
           {"air.rate_bits_per_s", to_string(air.rate_bits_per_second)},
           {"air.max_packet_bytes", to_string(air.max_packet_bytes)},

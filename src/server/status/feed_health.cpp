@@ -53,6 +53,14 @@ void check_destinations(const std::vector<Report>& reports, const Report* broadc
         "`terminals_on_group = true` under [air].");
 }
 
+void check_sites(const std::vector<Report>& reports, Problems& problems) {
+  const auto alone =
+      std::ranges::find_if(reports, [](const Report& each) { return each.value("only_site_left", false); });
+  if (alone == reports.end()) return;
+  problems.push_back(fmt::format("Only site {} holds the latest updates, so its loss would lose them.",
+                                 text_at(*alone, "site")));
+}
+
 /// Feed time follows a majority of the clocks, so fewer than that show only that they are wrong themselves.
 void check_feed_time(const std::vector<Report>& reports, Problems& problems) {
   std::vector<double> far_off;
@@ -192,6 +200,7 @@ Problems feed_problems(const std::vector<Report>& reports) {
   }
   check_refusals(reports, problems);
   check_destinations(reports, broadcaster, problems);
+  check_sites(reports, problems);
   check_feed_time(reports, problems);
   check_loads(broadcaster, problems);
   for (const Report& report : reports) {

@@ -17,6 +17,7 @@ constexpr std::size_t kPortsBetweenServers = 10;
 constexpr std::string_view kServersComment =
     R"(# The servers: 1, 3 or 5, in the same order on each. Publishers connect to `port`. The four ports after it
 # are status_port (HTTP), peer_port, etcd_peer_port and supervisor_port, unless those are set.
+# Give each a `site` if they are in several places. A write is then acknowledged once two sites hold it.
 )";
 
 constexpr std::string_view kAirSection = R"([air]
@@ -106,11 +107,17 @@ std::string toml_text(std::string_view text) {
 
 std::string servers_text(const FeedOptions& options) {
   std::vector<std::string> hosts = options.hosts;
-  if (hosts.empty()) hosts.assign(options.server_count, "127.0.0.1");
+  if (hosts.empty())
+    hosts.assign(options.sites.empty() ? options.server_count : options.sites.size(), "127.0.0.1");
+  const bool counted = options.server_count != FeedOptions().server_count;
+  if (!options.sites.empty() && options.sites.size() != (counted ? options.server_count : hosts.size()))
+    throw InputError("--sites must name a site for each server, as in A,A,B,B,C");
   std::string text(kServersComment);
   for (std::size_t index = 0; index < hosts.size(); ++index) {
-    text += fmt::format("[[servers]]\nname = \"s{}\"\nhost = {}\nport = {}\n\n", index + 1,
+    text += fmt::format("[[servers]]\nname = \"s{}\"\nhost = {}\nport = {}\n", index + 1,
                         toml_text(hosts[index]), options.port + index * kPortsBetweenServers);
+    if (!options.sites.empty()) text += fmt::format("site = {}\n", toml_text(options.sites[index]));
+    text += "\n";
   }
   return text;
 }

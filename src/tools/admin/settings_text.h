@@ -9,6 +9,7 @@ namespace kestrel::admin {
 struct FeedOptions {
   std::size_t server_count = 3;
   std::vector<std::string> hosts;  ///< One for each server. None puts them all on loopback.
+  std::vector<std::string> sites;  ///< One for each server, or none.
   std::uint16_t port = 7400;
   std::string group = "239.255.77.1:7700";
   std::optional<std::string> interface;   ///< By default loopback, unless the servers are off it.

@@ -73,6 +73,7 @@ struct Create {
     auto* count = add("--servers", options.server_count, "How many servers, all on loopback");
     return {count->check(CLI::IsMember({1, 3, 5})),
             add_list("--hosts", options.hosts, "Each server's address, with commas between"),
+            add_list("--sites", options.sites, "Each server's site, as in A,A,B,B,C"),
             add("--port", options.port, "The first server's first port. Each next server's is 10 higher"),
             add("--group", options.group, "The multicast group that terminals listen to"),
             app.add_option("--interface", options.interface, "The interface for multicast"),

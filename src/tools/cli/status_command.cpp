@@ -14,10 +14,11 @@ void print_server(const Json& server) {
   const auto name = server["name"].get<std::string>();
   if (server["reachable"] == false)
     return fmt::print("{:<12} {}\n", name, server["error"].get<std::string>());
-  fmt::print("{:<12} {:<12} {:>10} {:>10} {:>10}  {}\n", name, server["role"].get<std::string>(),
+  fmt::print("{:<12} {:<12} {:>10} {:>10} {:>10}  {}{}\n", name, server["role"].get<std::string>(),
              server["version"].dump(), server["heard"].dump(),
              server["checkpoint"].is_null() ? "none" : server["checkpoint"].dump(),
-             server["log"]["member"].get<std::string>());
+             server["log"]["member"].get<std::string>(),
+             server["site"].is_null() ? "" : fmt::format(" (site {})", server["site"].get<std::string>()));
 }
 
 void print_broadcaster(const Json& server) {

@@ -7,6 +7,9 @@
  * Checked: no open generation ever lacks an acknowledged write, and once the faults end the protocol never
  * comes to rest with a server that does not vote.
  *
+ * With REMOVALS, the leader may take any one of three servers off the voters, and the two that remain may seed
+ * without hearing it. voters.pml shows which clauses that rule needs, and this model that its messages may race.
+ *
  * Each of these macros takes away one part of the rule, and makes the check fail:
  *   TRUST_DISK      a member restarts in its old folder, as bare etcd does
  *   TRUST_REPORTS   a supervisor promises even if it has run a member since its report
@@ -14,6 +17,7 @@
  *   OPEN_ALONE      a seeder serves before a majority has joined
  *   DISCARD_EARLY   the old log is deleted before the new member is whole
  *   FORGET_FOUNDING servers that never voted count as having lost their logs
+ *   SPARE_A_VOTER   with REMOVALS, a seed does without the third server although it still votes
  */
 
 #ifndef SERVERS
@@ -38,8 +42,9 @@
 
 mtype = { stopped, collecting, promising, seeding, removing, adding, learning, promoting, voting };
 
-/* A log is a set of writes, one bit each. Later writes have higher bits, so it ranks as raft's does. */
-typedef Disk { byte generation = PERMIT; byte log; byte promised = PERMIT; bit founding }
+/* A log is a set of writes, one bit each. Later writes have higher bits, so it ranks as raft's does.
+ * `removed` is the server that it shows to have been taken off, until that one is promoted again. */
+typedef Disk { byte generation = PERMIT; byte log; byte promised = PERMIT; bit founding; byte removed }
 #define RANK(server) (disk[server].generation * 16 + disk[server].log)
 
 Disk disk[SERVERS];
@@ -48,6 +53,8 @@ byte target[SERVERS];    /* The generation that it wants to seed or join, or vot
 byte heard[SERVERS];     /* The supervisors whose reports a would-be seeder has. */
 byte next[SERVERS];      /* The next one that it asks for a promise. */
 byte unchanged[SERVERS]; /* The supervisors that are still in the stop which they reported to it. */
+byte spared[SERVERS];    /* The one that it does without. */
+byte broken;             /* The server whose disk has been spoiled, until it votes again. */
 
 /* etcd's state, for each generation. */
 byte voters[LAST + 1];
@@ -99,6 +106,7 @@ inline stop(server) {
   target[server] = 0;
   heard[server] = 0;
   next[server] = 0;
+  spared[server] = 0;
   unchanged[server] = 0
 }
 
@@ -113,10 +121,20 @@ inline agree(set) {
   }
 }
 
+/* Two voters are both in every quorum, so both disks hold each change of voters. */
+inline note_removed(g, servers) {
+  for (each : 0 .. SERVERS - 1) {
+    if :: HAS(running[g], each) -> disk[each].removed = servers :: else fi
+  }
+  each = 0
+}
+
 inline start_voting(server) {
+  broken = broken & ~BIT(server);
   phase[server] = voting;
   voters[target[server]] = voters[target[server]] | BIT(server);
   running[target[server]] = running[target[server]] | BIT(server);
+  note_removed(target[server], 0);
 #ifdef OPEN_ALONE
   opened = opened | BIT(target[server])
 #else
@@ -137,6 +155,24 @@ inline hear(other) {
 #define HEAR(other) \
   :: d_step { other < SERVERS && phase[self] == collecting && !HAS(heard[self], other) -> hear(other % SERVERS) }
 
+#ifdef SPARE_A_VOTER
+#define SHOWS_REMOVED(server, third) true
+#else
+#define SHOWS_REMOVED(server, third) (disk[server].removed == BIT(third))
+#endif
+/* A voter's log that lacks the removal is older than the seeder's only if its disk has been spoiled. */
+#define AGREES(server, third) (server == third || SHOWS_REMOVED(server, third) || HAS(broken, server))
+#define SPARE(third) \
+  :: d_step { phase[self] == collecting && heard[self] == ALL - BIT(third) && disk[self].generation > PERMIT && \
+              target[self] == disk[self].generation && SHOWS_REMOVED(self, third) && \
+              AGREES(0, third) && AGREES(1, third) && AGREES(2, third) -> \
+       spared[self] = BIT(third); heard[self] = ALL }
+
+#define REMOVE(g, server) \
+  :: d_step { LIVE_AT(g) && voters[g % (LAST + 1)] == ALL && IS_QUORUM(ALL - BIT(server), g % (LAST + 1)) -> \
+       if :: target[server] == g && phase[server] == voting -> stop(server) :: else fi; \
+       voters[g % (LAST + 1)] = ALL - BIT(server); found = g; agree(voters[found]); note_removed(found, BIT(server)); CLEAR }
+
 #define JOIN(g) \
   :: d_step { phase[self] == stopped && LIVE_AT(g) -> leave_stop(self); target[self] = g; phase[self] = removing }
 
@@ -156,7 +192,7 @@ end:
   :: d_step { phase[self] == adding && IS_LIVE(target[self]) && learners[target[self]] == 0 ->
        learners[target[self]] = BIT(self); phase[self] = learning }
   :: d_step { phase[self] == learning && IS_LIVE(target[self]) && disk[self].generation < target[self] ->
-       disk[self].generation = target[self]; disk[self].log = seed[target[self]] }
+       disk[self].removed = 0; disk[self].generation = target[self]; disk[self].log = seed[target[self]] }
   :: d_step { phase[self] == learning && IS_LIVE(target[self]) && disk[self].generation >= target[self] ->
        agree(running[target[self]]);
        disk[self].generation = target[self]; disk[self].log = best; disk[self].founding = 0;
@@ -172,6 +208,9 @@ end:
               (!calm || (FOR_ALL(YIELDS) && (disk[self].generation == PERMIT || LOST <= 1))) ->
        phase[self] = collecting; target[self] = disk[self].generation; hear(self) }
   HEAR(0) HEAR(1) HEAR(2) HEAR(3) HEAR(4)
+#ifdef REMOVALS
+  SPARE(0) SPARE(1) SPARE(2)
+#endif
   :: d_step { phase[self] == collecting && heard[self] == ALL ->
        if
        :: target[self] < LAST && (disk[self].generation == PERMIT || LOST <= 1) ->
@@ -180,6 +219,8 @@ end:
        fi }
   :: d_step { phase[self] == promising && next[self] < SERVERS ->
        if
+       :: HAS(spared[self], next[self]) -> next[self]++
+       :: else -> if
 #ifdef TRUST_REPORTS
        :: disk[next[self]].promised < target[self] ->
 #else
@@ -189,19 +230,19 @@ end:
           disk[next[self]].founding = disk[next[self]].founding || disk[self].generation == PERMIT;
           next[self]++
        :: else -> stop(self)
-       fi }
+       fi fi }
   :: d_step { phase[self] == promising && next[self] == SERVERS ->
        if
        :: disk[self].promised == target[self] ->
 #ifndef TRUST_DISK
           assert(!ANY_LIVE);
 #endif
-          leave_stop(self); unchanged[self] = 0; next[self] = 0; phase[self] = seeding
+          leave_stop(self); unchanged[self] = 0; next[self] = 0; spared[self] = 0; phase[self] = seeding
        :: else -> stop(self)
        fi }
   :: d_step { phase[self] == seeding && disk[self].generation != target[self] ->
        assert(voters[target[self]] == 0);
-       disk[self].generation = target[self]; seed[target[self]] = disk[self].log;
+       disk[self].removed = 0; disk[self].generation = target[self]; seed[target[self]] = disk[self].log;
        voters[target[self]] = BIT(self) }
   :: d_step { phase[self] == seeding && disk[self].generation == target[self] ->
        disk[self].founding = 0; start_voting(self) }
@@ -243,7 +284,8 @@ end:
 }
 
 inline copy(from, to) {
-  to.generation = from.generation; to.log = from.log; to.promised = from.promised; to.founding = from.founding
+  to.generation = from.generation; to.log = from.log; to.promised = from.promised; to.founding = from.founding;
+  to.removed = from.removed
 }
 
 #define CRASH(server) \
@@ -266,10 +308,16 @@ active proctype faults() {
   select (victim : 0 .. SERVERS - 1);
   do
   CRASH(0) CRASH(1) CRASH(2) CRASH(3) CRASH(4)
+#ifdef REMOVALS
+  REMOVE(2, 0) REMOVE(2, 1) REMOVE(2, 2)
+#endif
   :: d_step { !spoiled -> copy(disk[victim], backup) }
-  :: d_step { !spoiled -> backup.generation = NO_LOG; backup.log = 0; backup.promised = 0; backup.founding = 0 }
+  :: d_step { !spoiled -> backup.generation = NO_LOG; backup.log = 0; backup.promised = 0; backup.founding = 0; backup.removed = 0 }
   :: d_step { !spoiled && SERVERS > 1 ->
-       stop(victim); copy(backup, disk[victim]); spoiled = 1;
+       stop(victim); copy(backup, disk[victim]); spoiled = 1; backup.removed = 0;
+#ifdef REMOVALS
+       broken = BIT(victim);
+#endif
        backup.generation = 0; backup.log = 0; backup.promised = 0; backup.founding = 0; victim = 0 }
   :: atomic { ANY_LIVE ->
        select (found : 2 .. LAST);
@@ -278,7 +326,7 @@ active proctype faults() {
        :: IS_LIVE(found) && learners[found] == 0 && !HAS(voters[found], chosen) && IS_STOPPED(chosen) ->
           learners[found] = BIT(chosen)
        :: IS_LIVE(found) && DEAD_LEARNER(found, chosen) && IS_STOPPED(chosen) ->
-          learners[found] = 0; voters[found] = voters[found] | BIT(chosen)
+          learners[found] = 0; voters[found] = voters[found] | BIT(chosen); note_removed(found, 0)
        :: else
        fi;
        CLEAR }

@@ -1,11 +1,13 @@
-/* Which disks a seed may do without, for five servers. tests/end_to_end/test_supervisor_model.py runs it.
+/* Which disks a seed may do without. tests/end_to_end/test_supervisor_model.py runs it.
  *
- * supervisors.pml checks the messages of a seed and a join, which are single steps here. This model adds what
- * only five servers have: quorums that shrink to two, two lost disks, and silent servers that do not vote.
- * Each entry reaches any set of disks, and if that is no quorum the generation ends. At each seed any servers
- * may be silent, and either any are empty or excused, or one disk is as it was at an earlier moment.
+ * supervisors.pml checks the messages of a seed and a join, which are single steps here. This model adds
+ * quorums that shrink, silent servers, and for five servers two lost disks. Any voter may be removed, whether
+ * or not its member still runs. Each entry reaches any set of disks, and if that is no quorum the generation
+ * ends. At each seed any minority may be silent, and either disks are empty or excused, or one is as it was at
+ * an earlier moment. A server that has suffered none of that may have run without a break.
  *
- * A story has STEPS entries or seeds, and a last seed. It begins with five voters, or with REPLACED with three.
+ * A story has STEPS entries or seeds, and a last seed. It begins with all SERVERS voting, or with REPLACED a
+ * bare majority.
  *
  * Checked: a seed holds the acknowledged write, takes a new number and leaves no quorum running, and it is
  * never refused while all five vote and three keep their disks.
@@ -15,21 +17,38 @@
  *   ANY_TWO          a seed does without any two
  *   TRUST_PROMOTION  a voter counts as soon as its promotion is in the log
  *   TRUST_REMOVAL    a voter stops counting as soon as its removal is in the log
- *   SPARE_FOR_FEW    fewer than three voters do without the silent
+ *   SPARE_FOR_FEW    fewer than a majority of the servers do without the silent
  *   SPARE_PENDING    voters do so while a change is pending
  *   SPARE_PROMISED   they do so although a later generation was promised
+ *   SPARE_RESTARTED  two voters do so although both have restarted
+ *   REMOVE_TO_ONE    the leader may remove every other voter
+ * These change the rule by which a seed does without one silent voter:
+ *   VOTER_OF_THREE   three voters are enough
+ *   VOTER_OF_NEW_FOUR  the fourth may just have been promoted
+ *   VOTER_TWO_SILENT two may be silent
+ *   VOTER_AND_LOSS   logs may be missing too
+ *   VOTER_PROMISED   a later generation may have been promised
  */
 
+#ifndef SERVERS
+#define SERVERS 5
+#endif
 #ifndef STEPS
 #define STEPS 3
 #endif
 
+#if SERVERS == 3
+#define ALL 7
+#define MINORITY 1
+#else
 #define ALL 31
+#define MINORITY 2
+#endif
 #define BIT(server) (1 << (server))
 #define HAS(set, server) (((set) >> (server)) & 1)
 #define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
 #define IS_QUORUM(set, all) (2 * COUNT((set) & (all)) > COUNT(all))
-#define EACH for (each : 0 .. 4)
+#define EACH for (each : 0 .. SERVERS - 1)
 
 /* An empty disk is generation 0. `earlier` are the voters before the last change, if the log cannot show that
  * it has taken effect. That change is `pending` if the log cannot show that it is committed. */
@@ -42,7 +61,8 @@ byte copied_promise;  /* Zero until server 0's disk is copied. */
 bit opened = 1, ended, acknowledged, rolled_back;
 byte missed;          /* Servers that were emptied, and that have not joined since. */
 byte steps;
-byte twins = 28;      /* Servers that have been treated exactly as the one before them. */
+byte unbroken = ALL;  /* Servers that may have run ever since they voted in their log's generation. */
+byte twins = ALL - 3; /* Servers that have been treated exactly as the one before them. */
 
 /* Scratch, and zero between steps. */
 byte each, one, reached, silent, absent, lost, best, last;
@@ -57,7 +77,7 @@ inline erase(log) { log.generation = 0; log.index = 0; log.voters = 0; log.earli
 
 #define OFFER(server, set, among, most) \
   if \
-  :: HAS(among, server) && COUNT(set) < most && (!HAS(twins, server) || HAS(set << 1, server)) -> \
+  :: server < SERVERS && HAS(among, server) && COUNT(set) < most && (!HAS(twins, server) || HAS(set << 1, server)) -> \
      set = set | BIT(server) \
   :: skip \
   fi
@@ -89,17 +109,18 @@ inline settle() { leader.pending = 0; leader.earlier = leader.earlier & leader.v
 
 inline write() {
   leader.written = 1; settle();
-  if :: last = leader.voters :: last = leader.earlier fi;
+  /* A write is acknowledged by a member that has it and has seen the promotion, so never by a seeder alone. */
+  if :: last = leader.voters :: COUNT(leader.earlier) > 1 -> last = leader.earlier fi;
   append(leader.voters, last);
   acknowledged = !ended
 }
 
-/* Its member is dead, whether its own supervisor asks or the operator does. */
+/* Its own supervisor asks, or the operator, or the leader that finds it silent. */
 inline remove() {
   choose_one(leader.voters);
   last = leader.voters;
   leader.voters = last & ~one; leader.earlier = last; leader.pending = 1;
-  append(leader.voters, last)
+  append(last, last)
 }
 
 inline join() {
@@ -108,7 +129,8 @@ inline join() {
   leader.earlier = leader.voters; leader.voters = leader.voters | one; leader.pending = 1;
   append(leader.voters, leader.earlier);
   missed = missed & ~one;
-  opened = opened || (!ended && COUNT(leader.voters) >= 3)
+  opened = opened || (!ended && COUNT(leader.voters) > MINORITY);
+  unbroken = unbroken | one
 }
 
 #if defined(TRUST_PROMOTION)
@@ -128,7 +150,7 @@ inline join() {
 #ifdef SPARE_FOR_FEW
 #define ENOUGH_VOTERS true
 #else
-#define ENOUGH_VOTERS (COUNT(disk[best].voters) >= 3)
+#define ENOUGH_VOTERS (COUNT(disk[best].voters) > MINORITY)
 #endif
 #ifdef SPARE_PROMISED
 #define NONE_LATER true
@@ -140,18 +162,53 @@ inline join() {
 #else
 #define SETTLED (!disk[best].pending)
 #endif
-#define CAN_SPARE (SETTLED && ENOUGH_VOTERS && (disk[best].voters & silent) == 0 && NONE_LATER && COUNT(lost) <= 1)
+#ifdef SPARE_RESTARTED
+#define ONE_IS_CURRENT true
+#else
+#define IS_CURRENT(server) (HAS(unbroken & disk[best].voters, server) && disk[server].generation == disk[best].generation)
+#define ONE_IS_CURRENT (COUNT(disk[best].voters) > 2 || IS_CURRENT(0) || IS_CURRENT(1) || IS_CURRENT(2))
+#endif
+#define ALL_VOTERS_ANSWER \
+  (SETTLED && ENOUGH_VOTERS && ONE_IS_CURRENT && (disk[best].voters & silent) == 0 && NONE_LATER && COUNT(lost) <= 1)
+
+#if defined(VOTER_OF_THREE)
+#define FOUR_VOTE (COUNT(disk[best].voters) >= 3 && COUNT(disk[best].earlier) >= 3)
+#elif defined(VOTER_OF_NEW_FOUR)
+#define FOUR_VOTE (COUNT(disk[best].voters) >= 4)
+#else
+#define FOUR_VOTE (COUNT(disk[best].voters) >= 4 && COUNT(disk[best].earlier) >= 4)
+#endif
+#if defined(VOTER_TWO_SILENT)
+#define ONE_IS_MISSING (lost == 0)
+#elif defined(VOTER_AND_LOSS)
+#define ONE_IS_MISSING (COUNT(silent) == 1)
+#else
+#define ONE_IS_MISSING (COUNT(silent) == 1 && lost == 0)
+#endif
+#ifdef VOTER_PROMISED
+#define ONE_VOTER_IS_SPARE (FOUR_VOTE && ONE_IS_MISSING)
+#else
+#define ONE_VOTER_IS_SPARE (FOUR_VOTE && ONE_IS_MISSING && last <= disk[best].generation)
+#endif
+#define CAN_SPARE (ALL_VOTERS_ANSWER || ONE_VOTER_IS_SPARE)
+
+#ifdef REMOVE_TO_ONE
+#define FEWEST_VOTERS 1
+#else
+#define FEWEST_VOTERS 2
+#endif
 
 /* Leaves the excused in `absent`. */
 inline strike() {
-  choose(silent, ALL, 2);
+  choose(silent, ALL, MINORITY);
   if
-  :: !rolled_back && silent == 0 -> choose(absent, ALL, 2)
+  :: !rolled_back && silent == 0 -> choose(absent, ALL, MINORITY); unbroken = unbroken & ~absent
   :: !rolled_back ->
-     choose(lost, ~silent, (silent == 0 -> 2 : 1)); missed = missed | lost;
+     choose(lost, ~silent, MINORITY);
+     missed = missed | lost; unbroken = unbroken & ~lost;
      d_step { EACH { if :: HAS(lost, each) -> erase(disk[each]); promised[each] = 0 :: else fi }; skip }
   :: !rolled_back && copied_promise != 0 && missed == 0 ->
-     copy(copied, disk[0]); promised[0] = copied_promise; rolled_back = 1
+     copy(copied, disk[0]); promised[0] = copied_promise; rolled_back = 1; unbroken = unbroken & ~1
   :: rolled_back
   fi
 }
@@ -192,7 +249,7 @@ inline seed() {
   leader.generation = last + 1; leader.index = 0; leader.voters = BIT(best); leader.earlier = BIT(best);
   leader.written = disk[best].written; leader.pending = 0;
   copy(leader, disk[best]);
-  opened = 0; ended = 0
+  opened = 0; ended = 0; unbroken = (unbroken & silent) | BIT(best)
 }
 
 /* Every story that is over becomes the same state. */
@@ -202,9 +259,12 @@ inline finish() {
     :: steps > STEPS ->
        EACH { erase(disk[each]); promised[each] = 0 }
        erase(leader); erase(copied);
-       copied_promise = 0; opened = 0; ended = 0; acknowledged = 0; rolled_back = 0; missed = 0; twins = 0
+       copied_promise = 0; opened = 0; ended = 0; acknowledged = 0; rolled_back = 0; missed = 0; twins = 0;
+       unbroken = 0
     :: else
     fi;
+    /* Only two voters of three servers ask, so for five it would merely multiply the states. */
+    unbroken = (SERVERS == 3 -> unbroken : 0);
     CLEAR
   }
 }
@@ -213,7 +273,7 @@ inline restart() {
   strike();
   d_step { survey() };
   if
-  :: best == 5 || COUNT(lost) > 2 || (silent != 0 && !CAN_SPARE) -> steps = STEPS + 1
+  :: best == 5 || COUNT(lost) > MINORITY || (silent != 0 && !CAN_SPARE) -> steps = STEPS + 1
   :: else ->
      if
      :: COUNT(lost) == 2 && TWO_HELD_MORE -> assert(disk[best].voters != ALL); steps = STEPS + 1
@@ -225,15 +285,17 @@ inline restart() {
 active proctype cluster() {
 #ifdef REPLACED
   d_step {
-    leader.index = 1; leader.voters = 7; leader.earlier = 7; twins = BIT(2) | BIT(4);
-    copy(leader, disk[0]); copy(leader, disk[1]); copy(leader, disk[2])
+    leader.index = 1; leader.voters = BIT(MINORITY + 1) - 1; leader.earlier = leader.voters;
+    twins = twins & ~BIT(MINORITY + 1);
+    EACH { if :: each <= MINORITY -> copy(leader, disk[each]) :: else fi }
+    each = 0
   }
 #endif
 end:
   do
   :: d_step { steps < STEPS && copied_promise == 0 -> copy(disk[0], copied); copied_promise = promised[0] }
   :: atomic { steps < STEPS && !ended && opened && !leader.written -> steps++; write(); finish() }
-  :: atomic { steps < STEPS && !ended && COUNT(leader.voters) > 2 -> steps++; remove(); finish() }
+  :: atomic { steps < STEPS && !ended && COUNT(leader.voters) > FEWEST_VOTERS -> steps++; remove(); finish() }
   :: atomic { steps < STEPS && !ended && leader.voters != ALL -> steps++; join(); finish() }
   :: atomic { !ended && leader.pending -> settle(); append(leader.voters, leader.voters); finish() }
   :: atomic { steps <= STEPS -> steps++; restart(); finish() }

@@ -1,0 +1,37 @@
+#include "server/cluster/roll_call.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/os/clock.h"
+#include "server/cluster/member_start.h"
+
+namespace kestrel::cluster {
+
+void RollCall::take(etcd_log::EtcdClient& leader) {
+  const auto voters_now = [&] {
+    return leader.members(kMembershipTimeout).value_or(etcd::MemberListResponse());
+  };
+  const etcd::MemberListResponse members = voters_now();
+  if (count_voters(members) <= majority_of(settings_.members.size())) return forget();
+  const Instant began = os::local_now();
+  const MemberStatuses statuses = links_.ask_all(kAskTimeout, rule_.has_suspects());
+  const std::optional<std::size_t> chosen =
+      rule_.choose(statuses, voters_of({members}, settings_).latest, began);
+  if (!chosen) return;
+  if (!statuses[*chosen] && is_heard_by_another(*chosen, statuses)) return rule_.pardon(*chosen);
+  // The choice counted on these very voters, and a joiner may have changed them since.
+  if (!leader.probe(kMembershipTimeout) || count_voters(voters_now()) != count_voters(members)) return;
+  if (!remove_and_settle(leader, find_member(members, settings_, *chosen)->id())) return;
+  spdlog::warn("log: {} no longer votes, and will join again when it can", settings_.members[*chosen].name);
+}
+
+bool RollCall::is_heard_by_another(std::size_t silent, const MemberStatuses& statuses) {
+  std::vector<std::future<bool>> answers;
+  for (std::size_t server = 0; server < statuses.size(); ++server) {
+    if (server != settings_.self && statuses[server])
+      answers.push_back(std::async(std::launch::async, [=, this] { return links_.hears(server, silent); }));
+  }
+  return std::ranges::any_of(answers, &std::future<bool>::get);
+}
+
+}  // namespace kestrel::cluster

@@ -1,0 +1,25 @@
+#include "server/cluster/silent_voters.h"
+
+namespace kestrel::cluster {
+
+std::optional<std::size_t> SilentVoters::choose(const MemberStatuses& statuses, ServerSet voters,
+                                                Instant now) {
+  std::optional<std::size_t> chosen;
+  std::size_t writers = 0;
+  bool clogged = false;
+  for (std::size_t server = 0; server < statuses.size(); ++server) {
+    const std::optional<MemberStatus>& status = statuses[server];
+    writers += voters[server] && status && status->writes ? 1 : 0;
+    clogged = clogged || (status && status->clogged);
+    // A member that runs and cannot write is replaced by its own supervisor.
+    const bool idle = voters[server] && (!status || status->phase < Phase::kStarting);
+    std::optional<Instant>& since = idle_since_.at(server);
+    since = idle ? std::optional(since.value_or(now)) : std::nullopt;
+    if (since && now - *since >= kPatience && !chosen) chosen = server;
+  }
+  // A silent server's member may be running, and may be what gives the log its quorum.
+  const bool spare = voters.count() > majority_of(statuses.size()) && writers >= majority_of(voters.count());
+  return spare && !clogged ? chosen : std::nullopt;
+}
+
+}  // namespace kestrel::cluster
