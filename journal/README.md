@@ -74,8 +74,9 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [daemon](daemon.md) | Serve HTTP with Beast and a thread for each call. It serves 1,000 pollers, where it served 96. | |
 | [saved-portfolios](saved-portfolios.md) | Give each tab its own saved copy of a portfolio, so that no tab can change or delete another's. | |
 | [holdings-and-http](holdings-and-http.md) | Refuse or flag a doubtful file, and write JSON directly. An answer takes 0.1 ms to write, where it took 0.9. | Its HTTP server, by daemon |
-| [holdings-accounting](holdings-accounting.md) | Call a total complete only when every row is explained. 21 of 22 misleading files had passed as complete. | |
-| [holdings-doubts](holdings-doubts.md) | What the reader does not understand is a doubt, unless the file's figures bear the reading out. | |
+| [holdings-accounting](holdings-accounting.md) | Call a total complete only when every row is explained. 21 of 22 misleading files had passed as complete. | By holdings-by-layout |
+| [holdings-doubts](holdings-doubts.md) | What the reader does not understand is a doubt, unless the file's figures bear the reading out. | By holdings-by-layout |
+| [holdings-by-layout](holdings-by-layout.md) | A complete total follows from the standard format or a confirmed layout. The reader knows no words, and a separate proposer guesses. | |
 
 ## The servers
 
