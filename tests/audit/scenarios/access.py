@@ -11,6 +11,7 @@ def revoke_behind_a_servers_back(feed: Feed) -> int:
     site = feed.site
     absent, *others = feed.dice.sample(site.all, len(site.all))
     site.kill(absent)
+    site.await_broadcaster(*others)
     site.await_air(*others)
     site.must("publisher", "remove", LEAVER, on=others[0])
     feed.recorder.add(Revocation(LEAVER, time.time()))
