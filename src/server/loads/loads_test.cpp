@@ -213,6 +213,17 @@ TEST(Sources, AFullTableIsAnErrorThatChangesNothing) {
   }
 }
 
+TEST(Sources, ANewNameDoesNotLogTheTextAgain) {
+  Sources before;
+  before.take({.kind = SourceClaim::Kind::kDeclare, .source = "old", .text = "long"}, "");
+  Sources after = before;
+  after.take({.kind = SourceClaim::Kind::kRename, .source = "old", .text = "new"}, "");
+  const SourceChanges changes = after.changes_since(before);
+  EXPECT_EQ(changes.at(0).text, "");
+  before.apply(changes);
+  EXPECT_EQ(before[0], (DeclaredSource{"new", "long"}));
+}
+
 TEST(Sources, AreChangedOnlyByTheirOwnOrAnUnlimitedPublisher) {
   using enum SourceClaim::Kind;
   Sources sources;

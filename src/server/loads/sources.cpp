@@ -125,8 +125,10 @@ void Sources::take(const SourceClaim& claim, const std::string& publisher) {
 void Sources::apply(const SourceChanges& changes) {
   for (const auto& [number, source] : changes) {
     if (number > size()) throw FormatError("a source's number is out of order");
+    auto changed = std::make_shared<DeclaredSource>(source);
+    if (number < size() && source.text.empty()) changed->text = sources_[number]->text;
     if (number == size()) sources_.emplace_back();
-    sources_[number] = std::make_shared<const DeclaredSource>(source);
+    sources_[number] = std::move(changed);
     for (const SeriesId series : source.adopted) adopters_[series] = number;
   }
 }
@@ -134,8 +136,10 @@ void Sources::apply(const SourceChanges& changes) {
 SourceChanges Sources::changes_since(const Sources& earlier) const {
   SourceChanges changes;
   for (std::size_t number = 0; number < size(); ++number) {
-    if (number >= earlier.size() || sources_[number] != earlier.sources_[number])
-      changes.emplace(number, *sources_[number]);
+    const bool is_new = number >= earlier.size();
+    if (!is_new && sources_[number] == earlier.sources_[number]) continue;
+    DeclaredSource& source = changes.emplace(number, *sources_[number]).first->second;
+    if (!is_new && source.text == earlier.sources_[number]->text) source.text.clear();
   }
   return changes;
 }

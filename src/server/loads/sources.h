@@ -34,6 +34,7 @@ struct DeclaredSource {
   bool operator==(const DeclaredSource&) const = default;
 };
 
+/// An empty text stands for the one that the source had, so that a short command logs little.
 using SourceChanges = std::map<SourceNumber, DeclaredSource>;
 
 /// A copy is cheap, since it shares the sources.

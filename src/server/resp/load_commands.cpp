@@ -122,6 +122,7 @@ SourceClaim parse_claim(SourceClaim::Kind kind, Words words) {
   claim.source = checked_name(words[2], "source");
   if (kind == kDeclare) {
     expect_words(words, 4, 4 + loads::Sources::kMostAdopted);
+    if (words[3].empty()) throw InputError("a source needs its TOML");
     claim.text = words[3];
     for (const std::string_view word : words.subspan(4))
       claim.adopted.push_back(parse_count(word, "the series"));
