@@ -6,7 +6,7 @@
 a file at a time. Eight workers ran the end-to-end tests, which all waited for the packages. Tests that keep real time shared cores with
 compilers, and three of them had been eased for that. This entry replaces the schedule in [the earlier one](test-suite.md).
 
-The figures are single runs on a shared machine, at a load average of 50 to 100, with the code of 0.4.0.
+The figures are single runs on a shared machine, at a load average of 50 to 100, with the code of 0.4.0 or soon after. They include no whole run.
 
 ## Each saving by itself
 
@@ -40,6 +40,7 @@ Processor seconds for a folder with its tests, without ccache:
 | What runs the stages | `make -k -j`, or a script | A script, `tools/stages`. In `make`, a stage that only waits for another is not run if that fails. |
 | Which bugs may be drawn | All, or the quick ones | Those in `.cpp` files with a unit test that starts no real cluster or terminal. The median bug took 4 s. The five that took 96 to 204 s all started one. |
 
+Two warnings were planted at the end of each of the tree's 828 sources, one of them from a check of the main file alone. clang-tidy reported them all.
 About thirty file-local names clashed. The old filter for headers, meant to skip `.pb.h`, had also skipped `glob.h`.
 
 Of those 268 bugs one survived, because a later defence acted first in its test. It has a new story. The first sanitized run
