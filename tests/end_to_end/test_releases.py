@@ -86,13 +86,12 @@ def test_three_servers_and_a_terminal_upgrade_by_a_full_stop(release, tmp_path):
     try:
         feed.start()
         lineage = feed.servers[0].status()["lineage"]
-        for server in feed.servers:  # It may be from a publisher that has started again.
-            with pytest.raises(redis.ResponseError, match="^NORUN a self-chosen name cannot start again"):
-                send_batch(server.redis(), "desk", 1, "K0001", 1)
         for server in feed.servers:
             assert server.stop() == 0
             feed.start()
         send_batch(feed.servers[2].redis(), "desk", 2, "K0002", 2)
+        with pytest.raises(redis.ResponseError, match="^NORUN a self-chosen name cannot start again"):
+            send_batch(feed.servers[0].redis(), "desk", 1, "K0001", 1)
         with Daemon(feed, place / "state") as daemon:
             answer = daemon.call("/v1/read?key=K0001&key=K0002&field=volume")[1]
         assert [record["values"]["volume"] for record in answer["records"]] == ["1", "2"]

@@ -161,11 +161,17 @@ def test_an_upgraded_feeds_names_go_on_upwards_and_never_start_again(upgraded):
             if number > 1:
                 assert answered(lambda: send_batch(*batch)) == receipt
                 assert_conflicts(*batch[:-1], 2)
-                continue
-            with pytest.raises(redis.ResponseError, match="^NORUN .* send KESTREL.OPEN"):
-                answered(lambda: send_batch(*batch))
-        assert pipeline_of(client("quotes"), "daily", 4, "daily", 1) == ["NORUN"] * 4
         assert pipeline_of(client("news"), "zero", 3, "zero", 1) == ["NORUN"] * 3
+        check_nothing_applied()
+
+    def check_starting_again():
+        """Each batch has a connection of its own."""
+        for publisher, name, number, _ in receipts:
+            with pytest.raises(redis.ResponseError, match="^NORUN .* send KESTREL.OPEN"):
+                answered(lambda: send_batch(client(publisher), name, number, f"{name}{number}", 1))
+        check_nothing_applied()
+
+    def check_nothing_applied():
         assert {client("news").hget(f"{name}{number}", "volume") for _, name, number, _ in receipts} == {
             "500"
         }
@@ -184,6 +190,12 @@ def test_an_upgraded_feeds_names_go_on_upwards_and_never_start_again(upgraded):
     upgraded.kill()
     upgraded.start()
     check()
+    assert pipeline_of(client("quotes"), "daily", 4, "daily", 1) == ["NORUN"] * 4
+    check_starting_again()
+    upgraded.kill()
+    upgraded.start()
+    receipts[:] = [receipt for receipt in receipts if receipt[2] > 1]  # The log alone knows of the restarts.
+    check_starting_again()
     assert pipeline_of(client("quotes"), open_run(client("quotes")), 4, "daily", 1) == ["OK"] * 4
     assert client("quotes").hget("daily1", "volume") == "1"
 

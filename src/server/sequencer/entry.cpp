@@ -11,6 +11,7 @@ constexpr std::uint64_t kRemembered = 2;
 constexpr std::uint64_t kSameReceipt = 4;
 constexpr std::uint64_t kHasDigest = 8;
 constexpr std::uint64_t kSelfChosen = 16;
+constexpr std::uint64_t kEndsName = 32;
 constexpr std::uint64_t kHasSilentPublishers = 1;
 constexpr std::uint64_t kHasFootprints = 2;
 /// Refusals come in long runs with one reason. A longer receipt is always spelled, so no entry unpacks
@@ -28,7 +29,8 @@ void write_outcomes(Writer& out, const std::vector<Outcome>& outcomes) {
     const BatchDigest digest = outcome.remember ? outcome.remember->digest : 0;
     out.varint((outcome.origin != origin ? kNewOrigin : 0) | (outcome.remember ? kRemembered : 0) |
                (same ? kSameReceipt : 0) | (digest != 0 ? kHasDigest : 0) |
-               (outcome.remember && outcome.remember->self_chosen ? kSelfChosen : 0));
+               (outcome.remember && outcome.remember->self_chosen ? kSelfChosen : 0) |
+               (outcome.ends ? kEndsName : 0));
     if (outcome.origin != origin) out.fixed(outcome.origin);
     out.signed_varint(static_cast<std::int64_t>(outcome.ticket - ticket));
     if (outcome.remember) {
@@ -36,6 +38,7 @@ void write_outcomes(Writer& out, const std::vector<Outcome>& outcomes) {
       out.varint(outcome.remember->sequence);
       if (digest != 0) out.fixed(digest);
     }
+    if (outcome.ends) write_run_name(out, *outcome.ends);
     if (!same) out.sized(outcome.receipt);
     before = &outcome.receipt;
     origin = outcome.origin;
@@ -58,11 +61,12 @@ std::vector<Outcome> read_outcomes(Reader& in, std::uint8_t format) {
   std::optional<ByteView> receipt;
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
     const std::uint64_t flags =
-        in.bounded(kNewOrigin | kRemembered | kSameReceipt | kHasDigest | kSelfChosen);
+        in.bounded(kNewOrigin | kRemembered | kSameReceipt | kHasDigest | kSelfChosen | kEndsName);
     if ((flags & kNewOrigin) != 0) origin = in.fixed<OriginId>();
     ticket += static_cast<Ticket>(in.signed_varint());
     Outcome& outcome = outcomes.emplace_back(Outcome{.origin = origin, .ticket = ticket});
     if ((flags & kRemembered) != 0) outcome.remember = read_retry_key(in, format, flags);
+    if ((flags & kEndsName) != 0) outcome.ends = read_run_name(in);
     if ((flags & kSameReceipt) == 0) {
       receipt = in.sized();
     } else if (!receipt || receipt->size() > kLongestSameReceipt) {

@@ -29,6 +29,7 @@ struct Outcome {
   Ticket ticket = 0;
   std::optional<RetryKey> remember;  ///< Set when the receipt joins the retry table.
   Bytes receipt;                     ///< From encode_receipt.
+  std::optional<RunName> ends;       ///< A self-chosen name that leaves the retry table with this entry.
 
   bool operator==(const Outcome&) const = default;
 };

@@ -20,14 +20,22 @@ bool follows(std::uint64_t sequence, std::optional<std::uint64_t> last) {
 
 }  // namespace
 
+Decision decision_of(const Submission& submission, resp::Receipt receipt, const RetryTable& retries) {
+  Decision decision{.origin = submission.origin, .ticket = submission.ticket, .receipt = std::move(receipt)};
+  if (decision.receipt.code != resp::kNoRunCode) return decision;
+  RunName run = retry_key_of(*submission.batch).value().run;
+  if (retries.is_self_chosen(run)) decision.ends = std::move(run);
+  return decision;
+}
+
 std::vector<Outcome> Proposal::outcomes_at(Version version) && {
   std::vector<Outcome> outcomes;
   outcomes.reserve(decisions.size());
   for (Decision& decision : decisions) {
     KESTREL_ASSERT(decision.receipt.version < version);
     if (decision.receipt.version == 0) decision.receipt.version = version;
-    outcomes.push_back(
-        {decision.origin, decision.ticket, std::move(decision.remember), encode_receipt(decision.receipt)});
+    outcomes.push_back({decision.origin, decision.ticket, std::move(decision.remember),
+                        encode_receipt(decision.receipt), std::move(decision.ends)});
   }
   return outcomes;
 }
@@ -72,7 +80,7 @@ void ProposalBuilder::decide(const Waiting& waiting, std::vector<CommandResult>*
   Decision decision{.origin = submission.origin, .ticket = submission.ticket};
   const std::optional<RetryKey> key = retry_key_of(batch);
   if (std::optional<resp::Receipt> first = key ? repeat(*key, batch) : std::nullopt) {
-    decision.receipt = std::move(*first);
+    decision = decision_of(submission, std::move(*first), retries_);
   } else if (key && follows_conflict(*key, batch)) {
     decision.receipt = refusal(Status::kTryAgain, "the batch before it on this connection was not applied");
   } else if (key && !follows(key->sequence, last_in(key->run))) {

@@ -16,7 +16,12 @@ struct Decision {
   std::optional<RetryKey> remember;
   /// An acknowledgement at version 0 stands for the version that commits this decision.
   resp::Receipt receipt;
+  std::optional<RunName> ends;
 };
+
+/// Gives a submission its receipt. A self-chosen name ends at its first NORUN, so that a publisher which has
+/// started again gets no old receipt on any connection.
+Decision decision_of(const Submission& submission, resp::Receipt receipt, const RetryTable& retries);
 
 struct Proposal {
   Bytes changes;    ///< As they will air.

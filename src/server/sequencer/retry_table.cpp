@@ -112,16 +112,21 @@ void RetryTable::drop_oldest_receipt(Runs::value_type& run) {
   holding.by_oldest_receipt.insert(std::move(node));
 }
 
+void RetryTable::forget(const RunName& name) {
+  const auto run = runs_.find(name);
+  if (run == runs_.end()) return;
+  while (!run->second.receipts.empty()) drop_oldest_receipt(*run);
+  kind_of(*run).erase({run->second.used_at, name.id});
+  runs_.erase(run);
+  Holding& holding = holdings_.at(name.publisher);
+  set_held(by_runs_, name.publisher, holding.runs, holding.runs - 1);
+  if (holding.runs == 0) holdings_.erase(name.publisher);
+}
+
 void RetryTable::forget_idlest_run() {
   const PublisherId publisher = by_runs_.rbegin()->second;
-  Holding& holding = holdings_.at(publisher);
-  ByAge& kind = *std::ranges::max_element(holding.by_last_use, {}, &ByAge::size);
-  const auto idlest = runs_.find({publisher, kind.begin()->second});
-  while (!idlest->second.receipts.empty()) drop_oldest_receipt(*idlest);
-  runs_.erase(idlest);
-  kind.erase(kind.begin());
-  set_held(by_runs_, publisher, holding.runs, holding.runs - 1);
-  if (holding.runs == 0) holdings_.erase(publisher);
+  const ByAge& kind = *std::ranges::max_element(holdings_.at(publisher).by_last_use, {}, &ByAge::size);
+  forget({publisher, kind.begin()->second});
 }
 
 void RetryTable::shed_receipts() {

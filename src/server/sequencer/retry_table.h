@@ -38,6 +38,8 @@ class RetryTable {
   /// Number 0 opens a run, and keeps no receipt. Any other becomes its run's last, even if earlier outcomes
   /// of the same entry have pushed the run out.
   void remember(const RetryKey& key, const Bytes& receipt);
+  /// Drops a run and its receipts, if it is known.
+  void forget(const RunName& name);
 
   void write(Writer& out) const;
   static RetryTable read(Reader& in, std::uint8_t format = kServerStateFormat);

@@ -23,8 +23,8 @@ class Runs : public testing::Test {
     ForwardRequest request{.epoch = 1, .origin = origin};
     for (const Batch& batch : batches)
       request.submissions.push_back({origin, ++ticket, 1, std::make_shared<Batch>(batch)});
-    sequencer.add(decode_forward_request(encode_forward_request(request)), {});
-    Proposal proposal = sequencer.proposal(store, state.retries, {10'000'000, 10'000'000}, {});
+    sequencer.add(decode_forward_request(encode_forward_request(request)), now);
+    Proposal proposal = sequencer.proposal(store, state.retries, admission, now);
     store.apply(proposal.decoded);
     entry = decode_entry(encode_entry({.outcomes = std::move(proposal).outcomes_at(store.version())}));
     state.apply(entry);
@@ -56,6 +56,8 @@ class Runs : public testing::Test {
   store::Store store = store_testing::loaded_store(2);
   ServerState state;
   Sequencer sequencer;
+  Admission admission{10'000'000, 10'000'000};
+  Instant now;
   Entry entry;
   OriginId origin = 1;
   Ticket ticket = 0;
@@ -136,9 +138,35 @@ TEST_F(Runs, APublisherThatStartsAgainUnderAStoredNameGetsNoReceipt) {
     again.back().counts_from_start = sequence > 1;
   }
   EXPECT_THAT(commit(again), ElementsAre("NORUN", "NORUN", "NORUN", "NORUN"));
-  again[1].spoilt = true;
-  EXPECT_THAT(commit({again[1]}), ElementsAre("NORUN"));
   EXPECT_EQ(bid(), Value(99));
+}
+
+TEST_F(Runs, AStoredNameEndsAtItsRestartWhateverConnectionFollows) {
+  Batch spoilt = bid_in("name", 1, 1);
+  spoilt.spoilt = true;
+  for (const Batch& first : {bid_in("name", 0, 0), bid_in("name", 1, 1), bid_in("name", 1, 7), spoilt}) {
+    store_name(3);
+    EXPECT_THAT(commit({first}), ElementsAre("NORUN"));
+    EXPECT_THAT(commit({bid_in("name", 2, 2), bid_in("name", 4, 4)}), ElementsAre("NORUN", "NORUN"));
+    EXPECT_EQ(bid(), Value(99));
+  }
+}
+
+TEST_F(Runs, AStoredNameEndsAlsoWhilePublishingIsClosed) {
+  store_name(3);
+  admission.closed = "closed";
+  commit({bid_in("name", 1, 1)});
+  now += std::chrono::minutes(1);
+  EXPECT_THAT(commit({}), ElementsAre("NORUN"));
+  EXPECT_EQ(state.retries.size(), 0);
+}
+
+TEST_F(Runs, ABatchThatCommitsBesideTheEndOfItsNameDoesNotBringItBack) {
+  store_name(3);
+  const std::string other = open();
+  EXPECT_THAT(commit({bid_in("name", 1, 1), bid_in("name", 4, 4)}), ElementsAre("NORUN", "OK"));
+  EXPECT_THAT(commit({bid_in("name", 4, 4), bid_in(other, 1, 5)}), ElementsAre("NORUN", "OK"));
+  EXPECT_EQ(state.retries.size(), 1);
 }
 
 TEST_F(Runs, NumberOneOfAStoredNameIsAcknowledgedOnlyAsItApplies) {

@@ -53,10 +53,11 @@ const std::string* only_new_key(const Batch& batch, const store::Store& store) {
 }
 
 /// Takes out the batches that the gate refuses.
-void pass_through(BatchGate gate, std::vector<Waiting>& batches, std::vector<Decision>& refused) {
+void pass_through(BatchGate gate, const RetryTable& retries, std::vector<Waiting>& batches,
+                  std::vector<Decision>& refused) {
   for (Waiting& batch : batches) {
     if (std::optional<resp::Receipt> receipt = gate.check(batch.submission)) {
-      refused.push_back(decide(batch, std::move(*receipt)));
+      refused.push_back(decision_of(batch.submission, std::move(*receipt), retries));
       batch.submission.batch.reset();
     }
   }
@@ -73,7 +74,8 @@ Proposal Sequencer::proposal(const store::Store& store, const RetryTable& retrie
   if (admission.closed.empty()) {
     std::vector<Decision> refused;
     std::vector<Waiting> batches = choose(admission.room, retries, now, refused);
-    pass_through(BatchGate(admission.publishers, store.schema(), retries, admission.time), batches, refused);
+    pass_through(BatchGate(admission.publishers, store.schema(), retries, admission.time), retries, batches,
+                 refused);
     proposal = fit(std::move(batches), store, retries, admission);
     std::ranges::move(refused, std::back_inserter(proposal.decisions));
   }
@@ -254,8 +256,8 @@ void Sequencer::refuse_overdue(Proposal& proposal, const RetryTable& retries, co
       bytes += batch.submission.weight + bytes_read_by(*first);
       drop_unasked_rows(*first, *batch.submission.batch);
     }
-    proposal.decisions.push_back(
-        decide(batch, first ? std::move(*first) : refusal(Status::kTryAgain, reason)));
+    proposal.decisions.push_back(decision_of(
+        batch.submission, first ? std::move(*first) : refusal(Status::kTryAgain, reason), retries));
   }
 }
 

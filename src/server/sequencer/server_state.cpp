@@ -11,6 +11,10 @@ void ServerState::apply(const Entry& entry) {
   for (const Outcome& outcome : entry.outcomes) {
     if (outcome.remember) retries.remember(*outcome.remember, outcome.receipt);
   }
+  // These come last, since a batch of the name that commits in the same entry would bring it back.
+  for (const Outcome& outcome : entry.outcomes) {
+    if (outcome.ends) retries.forget(*outcome.ends);
+  }
 }
 
 publishers::Silence ServerState::silence_after(const Entry& entry) const {
