@@ -12,11 +12,11 @@ the sender emptied unread.
 
 | Question | Answer | Why |
 |---|---|---|
-| What counts as knowing? | A refused send, or an ICMP error, ARP's included. It must last 250 ms, but ARP's has lasted 3 s already. | A queue that drops some packets is loss, which the monitors judge. |
+| What counts as knowing? | A refused send, a lost carrier, or an ICMP error, ARP's included. It must last 250 ms, but ARP's has lasted 3 s already. Refusals of over a quarter of a second's packets count too. | A queue that drops fewer is loss, which the monitors judge. |
 | How is an acknowledgement withheld? | A group that only monitors hear gets only what went towards a terminal too. | The monitors then miss exactly what the terminals miss, so refusal, replay and takeover all work as they did. No write is acknowledged after a refused send, not even the first. |
 | Does the group serve terminals? | `terminals_on_group` says. Beside `destinations` the default is no, unless the monitors listen elsewhere. | Terminals never transmit, so it cannot be found out. The wrong default one way refuses writes and names the setting. The other way it loses updates silently. |
-| Who takes over? | A standby with fewer failing destinations, whose probes pass at one where the broadcaster fails. | Each such handover lowers a count, so they end. |
-| What is a probe? | An empty datagram every 100 ms, only to a destination at which the standby or the broadcaster fails. | Such a destination carries no air, so the link's rate holds. A sound feed sends none. |
+| Who takes over? | A standby with more working destinations, whose probes pass at those that the broadcaster lacks. | Each such handover raises a count, so they end. |
+| What is a probe? | An empty datagram every 100 ms, to a destination at which the standby fails, or which a broadcaster with a failing one lacks. | Such an address gets no air. A sound feed sends none. |
 
 A probe counts once the socket's queue is empty (`SIOCOUTQ`), which shows that ARP has answered without waiting 3 s
 for its failure.
@@ -29,7 +29,7 @@ for its failure.
   the group and acknowledged, and no replay would bring them to the relay afterwards.
 - **Trusting a standby's probe at once after a failure of its own.** A relay that restarts returns for all servers, but
   the news of its failure expires at a different moment on each. So a standby waits twice that span. If probes pass
-  where the air does not, the wait doubles with each failure of the air, up to a minute or more.
+  where the air does not, the wait doubles with each such trial, up to 64 s.
 
 ## What remains
 

@@ -9,7 +9,7 @@ import redis
 
 from harness import KESTREL, kestrel, wait_until
 from rig.programs import running
-from server_rig import standbys
+from server_rig import edit_settings, standbys
 from terminal_daemon import Daemon
 from test_cut_link import HOSTS, ip, machines, start_feed  # noqa: F401
 
@@ -19,6 +19,7 @@ EAST, WEST = "192.0.2.201", "192.0.2.202"
 FAULTS = {
     "no route": ("route add unreachable {}", "No route to host"),
     "no ARP reply": ("route add {} dev nowhere", "no ARP reply"),
+    "no carrier": ("route add {} dev unplugged", "unplugged has no carrier"),
 }
 volumes = itertools.count(1000)
 
@@ -55,6 +56,7 @@ def make_site(make_feed, machines, tmp_path):  # noqa: F811
     ip(f"address add {EAST}/24 dev switch; address add {WEST}/24 dev switch")
     for machine in machines.values():
         ip("link add nowhere up type veth peer void; link set void up arp off", *machine.wrapper)
+        ip("link add unplugged up arp off type veth peer loose", *machine.wrapper)
 
     def make(*relays, settings=(), healthy=True):
         addresses = ", ".join(f'"{relay}:7701"' for relay in relays)
@@ -88,7 +90,7 @@ def test_the_air_goes_to_the_one_server_that_reaches_a_relay_beside_a_dead_one(m
     assert cause in site.problems()
 
 
-@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("fault", ["no route", "no ARP reply"])
 def test_a_group_that_only_monitors_hear_gets_no_write_acknowledged(make_site, fault):
     command, cause = FAULTS[fault]
     site = make_site(EAST)
@@ -124,3 +126,18 @@ def test_a_dead_relay_neither_stops_another_nor_moves_the_air(make_site):
         wait_until(lambda: site.shows(volume))
         time.sleep(0.4)
     assert site.takeovers() == before
+
+
+def test_a_server_that_knows_the_relay_by_another_address_takes_over(make_site):
+    site = make_site(EAST, settings=["terminals_on_group = true"])
+    old = site.feed.broadcaster()
+    with running(KESTREL, "relay", "--listen", f"{WEST}:7701", "--to", "127.0.0.1:7900"):
+        for server in standbys(site.feed):
+            server.stop()
+            edit_settings(server, EAST, WEST)
+            server.start(*site.hosts[server.host].wrapper)
+            site.feed.wait_until_healthy()
+        kestrel("handover", old.config, "--to", old.name)
+        site.route(old, FAULTS["no route"][0])
+        volume = wait_until(site.write)
+        wait_until(lambda: site.shows(volume), deadline_s=10)

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <sched.h>
 
+#include "base/os/carrier.h"
 #include "base/os/clock.h"
 #include "base/os/line_receiver.h"
 #include "base/os/udp_sender.h"
@@ -299,6 +300,17 @@ TEST_F(Udp, ADestinationThatWasClosedGetsTheFirstDatagramAfterItOpens) {
   UdpReceiver receiver({relay});
   EXPECT_TRUE(sender.send(one));
   EXPECT_EQ(collect(receiver, 1), one);
+}
+
+TEST_F(Udp, FindsTheInterfaceWhoseCableIsOut) {
+  const UdpAddress relay = UdpAddress::parse("192.0.2.7:7700");
+  EXPECT_EQ(unplugged_interface(relay, "") + unplugged_interface(group, "second"), "");
+  run("ip link set far down");
+  EXPECT_EQ(unplugged_interface(relay, ""), "second");
+  EXPECT_EQ(unplugged_interface(group, "192.0.2.1"), "second");
+  for (const char* other : {"192.0.2.1:7700", "127.0.0.1:7700", "198.51.100.1:7700"})
+    EXPECT_EQ(unplugged_interface(UdpAddress::parse(other), ""), "") << other;
+  EXPECT_EQ(unplugged_interface(group, "gone"), "");
 }
 
 TEST(UdpAddress, NeedsAHostAndAPort) {

@@ -154,7 +154,7 @@ Effects FailoverCore::lead(Instant now) {
   holder_ = settings_.self;
   named_ = false;
   next_step_ = now;
-  leadership_.emplace(settings_, link_, slowdown_, now);
+  leadership_.emplace(settings_, link_, slowdown_, offers_, now);
   return {.lead = epoch_};
 }
 

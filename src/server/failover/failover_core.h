@@ -70,6 +70,7 @@ class FailoverCore {
   Duration lease_of_last_;  ///< The most that the last entry gave its broadcaster.
   LinkHealth link_;
   Slowdown slowdown_;
+  Offers offers_;
   TrimPlanner trims_;
   std::optional<Leadership> leadership_;
 };

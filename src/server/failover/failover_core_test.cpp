@@ -27,20 +27,32 @@ class FailoverCoreTest : public testing::Test {
     while (!core.step(seen, now).claim && now < began + 10s) now = std::max(core.next_step(), now + 1ms);
     return now - began;
   }
-  void take_over() {
-    apply(1, "a", "b");
+  void take_over(Epoch from = 1) {
+    apply(from, "a", "b");
     time_to_claim();
-    ASSERT_EQ(core.claim_ended(LogResult::kCommitted, now).lead, 2);
+    ASSERT_EQ(core.claim_ended(LogResult::kCommitted, now).lead, from + 1);
   }
   Append next_entry() {
     now = std::max(now, core.next_step());
     return core.step(seen, now).append.value();
   }
-  Effects commit(Duration took) {
+  Effects commit(Duration took, Epoch epoch = 2) {
     core.append_ended(LogResult::kCommitted, 100, now, now + took);
     now += took;
     seen.watermark.heard = version;
-    return apply(2, "b");
+    return apply(epoch, "b");
+  }
+  Duration time_to_hand_over(Epoch epoch) {
+    const Instant began = now;
+    while (next_entry().successor.empty() && now < began + 2min) commit(1ms, epoch);
+    return now - began;
+  }
+  std::string successor_while_unheard(Duration span) {
+    for (const Instant end = now + span; now < end; seen.watermark.heard = 0) {
+      if (const Append entry = next_entry(); !entry.successor.empty()) return entry.successor;
+      commit(1ms);
+    }
+    return "";
   }
 
   Instant now{1h};
@@ -150,6 +162,13 @@ class LoneFailoverCore : public FailoverCoreTest {
   LoneFailoverCore() : FailoverCoreTest({0, true}, 0, {"b"}) {}
 };
 
+TEST_F(LoneFailoverCore, BeginsNoNewEpochWhileItIsStranded) {
+  take_over();
+  seen.peers.clear();
+  seen.self.reach = {.failing = {"east"}, .stranded = true};
+  EXPECT_EQ(successor_while_unheard(30s), "");
+}
+
 TEST_F(LoneFailoverCore, SendsHoweverSlowItsCommitsAre) {
   take_over();
   next_entry();
@@ -179,12 +198,53 @@ TEST_F(FailoverCoreTest, RefusesBatchesNearTheQuotaOrWhenAMajorityOfDisksAreFull
 
 TEST_F(FailoverCoreTest, HandsOverOnlyToAServerThatIsKnownToReachMore) {
   take_over();
-  seen.self.reach.failing = {"east"};
+  seen.self.reach = {.failing = {"east"}, .working = {"west"}};
+  seen.peers[0].reach.working = {"east", "west"};
   EXPECT_EQ(next_entry().successor, "") << "nobody has tried it yet";
-  seen.peers[1].reach = {.failing = {"west"}, .proven = {"east"}};
+  seen.peers[1].reach = {.failing = {"west"}, .working = {"east"}, .proven = {"east"}};
   EXPECT_EQ(next_entry().successor, "") << "that would only move the fault";
   seen.peers[0].reach.proven = {"east"};
   EXPECT_EQ(next_entry().successor, "a");
+}
+
+TEST_F(FailoverCoreTest, ComparesServersThatKnowTheRelaysByOtherAddresses) {
+  take_over();
+  seen.self.reach = {.failing = {"b's east"}, .working = {"b's west"}};
+  seen.peers[1].reach = {.working = {"c's east"}, .proven = {"c's east"}};
+  seen.peers[0].reach = {.working = {"a's east", "a's west"}, .proven = {"a's west"}};
+  EXPECT_EQ(next_entry().successor, "");
+  seen.peers[0].reach.proven.emplace_back("a's east");
+  EXPECT_EQ(next_entry().successor, "a");
+}
+
+TEST_F(FailoverCoreTest, WaitsEverLongerForAServerThatReachesMoreButGivesTheAirBack) {
+  take_over();
+  seen.self.reach.failing = {"east"};
+  seen.peers[0].reach = {.working = {"east"}, .proven = {"east"}};
+  std::vector<Duration> waits;
+  for (Epoch epoch = 2; epoch < 14; epoch += 2) {
+    waits.push_back(time_to_hand_over(epoch));
+    take_over(epoch + 1);
+  }
+  EXPECT_LT(waits[1], 2s);
+  EXPECT_GT(waits.back(), 15s);
+  time_to_hand_over(14);
+  now += 2min;
+  take_over(15);
+  EXPECT_EQ(next_entry().successor, "a");
+}
+
+TEST_F(FailoverCoreTest, AnUnheardBroadcasterPassesOverNobodyWhoMightBeHeard) {
+  take_over();
+  seen.peers[1].reach.failing = {"east"};
+  EXPECT_EQ(successor_while_unheard(10s), "c");
+}
+
+TEST_F(FailoverCoreTest, AStrandedBroadcasterGivesTheStandbysTimeToProbe) {
+  take_over();
+  seen.self.reach = {.failing = {"east"}, .stranded = true};
+  EXPECT_EQ(successor_while_unheard(7s), "");
+  EXPECT_EQ(successor_while_unheard(2s), "c");
 }
 
 TEST_F(FailoverCoreTest, PassesOverASuccessorWithAFailingDestination) {
@@ -203,12 +263,9 @@ TEST_F(FailoverCoreTest, AStandbyWithAFailingDestinationClaimsLast) {
 TEST_F(FailoverCoreTest, RefusesAndStaysWhileNoServerReachesAnyTerminal) {
   take_over();
   seen.self.reach = seen.peers[0].reach = seen.peers[1].reach = {.failing = {"east"}, .stranded = true};
-  for (const Instant end = now + 30s; now < end; seen.watermark.heard = 0) {
-    ASSERT_EQ(next_entry().successor, "");
-    commit(1ms);
-  }
+  EXPECT_EQ(successor_while_unheard(30s), "");
   EXPECT_TRUE(next_entry().refusal.ends_with("no destination that serves terminals can be reached"));
-  seen.peers[0].reach = {};
+  seen.peers[0].reach = {.working = {"east"}, .proven = {"east"}};
   EXPECT_EQ(next_entry().successor, "a");
 }
 

@@ -14,6 +14,10 @@ constexpr Duration kLastingLead = std::chrono::seconds(2);
 constexpr Duration kMostBehind = std::chrono::seconds(4);
 /// Heartbeats and a monitor's turns are this far apart when all is well.
 constexpr Duration kUsualUnwatched = 3 * sequencer::kHeartbeatInterval / 2;
+/// Longer than the news of a failure lasts, so a standby's silence about it means that it is not probing.
+constexpr Duration kStrandedPatience = std::chrono::seconds(4);
+/// A server that has kept the air for this long was worth the handover.
+constexpr Duration kWorthwhileTenure = std::chrono::seconds(60);
 
 /// On a busy machine the monitors' threads, or their heartbeats, may be what is late. Once the heartbeats
 /// have stopped for good, this gives nothing.
@@ -23,13 +27,6 @@ Duration unwatched_for(const Observation& seen) {
     if (peer.ready) least = std::min(least.value_or(Duration::max()), peer.age + peer.monitor_lag);
   }
   return std::clamp(least.value_or(Duration()) - kUsualUnwatched, Duration::zero(), sequencer::kMostPatience);
-}
-
-/// No handover could help.
-bool all_stranded(const Observation& seen) {
-  const auto may_do_better = [](const ServerView& peer) { return peer.ready && !peer.reach.stranded; };
-  // With no heartbeats, the others may be well and this server cut off from everything.
-  return seen.self.reach.stranded && !seen.peers.empty() && std::ranges::none_of(seen.peers, may_do_better);
 }
 
 }  // namespace
@@ -44,16 +41,38 @@ bool much_slower(Duration commit_time, const ServerView& other) {
   return other.ready && commit_time > etcd_log::kSlowCommit && commit_time > 3 * other.commit_time;
 }
 
+void Offers::review(const Observation& seen, Instant now) {
+  if (!last_) return;
+  const auto [name, made] = *std::exchange(last_, std::nullopt);
+  const auto peer = std::ranges::find(seen.peers, name, &ServerView::name);
+  const bool reaches_more =
+      peer != seen.peers.end() && peer->reach.working.size() > seen.self.reach.working.size();
+  if (now - made >= kWorthwhileTenure) {
+    probations_.erase(name);
+  } else if (reaches_more) {
+    probations_[name].failed(now);
+  }
+}
+
+bool Offers::may_go_to(const std::string& name, Instant now) const {
+  const auto probation = probations_.find(name);
+  return probation == probations_.end() || !probation->second.lasts(now);
+}
+
 Effects Leadership::next_entry(const Observation& seen, Instant now) {
   entry_due_ = std::max(entry_due_ + seen.report_interval, now);
   excuse_lapse(now);
+  excuse_stranding(seen, now);
   compare_logs(seen, now);
+  offers_.review(seen, now);
   const LinkHealth::Verdict verdict = link_.judge(seen.report_interval, now, unwatched_for(seen));
-  const bool unheard = verdict == LinkHealth::Verdict::kHandOver && !all_stranded(seen);
-  Effects effects{.append = Append{successor(seen, unheard), refusal(seen, now)}};
+  const bool unheard = verdict == LinkHealth::Verdict::kHandOver;
+  const ServerView* further = furthest_reaching(seen, now);
+  Effects effects{.append = Append{successor(seen, unheard, further), refusal(seen, now)}};
+  if (further != nullptr && further->name == effects.append->successor) offers_.made_to(further->name, now);
   if (unheard) {
     effects.warning = "no monitor hears this server: handing over";
-  } else if (furthest_reaching(seen) != nullptr) {
+  } else if (further != nullptr) {
     effects.warning = "another server reaches a destination that this one cannot: handing over";
   } else if (holds_feed_back_) {
     effects.warning = "this server's log commits far more slowly than another's: handing over";
@@ -87,6 +106,15 @@ void Leadership::excuse_lapse(Instant now) {
   too_busy_to_send_ = mute && now - *first_late_lapse_ >= kLastingLead;
 }
 
+void Leadership::excuse_stranding(const Observation& seen, Instant now) {
+  const auto may_do_better = [](const ServerView& peer) { return peer.ready && !peer.reach.stranded; };
+  if (!seen.self.reach.stranded || std::ranges::none_of(seen.peers, may_do_better)) last_hopeless_ = now;
+  // With no heartbeats, the others may be well and this server cut off from everything.
+  const bool cut_off = seen.peers.empty() && settings_.servers.size() > 1;
+  if (seen.self.reach.stranded && !cut_off && now - last_hopeless_ < kStrandedPatience)
+    link_.sending_from(now);
+}
+
 bool Leadership::goes_unheard(Instant now) const { return link_.unheard_for(now) > sequencer::kUnheardLimit; }
 
 std::string Leadership::refusal(const Observation& seen, Instant now) const {
@@ -101,35 +129,38 @@ std::string Leadership::refusal(const Observation& seen, Instant now) const {
   return "";
 }
 
-std::string Leadership::successor(const Observation& seen, bool unheard) const {
+std::string Leadership::successor(const Observation& seen, bool unheard, const ServerView* further) const {
   if (seen.asked_successor && !seen.asked_successor->empty()) return *seen.asked_successor;
-  if (const ServerView* further = furthest_reaching(seen)) return further->name;
+  if (further != nullptr) return further->name;
   const bool must = unheard || seen.asked_successor;
   if (!must && !seen.leaving && !holds_feed_back_ && !too_busy_to_send_) return "";
-  if (const ServerView* next = fittest(seen)) return next->name;
+  if (const ServerView* next = fittest(seen, unheard)) return next->name;
   if (!must) return "";
   // The others may be well and only their heartbeats cut off. A lone server starts a new epoch.
   const std::vector<std::string> others = servers_after(settings_.servers, settings_.self);
   return others.empty() ? settings_.self : others.front();
 }
 
-const ServerView* Leadership::fittest(const Observation& seen) const {
+const ServerView* Leadership::fittest(const Observation& seen, bool unheard) const {
+  const auto rank = [&](const ServerView& each) {
+    return unheard ? std::pair(each.reach.stranded, std::size_t{0}) : shortfall(each);
+  };
   const ServerView* best = nullptr;
   for (const std::string& name : servers_after(settings_.servers, settings_.self)) {
     const auto peer = std::ranges::find(seen.peers, name, &ServerView::name);
     if (peer == seen.peers.end() || !peer->ready) continue;
-    if (best == nullptr || shortfall(*peer) < shortfall(*best) ||
-        (shortfall(*peer) == shortfall(*best) && much_slower(best->commit_time, *peer)))
+    if (best == nullptr || rank(*peer) < rank(*best) ||
+        (rank(*peer) == rank(*best) && much_slower(best->commit_time, *peer)))
       best = &*peer;
   }
   return best;
 }
 
-const ServerView* Leadership::furthest_reaching(const Observation& seen) {
+const ServerView* Leadership::furthest_reaching(const Observation& seen, Instant now) const {
   const ServerView* best = nullptr;
   for (const ServerView& peer : seen.peers) {
-    const bool further =
-        peer.ready && peer.age < sequencer::kHeartbeatFreshness && peer.reach.exceeds(seen.self.reach);
+    const bool further = peer.ready && peer.age < sequencer::kHeartbeatFreshness &&
+                         peer.reach.exceeds(seen.self.reach) && offers_.may_go_to(peer.name, now);
     if (further && (best == nullptr || shortfall(peer) < shortfall(*best))) best = &peer;
   }
   return best;

@@ -1,8 +1,11 @@
 // The decisions of one epoch's broadcaster: what to admit, when to replay, and when to hand over to whom.
 #pragma once
 
+#include <map>
+
 #include "server/etcd_log/slow_spell.h"
 #include "server/failover/failover_types.h"
+#include "server/failover/probation.h"
 
 namespace kestrel::failover {
 
@@ -34,11 +37,31 @@ class Slowdown {
   Instant onset_;
 };
 
+/// Remembers the servers that were given the air for reaching more destinations, and did not keep it. They
+/// may go unheard or be too busy, which no probe shows.
+class Offers {
+ public:
+  void made_to(const std::string& name, Instant now) { last_ = {name, now}; }
+  /// Call as the broadcaster. Judges the last offer, if the air has come back since.
+  void review(const Observation& seen, Instant now);
+  [[nodiscard]] bool may_go_to(const std::string& name, Instant now) const;
+
+ private:
+  std::optional<std::pair<std::string, Instant>> last_;
+  std::map<std::string, Probation> probations_;
+};
+
 class Leadership {
  public:
-  /// The first three must outlive it.
-  Leadership(const Settings& settings, LinkHealth& link, const Slowdown& slowdown, Instant now)
-      : settings_(settings), link_(link), slowdown_(slowdown), entry_due_(now) {}
+  /// The first four must outlive it.
+  Leadership(const Settings& settings, LinkHealth& link, const Slowdown& slowdown, Offers& offers,
+             Instant now)
+      : settings_(settings),
+        link_(link),
+        slowdown_(slowdown),
+        offers_(offers),
+        entry_due_(now),
+        last_hopeless_(now) {}
 
   [[nodiscard]] Instant entry_due() const { return entry_due_; }
   /// Call once the entry is due. It is over if the effects name a successor.
@@ -51,20 +74,25 @@ class Leadership {
   /// Silence says nothing about the link while this server does not send. Each lapse also puts off any
   /// replay, so a server that goes on lapsing while its reports are late is itself to blame.
   void excuse_lapse(Instant now);
+  /// A stranded server knows why it is not heard, so it waits for a standby's probes to pass.
+  void excuse_stranding(const Observation& seen, Instant now);
   [[nodiscard]] bool goes_unheard(Instant now) const;
   [[nodiscard]] std::string refusal(const Observation& seen, Instant now) const;
   /// Empty to carry on.
-  [[nodiscard]] std::string successor(const Observation& seen, bool unheard) const;
+  [[nodiscard]] std::string successor(const Observation& seen, bool unheard, const ServerView* further) const;
   /// The next in line of those that are ready, passing over any with a slow log or more failing destinations.
-  [[nodiscard]] const ServerView* fittest(const Observation& seen) const;
+  /// While the air is `unheard`, every server that is not stranded must get its turn.
+  [[nodiscard]] const ServerView* fittest(const Observation& seen, bool unheard = false) const;
   /// The one that would be heard at more destinations than this server is, if any.
-  [[nodiscard]] static const ServerView* furthest_reaching(const Observation& seen);
+  [[nodiscard]] const ServerView* furthest_reaching(const Observation& seen, Instant now) const;
   void compare_logs(const Observation& seen, Instant now);
 
   const Settings& settings_;
   LinkHealth& link_;
   const Slowdown& slowdown_;
+  Offers& offers_;
   Instant entry_due_;
+  Instant last_hopeless_;  ///< When it was last not stranded, or every other server was too.
   std::optional<Instant> lease_end_;
   etcd_log::SlowSpell slow_spell_;
   Duration commit_time_{};

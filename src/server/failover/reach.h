@@ -12,20 +12,27 @@ namespace kestrel::failover {
 /// Destinations are named by address, since each server may have a list of its own.
 struct Reach {
   std::vector<std::string> failing;
-  std::vector<std::string> proven;  ///< A standby has just probed these, and they work.
-  bool stranded = false;            ///< Every destination that serves terminals is failing.
+  std::vector<std::string> working;  ///< All the others.
+  std::vector<std::string> proven;   ///< A standby has just probed these, and they work.
+  bool stranded = false;             ///< No destination that serves terminals gets its packets.
 
-  /// Whether more terminals would hear this server than `other`. Each handover by this rule lowers the number
-  /// of failing destinations, so they cannot go on for ever.
+  /// Whether another server's destination might make up for one at which this server fails.
+  [[nodiscard]] bool lacks(const std::string& address) const {
+    return !failing.empty() && std::ranges::count(working, address) == 0;
+  }
+  /// Whether more terminals would hear this server than `other`. Each handover by this rule raises the number
+  /// of working destinations.
   [[nodiscard]] bool exceeds(const Reach& other) const {
-    return failing.size() < other.failing.size() &&
-           std::ranges::find_first_of(proven, other.failing) != proven.end();
+    const auto is_credible = [&](const std::string& address) {
+      return !other.lacks(address) || std::ranges::count(proven, address) > 0;
+    };
+    return !other.failing.empty() && std::ranges::count_if(working, is_credible) > std::ssize(other.working);
   }
   bool operator==(const Reach&) const = default;
 };
 
 inline void write_reach(Writer& out, const Reach& reach) {
-  for (const auto* addresses : {&reach.failing, &reach.proven}) {
+  for (const auto* addresses : {&reach.failing, &reach.working, &reach.proven}) {
     out.varint(addresses->size());
     for (const std::string& address : *addresses) out.text(address);
   }
@@ -34,7 +41,7 @@ inline void write_reach(Writer& out, const Reach& reach) {
 
 inline Reach read_reach(Reader& in) {
   Reach reach;
-  for (auto* addresses : {&reach.failing, &reach.proven}) {
+  for (auto* addresses : {&reach.failing, &reach.working, &reach.proven}) {
     for (auto left = in.bounded(in.remaining()); left > 0; --left) addresses->emplace_back(in.text());
   }
   reach.stranded = in.bounded(1) == 1;

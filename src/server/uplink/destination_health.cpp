@@ -1,6 +1,5 @@
 #include "server/uplink/destination_health.h"
 
-#include <algorithm>
 #include <array>
 #include <utility>
 
@@ -12,9 +11,13 @@ using namespace std::chrono_literals;
 /// By Error. Each is a little longer than the time between two such errors of a lasting failure.
 constexpr std::array<Duration, 3> kErrorCurrentFor{5 * kProbeInterval, 1500ms, 3500ms};
 constexpr Duration kLastingFailure = 250ms;
-constexpr unsigned kMostProofDoublings = 7;
-/// Air that has passed for this long clears a destination's record.
-constexpr Duration kFailureForgotten = 60s;
+/// A destination fails if more than one datagram in kChokedShare is refused over this span.
+constexpr Duration kTallySpan = 1s;
+constexpr std::uint64_t kChokedShare = 4;
+/// A handover follows its proof this soon.
+constexpr Duration kHandoverTime = 2s;
+/// Long enough to fill a slow interface's queue.
+constexpr Duration kTrialLength = 15s;
 
 }  // namespace
 
@@ -22,7 +25,7 @@ void DestinationHealth::failed(Error error, Instant now) {
   const Duration span = kErrorCurrentFor.at(static_cast<std::size_t>(error));
   if (!loses(now)) {
     first_error_ = now;
-    lasting_ = counted_ = false;
+    lasting_ = false;
   } else if (now + span < *last_error_ + current_for_) {
     return;
   }
@@ -30,20 +33,47 @@ void DestinationHealth::failed(Error error, Instant now) {
   last_error_ = now;
   current_for_ = span;
   lasting_ = lasting_ || error == Error::kUnresolved || now - first_error_ >= kLastingFailure;
-  doubted_until_ = now + span * (1U << std::clamp(failures_on_air_, 1U, kMostProofDoublings));
+  doubted_until_ = now + 2 * span;
 }
 
 void DestinationHealth::accepted() {
   if (error_ == Error::kRefused) last_error_.reset();
 }
 
-void DestinationHealth::carried_air(Instant now) {
-  if (failing(now) && !std::exchange(counted_, true)) ++failures_on_air_;
-  if (now - doubted_until_ > kFailureForgotten) failures_on_air_ = 0;
+void DestinationHealth::probe_left(Instant now) {
+  if (now > doubted_until_) probe_passed_ = now;
+}
+
+void DestinationHealth::carried_air(std::uint64_t taken, std::uint64_t refused, Instant now) {
+  tally(taken, refused, now);
+  if (const auto passed = std::exchange(probe_passed_, std::nullopt); passed && now - *passed < kHandoverTime)
+    trial_began_ = now;
+  if (!trial_began_) return;
+  if (now - *trial_began_ > kTrialLength) {
+    probation_ = {};
+  } else if (failing(now)) {
+    probation_.failed(now);
+  } else {
+    return;
+  }
+  trial_began_.reset();
+}
+
+void DestinationHealth::tally(std::uint64_t taken, std::uint64_t refused, Instant now) {
+  if (has_lasted(now) || now - tally_.began > 2 * kTallySpan) {
+    tally_ = {now};
+    return;
+  }
+  tally_.taken += taken;
+  tally_.refused += refused;
+  if (now - tally_.began < kTallySpan) return;
+  if (kChokedShare * tally_.refused > tally_.taken + tally_.refused) choked_until_ = now + 3 * kTallySpan / 2;
+  tally_ = {now};
 }
 
 bool DestinationHealth::proven(Instant now) const {
-  return probe_left_ && now - *probe_left_ <= 3 * kProbeInterval && now > doubted_until_;
+  return probe_passed_ && now - *probe_passed_ <= 3 * kProbeInterval && now > doubted_until_ &&
+         !probation_.lasts(now);
 }
 
 }  // namespace kestrel::uplink

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/record/basics.h"
+#include "server/failover/probation.h"
 
 namespace kestrel::uplink {
 
@@ -21,29 +22,43 @@ class DestinationHealth {
   /// The kernel has taken packets, which may yet bounce.
   void accepted();
   /// An earlier probe has left this machine.
-  void probe_left(Instant now) { probe_left_ = now; }
-  /// Call whenever the real air is sent, after failed() or accepted().
-  void carried_air(Instant now);
+  void probe_left(Instant now);
+  /// Call whenever the real air is sent, after failed() or accepted(). The counts are of datagrams.
+  void carried_air(std::uint64_t taken, std::uint64_t refused, Instant now);
 
   /// The latest packets are known or likely to be lost.
   [[nodiscard]] bool loses(Instant now) const { return last_error_ && now - *last_error_ <= current_for_; }
-  /// That has lasted.
-  [[nodiscard]] bool failing(Instant now) const { return loses(now) && lasting_; }
+  /// That has lasted, or the kernel keeps refusing too much of the air.
+  [[nodiscard]] bool failing(Instant now) const { return has_lasted(now) || now < choked_until_; }
+  /// It is failing, or a packet has bounced. A host that sends one such error a second may send no other.
+  [[nodiscard]] bool seems_down(Instant now) const {
+    return failing(now) || (loses(now) && error_ != Error::kRefused);
+  }
   /// Probes pass, and have for so long that a failure which all servers shared has ended for all of them.
   [[nodiscard]] bool proven(Instant now) const;
 
  private:
+  struct Tally {
+    Instant began;
+    std::uint64_t taken = 0;
+    std::uint64_t refused = 0;
+  };
+
+  [[nodiscard]] bool has_lasted(Instant now) const { return loses(now) && lasting_; }
+  void tally(std::uint64_t taken, std::uint64_t refused, Instant now);
+
   Error error_ = Error::kRefused;
   Instant first_error_;
   std::optional<Instant> last_error_;
   Duration current_for_{};
   bool lasting_ = false;
   Instant doubted_until_;
-  std::optional<Instant> probe_left_;
-  /// Probes may pass where the air does not, so each failure of the air doubles the proof that they must
-  /// give.
-  unsigned failures_on_air_ = 0;
-  bool counted_ = false;  ///< The present failure is among those.
+  Tally tally_;
+  Instant choked_until_;
+  std::optional<Instant> probe_passed_;
+  /// Probes may pass where the air does not. So the air that follows them is on trial.
+  std::optional<Instant> trial_began_;
+  failover::Probation probation_;
 };
 
 /// A standby tries a destination this often, while it or the broadcaster fails there.

@@ -13,7 +13,15 @@ class OneDestination : public testing::Test {
   void refuse_air_for(Duration span) {
     for (const Instant end = now + span; now < end;) {
       health.failed(kRefused, now += 1ms);
-      health.carried_air(now);
+      health.carried_air(0, 1, now);
+    }
+  }
+  /// Of every ten datagrams.
+  void refuse_some_for(Duration span, unsigned refused) {
+    for (const Instant end = now + span; now < end;) {
+      health.failed(kRefused, now += 1ms);
+      health.accepted();
+      health.carried_air(10 - refused, refused, now);
     }
   }
   Duration time_to_proof() {
@@ -41,9 +49,23 @@ TEST_F(OneDestination, FailsOnceRefusalsHaveLastedAndRecoversAtTheNextSend) {
 TEST_F(OneDestination, DoesNotFailForAQueueThatDropsSome) {
   for (int round = 0; round < 100; ++round) {
     refuse_air_for(50ms);
-    ASSERT_FALSE(health.failing(now));
-    health.accepted();
+    ASSERT_FALSE(health.failing(now) || health.seems_down(now));
+    refuse_some_for(200ms, 0);
   }
+}
+
+TEST_F(OneDestination, FailsWhileAQueueDropsMuchOfTheAir) {
+  refuse_some_for(5s, 2);
+  EXPECT_FALSE(health.failing(now));
+  refuse_some_for(2s, 4);
+  for (int step = 0; step < 50; ++step, refuse_some_for(100ms, 4)) ASSERT_TRUE(health.failing(now));
+  refuse_some_for(3s, 0);
+  EXPECT_FALSE(health.failing(now));
+}
+
+TEST_F(OneDestination, SeemsDownAtTheFirstBounce) {
+  health.failed(kBounced, now);
+  EXPECT_TRUE(health.seems_down(now) && !health.failing(now));
 }
 
 TEST_F(OneDestination, FailsWithoutABreakWhileArpGivesUpEveryThreeSeconds) {
@@ -73,15 +95,25 @@ TEST_F(OneDestination, IsNotProvenWhileABroadcasterMayStillCountTheSameFailure) 
 
 TEST_F(OneDestination, NeedsEverLongerProofWhereProbesPassAndTheAirDoesNot) {
   std::vector<Duration> proofs;
-  for (int round = 0; round < 6; ++round) {
+  for (int round = 0; round < 7; ++round) {
     refuse_air_for(1s);
     proofs.push_back(time_to_proof());
   }
   EXPECT_LT(proofs.front(), 2s);
   EXPECT_GT(proofs.back(), 30s);
-  health.carried_air(now += 2min);
+  refuse_some_for(20s, 0);
+  time_to_proof();
   refuse_air_for(1s);
   EXPECT_EQ(time_to_proof(), proofs.front());
+}
+
+TEST_F(OneDestination, NeedsNoLongerProofAfterARelayHasRestartedOften) {
+  for (int restart = 0; restart < 8; ++restart) {
+    refuse_air_for(1s);
+    refuse_some_for(3s, 0);
+  }
+  health.failed(kBounced, now);
+  EXPECT_LT(time_to_proof(), 4s);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/os/carrier.h"
 #include "format/wire/packet.h"
 
 namespace kestrel::uplink {
@@ -31,16 +32,19 @@ void Destinations::add(const std::string& address, bool serves_terminals, const 
       .hops = air.ttl,
       .dscp = air.dscp,
       .is_report = wire::is_on_report_channel};
-  destinations_.push_back({address, serves_terminals, os::UdpSender(settings)});
+  destinations_.push_back({address, serves_terminals, parsed, settings.interface, os::UdpSender(settings)});
 }
 
 void Destinations::send_to(Destination& destination, std::span<const Bytes> datagrams, Instant now) {
   const os::SenderCounters& counters = destination.sender.counters();
-  if (destination.sender.send(datagrams)) {
+  if (!destination.unplugged.empty()) {
+    destination.cause = destination.unplugged + " has no carrier";
+    destination.health.failed(DestinationHealth::Error::kRefused, now);
+    warn_(fmt::format("cannot reach {}: {}", destination.address, destination.cause));
+  } else if (destination.sender.send(datagrams)) {
     destination.health.accepted();
   } else {
-    if (!destination.health.loses(now))
-      destination.cause = std::generic_category().message(counters.last_code);
+    destination.cause = std::generic_category().message(counters.last_code);
     destination.health.failed(DestinationHealth::Error::kRefused, now);
     warn_(counters.last_error);
   }
@@ -56,36 +60,53 @@ void Destinations::send(std::span<const Bytes> datagrams, Instant now) {
   bool towards_terminals = false;
   for (Destination& destination : destinations_) {
     if (!destination.serves_terminals && !towards_terminals) continue;
+    const os::SenderCounters& counters = destination.sender.counters();
+    const std::uint64_t failed_before = counters.failed;
     send_to(destination, datagrams, now);
-    destination.health.carried_air(now);
+    const std::uint64_t refused = counters.failed - failed_before;
+    destination.health.carried_air(datagrams.size() - refused, refused, now);
     towards_terminals = towards_terminals || !destination.health.loses(now);
   }
 }
 
-void Destinations::probe(std::span<const std::string> addresses, Instant now) {
+void Destinations::probe(const failover::Reach& broadcaster, Instant now) {
   const Bytes nothing;
   for (Destination& destination : destinations_) {
     const bool awaited = std::exchange(destination.probed, false);
-    if (!destination.health.loses(now) && std::ranges::count(addresses, destination.address) == 0) continue;
+    if (!destination.health.loses(now) && !broadcaster.lacks(destination.address)) continue;
     if (awaited && !destination.sender.holds_packets()) destination.health.probe_left(now);
     send_to(destination, {&nothing, 1}, now);
     destination.probed = true;
   }
 }
 
+std::vector<std::string> Destinations::find_unplugged() const {
+  std::vector<std::string> interfaces;
+  for (const Destination& destination : destinations_)
+    interfaces.push_back(os::unplugged_interface(destination.parsed, destination.interface));
+  return interfaces;
+}
+
+void Destinations::set_unplugged(std::span<const std::string> interfaces) {
+  for (std::size_t index = 0; index < interfaces.size(); ++index)
+    destinations_[index].unplugged = interfaces[index];
+}
+
 DestinationsStatus Destinations::status(Instant now) const {
-  DestinationsStatus status{.reach = {.stranded = true}};
+  DestinationsStatus status{.reach = {.stranded = true},
+                            .group_withheld = !destinations_.back().serves_terminals};
   for (const Destination& destination : destinations_) {
     status.failed_sends += destination.sender.counters().failed;
     if (destination.health.failing(now)) {
       status.reach.failing.push_back(destination.address);
       status.causes[destination.address] = destination.cause;
-    } else if (destination.serves_terminals) {
-      status.reach.stranded = false;
+    } else {
+      status.reach.working.push_back(destination.address);
+      if (destination.serves_terminals) status.group_withheld = false;
     }
+    if (destination.serves_terminals && !destination.health.seems_down(now)) status.reach.stranded = false;
     if (destination.health.proven(now)) status.reach.proven.push_back(destination.address);
   }
-  status.group_withheld = status.reach.stranded && !destinations_.back().serves_terminals;
   return status;
 }
 

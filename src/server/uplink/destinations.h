@@ -14,11 +14,11 @@ namespace kestrel::uplink {
 struct DestinationsStatus {
   failover::Reach reach;
   std::map<std::string, std::string> causes;  ///< By the address of each failing destination.
-  bool group_withheld = false;                ///< It is only for the monitors, and the server is stranded.
+  bool group_withheld = false;                ///< It is only for the monitors, and every other one fails.
   std::uint64_t failed_sends = 0;
 };
 
-/// For one thread alone.
+/// For one thread alone, but for find_unplugged().
 class Destinations {
  public:
   using Warn = std::function<void(const std::string&)>;
@@ -29,9 +29,14 @@ class Destinations {
   /// A group that only the monitors hear gets just what went towards some terminal too. So no report counts
   /// as heard, and no batch is acknowledged, while this server knows that terminals get nothing.
   void send(std::span<const Bytes> datagrams, Instant now);
-  /// For a server that is not sending, every kProbeInterval. An empty datagram goes to each of `addresses`,
-  /// and to each destination that has been failing. Nothing else reaches those, so it takes no air from them.
-  void probe(std::span<const std::string> addresses, Instant now);
+  /// For a server that is not sending, every kProbeInterval. An empty datagram goes to each destination that
+  /// has been failing, and to each that the broadcaster lacks.
+  void probe(const failover::Reach& broadcaster, Instant now);
+
+  /// For each destination, the name of its interface if that has no carrier. It may block.
+  [[nodiscard]] std::vector<std::string> find_unplugged() const;
+  /// Takes what find_unplugged() gave.
+  void set_unplugged(std::span<const std::string> interfaces);
 
   [[nodiscard]] DestinationsStatus status(Instant now) const;
 
@@ -39,9 +44,12 @@ class Destinations {
   struct Destination {
     std::string address;
     bool serves_terminals = true;
+    os::UdpAddress parsed;
+    std::string interface;
     os::UdpSender sender;
     DestinationHealth health;
     std::string cause;
+    std::string unplugged;
     bool probed = false;  ///< At the last call of probe().
   };
 

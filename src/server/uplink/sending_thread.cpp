@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include "base/os/clock.h"
+#include "base/os/waits.h"
 #include "server/settings/key_files.h"
 #include "server/uplink/popularity.h"
 
@@ -20,6 +21,7 @@ SendingThread::SendingThread(const settings::AirConfig& air, Transmitter& transm
     : transmitter_(transmitter),
       peers_(peers),
       destinations_(air, [&warnings](const std::string& warning) { warnings.warn(warning); }),
+      carrier_thread_([this](const std::stop_token& stop) { watch_carriers(stop); }),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void SendingThread::run(const std::stop_token& stop) {
@@ -45,17 +47,25 @@ void SendingThread::run(const std::stop_token& stop) {
   }
 }
 
+void SendingThread::watch_carriers(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "kestrel-carrier");
+  while (!os::stopped_during(2 * kProbeInterval, stop)) {
+    std::vector<std::string> unplugged = destinations_.find_unplugged();
+    const std::scoped_lock lock(mutex_);
+    unplugged_.swap(unplugged);
+  }
+}
+
 void SendingThread::review(bool sending, Instant now) {
   if (!sending) {
-    std::vector<std::string> wanted;
-    for (const peers::Heartbeat& peer : peers_.live(now)) {
-      if (peer.broadcasting) std::ranges::copy(peer.reach.failing, std::back_inserter(wanted));
-    }
-    destinations_.probe(wanted, now);
+    const auto live = peers_.live(now);
+    const auto broadcaster = std::ranges::find(live, true, &peers::Heartbeat::broadcasting);
+    destinations_.probe(broadcaster != live.end() ? broadcaster->reach : failover::Reach(), now);
   }
   DestinationsStatus status = destinations_.status(now);
   const std::scoped_lock lock(mutex_);
   status_ = std::move(status);
+  destinations_.set_unplugged(unplugged_);
 }
 
 DestinationsStatus SendingThread::status() const {

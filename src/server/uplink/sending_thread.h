@@ -24,6 +24,8 @@ class SendingThread {
 
  private:
   void run(const std::stop_token& stop);
+  /// Has a thread of its own, since the kernel may keep it waiting.
+  void watch_carriers(const std::stop_token& stop);
   /// Probes while this server is not sending, and brings status() up to date.
   void review(bool sending, Instant now);
 
@@ -32,6 +34,8 @@ class SendingThread {
   Destinations destinations_;
   mutable std::mutex mutex_;
   DestinationsStatus status_;
+  std::vector<std::string> unplugged_;
+  std::jthread carrier_thread_;
   std::jthread thread_;
 };
 
