@@ -11,11 +11,12 @@ import numbers
 import ssl
 import threading
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from datetime import datetime
 from decimal import Decimal
+from queue import SimpleQueue
 from typing import NamedTuple, Optional, Union
 from urllib.parse import urlsplit
 
@@ -52,6 +53,16 @@ class _Batch:
     """Its caller learns of a refusal, so `flush` need not tell of it."""
     refusal: str = ""
     """Once it has one, an empty batch goes under its number, so that no earlier try of it can commit."""
+
+    def refuse(self, reason: str) -> None:
+        self.refusal, self.commands = str(reason), []
+
+    async def read_replies(self, reader: asyncio.StreamReader) -> Reply:
+        return await asyncio.wait_for(_read_batch_replies(reader, len(self.commands)), _REPLY_TIMEOUT)
+
+
+class _BadCommand(ErrorReply):
+    """The error of a command that spoilt its batch. The batches before it have no part in that."""
 
 
 def _spelled(value: Published) -> str:
@@ -99,7 +110,7 @@ async def _read_batch_replies(reader: asyncio.StreamReader, commands: int) -> Re
                 return queued
             errors.append(queued)
     reply = await read_reply(reader)
-    return errors[0] if isinstance(reply, ErrorReply) and reply.code == "EXECABORT" else reply
+    return _BadCommand(errors[0]) if isinstance(reply, ErrorReply) and reply.code == "EXECABORT" else reply
 
 
 class Publisher:
@@ -122,7 +133,9 @@ class Publisher:
         self._login = spell("AUTH", name, credential.strip()) if credential else b""
         self._timeout = timeout
 
-        self._changed = threading.Condition()  # It guards this group, to which callers only add batches.
+        # Ctrl-C can leave a Condition locked, and the publisher's thread would then wait for ever.
+        self._lock = threading.Lock()  # It guards this group, to which callers only add batches and waiters.
+        self._waiters: list[SimpleQueue[None]] = []
         self._run = ""
         self._stopped: Optional[Error] = None
         self._untold: Optional[Refused] = None
@@ -139,9 +152,7 @@ class Publisher:
         self._thread = threading.Thread(target=self._run_loop, name="kestrel-publisher", daemon=True)
         self._thread.start()
         try:
-            with self._changed:
-                self._changed.wait_for(lambda: self._run or self._stopped)
-                self._check_running()
+            self._wait_until(lambda: bool(self._run))
         except BaseException:
             self._halt()
             raise
@@ -151,11 +162,13 @@ class Publisher:
 
         None clears a field. The result is None if the batch is saved and its receipt was lost.
         """
-        return self._add(_Batch(_commands(records, delete), awaited=True)).result()
+        return self._commit(_commands(records, delete))
 
     def send(self, records: Optional[Records] = None, delete: Names = ()) -> Future[Optional[Receipt]]:
         """The same without waiting, unless too many batches are unanswered. A refused one stops no other."""
-        return self._add(_Batch(_commands(records, delete)))
+        batch = _Batch(_commands(records, delete))
+        self._add(batch)
+        return batch.outcome
 
     def alive(self) -> None:
         """A sign of life, for while the source works and has nothing new. It does not wait."""
@@ -163,19 +176,18 @@ class Publisher:
 
     def close_session(self, until: datetime) -> None:
         """The market is closed, so silence raises no alarm before that time, which must have a zone."""
-        self._add(_Batch([spell("KESTREL.SESSION", "CLOSED", _spelled(until))], awaited=True)).result()
+        self._commit([spell("KESTREL.SESSION", "CLOSED", _spelled(until))])
 
     def open_session(self) -> None:
         """For a market that reopens early."""
-        self._add(_Batch([spell("KESTREL.SESSION", "OPEN")], awaited=True)).result()
+        self._commit([spell("KESTREL.SESSION", "OPEN")])
 
     def flush(self) -> None:
         """Waits for every batch so far. Raises the first refusal of one sent since the last flush."""
-        with self._changed:
-            last = self._answered + len(self._unanswered)
-            self._changed.wait_for(lambda: self._answered >= last or self._stopped)
-            if self._answered < last:
-                self._check_running()
+        self._check_may_wait()
+        last = self._last_number()
+        self._wait_until(lambda: self._answered >= last)
+        with self._lock:
             refusal, self._untold = self._untold, None
         if refusal:
             raise refusal
@@ -200,22 +212,62 @@ class Publisher:
         if self._stopped:
             raise type(self._stopped)(*self._stopped.args)
 
-    def _add(self, batch: _Batch) -> Future[Optional[Receipt]]:
+    def _check_may_wait(self) -> None:
+        if threading.current_thread() is self._thread:
+            raise RuntimeError("a future's callback runs on the publisher's thread, so it may only `send`")
+
+    def _wait_until(self, is_ready: Callable[[], bool]) -> None:
+        """Raises if the publisher stops first."""
+        while True:
+            with self._lock:
+                if is_ready():
+                    return
+                self._check_running()
+                woken: SimpleQueue[None] = SimpleQueue()
+                self._waiters.append(woken)
+            woken.get()
+
+    def _last_number(self) -> int:
+        with self._lock:
+            return self._answered + len(self._unanswered)
+
+    def _add(self, batch: _Batch) -> int:
+        """Gives its number."""
         batch.outcome.set_running_or_notify_cancel()  # A number cannot be taken back.
-        with self._changed:
-            self._changed.wait_for(lambda: len(self._unanswered) < _MOST_UNANSWERED or self._stopped)
+        if threading.current_thread() is not self._thread:
+            self._wait_until(lambda: len(self._unanswered) < _MOST_UNANSWERED)
+        with self._lock:
             self._check_running()
-            self._unanswered[self._answered + len(self._unanswered) + 1] = batch
+            # This comes first, so that Ctrl-C leaves no batch that nothing will send.
             self._loop.call_soon_threadsafe(self._transmit)
-        return batch.outcome
+            number = self._answered + len(self._unanswered) + 1
+            self._unanswered[number] = batch
+        return number
+
+    def _commit(self, commands: list[bytes]) -> Optional[Receipt]:
+        self._check_may_wait()
+        batch = _Batch(commands, awaited=True)
+        number = self._add(batch)
+        self._wait_until(lambda: self._answered >= number)
+        return batch.outcome.result()
 
     def _halt(self) -> None:
-        with self._changed:
+        with self._lock:
             if not self._stopped:
-                self._loop.call_soon_threadsafe(self._task.cancel)
+                self._loop.call_soon_threadsafe(self._cancel)
         self._thread.join()
 
     # The rest runs on the publisher's own thread.
+
+    def _cancel(self) -> None:
+        """Before Python 3.12, `wait_for` swallows a cancellation that comes with its result."""
+        if self._task.cancel():
+            self._loop.call_later(_SHORTEST_PAUSE, self._cancel)
+
+    def _wake_waiters(self) -> None:
+        with self._lock:
+            while self._waiters:
+                self._waiters.pop().put(None)
 
     def _run_loop(self) -> None:
         reason: Error = PublisherStopped("the publisher is closed")
@@ -225,9 +277,9 @@ class Publisher:
             pass
         except Exception as error:
             reason = error if isinstance(error, Error) else PublisherStopped(repr(error))
-        with self._changed:
+        with self._lock:
             self._stopped = reason
-            self._changed.notify_all()
+        self._wake_waiters()
         for batch in self._unanswered.values():
             batch.outcome.set_exception(reason)
         self._loop.run_until_complete(asyncio.sleep(0))  # The connection closes.
@@ -257,26 +309,38 @@ class Publisher:
         await asyncio.sleep(min(max(failing / 2, _SHORTEST_PAUSE), _LONGEST_PAUSE))
 
     async def _converse(self, host: str, port: int) -> None:
-        """Sends every unanswered batch, in order. Returns after a refusal, since the rest follow a hole."""
+        """Sends every unanswered batch, in order, until the connection fails."""
         connecting = asyncio.open_connection(host, port, ssl=self._tls)
         reader, writer = await asyncio.wait_for(connecting, _REPLY_TIMEOUT)
         try:
             await asyncio.wait_for(self._greet(reader, writer), _REPLY_TIMEOUT)
-            self._writer, self._sent = writer, self._answered
-            self._transmit()
             while True:
-                while self._sent == self._answered:
-                    self._failing_since, self._denials = None, 0
-                    self._wake = self._loop.create_future()
-                    await self._wake
-                batch = self._unanswered[self._answered + 1]
-                replies = _read_batch_replies(reader, len(batch.commands))
-                if not self._settle(batch, await asyncio.wait_for(replies, _REPLY_TIMEOUT)):
-                    return
-                self._failing_since, self._denials = None, 0
+                self._writer, self._sent = writer, self._answered
+                self._transmit()
+                await self._settle_until_refusal(reader)
+                self._writer = None
+                await self._pass_over_replies(reader)
         finally:
             self._writer = None
             writer.transport.abort()
+
+    async def _settle_until_refusal(self, reader: asyncio.StreamReader) -> None:
+        while True:
+            while self._sent == self._answered:
+                self._failing_since, self._denials = None, 0
+                self._wake = self._loop.create_future()
+                await self._wake
+            batch = self._unanswered[self._answered + 1]
+            if not self._settle(batch, await batch.read_replies(reader)):
+                return
+            self._failing_since, self._denials = None, 0
+
+    async def _pass_over_replies(self, reader: asyncio.StreamReader) -> None:
+        """The batches behind a refused one follow a hole. Noting the bad ones saves a round for each."""
+        for number in range(self._answered + 2, self._sent + 1):
+            batch = self._unanswered[number]
+            if isinstance(reply := await batch.read_replies(reader), _BadCommand):
+                batch.refuse(reply)
 
     async def _greet(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         async def ask(request: bytes) -> Reply:
@@ -289,19 +353,17 @@ class Publisher:
         if self._login:
             await ask(self._login)
         if not self._run:
-            run = str(await ask(spell("KESTREL.OPEN")))
-            with self._changed:
-                self._run = run
-                self._changed.notify_all()
+            self._run = str(await ask(spell("KESTREL.OPEN")))
+            self._wake_waiters()
 
     def _transmit(self) -> None:
         if self._writer is None:
             return
         requests = []
-        while batch := self._unanswered.get(self._sent + 1):
+        for _ in range(self._sent, self._last_number()):
             self._sent += 1
             number = spell("KESTREL.BATCH", self._run, str(self._sent))
-            requests += [b"MULTI\r\n", number, *batch.commands, b"EXEC\r\n"]
+            requests += [b"MULTI\r\n", number, *self._unanswered[self._sent].commands, b"EXEC\r\n"]
         if not self._writer.is_closing():  # If it is, reading the reply fails.
             self._writer.write(b"".join(requests))
         if self._wake and not self._wake.done():
@@ -320,7 +382,7 @@ class Publisher:
         elif batch.refusal or reply.code == "CONFLICT":
             raise PublisherStopped(reply)
         else:
-            batch.refusal, batch.commands = str(reply), []
+            batch.refuse(reply)
             return False
         return True
 
@@ -332,8 +394,8 @@ class Publisher:
             batch.outcome.set_exception(result)
         else:
             batch.outcome.set_result(result)
-        with self._changed:
+        with self._lock:
             self._untold = self._untold or untold
             self._answered += 1
             del self._unanswered[self._answered]
-            self._changed.notify_all()
+        self._wake_waiters()

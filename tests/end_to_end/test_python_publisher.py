@@ -1,9 +1,12 @@
 """The Python package's publisher, on real feeds."""
 
 import os
+import select
 import signal
+import socket
 import sys
 import time
+from concurrent.futures import Future
 from datetime import datetime, timedelta, timezone
 from decimal import Decimal
 
@@ -81,6 +84,66 @@ def test_a_refused_batch_is_told_once_and_stops_no_other(feed, publisher, caplog
     with pytest.raises(kestrel.Refused, match=reason):
         publisher.publish({"bad": bad})
     assert (feed.redis().hget("kept", "size"), feed.redis().exists("spoilt", "bad")) == ("2", 0)
+
+
+def test_a_pipeline_of_bad_batches_is_not_sent_again_for_each(feed, publisher):
+    sent = [publisher.send({f"deep{n}": {"size": "bad" if n % 2 else n}}) for n in range(1000)]
+    with pytest.raises(kestrel.Refused):
+        publisher.flush()
+    assert all(isinstance(outcome.exception(0), kestrel.Refused) for outcome in sent[1::2])
+    assert len({outcome.result(0).version for outcome in sent[::2]}) < 100
+    assert feed.redis().exists(*(f"deep{n}" for n in range(1000))) == 500
+
+
+def test_a_refusal_is_no_reason_to_leave_a_server(feed):
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        with kestrel.Publisher(
+            [*addresses(feed.servers), f"127.0.0.1:{silent.getsockname()[1]}"]
+        ) as publisher:
+            for _ in range(len(feed.servers)):
+                with pytest.raises(kestrel.Refused):
+                    publisher.publish({"A": {"size": "bad"}})
+        assert select.select([silent], [], [], 0)[0] == []
+
+
+def test_a_callback_may_send_and_is_told_that_it_may_not_wait(feed, publisher):
+    followed = Future()
+
+    def follow(_):
+        for wait in (lambda: publisher.publish({"waited": {"size": 1}}), publisher.flush):
+            with pytest.raises(RuntimeError, match="callback"):
+                wait()
+        followed.set_result([publisher.send({"followed": {"size": n}}) for n in range(5000)])
+
+    (server,) = feed.servers
+    server.process.send_signal(signal.SIGSTOP)  # Otherwise the callback might run at once, on this thread.
+    publisher.send({"followed": {"size": 0}}).add_done_callback(follow)
+    server.process.send_signal(signal.SIGCONT)
+    assert followed.result(DEADLINE_S)[-1].result(DEADLINE_S)
+    assert (feed.redis().hget("followed", "size"), feed.redis().exists("waited")) == ("4999", 0)
+
+
+INTERRUPTED = """
+import contextlib, gc, signal, sys
+import kestrel
+
+gc.disable()  # Python drops an interruption that falls in a finalizer.
+signal.signal(signal.SIGALRM, signal.default_int_handler)
+for turn in range(60):
+    with contextlib.suppress(KeyboardInterrupt), kestrel.Publisher(sys.argv[1:]) as publisher:
+        # Every other turn goes on to close it in good order.
+        with contextlib.suppress(*[KeyboardInterrupt] * (turn % 2)):
+            if turn % 10 == 0:  # These are interrupted while replies pour in.
+                [publisher.send() for _ in range(1000)][0].result()
+            signal.setitimer(signal.ITIMER_REAL, 0.0005 + turn / 40_000)
+            while True:
+                publisher.send()
+"""
+
+
+def test_ctrl_c_never_hangs_it(feed):
+    command = [sys.executable, "-c", INTERRUPTED, *addresses(feed.servers)]
+    run(*command, env=os.environ | {"PYTHONPATH": str(BUILD / "python")}, timeout=DEADLINE_S)
 
 
 def test_a_batch_whose_reply_was_lost_does_not_undo_a_later_write(feed):
