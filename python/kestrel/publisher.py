@@ -16,6 +16,7 @@ from concurrent.futures import Future
 from dataclasses import dataclass, field
 from datetime import datetime
 from decimal import Decimal
+from enum import Enum
 from queue import SimpleQueue
 from typing import NamedTuple, Optional, Union
 from urllib.parse import urlsplit
@@ -66,6 +67,8 @@ class _BadCommand(ErrorReply):
 
 
 def _spelled(value: Published) -> str:
+    if isinstance(value, Enum):  # Its `str` is its name.
+        return _spelled(value.value)
     if value is None:
         return ""
     if isinstance(value, bytes):
