@@ -9,6 +9,7 @@ import time
 from concurrent.futures import Future
 from datetime import datetime, timedelta, timezone
 from decimal import Decimal
+from enum import Enum
 
 import kestrel
 import pytest
@@ -16,7 +17,7 @@ import pytest
 import harness
 from harness import BUILD, DEADLINE_S, ROOT, wait_until
 from rig.programs import run
-from server_rig import standbys
+from server_rig import members, standbys
 from test_python_package import SCHEMA
 from test_rolls import deliver_late, intercepted
 from test_silent_publishers import feed_with_a_deadline
@@ -53,6 +54,14 @@ def test_a_batch_sets_clears_and_delists(feed, publisher):
     for bad in ({"records": {"A": {"size": True}}}, {"records": {"A": {"link": ["x"]}}}, {"delete": "AB"}):
         with pytest.raises(TypeError):
             publisher.publish(**bad)
+
+
+def test_a_member_of_an_enum_is_published_as_its_value(feed, publisher):
+    class Side(str, Enum):
+        BUY = "B"
+
+    publisher.publish({"side": {"link": Side.BUY}})
+    assert feed.redis().hget("side", "link") == "B"
 
 
 def test_batches_share_versions_and_keep_their_order(feed, publisher):
@@ -204,7 +213,10 @@ def test_every_batch_applies_once_and_in_order_while_servers_die_and_pause(make_
         send(300)
         sent[-1].result(DEADLINE_S)
         paused.process.send_signal(signal.SIGCONT)
-        send(300)
+        send(200)
+        # The pause took it off the voters, and three servers survive one fault at a time.
+        wait_until(lambda: all(each["writes"] for each in members(other)["members"]), "three voters")
+        send(100)
         broadcaster.kill()
         send(300)
     receipts = [outcome.result(0) for outcome in sent]
