@@ -55,7 +55,9 @@ def test_an_upgrade_waits_for_one_list_and_keeps_rights_receipts_revocations_and
     assert send_batch(client(feed, stale, "desk"), "day", 2, "K0001", 2) == receipt
     send_batch(client(feed, stale, "desk"), "day", 3, "K0001", 3)
 
-    publisher(feed, "set", "quotes", "--occasional")
+    publisher(feed, "set", "quotes", "--key-prefixes", "X")
+    assert silent_on_air(feed) == ["quotes", "removed"], "what it wrote before the upgrade is still frozen"
+    publisher(feed, "set", "quotes", "--occasional", "--key-prefixes", "K0")
     wait_until(lambda: "delete [[publishers]]" in problems(first), "the advice")
     for server in feed.servers:
         server.config.write_text(without_publishers(server.config.read_text()))

@@ -34,6 +34,13 @@ std::optional<std::vector<std::string>> common_names(const std::vector<std::stri
   return std::vector(common.begin(), common.end());
 }
 
+std::vector<std::string> joint_names(const std::vector<std::string>& one,
+                                     const std::vector<std::string>& other) {
+  std::vector<std::string> joint;
+  if (!one.empty() && !other.empty()) std::ranges::set_union(one, other, std::back_inserter(joint));
+  return joint;
+}
+
 }  // namespace
 
 Rights sorted(Rights rights) {
@@ -56,6 +63,11 @@ Rights common_rights(const Rights& one, const Rights& other) {
   const auto fields = common_names(one.fields, other.fields, std::equal_to());
   if (keys && fields) return {*keys, *fields, one.may_list && other.may_list};
   return {.key_prefixes = {std::string(kMaxKeyBytes + 1, '-')}};  // No key is that long.
+}
+
+Rights joint_rights(const Rights& one, const Rights& other) {
+  return {joint_names(one.key_prefixes, other.key_prefixes), joint_names(one.fields, other.fields),
+          one.may_list || other.may_list};
 }
 
 void check_fields(const std::string& publisher, const Rights& rights, const Schema& schema) {

@@ -25,6 +25,8 @@ Rights sorted(Rights rights);
 std::uint64_t digest_of(const Rights& rights);
 /// What both allow, which may be nothing.
 Rights common_rights(const Rights& one, const Rights& other);
+/// The least rights that include both.
+Rights joint_rights(const Rights& one, const Rights& other);
 
 struct Publisher {
   std::string name;

@@ -16,16 +16,6 @@ void write_moment(Writer& out, FeedTime time) {
 }
 FeedTime read_moment(Reader& in) { return FeedTime(Duration(in.bounded(INT64_MAX))); }
 
-WriteScope scope_of(const Publisher& publisher, const Schema& schema) {
-  // A removed one may have had wider rights, and all that it ever wrote is frozen.
-  if (publisher.removed()) return {};
-  WriteScope scope{publisher.rights.key_prefixes};
-  for (const std::string& field : publisher.rights.fields) {
-    if (const std::optional<FieldIndex> index = schema.find(field)) scope.fields.push_back(*index);
-  }
-  return compact_scope(std::move(scope));
-}
-
 }  // namespace
 
 void note_sign_of_life(SignsOfLife& signs, const Batch& batch) {
@@ -73,6 +63,8 @@ void Silence::pass(FeedTime time, const SignsOfLife& signs, const PublisherTable
                    const std::vector<std::string>& named_before) {
   const Duration gap = std::clamp(time - std::exchange(time_, time), Duration::zero(), kLongestQuiet);
   std::erase_if(watches_, [&](const auto& watch) { return !table.rows.contains(watch.first); });
+  if (table.earlier.empty())
+    std::erase_if(used_, [&](const auto& use) { return !table.rows.contains(use.first); });
   for (const auto& [id, publisher] : table.rows) {
     const auto [place, is_new] = watches_.try_emplace(id);
     Watch& watch = place->second;
@@ -84,15 +76,42 @@ void Silence::pass(FeedTime time, const SignsOfLife& signs, const PublisherTable
     }
     // A clock that is set back must not close a session again.
     if (watch.reopens <= time) watch.reopens = {};
-    if (const auto sign = signs.find(id); sign != signs.end()) watch.hear(sign->second);
+    if (const auto sign = signs.find(id); sign != signs.end()) {
+      watch.hear(sign->second);
+      note_use(id, publisher.rights);
+    }
   }
+}
+
+void Silence::inherit(const PublisherTable& table) {
+  if (table.earlier.empty()) return;
+  used_.clear();  // Or it would depend on the checkpoint from which a server reads the log.
+  for (const auto& [credential, known] : table.earlier)
+    note_use(first_id_of(known.publisher), sorted(known.rights));
+}
+
+void Silence::note_use(PublisherId id, const Rights& rights) {
+  Rights& used = used_.try_emplace(id, rights).first->second;
+  if (used != rights) used = joint_rights(used, rights);
+}
+
+WriteScope Silence::scope_of(PublisherId id, const Publisher& publisher, const Schema& schema) const {
+  // The first records may be a removed one's too, whatever rights it has used.
+  if (publisher.removed()) return {};
+  const auto used = used_.find(id);
+  Rights rights = used == used_.end() ? publisher.rights : joint_rights(used->second, publisher.rights);
+  WriteScope scope{std::move(rights.key_prefixes)};
+  for (const std::string& field : rights.fields) {
+    if (const std::optional<FieldIndex> index = schema.find(field)) scope.fields.push_back(*index);
+  }
+  return compact_scope(std::move(scope));
 }
 
 WriteScopes Silence::silent(const PublisherTable& table, const Schema& schema) const {
   WriteScopes scopes;
   for (const auto& [id, publisher] : table.rows) {
     if (publisher.removed() || watches_.at(id).is_overdue(publisher))
-      scopes[publisher.name] = scope_of(publisher, schema);
+      scopes[publisher.name] = scope_of(id, publisher, schema);
   }
   return scopes;
 }
@@ -106,6 +125,11 @@ void Silence::write(Writer& out) const {
     out.varint(static_cast<std::uint64_t>(watch.habit));
     write_moment(out, watch.reopens);
   }
+  out.varint(used_.size());
+  for (const auto& [id, rights] : used_) {
+    out.fixed(id);
+    write_rights(out, rights);
+  }
 }
 
 Silence Silence::read(Reader& in) {
@@ -116,6 +140,10 @@ Silence Silence::read(Reader& in) {
     watch.quiet = Duration(in.bounded(kLongestQuiet.count()));
     watch.habit = static_cast<Habit>(in.bounded(static_cast<std::uint64_t>(Habit::kLive)));
     watch.reopens = read_moment(in);
+  }
+  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
+    const auto id = in.fixed<PublisherId>();
+    silence.used_[id] = read_rights(in);
   }
   return silence;
 }

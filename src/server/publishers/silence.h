@@ -33,6 +33,10 @@ class Silence {
   void pass(FeedTime time, const SignsOfLife& signs, const PublisherTable& table,
             const std::vector<std::string>& named_before);
 
+  /// Releases up to 0.4.0 kept no signs of life, so each publisher that they knew is taken to have written.
+  /// It does nothing with a table that is not theirs.
+  void inherit(const PublisherTable& table);
+
   /// Those that are removed or past their deadlines, each with what it may have written.
   [[nodiscard]] WriteScopes silent(const PublisherTable& table, const Schema& schema) const;
 
@@ -53,8 +57,13 @@ class Silence {
     bool operator==(const Watch&) const = default;
   };
 
+  void note_use(PublisherId id, const Rights& rights);
+  [[nodiscard]] WriteScope scope_of(PublisherId id, const Publisher& publisher, const Schema& schema) const;
+
   FeedTime time_;
   std::map<PublisherId, Watch> watches_;
+  /// All the rights under which each has shown life. Its values stay when those are withdrawn.
+  std::map<PublisherId, Rights> used_;
 };
 
 }  // namespace kestrel::publishers

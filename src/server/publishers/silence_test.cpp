@@ -125,5 +125,20 @@ TEST_F(Silent, OneHasTheScopeOfItsRightsUntilItIsRemoved) {
   EXPECT_EQ(silence.silent(table, schema).at("quotes"), WriteScope());
 }
 
+TEST_F(Silent, OneKeepsTheScopeOfTheRightsThatItHasUsed) {
+  for (const char* prefix : {"US.", "UNUSED.", "EU."}) {
+    quotes().rights = {{prefix}, {"bid"}};
+    after(1s, prefix == std::string("UNUSED.") ? std::vector<Batch>() : std::vector{kWrite});
+  }
+  quotes().rights = {{"JP."}, {"bid"}};
+  after(31s);
+  EXPECT_EQ(silence.silent(table, schema).at("quotes"), (WriteScope{{"EU.", "JP.", "US."}, {1}}));
+  quotes().rights = {};
+  after(1s, {kLoad});
+  quotes().rights = {{"JP."}, {"bid"}};
+  after(31s);
+  EXPECT_EQ(silence.silent(table, schema).at("quotes"), WriteScope());
+}
+
 }  // namespace
 }  // namespace kestrel::publishers

@@ -19,6 +19,7 @@ void ServerState::apply(const Entry& entry) {
 
 publishers::Silence ServerState::silence_after(const Entry& entry) const {
   publishers::Silence after = silence;
+  after.inherit(controls.publishers);
   const publishers::PublisherTable& table = entry.controls ? entry.controls->publishers : controls.publishers;
   after.pass(entry.commit.reading(), entry.signs_of_life, table, silent_publishers);
   return after;
@@ -47,6 +48,7 @@ ServerState decode_server_state(ByteView bytes) {
   state.starts_lineage = in.bounded(1) == 1;
   state.controls = read_controls(in);
   if (format >= 5) state.silence = publishers::Silence::read(in);
+  if (format < 5) state.silence.inherit(state.controls.publishers);  // A restore may narrow the rights.
   return state;
 }
 
