@@ -11,18 +11,36 @@ namespace {
 
 using publishers::PublisherTable;
 
+/// Leaves room for an ending within the longest name.
+constexpr std::size_t kLongestStem = 48;
+
 /// The backup's records may hold values of a publisher that has been forgotten since, so it is named again.
 void add_forgotten(PublisherTable& later, const PublisherTable& backup) {
-  for (auto [id, publisher] : backup.rows) {
+  const PublisherTable known = backup.revision > 0 ? backup : settings::with_first_publishers(backup, {}, 0);
+  for (auto [id, publisher] : known.rows) {
     publisher.credentials.clear();
-    if (!later.find(publisher.name)) later.rows.try_emplace(id, std::move(publisher));
+    // Another publisher may have taken the name.
+    const std::string stem = publisher.name.substr(0, kLongestStem);
+    for (int number = 1; later.find(publisher.name); ++number)
+      publisher.name = fmt::format("{}.former{}", stem, number);
+    later.rows.try_emplace(id, std::move(publisher));
+  }
+}
+
+/// For two states from before publishers were in the log.
+void add_earlier(PublisherTable& table, const PublisherTable& other) {
+  for (const auto& [credential, known] : other.earlier) {
+    publishers::Rights& rights = table.earlier.try_emplace(credential, known).first->second.rights;
+    rights = publishers::common_rights(rights, known.rights);
   }
 }
 
 /// For a state from before publishers were in the log. Neither it nor the settings can be shown to be the
 /// later, so each publisher gets the rights that both allow.
 PublisherTable with_listed_publishers(const PublisherTable& table, const settings::ServerConfig& server) {
-  PublisherTable entered = settings::with_first_publishers(table, server.publishers, server.feed);
+  // One that only the settings have forgotten still has values in this state.
+  const settings::ListedPublishers listed{.sections = server.publishers.sections};
+  PublisherTable entered = settings::with_first_publishers(table, listed, server.feed);
   for (auto& [id, publisher] : entered.rows) {
     for (const publishers::CredentialHash& credential : publisher.credentials) {
       const auto known = table.earlier.find(publishers::fingerprint_of(credential));
@@ -65,7 +83,7 @@ void keep_revocations(const checkpoint::Checkpoint& present, checkpoint::Checkpo
     std::swap(table, other);
     add_forgotten(table, other);
   }
-  if (table.revision == 0) table.earlier.merge(other.earlier);
+  if (table.revision == 0) add_earlier(table, other);
   table.revoked.merge(other.revoked);
   for (auto& [id, publisher] : table.rows) {
     std::erase_if(publisher.credentials, [&](const publishers::CredentialHash& credential) {
