@@ -21,7 +21,8 @@ constexpr std::size_t kDateSize = 10;
 constexpr std::int64_t kNanosecondsPerSecond = 1'000'000'000;
 
 std::optional<std::int64_t> read_count(std::string_view text, std::size_t unit) {
-  if (std::ranges::any_of(text, [](char it) { return it < '-' || it > '9'; })) return std::nullopt;
+  if (text.empty() || std::ranges::any_of(text, [](char it) { return it < '-' || it > '9'; }))
+    return std::nullopt;
   try {
     return std::get<std::int64_t>(
         parse_value({"", FieldType::kDecimal, static_cast<std::uint8_t>(3 * unit)}, text));

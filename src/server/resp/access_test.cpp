@@ -126,8 +126,8 @@ TEST_F(Access, ASessionClosesUntilATimeThatCanBeReadOneWayOnly) {
   EXPECT_EQ(reopening("CLOSED 2027-01-11T09:30:00-05:00"), monday);
   EXPECT_EQ(reopening("closed 1799677800000000000"), monday);
   EXPECT_EQ(reopening("OPEN"), FeedTime());
-  for (const std::string bad :
-       {"CLOSED", "CLOSED 1799677800", "CLOSED 2027-01-11T09:30:00", "CLOSED soon", "OPEN 1", "SHUT"})
+  for (const std::string bad : {"CLOSED", "CLOSED 1799677800", "CLOSED 2027-01-11T09:30:00", "CLOSED soon",
+                                "CLOSED \"\"", "OPEN 1", "SHUT"})
     EXPECT_THAT(say("KESTREL.SESSION " + bad + "\n"), StartsWith("-ERR")) << bad;
 }
 
