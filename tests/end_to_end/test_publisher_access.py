@@ -71,8 +71,31 @@ def test_a_publisher_is_added_and_rotated_through_every_server_at_once(make_feed
     assert all(admits(feed, feed.servers[0], name) for name in "abcdef")
 
 
-def test_a_refused_command_changes_neither_the_feed_nor_a_credentials_file(make_feed):
+def test_a_change_outlasts_its_broadcaster(make_feed):
+    feed = make_feed(*TWO_PUBLISHERS, servers=3)
+    with ThreadPoolExecutor() as pool:
+        for _ in range(3):
+            old, former = feed.broadcaster(), credential(feed, "kept")
+            rotation = pool.submit(publisher, feed, "rotate", "kept")
+            # The new credential is saved just before it is offered.
+            while not rotation.done() and not any(feed.folder.glob("kept.credential.*")):
+                pass
+            old.kill()
+            rotation.result()
+            feed.start()
+            assert admits(feed, old, "kept") and not admits(feed, old, "kept", former)
+
+        list(pool.map(lambda _: publisher(feed, "add", "wanted", check=False), range(4)))
+    assert admits(feed, old, "wanted") and not any(feed.folder.glob("*.credential.*"))
+
+
+def test_a_refused_command_changes_neither_the_feed_nor_a_credentials_file(make_feed, tmp_path):
     feed = make_feed(*TWO_PUBLISHERS)
+    unusable = {"wide": "secret".encode("utf-16"), "lines": b"one\ntwo\n", "long": b"x" * 5000}
+    for name, content in {**unusable, "marked": "secret\r\n".encode("utf-8-sig")}.items():
+        (tmp_path / name).write_bytes(content)
+    publisher(feed, "add", "marked", "--credential-file", tmp_path / "marked")
+    assert admits(feed, feed.servers[0], "marked", "secret")
     publisher(feed, "remove", "gone")
     before = listed(feed), credential(feed, "kept"), sorted(feed.folder.iterdir())
     for words, advice in {
@@ -80,6 +103,9 @@ def test_a_refused_command_changes_neither_the_feed_nor_a_credentials_file(make_
         ("add", "gone"): "kestrel publisher rotate",
         ("add", "two words"): "letters, digits",
         ("add", "new", "--out", feed.folder / "missing" / "new"): "missing",
+        ("add", "new", "--out", feed.folder / "kept.credential"): "credential of publisher 'kept'",
+        ("rotate", "kept", "--out", tmp_path): "is not a file",
+        **{("rotate", "kept", "--credential-file", tmp_path / name): "one line" for name in unusable},
         ("add", "new", "--credential-file", feed.folder / "kept.credential"): "already has that credential",
         ("rotate", "gone", "--credential-file", feed.folder / "gone.credential"): "has been revoked",
         ("set", "kept", "--fields", "offer"): "the schema does not have",
@@ -183,6 +209,12 @@ def test_one_servers_settings_decide_nothing_and_make_the_feed_unhealthy(make_fe
     stale.config.write_text(good)
     stale.process.send_signal(signal.SIGHUP)
     wait_until(lambda: not problems(feed), "health")
+
+    stale.stop()
+    edit_settings(stale, r"^\[air\]", '[air]\ndestinations = ["127.0.0.1:9"]')
+    stale.start()
+    wait_until(stale.status)
+    wait_until(lambda: "the number of air.destinations is" in problems(feed), "the difference to be named")
 
 
 def test_a_rebuilt_feed_has_the_same_publishers(make_feed, tmp_path):

@@ -1,5 +1,7 @@
 #include "server/settings/listed_publishers.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/config/settings_table.h"
@@ -13,6 +15,10 @@ namespace {
 using publishers::CredentialHash;
 using publishers::Publisher;
 using publishers::PublisherTable;
+
+constexpr std::string_view kEditorsMark = "\xEF\xBB\xBF";  // The byte order mark.
+/// A login with the longest name must fit in the 4,096 bytes that a stranger may send.
+constexpr std::size_t kLongestCredential = 3900;
 
 void read_credentials(const config::SettingsTable& table, PublisherConfig& publisher) {
   if (!table.has("credential_hashes")) {
@@ -88,7 +94,13 @@ ListedPublishers read_listed_publishers(const config::SettingsTable& root) {
 std::string read_credential(const std::filesystem::path& file) {
   std::string credential(as_text(os::read_file(file)));
   credential.erase(credential.find_last_not_of("\r\n") + 1);
+  if (credential.starts_with(kEditorsMark)) credential.erase(0, kEditorsMark.size());
   if (credential.empty()) throw InputError(file.string() + " holds no credential");
+  if (credential.size() > kLongestCredential || !is_utf8(credential) ||
+      credential.find_first_of(std::string_view("\0\r\n", 3)) != std::string::npos) {
+    throw InputError(fmt::format("{} must hold only the credential, as one line of UTF-8 of up to {} bytes",
+                                 file.string(), kLongestCredential));
+  }
   return credential;
 }
 

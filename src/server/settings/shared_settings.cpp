@@ -15,6 +15,9 @@ SharedSettings shared_settings_of(const ServerConfig& started, const broadcast::
   return {{"the order of [[servers]]", to_string(fmt::join(servers, ", "))},
           {"servers.site", sites.empty() ? "none" : to_string(fmt::join(sites, ","))},
           {"air.group", started.air.multicast ? started.air.multicast->address.to_string() : "none"},
+          // Each site may reach a destination by an address of its own.
+          {"the number of air.destinations", to_string(started.air.destinations.size())},
+          {"air.terminals_on_group", to_string(started.air.terminals_on_group)},
           {"air.rate_bits_per_s", to_string(air.rate_bits_per_second)},
           {"air.max_packet_bytes", to_string(air.max_packet_bytes)},
           {"air.encapsulation_overhead", to_string(air.encapsulation_overhead)},

@@ -66,6 +66,44 @@ publishers::PublisherTable publishers_of(PeerClient& server, Duration timeout) {
   return publishers::read_table(in);
 }
 
+struct BroadcastersTable {
+  std::unique_ptr<PeerClient> server;
+  status::Report epoch;
+  publishers::PublisherTable table;
+};
+
+BroadcastersTable broadcasters_table(const settings::ServerConfig& config, Duration timeout) {
+  const status::Report feed = gather(config);
+  auto server = std::make_unique<PeerClient>(broadcaster_in(feed, config));
+  publishers::PublisherTable table = publishers_of(*server, timeout);
+  return {std::move(server), feed["epoch"], std::move(table)};
+}
+
+bool find_broadcaster_again(const settings::ServerConfig& config, BroadcastersTable& live) {
+  return comes_true([&] {
+    try {
+      live = broadcasters_table(config, kCallTimeout);
+      return true;
+    } catch (const PeerError&) {
+      return false;
+    }
+  });
+}
+
+/// Gives the table once it has the revision of `wanted`, by this change or by another.
+publishers::PublisherTable offer_publishers(PeerClient& broadcaster,
+                                            const publishers::PublisherTable& wanted) {
+  Bytes bytes;
+  Writer out(bytes);
+  publishers::write_table(out, wanted);
+  broadcaster.ask(PeerRequest::kChangePublishers, bytes, kChangeTimeout);
+  publishers::PublisherTable present;
+  wait_until(
+      [&] { return (present = publishers_of(broadcaster, kChangeTimeout)).revision >= wanted.revision; },
+      "the change has not committed yet: see `kestrel publisher list`, and run the command again");
+  return present;
+}
+
 /// A server answers once it has applied what is committed, and so knows every new credential.
 void wait_for_logins(const settings::ServerConfig& config) {
   for (const settings::ServerAddress& address : config.servers) {
@@ -116,28 +154,28 @@ Schema change_schema(const settings::ServerConfig& config,
 }
 
 publishers::PublisherTable live_publishers(const settings::ServerConfig& config) {
-  PeerClient broadcaster = broadcaster_in(gather(config), config);
-  return publishers_of(broadcaster, kChangeTimeout);
+  return broadcasters_table(config, kChangeTimeout).table;
 }
 
 void change_publishers(const settings::ServerConfig& config,
                        const std::function<void(publishers::PublisherTable&)>& change) {
-  PeerClient broadcaster = broadcaster_in(gather(config), config);
-  publishers::PublisherTable present = publishers_of(broadcaster, kChangeTimeout);
-  while (true) {
-    publishers::PublisherTable wanted = present;
+  BroadcastersTable live = broadcasters_table(config, kChangeTimeout);
+  for (bool offered = false;; offered = true) {
+    publishers::PublisherTable wanted = live.table;
     change(wanted);
-    if (wanted == present) return;
+    if (wanted == live.table && !offered) return;
+    if (wanted == live.table) break;
     ++wanted.revision;
-    Bytes bytes;
-    Writer out(bytes);
-    publishers::write_table(out, wanted);
-    broadcaster.ask(PeerRequest::kChangePublishers, bytes, kChangeTimeout);
-    wait_until(
-        [&] { return (present = publishers_of(broadcaster, kChangeTimeout)).revision >= wanted.revision; },
-        "the change has not committed yet: see `kestrel publisher list`, and run the command again");
-    if (present == wanted) return wait_for_logins(config);
+    try {
+      live.table = offer_publishers(*live.server, wanted);
+    } catch (const PeerError&) {
+      // In a later epoch the offer has either committed or lapsed, and the table shows which.
+      const status::Report epoch = live.epoch;
+      if (!find_broadcaster_again(config, live) || live.epoch == epoch) throw;
+    }
+    if (live.table == wanted) break;
   }
+  wait_for_logins(config);
 }
 
 }  // namespace kestrel::admin

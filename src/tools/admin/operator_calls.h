@@ -21,7 +21,7 @@ Schema change_schema(const settings::ServerConfig& config,
 publishers::PublisherTable live_publishers(const settings::ServerConfig& config);
 
 /// Commits what `change` makes of the live publishers, unless that is no change. If another change comes
-/// first, `change` is called again.
+/// first or another server takes over, `change` is called again, perhaps with a table that already has it.
 void change_publishers(const settings::ServerConfig& config,
                        const std::function<void(publishers::PublisherTable&)>& change);
 

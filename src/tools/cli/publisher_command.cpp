@@ -203,6 +203,20 @@ struct PublisherCommand {
     return (exists(feed / "terminal.toml") ? feed : std::filesystem::path()) / (name + ".credential");
   }
 
+  /// The feed keeps only hashes, so a file may be the one copy of a credential, as after a new name.
+  void require_replaceable(const std::filesystem::path& file, const PublisherTable& table,
+                           FeedId feed) const {
+    if (!exists(file)) return;
+    if (!is_regular_file(file)) throw InputError(file.string() + " is not a file: give another --out");
+    if (is_empty(file)) return;
+    const publishers::CredentialHash held = publishers::hash_of(feed, settings::read_credential(file));
+    for (const auto& [id, publisher] : table.rows) {
+      if (publisher.name == name || std::ranges::count(publisher.credentials, held) == 0) continue;
+      throw InputError(fmt::format("{} holds the credential of publisher {}: move it, or give another --out",
+                                   file.string(), in_quotes(publisher.name)));
+    }
+  }
+
   /// A random credential is saved before it commits, and replaces the file of an earlier one only afterwards.
   void issue_credential(
       const settings::ServerConfig& config,
@@ -219,9 +233,13 @@ struct PublisherCommand {
         const std::optional<PublisherId> id = table.find(name);
         if (offered && id && std::ranges::count(table.rows.at(*id).credentials, hash) > 0) return;
         give(table, hash);
+        if (random) require_replaceable(file, table, config.feed);
         if (random) os::write_file(unsettled, as_bytes(credential + "\n"), os::kPrivateFile);
         offered = true;
       });
+    } catch (const InputError&) {
+      if (random && offered) std::filesystem::remove(unsettled);  // Another change has overtaken this one.
+      throw;
     } catch (const peers::PeerError& error) {
       if (!random || !offered) throw;
       throw peers::PeerError(
