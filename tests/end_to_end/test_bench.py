@@ -150,11 +150,11 @@ def test_several_publishers_go_on_through_the_loss_of_a_distant_site(workload, t
     channels = {"channels": [{"name": "k", "prefixes": ["k"]}], "terminals": groups}
     (grouped / "channels.json").write_text(json.dumps(channels))
     options = ["--servers", 5, "--sites", "2,2,1", "--round-trips", "30,30,30", "--lose-site-at", 3]
-    options += ["--skew-ms", 100, "--terminals", 2, "--seconds", 8, "--late-share", 0]
+    options += ["--skew-ms", 100, "--terminals", 2, "--seconds", 8, "--late-share", 0, "--publishers", 5]
     code, result = lab("bench", grouped, *options, "--json")
     assert (code, result["violation_examples"], result["troubles"]) == (0, [], [])
     assert result["answers_checked"] >= 20 and result["answers_unchecked"] == 0
-    assert result["air"]["takeovers"] >= 1 and result["publishing"]["publishers"] == 3
+    assert result["air"]["takeovers"] >= 1 and result["publishing"]["publishers"] == 5
     assert result["ack_ms"]["p50"] > 30, "a majority needs another site"
     assert result["publishing"]["behind_s"] > 1, "the lost site's publisher was never told"
     assert [(it["terminals"], it["cache_bytes"]) for it in result["groups"]] == [(1, 4e6), (1, 9e6)]

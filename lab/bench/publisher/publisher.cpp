@@ -44,6 +44,7 @@ Duration Publisher::run(const std::stop_token& stop) {
   while (has_lines() && !stop.stop_requested() && recording::now() < due(lines_.size() - 1) + kOvertime)
     exchange(take_due_batches());
   if (!stop.stop_requested()) ran_out_at_ = std::max(recording::now(), settings_.start);
+  take_due_batches();
   record_backlog();
   const Duration spelling = spelled_.stop();
   for (const recording::Time deadline = recording::now() + settings_.patience;

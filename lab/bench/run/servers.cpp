@@ -34,7 +34,11 @@ Servers::Servers(const std::filesystem::path& workload, const workload::LinkProf
                  const Network& network, std::filesystem::path folder, const std::filesystem::path& saved)
     : network_(network), folder_(std::move(folder)), processes_(network.size()) {
   std::vector<std::string> hosts;
-  for (std::size_t server = 0; server < size(); ++server) hosts.push_back(network.address(server));
+  std::vector<std::string> sites;
+  for (std::size_t server = 0; server < size(); ++server) {
+    hosts.push_back(network.address(server));
+    sites.emplace_back(1, static_cast<char>('A' + network.sites().site_of(server)));
+  }
   CommandLine options;
   const auto option = [&options](const char* name, const auto& value) {
     options.insert(options.end(), {name, fmt::to_string(value)});
@@ -45,6 +49,7 @@ Servers::Servers(const std::filesystem::path& workload, const workload::LinkProf
   option("--date-format", "nanoseconds");
   option("--servers", size());
   option("--hosts", fmt::format("{}", fmt::join(hosts, ",")));
+  if (network.sites().count() > 1) option("--sites", fmt::join(sites, ","));
   option("--port", kFirstPort);
   option("--group", kMonitorGroup);
   option("--interface", "lo");
