@@ -142,6 +142,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [dependencies](dependencies.md) | Check each assumption against the library's source. | On etcd 3.5, by disk-rule |
 | [workloads](workloads.md) | Freeze workloads that do not happen to fit, so that no design learns one market's shape. | |
 | [grid](grid.md) | Measure 66 cells in simulated time. It showed that 0.2.0 waited over 20 s in a burst. | |
+| [large-bench](large-bench.md) | Make updates a function of the seed, and model only what was read. The lab offers 3 million updates a second, and the feed takes 104,000 to 142,000. | |
 
 ## Bugs
 
