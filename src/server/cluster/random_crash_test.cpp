@@ -1,8 +1,10 @@
 // Crashes at random moments, most of them in the middle of a join or a seed, while every server tries to
 // write.
 #include <atomic>
+#include <numeric>
 #include <random>
 
+#include "server/cluster/silent_voters.h"
 #include "server/cluster/test_cluster.h"
 
 namespace kestrel::cluster {
@@ -54,6 +56,7 @@ void write_for(TestCluster& cluster, Claims& claims, Duration span) {
   const Instant end = os::local_now() + span;
   std::vector<std::jthread> writers;
   for (std::size_t server = 0; server < cluster.size(); ++server) {
+    if (!cluster.runs(server)) continue;
     writers.emplace_back([&, server] {
       while (os::local_now() < end) claims.attempt(cluster.log(server));
     });
@@ -76,6 +79,29 @@ void play_round(TestCluster& cluster, Claims& claims, std::mt19937& random) {
   ASSERT_TRUE(cluster.all_serve());
 }
 
+/// Ends healthy. A minority stays away for about as long as its removal takes, and then others restart. The
+/// first of those has a spoiled disk.
+void play_absence(TestCluster& cluster, Claims& claims, std::mt19937& random) {
+  std::vector<std::size_t> servers(cluster.size());
+  std::iota(servers.begin(), servers.end(), 0);
+  std::ranges::shuffle(servers, random);
+  const std::span absent = std::span(servers).first(1 + random() % (cluster.size() / 2));
+  const std::span present = std::span(servers).subspan(absent.size());
+  const std::span restarted = present.first(1 + random() % present.size());
+  cluster.crash(restarted[0]);
+  cluster.save_disk(restarted[0]);
+  cluster.start_all();
+  ASSERT_TRUE(cluster.all_serve());
+  for (const std::size_t server : absent) cluster.crash(server);
+  write_for(cluster, claims, SilentVoters::kPatience + std::chrono::milliseconds(random() % 1500));
+  for (const std::size_t server : restarted) cluster.crash(server);
+  random() % 2 == 0 ? cluster.roll_back_disk(restarted[0]) : cluster.empty_disk(restarted[0]);
+  for (const std::size_t server : restarted) cluster.start(server);
+  write_for(cluster, claims, std::chrono::milliseconds(random() % 6000));
+  cluster.start_all();
+  ASSERT_TRUE(cluster.all_serve());
+}
+
 class RandomCrashes : public testing::TestWithParam<std::size_t> {};
 INSTANTIATE_TEST_SUITE_P(Supervisor, RandomCrashes, testing::Values(3, 5));
 
@@ -88,6 +114,7 @@ TEST_P(RandomCrashes, LoseNoAcknowledgedWriteAndCommitNoRefusedOne) {
   cluster.append(0, 1, 1);
   Claims claims;
   for (int round = 0; round < 2; ++round) ASSERT_NO_FATAL_FAILURE(play_round(cluster, claims, random));
+  ASSERT_NO_FATAL_FAILURE(play_absence(cluster, claims, random));
   for (std::size_t server = 0; server < cluster.size(); ++server) {
     EXPECT_GT(claims.expect_kept_by(cluster.log(server)), 0);
   }

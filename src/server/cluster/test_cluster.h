@@ -121,6 +121,7 @@ class TestCluster {
 
   etcd_log::ReplicatedLog& log(std::size_t server) { return supervisors_[server]->log(); }
   void start(std::size_t server) { supervisors_[server] = std::make_unique<Supervisor>(settings(server)); }
+  [[nodiscard]] bool runs(std::size_t server) const { return supervisors_[server] != nullptr; }
   void stop(std::size_t server) { supervisors_[server].reset(); }
   void crash(std::size_t server) {
     signal_member(server, SIGKILL);
