@@ -20,7 +20,7 @@ What holds: no answer is wrong, the next start passes the forgotten lineage once
 In run A, a backup is restored on empty disks, and must acknowledge. In run B, other servers aired a later key or lineage first, and are now silent.
 The command and the servers have the same inputs in both, so they acknowledge in B, where terminals refuse them. To refuse in both would make every restore useless.
 
-What holds: terminals give no answer and say why, and a second restore with the lineage that they name brings them back with all that was acknowledged meanwhile.
+What holds: terminals give no answer and say why, and a restore of a fresh backup, above the lineage that they name or with a new key, brings them back with all that was acknowledged meanwhile.
 
 ## Clocks that are wrong alike
 

@@ -18,7 +18,7 @@ logs, so an old permit won beside one lost disk and one damaged log, with every 
 
 ## The rule
 
-A server with a permit, or with a log of the new history, never joins the old history again. So the old one can have acknowledged something
+A server that has had the permit never joins the old history again. So the old one can have acknowledged something
 after the command only if the *other* servers could commit alone. That is the test which the disk rule already makes for lost logs, and the same function makes it.
 Silent and empty servers count among the others. Our first sketch counted only those that still *hold* the old history, which lets an old permit win once one of them loses its disk.
 
@@ -46,7 +46,9 @@ A stopped server gets no permit if a majority answer. A permit is a log without 
 No log may open without an update from after its command, no restore that was given up may win, and the advice must settle each question.
 The tests take every story of five steps on three servers, and 1,000 random ones of 16 steps on each of three and five. The spin models begin with one permit and have no restores, so they are unchanged.
 
-## What remains
+## A server that joined later
 
-A server that was confirmed off follows the restore when it returns, with a warning, and keeps its log in `data/discarded`. It can hold later updates
-only if the others that went on with it have all lost their disks as well, which is outside P6.
+The first build counted every server with a log of the new history as reached. A model tester lost 72 of 72 later updates to that: two of five, wrongly confirmed off, went on behind a cut.
+Both asked on their return. But once one of them lost its disk and joined, the other stopped asking. So each server now keeps its spent permit, and only those that show one count.
+
+The price is a needless question, if a server first returns after one that was reached has lost its disk, or while too many of those are silent.

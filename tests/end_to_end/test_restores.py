@@ -8,7 +8,7 @@ from harness import KESTREL, kestrel, wait_until
 from rig import programs
 from server_rig import Publisher
 from test_old_disks import log_of
-from test_overlooked_disks import check_asks, has_kept_discards, restore_alone
+from test_overlooked_disks import check_asks, go_on_without, has_kept_discards, restore_alone
 
 
 @pytest.fixture
@@ -107,3 +107,23 @@ def test_a_permit_on_one_disk_starts_beside_empty_disks_only(changed, tmp_path):
         server.kill()
         shutil.rmtree(server.data)
     assert bids_on(feed.start().servers) == {"1.00"}
+
+
+def test_a_restore_does_not_reread_settings_that_are_being_edited(changed):
+    feed, restore = changed()
+    with feed.servers[2].config.open("a") as settings:
+        settings.write("half a line")
+    kestrel(*restore)
+    assert bids_on(feed.servers) == {"1.00"}
+
+
+def test_a_server_that_joined_later_does_not_vouch_that_the_old_history_ended(changed, tmp_path):
+    feed, _ = changed()
+    restored, emptied, absent = feed.servers
+    feed.kill()
+    restore_alone(restored, tmp_path / "backup")
+    shutil.rmtree(emptied.data)
+    go_on_without(feed, absent)
+    absent.start()
+    wait_until(lambda: "two histories" in log_of(absent) or feed.healthy(), "its return")
+    assert "two histories: s3 against s1 and s2" in log_of(absent)

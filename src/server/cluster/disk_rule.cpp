@@ -127,10 +127,10 @@ bool is_unused(const MemberStatus& status) {
 
 /// The servers whose disks hold a history that the one from `origin` may not take the place of. A server that
 /// a restore has reached never returns to its old history. So that history can have acknowledged nothing
-/// since, unless the remaining servers could commit alone. `voters` are known to have taken up `origin`.
-ServerSet other_histories(const MemberStatuses& statuses, Lineage origin, ServerSet voters = {}) {
+/// since, unless the remaining servers could commit alone. One that merely joined later is among those.
+ServerSet other_histories(const MemberStatuses& statuses, Lineage origin) {
   const ServerSet remaining =
-      those(statuses, [&](const Heard& each) { return !each || each->lineage != origin; }) & ~voters;
+      those(statuses, [&](const Heard& each) { return !each || each->reached != origin; });
   return those(statuses, [&](const Heard& each) {
     if (!each || each->lineage == origin || is_unused(*each)) return false;
     // No clock may say which of two restores was the operator's last word.
@@ -258,7 +258,7 @@ Decision DiskRule::decide_joining(const MemberStatuses& statuses, Instant now) {
   const std::size_t sponsor = leader - statuses.begin();
   if (const Lineage own = statuses[self_]->lineage; own != 0 && own != statuses[sponsor]->lineage) {
     if (statuses[self_]->phase == Phase::kStopped) return {Action::kSurvey, "reading the disk"};
-    if (other_histories(statuses, statuses[sponsor]->lineage, statuses[sponsor]->voters.latest)[self_])
+    if (other_histories(statuses, statuses[sponsor]->lineage)[self_])
       return choose_a_history(names_[self_], names_of(those(statuses, can_write), " and "));
   }
   if (const ServerSet clogged = those(statuses, is_clogged); clogged.any()) {

@@ -24,7 +24,8 @@ MemberStatus emptied() { return {.phase = Phase::kSurveyed}; }
 MemberStatus holding(Generation generation, std::uint64_t term, std::uint64_t index, Lineage lineage = 1) {
   return {.phase = Phase::kSurveyed,
           .lineage = lineage,
-          .position = LogPosition{lineage, generation, term, index}};
+          .position = LogPosition{lineage, generation, term, index},
+          .reached = lineage};
 }
 MemberStatus permitted(Lineage lineage = 1) {
   MemberStatus status = holding(0, 0, 0, lineage);
@@ -111,11 +112,13 @@ TEST(DiskRule, ARestoreDiscardsNoHistoryThatCouldHaveGoneOnWithoutIt) {
 TEST(DiskRule, NorOneThatTwoOfFiveWereAQuorumOf) {
   MemberStatus running = writing();
   running.lineage = 9;
-  running.voters.latest = 0b00111;
+  const MemberStatus joined_later = running;
+  running.reached = 9;
   for (const auto& [voters, goes_on] : {std::pair(0b11111, true), {0b11100, false}}) {
     const MemberStatus old = among(voters);
     EXPECT_EQ(at_once({permitted(9), permitted(9), permitted(9), old, old}).action, goes_on ? kSeed : kWait);
-    EXPECT_EQ(at_once({running, running, kSilent, old, kSilent}, 3).action, goes_on ? kJoin : kWait);
+    for (const auto& last : MemberStatuses{kSilent, joined_later})
+      EXPECT_EQ(at_once({running, running, running, old, last}, 3).action, goes_on ? kJoin : kWait);
   }
   EXPECT_EQ(at_once({running, running, running, MemberStatus{.lineage = 1}, kSilent}, 3).action, kSurvey);
 }

@@ -24,6 +24,7 @@ constexpr os::FileFormat kPromiseFormat{"log promise", 1};
 /// Two of the longest varints, so that no promise is shorter than the one that it overwrites.
 constexpr std::size_t kPromiseBytes = 20;
 constexpr std::string_view kPermitName = "permit";
+constexpr std::string_view kSpentPermitName = "spent-permit";
 constexpr std::string_view kPromiseName = "promise";
 constexpr std::string_view kMemberPrefix = "etcd-";
 constexpr std::string_view kSitePrefix = "site-";
@@ -56,8 +57,8 @@ std::optional<Value> read_if_sound(const fs::path& file, os::FileFormat format, 
   }
 }
 
-std::optional<Permit> read_permit_file(const fs::path& log_folder) {
-  return read_if_sound<Permit>(log_folder / kPermitName, kPermitFormat, [](Reader& in) {
+std::optional<Permit> read_permit_file(const fs::path& log_folder, std::string_view name = kPermitName) {
+  return read_if_sound<Permit>(log_folder / name, kPermitFormat, [](Reader& in) {
     Permit permit{in.varint(), in.varint()};
     if (!in.done()) permit.predecessor = {in.varint(), in.varint()};
     return permit;
@@ -176,6 +177,10 @@ std::optional<StoredLog> LogFolder::read_permit() const {
 
 Lineage LogFolder::permitted_lineage() const { return cluster::permitted_lineage(path_); }
 
+Lineage LogFolder::last_permitted() const {
+  return std::max(permitted_lineage(), read_permit_file(path_, kSpentPermitName).value_or(Permit()).lineage);
+}
+
 Lineage LogFolder::highest_origin() const {
   const std::optional<StoredLog> permit = read_permit();
   Lineage highest = permit ? permit->position.lineage : 0;
@@ -267,6 +272,7 @@ void LogFolder::keep_only(const fs::path& member_folder, Lineage site) {
   for (const fs::path& folder : member_folders()) {
     if (folder != member_folder) remove_all(folder);
   }
+  if (permitted_lineage() == site) rename(path_ / kPermitName, path_ / kSpentPermitName);
   drop_permit();
 }
 

@@ -26,6 +26,8 @@ class LogFolder {
 
   /// Zero without a permit.
   [[nodiscard]] Lineage permitted_lineage() const;
+  /// The same, or else that of the last permit with which it began a history.
+  [[nodiscard]] Lineage last_permitted() const;
   /// Of its permit and of the logs that have opened. It reads no log. Zero if there are none.
   [[nodiscard]] Lineage highest_origin() const;
   [[nodiscard]] std::optional<StoredLog> read_permit() const;

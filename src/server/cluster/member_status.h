@@ -103,6 +103,7 @@ struct MemberStatus {
   Disk disk = Disk::kSound;
   bool restored = false;  ///< `lineage` is that of a restore whose log it has yet to open.
   Lineage branch = 0;     ///< While it votes: the lineage that its log has on air.
+  Lineage reached = 0;    ///< The origin of the last restore that gave this very disk its permit.
   /// Once surveyed: this very process voted with the log at `position`, so that is no old copy.
   bool unbroken = false;
   std::vector<std::string> servers;  ///< The names in its settings, in their order.

@@ -35,10 +35,12 @@ void OwnStatus::describe(const std::string& description) {
 
 void OwnStatus::stopped() {
   Lineage origin = 0;
+  Lineage reached = 0;
   std::optional<StoredLog> permit;
   try {
     permit = folder_.read_permit();
     origin = folder_.highest_origin();
+    reached = folder_.last_permitted();
   } catch (const std::system_error& error) {
     spdlog::warn("log: {}", error.what());  // The member has stopped, whatever became of its disk.
   }
@@ -46,6 +48,7 @@ void OwnStatus::stopped() {
   voter_ = nullptr;
   status_ = {.stop = etcd_log::unique_number(), .description = status_.description};
   status_.lineage = origin;
+  status_.reached = reached;
   status_.restored = permit && permit->position.generation == 0 && permit->position.lineage == origin &&
                      origin != kFirstLineage;
   keeper_.try_disk();

@@ -103,6 +103,7 @@ class SimulatedServers {
   struct Server {
     bool runs = false;
     Promise promise;
+    Lineage reached = 0;
     std::optional<Permit> permit;
     std::map<Lineage, Log> logs;  ///< By origin.
   };
@@ -128,7 +129,7 @@ class SimulatedServers {
     const Server& server = servers_[place];
     if (excused_[place]) return MemberStatus{.phase = Phase::kSurveyed, .excused = true};
     if (!server.runs) return std::nullopt;
-    MemberStatus status{.phase = Phase::kSurveyed, .promise = server.promise};
+    MemberStatus status{.phase = Phase::kSurveyed, .promise = server.promise, .reached = server.reached};
     if (members_[place]) {
       status.phase = Phase::kVoting;
       status.writes = can_write();
@@ -186,6 +187,7 @@ class SimulatedServers {
     commanded_[last_restore_] = now_;
     for (const std::size_t server : reached) {
       servers_[server].permit = {last_restore_, state};
+      servers_[server].reached = last_restore_;
       members_.reset(server);
     }
     if (majority && setting != Setting::kInterrupted) excuse_the_stopped();
@@ -250,7 +252,9 @@ class SimulatedServers {
     for (std::size_t place = 0; place < size(); ++place) {
       if (!members_[place]) continue;
       if (open_ && emptied_ == place) emptied_.reset();
-      if (open_) servers_[place] = {.runs = true, .promise = servers_[place].promise};
+      if (open_)
+        servers_[place] = {
+            .runs = true, .promise = servers_[place].promise, .reached = servers_[place].reached};
       servers_[place].logs[origin()] = live_;
     }
   }

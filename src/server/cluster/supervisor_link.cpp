@@ -44,6 +44,7 @@ std::optional<MemberStatus> read_status(const supervision::MemberStatus& message
   status.servers.assign(message.servers().begin(), message.servers().end());
   status.branch = message.branch();
   status.unbroken = message.unbroken();
+  status.reached = message.reached();
   status.restored = message.restored();
   if (message.has_position()) status.position = read_position(message.position());
   return status;
@@ -88,6 +89,7 @@ supervision::MemberStatus write_status(const MemberStatus& status) {
   message.mutable_servers()->Assign(status.servers.begin(), status.servers.end());
   message.set_branch(status.branch);
   message.set_unbroken(status.unbroken);
+  message.set_reached(status.reached);
   message.set_restored(status.restored);
   message.set_description(status.description);
   if (status.position) write_position(*status.position, *message.mutable_position());
@@ -212,7 +214,7 @@ std::optional<Lineage> SupervisorLinks::recall_lineage(std::size_t server) {
   return known ? std::optional(known->branch()) : std::nullopt;
 }
 
-void SupervisorLinks::stage_restore(std::size_t server, Checkpointed state,
+bool SupervisorLinks::stage_restore(std::size_t server, Checkpointed state,
                                     const std::filesystem::path& file) {
   const os::Descriptor source = os::open_for_reading(file);
   supervision::Request request = links_[server].envelope;
@@ -228,8 +230,9 @@ void SupervisorLinks::stage_restore(std::size_t server, Checkpointed state,
     request.set_part(part.data(), os::read_fully(source, part));
   } while (parts->Write(request) && !request.part().empty());
   parts->WritesDone();
-  if (const grpc::Status status = parts->Finish(); !status.ok())
-    throw std::runtime_error(status.error_message());
+  const grpc::Status status = parts->Finish();
+  if (status.ok() || status.error_code() == grpc::FAILED_PRECONDITION) return status.ok();
+  throw std::runtime_error(status.error_message());
 }
 
 bool SupervisorLinks::order_restore(std::size_t server, Checkpointed state) {

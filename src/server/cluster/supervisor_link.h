@@ -43,8 +43,8 @@ class SupervisorLinks {
   bool hears(std::size_t server, std::size_t absent);
 
   std::optional<Lineage> recall_lineage(std::size_t server);
-  /// Throws std::runtime_error, with the server's reason, if it did not store the file.
-  void stage_restore(std::size_t server, Checkpointed state, const std::filesystem::path& file);
+  /// False if another restore is under way there. Throws std::runtime_error, with the reason, if it fails.
+  bool stage_restore(std::size_t server, Checkpointed state, const std::filesystem::path& file);
   bool order_restore(std::size_t server, Checkpointed state);
 
   std::optional<etcd::MemberListResponse> list_members(std::size_t server);

@@ -190,19 +190,24 @@ void Restoration::stage(const checkpoint::Checkpoint& state) {
   checkpoint::write_checkpoint(file, state);
   for (const std::size_t server : answering_) {
     try {
-      links_.value().stage_restore(server, {state.lineage, state.store.version()}, file);
+      if (links_.value().stage_restore(server, {state.lineage, state.store.version()}, file)) continue;
     } catch (const std::runtime_error& error) {
       throw InputError(fmt::format(
           "{} did not take the restored state, so nothing has been changed: {}. Repair it, or switch it off "
           "and name it in --confirm-off",
           config_.servers[server].name, error.what()));
     }
+    throw InputError(fmt::format("another restore is under way on {}, so this one has changed nothing",
+                                 config_.servers[server].name));
   }
 }
 
 void Restoration::await_quorum(Lineage lineage) {
   const bool opened = holds_before_restart_is_late([&] {
     const cluster::MemberStatuses now = links_.value().ask_all();
+    if (std::ranges::any_of(
+            answering_, [&](std::size_t server) { return now[server] && now[server]->lineage > lineage; }))
+      throw std::runtime_error("a later restore has taken the place of this one: see `kestrel status`");
     const auto has_begun = [&](std::size_t server) { return now[server] && now[server]->lineage == lineage; };
     if (!std::ranges::all_of(answering_, has_begun)) return false;
     for (std::size_t absent = 0; absent < now.size(); ++absent) {

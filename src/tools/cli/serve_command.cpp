@@ -52,8 +52,9 @@ struct Serve {
     node::exit_on_uncaught_failure();
     os::raise_descriptor_limit();
     const StopSignal stop;
+    // A restore starts the server again with the settings in use, whatever the file says by then.
+    settings::ServerConfig config = settings::load_server_config(file);
     while (!stop.has_come()) {
-      const settings::ServerConfig config = settings::load_server_config(file);
       const std::optional<cluster::Checkpointed> restored = serve(config, stop, hangup);
       if (restored) admin::start_staged_lineage(config, *restored);
     }
@@ -61,7 +62,7 @@ struct Serve {
   }
 
   /// Returns when it is told to stop, or with the checkpoint from which a restore has it start again.
-  [[nodiscard]] std::optional<cluster::Checkpointed> serve(const settings::ServerConfig& config,
+  [[nodiscard]] std::optional<cluster::Checkpointed> serve(settings::ServerConfig& config,
                                                            const StopSignal& stop,
                                                            const sigset_t& hangup) const {
     admin::claim_data_folder(config);
@@ -75,17 +76,21 @@ struct Serve {
         return restored;
       }
       const timespec wait{.tv_sec = 0, .tv_nsec = 20'000'000};
-      if (sigtimedwait(&hangup, nullptr, &wait) == SIGHUP) reload(running);
+      if (sigtimedwait(&hangup, nullptr, &wait) == SIGHUP) reload(running, config);
     }
     spdlog::info("stopping");
     running.leave();
     return std::nullopt;
   }
 
-  void reload(node::Server& running) const {
+  void reload(node::Server& running, settings::ServerConfig& in_use) const {
     try {
-      for (const std::string& name : running.reload(settings::load_server_config(file)))
+      const settings::ServerConfig reread = settings::load_server_config(file);
+      for (const std::string& name : running.reload(reread))
         spdlog::warn("{} has changed, but needs a restart", name);
+      in_use.air.settings = reread.air.settings;
+      in_use.popularity_file = reread.popularity_file;
+      in_use.signing_key_file = reread.signing_key_file;
       spdlog::info("reread the air's settings and the signing key");
     } catch (const std::runtime_error& error) {
       spdlog::error("keeping the old settings: {}", error.what());
