@@ -106,7 +106,7 @@ def test_an_added_field_reaches_every_server_and_the_air(cluster):
     assert again.returncode == 1 and "yield" in again.stderr
     for _ in range(2):
         done = kestrel("add-field", "yield", "lots", "--type", "int", "--if-missing", "--config", config)
-        assert "version 3, with 9 fields" in done.stdout
+        assert "version 3, with 10 fields" in done.stdout  # With `dropped_on`.
     assert cluster.redis().hset("K0005", mapping={"yield": "4.25", "lots": 3}) == 1
 
 

@@ -5,6 +5,7 @@ import http.client
 import itertools
 import json
 import resource
+import select
 import socket
 import time
 from urllib.parse import urlencode
@@ -264,10 +265,21 @@ def test_a_chunked_body_counts_for_what_has_come_of_it(feed, tmp_path, connect):
         for sender in small:
             sender.send(b"7\r\nK0001,1\r\n0\r\n\r\n")
             assert json.load(sender.getresponse())["totals"][0]["value"] == "1.25"
-        for _ in range(16):
+
+        def send_most():
             begin_chunks(sender := connect(daemon), "/v1/read")
             sender.send(b"1000000\r\n" + bytes(16 << 20))
-        wait_until(lambda: daemon.call("/v1/read", {"keys": ["A"]})[0] == 429)
+            return sender.sock
+
+        def is_full():
+            # A probe may hold the room that a body's last bytes need, and then that body is the one refused.
+            for refused in select.select(large, [], [], 0)[0]:
+                assert refused.recv(100).startswith(b"HTTP/1.1 429")
+                large[large.index(refused)] = send_most()
+            return daemon.call("/v1/read", {"keys": ["A"]})[0] == 429
+
+        large = [send_most() for _ in range(16)]
+        wait_until(is_full, "a refusal")
 
 
 def open_web_socket(connection, path):

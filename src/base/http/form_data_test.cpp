@@ -58,7 +58,7 @@ TEST(FormData, AMalformedFormIsRefused) {
            "", "\r\na\r\n", "Content-Disposition: form-data\r\n\r\na\r\n",
            "Content-Disposition: form-data; name=a" + std::string(20'000, ';') + "\r\n\r\na\r\n"})
     EXPECT_THROW(parse_form(kType, "--cut\r\n" + part + "--cut--"), InputError) << part;
-  const auto [type, body] = encode_form({{"a", ""}, {"b", ""}, {"c", ""}, {"d", ""}, {"e", ""}});
+  const auto [type, body] = encode_form({{"a", ""}, {"b", ""}, {"c", ""}, {"d", ""}, {"e", ""}, {"f", ""}});
   EXPECT_THROW(parse_form(type, body), InputError);
 }
 

@@ -188,7 +188,13 @@ TEST(Terminal, NoAnswerLeavesDuringAGapThatOpensWhileItIsMade) {
     }
   };
   for (int gap = 0; gap < 8; ++gap) {
-    const std::uint64_t gaps = terminal.status().reading("gaps");
+    // Count while it is live. A gap that a stall has opened already would only go on.
+    std::uint64_t gaps = 0;
+    wait_until([&] {
+      const auto status = terminal.status();
+      gaps = status.reading("gaps");
+      return status.progress.readiness == Readiness::kLive;
+    });
     feed.deaf = true;
     wait_until([&] { return terminal.status().reading("gaps") > gaps; });
     feed.deaf = false;
