@@ -11,6 +11,7 @@ import redis
 from harness import DEADLINE_S, Feed, kestrel, wait_until
 from publisher_rig import TWO_PUBLISHERS, admits, client, credential, listed, publisher, silent_on_air
 from server_rig import edit_settings, open_run, send_batch, standbys
+from test_unfinished_loads import abandon, day
 
 
 def problems(feed):
@@ -85,6 +86,9 @@ def test_a_change_outlasts_its_broadcaster(make_feed):
             feed.start()
             assert admits(feed, old, "kept") and not admits(feed, old, "kept", former)
 
+        feed.broadcaster().kill()
+        publisher(feed, "set", "kept", "--fields", "bid")
+        feed.start()
         list(pool.map(lambda _: publisher(feed, "add", "wanted", check=False), range(4)))
     assert admits(feed, old, "wanted") and not any(feed.folder.glob("*.credential.*"))
 
@@ -174,6 +178,13 @@ def test_a_run_outlasts_a_new_name_and_credential_but_not_its_publisher(make_fee
     with pytest.raises(redis.ResponseError, match="NORUN"):
         send_batch(client(feed, server, "kept"), run, 2, "K0001", 1)
     assert client(feed, server, "gone").hget("K0001", "volume") == "2"
+
+
+def test_a_publisher_keeps_its_name_while_its_load_is_unfinished(make_feed, tmp_path):
+    feed = make_feed(*TWO_PUBLISHERS)
+    abandon(feed, day(tmp_path, "2.00"), "--publisher", "kept")
+    assert "finish the load" in publisher(feed, "set", "kept", "--rename", "new", check=False).stderr
+    assert list(listed(feed)) == ["gone", "kept"]
 
 
 def test_forgetting_the_last_publisher_lets_nobody_in_even_after_a_restart(make_feed):

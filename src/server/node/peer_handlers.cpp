@@ -84,23 +84,29 @@ Bytes present_publishers(const NodeContext& node) {
   return bytes;
 }
 
-/// An unfinished load is its publisher's by name, so that name must stay until it ends.
-void keep_names_of_loaders(const NodeContext& node, const publishers::PublisherTable& later) {
+/// An unfinished load is its publisher's by name, so that name must stay until it ends. Empty if `later` is
+/// fit.
+std::string objection_to(const NodeContext& node, const publishers::PublisherTable& later) {
   const publishers::PublisherTable present = node.access.table();
+  std::string objection;
   node.state_machine.read([&](const store::Store* store) {
     if (store == nullptr) return;
     for (const loads::UnfinishedLoad& load : node.state_machine.loads().unfinished) {
       const std::optional<PublisherId> id = present.find(load.publisher);
       if (!id || !later.rows.contains(*id) || later.find(load.publisher) == id) continue;
-      throw InputError("finish the load " + in_quotes(load.name) + " before you rename its publisher");
+      objection = "finish the load " + in_quotes(load.name) + " before you rename its publisher";
     }
   });
+  return objection;
 }
 
-void change_publishers(NodeContext& node, Reader arguments) {
+/// An objection is the answer, since the caller tries again after a refusal.
+Bytes change_publishers(NodeContext& node, Reader arguments) {
   publishers::PublisherTable later = publishers::read_table(arguments);
-  keep_names_of_loaders(node, later);
-  if (!node.leader_inbox.propose(std::move(later))) throw InputError("it is not the broadcaster");
+  const std::string objection = objection_to(node, later);
+  if (objection.empty() && !node.leader_inbox.propose(std::move(later)))
+    throw InputError("it is not the broadcaster");
+  return {objection.begin(), objection.end()};
 }
 
 }  // namespace
@@ -133,8 +139,7 @@ peers::PeerServer::Handlers peer_handlers_of(NodeContext& node, std::function<st
       case peers::PeerRequest::kPublishers:
         return present_publishers(node);
       case peers::PeerRequest::kChangePublishers:
-        change_publishers(node, Reader(arguments));
-        return {};
+        return change_publishers(node, Reader(arguments));
     }
     throw InputError("this release does not know that request");
   };

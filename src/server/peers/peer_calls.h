@@ -16,9 +16,9 @@ enum class PeerRequest : std::uint8_t {
   kHandOver,
   kSchema,
   kExtendSchema,
-  kCheckpointNow,  ///< Answers once it holds a checkpoint with all that was committed before the call.
-  kPublishers,     ///< As all that was committed before the call leaves them.
-  kChangePublishers,
+  kCheckpointNow,     ///< Answers once it holds a checkpoint with all that was committed before the call.
+  kPublishers,        ///< As all that was committed before the call leaves them.
+  kChangePublishers,  ///< Answers with nothing, or with why that change cannot be made.
 };
 
 /// A PeerError ends with this if the server does not know this release's calls.

@@ -13,6 +13,7 @@ using peers::PeerClient;
 using peers::PeerError;
 using peers::PeerRequest;
 
+constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kCallTimeout = std::chrono::seconds(1);
 constexpr Duration kChangeTimeout = std::chrono::seconds(10);
 
@@ -29,10 +30,10 @@ PeerClient broadcaster_in(const status::Report& feed, const settings::ServerConf
   return {config, *server};
 }
 
-bool comes_true(const std::function<bool()>& done) {
-  for (const Instant deadline = os::local_now() + kChangeTimeout; !done();) {
+bool comes_true(const std::function<bool()>& done, Duration timeout = kChangeTimeout) {
+  for (const Instant deadline = os::local_now() + timeout; !done();) {
     if (os::local_now() > deadline) return false;
-    os::sleep_until(os::local_now() + std::chrono::milliseconds(50));
+    os::sleep_until(os::local_now() + kPollInterval);
   }
   return true;
 }
@@ -66,42 +67,37 @@ publishers::PublisherTable publishers_of(PeerClient& server, Duration timeout) {
   return publishers::read_table(in);
 }
 
-struct BroadcastersTable {
-  std::unique_ptr<PeerClient> server;
-  status::Report epoch;
-  publishers::PublisherTable table;
-};
-
-BroadcastersTable broadcasters_table(const settings::ServerConfig& config, Duration timeout) {
-  const status::Report feed = gather(config);
-  auto server = std::make_unique<PeerClient>(broadcaster_in(feed, config));
-  publishers::PublisherTable table = publishers_of(*server, timeout);
-  return {std::move(server), feed["epoch"], std::move(table)};
-}
-
-bool find_broadcaster_again(const settings::ServerConfig& config, BroadcastersTable& live) {
-  return comes_true([&] {
+/// Gives what `call` makes of the broadcaster. After a failure it calls again for a while, since the same
+/// server or another may take over.
+template <typename Call>
+auto call_broadcaster(const settings::ServerConfig& config, const Call& call) {
+  for (std::optional<Instant> deadline;; os::sleep_until(os::local_now() + kPollInterval)) {
     try {
-      live = broadcasters_table(config, kCallTimeout);
-      return true;
+      PeerClient broadcaster = broadcaster_in(gather(config), config);
+      return call(broadcaster);
     } catch (const PeerError&) {
-      return false;
+      if (!deadline) deadline = os::local_now() + kChangeTimeout;
+      if (os::local_now() > *deadline) throw;
     }
-  });
+  }
 }
 
-/// Gives the table once it has the revision of `wanted`, by this change or by another.
+/// Gives the table once it has the revision of `wanted`, by this change or by another. Only one offer of a
+/// revision can commit, so it is safe to make one again.
 publishers::PublisherTable offer_publishers(PeerClient& broadcaster,
                                             const publishers::PublisherTable& wanted) {
   Bytes bytes;
   Writer out(bytes);
   publishers::write_table(out, wanted);
-  broadcaster.ask(PeerRequest::kChangePublishers, bytes, kChangeTimeout);
+  const Bytes objection = broadcaster.ask(PeerRequest::kChangePublishers, bytes, kChangeTimeout);
+  if (!objection.empty()) throw InputError(std::string(as_text(objection)));
   publishers::PublisherTable present;
-  wait_until(
-      [&] { return (present = publishers_of(broadcaster, kChangeTimeout)).revision >= wanted.revision; },
+  const auto is_decided = [&] {
+    return (present = publishers_of(broadcaster, kChangeTimeout)).revision >= wanted.revision;
+  };
+  if (comes_true(is_decided, kCallTimeout)) return present;
+  throw PeerError(
       "the change has not committed yet: see `kestrel publisher list`, and run the command again");
-  return present;
 }
 
 /// A server answers once it has applied what is committed, and so knows every new credential.
@@ -130,10 +126,7 @@ std::string hand_over(const settings::ServerConfig& config, const std::string& s
   return name;
 }
 
-Schema live_schema(const settings::ServerConfig& config) {
-  PeerClient broadcaster = broadcaster_in(gather(config), config);
-  return schema_of(broadcaster);
-}
+Schema live_schema(const settings::ServerConfig& config) { return call_broadcaster(config, schema_of); }
 
 Schema change_schema(const settings::ServerConfig& config,
                      const std::function<Schema(const Schema&)>& change) {
@@ -154,27 +147,20 @@ Schema change_schema(const settings::ServerConfig& config,
 }
 
 publishers::PublisherTable live_publishers(const settings::ServerConfig& config) {
-  return broadcasters_table(config, kChangeTimeout).table;
+  return call_broadcaster(config, [](PeerClient& server) { return publishers_of(server, kChangeTimeout); });
 }
 
 void change_publishers(const settings::ServerConfig& config,
                        const std::function<void(publishers::PublisherTable&)>& change) {
-  BroadcastersTable live = broadcasters_table(config, kChangeTimeout);
-  for (bool offered = false;; offered = true) {
-    publishers::PublisherTable wanted = live.table;
-    change(wanted);
-    if (wanted == live.table && !offered) return;
-    if (wanted == live.table) break;
-    ++wanted.revision;
-    try {
-      live.table = offer_publishers(*live.server, wanted);
-    } catch (const PeerError&) {
-      // In a later epoch the offer has either committed or lapsed, and the table shows which.
-      const status::Report epoch = live.epoch;
-      if (!find_broadcaster_again(config, live) || live.epoch == epoch) throw;
+  call_broadcaster(config, [&](PeerClient& broadcaster) {
+    for (publishers::PublisherTable present = publishers_of(broadcaster, kChangeTimeout);;) {
+      publishers::PublisherTable wanted = present;
+      change(wanted);
+      if (wanted == present) return;
+      ++wanted.revision;
+      if ((present = offer_publishers(broadcaster, wanted)) == wanted) return;
     }
-    if (live.table == wanted) break;
-  }
+  });
   wait_for_logins(config);
 }
 
