@@ -69,6 +69,17 @@ TEST(DiskRule, TwoOfThreeGoOnWhenOneOfThemHasRestarted) {
   });
 }
 
+// Either of two voters could go on so with the third server, and only that one's disk would show which had.
+TEST(DiskRule, TwoOfThreeGoOnWhenOneOfThemHasYetToRejoin) {
+  MemberStatus survivor = failing();
+  survivor.voters = among(0b011).voters;
+  const MemberStatuses statuses{survivor, kSilent, among(0b111)};
+  expect_failure("waiting for b to answer", [&] {
+    const Decision decision = in_the_end(statuses);
+    EXPECT_TRUE(decision.action != kWait || in_the_end(statuses, 2).action != kWait) << decision.reason;
+  });
+}
+
 TEST(DiskRule, NoLogGoesOnOnceALaterLineageOfItsSiteHasBeenHeard) {
   const auto having_heard = [](LineageRank heard) {
     MemberStatus status = holding(1, 2, 3);
