@@ -110,6 +110,7 @@ def test_an_added_field_reaches_every_server_and_the_air(cluster):
     assert cluster.redis().hset("K0005", mapping={"yield": "4.25", "lots": 3}) == 1
 
 
+@pytest.mark.real_time  # A starved broadcaster takes so long over it that another takes the air.
 def test_one_batch_lists_a_hundred_thousand_records(cluster):
     first, second = standbys(cluster)
     batch = first.redis().pipeline()
