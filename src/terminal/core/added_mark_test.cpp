@@ -1,5 +1,6 @@
 // An upgraded feed has the mark of a dropped key in a group of its own.
 #include "base/record/drop_mark.h"
+#include "expected_failure.h"
 #include "terminal/core/test_rig.h"
 
 namespace kestrel::terminal_testing {
@@ -26,6 +27,23 @@ TEST(AddedMark, IsReadAsSoonAsThePricesAre) {
   EXPECT_TRUE(rig.read(query, 100ms)) << rig.pending.reason;
   rig.power_on();
   EXPECT_TRUE(rig.read(query, 6s)) << rig.pending.reason;
+}
+
+// The format puts every added group in a report's second section, which is repaired after the first.
+TEST(AddedMark, IsReadAsSoonAsThePricesAreAfterAFade) {
+  Rig rig(noisy_store(kUpgradedRecords / 10, 200));
+  rig.traffic = [&] {
+    const auto any_key = [&] { return numbered_key(rig.random() % (kUpgradedRecords / 10)); };
+    return std::vector{set_bid(any_key(), 1), set_name(any_key(), noise(rig.random, 1600))};
+  };
+  rig.add_field(std::string(kDropMarkName));
+  rig.run(10s);
+  const std::vector<std::string> keys = rig.some_keys(500, kUpgradedRecords / 10);
+  rig.black_out(3s);
+  ASSERT_TRUE(rig.read({.keys = keys, .fields = {{"bid"}}}, 10s));
+  const core::Query marked{.keys = keys, .fields = {{"bid", std::string(kDropMarkName)}}};
+  expect_failure("the mark", [&] { EXPECT_TRUE(rig.read(marked, 100ms)) << "the mark is not back"; });
+  EXPECT_TRUE(rig.read(marked, 10s)) << rig.pending.reason;
 }
 
 }  // namespace
