@@ -231,7 +231,10 @@ TEST(Sources, AreChangedOnlyByTheirOwnOrAnUnlimitedPublisher) {
   sources.take({.kind = kDeclare, .source = "rates"}, "fx");
   for (const SourceClaim::Kind kind : {kDeclare, kRename, kRetire})
     EXPECT_THROW(sources.take({.kind = kind, .source = "master", .text = "mine"}, "fx"), InputError);
-  EXPECT_THROW(sources.take({.kind = kDeclare, .source = "rates", .adopted = {7}}, "fx"), InputError);
+  EXPECT_THROW(sources.take({.kind = kDeclare, .source = "rates", .adopted = {8}}, "fx"), InputError);
+  EXPECT_THROW(
+      sources.take({.kind = kDeclare, .source = "rates", .adopted = {7}, .of_any_publisher = true}, "files"),
+      InputError);
   EXPECT_THROW(sources.take({.kind = kRename, .source = "rates", .text = "master"}, "fx"), InputError);
   sources.take({.kind = kRename, .source = "rates", .text = "spot"}, "fx");
   sources.take({.kind = kRetire, .source = "spot", .of_any_publisher = true}, "files");

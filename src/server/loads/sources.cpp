@@ -97,6 +97,10 @@ DeclaredSource Sources::declared(const SourceClaim& claim, SourceNumber number, 
 
 void Sources::take(const SourceClaim& claim, const std::string& publisher) {
   using enum SourceClaim::Kind;
+  // A series may have keys beyond its rights, which would go when it retired the source.
+  if (!claim.of_any_publisher && !claim.adopted.empty())
+    throw InputError(
+        fmt::format("publisher {} has limited rights, and so may adopt no series", in_quotes(publisher)));
   if (claim.kind == kDeclare && !find(claim.source)) {
     const auto number = static_cast<SourceNumber>(size());
     return apply(

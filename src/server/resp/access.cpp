@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/record/drop_mark.h"
 #include "base/record/text.h"
 #include "server/resp/resp_writer.h"
 
@@ -56,6 +57,11 @@ void apply_rights(const PublisherAccount& account, const Schema& schema, Command
     refuse(account, "change the key " + in_quotes(command.key));
   }
   command.may_list = account.may_list;
+  // Taking the mark away would list a dropped key for good.
+  if (!account.may_list && std::ranges::any_of(command.fields, [&](const auto& field) {
+        return schema.fields[field.first].name == kDropMarkName;
+      }))
+    refuse(account, "change the mark of a dropped key, since it may not list keys");
   if (account.fields.empty()) return;
   if (command.kind == Command::Kind::kDelete)
     refuse(account, "delete records, since it may change only some fields");

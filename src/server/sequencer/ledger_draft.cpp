@@ -4,6 +4,7 @@
 
 #include "base/record/drop_mark.h"
 #include "base/record/text.h"
+#include "server/store/record_checks.h"
 
 namespace kestrel::sequencer {
 namespace {
@@ -59,8 +60,25 @@ std::vector<loads::SourceNumber> LedgerDraft::take_sources(const Batch& batch,
     if (!mark_) throw InputError("the feed is about to gain the field for marks. Try again");
     if (claim.kind == kList && sources[number].is_retired)
       throw InputError("the source " + in_quotes(claim.source) + " is retired");
+    if (claim.kind == kDrop) check_room_for_marks(claim.keys);
   }
   return numbers;
+}
+
+void LedgerDraft::check_room_for_marks(const std::vector<std::string>& keys) const {
+  for (const std::string& key : keys) {
+    const std::optional<RecordId> id = store_.find(key);
+    if (!id) continue;
+    Row row = store_.row(*id);
+    row.resize(store_.schema().fields.size());
+    row[mark_.value()] = mark_of_day(loads_.today);
+    try {
+      store::check_record_size(row);
+    } catch (const InputError& error) {
+      throw InputError(in_quotes(key) +
+                       " has no room for its mark, so shorten or delete it: " + error.what());
+    }
+  }
 }
 
 std::vector<CommandResult> LedgerDraft::plan(const Batch& batch, store::Planner& planner) {
@@ -148,8 +166,8 @@ void LedgerDraft::plan_consequences(store::Planner& planner) {
   try {
     planner.add(all);
   } catch (const InputError&) {
-    // A record is too near the limit of its size to take a mark, and the batch can no longer be refused. Such
-    // a key is deleted only once it has been marked.
+    // A write of this version has left a record no room for a mark, and the batch can no longer be refused.
+    // Such a key is deleted only once it has been marked, and its source's next roll names it.
     for (const Command& command : all.commands) {
       try {
         planner.add({.commands = {command}});

@@ -31,6 +31,8 @@ class LedgerDraft {
 
   /// The source of each of the batch's claims on keys, as the claims before it leave the sources.
   std::vector<loads::SourceNumber> take_sources(const Batch& batch, loads::Sources& sources) const;
+  /// A batch cannot be refused once its marks are planned, so this asks first.
+  void check_room_for_marks(const std::vector<std::string>& keys) const;
   [[nodiscard]] Standing standing_of(std::string_view key) const;
   void follow(const Command& command, const CommandResult& result);
   void list(loads::SourceNumber source, const std::string& key);

@@ -4,6 +4,7 @@
 #include <re2/re2.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/csv/column_name.h"
 #include "base/record/text.h"
@@ -57,6 +58,7 @@ class SourceDrafter {
     for (SourceColumn& column : source.columns) {
       if (column.field == schema_.fields[kKeyField].name) column.field.clear();
     }
+    if (earlier_ != nullptr && given_.column_names.empty()) check_fields_kept(!strays(ignored).empty());
     study_rows();
     terms.add_to(source);
     importer::check_source(source, schema_);
@@ -132,6 +134,27 @@ class SourceDrafter {
     std::tie(kept.separator, kept.has_header, kept.above, kept.below, kept.columns) =
         std::tie(source.separator, source.has_header, source.above, source.below, source.columns);
     source = std::move(kept);
+  }
+
+  /// Nothing shows which column is a renamed one, or which of several with one name has moved.
+  void check_fields_kept(bool has_strays) const {
+    const std::vector<SourceColumn>& columns = outline_.source.columns;
+    const bool is_nameless = !outline_.source.has_header;
+    const auto is_same = [&](const SourceColumn& one, const SourceColumn& other) {
+      return is_nameless || csv::same_header(one.header, other.header);
+    };
+    if (std::ranges::equal(columns, earlier_->columns, is_same)) return;
+    for (const SourceColumn& old : earlier_->columns) {
+      const auto is_alike = std::bind_front(is_same, old);
+      const auto pairs =
+          std::ranges::count_if(columns, is_alike) * std::ranges::count_if(earlier_->columns, is_alike);
+      const bool is_lost = has_strays && std::ranges::count(columns, old.field, &SourceColumn::field) == 0;
+      if (old.field.empty() || (!is_lost && pairs <= 1)) continue;
+      throw InputError(fmt::format(
+          "nothing shows which column now fills the field {}. Edit what `kestrel source show` prints, or "
+          "name each column's field with --columns{}",
+          in_quotes(old.field), is_lost ? ". If none does, give the new ones to --ignore-columns" : ""));
+    }
   }
 
   [[nodiscard]] std::optional<std::size_t> place_of(const std::string& name) const {

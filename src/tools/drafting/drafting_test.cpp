@@ -235,6 +235,26 @@ TEST_F(Draft, KeepsWhatAnEarlierSourceSaysAndTheFileBearsOut) {
   EXPECT_EQ(created("By Ann\nRIC,Px,lot\nZZZ,7,5\n", {}, &earlier), "ZZZ 7 ");
 }
 
+TEST_F(Draft, AsksWhichColumnFillsAFieldThatTheEarlierSourceFilled) {
+  drafted("symbol,bid,size,ask,size\nAAA,1,2,3,4\n");
+  importer::Source earlier = source;
+  const auto again = [&](std::string_view text, const ImportOptions& options = {}) {
+    return created(text, options, &earlier);
+  };
+  const std::string moved = "symbol,ask,size,bid,size\nAAA,3,4,1,2\n";
+  EXPECT_THAT(again(moved), HasSubstr("which column now fills the field 'size'"));
+  EXPECT_EQ(again(moved, {.column_names = {"symbol", "ask", "size_2", "bid", "size"}}), "AAA 1 2 3 4");
+  drafted("AAA,1,2\nBBB,3,4\n");
+  earlier = source;
+  EXPECT_EQ(again("CCC,1,2\nDDD,3,4\n"), "CCC 1 2 / DDD 3 4");
+  EXPECT_THAT(again("AAA,9,1,2\nBBB,9,3,4\n"), HasSubstr("which column now fills the field 'column_2'"));
+  drafted("symbol,close,open\nAAA,1,2\n");
+  earlier = source;
+  EXPECT_THAT(again("symbol,closing,open\nAAA,1,2\n"), HasSubstr("which column now fills the field 'close'"));
+  EXPECT_EQ(again("symbol,closing,open\nAAA,1,2\n", {.ignored_columns = {"closing"}}), "AAA  2");
+  EXPECT_EQ(again("symbol,open\nAAA,2\n"), "AAA  2");
+}
+
 TEST_F(Draft, AppliesARememberedLayoutOnlyToFilesOfItsKind) {
   const std::string first = "symbol;last;size\nAAA;1,50;1.000\nBBB;0,00;5\nZ9;;\n";
   EXPECT_EQ(drafted(first, {.footer_rows = 1, .no_value = {"last=0,00"}}), "AAA 1.50 1000 / BBB  5");

@@ -75,6 +75,7 @@ std::vector<std::uint64_t> read_rows(const InputFile& file, Source source, const
   if (!options.decimal_mark) maker.check_decimal_mark(table.separator());
   if (!options.trusted && table.ends_within_row()) maker.check_last_cell();
   read.fields = maker.fields();
+  read.between = table.lines_between();
   read.bad_rows = bad_rows.count();
   if (read.bad_rows > 0)
     read.notes.push_back(fmt::format("Left out bad rows ({}):{}", read.bad_rows, bad_rows.lines()));

@@ -1,6 +1,8 @@
 // Reads a file as its source declares it. Nothing here knows a word or guesses.
 #pragma once
 
+#include <set>
+
 #include "tools/importer/input_file.h"
 #include "tools/importer/record_set.h"
 #include "tools/importer/source.h"
@@ -11,8 +13,10 @@ struct FileRecords {
   RecordSet records;                 ///< In key order, each key once.
   std::vector<FieldIndex> fields;    ///< Those that the source fills, beside the key.
   std::vector<std::string> deletes;  ///< The keys that rows name as deleted, in order. None is in `records`.
-  std::size_t bad_rows = 0;          ///< Left out, as the options allowed. Their keys may be missing above.
-  std::vector<std::string> notes;    ///< For the person who runs the import.
+  std::set<std::string, std::less<>>
+      between;                     ///< The lines among the records that were left out as declared.
+  std::size_t bad_rows = 0;        ///< Left out, as the options allowed. Their keys may be missing above.
+  std::vector<std::string> notes;  ///< For the person who runs the import.
 };
 
 /// How the lines above the table, the header or the first row's width differ from the source's. None if they

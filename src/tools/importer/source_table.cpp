@@ -96,11 +96,14 @@ void SourceTable::check_header(const csv::TableRow* row) {
                            or_nothing(*at < source_.columns.size() ? source_.columns[*at].header : "")));
 }
 
-bool SourceTable::is_between(const csv::TableRow& row) const {
+bool SourceTable::is_between(const csv::TableRow& row) {
   if (source_.has_header && !header_difference(source_, row)) return true;
   if (between_.empty()) return false;
   const std::string line = csv::line_text(row.cells);
-  return std::ranges::any_of(between_, [&](const csv::LinePattern& it) { return it.matches(line); });
+  if (std::ranges::none_of(between_, [&](const csv::LinePattern& it) { return it.matches(line); }))
+    return false;
+  lines_between_.insert(line);
+  return true;
 }
 
 const csv::TableRow* SourceTable::next_above_footer() {

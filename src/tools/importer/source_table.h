@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "base/csv/line_pattern.h"
 #include "base/csv/row_reader.h"
@@ -35,15 +36,18 @@ class SourceTable {
   [[nodiscard]] bool is_padded() const { return is_padded_; }
   /// After the last row: whether the file ends with it, and without a line break.
   [[nodiscard]] bool ends_within_row() const { return source_.below.empty() && !ends_in_break_; }
+  /// Those so far that matched `between`.
+  [[nodiscard]] const auto& lines_between() const { return lines_between_; }
 
  private:
   void open(const InputFile& file, char separator);
   void check_header(const csv::TableRow* row);
-  [[nodiscard]] bool is_between(const csv::TableRow& row) const;
+  [[nodiscard]] bool is_between(const csv::TableRow& row);
   const csv::TableRow* next_above_footer();
 
   const Source& source_;
   std::vector<csv::LinePattern> between_;
+  std::set<std::string, std::less<>> lines_between_;
   std::unique_ptr<csv::RowReader> rows_;
   std::size_t fitted_ = 0;  ///< How many lines and headers fit under the separator that was last tried.
   bool is_padded_ = false;

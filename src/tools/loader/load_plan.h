@@ -17,6 +17,7 @@ enum class Objection : std::uint8_t {
   kBadRows,
   kNewKeys,  ///< A correction has keys that the feed lacks.
   kTooManyDrops,
+  kKeyBetween,  ///< A key to drop is in the file, as a line that the source takes for no record.
   kUnsteady,
   kOtherUnit,
   kNotMarked,  ///< A key to purge is not one that the source has marked.

@@ -101,11 +101,13 @@ class WritePlanner {
   Steadiness steadiness_{feed_.schema, file_.source, file_.content};
 };
 
-/// An expiry may be a date, so the whole day that follows it must be over. Zero is what vendors write for
-/// none.
+/// An expiry may be a date, so the whole day that follows it must be over. For none, vendors write the start
+/// of their count of time, such as 1970, 1980 or 2000.
 bool has_expired(const Value& expiry, loads::Day today) {
   const auto* time = std::get_if<std::int64_t>(&expiry);
-  return time != nullptr && *time > 0 && Duration(*time) <= (today - std::chrono::days(1)).time_since_epoch();
+  constexpr std::chrono::sys_days kEarliest = std::chrono::year(2001) / 1 / 1;
+  return time != nullptr && Duration(*time) >= kEarliest.time_since_epoch() &&
+         Duration(*time) <= (today - std::chrono::days(1)).time_since_epoch();
 }
 
 void plan_claim(ClaimKind kind, const std::string& source, std::string_view key, const FeedView& feed,
@@ -154,6 +156,12 @@ void plan_roll(const SourcedFile& file, std::span<const std::string_view> in_fil
     plan.source_keys += unmarked;
     if (std::ranges::binary_search(in_file, key) || std::ranges::binary_search(file.content.deletes, key))
       continue;
+    if (file.content.between.contains(key)) {
+      throw LoadRefused(Objection::kKeyBetween,
+                        fmt::format("the file has the key {}, but on a line that its source takes for no "
+                                    "record. Take that line out of the source's `between`",
+                                    in_quotes(key)));
+    }
     absent.push_back(key);
     plan.dropped_keys += unmarked;
   }

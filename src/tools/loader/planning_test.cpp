@@ -34,6 +34,30 @@ TEST(SourceChoice, ACorrectionChangesValuesButNoKeyAndNoMark) {
   EXPECT_EQ(feed.get("B", "lot"), "5");
 }
 
+TEST(SourceChoice, TakesNoRetiredSourcesFileForACorrection) {
+  TestFeed feed;
+  feed.declare(closes_source("main"));
+  feed.roll(closes_of("A"));
+  feed.send(plan_retirement(0, feed.view()));
+  EXPECT_EQ(objection_to([&] { feed.load(closes_of("A", 2)); }), Objection::kWrongRole);
+  feed.declare(closes_source("successor"));
+  feed.roll(closes_of("A"));
+  EXPECT_EQ(feed.listing(), "A");
+}
+
+TEST(SourceChoice, TakesNoCorrectionForAFileWithNoHeader) {
+  TestFeed feed;
+  feed.declare(R"(name = "main"
+      has_header = false
+      nothing_steady = true
+      key = { columns = ["Symbol"], pattern = "[A-Z]+" }
+      columns = [{ header = "Symbol" }, { header = "Lot", field = "lot" }])");
+  feed.roll("A,1\n");
+  feed.options.max_bad_rows = 1;
+  feed.load("symbol,tick\nA,5\n");
+  EXPECT_EQ(feed.get("A", "lot") + " " + feed.get("A", "tick"), "1 5");
+}
+
 TEST(SourceChoice, ASourceThatUpdatesNeitherListsNorDropsNorUnmarks) {
   TestFeed feed;
   feed.declare(closes_source("main"));

@@ -75,12 +75,14 @@ TEST_F(Roll, DeletesAnAbsentKeyThatHasExpiredAndNoOther) {
       expires = "Expiry"
       key = { columns = ["Symbol"] }
       columns = [{ header = "Symbol" }, { header = "Expiry", field = "expiry" }])");
-  feed.roll("Symbol,Expiry\nOLD,2025-02-24\nSTAYS,2025-02-01\nTODAY,2025-02-25\nNONE,\nZERO,1970-01-01\n");
+  feed.roll(
+      "Symbol,Expiry\nOLD,2025-02-24\nSTAYS,2025-02-01\nTODAY,2025-02-25\nNONE,\nZERO,1970-01-01\nEPOCH,1980-"
+      "01-01\n");
   feed.roll("Symbol,Expiry\nSTAYS,2025-02-01\n");
-  EXPECT_EQ(feed.listing(), "A B C NONE* STAYS TODAY* ZERO*");
+  EXPECT_EQ(feed.listing(), "A B C EPOCH* NONE* STAYS TODAY* ZERO*");
   feed.pass_days(1);
   feed.roll("Symbol,Expiry\nSTAYS,2025-02-01\n");
-  EXPECT_EQ(feed.listing(), "A B C NONE* STAYS ZERO*");
+  EXPECT_EQ(feed.listing(), "A B C EPOCH* NONE* STAYS ZERO*");
 }
 
 TEST_F(Roll, DeletesTheKeysThatRowsNameIfTheyAreTheSourcesAlone) {
@@ -212,6 +214,23 @@ TEST_F(Roll, IsRefusedIfARowIsBad) {
   EXPECT_EQ(feed.listing(), "A B C");
 }
 
+TEST_F(Roll, IsRefusedIfARecordHasNoRoomForItsMark) {
+  feed.commit({{"HSET", "C", "name", std::string(kMaxRecordBytes - 16, 'n')}});
+  EXPECT_THROW(roll("A D"), InputError);
+  EXPECT_EQ(feed.listing(), "A B C");
+  feed.commit({{"HSET", "C", "name", std::string(kMaxRecordBytes - 17, 'n')}});
+  roll("A");
+  EXPECT_EQ(feed.listing(), "A B* C*");
+}
+
+TEST_F(Roll, IsRefusedIfItsSourceTakesALiveKeyForATitle) {
+  feed.declare(closes_source("main", "between = ['N<number>']"));
+  roll("A B C N50");
+  EXPECT_EQ(objection_to([&] { feed.roll(closes_of("A B C") + "N50,\n"); }), Objection::kKeyBetween);
+  feed.roll(closes_of("A B C") + "N1,\n");
+  EXPECT_EQ(feed.listing(), "A B C N50*");
+}
+
 TEST_F(Roll, DropsOnlyWithinItsPublishersRights) {
   roll("A B C EQ:A EQ:B");
   feed.account.key_prefixes = {"EQ:"};
@@ -230,6 +249,8 @@ TEST_F(Roll, APublisherThatMayNotListCreatesNoKeyAndClearsNoMark) {
   EXPECT_THROW(feed.commit({{"HSET", "A", "bid", "1"}, {"HSET", "D", "bid", "1"}}), InputError);
   EXPECT_THROW(feed.commit({{"DEL", "A"}, {"HSET", "A", "bid", "1"}}), InputError);
   EXPECT_THROW(feed.load(closes_of("A D")), InputError);
+  EXPECT_THROW(feed.commit({{"HDEL", "C", "dropped_on"}}), InputError);
+  EXPECT_THROW(feed.commit({{"HSET", "C", "dropped_on", ""}}), InputError);
   EXPECT_EQ(objection_to([&] { roll("A"); }), Objection::kWrongRole);
   EXPECT_EQ(feed.get("A", "bid"), "");
   feed.load(closes_of("C", 2));
@@ -316,13 +337,13 @@ TEST_F(Roll, LimitAnOverwrittenKeyThatFitsThePatternIsListedAndTheRealOneMarked)
   EXPECT_EQ(feed.listing(), "A B C* TRUE");
 }
 
-TEST_F(Roll, LimitARecordWithNoRoomForAMarkIsNeitherMarkedNorDeleted) {
-  feed.commit({{"HSET", "C", "name", std::string(kMaxRecordBytes - 9, 'n')}});
-  roll("A");
+TEST_F(Roll, LimitATickThatLeavesNoRoomForAMarkListsADeletedKeyWithoutOne) {
+  roll("A B");
+  purge();
+  feed.commit({{"HSET", "C", "name", std::string(kMaxRecordBytes - 1, 'n')}});
   feed.pass_days(30);
-  EXPECT_EQ(feed.listing(), "A B* C");
-  EXPECT_EQ(roll("A").marked.first, std::vector<std::string>{"C"});
-  EXPECT_EQ(feed.listing(), "A C");
+  EXPECT_THROW(roll("A B"), InputError);
+  EXPECT_EQ(feed.listing(), "A B C");
 }
 
 }  // namespace

@@ -17,13 +17,17 @@ struct Fit {
   std::string differences;  ///< A line for each of the others.
 };
 
-Fit fit_of(const importer::InputFile& file, const importer::ImportOptions& options, const FeedView& feed) {
+/// Among the sources that are retired, or those that are not.
+Fit fit_of(const importer::InputFile& file, bool names_fields, bool retired,
+           const importer::ImportOptions& options, const FeedView& feed) {
   Fit fit;
   for (const loads::SourceNumber number : feed.state.sources.numbers()) {
-    if (feed.state.sources[number].is_retired) continue;
+    if (feed.state.sources[number].is_retired != retired) continue;
     std::optional<std::string> difference;
     try {
-      difference = importer::layout_difference(file, feed.source(number), options);
+      const importer::Source source = feed.source(number);
+      difference = names_fields && !source.has_header ? "it has a header, and the source has none"
+                                                      : importer::layout_difference(file, source, options);
     } catch (const InputError& error) {
       difference = error.what();  // Another source's encoding or separator may suit it.
     }
@@ -51,7 +55,14 @@ SourcedFile read_as(loads::SourceNumber number, const importer::InputFile& file,
 
 SourcedFile read_by_fit(const importer::InputFile& file, bool replace, const importer::ImportOptions& options,
                         const FeedView& feed) {
-  const Fit fit = fit_of(file, options, feed);
+  std::optional<importer::Source> correction;
+  std::string as_correction;
+  try {
+    correction = importer::correction_source(file, feed.schema, options);
+  } catch (const InputError& error) {
+    if (!replace) as_correction = fmt::format("\n  As a correction: {}", error.what());
+  }
+  const Fit fit = fit_of(file, correction.has_value(), false, options, feed);
   if (fit.fitting.size() == 1) return read_as(fit.fitting.front(), file, replace, options, feed);
   if (!fit.fitting.empty()) {
     std::vector<std::string> names;
@@ -61,14 +72,10 @@ SourcedFile read_by_fit(const importer::InputFile& file, bool replace, const imp
                       fmt::format("{} fits the sources {}. Name one with --source", file.name(),
                                   fmt::join(names, " and ")));
   }
-  std::optional<importer::Source> correction;
-  std::string differences = fit.differences;
-  try {
-    if (!replace) correction = importer::correction_source(file, feed.schema, options);
-  } catch (const InputError& error) {
-    differences += fmt::format("\n  As a correction: {}", error.what());
-  }
-  if (correction)
+  // A retired source's file must not pass for a correction.
+  if (const Fit old = fit_of(file, correction.has_value(), true, options, feed); !old.fitting.empty())
+    return read_as(old.fitting.front(), file, replace, options, feed);
+  if (correction && !replace)
     return {*correction, std::nullopt, importer::read_file(file, *correction, feed.schema, options)};
   const std::string name = fit.others.size() == 1 ? feed.state.sources[fit.others.front()].name : "NAME";
   throw LoadRefused(
@@ -78,7 +85,7 @@ SourcedFile read_by_fit(const importer::InputFile& file, bool replace, const imp
                   "read what it writes. Another provider's file needs a name of its own.\n"
                   "  kestrel source draft {0} --name {2} --config SERVER.toml > {2}.toml\n  kestrel source "
                   "apply {2}.toml --config SERVER.toml{3}",
-                  file.name(), differences, name,
+                  file.name(), fit.differences + as_correction, name,
                   feed.state.sources.size() == 0 ? fmt::format("\n{}", kHowToAdopt) : ""));
 }
 
