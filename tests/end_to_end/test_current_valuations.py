@@ -150,6 +150,7 @@ def test_a_valuation_has_the_rules_of_its_own_version(make_feed, tmp_path):
     assert seen == {"2000.00"}
 
 
+@pytest.mark.real_time  # The command gives up on a daemon that is silent for 5 s.
 def test_a_watch_outlasts_a_reader_that_pauses_on_a_long_line(served, tmp_path):
     def sockets():
         return [file for file in pathlib.Path(f"/proc/{watch.pid}/fd").iterdir() if file.is_socket()]

@@ -117,6 +117,7 @@ def test_three_of_five_restart_by_themselves_once_the_lost_two_are_replaced(make
     check_goes_on(feed.start().servers, lineage, 19, new_lineage=False)
 
 
+@pytest.mark.real_time  # They must restart within the 3 s after which the lost two no longer vote.
 @pytest.mark.parametrize("count", [1, 3])
 def test_three_of_five_that_restart_first_go_on_when_the_lost_two_are_replaced(make_feed, count):
     _, kept, lineage = lose_two_of_five(make_feed)

@@ -160,9 +160,11 @@ def test_recover_follows_the_log_past_a_checkpoint_of_a_branch_that_was_left(mak
     copy(first.data / "checkpoints", tmp_path / "left")
     for server in feed.servers:
         copy(tmp_path / server.name, server.data)
-    feed.start()
+    _, behind, emptied = feed.start().servers
+    behind.stop()  # Of servers that die together, any may have the best log.
     first.redis().hset("K0001", "bid", "2.00")
     feed.kill()
+    shutil.rmtree(emptied.data)
     shutil.copytree(tmp_path / "left", first.data / "checkpoints", dirs_exist_ok=True)
     recover(feed, first)
     assert feed.start().redis().hget("K0001", "bid") == "2.00"
