@@ -27,8 +27,8 @@ volumes = itertools.count(1000)
 class Site:
     """Three servers, and a terminal behind the relay at EAST. Nothing listens at WEST."""
 
-    def __init__(self, feed, hosts, daemon):
-        self.feed, self.hosts, self.daemon = feed, hosts, daemon
+    def __init__(self, feed, hosts, relay, daemon):
+        self.feed, self.hosts, self.relay, self.daemon = feed, hosts, relay, daemon
 
     def route(self, server, command):
         ip(command.format(EAST), *self.hosts[server.host].wrapper)
@@ -63,13 +63,15 @@ def make_site(make_feed, machines, tmp_path):  # noqa: F811
         feed = start_feed(make_feed, machines, f"destinations = [{addresses}]", *settings, healthy=healthy)
         heading = feed.terminal_config.read_text().partition("[[lines]]")[0]
         feed.terminal_config.write_text(heading + '[[lines]]\naddress = "127.0.0.1:7900"\n')
-        site = Site(feed, machines, stack.enter_context(Daemon(feed, tmp_path / "daemon")))
+        site = Site(feed, machines, east, stack.enter_context(Daemon(feed, tmp_path / "daemon")))
         volume = wait_until(site.write)
         wait_until(lambda: site.shows(volume))
         return site
 
     with contextlib.ExitStack() as stack:
-        stack.enter_context(running(KESTREL, "relay", "--listen", f"{EAST}:7701", "--to", "127.0.0.1:7900"))
+        east = stack.enter_context(
+            running(KESTREL, "relay", "--listen", f"{EAST}:7701", "--to", "127.0.0.1:7900")
+        )
         yield make
 
 
@@ -141,3 +143,10 @@ def test_a_server_that_knows_the_relay_by_another_address_takes_over(make_site):
         site.route(old, FAULTS["no route"][0])
         volume = wait_until(site.write)
         wait_until(lambda: site.shows(volume), deadline_s=10)
+
+
+def test_two_relays_that_share_one_hosts_errors_are_both_known_to_fail(make_site):
+    site = make_site(WEST, EAST, healthy=False)
+    site.relay.terminate()
+    wait_until(lambda: "refused" in site.problems(), deadline_s=30)
+    assert [site.write() for _ in range(3)] == [None] * 3

@@ -1,5 +1,6 @@
 #include "server/uplink/destination_health.h"
 
+#include <algorithm>
 #include <array>
 #include <utility>
 
@@ -10,6 +11,7 @@ using namespace std::chrono_literals;
 
 /// By Error. Each is a little longer than the time between two such errors of a lasting failure.
 constexpr std::array<Duration, 3> kErrorCurrentFor{5 * kProbeInterval, 1500ms, 3500ms};
+constexpr Duration kBetweenBounces = 1s;
 constexpr Duration kLastingFailure = 250ms;
 /// A destination fails if more than one datagram in kChokedShare is refused over this span.
 constexpr Duration kTallySpan = 1s;
@@ -21,8 +23,9 @@ constexpr Duration kTrialLength = 15s;
 
 }  // namespace
 
-void DestinationHealth::failed(Error error, Instant now) {
-  const Duration span = kErrorCurrentFor.at(static_cast<std::size_t>(error));
+void DestinationHealth::failed(Error error, Instant now, std::int64_t rivals) {
+  const Duration span = std::max<Duration>(kErrorCurrentFor.at(static_cast<std::size_t>(error)),
+                                           rivals > 0 ? (rivals + 1) * kBetweenBounces + 500ms : 0s);
   if (!loses(now)) {
     first_error_ = now;
     lasting_ = false;

@@ -18,7 +18,8 @@ class DestinationHealth {
     kUnresolved,  ///< ARP gives up, which takes it 3 s each time.
   };
 
-  void failed(Error error, Instant now);
+  /// `rivals` is how many errors about other destinations may come before the next about this one.
+  void failed(Error error, Instant now, std::int64_t rivals = 0);
   /// The kernel has taken packets, which may yet bounce.
   void accepted();
   /// An earlier probe has left this machine.

@@ -19,9 +19,11 @@ std::pair<DestinationHealth::Error, std::string> explain_bounce(int code) {
 
 }  // namespace
 
-Destinations::Destinations(const settings::AirConfig& air, Warn warn) : warn_(std::move(warn)) {
+Destinations::Destinations(const settings::AirConfig& air, Warn warn)
+    : warn_(std::move(warn)), relays_(air.destinations.size()) {
   for (const config::HostPort& relay : air.destinations) add(relay.to_string(), true, air);
   if (air.multicast) add(air.multicast->address.to_string(), air.terminals_on_group, air);
+  for (Destination& destination : destinations_) turns_.emplace_back(destination);
 }
 
 void Destinations::add(const std::string& address, bool serves_terminals, const settings::AirConfig& air) {
@@ -33,6 +35,12 @@ void Destinations::add(const std::string& address, bool serves_terminals, const 
       .dscp = air.dscp,
       .is_report = wire::is_on_report_channel};
   destinations_.push_back({address, serves_terminals, parsed, settings.interface, os::UdpSender(settings)});
+}
+
+const Destinations::Turns& Destinations::in_turn() {
+  std::ranges::sort(std::span(turns_).first(relays_), {},
+                    [](const Destination& each) { return each.last_bounce; });
+  return turns_;
 }
 
 void Destinations::send_to(Destination& destination, std::span<const Bytes> datagrams, Instant now) {
@@ -50,7 +58,13 @@ void Destinations::send_to(Destination& destination, std::span<const Bytes> data
   }
   if (const int code = destination.sender.take_bounce(); code != 0) {
     auto [error, cause] = explain_bounce(code);
-    destination.health.failed(error, now);
+    // One more is allowed for, which may be a relay whose turn has yet to come.
+    const auto is_rival = [&](const Destination& other) {
+      return &other != &destination && other.health.loses(now);
+    };
+    destination.health.failed(error, now,
+                              relays_ > 1 ? std::ranges::count_if(destinations_, is_rival) + 1 : 0);
+    destination.last_bounce = now;
     destination.cause = std::move(cause);
     warn_(fmt::format("cannot reach {}: {}", destination.address, destination.cause));
   }
@@ -58,7 +72,7 @@ void Destinations::send_to(Destination& destination, std::span<const Bytes> data
 
 void Destinations::send(std::span<const Bytes> datagrams, Instant now) {
   bool towards_terminals = false;
-  for (Destination& destination : destinations_) {
+  for (Destination& destination : in_turn()) {
     if (!destination.serves_terminals && !towards_terminals) continue;
     const os::SenderCounters& counters = destination.sender.counters();
     const std::uint64_t failed_before = counters.failed;
@@ -71,7 +85,7 @@ void Destinations::send(std::span<const Bytes> datagrams, Instant now) {
 
 void Destinations::probe(const failover::Reach& broadcaster, Instant now) {
   const Bytes nothing;
-  for (Destination& destination : destinations_) {
+  for (Destination& destination : in_turn()) {
     const bool awaited = std::exchange(destination.probed, false);
     if (!destination.health.loses(now) && !broadcaster.lacks(destination.address)) continue;
     if (awaited && !destination.sender.holds_packets()) destination.health.probe_left(now);

@@ -50,14 +50,21 @@ class Destinations {
     DestinationHealth health;
     std::string cause;
     std::string unplugged;
+    Instant last_bounce;
     bool probed = false;  ///< At the last call of probe().
   };
+  using Turns = std::vector<std::reference_wrapper<Destination>>;
 
   void add(const std::string& address, bool serves_terminals, const settings::AirConfig& air);
+  /// A host or router sends a server one ICMP error a second, about whichever packet comes first. So the
+  /// relay that has gone longest without one comes first, and the group last.
+  const Turns& in_turn();
   void send_to(Destination& destination, std::span<const Bytes> datagrams, Instant now);
 
   Warn warn_;
   std::vector<Destination> destinations_;  ///< The group comes last.
+  Turns turns_;
+  std::size_t relays_;
 };
 
 }  // namespace kestrel::uplink
