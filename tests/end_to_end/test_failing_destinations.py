@@ -147,6 +147,8 @@ def test_a_server_that_knows_the_relay_by_another_address_takes_over(make_site):
 
 def test_two_relays_that_share_one_hosts_errors_are_both_known_to_fail(make_site):
     site = make_site(WEST, EAST, healthy=False)
+    wait_until(lambda: site.problems().count("nothing listens") == len(HOSTS))
     site.relay.terminate()
-    wait_until(lambda: "refused" in site.problems(), deadline_s=30)
-    assert [site.write() for _ in range(3)] == [None] * 3
+    wait_until(lambda: "no destination that serves terminals" in site.problems(), deadline_s=30)
+    for _ in range(4):
+        assert site.write() is None

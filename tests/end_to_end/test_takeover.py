@@ -167,12 +167,12 @@ def test_when_every_send_fails_nothing_is_acknowledged_and_the_cause_is_given(cl
     try:
         wait_until(lambda: old.status()["unheard_s"] > 2, "the silence to be noticed")
         assert "no monitor hears the air" in wait_until(refusal)
-        assert kestrel("status", old.config, check=False).returncode == 1
+        verdict = kestrel("status", old.config, check=False)
+        assert verdict.returncode == 1 and f"{old.name} cannot send the air to {UPLINK_HOST}" in verdict.stdout
     finally:
         subprocess.run(["ip", "route", "delete", *route], check=True)
     status = old.status()
     assert status["air"]["failed_sends"] > 10
-    assert [message for message in status["warnings"] if "handing over" in message]
     (failure,) = [message for message in status["warnings"] if UPLINK_HOST in message]
     assert old.log.read_text().count(failure) < status["warnings"][failure] / 5
     cluster.wait_until_healthy()

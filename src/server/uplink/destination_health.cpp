@@ -43,6 +43,10 @@ void DestinationHealth::accepted() {
   if (error_ == Error::kRefused) last_error_.reset();
 }
 
+void DestinationHealth::await_turn(Instant now) {
+  doubted_until_ = std::max(doubted_until_, now + 2 * kBetweenBounces + 2 * kProbeInterval);
+}
+
 void DestinationHealth::probe_left(Instant now) {
   if (now > doubted_until_) probe_passed_ = now;
 }

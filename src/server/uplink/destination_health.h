@@ -22,6 +22,8 @@ class DestinationHealth {
   void failed(Error error, Instant now, std::int64_t rivals = 0);
   /// The kernel has taken packets, which may yet bounce.
   void accepted();
+  /// Probes begin while errors about another destination use up the host's allowance, so one may be late.
+  void await_turn(Instant now);
   /// An earlier probe has left this machine.
   void probe_left(Instant now);
   /// Call whenever the real air is sent, after failed() or accepted(). The counts are of datagrams.
@@ -31,10 +33,9 @@ class DestinationHealth {
   [[nodiscard]] bool loses(Instant now) const { return last_error_ && now - *last_error_ <= current_for_; }
   /// That has lasted, or the kernel keeps refusing too much of the air.
   [[nodiscard]] bool failing(Instant now) const { return has_lasted(now) || now < choked_until_; }
-  /// It is failing, or a packet has bounced. A host that sends one such error a second may send no other.
-  [[nodiscard]] bool seems_down(Instant now) const {
-    return failing(now) || (loses(now) && error_ != Error::kRefused);
-  }
+  /// An ICMP error is current, however briefly.
+  [[nodiscard]] bool bounces(Instant now) const { return loses(now) && error_ != Error::kRefused; }
+  [[nodiscard]] bool seems_down(Instant now) const { return failing(now) || bounces(now); }
   /// Probes pass, and have for so long that a failure which all servers shared has ended for all of them.
   [[nodiscard]] bool proven(Instant now) const;
 

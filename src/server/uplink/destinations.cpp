@@ -85,9 +85,11 @@ void Destinations::send(std::span<const Bytes> datagrams, Instant now) {
 
 void Destinations::probe(const failover::Reach& broadcaster, Instant now) {
   const Bytes nothing;
+  const auto bounces = [&](const Destination& each) { return each.health.bounces(now); };
   for (Destination& destination : in_turn()) {
     const bool awaited = std::exchange(destination.probed, false);
     if (!destination.health.loses(now) && !broadcaster.lacks(destination.address)) continue;
+    if (!awaited && std::ranges::any_of(destinations_, bounces)) destination.health.await_turn(now);
     if (awaited && !destination.sender.holds_packets()) destination.health.probe_left(now);
     send_to(destination, {&nothing, 1}, now);
     destination.probed = true;
