@@ -38,3 +38,28 @@ for its failure.
 - If one of several relays fails, its terminals see a short fade and repair it. The successor does not replay for them.
 - If the monitors listen behind a destination that no server reaches, while another works, publishing is refused and the
   servers still take turns every 8 s, as for any silence.
+
+## An independent try
+
+A model tester ran about 25 kinds of fault for 30 minutes, on one, three and five servers with two legs each. It compared the time
+of every acknowledgement with a terminal behind the relay. A write is late after 10 s. Each figure is one run.
+
+| Fault | Before | After | What was done |
+|---|---|---|---|
+| The cable is out, beside the permanent neighbour that the manual asks for | 30 of 80 late, and healthy | None late | A thread asks the kernel for each route's carrier. |
+| A queue lets 300 kbit/s of 4 Mbit/s through, and terminals hear the group too | 49 of 100 late, and healthy | None late | The share of refusals counts. |
+| Servers know the relay by different addresses | 25 of 75 late | None late | Standbys probe whatever the broadcaster lacks. |
+| The relay restarts five times, and then only the old broadcaster reaches it | 61 of 114 late | None late | Only air that fails soon after a proof lengthens the next proof. |
+| Two relays on one host stop | 42 of 92 late | All refused | The host sends one ICMP error a second, and the first relay drew them all. Relays now take turns. |
+| The server that reaches most is not heard by the monitors | 41 handovers and 32 writes in 25 s | 11 and 98 | The broadcaster waits twice as long before each further offer. |
+| Two such servers | No write, and the third never got a turn | 51 writes in 25 s | An unheard broadcaster passes over only stranded servers. |
+| The only relay restarts five times | 14 handovers, and a longest stall of 1.8 s | None, and 3.9 s | A stranded broadcaster waits for the standbys' probes. |
+| A lone server loses its leg | 6 epochs in 25 s | None | The same |
+
+Taking turns was not enough at first. A standby's probes of the second relay passed for want of an error, so it took the air and
+acknowledged for up to a second. Such a proof now takes 2.2 s.
+
+Flapping legs, dropping and rejecting firewalls, a one-way cut between servers, a link of 128 kbit/s and 300,000 records under
+load broke nothing. Three limits remain. Writes are acknowledged for up to a second before a second dead relay's first error. Where
+probes pass and the air does not, handovers go on at about three a minute, and a mended server may wait 64 s. A relay that one
+server's list lacks is not missed.

@@ -52,3 +52,17 @@ The first build counted every server with a log of the new history as reached. A
 Both asked on their return. But once one of them lost its disk and joined, the other stopped asking. So each server now keeps its spent permit, and only those that show one count.
 
 The price is a needless question, if a server first returns after one that was reached has lost its disk, or while too many of those are silent.
+
+## An independent try
+
+A model tester spent 30 minutes on real servers. It made 124 restores under load on three and five, each with one fault at a random moment:
+a kill of the command, of one server or of all, a lost disk, a pause, SIGTERM, SIGHUP or a second restore. None lost a write from after the command, and none forked.
+False confirmations behind a cut, returning servers, a permit of 0.4.0, a command's clock wrong by 400 days, 500,000 records and the way back from `data/discarded` held too.
+
+| What broke | State |
+|---|---|
+| Two of five servers were a quorum of three voters, and were falsely confirmed off. One lost its disk and joined, and the other then discarded 72 later writes unasked. | Fixed. It goes on asking. |
+| A half-edited `server.toml` ended its server in the restore, and the others waited for it. | Fixed |
+| Of two restores at once, the overtaken one hung, or the refused one advised `--confirm-off`. | Fixed |
+| Only the command's own bundle is checked for a retired key. | The status names the cure. |
+| With 500,000 records, a server's resident memory grew by about 75 MB at each of three restores. | Open. A restart frees it. |

@@ -168,7 +168,9 @@ def test_when_every_send_fails_nothing_is_acknowledged_and_the_cause_is_given(cl
         wait_until(lambda: old.status()["unheard_s"] > 2, "the silence to be noticed")
         assert "no monitor hears the air" in wait_until(refusal)
         verdict = kestrel("status", old.config, check=False)
-        assert verdict.returncode == 1 and f"{old.name} cannot send the air to {UPLINK_HOST}" in verdict.stdout
+        assert (
+            verdict.returncode == 1 and f"{old.name} cannot send the air to {UPLINK_HOST}" in verdict.stdout
+        )
     finally:
         subprocess.run(["ip", "route", "delete", *route], check=True)
     status = old.status()
