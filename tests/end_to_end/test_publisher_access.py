@@ -69,6 +69,9 @@ def test_a_publisher_is_added_and_rotated_through_every_server_at_once(make_feed
 
     with ThreadPoolExecutor() as pool:
         list(pool.map(lambda name: publisher(feed, "add", name), "abcdef"))
+        # These write no file, so they do not take turns.
+        list(pool.map(lambda name: publisher(feed, "set", name, "--key-prefixes", name), "abcdef"))
+    assert all(listed(feed)[name]["key_prefixes"] == [name] for name in "abcdef")
     assert all(admits(feed, feed.servers[0], name) for name in "abcdef")
 
 
@@ -91,6 +94,14 @@ def test_a_change_outlasts_its_broadcaster(make_feed):
         feed.start()
         list(pool.map(lambda _: publisher(feed, "add", "wanted", check=False), range(4)))
     assert admits(feed, old, "wanted") and not any(feed.folder.glob("*.credential.*"))
+
+
+def test_rotations_at_once_leave_the_good_credential_in_its_file(make_feed):
+    feed = make_feed(*TWO_PUBLISHERS, servers=3)
+    with ThreadPoolExecutor(6) as pool:
+        for _ in range(15):
+            list(pool.map(lambda _: publisher(feed, "rotate", "kept"), range(6)))
+            assert admits(feed, feed.servers[0], "kept")
 
 
 def test_a_refused_command_changes_neither_the_feed_nor_a_credentials_file(make_feed, tmp_path):

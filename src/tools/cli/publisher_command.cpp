@@ -1,6 +1,7 @@
 // `kestrel publisher`: changes who may publish to a running feed. Each change is one entry of the log.
 #include <fmt/format.h>
 
+#include "base/os/clock.h"
 #include "base/os/file.h"
 #include "base/record/limits.h"
 #include "base/record/text.h"
@@ -67,6 +68,20 @@ struct PublisherTerms {
 
 PublisherId random_publisher_id() {
   return std::max<PublisherId>(Reader(wire::random_seed()).fixed<PublisherId>() >> 1U, 1);
+}
+
+/// Two rotations must replace a file in the order in which they commit, or it would keep a revoked
+/// credential.
+os::Descriptor wait_for_folder_of(const std::filesystem::path& file) {
+  const Instant deadline = os::local_now() + std::chrono::minutes(1);
+  while (true) {
+    try {
+      return os::lock_folder(absolute(file).parent_path());
+    } catch (const InputError&) {
+      if (os::local_now() > deadline) throw;
+      os::sleep_until(os::local_now() + std::chrono::milliseconds(20));
+    }
+  }
 }
 
 struct PublisherCommand {
@@ -227,6 +242,7 @@ struct PublisherCommand {
     const publishers::CredentialHash hash = publishers::hash_of(config.feed, credential);
     const std::filesystem::path file = out_file.empty() ? usual_file() : out_file;
     const std::string unsettled = fmt::format("{}.{:016x}", file.string(), publishers::fingerprint_of(hash));
+    const os::Descriptor turn = random ? wait_for_folder_of(file) : os::Descriptor();
     bool offered = false;
     try {
       admin::change_publishers(config, [&](PublisherTable& table) {
