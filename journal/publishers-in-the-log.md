@@ -44,3 +44,30 @@ must be within 31 days and state its offset, since a mistyped time would hide a 
 A restore takes the publishers from the feed's present state if it can read a later one, and every revocation that either
 knows. It names again a publisher that was forgotten after the backup, since its values are back. When only the backup is left,
 no program can know of a later change, so `--publishers` stays, and `NAME=FILE` gives the credential that a publisher has now.
+
+## An independent try
+
+A model tester spent 30 minutes on real processes, with the programs of 0.4.0 for upgrades and old backups.
+
+These held:
+
+- In 18 revocations, narrowings and renames under six writers, an open `MULTI`, paused standbys and killed broadcasters,
+  none of 1,062 acknowledged pipelines was sent after the command had returned. A server on an old disk took none of about 1,200 writes.
+- Nine failovers raised no alarm in 4,134 reads, with a deadline of 2 s. After three steps of all the clocks, the name came on time.
+- Of 24 odd times of reopening, none hid a death. A closed session outlasted a restart. Large loads and a purge kept a loader exempt.
+- An upgrade refused writes while the lists differed, and an absent server brought no credential back.
+- With 3,000 publishers, all silent, the idle broadcaster used half a core, a write took 25 to 30 ms and a takeover under 0.4 s.
+
+| What broke | What was done |
+|---|---|
+| After `set --key-prefixes`, a dead publisher's old prices gave a complete total. | The state keeps the rights under which each has shown life, and names it for those too. Naming it for all former rights would punish the usual `create` and `set`. Naming it at once, as for a removal, would turn totals partial while another publisher keeps them fresh. |
+| A backup of 0.4.0 gave back rights that the disk knew to be withdrawn. | It gives what the backup, the disk and the settings all allow. |
+| A restore brought back a forgotten publisher's values unnamed, from a backup of 0.4.0 or after its name was taken. | It is named again, as `NAME.former1` if need be. |
+| Rotations at once left a revoked credential in the file, and lost the good one, in 10 of 62 rounds. | Commands take turns at the folder: 0 of 62. |
+| 5 of 12 commands failed in a failover, and one of them had committed. | A command follows the takeover: none of 408 failed in 30 failovers. |
+| `add` overwrote a renamed publisher's file, and took credentials that no client can send. | Both are refused. |
+| A server with another list of `destinations` left the feed healthy. | Their number is compared. Addresses may differ by site, so a wrong one goes unnoticed. |
+| An empty time of reopening closed the connection. | It gets the usual error. |
+
+Two limits stay. Any load is a sign of life, so frequent loads hide the death of a stream that shares their publisher.
+A restore without a quorum reads only its own disk, so there the operator's `--publishers` decides.
