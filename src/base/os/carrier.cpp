@@ -59,7 +59,8 @@ std::string unplugged_interface(UdpAddress destination, const std::string& inter
       interface.empty() ? index_of_route_to(destination) : find_interface(interface).imr_ifindex;
   const Bytes reply = ask_about_network(RTM_GETLINK, ifinfomsg{.ifi_index = index});
   const unsigned flags = part_of_reply<ifinfomsg>(reply, 0).ifi_flags;
-  return (flags & (IFF_UP | IFF_LOWER_UP)) == IFF_UP ? interface_name(static_cast<unsigned>(index)) : "";
+  const bool unplugged = (flags & IFF_UP) != 0 && (flags & IFF_LOWER_UP) == 0;
+  return unplugged ? interface_name(static_cast<unsigned>(index)) : "";
 } catch (const std::runtime_error&) {
   return {};
 }
