@@ -153,8 +153,8 @@ class Publisher:
         self._loop = asyncio.new_event_loop()
         self._task = self._loop.create_task(self._work())
         self._thread = threading.Thread(target=self._run_loop, name="kestrel-publisher", daemon=True)
-        self._thread.start()
         try:
+            self._thread.start()
             self._wait_until(lambda: bool(self._run))
         except BaseException:
             self._halt()
@@ -258,7 +258,8 @@ class Publisher:
         with self._lock:
             if not self._stopped:
                 self._loop.call_soon_threadsafe(self._cancel)
-        self._thread.join()
+        if self._thread.is_alive():
+            self._thread.join()
 
     # The rest runs on the publisher's own thread.
 

@@ -5,6 +5,7 @@ import select
 import signal
 import socket
 import sys
+import threading
 import time
 from concurrent.futures import Future
 from datetime import datetime, timedelta, timezone
@@ -153,6 +154,21 @@ for turn in range(60):
 def test_ctrl_c_never_hangs_it(feed):
     command = [sys.executable, "-c", INTERRUPTED, *addresses(feed.servers)]
     run(*command, env=os.environ | {"PYTHONPATH": str(BUILD / "python")}, timeout=DEADLINE_S)
+
+
+def test_ctrl_c_as_it_starts_leaves_no_thread_behind(feed, monkeypatch):
+    start, started = threading.Thread.start, []
+
+    def start_and_be_interrupted(thread):
+        monkeypatch.undo()
+        start(thread)
+        started.append(thread)
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(threading.Thread, "start", start_and_be_interrupted)
+    with pytest.raises(KeyboardInterrupt):
+        kestrel.Publisher(addresses(feed.servers))
+    assert [thread.is_alive() for thread in started] == [False]
 
 
 def test_a_batch_whose_reply_was_lost_does_not_undo_a_later_write(feed):
