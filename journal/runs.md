@@ -32,8 +32,10 @@ A lost reply only wastes an id. A run is kept under its publisher's id, so a ren
 
 They go on upwards, so that a publisher can run on through the upgrade. A repeat of 0 or 1 gets `NORUN`, since it may be a restart. That alone was not enough: a restarted
 publisher pipelines 1, 2 and 3, and 2 and 3 would get their old receipts. So a connection marks the batches that count on from its 0 or 1, and those get `NORUN` too if they are repeats.
-Retiring the name at the first 0 or 1 would cover other connections as well, but one stray start would then stop a publisher that is running soundly under it.
-What is left is a publisher that ignores the error of batch 1, and sends batch 2 with its old commands on a new connection.
+That still left a publisher that ignores the error of batch 1, and sends its old batch 2 on a new connection. So the refusal also ends the name: its outcome takes the name out of the table.
+We first held back from that, since one stray start then stops a publisher that is running soundly under the name. But that one gets `NORUN` and opens a run, which costs only time.
+The marks stay, for the batches in the refusal's own version and behind a batch 1 that was refused for now. What is left is a restart that sends batch 2 on another connection before batch 1
+has had a lasting answer. It has the bytes of a retry, and nothing has shown a restart.
 
 Each server replays the old release's entries on its own checkpoint, so the order of eviction for stored names is as it was. It can differ only where two publishers hold exactly
 as much, or a late 0 or a reused publisher's name lies in the replayed entries. That is harmless, since a run that one table lacks comes back with its next committed batch, with all its earlier numbers used.
@@ -77,3 +79,26 @@ publisher waiting for 4.9 s if each named a source, and 7.5 s if each retired on
 It speaks RESP itself, in about 40 lines. Client libraries resend on their own, and the package would gain its first dependency. It works on a thread of its own, since a batch must be
 sent again even if the program never calls again. When a batch is refused, it commits an empty one under that number before it says so. Otherwise an earlier try that some server
 still holds could commit after the caller was told that it never would. It does not open a new run by itself after `NORUN`: a restore has lost acknowledged updates, and only the caller has the current values.
+
+## An independent try
+
+A model tester that had not written this tried for 30 minutes, on real processes and three busy cores. The servers lost nothing and applied nothing twice.
+
+| Try | Size | Result |
+|---|---|---|
+| Raw publishers and two terminals against a model, on three and five servers | 3 runs, 663,000 batches, 16,000 answers, 44 server faults | No wrong value. Overlapping faults once cost the quorum, and so began a lineage. |
+| Four `Publisher`s with 1% of bad batches, under kills, pauses, cuts, resets and old disks | 4 runs, 198,000 acknowledged, 2,152 refused, 15,000 answers, 50 faults, 96 changes of publishers, 3 live restores | Nothing lost, doubled or mixed, and no refused batch applied |
+| One run through rename, rotate, narrower rights, remove, forget and add | Each once, asked at three servers | Its receipt held until `forget`, and never passed to a new publisher of its name. |
+| Three publishers flooding at once: openings, short runs, reads, unknown and long names, holes, pings, sessions, empty batches and load marks | 10 floods of 7 s | A quiet publisher kept its runs and receipts. Another's longest wait was 0.34 s. |
+| Every disk put back from a copy | One server, and three | Each `Publisher` stopped, and no id came again. |
+| `NORUN` in the middle of a load, by eviction and by a restore | Each once | The load failed, and said to run it again. |
+| 0.4.0 killed under three pipelining publishers, with 16,300 stored names, and upgraded | 41,000 batches | Each applied once, and 11,220 repeats got their first replies. |
+
+| What broke | What was done |
+|---|---|
+| A restart under a stored name that changed connection got old receipts. | The name ends, as above. |
+| Ctrl-C in `send` hung the program, at the seventh try. It had fallen inside `Condition.__enter__`, which is Python code, and left the lock held. | A plain lock and queues replace the condition. 2,000 interruptions then hung nothing. |
+| Ctrl-C in the constructor left a thread and its connection behind. | It is halted. |
+| A future's callback that called `publish` waited for itself. | It raises, and `send` does not wait there. |
+| Each refusal changed server and sent the whole pipeline again. Of 4,000 bad batches, 288 were answered in 20 s. Six refusals beside a paused server took 15.5 s. | It stays, reads the other replies and notes every bad command. Those now take 0.3 to 0.6 s, and 0.3 s. |
+| A member of an enum of strings was published as `Side.BUY`. | Its value is. |
