@@ -45,4 +45,44 @@ and 1% loss. Each is one seeded run.
 | A price, and the mark's group | 0 s | 3.1 s |
 
 The group is still in a report's second section, which is fixed by the format. After a gap that mends the first section sooner, a valuation
-waits for the second too, until the feed is rebuilt. That was not measured.
+waits for the second too, until the feed is rebuilt. The try below measured that.
+
+## An independent try
+
+A model tester ran two sources of about 600 and 450 keys, a quarter of them shared, on three real servers whose clocks moved on a day at each
+restart. Each day 5% of keys were absent, others expired or were new, a publisher ticked live and deleted keys, and each source also sent a damaged
+file. Good files came in eight spellings. Days took turns at two rolls at once, a killed loader, a killed broadcaster and a renamed source.
+Every record was compared with a model after each step.
+
+| Run | Days | Records compared | Damaged files refused | Differences |
+|---|---|---|---|---|
+| Before the fixes | 10 | 25,226 | 20 of 20 | 130. Each one that was printed was a live key deleted for its stand-in expiry of 1980-01-01. |
+| The same seed after them | 10 | 25,490 | 20 of 20 | 0 |
+| Another seed | 25 | 63,779 | 50 of 50 | 0 |
+| A third | 15 | 38,435 | 30 of 30 | 0 |
+
+The seven real files, a 0.4.0 feed with two rolled series, 73 respellings of one sample and five changes amid a roll in parts showed no fault.
+Smaller tries and reading the code found the rest.
+
+| What broke | What was done |
+|---|---|
+| A stand-in expiry deleted a key on one absence. | A time before 2001 is no expiry. Counting only a recent one would also have kept truly expired keys when old files are replayed. |
+| A new draft gave fields to the wrong columns when one was inserted among nameless or twin columns, and stopped filling a renamed column's field. Both then rolled with status 0. | It is refused, and asks. A field that merely loses its column is named. |
+| A correction was read as a file of a source with no header. With `--max-bad-rows`, its values went to other fields. | A header of field names fits no such source. |
+| A retired source's file was loaded as a correction. | It is refused. |
+| A listed key with no values could match `between`, and so be dropped. | The roll is refused. |
+| A record with no room for a mark was dropped unmarked. | The batch is refused. Keeping 8 bytes free in every record would have broken the stated limit, and not helped stored records. |
+| A limited publisher could adopt a series with others' keys. One that may not list could take a mark away. | Both are refused. |
+
+On an upgraded feed, these are the seconds from the end of a fade to a read of 500 keys, in the rig above. Each is the range of four seeded runs, with
+caches of 2 and 16 MB and two rates of other changes. The gap stays open, since it needs a new format.
+
+| Fade | A price | A price and the mark |
+|---|---|---|
+| 1 s | 0.2 to 0.6 | 0.4 to 1.4 |
+| 3 s | 0.4 to 1.2 | 1.2 to 4.3 |
+| 8 s | 1.7 to 3.3 | 3.3 to 4.7 |
+| 20 s | 2.4 to 3.1 | The same |
+
+It also left these. A title with a Spanish month is refused when the month changes, until its line has `<any>`. A feed rebuilt from an export gives
+every key to its one source. A `KESTREL.LOAD SOURCE` whose text is no TOML stops `source list` until that name is applied again.

@@ -137,7 +137,7 @@ class SourceDrafter {
   }
 
   /// Nothing shows which column is a renamed one, or which of several with one name has moved.
-  void check_fields_kept(bool has_strays) const {
+  void check_fields_kept(bool has_strays) {
     const std::vector<SourceColumn>& columns = outline_.source.columns;
     const bool is_nameless = !outline_.source.has_header;
     const auto is_same = [&](const SourceColumn& one, const SourceColumn& other) {
@@ -148,8 +148,12 @@ class SourceDrafter {
       const auto is_alike = std::bind_front(is_same, old);
       const auto pairs =
           std::ranges::count_if(columns, is_alike) * std::ranges::count_if(earlier_->columns, is_alike);
-      const bool is_lost = has_strays && std::ranges::count(columns, old.field, &SourceColumn::field) == 0;
-      if (old.field.empty() || (!is_lost && pairs <= 1)) continue;
+      const bool is_lost =
+          !old.field.empty() && std::ranges::count(columns, old.field, &SourceColumn::field) == 0;
+      if (is_lost)
+        outline_.notes.push_back(
+            fmt::format("No column fills {} now, so its values will stay as they are", in_quotes(old.field)));
+      if (old.field.empty() || (!(is_lost && has_strays) && pairs <= 1)) continue;
       throw InputError(fmt::format(
           "nothing shows which column now fills the field {}. Edit what `kestrel source show` prints, or "
           "name each column's field with --columns{}",

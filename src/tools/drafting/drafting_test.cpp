@@ -252,7 +252,9 @@ TEST_F(Draft, AsksWhichColumnFillsAFieldThatTheEarlierSourceFilled) {
   earlier = source;
   EXPECT_THAT(again("symbol,closing,open\nAAA,1,2\n"), HasSubstr("which column now fills the field 'close'"));
   EXPECT_EQ(again("symbol,closing,open\nAAA,1,2\n", {.ignored_columns = {"closing"}}), "AAA  2");
+  notes.clear();
   EXPECT_EQ(again("symbol,open\nAAA,2\n"), "AAA  2");
+  EXPECT_THAT(notes, HasSubstr("No column fills 'close' now"));
 }
 
 TEST_F(Draft, AppliesARememberedLayoutOnlyToFilesOfItsKind) {
