@@ -56,7 +56,11 @@ export function menu({ id, choices, choice }, chosen, name) {
 /** A menu that has its options only once it is used. Hundreds of whole ones would hold the page up for a second. */
 export function lazyMenu(question, chosen, name) {
   const select = menu({ ...question, choices: [] }, undefined, name);
-  const fill = () => select.length === 1 && select.replaceChildren(...menu(question, chosen, name).options);
+  const fill = () => {
+    if (select.length > 1) return;
+    select.replaceChildren(...menu(question, chosen, name).options);
+    select.value = question.choice ?? ""; // Moving the options selects the last.
+  };
   for (const event of ["pointerdown", "focus"]) select.addEventListener(event, fill);
   return select;
 }

@@ -101,6 +101,14 @@ def test_a_title_and_a_trailer_are_skipped(page, title):
     page.shows("400.00")
 
 
+def test_opening_a_lines_menu_selects_nothing_else(page):
+    page.open("Symbol,Quantity\nAAPL,1\nLeerverkäufe\nMSFT,1\n", "Check how")
+    for name, choice in [("Line 2", "count"), ("Line 3", "")]:
+        menu = page.control(name)
+        page.browser.execute_script("arguments[0].focus()", menu)
+        assert len(Select(menu).options) > 1 and menu.get_attribute("value") == choice
+
+
 def test_aliases_are_typed_or_taken_from_the_near_matches(page):
     page.open("Symbol,Quantity\nBRK/B,1\naapl,1\nMSFT US Equity,1\nmine,5\n", "Nothing valued")
     if not page.find("#review").get_attribute("open"):

@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/record/basics.h"
 #include "terminal/proposer/draft.h"
@@ -15,7 +14,7 @@ namespace {
 using namespace valuation;
 
 constexpr std::size_t kMostRespelled = 2000;
-constexpr std::size_t kSpellingsTried = 3;
+constexpr std::size_t kMostWordsAsked = 6;
 constexpr std::size_t kMostSnapshots = 40;
 constexpr std::size_t kMostSummedRows = 1000;
 
@@ -81,6 +80,8 @@ bool is_sum(const Draft& draft, std::size_t index) {
 void guess_lines(Draft& draft) {
   const std::set<std::string> currencies = currencies_of(draft);
   const std::string currency = currencies.size() == 1 ? *currencies.begin() : "";
+  std::size_t end_of_holdings = draft.reading->rows.size();
+  while (end_of_holdings > 0 && !draft.reading->rows[end_of_holdings - 1].identity) --end_of_holdings;
   for (std::size_t index = 0; index < draft.reading->rows.size(); ++index) {
     const RowReading& use = draft.reading->rows[index];
     if (use.is_ruled || !use.holding || use.effect == Effect::kCash || (use.is_aliased && use.identity))
@@ -88,10 +89,10 @@ void guess_lines(Draft& draft) {
     if (use.identity ? draft.base.known.contains(use.identity->symbol)
                      : draft.layout.lines.contains(use.line_key))
       continue;
-    std::optional<Guess> guess =
-        guess_line({draft.sheet.rows[index], draft.table_of(use), use, is_listed(draft, index),
-                    is_sum(draft, index), currency, index + 1 == draft.sheet.rows.size(),
-                    currencies.size() > 1, use.place.table < draft.base.tables.size()});
+    std::optional<Guess> guess = guess_line(
+        {draft.sheet.rows[index], draft.table_of(use), use, is_listed(draft, index), is_sum(draft, index),
+         currency, index + 1 == draft.sheet.rows.size(), currencies.size() > 1,
+         use.place.table < draft.base.tables.size(), use.place.table && index < end_of_holdings});
     if (!use.identity && starts_lots(draft, index))
       guess = {{.effect = Effect::kSkip, .open = true}, "is it part of the row above?"};
     if (guess) set_rule(draft, index, *guess);
@@ -174,6 +175,28 @@ bool are_snapshots(const std::vector<std::string_view>& cells, std::size_t symbo
          std::ranges::all_of(dates, [](auto cell) { return shape_of(cell) == kDate; });
 }
 
+/// No list of words knows every way to say short or sold. So the owner is asked whether a column whose words
+/// differ matters, and if it does, what each of a few means.
+void ask_about_words(Draft& draft, std::size_t table, std::size_t number,
+                     std::map<std::string, Guess>& guesses) {
+  const auto is_word = [](const auto& guess) {
+    return !guess.first.starts_with('<') && !is_blank(guess.first) && !any_number_in(guess.first);
+  };
+  const auto is_known = [](const auto& guess) { return guess.second.rule.effect != Effect::kCount; };
+  if (guesses.size() < 2 || std::ranges::none_of(guesses, is_word) || std::ranges::any_of(guesses, is_known))
+    return;
+  const std::string id = draft.column_id(table, number);
+  const bool matters = std::ranges::any_of(draft.choices.answers, [&](const auto& answer) {
+    return answer.first == id || (answer.first.starts_with(id + ":") && answer.second != "count");
+  });
+  draft.layout.tables[table].columns[number].open = !matters;
+  draft.reasons[id] = "can a word here mean that its row is short, sold or not held?";
+  for (auto& guess : guesses) {
+    if (matters && is_word(guess) && guesses.size() <= kMostWordsAsked)
+      guess.second = {{.open = true}, "it may change what is held"};
+  }
+}
+
 void guess_column(Draft& draft, std::size_t table, std::size_t number) {
   Column& column = draft.layout.tables[table].columns[number];
   std::vector<std::string_view> cells;
@@ -191,6 +214,12 @@ void guess_column(Draft& draft, std::size_t table, std::size_t number) {
     if (key == kOneDate) dates.insert(cell);
     if (key.empty() || rule != nullptr) continue;
     if (column.counts()) guesses[key] = {{.open = true}, "is the quantity in units of the security?"};
+    // One order that was filled in part says nothing of the next.
+    if (column.values.contains(kSameQuantity) && any_number_in(cell)) {
+      guesses[folded(cell)] = {{.open = true},
+                               "it used to be the quantity. If it never matters, free the column"};
+      continue;
+    }
     cells.push_back(cell);
     quantities.push_back(use.quantity.value());
     symbols.insert(use.identity->symbol);
@@ -202,6 +231,7 @@ void guess_column(Draft& draft, std::size_t table, std::size_t number) {
       guesses[folded(cell)] = {{.open = true}, "is this the list of another day?"};
   } else if (!column.counts() && !cells.empty()) {
     guesses.merge(guess_values(column, cells, quantities));
+    if (column.values.empty()) ask_about_words(draft, table, number, guesses);
   }
   for (auto& [key, guess] : guesses) {
     if (column.values.try_emplace(key, guess.rule).second && guess.rule.open)
@@ -218,6 +248,7 @@ void take_only(Draft& draft, std::size_t table, std::size_t number) {
   if (folded(column.header) != folded(only.substr(0, equals)) &&
       std::to_string(number + 1) != only.substr(0, equals))
     return;
+  column.open = false;
   for (std::size_t index = 0; index < draft.reading->rows.size(); ++index) {
     const std::string cell = folded(draft.sheet.rows[index].cell(number));
     if (draft.reading->rows[index].place.table != table || !draft.reading->rows[index].identity ||
@@ -265,8 +296,7 @@ void draft_aliases(Draft& draft) {
   if (!draft.market.wanted().empty() || (answer != nullptr ? *answer == kAsWritten : has_listed)) return;
   Aliases matches;
   for (const std::string& symbol : unknown) {
-    const std::vector<std::string> spellings = other_spellings(symbol);
-    for (const std::string& key : spellings | std::views::take(kSpellingsTried)) {
+    for (const std::string& key : other_spellings(symbol)) {
       if (draft.market.need(key).listed && !is_currency(key)) matches.emplace(symbol, key);
     }
   }

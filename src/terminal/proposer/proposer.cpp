@@ -24,6 +24,7 @@ void take_aliases(Draft& draft) {
 
 /// Keeps what tomorrow's file will be held against.
 void remember(Draft& draft) {
+  std::set<std::string> later_cash;
   draft.layout.required.clear();
   for (const RowReading& use : draft.reading->rows) {
     const auto rule = draft.layout.lines.find(use.line_key);
@@ -32,16 +33,19 @@ void remember(Draft& draft) {
     // it.
     if (is_total && (draft.base.lines.empty() || draft.base.required.contains(use.line_key)))
       draft.layout.required = {use.line_key};
+    if (use.effect == Effect::kCash && use.line_key.starts_with(kAnotherDay)) later_cash.insert(use.line_key);
     if (!use.holding || !use.identity) continue;
     const Holding& holding = draft.reading->holdings[*use.holding];
     if (holding.kind != Holding::Kind::kInstrument) continue;
+    draft.layout.required.clear();
     // A symbol that is known raises no more doubts, so one that has a rule by its wording must not be.
     if (use.is_exempt || (!use.is_ruled && !draft.table_of(use).has_header()))
       draft.layout.known.try_emplace(holding.symbol);
-    if (!is_blank(holding.name) && (use.is_exempt || !use.is_ruled) && !use.is_borne_out &&
-        holding.doubt.empty() && draft.market.lists(holding.key))
+    if (!is_blank(holding.name) && (use.is_exempt || !use.is_ruled) && holding.doubt.empty() &&
+        draft.market.lists(holding.key))
       draft.layout.known[holding.symbol].insert(folded(holding.name));
   }
+  draft.layout.required.merge(later_cash);
 }
 
 }  // namespace

@@ -38,8 +38,9 @@ TEST(Confirming, AnOrdinaryFileTakesOneStepAndTomorrowsNone) {
   const std::string today =
       "EOD Positions 2027-01-07 / Main book / Papier,Antal,Sector,Gain / AAA,10,Tech,4.5 / BBB,5,Food,1";
   EXPECT_EQ(desk.value(today), "unconfirmed 200 USD");
-  EXPECT_THAT(desk.open(), IsEmpty());
-  EXPECT_EQ(desk.confirm(today), "200 USD");
+  EXPECT_THAT(desk.open(), ElementsAre("Sector"));
+  EXPECT_EQ(desk.confirm(today, {{"Sector", "listed"}, {"Sector:Tech", "count"}, {"Sector:Food", "count"}}),
+            "200 USD");
   EXPECT_EQ(desk.value("eod positions 2027-01-08\r\n\r\nPAPIER;ANTAL;SECTOR;GAIN\r\nCCC;1,5;tech;-3\r\n"),
             "150 USD");
   EXPECT_EQ(desk.value("Papier,Antal,Sector,Gain / AAA,10,Sold,1"), "unconfirmed 100 USD");
@@ -65,6 +66,30 @@ TEST(Confirming, AShortIsNeverTakenWithoutAChoice) {
   EXPECT_EQ(desk.value("Symbol,Qty,Pos Dir / AAA,1,SHORT / BBB,-1,Short"), "-30 USD");
 }
 
+TEST(Confirming, UnknownWordsAreNeverCountedWithoutAChoice) {
+  Desk desk;
+  const std::string sides = "Symbol,Qty,Riktning / AAA,30,Lång / BBB,5,Blankad";
+  EXPECT_EQ(desk.confirm(sides), "'Riktning' is still open");
+  desk.value(sides, {{"Riktning", "listed"}});
+  EXPECT_THAT(desk.open(), ElementsAre("Riktning:Lång", "Riktning:Blankad"));
+  EXPECT_EQ(desk.confirm("Symbol,Qty,Status / AAA,1,Sold / BBB,1,Gifted", {{"Status:Sold", "skip"}}),
+            "'Status:Gifted' is still open");
+  EXPECT_EQ(desk.confirm("Symbol,Qty,Stan / AAA,30, / BBB,5,sprzedane"), "'Stan' is still open");
+  EXPECT_EQ(desk.confirm("Symbol,Qty,Myyty / AAA,30,4 / BBB,5,0"), "'Myyty' is still open");
+  EXPECT_EQ(desk.confirm("Symbol,Qty,Memo / AAA,1,gift / BBB,1,", {{"Memo", "free"}}), "30 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty,Memo / AAA,1,gift / CCC,1,new today"), "110 USD");
+}
+
+TEST(Confirming, CashOfTwoDaysHasAChoiceForEach) {
+  Desk desk;
+  const std::string header = "Symbol,Qty,Value,Date / AAA,10,100, / ";
+  EXPECT_EQ(desk.confirm(header + "Cash,,90,2027-01-06 / Cash,,70,2027-01-07",
+                         {{"line 3", "skip"}, {"line 4", "cash USD"}}),
+            "170 USD");
+  EXPECT_EQ(desk.value(header + "Cash,,70,2027-01-07 / Cash,,50,2027-01-08"), "150 USD");
+  EXPECT_THAT(desk.value(header + "Cash,,50,2027-01-08"), StartsWith("unconfirmed"));
+}
+
 TEST(Confirming, AColumnCanBeSubtractedOrLeftOut) {
   Desk desk;
   const std::string trades = "Symbol,Buy Qty,Sell Qty / AAA,10,4 / BBB,,1";
@@ -84,6 +109,9 @@ TEST(Confirming, ASecondQuantityThatWasEqualOrZeroAsksOnceItDiffers) {
   EXPECT_EQ(desk.value("Symbol,Qty,Settled Qty,Lent Qty / AAA,7,7,0"), "70 USD");
   EXPECT_THAT(desk.value("Symbol,Qty,Settled Qty,Lent Qty / AAA,7,3,0"), StartsWith("unconfirmed"));
   EXPECT_THAT(desk.value("Symbol,Qty,Settled Qty,Lent Qty / AAA,7,7,2"), StartsWith("unconfirmed"));
+  EXPECT_EQ(desk.confirm("Symbol,Qty,Settled Qty,Lent Qty / AAA,7,3,0", {{"Settled Qty:3", "count"}}),
+            "70 USD");
+  EXPECT_THAT(desk.value("Symbol,Qty,Settled Qty,Lent Qty / AAA,7,4,0"), StartsWith("unconfirmed"));
 }
 
 TEST(Confirming, ATrailerMayCountTheRows) {
@@ -103,7 +131,10 @@ TEST(Confirming, AFileThatLacksItsTotalAsksAgain) {
 TEST(Confirming, ATitleCanMakeShortsOrLeaveRowsOut) {
   Desk desk;
   const std::string text = "Symbol,Qty / Lyhyet / BBB,5 / Myydyt / CCC,1 / Pitkät / AAA,30";
-  EXPECT_EQ(desk.confirm(text, {{"line 2", "minus below"}, {"line 4", "skip below"}}), "200 USD");
+  desk.value(text);
+  EXPECT_THAT(desk.open(), ElementsAre("line 2", "line 4", "line 6"));
+  EXPECT_EQ(desk.confirm(text, {{"line 2", "minus below"}, {"line 4", "skip below"}, {"line 6", "skip"}}),
+            "200 USD");
 }
 
 TEST(Confirming, AChoiceOnOneRowPassesToNoOther) {
@@ -134,8 +165,8 @@ TEST(Confirming, TwoLayoutsThatDisagreeLeaveItUnconfirmedUntilOneOverrules) {
   Desk desk;
   Desk firm;
   const std::string text = "Symbol,Qty,Book / AAA,30,Main / BBB,5,Hedge";
-  desk.confirm(text, {{"Book:Hedge", "minus"}});
-  firm.confirm(text);
+  desk.confirm(text, {{"Book:Main", "count"}, {"Book:Hedge", "minus"}});
+  firm.confirm(text, {{"Book", "free"}});
   desk.file.layouts.push_back({"firm", firm.file.layouts.at(0).layout});
   EXPECT_THAT(desk.value(text), StartsWith("unconfirmed"));
   EXPECT_EQ(desk.confirm(text), "200 USD");
@@ -186,6 +217,7 @@ TEST(Aliases, MakeAHoldingOfWhatWasTakenForATotal) {
 TEST(Guesses, NeedNoKnownHeader) {
   for (const char* text :
        {"#,Papier,Meine / 1,AAA,10 / 2,BBB,5", "Symbol,Long,Short / AAA,30, / BBB,,5", "10,AAA / 5,BBB",
+        "Symbol,Qty / AAA.US,10 / BBB.US,5",
         "Τίτλος;Τεμάχια;Τιμή;Αξία / AAA;10;9,90;99,00 / BBB;5;20,20;101,00 / Σύνολο;;;200,00"}) {
     Desk desk;
     EXPECT_EQ(desk.value(text), "unconfirmed 200 USD") << text;
@@ -236,6 +268,11 @@ TEST(Confirming, LeavesLaterTrapsOfAKnownKindInDoubt) {
   for (const auto& [first, later] :
        {std::pair("Symbol,Qty / AAA,4 / AAA,7", "Symbol,Qty / AAA,10 / AAA,4 / AAA,6"),
         {"Symbol,Qty,Filled / BBB,10,10", "Symbol,Qty,Filled / BBB,10,4"},
+        {"Symbol,Qty,Utfört / BBB,10,10", "Symbol,Qty,Utfört / BBB,10,4"},
+        {"Symbol,Qty,Mine / BBB,10,100%", "Symbol,Qty,Mine / BBB,10,50%"},
+        {"Symbol,Qty,Note,Price / BBB,10,,", "Symbol,Qty,Note,Price / BBB,10,,98"},
+        {"Symbol,Name,Qty,Price / BBB,Beta,5,20", "Symbol,Name,Qty,Price / BBB,Beta (myyty),5,20"},
+        {"Symbol,Qty,Value / AAA,1,10 / Total,,10", "Symbol,Qty,Value / AAA,1,10 / Total,,10 / BBB,1,20"},
         {"Symbol,Qty,Vested / AAA,10,2020-01-02", "Symbol,Qty,Vested / AAA,10,2099-01-02"},
         {"Symbol,Qty,Value / AAA,1,10 / USD,5,5", "Symbol,Qty,Value / AAA,1,10 / USD,-5,5"}}) {
     Desk desk;
@@ -271,6 +308,9 @@ TEST(Checks, ValuesInAnotherCurrencyBlameNoMultiplier) {
 
 TEST(Checks, NoRateOfExchangeExplainsABondInPercent) {
   EXPECT_EQ(Desk().value("Symbol,Qty,Price,Value / EEE,10,5,50 / BOND29,5000,98,4500"), "partial 50 EUR");
+  for (const std::string value : {"4900", "33"})
+    EXPECT_EQ(Desk().value("Symbol,Qty,Price,Value / AAA,10,10,100 / JGB30,5000,98," + value),
+              "partial 100 USD");
   EXPECT_EQ(Desk().value("Symbol,Qty,Price,Value / AAA,10,10,100 / JJJ,10,2500,170"),
             "unconfirmed 25000 JPY; 100 USD");
 }

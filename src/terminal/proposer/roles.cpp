@@ -18,6 +18,10 @@ bool numbers_rows(const std::vector<double>& series) {
                               }) == series.end();
 }
 
+bool are_whole(const std::vector<double>& series) {
+  return std::ranges::all_of(series, [](double size) { return size == std::round(size); });
+}
+
 class RoleGuesser {
  public:
   RoleGuesser(Table& table, const std::set<std::size_t>& fixed, const Rows& body, const Lookup& lookup)
@@ -76,10 +80,9 @@ class RoleGuesser {
           std::ranges::all_of(cells, [](auto cell) { return any_number_in(cell).has_value(); });
       const auto listed = std::ranges::count_if(
           cells, [&](auto cell) { return lookup_.quote(cell) != nullptr && !is_currency(cell); });
-      return std::tuple(listed * (is_named     ? 4
-                                  : is_figures ? 1
-                                               : 2),
-                        is_named && !cells.empty(), !is_figures, cells.size());
+      const auto keys = std::ranges::count_if(cells, [&](auto cell) { return lookup_.is_key(cell); });
+      const int weight = is_named ? 4 : is_figures ? 1 : 2;
+      return std::tuple(listed * weight, is_named && !cells.empty(), !is_figures, keys, cells.size());
     };
     const std::vector<std::size_t> columns = columns_where([](std::size_t) { return true; });
     if (columns.empty()) return;
@@ -113,7 +116,9 @@ class RoleGuesser {
                      ? 1
                      : 0;
       }
-      if (found > 0 && header(column).find('%') == std::string::npos) figures_[column] = std::move(series);
+      // A column that is empty today may have prices or values tomorrow.
+      const bool is_kept = found > 0 || (is_money(column) && cells_of(column).empty());
+      if (is_kept && header(column).find('%') == std::string::npos) figures_[column] = std::move(series);
     }
   }
 
@@ -125,6 +130,16 @@ class RoleGuesser {
     }
     std::ranges::sort(ratios);
     return ratios.empty() ? 0 : ratios[ratios.size() / 2];
+  }
+  /// Whether at least half of the rows that have both are near the median ratio.
+  static bool is_steady(const Series& one, const Series& other) {
+    const double median = ratio(one, other);
+    std::ptrdiff_t lead = 0;
+    for (std::size_t row = 0; row < one.size(); ++row) {
+      if (one[row] != 0 && other[row] != 0)
+        lead += distance(std::abs(one[row] / other[row]) / median) < 1.3 ? 1 : -1;
+    }
+    return lead >= 0;
   }
   static double distance(double ratio) { return ratio == 0 ? kFar : std::max(ratio, 1 / ratio); }
   [[nodiscard]] double distance(std::size_t column, const Series& wanted) const {
@@ -160,12 +175,10 @@ class RoleGuesser {
       const std::string& name = header(column);
       const bool is_named = kQuantityWords.in(name) && !kPriceWords.in(name) && !kGainWords.in(name);
       const bool is_plain = is_named && !kWarningWords.in(name);
-      const bool are_whole =
-          std::ranges::all_of(figures_.at(column), [](double size) { return size == std::round(size); });
       return std::tuple(is_plain, is_plain && kNetWords.in(name) && !kValueWords.in(name),
                         kQuantityWords.are(name) && !is_money(column), is_borne_out(column), is_named,
                         !is_money(column), kLooseQuantityWords.in(name), !numbers_rows(figures_.at(column)),
-                        std::ranges::max(figures_.at(column)) < 1e7, are_whole);
+                        std::ranges::max(figures_.at(column)) < 1e7, are_whole(figures_.at(column)));
     };
     const std::vector<std::size_t> columns = figures_where([](std::size_t) { return true; });
     if (columns.empty()) return;
@@ -243,6 +256,10 @@ class RoleGuesser {
       if (off > 5 && std::abs(off / 5 - std::round(off / 5)) < 0.001 * off && by_currency.size() == 1 &&
           currency_named_in(values.header).empty())
         return;
+      if (!is_steady(figures_.at(*column), part)) {
+        values = {.header = values.header, .open = true};
+        return;
+      }
       values.role = Role::kConvertedValue;
       values.open = values.open || off > 2;
     }
@@ -260,7 +277,9 @@ class RoleGuesser {
   /// Of several, the one that agrees best with the feed.
   void guess_currencies() {
     const std::vector<std::size_t> columns = columns_where([&](std::size_t column) {
-      return kCurrencyWords.in(header(column)) && !kNotOwnWords.in(header(column)) &&
+      const bool has_codes =
+          cells_of(column).size() > 1 && std::ranges::all_of(cells_of(column), is_currency);
+      return (has_codes || kCurrencyWords.in(header(column))) && !kNotOwnWords.in(header(column)) &&
              !figures_.contains(column);
     });
     if (columns.empty() || table_.find(Role::kCurrency)) return;
@@ -293,9 +312,13 @@ class RoleGuesser {
       const bool is_count = (kQuantityWords.in(header(column)) ||
                              (kSellWords.are(header(column)) && kBuyWords.are(header(quantities)))) &&
                             !kPriceWords.in(header(column)) && !kValueWords.in(header(column));
-      if (!is_count || series == figures_.at(quantities) || series == Series(series.size())) continue;
+      // Whole numbers under an unknown header may be units that were sold, or another account's.
+      const bool may_count = are_whole(series) && std::ranges::max(series) < 1e6 && !numbers_rows(series) &&
+                             !is_money(column) && !is_borne_out(quantities);
+      if ((!is_count && !may_count) || series == figures_.at(quantities) || series == Series(series.size()))
+        continue;
       table_.columns[column].open = true;
-      if (kNetWords.in(header(quantities)) || kQuantityWords.are(header(quantities))) continue;
+      if (!is_count || kNetWords.in(header(quantities)) || kQuantityWords.are(header(quantities))) continue;
       table_.columns[quantities].open = !fixed_.contains(quantities);
       if (kSellWords.in(header(column)) && kBuyWords.in(header(quantities)))
         table_.columns[column].role = Role::kSubtract;

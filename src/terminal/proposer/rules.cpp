@@ -85,10 +85,11 @@ std::map<std::string, Guess> guess_values(const Column& column, const std::vecto
                          !kGainWords.in(column.header) && !kQuantityWords.in(column.header) &&
                          std::ranges::any_of(cells, [](auto cell) { return cell > "0" || cell == "-1"; });
   const bool is_risky = kWarningWords.in(column.header);
-  bool equal_quantities = column.values.empty() && (is_risky || kQuantityWords.in(column.header));
+  bool equal_quantities = column.values.empty() && !kCostWords.in(column.header);
   for (std::size_t row = 0; row < cells.size(); ++row) {
     const std::string shape = shape_of(cells[row]);
-    const bool is_literal = (are_flags && shape != kBlank) || (is_risky && shape == kDate);
+    const bool is_literal =
+        (are_flags && shape != kBlank) || (is_risky && shape == kDate) || cells[row] == "100%";
     keys[is_literal ? folded(cells[row]) : shape] |= quantities[row].positive();
     equal_quantities = equal_quantities && any_number_in(cells[row]) == quantities[row];
   }
@@ -129,7 +130,8 @@ std::optional<Guess> guess_line(const UnruledRow& line) {
     return open_guess(Effect::kUnclear, "it has a symbol and no quantity");
   if (!line.use.line_key.ends_with(kNumber)) {
     if (kTradeWords.are(text)) return open_guess(Effect::kSkipBelow, "are the rows below it held?");
-    if (text.size() > kLongestTitle || !kWarningWords.in(text)) return Guess{{Effect::kSkip}};
+    if (text.size() > kLongestTitle || (!kWarningWords.in(text) && !line.parts_holdings))
+      return Guess{{Effect::kSkip}};
     const bool heads_shorts = kSellWords.in(text) && words_of(text).size() < 3 && !has_number(line.row);
     return open_guess(heads_shorts ? Effect::kMinusBelow : Effect::kSkip, "it may change what the rows mean");
   }

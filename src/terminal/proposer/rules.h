@@ -27,6 +27,7 @@ struct UnruledRow {
   bool is_last = false;
   bool has_several_currencies = false;
   bool is_in_known_table = false;  ///< Its layout says what its columns mean.
+  bool parts_holdings = false;     ///< It is below a header, and there are holdings below it.
 };
 
 /// Nothing for a holding.

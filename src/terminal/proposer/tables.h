@@ -30,6 +30,7 @@ class Lookup {
 
   /// Of the cell, its alias or its likeliest other spelling. Null if none of them is known to be listed.
   [[nodiscard]] const valuation::Quote* quote(std::string_view cell) const;
+  [[nodiscard]] bool is_key(std::string_view cell) const { return market_.lists(std::string(cell)); }
   /// Whether it has a figure and a listed cell.
   [[nodiscard]] bool is_holding(const valuation::Row& row) const;
 

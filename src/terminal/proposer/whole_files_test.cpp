@@ -27,8 +27,7 @@ struct SampleFile {
   }
 
   /// What an owner who knows the file gets, who takes the proposer's guess wherever the notes make no choice.
-  [[nodiscard]] std::string under_true_layout() const try {
-    Desk desk = new_desk();
+  std::string under_true_layout(Desk& desk) const try {
     desk.file.choices = {{},
                          note("key_column"),
                          note("quantity_column"),
@@ -117,10 +116,29 @@ TEST(WholeFiles, EachIsRightAndCompleteUnderItsTrueLayout) {
   for (const auto& files : {ordinary_files(), tricky_files()}) {
     for (const SampleFile& file : files) {
       if (!file.total.starts_with('?') && !file.notes.contains("beyond")) {
-        EXPECT_EQ(file.under_true_layout(), file.total) << file.name << "\n" << file.text;
+        Desk desk = file.new_desk();
+        EXPECT_EQ(file.under_true_layout(desk), file.total) << file.name << "\n" << file.text;
       }
     }
   }
+}
+
+TEST(WholeFiles, FewTrickyOnesPassUnderTheLayoutOfAnOrdinaryOne) {
+  std::vector<SavedLayout> layouts = layouts_with_shipped({});
+  for (const SampleFile& file : ordinary_files()) {
+    Desk desk = file.new_desk();
+    desk.file.layouts = layouts;
+    if (file.under_true_layout(desk) == file.total) layouts = desk.file.layouts;
+  }
+  std::vector<std::string> wrong;
+  for (const SampleFile& file : tricky_files()) {
+    Desk desk = file.new_desk();
+    desk.file.layouts = layouts;
+    const std::string total = first_try(file, desk);
+    if (!total.starts_with("refused") && !desk.last.partial() && total != file.total)
+      wrong.push_back(fmt::format("{} gave {}, not {}\n{}", file.name, total, file.total, file.text));
+  }
+  EXPECT_LE(wrong.size(), 53U) << fmt::to_string(fmt::join(wrong, ""));
 }
 
 TEST(WholeFiles, DownloadsWithAShippedLayoutAreCompleteWithNoStep) {

@@ -35,12 +35,15 @@ std::string currency_code(std::string_view text) {
   return code;
 }
 
-bool is_currency(std::string_view code) {
-  constexpr auto kCodes = std::to_array<std::string_view>(
-      {"AED", "AUD", "BRL", "CAD", "CHF", "CLP", "CNH", "CNY", "CZK", "DKK", "EUR", "GBP",
-       "GBX", "HKD", "HUF", "IDR", "ILS", "INR", "JPY", "KRW", "MXN", "MYR", "NOK", "NZD",
-       "PHP", "PLN", "RUB", "SAR", "SEK", "SGD", "THB", "TRY", "TWD", "USD", "ZAR"});
-  return std::ranges::binary_search(kCodes, code);
+double units_per_dollar(std::string_view code) {
+  static const std::map<std::string_view, double> kUnits = {
+      {"AED", 4},   {"AUD", 1},     {"BRL", 5},  {"CAD", 1},  {"CHF", 1},   {"CLP", 900},  {"CNH", 7},
+      {"CNY", 7},   {"CZK", 20},    {"DKK", 7},  {"EUR", 1},  {"GBP", 1},   {"GBX", 80},   {"HKD", 8},
+      {"HUF", 350}, {"IDR", 16000}, {"ILS", 4},  {"INR", 90}, {"JPY", 150}, {"KRW", 1400}, {"MXN", 20},
+      {"MYR", 4},   {"NOK", 10},    {"NZD", 2},  {"PHP", 60}, {"PLN", 4},   {"RUB", 90},   {"SAR", 4},
+      {"SEK", 10},  {"SGD", 1},     {"THB", 35}, {"TRY", 60}, {"TWD", 30},  {"USD", 1},    {"ZAR", 20}};
+  const auto found = kUnits.find(code);
+  return found == kUnits.end() ? 0 : found->second;
 }
 
 std::string currency_of_mark(std::string_view mark) {

@@ -23,13 +23,12 @@ constexpr std::size_t kMostFailedTotals = 100;
 bool is_within(double ratio, double most) { return ratio < most && ratio > 1 / most; }
 bool may_be_move(double ratio) { return ratio < kMostFall && ratio > 1 / kMostRise; }
 
-/// No currency's unit is worth many times that of these, so such a ratio is a multiplier and not a rate.
+/// A ratio that is exactly a hundredth, or far from what the two currencies are worth, is a multiplier.
 bool may_be_rate(double rate, std::string_view from, std::string_view to) {
-  constexpr auto kLargeUnits =
-      std::to_array<std::string_view>({"AUD", "CAD", "CHF", "EUR", "GBP", "NZD", "SGD", "USD"});
   constexpr double kMostApart = 5;
-  return rate > 0 && (rate > 1 / kMostApart || !std::ranges::binary_search(kLargeUnits, from)) &&
-         (rate < kMostApart || !std::ranges::binary_search(kLargeUnits, to));
+  const double worth = rate * std::max(units_per_dollar(from), 1.0) / std::max(units_per_dollar(to), 1.0);
+  return rate > 0 && !is_within(100 * rate, 1.0001) && (worth > 1 / kMostApart || !is_currency(from)) &&
+         (worth < kMostApart || !is_currency(to));
 }
 
 class Checker {
@@ -182,18 +181,20 @@ class Checker {
     return is_cut ? "the file ends in the middle of this row" : "";
   }
 
-  /// A name that the layout has not had passes if the line's figures or the feed's own name bear it out.
+  /// A new symbol's name passes if the line's figures or the feed's own name bear it out. A name that has
+  /// changed needs the feed's, since it may now say "sold".
   void check_name(const Line& line) {
-    if (is_blank(line.holding.name) || line.use.is_ruled || line.use.is_aliased || line.use.is_borne_out ||
+    if (is_blank(line.holding.name) || line.use.is_ruled || line.use.is_aliased ||
         !line.holding.doubt.empty())
       return;
     const auto known = layout_.known.find(line.holding.symbol);
-    if (known != layout_.known.end() && known->second.contains(folded(line.holding.name))) return;
+    const bool had_name = known != layout_.known.end() && !known->second.empty();
+    if (had_name ? known->second.contains(folded(line.holding.name)) : line.use.is_borne_out) return;
     const std::vector<std::string> words = words_of(line.holding.name);
     const std::string_view feeds_name = market_.name(line.holding.key);
     const std::vector<std::string> feeds_words = words_of(feeds_name);
     const auto is_feeds = [&](const std::string& word) { return std::ranges::count(feeds_words, word) > 0; };
-    const bool has_figures = line.use.price || line.use.value;
+    const bool has_figures = !had_name && (line.use.price || line.use.value);
     if (has_figures && feeds_name.empty() && !market_.awaits_names()) return;
     if (!words.empty() && (has_figures ? is_feeds(words.front()) : std::ranges::all_of(words, is_feeds)))
       return;

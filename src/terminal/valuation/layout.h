@@ -88,6 +88,9 @@ struct RowIdentity {
   auto operator<=>(const RowIdentity&) const = default;
 };
 
+/// Stands before the wording of a line that differs in its date from the first with that wording.
+inline constexpr std::string_view kAnotherDay = "<another day> ";
+
 struct Layout {
   std::vector<Table> tables;
   Rules lines;  ///< By wording. Those with <any> are patterns.

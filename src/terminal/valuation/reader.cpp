@@ -97,12 +97,24 @@ class Reader {
     return &found->second;
   }
 
+  bool is_of_another_day(const std::string& wording) {
+    std::string text;
+    for (const std::string& part : row().cells) text += any_number_in(part) ? "" : part;
+    return first_days_.emplace(wording, text).first->second != text;
+  }
+
   const Rule* find_rule(RowReading& use) {
     const bool is_holding = use.quantity && !is_blank(cell(Role::kSymbol));
     use.line_key = wording_of(row(), is_holding ? table_->find(Role::kSymbol) : std::nullopt);
+    if (is_holding) {
+      use.identity = {std::string(cell(Role::kSymbol)), use.line_key, use.quantity->text()};
+      use.identity->earlier = likes_[use.line_key + "\n" + use.identity->quantity]++;
+    }
+    // Amounts of one wording on several days, such as an opening and a closing balance, have a choice each.
+    if (use.line_key.find(kDate) != std::string::npos && use.line_key.ends_with('>') && has_number(row()) &&
+        is_of_another_day(use.line_key))
+      use.line_key.insert(0, kAnotherDay);
     if (!is_holding) return find_line_rule(use);
-    use.identity = {std::string(cell(Role::kSymbol)), use.line_key, use.quantity->text()};
-    use.identity->earlier = likes_[use.line_key + "\n" + use.identity->quantity]++;
     const auto found = layout_.rows.find(*use.identity);
     if (found == layout_.rows.end()) return find_line_rule(use);
     met_rows_.insert(found->first);
@@ -123,8 +135,9 @@ class Reader {
           key == kOneDate && use.identity &&
           dates_.emplace(&column, row().cell(number)).first->second != row().cell(number);
       if (rule == nullptr || is_other_date)
-        unlisted.push_back(
-            fmt::format("{} is new under {}", in_quotes(row().cell(number)), in_quotes(column.header)));
+        unlisted.push_back(fmt::format(
+            "{} is new under {}", in_quotes(row().cell(number)),
+            column.header.empty() ? fmt::format("column {}", number + 1) : in_quotes(column.header)));
     }
     if (row().cells.size() > table_->columns.size())
       unlisted.emplace_back("it has more cells than its table");
@@ -266,6 +279,10 @@ class Reader {
     if (alias != nullptr && is_currency(*alias))
       holding.doubt = fmt::format("is its alias cash or a security? Write cash:{0} or key:{0}", *alias);
     if (const auto multiplier = figure(Role::kMultiplier)) holding.multiplier = multiplier->amount;
+    // A total shows that the file is whole only if it follows every security.
+    for (const std::string& line : layout_.required) {
+      if (!line.starts_with(kAnotherDay)) met_lines_.erase(line);
+    }
     // Aliases by name tell two securities under one symbol apart.
     if (!held_.insert(holding.symbol + "\n" + holding.key).second && !layout_.repeats)
       tell(News::Kind::kRepeat, in_quotes(holding.symbol) + " has several rows");
@@ -300,6 +317,7 @@ class Reader {
   Effect section_ = Effect::kCount;
   bool section_has_rows_ = false;
   std::unordered_map<std::string, std::int64_t> likes_;
+  std::unordered_map<std::string, std::string> first_days_;
   std::unordered_set<std::string> held_;
   std::map<const Column*, std::string_view> dates_;
   std::map<News::Kind, std::size_t> told_;
