@@ -35,8 +35,9 @@ function showState({ reading, layout, confirm }) {
   const settled = layout ? `Read by the layout ${layout}` : "Read as the standard format";
   if (unconfirmed && !panel.classList.contains("unconfirmed")) panel.open = true;
   panel.classList.toggle("unconfirmed", unconfirmed);
-  setText(element("reading"), unconfirmed ? "Check how this file is read, and confirm it" : `${settled}. Show its rows, give aliases or change it`);
-  code = unconfirmed && !open ? confirm : null;
+  const check = `Check how this file is read, and confirm it${review?.waiting ? " once the feed's names have come" : ""}`;
+  setText(element("reading"), unconfirmed ? check : `${settled}. Show its rows, give aliases or change it`);
+  code = unconfirmed && !open && !review?.waiting ? confirm : null;
   element("confirm").hidden = !unconfirmed;
   element("confirm").disabled = !code;
   element("next-open").hidden = !open;

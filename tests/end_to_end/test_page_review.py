@@ -7,6 +7,7 @@ from selenium.webdriver.support.select import Select
 
 from harness import SCHEMA, wait_until
 from terminal_daemon import Daemon
+from test_current_valuations import with_slow_names
 from test_traders_page import MARKUP, Page
 
 RECORDS = """symbol,last,currency,name
@@ -127,6 +128,22 @@ def test_cash_is_not_taken_for_the_fund_of_its_name(page):
     page.open("Symbol,Quantity\nAAPL,1\nCASH,500\n", "Check how")
     page.pick("Line 3", "cash USD")
     page.confirm("600.00")
+
+
+def test_a_cold_page_offers_no_confirmation_before_the_names_that_could_undo_it(browser, make_feed, tmp_path):
+    feed, names = with_slow_names(make_feed)
+    rows = "".join(f"{key},Tesco {key},1\n" for key in list(names)[::1000])
+    with Daemon(feed, tmp_path / "state") as daemon:
+        browser.get(daemon.url)
+        page = Review(browser, tmp_path)
+        page.choose("#holdings", "Symbol,Name,Quantity\n" + rows)
+
+        def asks():
+            assert page.run("const c = document.getElementById('confirm'); return c.disabled || c.hidden")
+            assert page.run("const t = document.getElementById('totals'); return !t.innerText || t.className")
+            return page.browser.find_elements(By.CSS_SELECTOR, "#review select.open")
+
+        wait_until(asks, "the question about a name")
 
 
 def test_a_settled_reading_can_be_changed_and_is_then_unconfirmed(page):

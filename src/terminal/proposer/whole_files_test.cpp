@@ -141,6 +141,17 @@ TEST(WholeFiles, FewTrickyOnesPassUnderTheLayoutOfAnOrdinaryOne) {
   EXPECT_LE(wrong.size(), 53U) << fmt::to_string(fmt::join(wrong, ""));
 }
 
+TEST(WholeFiles, ThoseOfTheTrialsReachTheirTotalsAndTheNextDaysNeedNoStep) {
+  const std::vector<SampleFile> files = files_in({"trials.txt"});
+  for (std::size_t day = 0; day + 1 < files.size(); day += 2) {
+    const SampleFile& next = files[day + 1];
+    Desk desk = files[day].new_desk();
+    EXPECT_EQ(files[day].under_true_layout(desk), files[day].total) << files[day].name;
+    EXPECT_EQ(desk.value(next.text), (next.notes.contains("asks") ? "unconfirmed " : "") + next.total)
+        << next.name << ": " << testing::PrintToString(desk.last.portfolio->assumed);
+  }
+}
+
 TEST(WholeFiles, DownloadsWithAShippedLayoutAreCompleteWithNoStep) {
   std::set<std::string> unused;
   for (const SavedLayout& shipped : layouts_with_shipped({})) unused.insert(shipped.name);
