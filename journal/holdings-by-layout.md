@@ -70,5 +70,42 @@ single runs on a busy machine. It is read once for each step of the proposal.
 - A search for the choices that give each misleading file its true total found nonsense, such as negating the wrong row of
   a balanced book, or calling a bond cash. The true layouts were then written from what each file means.
 - Values in an unnamed currency first excused any common ratio, which let a bond in percent through at 100 times its worth.
-  No currency's unit is worth five dollars, so such a ratio is now refused. A bond in yen beside values in dollars still passes.
+  No currency's unit is worth five dollars, so such a ratio is now refused.
 - Remembering every confirmed symbol as beyond doubt turned `USD` cash into the fund `USD` once its row's wording changed.
+
+## An independent try
+
+A model tester wrote 30 files before reading the code, each with its next day's file, and drove the page in Chromium with
+an honest owner's answers. After the mends it wrote 30 more, with more sides and statuses in unknown words. The next day's
+file changed dates and quantities, and most had a new holding. All but one are in `tests/holdings/trials.txt`, at the unit tests' prices.
+
+| Of 30 | First set, before | Second set, unseen | Both sets in the end, of 60 |
+|---|---|---|---|
+| The right number before any choice | 20 | 16 | 37 |
+| Right and complete after the owner's choices | 28 | 29 | 59 |
+| Wrong if only the open questions are answered | 2 | 0 | 0 |
+| The next day's file needed no step | 18 | 26 | 59 |
+
+Most wrong first numbers had a short, a sale or cash in words that the proposer does not know. Of the first set's two that
+did not end right, one was the driver's typing, and in the other a second column of quantities displaced the first.
+`aapl 10`, with only a space between, still gives no number.
+
+| What broke | What was done |
+|---|---|
+| `Vendita` and `Blankad` were counted with no question, and a title in an unknown language would have been skipped. Notes and names were pinned, so each new holding needed a step. | A column whose words differ has an open role, and so has one of unexplained whole numbers. Each title among the holdings is asked about. Ordinary files with a question rose from 303 to 377 of 688. |
+| Opening a line's menu selected its last choice. Confirm could be pressed while names were awaited, though the daemon refused it. | Both were mended in the page. |
+| A gain headed `+/- value` was taken for values, so nothing was valued. | Converted values must have one ratio in half of the rows. |
+| A bond in yen passed as a rate of exchange. | A rate may not be exactly 0.01, nor five times from the currencies' orders of magnitude. |
+| Two dated cash lines shared a choice. | A line with another date has a wording of its own. |
+| 100,000 holdings and a title were refused. | Only lines with a quantity count. |
+| On a busy machine the page started a slow file again for ever, and 500 rows of menus made it go stale. | It waits twice as long each time, and draws at most 80 rows until asked. A row's wording is kept, which took 100,000 rows from 14.3 to 10.1 s of CPU, and 10 MB of notes from 7.5 to 3.7, in single runs. |
+
+At a desk that has confirmed every ordinary file, 60 misleading files were wrong and complete by this tester's count, and
+53 are now. A test holds that figure. Four rules were added: a changed name is news, the last total must follow every
+security, `100%` is pinned as written, and a column that equalled the quantity pins each exception. Most of the rest have the very
+shape of a file that the desk confirmed: a date of vesting (10), a number in an unread column (11), a bond under a class that
+was confirmed for funds (8), or a value that the owner chose not to read (6). No rule without words was found for those.
+
+A cold page never showed Tesco as complete, a silent publisher made the total partial, `CASH,USD` was not valued, and a share that
+fell 45% stayed in. It does leave the total, which is then partial, once a reload or the review panel starts the watch again.
+None of 64 variants of a standard file gave another complete total.

@@ -5,23 +5,36 @@ import { isOpen, OTHER_CASH, questionLine } from "./questions.js";
 import { element, make, setText } from "./text.js";
 
 const MOST_UNFOLDED = 8;
+const ROWS_AT_FIRST = 40; // Of ordinary ones, and of the others. Hundreds of menus would slow the whole page.
 const panel = element("review");
 let review = null; // A stream sends it only when it has changed.
 let code = null; // That of the reading on the screen, while it can be confirmed.
+let chosen = {};
+let mostRows = ROWS_AT_FIRST;
+
+function rowsToDraw(choices) {
+  const asked = new Set(review.questions.map(({ line, kind }) => kind !== "value" && line));
+  const left = { true: mostRows, false: mostRows };
+  return review.rows.filter(({ id, line, is }) => left[is === "count" && !asked.has(line) && !(id in choices)]-- > 0);
+}
 
 function draw(choices) {
+  chosen = choices;
+  const rows = rowsToDraw(choices);
   const focused = panel.contains(document.activeElement) ? document.activeElement : null;
   const typed = focused?.matches("input") ? focused.value : null;
   const { questions, rows_left_out: leftOut } = review;
-  element("file-rows").replaceChildren(...fileRows(review, choices));
+  element("file-rows").replaceChildren(...fileRows({ ...review, rows }, choices));
   const placed = new Set([...element("file-rows").querySelectorAll("[data-id]")].map(({ dataset }) => dataset.id));
-  const others = questions.filter(({ id }) => !placed.has(id));
+  const others = questions.filter((question) => !placed.has(question.id) && (isOpen(question) || !["line", "alias"].includes(question.kind)));
   const matters = (question) => isOpen(question) || question.id in choices || question.choice !== "count" || others.length <= MOST_UNFOLDED;
   const list = (some) => some.map((question) => questionLine(question, questions, choices[question.id]));
   element("questions").replaceChildren(...list(others.filter(matters)));
   const counted = list(others.filter((question) => !matters(question)));
   element("counted-values").replaceChildren(...counted);
   element("counted").hidden = !counted.length;
+  element("all-rows").hidden = rows.length === review.rows.length;
+  setText(element("all-rows"), `Show ${review.rows.length - rows.length} more rows`);
   setText(element("left-out"), leftOut ? `${leftOut} ordinary rows are not shown.` : "");
 
   const same = [...panel.querySelectorAll(focused?.localName ?? "none")].find(({ dataset }) => dataset.id && dataset.id === focused.dataset.id);
@@ -64,6 +77,7 @@ export function holdReview() {
 export function forgetReview() {
   holdReview();
   review = null;
+  mostRows = ROWS_AT_FIRST;
   panel.hidden = true;
   panel.open = false;
   panel.classList.remove("unconfirmed");
@@ -88,6 +102,10 @@ export function listenToReview({ choose, confirm, ask }) {
     choose(target.dataset.id, target.value);
   });
   panel.addEventListener("toggle", () => panel.open && !review && ask());
+  element("all-rows").addEventListener("click", () => {
+    mostRows = Infinity;
+    draw(chosen);
+  });
   element("confirm").addEventListener("click", () => confirm(code));
   element("next-open").addEventListener("click", () => panel.querySelector("select.open")?.focus());
 }

@@ -9,6 +9,7 @@ const PROBE_MS = 500;
 const POSITIONS_PER_MS = 50; // A long line takes time to make and to read.
 const SILENCE_MS = 3000; // Any stream has a line each second, once the file is read.
 const FILE_BYTES_PER_MS = 1000;
+const MOST_DOUBLINGS = 6;
 const RETRY_MS = 1000;
 const NOT_ANSWERING = { state: "stale", reason: "The terminal on this machine is not answering." };
 const BUSY = { state: "stale", reason: "The terminal is busy. Trying again." };
@@ -43,6 +44,7 @@ export class Stream {
   #hung;
   #probe;
   #deliveries = 0;
+  #silences = 0; // Each doubles the next wait, or a file that is slow to read would be started again for ever.
 
   /** With `reviewing`, a file whose reading is settled gets a review too. */
   constructor(portfolio, show, reviewing = false) {
@@ -102,8 +104,11 @@ export class Stream {
   async #follow(query, messages) {
     const socket = new WebSocket(`ws://${location.host}/v1/value/watch?${query}`);
     const ended = new Promise((resolve) => (socket.onclose = this.#end = resolve));
-    const giveUp = () => this.#end({});
-    const patience = SILENCE_MS + messages[1].size / FILE_BYTES_PER_MS;
+    const giveUp = () => {
+      this.#silences += 1;
+      this.#end({});
+    };
+    const patience = (SILENCE_MS + messages[1].size / FILE_BYTES_PER_MS) * 2 ** Math.min(this.#silences, MOST_DOUBLINGS);
     let silence = setTimeout(giveUp, patience);
     socket.onopen = () => messages.forEach((message) => socket.send(message));
     socket.onmessage = ({ data }) => {

@@ -146,6 +146,14 @@ def test_a_cold_page_offers_no_confirmation_before_the_names_that_could_undo_it(
         wait_until(asks, "the question about a name")
 
 
+def test_a_long_file_shows_its_odd_rows_at_once_and_the_others_when_asked(page):
+    page.open("Symbol,Quantity\n" + "AAPL,1\n" * 100 + "Loan,,5\n", "Show 60 more rows")
+    assert page.is_open("Line 102")
+    page.find("#all-rows").click()
+    page.pick("Line 101", "skip")
+    page.shows_unconfirmed("9,900.00")
+
+
 def test_a_settled_reading_can_be_changed_and_is_then_unconfirmed(page):
     page.open("AAPL,1\nMSFT,1\n", "Read as the standard format")
     page.find("#reading").click()

@@ -350,6 +350,15 @@ TEST(Review, AFileWithNothingToGoOnStillShowsItsRowsAndColumns) {
   }
 }
 
+TEST(Review, ATitleDoesNotCountTowardsTheMostHoldings) {
+  std::string text = "Book\nSymbol,Qty\n";
+  for (std::size_t row = 0; row < kMaxHoldings; ++row) text += "AAA,1\n";
+  const Sheet sheet = read_holdings(csv::whole_text(text));
+  Market market;
+  const Table table{{{"Symbol", Role::kSymbol}, {"Qty", Role::kQuantity}}};
+  EXPECT_EQ(read_by_layout(sheet, {.tables = {table}}, {}, market).holdings.size(), kMaxHoldings + 1);
+}
+
 TEST(Review, IsBoundedAndKeepsTheOddRows) {
   std::string text = "Symbol,Qty,Note\n";
   for (int row = 0; row < 3000; ++row) text += fmt::format("AAA,1,note {}\n", row);

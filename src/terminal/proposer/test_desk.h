@@ -24,7 +24,15 @@ inline Record quote(const std::string& key) {
         "CBA 100 AUD 1  NESN 90 CHF 1  TCS 3500 INR 1  INFY 1500 INR 1  DE0007164600 200 EUR 1  "
         "REFEX 50 USD 1  MUNI 90 USD 1  OR 400 EUR 1  GLE 25 EUR 1  MUV 450 EUR 1  TEF 4 EUR 1  "
         "ORSTED 300 DKK 1  MAERSK 9000 DKK 1  ZWC 500 PLN 1  DE 400 USD 1  DIS 100 USD 1  THIFX 13 USD 1  "
-        "BTC 10 USD 1");
+        "BTC 10 USD 1  "
+        "NVDA 121 USD 1  AMZN 182 USD 1  GOOGL 165 USD 1  TSLA 246 USD 1  JNJ 156 USD 1  "
+        "XOM 114 USD 1  BRK.B 452 USD 1  VTI 275 USD 1  O 59 USD 1  GOLD 20 USD 1  "
+        "SAP.DE 202 EUR 1  SIE.DE 172 EUR 1  ALV.DE 288 EUR 1  MC.PA 655 EUR 1  AIR.PA 135 EUR 1  "
+        "TTE.PA 61 EUR 1  ASML.AS 743 EUR 1  ITX.MC 51 EUR 1  IBE.MC 14 EUR 1  ENEL.MI 7 EUR 1  "
+        "ENI.MI 14 EUR 1  NESN.SW 86 CHF 1  NOVN.SW 99 CHF 1  SHEL.L 26 GBP 1  TSCO.L 4 GBP 1  "
+        "AZN.L 118 GBP 1  7203 2650 JPY 1  6758 2840 JPY 1  9984 8720 JPY 1  PETR4 37 BRL 1  "
+        "VALE3 60 BRL 1  ITUB4 35 BRL 1  RELIANCE 2940 INR 1  600519 1480 CNY 1  000858 132 CNY 1  "
+        "601318 47 CNY 1");
     std::map<std::string, std::vector<Cell>> quotes;
     std::int64_t price = 0;
     std::int64_t multiplier = 0;
@@ -56,6 +64,7 @@ inline std::string name_in_feed(const std::string& key) {
                                                     {"SAP", "SAP SE"},
                                                     {"ALV", "Allianz SE"},
                                                     {"NESN", "Nestlé S.A."},
+                                                    {"NESN.SW", "Nestle SA"},
                                                     {"BHP", "BHP Group Limited"},
                                                     {"CBA", "Commonwealth Bank of Australia"},
                                                     {"TCS", "Tata Consultancy Services"},

@@ -147,7 +147,7 @@ TEST(WholeFiles, ThoseOfTheTrialsReachTheirTotalsAndTheNextDaysNeedNoStep) {
     const SampleFile& next = files[day + 1];
     Desk desk = files[day].new_desk();
     EXPECT_EQ(files[day].under_true_layout(desk), files[day].total) << files[day].name;
-    EXPECT_EQ(desk.value(next.text), (next.notes.contains("asks") ? "unconfirmed " : "") + next.total)
+    EXPECT_EQ(desk.value(next.text), next.total)
         << next.name << ": " << testing::PrintToString(desk.last.portfolio->assumed);
   }
 }

@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::string_view kDigits = "0123456789";
 constexpr std::size_t kLongestUnit = 12;
+constexpr std::size_t kLongestDate = 64;
 
 bool is_capital(char letter) { return letter >= 'A' && letter <= 'Z'; }
 bool is_small(char letter) { return letter >= 'a' && letter <= 'z'; }
@@ -124,11 +125,13 @@ std::string shape_of(std::string_view cell) {
   if (const std::optional<Amount> number = any_number_in(cell))
     return std::string(number->sign() == 0 ? kZero : number->positive() ? kNumber : kNegative);
   static const csv::LinePattern kDatePattern(kDate);
-  const bool may_be_date = cell.size() > 4 && cell.find_first_of(kDigits) != std::string::npos;
+  const bool may_be_date =
+      cell.size() > 4 && cell.size() <= kLongestDate && cell.find_first_of(kDigits) != std::string::npos;
   return may_be_date && kDatePattern.matches(cell) ? std::string(kDate) : folded(cell);
 }
 
 std::string wording_of(const Row& row, std::optional<std::size_t> symbol) {
+  if (!row.wording.empty() && row.worded_with == symbol) return row.wording;
   std::vector<std::string> parts;
   std::string_view figures;
   for (std::size_t column = 0; column < row.cells.size(); ++column) {
@@ -142,7 +145,8 @@ std::string wording_of(const Row& row, std::optional<std::size_t> symbol) {
     }
   }
   parts.emplace_back(figures);
-  return csv::line_text(parts);
+  row.worded_with = symbol;
+  return row.wording = csv::line_text(parts);
 }
 
 }  // namespace kestrel::valuation

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <unordered_set>
+#include <utility>
 
 #include "base/csv/line_pattern.h"
 #include "base/record/basics.h"
@@ -61,7 +62,7 @@ class Reader {
       if (index_ == mark.unclear_row)
         tell(News::Kind::kFile, "a quantity can be read with either decimal mark");
     }
-    if (reading_.holdings.size() > kMaxHoldings)
+    if (std::cmp_greater(std::ranges::count(reading_.holdings, true, &Holding::has_quantity), kMaxHoldings))
       throw InputError(fmt::format("the file passes {} holdings", kMaxHoldings));
     look_for_what_is_missing();
     return std::move(reading_);
@@ -98,9 +99,12 @@ class Reader {
   }
 
   bool is_of_another_day(const std::string& wording) {
-    std::string text;
-    for (const std::string& part : row().cells) text += any_number_in(part) ? "" : part;
-    return first_days_.emplace(wording, text).first->second != text;
+    if (!wording.ends_with(kNumber) || wording.find(kDate) == std::string::npos) return false;
+    const auto is_alike = [](const std::string& one, const std::string& other) {
+      return one == other || any_number_in(one);
+    };
+    return !std::ranges::equal(first_days_.emplace(wording, &row()).first->second->cells, row().cells,
+                               is_alike);
   }
 
   const Rule* find_rule(RowReading& use) {
@@ -111,9 +115,7 @@ class Reader {
       use.identity->earlier = likes_[use.line_key + "\n" + use.identity->quantity]++;
     }
     // Amounts of one wording on several days, such as an opening and a closing balance, have a choice each.
-    if (use.line_key.find(kDate) != std::string::npos && use.line_key.ends_with('>') && has_number(row()) &&
-        is_of_another_day(use.line_key))
-      use.line_key.insert(0, kAnotherDay);
+    if (is_of_another_day(use.line_key)) use.line_key.insert(0, kAnotherDay);
     if (!is_holding) return find_line_rule(use);
     const auto found = layout_.rows.find(*use.identity);
     if (found == layout_.rows.end()) return find_line_rule(use);
@@ -317,7 +319,7 @@ class Reader {
   Effect section_ = Effect::kCount;
   bool section_has_rows_ = false;
   std::unordered_map<std::string, std::int64_t> likes_;
-  std::unordered_map<std::string, std::string> first_days_;
+  std::unordered_map<std::string, const Row*> first_days_;
   std::unordered_set<std::string> held_;
   std::map<const Column*, std::string_view> dates_;
   std::map<News::Kind, std::size_t> told_;

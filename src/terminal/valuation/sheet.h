@@ -17,6 +17,9 @@ struct Row {
   std::uint64_t line = 0;
   std::vector<std::string> cells;  ///< Trimmed, and with no empty ones at the end.
   std::size_t width = 0;           ///< As it was written, with those.
+  /// What wording_of last gave, and for which column of symbols. It is slow, and a file is read many times.
+  mutable std::string wording;
+  mutable std::optional<std::size_t> worded_with;
 
   /// Empty past the end, or without a column.
   [[nodiscard]] std::string_view cell(std::optional<std::size_t> column) const {
