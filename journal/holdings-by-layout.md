@@ -107,5 +107,6 @@ shape of a file that the desk confirmed: a date of vesting (10), a number in an 
 was confirmed for funds (8), or a value that the owner chose not to read (6). No rule without words was found for those.
 
 A cold page never showed Tesco as complete, a silent publisher made the total partial, `CASH,USD` was not valued, and a share that
-fell 45% stayed in. It does leave the total, which is then partial, once a reload or the review panel starts the watch again.
+fell 45% stayed in. It left the total, which was then partial, whenever the watch started again. Opening the review no longer starts it
+again, but a reload or another currency does.
 None of 64 variants of a standard file gave another complete total.

@@ -20,7 +20,6 @@ let portfolio = { options: {} };
 let fresh = null; // The holdings that were read from a file since the page was loaded. Any others are a saved copy.
 let stream = null;
 let unsaved = false;
-let reviewing = false; // The trader has asked to see a file whose reading is settled.
 
 function setState(state, badge = BADGES[state]) {
   document.body.dataset.state = state;
@@ -127,7 +126,7 @@ function restart() {
   showFiles(portfolio);
   if (!portfolio.holdings) return showNotice("empty", ...WELCOME);
   showProgress({ reason: "Reading the portfolio." });
-  stream = new Stream(portfolio, show, reviewing);
+  stream = new Stream(portfolio, show);
 }
 
 function change(parts) {
@@ -141,7 +140,6 @@ function switchTo(next) {
   forgetPositions();
   forgetFold();
   forgetReview();
-  reviewing = false;
   portfolio = next;
   change({});
 }
@@ -180,12 +178,7 @@ async function confirmLayout(code) {
   restart();
 }
 
-function askForReview() {
-  reviewing = true;
-  restart();
-}
-
-listenToReview({ choose, confirm: confirmLayout, ask: askForReview });
+listenToReview({ choose, confirm: confirmLayout });
 element("holdings").addEventListener("change", (event) => takeFile(event.target.files[0], openHoldings));
 element("option-form").addEventListener("change", ({ target }) => {
   if (target.id === "aliases") takeFile(target.files[0], (aliases) => change({ ...onTrial(), aliases }));

@@ -89,8 +89,8 @@ export function showNotSaved(reason) {
   setText(element("not-saved"), reason);
 }
 
-/** `choose` takes a question's id and its answer, which is empty to take it back. `ask` is for a review that has not come. */
-export function listenToReview({ choose, confirm, ask }) {
+/** `choose` takes a question's id and its answer, which is empty to take it back. */
+export function listenToReview({ choose, confirm }) {
   panel.addEventListener("change", ({ target: { dataset, value } }) => {
     const currency = value === OTHER_CASH && prompt("The currency's three letters, such as EUR");
     if (value !== OTHER_CASH) choose(dataset.id, value.trim());
@@ -101,7 +101,6 @@ export function listenToReview({ choose, confirm, ask }) {
     target.parentNode.querySelector("input").value = target.value;
     choose(target.dataset.id, target.value);
   });
-  panel.addEventListener("toggle", () => panel.open && !review && ask());
   element("all-rows").addEventListener("click", () => {
     mostRows = Infinity;
     draw(chosen);

@@ -46,10 +46,9 @@ export class Stream {
   #deliveries = 0;
   #silences = 0; // Each doubles the next wait, or a file that is slow to read would be started again for ever.
 
-  /** With `reviewing`, a file whose reading is settled gets a review too. */
-  constructor(portfolio, show, reviewing = false) {
+  constructor(portfolio, show) {
     this.#show = show;
-    this.#run(portfolio, reviewing ? { review: 1 } : {});
+    this.#run(portfolio);
   }
 
   stop() {
@@ -57,10 +56,10 @@ export class Stream {
     this.#end?.({});
   }
 
-  async #run(portfolio, extra) {
+  async #run(portfolio) {
     const problem = portfolio.holdings.problem ?? portfolio.aliases?.problem;
     if (problem) return this.#deliver({ state: "refused", reason: problem });
-    const query = new URLSearchParams({ ...portfolio.options, ...extra, interval_ms: INTERVAL_MS });
+    const query = new URLSearchParams({ ...portfolio.options, review: 1, interval_ms: INTERVAL_MS });
     const messages = await request(portfolio);
     if (messages[1].size > MOST_BYTES) this.#deliver({ state: "refused", reason: TOO_LARGE });
     while (!this.#stopped) {

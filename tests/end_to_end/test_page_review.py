@@ -154,6 +154,17 @@ def test_a_long_file_shows_its_odd_rows_at_once_and_the_others_when_asked(page):
     page.shows_unconfirmed("9,900.00")
 
 
+def test_a_share_that_has_fallen_stays_in_the_total_when_the_rows_are_shown(page, feed):
+    feed.redis().hset("FALL", mapping={"last": "100", "currency": "USD"})
+    page.choose("#holdings", "Symbol,Quantity,Price\nFALL,10,100\n")
+    page.shows("1,000.00")
+    feed.redis().hset("FALL", "last", "55")
+    page.shows("550.00")
+    page.find("#reading").click()
+    page.control("Line 2")
+    page.shows("550.00")
+
+
 def test_a_settled_reading_can_be_changed_and_is_then_unconfirmed(page):
     page.open("AAPL,1\nMSFT,1\n", "Read as the standard format")
     page.find("#reading").click()
