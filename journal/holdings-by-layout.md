@@ -87,7 +87,8 @@ file changed dates and quantities, and most had a new holding. All but one are i
 | The next day's file needed no step | 18 | 26 | 59 |
 
 Most wrong first numbers had a short, a sale or cash in words that the proposer does not know. Of the first set's two that
-did not end right, one was the driver's typing, and in the other a second column of quantities displaced the first.
+did not end right, one was the driver's typing, and in the other a second column of quantities displaced the first,
+whose rows the driver then wrongly skipped.
 `aapl 10`, with only a space between, still gives no number.
 
 | What broke | What was done |

@@ -9,6 +9,7 @@ const PROBE_MS = 500;
 const POSITIONS_PER_MS = 50; // A long line takes time to make and to read.
 const SILENCE_MS = 3000; // Any stream has a line each second, once the file is read.
 const FILE_BYTES_PER_MS = 1000;
+const SLOWEST_BYTES_PER_MS = 200; // A file of a new layout is read several times.
 const MOST_DOUBLINGS = 6;
 const RETRY_MS = 1000;
 const NOT_ANSWERING = { state: "stale", reason: "The terminal on this machine is not answering." };
@@ -107,7 +108,7 @@ export class Stream {
       this.#silences += 1;
       this.#end({});
     };
-    const patience = (SILENCE_MS + messages[1].size / FILE_BYTES_PER_MS) * 2 ** Math.min(this.#silences, MOST_DOUBLINGS);
+    const patience = (SILENCE_MS + messages[1].size / SLOWEST_BYTES_PER_MS) * 2 ** Math.min(this.#silences, MOST_DOUBLINGS);
     let silence = setTimeout(giveUp, patience);
     socket.onopen = () => messages.forEach((message) => socket.send(message));
     socket.onmessage = ({ data }) => {
