@@ -160,6 +160,14 @@ bool all_but_one_of_many_answer(const Voters& voters, const MemberStatuses& stat
          std::min(voters.latest.count(), voters.earlier.count()) >= kVotersToSpareAVoter;
 }
 
+/// As far as the voters go. A member that hangs cannot name them, so its supervisor takes another's word.
+bool may_spare_the_silent(const MemberStatuses& statuses, std::size_t self) {
+  const auto allows = [&](const Heard& each) {
+    return each && (all_answer(each->voters, statuses) || all_but_one_of_many_answer(each->voters, statuses));
+  };
+  return statuses[self]->voters.latest.any() ? allows(statuses[self]) : those(statuses, allows).any();
+}
+
 Generation last_promised(const MemberStatuses& statuses) {
   Generation last = 0;
   for (const Heard& each : statuses) last = std::max(last, each ? each->promise.generation : 0);
@@ -230,8 +238,7 @@ Decision DiskRule::decide_voting(const MemberStatuses& statuses, Instant now) {
     if (endure(Trouble::kLagging, now) >= kLaggingPatience) decision.action = Action::kStop;
   } else if (those(statuses, can_write).any()) {
     decision.reason = kLeaderOutOfReach;
-  } else if (silent.any() && !all_answer(statuses[self_]->voters, statuses) &&
-             !all_but_one_of_many_answer(statuses[self_]->voters, statuses)) {
+  } else if (silent.any() && !may_spare_the_silent(statuses, self_)) {
     // No seed is possible, and a running member may yet regain its quorum.
     decision.reason = wait_for(silent, "answer").reason;
   } else {

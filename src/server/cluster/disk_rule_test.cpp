@@ -370,6 +370,14 @@ TEST(DiskRule, TwoVotersNeedNotWaitForTheThirdServerIfOneHasNeverRestarted) {
   EXPECT_EQ(in_the_end({running, stopped(), kSilent}).action, kStop);
 }
 
+TEST(DiskRule, AMemberThatCannotNameTheVotersIsStoppedOnAnothersWord) {
+  EXPECT_EQ(in_the_end({failing(), among(0b011), kSilent}).action, kStop);
+  EXPECT_EQ(in_the_end({failing(), among(0b111), kSilent}).action, kWait);
+  MemberStatus knowing = failing();
+  knowing.voters = among(0b111).voters;
+  EXPECT_EQ(in_the_end({knowing, among(0b011), kSilent}).action, kWait) << "b's disk may be an old one";
+}
+
 TEST(DiskRule, FourOrFiveVotersNeedNotWaitForOneOfThem) {
   const auto decide = [](const MemberStatus& most, const std::optional<MemberStatus>& fourth) {
     return at_once({most, most, most, fourth, kSilent}).action;

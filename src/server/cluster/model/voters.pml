@@ -21,6 +21,7 @@
  *   SPARE_PENDING    voters do so while a change is pending
  *   SPARE_PROMISED   they do so although a later generation was promised
  *   SPARE_RESTARTED  two voters do so although both have restarted
+ *   SPARE_FOR_SURVIVOR  one of two voters may also go on with the third server, if neither has restarted
  *   REMOVE_TO_ONE    the leader may remove every other voter
  * These change the rule by which a seed does without one silent voter:
  *   VOTER_OF_THREE   three voters are enough
@@ -190,7 +191,15 @@ inline join() {
 #else
 #define ONE_VOTER_IS_SPARE (FOUR_VOTE && ONE_IS_MISSING && last <= disk[best].generation)
 #endif
-#define CAN_SPARE (ALL_VOTERS_ANSWER || ONE_VOTER_IS_SPARE)
+#ifdef SPARE_FOR_SURVIVOR
+#define HAS_RUN_ON(server) (HAS(unbroken & ~silent, server) && disk[server].generation == disk[best].generation)
+#define TWO_HAVE_RUN_ON \
+  (HAS_RUN_ON(0) + HAS_RUN_ON(1) + HAS_RUN_ON(2) == 2 && NONE_LATER && \
+   !IS_QUORUM(silent, disk[best].voters) && !IS_QUORUM(silent, disk[best].earlier))
+#else
+#define TWO_HAVE_RUN_ON false
+#endif
+#define CAN_SPARE (ALL_VOTERS_ANSWER || ONE_VOTER_IS_SPARE || TWO_HAVE_RUN_ON)
 
 #ifdef REMOVE_TO_ONE
 #define FEWEST_VOTERS 1
