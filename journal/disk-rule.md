@@ -48,8 +48,8 @@ search lost a write in 1.3 million states.
 | Three generations, one write, hash-compacted | 218 million | 644 s | no error before its 8 GB ran out: incomplete |
 
 Removal is by member id, not by name. A request that waited in a paused sponsor could otherwise remove the
-server's *next* member and leave one voter alone. For the same reason another server's abandoned learner is
-evicted only while three vote.
+server's *next* member and leave one voter alone. For the same reason another server's abandoned learner was
+evicted only while three voted, which [a later try](sites-and-silent-voters.md#an-independent-try) superseded.
 
 ## What it costs
 

@@ -20,8 +20,6 @@ constexpr Duration kSponsorPatience = std::chrono::seconds(1);
 constexpr Duration kPromotionPatience = std::chrono::seconds(15);
 constexpr Duration kLearnerPatience = std::chrono::seconds(5);
 constexpr Duration kRestAfterFailedSeed = std::chrono::seconds(10);
-/// A member that may be alive is removed only if this many vote, so that no voter is ever left alone.
-constexpr std::ptrdiff_t kVotersToSpareOne = 3;
 
 void require(bool done, std::string_view failure) {
   if (!done) throw std::runtime_error(std::string(failure));
@@ -213,23 +211,18 @@ void MemberStarter::remove_dead_members(std::size_t sponsor) {
   }
   for (const etcd::Member& member : members->members()) {
     if (!member.is_learner() || belongs_to(member, settings_, settings_.self)) continue;
-    require(is_abandoned(member, *members) && links_.remove_member(sponsor, member.id()),
+    require(is_abandoned(member, sponsor) && links_.evict_learner(sponsor, member.id()),
             "another server's learner is in the way");
   }
 }
 
-bool MemberStarter::is_abandoned(const etcd::Member& learner, const etcd::MemberListResponse& members) {
+bool MemberStarter::is_abandoned(const etcd::Member& learner, std::size_t sponsor) {
   bool heard = false;
   for (std::size_t server = 0; server < settings_.members.size(); ++server) {
-    heard = heard || (belongs_to(learner, settings_, server) && links_.ask(server));
+    heard = heard || (belongs_to(learner, settings_, server) && links_.hears(sponsor, server));
   }
   if (std::exchange(silent_learner_, learner.id()) != learner.id() || heard) silent_since_ = os::local_now();
-  // One of the voters may be this server's old member, which has just been removed.
-  const auto now_voting = [&](const etcd::Member& each) {
-    return !each.is_learner() && !belongs_to(each, settings_, settings_.self);
-  };
-  return os::local_now() - silent_since_ >= kLearnerPatience &&
-         std::ranges::count_if(members.members(), now_voting) >= kVotersToSpareOne;
+  return os::local_now() - silent_since_ >= kLearnerPatience;
 }
 
 std::string MemberStarter::list_for_launch(const etcd::MemberAddResponse& added) const {

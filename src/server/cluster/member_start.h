@@ -47,7 +47,7 @@ class MemberStarter {
   void copy_log(RunningMember& member, StoredLog log, Generation generation);
   void await_sound_copy(RunningMember& member, std::size_t sponsor, std::uint64_t index);
   void remove_dead_members(std::size_t sponsor);
-  bool is_abandoned(const etcd::Member& learner, const etcd::MemberListResponse& members);
+  bool is_abandoned(const etcd::Member& learner, std::size_t sponsor);
   [[nodiscard]] std::string list_for_launch(const etcd::MemberAddResponse& added) const;
   /// Polls the member until `done`, for as long as it makes progress.
   void await(RunningMember& member, std::string_view goal, std::optional<std::size_t> sponsor,

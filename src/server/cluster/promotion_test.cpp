@@ -2,6 +2,7 @@
 
 #include "base/os/udp_address.h"
 #include "server/cluster/member_start.h"
+#include "server/cluster/supervisor_link.h"
 #include "server/cluster/test_cluster.h"
 
 namespace kestrel::cluster {
@@ -23,6 +24,43 @@ TEST(Seeding, PassesToAnotherServerIfTheMemberOfTheBestLogCannotRun) {
   const os::Descriptor in_the_way = take_port(cluster.settings(0).members[0]);
   cluster.start_all();
   EXPECT_TRUE(cluster.serves(1));
+}
+
+/// Server 0 has seeded and votes alone. Server 1 has been enrolled and is off, and so is server 2.
+class AbandonedLearner : public testing::Test {
+ protected:
+  void SetUp() override {
+    permit_new_log(cluster_.folder(0), TestCluster::kLineage, 0);
+    const ClusterSettings settings = cluster_.settings(0);
+    const std::array in_the_way{take_port(settings.members[1]), take_port(settings.members[2])};
+    cluster_.start_all();
+    ASSERT_TRUE(cluster_.says(0, "waiting for a majority to join"));
+    cluster_.stop(1);
+    cluster_.stop(2);
+    ASSERT_TRUE(eventually([&] {
+      const auto members = links_.list_members(0).value_or(etcd::MemberListResponse());
+      for (const etcd::Member& member : members.members()) {
+        if (member.is_learner()) links_.remove_member(0, member.id());
+      }
+      const auto enrolment = links_.add_learner(0, peer_url(settings, 1));
+      if (enrolment) learner_ = enrolment->added().member().id();
+      return enrolment.has_value();
+    }));
+  }
+
+  TestCluster cluster_{3};
+  SupervisorLinks links_{cluster_.settings(0)};
+  etcd_log::MemberId learner_ = 0;
+};
+
+TEST_F(AbandonedLearner, DoesNotKeepTheThirdServerFromALoneSeeder) {
+  cluster_.start(2);
+  EXPECT_TRUE(cluster_.serves(2));
+}
+
+TEST_F(AbandonedLearner, IsNotEvictedOnceItMayBecomeTheSecondVoter) {
+  EXPECT_FALSE(links_.promote_member(0, learner_));
+  EXPECT_FALSE(links_.evict_learner(0, learner_));
 }
 
 TEST(Promotion, IsAwaitedThroughAStallOfItsSponsorButNotOnceThatHasStopped) {

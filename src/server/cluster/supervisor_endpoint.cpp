@@ -161,7 +161,22 @@ class Service final : public supervision::Supervision::Service {
 
   Status PromoteMember(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
     return forward(*request, [&](etcd_log::EtcdClient& member) {
-      return member.promote(request->member(), kMembershipTimeout);
+      if (settle_fate(request->member(), Fate::kPromotion))
+        return member.promote(request->member(), kMembershipTimeout);
+      remove_and_settle(member, request->member());  // Or it would stay a learner for ever.
+      return false;
+    });
+  }
+
+  /// etcd cannot make a removal conditional. One that came after the promotion of the second voter would
+  /// leave the first to commit alone, with its log open. But then both requests come through this supervisor.
+  Status EvictLearner(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
+    return forward(*request, [&](etcd_log::EtcdClient& member) {
+      const auto members = member.members(kMembershipTimeout).value_or(etcd::MemberListResponse());
+      const auto learner = std::ranges::find(members.members(), request->member(), &etcd::Member::id);
+      return learner != members.members().end() && learner->is_learner() &&
+             (settle_fate(learner->id(), Fate::kEviction) || count_voters(members) > 1) &&
+             remove_and_settle(member, learner->id());
     });
   }
 
@@ -173,6 +188,14 @@ class Service final : public supervision::Supervision::Service {
   }
 
  private:
+  enum class Fate : std::uint8_t { kPromotion, kEviction };
+
+  /// False if the other has been asked for, since a request that timed out may yet take effect.
+  bool settle_fate(etcd_log::MemberId learner, Fate fate) {
+    const std::scoped_lock lock(fates_mutex_);
+    return fates_.try_emplace(learner, fate).first->second == fate;
+  }
+
   Status answer(const Request& request, const std::function<bool()>& act) {
     if (request.feed() != settings_.feed || request.addressee() != self_.name) {
       return {grpc::INVALID_ARGUMENT, "this is another server, or of another feed"};
@@ -199,6 +222,8 @@ class Service final : public supervision::Supervision::Service {
   OwnStatus& status_;
   RestoreStaging& staging_;
   SupervisorLinks& links_;
+  std::mutex fates_mutex_;
+  std::map<etcd_log::MemberId, Fate> fates_;
 };
 
 }  // namespace

@@ -258,6 +258,12 @@ bool SupervisorLinks::remove_member(std::size_t server, etcd_log::MemberId membe
   return etcd_log::call(*links_[server].stub, &Stub::RemoveMember, request, kChangeTimeout).has_value();
 }
 
+bool SupervisorLinks::evict_learner(std::size_t server, etcd_log::MemberId member) {
+  supervision::Request request = links_[server].envelope;
+  request.set_member(member);
+  return etcd_log::call(*links_[server].stub, &Stub::EvictLearner, request, kChangeTimeout).has_value();
+}
+
 std::optional<supervision::Enrolment> SupervisorLinks::add_learner(std::size_t server,
                                                                    const std::string& peer_url) {
   supervision::Request request = links_[server].envelope;

@@ -52,6 +52,7 @@ class SupervisorLinks {
   std::optional<LogPosition> read_head(std::size_t server);
   bool remove_member(std::size_t server, etcd_log::MemberId member);
   std::optional<supervision::Enrolment> add_learner(std::size_t server, const std::string& peer_url);
+  bool evict_learner(std::size_t server, etcd_log::MemberId member);
   bool doubt_copy(std::size_t server);
   bool promote_member(std::size_t server, etcd_log::MemberId member);
 
