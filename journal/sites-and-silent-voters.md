@@ -78,3 +78,38 @@ Two waits remain. Members take about 5 s to find that no quorum is left, in thre
 
 A joining etcd asks the first member in order who it is, and one with a hung disk gave a stale answer. That voter is now removed first. If no more can be removed, its stale answer still keeps a joiner out until its member is killed, which its own supervisor does unless that hangs too.
 A supervisor whose step is overdue counts as silent, so `kestrel replace` accepts it. A thread that touches no file ends the process 20 s after SIGTERM.
+
+## An independent try
+
+A model tester ran real feeds of three servers and of 2+2+1 through a delaying router, with 12,500 records and disks in memory. Each story had three to seven steps: kills, pauses of a
+server, its supervisor or its member, whole, one-way and single cuts, and old and empty disks within P6's assumption. 339 steps came just after a removal, a join or a seed had been logged.
+After each story every server was asked for the writes acknowledged in it.
+
+284 stories had 1,366 faults, with 142 old disks, 69 empty ones, 210 removals and 155 seeds. 796 of the faults came after the two fixes below. Of about 170,000 acknowledged writes none was missing,
+no terminal went back, and no member started in a used folder. Three more stories were given up unchecked, since the feed was not healthy after 90 s on a badly overloaded machine.
+In five scripted losses of a site that was a quorum by itself, a recovery at the other site had every acknowledged write.
+
+Many stories ended with a minority off. 42 then waited for an operator, or for that minority:
+
+| Stories | Cause | Does the proof for the present voters demand it? |
+|---|---|---|
+| 16 | A quorum had only one member that answered, and that one had restarted | Yes |
+| 9 | A server failed during a seed | Not always |
+| 7 | One of two voters failed while the third server was away or rejoining | No, but see below |
+| 6 | Four of five voted, and two servers were silent | No. It is a known issue. |
+| 3 | Both of two voters restarted while the third server was off | No, but an old disk could hide a later generation |
+| 1 | A dead learner kept the third server from a lone seeder | No. It is fixed. |
+
+**A dead learner** was evicted only while three voted, since a removal that came after the second voter's promotion would leave the first alone. With one voter both requests pass through
+its supervisor, which now grants only the first that it is asked for. Evictions are still not modelled.
+
+**A hung member** cannot name the voters. So with the third server off, its supervisor never stopped it, and the other voter waited for that. It now takes another's word, and the feed went on after 7.5 s.
+
+**The window after a removal** lasts from about 4 s of silence until the server votes again, which took 1.7 to 3.2 s after it woke, with a small log. Three servers stopped when a second was killed 2 s before
+the waking or up to 1 s after it, and went on at 2 s and 4 s. Release 0.4.0 went on within 1.4 s in four such trials. Five servers stopped when a second site was lost as the first came back, and went on at 2 s.
+
+We tried a rule for three: one voter and the third server may go on if neither has restarted. By itself it passes (1.9 million states, five steps). But it cannot stand beside the seed without the third server.
+After a and c have gone on, a may return with an old disk while c is silent, and to b that is just a restart of a. `SPARE_FOR_SURVIVOR` shows it. We kept the seed without the third server, since a repair lasts longer than a rejoin.
+
+**Two of five can now commit alone,** once two have been removed and a third is cut off. When both their disks were then emptied, the feed stopped and asked for a recovery, and their last writes were gone.
+Release 0.4.0 refused those writes. P6 now says that it covers two empty disks only while four or five vote.

@@ -80,6 +80,17 @@ TEST(DiskRule, TwoOfThreeGoOnWhenOneOfThemHasYetToRejoin) {
   });
 }
 
+// Every quorum has two of the three. No rule yet shows that the silent two began no later generation.
+TEST(DiskRule, ThreeOfFourVotersGoOnThoughTheFifthServerIsSilentToo) {
+  const MemberStatus restarted = among(0b01111);
+  MemberStatus unbroken = restarted;
+  unbroken.unbroken = true;
+  expect_failure("waiting for d, e to answer", [&] {
+    const Decision decision = at_once({unbroken, unbroken, restarted, kSilent, kSilent});
+    EXPECT_EQ(decision.action, kSeed) << decision.reason;
+  });
+}
+
 TEST(DiskRule, NoLogGoesOnOnceALaterLineageOfItsSiteHasBeenHeard) {
   const auto having_heard = [](LineageRank heard) {
     MemberStatus status = holding(1, 2, 3);
