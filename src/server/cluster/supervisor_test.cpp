@@ -168,6 +168,19 @@ TEST(Supervisor, FourOfFiveGoOnThoughAllHaveRestarted) {
   cluster.expect_entries(kB, 1, 10);
 }
 
+TEST(Supervisor, TheOperatorCanTakeOffALostVoterBeforeTheLeaderDoes) {
+  TestCluster cluster(3);
+  ASSERT_NO_FATAL_FAILURE(cluster.create());
+  // On a busy machine the leader may be first.
+  ASSERT_TRUE(eventually([&] {
+    cluster.start_all();
+    if (!cluster.all_serve()) return false;
+    cluster.crash(kC);
+    return Roster(cluster.settings(kA)).remove_voter("c") == Removal::kDone;
+  }));
+  EXPECT_EQ(Roster(cluster.settings(kA)).rows()[kC].seat, "none");
+}
+
 TEST(Supervisor, RemovingTwoLostServersOfFiveGivesBackSlack) {
   TestCluster cluster(5);
   ASSERT_NO_FATAL_FAILURE(cluster.create());
