@@ -21,7 +21,7 @@ the build keeps the reader and the loader from including it.
 | An expiry | Propose a column by its name, or never | Never. It deletes records, and `create` applies its draft unread. |
 | A mark among multipliers | Propose no rule, or blank the mark | Blank it. With no rule, each contract would count once in a complete total. With no value, its line is unvalued. |
 | A decorated header, such as `Bid (USD)` for `bid` | Match it, or ask | Ask. `cap (juta)` looks the same, and is in millions. |
-| A file with no header and no steady column | Refuse it, or let the source say so | `nothing_steady = true`, which drafting points out. The real KOSPI quotes have no such column. |
+| A file with no header and no steady column | Refuse it, or let the source say so | `nothing_steady = true`. Drafting wrote that by itself at first, so swapped columns passed. Now every column is steady until the operator says otherwise. The real KOSPI quotes have no such column. |
 
 ## What was measured
 

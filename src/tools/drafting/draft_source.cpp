@@ -249,14 +249,15 @@ class SourceDrafter {
         column.steady = is_named || (is_nameless && habits[at].looks_steady());
       if (column.steady) steady.push_back(in_quotes(column.field));
     }
-    source.nothing_steady = !source.has_header && steady.empty();
     const std::string columns =
         steady.empty() ? "" : fmt::format(", and {} to seldom change", fmt::join(steady, ", "));
     outline_.notes.push_back(
         fmt::format("Expecting the keys of later files to fit {}{}", source.key.pattern, columns));
-    if (source.nothing_steady)
+    if (source.lacks_steady_column())
       outline_.notes.emplace_back(
-          "Found no steady column, so nothing will show it if two columns change places");
+          "Found no steady column to show it if two columns change places, so a load that changes many "
+          "values "
+          "is refused. Mark a column as steady in the source, or say nothing_steady = true");
   }
 
   [[nodiscard]] std::vector<std::string> strays(std::vector<std::size_t> taken) const {

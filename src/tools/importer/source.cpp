@@ -36,14 +36,8 @@ void check_source_columns(const Source& source) {
     if (currency_sign(column.sign) != column.sign) refuse("has a sign that is not one of $ € £ ¥ ₹ ₩");
     std::ignore = TimeSpelling(column.date_formats, source.utc_offset.empty() ? "Z" : source.utc_offset);
   }
-  if (source.has_header) return;
-  if (source.key.pattern.empty()) throw InputError("a source with no header must have a pattern for its key");
-  if (fields.size() > 1 && !source.nothing_steady &&
-      std::ranges::none_of(source.columns, &SourceColumn::steady)) {
-    throw InputError(
-        "a source with no header must have a steady column, to show when columns change places. If every "
-        "column changes daily, say nothing_steady = true");
-  }
+  if (!source.has_header && source.key.pattern.empty())
+    throw InputError("a source with no header must have a pattern for its key");
 }
 
 }  // namespace
@@ -119,10 +113,18 @@ std::optional<FieldIndex> expiry_field(const Source& source, const Schema& schem
   return schema.find(source.columns[source.column(source.expires)].field);
 }
 
+bool Source::lacks_steady_column() const {
+  const auto fills = [](const SourceColumn& each) { return !each.field.empty(); };
+  return !has_header && !nothing_steady && std::ranges::count_if(columns, fills) > 1 &&
+         std::ranges::none_of(columns, &SourceColumn::steady);
+}
+
 std::vector<FieldIndex> steady_fields(const Source& source, const Schema& schema) {
+  const bool all = source.lacks_steady_column();
   std::vector<FieldIndex> fields;
   for (const SourceColumn& column : source.columns) {
-    if (const auto field = schema.find(column.field); field && column.steady) fields.push_back(*field);
+    if (const auto field = schema.find(column.field); field && (all || column.steady))
+      fields.push_back(*field);
   }
   return fields;
 }

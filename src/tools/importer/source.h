@@ -74,6 +74,8 @@ struct Source {
   std::vector<std::string> below;    ///< Every line below the table, in order.
   std::vector<SourceColumn> columns;
 
+  /// Nothing would show columns that change places, so all are held to be steady until the source says more.
+  [[nodiscard]] bool lacks_steady_column() const;
   /// The headers, with a repeated one numbered as in Bid_2, and an empty one called column_1 or the like.
   [[nodiscard]] std::vector<std::string> labels() const;
   /// By its label, or else by the field that it fills. An exact name outranks one in another case.

@@ -70,7 +70,6 @@ TEST(SourceToml, NamesWhatIsWrong) {
       {key + columns + "grace_days = -1", "from 0"},
       {key + columns + "expires = 'day'", "no column 'day'"},
       {key + columns + "role = 'updates'\ndeletes = { column = 'a', cell = 'D' }", "cannot have deletes"},
-      {key + columns + "has_header = false", "must have a steady column"},
       {name + columns + "key = { columns = ['id'] }\nhas_header = false", "must have a pattern"},
       {name + columns + "key = { columns = ['id'], pattern = '[' }", "no regular expression"},
       {name + columns, "the key has no columns"},

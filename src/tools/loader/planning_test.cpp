@@ -95,6 +95,20 @@ TEST(Steadiness, RefusesColumnsThatChangedPlaces) {
   EXPECT_EQ(feed.get("K0", "lot"), "5");
 }
 
+TEST(Steadiness, HoldsEveryColumnOfASourceWithNoHeaderUntilItSaysMore) {
+  const std::string bare = R"(name = "main"
+      has_header = false
+      key = { columns = ["Symbol"], pattern = "[A-Z]+" }
+      columns = [{ header = "Symbol" }, { header = "Lot", field = "lot" }, { header = "Tick", field = "tick" }])";
+  TestFeed feed;
+  feed.declare(bare);
+  feed.roll("A,25,5\n");
+  EXPECT_EQ(objection_to([&] { feed.roll("A,5,25\n"); }), Objection::kUnsteady);
+  feed.declare("nothing_steady = true\n" + bare);
+  feed.roll("A,5,25\n");
+  EXPECT_EQ(feed.get("A", "lot"), "5");
+}
+
 TEST(Steadiness, LetsAFifthOfTheSourcesKeysChange) {
   TestFeed feed;
   feed.declare(kLotsAndTicks);

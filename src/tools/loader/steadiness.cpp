@@ -9,7 +9,7 @@ namespace kestrel::loader {
 
 Steadiness::Steadiness(const Schema& schema, const importer::Source& source,
                        const importer::FileRecords& file)
-    : schema_(schema), file_(file) {
+    : schema_(schema), file_(file), all_steady_(source.lacks_steady_column()) {
   for (const FieldIndex field : importer::steady_fields(source, schema)) columns_.try_emplace(field);
 }
 
@@ -29,14 +29,16 @@ void Steadiness::check(std::size_t keys) const {
     const Field& field = schema_.fields[index];
     throw LoadRefused(
         Objection::kUnsteady,
-        fmt::format("{} is a steady column, but {} of its {} values differ from the feed's, so columns may "
-                    "have changed places. "
-                    "Line {} has {} for {}, and the feed {}. If they are right, give --trust-file",
-                    in_quotes(field.name), column.changed, column.compared,
-                    file_.records.line(column.example),
-                    in_quotes(format_value(field, file_.records.row(column.example)[index])),
-                    in_quotes(file_.records.key(column.example)),
-                    in_quotes(format_value(field, column.example_was))));
+        fmt::format(
+            "{} is a steady column, but {} of its {} values differ from the feed's, so columns may "
+            "have changed places. "
+            "Line {} has {} for {}, and the feed {}. If they are right, give --trust-file{}",
+            in_quotes(field.name), column.changed, column.compared, file_.records.line(column.example),
+            in_quotes(format_value(field, file_.records.row(column.example)[index])),
+            in_quotes(file_.records.key(column.example)), in_quotes(format_value(field, column.example_was)),
+            all_steady_ ? ". A source with no header has only steady columns until it marks one as steady, "
+                          "or says nothing_steady = true"
+                        : ""));
   }
 }
 

@@ -30,6 +30,7 @@ class Steadiness {
 
   const Schema& schema_;
   const importer::FileRecords& file_;
+  bool all_steady_;
   std::map<FieldIndex, Column> columns_;
 };
 
