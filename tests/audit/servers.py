@@ -238,16 +238,6 @@ class Servers:
         self._joining.difference_update(each for each in servers if self.member_state(each) == "voting")
         self._note_reseed()
 
-    def await_broadcaster(self, *servers: int) -> None:
-        """Standbys go on saying that the feed is on air for a moment after its broadcaster has died."""
-
-        def broadcasts(server: int) -> bool:
-            status = self.status(server)
-            return status.get("role") == "broadcaster" and status["broadcaster"] == status["name"]
-
-        if not holds_within(90, lambda: any(map(broadcasts, servers))):
-            raise Stuck(f"none of {servers} was broadcasting in 90 s")
-
     def _note_reseed(self) -> None:
         """Only a start without a running quorum may begin a lineage."""
         if started := self.started_without_quorum:

@@ -28,5 +28,7 @@ def test_a_damaged_promise_does_not_hide_a_restore(make_feed, tmp_path):
     feed.kill()
     promise = first.data / "log" / "promise"
     promise.write_bytes(promise.read_bytes()[:-1])
-    feed.restore(tmp_path / "backup")
+    for other in feed.servers[1:]:
+        shutil.rmtree(other.data)
+    kestrel("restore", "--config", first.config, tmp_path / "backup", "--confirm-off", "s2,s3")
     assert feed.start().redis().hget("K0001", "bid") == "1.00"

@@ -3,10 +3,12 @@
 import os
 import signal
 import subprocess
+import time
 
 import pytest
 
 from harness import KESTREL, wait_until
+from server_rig import members, standbys
 
 
 def known_fault(reason):
@@ -36,3 +38,23 @@ def test_a_server_survives_a_sighup_while_it_is_being_loaded(make_feed, tmp_path
     os.close(pipe)
     if server.returncode == -signal.SIGHUP:
         pytest.fail("SIGHUP ended it")
+
+
+@known_fault("a server that was taken off the voters cannot rejoin without a quorum")
+def test_two_of_three_go_on_though_one_was_paused_when_the_third_died(make_feed):
+    feed = make_feed(servers=3)
+    broadcaster, (paused, other) = feed.broadcaster(), standbys(feed)
+
+    def voters():
+        return [each["name"] for each in members(other)["members"] if each["seat"] == "voter"]
+
+    wait_until(lambda: len(voters()) == 3, "three voters")
+    paused.signal(signal.SIGSTOP)
+    wait_until(lambda: len(voters()) == 2, "the paused server to lose its vote")
+    broadcaster.kill()
+    paused.signal(signal.SIGCONT)
+    give_up = time.monotonic() + 25
+    while not any(server.status().get("air", {}).get("sending") for server in (paused, other)):
+        if time.monotonic() > give_up:
+            pytest.fail("no server is broadcasting")
+        time.sleep(0.2)

@@ -20,6 +20,7 @@ def problems(feed):
 
 def test_a_removed_publisher_is_cut_off_and_named_until_it_is_forgotten(make_feed):
     feed = make_feed(*TWO_PUBLISHERS, servers=3)
+    publisher(feed, "set", "kept", "--occasional")
     away, other = standbys(feed)
     kept = client(feed, other, "kept")
     kept_id = kept.client_id()
@@ -37,9 +38,9 @@ def test_a_removed_publisher_is_cut_off_and_named_until_it_is_forgotten(make_fee
     feed.start()
     assert not admits(feed, away, "gone")
     wait_until(lambda: kestrel("handover", away.config, "--to", away.name, check=False).returncode == 0)
-    assert "gone" in silent_on_air(feed)
+    assert silent_on_air(feed) == ["gone"]
     publisher(feed, "forget", "gone")
-    wait_until(lambda: "gone" not in silent_on_air(feed), "answers to stop naming it")
+    wait_until(lambda: silent_on_air(feed) == [], "answers to stop naming it")
     assert not admits(feed, away, "gone")
 
 

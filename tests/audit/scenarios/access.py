@@ -11,7 +11,6 @@ def revoke_behind_a_servers_back(feed: Feed) -> int:
     site = feed.site
     absent, *others = feed.dice.sample(site.all, len(site.all))
     site.kill(absent)
-    site.await_broadcaster(*others)
     site.await_air(*others)
     site.must("publisher", "remove", LEAVER, on=others[0])
     feed.recorder.add(Revocation(LEAVER, time.time()))
