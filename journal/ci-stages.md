@@ -76,3 +76,9 @@ mostly were still waiting for those when the snapshot's 8 s ran out. The sanitiz
 That is [the known limit on old values](bugs/008-aborts-in-waves.md), and no answer was wrong.
 
 **The audit** keeps its feeds on disk again, and passed there on two cores while compilers wrote to the same disk. Tests that must see no takeover stay in memory.
+
+## The first whole runs
+
+On 32 cores, with GCC's objects already in ccache, 4d186878 passed in 1,027 s and 23,200 processor seconds. For its first minutes other
+work shared the machine. The longest chain was the sanitized program (236 s), the rest of that build (230 s) and its unit tests (560 s,
+5,300 processor seconds), so those tests are where the next minutes are. An earlier run, at a load of up to 320, took 1,984 s and failed in seven stages.
