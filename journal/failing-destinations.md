@@ -63,3 +63,10 @@ Flapping legs, dropping and rejecting firewalls, a one-way cut between servers, 
 load broke nothing. Three limits remain. Writes are acknowledged for up to a second before a second dead relay's first error. Where
 probes pass and the air does not, handovers go on at about three a minute, and a mended server may wait 64 s. A relay that one
 server's list lacks is not missed.
+
+## A second try
+
+A second model tester broke the mended design, and none of this is fixed. A Linux router with an `unreachable` rule for the broadcaster sent only
+two ICMP errors. The server forgot them within about a second, and 90 of 141 writes missed the relay for over 10 s. When a relay's host vanished behind
+a router, writes were acknowledged for 9 s on three servers and 15 s on five. Five dead relays delayed a handover for a sixth by up to 13.6 s.
+The cause is common: silence is taken for recovery. Only an answer from the relay, or a witness behind it, can prove that.

@@ -12,7 +12,7 @@ from harness import SCHEMA, Feed, kestrel, wait_until
 from one_price import bid_of, read_bid, watching
 from server_rig import Publisher, edit_settings, send_batch
 from terminal_daemon import Daemon
-from test_old_disks import recover
+from test_old_disks import recover_where_told
 
 
 @pytest.fixture
@@ -112,7 +112,7 @@ def test_a_running_site_gives_way_to_a_mistaken_restore_and_recovers_its_own_dat
 
     mistake.kill()
     feed.kill()
-    recover(feed, first)
+    recover_where_told(feed, first)
     feed.start()
     assert first.status()["lineage"] > far_ahead
     assert bid_of(read_bid(feed, tmp_path / "terminal")) == "2.00"

@@ -34,6 +34,19 @@ def recover(feed, server):
     kestrel("recover", server.config, "--accept-loss-after", version)
 
 
+def recover_where_told(feed, server):
+    """Of servers that were killed together, any may hold the best log."""
+    for _ in feed.servers:
+        version = offered_version(server)
+        feed.start_around(server)
+        done = kestrel("recover", server.config, "--accept-loss-after", version, check=False)
+        if not (better := re.search(r"(\w+) holds a better log", done.stderr)):
+            break
+        server = next(each for each in feed.servers if each.name == better[1])
+        server.kill()
+    assert done.returncode == 0, done.stderr
+
+
 def log_of(server):
     return server.status().get("log", {}).get("member", "")
 

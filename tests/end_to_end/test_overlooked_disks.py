@@ -10,7 +10,7 @@ from harness import kestrel, wait_until
 from server_rig import Publisher, edit_settings, members
 from terminal_daemon import Daemon
 from test_membership import publish
-from test_old_disks import bids, log_of, offered_version, recover
+from test_old_disks import bids, log_of, offered_version, recover, recover_where_told
 
 
 def start_all(feed):
@@ -43,7 +43,7 @@ def go_back(feed):
     feed.kill()
     for server in feed.servers:
         put_back(server)
-    recover(feed, max(feed.servers, key=offered_version))
+    recover_where_told(feed, max(feed.servers, key=offered_version))
 
 
 def restore_alone(server, backup, *options):

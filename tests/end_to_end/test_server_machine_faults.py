@@ -10,6 +10,7 @@ import redis
 
 from harness import kestrel, wait_until
 from server_rig import Publisher, edit_settings
+from test_old_disks import recover_where_told
 
 
 def with_wall_clock(offset_file):
@@ -63,9 +64,7 @@ def test_a_new_lineage_starts_feed_time_afresh(make_feed, tmp_path, cure):
         feed.restore(tmp_path / "backup")
     if cure == "recover":
         feed.kill()
-        plan = kestrel("recover", first.config, check=False).stdout
-        feed.start_around(first)
-        kestrel("recover", first.config, "--accept-loss-after", plan.split()[-1])
+        recover_where_told(feed, first)
     feed.start()
     if cure == "restore":
         kestrel("handover", first.config, "--to", feed.servers[-1].name)

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "expected_failure.h"
+
 namespace kestrel::uplink {
 namespace {
 
@@ -76,6 +78,13 @@ TEST_F(OneDestination, FailsWithoutABreakWhileArpGivesUpEveryThreeSeconds) {
     ASSERT_FALSE(health.proven(now));
   }
   EXPECT_FALSE(health.failing(now + 1s));
+}
+
+TEST_F(OneDestination, KeepsFailingThoughARouterStopsRepeatingItsRefusal) {
+  health.failed(kBounced, now);
+  health.failed(kBounced, now += 1s);
+  ASSERT_TRUE(health.failing(now));
+  expect_failure("forgotten", [&] { EXPECT_TRUE(health.failing(now + 10s)) << "it is forgotten"; });
 }
 
 TEST_F(OneDestination, IsProvenAtOnceIfItNeverFailedAndNotOnceProbesStop) {
