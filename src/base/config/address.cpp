@@ -41,4 +41,13 @@ bool is_multicast(std::string_view host) {
   return inet_pton(AF_INET, std::string(host).c_str(), &address) == 1 && IN_MULTICAST(ntohl(address.s_addr));
 }
 
+Line channel_line(Line line, ChannelIndex channel) {
+  if (!is_multicast(line.address.host)) return line;
+  const std::uint32_t first = ntohl(inet_addr(line.address.host.c_str()));
+  // The last two bytes wrap, so that every channel stays in the scope of the first.
+  const auto low = static_cast<std::uint16_t>(first + channel * line.channel_step);
+  line.address.host = fmt::format("{}.{}.{}.{}", first >> 24U, (first >> 16U) % 256, low / 256, low % 256);
+  return line;
+}
+
 }  // namespace kestrel::config

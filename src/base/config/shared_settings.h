@@ -8,9 +8,14 @@ namespace kestrel::config {
 
 inline constexpr std::int64_t kSettingsFormat = 1;
 
+inline std::uint32_t read_channel_step(const SettingsTable& table) {
+  return table.integer("channel_step", 1, UINT16_MAX / kMaxChannels, kUsualChannelStep);
+}
+
 inline Line read_line(const SettingsTable& table) {
-  table.allow_only({"address", "interface", "sources"});
-  Line line{table.address("address"), table.text("interface", ""), table.texts("sources")};
+  table.allow_only({"address", "interface", "sources", "channel_step"});
+  Line line{table.address("address"), table.text("interface", ""), table.texts("sources"),
+            read_channel_step(table)};
   if (!line.sources.empty() && !is_multicast(line.address.host))
     table.refuse("sources", "only a multicast group can have them");
   return line;

@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::uint64_t kPlainFormat = 1;
 constexpr std::uint64_t kFormatWithImport = 2;
+constexpr std::uint64_t kFormatWithChannels = 3;
 /// A new feed's rules may be longer than kMaxValuationBytes. Fields and groups take less than one frame.
 constexpr std::size_t kMaxFirstValuationBytes = kMaxSchemaBytes - 2 * kMaxFrameBytes;
 constexpr std::size_t kMaxImportBytes = kMaxFrameBytes / 4;
@@ -95,6 +96,7 @@ void check_fields(const std::vector<Field>& fields) {
 void check_schema(const Schema& schema) {
   check_fields(schema.fields);
   check_groups(schema);
+  check_channels(schema.channels);
   if (schema.import.size() > kMaxImportBytes)
     throw InputError(fmt::format("the options for reading files take more than {} bytes", kMaxImportBytes));
   if (schema.valuation.size() > kMaxFirstValuationBytes)
@@ -102,7 +104,9 @@ void check_schema(const Schema& schema) {
 }
 
 void write_schema(Writer& out, const Schema& schema) {
-  out.varint(schema.import.empty() ? kPlainFormat : kFormatWithImport);
+  std::uint64_t format = schema.import.empty() ? kPlainFormat : kFormatWithImport;
+  if (!schema.channels.names.empty()) format = kFormatWithChannels;
+  out.varint(format);
   out.varint(schema.version);
   out.varint(schema.fields.size());
   for (const Field& field : schema.fields) {
@@ -118,12 +122,13 @@ void write_schema(Writer& out, const Schema& schema) {
     for (const FieldIndex index : group) out.varint(index);
   }
   out.text(schema.valuation);
-  if (!schema.import.empty()) out.text(schema.import);
+  if (format >= kFormatWithImport) out.text(schema.import);
+  if (format >= kFormatWithChannels) write_channels(out, schema.channels);
 }
 
 Schema read_schema(Reader& in) {
   const std::uint64_t format = in.varint();
-  if (format != kPlainFormat && format != kFormatWithImport)
+  if (format < kPlainFormat || format > kFormatWithChannels)
     throw FormatError("the schema is in an unknown format");
   Schema schema;
   schema.version = in.bounded<std::uint32_t>();
@@ -135,7 +140,8 @@ Schema read_schema(Reader& in) {
     for (FieldIndex& index : group) index = in.bounded<FieldIndex>();
   }
   schema.valuation = in.text();
-  if (format == kFormatWithImport) schema.import = in.text();
+  if (format >= kFormatWithImport) schema.import = in.text();
+  if (format >= kFormatWithChannels) schema.channels = read_channels(in);
   try {
     check_schema(schema);
   } catch (const InputError& error) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/record/channel_table.h"
 #include "base/record/value.h"
 
 namespace kestrel {
@@ -39,6 +40,7 @@ struct Schema {
   std::vector<std::vector<FieldIndex>> groups;
   std::string valuation;  ///< How a portfolio is valued, as JSON. Empty if the feed does not say.
   std::string import;     ///< How the feed's files are read, as JSON. Empty if they need no options.
+  ChannelTable channels;
 
   [[nodiscard]] std::optional<FieldIndex> find(std::string_view name) const;
   [[nodiscard]] std::vector<Field> fields_of(GroupIndex group) const;

@@ -123,6 +123,64 @@ std::vector<FieldIndex> valued_fields(const Json& valuation, const Schema& schem
   return fields;
 }
 
+/// The empty prefix stands for the rest, and so does a channel that has no list of them.
+std::vector<std::string> prefixes_from(const Json& channel, const std::string& name) {
+  for (const auto& item : channel.items()) {
+    if (item.key() == "name" || item.key() == "prefixes" || item.key() == "filling") continue;
+    throw InputError(fmt::format(R"(channel {} has {}, but takes only "name" and "prefixes")",
+                                 in_quotes(name), in_quotes(item.key())));
+  }
+  const Json listed = channel.value("prefixes", Json::array({""}));
+  if (!listed.is_array())
+    throw InputError(fmt::format(R"("prefixes" of channel {} must be a list)", in_quotes(name)));
+  std::vector<std::string> prefixes;
+  for (const Json& prefix : listed) prefixes.push_back(text_of(prefix, "a channel's prefix"));
+  return prefixes;
+}
+
+/// The channel for the rest comes first, and the others keep their order.
+ChannelTable channels_from(const Json& listed) {
+  const auto is_object = [](const Json& json) { return json.is_object(); };
+  if (listed.empty()) return {};
+  if (!listed.is_array() || !std::all_of(listed.begin(), listed.end(), is_object))
+    throw InputError(R"("channels" must be a list of objects, each with a "name" and "prefixes")");
+  std::vector<std::pair<std::string, std::vector<std::string>>> declared;
+  for (const Json& channel : listed) {
+    const std::string name = text_of(member(channel, "name"), "a channel's name");
+    declared.emplace_back(name, prefixes_from(channel, name));
+  }
+  const auto claims_rest = [](const auto& channel) { return std::ranges::count(channel.second, "") > 0; };
+  if (std::ranges::count_if(declared, claims_rest) > 1)
+    throw InputError(R"(only one channel can take the rest of the keys. Give each other its "prefixes")");
+  auto rest = std::ranges::find_if(declared, claims_rest);
+  if (rest == declared.end())
+    rest = std::ranges::find_if(declared, [](const auto& channel) { return channel.second.empty(); });
+  if (rest == declared.end()) rest = declared.insert(rest, {std::string(kRestChannelName), {}});
+  std::rotate(declared.begin(), rest, rest + 1);
+  ChannelTable table;
+  for (const auto& [name, prefixes] : declared) {
+    for (const std::string& prefix : prefixes) {
+      if (!prefix.empty()) table.routes.push_back({prefix, static_cast<ChannelIndex>(table.names.size())});
+    }
+    table.names.push_back(name);
+  }
+  return table;
+}
+
+/// The routes as they now stand, without their dates. Reading passes over those that are filling.
+Json channel_to_json(const ChannelTable& table, ChannelIndex channel) {
+  const KeyRouter router(table);
+  Json json = {{"name", table.name(channel)}, {"prefixes", Json::array()}};
+  if (channel == kRestChannel) json["prefixes"].push_back("");
+  for (const KeyRoute& route : table.routes) {
+    if (route.channel != channel || (!route.filling() && router.channel_of(route.prefix) != channel))
+      continue;
+    Json& list = json[route.filling() ? "filling" : "prefixes"];
+    if (std::find(list.begin(), list.end(), route.prefix) == list.end()) list.push_back(route.prefix);
+  }
+  return json;
+}
+
 Json field_to_json(const Field& field) {
   Json json = {{"name", field.name}, {"type", type_name(field.type)}};
   if (field.type == FieldType::kDecimal) json["scale"] = field.scale;
@@ -158,6 +216,7 @@ Schema schema_from_json(std::string_view json, std::span<const Row> sample, Foll
   schema.fields = fields_from(object);
   schema.valuation = object_text(object, "valuation");
   schema.import = object_text(object, "import");
+  schema.channels = channels_from(member(object, "channels"));
   schema.groups = group_fields(schema.fields, wanted_groups(member(object, "groups"), schema),
                                valued_fields(member(object, "valuation"), schema), sample, followers);
   check_schema(schema);
@@ -171,6 +230,8 @@ std::string schema_to_json(const Schema& schema) {
     Json& names = json["groups"].emplace_back();
     for (const FieldIndex index : schema.groups[group]) names.push_back(schema.fields[index].name);
   }
+  for (const ChannelIndex channel : ChannelSet::first(schema.channels.names.size()))
+    json["channels"].push_back(channel_to_json(schema.channels, channel));
   if (!schema.valuation.empty()) json["valuation"] = parse_schema_object(schema.valuation);
   if (!schema.import.empty()) json["import"] = parse_schema_object(schema.import);
   return json.dump(2);
