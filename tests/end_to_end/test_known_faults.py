@@ -7,8 +7,7 @@ import time
 
 import pytest
 
-from harness import KESTREL, kestrel, wait_until
-from publisher_rig import client, publisher, silent_on_air
+from harness import KESTREL, wait_until
 from server_rig import members, standbys
 
 
@@ -59,20 +58,3 @@ def test_two_of_three_go_on_though_one_was_paused_when_the_third_died(make_feed)
         if time.monotonic() > give_up:
             pytest.fail("no server is broadcasting")
         time.sleep(0.2)
-
-
-@known_fault("a restore takes a publisher's session from the backup")
-def test_a_publisher_that_died_after_a_backup_in_its_close_is_named_after_the_restore(make_feed, tmp_path):
-    feed = make_feed("--publisher", "quotes")
-    publisher(feed, "set", "quotes", "--silence-deadline-ms", 1000)
-    quotes = client(feed, feed.servers[0], "quotes")
-    quotes.hset("K0001", "bid", "2.00")
-    quotes.execute_command("KESTREL.SESSION", "CLOSED", time.time_ns() + 86_400 * 10**9)
-    kestrel("backup", "--config", feed.servers[0].config, tmp_path / "backup")
-    quotes.execute_command("KESTREL.SESSION", "OPEN")
-    wait_until(lambda: silent_on_air(feed) == ["quotes"], "its silence")
-    feed.restore(tmp_path / "backup", "--publishers", "quotes")
-    feed.start()
-    time.sleep(3)
-    if silent_on_air(feed) != ["quotes"]:
-        pytest.fail("its frozen prices carry no warning")

@@ -301,7 +301,8 @@ def test_a_restore_gives_back_no_credential_or_right(make_feed, tmp_path, backup
         False,
         False,
     ]
-    assert server.status()["silent_publishers"] == ["gone"]
+    # Only the later states know that it is occasional.
+    assert server.status()["silent_publishers"] == (["gone", "kept"] if only_the_operator_knows else ["gone"])
     assert only_the_operator_knows or listed(feed)["kept"]["key_prefixes"] == ["K"]
     publisher(feed, "rotate", "gone")
     client(feed, server, "gone").hset("K0001", "bid", 1)

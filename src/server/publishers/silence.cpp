@@ -49,8 +49,9 @@ SignsOfLife read_signs_of_life(Reader& in) {
 }
 
 void Silence::Watch::hear(const SignOfLife& sign) {
+  if (habit == Habit::kLive && !sign.live) return;  // A load shows nothing of the stream beside it.
   quiet = {};
-  habit = std::max(habit, sign.live ? Habit::kLive : Habit::kOnlyLoads);
+  habit = sign.live ? Habit::kLive : Habit::kOnlyLoads;
   reopens = sign.reopens.value_or(reopens);
 }
 
@@ -88,6 +89,13 @@ void Silence::inherit(const PublisherTable& table) {
   used_.clear();  // Or it would depend on the checkpoint from which a server reads the log.
   for (const auto& [credential, known] : table.earlier)
     note_use(first_id_of(known.publisher), sorted(known.rights));
+}
+
+void Silence::doubt_all(const PublisherTable& table) {
+  for (const auto& [id, publisher] : table.rows) {
+    Watch& watch = watches_[id];
+    watch = {.quiet = kLongestQuiet, .habit = watch.habit == Habit::kLive ? Habit::kLive : Habit::kUnheard};
+  }
 }
 
 void Silence::note_use(PublisherId id, const Rights& rights) {

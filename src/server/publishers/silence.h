@@ -37,6 +37,10 @@ class Silence {
   /// It does nothing with a table that is not theirs.
   void inherit(const PublisherTable& table);
 
+  /// For a state whose later history is discarded. Nothing in it shows that a publisher's values are current,
+  /// that its session is still closed or that it still only loads. So each is overdue until it shows life.
+  void doubt_all(const PublisherTable& table);
+
   /// Those that are removed or past their deadlines, each with what it may have written.
   [[nodiscard]] WriteScopes silent(const PublisherTable& table, const Schema& schema) const;
 

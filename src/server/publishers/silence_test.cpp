@@ -83,6 +83,32 @@ TEST_F(Silent, IsOneThatHasWrittenPricesThoughItLoadsAfterwards) {
   EXPECT_THAT(after(31s), ElementsAre("quotes"));
 }
 
+TEST_F(Silent, IsOneWhoseStreamHasDiedThoughItsLoadsGoOn) {
+  after(1s, {kWrite, kLoad});
+  EXPECT_THAT(after(30s, {kLoad}), IsEmpty());
+  EXPECT_THAT(after(1ms, {kLoad}), ElementsAre("quotes"));
+  EXPECT_THAT(after(1ms, {kLoad}), ElementsAre("quotes"));
+  EXPECT_THAT(after(1ms, {kWrite, kLoad}), IsEmpty());
+}
+
+TEST_F(Silent, IsEveryOneAfterARestoreUntilItShowsLife) {
+  for (const Batch& last : {kLoad, kWrite, Batch{.reopens = now + 17h}}) {
+    EXPECT_THAT(after(1ms, {last}), IsEmpty());
+    silence.doubt_all(table);
+    EXPECT_THAT(after(1ms), ElementsAre("quotes"));
+  }
+  EXPECT_THAT(after(1ms, {kLoad}), ElementsAre("quotes")) << "it is known to stream";
+  EXPECT_THAT(after(1ms, {kWrite}), IsEmpty());
+  EXPECT_THAT(after(31s), ElementsAre("quotes")) << "its session is open";
+}
+
+TEST_F(Silent, IsOneThatTheBackupLacksUnlessItIsOccasional) {
+  quotes().occasional = true;
+  table.add(8, {.name = "later"}, hash_of(0, "later"));
+  silence.doubt_all(table);
+  EXPECT_THAT(after(-1h), ElementsAre("later"));
+}
+
 TEST_F(Silent, IsOneThatDiesOvernightButNotAtTheClose) {
   after(0s, {{.reopens = now + 17h}});
   EXPECT_THAT(after(1h, {kWrite}), IsEmpty()) << "a late correction";

@@ -159,6 +159,7 @@ Lineage Restoration::begin(checkpoint::Checkpoint state, const peers::AirRank& h
   require_current_key(config_, key_serial);
   // Receipts from the old history must not answer retries in the new one.
   server_state.retries = {};
+  server_state.silence.doubt_all(server_state.controls.publishers);
   server_state.starts_lineage = true;
   state.server_state = sequencer::encode_server_state(server_state);
   state.lineage = cluster::lineage_after(std::max({heard.lineage, state.lineage, highest_known(key_serial)}),
