@@ -127,6 +127,22 @@ TEST(KnownFault, ASnapshotFinishesThoughItsOldValuesTakeOverAQuarterOfTheCache) 
   expect_failure("it aborted", [] { EXPECT_TRUE(finishes_a_late_step(kLeastCacheBytes)) << "it aborted"; });
 }
 
+// Nobody pauses. The first step waits a turn for its pages, and by then the oldest values have been let go.
+TEST(KnownFault, ASnapshotsSecondStepFinishesThoughItsFirstWaitedATurn) {
+  NoisyFeed feed({.records = 5000,
+                  .record_bytes = 400,
+                  .updates_per_batch = 1,
+                  .bits_per_second = 800'000,
+                  .cache_bytes = 290'700});
+  feed.run(100s);
+  std::array<core::Query, 2> steps;
+  steps.fill({.pin = feed.desk.pin({}, feed.now)});
+  for (std::size_t number = 0; number < 20; ++number)
+    steps[number % 2].keys.push_back(NoisyFeed::key_of(250 * number));
+  ASSERT_TRUE(feed.await(steps[0]));
+  expect_failure("it aborted", [&] { EXPECT_TRUE(feed.await(steps[1])) << "it aborted"; });
+}
+
 /// The monitors hear nothing for 0.6 s of a report that rewrites this many records. Every uplink is sound.
 std::size_t handovers_after_a_flicker(std::size_t updates) {
   NoisyFeed feed({.records = 500, .record_bytes = 400, .bits_per_second = 400'000, .cache_bytes = 8'000'000});
