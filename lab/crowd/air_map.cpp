@@ -17,7 +17,7 @@ struct Filing {
     if (group >= map.chances.size()) map.chances.resize(group + 1U);
     if (page >= map.chances[group].size()) map.chances[group].resize(page + 1U);
     map.chances[group][page].push_back(
-        {at, version, unchanged_since, where.lane, where.first_row, where.last_row});
+        {at, version, unchanged_since, where.stream, where.first_row, where.last_row});
   }
 
   void operator()(const wire::ReportFrame& report) const {
@@ -59,7 +59,7 @@ class Mapper {
     if (packet == nullptr || packet->feed_tag != wire::feed_tag(feed_)) return;
     const ByteView shard = std::exchange(packet->shard, {});
     const wire::BlockId id = packet->block;
-    if (packet->shape.data == 0 && wire::channel_of(id) == wire::Channel::kBulk) {
+    if (packet->shape.data == 0 && wire::traffic_of(id) == wire::Traffic::kBulk) {
       if (!file_row(id)) return;
     } else {
       const auto [place, is_new] = map_.places.try_emplace({id, packet->shape.data == 0}, map_.blocks.size());
@@ -84,39 +84,39 @@ class Mapper {
   /// What a manifest has said of a packet.
   struct Announced {
     std::uint32_t block = 0;
-    std::uint32_t lane = 0;
+    std::uint32_t stream = 0;
     std::uint64_t row = 0;
     wire::ManifestFrame::Packet packet;
-    wire::LaneWindow window;
+    wire::BulkWindow window;
   };
 
   /// Leaves out a packet that comes before its manifest, as only those at the recording's start do.
   bool file_row(wire::BlockId id) {
     const auto node = announced_.extract(id);
     if (node.empty()) return false;
-    const auto& [block, lane, row, packet, window] = node.mapped();
+    const auto& [block, stream, row, packet, window] = node.mapped();
     const auto place = static_cast<std::uint32_t>(map_.packets.size());
     map_.packets.push_back({.block = block, .in_run = true});
     if (packet.sum > 0) {
-      map_.lanes[lane].sums.push_back({place, repair::LaneSum(window, row, packet.sum), window.sums});
+      map_.streams[stream].sums.push_back({place, repair::BulkSum(window, row, packet.sum), window.sums});
     } else {
-      map_.lanes[lane].rows.emplace_back(row, place);
-      last_row_ = {.lane = lane, .last_row = row};
+      map_.streams[stream].rows.emplace_back(row, place);
+      last_row_ = {.stream = stream, .last_row = row};
     }
     return true;
   }
 
   void announce(wire::ManifestFrame manifest, Epoch epoch, std::uint32_t block) {
-    const auto [first_lane, is_new] = lanes_.try_emplace({epoch, manifest.serial}, map_.lanes.size());
-    if (is_new) map_.lanes.resize(map_.lanes.size() + wire::kLaneCount);
-    frames_end_.resize(map_.lanes.size());
+    const auto [first_stream, is_new] = streams_.try_emplace({epoch, manifest.serial}, map_.streams.size());
+    if (is_new) map_.streams.resize(map_.streams.size() + wire::kBulkStreamCount);
+    frames_end_.resize(map_.streams.size());
     row_bytes_ = manifest.row_bytes;
-    wire::ByLane<std::uint64_t> rows{};
+    wire::ByBulkStream<std::uint64_t> rows{};
     for (const wire::ManifestFrame::Packet& packet : manifest.packets) {
-      const wire::LaneWindow& window = manifest.windows[packet.lane];
-      announced_[wire::block_id(epoch, wire::Channel::kBulk, manifest.first_number++)] = {
-          block, first_lane->second + packet.lane, window.next_row + rows[packet.lane], packet, window};
-      if (packet.sum == 0) ++rows[packet.lane];
+      const wire::BulkWindow& window = manifest.windows[packet.stream];
+      announced_[wire::block_id(epoch, wire::Traffic::kBulk, manifest.first_number++)] = {
+          block, first_stream->second + packet.stream, window.next_row + rows[packet.stream], packet, window};
+      if (packet.sum == 0) ++rows[packet.stream];
     }
   }
 
@@ -125,7 +125,7 @@ class Mapper {
     AirMap::Chance where = last_row_;
     const std::uint64_t most_rows = std::min(frame_bytes / row_bytes_ + 1, where.last_row);
     where.first_row =
-        std::max(std::exchange(frames_end_[where.lane], where.last_row), where.last_row - most_rows);
+        std::max(std::exchange(frames_end_[where.stream], where.last_row), where.last_row - most_rows);
     return where;
   }
 
@@ -137,7 +137,7 @@ class Mapper {
     AirMap::Block& filed = map_.blocks[place];
     if (!block.from_rows && filed.whole_at != Duration{}) return;
     if (!block.from_rows) filed.whole_at = at;
-    const bool has_reports = block.label.channel == wire::Channel::kReport;
+    const bool has_reports = block.label.traffic == wire::Traffic::kReport;
     if (has_reports) filed.contents.assign(block.payload.begin(), block.payload.end());
     const Filing filing{map_, schemas_, at, at < warm_up_,
                         block.from_rows ? locate(block.payload.size()) : AirMap::Chance{}};
@@ -156,10 +156,10 @@ class Mapper {
   repair::AirReceiver receiver_;
   std::map<wire::BlockId, Announced> announced_;
   std::map<std::pair<Epoch, std::uint32_t>, std::uint32_t>
-      lanes_;  ///< The first of each sender's, by its serial.
+      streams_;  ///< The first of each sender's, by its serial.
   std::size_t row_bytes_ = 1;
   AirMap::Chance last_row_;
-  std::vector<std::uint64_t> frames_end_;  ///< By lane, the row in which the last frame ended.
+  std::vector<std::uint64_t> frames_end_;  ///< By stream, the row in which the last frame ended.
   wire::SchemaCollector schemas_;
   AirMap map_;
 };

@@ -26,15 +26,15 @@ struct AirMap {
   ~AirMap() = default;
 
   struct Packet {
-    std::uint32_t block = 0;  ///< For one of the bulk channel's rows or sums, that of its manifest.
+    std::uint32_t block = 0;  ///< For one of the bulk streams' rows or sums, that of its manifest.
     std::uint8_t index = 0;
     bool in_run = false;  ///< It is such a row or sum.
   };
-  /// One of the bulk channel's lanes, under one sender.
-  struct Lane {
+  /// One of the bulk streams, under one sender.
+  struct BulkStream {
     struct Sum {
       std::uint32_t place = 0;
-      repair::LaneSum rows;
+      repair::BulkSum rows;
       std::uint32_t most_unknowns = 0;
     };
     std::vector<std::pair<std::uint64_t, std::uint32_t>> rows;  ///< Each one's number and place, in order.
@@ -53,7 +53,7 @@ struct AirMap {
     Duration at{};  ///< For a terminal that loses nothing.
     Version version = 0;
     Version unchanged_since = kWholePage;
-    std::uint32_t lane = 0;
+    std::uint32_t stream = 0;
     std::uint64_t first_row = 0;  ///< With `last_row`: where its frame lies.
     std::uint64_t last_row = 0;
   };
@@ -69,7 +69,7 @@ struct AirMap {
   std::vector<workload::Digest>
       digests;  ///< Of each packet, as the bench's terminals name those that they drop.
   std::deque<Block> blocks;
-  std::vector<Lane> lanes;
+  std::vector<BulkStream> streams;
   /// In `blocks`, by id and by whether it is a lone packet.
   std::map<std::pair<wire::BlockId, bool>, std::uint32_t> places;
   std::vector<std::vector<std::vector<Chance>>> chances;   ///< By group and page, in order of time.

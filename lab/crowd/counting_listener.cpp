@@ -192,7 +192,7 @@ std::vector<std::vector<std::uint32_t>> announced_places(const AirMap& air, cons
     };
     const auto* report = std::get_if<wire::ReportFrame>(&frame);
     for (std::uint32_t count = 0; report != nullptr && count < report->row_count(); ++count)
-      add(wire::block_id(epoch, wire::Channel::kReport, report->rows.first_number + count));
+      add(wire::block_id(epoch, wire::Traffic::kReport, report->rows.first_number + count));
     const auto* repair = std::get_if<wire::RepairFrame>(&frame);
     for (std::size_t count = 0; repair != nullptr && count < repair->packets.size(); ++count)
       add(repair->id_of(epoch, count));

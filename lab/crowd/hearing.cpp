@@ -9,16 +9,16 @@ void set_open(std::vector<Gap>& gaps, bool open, Duration now) {
   if (!open && was_open) gaps.back().open.end = now;
 }
 
-/// Runs the shipped solver on one lane's coefficients, without their bytes. It takes the cache to hold every
-/// page.
-class LaneModel {
+/// Runs the shipped solver on one stream's coefficients, without their bytes. It takes the cache to hold
+/// every page.
+class StreamModel {
  public:
   /// It sets the time of each row that it solves for.
-  explicit LaneModel(std::map<std::uint64_t, Duration>& lost) : lost_(lost) {
+  explicit StreamModel(std::map<std::uint64_t, Duration>& lost) : lost_(lost) {
     for (const auto& [row, at] : lost) missing_.push_back(row);
   }
 
-  void take(const AirMap::Lane::Sum& sum, Duration at) {
+  void take(const AirMap::BulkStream::Sum& sum, Duration at) {
     const std::uint64_t end = sum.rows.end();
     const auto oldest = std::ranges::lower_bound(missing_, sum.rows.first());
     const auto newer = std::ranges::lower_bound(missing_, end);
@@ -70,20 +70,20 @@ void Hearing::mend_rows(const AirMap& air, const LostPackets& lost) {
   const auto lacks = [&](std::uint32_t place) {
     return unusable[place] || completed[air.packets[place].block] == kNever;
   };
-  for (const AirMap::Lane& lane : air.lanes) {
+  for (const AirMap::BulkStream& stream : air.streams) {
     std::map<std::uint64_t, Duration>& rows = lost_rows.emplace_back();
-    for (const auto& [row, place] : lane.rows) {
+    for (const auto& [row, place] : stream.rows) {
       if (lacks(place)) rows.emplace_hint(rows.end(), row, kNever);
     }
-    LaneModel model(rows);
-    for (const AirMap::Lane::Sum& sum : lane.sums) {
+    StreamModel model(rows);
+    for (const AirMap::BulkStream::Sum& sum : stream.sums) {
       if (!lacks(sum.place)) model.take(sum, air.arrivals[sum.place]);
     }
   }
 }
 
 Duration Hearing::arrival(const AirMap::Chance& chance) const {
-  const std::map<std::uint64_t, Duration>& rows = lost_rows[chance.lane];
+  const std::map<std::uint64_t, Duration>& rows = lost_rows[chance.stream];
   Duration at = chance.at;
   for (auto row = rows.lower_bound(chance.first_row); row != rows.end() && row->first <= chance.last_row;
        ++row)

@@ -5,7 +5,7 @@
 namespace kestrel::lab::simulate {
 
 void AiredReports::hear(const wire::Block& block, Time now) {
-  if (block.label.lineage < lineage_ || block.label.channel != wire::Channel::kReport) return;
+  if (block.label.lineage < lineage_ || block.label.traffic != wire::Traffic::kReport) return;
   for (Reader payload(block.payload); !payload.done();) {
     if (const auto frame = wire::read_frame(payload)) receiver_.take(*frame, block);
   }
@@ -14,7 +14,7 @@ void AiredReports::hear(const wire::Block& block, Time now) {
 
 void AiredReports::hear(ByteView datagram, Time now) {
   const auto packet = std::get<wire::AirPacket>(wire::read_packet(datagram));
-  if (packet.shape.data == 0 && wire::channel_of(packet.block) != wire::Channel::kBulk &&
+  if (packet.shape.data == 0 && wire::traffic_of(packet.block) != wire::Traffic::kBulk &&
       receiver_.take(wire::RowPacket{packet.block, packet.shard}, Instant(now)))
     read_streams(now);
 }

@@ -84,7 +84,7 @@ TEST_F(WarmTerminal, AFloodOfForgedShardsCostsPagesButNoRightAnswerAndNoMemory) 
   const Bytes shard(wire::shard_bytes_in(kMaxPacketBytes));
   for (std::uint8_t index = 0; index < 200; ++index) {
     for (std::uint32_t number = 0; number < 20; ++number) {
-      const wire::BlockId block = wire::block_id(99, wire::Channel::kBulk, number);
+      const wire::BlockId block = wire::block_id(99, wire::Traffic::kBulk, number);
       in_flight.emplace(now, wire::write_packet({wire::feed_tag(kFeed), block, {240, 10}, index, shard}));
     }
     run(kStep);

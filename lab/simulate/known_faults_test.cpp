@@ -195,7 +195,7 @@ TEST(KnownFault, LargeBatchesThatTheLinkCarriesAreTakenOnVerySlowDisks) {
 // A second line repeats a packet just after a stray one of another block, and then memory runs short.
 TEST(KnownFault, AFullCacheTakesABlockWhosePacketsCameTogether) {
   wire::BlockEncoder encoder(kFeed, signing_key(1), 1500);
-  const wire::BlockLabel label{.channel = wire::Channel::kReport, .lineage = 1, .with_certificate = true};
+  const wire::BlockLabel label{.traffic = wire::Traffic::kReport, .lineage = 1, .with_certificate = true};
   const std::vector<Bytes> stray = encoder.encode(label, Bytes(8000), 0);
   const std::vector<Bytes> packets = encoder.encode(label, Bytes(8000), 0);
   wire::BlockReceiver receiver(kFeed, wire::public_key_of(kRootSeed), 0);

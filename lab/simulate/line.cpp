@@ -20,15 +20,15 @@ Weather Weather::draw(Dice& dice) {
 void AirLine::carry(const std::vector<Bytes>& air, Time now, InFlight& in_flight) {
   for (const Bytes& datagram : air) {
     const auto packet = std::get<wire::AirPacket>(wire::read_packet(datagram));
-    const wire::Channel channel = wire::channel_of(packet.block);
+    const wire::Traffic traffic = wire::traffic_of(packet.block);
     if (now < forging_end_ && packet.shape.data == 0) {
-      for (std::size_t left = dice_.count(1, channel == wire::Channel::kBulk ? 2 : 50); left > 0; --left)
+      for (std::size_t left = dice_.count(1, traffic == wire::Traffic::kBulk ? 2 : 50); left > 0; --left)
         in_flight.emplace(now + delay_, forged(packet));
     }
-    if (loses(now) || (now < block_end_ && channel == blocked_)) continue;
+    if (loses(now) || (now < block_end_ && traffic == blocked_)) continue;
     const Duration late = (dice_.chance(weather_.reordered) ? dice_.span(1ms, 500ms) : 0ms) +
                           (now < lag_end_ ? lag_ : 0ms) +
-                          (now < page_delay_end_ && channel == wire::Channel::kBulk ? page_delay_ : 0ms);
+                          (now < page_delay_end_ && traffic == wire::Traffic::kBulk ? page_delay_ : 0ms);
     in_flight.emplace(now + delay_ + late, maltreated(datagram));
     if (dice_.chance(weather_.duplicated)) in_flight.emplace(now + delay_ + dice_.span(1ms, 15s), datagram);
   }
@@ -44,8 +44,8 @@ void AirLine::lag(Time until, Duration extra) {
   lag_ = extra;
 }
 
-void AirLine::block(wire::Channel channel, Time until) {
-  blocked_ = channel;
+void AirLine::block(wire::Traffic traffic, Time until) {
+  blocked_ = traffic;
   block_end_ = until;
 }
 

@@ -33,8 +33,8 @@ class AirLine {
   void fade(Time until, double loss);
   /// As behind a relay that buffers.
   void lag(Time until, Duration extra);
-  /// Loses every packet of one channel, and no other.
-  void block(wire::Channel channel, Time until);
+  /// Loses every packet of one traffic, and no other.
+  void block(wire::Traffic traffic, Time until);
   /// Holds up the blocks of pages, and lets the rest by.
   void delay_pages(Time until, Duration extra);
   /// Sends false repair packets ahead of each true one.
@@ -55,7 +55,7 @@ class AirLine {
   double fade_loss_ = 0;
   Time lag_end_{};
   Duration lag_{};
-  wire::Channel blocked_ = wire::Channel::kBulk;
+  wire::Traffic blocked_ = wire::Traffic::kBulk;
   Time block_end_{};
   Time forging_end_{};
   Time page_delay_end_{};

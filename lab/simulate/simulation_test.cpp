@@ -123,7 +123,7 @@ class TinyCacheAudit : public Audit {
   std::vector<Bytes> beacon(Duration cycle) {
     Bytes payload;
     wire::write_frame(payload, wire::BeaconFrame{.cycle = cycle});
-    return encoder.encode({.channel = wire::Channel::kReport, .lineage = 1, .with_certificate = true},
+    return encoder.encode({.traffic = wire::Traffic::kReport, .lineage = 1, .with_certificate = true},
                           payload, 0);
   }
   /// In several packets.
@@ -132,7 +132,7 @@ class TinyCacheAudit : public Audit {
     Bytes payload;
     for (const Section section : kSections)
       wire::write_frame(payload, wire::ReportFrame{{.row_bytes = 1000}, section, version, 0, 2000, 0, bytes});
-    return encoder.encode({.channel = wire::Channel::kReport, .lineage = 1}, payload, 0);
+    return encoder.encode({.traffic = wire::Traffic::kReport, .lineage = 1}, payload, 0);
   }
   void hear(std::span<const Bytes> packets, Time now, bool admitted) {
     for (const Bytes& packet : packets) tiny.received(packet, now, admitted);

@@ -95,11 +95,11 @@ void Site::start_mishap(Time now, const Narrator& tell) {
     fall_behind(extra, now);
     tell("lagging lines", fmt::format("{:.2f} s late", seconds(extra)));
   } else if (draw < 11) {
-    const auto channel = dice_.pick(
-        {wire::Channel::kBulk, wire::Channel::kBulk, wire::Channel::kRepair, wire::Channel::kReport});
-    for (AirLine& line : lines_) line.block(channel, now + 2 * length);
+    const auto traffic = dice_.pick(
+        {wire::Traffic::kBulk, wire::Traffic::kBulk, wire::Traffic::kRepair, wire::Traffic::kReport});
+    for (AirLine& line : lines_) line.block(traffic, now + 2 * length);
     tell(std::array{"spells without reports", "spells without pages", "spells without repair"}.at(
-             static_cast<std::size_t>(channel)),
+             static_cast<std::size_t>(traffic)),
          fmt::format("twice {}", lasting));
   } else if (draw == 11) {
     lines_.front().forge_repair(now + length + 5s);

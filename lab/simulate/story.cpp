@@ -67,10 +67,9 @@ void Story::carry(const Bytes& datagram) {
     if (taken_apart_ && !deaf) carry_frames(block);
   });
   if (deaf) return;
-  const wire::Channel channel =
-      wire::channel_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block);
-  if (without_repair && channel == wire::Channel::kRepair) return;
-  if (!taken_apart_ || channel == wire::Channel::kRepair) in_flight.emplace(now, datagram);
+  const wire::Traffic kind = wire::traffic_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block);
+  if (without_repair && kind == wire::Traffic::kRepair) return;
+  if (!taken_apart_ || kind == wire::Traffic::kRepair) in_flight.emplace(now, datagram);
 }
 
 void Story::carry_frames(const wire::Block& block) {

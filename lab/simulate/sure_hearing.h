@@ -13,7 +13,7 @@ class SureHearing {
 
   /// Says whether the datagram ended such a block.
   bool hear(const wire::AirPacket& packet, ByteView datagram, Time now) {
-    if (wire::channel_of(packet.block) != wire::Channel::kReport || packet.shape.data == 0) return false;
+    if (wire::traffic_of(packet.block) != wire::Traffic::kReport || packet.shape.data == 0) return false;
     if (std::exchange(block_, packet.block) != packet.block) together_.clear();
     if (!together_.try_emplace(packet.index, datagram.begin(), datagram.end()).second ||
         together_.size() != packet.shape.data)

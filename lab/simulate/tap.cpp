@@ -5,7 +5,7 @@ namespace kestrel::lab::simulate {
 bool Tap::hear(ByteView datagram, Time now, const repair::AirReceiver::OnBlock& pass_on) {
   const auto parsed = wire::read_packet(datagram);
   if (const auto* packet = std::get_if<wire::AirPacket>(&parsed)) {
-    std::size_t& largest = largest_block_[wire::channel_of(packet->block)];
+    std::size_t& largest = largest_block_[wire::traffic_of(packet->block)];
     largest = std::max(largest, packet->shape.data * packet->shard.size());
   }
   bool any = false;
@@ -22,7 +22,7 @@ void Tap::advance(Time now) { receiver_.expire(Instant(now)); }
 
 std::size_t Tap::working_bytes() const {
   std::size_t bytes = largest_report_[kFirstSection] + largest_report_[kOtherSection];
-  for (const auto& [channel, largest] : largest_block_) bytes += largest;
+  for (const auto& [traffic, largest] : largest_block_) bytes += largest;
   for (const std::size_t largest : largest_frame_) bytes += largest;
   return bytes;
 }
@@ -46,10 +46,10 @@ void Tap::note(const wire::Block& block, Time arrival) {
   }
   origin_ = block.label.origin;
   reach_ = std::max(reach_, block.label.reach);
-  if (block.label.channel == wire::Channel::kReport) epoch_ = std::max(epoch_, block.label.epoch);
+  if (block.label.traffic == wire::Traffic::kReport) epoch_ = std::max(epoch_, block.label.epoch);
   if (block.from_rows) {
     const std::optional<wire::PageFrame> page = wire::as_page(block.payload);
-    std::size_t& largest = largest_frame_[page ? wire::lane_of(page->group) : wire::kLooseLane];
+    std::size_t& largest = largest_frame_[page ? wire::stream_of(page->group) : wire::kLooseStream];
     largest = std::max(largest, block.payload.size());
   }
   rows_follow_ = false;
@@ -85,7 +85,7 @@ void Tap::note(const wire::ReportFrame& report, Epoch epoch) {
   wire::ReportFrame bare = report;
   bare.rows = {};
   for (std::uint32_t place = 0; place < report.row_count(); ++place) {
-    awaited_[wire::block_id(epoch, wire::Channel::kReport, report.rows.first_number + place)] = {
+    awaited_[wire::block_id(epoch, wire::Traffic::kReport, report.rows.first_number + place)] = {
         bare, report.row(place), report.digest(place)};
   }
 }

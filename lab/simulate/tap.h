@@ -54,11 +54,11 @@ class Tap {
   [[nodiscard]] std::size_t report_rows() const { return report_rows_; }
   /// Whether rows have aired without their keys, as the hot disk's never do.
   [[nodiscard]] bool heard_row_disk() const { return heard_row_disk_; }
-  /// What no receiver can do without: the largest block of each channel, the largest report, and a frame in
-  /// each lane.
+  /// What no receiver can do without: the largest block of each traffic, the largest report, and a frame in
+  /// each stream.
   [[nodiscard]] std::size_t working_bytes() const;
   [[nodiscard]] std::size_t largest_report_block() const {
-    const auto found = largest_block_.find(wire::Channel::kReport);
+    const auto found = largest_block_.find(wire::Traffic::kReport);
     return found == largest_block_.end() ? 0 : found->second;
   }
 
@@ -113,9 +113,9 @@ class Tap {
   std::size_t retrainings_ = 0;
   std::size_t report_bytes_ = 0;
   bool heard_row_disk_ = false;
-  std::map<wire::Channel, std::size_t> largest_block_;
+  std::map<wire::Traffic, std::size_t> largest_block_;
   BySection<std::size_t> largest_report_{};
-  wire::ByLane<std::size_t> largest_frame_{};
+  wire::ByBulkStream<std::size_t> largest_frame_{};
 };
 
 }  // namespace kestrel::lab::simulate

@@ -10,7 +10,7 @@ from audit.record import AirSecond, Recorder, Spell
 
 SO_TIMESTAMPNS = 35
 HEADER_BYTES = 28
-CHANNEL_OFFSET = 16
+TRAFFIC_OFFSET = 16
 LONGEST_LAG_S = 30
 Packets = deque[tuple[float, bytes]]
 # Seconds, and the lag of the packets that come meanwhile. With no lag, none come.
@@ -119,7 +119,7 @@ class Dish:
         self._give(packet)
 
     def _give(self, packet: bytes) -> None:
-        is_report = packet.startswith(b"\0", CHANNEL_OFFSET)
+        is_report = packet.startswith(b"\0", TRAFFIC_OFFSET)
         self._socket.sendto(packet, air_address(self._terminal, is_report))
 
 

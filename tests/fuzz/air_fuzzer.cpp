@@ -19,11 +19,11 @@ class Sender {
  public:
   explicit Sender(core::TerminalCore& terminal) : terminal_(terminal) {}
 
-  void send_block(wire::Channel channel, unsigned variant, Bytes payload, Instant now) {
+  void send_block(wire::Traffic traffic, unsigned variant, Bytes payload, Instant now) {
     mend_and_note(payload);
     std::vector<Bytes> rows;
     if (variant >= kInRows) move_to_rows(payload, rows);
-    const wire::BlockLabel label{channel, kEpoch, variant == 1 ? 2U : 1U, variant == 2 ? 2U : 1U, true};
+    const wire::BlockLabel label{traffic, kEpoch, variant == 1 ? 2U : 1U, variant == 2 ? 2U : 1U, true};
     for (const Bytes& datagram : encoder_.encode(label, payload, 0)) terminal_.receive(datagram, now);
     for (std::size_t place = 0; place < rows.size(); ++place) {
       if (place + 1 != variant - kInRows) terminal_.receive(rows[place], now);
@@ -39,7 +39,7 @@ class Sender {
     if (std::exchange(frame.packets[0].digest, wire::short_digest_of(row)) != frame.packets[0].digest) {
       Bytes payload;
       wire::write_frame(payload, frame);
-      send_block(wire::Channel::kReport, 0, payload, now);
+      send_block(wire::Traffic::kReport, 0, payload, now);
     }
     terminal_.receive(encoder_.encode_row(frame.id_of(kEpoch, 0), row), now);
   }
@@ -58,7 +58,7 @@ class Sender {
           const ByteView row = bytes.subspan(report->row(place).at - report->at, report->row(place).size);
           Writer(digests).raw(wire::short_digest_of(row));
           rows.push_back(
-              encoder_.encode_row(wire::block_id(kEpoch, wire::Channel::kReport, rows_sent_++), row));
+              encoder_.encode_row(wire::block_id(kEpoch, wire::Traffic::kReport, rows_sent_++), row));
         }
         report->rows.digests = digests;
       }
@@ -89,25 +89,25 @@ class Sender {
   std::uint32_t rows_sent_ = 0;
 };
 
-/// A piece is the ticks since the last one, a byte for the channel and a number, and the payload or the row.
+/// A piece is the ticks since the last one, a byte for the traffic and a number, and the payload or the row.
 void play(ByteView input, Listener& listener) {
   Sender sender(listener.core);
   Instant now = sample_air().start;
   for (const ByteView piece : pieces_of(input)) {
     if (piece.size() < 2) continue;
     now += piece[0] * kTick;
-    const auto channel = static_cast<wire::Channel>(piece[1] % 3);
-    if (channel == wire::Channel::kRepair) {
+    const auto traffic = static_cast<wire::Traffic>(piece[1] % 3);
+    if (traffic == wire::Traffic::kRepair) {
       sender.send_repair(piece[1] / 3, piece.subspan(2), now);
     } else {
-      sender.send_block(channel, piece[1] / 3, {piece.begin() + 2, piece.end()}, now);
+      sender.send_block(traffic, piece[1] / 3, {piece.begin() + 2, piece.end()}, now);
     }
     listener.advance(now);
   }
 }
 
-/// The sample air, less the blocks of one channel from the `first` up to the `end`.
-Bytes seed(wire::Channel lossy, std::size_t first, std::size_t end, unsigned variant = 0) {
+/// The sample air, less the blocks of one traffic from the `first` up to the `end`.
+Bytes seed(wire::Traffic lossy, std::size_t first, std::size_t end, unsigned variant = 0) {
   const SampleAir& air = sample_air();
   repair::AirReceiver receiver(Rig::kFeed, air.settings.root_key);
   Bytes input;
@@ -115,19 +115,19 @@ Bytes seed(wire::Channel lossy, std::size_t first, std::size_t end, unsigned var
   std::size_t blocks = 0;
   std::size_t rows = 0;
   for (const auto& [arrival, datagram] : air.datagrams) {
-    const auto add = [&, at = arrival](wire::Channel channel, std::size_t number, ByteView bytes) {
+    const auto add = [&, at = arrival](wire::Traffic traffic, std::size_t number, ByteView bytes) {
       Bytes piece = {static_cast<std::uint8_t>((at - std::exchange(last, at)) / kTick),
-                     static_cast<std::uint8_t>(number * 3 + static_cast<std::size_t>(channel))};
+                     static_cast<std::uint8_t>(number * 3 + static_cast<std::size_t>(traffic))};
       Writer(piece).raw(bytes);
       append_piece(input, piece);
     };
     const auto packet = receiver.receive(datagram, arrival, [&](const wire::Block& block) {
-      const wire::Channel channel = block.label.channel;
-      if (channel == wire::Channel::kReport) rows = 0;
-      if (channel == lossy) ++blocks;
-      if (channel != lossy || blocks < first || blocks >= end) add(channel, variant, block.payload);
+      const wire::Traffic traffic = block.label.traffic;
+      if (traffic == wire::Traffic::kReport) rows = 0;
+      if (traffic == lossy) ++blocks;
+      if (traffic != lossy || blocks < first || blocks >= end) add(traffic, variant, block.payload);
     });
-    if (packet) add(wire::Channel::kRepair, rows++, packet->row);
+    if (packet) add(wire::Traffic::kRepair, rows++, packet->row);
   }
   return input;
 }
@@ -135,7 +135,7 @@ Bytes seed(wire::Channel lossy, std::size_t first, std::size_t end, unsigned var
 }  // namespace
 
 std::vector<Bytes> seeds() {
-  using enum wire::Channel;
+  using enum wire::Traffic;
   return {seed(kReport, 0, 0), seed(kReport, 3, 4),          seed(kReport, 3, 6),
           seed(kBulk, 2, 6),   seed(kReport, 3, 4, kInRows), seed(kReport, 0, 0, kInRows + 2)};
 }

@@ -47,7 +47,7 @@ struct TrueAir {
       const ByteView row = record.subspan(frame.row(index).at, frame.row(index).size);
       Writer(row_digests).raw(wire::short_digest_of(row));
       messages.emplace_back(
-          Row{wire::block_id(kStream.epoch, wire::Channel::kReport, frame.rows.first_number + index),
+          Row{wire::block_id(kStream.epoch, wire::Traffic::kReport, frame.rows.first_number + index),
               {row.begin(), row.end()}});
     }
     frame.rows.digests = row_digests;

@@ -1,7 +1,7 @@
-// The bulk channel: true packets that are damaged on their way to a cache that changes its pages, or any
+// The bulk traffic: true packets that are damaged on their way to a cache that changes its pages, or any
 // manifest with any rows that it vouches for.
 #include "format/repair/air_receiver.h"
-#include "server/broadcast/bulk_channel.h"
+#include "server/broadcast/bulk_streams.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/fuzz/sample_feed.h"
 
@@ -23,8 +23,8 @@ const TrueAir& true_air() {
     TrueAir air;
     const broadcast::AirSettings settings{.max_packet_bytes = kMinPacketBytes};
     broadcast::BlockMaker maker(Rig::kFeed, 1, sample_air().key, settings);
-    broadcast::BulkChannel channel;
-    channel.plan(100, broadcast::plan_lanes(settings, {}, 0), maker);
+    broadcast::BulkStreams streams;
+    streams.plan(100, broadcast::plan_streams(settings, {}, 0), maker);
     const auto source = [&](Bytes& frame) {
       const auto page = static_cast<PageNumber>(air.frames.size());
       if (page == kPages) return false;
@@ -35,7 +35,7 @@ const TrueAir& true_air() {
     };
     for (int step = 0; step < 500; ++step) {
       if (auto datagram =
-              channel.take_packet(maker, source, sample_air().start + step * std::chrono::milliseconds(10)))
+              streams.take_packet(maker, source, sample_air().start + step * std::chrono::milliseconds(10)))
         air.datagrams.push_back(std::move(*datagram));
     }
     return air;
@@ -97,7 +97,7 @@ void try_signed(ByteView input) {
     for (std::uint32_t number = manifest->first_number;
          wire::ManifestFrame::Packet & packet : manifest->packets) {
       const ByteView row = in.raw(std::min<std::size_t>(in.remaining(), manifest->row_bytes));
-      const wire::BlockId id = wire::block_id(0, wire::Channel::kBulk, number++);
+      const wire::BlockId id = wire::block_id(0, wire::Traffic::kBulk, number++);
       if (std::exchange(packet.digest, wire::short_digest_of(row)).front() % 2 == 0)
         datagrams.push_back(encoder.encode_row(id, row));
     }
@@ -110,18 +110,18 @@ void try_signed(ByteView input) {
 }
 
 Bytes signed_seed() {
-  broadcast::LaneSource lane(kShortRowBytes);
+  broadcast::StreamSource stream(kShortRowBytes);
   Bytes input{1};
   for (std::uint32_t run = 0; run < 3; ++run) {
     wire::ManifestFrame manifest{.row_bytes = kShortRowBytes, .first_number = run * 100};
-    manifest.windows.fill(lane.begin_run({std::chrono::seconds(8), kCacheBytes, 1, 0.2}, {}));
-    lane.add(true_air().frames[run + 1]);
-    lane.add(true_air().frames[run + 2]);
-    lane.pad();
+    manifest.windows.fill(stream.begin_run({std::chrono::seconds(8), kCacheBytes, 1, 0.2}, {}));
+    stream.add(true_air().frames[run + 1]);
+    stream.add(true_air().frames[run + 2]);
+    stream.pad();
     Bytes rows;
-    for (std::uint32_t place = 0; lane.has_packet(); ++place) {
-      const auto packet = lane.next();
-      manifest.packets.push_back({wire::kQuickLane, packet.sum, packet.checks, {place == 2}});
+    for (std::uint32_t place = 0; stream.has_packet(); ++place) {
+      const auto packet = stream.next();
+      manifest.packets.push_back({wire::kQuickStream, packet.sum, packet.checks, {place == 2}});
       Writer(rows).raw(packet.bytes);
       rows.resize((place + 1) * kShortRowBytes);
     }

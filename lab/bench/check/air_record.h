@@ -104,7 +104,7 @@ class AirRecord {
   absl::flat_hash_map<workload::Digest, Packet> packets_;
   std::map<std::pair<std::uint64_t, std::uint32_t>, Section> sections_;  ///< By version and number.
   std::vector<recording::RepairAired> repairs_;
-  /// By epoch, number and channel.
+  /// By epoch, number and traffic.
   absl::flat_hash_map<std::tuple<std::uint32_t, std::uint32_t, bool>, Voucher> vouchers_;
   std::vector<Sighting> newest_;  ///< Each version that was the highest so far.
   std::uint32_t epoch_ = 0;

@@ -512,7 +512,7 @@ TEST_F(CheckTest, CatchesPricesBeforeTheyResumeAndAfterTheGapWidensAgain) {
 
 class RevalidationTest : public CheckTest {
  protected:
-  static constexpr std::uint32_t kRows = 700;  // The first of the bulk channel's packets.
+  static constexpr std::uint32_t kRows = 700;  // The first of the bulk streams' packets.
 
   RevalidationTest() { answer_after_an_unrepaired_gap(); }
 

@@ -51,7 +51,7 @@ std::uint64_t WeatherSource::overflows() const { return sockets_->overflows(); }
 void WeatherSource::receive(const Packet& packet, BootTime drained, const PacketSink& sink) {
   ++counts_.packets;
   const recording::Time arrival = recording::run_time(packet.arrival.time_since_epoch());
-  Port& port = wire::is_on_report_channel(packet.bytes) ? reports_ : others_;
+  Port& port = wire::is_for_second_port(packet.bytes) ? reports_ : others_;
   const workload::Fate fate = port.weather.next(arrival - start_);
   if (&port == &reports_ && std::exchange(deaf_, fate.deaf) != fate.deaf)
     log_.write(recording::DeafnessChanged{arrival, fate.deaf});
@@ -88,7 +88,7 @@ void WeatherSource::release(Port& port, BootTime until, const PacketSink& sink) 
 }
 
 void WeatherSource::deliver(const Packet& packet, const PacketSink& sink) {
-  if (wire::is_on_report_channel(packet.bytes)) {
+  if (wire::is_for_second_port(packet.bytes)) {
     const recording::Time arrival = recording::run_time(packet.arrival.time_since_epoch());
     any_delivered_ = true;
     notice_silence(arrival);

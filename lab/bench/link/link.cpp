@@ -13,7 +13,7 @@ constexpr unsigned kDownlinkLosesOneIn = 100;
 os::UdpSender air_sender(std::vector<os::UdpAddress> destinations, std::string interface) {
   return os::UdpSender({.destinations = std::move(destinations),
                         .interface = std::move(interface),
-                        .is_report = wire::is_on_report_channel});
+                        .is_report = wire::is_for_second_port});
 }
 
 Link::Link(const workload::LinkProfile& profile, std::vector<Uplink> uplinks, os::UdpSender to_terminals,
@@ -25,7 +25,7 @@ Link::Link(const workload::LinkProfile& profile, std::vector<Uplink> uplinks, os
       tap_(tap_file) {
   terminal_line_.emplace(profile.delay, tick, [this](auto packets, auto) {
     // Each port keeps its order, and gets its packets in as few batches as can be.
-    std::ranges::stable_partition(packets, wire::is_on_report_channel);
+    std::ranges::stable_partition(packets, wire::is_for_second_port);
     to_terminals_.send(packets);
   });
   monitor_line_.emplace(kDownlinkDelay, std::chrono::milliseconds(5),

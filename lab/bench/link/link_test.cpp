@@ -8,7 +8,7 @@
 #include "format/wire/frames.h"
 #include "lab/bench/link/rate_limit.h"
 #include "lab/bench/link/tap.h"
-#include "server/broadcast/bulk_channel.h"
+#include "server/broadcast/bulk_streams.h"
 
 namespace kestrel::lab::link {
 namespace {
@@ -75,14 +75,14 @@ TEST(Tap, PlacesTheRowsOfALargeReportWhetherTheyComeBeforeTheirBlockOrAfter) {
   wire::write_frame(payload, frame);
   wire::BlockEncoder encoder(1, wire::certify({}, 1, {}, 1), 1500);
   const auto row = [&](std::uint32_t place) {
-    return encoder.encode_row(wire::block_id(4, wire::Channel::kReport, 7 + place),
+    return encoder.encode_row(wire::block_id(4, wire::Traffic::kReport, 7 + place),
                               Bytes(frame.row(place).size));
   };
 
   const os::ScratchFolder folder;
   Tap tap(folder.path() / "tap");
   for (const Bytes& packet :
-       {row(0), encoder.encode({wire::Channel::kReport, 4}, payload, 0).at(0), row(2), row(1)})
+       {row(0), encoder.encode({wire::Traffic::kReport, 4}, payload, 0).at(0), row(2), row(1)})
     tap.hear(as_text(packet), recording::Time(1s));
   tap.finish({});
 
@@ -108,7 +108,7 @@ TEST(Tap, ReadsTheProductsStampsSlicesAndRepair) {
   const os::ScratchFolder folder;
   Tap tap(folder.path() / "tap");
   tap.hear(as_text(encoder.encode({.epoch = 4}, payload, 0).at(0)), recording::Time(1s));
-  tap.hear(as_text(encoder.encode_row(wire::block_id(4, wire::Channel::kRepair, 70'001), Bytes(500))),
+  tap.hear(as_text(encoder.encode_row(wire::block_id(4, wire::Traffic::kRepair, 70'001), Bytes(500))),
            recording::Time(1s));
   tap.finish({});
 
@@ -168,8 +168,8 @@ TEST(Tap, TellsWhichPagesOpenAndCloseInEachLineage) {
 TEST(Tap, ReadsTheProductsRowsAndGoesOnAfterAHole) {
   constexpr std::uint32_t kPages = 100;
   broadcast::BlockMaker maker(1, 5, wire::certify({}, 1, {}, 1), {});
-  broadcast::BulkChannel channel;
-  channel.plan(100, broadcast::plan_lanes({}, {}, 0), maker);
+  broadcast::BulkStreams streams;
+  streams.plan(100, broadcast::plan_streams({}, {}, 0), maker);
   PageNumber page = 0;
   const auto source = [&](Bytes& frame) {
     if (page == kPages) return false;
@@ -180,7 +180,7 @@ TEST(Tap, ReadsTheProductsRowsAndGoesOnAfterAHole) {
   };
   std::vector<Bytes> packets;
   for (Instant now(1h); now < Instant(1h + 5s); now += 10ms) {
-    if (const auto packet = channel.take_packet(maker, source, now)) packets.push_back(*packet);
+    if (const auto packet = streams.take_packet(maker, source, now)) packets.push_back(*packet);
   }
   EXPECT_EQ(tapped<recording::PageAired>(packets).size(), kPages);
   const auto frames = tapped<recording::ValuesAired>(packets);
@@ -223,9 +223,9 @@ TEST(Tap, CountsALostReportOnlyIfItsRepairReallySolves) {
                                   .windows = {window, window},
                                   .packets = {{kFirstSection, 0, wire::short_digest_of(row)}}};
     return tapped<recording::ReportRepaired>(
-        {reports[0], block_of(frame), encoder.encode_row(wire::block_id(1, wire::Channel::kRepair, 0), row)});
+        {reports[0], block_of(frame), encoder.encode_row(wire::block_id(1, wire::Traffic::kRepair, 0), row)});
   };
-  Bytes row = repair::sum_rows(sent, {window, 0, wire::block_id(1, wire::Channel::kRepair, 0)});
+  Bytes row = repair::sum_rows(sent, {window, 0, wire::block_id(1, wire::Traffic::kRepair, 0)});
   EXPECT_THAT(repaired_with(row),
               testing::ElementsAre(testing::Field(&recording::ReportRepaired::version, 2)));
   ++row[150];

@@ -9,7 +9,7 @@ constexpr std::size_t kPacketHeader = 20;
 constexpr std::size_t kNoFrameBegins = 0xFFFF;
 constexpr std::uint64_t kReport = 1;
 constexpr std::uint64_t kManifest = 9;
-constexpr std::uint32_t kLanes = 3;
+constexpr std::uint32_t kStreams = 3;
 constexpr Duration kLongestRun = std::chrono::milliseconds(50);
 constexpr Duration kBlockLife = std::chrono::seconds(10);
 
@@ -215,16 +215,16 @@ void Tap::sweep(recording::Time at) {
 void Tap::take_packet(std::string_view packet, recording::Time at) {
   Cursor header(packet);
   header.take(4);
-  if (header.little_endian(1) != 3) throw std::out_of_range("another format");
+  if (header.little_endian(1) != 4) throw std::out_of_range("another format");
   header.take(4);
   const auto epoch = static_cast<std::uint32_t>(header.little_endian(4));
   const auto number = static_cast<std::uint32_t>(header.little_endian(3));
-  const std::uint64_t channel = header.little_endian(1);
+  const std::uint64_t traffic = header.little_endian(1);
   const auto needed = static_cast<std::uint32_t>(header.little_endian(1));
   header.take(1);
   const std::size_t index = header.little_endian(1);
-  if (channel == 0 && needed == 0) return take_report_row(packet, epoch, number, at);
-  if (channel == 2) return take_repair(packet, {.at = at, .epoch = epoch, .number = number});
+  if (traffic == 0 && needed == 0) return take_report_row(packet, epoch, number, at);
+  if (traffic == 2) return take_repair(packet, {.at = at, .epoch = epoch, .number = number});
   if (needed == 0) return take_row(packet, epoch, number, at);
   if (index >= needed) parity_bytes_ += packet.size() + kIpAndUdpBytes;
 
@@ -249,7 +249,7 @@ void Tap::take_repair(std::string_view packet, recording::RepairAired repair) {
   repair.block = block_count_++;
   repair.bytes = static_cast<std::uint32_t>(packet.size() - kPacketHeader);
   log_.write(repair);
-  solver_.take_packet(wire::block_id(repair.epoch, wire::Channel::kRepair, repair.number),
+  solver_.take_packet(wire::block_id(repair.epoch, wire::Traffic::kRepair, repair.number),
                       packet.substr(kPacketHeader), repair.at);
 }
 
@@ -261,7 +261,7 @@ void Tap::take_report_row(std::string_view packet, std::uint32_t epoch, std::uin
   row.packet.at = at;
   log_.write(recording::PacketAired{workload::digest_text(packet), row.packet.block});
   record_if_known({epoch, number});
-  solver_.take_packet(wire::block_id(epoch, wire::Channel::kReport, number), packet.substr(kPacketHeader),
+  solver_.take_packet(wire::block_id(epoch, wire::Traffic::kReport, number), packet.substr(kPacketHeader),
                       at);
 }
 
@@ -323,39 +323,40 @@ void Tap::take_row(std::string_view packet, std::uint32_t epoch, std::uint32_t n
   const recording::VouchedPacket vouched{block_count_++, announced ? announced.mapped().voucher : run_->block,
                                          at};
   log_.write(recording::PacketAired{workload::digest_text(packet), vouched.block});
-  if (announced && !announced.mapped().lane.empty())
-    return read_row(lanes_[announced.mapped().lane], announced.mapped().row, packet.substr(kPacketHeader),
+  if (announced && !announced.mapped().stream.empty())
+    return read_row(streams_[announced.mapped().stream], announced.mapped().row, packet.substr(kPacketHeader),
                     vouched);
   if (announced) parity_bytes_ += packet.size() + kIpAndUdpBytes;
   log_.write(recording::SumAired{vouched});
 }
 
-void Tap::read_row(Lane& lane, std::uint64_t number, std::string_view row, recording::VouchedPacket packet) {
+void Tap::read_row(BulkStream& stream, std::uint64_t number, std::string_view row,
+                   recording::VouchedPacket packet) {
   Cursor in(row);
   const std::size_t first_frame = in.little_endian(2);
-  if (number != lane.next_row) {
+  if (number != stream.next_row) {
     if (first_frame == kNoFrameBegins) return;
-    lane.frames.clear();
+    stream.frames.clear();
     in.take(first_frame);
   }
-  lane.next_row = number + 1;
-  if (lane.frames.empty()) lane.rows.clear();
-  lane.rows.push_back(packet);
-  lane.frames += in.take(in.left());
+  stream.next_row = number + 1;
+  if (stream.frames.empty()) stream.rows.clear();
+  stream.rows.push_back(packet);
+  stream.frames += in.take(in.left());
   constexpr std::size_t kShortestFrame = 4;
-  while (!lane.frames.empty() && lane.frames.front() != 0) {
-    if (lane.frames.size() < kShortestFrame) return;
-    Cursor frame(lane.frames);
+  while (!stream.frames.empty() && stream.frames.front() != 0) {
+    if (stream.frames.size() < kShortestFrame) return;
+    Cursor frame(stream.frames);
     const std::uint64_t kind = frame.little_endian(1);
     const std::size_t size = frame.varint();
     if (size > frame.left()) return;
     const std::string use = read_frame(kind, Cursor(frame.take(size)), run_frames_);
     frame_bytes_[use] += size;
-    if (revalidates(use)) log_.write(recording::ValuesAired{lane.rows});
-    lane.rows = {packet};
-    lane.frames.erase(0, lane.frames.size() - frame.left());
+    if (revalidates(use)) log_.write(recording::ValuesAired{stream.rows});
+    stream.rows = {packet};
+    stream.frames.erase(0, stream.frames.size() - frame.left());
   }
-  lane.frames.clear();
+  stream.frames.clear();
 }
 
 void Tap::end_run() {
@@ -367,7 +368,7 @@ void Tap::read_manifest(std::string_view body, const recording::BlockAired& bloc
   Cursor in(body);
   const std::string sender = std::to_string(block.epoch) + '.' + std::to_string(in.varint()) + '.';
   in.varint();
-  std::array<std::uint64_t, kLanes> next_rows{};
+  std::array<std::uint64_t, kStreams> next_rows{};
   for (std::uint64_t& row : next_rows) {
     row = in.varint();
     for (int of_window = 0; of_window < 5; ++of_window) in.varint();
@@ -376,9 +377,9 @@ void Tap::read_manifest(std::string_view body, const recording::BlockAired& bloc
   for (std::uint32_t left = in.count(); left > 0; --left) {
     const std::uint64_t role = in.varint();
     Announced& packet = announced_[{block.epoch, number++ % (1U << 24U)}] = {block.lineage, block.block};
-    if (role < kLanes)
+    if (role < kStreams)
       packet = {block.lineage, block.block, sender + std::to_string(role), next_rows[role]++};
-    if (role >= kLanes) in.take(4);
+    if (role >= kStreams) in.take(4);
     in.take(16);
   }
 }

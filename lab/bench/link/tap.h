@@ -27,7 +27,7 @@ class Tap {
   struct Announced {
     std::uint64_t lineage = 0;
     std::uint32_t voucher = 0;
-    std::string lane;  ///< Its name, which is empty for a sum.
+    std::string stream;  ///< Its name, which is empty for a sum.
     std::uint64_t row = 0;
   };
   /// A row of a large report, or a sum among those. It is recorded once both it and the block that announces
@@ -38,7 +38,7 @@ class Tap {
     std::optional<recording::ReportAired> part;
     bool is_sum = false;
   };
-  struct Lane {
+  struct BulkStream {
     std::uint64_t next_row = UINT64_MAX;
     std::string frames;                          ///< From the start of one that is not yet whole.
     std::vector<recording::VouchedPacket> rows;  ///< That those bytes came in.
@@ -54,7 +54,8 @@ class Tap {
   void expect_recent_sums(const recording::RepairAnnounced& frame, const recording::BlockAired& block);
   void record_if_known(std::pair<std::uint32_t, std::uint32_t> id);
   void take_row(std::string_view packet, std::uint32_t epoch, std::uint32_t number, recording::Time at);
-  void read_row(Lane& lane, std::uint64_t number, std::string_view row, recording::VouchedPacket packet);
+  void read_row(BulkStream& stream, std::uint64_t number, std::string_view row,
+                recording::VouchedPacket packet);
   void end_run();
   void read_manifest(std::string_view body, const recording::BlockAired& block);
   void read_block(recording::BlockAired block, std::string_view bytes);
@@ -64,7 +65,7 @@ class Tap {
   std::map<std::string, OpenBlock, std::less<>> blocks_;  ///< By the header's bytes that they have in common.
   std::map<std::pair<std::uint32_t, std::uint32_t>, Announced> announced_;    ///< By epoch and number.
   std::map<std::pair<std::uint32_t, std::uint32_t>, ReportRow> report_rows_;  ///< Likewise.
-  std::map<std::string, Lane> lanes_;
+  std::map<std::string, BulkStream> streams_;
   std::uint64_t lineage_ = 0;                 ///< Of the last of those packets.
   std::optional<recording::BlockAired> run_;  ///< The latest rows and sums, which are recorded together.
   recording::Time run_began_;

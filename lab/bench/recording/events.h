@@ -207,7 +207,7 @@ struct PacketAired {
   workload::Digest packet = 0;
   std::uint32_t block = 0;
 };
-/// A block, or a short run of the bulk channel's rows and sums that dates their frames.
+/// A block, or a short run of the bulk streams' rows and sums that dates their frames.
 struct BlockAired {
   std::uint32_t block = 0;
   Time at;  ///< When enough of its packets had passed to rebuild it.
@@ -216,7 +216,7 @@ struct BlockAired {
   std::uint32_t epoch = 0;
   bool revalidates = false;  ///< It is a signed block that itself carries pages, rows, windows or history.
 };
-/// A row or a sum of the bulk channel. It has a number of its own, and is of use only with the block
+/// A row or a sum of the bulk traffic. It has a number of its own, and is of use only with the block
 /// `voucher`.
 struct VouchedPacket {
   std::uint32_t block = 0;
@@ -237,7 +237,7 @@ struct RepairAired {
   std::uint32_t bytes = 0;
   std::uint32_t epoch = 0;
   std::uint32_t number = 0;
-  bool among_rows = false;  ///< It is numbered in the reports' channel.
+  bool among_rows = false;  ///< It is numbered in the reports' traffic.
 };
 /// The tap has one section of a report whole, thanks to repair.
 struct ReportRepaired {

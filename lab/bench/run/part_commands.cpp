@@ -82,9 +82,9 @@ void play(const PartOptions& options) {
 
 void carry(const PartOptions& options) {
   std::vector<link::Uplink> uplinks;
-  uplinks.push_back({os::LineReceiver({os::UdpAddress::parse(options.listen), options.interface},
-                                      wire::is_on_report_channel),
-                     link::air_sender(parse_addresses(options.monitors), options.interface)});
+  uplinks.push_back(
+      {os::LineReceiver({os::UdpAddress::parse(options.listen), options.interface}, wire::is_for_second_port),
+       link::air_sender(parse_addresses(options.monitors), options.interface)});
   const link::Link link(workload::read_link_profile(options.workload), std::move(uplinks),
                         link::air_sender(parse_addresses(options.terminals), options.interface), 2ms,
                         options.run.tap_log());

@@ -103,7 +103,7 @@ std::vector<link::Uplink> Servers::open_uplinks() const {
   std::vector<link::Uplink> uplinks;
   for (std::size_t host = 0; host < (network_.separate() ? size() : 1); ++host) {
     network_.on_host(host, [&uplinks] {
-      uplinks.push_back({os::LineReceiver({os::UdpAddress::parse(kLinkAddress)}, wire::is_on_report_channel),
+      uplinks.push_back({os::LineReceiver({os::UdpAddress::parse(kLinkAddress)}, wire::is_for_second_port),
                          multicast_to(kMonitorGroup)});
     });
   }

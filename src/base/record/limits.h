@@ -42,12 +42,12 @@ inline constexpr Duration kLongestRepairWindow = std::chrono::seconds(60);
 constexpr std::size_t most_repair_window_bytes(std::size_t cache_bytes) {
   return std::min(cache_bytes / 14, kReplayableBytes / 2);
 }
-/// For each of the bulk channel's windows that a terminal keeps a copy of. A longer one is of pages in its
+/// For each of the bulk streams' windows that a terminal keeps a copy of. A longer one is of pages in its
 /// cache.
 constexpr std::size_t copied_window_bytes(std::size_t cache_bytes) {
   return std::max(cache_bytes / 128, std::min<std::size_t>(cache_bytes / 16, 96'000));
 }
-/// For the running sums of a lane whose rows it does not cache, which is fast while a group airs as rows.
+/// For the running sums of a stream whose rows it does not cache, which is fast while a group airs as rows.
 constexpr std::size_t most_running_bytes(std::size_t cache_bytes) { return cache_bytes / 8; }
 /// For the reports that come while a page is on its way, or that wait behind a missing one.
 constexpr std::size_t most_ring_bytes(std::size_t cache_bytes) { return cache_bytes / 2; }

@@ -1,8 +1,8 @@
-// Turns datagrams into the frames that a signature vouches for, and recovers those that the bulk channel has
+// Turns datagrams into the frames that a signature vouches for, and recovers those that the bulk traffic has
 // lost.
 #pragma once
 
-#include "format/repair/lane_decoder.h"
+#include "format/repair/bulk_decoder.h"
 #include "format/repair/vouchers.h"
 
 namespace kestrel::repair {
@@ -21,12 +21,12 @@ struct ReceiverMemory {
 
 class AirReceiver {
  public:
-  /// Gets each block, and each frame of the bulk channel's rows.
+  /// Gets each block, and each frame of the bulk streams' rows.
   using OnBlock = std::function<void(const wire::Block&)>;
 
-  /// Refuses signing keys below `least_key_serial`.
+  /// Refuses signing keys below `least_key_serial`, and every other channel.
   AirReceiver(FeedId feed, const wire::PublicKey& root, std::uint32_t least_key_serial = 0,
-              ReceiverMemory memory = {});
+              ReceiverMemory memory = {}, std::uint8_t channel = 0);
 
   /// Gives back a row or a sum of the reports. With `may_hold`, a report block may wait for flush(), so
   /// that one signature check does for many.
@@ -41,7 +41,7 @@ class AirReceiver {
   void shrink(std::size_t bytes, Instant now);
   /// Frees up to `bytes` by giving up those blocks.
   void drop_new_reports(std::size_t bytes, Instant now);
-  /// Frees up to `bytes` by giving up on the oldest rows that the lanes of pages have lost.
+  /// Frees up to `bytes` by giving up on the oldest rows that the streams of pages have lost.
   void drop_backlog(std::size_t bytes);
   /// While it is set, only the usual loss is mended, since more costs a hundred times as much for each row.
   void set_short_of_time(bool is_short) { short_of_time_ = is_short; }
@@ -53,30 +53,30 @@ class AirReceiver {
  private:
   /// What a manifest says of a packet.
   struct Role {
-    std::variant<std::uint64_t, LaneSum> row_or_sum;
+    std::variant<std::uint64_t, BulkSum> row_or_sum;
     wire::Checksum checks = 0;
-    wire::Lane lane = wire::kQuickLane;
+    wire::BulkStream stream = wire::kQuickStream;
   };
 
   void take_block(const wire::Block& block, const OnBlock& on_block);
-  /// Says whether the manifest is of the newest lanes, and moves on to them if they are new.
-  bool follow_lanes(const wire::ManifestFrame& manifest, const wire::BlockLabel& label);
+  /// Says whether the manifest is of the newest streams, and moves on to them if they are new.
+  bool follow_streams(const wire::ManifestFrame& manifest, const wire::BlockLabel& label);
   void take_manifest(const wire::ManifestFrame& manifest, const wire::Block& block, const OnBlock& on_block);
   void use(const Role& role, const wire::RowPacket& packet, Instant arrival, const OnBlock& on_block);
-  [[nodiscard]] LaneDecoder::Room room_of(wire::Lane lane) const;
-  /// What a lane's equations and the rows around its holes take under the usual loss, at most.
+  [[nodiscard]] BulkDecoder::Room room_of(wire::BulkStream stream) const;
+  /// What a stream's equations and the rows around its holes take under the usual loss, at most.
   [[nodiscard]] std::size_t usual_solving_bytes() const;
 
   ReceiverMemory memory_;
   wire::BlockReceiver blocks_;
   Vouchers<Role> vouchers_;
-  std::size_t last_lane_ = 0;      ///< Of the last row that came.
-  std::deque<LaneDecoder> lanes_;  ///< Empty until a manifest has come.
+  std::size_t last_stream_ = 0;      ///< Of the last row that came.
+  std::deque<BulkDecoder> streams_;  ///< Empty until a manifest has come.
   std::uint32_t serial_ = 0;
   std::uint16_t row_bytes_ = 0;
   bool short_of_time_ = false;
   wire::BlockLabel label_;  ///< Of their manifests, with the latest schema version.
-  wire::ReceiverCounters earlier_lanes_;
+  wire::ReceiverCounters earlier_streams_;
 };
 
 }  // namespace kestrel::repair

@@ -1,4 +1,4 @@
-// Writes a lane's rows again from the pages that a terminal keeps anyway, so that the code needs no copy of
+// Writes a stream's rows again from the pages that a terminal keeps anyway, so that the code needs no copy of
 // them.
 #pragma once
 
@@ -12,7 +12,7 @@ namespace kestrel::repair {
 /// What the cache now holds from a slot on, in one group. Its bytes are good until the next call.
 using RecallPage = std::function<std::optional<wire::PageFrame>(GroupIndex, RecordId first)>;
 
-/// Where each page lay in its lane. The cache promises nothing, so the caller must check what this writes.
+/// Where each page lay in its stream. The cache promises nothing, so the caller must check what this writes.
 class PageLoans {
  public:
   /// `offset` counts the bytes of frames, and is not below the last one that was forgotten.
@@ -31,7 +31,7 @@ class PageLoans {
     std::uint64_t group : 6;
     std::uint64_t first : 28;
   };
-  static_assert(sizeof(Loan) == 8 && 2 * wire::kMostLaneWindowBytes < kOffsets);
+  static_assert(sizeof(Loan) == 8 && 2 * wire::kMostStreamWindowBytes < kOffsets);
 
   [[nodiscard]] std::uint64_t offset_of(const Loan& loan) const {
     return base_ + (loan.offset - base_) % kOffsets;

@@ -61,7 +61,7 @@ void ReportReceiver::expect_rows(const wire::ReportFrame& frame, Part part, cons
     part.to = part.from + frame.row(place).size;
     vouchers.push_back({part, frame.digest(place), static_cast<std::uint16_t>(place)});
   }
-  rows_.expect(wire::block_id(block.label.epoch, wire::Channel::kReport, frame.rows.first_number),
+  rows_.expect(wire::block_id(block.label.epoch, wire::Traffic::kReport, frame.rows.first_number),
                frame.row_count(), std::move(vouchers), block.arrival,
                std::bind_front(&ReportReceiver::use, this));
 }
@@ -132,7 +132,7 @@ bool ReportReceiver::wants_repair() const {
 }
 
 bool ReportReceiver::take(const wire::RowPacket& packet, Instant arrival) {
-  const bool among_rows = wire::channel_of(packet.id) == wire::Channel::kReport;
+  const bool among_rows = wire::traffic_of(packet.id) == wire::Traffic::kReport;
   if (!among_rows && !wants_repair()) return false;
   bool fills_hole = false;
   (among_rows ? rows_ : sums_).take(packet, arrival, [&](const Role& role, const wire::RowPacket& vouched) {

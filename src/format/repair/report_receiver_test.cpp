@@ -65,7 +65,7 @@ class Sender {
     Bytes& digests = digests_.emplace_back();
     for (std::size_t place = 0; place < frame.row_count(); ++place) {
       const ByteView row = record.subspan(frame.row(place).at, frame.row(place).size);
-      aired.rows.emplace_back(wire::block_id(epoch, wire::Channel::kReport, rows_made_++),
+      aired.rows.emplace_back(wire::block_id(epoch, wire::Traffic::kReport, rows_made_++),
                               Bytes(row.begin(), row.end()));
       Writer(digests).raw(wire::short_digest_of(row));
     }
@@ -380,7 +380,7 @@ TEST_F(Repair, LargeForgedPacketsTakeLittleMemory) {
   fade(50);
   hear_frames(next());
   for (std::uint32_t number = 0; number < 100; ++number)
-    receiver.take(wire::RowPacket{wire::block_id(99, wire::Channel::kRepair, number), noise(8900)}, now);
+    receiver.take(wire::RowPacket{wire::block_id(99, wire::Traffic::kRepair, number), noise(8900)}, now);
   EXPECT_LT(receiver.own_bytes(), 64'000);
 }
 
@@ -604,7 +604,7 @@ TEST_F(LargeReports, AreKnownToBeWholeBehindAHole) {
 }
 
 TEST(WindowCode, CoefficientsAreAsDocumented) {
-  EXPECT_THAT((std::array{coefficient(0, 0), coefficient(wire::block_id(7, wire::Channel::kRepair, 1), 2)}),
+  EXPECT_THAT((std::array{coefficient(0, 0), coefficient(wire::block_id(7, wire::Traffic::kRepair, 1), 2)}),
               testing::ElementsAre(1, 210));
 }
 

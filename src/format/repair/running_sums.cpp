@@ -4,7 +4,7 @@
 
 namespace kestrel::repair {
 
-void RunningSums::open(const LaneSum& sum) {
+void RunningSums::open(const BulkSum& sum) {
   if (const std::size_t classes = std::size_t{1} << sum.class_bits(); by_class_.size() != classes) {
     by_class_.assign(classes, {});
     count_ = 0;
@@ -19,7 +19,7 @@ void RunningSums::add(std::uint64_t row, ByteView bytes) {
   }
 }
 
-std::optional<Bytes> RunningSums::take(const LaneSum& sum) {
+std::optional<Bytes> RunningSums::take(const BulkSum& sum) {
   std::vector<Running>& sums = by_class_[sum.row_class() & (by_class_.size() - 1)];
   const auto found = std::ranges::find(sums, sum, &Running::sum);
   if (found == sums.end()) return std::nullopt;

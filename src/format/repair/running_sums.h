@@ -1,9 +1,9 @@
-// Adds up a lane's rows as they pass, so that they need not be had again when their sum comes.
+// Adds up a stream's rows as they pass, so that they need not be had again when their sum comes.
 #pragma once
 
 #include <optional>
 
-#include "format/repair/lane_code.h"
+#include "format/repair/sum_code.h"
 
 namespace kestrel::repair {
 
@@ -15,11 +15,11 @@ class RunningSums {
   explicit RunningSums(std::size_t row_bytes) : row_bytes_(row_bytes) {}
 
   /// Call before any of its rows has been added.
-  void open(const LaneSum& sum);
+  void open(const BulkSum& sum);
   /// Call once with each row, in any order.
   void add(std::uint64_t row, ByteView bytes);
   /// The sum's terms from all the rows that have been added, if it has been running from its start.
-  std::optional<Bytes> take(const LaneSum& sum);
+  std::optional<Bytes> take(const BulkSum& sum);
   template <typename Unwanted>
   void drop_if(const Unwanted& unwanted) {
     for (std::vector<Running>& sums : by_class_) {
@@ -34,7 +34,7 @@ class RunningSums {
  private:
   static constexpr std::size_t kBytesPerSum = 96;
   struct Running {
-    LaneSum sum;
+    BulkSum sum;
     Bytes total;
   };
 

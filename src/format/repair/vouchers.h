@@ -78,7 +78,7 @@ class Vouchers {
     /// Past the count if the packet is not of this run.
     [[nodiscard]] std::size_t place_of(wire::BlockId id) const {
       const std::uint32_t place = wire::number_of(id - first);
-      return wire::block_id(wire::epoch_of(first), wire::channel_of(first), wire::number_of(first) + place) ==
+      return wire::block_id(wire::epoch_of(first), wire::traffic_of(first), wire::number_of(first) + place) ==
                      id
                  ? place
                  : count;

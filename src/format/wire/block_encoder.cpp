@@ -39,9 +39,10 @@ std::vector<Bytes> BlockEncoder::encode(const BlockLabel& label, ByteView payloa
                                       ? full_shard_bytes_
                                       : divide_rounding_up(seal_bytes(label) + payload.size(), shape.data);
 
-  AirPacket packet{.feed_tag = feed_tag(signer_.feed), .block = next_id(label), .shape = shape};
+  AirPacket packet{
+      .feed_tag = feed_tag(signer_.feed), .block = next_id(label), .shape = shape, .channel = label.channel};
   const Bytes data = seal_block(signer_, packet.block, label, shape.data * shard_bytes, payload,
-                                last_by_channel_.at(static_cast<std::size_t>(label.channel)));
+                                last_by_traffic_.at(static_cast<std::size_t>(label.traffic)));
   const Bytes parity = make_parity(data, shard_bytes, shape.parity);
   std::vector<Bytes> datagrams;
   for (const ByteView shards : {ByteView(data), ByteView(parity)}) {
@@ -53,16 +54,16 @@ std::vector<Bytes> BlockEncoder::encode(const BlockLabel& label, ByteView payloa
   return datagrams;
 }
 
-Bytes BlockEncoder::encode_row(BlockId id, ByteView row) const {
-  return write_packet({.feed_tag = feed_tag(signer_.feed), .block = id, .shard = row});
+Bytes BlockEncoder::encode_row(BlockId id, ByteView row, std::uint8_t channel) const {
+  return write_packet({.feed_tag = feed_tag(signer_.feed), .block = id, .shard = row, .channel = channel});
 }
 
 BlockId BlockEncoder::next_id(const BlockLabel& label) {
   // A restored feed may reuse an epoch, so each lineage starts its numbers far from its neighbours'.
   const auto start =
       static_cast<std::uint32_t>(((label.lineage ^ label.name) * 0x9E37'79B9'7F4A'7C15U) >> 40U);
-  return block_id(label.epoch, label.channel,
-                  start + encoded_by_channel_.at(static_cast<std::size_t>(label.channel))++);
+  return block_id(label.epoch, label.traffic,
+                  start + encoded_by_traffic_.at(static_cast<std::size_t>(label.traffic))++);
 }
 
 }  // namespace kestrel::wire

@@ -22,20 +22,20 @@ class BlockEncoder {
   [[nodiscard]] std::size_t data_packets(const BlockLabel& label, std::size_t payload_bytes) const;
 
   /// Data packets, then parity, all of one size. Blocks of three or more data packets use full-size packets,
-  /// so that the kernel can send them in batches. Blocks are numbered in each channel. Throws
+  /// so that the kernel can send them in batches. Blocks are numbered in each traffic. Throws
   /// std::length_error past kMaxBlockPackets.
   std::vector<Bytes> encode(const BlockLabel& label, ByteView payload, std::size_t parity_packets,
                             std::size_t least_data_packets = 1);
   /// The datagram of a row, or of a sum of rows.
-  [[nodiscard]] Bytes encode_row(BlockId id, ByteView row) const;
+  [[nodiscard]] Bytes encode_row(BlockId id, ByteView row, std::uint8_t channel = 0) const;
 
  private:
   BlockId next_id(const BlockLabel& label);
 
   BlockSigner signer_;
   std::size_t full_shard_bytes_ = 0;
-  std::array<std::uint32_t, 2> encoded_by_channel_{};
-  std::array<ShortDigest, 2> last_by_channel_{};
+  std::array<std::uint32_t, 2> encoded_by_traffic_{};
+  std::array<ShortDigest, 2> last_by_traffic_{};
 };
 
 }  // namespace kestrel::wire

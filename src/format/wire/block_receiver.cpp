@@ -4,8 +4,9 @@
 
 namespace kestrel::wire {
 
-BlockReceiver::BlockReceiver(FeedId feed, const PublicKey& root, std::uint32_t least_key_serial)
-    : feed_(feed), root_(root), key_serial_(least_key_serial) {}
+BlockReceiver::BlockReceiver(FeedId feed, const PublicKey& root, std::uint32_t least_key_serial,
+                             std::uint8_t channel)
+    : feed_(feed), channel_(channel), root_(root), key_serial_(least_key_serial) {}
 
 Received BlockReceiver::receive(ByteView datagram, Instant arrival, bool may_hold) {
   ++counters_.datagrams;
@@ -20,6 +21,10 @@ Received BlockReceiver::receive(ByteView datagram, Instant arrival, bool may_hol
   const auto& packet = std::get<AirPacket>(parsed);
   if (packet.feed_tag != feed_tag(feed_)) {
     ++counters_.other_feed;
+    return {};
+  }
+  if (packet.channel != channel_) {
+    ++counters_.other_channel;
     return {};
   }
   if (packet.shape.data == 0) return RowPacket{packet.block, packet.shard};
@@ -45,7 +50,7 @@ std::optional<BlockReceiver::Whole> BlockReceiver::join(const AirPacket& packet,
 
 std::optional<BlockReceiver::Whole> BlockReceiver::parse(std::optional<JoinedBlock> joined, Instant arrival) {
   for (; joined; joined = collector_.reject(std::move(*joined), arrival)) {
-    if (const std::optional<SealedBlock> seal = parse_block(feed_, joined->from.id, joined->bytes))
+    if (const std::optional<SealedBlock> seal = parse_block(feed_, channel_, joined->from.id, joined->bytes))
       return Whole{std::move(*joined), *seal, arrival};
     ++counters_.bad_signature;
   }
@@ -65,7 +70,7 @@ Received BlockReceiver::complete(const AirPacket& packet, Instant arrival, bool 
   std::optional<Whole> block = join(packet, arrival);
   if (!block) return {};
   const SealedBlock* seal = &block->seal;
-  const bool of_reports = seal->label.channel == Channel::kReport;
+  const bool of_reports = seal->label.traffic == Traffic::kReport;
   if (may_hold && of_reports && has_key_of(*seal) && seal->label.chained &&
       seal->previous == last_report_block_) {
     last_report_block_ = shorten(seal->digest);
@@ -78,7 +83,7 @@ Received BlockReceiver::complete(const AirPacket& packet, Instant arrival, bool 
   // A false block stays unsettled, so the true one can still come, or the other line's.
   block = first_true(std::move(block));
   if (!block) return {};
-  if (block->seal.label.channel == Channel::kReport) last_report_block_ = shorten(block->seal.digest);
+  if (block->seal.label.traffic == Traffic::kReport) last_report_block_ = shorten(block->seal.digest);
   const std::optional<Block> given = give(std::move(*block), given_);
   return given ? Received(*given) : Received();
 }
@@ -122,7 +127,7 @@ std::optional<Block> BlockReceiver::give(Whole block, Bytes& given) {
     return std::nullopt;
   }
   ++counters_.blocks;
-  if (block.seal.label.channel == Channel::kReport) ++counters_.report_blocks;
+  if (block.seal.label.traffic == Traffic::kReport) ++counters_.report_blocks;
   if (block.joined.repaired) ++counters_.blocks_repaired;
   given = std::move(block.joined.bytes);
   return Block{block.seal.label, block.seal.payload, block.arrival};

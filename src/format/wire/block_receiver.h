@@ -27,6 +27,7 @@ struct ReceiverCounters {
   std::uint64_t datagrams = 0;
   std::uint64_t damaged = 0;  ///< Truncated, or with a bad checksum.
   std::uint64_t other_feed = 0;
+  std::uint64_t other_channel = 0;
   std::uint64_t unknown_format = 0;  ///< Packets of another format, and blocks under a cipher.
   std::uint64_t earlier_format = 0;  ///< Of those, the packets of an earlier release.
   std::uint64_t bad_signature = 0;   ///< Blocks, including those under an unknown or retired key.
@@ -37,11 +38,11 @@ struct ReceiverCounters {
   std::uint64_t report_blocks = 0;  ///< Of those.
   std::uint64_t blocks_repaired = 0;
   std::uint64_t blocks_lost = 0;
-  /// Of the bulk channel's frames: the bytes that repair has had time for, and those of them that have not
+  /// Of the bulk streams' frames: the bytes that repair has had time for, and those of them that have not
   /// come.
   std::int64_t bulk_bytes = 0;
   std::int64_t bulk_bytes_lost = 0;
-  std::uint64_t rows_recovered = 0;  ///< From the bulk channel's sums.
+  std::uint64_t rows_recovered = 0;  ///< From the bulk streams' sums.
   std::uint64_t rows_refused =
       0;  ///< Solved for, and failing their checks. Only a fault in a program makes any.
 };
@@ -49,7 +50,7 @@ struct ReceiverCounters {
 class BlockReceiver {
  public:
   /// Refuses signing keys below `least_key_serial`.
-  BlockReceiver(FeedId feed, const PublicKey& root, std::uint32_t least_key_serial);
+  BlockReceiver(FeedId feed, const PublicKey& root, std::uint32_t least_key_serial, std::uint8_t channel = 0);
 
   /// Gives the block that this datagram completes, once, and only if its signature holds.
   ///
@@ -98,6 +99,7 @@ class BlockReceiver {
   std::optional<Block> give(Whole block, Bytes& given);
 
   FeedId feed_;
+  std::uint8_t channel_;
   PublicKey root_;
   std::uint32_t key_serial_;
   std::optional<PublicKey> key_;

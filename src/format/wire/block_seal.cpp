@@ -10,9 +10,9 @@ constexpr std::uint8_t kChained = 2;
 constexpr std::uint8_t kNamed = 4;
 
 /// Ed25519 hashes its message with SHA-512, twice to sign. SHA-256 first is much cheaper for large blocks.
-Digest signed_message(FeedId feed, BlockId id, ByteView bytes) {
-  const std::array identity{feed, id};
-  return digest_of({as_bytes("kestrel block 3"),
+Digest signed_message(FeedId feed, std::uint8_t channel, BlockId id, ByteView bytes) {
+  const std::array identity{feed, id, std::uint64_t{channel}};
+  return digest_of({as_bytes("kestrel block 4"),
                     {reinterpret_cast<const std::uint8_t*>(identity.data()), sizeof identity},
                     bytes.subspan(sizeof(Signature))});
 }
@@ -52,15 +52,15 @@ Bytes seal_block(const BlockSigner& signer, BlockId id, const BlockLabel& label,
     for (const std::uint64_t number : {label.name, label.origin, label.reach}) out.fixed(number);
   }
   block.resize(size);
-  const Digest digest = signed_message(signer.feed, id, block);
+  const Digest digest = signed_message(signer.feed, label.channel, id, block);
   std::ranges::copy(signer.signer.sign(digest), block.begin());
   chain = shorten(digest);
   return block;
 }
 
-std::optional<SealedBlock> parse_block(FeedId feed, BlockId id, ByteView bytes) {
+std::optional<SealedBlock> parse_block(FeedId feed, std::uint8_t channel, BlockId id, ByteView bytes) {
   if (bytes.size() < seal_bytes({})) return std::nullopt;
-  SealedBlock block{.label = {.channel = channel_of(id), .epoch = epoch_of(id)}};
+  SealedBlock block{.label = {.traffic = traffic_of(id), .epoch = epoch_of(id), .channel = channel}};
   Reader in(bytes);
   fill(block.signature, in);
   block.label.lineage = in.fixed<Lineage>();
@@ -83,7 +83,7 @@ std::optional<SealedBlock> parse_block(FeedId feed, BlockId id, ByteView bytes) 
     for (std::uint64_t* number : {&block.label.name, &block.label.origin, &block.label.reach})
       *number = in.fixed<std::uint64_t>();
   }
-  block.digest = signed_message(feed, id, bytes);
+  block.digest = signed_message(feed, channel, id, bytes);
   return block;
 }
 

@@ -10,15 +10,16 @@
 namespace kestrel::wire {
 
 struct BlockLabel {
-  Channel channel = Channel::kBulk;
+  Traffic traffic = Traffic::kBulk;
   Epoch epoch = 0;
   Lineage lineage = 0;
   std::uint32_t schema_version = 0;
   bool with_certificate = false;  ///< Lets a terminal that does not know the signing key accept it.
-  bool chained = false;           ///< It names the digest of its sender's last block in this channel.
+  bool chained = false;           ///< It names the digest of its sender's last block in this traffic.
   LineageName name = 0;           ///< Without one, the next two are not on air either.
   Lineage origin = 0;
   Version reach = 0;  ///< Nothing in the block, or that it vouches for, is of a later version.
+  std::uint8_t channel = 0;
 
   /// A lineage without a name is a site of its own.
   [[nodiscard]] LineageRank rank() const { return {name != 0 ? origin : lineage, lineage}; }
@@ -60,7 +61,7 @@ struct BlockSigner {
 Bytes seal_block(const BlockSigner& signer, BlockId id, const BlockLabel& label, std::size_t size,
                  ByteView payload, ShortDigest& chain);
 /// Gives nothing if the bytes cannot be a block.
-std::optional<SealedBlock> parse_block(FeedId feed, BlockId id, ByteView bytes);
+std::optional<SealedBlock> parse_block(FeedId feed, std::uint8_t channel, BlockId id, ByteView bytes);
 ShortDigest shorten(const Digest& digest);
 
 }  // namespace kestrel::wire

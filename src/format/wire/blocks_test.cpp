@@ -261,7 +261,7 @@ class Chain : public Blocks {
     for (const Bytes& datagram : datagrams) {
       const Received received = receiver.receive(datagram, now += 1us, true);
       if (const auto* block = std::get_if<Block>(&received)) {
-        if (block->label.channel == Channel::kReport) flush();
+        if (block->label.traffic == Traffic::kReport) flush();
         given.emplace_back(block->payload.begin(), block->payload.end());
       }
     }
@@ -272,7 +272,7 @@ class Chain : public Blocks {
   }
   [[nodiscard]] std::uint64_t checks() const { return receiver.counters().signatures_checked; }
 
-  BlockLabel label{Channel::kReport, 3, 9, 2, true, true};
+  BlockLabel label{Traffic::kReport, 3, 9, 2, true, true};
   std::vector<Bytes> sent;
   std::vector<Bytes> given;
 };

@@ -99,7 +99,7 @@ struct RepairFrame {
   bool recent = false;
 
   [[nodiscard]] BlockId id_of(Epoch epoch, std::size_t place) const {
-    return block_id(epoch, recent ? Channel::kReport : Channel::kRepair,
+    return block_id(epoch, recent ? Traffic::kReport : Traffic::kRepair,
                     first_number + static_cast<std::uint32_t>(place));
   }
 };

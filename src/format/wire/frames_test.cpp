@@ -43,7 +43,7 @@ std::vector<Frame> one_of_each() {
                     100,
                     {{{50, 30, 40, 2, 10, 5}, {0, 0, 1}, {7, 6, 8, 1, 4, 3}}},
                     9,
-                    {{kLooseLane, 0, 0, {0xAA}}, {kQuickLane, 2, 0x0403'0201, {0xBB}}}},
+                    {{kLooseStream, 0, 0, {0xAA}}, {kQuickStream, 2, 0x0403'0201, {0xBB}}}},
   };
 }
 
@@ -74,12 +74,12 @@ TEST(Frames, FollowTheDocumentedLayout) {
   manifest.resize(manifest.size() + 15);
   EXPECT_EQ(written(frames[8]), manifest);
   const Bytes packet = write_packet({.feed_tag = feed_tag(0x1'0000'0003),
-                                     .block = block_id(7, Channel::kBulk, 0xFF01'0203),
+                                     .block = block_id(7, Traffic::kBulk, 0xFF01'0203),
                                      .shape = {.data = 4, .parity = 2},
                                      .index = 5,
                                      .shard = as_bytes("x")});
   EXPECT_EQ(Bytes(packet.begin() + 4, packet.end()),
-            (Bytes{3, 2, 0, 0, 0, 7, 0, 0, 0, 3, 2, 1, 1, 4, 2, 5, 'x'}));
+            (Bytes{4, 0, 2, 0, 0, 7, 0, 0, 0, 3, 2, 1, 1, 4, 2, 5, 'x'}));
 }
 
 TEST(Frames, UnknownKindsAndAddedFieldsAreSkipped) {

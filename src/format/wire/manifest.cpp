@@ -7,17 +7,17 @@ namespace {
 
 constexpr std::uint64_t kMostRowNumber = std::uint64_t{1} << 44U;
 
-LaneWindow read_window(Reader& in, std::size_t row_bytes) {
-  const std::size_t most_rows = std::min(kMostLaneWindowRows, kMostLaneWindowBytes / row_bytes);
-  const LaneWindow window{.next_row = in.bounded(kMostRowNumber),
+BulkWindow read_window(Reader& in, std::size_t row_bytes) {
+  const std::size_t most_rows = std::min(kMostStreamWindowRows, kMostStreamWindowBytes / row_bytes);
+  const BulkWindow window{.next_row = in.bounded(kMostRowNumber),
                           .rows = in.bounded<std::uint32_t>(most_rows),
                           .reach = in.bounded<std::uint32_t>(most_rows),
                           .class_bits = in.bounded<std::uint8_t>(kMostClassBits),
                           .spacing = in.bounded<std::uint8_t>(),
                           .sums = in.bounded<std::uint32_t>(kMostSumsInClass)};
   if (window.rows > std::min<std::uint64_t>(window.next_row, window.reach))
-    throw FormatError("a lane's window has more rows than it can");
-  if (window.reach == 0 || window.spacing == 0) throw FormatError("a lane's sums have no rows");
+    throw FormatError("a stream's window has more rows than it can");
+  if (window.reach == 0 || window.spacing == 0) throw FormatError("a stream's sums have no rows");
   return window;
 }
 
@@ -26,7 +26,7 @@ LaneWindow read_window(Reader& in, std::size_t row_bytes) {
 void write_manifest(Writer& out, const ManifestFrame& frame) {
   out.varint(frame.serial);
   out.varint(frame.row_bytes);
-  for (const LaneWindow& window : frame.windows) {
+  for (const BulkWindow& window : frame.windows) {
     out.varint(window.next_row);
     out.varint(window.rows);
     out.varint(window.reach);
@@ -37,7 +37,7 @@ void write_manifest(Writer& out, const ManifestFrame& frame) {
   out.varint(frame.first_number);
   out.varint(frame.packets.size());
   for (const ManifestFrame::Packet& packet : frame.packets) {
-    out.varint(std::uint64_t{packet.sum} * kLaneCount + packet.lane);
+    out.varint(std::uint64_t{packet.sum} * kBulkStreamCount + packet.stream);
     if (packet.sum > 0) out.fixed(packet.checks);
     out.raw(packet.digest);
   }
@@ -46,14 +46,14 @@ void write_manifest(Writer& out, const ManifestFrame& frame) {
 ManifestFrame read_manifest(Reader& in) {
   ManifestFrame frame{.serial = in.bounded<std::uint32_t>(),
                       .row_bytes = in.bounded<std::uint16_t>(kMaxPacketBytes)};
-  if (frame.row_bytes < kLeastLaneRowBytes) throw FormatError("a lane's rows are too short");
-  for (LaneWindow& window : frame.windows) window = read_window(in, frame.row_bytes);
+  if (frame.row_bytes < kLeastStreamRowBytes) throw FormatError("a stream's rows are too short");
+  for (BulkWindow& window : frame.windows) window = read_window(in, frame.row_bytes);
   frame.first_number = in.bounded<std::uint32_t>();
   frame.packets.resize(in.bounded(std::min(kMostRunPackets, in.remaining())));
   for (ManifestFrame::Packet& packet : frame.packets) {
-    const auto role = in.bounded<std::uint32_t>((UINT8_MAX + 1) * kLaneCount - 1);
-    packet.lane = static_cast<Lane>(role % kLaneCount);
-    packet.sum = static_cast<std::uint8_t>(role / kLaneCount);
+    const auto role = in.bounded<std::uint32_t>((UINT8_MAX + 1) * kBulkStreamCount - 1);
+    packet.stream = static_cast<BulkStream>(role % kBulkStreamCount);
+    packet.sum = static_cast<std::uint8_t>(role / kBulkStreamCount);
     if (packet.sum > 0) packet.checks = in.fixed<Checksum>();
     std::ranges::copy(in.raw(packet.digest.size()), packet.digest.begin());
   }

@@ -1,4 +1,4 @@
-// The frame that describes a run of the bulk channel's packets, and vouches for them.
+// The frame that describes a run of the bulk streams' packets, and vouches for them.
 #pragma once
 
 #include "base/record/section.h"
@@ -7,19 +7,19 @@
 
 namespace kestrel::wire {
 
-/// The bulk channel's frames lie end to end in three streams, which are cut into rows of one packet. Each has
+/// The bulk streams' frames lie end to end in three streams, which are cut into rows of one packet. Each has
 /// a code of its own, since terminals keep them for different spans.
-enum Lane : std::uint8_t {
-  kQuickLane,  ///< Pages of the keys and the first group.
-  kFlatLane,   ///< Pages of the other groups.
-  kLooseLane,  ///< All that a terminal does not keep as it aired.
-  kLaneCount
+enum BulkStream : std::uint8_t {
+  kQuickStream,  ///< Pages of the keys and the first group.
+  kFlatStream,   ///< Pages of the other groups.
+  kLooseStream,  ///< All that a terminal does not keep as it aired.
+  kBulkStreamCount
 };
 template <typename Each>
-using ByLane = std::array<Each, kLaneCount>;
+using ByBulkStream = std::array<Each, kBulkStreamCount>;
 
-constexpr Lane lane_of(GroupIndex group) {
-  return section_of(group) == kFirstSection ? kQuickLane : kFlatLane;
+constexpr BulkStream stream_of(GroupIndex group) {
+  return section_of(group) == kFirstSection ? kQuickStream : kFlatStream;
 }
 
 /// A row starts with the place of the first frame that begins in the rest of it.
@@ -27,10 +27,10 @@ using FirstFrame = std::uint16_t;
 inline constexpr FirstFrame kNoFrameBegins = UINT16_MAX;
 /// In place of a frame's kind: the rest of the row is zeros, which its packet leaves out.
 inline constexpr std::uint8_t kPadding = 0;
-inline constexpr std::size_t kLeastLaneRowBytes = 64;
-inline constexpr std::size_t kMostLaneWindowRows = 1 << 17;
-inline constexpr std::size_t kMostLaneWindowBytes = 1 << 28;
-/// The end of a larger frame goes out at once, since a small cache has no room for one in each lane.
+inline constexpr std::size_t kLeastStreamRowBytes = 64;
+inline constexpr std::size_t kMostStreamWindowRows = 1 << 17;
+inline constexpr std::size_t kMostStreamWindowBytes = 1 << 28;
+/// The end of a larger frame goes out at once, since a small cache has no room for one in each stream.
 inline constexpr std::size_t kLargeFrameBytes = 32'000;
 /// It bounds the unknowns in an equation, and so a terminal's work.
 inline constexpr std::size_t kMostSumsInClass = 2048;
@@ -38,9 +38,9 @@ inline constexpr std::size_t kMostRunPackets = 4096;
 
 inline constexpr std::uint8_t kMostClassBits = 6;
 
-/// How a lane's code stands during one run.
-struct LaneWindow {
-  std::uint64_t next_row = 0;   ///< The lane's first in this run.
+/// How a stream's code stands during one run.
+struct BulkWindow {
+  std::uint64_t next_row = 0;   ///< The stream's first in this run.
   std::uint32_t rows = 0;       ///< No sum takes a row that is further before that one.
   std::uint32_t reach = 0;      ///< Of the long sums, in rows. A new or growing window has fewer rows.
   std::uint8_t class_bits = 0;  ///< A sum takes only rows whose numbers agree in so many of the lowest bits.
@@ -51,16 +51,16 @@ struct LaneWindow {
 };
 
 struct ManifestFrame {
-  /// A lane's next row, or a sum over those before that.
+  /// A stream's next row, or a sum over those before that.
   struct Packet {
-    Lane lane = kQuickLane;
+    BulkStream stream = kQuickStream;
     std::uint8_t sum = 0;  ///< Zero for a row. The sums that follow one row count from 1.
     Checksum checks = 0;   ///< The same sum over the checks of its rows.
     ShortDigest digest{};
   };
-  std::uint32_t serial = 0;  ///< With the block's lineage and epoch, it names the lanes.
+  std::uint32_t serial = 0;  ///< With the block's lineage and epoch, it names the streams.
   std::uint16_t row_bytes = 0;
-  ByLane<LaneWindow> windows;
+  ByBulkStream<BulkWindow> windows;
   std::uint32_t first_number = 0;  ///< Of the first packet. The others follow it.
   std::vector<Packet> packets;
 };

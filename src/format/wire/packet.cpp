@@ -9,7 +9,7 @@ namespace {
 bool is_possible(const AirPacket& packet) {
   const BlockShape& shape = packet.shape;
   if (shape.data == 0) return true;
-  return channel_of(packet.block) != Channel::kRepair && shape.packets() <= kMaxBlockPackets &&
+  return traffic_of(packet.block) != Traffic::kRepair && shape.packets() <= kMaxBlockPackets &&
          packet.index < shape.packets();
 }
 
@@ -21,7 +21,7 @@ Bytes write_packet(const AirPacket& packet) {
   Writer out(datagram);
   out.fixed(Checksum{0});
   out.fixed(kAirFormat);
-  out.fixed(packet.feed_tag);
+  out.fixed((packet.feed_tag << 8U) | packet.channel);
   out.fixed(packet.block);
   out.fixed(packet.shape.data);
   out.fixed(packet.shape.parity);
@@ -40,12 +40,13 @@ std::variant<AirPacket, PacketFault> read_packet(ByteView datagram) {
     return format < kAirFormat ? PacketFault::kEarlierFormat : PacketFault::kLaterFormat;
   if (datagram.size() <= kPacketHeaderBytes || datagram.size() > kMaxPacketBytes)
     return PacketFault::kDamaged;
-  const AirPacket packet{.feed_tag = in.fixed<std::uint32_t>(),
+  const AirPacket packet{.feed_tag = in.fixed<std::uint32_t>() >> 8U,
                          .block = in.fixed<BlockId>(),
                          .shape = {.data = in.fixed<std::uint8_t>(), .parity = in.fixed<std::uint8_t>()},
                          .index = in.fixed<std::uint8_t>(),
-                         .shard = in.rest()};
-  if (channel_of(packet.block) > Channel::kRepair) return PacketFault::kUnknownChannel;
+                         .shard = in.rest(),
+                         .channel = datagram[kChannelOffset]};
+  if (traffic_of(packet.block) > Traffic::kRepair) return PacketFault::kUnknownTraffic;
   if (!is_possible(packet)) return PacketFault::kDamaged;
   return packet;
 }

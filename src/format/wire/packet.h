@@ -1,13 +1,14 @@
 // One datagram of the air: a header, and one shard of a block, or one row that a block vouches for.
 #pragma once
 
+#include <optional>
 #include <variant>
 
 #include "base/record/bytes.h"
 
 namespace kestrel::wire {
 
-inline constexpr std::uint8_t kAirFormat = 3;
+inline constexpr std::uint8_t kAirFormat = 4;
 inline constexpr std::size_t kIpAndUdpHeaderBytes = 28;
 inline constexpr std::size_t kPacketHeaderBytes = 20;
 inline constexpr std::size_t kMaxBlockPackets = 255;
@@ -19,19 +20,21 @@ constexpr std::size_t shard_bytes_in(std::size_t packet_bytes) {
   return packet_bytes - kIpAndUdpHeaderBytes - kPacketHeaderBytes;
 }
 
-/// The bulk channel has all that is neither a report nor the repair of one.
-enum class Channel : std::uint8_t { kReport, kBulk, kRepair };
+/// The bulk traffic has all that is neither a report nor the repair of one.
+enum class Traffic : std::uint8_t { kReport, kBulk, kRepair };
 
-/// A block's epoch, its 24-bit number and its channel, from the low bits up.
+/// A block's epoch, its 24-bit number and its traffic, from the low bits up.
 using BlockId = std::uint64_t;
-constexpr BlockId block_id(Epoch epoch, Channel channel, std::uint32_t number) {
-  return epoch | (BlockId{number & 0xFF'FFFFU} << 32U) | (static_cast<BlockId>(channel) << 56U);
+constexpr BlockId block_id(Epoch epoch, Traffic traffic, std::uint32_t number) {
+  return epoch | (BlockId{number & 0xFF'FFFFU} << 32U) | (static_cast<BlockId>(traffic) << 56U);
 }
 constexpr Epoch epoch_of(BlockId id) { return static_cast<Epoch>(id); }
 constexpr std::uint32_t number_of(BlockId id) { return (id >> 32U) & 0xFF'FFFFU; }
-constexpr Channel channel_of(BlockId id) { return static_cast<Channel>(id >> 56U); }
+constexpr Traffic traffic_of(BlockId id) { return static_cast<Traffic>(id >> 56U); }
 
-constexpr std::uint32_t feed_tag(FeedId feed) { return static_cast<std::uint32_t>(feed ^ (feed >> 32U)); }
+constexpr std::uint32_t feed_tag(FeedId feed) {
+  return static_cast<std::uint32_t>(feed ^ (feed >> 32U)) & 0xFF'FFFFU;
+}
 
 /// A block's packets, by index: its data, then its parity. A row has neither.
 struct BlockShape {
@@ -48,21 +51,30 @@ struct AirPacket {
   BlockShape shape;
   std::uint8_t index = 0;
   ByteView shard;
+  std::uint8_t channel = 0;
 };
 
-enum class PacketFault : std::uint8_t { kDamaged, kEarlierFormat, kLaterFormat, kUnknownChannel };
+enum class PacketFault : std::uint8_t { kDamaged, kEarlierFormat, kLaterFormat, kUnknownTraffic };
 
-inline constexpr std::size_t kChannelOffset = 16;
+inline constexpr std::size_t kFormatOffset = 4;
+inline constexpr std::size_t kChannelOffset = 5;
+inline constexpr std::size_t kTrafficOffset = 16;
+
+/// The channel that a datagram claims, unless it is too short or of another format. This checks nothing.
+constexpr std::optional<std::uint8_t> channel_of(ByteView datagram) {
+  if (datagram.size() <= kChannelOffset || datagram[kFormatOffset] != kAirFormat) return std::nullopt;
+  return datagram[kChannelOffset];
+}
 
 /// Whether it is of the reports or their repair. This reads one byte and checks nothing.
 constexpr bool is_report_packet(ByteView datagram) {
-  return datagram.size() > kChannelOffset && datagram[kChannelOffset] % 2 == 0;
+  return datagram.size() > kTrafficOffset && datagram[kTrafficOffset] % 2 == 0;
 }
 
 /// Whether it goes to a group's second port. Repair does not, so that the port's buffer covers a longer
 /// pause.
-constexpr bool is_on_report_channel(ByteView datagram) {
-  return datagram.size() > kChannelOffset && Channel{datagram[kChannelOffset]} == Channel::kReport;
+constexpr bool is_for_second_port(ByteView datagram) {
+  return datagram.size() > kTrafficOffset && Traffic{datagram[kTrafficOffset]} == Traffic::kReport;
 }
 
 Bytes write_packet(const AirPacket& packet);

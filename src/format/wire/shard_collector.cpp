@@ -115,7 +115,7 @@ std::optional<JoinedBlock> ShardCollector::gather(const AirPacket& packet, Insta
 }
 
 void ShardCollector::settle(BlockId block, Instant now) {
-  if (channel_of(block) == Channel::kReport) last_report_ = block;
+  if (traffic_of(block) == Traffic::kReport) last_report_ = block;
   std::erase_if(rejected_, [&](const OpenBlock& rejected) { return rejected.id == block; });
   for (auto place = std::ssize(open_) - 1; place >= 0; --place) {
     if (open_[place].id == block) close(open_.begin() + place);
@@ -133,7 +133,7 @@ void ShardCollector::expire(Instant now) {
 }
 
 bool ShardCollector::is_new_report(BlockId block) const {
-  if (channel_of(block) != Channel::kReport) return false;
+  if (traffic_of(block) != Traffic::kReport) return false;
   if (!last_report_ || epoch_of(block) != epoch_of(*last_report_)) return true;
   // The numbers wrap round.
   return number_of(block - *last_report_) < number_of(*last_report_ - block);
@@ -142,11 +142,11 @@ bool ShardCollector::is_new_report(BlockId block) const {
 void ShardCollector::shrink(std::size_t bytes, Instant now, Spared spared) {
   if (memory_bytes() > bytes) rejected_.clear();
   // One manifest's parity goes out among the data of the next.
-  for (const auto& [channel, arriving] : {std::pair(Channel::kBulk, 2), std::pair(Channel::kReport, 1)}) {
-    const auto channel_is = [](const OpenBlock& block) { return channel_of(block.id); };
-    auto idle = std::ranges::count(open_, channel, channel_is) - arriving;
+  for (const auto& [traffic, arriving] : {std::pair(Traffic::kBulk, 2), std::pair(Traffic::kReport, 1)}) {
+    const auto traffic_is = [](const OpenBlock& block) { return traffic_of(block.id); };
+    auto idle = std::ranges::count(open_, traffic, traffic_is) - arriving;
     for (auto block = open_.begin(); idle > 0 && memory_bytes() > bytes;) {
-      const bool counts = channel_is(*block) == channel;
+      const bool counts = traffic_is(*block) == traffic;
       if (counts) --idle;
       if (!counts || (spared == Spared::kNewReports && is_new_report(block->id))) {
         ++block;

@@ -40,6 +40,8 @@ struct AirSettings {
   Duration hot_period = std::chrono::milliseconds(3500);
   double hot_share = 0.04;                ///< The most of the air that it takes. Past that it turns slower.
   std::vector<std::string> popular_keys;  ///< Most read first. Twice `hot_records` is plenty.
+
+  std::uint8_t channel = 0;  ///< The number that every packet bears, under the signature.
 };
 
 }  // namespace kestrel::broadcast

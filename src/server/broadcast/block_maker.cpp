@@ -31,6 +31,7 @@ BlockMaker::BlockMaker(FeedId feed, Lineage lineage, const wire::SigningKey& key
 }
 
 void BlockMaker::configure(const wire::SigningKey& key, const AirSettings& settings) {
+  label_.channel = settings.channel;
   encoder_.change_key(key);
   encoder_.change_packet_bytes(settings.max_packet_bytes);
   packet_bytes_ = settings.max_packet_bytes;
@@ -48,12 +49,12 @@ void BlockMaker::set_lineage(LineageRank rank, LineageName name) {
   label_.name = name;
 }
 
-std::size_t BlockMaker::parity_of(wire::Channel channel, std::size_t data_packets) const {
+std::size_t BlockMaker::parity_of(wire::Traffic traffic, std::size_t data_packets) const {
   const std::size_t for_loss = report_parity_.at(data_packets);
   // A manifest that is lost takes its whole run with it. So it can be had from the parity after the run
   // alone.
   const std::size_t parity =
-      channel == wire::Channel::kBulk ? std::max(for_loss, data_packets + 1) : for_loss;
+      traffic == wire::Traffic::kBulk ? std::max(for_loss, data_packets + 1) : for_loss;
   return std::min(parity, wire::kMaxBlockPackets - data_packets);
 }
 
@@ -79,19 +80,19 @@ double BlockMaker::manifest_air(std::size_t payload_bytes) const {
   const std::size_t data =
       encoder_.data_packets({.with_certificate = true, .name = label_.name}, payload_bytes);
   const std::size_t packet = packet_bytes_ - shard_bytes() + (most_seal_bytes() + payload_bytes) / data;
-  return static_cast<double>((data + parity_of(wire::Channel::kBulk, data)) * packet);
+  return static_cast<double>((data + parity_of(wire::Traffic::kBulk, data)) * packet);
 }
 
-SealedPackets BlockMaker::seal(wire::Channel channel, ByteView payload, bool with_certificate, bool chained) {
-  label_.channel = channel;
+SealedPackets BlockMaker::seal(wire::Traffic traffic, ByteView payload, bool with_certificate, bool chained) {
+  label_.traffic = traffic;
   label_.with_certificate = with_certificate;
   label_.chained = chained;
   const std::size_t data = encoder_.data_packets(label_, payload.size());
-  return {encoder_.encode(label_, payload, parity_of(channel, data)), data};
+  return {encoder_.encode(label_, payload, parity_of(traffic, data)), data};
 }
 
 SealedPackets BlockMaker::seal_before_rows(ByteView payload, bool with_certificate) {
-  label_.channel = wire::Channel::kReport;
+  label_.traffic = wire::Traffic::kReport;
   label_.with_certificate = with_certificate;
   // A terminal may leave a chained block unchecked for a while, and could not take its rows meanwhile.
   label_.chained = false;

@@ -41,26 +41,28 @@ class BlockMaker {
   [[nodiscard]] std::size_t recent_sums(std::size_t rows) const {
     return recent_sums_[std::min(rows, recent_sums_.size() - 1)];
   }
-  /// About what the bulk channel's block for a manifest takes.
+  /// About what the bulk streams' block for a manifest takes.
   [[nodiscard]] double manifest_air(std::size_t payload_bytes) const;
 
-  SealedPackets seal(wire::Channel channel, ByteView payload, bool with_certificate, bool chained = false);
+  SealedPackets seal(wire::Traffic traffic, ByteView payload, bool with_certificate, bool chained = false);
   /// A block of reports whose rows follow it.
   SealedPackets seal_before_rows(ByteView payload, bool with_certificate);
-  [[nodiscard]] Bytes wrap_row(wire::BlockId id, ByteView row) const { return encoder_.encode_row(id, row); }
-  /// The id of the next packet that is no block, in the reports' channel or in repair's.
-  [[nodiscard]] wire::BlockId next_id(wire::Channel channel) const {
-    return wire::block_id(label_.epoch, channel,
-                          channel == wire::Channel::kRepair ? report_sums_ : report_rows_);
+  [[nodiscard]] Bytes wrap_row(wire::BlockId id, ByteView row) const {
+    return encoder_.encode_row(id, row, label_.channel);
   }
-  Bytes wrap_next(wire::Channel channel, ByteView row) {
-    Bytes datagram = wrap_row(next_id(channel), row);
-    ++(channel == wire::Channel::kRepair ? report_sums_ : report_rows_);
+  /// The id of the next packet that is no block, in the reports' traffic or in repair's.
+  [[nodiscard]] wire::BlockId next_id(wire::Traffic traffic) const {
+    return wire::block_id(label_.epoch, traffic,
+                          traffic == wire::Traffic::kRepair ? report_sums_ : report_rows_);
+  }
+  Bytes wrap_next(wire::Traffic traffic, ByteView row) {
+    Bytes datagram = wrap_row(next_id(traffic), row);
+    ++(traffic == wire::Traffic::kRepair ? report_sums_ : report_rows_);
     return datagram;
   }
 
  private:
-  [[nodiscard]] std::size_t parity_of(wire::Channel channel, std::size_t data_packets) const;
+  [[nodiscard]] std::size_t parity_of(wire::Traffic traffic, std::size_t data_packets) const;
   /// The data packets of the largest report block that has at most so many in all.
   [[nodiscard]] std::size_t largest_within(double packets) const;
 

@@ -2,10 +2,10 @@
 
 #include "format/report_codec/section_codec.h"
 #include "server/broadcast/beacon_source.h"
-#include "server/broadcast/bulk_channel.h"
+#include "server/broadcast/bulk_streams.h"
 #include "server/broadcast/pacer.h"
 #include "server/broadcast/repair_plan.h"
-#include "server/broadcast/report_channel.h"
+#include "server/broadcast/report_sender.h"
 #include "server/broadcast/schedule.h"
 #include "server/broadcast/sending_clock.h"
 
@@ -134,7 +134,7 @@ struct Broadcaster::Parts {
     wire::BeaconFrame disks;
     schedule.describe(disks);
     bulk.plan(bulk_rate / static_cast<double>(settings.max_packet_bytes),
-              plan_lanes(settings, disks.disks, schedule.outlook().room_for_pages, updates_surge()), maker);
+              plan_streams(settings, disks.disks, schedule.outlook().room_for_pages, updates_surge()), maker);
     RepairLoad load{.link = payload_rate(),
                     .first_read_wait = schedule.outlook().record_wait,
                     .interval = block_interval(),
@@ -252,7 +252,7 @@ struct Broadcaster::Parts {
   }
 
   std::optional<Bytes> take_report_packet(Instant now) {
-    std::optional<ReportChannel::Packet> packet =
+    std::optional<ReportSender::Packet> packet =
         reports->take_packet(now, pace, [&](Bytes& payload, Version sent) {
           report_blocks.add(1);
           return write_beacon(now, payload, sent) || now < certify_until;
@@ -284,9 +284,9 @@ struct Broadcaster::Parts {
   Pacer pacer;
   BlockMaker maker;
   ReportJournal journal;
-  std::optional<ReportChannel> reports;  ///< While it is the sender.
+  std::optional<ReportSender> reports;  ///< While it is the sender.
   BeaconSource beacons;
-  BulkChannel bulk;
+  BulkStreams bulk;
   OnAirClock on_air;
   Schedule schedule;
 

@@ -30,38 +30,39 @@ constexpr double kShareForLentRows = 0.008;
 
 }  // namespace
 
-wire::ByLane<LanePlan> plan_lanes(const AirSettings& settings, std::span<const wire::DiskPlan> disks,
-                                  double room_for_pages, bool gusts) {
+wire::ByBulkStream<StreamPlan> plan_streams(const AirSettings& settings,
+                                            std::span<const wire::DiskPlan> disks, double room_for_pages,
+                                            bool gusts) {
   // A terminal has the runs that are on their way besides the window.
   const std::size_t copied = copied_window_bytes(settings.terminal_cache_bytes) * 2 / 3;
   double market = 1;
   for (const wire::DiskPlan& disk : disks) market += static_cast<double>(disk.bytes);
   const double fit = std::pow(std::min(room_for_pages / market, 1.0), 2);
   const double loss = settings.design_loss + std::lerp(kLossMargin.first, kLossMargin.second, fit);
-  wire::ByLane<LanePlan> plans;
+  wire::ByBulkStream<StreamPlan> plans;
   plans.fill({from_seconds(std::lerp(kWindowSeconds.first, kWindowSeconds.second, fit)), copied, 1, loss});
   std::size_t loose = copied;
-  wire::ByLane<double> bytes{};
+  wire::ByBulkStream<double> bytes{};
   for (const wire::DiskPlan& disk : disks) {
     if (disk.kind == wire::DiskPlan::Kind::kPages)
-      bytes[wire::lane_of(static_cast<GroupIndex>(std::countr_zero(disk.groups)))] +=
+      bytes[wire::stream_of(static_cast<GroupIndex>(std::countr_zero(disk.groups)))] +=
           static_cast<double>(disk.bytes);
     // A terminal caches no rows, so it has room for many sums of them.
     if (disk.kind == wire::DiskPlan::Kind::kRows)
       loose = most_running_bytes(settings.terminal_cache_bytes) * 2 / 3;
   }
-  // Terminals keep the loose lane's sums running, in place of its rows.
+  // Terminals keep the loose stream's sums running, in place of its rows.
   const std::uint8_t spacing = sum_spacing(loss, loose / settings.max_packet_bytes * 8 + 1);
-  plans[wire::kLooseLane].window_bytes = std::min(loose * spacing, wire::kMostLaneWindowBytes);
-  plans[wire::kLooseLane].terminal_share = 1.0 / spacing;
-  for (const wire::Lane lane : {wire::kQuickLane, wire::kFlatLane}) {
-    const double kept = std::min(bytes[lane], room_for_pages);
+  plans[wire::kLooseStream].window_bytes = std::min(loose * spacing, wire::kMostStreamWindowBytes);
+  plans[wire::kLooseStream].terminal_share = 1.0 / spacing;
+  for (const wire::BulkStream stream : {wire::kQuickStream, wire::kFlatStream}) {
+    const double kept = std::min(bytes[stream], room_for_pages);
     room_for_pages -= kept;
     if (gusts && market < static_cast<double>(settings.terminal_cache_bytes))
-      plans[lane].window = kWindowInGust;
-    plans[lane].window_bytes =
-        std::clamp(static_cast<std::size_t>(kept * kShareOfKeptPages), copied, wire::kMostLaneWindowBytes);
-    if (plans[lane].window_bytes > copied) plans[lane].terminal_share = kShareForLentRows;
+      plans[stream].window = kWindowInGust;
+    plans[stream].window_bytes =
+        std::clamp(static_cast<std::size_t>(kept * kShareOfKeptPages), copied, wire::kMostStreamWindowBytes);
+    if (plans[stream].window_bytes > copied) plans[stream].terminal_share = kShareForLentRows;
   }
   return plans;
 }

@@ -1,4 +1,4 @@
-// How the bulk channel's erasure code is sized, for the link and for what terminals keep.
+// How the bulk streams' erasure code is sized, for the link and for what terminals keep.
 #pragma once
 
 #include "format/wire/frames.h"
@@ -9,7 +9,7 @@ namespace kestrel::broadcast {
 /// However small the cache.
 inline constexpr std::size_t kLeastWindowRows = 32;
 
-struct LanePlan {
+struct StreamPlan {
   Duration window{};
   std::size_t window_bytes = 0;
   double terminal_share = 1;  ///< Of the window's bytes, what a terminal needs besides its pages.
@@ -18,8 +18,9 @@ struct LanePlan {
 
 /// `room_for_pages` is what a terminal with the cache of the settings has. `gusts` says that updates come far
 /// faster than usual.
-wire::ByLane<LanePlan> plan_lanes(const AirSettings& settings, std::span<const wire::DiskPlan> disks,
-                                  double room_for_pages, bool gusts = false);
+wire::ByBulkStream<StreamPlan> plan_streams(const AirSettings& settings,
+                                            std::span<const wire::DiskPlan> disks, double room_for_pages,
+                                            bool gusts = false);
 
 /// How many rows go with each sum. A short window needs more sums, since its losses vary more.
 std::uint8_t sum_spacing(double loss, std::size_t rows_in_class);

@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "server/broadcast/pacer.h"
-#include "server/broadcast/report_channel.h"
+#include "server/broadcast/report_sender.h"
 
 namespace kestrel::broadcast {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "server/broadcast/bulk_channel.h"
+#include "server/broadcast/bulk_streams.h"
 
 namespace kestrel::broadcast {
 namespace {

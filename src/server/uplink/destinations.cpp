@@ -33,7 +33,7 @@ void Destinations::add(const std::string& address, bool serves_terminals, const 
       .interface = air.multicast && parsed.is_multicast() ? air.multicast->interface : "",
       .hops = air.ttl,
       .dscp = air.dscp,
-      .is_report = wire::is_on_report_channel};
+      .is_report = wire::is_for_second_port};
   destinations_.push_back({address, serves_terminals, parsed, settings.interface, os::UdpSender(settings)});
 }
 

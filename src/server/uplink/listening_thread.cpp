@@ -15,9 +15,7 @@ constexpr Duration kLongestNap = std::chrono::milliseconds(10);
 }  // namespace
 
 ListeningThread::ListeningThread(const config::Line& line, Monitor& monitor, AwaitedReport& awaited)
-    : monitor_(monitor),
-      awaited_(awaited),
-      socket_(config::listen_settings(line), wire::is_on_report_channel) {
+    : monitor_(monitor), awaited_(awaited), socket_(config::listen_settings(line), wire::is_for_second_port) {
   if (const auto& warning = socket_.buffer_warning()) spdlog::warn("{}", *warning);
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }

@@ -84,12 +84,12 @@ void Monitor::advance(Instant now) {
 void Monitor::take(const wire::Block& block) {
   if (!block.from_rows) highest_.raise(peers::rank_of(blocks_.key_serial(), block.label.rank()));
   if (!counts(block.label)) return;
-  if (block.label.channel == wire::Channel::kReport && count(block)) listeners_.on_heard();
+  if (block.label.traffic == wire::Traffic::kReport && count(block)) listeners_.on_heard();
   if (!alone_) pass_on(block);
 }
 
 void Monitor::pass_on(const wire::Block& block) {
-  if (block.label.channel == wire::Channel::kReport) return listeners_.on_block(block);
+  if (block.label.traffic == wire::Traffic::kReport) return listeners_.on_block(block);
   const wire::BlockLabel before = std::exchange(rows_label_, block.label);
   if (before.lineage != block.label.lineage || before.epoch != block.label.epoch) from_rows_.clear();
   if (block.from_rows) return Writer(from_rows_).raw(block.payload);

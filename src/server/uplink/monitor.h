@@ -21,7 +21,7 @@ class Monitor {
   /// Called from receive() and advance().
   struct Listeners {
     std::function<void()> on_heard;  ///< It has itself heard something new.
-    /// Each block of this lineage from a later epoch than its own. The frames of the bulk channel's rows come
+    /// Each block of this lineage from a later epoch than its own. The frames of the bulk streams' rows come
     /// together, once a manifest has followed them: a sender's last rows have had no sums, and are no airing.
     std::function<void(const wire::Block&)> on_block;
   };

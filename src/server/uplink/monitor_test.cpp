@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "format/report_codec/section_codec.h"
-#include "server/broadcast/bulk_channel.h"
-#include "server/broadcast/report_channel.h"
+#include "server/broadcast/bulk_streams.h"
+#include "server/broadcast/report_sender.h"
 
 namespace kestrel::uplink {
 namespace {
@@ -26,11 +26,11 @@ TEST(Monitor, PassesOnNoRowsThatTheirSenderLeftWithoutSums) {
   wire::write_frame(model, wire::ModelFrame{0, Bytes(900)});
   broadcast::BlockMaker maker(1, 1, wire::certify(root, 1, wire::KeySeed{2}, 1), {});
   maker.set_epoch(1);
-  broadcast::BulkChannel channel;
-  channel.plan(3000, broadcast::plan_lanes({}, {}, 0), maker);
+  broadcast::BulkStreams streams;
+  streams.plan(3000, broadcast::plan_streams({}, {}, 0), maker);
   const auto send = [&](int packets) {
     while (packets-- > 0)
-      monitor.receive(channel
+      monitor.receive(streams
                           .take_packet(
                               maker, [&](Bytes& frame) { return !(frame = model).empty(); }, Instant(1h))
                           .value(),
@@ -55,7 +55,7 @@ class LargeReports : public testing::Test {
     monitor->listen_for(1);
     monitor->vouch(true);
     maker.set_epoch(1);
-    channel.emplace(journal, maker, 0, now);
+    streams.emplace(journal, maker, 0, now);
   }
 
   /// Airs the next version, less so many of the packets that follow its block.
@@ -64,7 +64,7 @@ class LargeReports : public testing::Test {
     journal.add(++version, bodies, now);
     const broadcast::RepairPlan repair{10s, 1'000'000};
     for (const Instant end = now + 25ms; now < end; now += 1ms) {
-      while (const auto packet = channel->take_packet(now, {1e9, 25ms, 300'000, {repair, repair}},
+      while (const auto packet = streams->take_packet(now, {1e9, 25ms, 300'000, {repair, repair}},
                                                       [](Bytes&, Version) { return true; })) {
         if (lost > 0 && std::get<wire::AirPacket>(wire::read_packet(packet->datagram)).shape.data == 0) {
           --lost;
@@ -82,7 +82,7 @@ class LargeReports : public testing::Test {
   std::optional<Monitor> monitor;
   broadcast::BlockMaker maker{1, 1, wire::certify(root, 1, wire::KeySeed{2}, 1), {}};
   broadcast::ReportJournal journal;
-  std::optional<broadcast::ReportChannel> channel;
+  std::optional<broadcast::ReportSender> streams;
   Instant now{1h};
   Version version = 0;
 };

@@ -151,10 +151,10 @@ TEST_F(TransmitterTest, LeavesALargeReportToTheMakerOfPackets) {
   air_pages_until(50ms);
   commit_nothing(1'000'000);
   send_for(2ms);
-  EXPECT_FALSE(std::ranges::any_of(air, wire::is_on_report_channel));
+  EXPECT_FALSE(std::ranges::any_of(air, wire::is_for_second_port));
   transmitter.make_packets();
   send_for(SendQueue::kTick);
-  EXPECT_TRUE(wire::is_on_report_channel(air.at(0)));
+  EXPECT_TRUE(wire::is_for_second_port(air.at(0)));
 }
 
 TEST_F(TransmitterTest, GivesTheRoomAfterALargeReportWhileTheBroadcasterIsInUse) {

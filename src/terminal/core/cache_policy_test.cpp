@@ -16,8 +16,8 @@ void run_within_cache(Rig& rig, Duration span) {
 
 void miss_every_page(Rig& rig) {
   rig.drops = [](ByteView datagram) {
-    return wire::channel_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block) ==
-           wire::Channel::kBulk;
+    return wire::traffic_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block) ==
+           wire::Traffic::kBulk;
   };
 }
 

@@ -1,5 +1,5 @@
 // A schema that takes seconds of a slow link.
-#include "server/broadcast/report_channel.h"
+#include "server/broadcast/report_sender.h"
 #include "terminal/core/test_rig.h"
 
 namespace kestrel::terminal_testing {
@@ -43,7 +43,7 @@ TEST_F(LargeSchema, NeverHoldsReportsBackForLongEnoughToOpenAGap) {
   rig.tap = [&](ByteView datagram) {
     const wire::Received received = monitor.receive(datagram, rig.now);
     const auto* block = std::get_if<wire::Block>(&received);
-    if (block != nullptr && block->label.channel == wire::Channel::kReport)
+    if (block != nullptr && block->label.traffic == wire::Traffic::kReport)
       longest_silence = std::max(longest_silence, rig.now - std::exchange(heard, rig.now));
   };
   rig.run(2s);  // The monitor has to hear a certificate first.

@@ -80,8 +80,8 @@ class Snapshots : public testing::Test {
   /// A fade that is given up.
   void skip_versions(std::optional<double> history_share) {
     rig.drops = [](ByteView datagram) {
-      return wire::channel_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block) ==
-             wire::Channel::kRepair;
+      return wire::traffic_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block) ==
+             wire::Traffic::kRepair;
     };
     rig.broadcaster.change_settings({.rate_bits_per_second = kRate,
                                      .terminal_cache_bytes = kCacheBytes,
@@ -135,7 +135,7 @@ TEST_F(Snapshots, UndoDifferencesFromTheRingWithNoHistoryOnAir) {
   const Instant pages_from = rig.now + 2s;
   rig.drops = [&](ByteView datagram) {
     const wire::BlockId block = std::get<wire::AirPacket>(wire::read_packet(datagram)).block;
-    return rig.now < pages_from && wire::channel_of(block) == wire::Channel::kBulk;
+    return rig.now < pages_from && wire::traffic_of(block) == wire::Traffic::kBulk;
   };
   pin_cold();
   rig.run(3s);

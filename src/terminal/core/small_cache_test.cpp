@@ -43,7 +43,7 @@ TEST(SmallCache, GivesUpTheReserveOfAWatchThoughItLacksThePagesOfItsKeys) {
   ASSERT_TRUE(rig.await(range, 30s));
   rig.run(20s);
   rig.black_out(20s);
-  rig.drops = [](ByteView datagram) { return channel_of(datagram) == wire::Channel::kBulk; };
+  rig.drops = [](ByteView datagram) { return traffic_of(datagram) == wire::Traffic::kBulk; };
   rig.run(5s);
   ASSERT_FALSE(rig.await(range, 0s));
   const core::ReadId keys = rig.terminal->open(watch_of(1100));
@@ -56,7 +56,7 @@ TEST(SmallCache, GivesUpTheReserveOfAWatchThoughItLacksThePagesOfItsKeys) {
 TEST(SmallCache, RefusesNoPinnedRangeForTheKeysPastItsLimitOnTheSamePage) {
   Rig rig(noisy_store(300, 8000), kSmallCacheBytes, 40'000'000);
   rig.loss = 0;
-  rig.drops = [](ByteView datagram) { return channel_of(datagram) == wire::Channel::kBulk; };
+  rig.drops = [](ByteView datagram) { return traffic_of(datagram) == wire::Traffic::kBulk; };
   rig.run(5s);
   const core::PinId pin = rig.pin();
   rig.commit_now({delete_key(numbered_key(0))});

@@ -99,8 +99,8 @@ TEST(Terminal, ScansAPrefixThatDoesNotFitWhilePagesComeAheadOfTheReports) {
   rig.drops = [&](ByteView datagram) {
     for (; !queued.empty() && queued.front().first <= rig.now; queued.pop_front())
       rig.terminal->receive(queued.front().second, rig.now);
-    if (wire::channel_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block) ==
-        wire::Channel::kBulk)
+    if (wire::traffic_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block) ==
+        wire::Traffic::kBulk)
       return false;
     queued.emplace_back(rig.now + 1s, Bytes(datagram.begin(), datagram.end()));
     return true;

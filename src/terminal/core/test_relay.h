@@ -5,8 +5,8 @@
 
 namespace kestrel::terminal_testing {
 
-inline wire::Channel channel_of(ByteView datagram) {
-  return wire::channel_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block);
+inline wire::Traffic traffic_of(ByteView datagram) {
+  return wire::traffic_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block);
 }
 
 class FrameRelay {
@@ -20,8 +20,8 @@ class FrameRelay {
     rig.loss = 0;
     rig.drops = [this](ByteView datagram) {
       const bool is_row = std::get<wire::AirPacket>(wire::read_packet(datagram)).shape.data == 0;
-      return (drops_repair && channel_of(datagram) == wire::Channel::kRepair) ||
-             (channel_of(datagram) == wire::Channel::kReport && !is_row);
+      return (drops_repair && traffic_of(datagram) == wire::Traffic::kRepair) ||
+             (traffic_of(datagram) == wire::Traffic::kReport && !is_row);
     };
     rig.tap = [this](ByteView datagram) { relay(datagram); };
   }
@@ -32,7 +32,7 @@ class FrameRelay {
   void relay(ByteView datagram) {
     const wire::Received received = receiver_.receive(datagram, rig_.now);
     const auto* block = std::get_if<wire::Block>(&received);
-    if (block == nullptr || block->label.channel != wire::Channel::kReport || rig_.loss >= 1) return;
+    if (block == nullptr || block->label.traffic != wire::Traffic::kReport || rig_.loss >= 1) return;
     Bytes payload;
     for (Reader in(block->payload); !in.done();) {
       wire::Frame frame = wire::read_frame(in).value();

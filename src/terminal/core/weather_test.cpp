@@ -148,7 +148,7 @@ TEST_F(Weather, ForgedRepairPacketsCostNeitherTimeNorTheCache) {
   rig.black_out(3s);
   rig.tap = [this](ByteView datagram) {
     auto packet = std::get<wire::AirPacket>(wire::read_packet(datagram));
-    if (wire::channel_of(packet.block) != wire::Channel::kRepair) return;
+    if (wire::traffic_of(packet.block) != wire::Traffic::kRepair) return;
     for (int copy = 0; copy < 50; ++copy) {
       const std::string row = noise(rig.random, packet.shard.size());
       packet.shard = as_bytes(row);

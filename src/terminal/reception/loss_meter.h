@@ -31,7 +31,7 @@ class LossMeter {
 
   wire::ReceiverCounters seen_;
   Sums sums_;
-  Instant last_block_;  ///< Of any channel.
+  Instant last_block_;  ///< Of any traffic.
   Instant counted_from_;
   Instant fade_felt_until_;
   Duration unjudged_silence_{};

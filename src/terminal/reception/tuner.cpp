@@ -124,12 +124,12 @@ void Tuner::take_block(const wire::Block& block) {
     return;
   }
   // Silence that has ended is still a gap, and the record of events must show it.
-  if (block.label.channel == wire::Channel::kReport) check_gap(block.arrival);
+  if (block.label.traffic == wire::Traffic::kReport) check_gap(block.arrival);
   guarded(block.arrival, [&] {
     for (Reader payload(block.payload); !payload.done();) {
       if (const std::optional<wire::Frame> frame = wire::read_frame(payload)) take_frame(*frame, block);
     }
-    if (cache_ && block.label.channel == wire::Channel::kReport) apply_reports(block.arrival);
+    if (cache_ && block.label.traffic == wire::Traffic::kReport) apply_reports(block.arrival);
   });
 }
 

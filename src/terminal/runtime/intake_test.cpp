@@ -46,7 +46,7 @@ class BufferedAir : public testing::Test {
     if (only_callers && gettid() != getpid()) return;
     auto packets = std::exchange(buffer, {});
     if (reports_alone) {
-      const auto rest = std::ranges::stable_partition(packets, wire::is_on_report_channel, &Arrived::first);
+      const auto rest = std::ranges::stable_partition(packets, wire::is_for_second_port, &Arrived::first);
       buffer.assign(rest.begin(), rest.end());
       packets.erase(rest.begin(), rest.end());
     }

@@ -9,7 +9,7 @@ namespace kestrel::runtime {
 SocketSource::SocketSource(const std::vector<config::Line>& lines, SilenceWarnings& silence)
     : silence_(silence) {
   for (const config::Line& line : lines)
-    sockets_.emplace_back(config::listen_settings(line), wire::is_on_report_channel);
+    sockets_.emplace_back(config::listen_settings(line), wire::is_for_second_port);
 }
 
 void SocketSource::drain_until(const PacketSink& sink, const std::function<bool()>& stop) {

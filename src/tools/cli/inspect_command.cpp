@@ -48,7 +48,7 @@ struct InspectOptions {
   [[nodiscard]] inspect::AirSurvey survey_live() const {
     const config::TerminalConfig config = config::load_terminal_config(config_file);
     if (line > config.lines.size()) throw InputError(config_file.string() + " has only one line");
-    os::LineReceiver receiver(config::listen_settings(config.lines[line - 1]), wire::is_on_report_channel);
+    os::LineReceiver receiver(config::listen_settings(config.lines[line - 1]), wire::is_for_second_port);
     if (receiver.buffer_warning()) spdlog::warn("{}", *receiver.buffer_warning());
     const inspect::AirSource source{config.feed, config.root_key};
     inspect::AirSurvey survey(std::make_unique<inspect::CurrentReader>(source));

@@ -62,7 +62,7 @@ struct RelayOptions {
   std::string listen_interface;
   std::vector<std::string> sources;
   std::vector<std::string> destinations;
-  os::SenderSettings sending{.is_report = wire::is_on_report_channel};
+  os::SenderSettings sending{.is_report = wire::is_for_second_port};
   std::uint64_t rate = 40'000'000;
 
   void declare(CLI::App& app) {
@@ -107,7 +107,7 @@ struct RelayOptions {
     const os::UdpAddress source = os::UdpAddress::parse(listen);
     os::UdpSender sender(sending_from(source));
     os::LineReceiver receiver({.address = source, .interface = listen_interface, .sources = sources},
-                              wire::is_on_report_channel);
+                              wire::is_for_second_port);
     if (receiver.buffer_warning()) spdlog::warn("{}", *receiver.buffer_warning());
     spdlog::info("repeating {} to {}", receiver.address().text(), fmt::join(destinations, ", "));
     relay::RelayQueue queue(rate);

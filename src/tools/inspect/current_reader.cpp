@@ -53,7 +53,7 @@ constexpr std::size_t kHeaderBytes = wire::kIpAndUdpHeaderBytes + wire::kPacketH
 void add_framing(const wire::Block& block, const wire::AirPacket& packet, std::vector<AirUse>& uses) {
   const wire::BlockShape shape = packet.shape;
   const std::size_t seal = wire::seal_bytes(block.label);
-  const bool reports = block.label.channel == wire::Channel::kReport;
+  const bool reports = block.label.traffic == wire::Traffic::kReport;
   uses.insert(uses.end(), {{"headers", shape.packets() * kHeaderBytes},
                            {reports ? "report_parity" : "bulk_parity", shape.parity * packet.shard.size()},
                            {"signatures", seal},

@@ -16,10 +16,13 @@ constexpr std::size_t kIpAndUdpBytes = 28;
 constexpr std::size_t kMostPacketBytes = 9000;
 constexpr std::size_t kMostBlockPackets = 255;
 constexpr std::size_t kMostBlocks = 8192;
+constexpr std::uint8_t kCertified = 1;
+constexpr std::uint8_t kChained = 2;
+constexpr std::uint8_t kNamed = 4;
 constexpr Duration kPatience = std::chrono::seconds(4);
 constexpr Duration kReadBlocksStay = std::chrono::seconds(10);
 
-std::size_t header_bytes(std::uint8_t format) { return format == 1 ? 20 : 21; }
+std::size_t header_bytes(std::uint8_t format) { return format == 2 ? 21 : 20; }
 
 bool has_sound_checksum(ByteView datagram) {
   if (datagram.size() <= kChecksumBytes) return false;
@@ -39,14 +42,14 @@ Array read_array(Reader& in) {
 
 struct BlockReader::Packet {
   std::uint32_t feed_tag = 0;
-  std::uint64_t block = 0;  ///< From the low bits up: the epoch, a 24-bit number, and the channel.
+  std::uint64_t block = 0;  ///< From the low bits up: the epoch, a 24-bit number, and the traffic.
   std::size_t data_packets = 0;
   std::size_t parity_packets = 0;
   std::size_t head_packets = 0;  ///< Those that the signature covers. They hold a digest of each of the rest.
   std::uint8_t index = 0;
   ByteView shard;
 
-  [[nodiscard]] std::uint64_t channel() const { return block >> 56U; }
+  [[nodiscard]] std::uint64_t traffic() const { return block >> 56U; }
   [[nodiscard]] std::size_t packets() const { return data_packets + parity_packets + head_parity(); }
   [[nodiscard]] std::size_t head_parity() const { return head_packets < data_packets ? head_packets + 1 : 0; }
 };
@@ -61,7 +64,8 @@ struct BlockReader::Seal {
     key_serial = in.fixed<std::uint32_t>();
     const std::size_t length = in.fixed<std::uint32_t>();
     if (format > 1) in.fixed<std::uint8_t>();  // The cipher, which no release used.
-    if (in.fixed<std::uint8_t>() != 0) {
+    const auto flags = in.fixed<std::uint8_t>();
+    if ((flags & kCertified) != 0) {
       key = read_array<wire::PublicKey>(in);
       certificate = read_array<wire::Signature>(in);
     }
@@ -71,7 +75,9 @@ struct BlockReader::Seal {
       if (read_array<wire::ShortDigest>(entry) != wire::short_digest_of(bytes))
         throw FormatError("a shard does not match its digest");
     }
+    if ((flags & kChained) != 0) in.raw(sizeof(wire::ShortDigest));
     payload = in.raw(length);
+    if ((flags & kNamed) != 0) in.raw(3 * sizeof(std::uint64_t));
     padding = in.remaining();
     covered = block.first(format == 1 ? block.size() - padding : packet.head_packets * packet.shard.size())
                   .subspan(signature.size());
@@ -89,8 +95,9 @@ struct BlockReader::Seal {
 
 std::optional<BlockAired> BlockReader::receive(ByteView datagram, Instant arrival) {
   const std::optional<Packet> packet = read_packet(datagram);
+  if (packet && packet->data_packets == 0) return take_row(*packet);
   // Neither repair nor the parity of a head is of use to a survey.
-  if (!packet || packet->channel() > 1 || packet->index >= packet->data_packets + packet->parity_packets)
+  if (!packet || packet->traffic() > 1 || packet->index >= packet->data_packets + packet->parity_packets)
     return std::nullopt;
   const Shape shape{packet->block, packet->data_packets, packet->shard.size()};
   if (!blocks_.contains(shape)) forget_idle_blocks(arrival);
@@ -118,11 +125,12 @@ std::optional<BlockReader::Packet> BlockReader::read_packet(ByteView datagram) {
   Reader in(datagram.subspan(kChecksumBytes + 1));
   Packet packet{in.fixed<std::uint32_t>(), in.fixed<std::uint64_t>(), in.fixed<std::uint8_t>(),
                 in.fixed<std::uint8_t>()};
-  packet.head_packets = format_ == 1 ? packet.data_packets : in.fixed<std::uint8_t>();
+  packet.head_packets = format_ != 2 ? packet.data_packets : in.fixed<std::uint8_t>();
   packet.index = in.fixed<std::uint8_t>();
   packet.shard = in.rest();
-  if (packet.head_packets == 0 || packet.head_packets > packet.data_packets ||
-      packet.packets() > kMostBlockPackets || packet.index >= packet.packets()) {
+  const bool is_row = format_ == 3 && packet.data_packets == 0;
+  if (!is_row && (packet.head_packets == 0 || packet.head_packets > packet.data_packets ||
+                  packet.packets() > kMostBlockPackets || packet.index >= packet.packets())) {
     return refuse(reception_.damaged);
   }
   if (packet.feed_tag != static_cast<std::uint32_t>(source_.feed ^ (source_.feed >> 32U)))
@@ -153,11 +161,29 @@ std::optional<BlockAired> BlockReader::open(const Packet& packet, const Gathered
                    .epoch = static_cast<std::uint32_t>(packet.block),
                    .bytes = headers + parity + joined.size(),
                    .uses = {{"headers", headers},
-                            {packet.channel() == 0 ? "report_parity" : "bulk_parity", parity},
+                            {packet.traffic() == 0 ? "report_parity" : "bulk_parity", parity},
                             {"signatures", joined.size() - seal->payload.size() - seal->padding},
                             {"padding", seal->padding}}};
   aired.readable = read_frames(format_, seal->payload, aired.uses);
   for (const AirUse& use : aired.uses) aired.bytes += use.bytes_beside;
+  lineage_ = seal->lineage;
+  if (format_ < 3 || seal->payload.empty() || seal->payload.front() != kManifestKind) return aired;
+  const std::size_t own_uses = aired.uses.size();
+  try {
+    rows_.take_manifest(aired.epoch, Reader(Reader(seal->payload.subspan(1)).sized()), aired.uses);
+  } catch (const FormatError&) {
+    aired.readable = false;
+  }
+  for (const AirUse& use : std::span(aired.uses).subspan(own_uses)) aired.bytes += use.bytes;
+  return aired;
+}
+
+std::optional<BlockAired> BlockReader::take_row(const Packet& packet) {
+  BlockAired aired{.lineage = lineage_, .epoch = static_cast<std::uint32_t>(packet.block)};
+  if (packet.traffic() == 1)
+    rows_.take_row(aired.epoch, (packet.block >> 32U) & 0xFF'FFFFU, packet.shard, aired.uses);
+  if (aired.uses.empty()) return std::nullopt;
+  for (const AirUse& use : aired.uses) aired.bytes += use.bytes;
   return aired;
 }
 
@@ -169,14 +195,14 @@ bool BlockReader::verify(const Packet& packet, const Seal& seal) {
   Bytes identity;
   Writer(identity).fixed(source_.feed);
   Writer(identity).fixed(packet.block);
-  if (format_ > 1) {
+  if (format_ == 2) {
     for (const std::size_t count : {packet.data_packets, packet.head_packets})
       identity.push_back(static_cast<std::uint8_t>(count));
   }
   const bool trusted = (known && key == key_) || wire::is_certified_by(source_.root_key, source_.feed, key,
                                                                        seal.key_serial, seal.certificate);
-  const wire::Digest message = wire::digest_of(
-      {as_bytes(format_ == 1 ? "kestrel block 1" : "kestrel block 2"), identity, seal.covered});
+  const wire::Digest message =
+      wire::digest_of({as_bytes("kestrel block " + std::to_string(format_)), identity, seal.covered});
   if (retired || !trusted || !wire::is_signed_by(key, message, seal.signature)) {
     ++reception_.bad_signatures;
     return false;

@@ -1,10 +1,10 @@
-// Reads air formats 1 and 2, which releases 0.1.0 and 0.2.0 sent, so that their recordings still open.
+// Reads air formats 1 to 3, which releases up to 0.4.0 sent, so that their recordings still open.
 #pragma once
 
 #include <map>
 #include <tuple>
 
-#include "tools/inspect/air_reader.h"
+#include "tools/inspect/released_rows.h"
 
 namespace kestrel::inspect::released {
 
@@ -28,6 +28,7 @@ class BlockReader final : public AirReader {
 
   std::optional<Packet> read_packet(ByteView datagram);
   std::optional<BlockAired> open(const Packet& packet, const Gathered& block);
+  std::optional<BlockAired> take_row(const Packet& packet);
   bool verify(const Packet& packet, const Seal& seal);
   void forget_idle_blocks(Instant now);
 
@@ -36,6 +37,8 @@ class BlockReader final : public AirReader {
   std::optional<wire::PublicKey> key_;
   std::uint32_t key_serial_ = 0;
   std::map<Shape, Gathered> blocks_;
+  RowReader rows_;
+  Lineage lineage_ = 0;  ///< Of the last block.
   Reception reception_;
 };
 

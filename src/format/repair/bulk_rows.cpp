@@ -1,4 +1,4 @@
-#include "format/repair/lane_rows.h"
+#include "format/repair/bulk_rows.h"
 
 #include "base/record/limits.h"
 
@@ -9,28 +9,28 @@ namespace {
 constexpr std::size_t kMostPrefixBytes = 4;
 constexpr std::size_t kUsualFrameRows = 8;
 constexpr std::size_t kMostSpares = 4;
-/// A lane that remembers fewer rows is slow or has a small cache, so it keeps no memory just to save time.
+/// A stream that remembers fewer rows is slow or has a small cache, so it keeps no memory just to save time.
 constexpr std::size_t kLeastBusyRows = 2000;
 
-constexpr auto kMissing = static_cast<wire::Checksum>(LaneRows::State::kMissing);
-constexpr auto kUnwanted = static_cast<wire::Checksum>(LaneRows::State::kUnwanted);
-static_assert(kLeastCheck == static_cast<wire::Checksum>(LaneRows::State::kThere));
+constexpr auto kMissing = static_cast<wire::Checksum>(BulkRows::State::kMissing);
+constexpr auto kUnwanted = static_cast<wire::Checksum>(BulkRows::State::kUnwanted);
+static_assert(kLeastCheck == static_cast<wire::Checksum>(BulkRows::State::kThere));
 
 }  // namespace
 
-LaneRows::State LaneRows::state(std::uint64_t row) const {
+BulkRows::State BulkRows::state(std::uint64_t row) const {
   if (row < first_) return State::kUnwanted;
   return row < end() ? static_cast<State>(std::min(checks_[row - first_], kLeastCheck)) : State::kMissing;
 }
 
-std::size_t LaneRows::missing(std::uint64_t from, std::uint64_t to) const {
+std::size_t BulkRows::missing(std::uint64_t from, std::uint64_t to) const {
   const auto at = [this](std::uint64_t row) {
     return checks_.begin() + static_cast<std::ptrdiff_t>(std::clamp(row, first_, end()) - first_);
   };
   return std::count(at(from), at(std::max(from, to)), kMissing);
 }
 
-void LaneRows::advance(std::uint64_t first, std::uint64_t window_start, std::uint64_t end) {
+void BulkRows::advance(std::uint64_t first, std::uint64_t window_start, std::uint64_t end) {
   if (scratch_.capacity() > kUsualFrameRows * row_bytes_ || checks_.size() < kLeastBusyRows)
     scratch_ = Bytes();
   if (first > first_) {
@@ -51,18 +51,18 @@ void LaneRows::advance(std::uint64_t first, std::uint64_t window_start, std::uin
     copy = copy->first < window_start && copy->second.unspent == 0 ? drop(copy) : review(copy);
 }
 
-LaneRows::Copies::iterator LaneRows::review(Copies::iterator copy) {
+BulkRows::Copies::iterator BulkRows::review(Copies::iterator copy) {
   return copy->second.unspent == 0 && newest_ - copy->first >= kept_rows_ ? drop(copy) : std::next(copy);
 }
 
-LaneRows::Copies::iterator LaneRows::drop(Copies::iterator copy) {
+BulkRows::Copies::iterator BulkRows::drop(Copies::iterator copy) {
   if (copy->first >= counted_) bytes_lost_ += static_cast<std::int64_t>(copy->second.unspent);
   if (spares_.size() >= kMostSpares || checks_.size() < kLeastBusyRows) return copies_.erase(copy);
   spares_.push_back(copies_.extract(copy++));
   return copy;
 }
 
-void LaneRows::count_to(std::uint64_t due) {
+void BulkRows::count_to(std::uint64_t due) {
   if (due <= counted_) return;
   const std::uint64_t from = std::exchange(counted_, due);
   const std::uint64_t unannounced = due - std::clamp(end(), from, due);
@@ -73,7 +73,7 @@ void LaneRows::count_to(std::uint64_t due) {
   bytes_lost_ += static_cast<std::int64_t>(lost);
 }
 
-std::uint64_t LaneRows::arriving_from() const {
+std::uint64_t BulkRows::arriving_from() const {
   std::uint64_t from = end();
   for (auto copy = copies_.rbegin();
        copy != copies_.rend() && (copy == copies_.rbegin() || copy->first + 1 == from); ++copy) {
@@ -83,25 +83,25 @@ std::uint64_t LaneRows::arriving_from() const {
   return from;
 }
 
-void LaneRows::drop_copies_before(std::uint64_t row) {
+void BulkRows::drop_copies_before(std::uint64_t row) {
   if (copies_.empty() || copies_.begin()->first >= row) return;
   row = std::min(row, arriving_from());
   while (copies_.begin()->first < row) drop(copies_.begin());
 }
 
-void LaneRows::forget_the_past() {
+void BulkRows::forget_the_past() {
   drop_copies_before(end());
   loans_.forget_before(end() * frame_bytes_in_row());
   spares_.clear();
   scratch_ = Bytes();
 }
 
-void LaneRows::drop_arriving_frame() {
+void BulkRows::drop_arriving_frame() {
   for (auto copy = copies_.lower_bound(arriving_from()); copy != copies_.end();) copy = drop(copy);
   spares_.clear();
 }
 
-ByteView LaneRows::gather(std::uint64_t offset, std::size_t size) {
+ByteView BulkRows::gather(std::uint64_t offset, std::size_t size) {
   scratch_.clear();
   std::uint64_t row = offset / frame_bytes_in_row();
   std::size_t skipped = offset % frame_bytes_in_row();
@@ -114,7 +114,7 @@ ByteView LaneRows::gather(std::uint64_t offset, std::size_t size) {
   return scratch_;
 }
 
-std::optional<std::size_t> LaneRows::size_at(std::uint64_t offset) {
+std::optional<std::size_t> BulkRows::size_at(std::uint64_t offset) {
   const ByteView prefix = gather(offset, kMostPrefixBytes);
   if (prefix.empty()) return std::nullopt;
   if (prefix.front() == wire::kPadding) return frame_bytes_in_row() - offset % frame_bytes_in_row();
@@ -125,7 +125,7 @@ std::optional<std::size_t> LaneRows::size_at(std::uint64_t offset) {
   return prefix.size() - in.remaining() + body;
 }
 
-void LaneRows::spend(std::uint64_t offset, std::size_t size) {
+void BulkRows::spend(std::uint64_t offset, std::size_t size) {
   const std::size_t width = frame_bytes_in_row();
   for (auto copy = copies_.find(offset / width); size > 0;) {
     const std::size_t here = std::min(size, width - offset % width);
@@ -139,7 +139,7 @@ void LaneRows::spend(std::uint64_t offset, std::size_t size) {
   }
 }
 
-void LaneRows::give_frames_from(std::uint64_t offset, std::uint64_t row, const FrameSink& sink) {
+void BulkRows::give_frames_from(std::uint64_t offset, std::uint64_t row, const FrameSink& sink) {
   const std::size_t width = frame_bytes_in_row();
   while (offset < (row + 1) * width) {
     const std::optional<std::size_t> size = size_at(offset);
@@ -155,7 +155,7 @@ void LaneRows::give_frames_from(std::uint64_t offset, std::uint64_t row, const F
   }
 }
 
-ByteView LaneRows::add(std::uint64_t row, ByteView bytes) {
+ByteView BulkRows::add(std::uint64_t row, ByteView bytes) {
   newest_ = std::max(newest_, row);
   auto copy = kept_rows_ > 0 && row >= kept_rows_ ? copies_.find(row - kept_rows_) : copies_.end();
   if (copy != copies_.end()) review(copy);
@@ -173,7 +173,7 @@ ByteView LaneRows::add(std::uint64_t row, ByteView bytes) {
   return whole;
 }
 
-void LaneRows::give_frames(std::uint64_t row, const FrameSink& sink) {
+void BulkRows::give_frames(std::uint64_t row, const FrameSink& sink) {
   auto copy = copies_.find(row);
   const std::size_t first = copy->second.first_frame();
   // The frame that runs into this row begins in the nearest earlier row in which any does.
@@ -187,7 +187,7 @@ void LaneRows::give_frames(std::uint64_t row, const FrameSink& sink) {
     give_frames_from(from.value_or(row * frame_bytes_in_row() + first), row, sink);
 }
 
-ByteView LaneRows::read(std::uint64_t row, const RecallPage& recall) {
+ByteView BulkRows::read(std::uint64_t row, const RecallPage& recall) {
   if (const auto copy = copies_.find(row); copy != copies_.end()) return copy->second.bytes;
   scratch_.resize(row_bytes_ + kCheckBytes);
   if (recall) loans_.write_row(row * frame_bytes_in_row(), recall, std::span(scratch_).first(row_bytes_));

@@ -5,57 +5,58 @@
 #include <functional>
 
 #include "server/broadcast/block_maker.h"
-#include "server/broadcast/lane_source.h"
+#include "server/broadcast/stream_source.h"
 
 namespace kestrel::broadcast {
 
-class BulkChannel {
+class BulkStreams {
  public:
   /// Appends the next frame, or returns false if none is ready.
   using FrameSource = std::function<bool(Bytes& frame)>;
 
   /// Sizes the runs for the packets a second that reports leave free.
-  void plan(double packets_per_second, const wire::ByLane<LanePlan>& lanes, const BlockMaker& maker);
-  /// The share of the channel's air that is frames.
+  void plan(double packets_per_second, const wire::ByBulkStream<StreamPlan>& streams,
+            const BlockMaker& maker);
+  /// The share of the traffic's air that is frames.
   [[nodiscard]] double efficiency() const;
   /// The frames that are on their way at any time.
   [[nodiscard]] std::size_t bytes_in_flight() const { return packets_ahead() * row_bytes_; }
-  /// About what a terminal needs besides its pages in order to receive the channel.
+  /// About what a terminal needs besides its pages in order to receive the traffic.
   [[nodiscard]] std::size_t terminal_bytes() const;
 
   std::optional<Bytes> take_packet(BlockMaker& maker, const FrameSource& source, Instant now);
   /// The next page, in one group, whose last frame has now been sent. On a slow link that is long after the
   /// source gave it.
   std::optional<std::pair<GroupIndex, PageNumber>> take_sent_page();
-  /// Drops all that is on its way, and starts new lanes. Call before the epoch or the size of packets
+  /// Drops all that is on its way, and starts new streams. Call before the epoch or the size of packets
   /// changes.
   void clear();
 
  private:
   /// How far the packets that are made lead those that are sent.
   [[nodiscard]] std::size_t packets_ahead() const { return run_packets_ * 5 / 4 + 1; }
-  /// Adds a packet to the run, if the lanes have one.
-  bool take_from_lanes(const BlockMaker& maker, Instant now);
+  /// Adds a packet to the run, if the streams have one.
+  bool take_from_streams(const BlockMaker& maker, Instant now);
   /// The same, with as many frames from the source as that takes.
   bool make_packet(const BlockMaker& maker, const FrameSource& source, Instant now);
-  /// Sends what the lanes hold without waiting for more.
+  /// Sends what the streams hold without waiting for more.
   void flush(BlockMaker& maker, Instant now);
   void seal_run(BlockMaker& maker);
 
-  wire::ByLane<LanePlan> plans_;
+  wire::ByBulkStream<StreamPlan> plans_;
   std::size_t run_packets_ = 0;
   std::size_t row_bytes_ = 0;
   double run_efficiency_ = 1;  ///< But for the sums.
 
-  std::vector<LaneSource> lanes_;  ///< Empty until there has been a frame.
-  /// Packets are numbered as they are made. These are the numbers at which each lane's last row was begun.
-  wire::ByLane<std::int64_t> row_begun_{};
-  wire::ByLane<double> recent_bytes_{};
+  std::vector<StreamSource> streams_;  ///< Empty until there has been a frame.
+  /// Packets are numbered as they are made. These are the numbers at which each stream's last row was begun.
+  wire::ByBulkStream<std::int64_t> row_begun_{};
+  wire::ByBulkStream<double> recent_bytes_{};
   std::optional<Instant> waiting_since_;  ///< The oldest frame that is in no sealed run.
   std::int64_t made_ = 0;
   using Page = std::pair<GroupIndex, PageNumber>;
   /// By the number of the row in which each ends, and once that is in a run by its packet's.
-  wire::ByLane<std::deque<std::pair<std::uint64_t, Page>>> pages_in_lanes_;
+  wire::ByBulkStream<std::deque<std::pair<std::uint64_t, Page>>> pages_in_streams_;
   std::deque<std::pair<std::int64_t, Page>> unsent_pages_;
   wire::ManifestFrame manifest_;
   std::vector<Bytes> run_;

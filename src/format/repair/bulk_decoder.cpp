@@ -1,4 +1,4 @@
-#include "format/repair/lane_decoder.h"
+#include "format/repair/bulk_decoder.h"
 
 #include <cmath>
 
@@ -7,7 +7,7 @@
 namespace kestrel::repair {
 namespace {
 
-using State = LaneRows::State;
+using State = BulkRows::State;
 
 /// A row that has left the window is still solved if the later ones in its equations are. That has this many
 /// more rows to happen in, and half of the window.
@@ -20,7 +20,7 @@ constexpr std::size_t kFewLosses = 3;
 constexpr std::uint64_t kRowsForShortSums = 120;
 /// A few rows that the cache has let go are solved for again. A sum with more would cost more than it gave.
 constexpr std::size_t kMostGoneRows = 4;
-/// Copies for a slow lane's extra sums only make mending quicker, so they get this part of the room for
+/// Copies for a slow stream's extra sums only make mending quicker, so they get this part of the room for
 /// copies.
 constexpr std::size_t kExtraCopiesDivisor = 4;
 /// Fewer long sums than this would seldom mend anything.
@@ -36,7 +36,7 @@ std::uint64_t before(std::uint64_t row, std::uint64_t count) { return row - std:
 
 }  // namespace
 
-void LaneDecoder::count_losses(const wire::LaneWindow& window, std::uint64_t end) {
+void BulkDecoder::count_losses(const wire::BulkWindow& window, std::uint64_t end) {
   // What a fade took is counted at its end, so that it is not taken for loss that came later. The rows just
   // after a long one, or after power-on, are not counted, since no sum that starts before them is of use.
   const bool is_first = window_.reach == 0;
@@ -49,7 +49,7 @@ void LaneDecoder::count_losses(const wire::LaneWindow& window, std::uint64_t end
   if (skipped > std::size_t{window.sums} * window.classes()) passed_ += skipped;
 }
 
-void LaneDecoder::follow(const wire::LaneWindow& window, std::uint64_t end, const Room& room,
+void BulkDecoder::follow(const wire::BulkWindow& window, std::uint64_t end, const Room& room,
                          const RecallPage& recall) {
   if (end < rows_.end()) return;
   count_losses(window, end);
@@ -63,7 +63,7 @@ void LaneDecoder::follow(const wire::LaneWindow& window, std::uint64_t end, cons
   const std::uint64_t from = std::max(rows_.end(), start);
   copies_window_ = window_bytes() <= room.copies;
   const std::uint64_t for_extra_sums =
-      std::min<std::uint64_t>(LaneSum::kExtraReach, room.copies / kExtraCopiesDivisor / rows_.row_bytes());
+      std::min<std::uint64_t>(BulkSum::kExtraReach, room.copies / kExtraCopiesDivisor / rows_.row_bytes());
   rows_.keep_copies_of(copies_window_ ? UINT64_MAX : of_pages_ ? 0 : for_extra_sums);
   // With room to spare, copies serve late sums for as long as a cache could.
   rows_.advance(first, before(end, first) * rows_.row_bytes() < room.copies ? first : start, end);
@@ -73,9 +73,9 @@ void LaneDecoder::follow(const wire::LaneWindow& window, std::uint64_t end, cons
 
   // Only a late packet could still bring one that ends before the last run.
   const std::uint64_t late = before(passed, std::max(end - window.next_row, kLeastGraceRows));
-  running_.drop_if([&](const LaneSum& sum) {
+  running_.drop_if([&](const BulkSum& sum) {
     const bool is_void = reshaped && sum.end() > window.next_row &&
-                         (sum.end() % window.spacing != 0 || sum != LaneSum(window, sum.end(), 1));
+                         (sum.end() % window.spacing != 0 || sum != BulkSum(window, sum.end(), 1));
     return sum.end() < late || !is_usable(sum) || is_void;
   });
   for (std::uint64_t row = window.next_row; of_pages_ && row < end; row += kRowsForEachProbe)
@@ -83,11 +83,11 @@ void LaneDecoder::follow(const wire::LaneWindow& window, std::uint64_t end, cons
   if (window.reach * rows_.row_bytes() > room.copies) start_running(from, room);
 }
 
-bool LaneDecoder::is_overwhelmed() const {
+bool BulkDecoder::is_overwhelmed() const {
   return (lately_aired_ - lately_came_) * window_.reach > lately_aired_ * window_.sums * window_.classes();
 }
 
-void LaneDecoder::judge_losses(std::uint64_t passed) {
+void BulkDecoder::judge_losses(std::uint64_t passed) {
   // It remembers a window and a half. One that it has room to copy is little work, however much is missing.
   const std::size_t mendable = std::size_t{window_.sums} * window_.classes() * 3 / 2;
   if (!copies_window_ && rows_.missing() > mendable && rows_.missing(given_up_, passed) > mendable)
@@ -98,40 +98,40 @@ void LaneDecoder::judge_losses(std::uint64_t passed) {
   lately_came_ *= kept;
 }
 
-void LaneDecoder::give_up_before(std::uint64_t row) {
+void BulkDecoder::give_up_before(std::uint64_t row) {
   given_up_ = std::max(given_up_, row);
   first_missing_ = std::max(first_missing_, row);
   for (auto& [name, system] : systems_) system.forget_before(row);
   std::erase_if(systems_, [](const auto& system) { return system.second.equations() == 0; });
 }
 
-void LaneDecoder::probe(std::uint64_t row, const RecallPage& recall) {
+void BulkDecoder::probe(std::uint64_t row, const RecallPage& recall) {
   if (row < given_up_ || rows_.state(row) == State::kMissing) return;
   const bool is_gone = rows_.state(row) != State::kThere || rows_.read(row, recall).empty();
   gone_share_ += ((is_gone ? 1 : 0) - gone_share_) / kProbesRemembered;
 }
 
-void LaneDecoder::start_running(std::uint64_t from, const Room& room) {
+void BulkDecoder::start_running(std::uint64_t from, const Room& room) {
   const bool runs_long =
       room.running_long >= kLeastLongSums * running_.bytes_for_each() &&
       (!of_pages_ || gone_share_ > kMostGoneShare || window_.reach * rows_.row_bytes() > room.recalled);
   // If they do not all fit, those that do are spread evenly.
   const std::size_t all_long = window_.reach / window_.spacing * running_.bytes_for_each() *
-                               (LaneSum::kSumsForEachShort - 1) / LaneSum::kSumsForEachShort;
-  const auto has_room = [&](const LaneSum& sum) {
+                               (BulkSum::kSumsForEachShort - 1) / BulkSum::kSumsForEachShort;
+  const auto has_room = [&](const BulkSum& sum) {
     return running_.memory_bytes() < room.running &&
            (sum.is_short() || (runs_long && scramble(sum.end(), 0) % (all_long + 1) < room.running_long));
   };
   const std::uint32_t reach =
-      runs_long ? window_.reach : std::min(window_.reach, LaneSum::kShortReach << window_.class_bits);
+      runs_long ? window_.reach : std::min(window_.reach, BulkSum::kShortReach << window_.class_bits);
   for (std::uint64_t end = (from / window_.spacing + 1) * window_.spacing; end < rows_.end() + reach;
        end += window_.spacing) {
-    const LaneSum sum(window_, end, 1);
+    const BulkSum sum(window_, end, 1);
     if (sum.first() >= from && sum.first() < rows_.end() && has_room(sum)) running_.open(sum);
   }
 }
 
-void LaneDecoder::keep(std::uint64_t row, ByteView bytes, const FrameSink& sink) {
+void BulkDecoder::keep(std::uint64_t row, ByteView bytes, const FrameSink& sink) {
   const bool is_new = rows_.state(row) == State::kMissing;
   const ByteView whole = rows_.add(row, bytes);
   if (is_new) running_.add(row, whole);
@@ -145,14 +145,14 @@ void LaneDecoder::keep(std::uint64_t row, ByteView bytes, const FrameSink& sink)
   }
 }
 
-void LaneDecoder::take_row(std::uint64_t row, ByteView bytes, const FrameSink& sink) {
+void BulkDecoder::take_row(std::uint64_t row, ByteView bytes, const FrameSink& sink) {
   if (bytes.size() > rows_.row_bytes() || row >= rows_.end() || rows_.state(row) != State::kMissing) return;
   arrived_ = std::max(arrived_, row);
   ++lately_came_;
   keep(row, bytes, sink);
 }
 
-void LaneDecoder::solve(LinearSystem& system, std::span<const LinearSystem::Term> terms, Bytes sum,
+void BulkDecoder::solve(LinearSystem& system, std::span<const LinearSystem::Term> terms, Bytes sum,
                         const FrameSink& sink) {
   for (auto& [unknown, bytes] : system.add(terms, std::move(sum))) {
     if (rows_.state(unknown.row) == State::kThere) continue;
@@ -166,20 +166,20 @@ void LaneDecoder::solve(LinearSystem& system, std::span<const LinearSystem::Term
   }
 }
 
-bool LaneDecoder::can_wait() const {
+bool BulkDecoder::can_wait() const {
   if (short_of_time_ && of_pages_ && !copies_window_) return true;
-  // In a slow lane the work is little and the wait would be long.
+  // In a slow stream the work is little and the wait would be long.
   return !copies_window_ && window_.class_bits > 0 && running_.memory_bytes() > 0 &&
          before(arrived_, first_missing_) < kRowsForShortSums << window_.class_bits &&
          rows_.missing(first_missing_, arrived_ + 1) <= kFewLosses << window_.class_bits;
 }
 
-bool LaneDecoder::is_usable(const LaneSum& sum) const {
+bool BulkDecoder::is_usable(const BulkSum& sum) const {
   // A short one takes few of the rows that were given up, if any.
   return sum.first() >= (sum.is_short() ? rows_.first() : given_up_);
 }
 
-bool LaneDecoder::wants(const LaneSum& sum) {
+bool BulkDecoder::wants(const BulkSum& sum) {
   while (first_missing_ < rows_.end() && rows_.state(first_missing_) != State::kMissing) ++first_missing_;
   if (!is_usable(sum) || sum.end() > rows_.end() || first_missing_ >= sum.end()) return false;
   bool lacks_any = false;
@@ -188,7 +188,7 @@ bool LaneDecoder::wants(const LaneSum& sum) {
   return lacks_any;
 }
 
-void LaneDecoder::take_sum(const LaneSum& sum, ByteView bytes, wire::Checksum checks, const FrameSink& sink) {
+void BulkDecoder::take_sum(const BulkSum& sum, ByteView bytes, wire::Checksum checks, const FrameSink& sink) {
   std::optional<Bytes> running = running_.take(sum);
   if (bytes.size() != rows_.row_bytes() || (!running && can_wait()) || !wants(sum)) return;
   Bytes rest;
@@ -210,26 +210,26 @@ void LaneDecoder::take_sum(const LaneSum& sum, ByteView bytes, wire::Checksum ch
     solve(systems_[{sum.class_bits(), sum.row_class()}], terms, std::move(rest), sink);
 }
 
-void LaneDecoder::add_to(wire::ReceiverCounters& counters) const {
+void BulkDecoder::add_to(wire::ReceiverCounters& counters) const {
   counters.bulk_bytes += rows_.bytes_counted();
   counters.bulk_bytes_lost += rows_.bytes_lost();
   counters.rows_recovered += rows_recovered_;
   counters.rows_refused += rows_refused_;
 }
 
-std::size_t LaneDecoder::equation_bytes() const {
+std::size_t BulkDecoder::equation_bytes() const {
   std::size_t bytes = 0;
   for (const auto& [name, system] : systems_) bytes += system.memory_bytes();
   return bytes;
 }
 
-std::size_t LaneDecoder::solving_bytes() const { return rows_.copy_bytes() + equation_bytes(); }
+std::size_t BulkDecoder::solving_bytes() const { return rows_.copy_bytes() + equation_bytes(); }
 
-std::size_t LaneDecoder::memory_bytes() const {
+std::size_t BulkDecoder::memory_bytes() const {
   return rows_.memory_bytes() + equation_bytes() + running_.memory_bytes();
 }
 
-void LaneDecoder::give_up_beyond(std::size_t bytes) {
+void BulkDecoder::give_up_beyond(std::size_t bytes) {
   if (solving_bytes() > bytes) drop_given_up();
   for (std::uint64_t kept = before(arrived_, given_up_); kept > 0 && solving_bytes() > bytes;) {
     kept = kept * 3 / 4;
@@ -238,10 +238,10 @@ void LaneDecoder::give_up_beyond(std::size_t bytes) {
   }
 }
 
-void LaneDecoder::stop_running_beyond(std::size_t bytes) {
+void BulkDecoder::stop_running_beyond(std::size_t bytes) {
   std::size_t left = running_bytes();
   for (const bool short_too : {false, true}) {
-    running_.drop_if([&](const LaneSum& sum) {
+    running_.drop_if([&](const BulkSum& sum) {
       if (left <= bytes || (sum.is_short() && !short_too)) return false;
       left -= running_.bytes_for_each();
       return true;
@@ -249,7 +249,7 @@ void LaneDecoder::stop_running_beyond(std::size_t bytes) {
   }
 }
 
-void LaneDecoder::forget_the_past() {
+void BulkDecoder::forget_the_past() {
   stop_running_beyond(0);
   give_up_before(arrived_);
   rows_.advance(given_up_, given_up_, rows_.end());

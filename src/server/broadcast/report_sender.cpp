@@ -1,4 +1,4 @@
-#include "server/broadcast/report_channel.h"
+#include "server/broadcast/report_sender.h"
 
 namespace kestrel::broadcast {
 namespace {
@@ -30,7 +30,7 @@ constexpr double kRepairSpan = 0.7;
 
 }  // namespace
 
-ReportChannel::ReportChannel(ReportJournal& journal, BlockMaker& maker, Version heard, Instant now)
+ReportSender::ReportSender(ReportJournal& journal, BlockMaker& maker, Version heard, Instant now)
     : journal_(journal), maker_(maker), next_{heard + 1} {
   journal.choose_streams(maker.epoch(), next_.version, maker.shard_bytes());
   repair_.assign(kSections.size(), RepairSource(journal.stream().row_bytes, now));
@@ -47,15 +47,15 @@ ReportChannel::ReportChannel(ReportJournal& journal, BlockMaker& maker, Version 
   block_starts_ = stream_ends();
 }
 
-BySection<wire::StreamOffset> ReportChannel::stream_ends() const {
+BySection<wire::StreamOffset> ReportSender::stream_ends() const {
   return {repair_[kFirstSection].window().end, repair_[kOtherSection].window().end};
 }
 
-std::size_t ReportChannel::unsent_bytes() const {
+std::size_t ReportSender::unsent_bytes() const {
   return journal_.bytes_from(next_.version) - sealed_of_next_ + queued_bytes_;
 }
 
-std::size_t ReportChannel::backlog_bytes() const {
+std::size_t ReportSender::backlog_bytes() const {
   const auto& entries = journal_.entries();
   const Version newest = entries.empty() ? 0 : entries.back().version;
   const std::size_t versions =
@@ -63,14 +63,14 @@ std::size_t ReportChannel::backlog_bytes() const {
   return unsent_bytes() + versions * kSections.size() * kFrameHeadingBytes;
 }
 
-void ReportChannel::write_rows(wire::ReportFrame frame, ByteView record, Draft& draft) {
+void ReportSender::write_rows(wire::ReportFrame frame, ByteView record, Draft& draft) {
   frame.rows = {static_cast<std::uint32_t>(std::exchange(frame.bytes, {}).size()),
-                wire::number_of(maker_.next_id(wire::Channel::kReport))};
+                wire::number_of(maker_.next_id(wire::Traffic::kReport))};
   Bytes digests;
   for (std::size_t place = 0; place < frame.row_count(); ++place) {
     const ByteView row = record.subspan(frame.row(place).at, frame.row(place).size);
     Writer(digests).raw(wire::short_digest_of(row));
-    draft.rows.push_back(maker_.wrap_next(wire::Channel::kReport, row));
+    draft.rows.push_back(maker_.wrap_next(wire::Traffic::kReport, row));
   }
   frame.rows.digests = digests;
   wire::write_frame(draft.payload, frame);
@@ -78,7 +78,7 @@ void ReportChannel::write_rows(wire::ReportFrame frame, ByteView record, Draft& 
   draft.row_counts[frame.section] += frame.row_count();
 }
 
-void ReportChannel::write_reports(const ReportPace& pace, Draft& draft) {
+void ReportSender::write_reports(const ReportPace& pace, Draft& draft) {
   const std::size_t capacity = pace.capacity;
   const std::size_t row_bytes = journal_.stream().row_bytes;
   const std::size_t block_bytes = std::min(unsent_bytes(), capacity);
@@ -127,11 +127,10 @@ void ReportChannel::write_reports(const ReportPace& pace, Draft& draft) {
   }
 }
 
-std::vector<Bytes> ReportChannel::write_sums(bool recent, const BySection<std::size_t>& counts,
-                                             Draft& draft) {
-  const wire::Channel channel = recent ? wire::Channel::kReport : wire::Channel::kRepair;
+std::vector<Bytes> ReportSender::write_sums(bool recent, const BySection<std::size_t>& counts, Draft& draft) {
+  const wire::Traffic traffic = recent ? wire::Traffic::kReport : wire::Traffic::kRepair;
   wire::RepairFrame frame{.stream = journal_.stream(),
-                          .first_number = wire::number_of(maker_.next_id(channel)),
+                          .first_number = wire::number_of(maker_.next_id(traffic)),
                           .recent = recent};
   std::vector<Bytes> datagrams;
   for (const Section section : kSections) {
@@ -139,16 +138,16 @@ std::vector<Bytes> ReportChannel::write_sums(bool recent, const BySection<std::s
     frame.windows[section] = recent ? source.recent_window(draft.recent_from[section]) : source.window();
     for (std::size_t made = 0; made < counts[section]; ++made) {
       const std::uint8_t row_class = recent ? 0 : source.next_class();
-      const Bytes row = source.sum({frame.windows[section], row_class, maker_.next_id(channel)});
+      const Bytes row = source.sum({frame.windows[section], row_class, maker_.next_id(traffic)});
       frame.packets.push_back({section, row_class, wire::short_digest_of(row)});
-      datagrams.push_back(maker_.wrap_next(channel, row));
+      datagrams.push_back(maker_.wrap_next(traffic, row));
     }
   }
   wire::write_frame(draft.payload, frame);
   return datagrams;
 }
 
-void ReportChannel::write_repair(Instant now, const ReportPace& pace, Draft& draft) {
+void ReportSender::write_repair(Instant now, const ReportPace& pace, Draft& draft) {
   BySection<std::size_t> recent{};
   BySection<std::size_t> due{};
   for (const Section section : kSections) {
@@ -161,14 +160,14 @@ void ReportChannel::write_repair(Instant now, const ReportPace& pace, Draft& dra
   draft.repair = write_sums(false, due, draft);
 }
 
-void ReportChannel::queue(std::span<Bytes> datagrams, bool repair, Instant from, Duration span) {
+void ReportSender::queue(std::span<Bytes> datagrams, bool repair, Instant from, Duration span) {
   for (std::size_t index = 0; index < datagrams.size(); ++index) {
     queued_bytes_ += datagrams[index].size();
     queued_.emplace(from + span * index / datagrams.size(), Packet{std::move(datagrams[index]), repair});
   }
 }
 
-void ReportChannel::seal_block(Instant now, const ReportPace& pace, const BeaconWriter& beacon) {
+void ReportSender::seal_block(Instant now, const ReportPace& pace, const BeaconWriter& beacon) {
   Draft draft{.recent_from = std::exchange(block_starts_, stream_ends())};
   const bool with_certificate = beacon(draft.payload, sent_);
   before_block_ = next_.version - 1;
@@ -178,7 +177,7 @@ void ReportChannel::seal_block(Instant now, const ReportPace& pace, const Beacon
   write_repair(now, pace, draft);
   const bool chained = now - std::exchange(sealed_, now) < kLongestChainedInterval;
   auto [block, data_packets] =
-      draft.rows.empty() ? maker_.seal(wire::Channel::kReport, draft.payload, with_certificate, chained)
+      draft.rows.empty() ? maker_.seal(wire::Traffic::kReport, draft.payload, with_certificate, chained)
                          : maker_.seal_before_rows(draft.payload, with_certificate);
   std::size_t air = 0;
   for (const auto* datagrams : {&block, &draft.rows, &draft.recent_sums}) {
@@ -204,8 +203,8 @@ void ReportChannel::seal_block(Instant now, const ReportPace& pace, const Beacon
   queue(draft.repair, true, now + share(kParityDelay), share(kRepairSpan));
 }
 
-std::optional<ReportChannel::Packet> ReportChannel::take_packet(Instant now, const ReportPace& pace,
-                                                                const BeaconWriter& beacon) {
+std::optional<ReportSender::Packet> ReportSender::take_packet(Instant now, const ReportPace& pace,
+                                                              const BeaconWriter& beacon) {
   const std::size_t waiting = unsent_bytes() - queued_bytes_;
   const bool block_due = waiting > 0 && (now >= hold_until_ || waiting >= pace.capacity);
   if (block_due && queued_.empty()) seal_block(now, pace, beacon);

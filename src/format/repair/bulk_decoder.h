@@ -1,7 +1,7 @@
-// Solves for the rows that one lane has lost.
+// Solves for the rows that one stream has lost.
 #pragma once
 
-#include "format/repair/lane_rows.h"
+#include "format/repair/bulk_rows.h"
 #include "format/repair/linear_system.h"
 #include "format/repair/running_sums.h"
 #include "format/wire/block_receiver.h"
@@ -13,7 +13,7 @@ namespace kestrel::repair {
 /// To use a sum, it takes out the rows that it has. It keeps copies of them if the window is small. Otherwise
 /// it adds up the short sums as their rows pass, which mends the usual loss. For a long sum it has the rows
 /// again from the cache, and where the cache does not keep them it adds up long sums too.
-class LaneDecoder {
+class BulkDecoder {
  public:
   /// What it may take for the coming run, besides that for solving.
   struct Room {
@@ -23,18 +23,18 @@ class LaneDecoder {
     std::size_t recalled = SIZE_MAX;  ///< It does not count on the cache for a longer window.
   };
 
-  /// `of_pages` says that the cache usually keeps the lane's frames.
-  LaneDecoder(std::size_t row_bytes, std::uint64_t next_row, bool of_pages)
+  /// `of_pages` says that the cache usually keeps the stream's frames.
+  BulkDecoder(std::size_t row_bytes, std::uint64_t next_row, bool of_pages)
       : rows_(row_bytes, next_row),
         running_(row_bytes + kCheckBytes),
         of_pages_(of_pages),
         given_up_(next_row),
         passed_(next_row) {}
 
-  /// Takes a manifest's word on the lane, whose rows in that run go up to `end`.
-  void follow(const wire::LaneWindow& window, std::uint64_t end, const Room& room, const RecallPage& recall);
+  /// Takes a manifest's word on the stream, whose rows in that run go up to `end`.
+  void follow(const wire::BulkWindow& window, std::uint64_t end, const Room& room, const RecallPage& recall);
   void take_row(std::uint64_t row, ByteView bytes, const FrameSink& sink);
-  void take_sum(const LaneSum& sum, ByteView bytes, wire::Checksum checks, const FrameSink& sink);
+  void take_sum(const BulkSum& sum, ByteView bytes, wire::Checksum checks, const FrameSink& sink);
   /// While it is set, no sum is used whose rows would have to be had again from the cache.
   void set_short_of_time(bool is_short) { short_of_time_ = is_short; }
 
@@ -65,24 +65,24 @@ class LaneDecoder {
   void give_up_before(std::uint64_t row);
   /// Counts the rows up to `passed` as aired, and gives up on them if too many are missing.
   void judge_losses(std::uint64_t passed);
-  void count_losses(const wire::LaneWindow& window, std::uint64_t end);
+  void count_losses(const wire::BulkWindow& window, std::uint64_t end);
   /// Tries whether the cache gives back a row.
   void probe(std::uint64_t row, const RecallPage& recall);
   /// Opens the sums that start among the rows from `from` on.
   void start_running(std::uint64_t from, const Room& room);
-  [[nodiscard]] bool is_usable(const LaneSum& sum) const;
+  [[nodiscard]] bool is_usable(const BulkSum& sum) const;
   /// Whether the sum has a missing row, and could be solved.
-  [[nodiscard]] bool wants(const LaneSum& sum);
+  [[nodiscard]] bool wants(const BulkSum& sum);
   /// Whether short sums will soon mend all that a long one could, or there is no time for one.
   [[nodiscard]] bool can_wait() const;
   void keep(std::uint64_t row, ByteView bytes, const FrameSink& sink);
   void solve(LinearSystem& system, std::span<const LinearSystem::Term> terms, Bytes sum,
              const FrameSink& sink);
 
-  LaneRows rows_;
+  BulkRows rows_;
   RunningSums running_;
   bool of_pages_;
-  wire::LaneWindow window_;
+  wire::BulkWindow window_;
   bool copies_window_ = false;
   bool short_of_time_ = false;
   std::map<std::pair<std::uint8_t, std::uint8_t>, LinearSystem>

@@ -1,8 +1,8 @@
-#include "format/repair/lane_code.h"
+#include "format/repair/sum_code.h"
 
 namespace kestrel::repair {
 
-LaneSum::LaneSum(const wire::LaneWindow& window, std::uint64_t end, std::uint8_t number)
+BulkSum::BulkSum(const wire::BulkWindow& window, std::uint64_t end, std::uint8_t number)
     : seed_(end << kNumberBits | number), class_bits_(window.class_bits) {
   const std::uint64_t place = end / window.spacing + number - 1;
   row_class_ = static_cast<std::uint8_t>(place % window.classes());

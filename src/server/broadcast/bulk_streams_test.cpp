@@ -1,4 +1,4 @@
-#include "server/broadcast/bulk_channel.h"
+#include "server/broadcast/bulk_streams.h"
 
 #include <gtest/gtest.h>
 
@@ -23,11 +23,11 @@ class Bulk : public testing::Test {
   void TearDown() override { EXPECT_EQ(receiver.counters().rows_refused, 0); }
 
   void send(Duration span, const Link& link) {
-    channel.plan(rate,
-                 plan_lanes(settings, disks, 0.7 * static_cast<double>(settings.terminal_cache_bytes), gusts),
-                 maker);
+    streams.plan(
+        rate, plan_streams(settings, disks, 0.7 * static_cast<double>(settings.terminal_cache_bytes), gusts),
+        maker);
     for (const Instant end = now + span; now < end; now += from_seconds(1 / rate)) {
-      const std::optional<Bytes> packet = channel.take_packet(
+      const std::optional<Bytes> packet = streams.take_packet(
           maker, [this](Bytes& frame) { return next_frame(frame); }, now);
       if (!packet) continue;
       air_bytes += wire::air_bytes(*packet);
@@ -46,7 +46,7 @@ class Bulk : public testing::Test {
   }
   bool chance(double of) { return std::bernoulli_distribution(of)(random); }
 
-  /// Lets the channel run dry, and counts the frames from that one on that have not come.
+  /// Lets the traffic run dry, and counts the frames from that one on that have not come.
   std::size_t missing(std::size_t first = 0) {
     most_frames = arrivals.size();
     send(5s + from_seconds(200 / rate));
@@ -61,7 +61,7 @@ class Bulk : public testing::Test {
   std::vector<wire::DiskPlan> disks{{.groups = only(kKeyGroup), .bytes = 10'000'000},
                                     {.groups = only(2), .bytes = 90'000'000}};
   BlockMaker maker{kFeed, 1, wire::certify(kRoot, kFeed, wire::KeySeed{2}, 1), settings};
-  BulkChannel channel;
+  BulkStreams streams;
   std::map<PageNumber, wire::PageFrame> cache;
   double recalls = 0;
   repair::RecallPage recall = [this](GroupIndex, RecordId id) {
@@ -149,7 +149,7 @@ TEST_F(Bulk, StatesItsEfficiencyTruly) {
   send(10s);
   payload_bytes = air_bytes = 0;
   send(10s);
-  EXPECT_NEAR(static_cast<double>(payload_bytes) / static_cast<double>(air_bytes), channel.efficiency(),
+  EXPECT_NEAR(static_cast<double>(payload_bytes) / static_cast<double>(air_bytes), streams.efficiency(),
               0.01);
 }
 
@@ -345,9 +345,9 @@ TEST_F(Bulk, GivesUpWhatItHasYetToSolveBeforeABlockOfReports) {
   send(5s);
   send(500ms, 0.2);
   const Bytes payload(4000);
-  const std::vector<Bytes> parted = maker.seal(wire::Channel::kReport, payload, true).datagrams;
+  const std::vector<Bytes> parted = maker.seal(wire::Traffic::kReport, payload, true).datagrams;
   hear(parted.front());
-  hear(maker.seal(wire::Channel::kReport, payload, true).datagrams.front());
+  hear(maker.seal(wire::Traffic::kReport, payload, true).datagrams.front());
   receiver.shrink(receiver.memory_bytes() - 50'000, now);
   const std::uint64_t before = receiver.counters().report_blocks;
   for (const Bytes& packet : std::span(parted).subspan(1, 2)) hear(packet);
@@ -356,7 +356,7 @@ TEST_F(Bulk, GivesUpWhatItHasYetToSolveBeforeABlockOfReports) {
 
 TEST_F(Bulk, KeepsAnUnfinishedBlockOfReportsToTheLastUnlessALaterOneHasCome) {
   send(5s);
-  const auto block = [&] { return maker.seal(wire::Channel::kReport, Bytes(4000), true).datagrams; };
+  const auto block = [&] { return maker.seal(wire::Traffic::kReport, Bytes(4000), true).datagrams; };
   const auto finishes = [&](const std::vector<Bytes>& packets) {
     const std::uint64_t before = receiver.counters().report_blocks;
     for (const Bytes& packet : std::span(packets).subspan(1, 2)) hear(packet);
@@ -401,7 +401,7 @@ TEST_F(Bulk, ASlowerLineFillsWhatTheFirstHasLost) {
 
 TEST_F(Bulk, SendsNothingThatItHeldWhenClearedAndStartsAgain) {
   send(1s);
-  channel.clear();
+  streams.clear();
   most_frames = 0;
   air_bytes = 0;
   send(1s);

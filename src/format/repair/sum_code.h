@@ -1,4 +1,4 @@
-// The erasure code of the bulk channel's lanes: which rows each sum takes, and how a row is checked.
+// The erasure code of the bulk streams: which rows each sum takes, and how a row is checked.
 #pragma once
 
 #include <bit>
@@ -10,19 +10,19 @@ namespace kestrel::repair {
 /// A sum of rows of one class. A short one takes them all. A long one takes older rows ever more thinly. A
 /// loss that is still unsolved after a long time is a large one, so the sum still meets it, at a tenth of the
 /// work.
-class LaneSum {
+class BulkSum {
  public:
   /// A short sum reaches back over this many rows of its class.
   static constexpr std::uint32_t kShortReach = 200;
-  /// A slow lane has extra sums between the regular ones, which reach back over this many.
+  /// A slow stream has extra sums between the regular ones, which reach back over this many.
   static constexpr std::uint32_t kExtraReach = 16;
   /// One regular sum in this many is short.
   static constexpr std::uint32_t kSumsForEachShort = 4;
 
   /// The sum of the rows before `end` that has this number among those there, from 1.
-  LaneSum(const wire::LaneWindow& window, std::uint64_t end, std::uint8_t number);
+  BulkSum(const wire::BulkWindow& window, std::uint64_t end, std::uint8_t number);
 
-  bool operator==(const LaneSum&) const = default;
+  bool operator==(const BulkSum&) const = default;
 
   /// No earlier row is a part of it.
   [[nodiscard]] std::uint64_t first() const { return end() - reach_; }

@@ -21,8 +21,8 @@ struct ReportPace {
   BySection<RepairPlan> repair;
 };
 
-/// One sender's term on the report channel.
-class ReportChannel {
+/// One sender's term on the report traffic.
+class ReportSender {
  public:
   struct Packet {
     Bytes datagram;
@@ -30,7 +30,7 @@ class ReportChannel {
   };
 
   /// Starts with the journal's reports after `heard`. Both must outlive it.
-  ReportChannel(ReportJournal& journal, BlockMaker& maker, Version heard, Instant now);
+  ReportSender(ReportJournal& journal, BlockMaker& maker, Version heard, Instant now);
 
   /// Appends a beacon to a payload if one is due, given the last version that is wholly on air.
   /// Returns whether the block needs the signing key's certificate.
@@ -76,7 +76,7 @@ class ReportChannel {
   BlockMaker& maker_;
   Place next_;
   std::size_t sealed_of_next_ = 0;  ///< The bytes of that version that are already in blocks.
-  Version sent_ = 0;                ///< The last that this channel has put in blocks whole, if any.
+  Version sent_ = 0;                ///< The last that this traffic has put in blocks whole, if any.
   Version before_block_ = 0;        ///< The last of which the newest block holds nothing.
   /// Reports up to this one may have aired before, and lie in their blocks however large. A monitor that has
   /// gone past them no longer has what it takes to solve for their rows.

@@ -1,14 +1,14 @@
-// Cuts one lane's frames into rows, and makes the sums over the recent ones.
+// Cuts one stream's frames into rows, and makes the sums over the recent ones.
 #pragma once
 
 #include <deque>
 
-#include "format/repair/lane_code.h"
+#include "format/repair/sum_code.h"
 #include "server/broadcast/bulk_plan.h"
 
 namespace kestrel::broadcast {
 
-class LaneSource {
+class StreamSource {
  public:
   struct Packet {
     Bytes bytes;
@@ -16,7 +16,7 @@ class LaneSource {
     wire::Checksum checks = 0;
   };
 
-  explicit LaneSource(std::size_t row_bytes) : row_bytes_(row_bytes) {}
+  explicit StreamSource(std::size_t row_bytes) : row_bytes_(row_bytes) {}
 
   /// Says whether it has begun a row.
   bool add(ByteView frame);
@@ -26,7 +26,7 @@ class LaneSource {
   void protect_last_rows();
 
   /// Slides the window, and says how it stands for the run that begins.
-  wire::LaneWindow begin_run(const LanePlan& plan, Instant now);
+  wire::BulkWindow begin_run(const StreamPlan& plan, Instant now);
   [[nodiscard]] bool has_packet() const { return sums_due_ > 0 || !whole_rows_.empty(); }
   /// The number of the row in which the last frame ends.
   [[nodiscard]] std::uint64_t last_row() const {
@@ -44,8 +44,8 @@ class LaneSource {
     std::uint64_t sums = 0;
   };
 
-  /// Changes the code's shape if it no longer suits the lane.
-  void reshape(const LanePlan& plan, Instant now);
+  /// Changes the code's shape if it no longer suits the stream.
+  void reshape(const StreamPlan& plan, Instant now);
   Packet make_sum();
 
   std::size_t row_bytes_;
@@ -56,7 +56,7 @@ class LaneSource {
   std::uint64_t protected_row_ = 0;
   std::deque<RunStart> runs_;  ///< Those of the window's time.
   std::optional<Instant> began_;
-  wire::LaneWindow window_;
+  wire::BulkWindow window_;
   double loss_ = 0;  ///< That the shape is for.
   std::uint32_t sums_due_ = 0;
   std::uint8_t sums_since_row_ = 0;

@@ -1,4 +1,4 @@
-#include "format/repair/lane_decoder.h"
+#include "format/repair/bulk_decoder.h"
 
 #include <gtest/gtest.h>
 
@@ -7,11 +7,11 @@
 namespace kestrel::repair {
 namespace {
 
-TEST(LaneSum, ListsTheSameRowsThatItGivesFactors) {
+TEST(BulkSum, ListsTheSameRowsThatItGivesFactors) {
   for (const std::uint8_t class_bits : {0, 1, 3}) {
     for (const std::uint64_t end : {0, 1, 7, 600, 50'000, 50'010, 50'020, 50'033}) {
       const auto rows = static_cast<std::uint32_t>(std::min<std::uint64_t>(end, 20'000));
-      const LaneSum sum({end, rows, 20'000, class_bits, 10}, end, 1);
+      const BulkSum sum({end, rows, 20'000, class_bits, 10}, end, 1);
       std::map<std::uint64_t, std::uint8_t> listed;
       sum.each_term(0, [&](std::uint64_t row, std::uint8_t factor) { listed[row] = factor; });
       std::map<std::uint64_t, std::uint8_t> with_factors;
@@ -25,8 +25,8 @@ TEST(LaneSum, ListsTheSameRowsThatItGivesFactors) {
 }
 
 /// Others write receivers from the format's description, so these must not change.
-TEST(LaneSum, IsAsTheFormatSays) {
-  const LaneSum sum({50'000, 20'000, 20'000, 2, 10}, 50'010, 1);
+TEST(BulkSum, IsAsTheFormatSays) {
+  const BulkSum sum({50'000, 20'000, 20'000, 2, 10}, 50'010, 1);
   std::vector<std::pair<std::uint64_t, int>> terms;
   sum.each_term(0, [&](std::uint64_t row, std::uint8_t factor) { terms.emplace_back(row, factor); });
   EXPECT_EQ(terms.size(), 263);
@@ -36,8 +36,8 @@ TEST(LaneSum, IsAsTheFormatSays) {
   EXPECT_EQ(write_check(9, row), 3114587386);
 }
 
-TEST(LaneRows, CountsNoneMissingInARangeThatEndsBeforeItStarts) {
-  LaneRows rows(64, 0);
+TEST(BulkRows, CountsNoneMissingInARangeThatEndsBeforeItStarts) {
+  BulkRows rows(64, 0);
   rows.advance(0, 0, 1000);
   EXPECT_EQ(rows.missing(900, 100), 0);
   rows.advance(400, 400, 1200);
@@ -52,7 +52,7 @@ class SolvedRow : public testing::Test {
  public:
   static constexpr std::uint64_t kRows = 4;
   static constexpr std::uint64_t kLost = 2;
-  static constexpr wire::LaneWindow kWindow{.reach = 32, .spacing = kRows, .sums = 8};
+  static constexpr wire::BulkWindow kWindow{.reach = 32, .spacing = kRows, .sums = 8};
 
   SolvedRow() {
     decoder_.follow(kWindow, kRows, {.copies = SIZE_MAX}, no_cache_);
@@ -69,7 +69,7 @@ class SolvedRow : public testing::Test {
   }
   /// `used(row)` says which row the sender really adds in the place of each, if any.
   void hear_sum(std::uint8_t number, const std::function<std::optional<std::uint64_t>(std::uint64_t)>& used) {
-    const LaneSum sum(kWindow, kRows, number);
+    const BulkSum sum(kWindow, kRows, number);
     Bytes total(kRowBytes + kCheckBytes);
     sum.each_term(0, [&](std::uint64_t row, std::uint8_t factor) {
       if (const std::optional<std::uint64_t> other = used(row))
@@ -98,7 +98,7 @@ class SolvedRow : public testing::Test {
 
   RecallPage no_cache_;
   FrameSink sink_{[this](ByteView frame) { frames.emplace_back(frame.begin(), frame.end()); }, no_cache_};
-  LaneDecoder decoder_{kRowBytes, 0, false};
+  BulkDecoder decoder_{kRowBytes, 0, false};
 };
 
 TEST_F(SolvedRow, IsRefusedIfItsSumLacksAnotherRow) {

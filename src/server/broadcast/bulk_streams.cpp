@@ -1,4 +1,4 @@
-#include "server/broadcast/bulk_channel.h"
+#include "server/broadcast/bulk_streams.h"
 
 #include <algorithm>
 
@@ -19,15 +19,15 @@ constexpr std::size_t kManifestHeadingBytes = 80;
 constexpr double kManifestEntryBytes = sizeof(wire::ShortDigest) + 1.5;
 /// How long frames wait for a run to fill.
 constexpr Duration kLongestFill = 100ms;
-/// Sums take time to make, so the channel works ahead by no more than this for each packet that it sends.
+/// Sums take time to make, so the traffic works ahead by no more than this for each packet that it sends.
 constexpr int kPacketsMadeAtOnce = 2;
-constexpr double kLaneMemoryBytes = 4e6;
+constexpr double kStreamMemoryBytes = 4e6;
 
 }  // namespace
 
-void BulkChannel::plan(double packets_per_second, const wire::ByLane<LanePlan>& lanes,
+void BulkStreams::plan(double packets_per_second, const wire::ByBulkStream<StreamPlan>& streams,
                        const BlockMaker& maker) {
-  plans_ = lanes;
+  plans_ = streams;
   row_bytes_ = maker.shard_bytes();
   const auto room =
       static_cast<double>(kManifestPackets * row_bytes_ - maker.most_seal_bytes() - kManifestHeadingBytes);
@@ -41,74 +41,74 @@ void BulkChannel::plan(double packets_per_second, const wire::ByLane<LanePlan>& 
                     (packets * static_cast<double>(maker.packet_bytes()) + manifest);
 }
 
-double BulkChannel::efficiency() const {
+double BulkStreams::efficiency() const {
   double bytes = 0;
   double with_sums = 0;
-  for (std::size_t lane = 0; lane < wire::kLaneCount; ++lane) {
-    const double weight = recent_bytes_[lane] + 1;
+  for (std::size_t stream = 0; stream < wire::kBulkStreamCount; ++stream) {
+    const double weight = recent_bytes_[stream] + 1;
     bytes += weight;
-    with_sums += weight * (1 + (lanes_.empty() ? plans_[lane].loss : lanes_[lane].sums_per_row()));
+    with_sums += weight * (1 + (streams_.empty() ? plans_[stream].loss : streams_[stream].sums_per_row()));
   }
   return run_efficiency_ * bytes / with_sums;
 }
 
-std::size_t BulkChannel::terminal_bytes() const {
+std::size_t BulkStreams::terminal_bytes() const {
   std::size_t bytes = bytes_in_flight() / 4;
-  for (std::size_t lane = 0; lane < wire::kLaneCount; ++lane)
-    bytes += static_cast<std::size_t>(static_cast<double>(manifest_.windows[lane].rows * row_bytes_) *
-                                      plans_[lane].terminal_share);
+  for (std::size_t stream = 0; stream < wire::kBulkStreamCount; ++stream)
+    bytes += static_cast<std::size_t>(static_cast<double>(manifest_.windows[stream].rows * row_bytes_) *
+                                      plans_[stream].terminal_share);
   return bytes;
 }
 
-bool BulkChannel::take_from_lanes(const BlockMaker& maker, Instant now) {
-  const auto source = std::ranges::find_if(lanes_, &LaneSource::has_packet);
-  if (source == lanes_.end()) return false;
+bool BulkStreams::take_from_streams(const BlockMaker& maker, Instant now) {
+  const auto source = std::ranges::find_if(streams_, &StreamSource::has_packet);
+  if (source == streams_.end()) return false;
   if (run_.empty()) {
     manifest_.first_number = static_cast<std::uint32_t>(made_);
-    for (std::size_t each = 0; each < wire::kLaneCount; ++each)
-      manifest_.windows[each] = lanes_[each].begin_run(plans_[each], now);
+    for (std::size_t each = 0; each < wire::kBulkStreamCount; ++each)
+      manifest_.windows[each] = streams_[each].begin_run(plans_[each], now);
   }
-  const auto lane = static_cast<wire::Lane>(source - lanes_.begin());
-  const LaneSource::Packet packet = source->next();
-  for (auto& pages = pages_in_lanes_[lane]; !pages.empty() && pages.front().first < source->next_row();
+  const auto stream = static_cast<wire::BulkStream>(source - streams_.begin());
+  const StreamSource::Packet packet = source->next();
+  for (auto& pages = pages_in_streams_[stream]; !pages.empty() && pages.front().first < source->next_row();
        pages.pop_front())
     unsent_pages_.emplace_back(made_, pages.front().second);
   const wire::BlockId id =
-      wire::block_id(maker.epoch(), wire::Channel::kBulk, static_cast<std::uint32_t>(made_++));
-  manifest_.packets.push_back({lane, packet.sum, packet.checks, wire::short_digest_of(packet.bytes)});
+      wire::block_id(maker.epoch(), wire::Traffic::kBulk, static_cast<std::uint32_t>(made_++));
+  manifest_.packets.push_back({stream, packet.sum, packet.checks, wire::short_digest_of(packet.bytes)});
   run_.push_back(maker.wrap_row(id, packet.bytes));
   waiting_since_ = waiting_since_.value_or(now);
   return true;
 }
 
-bool BulkChannel::make_packet(const BlockMaker& maker, const FrameSource& source, Instant now) {
-  for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
-    if (std::cmp_greater(made_ - row_begun_[lane], run_packets_ / 2)) lanes_[lane].pad();
+bool BulkStreams::make_packet(const BlockMaker& maker, const FrameSource& source, Instant now) {
+  for (std::size_t stream = 0; stream < streams_.size(); ++stream) {
+    if (std::cmp_greater(made_ - row_begun_[stream], run_packets_ / 2)) streams_[stream].pad();
   }
-  for (Bytes frame; !take_from_lanes(maker, now); frame.clear()) {
+  for (Bytes frame; !take_from_streams(maker, now); frame.clear()) {
     if (!source(frame)) return false;
-    if (lanes_.empty()) {
+    if (streams_.empty()) {
       manifest_.row_bytes = static_cast<std::uint16_t>(maker.shard_bytes());
-      lanes_.assign(wire::kLaneCount, LaneSource(manifest_.row_bytes));
+      streams_.assign(wire::kBulkStreamCount, StreamSource(manifest_.row_bytes));
     }
     const std::optional<wire::PageFrame> page = wire::as_page(frame);
-    const wire::Lane lane = page ? wire::lane_of(page->group) : wire::kLooseLane;
-    if (lanes_[lane].add(frame)) row_begun_[lane] = made_;
+    const wire::BulkStream stream = page ? wire::stream_of(page->group) : wire::kLooseStream;
+    if (streams_[stream].add(frame)) row_begun_[stream] = made_;
     if (page && page->end_slot == kSlotsPerPage)
-      pages_in_lanes_[lane].emplace_back(lanes_[lane].last_row(), Page(page->group, page->page));
-    if (frame.size() > wire::kLargeFrameBytes) lanes_[lane].pad();
+      pages_in_streams_[stream].emplace_back(streams_[stream].last_row(), Page(page->group, page->page));
+    if (frame.size() > wire::kLargeFrameBytes) streams_[stream].pad();
     const auto bytes = static_cast<double>(frame.size());
-    for (double& recent : recent_bytes_) recent *= 1 - bytes / kLaneMemoryBytes;
-    recent_bytes_[lane] += bytes;
+    for (double& recent : recent_bytes_) recent *= 1 - bytes / kStreamMemoryBytes;
+    recent_bytes_[stream] += bytes;
     waiting_since_ = waiting_since_.value_or(now);
   }
   return true;
 }
 
-void BulkChannel::seal_run(BlockMaker& maker) {
+void BulkStreams::seal_run(BlockMaker& maker) {
   Bytes payload;
   wire::write_frame(payload, manifest_);
-  auto [datagrams, data_packets] = maker.seal(wire::Channel::kBulk, payload, true);
+  auto [datagrams, data_packets] = maker.seal(wire::Traffic::kBulk, payload, true);
   // The data and one packet of parity go just before the run, so that a terminal can nearly always check each
   // row as it comes. The other parity goes after the run, so a burst that takes the manifest twice takes the
   // run too.
@@ -122,10 +122,10 @@ void BulkChannel::seal_run(BlockMaker& maker) {
   manifest_.packets.clear();
 }
 
-void BulkChannel::flush(BlockMaker& maker, Instant now) {
-  for (const auto step : {&LaneSource::pad, &LaneSource::protect_last_rows}) {
-    std::ranges::for_each(lanes_, step);
-    while (take_from_lanes(maker, now)) {
+void BulkStreams::flush(BlockMaker& maker, Instant now) {
+  for (const auto step : {&StreamSource::pad, &StreamSource::protect_last_rows}) {
+    std::ranges::for_each(streams_, step);
+    while (take_from_streams(maker, now)) {
       if (run_.size() >= run_packets_) seal_run(maker);
     }
   }
@@ -133,7 +133,7 @@ void BulkChannel::flush(BlockMaker& maker, Instant now) {
   waiting_since_.reset();
 }
 
-std::optional<Bytes> BulkChannel::take_packet(BlockMaker& maker, const FrameSource& source, Instant now) {
+std::optional<Bytes> BulkStreams::take_packet(BlockMaker& maker, const FrameSource& source, Instant now) {
   for (int made = 0;
        sealed_.empty() ||
        (made < kPacketsMadeAtOnce && sealed_.size() + run_.size() < packets_ahead() + 2 * kManifestPackets);
@@ -150,7 +150,7 @@ std::optional<Bytes> BulkChannel::take_packet(BlockMaker& maker, const FrameSour
   return datagram;
 }
 
-std::optional<std::pair<GroupIndex, PageNumber>> BulkChannel::take_sent_page() {
+std::optional<std::pair<GroupIndex, PageNumber>> BulkStreams::take_sent_page() {
   if (unsent_pages_.empty()) return std::nullopt;
   const auto [packet, page] = unsent_pages_.front();
   if (packet >= (sealed_.empty() ? made_ - std::ssize(run_) : sealed_.front().first)) return std::nullopt;
@@ -158,10 +158,10 @@ std::optional<std::pair<GroupIndex, PageNumber>> BulkChannel::take_sent_page() {
   return page;
 }
 
-void BulkChannel::clear() {
-  pages_in_lanes_ = {};
+void BulkStreams::clear() {
+  pages_in_streams_ = {};
   unsent_pages_.clear();
-  lanes_.clear();
+  streams_.clear();
   run_.clear();
   sealed_.clear();
   waiting_since_.reset();

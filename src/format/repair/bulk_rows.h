@@ -1,14 +1,14 @@
-// The recent rows of one lane, and the frames that they make up.
+// The recent rows of one stream, and the frames that they make up.
 #pragma once
 
 #include <map>
 
-#include "format/repair/lane_code.h"
 #include "format/repair/page_loans.h"
+#include "format/repair/sum_code.h"
 
 namespace kestrel::repair {
 
-/// Where a lane's frames go, and where its pages can be had again.
+/// Where a stream's frames go, and where its pages can be had again.
 struct FrameSink {
   std::function<void(ByteView frame)> take;
   const RecallPage& recall;  ///< May be empty.
@@ -16,7 +16,7 @@ struct FrameSink {
 
 /// It keeps a copy of a row until all of its frames have been given out. After that it can lend them to the
 /// cache, and keep only its check, by which it knows whether the cache has given back the same bytes.
-class LaneRows {
+class BulkRows {
  public:
   enum class State : std::uint8_t {
     kMissing,
@@ -25,7 +25,7 @@ class LaneRows {
   };
 
   /// Listening begins at `next_row`.
-  LaneRows(std::size_t row_bytes, std::uint64_t next_row) : row_bytes_(row_bytes), first_(next_row) {}
+  BulkRows(std::size_t row_bytes, std::uint64_t next_row) : row_bytes_(row_bytes), first_(next_row) {}
 
   [[nodiscard]] std::size_t row_bytes() const { return row_bytes_; }
   [[nodiscard]] std::uint64_t first() const { return first_; }

@@ -1,4 +1,4 @@
-#include "server/broadcast/lane_source.h"
+#include "server/broadcast/stream_source.h"
 
 #include "format/wire/galois.h"
 
@@ -9,12 +9,12 @@ namespace {
 /// classes are slower and bear less.
 constexpr std::uint32_t kMostSumsInClass = 640;
 /// A change of shape spoils the sums that terminals have running. So the reach is set this much short of what
-/// they keep, and follows that only in such steps. It follows the lane's rate in far longer ones.
+/// they keep, and follows that only in such steps. It follows the stream's rate in far longer ones.
 constexpr double kReachToSpare = 0.92;
 constexpr double kStepOfMemory = 1.2;
 constexpr double kStepOfRate = 1.8;
 constexpr double kLeastChangeOfLoss = 0.004;
-/// A new lane's rate is not known until it has aired for this part of the window.
+/// A new stream's rate is not known until it has aired for this part of the window.
 constexpr int kWarmUpDivisor = 6;
 constexpr std::uint32_t kSumsAfterLastRows = 3;
 static_assert((kSumsAfterLastRows << wire::kMostClassBits) + 2 <= UINT8_MAX,
@@ -22,7 +22,7 @@ static_assert((kSumsAfterLastRows << wire::kMostClassBits) + 2 <= UINT8_MAX,
 
 }  // namespace
 
-bool LaneSource::add(ByteView frame) {
+bool StreamSource::add(ByteView frame) {
   const bool begins_row = row_.empty() || row_.size() + frame.size() > row_bytes_;
   for (bool begins = true; !frame.empty(); begins = false) {
     const std::size_t count =
@@ -39,17 +39,18 @@ bool LaneSource::add(ByteView frame) {
   return begins_row;
 }
 
-void LaneSource::pad() {
+void StreamSource::pad() {
   if (!row_.empty()) whole_rows_.push_back(std::exchange(row_, {}));
 }
 
-void LaneSource::protect_last_rows() {
+void StreamSource::protect_last_rows() {
   if (std::exchange(protected_row_, next_row_) < next_row_)
     sums_due_ += kSumsAfterLastRows * window_.classes();
 }
 
-void LaneSource::reshape(const LanePlan& plan, Instant now) {
-  const auto kept = static_cast<double>(std::min(plan.window_bytes / row_bytes_, wire::kMostLaneWindowRows));
+void StreamSource::reshape(const StreamPlan& plan, Instant now) {
+  const auto kept =
+      static_cast<double>(std::min(plan.window_bytes / row_bytes_, wire::kMostStreamWindowRows));
   double in_window = kept;
   if (now - began_.value() >= plan.window / kWarmUpDivisor) {
     const Duration measured = std::max(now - runs_.front().at, plan.window / kWarmUpDivisor);
@@ -72,8 +73,8 @@ void LaneSource::reshape(const LanePlan& plan, Instant now) {
   }
 }
 
-wire::LaneWindow LaneSource::begin_run(const LanePlan& plan, Instant now) {
-  // A lane with few rows would otherwise wait long for the sum that mends one.
+wire::BulkWindow StreamSource::begin_run(const StreamPlan& plan, Instant now) {
+  // A stream with few rows would otherwise wait long for the sum that mends one.
   if (!runs_.empty() && runs_.back().rows < next_row_ && runs_.back().sums == sums_made_)
     sums_due_ = std::max(sums_due_, 1U);
   began_ = began_.value_or(now);
@@ -91,11 +92,11 @@ wire::LaneWindow LaneSource::begin_run(const LanePlan& plan, Instant now) {
   return window_;
 }
 
-LaneSource::Packet LaneSource::make_sum() {
+StreamSource::Packet StreamSource::make_sum() {
   --sums_due_;
   ++sums_made_;
   Packet packet{Bytes(row_bytes_ + repair::kCheckBytes), ++sums_since_row_};
-  repair::LaneSum(window_, next_row_, packet.sum).each_term(0, [&](std::uint64_t row, std::uint8_t factor) {
+  repair::BulkSum(window_, next_row_, packet.sum).each_term(0, [&](std::uint64_t row, std::uint8_t factor) {
     wire::add_multiple(factor, aired_[aired_.size() - (next_row_ - row)], packet.bytes);
   });
   packet.checks = repair::read_check(packet.bytes);
@@ -103,7 +104,7 @@ LaneSource::Packet LaneSource::make_sum() {
   return packet;
 }
 
-LaneSource::Packet LaneSource::next() {
+StreamSource::Packet StreamSource::next() {
   if (sums_due_ > 0) return make_sum();
   Packet packet{std::move(whole_rows_.front())};
   whole_rows_.pop_front();
