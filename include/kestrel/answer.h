@@ -9,6 +9,8 @@
 #include <variant>
 #include <vector>
 
+#include "kestrel/record_table.h"
+
 namespace kestrel {
 inline namespace v1 {
 
@@ -53,6 +55,24 @@ struct FeedInfo {
   std::string valuation;          ///< How the feed says to value a portfolio, as JSON. May be empty.
 };
 
+/// Where a terminal once found a key. It means nothing to a program, and all zeros stand for no place.
+struct KeyPlace {
+  std::uint64_t lineage = 0;
+  std::uint64_t version = 0;
+  std::uint64_t record = 0;
+
+  bool operator==(const KeyPlace&) const = default;
+};
+
+/// A key that has been looked up, so that later reads can skip that. It never expires: if the key has since
+/// been moved, deleted or listed, it is looked up again.
+struct KeyHandle {
+  std::string key;
+  KeyPlace place;
+
+  bool operator==(const KeyHandle&) const = default;
+};
+
 /// Named keys, or those that start with a prefix. The empty prefix stands for every key.
 struct Request {
   std::vector<std::string> keys;
@@ -62,6 +82,7 @@ struct Request {
   std::string after;                               ///< A prefix gives only later keys than this.
   std::string start;                               ///< It gives only keys from this one on,
   std::string end;                                 ///< and only earlier keys than this, if it is set.
+  std::vector<KeyHandle> handles;                  ///< Instead of `keys`.
 
   bool operator==(const Request&) const = default;
 };
@@ -81,8 +102,9 @@ struct Stamp {
 
 struct Record {
   std::string key;
-  bool present = false;     ///< False means that the key is certainly not listed at this version.
-  std::vector<Cell> cells;  ///< One for each of the answer's fields. Empty if the key is absent.
+  bool present = false;     ///< If not, `status` says why.
+  std::vector<Cell> cells;  ///< One for each of the answer's fields. Empty unless the key is present.
+  KeyStatus status = present ? KeyStatus::kPresent : KeyStatus::kAbsent;
 
   bool operator==(const Record&) const = default;
 };

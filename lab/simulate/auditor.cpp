@@ -36,17 +36,16 @@ void check_shape(const core::Query& query, const core::CoreAnswer& answer, const
                            : query.keys;
   const bool more = query.prefix && keys.size() > query.limit;
   if (more) keys.pop_back();
-  require(answer.keys == keys && answer.records.size() == keys.size(),
-          "P2: {} keys at version {}, and not the {} right ones", answer.keys.size(), answer.version,
-          keys.size());
+  require(core::keys_of(answer.table) == keys, "P2: {} keys at version {}, and not the {} right ones",
+          answer.table.rows(), answer.version, keys.size());
   require(answer.more == more, "P2: the prefix is wrongly said to have {} keys", more ? "no more" : "more");
 }
 
 void check_values(const core::Query& query, const core::CoreAnswer& answer, const Chronicle& chronicle) {
-  for (std::size_t index = 0; index < answer.keys.size(); ++index) {
-    const std::string& key = answer.keys[index];
+  for (std::size_t index = 0; index < answer.table.rows(); ++index) {
+    const std::string key(answer.table.key(index));
     Row row = chronicle.row(key, answer.version);
-    const auto& record = answer.records[index];
+    const auto record = core::values_of(answer.table, index);
     require(record.has_value() != row.empty(), "P2: {} is wrongly {} at version {}", key,
             record ? "listed" : "absent", answer.version);
     if (!record) continue;
@@ -197,13 +196,14 @@ void Auditor::check_reloading(const core::CoreAnswer& answer, const Chronicle& c
     const Version lost = tap_.evidence().last_lost(section_of(group), answer.version);
     // The reports since have all that was ever in a group that was added later.
     if (lost < chronicle.added_at(group)) continue;
-    for (std::size_t index = 0; lost != 0 && index < answer.keys.size(); ++index) {
-      const auto id = answer.records[index]
-                          ? chronicle.id_if_untouched(answer.keys[index], lost, answer.version)
-                          : std::nullopt;
+    for (std::size_t index = 0; lost != 0 && index < answer.table.rows(); ++index) {
+      const auto id =
+          answer.table.present(index)
+              ? chronicle.id_if_untouched(std::string(answer.table.key(index)), lost, answer.version)
+              : std::nullopt;
       require(!id || tap_.evidence().vouches_for(group, *id, lost),
               "P5: group {} of {} was neither repaired, revalidated nor reloaded after version {} was lost",
-              group, answer.keys[index], lost);
+              group, answer.table.key(index), lost);
     }
     if (lost != 0) ++tally_["groups of answers traced to a reload or a window"];
   }

@@ -35,8 +35,9 @@ class WarmTerminal : public ColdTerminal {
   /// The place in the standing read of a key that is listed now.
   std::size_t listed_key() {
     const core::CoreAnswer answer = await_answer(1s);
-    return std::ranges::find_if(answer.records, [](const auto& record) { return record.has_value(); }) -
-           answer.records.begin();
+    std::size_t row = 0;
+    while (row < answer.table.rows() && !answer.table.present(row)) ++row;
+    return row;
   }
 
   void run_until_heard(Version version) {
@@ -204,7 +205,7 @@ TEST_F(WarmTerminal, ARecordDeletedWhileDeafIsAbsentAfterARestartFromTheSavedCac
   desk.restart(Disk::kCurrent, now);
   reopen();
   deaf = false;
-  EXPECT_FALSE(await_answer(15s).records[place]);
+  EXPECT_FALSE(await_answer(15s).table.present(place));
 }
 
 TEST_F(WarmTerminal, NoticesTheLossOfTheLastUpdateBeforeAQuietSpell) {
@@ -218,7 +219,7 @@ TEST_F(WarmTerminal, NoticesTheLossOfTheLastUpdateBeforeAQuietSpell) {
   };
   run_until_heard(last + 1);
   EXPECT_EQ(condition(), core::Condition::kGap);
-  EXPECT_FALSE(await_answer(15s).records[place]);
+  EXPECT_FALSE(await_answer(15s).table.present(place));
 }
 
 TEST_F(WarmTerminal, CarriesOnWhenAPausedOldSenderWakes) {

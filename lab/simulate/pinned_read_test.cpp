@@ -17,7 +17,7 @@ TEST_F(PinnedRead, WaitsForHistoryAsNewAsItsOwnRecords) {
   for (const std::string& key : query.keys) next_batch.commands.push_back({Command::Kind::kDelete, key});
   run(500ms);
   reopen();
-  EXPECT_EQ(await_answer(6s).records, at_pin.records);
+  EXPECT_EQ(await_answer(6s).table, at_pin.table);
 }
 
 class PinnedReadOfAGrowingSchema : public testing::TestWithParam<bool>, public Story {

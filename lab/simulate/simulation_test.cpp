@@ -43,13 +43,18 @@ class Audit : public testing::Test {
   }
 
   core::CoreAnswer answer_at(std::int64_t version) const {
+    RecordTable table(2, 1);
+    for (const std::size_t row : {0, 1}) {
+      table.set_key(row, query.keys[row]);
+      table.set_status(row, KeyStatus::kPresent);
+      table.set_number(row, 0, version);
+    }
     return {.lineage = 1,
             .version = static_cast<Version>(version),
             .time = kBeginning + version * 100ms,
             .schema = schema,
             .fields = {1},
-            .keys = query.keys,
-            .records = {Row{version}, Row{version}}};
+            .table = table};
   }
 
   void expect_caught(const core::CoreAnswer& answer, Time now, const std::string& promise) {
@@ -66,9 +71,9 @@ class Audit : public testing::Test {
 
 TEST_F(Audit, CatchesAMixedSnapshotAndAFalseAbsence) {
   core::CoreAnswer answer = answer_at(2);
-  answer.records[1] = answer_at(1).records[1];
+  answer.table.set_number(1, 0, 1);
   expect_caught(answer, 300ms, "P2");
-  answer.records[1].reset();
+  answer.table.set_status(1, KeyStatus::kAbsent);
   expect_caught(answer, 300ms, "P2");
 }
 
@@ -219,7 +224,7 @@ TEST_F(Audit, BelievesOnlyAPageThatReallyAiredToHaveBeenSolved) {
   for (const Section section : kSections)
     hear(wire::ReportFrame{{.row_bytes = 1000}, section, 4, 0, 1, 0, as_bytes("x")});
   core::CoreAnswer answer = answer_at(4);
-  answer.records = answer_at(3).records;
+  answer.table = answer_at(3).table;
   std::array<Bytes, 2> pages;
   for (const GroupIndex group : {kKeyGroup, kFirstGroup})
     wire::write_frame(pages[group], wire::PageFrame{.version = 3, .group = group});

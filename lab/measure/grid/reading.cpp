@@ -23,9 +23,9 @@ void add_records(recording::Answered& answered, const core::CoreAnswer& answer,
   std::vector<std::size_t> numbers;
   for (const FieldIndex field : answer.fields)
     numbers.push_back(layout.index_of(answer.schema->fields[field].name));
-  for (std::size_t row = 0; row < answer.records.size(); ++row) {
-    const auto& values = answer.records[row];
-    const workload::Digest key = workload::digest_text(answer.keys.at(row));
+  for (std::size_t row = 0; row < answer.table.rows(); ++row) {
+    const auto values = core::values_of(answer.table, row);
+    const workload::Digest key = workload::digest_text(answer.table.key(row));
     workload::Digest digest = values ? workload::digest_listed(key) : workload::digest_absent(key);
     for (std::size_t column = 0; values && column < values->size(); ++column) {
       digest += workload::digest_field(
@@ -40,9 +40,9 @@ std::vector<std::string> keys_named_in(const core::CoreAnswer& answer, std::stri
   const auto column = std::ranges::find(answer.fields, answer.schema->find(field)) - answer.fields.begin();
   std::vector<std::string> keys;
   std::set<std::string_view> seen;
-  for (const auto& values : answer.records) {
-    const auto* key = values ? std::get_if<std::string>(&values->at(column)) : nullptr;
-    if (key != nullptr && seen.insert(*key).second) keys.push_back(*key);
+  for (std::size_t row = 0; row < answer.table.rows(); ++row) {
+    const std::string_view key = answer.table.text(row, column);
+    if (!key.empty() && seen.insert(key).second) keys.emplace_back(key);
   }
   return keys;
 }

@@ -31,7 +31,7 @@ TEST(AnswerSize, APieceOfAScanEndsWhereTheRoomDoes) {
       {.prefix = "K", .fields = std::vector<std::string>(20, "name"), .pin = rig.pin(), .piece = true});
   const core::CoreAnswer piece = rig.await(read, 5s).value();
   EXPECT_TRUE(piece.more);
-  EXPECT_EQ(piece.keys.size(), 10);
+  EXPECT_EQ(piece.table.rows(), 10);
 }
 
 TEST(AnswerSize, APieceOfAScanHoldsNoMoreRecordsThanItCanGive) {
@@ -48,7 +48,7 @@ TEST(AnswerSize, APieceOfAScanHoldsNoMoreRecordsThanItCanGive) {
   EXPECT_LT(heap_in_use(), before + 9'000'000);
   const core::CoreAnswer piece = rig.await(read, 0s).value();
   EXPECT_TRUE(piece.more);
-  EXPECT_EQ(piece.keys.back(), numbered_key(piece.keys.size() - 1));
+  EXPECT_EQ(core::keys_of(piece.table).back(), numbered_key(piece.table.rows() - 1));
 }
 
 /// 144 MB of records that compress into a cache whose largest answer is 64 MB.

@@ -100,7 +100,7 @@ TEST_F(Gaps, ThatAreGivenUpInTheFirstSectionCannotHideADeletion) {
   ASSERT_TRUE(rig.await(watch, 0s));
   lose(kFirstSection, {delete_key(key)});
   rig.traffic = [] { return std::vector<Command>(); };
-  EXPECT_FALSE(rig.await(watch, 2 * kLongestRepairWindow).value().records[0]);
+  EXPECT_FALSE(rig.await(watch, 2 * kLongestRepairWindow).value().table.present(0));
   EXPECT_EQ(rig.status().gaps_abandoned, 1U);
 }
 

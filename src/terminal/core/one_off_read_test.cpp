@@ -205,7 +205,7 @@ TEST_F(FollowedKeys, ASnapshotSeesAWatchedKeyWhereItWas) {
   rig.run(200ms);
   // With no old keys on air, it may also abort.
   const auto answer = rig.read({.keys = {second.back()}, .fields = {{"bid"}}, .pin = pin}, 10s);
-  EXPECT_TRUE(!answer || answer->records.front());
+  EXPECT_TRUE(!answer || answer->table.present(0));
   EXPECT_TRUE(rig.read({.keys = {second.begin(), second.begin() + 7}, .pin = pin}, 0s)) << rig.pending.reason;
 }
 

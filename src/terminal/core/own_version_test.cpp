@@ -17,7 +17,7 @@ class OwnVersion : public testing::Test, public Rig {
 
   std::size_t width_of(const core::Query& query) {
     const core::CoreAnswer answer = read(query, 5s).value();
-    EXPECT_EQ(answer.records.at(0).value().size(), answer.fields.size());
+    EXPECT_EQ(core::values_of(answer.table, 0).value().size(), answer.fields.size());
     return answer.fields.size();
   }
 

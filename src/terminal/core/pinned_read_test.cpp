@@ -343,7 +343,7 @@ TEST_F(Snapshots, ScanOnlyTheRangeThatIsAskedFor) {
   const auto scan = [&](core::Query query) {
     query.pin = pin;
     query.fields = {{"bid"}};
-    return rig.await(rig.terminal->open(query), 0s).value().keys;
+    return core::keys_of(rig.await(rig.terminal->open(query), 0s).value().table);
   };
   EXPECT_EQ(scan({.prefix = "", .start = numbered_key(150), .end = numbered_key(500)}), keys(150, 350));
   EXPECT_EQ(scan({.prefix = "K000001", .start = "A", .end = "Z"}), keys(100, 100));

@@ -248,7 +248,7 @@ TEST_F(SuspectPages, NoWindowClearsAPageThatChangedInTheFirstVersionMissed) {
   ASSERT_TRUE(first_answer_in_replay(rig, air, name_on(kPages), caches.front())) << "no window came";
   for (std::size_t page = 0; page < kPages; ++page) {
     if (const auto answer = first_answer_in_replay(rig, air, name_on(page), caches[page])) {
-      ASSERT_EQ(answer->records[0], std::vector<Value>{kNewName}) << "page " << page;
+      ASSERT_EQ(core::values_of(answer->table, 0), std::vector<Value>{kNewName}) << "page " << page;
     }
   }
 }
@@ -282,7 +282,7 @@ TEST_F(SuspectPages, AnOpenReadForgetsItsValuesWithThem) {
   const core::ReadId watch = rig.terminal->open(query);
   ASSERT_TRUE(rig.await(watch, 0s));
   lose_a_renaming_of_every_page();
-  EXPECT_EQ(rig.await(watch, 60s).value().records[0], std::vector<Value>{kNewName});
+  EXPECT_EQ(core::values_of(rig.await(watch, 60s).value().table, 0), std::vector<Value>{kNewName});
 }
 
 }  // namespace

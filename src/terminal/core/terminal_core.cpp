@@ -33,9 +33,7 @@ constexpr const char* kNewerCoding =
 void keep_first_fields(std::size_t count, CoreAnswer& answer) {
   if (answer.fields.size() <= count) return;
   answer.fields.resize(count);
-  for (std::optional<std::vector<Value>>& values : answer.records) {
-    if (values) values->resize(count);
-  }
+  answer.table.keep_first(answer.table.rows(), count);
 }
 
 }  // namespace

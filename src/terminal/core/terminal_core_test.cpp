@@ -87,9 +87,9 @@ TEST(Terminal, ScansAPrefixWhenNotEvenTheKeysFit) {
   tick_prices(rig);
   const auto answer = rig.read({.prefix = "K00012", .limit = 400}, 60s);
   ASSERT_TRUE(answer) << rig.pending.reason;
-  ASSERT_EQ(answer->keys.size(), 400U);
-  EXPECT_EQ(answer->keys.front(), numbered_key(12'000));
-  EXPECT_EQ(answer->keys.back(), numbered_key(12'399));
+  ASSERT_EQ(answer->table.rows(), 400U);
+  EXPECT_EQ(answer->table.key(0), numbered_key(12'000));
+  EXPECT_EQ(answer->table.key(399), numbered_key(12'399));
 }
 
 TEST(Terminal, ScansAPrefixThatDoesNotFitWhilePagesComeAheadOfTheReports) {
@@ -162,7 +162,7 @@ TEST(Terminal, RestartsFromItsSavedCacheAndSeesADeletionThatItMissed) {
   EXPECT_TRUE(rig.read({.keys = {numbered_key(5000), numbered_key(15'000)}}, 5s));
   const auto answer = rig.read({.keys = {numbered_key(5)}}, 30s);
   ASSERT_TRUE(answer);
-  EXPECT_FALSE(answer->records[0]);
+  EXPECT_FALSE(answer->table.present(0));
 }
 
 TEST(Terminal, FinishesAPinnedSnapshotInALaterCycleAndAcrossAGap) {
@@ -191,7 +191,8 @@ TEST(Terminal, PinsTheFirstVersionOfATimeUntilALaterOneHasBeenReturned) {
   EXPECT_GE(answer->time, minute);
   EXPECT_LT(answer->time, minute + 110ms);
   rig.run(500ms);
-  EXPECT_EQ(rig.read({.keys = answer->keys, .pin = rig.pin({minute})}, 0s).value().version, answer->version);
+  EXPECT_EQ(rig.read({.keys = core::keys_of(answer->table), .pin = rig.pin({minute})}, 0s).value().version,
+            answer->version);
   ASSERT_TRUE(rig.read({}, 1s));
   EXPECT_FALSE(rig.read({.keys = {"any"}, .pin = rig.pin({minute})}, 90s));
   EXPECT_EQ(rig.pending.condition, core::Condition::kAborted);

@@ -206,19 +206,19 @@ class Rig {
     });
     EXPECT_EQ(answer.more, keys.size() > query.limit);
     keys.resize(std::min(keys.size(), query.limit));
-    EXPECT_EQ(answer.keys, keys);
+    EXPECT_EQ(core::keys_of(answer.table), keys);
   }
 
   void check(const core::CoreAnswer& answer) const {
     ASSERT_EQ(status().contradictions, 0U);
     ASSERT_LE(answer.version, store.version());
-    for (std::size_t at = 0; at < answer.keys.size(); ++at) {
-      Row row = row_at(answer.keys[at], answer.version);
-      ASSERT_EQ(!row.empty(), answer.records[at].has_value()) << answer.keys[at];
+    for (std::size_t at = 0; at < answer.table.rows(); ++at) {
+      Row row = row_at(std::string(answer.table.key(at)), answer.version);
+      ASSERT_EQ(!row.empty(), answer.table.present(at)) << answer.table.key(at);
       if (row.empty()) continue;
       row.resize(answer.schema->fields.size());
       for (std::size_t field = 0; field < answer.fields.size(); ++field) {
-        ASSERT_EQ(row[answer.fields[field]], answer.records[at]->at(field)) << answer.keys[at];
+        ASSERT_EQ(row[answer.fields[field]], core::value_of(answer.table, at, field)) << answer.table.key(at);
       }
     }
   }

@@ -2,9 +2,9 @@
 // key or a field many times, and records may be far larger than their coded pages.
 #pragma once
 
-#include <span>
+#include <algorithm>
 
-#include "base/record/value.h"
+#include "kestrel/answer.h"
 
 namespace kestrel::core {
 
@@ -12,15 +12,21 @@ class AnswerRoom {
  public:
   explicit AnswerRoom(std::size_t bytes) : most_(bytes) {}
 
-  void take(std::span<const Value> values) {
-    taken_ += values.size_bytes();
-    for (const Value& value : values) {
-      if (const auto* text = std::get_if<std::string>(&value)) taken_ += text->size();
-    }
+  /// How many of these rows to make a table for. If that is not all, the room is full once they are taken.
+  [[nodiscard]] std::size_t rows_of(std::size_t rows, std::size_t columns) const {
+    return columns == 0 ? rows : std::min(rows, most_ / (columns * kFlatCellBytes) + 1);
   }
+  /// A record counts as it would in an Answer, which the table may become.
+  void take(const RecordTable& table, std::size_t row) {
+    taken_ += table.columns() * (table.present(row) ? sizeof(Cell) : kFlatCellBytes);
+    for (std::size_t column = 0; column < table.columns(); ++column) taken_ += table.text(row, column).size();
+  }
+  void overflow() { taken_ = most_ + 1; }
   [[nodiscard]] bool is_full() const { return taken_ > most_; }
 
  private:
+  static constexpr std::size_t kFlatCellBytes = 9;
+
   std::size_t most_;
   std::size_t taken_ = 0;
 };

@@ -153,21 +153,22 @@ bool CopiedRecords::move_to(const LocalCache& cache, BySection<Version> versions
   return true;
 }
 
-std::optional<std::vector<Value>> CopiedRecords::record(const Layout& layout, const FieldChoice& choice,
-                                                        std::size_t key) const {
+void CopiedRecords::write(const Layout& layout, const FieldChoice& choice, std::size_t key,
+                          RecordTable& table, std::size_t row) const {
+  table.set_key(row, keys_[key]);
   const std::optional<RecordId> id = places_[key].id;
-  if (!id) return std::nullopt;
+  if (!id) return;
+  table.set_status(row, KeyStatus::kPresent);
   std::array<const FlatItem*, kMaxGroups> by_group;  // NOLINT(*-member-init): those of its groups are set
   for (const std::vector<FlatItem>& items : items_) {
     for (auto item = std::ranges::lower_bound(items, *id, {}, &FlatItem::id);
          item != items.end() && item->id == *id; ++item)
       by_group[item->group] = &*item;
   }
-  std::vector<Value> values(choice.fields.size());
-  for (std::size_t column = 0; const FieldIndex field : choice.fields) {
-    Value& value = values[column++];
+  for (std::size_t column = 0; column < choice.fields.size(); ++column) {
+    const FieldIndex field = choice.fields[column];
     if (field == kKeyField) {
-      value.emplace<std::string>(keys_[key]);
+      table.set_text(row, column, keys_[key]);
       continue;
     }
     const GroupIndex group = layout.group_of(field);
@@ -175,14 +176,13 @@ std::optional<std::vector<Value>> CopiedRecords::record(const Layout& layout, co
     const page_codec::FlatValues& cells = *item.values;
     const std::size_t cell = item.first + layout.place_of(field);
     if (!item.edited.empty()) {
-      value = item.edited[layout.place_of(field)];
+      set_value(table, row, column, item.edited[layout.place_of(field)]);
     } else if (cells.is_text(cell)) {
-      value.emplace<std::string>(cells.text(cell));
+      table.set_text(row, column, cells.text(cell));
     } else if (cells.has_value(cell)) {
-      value.emplace<std::int64_t>(cells.number(cell));
+      table.set_number(row, column, cells.number(cell));
     }
   }
-  return values;
 }
 
 }  // namespace kestrel::core

@@ -22,9 +22,9 @@ class CopiedRecords {
   /// and it is then of no more use.
   bool move_to(const LocalCache& cache, BySection<Version> versions);
 
-  /// The chosen fields of the record of one of the keys, or nothing if that is not listed.
-  [[nodiscard]] std::optional<std::vector<Value>> record(const Layout& layout, const FieldChoice& choice,
-                                                         std::size_t key) const;
+  /// Fills a row with one of the keys, and with the chosen fields of its record if it is listed.
+  void write(const Layout& layout, const FieldChoice& choice, std::size_t key, RecordTable& table,
+             std::size_t row) const;
   /// About what it took at first.
   [[nodiscard]] std::size_t memory_bytes() const { return bytes_ + places_.size() * sizeof(FoundKey); }
 

@@ -167,23 +167,24 @@ Shortfall CurrentRead::shortfall() const {
 
 void CurrentRead::write_records(const Layout& layout, AnswerRoom& room, CoreAnswer& answer) const {
   answer.more = more_;
-  answer.keys.reserve(entries_.size());
-  answer.records.reserve(entries_.size());
-  Row row;
-  for (const Entry* entry : entries_) {
+  const std::vector<FieldIndex>& fields = choice()->fields;
+  RecordTable& table = answer.table = {room.rows_of(entries_.size(), fields.size()), fields.size()};
+  Row values;
+  for (std::size_t row = 0; row < entries_.size(); ++row) {
     if (room.is_full()) {
       answer.more = true;
-      return;
+      return table.keep_first(row, fields.size());
     }
-    const auto& [key, tracked] = *entry;
-    answer.keys.push_back(key);
-    std::optional<std::vector<Value>>& values = answer.records.emplace_back();
-    if (tracked.state != TrackedKey::State::kListed) continue;
-    tracked.item->values.unpack(row, layout.field_count());
-    row[kKeyField] = key;
-    values.emplace().reserve(choice()->fields.size());
-    for (const FieldIndex field : choice()->fields) values->push_back(row[field]);
-    room.take(*values);
+    const auto& [key, tracked] = *entries_[row];
+    table.set_key(row, key);
+    if (tracked.state == TrackedKey::State::kListed) {
+      table.set_status(row, KeyStatus::kPresent);
+      tracked.item->values.unpack(values, layout.field_count());
+      values[kKeyField] = key;
+      for (std::size_t column = 0; column < fields.size(); ++column)
+        set_value(table, row, column, values[fields[column]]);
+    }
+    room.take(table, row);
   }
 }
 

@@ -246,27 +246,34 @@ Shortfall PinnedRead::shortfall() const {
 void PinnedRead::write_records(const Layout& layout, AnswerRoom& room, CoreAnswer& answer) const {
   answer.more = keys_->more();
   answer.route = std::max(route_, keys_->route());
-  answer.keys.reserve(keys_->places().size());
-  answer.records.reserve(keys_->places().size());
+  const std::vector<FieldIndex>& fields = choice()->fields;
+  RecordTable& table = answer.table = {room.rows_of(keys_->places().size(), fields.size()), fields.size()};
   std::vector<const std::vector<Value>*> items(layout.group_count());
   auto item = items_.begin();
-  for (const auto& [key, id] : keys_->places()) {
+  for (std::size_t row = 0; row < keys_->places().size(); ++row) {
     if (room.is_full()) {
       answer.more = true;
-      return;
+      return table.keep_first(row, fields.size());
     }
-    answer.keys.push_back(key);
-    std::optional<std::vector<Value>>& values = answer.records.emplace_back();
-    if (!id) continue;
+    const auto& [key, id] = keys_->places()[row];
+    table.set_key(row, key);
+    if (!id) {
+      room.take(table, row);
+      continue;
+    }
     // In a scan, one record usually follows another.
     if (item == items_.end() || item->id != *id)
       item = std::ranges::lower_bound(items_, *id, {}, &ItemCopy::id);
     for (; item != items_.end() && item->id == *id; ++item) items[item->group] = &item->values;
-    values.emplace().reserve(choice()->fields.size());
-    for (const FieldIndex field : choice()->fields)
-      values->push_back(field == kKeyField ? Value(key)
-                                           : (*items[layout.group_of(field)])[layout.place_of(field)]);
-    room.take(*values);
+    table.set_status(row, KeyStatus::kPresent);
+    for (std::size_t column = 0; const FieldIndex field : fields) {
+      if (field == kKeyField) {
+        table.set_text(row, column++, key);
+      } else {
+        set_value(table, row, column++, (*items[layout.group_of(field)])[layout.place_of(field)]);
+      }
+    }
+    room.take(table, row);
   }
 }
 

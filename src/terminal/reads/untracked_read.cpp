@@ -61,13 +61,13 @@ Shortfall UntrackedRead::shortfall() const {
 }
 
 void UntrackedRead::write_records(const Layout& layout, AnswerRoom& room, CoreAnswer& answer) const {
-  answer.keys = query().keys;
-  answer.records.resize(keys_.size());
+  const std::size_t columns = choice()->fields.size();
+  if (room.rows_of(keys_.size(), columns) < keys_.size()) return room.overflow();
+  answer.table = {keys_.size(), columns};
   const std::size_t in_batch = records_at_once();
   for (std::size_t at = 0; at < order_.size() && !room.is_full(); ++at) {
-    std::optional<std::vector<Value>>& values = answer.records[order_[at]];
-    values = batches_[at / in_batch].value().record(layout, *choice(), at % in_batch);
-    if (values) room.take(*values);
+    batches_[at / in_batch].value().write(layout, *choice(), at % in_batch, answer.table, order_[at]);
+    room.take(answer.table, order_[at]);
   }
 }
 

@@ -27,16 +27,17 @@ FieldInfo describe(const Schema& schema, const std::vector<GroupIndex>& groups, 
   return {field.name, to_public(type), field.scale, groups[index]};
 }
 
-Cell to_cell(const FieldInfo& field, Value&& value) {
-  if (const auto* number = std::get_if<std::int64_t>(&value)) {
-    if (field.type == FieldInfo::Type::kDecimal) return Decimal{*number, field.scale};
-    if (field.type == FieldInfo::Type::kTimestamp) return Timestamp(Duration(*number));
-    return *number;
+Cell to_cell(const FieldInfo& field, const RecordTable& table, std::size_t row, std::size_t column) {
+  if (table.kind(row, column) == CellKind::kNone) return {};
+  if (table.kind(row, column) == CellKind::kNumber) {
+    const std::int64_t number = table.number(row, column);
+    if (field.type == FieldInfo::Type::kDecimal) return Decimal{number, field.scale};
+    if (field.type == FieldInfo::Type::kTimestamp) return Timestamp(Duration(number));
+    return number;
   }
-  auto* text = std::get_if<std::string>(&value);
-  if (text == nullptr) return {};
-  if (field.type == FieldInfo::Type::kBytes) return Blob(text->begin(), text->end());
-  return std::move(*text);
+  const std::string_view text = table.text(row, column);
+  if (field.type == FieldInfo::Type::kBytes) return Blob(text.begin(), text.end());
+  return std::string(text);
 }
 
 std::pair<Readiness, Cause> classify(const core::Pending& pending) {
@@ -118,8 +119,8 @@ bool could_change(const WriteScope& scope, const core::CoreAnswer& answer,
                   const std::optional<std::string>& prefix) {
   if (prefix) return scope.has_keys_under(*prefix);
   const bool writes_fields = scope.has_any_field(answer.fields);
-  for (std::size_t row = 0; row < answer.keys.size(); ++row) {
-    if ((writes_fields || !answer.records[row]) && scope.has_key(answer.keys[row])) return true;
+  for (std::size_t row = 0; row < answer.table.rows(); ++row) {
+    if ((writes_fields || !answer.table.present(row)) && scope.has_key(answer.table.key(row))) return true;
   }
   return false;
 }
@@ -128,7 +129,8 @@ bool could_change(const LoadScope& scope, const core::CoreAnswer& answer,
                   const std::optional<std::string>& prefix) {
   if (!scope.has_any_field(answer.fields)) return false;
   if (prefix) return scope.has_keys_under(*prefix);
-  return std::ranges::any_of(answer.keys, [&](const std::string& key) { return scope.has_key(key); });
+  return std::ranges::any_of(core::keys_of(answer.table),
+                             [&](const std::string& key) { return scope.has_key(key); });
 }
 
 }  // namespace
@@ -138,14 +140,23 @@ core::Query to_query(const Request& request, std::optional<core::PinId> pin) {
   if (!request.prefix && !request.after.empty()) throw Refused("`after` continues a prefix, so it needs one");
   if (!request.prefix && !(request.start.empty() && request.end.empty()))
     throw Refused("`start` and `end` bound a prefix, so they need one, which may be empty");
-  return {.keys = request.keys,
-          .prefix = request.prefix,
-          .limit = request.limit,
-          .after = request.after,
-          .start = request.start,
-          .end = request.end,
-          .fields = request.fields,
-          .pin = pin};
+  if (!request.handles.empty() && (request.prefix || !request.keys.empty()))
+    throw Refused("a request with handles takes neither keys nor a prefix");
+  core::Query query{.keys = request.keys,
+                    .prefix = request.prefix,
+                    .limit = request.limit,
+                    .after = request.after,
+                    .start = request.start,
+                    .end = request.end,
+                    .fields = request.fields,
+                    .pin = pin};
+  query.keys.reserve(request.handles.size());
+  query.places.reserve(request.handles.size());
+  for (const KeyHandle& handle : request.handles) {
+    query.keys.push_back(handle.key);
+    query.places.push_back(handle.place);
+  }
+  return query;
 }
 
 core::Query to_watch_query(const Request& request) {
@@ -167,17 +178,16 @@ Answer to_answer(core::CoreAnswer&& answer, const std::optional<std::string>& pr
   out.more = answer.more;
   out.route = static_cast<Route>(answer.route);
   static_assert(static_cast<Route>(core::Route::kHistory) == Route::kHistory);
-  out.records.resize(answer.keys.size());
+  out.records.resize(answer.table.rows());
   for (std::size_t row = 0; row < out.records.size(); ++row) {
     Record& record = out.records[row];
-    record.key = std::move(answer.keys[row]);
-    // Moved out, so that each row's memory is free for the next.
-    std::optional<std::vector<Value>> values = std::move(answer.records[row]);
-    if (!values) continue;
-    record.present = true;
+    record.key = answer.table.key(row);
+    record.status = answer.table.status(row);
+    record.present = answer.table.present(row);
+    if (!record.present) continue;
     record.cells.reserve(out.fields.size());
     for (std::size_t column = 0; column < out.fields.size(); ++column) {
-      record.cells.push_back(to_cell(out.fields[column], std::move((*values)[column])));
+      record.cells.push_back(to_cell(out.fields[column], answer.table, row, column));
     }
   }
   return out;

@@ -13,6 +13,8 @@
 #include "base/record/section.h"
 #include "base/record/write_scope.h"
 #include "format/wire/block_receiver.h"
+#include "kestrel/answer.h"
+#include "terminal/types/table_values.h"
 
 namespace kestrel::core {
 
@@ -60,6 +62,9 @@ struct Query {
   /// It is a piece of a whole scan. Its limit shrinks to suit the cache, and it gives its pin a version only
   /// once the cache has had time to fill.
   bool piece = false;
+  /// None, or one for each key. They come from programs, so they are only hints, and may be anything.
+  std::vector<KeyPlace> places;
+  bool wants_places = false;
 
   bool operator==(const Query&) const = default;
 };
@@ -88,13 +93,12 @@ struct CoreAnswer {
   WriteScopes silent_scopes;
   std::shared_ptr<const Schema> schema;
   std::vector<FieldIndex> fields;  ///< Those asked for, in the order asked.
-  std::vector<std::string> keys;   ///< As asked, or in order for a prefix.
-  /// For each key: one value for each of `fields`, or nothing if the key is absent at this version.
-  std::vector<std::optional<std::vector<Value>>> records;
+  RecordTable table;  ///< The keys as asked, or in order for a prefix, with a column for each of `fields`.
   bool more = false;  ///< The prefix has keys past the limit.
   Route route = Route::kHeld;
   std::optional<LoadScope> loading;  ///< As the version's commit has it.
   std::uint32_t schema_version = 0;  ///< The commit's. `schema` may be later.
+  std::vector<KeyPlace> places;      ///< None, or one for each key.
 };
 
 enum class Condition : std::uint8_t {
