@@ -66,7 +66,20 @@ server's list lacks is not missed.
 
 ## A second try
 
-A second model tester broke the mended design, and none of this is fixed. A Linux router with an `unreachable` rule for the broadcaster sent only
+A second model tester broke the mended design. A Linux router with an `unreachable` rule for the broadcaster sent only
 two ICMP errors. The server forgot them within about a second, and 90 of 141 writes missed the relay for over 10 s. When a relay's host vanished behind
 a router, writes were acknowledged for 9 s on three servers and 15 s on five. Five dead relays delayed a handover for a sixth by up to 13.6 s.
 The cause is common: silence is taken for recovery. Only an answer from the relay, or a witness behind it, can prove that.
+
+## Relays answer
+
+A relay now sends 12 bytes back to each sender every 50 ms: a mark and the count of packets that it has repeated.
+
+| Question | Answer | Why |
+|---|---|---|
+| Which destinations must answer? | Those that have answered this server, or another that is running | Demanding it of all would stop every feed with a modulator, a one-way link or a relay of 0.4.0. Only first-hand knowledge is passed on, so it ends once all servers have restarted. |
+| How long is silence? | Twelve reviews, 100 ms apart | Counting reviews keeps a pause of the server itself from passing for the relay's silence. |
+| What about a destination that never answers? | After a router's refusal it gets nothing for 2.5 s. | Linux charges each refused packet to the same allowance as the error about it, so a steady stream starves the errors. After a pause the router refuses aloud again. |
+| And the vanished host? | While the broadcaster is stranded, a standby's probes must pass for 3.5 s, or be answered. | The router's ARP takes 3 s to fail, and each standby used to get the air in that time. |
+
+A path that loses most of the air for every server still lets each acknowledge for about 2 s at each of its trials.

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import subprocess
 import time
 
 import pytest
@@ -11,7 +12,7 @@ from harness import KESTREL, kestrel, wait_until
 from rig.programs import running
 from server_rig import edit_settings, standbys
 from terminal_daemon import Daemon
-from test_cut_link import HOSTS, ip, machines, start_feed  # noqa: F401
+from test_cut_link import HOSTS, Machine, ip, machines, start_feed  # noqa: F401
 
 
 EAST, WEST = "192.0.2.201", "192.0.2.202"
@@ -21,6 +22,7 @@ FAULTS = {
     "no ARP reply": ("route add {} dev nowhere", "no ARP reply"),
     "no carrier": ("route add {} dev unplugged", "unplugged has no carrier"),
 }
+ANSWERS = "ipproto udp sport 7701"
 volumes = itertools.count(1000)
 
 
@@ -58,7 +60,11 @@ def make_site(make_feed, machines, tmp_path):  # noqa: F811
         ip("link add nowhere up type veth peer void; link set void up arp off", *machine.wrapper)
         ip("link add unplugged up arp off type veth peer loose", *machine.wrapper)
 
-    def make(*relays, settings=(), healthy=True):
+    def make(*relays, settings=(), healthy=True, answers=False):
+        """Without `answers`, a relay is as mute as a modulator."""
+        if not answers:
+            ip(f"rule add {ANSWERS} blackhole")
+            stack.callback(ip, f"rule delete {ANSWERS} blackhole")
         addresses = ", ".join(f'"{relay}:7701"' for relay in relays)
         feed = start_feed(make_feed, machines, f"destinations = [{addresses}]", *settings, healthy=healthy)
         heading = feed.terminal_config.read_text().partition("[[lines]]")[0]
@@ -152,3 +158,57 @@ def test_two_relays_that_share_one_hosts_errors_are_both_known_to_fail(make_site
     wait_until(lambda: "no destination that serves terminals" in site.problems(), deadline_s=30)
     for _ in range(4):
         assert site.write() is None
+
+
+@pytest.fixture
+def router(machines):  # noqa: F811
+    """The servers reach EAST through it."""
+    with contextlib.closing(Machine("192.0.2.100")) as made:
+        settings = ["ip_forward=1", "conf.all.send_redirects=0", "conf.eth0.send_redirects=0"]
+        subprocess.run(
+            [*made.wrapper, "sysctl", "-q", *(f"net.ipv4.{each}" for each in settings)], check=True
+        )
+        ip("link add nowhere up type veth peer void; link set void up arp off", *made.wrapper)
+        for machine in machines.values():
+            ip(f"route add {EAST} via {made.host}", *machine.wrapper)
+        yield made
+
+
+@pytest.mark.parametrize(
+    "verdict, answers", [("unreachable", False), ("unreachable", True), ("blackhole", True)]
+)
+def test_the_air_leaves_a_server_whose_packets_a_router_drops(make_site, router, verdict, answers):
+    site = make_site(EAST, answers=answers)
+    old = site.feed.broadcaster()
+    ip(f"rule add from {old.host} to {EAST} {verdict}", *router.wrapper)
+    for _ in range(16):
+        volume = wait_until(site.write)
+        wait_until(lambda: site.shows(volume), deadline_s=10)
+        time.sleep(0.5)
+    assert site.feed.broadcaster() is not old
+    assert f"{old.name} cannot send the air to {EAST}:7701" in site.problems()
+
+
+@pytest.mark.parametrize("answers", [False, True])
+def test_no_server_acknowledges_once_the_relays_host_is_known_to_have_vanished(make_site, router, answers):
+    site = make_site(EAST, answers=answers)
+    before = site.takeovers()
+    ip(f"route add {EAST} dev nowhere", *router.wrapper)
+    wait_until(lambda: "cannot send the air" in site.problems())
+    for _ in range(8):
+        assert site.write() is None
+        time.sleep(0.5)
+    assert site.takeovers() == before
+
+    ip(f"route delete {EAST}", *router.wrapper)
+    volume = wait_until(site.write)
+    wait_until(lambda: site.shows(volume))
+
+
+def test_a_relay_that_can_pass_nothing_on_gets_no_write_acknowledged(make_site):
+    site = make_site(EAST, answers=True)
+    site.relay.terminate()
+    site.relay.wait()
+    with running(KESTREL, "relay", "--listen", f"{EAST}:7701", "--to", "203.0.113.1:7900"):
+        wait_until(lambda: site.problems().count("does not answer") == len(HOSTS))
+        assert [site.write() for _ in range(4)] == [None] * 4

@@ -19,6 +19,8 @@ class LineReceiver {
   void drain_until(const UdpReceiver::Handler& handler, const std::function<bool()>& stop);
   /// Hands over at least the reports. Where they share a port with the rest, that is everything.
   void drain_reports(const UdpReceiver::Handler& handler);
+  /// As UdpReceiver::reply.
+  void reply(ByteView datagram) { main_.reply(datagram); }
   /// Blocks until something is queued, the timeout passes or a signal arrives.
   void wait(Duration timeout) const { wait_for_any(descriptors(), timeout); }
   [[nodiscard]] std::vector<int> descriptors() const;

@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <array>
 #include <climits>
+#include <utility>
 
 #include "base/os/clock.h"
 #include "base/os/udp_diagnosis.h"
@@ -20,6 +21,7 @@ namespace {
 constexpr std::size_t kSlots = 8;
 constexpr std::size_t kSlotBytes = std::size_t{64} * 1024;  // A coalesced batch can be this large.
 constexpr std::size_t kMaxDrain = 4096;
+constexpr std::size_t kMostSenders = 16;
 constexpr Duration kSilence = std::chrono::seconds(1);
 constexpr Duration kBetweenCharges = std::chrono::milliseconds(900);
 constexpr int kOn = 1;
@@ -122,12 +124,15 @@ std::size_t UdpReceiver::drain(const Handler& handler, const std::function<bool(
   bool stopped = false;
   std::array<Control, kSlots> controls{};
   std::array<iovec, kSlots> buffers{};
+  std::array<sockaddr_in, kSlots> senders{};
   std::array<mmsghdr, kSlots> messages{};
   for (std::size_t takes = 0; takes < kMaxDrain / kSlots && counters_.datagrams - before < kMaxDrain;
        ++takes) {
     for (std::size_t slot = 0; slot < kSlots; ++slot) {
       buffers[slot] = {slots_.get() + slot * kSlotBytes, kSlotBytes};
-      messages[slot].msg_hdr = {.msg_iov = &buffers[slot],
+      messages[slot].msg_hdr = {.msg_name = &senders[slot],
+                                .msg_namelen = sizeof(sockaddr_in),
+                                .msg_iov = &buffers[slot],
                                 .msg_iovlen = 1,
                                 .msg_control = &controls[slot],
                                 .msg_controllen = sizeof(Control)};
@@ -136,6 +141,7 @@ std::size_t UdpReceiver::drain(const Handler& handler, const std::function<bool(
     if (result < 0 && errno != EAGAIN) break;
     const auto taken = static_cast<std::size_t>(std::max(result, 0));
     clock_.observe(read_clocks());
+    for (const sockaddr_in& from : std::span(senders).first(membership_ ? 0 : taken)) note_sender(from);
     for (mmsghdr& message : std::span(messages).first(taken)) {
       const std::uint64_t earlier = counters_.datagrams;
       if (deliver(message, handler) <= began) queued += counters_.datagrams - earlier;
@@ -147,6 +153,19 @@ std::size_t UdpReceiver::drain(const Handler& handler, const std::function<bool(
   if (!stopped) learn_charge(queued_bytes, queued);
   watch_for_silence(counters_.datagrams > before);
   return counters_.datagrams - before;
+}
+
+void UdpReceiver::note_sender(const sockaddr_in& from) {
+  const UdpAddress sender{.host = ntohl(from.sin_addr.s_addr), .port = ntohs(from.sin_port)};
+  if (senders_.size() < kMostSenders && std::ranges::count(senders_, sender) == 0) senders_.push_back(sender);
+}
+
+void UdpReceiver::reply(ByteView datagram) {
+  for (const UdpAddress sender : std::exchange(senders_, {})) {
+    const sockaddr_in to = sender.to_socket_address();
+    sendto(socket_.get(), datagram.data(), datagram.size(), 0, reinterpret_cast<const sockaddr*>(&to),
+           sizeof to);
+  }
 }
 
 void UdpReceiver::watch_for_silence(bool heard) {

@@ -19,6 +19,8 @@ constexpr std::size_t kMaxBatchDatagrams = 64;
 constexpr std::size_t kMaxBatchBytes = 65'000;
 
 constexpr int kSendBufferBytes = 4 * 1024 * 1024;
+constexpr std::size_t kMostReplyBytes = 64;
+constexpr int kMostReplies = 512;
 constexpr Duration kBetweenChoices = std::chrono::milliseconds(100);
 
 /// How many datagrams from the front can go together: those of one size, and then perhaps a shorter one.
@@ -122,6 +124,21 @@ bool UdpSender::send(std::span<const Bytes> datagrams) {
   if (counters_.failed == failed_before) return true;
   choose_interface_again();
   return false;
+}
+
+Bytes UdpSender::take_reply() {
+  std::array<std::uint8_t, kMostReplyBytes> buffer{};
+  Bytes latest;
+  for (const Line& line : lines_) {
+    for (int taken = 0; taken < kMostReplies; ++taken) {
+      const ssize_t size = recv(line.socket.get(), buffer.data(), buffer.size(), 0);
+      if (size < 0 && errno == EAGAIN) break;
+      // An ICMP error fails whichever call comes first.
+      if (size < 0) take_queued_errors(line.socket, bounce_);
+      if (size >= 0) latest.assign(buffer.begin(), buffer.begin() + size);
+    }
+  }
+  return latest;
 }
 
 bool UdpSender::holds_packets() const {

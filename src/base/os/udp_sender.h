@@ -39,6 +39,8 @@ class UdpSender {
   /// The errno of the latest ICMP error that a send has found since the last call, or zero. The kernel took
   /// that datagram, and it did not arrive. ARP's failure is such an error too.
   int take_bounce() { return std::exchange(bounce_, 0); }
+  /// The start of the latest datagram that has come back since the last call, or nothing.
+  Bytes take_reply();
   /// Whether a datagram that the kernel took has yet to leave, as while it waits for ARP.
   [[nodiscard]] bool holds_packets() const;
 

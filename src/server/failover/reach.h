@@ -12,9 +12,10 @@ namespace kestrel::failover {
 /// Destinations are named by address, since each server may have a list of its own.
 struct Reach {
   std::vector<std::string> failing;
-  std::vector<std::string> working;  ///< All the others.
-  std::vector<std::string> proven;   ///< A standby has just probed these, and they work.
-  bool stranded = false;             ///< No destination that serves terminals gets its packets.
+  std::vector<std::string> working;    ///< All the others.
+  std::vector<std::string> proven;     ///< A standby has just probed these, and they work.
+  std::vector<std::string> answering;  ///< These have answered this server since it started.
+  bool stranded = false;               ///< No destination that serves terminals gets its packets.
 
   /// Whether another server's destination might make up for one at which this server fails.
   [[nodiscard]] bool lacks(const std::string& address) const {
@@ -32,7 +33,7 @@ struct Reach {
 };
 
 inline void write_reach(Writer& out, const Reach& reach) {
-  for (const auto* addresses : {&reach.failing, &reach.working, &reach.proven}) {
+  for (const auto* addresses : {&reach.failing, &reach.working, &reach.proven, &reach.answering}) {
     out.varint(addresses->size());
     for (const std::string& address : *addresses) out.text(address);
   }
@@ -41,7 +42,7 @@ inline void write_reach(Writer& out, const Reach& reach) {
 
 inline Reach read_reach(Reader& in) {
   Reach reach;
-  for (auto* addresses : {&reach.failing, &reach.working, &reach.proven}) {
+  for (auto* addresses : {&reach.failing, &reach.working, &reach.proven, &reach.answering}) {
     for (auto left = in.bounded(in.remaining()); left > 0; --left) addresses->emplace_back(in.text());
   }
   reach.stranded = in.bounded(1) == 1;

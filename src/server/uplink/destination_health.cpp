@@ -9,8 +9,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr Duration kRest = 2500ms;
+constexpr Duration kUntilArpGivesUp = 3500ms;
 /// By Error. Each is a little longer than the time between two such errors of a lasting failure.
-constexpr std::array<Duration, 3> kErrorCurrentFor{5 * kProbeInterval, 1500ms, 3500ms};
+constexpr std::array<Duration, 3> kErrorCurrentFor{5 * kProbeInterval, 1500ms, kRest + kUntilArpGivesUp};
 constexpr Duration kBetweenBounces = 1s;
 constexpr Duration kLastingFailure = 250ms;
 /// A destination fails if more than one datagram in kChokedShare is refused over this span.
@@ -26,7 +28,7 @@ constexpr Duration kTrialLength = 15s;
 void DestinationHealth::failed(Error error, Instant now, std::int64_t rivals) {
   const Duration span = std::max<Duration>(kErrorCurrentFor.at(static_cast<std::size_t>(error)),
                                            rivals > 0 ? (rivals + 1) * kBetweenBounces + 500ms : 0s);
-  if (!loses(now)) {
+  if (!has_error(now)) {
     first_error_ = now;
     lasting_ = false;
   } else if (now + span < *last_error_ + current_for_) {
@@ -35,7 +37,7 @@ void DestinationHealth::failed(Error error, Instant now, std::int64_t rivals) {
   error_ = error;
   last_error_ = now;
   current_for_ = span;
-  lasting_ = lasting_ || error == Error::kUnresolved || now - first_error_ >= kLastingFailure;
+  lasting_ = lasting_ || error == Error::kUnreachable || now - first_error_ >= kLastingFailure;
   doubted_until_ = now + 2 * span;
 }
 
@@ -47,11 +49,22 @@ void DestinationHealth::await_turn(Instant now) {
   doubted_until_ = std::max(doubted_until_, now + 2 * kBetweenBounces + 2 * kProbeInterval);
 }
 
+void DestinationHealth::await_routers(Instant now) {
+  doubted_until_ = std::max(doubted_until_, now + kUntilArpGivesUp);
+}
+
+void DestinationHealth::answered(std::uint64_t repeated, Instant now) {
+  answers_.answered(repeated, air_taken_, now);
+  if (error_ != Error::kRefused) last_error_.reset();
+  if (!has_error(now)) doubted_until_ = {};
+}
+
 void DestinationHealth::probe_left(Instant now) {
   if (now > doubted_until_) probe_passed_ = now;
 }
 
 void DestinationHealth::carried_air(std::uint64_t taken, std::uint64_t refused, Instant now) {
+  air_taken_ += taken;
   tally(taken, refused, now);
   if (const auto passed = std::exchange(probe_passed_, std::nullopt); passed && now - *passed < kHandoverTime)
     trial_began_ = now;
@@ -80,7 +93,11 @@ void DestinationHealth::tally(std::uint64_t taken, std::uint64_t refused, Instan
 
 bool DestinationHealth::proven(Instant now) const {
   return probe_passed_ && now - *probe_passed_ <= 3 * kProbeInterval && now > doubted_until_ &&
-         !probation_.lasts(now);
+         !probation_.lasts(now) && (!answers_.expected() || answers_.steady(now));
+}
+
+bool DestinationHealth::rests(Instant now) const {
+  return !answers_.expected() && last_error_ && error_ == Error::kUnreachable && now - *last_error_ < kRest;
 }
 
 }  // namespace kestrel::uplink

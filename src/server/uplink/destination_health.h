@@ -1,11 +1,12 @@
-// Judges one destination of the air by what the kernel says of the packets for it. It owns no socket or
-// clock.
+// Judges one destination of the air by its answers, and by what the kernel says of the packets for it. It
+// owns no socket or clock.
 #pragma once
 
 #include <optional>
 
 #include "base/record/basics.h"
 #include "server/failover/probation.h"
+#include "server/uplink/relay_answers.h"
 
 namespace kestrel::uplink {
 
@@ -13,9 +14,9 @@ class DestinationHealth {
  public:
   /// How the kernel tells of a failure, which decides how long the news is current.
   enum class Error : std::uint8_t {
-    kRefused,     ///< A send fails at once, as with no route. The next send tells again.
-    kBounced,     ///< A host or router replies with ICMP, which Linux does once a second.
-    kUnresolved,  ///< ARP gives up, which takes it 3 s each time.
+    kRefused,      ///< A send fails at once, as with no route. The next send tells again.
+    kBounced,      ///< Its host replies with ICMP, which Linux does once a second.
+    kUnreachable,  ///< A router refuses, or ARP gives up, which takes it 3 s each time.
   };
 
   /// `rivals` is how many errors about other destinations may come before the next about this one.
@@ -24,20 +25,34 @@ class DestinationHealth {
   void accepted();
   /// Probes begin while errors about another destination use up the host's allowance, so one may be late.
   void await_turn(Instant now);
+  /// Probes begin where only a router's ARP may be able to tell that they fail.
+  void await_routers(Instant now);
+  /// As RelayAnswers::review.
+  void review(bool others_heard) { answers_.review(others_heard); }
+  /// An answer outdates every ICMP error.
+  void answered(std::uint64_t repeated, Instant now);
   /// An earlier probe has left this machine.
   void probe_left(Instant now);
   /// Call whenever the real air is sent, after failed() or accepted(). The counts are of datagrams.
   void carried_air(std::uint64_t taken, std::uint64_t refused, Instant now);
 
   /// The latest packets are known or likely to be lost.
-  [[nodiscard]] bool loses(Instant now) const { return last_error_ && now - *last_error_ <= current_for_; }
+  [[nodiscard]] bool loses(Instant now) const { return has_error(now) || goes_unanswered(now); }
   /// That has lasted, or the kernel keeps refusing too much of the air.
-  [[nodiscard]] bool failing(Instant now) const { return has_lasted(now) || now < choked_until_; }
+  [[nodiscard]] bool failing(Instant now) const {
+    return has_lasted(now) || now < choked_until_ || goes_unanswered(now);
+  }
   /// An ICMP error is current, however briefly.
-  [[nodiscard]] bool bounces(Instant now) const { return loses(now) && error_ != Error::kRefused; }
+  [[nodiscard]] bool bounces(Instant now) const { return has_error(now) && error_ != Error::kRefused; }
   [[nodiscard]] bool seems_down(Instant now) const { return failing(now) || bounces(now); }
   /// Probes pass, and have for so long that a failure which all servers shared has ended for all of them.
   [[nodiscard]] bool proven(Instant now) const;
+  /// Nothing is to be sent. A router repeats a refusal only after a pause in what it refuses.
+  [[nodiscard]] bool rests(Instant now) const;
+  [[nodiscard]] bool has_error(Instant now) const {
+    return last_error_ && now - *last_error_ <= current_for_;
+  }
+  [[nodiscard]] const RelayAnswers& answers() const { return answers_; }
 
  private:
   struct Tally {
@@ -46,9 +61,12 @@ class DestinationHealth {
     std::uint64_t refused = 0;
   };
 
-  [[nodiscard]] bool has_lasted(Instant now) const { return loses(now) && lasting_; }
+  [[nodiscard]] bool has_lasted(Instant now) const { return has_error(now) && lasting_; }
+  [[nodiscard]] bool goes_unanswered(Instant now) const { return answers_.silent() || answers_.lossy(now); }
   void tally(std::uint64_t taken, std::uint64_t refused, Instant now);
 
+  RelayAnswers answers_;
+  std::uint64_t air_taken_ = 0;
   Error error_ = Error::kRefused;
   Instant first_error_;
   std::optional<Instant> last_error_;
@@ -63,7 +81,8 @@ class DestinationHealth {
   failover::Probation probation_;
 };
 
-/// A standby tries a destination this often, while it or the broadcaster fails there.
+/// Destinations are reviewed this often. A standby then tries those that answer, and those at which it or
+/// the broadcaster fails.
 inline constexpr Duration kProbeInterval = std::chrono::milliseconds(100);
 
 }  // namespace kestrel::uplink

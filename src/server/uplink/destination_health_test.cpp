@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "expected_failure.h"
-
 namespace kestrel::uplink {
 namespace {
 
@@ -73,18 +71,32 @@ TEST_F(OneDestination, SeemsDownAtTheFirstBounce) {
 TEST_F(OneDestination, FailsWithoutABreakWhileArpGivesUpEveryThreeSeconds) {
   for (int step = 0; step < 300; ++step, now += 100ms) {
     health.accepted();
-    if (step % 30 == 0) health.failed(kUnresolved, now);
+    if (step % 30 == 0) health.failed(kUnreachable, now);
     ASSERT_TRUE(health.failing(now));
     ASSERT_FALSE(health.proven(now));
   }
-  EXPECT_FALSE(health.failing(now + 1s));
+  EXPECT_FALSE(health.failing(now + 3500ms));
 }
 
-TEST_F(OneDestination, KeepsFailingThoughARouterStopsRepeatingItsRefusal) {
+TEST_F(OneDestination, KeepsFailingThoughARouterRepeatsItsRefusalOnlyAfterAPause) {
+  Instant last_sent;
+  for (int step = 0; step < 300; ++step, now += 100ms) {
+    if (!health.rests(now) && now - std::exchange(last_sent, now) >= 2s) health.failed(kUnreachable, now);
+    ASSERT_TRUE(health.failing(now));
+  }
+}
+
+TEST_F(OneDestination, ThatHasAnsweredFailsUntilItAnswersAgain) {
+  health.answered(0, now);
   health.failed(kBounced, now);
-  health.failed(kBounced, now += 1s);
-  ASSERT_TRUE(health.failing(now));
-  expect_failure("forgotten", [&] { EXPECT_TRUE(health.failing(now + 10s)) << "it is forgotten"; });
+  for (int step = 0; step < 300; ++step) {
+    health.review(false);
+    health.probe_left(now += kProbeInterval);
+    ASSERT_TRUE(health.loses(now) && !health.proven(now));
+  }
+  health.failed(kUnreachable, now);
+  health.answered(0, now);
+  EXPECT_FALSE(health.loses(now));
 }
 
 TEST_F(OneDestination, IsProvenAtOnceIfItNeverFailedAndNotOnceProbesStop) {
@@ -93,7 +105,7 @@ TEST_F(OneDestination, IsProvenAtOnceIfItNeverFailedAndNotOnceProbesStop) {
 }
 
 TEST_F(OneDestination, IsNotProvenWhileABroadcasterMayStillCountTheSameFailure) {
-  for (const auto& [error, period] : {std::pair(kBounced, 1s), std::pair(kUnresolved, 3s)}) {
+  for (const auto& [error, period] : {std::pair(kBounced, 1s), std::pair(kUnreachable, 3s)}) {
     health.failed(error, now);
     DestinationHealth broadcasters;
     broadcasters.failed(error, now + period);

@@ -4,6 +4,7 @@
 
 #include "base/os/carrier.h"
 #include "format/wire/packet.h"
+#include "format/wire/relay_answer.h"
 
 namespace kestrel::uplink {
 namespace {
@@ -11,8 +12,8 @@ namespace {
 std::pair<DestinationHealth::Error, std::string> explain_bounce(int code) {
   using enum DestinationHealth::Error;
   if (code == ECONNREFUSED) return {kBounced, "nothing listens on that port, or a firewall rejects it"};
-  if (code != EHOSTUNREACH) return {kBounced, std::generic_category().message(code)};
-  return {kUnresolved,
+  if (code != EHOSTUNREACH) return {kUnreachable, std::generic_category().message(code)};
+  return {kUnreachable,
           "the host is unreachable, as when no ARP reply comes. Over a one-way link, add a permanent "
           "neighbour with `ip neighbour`"};
 }
@@ -44,6 +45,7 @@ const Destinations::Turns& Destinations::in_turn() {
 }
 
 void Destinations::send_to(Destination& destination, std::span<const Bytes> datagrams, Instant now) {
+  if (destination.health.rests(now)) return;
   const os::SenderCounters& counters = destination.sender.counters();
   if (!destination.unplugged.empty()) {
     destination.cause = destination.unplugged + " has no carrier";
@@ -83,12 +85,25 @@ void Destinations::send(std::span<const Bytes> datagrams, Instant now) {
   }
 }
 
+void Destinations::take_answers(std::span<const std::string> answering, Instant now) {
+  for (Destination& destination : destinations_) {
+    if (destination.parsed.is_multicast()) continue;
+    destination.health.review(std::ranges::count(answering, destination.address) > 0);
+    if (const auto repeated = wire::read_relay_answer(destination.sender.take_reply()))
+      destination.health.answered(*repeated, now);
+  }
+}
+
 void Destinations::probe(const failover::Reach& broadcaster, Instant now) {
   const Bytes nothing;
   const auto bounces = [&](const Destination& each) { return each.health.bounces(now); };
   for (Destination& destination : in_turn()) {
     const bool awaited = std::exchange(destination.probed, false);
-    if (!destination.health.loses(now) && !broadcaster.lacks(destination.address)) continue;
+    const bool is_in_doubt = destination.health.loses(now) || broadcaster.lacks(destination.address);
+    if (!is_in_doubt && !destination.health.answers().expected()) continue;
+    // A handover would let writes be acknowledged again, so it must not rest on an error's being late.
+    if (!awaited && broadcaster.stranded && !destination.parsed.is_multicast())
+      destination.health.await_routers(now);
     if (!awaited && std::ranges::any_of(destinations_, bounces)) destination.health.await_turn(now);
     if (awaited && !destination.sender.holds_packets()) destination.health.probe_left(now);
     send_to(destination, {&nothing, 1}, now);
@@ -108,6 +123,12 @@ void Destinations::set_unplugged(std::span<const std::string> interfaces) {
     destinations_[index].unplugged = interfaces[index];
 }
 
+std::string Destinations::Destination::explain(Instant now) const {
+  if (health.has_error(now)) return cause;
+  if (health.answers().silent()) return "the relay does not answer";
+  return health.answers().lossy(now) ? "the relay repeats under half of what is sent to it" : cause;
+}
+
 DestinationsStatus Destinations::status(Instant now) const {
   DestinationsStatus status{.reach = {.stranded = true},
                             .group_withheld = !destinations_.back().serves_terminals};
@@ -115,12 +136,13 @@ DestinationsStatus Destinations::status(Instant now) const {
     status.failed_sends += destination.sender.counters().failed;
     if (destination.health.failing(now)) {
       status.reach.failing.push_back(destination.address);
-      status.causes[destination.address] = destination.cause;
+      status.causes[destination.address] = destination.explain(now);
     } else {
       status.reach.working.push_back(destination.address);
       if (destination.serves_terminals) status.group_withheld = false;
     }
     if (destination.serves_terminals && !destination.health.seems_down(now)) status.reach.stranded = false;
+    if (destination.health.answers().ever()) status.reach.answering.push_back(destination.address);
     if (destination.health.proven(now)) status.reach.proven.push_back(destination.address);
   }
   return status;

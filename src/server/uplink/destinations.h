@@ -29,8 +29,10 @@ class Destinations {
   /// A group that only the monitors hear gets just what went towards some terminal too. So no report counts
   /// as heard, and no batch is acknowledged, while this server knows that terminals get nothing.
   void send(std::span<const Bytes> datagrams, Instant now);
+  /// Every kProbeInterval. `answering` are the destinations that have answered other servers.
+  void take_answers(std::span<const std::string> answering, Instant now);
   /// For a server that is not sending, every kProbeInterval. An empty datagram goes to each destination that
-  /// has been failing, and to each that the broadcaster lacks.
+  /// answers or has been failing, and to each that the broadcaster lacks.
   void probe(const failover::Reach& broadcaster, Instant now);
 
   /// For each destination, the name of its interface if that has no carrier. It may block.
@@ -52,6 +54,8 @@ class Destinations {
     std::string unplugged;
     Instant last_bounce;
     bool probed = false;  ///< At the last call of probe().
+
+    [[nodiscard]] std::string explain(Instant now) const;
   };
   using Turns = std::vector<std::reference_wrapper<Destination>>;
 

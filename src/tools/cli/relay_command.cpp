@@ -6,6 +6,7 @@
 #include "base/os/stop_signal.h"
 #include "base/os/udp_sender.h"
 #include "format/wire/packet.h"
+#include "format/wire/relay_answer.h"
 #include "tools/cli/subcommand.h"
 #include "tools/relay/relay_queue.h"
 
@@ -37,8 +38,11 @@ void repeat_until_stopped(os::LineReceiver& receiver, relay::RelayQueue& queue, 
   std::string reported;
   std::optional<std::string> silence;
   Instant next_report = os::local_now();
+  Instant next_answer = next_report;
+  std::uint64_t repeated = 0;
+  bool blocked = false;
   while (!os::stop_requested()) {
-    if (queue.empty()) receiver.wait(100ms);
+    if (queue.empty()) receiver.wait(wire::kRelayAnswerInterval);
     receiver.drain(
         [&](ByteView datagram, Instant arrival) { queue.add(datagram, arrival, os::local_now()); });
     if (silence != receiver.silence_warning()) {
@@ -46,7 +50,17 @@ void repeat_until_stopped(os::LineReceiver& receiver, relay::RelayQueue& queue, 
       if (silence) spdlog::warn("{}", *silence);
     }
     const Instant now = os::local_now();
-    sender.send(queue.take(now));
+    const std::vector<Bytes> due = queue.take(now);
+    const std::uint64_t sent_before = sender.counters().datagrams;
+    sender.send(due);
+    const std::uint64_t sent = sender.counters().datagrams - sent_before;
+    repeated += std::min(sent, due.size());
+    // No other server could do better, so none is to think that it would.
+    if (!due.empty()) blocked = sent == 0;
+    if (now >= next_answer && !blocked) {
+      receiver.reply(wire::write_relay_answer(repeated));
+      next_answer = now + wire::kRelayAnswerInterval;
+    }
     if (const std::string losses = describe_losses(receiver, queue, sender);
         now >= next_report && losses != reported) {
       spdlog::warn("so far {} packets repeated{}", queue.counters().forwarded, losses);

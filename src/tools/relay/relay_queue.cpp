@@ -15,6 +15,7 @@ bool is_damaged(ByteView datagram) {
 }  // namespace
 
 void RelayQueue::add(ByteView datagram, Instant arrival, Instant now) {
+  if (datagram.empty()) return;  // A standby's probe.
   if (is_damaged(datagram)) {
     ++counters_.damaged;
   } else if (now - arrival > kMaxDelay) {

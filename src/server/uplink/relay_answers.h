@@ -1,0 +1,48 @@
+// Judges a destination by its answers. A modulator, or a relay behind a one-way link, gives none.
+#pragma once
+
+#include <optional>
+
+#include "base/record/basics.h"
+
+namespace kestrel::uplink {
+
+class RelayAnswers {
+ public:
+  /// Call at each review. Silence is counted in reviews, so that a pause of this server is none.
+  /// `others_heard` says that the destination has answered another server.
+  void review(bool others_heard) {
+    expected_ = ever_ || others_heard;
+    unanswered_ = expected_ ? std::min(unanswered_ + 1, kMostUnanswered) : 0;
+    if (silent()) steady_since_.reset();
+  }
+  /// The relay has `repeated` so many packets, and this server has `sent` it so many of the air.
+  void answered(std::uint64_t repeated, std::uint64_t sent, Instant now);
+
+  [[nodiscard]] bool ever() const { return ever_; }
+  [[nodiscard]] bool expected() const { return expected_; }
+  [[nodiscard]] bool silent() const { return unanswered_ == kMostUnanswered; }
+  /// It has lately repeated under half of what was sent.
+  [[nodiscard]] bool lossy(Instant now) const { return now < lossy_until_; }
+  /// It answers, and has for so long that a broadcaster which can reach it knows that too.
+  [[nodiscard]] bool steady(Instant now) const;
+
+ private:
+  static constexpr int kMostUnanswered = 12;
+
+  struct Counts {
+    std::uint64_t repeated = 0;
+    std::uint64_t sent = 0;
+    Instant time;
+  };
+
+  bool ever_ = false;
+  bool expected_ = false;
+  int unanswered_ = 0;
+  std::optional<Instant> steady_since_;
+  std::optional<Counts> compared_;
+  std::uint64_t last_sent_ = 0;
+  Instant lossy_until_;
+};
+
+}  // namespace kestrel::uplink

@@ -1,0 +1,64 @@
+#include "server/uplink/relay_answers.h"
+
+#include <gtest/gtest.h>
+
+namespace kestrel::uplink {
+namespace {
+
+using namespace std::chrono_literals;
+
+class ARelay : public testing::Test {
+ protected:
+  /// Of the ten packets that are sent between two reviews.
+  void repeat_for(Duration span, unsigned packets) {
+    for (const Instant end = now + span; now < end;) {
+      answers.review(false);
+      answers.answered(repeated += packets, sent += 10, now += 100ms);
+    }
+  }
+  void hear_nothing_for(Duration span, bool others_heard = false) {
+    for (const Instant end = now + span; now < end; now += 100ms, sent += 10) answers.review(others_heard);
+  }
+
+  Instant now{1h};
+  std::uint64_t repeated = 0;
+  std::uint64_t sent = 0;
+  RelayAnswers answers;
+};
+
+TEST_F(ARelay, ThatNoServerHasHeardIsNotSilent) {
+  hear_nothing_for(60s);
+  EXPECT_FALSE(answers.silent());
+  hear_nothing_for(2s, true);
+  EXPECT_TRUE(answers.silent());
+}
+
+TEST_F(ARelay, StaysSilentUntilItAnswers) {
+  repeat_for(1s, 10);
+  hear_nothing_for(500ms);
+  EXPECT_FALSE(answers.silent() || answers.steady(now));
+  hear_nothing_for(1h);
+  EXPECT_TRUE(answers.silent());
+  repeat_for(100ms, 10);
+  EXPECT_FALSE(answers.silent() || answers.lossy(now) || answers.steady(now));
+  repeat_for(500ms, 10);
+  EXPECT_TRUE(answers.steady(now));
+}
+
+TEST_F(ARelay, IsLossyWithoutABreakWhileItRepeatsUnderHalf) {
+  repeat_for(10s, 7);
+  EXPECT_FALSE(answers.lossy(now));
+  repeat_for(4s, 3);
+  for (int step = 0; step < 100; ++step, repeat_for(100ms, 3)) ASSERT_TRUE(answers.lossy(now));
+  repeat_for(4s, 10);
+  EXPECT_FALSE(answers.lossy(now));
+}
+
+TEST_F(ARelay, IsNotLossyForHavingRestarted) {
+  repeat_for(11s, 10);
+  repeated = 0;
+  for (int step = 0; step < 50; ++step, repeat_for(100ms, 10)) ASSERT_FALSE(answers.lossy(now));
+}
+
+}  // namespace
+}  // namespace kestrel::uplink
