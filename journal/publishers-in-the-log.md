@@ -69,5 +69,30 @@ These held:
 | A server with another list of `destinations` left the feed healthy. | Their number is compared. Addresses may differ by site, so a wrong one goes unnoticed. |
 | An empty time of reopening closed the connection. | It gets the usual error. |
 
-Two limits stay. Any load is a sign of life, so frequent loads hide the death of a stream that shares their publisher.
-A restore without a quorum reads only its own disk, so there the operator's `--publishers` decides.
+One limit stays. A restore without a quorum reads only its own disk, so there the operator's `--publishers` decides.
+
+## Silence across histories
+
+A second try found three more ways to a complete total of frozen prices. A restore took the later table but the backup's
+silence, so a backup from a closed session, or from before a publisher's first write, hid its death. A rebuild kept only the
+table's rows. And frequent loads hid the death of a stream that shared their publisher.
+
+| What a restore believes | |
+|---|---|
+| The later state's sessions and silence | There may be no later state. And a publisher that lived until the restore, or has closed since, says nothing of the older prices that come back. Not built. |
+| Open every session, and start the deadlines again | Prices of last week look fresh for a whole deadline, which may be a day. Not built. |
+| **Nothing: each is silent until it shows life** | Chosen, for restores, recoveries and rebuilds alike. Only an occasional publisher is exempt. |
+
+The cost is that totals are partial after a restore at night, until each publisher writes or closes its session again, and
+each loader has loaded. That is true of the values.
+
+Two facts only ever widen a warning, so they are joined from every state that can be read: the rights that a publisher has
+used, and whether it streams. `publisher list --toml` carries them into a rebuild, with the revoked credentials and the ids.
+Without its id, a publisher that had been added or renamed looked like another to an older backup, and the restore invented
+`fx.former1`. Matching by name would confuse it with a successor, and matching by credential fails after a rotation.
+The command reads a backup, since only the engine's thread may touch the silence, and a rebuild is rare.
+A rebuild may rename fields, so a publisher with a field that the schema lacks is named for all fields.
+
+A load is no longer a sign of life of a publisher that has ever streamed. So a loader with a deadline that once writes by hand
+must send `PING ALIVE` with each load from then on. That errs towards a warning, and no rule can tell such a write from a
+stream that died at once. No program knows of a stream that never connected, or that only a lost history saw: there loads still count.

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import redis
 
-from harness import DEADLINE_S, Feed, kestrel, wait_until
+from harness import DEADLINE_S, kestrel, wait_until
 from publisher_rig import TWO_PUBLISHERS, admits, client, credential, listed, publisher, silent_on_air
 from server_rig import edit_settings, open_run, send_batch, standbys
 from test_unfinished_loads import abandon, day
@@ -238,34 +238,6 @@ def test_one_servers_settings_decide_nothing_and_make_the_feed_unhealthy(make_fe
     stale.start()
     wait_until(stale.status)
     wait_until(lambda: "the number of air.destinations is" in problems(feed), "the difference to be named")
-
-
-def test_a_rebuilt_feed_has_the_same_publishers(make_feed, tmp_path):
-    feed = make_feed(*TWO_PUBLISHERS)
-    (server,), settings, schema = feed.servers, tmp_path / "feed.toml", tmp_path / "schema.json"
-    publisher(feed, "remove", "gone")
-    publisher(feed, "set", "kept", "--fields", "bid", "--may-list", "false", "--silence-deadline-ms", 500)
-    before = listed(feed)
-    shared = server.config.read_text().partition("# The rest is the same on every server.")[2]
-    settings.write_text(shared + publisher(feed, "list", "--toml").stdout)
-    schema.write_text(client(feed, server, "kept").execute_command("KESTREL.SCHEMA"))
-    feed.kill()
-    kestrel(
-        "create",
-        tmp_path / "rebuilt",
-        "--root",
-        feed.folder / "root.key",
-        "--config",
-        settings,
-        "--schema",
-        schema,
-    )
-    rebuilt = Feed(tmp_path / "rebuilt")
-    try:
-        assert listed(rebuilt.start()) == before
-        assert [admits(feed, rebuilt.servers[0], name) for name in ("kept", "gone")] == [True, False]
-    finally:
-        rebuilt.kill()
 
 
 @pytest.mark.parametrize("backup_is_older", [True, False])

@@ -98,6 +98,16 @@ void Silence::doubt_all(const PublisherTable& table) {
   }
 }
 
+Conduct Silence::conduct_of(PublisherId id) const {
+  return {used_.contains(id) ? std::optional(used_.at(id)) : std::nullopt,
+          watches_.contains(id) && watches_.at(id).habit == Habit::kLive};
+}
+
+void Silence::recall(PublisherId id, const Conduct& conduct) {
+  if (conduct.written) note_use(id, *conduct.written);
+  if (conduct.streams) watches_[id].habit = Habit::kLive;
+}
+
 void Silence::note_use(PublisherId id, const Rights& rights) {
   Rights& used = used_.try_emplace(id, rights).first->second;
   if (used != rights) used = joint_rights(used, rights);
@@ -110,7 +120,10 @@ WriteScope Silence::scope_of(PublisherId id, const Publisher& publisher, const S
   Rights rights = used == used_.end() ? publisher.rights : joint_rights(used->second, publisher.rights);
   WriteScope scope{std::move(rights.key_prefixes)};
   for (const std::string& field : rights.fields) {
-    if (const std::optional<FieldIndex> index = schema.find(field)) scope.fields.push_back(*index);
+    const std::optional<FieldIndex> index = schema.find(field);
+    // A rebuild may have given it any other name.
+    if (!index) return compact_scope({std::move(scope.key_prefixes)});
+    scope.fields.push_back(*index);
   }
   return compact_scope(std::move(scope));
 }

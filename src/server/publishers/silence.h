@@ -25,6 +25,12 @@ void write_signs_of_life(Writer& out, const SignsOfLife& signs);
 /// Throws FormatError.
 SignsOfLife read_signs_of_life(Reader& in);
 
+/// What a publisher has done. It outlasts a restore and a rebuild, since it says what its death would freeze.
+struct Conduct {
+  std::optional<Rights> written;  ///< All the rights under which it has shown life.
+  bool streams = false;           ///< It has done more than load.
+};
+
 /// All time counts, that of an outage too: values that could not change are no less old.
 class Silence {
  public:
@@ -40,6 +46,10 @@ class Silence {
   /// For a state whose later history is discarded. Nothing in it shows that a publisher's values are current,
   /// that its session is still closed or that it still only loads. So each is overdue until it shows life.
   void doubt_all(const PublisherTable& table);
+
+  [[nodiscard]] Conduct conduct_of(PublisherId id) const;
+  /// Adds what another history knows of it.
+  void recall(PublisherId id, const Conduct& conduct);
 
   /// Those that are removed or past their deadlines, each with what it may have written.
   [[nodiscard]] WriteScopes silent(const PublisherTable& table, const Schema& schema) const;

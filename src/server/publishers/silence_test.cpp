@@ -151,6 +151,13 @@ TEST_F(Silent, OneHasTheScopeOfItsRightsUntilItIsRemoved) {
   EXPECT_EQ(silence.silent(table, schema).at("quotes"), WriteScope());
 }
 
+TEST_F(Silent, OneIsNamedForEveryFieldIfOneThatItWroteHasLostItsName) {
+  quotes().rights = {{"US."}, {"bid"}};
+  silence.recall(kQuotes, {.written = Rights{{"EU."}, {"offer"}}});
+  after(31s);
+  EXPECT_EQ(silence.silent(table, schema).at("quotes"), (WriteScope{{"EU.", "US."}}));
+}
+
 TEST_F(Silent, OneKeepsTheScopeOfTheRightsThatItHasUsed) {
   for (const char* prefix : {"US.", "UNUSED.", "EU."}) {
     quotes().rights = {{prefix}, {"bid"}};

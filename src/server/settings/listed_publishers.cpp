@@ -20,6 +20,26 @@ constexpr std::string_view kEditorsMark = "\xEF\xBB\xBF";  // The byte order mar
 /// A login with the longest name must fit in the 4,096 bytes that a stranger may send.
 constexpr std::size_t kLongestCredential = 3900;
 
+std::vector<std::string> printed_hashes(const config::SettingsTable& table, std::string_view key,
+                                        std::size_t bytes) {
+  std::vector<std::string> texts = table.texts(key);
+  for (const std::string& text : texts) {
+    if (text.size() != 2 * bytes || text.find_first_not_of("0123456789abcdef") != std::string::npos)
+      table.refuse(key, "wanted what `kestrel publisher list --toml` prints");
+  }
+  return texts;
+}
+
+publishers::Conduct read_conduct(const config::SettingsTable& table) {
+  publishers::Conduct conduct{.streams = table.flag("streams", false)};
+  if (table.has("written")) {
+    const config::SettingsTable written = table.table("written");
+    written.allow_only({"key_prefixes", "fields"});
+    conduct.written = publishers::sorted({written.texts("key_prefixes"), written.texts("fields")});
+  }
+  return conduct;
+}
+
 void read_credentials(const config::SettingsTable& table, PublisherConfig& publisher) {
   if (!table.has("credential_hashes")) {
     publisher.credential = table.text("credential");
@@ -27,19 +47,17 @@ void read_credentials(const config::SettingsTable& table, PublisherConfig& publi
     return;
   }
   if (table.has("credential")) table.refuse("credential", "cannot stand beside credential_hashes");
-  for (const std::string& text : table.texts("credential_hashes")) {
-    CredentialHash& hash = publisher.credential_hashes.emplace_back();
-    if (text.size() != 2 * hash.size() || text.find_first_not_of("0123456789abcdef") != std::string::npos)
-      table.refuse("credential_hashes", "wanted what `kestrel publisher list --toml` prints");
-    std::ranges::copy(from_hex(text), hash.begin());
-  }
+  for (const std::string& text : printed_hashes(table, "credential_hashes", sizeof(CredentialHash)))
+    std::ranges::copy(from_hex(text), publisher.credential_hashes.emplace_back().begin());
 }
 
 PublisherConfig read_section(const config::SettingsTable& table, std::set<std::string>& names) {
   table.allow_only({"name", "credential", "credential_hashes", "key_prefixes", "fields", "may_list",
-                    "silence_deadline_ms", "occasional"});
+                    "silence_deadline_ms", "occasional", "id", "written", "streams"});
   PublisherConfig publisher{.name = read_name(table, "name", names)};
   read_credentials(table, publisher);
+  if (table.has("id")) publisher.kept_id = table.feed_id("id");
+  publisher.conduct = read_conduct(table);
   for (const char* key : {"key_prefixes", "fields"}) {
     if (table.has(key) && table.texts(key).empty()) table.refuse(key, "is empty. To allow all, leave it out");
   }
@@ -61,7 +79,7 @@ Publisher row_of(const PublisherConfig& listed, FeedId feed) {
   return row;
 }
 
-void enter_listed(PublisherTable& table, Publisher row) {
+void enter_listed(PublisherTable& table, PublisherId id, Publisher row) {
   for (const auto& [credential, known] : table.earlier) {
     const auto is_it = [&, it = credential](const auto& hash) {
       return publishers::fingerprint_of(hash) == it;
@@ -72,7 +90,6 @@ void enter_listed(PublisherTable& table, Publisher row) {
   std::erase_if(row.credentials, [&](const CredentialHash& hash) {
     return table.revoked.contains(publishers::fingerprint_of(hash));
   });
-  const PublisherId id = first_id_of(row.name);
   table.rows[id] = std::move(row);
 }
 
@@ -82,12 +99,21 @@ ListedPublishers read_listed_publishers(const config::SettingsTable& root) {
   ListedPublishers listed{.forgotten = root.texts("forgotten_publishers")};
   std::set<std::string> names;
   std::set<CredentialHash> credentials;
+  std::set<PublisherId> ids{kAnonymous};
   for (const config::SettingsTable& table : root.tables("publishers")) {
     const PublisherConfig& publisher = listed.sections.emplace_back(read_section(table, names));
     for (const CredentialHash& hash : row_of(publisher, 0).credentials) {
       if (!credentials.insert(hash).second) table.refuse("credential", "is another publisher's too");
     }
+    if (!ids.insert(publisher.id()).second) {
+      table.refuse(publisher.kept_id ? "id" : "name",
+                   "is or was another publisher's. Add this one afterwards, with `kestrel publisher add`");
+    }
   }
+  const config::SettingsTable revoked = root.table("revoked");
+  revoked.allow_only({"credentials"});
+  for (const std::string& text : printed_hashes(revoked, "credentials", sizeof(publishers::Fingerprint)))
+    listed.revoked.insert(std::stoull(text, nullptr, 16));
   return listed;
 }
 
@@ -126,9 +152,11 @@ std::uint64_t digest_of(const ListedPublishers& listed, FeedId feed) {
 }
 
 PublisherTable with_first_publishers(PublisherTable table, const ListedPublishers& listed, FeedId feed) {
+  table.revoked.insert(listed.revoked.begin(), listed.revoked.end());
   if (table.is_open() && listed.sections.empty()) return table;
   table.revision = 1;
-  for (const PublisherConfig& section : listed.sections) enter_listed(table, row_of(section, feed));
+  for (const PublisherConfig& section : listed.sections)
+    enter_listed(table, section.id(), row_of(section, feed));
   for (const auto& [id, row] : table.rows) {
     for (const CredentialHash& hash : row.credentials) table.earlier.erase(publishers::fingerprint_of(hash));
   }

@@ -4,7 +4,7 @@
 
 #include <filesystem>
 
-#include "server/publishers/publisher_table.h"
+#include "server/publishers/silence.h"
 
 namespace kestrel::config {
 class SettingsTable;
@@ -18,13 +18,18 @@ struct PublisherConfig {
   publishers::Rights rights;
   std::optional<Duration> silence_deadline;
   bool occasional = false;
-  std::vector<publishers::CredentialHash>
-      credential_hashes;  ///< As `kestrel publisher list --toml` gives them.
+  /// The rest is what `kestrel publisher list --toml` gives for a rebuild.
+  std::vector<publishers::CredentialHash> credential_hashes;
+  std::optional<PublisherId> kept_id;
+  publishers::Conduct conduct;
+
+  [[nodiscard]] PublisherId id() const { return kept_id.value_or(first_id_of(name)); }
 };
 
 struct ListedPublishers {
   std::vector<PublisherConfig> sections;
-  std::vector<std::string> forgotten;  ///< Removed ones, of whose values none remain.
+  std::vector<std::string> forgotten;         ///< Removed ones, of whose values none remain.
+  std::set<publishers::Fingerprint> revoked;  ///< By the feed that this one rebuilds.
 };
 
 /// Throws InputError.

@@ -214,7 +214,8 @@ ServerConfig load_server_config(const std::filesystem::path& file) {
 
 ServerConfig parse_feed_settings(std::string_view text, const std::filesystem::path& file) {
   const auto root = config::SettingsTable::parse(text, file);
-  root.allow_only({"checkpoint_interval_s", "servers", "air", "publishers", "forgotten_publishers"});
+  root.allow_only(
+      {"checkpoint_interval_s", "servers", "air", "publishers", "forgotten_publishers", "revoked"});
   ServerConfig config = read_shared_settings(root);
   config.listen_host = config.servers.front().host;
   require_packets_within_rate(root.table("air"), config.air.settings);

@@ -47,6 +47,11 @@ checkpoint::Checkpoint take_backup(const settings::ServerConfig& config, const s
   return backup;
 }
 
+checkpoint::Checkpoint live_state(const settings::ServerConfig& config) {
+  const os::ScratchFolder scratch;
+  return take_backup(config, scratch.path() / "present", {});
+}
+
 checkpoint::Checkpoint read_backup(const std::filesystem::path& file, FeedId feed) {
   checkpoint::Checkpoint backup = checkpoint::read_checkpoint(file);
   if (backup.feed != feed) {

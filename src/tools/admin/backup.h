@@ -12,6 +12,9 @@ namespace kestrel::admin {
 checkpoint::Checkpoint take_backup(const settings::ServerConfig& config, const std::filesystem::path& file,
                                    const std::stop_token& stop);
 
+/// What such a backup would hold. It passes through a scratch folder.
+checkpoint::Checkpoint live_state(const settings::ServerConfig& config);
+
 /// Reads a backup or a checkpoint whole. Throws InputError if it is damaged or belongs to another feed.
 checkpoint::Checkpoint read_backup(const std::filesystem::path& file, FeedId feed);
 

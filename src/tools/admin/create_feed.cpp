@@ -32,6 +32,9 @@ class FeedWriter {
     }
     feed_.settings.feed = root_.feed;
     controls_.publishers = settings::with_first_publishers({}, feed_.settings.publishers, root_.feed);
+    for (const settings::PublisherConfig& publisher : feed_.settings.publishers.sections)
+      silence_.recall(publisher.id(), publisher.conduct);
+    if (feed_.predecessor) silence_.doubt_all(controls_.publishers);
     feed_.settings.root_key = wire::public_key_of(root_.seed);
     if (feed_.tls && !authority_)
       authority_ = cluster::make_authority("Kestrel Feed " + config::feed_id_text(root_.feed));
@@ -88,7 +91,7 @@ class FeedWriter {
     os::write_file(config.signing_key_file, as_bytes(settings::signing_key_text(signing_key_)),
                    os::kPrivateFile);
     if (!config.tls) settings::write_peer_key(config.peer_key_file, peer_key_);
-    const Bytes server_state = sequencer::encode_server_state({.controls = controls_});
+    const Bytes server_state = sequencer::encode_server_state({.controls = controls_, .silence = silence_});
     start_lineage(config, {root_.feed, lineage_, {}, feed_.store, server_state, feed_.loads});
   }
 
@@ -98,6 +101,7 @@ class FeedWriter {
   wire::SigningKey signing_key_;
   Lineage lineage_ = cluster::kFirstLineage;
   sequencer::Controls controls_;
+  publishers::Silence silence_;
   wire::KeySeed peer_key_ = wire::random_seed();
   std::optional<cluster::CertifiedKey> authority_;
 };

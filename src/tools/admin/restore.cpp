@@ -117,8 +117,7 @@ std::optional<checkpoint::Checkpoint> Restoration::present_state() const {
   // A feed or a disk that cannot be read is the usual reason for a restore.
   if (std::ranges::any_of(answering_, [&](std::size_t server) { return statuses_[server]->writes; })) {
     try {
-      const os::ScratchFolder scratch;
-      return take_backup(config_, scratch.path() / "present", {});
+      return live_state(config_);
     } catch (const std::runtime_error& error) {
       spdlog::warn("{}", error.what());
     }

@@ -74,7 +74,8 @@ void keep_only(PublisherTable& table, const std::string& name, const publishers:
 void keep_revocations(const checkpoint::Checkpoint& present, checkpoint::Checkpoint& backup) {
   sequencer::ServerState state = sequencer::decode_server_state(backup.server_state);
   PublisherTable& table = state.controls.publishers;
-  PublisherTable other = sequencer::decode_server_state(present.server_state).controls.publishers;
+  const sequencer::ServerState known = sequencer::decode_server_state(present.server_state);
+  PublisherTable other = known.controls.publishers;
   // Revisions of two histories cannot be compared, and the later history has what the operator did last.
   const bool is_later =
       other.revision > 0 && (table.revision == 0 || std::pair(present.lineage, other.revision) >
@@ -86,6 +87,7 @@ void keep_revocations(const checkpoint::Checkpoint& present, checkpoint::Checkpo
   if (table.revision == 0) add_earlier(table, other);
   table.revoked.merge(other.revoked);
   for (auto& [id, publisher] : table.rows) {
+    state.silence.recall(id, known.silence.conduct_of(id));
     std::erase_if(publisher.credentials, [&](const publishers::CredentialHash& credential) {
       return table.revoked.contains(publishers::fingerprint_of(credential));
     });

@@ -6,8 +6,8 @@
 
 namespace kestrel::admin {
 
-/// Gives `backup` the publishers of the feed's `present` state, if those are later, and every revocation that
-/// either knows of.
+/// Gives `backup` the publishers of the feed's `present` state, if those are later, and all that either knows
+/// of revocations and of each publisher's conduct.
 void keep_revocations(const checkpoint::Checkpoint& present, checkpoint::Checkpoint& backup);
 
 struct SettledPublishers {

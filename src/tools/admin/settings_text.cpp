@@ -145,20 +145,32 @@ std::string first_publishers_text(std::vector<std::string> names, bool on_loopba
   return text;
 }
 
-std::string list_line(std::string_view name, std::vector<std::string> values) {
+std::string list_setting(std::string_view name, std::vector<std::string> values) {
   std::ranges::transform(values, values.begin(), toml_text);
-  return fmt::format("{} = [{}]\n", name, fmt::join(values, ", "));
+  return fmt::format("{} = [{}]", name, fmt::join(values, ", "));
 }
 
-std::string section_text(const publishers::Publisher& publisher) {
+std::vector<std::string> scope_settings(const publishers::Rights& rights) {
+  std::vector<std::string> limits;
+  if (!rights.key_prefixes.empty()) limits.push_back(list_setting("key_prefixes", rights.key_prefixes));
+  if (!rights.fields.empty()) limits.push_back(list_setting("fields", rights.fields));
+  return limits;
+}
+
+std::string conduct_text(const publishers::Conduct& conduct) {
+  std::string text = conduct.streams ? "streams = true\n" : "";
+  if (conduct.written)
+    text += fmt::format("written = {{{}}}\n", fmt::join(scope_settings(*conduct.written), ", "));
+  return text;
+}
+
+std::string section_text(PublisherId id, const publishers::Publisher& publisher) {
   std::vector<std::string> hashes;
   for (const publishers::CredentialHash& hash : publisher.credentials)
     hashes.push_back(to_hex(as_text(hash)));
   std::string text = fmt::format("\n[[publishers]]\nname = {}\n", toml_text(publisher.name));
-  text += list_line("credential_hashes", hashes);
-  if (!publisher.rights.key_prefixes.empty())
-    text += list_line("key_prefixes", publisher.rights.key_prefixes);
-  if (!publisher.rights.fields.empty()) text += list_line("fields", publisher.rights.fields);
+  text += fmt::format("id = \"{:016x}\"\n{}\n", id, list_setting("credential_hashes", hashes));
+  for (const std::string& limit : scope_settings(publisher.rights)) text += limit + '\n';
   if (!publisher.rights.may_list) text += "may_list = false\n";
   if (publisher.occasional) text += "occasional = true\n";
   if (publisher.silence_deadline)
@@ -173,7 +185,7 @@ std::string random_credential() { return to_hex(as_text(wire::random_seed())); }
 
 std::string without_publishers(const std::string& feed_settings) {
   static const std::regex kHeader(R"(^\s*\[)");
-  static const std::regex kPublishersHeader(R"(^\s*\[\[\s*publishers\s*\]\])");
+  static const std::regex kPublishersHeader(R"(^\s*(\[\[\s*publishers\s*\]\]|\[\s*revoked\s*\]))");
   std::string text;
   std::istringstream lines(feed_settings);
   bool in_section = false;
@@ -187,9 +199,14 @@ std::string without_publishers(const std::string& feed_settings) {
   return text;
 }
 
-std::string publishers_text(const publishers::PublisherTable& table) {
+std::string publishers_text(const publishers::PublisherTable& table, const publishers::Silence& silence) {
   std::string text;
-  for (const auto& [id, publisher] : table.rows) text += section_text(publisher);
+  for (const auto& [id, publisher] : table.rows)
+    text += section_text(id, publisher) + conduct_text(silence.conduct_of(id));
+  std::vector<std::string> revoked;
+  for (const publishers::Fingerprint credential : table.revoked)
+    revoked.push_back(fmt::format("{:016x}", credential));
+  if (!revoked.empty()) text += fmt::format("\n[revoked]\n{}\n", list_setting("credentials", revoked));
   return text;
 }
 

@@ -23,10 +23,10 @@ struct FeedOptions {
 std::string feed_settings_text(const FeedOptions& options);
 /// A server's own settings, to be followed by the feed's.
 std::string server_heading_text(const settings::ServerConfig& config);
-/// Leaves out the [[publishers]], which the feed's first checkpoint holds.
+/// Leaves out the [[publishers]] and [revoked], which the feed's first checkpoint holds.
 std::string without_publishers(const std::string& feed_settings);
-/// The [[publishers]] that give a rebuilt feed the same ones. They hold no secret.
-std::string publishers_text(const publishers::PublisherTable& table);
+/// The sections that give a rebuilt feed the same publishers. They hold no secret.
+std::string publishers_text(const publishers::PublisherTable& table, const publishers::Silence& silence);
 std::string random_credential();
 std::string terminal_settings_text(const settings::ServerConfig& config);
 

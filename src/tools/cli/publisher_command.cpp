@@ -6,7 +6,9 @@
 #include "base/record/limits.h"
 #include "base/record/text.h"
 #include "server/peers/peer_calls.h"
+#include "server/sequencer/server_state.h"
 #include "server/settings/names.h"
+#include "tools/admin/backup.h"
 #include "tools/admin/operator_calls.h"
 #include "tools/admin/settings_text.h"
 #include "tools/cli/publisher_list.h"
@@ -145,9 +147,13 @@ struct PublisherCommand {
     const std::string action = actions->get_subcommands().front()->get_name();
     if (action == "list") {
       const PublisherTable table = admin::live_publishers(config);
-      fmt::print("{}", toml   ? admin::publishers_text(table)
-                       : json ? publishers_json(table)
-                              : publishers_lines(table));
+      if (toml) {
+        const sequencer::ServerState state =
+            sequencer::decode_server_state(admin::live_state(config).server_state);
+        fmt::print("{}", admin::publishers_text(state.controls.publishers, state.silence));
+      } else {
+        fmt::print("{}", json ? publishers_json(table) : publishers_lines(table));
+      }
       return 0;
     }
     if (!terms.fields.empty())
