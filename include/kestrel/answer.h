@@ -116,12 +116,23 @@ enum class Route : std::uint8_t {
   kHistory,  ///< The same, with old versions from the air.
 };
 
+/// Keys of a prefix that an answer says nothing about. There may be none, or many.
+struct Omission {
+  std::string channel;  ///< That carries them.
+  std::string start;    ///< They are the keys from this one on,
+  std::string end;      ///< and before this one, if it is set.
+  KeyStatus status = KeyStatus::kNotHeard;
+
+  bool operator==(const Omission&) const = default;
+};
+
 struct Answer {
   Stamp stamp;
   std::vector<FieldInfo> fields;  ///< In the order asked.
   std::vector<Record> records;    ///< One for each key asked, in the order asked.
   bool more = false;  ///< The prefix has keys past the limit. To go on, ask with `after` set to the last key.
   Route route = Route::kHeld;
+  std::vector<Omission> left_out;  ///< In key order. With `more`, only those before the last key.
 
   /// Where a field stands in each record's cells. Throws Refused if it was not read.
   [[nodiscard]] std::size_t column(std::string_view field) const;

@@ -67,8 +67,21 @@ struct Reading {
   std::uint64_t value = 0;
 };
 
+struct ChannelStatus {
+  std::string name;
+  std::optional<Progress> progress;  ///< Of a read of this channel alone. Nothing if it is not heard.
+  std::uint64_t version = 0;         ///< It is below the terminal's while the channel is left behind.
+  std::chrono::nanoseconds cycle{};
+  std::uint64_t records = 0;
+  std::uint64_t pages_on_air = 0;
+  std::uint64_t pages_held = 0;
+  std::uint64_t cache_bytes = 0;
+  std::uint64_t datagrams = 0;
+  std::uint64_t gaps = 0;
+};
+
 struct TerminalStatus {
-  Progress progress;  ///< Of the terminal as a whole. Its records are not counted.
+  Progress progress;  ///< Live only if every channel that is heard is. Its records are not counted.
   Stamp stamp;        ///< The newest version heard, without its silent publishers.
   std::chrono::nanoseconds cycle{};
   std::chrono::nanoseconds clock_skew{};
@@ -76,6 +89,8 @@ struct TerminalStatus {
   std::vector<std::string> warnings;  ///< Things to fix, such as a small socket buffer or a failing disk.
   /// The age at which a snapshot ends. The doubt about the clock has been taken off.
   std::chrono::nanoseconds oldest_allowed{};
+  std::vector<ChannelStatus>
+      channels;  ///< All of the feed's, by number. Empty until the feed has been heard.
 
   /// Throws Refused if there is no such reading.
   [[nodiscard]] std::uint64_t reading(std::string_view name) const;
@@ -95,7 +110,8 @@ struct TerminalEvent {
   Kind kind = Kind::kReadable;
   BootTime at;
   std::uint64_t lineage = 0;
-  std::uint64_t version = 0;  ///< The terminal's version after the event.
+  std::uint64_t version = 0;  ///< The terminal's version after the event, or for a gap its channel's.
+  std::uint8_t channel = 0;   ///< The number of a gap's channel. Reads of the others go on.
 };
 
 class TerminalError : public std::runtime_error {

@@ -51,12 +51,12 @@ class StreamModel {
 void Hearing::observe(core::Gap gap, Duration now) {
   set_open(gaps[kFirstSection], gap == core::Gap::kBoth, now);
   set_open(gaps[kOtherSection], gap != core::Gap::kNone, now);
-  record.observe(gap, Instant(now), 0);
+  record.observe(gap, {.now = Instant(now)});
 }
 
 void Hearing::skipped(Section section, const Skip& skip) {
   skips[section].push_back(skip);
-  record.skipped(section, Instant(skip.at), 0);
+  record.skipped(section, {.now = Instant(skip.at)});
   for (const Section each : std::span(kSections).subspan(section)) {
     set_open(gaps[each], true, skip.at);
     gaps[each].back().abandoned = true;

@@ -12,13 +12,18 @@ inline std::uint32_t read_channel_step(const SettingsTable& table) {
   return table.integer("channel_step", 1, UINT16_MAX / kMaxChannels, kUsualChannelStep);
 }
 
-inline Line read_line(const SettingsTable& table) {
-  table.allow_only({"address", "interface", "sources", "channel_step"});
+/// Passes over any other keys.
+inline Line read_line_keys(const SettingsTable& table) {
   Line line{table.address("address"), table.text("interface", ""), table.texts("sources"),
             read_channel_step(table)};
   if (!line.sources.empty() && !is_multicast(line.address.host))
     table.refuse("sources", "only a multicast group can have them");
   return line;
+}
+
+inline Line read_line(const SettingsTable& table) {
+  table.allow_only({"address", "interface", "sources", "channel_step"});
+  return read_line_keys(table);
 }
 
 inline Duration read_link_delay(const SettingsTable& table) {

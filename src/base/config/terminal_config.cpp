@@ -1,10 +1,13 @@
 #include "base/config/terminal_config.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
+#include <algorithm>
 #include <cstdlib>
 
 #include "base/config/shared_settings.h"
+#include "base/record/channel_table.h"
+#include "base/record/text.h"
 
 namespace kestrel::config {
 namespace {
@@ -20,20 +23,66 @@ std::filesystem::path default_state_folder(FeedId feed, const std::filesystem::p
   return base / "kestrel" / feed_id_text(feed);
 }
 
+/// By number.
+std::vector<std::string> read_channel_names(const SettingsTable& table) {
+  std::vector<std::string> names = table.texts("feed_channels");
+  if (names.empty()) names.emplace_back(kRestChannelName);
+  if (names.size() > kMaxChannels)
+    table.refuse("feed_channels",
+                 fmt::format("wanted at most {} names, found {}", kMaxChannels, names.size()));
+  return names;
+}
+
+std::optional<ChannelSet> read_chosen_channels(const SettingsTable& table,
+                                               const std::vector<std::string>& names) {
+  if (!table.has("channels")) return std::nullopt;
+  ChannelSet chosen;
+  for (const std::string& name : table.texts("channels")) {
+    const auto found = std::ranges::find(names, name);
+    if (found == names.end()) {
+      table.refuse("channels", fmt::format("wanted names from feed_channels ({}), found {}. If the feed has "
+                                           "gained that channel, ask its operator for a new terminal file",
+                                           fmt::join(names, ", "), in_quotes(name)));
+    }
+    chosen.add(found - names.begin());
+  }
+  if (chosen.empty()) table.refuse("channels", "wanted at least one name. Leave the setting out for all");
+  return chosen;
+}
+
+void read_lines_and_channels(const SettingsTable& table, TerminalConfig& config) {
+  const std::vector<std::string> names = read_channel_names(table);
+  ChannelSet carried;
+  for (const SettingsTable& line : table.tables("lines")) {
+    line.allow_only({"address", "interface", "sources", "channel_step", "channels"});
+    config.lines.push_back(
+        {read_line_keys(line), read_chosen_channels(line, names).value_or(ChannelSet::every())});
+    carried |= config.lines.back().channels;
+  }
+  if (config.lines.empty()) table.refuse("lines", "wanted one or two [[lines]] sections, found 0");
+  const std::optional<ChannelSet> chosen = read_chosen_channels(table, names);
+  config.channels = chosen.value_or(carried & ChannelSet::first(names.size()));
+  config.hears_all = !chosen && carried == ChannelSet::every();
+  for (const ChannelIndex channel : config.channels) {
+    const auto count = std::ranges::count_if(
+        config.lines, [&](const TerminalLine& line) { return line.channels.has(channel); });
+    if (count == 1 || count == 2) continue;
+    table.refuse("lines", fmt::format("wanted one or two [[lines]] sections, found {}{}", count,
+                                      names.size() > 1 ? " that carry the channel " + names[channel] : ""));
+  }
+}
+
 }  // namespace
 
 TerminalConfig load_terminal_config(const std::filesystem::path& file) {
   const auto table = SettingsTable::load(file);
   table.require_format(kSettingsFormat);
   table.allow_only({"format", "feed_id", "root_key", "lines", "cache_bytes", "link_delay_ms",
-                    "clock_bound_ms", "state_folder"});
+                    "clock_bound_ms", "state_folder", "feed_channels", "channels"});
   TerminalConfig config;
   config.feed = table.feed_id("feed_id");
   table.hex("root_key", config.root_key);
-  for (const SettingsTable& line : table.tables("lines")) config.lines.push_back(read_line(line));
-  if (config.lines.empty() || config.lines.size() > 2) {
-    table.refuse("lines", fmt::format("wanted one or two [[lines]] sections, found {}", config.lines.size()));
-  }
+  read_lines_and_channels(table, config);
   config.cache_bytes = read_cache_bytes(table, "cache_bytes", config.cache_bytes);
   config.link_delay = read_link_delay(table);
   config.clock_bound = table.milliseconds("clock_bound_ms", std::chrono::seconds(60), config.clock_bound);

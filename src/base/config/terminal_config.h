@@ -12,10 +12,16 @@ namespace kestrel::config {
 
 inline constexpr std::size_t kLeastCacheBytes = 256'000;
 
+struct TerminalLine : Line {
+  ChannelSet channels = ChannelSet::every();  ///< Those that it carries.
+};
+
 struct TerminalConfig {
   FeedId feed = 0;
   std::array<std::uint8_t, 32> root_key{};
-  std::vector<Line> lines;  ///< One or two.
+  std::vector<TerminalLine> lines;                       ///< One or two for each channel that is heard.
+  ChannelSet channels = ChannelSet::only(kRestChannel);  ///< Those that it hears.
+  bool hears_all = true;  ///< It also hears those that the feed has gained since the file was written.
   std::size_t cache_bytes = 64'000'000;
   Duration link_delay{};
   Duration clock_bound = std::chrono::seconds(2);

@@ -45,6 +45,10 @@ class AirReceiver {
   void drop_backlog(std::size_t bytes);
   /// While it is set, only the usual loss is mended, since more costs a hundred times as much for each row.
   void set_short_of_time(bool is_short) { short_of_time_ = is_short; }
+  /// Changes ReceiverMemory::cache_bytes, for a terminal whose channels share one limit.
+  void set_cache_bytes(std::size_t bytes) { memory_.cache_bytes = bytes; }
+  /// For when another channel has shown a later signing key.
+  void retire_keys_below(std::uint32_t serial) { blocks_.retire_keys_below(serial); }
 
   [[nodiscard]] std::uint32_t key_serial() const { return blocks_.key_serial(); }
   [[nodiscard]] std::size_t memory_bytes() const;

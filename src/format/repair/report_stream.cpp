@@ -26,8 +26,13 @@ ReportStream::ReportStream(ReportStream&&) noexcept = default;
 ReportStream& ReportStream::operator=(ReportStream&&) noexcept = default;
 ReportStream::~ReportStream() = default;
 
-/// The reports already taken keep their positions, just below the new stream.
+/// The whole reports so far keep their positions, just below the new stream.
 void ReportStream::change_stream(const wire::ReportFrame& frame) {
+  Version last = kept_.empty() ? taken_ : kept_.back().version;
+  while (const std::optional<StreamRecord> whole = decoder_ ? record_at_cursor() : std::nullopt) {
+    if (whole->version > last) last = kept_.emplace_back(*whole).version;
+    cursor_ += whole->size;
+  }
   auto decoder = std::make_unique<StreamDecoder>(frame.stream.row_bytes, cursor_);
   if (decoder_) decoder->copy_before(cursor_, *decoder_);
   decoder_ = std::move(decoder);
@@ -38,7 +43,7 @@ void ReportStream::change_stream(const wire::ReportFrame& frame) {
   newest_ = {};
   damaged_ = false;
   // Otherwise the reports that this receiver lacks may still be at the new stream's start.
-  if (taken_ == 0 || frame.version <= taken_ + 1) cursor_ = decoder_->buffer().position_of(frame.offset);
+  if (last == 0 || frame.version <= last + 1) cursor_ = decoder_->buffer().position_of(frame.offset);
 }
 
 void ReportStream::take(const wire::ReportFrame& frame, Epoch epoch, Instant arrival) {
@@ -108,6 +113,7 @@ std::optional<std::size_t> ReportStream::packets_lacking() const {
 }
 
 std::optional<StreamRecord> ReportStream::record_at_cursor() {
+  if (checked_ && checked_->position == cursor_) return checked_;
   const auto present = static_cast<std::size_t>(decoder_->first_missing(cursor_) - cursor_);
   if (damaged_ || present < kLeastRecordBytes) return std::nullopt;
   Bytes scratch;
@@ -117,10 +123,11 @@ std::optional<StreamRecord> ReportStream::record_at_cursor() {
   const ByteView record = decoder_->buffer().read(cursor_, size, scratch);
   damaged_ = !is_intact(record);
   if (damaged_) return std::nullopt;
-  return StreamRecord{open_record(record).first, cursor_, size};
+  return checked_ = StreamRecord{open_record(record).first, cursor_, size};
 }
 
 std::optional<StreamRecord> ReportStream::next() {
+  if (!kept_.empty()) return kept_.front();
   if (!decoder_) return std::nullopt;
   std::optional<StreamRecord> record = record_at_cursor();
   for (; record && record->version <= taken_; record = record_at_cursor()) cursor_ += record->size;
@@ -130,7 +137,11 @@ std::optional<StreamRecord> ReportStream::next() {
 void ReportStream::advance(const StreamRecord& record, Instant now) {
   if (taken_ == 0) began_ = now;
   taken_ = record.version;
-  cursor_ = record.position + record.size;
+  if (kept_.empty()) {
+    cursor_ = record.position + record.size;
+  } else {
+    kept_.pop_front();
+  }
   advanced_ = now;
   earlier_calm_ = {};
 }

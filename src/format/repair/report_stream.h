@@ -1,6 +1,7 @@
 // One section's reports in order: from the air as they come, from repair, or after giving up on a hole.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 
@@ -70,7 +71,7 @@ class ReportStream {
   [[nodiscard]] const StreamBuffer& buffer() const;
   /// Where the bytes that repair needs start.
   [[nodiscard]] Position window_start() const;
-  [[nodiscard]] Position cursor() const { return cursor_; }
+  [[nodiscard]] Position cursor() const { return kept_.empty() ? cursor_ : kept_.front().position; }
   /// What has come past the cursor.
   [[nodiscard]] std::size_t waiting_bytes() const;
   /// Frees the bytes below a position, which must not be past the cursor.
@@ -100,6 +101,8 @@ class ReportStream {
   wire::StreamOffset summed_ = 0;  ///< The furthest that any window has reached.
   Position cursor_ = 0;            ///< The start of the first report that has not been taken.
   Version taken_ = 0;
+  std::deque<StreamRecord> kept_;        ///< Whole reports of an earlier stream that have yet to be taken.
+  std::optional<StreamRecord> checked_;  ///< The last whose checksum held. It may wait for other channels.
   Instant advanced_;
   Instant given_up_at_;
   Duration earlier_calm_{};  ///< What calm() gave at the last loss.

@@ -45,6 +45,20 @@ struct ReceiverCounters {
   std::uint64_t rows_recovered = 0;  ///< From the bulk streams' sums.
   std::uint64_t rows_refused =
       0;  ///< Solved for, and failing their checks. Only a fault in a program makes any.
+
+  /// Adds another channel's.
+  ReceiverCounters& operator+=(const ReceiverCounters& other) {
+    using Self = ReceiverCounters;
+    for (const auto count :
+         {&Self::datagrams, &Self::damaged, &Self::other_feed, &Self::unknown_format, &Self::earlier_format,
+          &Self::bad_signature, &Self::before_key, &Self::signatures_checked, &Self::blocks,
+          &Self::report_blocks, &Self::blocks_repaired, &Self::blocks_lost, &Self::rows_recovered,
+          &Self::rows_refused})
+      this->*count += other.*count;
+    bulk_bytes += other.bulk_bytes;
+    bulk_bytes_lost += other.bulk_bytes_lost;
+    return *this;
+  }
 };
 
 class BlockReceiver {
@@ -67,6 +81,11 @@ class BlockReceiver {
   /// Gives up more, until the receiver takes at most `bytes` or has only the blocks that are spared.
   void shrink(std::size_t bytes, Instant now, Spared spared = Spared::kArriving);
 
+  void retire_keys_below(std::uint32_t serial) {
+    if (serial <= key_serial_) return;
+    key_serial_ = serial;
+    key_.reset();
+  }
   [[nodiscard]] std::uint32_t key_serial() const { return key_serial_; }
   [[nodiscard]] std::size_t memory_bytes() const;
   [[nodiscard]] const ReceiverCounters& counters() const { return counters_; }

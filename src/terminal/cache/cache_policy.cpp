@@ -44,7 +44,7 @@ GroupSet CachePolicy::groups_with_room() const {
     const GroupIndex group = take_lowest(left);
     const wire::DiskPlan& plan = disks_.plan(group);
     bytes += plan.bytes;
-    if (bytes >= cache_bytes_ || plan.kind != wire::DiskPlan::Kind::kPages) return with_room;
+    if (bytes >= share_ || plan.kind != wire::DiskPlan::Kind::kPages) return with_room;
     if (group <= kFirstGroup) with_room |= only(group);
     if (group == kFirstGroup) with_room |= with_prices_;
   }
@@ -225,9 +225,8 @@ void CachePolicy::tidy(std::size_t bytes, Instant now) {
 void CachePolicy::give_up_holds(Section section) {
   const ReportRing& ring = rings_[section];
   const auto is_spare = [&](Version hold) {
-    return hold < ring.head() &&
-           (ring.bytes_between(hold, ring.head()) > share_of(cache_bytes_, kHoldShare) ||
-            has_old_values(section, hold));
+    return hold < ring.head() && (ring.bytes_between(hold, ring.head()) > share_of(share_, kHoldShare) ||
+                                  has_old_values(section, hold));
   };
   while (is_spare(oldest_hold(section))) holds_from_[section] = oldest_hold(section) + 1;
   trim(section);
@@ -236,7 +235,7 @@ void CachePolicy::give_up_holds(Section section) {
 void CachePolicy::close_holes(Instant now) {
   const bool may_wait = now - compacted_ < kCompactionInterval && lacks_pages(layout_.all_groups());
   const double share = may_wait ? kPassingWasteShare : kWasteShare;
-  if (pages_.wasted_bytes() <= share_of(cache_bytes_, share)) return;
+  if (pages_.wasted_bytes() <= share_of(share_, share)) return;
   compacted_ = now;
   pages_.compact();
 }
@@ -261,7 +260,7 @@ void CachePolicy::give_up(Saving saving, std::size_t bytes, Instant now) {
   switch (saving) {
     case Saving::kSpareOldValues:
       drop_spare_old_values();
-      return old_values_.shrink_to(share_of(cache_bytes_, kOldValuesShare));
+      return old_values_.shrink_to(share_of(share_, kOldValuesShare));
     case Saving::kSpareReports:
       for (const Section section : kSections) give_up_holds(section);
       return;

@@ -30,10 +30,13 @@ class CachePolicy {
         rings_(rings),
         old_values_(old_values),
         disks_(disks),
+        share_(settings.cache_bytes),
         recoder_(layout, reader, pages, rings, settings.background),
-        recoding_(layout, pages, rings, disks, settings.cache_bytes),
+        recoding_(layout, pages, rings, disks, share_),
         cache_bytes_(settings.cache_bytes) {}
 
+  void set_share(std::size_t bytes) { share_ = bytes; }
+  [[nodiscard]] std::size_t share() const { return share_; }
   /// Snapshots are open at these versions. They need the old values since, and would like the pages that they
   /// can read to stay as they are.
   void hold_for(std::vector<Version> versions) { holds_ = std::move(versions); }
@@ -100,6 +103,7 @@ class CachePolicy {
   BySection<ReportRing>& rings_;
   OldValues& old_values_;
   const HeardDisks& disks_;
+  std::size_t share_;  ///< This channel's part of the terminal's memory.
   Recoder recoder_;
   RecodingPolicy recoding_;
   std::size_t cache_bytes_;

@@ -191,7 +191,7 @@ void LocalCache::tidy(std::size_t bytes, std::size_t unwatched, Instant now) {
     const std::size_t watched = tracked_bytes(unwatched) - keys.released() * key_bytes;
     // They would take the place of pages that every other read needs.
     const bool tight = policy_.has_room_for_all() && policy_.has_lately_evicted(now);
-    const std::size_t allowance = tight ? 0 : watch_allowance(cache_bytes_);
+    const std::size_t allowance = tight ? 0 : watch_allowance(policy_.share());
     keys.shed((allowance - std::min(allowance, watched)) / key_bytes);
   }
   policy_.tidy(bytes - std::min(bytes, memory_bytes(unwatched) - policy_.memory_bytes()), now);

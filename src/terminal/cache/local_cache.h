@@ -26,12 +26,15 @@ class LocalCache {
   [[nodiscard]] std::optional<std::size_t> fields_at(const Commit& commit) const {
     return field_counts_.at(commit.schema_version);
   }
+  /// The whole terminal's memory.
   [[nodiscard]] std::size_t capacity() const { return cache_bytes_; }
   [[nodiscard]] const Layout& layout() const { return layout_; }
   [[nodiscard]] const ReportRing& ring(Section section) const { return rings_[section]; }
   /// The heading of the first section's last report.
   [[nodiscard]] const Commit& head() const { return head_; }
 
+  /// This channel's part of the terminal's memory, which follows what the channels need.
+  void set_share(std::size_t bytes) { policy_.set_share(bytes); }
   /// Takes a later schema. Throws FormatError unless it only adds to the present one.
   void extend(Schema later);
   /// A beacon's counts of fields are good however late it comes.

@@ -21,7 +21,7 @@ class RecodingPolicy {
  public:
   /// The references must outlive it.
   RecodingPolicy(const Layout& layout, const PageCache& pages, const BySection<ReportRing>& rings,
-                 const HeardDisks& disks, std::size_t cache_bytes)
+                 const HeardDisks& disks, const std::size_t& cache_bytes)
       : layout_(layout), pages_(pages), rings_(rings), disks_(disks), cache_bytes_(cache_bytes) {}
 
   /// The bytes that the cache will soon lack, if it is to hold every page of these groups and no others.
@@ -48,7 +48,7 @@ class RecodingPolicy {
   const PageCache& pages_;
   const BySection<ReportRing>& rings_;
   const HeardDisks& disks_;
-  std::size_t cache_bytes_;
+  const std::size_t& cache_bytes_;
 };
 
 }  // namespace kestrel::core

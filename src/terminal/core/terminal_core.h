@@ -33,6 +33,12 @@ class TerminalCore {
   /// Null until a beacon has been heard. A new object appears when the schema or the lineage changes.
   [[nodiscard]] std::shared_ptr<const Schema> schema() const;
   [[nodiscard]] CoreStatus status(Instant now) const;
+  /// One for each of the feed's channels, heard or not. Empty until the schema is known.
+  [[nodiscard]] std::vector<CoreChannelStatus> channel_statuses(Instant now) const;
+  /// How many have opened so far, in all channels.
+  [[nodiscard]] std::uint64_t gaps() const;
+  /// For the last check on an answer that rests on these sections. None stands for all that are heard.
+  [[nodiscard]] Standing standing(Touched touched, Instant now) const;
   /// Asserts that the parts of the cache agree. It reads every page's entry, so it is for simulations and
   /// tests.
   void check_invariants() const;

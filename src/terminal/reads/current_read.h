@@ -12,6 +12,10 @@ class CurrentRead final : public Read {
   bool work(LocalCache& cache) override;
   void detach(LocalCache* cache) override;
   [[nodiscard]] bool in_hand(LocalCache& cache) override;
+  [[nodiscard]] std::optional<KeyCount> key_count() const override {
+    if (!has_fields() || scan_needs().key) return std::nullopt;
+    return KeyCount{entries_.size(), more_};
+  }
   [[nodiscard]] Shortfall shortfall() const override;
   void write_records(const Layout& layout, AnswerRoom& room, CoreAnswer& answer) const override;
   [[nodiscard]] std::size_t tracked() const override { return entries_.size() + reserve_.size(); }

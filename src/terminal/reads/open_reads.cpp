@@ -47,7 +47,7 @@ bool OpenReads::is_worth_tracking(const Query& query) {
   return pin == nullptr || (pin->start.time && !pin->version);
 }
 
-ReadId OpenReads::add(Query query) {
+void OpenReads::check_size(Query& query) const {
   const std::size_t most = most_bytes_ / TrackedKeys::kRecordBytes;
   // A piece that has to wait for the air must leave room for other reads.
   if (query.piece) query.limit = std::min(query.limit, most / 8);
@@ -58,6 +58,10 @@ ReadId OpenReads::add(Query query) {
   }
   if (query.fields && query.fields->size() > kMostFieldsNamed)
     throw InputError(fmt::format("a read may name at most {} fields", kMostFieldsNamed));
+}
+
+ReadId OpenReads::add(Query query) {
+  check_size(query);
   Open open;
   if (query.watch && !query.pin) trails_.add_watch(query);
   if (query.pin) open.step = trails_.begin(query);
@@ -181,6 +185,9 @@ bool OpenReads::work(Open& open, LocalCache& cache) {
   const std::optional<PinId> pin_id = open.read->query().pin;
   const Pin* pin = pin_id ? pins_.find(*pin_id) : nullptr;
   if (pin_id && (pin == nullptr || pin->aborted)) return false;
+  // A channel that was left behind may not have reached the version that the others gave the pin.
+  if (pin != nullptr && pin->version && pin->version->version > cache.ring(kFirstSection).head())
+    return false;
   if (open.untracked != nullptr) {
     const bool more = work_untracked(open, pin, cache);
     if (open.untracked != nullptr) return more;
@@ -419,14 +426,6 @@ void OpenReads::forget_cache() {
   for (auto& [id, open] : reads_) let_go(open, nullptr);
   trails_.clear(nullptr);
   trail_scans_.clear();
-  pins_.forget_time();
-  abort_pins();
-}
-
-void OpenReads::abort_pins() {
-  pins_.begin_lineage();
-  pins_.abort_if([](const Commit&) { return true; }, AbortCause::kNewLineage,
-                 "the feed has started a new lineage");
 }
 
 }  // namespace kestrel::core

@@ -1,4 +1,4 @@
-// A terminal's open reads and its pins, kept in step with its cache.
+// One channel's parts of a terminal's open reads, kept in step with its cache.
 #pragma once
 
 #include "terminal/reads/pinned_read.h"
@@ -11,9 +11,12 @@ namespace kestrel::core {
 class OpenReads {
  public:
   /// Watches may have the cache track `most_bytes` of records, and all reads together twice that.
-  explicit OpenReads(std::size_t most_bytes) : most_bytes_(most_bytes) {}
+  /// `pins` are the whole terminal's, and must outlive it.
+  OpenReads(std::size_t most_bytes, Pins& pins) : most_bytes_(most_bytes), pins_(pins) {}
 
-  /// Throws InputError if it could not fit.
+  /// Shrinks a piece's limit to suit the cache. Throws InputError if the query could not fit.
+  void check_size(Query& query) const;
+  /// Does that too.
   ReadId add(Query query);
   /// The cache is null while there is none.
   void close(ReadId id, LocalCache* cache);
@@ -43,11 +46,7 @@ class OpenReads {
 
   /// For when the cache has been replaced.
   void forget_cache();
-  /// For when the lineage changes, even if the cache stays.
-  void abort_pins();
 
-  [[nodiscard]] Pins& pins() { return pins_; }
-  [[nodiscard]] const Pins& pins() const { return pins_; }
   /// Whether a pinned read has waited in vain for old values that have left the air.
   [[nodiscard]] bool outlived(ReadId id, Instant now) const;
   [[nodiscard]] bool is_gathering(PinId pin, LocalCache& cache) { return trails_.is_gathering(pin, cache); }
@@ -127,7 +126,7 @@ class OpenReads {
   Instant swept_;
   Instant narrowed_;
   Instant next_weighing_;
-  Pins pins_;
+  Pins& pins_;
   RecentReads recent_;
   Trails trails_;
   std::vector<ScanNeeds> trail_scans_;  ///< As the cache was last told.

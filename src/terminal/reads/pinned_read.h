@@ -16,6 +16,10 @@ class PinnedRead final : public Read {
   bool work(LocalCache& cache) override;
   void detach(LocalCache* cache) override;
   [[nodiscard]] bool in_hand(LocalCache& /*cache*/) override { return complete(); }
+  [[nodiscard]] std::optional<KeyCount> key_count() const override {
+    if (!keys_ || !keys_->done()) return std::nullopt;
+    return KeyCount{keys_->places().size(), keys_->more()};
+  }
   [[nodiscard]] Shortfall shortfall() const override;
   void write_records(const Layout& layout, AnswerRoom& room, CoreAnswer& answer) const override;
   [[nodiscard]] std::size_t tracked() const override { return keys_ ? keys_->tracked() : 0; }

@@ -67,7 +67,16 @@ Pin* Pins::find(PinId id) {
   return found == pins_.end() ? nullptr : &found->second;
 }
 
+void Pins::begin_lineage() {
+  first_ = std::numeric_limits<Version>::max();
+  abort_if([](const Commit&) { return true; }, AbortCause::kNewLineage, "the feed has started a new lineage");
+}
+
 void Pins::committed(const Commit& commit, bool after_skip) {
+  if (commit.version <= latest_version_) return;
+  // Another channel may have had the version that this one lacks.
+  const Version before = std::exchange(latest_version_, commit.version);
+  after_skip = after_skip && (before == 0 || commit.version != before + 1);
   latest_ = commit.reading();
   first_ = std::min(first_, commit.version);
   for (auto& [id, pin] : pins_) {

@@ -32,12 +32,16 @@ class Pins {
   [[nodiscard]] Pin* find(PinId id);
   [[nodiscard]] bool has(PinId id) const { return pins_.contains(id); }
 
-  /// Call with each commit that is applied. `after_skip` says that the one before it is not known.
+  /// Call with each commit that a channel applies. `after_skip` says that it lacks the one before.
   void committed(const Commit& commit, bool after_skip);
-  /// Call when the cache is dropped, since the commits so far then say nothing of the next ones' times.
-  void forget_time() { latest_ = {}; }
-  /// Call when the lineage changes. The ring may stay, but its versions so far can no longer be pinned.
-  void begin_lineage() { first_ = std::numeric_limits<Version>::max(); }
+  /// Call when the caches are dropped, since the commits so far then say nothing of the next ones' times.
+  void forget_time() {
+    latest_ = {};
+    latest_version_ = 0;
+  }
+  /// Call when the lineage changes. It aborts every pin that has a version. The rings may stay, but their
+  /// versions so far can no longer be pinned.
+  void begin_lineage();
   /// Aborts the pins that have a version, and for which `test` holds.
   void abort_if(const std::function<bool(const Commit&)>& test, AbortCause cause, const char* reason);
   /// Aborts those whose version may have a field for which one of their reads was refused.
@@ -52,7 +56,8 @@ class Pins {
   std::map<PinId, Pin> pins_;
   PinId last_id_ = 0;
   Version first_ = 0;  ///< The first that was applied in this lineage.
-  FeedTime latest_;    ///< The feed clock at the last commit. The ring may have let that one go.
+  Version latest_version_ = 0;
+  FeedTime latest_;  ///< The feed clock at the last commit. The ring may have let that one go.
 };
 
 }  // namespace kestrel::core

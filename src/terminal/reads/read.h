@@ -28,6 +28,12 @@ struct ScanNeeds {
   bool operator==(const ScanNeeds&) const = default;
 };
 
+/// How many keys a prefix gives, and whether it has more past the read's limit.
+struct KeyCount {
+  std::size_t keys = 0;
+  bool more = false;
+};
+
 class Read {
  public:
   explicit Read(Query query) : query_(std::move(query)) {}
@@ -65,6 +71,8 @@ class Read {
     return newly;
   }
 
+  /// For a prefix, once its keys are known. That is so at the latest when it is in hand.
+  [[nodiscard]] virtual std::optional<KeyCount> key_count() const { return std::nullopt; }
   [[nodiscard]] virtual Shortfall shortfall() const = 0;
   /// For whoever reports its progress. No answer depends on it.
   [[nodiscard]] CollectionPace& pace() const { return pace_; }

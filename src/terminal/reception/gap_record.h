@@ -1,4 +1,4 @@
-// Keeps count of a terminal's gaps, and the events that tell of them.
+// Keeps count of the gaps in a terminal's channels, and the events that tell of them.
 #pragma once
 
 #include <deque>
@@ -7,31 +7,46 @@
 
 namespace kestrel::core {
 
-/// Which sections lack a version that the terminal knows of. The other section cannot pass the first.
+/// Which of a channel's sections lack a version that is due. The other section cannot pass the first.
 enum class Gap : std::uint8_t { kNone, kOtherSection, kBoth };
 
 class GapRecord {
  public:
-  void observe(Gap gap, Instant now, Version version) {
-    const Gap before = std::exchange(gap_, gap);
-    if (gap > before) note(CoreEvent::Kind::kGapOpened, now, version);
+  /// A channel at a moment.
+  struct Place {
+    ChannelIndex channel = kRestChannel;
+    Instant now;
+    Version version = 0;
+  };
 
-    if (gap == Gap::kOtherSection && gap != before) note(CoreEvent::Kind::kFirstGroupResumed, now, version);
+  void observe(Gap gap, const Place& place) {
+    Channel& channel = channels_[place.channel];
+    const Gap before = std::exchange(channel.gap, gap);
+    if (gap > before) {
+      ++channel.gaps;
+      channel.last_gap[kOtherSection] = ++gaps_;
+      if (gap == Gap::kBoth) channel.last_gap[kFirstSection] = gaps_;
+      note(CoreEvent::Kind::kGapOpened, place);
+    }
+    if (gap == Gap::kOtherSection && gap != before) note(CoreEvent::Kind::kFirstGroupResumed, place);
     if (gap != Gap::kNone || before == Gap::kNone) return;
-    note(std::exchange(skipped_, false) ? CoreEvent::Kind::kGapAbandoned : CoreEvent::Kind::kGapRepaired, now,
-         version);
+    const bool skipped = std::exchange(channel.skipped, false);
+    note(skipped ? CoreEvent::Kind::kGapAbandoned : CoreEvent::Kind::kGapRepaired, place);
   }
 
   /// A section has gone on without some versions.
-  void skipped(Section section, Instant now, Version version) {
-    observe(section == kFirstSection ? Gap::kBoth : std::max(gap_, Gap::kOtherSection), now, version);
-    if (!std::exchange(skipped_, true)) ++gaps_abandoned_;
+  void skipped(Section section, const Place& place) {
+    Channel& channel = channels_[place.channel];
+    observe(section == kFirstSection ? Gap::kBoth : std::max(channel.gap, Gap::kOtherSection), place);
+    if (!std::exchange(channel.skipped, true)) ++gaps_abandoned_;
   }
 
   void cache_dropped(Instant now) {
-    gap_ = Gap::kNone;
-    skipped_ = false;
-    note(CoreEvent::Kind::kNewLineage, now, 0);
+    for (Channel& channel : channels_) {
+      channel.gap = Gap::kNone;
+      channel.skipped = false;
+    }
+    note(CoreEvent::Kind::kNewLineage, {.now = now});
   }
 
   std::vector<CoreEvent> take_events() {
@@ -40,21 +55,36 @@ class GapRecord {
     return events;
   }
   [[nodiscard]] std::uint64_t gaps() const { return gaps_; }
+  [[nodiscard]] std::uint64_t gaps_in(ChannelIndex channel) const { return channels_[channel].gaps; }
   [[nodiscard]] std::uint64_t gaps_abandoned() const { return gaps_abandoned_; }
+  /// What gaps() became when one last opened in any of these sections.
+  [[nodiscard]] std::uint64_t last_gap(const Touched& touched) const {
+    std::uint64_t last = 0;
+    for (const Section section : kSections) {
+      for (const ChannelIndex channel : touched.sections[section])
+        last = std::max(last, channels_[channel].last_gap[section]);
+    }
+    return last;
+  }
 
  private:
   static constexpr std::size_t kMostEvents = 1000;
 
-  void note(CoreEvent::Kind kind, Instant now, Version version) {
-    if (kind == CoreEvent::Kind::kGapOpened) ++gaps_;
+  struct Channel {
+    Gap gap = Gap::kNone;
+    bool skipped = false;
+    std::uint64_t gaps = 0;
+    BySection<std::uint64_t> last_gap{};
+  };
+
+  void note(CoreEvent::Kind kind, const Place& place) {
     if (events_.size() == kMostEvents) events_.pop_front();
     // Packets that waited in the socket arrived before the clock that opened the gap.
-    last_event_ = std::max(last_event_, now);
-    events_.push_back({kind, last_event_, version});
+    last_event_ = std::max(last_event_, place.now);
+    events_.push_back({kind, last_event_, place.version, place.channel});
   }
 
-  Gap gap_ = Gap::kNone;
-  bool skipped_ = false;
+  std::array<Channel, kMaxChannels> channels_;
   std::deque<CoreEvent> events_;
   Instant last_event_;
   std::uint64_t gaps_ = 0;

@@ -20,59 +20,58 @@ constexpr Duration kOutdatedFor = 10s;
 /// A report within this part of the cache is never passed. The servers admit a quarter of the cache
 /// that they plan for, and the air adds a little to that.
 constexpr std::size_t kPassedReportDivisor = 3;
+/// Pages wait for the ceiling for no longer than a channel can hold it down, and in this part of the cache.
+constexpr Duration kLongestEarliness = 2s;
+constexpr std::size_t kEarlyPagesDivisor = 8;
+
+/// Of a page or rows.
+std::optional<Version> version_of_values(const wire::Frame& frame) {
+  if (const auto* page = std::get_if<wire::PageFrame>(&frame)) return page->version;
+  if (const auto* rows = std::get_if<wire::RowsFrame>(&frame)) return rows->version;
+  return std::nullopt;
+}
+
+std::size_t waiting_bytes(const repair::ReportReceiver& reports) {
+  return reports.stream(kFirstSection).waiting_bytes() + reports.stream(kOtherSection).waiting_bytes();
+}
 
 }  // namespace
 
-Tuner::Tuner(const CoreSettings& settings, const Remembered& remembered, TerminalClock& clock,
+Tuner::Tuner(ChannelIndex channel, FollowedFeed& feed, std::uint32_t least_key_serial,
              TunerListener& listener)
-    : settings_(settings),
-      clock_(clock),
+    : channel_(channel),
+      feed_(feed),
       listener_(listener),
-      receiver_(settings.feed, settings.root_key, remembered.key_serial,
-                {settings.cache_bytes,
+      receiver_(settings_.feed, settings_.root_key, least_key_serial,
+                {settings_.cache_bytes,
                  [this](GroupIndex group, RecordId first) {
                    return cache_ ? cache_->pages().as_frame(group, first, recalled_) : std::nullopt;
                  },
                  [this] { return cache_ && cache_->policy().has_room_for_all(); },
                  [this](const wire::BlockLabel& label) {
-                   return lineage_.standing_of(label.rank(), label.name) ==
+                   return feed_.lineage().standing_of(label.rank(), label.name) ==
                           FollowedLineage::Standing::kPresent;
-                 }}),
-      on_block_([this](const wire::Block& block) { take_block(block); }),
-      lineage_({remembered.origin, remembered.lineage}, remembered.name) {}
+                 }},
+                channel),
+      on_block_([this](const wire::Block& block) { take_block(block); }) {}
 
-bool Tuner::follow(Lineage origin, const Ancestor& source, Instant now) {
-  const LineageRank rank{origin, source.lineage};
-  const FollowedLineage::Standing standing = lineage_.standing_of(rank, source.name);
-  if (standing == FollowedLineage::Standing::kIgnored) return false;
-  if (standing == FollowedLineage::Standing::kLater) {
-    lineage_.move_to(rank, source.name, cache_ != nullptr);
-    listener_.on_new_lineage();
-    if (!lineage_.cache_in_doubt()) begin_afresh(now);
-  }
-  lineage_.note(source.last, source.epoch);
-  return true;
-}
-
-void Tuner::begin_afresh(Instant now) {
-  reset(now);
-  clock_.begin_lineage();
-}
-
-void Tuner::settle_cache(const wire::BeaconFrame& beacon, Instant now) {
-  if (!lineage_.inherits(beacon.ancestors)) return begin_afresh(now);
-  // The floor may have been saved later than the cache, with a set-back that was not inherited.
-  if (!clock_.heard()) clock_.begin_lineage();
-}
-
-LocalCache& Tuner::resume(Schema schema) {
-  cache_ = std::make_unique<LocalCache>(std::move(schema), reports_, settings_);
+LocalCache& Tuner::resume() {
+  cache_ = std::make_unique<LocalCache>(*feed_.schema(), reports_, settings_);
+  cache_->set_share(share_);
   return *cache_;
 }
 
-void Tuner::reset(Instant now) {
-  listener_.on_reset();
-  if (std::exchange(cache_, nullptr) != nullptr) gaps_.cache_dropped(now);
+void Tuner::set_share(std::size_t bytes) {
+  share_ = bytes;
+  receiver_.set_cache_bytes(bytes);
+  if (cache_) cache_->set_share(bytes);
+}
+
+void Tuner::reset() {
+  cache_.reset();
+  held_.reset();
+  early_ = {};
+  if (ceiling_ != kNever) ceiling_ = 0;
   beacon_ = {};
   next_schema_ = {};
   silent_publishers_ = {};
@@ -81,18 +80,12 @@ void Tuner::reset(Instant now) {
   at_report_ = begun_ = {};
 }
 
-void Tuner::start_again(Instant now) {
-  ++contradictions_;
-  if (lineage_.cache_in_doubt()) return settle_cache({}, now);
-  reset(now);
-}
-
 void Tuner::guarded(Instant now, const std::function<void()>& action) {
   try {
     action();
   } catch (const FormatError&) {
     // What was read is signed, so the sender is at fault, and a frame may have been half applied.
-    start_again(now);
+    feed_.start_again(now);
   }
 }
 
@@ -119,7 +112,8 @@ void Tuner::set_short_of_time(bool is_short) {
 void Tuner::take_block(const wire::Block& block) {
   if (settings_.observer) settings_.observer(block);
   const wire::BlockLabel& label = block.label;
-  if (!follow(label.rank().origin, {label.lineage, label.reach, label.name, label.epoch}, block.arrival)) {
+  if (!feed_.follow(label.rank().origin, {label.lineage, label.reach, label.name, label.epoch},
+                    block.arrival)) {
     if (!block.from_rows) ++old_lineage_blocks_;
     return;
   }
@@ -134,19 +128,17 @@ void Tuner::take_block(const wire::Block& block) {
 }
 
 bool Tuner::take_schema(const wire::SchemaPart& part) {
-  if (cache_ && part.version <= cache_->schema()->version) return true;
-  std::optional<Schema> schema = next_schema_.take(part);
-  if (!schema) return false;
-  if (cache_) {
-    cache_->extend(std::move(*schema));
-  } else {
-    resume(std::move(*schema));
+  if (!feed_.schema() || part.version > feed_.schema()->version) {
+    std::optional<Schema> schema = next_schema_.take(part);
+    if (!schema) return false;
+    feed_.take_schema(std::move(*schema));
   }
+  if (!cache_) resume();
   return true;
 }
 
 void Tuner::take_beacon(const wire::BeaconFrame& beacon, Instant arrival) {
-  if (lineage_.cache_in_doubt()) settle_cache(beacon, arrival);
+  feed_.take_ancestors(beacon.ancestors, arrival);
   if (clock_.is_void(beacon.set_back)) return;
   if (!take_schema(beacon.schema)) return;
   cache_->hear_field_counts(beacon);
@@ -165,14 +157,35 @@ void Tuner::take_beacon(const wire::BeaconFrame& beacon, Instant arrival) {
 void Tuner::take_frame(const wire::Frame& frame, const wire::Block& block) {
   if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame)) take_beacon(*beacon, block.arrival);
   // A saved cache may lack fields that the feed has gained.
-  if (!cache_ || beacon_.schema.version == 0 || lineage_.cache_in_doubt()) return;
+  if (!cache_ || beacon_.schema.version == 0 || feed_.lineage().cache_in_doubt()) return;
   reports_.take(frame, block);
   if (const auto* model = std::get_if<wire::ModelFrame>(&frame)) take_model(*model, block.arrival);
   if (const auto* window = std::get_if<wire::WindowFrame>(&frame)) cache_->take(*window);
   // Old values may name a field whose beacon was lost.
   const auto* history = std::get_if<wire::HistoryFrame>(&frame);
   if (history != nullptr && block.label.schema_version <= cache_->schema()->version) cache_->take(*history);
-  take_values(frame, block.arrival);
+  if (!puts_off(frame, block.arrival)) take_values(frame, block.arrival);
+}
+
+bool Tuner::puts_off(const wire::Frame& frame, Instant arrival) {
+  const Version of_frame = version_of_values(frame).value_or(0);
+  if (of_frame <= ceiling_ || !is_unbroken(arrival)) return false;
+  early_.push(frame, of_frame, arrival);
+  while (early_.memory_bytes() > settings_.cache_bytes / kEarlyPagesDivisor)
+    take_values(early_.pop().frame(), arrival);
+  return true;
+}
+
+void Tuner::take_early_pages(Instant now) {
+  const auto is_due = [&](const WaitingFrames::Waiting& early) {
+    return early.version <= ceiling_ || now - early.arrival > kLongestEarliness;
+  };
+  while (!early_.empty() && is_due(early_.oldest())) take_values(early_.pop().frame(), now);
+}
+
+void Tuner::set_ceiling(Version ceiling, Instant now) {
+  ceiling_ = ceiling;
+  if (held_ && *held_ <= ceiling) guarded(now, [&] { apply_reports(now); });
 }
 
 void Tuner::take_model(const wire::ModelFrame& model, Instant arrival) {
@@ -182,10 +195,9 @@ void Tuner::take_model(const wire::ModelFrame& model, Instant arrival) {
     newer_coding_ = arrival;
     return;
   }
-  deferred_bytes_ = 0;
-  for (const Deferred& deferred : std::exchange(deferred_, {})) {
-    Reader in(deferred.frame);
-    take_values(wire::read_frame(in).value(), deferred.arrival);
+  for (WaitingFrames frames = std::exchange(deferred_, {}); !frames.empty();) {
+    const WaitingFrames::Waiting deferred = frames.pop();
+    take_values(deferred.frame(), deferred.arrival);
   }
 }
 
@@ -193,9 +205,8 @@ void Tuner::take_values(const wire::Frame& frame, Instant arrival) {
   const auto* page = std::get_if<wire::PageFrame>(&frame);
   const auto* rows = std::get_if<wire::RowsFrame>(&frame);
   if ((page == nullptr || cache_->take(*page)) && (rows == nullptr || cache_->take(*rows))) return;
-  if (deferred_bytes_ > settings_.cache_bytes / 32 + kMaxFrameBytes) return;
-  wire::write_frame(deferred_.emplace_back(Deferred{.arrival = arrival}).frame, frame);
-  deferred_bytes_ += deferred_.back().frame.size();
+  if (deferred_.memory_bytes() <= settings_.cache_bytes / 32 + kMaxFrameBytes)
+    deferred_.push(frame, 0, arrival);
 }
 
 bool Tuner::apply_next(Section section, Instant now) {
@@ -204,7 +215,12 @@ bool Tuner::apply_next(Section section, Instant now) {
   // While both sections of a version are on their way, the first waits, so that they move together.
   const Version limit =
       section == kFirstSection ? reports_.latest_sent() : reports_.stream(kFirstSection).taken();
+  if (section == kFirstSection) held_.reset();
   if (!record || record->version > limit) return false;
+  if (section == kFirstSection && record->version > ceiling_) {
+    held_ = record->version;
+    return false;
+  }
   const bool skips = record->version != cache_->ring(section).head() + 1;
   try {
     std::optional<Commit> heading;
@@ -215,7 +231,7 @@ bool Tuner::apply_next(Section section, Instant now) {
       throw FormatError("a report has another version's heading");
     if (heading && heading->schema_version > cache_->schema()->version) return false;
     if (!heading && !at_report_[kFirstSection]) throw NewerFormat("its schema is not known");
-    if (skips && begun_[section]) gaps_.skipped(section, now, cache_->head().version);
+    if (skips && begun_[section]) feed_.gaps().skipped(section, place(now));
     if (heading) silent_publishers_.complete(*heading);
     cache_->apply(section, *record, heading);
     const bool after_skip = !std::exchange(at_report_[section], true) || skips;
@@ -226,7 +242,7 @@ bool Tuner::apply_next(Section section, Instant now) {
   } catch (const NewerFormat&) {
     // The cache is kept, and windows can clear it once the air is readable again.
     newer_coding_ = now;
-    if (begun_[section]) gaps_.skipped(section, now, cache_->head().version);
+    if (begun_[section]) feed_.gaps().skipped(section, place(now));
     at_report_[section] = false;
     cache_->skip_to(section, record->version);
   }
@@ -250,17 +266,13 @@ repair::Patience patience_for(Section section, const wire::BeaconFrame& beacon,
   for (const wire::DiskPlan& disk : beacon.disks) {
     if ((disk.groups & groups_of(section)) != 0) turn = std::max(turn, disk.period);
   }
-  std::size_t waiting = 0;
-  for (const Section each : kSections) waiting += reports.stream(each).waiting_bytes();
-  return {std::min(turn, kLongestRepairWindow), beacon.replay_pending, waiting > most_ring_bytes(cache_bytes),
-          reads.pinned ? 0s : kLeastToLose};
+  return {std::min(turn, kLongestRepairWindow), beacon.replay_pending,
+          waiting_bytes(reports) > most_ring_bytes(cache_bytes), reads.pinned ? 0s : kLeastToLose};
 }
 
 void Tuner::advance(Instant now, const ReadLoad& reads) {
-  flush();
   receiver_.expire(now);
-  for (; !deferred_.empty() && now - deferred_.front().arrival > kLongestDeferral; deferred_.pop_front())
-    deferred_bytes_ -= deferred_.front().frame.size();
+  while (!deferred_.empty() && now - deferred_.oldest().arrival > kLongestDeferral) deferred_.pop();
   // A terminal that works through a backlog has only old arrivals, though its line is not dark.
   const bool is_lit = std::exchange(has_new_datagram_, false) || now - last_datagram_ <= kDark;
   if (!cache_) return;
@@ -278,7 +290,7 @@ void Tuner::advance(Instant now, const ReadLoad& reads) {
 }
 
 void Tuner::fit(Instant now, const ReadLoad& reads) {
-  const std::size_t limit = std::min(settings_.cache_bytes, PageArena::kMostBytes);
+  const std::size_t limit = std::min(share_, PageArena::kMostBytes);
   if (cache_)
     cache_->tidy(limit - std::min(limit, reception_bytes() + reads.bytes), reads.unwatched_keys, now);
   for (int step = 0; step < static_cast<int>(Saving::kCount) && memory_bytes(reads) > limit; ++step)
@@ -288,16 +300,14 @@ void Tuner::fit(Instant now, const ReadLoad& reads) {
 
 std::size_t Tuner::overflow(const ReadLoad& reads) const {
   if (!cache_) return 0;
-  std::size_t least = kLeastRoom + cache_->reader().memory_bytes() + reception_bytes() - deferred_bytes_;
+  std::size_t least =
+      kLeastRoom + cache_->reader().memory_bytes() + reception_bytes() - deferred_.memory_bytes();
   for (const Section section : kSections) least += reports_.stream(section).newest_bytes();
   const std::size_t bytes = memory_bytes(reads);
-  return bytes - std::min(bytes, std::max(settings_.cache_bytes, least));
+  return bytes - std::min(bytes, std::max(share_, least));
 }
 
-bool Tuner::drop_deferred() {
-  deferred_.clear();
-  return std::exchange(deferred_bytes_, 0) > 0;
-}
+bool Tuner::drop_deferred() { return !std::exchange(deferred_, {}).empty(); }
 
 bool Tuner::pass_large_report(Instant now) {
   const auto size_of = [this](Section section) { return reports_.stream(section).newest_bytes(); };
@@ -331,8 +341,7 @@ void Tuner::give_up(Saving saving, std::size_t bytes, Instant now) {
 void Tuner::skip_until_it_fits(Instant now, const ReadLoad& reads) {
   fit(now, reads);
   for (const Section section : kSections) {
-    while (memory_bytes(reads) > settings_.cache_bytes &&
-           reports_.stream(section).give_up({.out_of_memory = true}, now)) {
+    while (memory_bytes(reads) > share_ && reports_.stream(section).give_up({.out_of_memory = true}, now)) {
       apply_reports(now);
       fit(now, reads);
     }
@@ -340,7 +349,15 @@ void Tuner::skip_until_it_fits(Instant now, const ReadLoad& reads) {
 }
 
 std::size_t Tuner::reception_bytes() const {
-  return receiver_.memory_bytes() + reports_.own_bytes() + deferred_bytes_ + next_schema_.memory_bytes();
+  return receiver_.memory_bytes() + reports_.own_bytes() + deferred_.memory_bytes() + early_.memory_bytes() +
+         next_schema_.memory_bytes();
+}
+
+std::size_t Tuner::held_bytes() const { return held_ ? waiting_bytes(reports_) : 0; }
+
+Instant Tuner::next_version_due() const {
+  // Under a ceiling, a report may be applied long after it came.
+  return (ceiling_ == kNever ? last_report_ : reports_.last_news()) + beacon_.report_interval;
 }
 
 std::size_t Tuner::memory_bytes(const ReadLoad& reads) const {

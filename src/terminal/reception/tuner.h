@@ -1,12 +1,11 @@
-// Follows the air: datagrams in, and a cache of the newest lineage kept in step with its reports.
+// Follows one channel: datagrams in, and a cache of the newest lineage kept in step with its reports.
 #pragma once
 
 #include "format/repair/air_receiver.h"
 #include "format/wire/silent_list.h"
 #include "terminal/cache/local_cache.h"
-#include "terminal/reception/followed_lineage.h"
-#include "terminal/reception/gap_record.h"
-#include "terminal/reception/terminal_clock.h"
+#include "terminal/reception/followed_feed.h"
+#include "terminal/reception/waiting_frames.h"
 
 namespace kestrel::core {
 
@@ -14,10 +13,6 @@ namespace kestrel::core {
 class TunerListener {
  public:
   virtual ~TunerListener() = default;
-  /// The cache is about to be destroyed.
-  virtual void on_reset() = 0;
-  /// The terminal has moved to a later lineage, which may yet inherit the cache.
-  virtual void on_new_lineage() = 0;
   /// `after_skip` is true for the first commit of all, and for the first after versions were skipped.
   virtual void on_commit(const Commit& commit, bool after_skip) = 0;
   /// Either section has taken this version. For the first, that follows on_commit().
@@ -40,8 +35,8 @@ bool is_silent(const wire::BeaconFrame& beacon, const repair::ReportReceiver& re
 
 class Tuner {
  public:
-  Tuner(const CoreSettings& settings, const Remembered& remembered, TerminalClock& clock,
-        TunerListener& listener);
+  /// Refuses signing keys below `least_key_serial`.
+  Tuner(ChannelIndex channel, FollowedFeed& feed, std::uint32_t least_key_serial, TunerListener& listener);
 
   Tuner(const Tuner&) = delete;
   Tuner& operator=(const Tuner&) = delete;
@@ -51,74 +46,84 @@ class Tuner {
   void receive(ByteView datagram, Instant arrival);
   void flush() { receiver_.flush(on_block_); }
   void set_short_of_time(bool is_short);
-  /// Flushes, and gives up on reports that will not come.
+  /// Applies the reports up to this version, and from now on holds back later ones, with their pages.
+  void set_ceiling(Version ceiling, Instant now);
+  /// Gives the cache the pages that the ceiling held back, as far as their reports have now been applied.
+  /// Throws FormatError.
+  void take_early_pages(Instant now);
+  /// Its part of the terminal's memory. That is all of it until this is called.
+  void set_share(std::size_t bytes);
+  void retire_keys_below(std::uint32_t serial) { receiver_.retire_keys_below(serial); }
+  /// Gives up on reports that will not come. Call after flush().
   void advance(Instant now, const ReadLoad& reads);
-  /// Gives things up until all fits the cache, but keeps the frames that are arriving, and the report too
+  /// Gives things up until all fits its share, but keeps the frames that are arriving, and the report too
   /// unless it was sized for a larger cache.
   /// Throws FormatError.
   void fit(Instant now, const ReadLoad& reads);
-  /// How many bytes must go even if reads then wait: those that pass both the cache and the least room that a
+  /// How many bytes must go even if reads then wait: those that pass both its share and the least room that a
   /// terminal has besides its models and what is arriving.
   [[nodiscard]] std::size_t overflow(const ReadLoad& reads) const;
   /// Drops the frames that wait for their models. Returns whether there were any.
   bool drop_deferred();
-  /// Says whether the terminal follows the lineage that `source` is a place in, and moves to it if it is a
-  /// later one. Call before taking anything from there.
-  bool follow(Lineage origin, const Ancestor& source, Instant now);
-  /// Starts an empty cache for the present lineage.
-  LocalCache& resume(Schema schema);
-  /// Drops everything, for when what is held turns out not to be consistent.
-  void start_again(Instant now);
+  /// Starts an empty cache under the feed's schema.
+  LocalCache& resume();
+  /// Drops the cache, and all that has been heard for it.
+  void reset();
 
+  [[nodiscard]] ChannelIndex channel() const { return channel_; }
+  [[nodiscard]] std::size_t share() const { return share_; }
   /// Null until beacons have brought the schema.
   [[nodiscard]] LocalCache* cache() const { return cache_.get(); }
   [[nodiscard]] const wire::BeaconFrame& beacon() const { return beacon_; }
   [[nodiscard]] const wire::SilentListReader& silent_publishers() const { return silent_publishers_; }
-  [[nodiscard]] Lineage lineage() const { return lineage_.number(); }
-  [[nodiscard]] const FollowedLineage& followed() const { return lineage_; }
+  /// That of its keys and first group.
+  [[nodiscard]] Version version() const { return cache_ ? cache_->ring(kFirstSection).head() : 0; }
+  /// The highest version that is known to have been sent whole.
+  [[nodiscard]] Version latest_sent() const { return reports_.latest_sent(); }
+  /// The version of the next whole report, if only the ceiling holds it back.
+  [[nodiscard]] std::optional<Version> held() const { return held_; }
+  /// The version that it would be at if it had lost nothing.
+  [[nodiscard]] Version due() const { return held_ == version() + 1 ? version() : latest_sent(); }
   /// Whether a section is at a report that has been applied.
   [[nodiscard]] bool at_report(Section section) const {
-    return at_report_[section] && !lineage_.cache_in_doubt();
+    return at_report_[section] && !feed_.lineage().cache_in_doubt();
   }
-  [[nodiscard]] Instant next_version_due() const { return last_report_ + beacon_.report_interval; }
+  [[nodiscard]] Instant next_version_due() const;
   [[nodiscard]] const repair::AirReceiver& receiver() const { return receiver_; }
   [[nodiscard]] const repair::ReportReceiver& reports() const { return reports_; }
   [[nodiscard]] std::size_t memory_bytes(const ReadLoad& reads) const;
+  /// Of that, the reports that the ceiling holds back.
+  [[nodiscard]] std::size_t held_bytes() const;
 
   [[nodiscard]] bool silent(Instant now) const;
   [[nodiscard]] Gap gap(Instant now) const;
+  /// Whether its keys and first group are at a report, with no gap.
+  [[nodiscard]] bool is_unbroken(Instant now) const {
+    return at_report(kFirstSection) && gap(now) != Gap::kBoth;
+  }
   /// About how long repair needs: for keys and the first group, or for all groups. Nothing if it cannot.
   [[nodiscard]] std::optional<Duration> repair_time(bool all_groups) const;
   /// Notes the start or the end of a gap.
-  void check_gap(Instant now) { gaps_.observe(gap(now), now, cache_ ? cache_->head().version : 0); }
-  [[nodiscard]] GapRecord& gaps() { return gaps_; }
-  [[nodiscard]] const GapRecord& gaps() const { return gaps_; }
+  void check_gap(Instant now) { feed_.gaps().observe(gap(now), place(now)); }
 
   /// Whether reports or models have lately come in a coding that this release cannot read.
   [[nodiscard]] bool outdated(Instant now) const;
   /// The size of a report that it has had to pass within the last cycle, for want of memory.
   [[nodiscard]] std::optional<std::size_t> passed_report_bytes(Instant now) const;
-  [[nodiscard]] std::uint64_t contradictions() const { return contradictions_; }
   [[nodiscard]] std::uint64_t old_lineage_blocks() const { return old_lineage_blocks_; }
 
  private:
-  /// A frame that a read needs, whose model has not come.
-  struct Deferred {
-    Bytes frame;
-    Instant arrival;
-  };
-
-  void reset(Instant now);
-  /// Forgets the cache and the times of the lineages before.
-  void begin_afresh(Instant now);
-  /// Keeps a cache that is in doubt, or drops it, by the ancestors that the present lineage names.
-  void settle_cache(const wire::BeaconFrame& beacon, Instant now);
+  [[nodiscard]] GapRecord::Place place(Instant now) const {
+    return {channel_, now, cache_ ? cache_->head().version : 0};
+  }
   void take_block(const wire::Block& block);
   void take_frame(const wire::Frame& frame, const wire::Block& block);
   /// Says whether the cache now has the schema that this is a part of.
   bool take_schema(const wire::SchemaPart& part);
   void take_beacon(const wire::BeaconFrame& beacon, Instant arrival);
   void take_model(const wire::ModelFrame& model, Instant arrival);
+  /// Says whether it has put a page or rows aside, since the cache would lose what it can still read by them.
+  bool puts_off(const wire::Frame& frame, Instant arrival);
   void take_values(const wire::Frame& frame, Instant arrival);
   void apply_reports(Instant now);
   bool apply_next(Section section, Instant now);
@@ -132,13 +137,15 @@ class Tuner {
   /// Starts again if the action finds that signed data contradicts itself.
   void guarded(Instant now, const std::function<void()>& action);
 
-  CoreSettings settings_;
-  TerminalClock& clock_;
+  ChannelIndex channel_;
+  FollowedFeed& feed_;
+  const CoreSettings& settings_ = feed_.settings();
+  TerminalClock& clock_ = feed_.clock();
+  std::size_t share_ = settings_.cache_bytes;
   TunerListener& listener_;
   repair::AirReceiver receiver_;
   repair::AirReceiver::OnBlock on_block_;
   Bytes recalled_;
-  FollowedLineage lineage_;
   wire::BeaconFrame beacon_;
   wire::SchemaCollector next_schema_;
   wire::SilentListReader silent_publishers_;
@@ -152,10 +159,10 @@ class Tuner {
   std::optional<Instant> newer_coding_;
   Instant passed_at_;
   std::size_t passed_bytes_ = 0;
-  std::deque<Deferred> deferred_;
-  std::size_t deferred_bytes_ = 0;
-  GapRecord gaps_;
-  std::uint64_t contradictions_ = 0;
+  WaitingFrames deferred_;  ///< Those that a read needs, whose model has not come.
+  Version ceiling_ = kNever;
+  std::optional<Version> held_;
+  WaitingFrames early_;  ///< Those of versions past the ceiling.
   std::uint64_t old_lineage_blocks_ = 0;
 };
 

@@ -26,14 +26,17 @@ TerminalEvent::Kind to_public(core::CoreEvent::Kind kind) {
 void Announcer::observe(core::TerminalCore& core, Instant now) {
   const core::CoreStatus status = core.status(now);
   for (const core::CoreEvent& event : core.take_events()) {
-    events_.push_back({to_public(event.kind), to_boot_time(event.at), status.lineage, event.version});
+    events_.push_back(
+        {to_public(event.kind), to_boot_time(event.at), status.lineage, event.version, event.channel});
   }
   const Position position(status.lineage, status.version);
-  const bool changed = position != position_ || status.condition != condition_;
+  const bool turned = std::exchange(live_channels_, status.live_channels) != status.live_channels ||
+                      status.condition != condition_;
+  const bool changed = position != position_ || turned;
   if (changed) news_ = Notifier::News::kVersion;
   const bool completed = std::exchange(reads_completed_, status.reads_completed) != status.reads_completed;
-  if (completed || !events_.empty() || status.condition != condition_) news_ = Notifier::News::kOther;
-  if (changed && status.condition == core::Condition::kLive) {
+  if (completed || !events_.empty() || turned) news_ = Notifier::News::kOther;
+  if (changed && !status.live_channels.empty()) {
     events_.push_back({TerminalEvent::Kind::kReadable, to_boot_time(now), status.lineage, status.version});
   }
   next_version_due_ = status.next_version_due;

@@ -23,6 +23,7 @@ class Announcer {
  private:
   Notifier& notifier_;
   Position position_;
+  ChannelSet live_channels_;
   core::Condition condition_ = core::Condition::kTuningIn;
   Instant next_version_due_;
   bool all_groups_live_ = false;

@@ -7,13 +7,13 @@ namespace kestrel::runtime {
 std::optional<Progress> final_check(SharedState& state, Stamp& stamp, const Taken& taken, bool aside) {
   // Under the core's lock, so that no gap can open between the check and the stamp.
   return state.core.use([&](const core::TerminalCore& core, Instant now) -> std::optional<Progress> {
-    const core::CoreStatus status = core.status(now);
-    if (status.condition != core::Condition::kLive) return to_progress({status.condition, status.reason});
-    if (status.gaps != taken.gaps || status.lineage != stamp.lineage) {
+    const core::Standing standing = core.standing(taken.touched, now);
+    if (standing.hindrance) return to_progress({standing.hindrance->condition, standing.hindrance->reason});
+    if (standing.last_gap > taken.gaps || standing.lineage != stamp.lineage) {
       return Progress{Readiness::kStale, Cause::kGap, "a gap came while the answer was being made"};
     }
     stamp.age += now - taken.at;
-    if (stamp.age > status.oldest_allowed) {
+    if (stamp.age > standing.oldest_allowed) {
       return Progress{Readiness::kStale, Cause::kTooOld, "the answer grew too old while it was being made"};
     }
     if (!aside && !state.order.admit(stamp)) return contended();

@@ -163,6 +163,7 @@ bool FunctionTransaction::drop_outdated_refusals() {
 
 core::Outcome FunctionTransaction::answer(core::TerminalCore& core, const Step& step, Instant now) {
   core::Outcome outcome = core.answer(step.read->id(), now);
+  taken_.add(outcome);
   if (std::holds_alternative<core::Pending>(outcome) && core.schema())
     heard_ = {core.status(now).lineage, core.schema()->version};
   return outcome;

@@ -21,7 +21,7 @@ bool still_live_at(runtime::SharedState& state, runtime::Position position) {
 /// Whether `later` can be told as changes to the records of `earlier`.
 bool same_shape(const Answer& earlier, const Answer& later) {
   return earlier.stamp.lineage == later.stamp.lineage && earlier.fields == later.fields &&
-         earlier.more == later.more &&
+         earlier.more == later.more && earlier.left_out == later.left_out &&
          std::ranges::equal(earlier.records, later.records, {}, &Record::key, &Record::key);
 }
 
@@ -29,7 +29,8 @@ bool same_shape(const Answer& earlier, const Answer& later) {
 std::optional<WatchUpdate> changes_in(Answer answer, std::optional<Answer>& told, const Progress& progress) {
   const std::optional<Answer> earlier = std::exchange(told, std::move(answer));
   if (!earlier || !same_shape(*earlier, *told)) return WatchUpdate{progress, told};
-  Answer changes{.stamp = told->stamp, .fields = told->fields, .more = told->more};
+  Answer changes{
+      .stamp = told->stamp, .fields = told->fields, .more = told->more, .left_out = told->left_out};
   for (std::size_t row = 0; row < told->records.size(); ++row) {
     if (told->records[row] != earlier->records[row]) changes.records.push_back(told->records[row]);
   }

@@ -47,18 +47,20 @@ Attempt<Answer> OpenRead::take(Taken& taken) const {
     taken = Taken(core, now);
     return core.answer(id_, now);
   });
+  taken.add(outcome);
   if (const auto* pending = std::get_if<core::Pending>(&outcome))
     return state_.silence.explain(to_progress(*pending));
   return to_answer(std::get<core::CoreAnswer>(std::move(outcome)), prefix_);
 }
 
-Attempt<Answer> OpenRead::try_to_give() const {
+Attempt<Answer> OpenRead::try_to_give(core::Touched* touched) const {
   if (!pinned_ && state_.order.reserved_by_another()) return contended();
   Taken taken;
   Attempt<Answer> attempt = take(taken);
   auto* answer = std::get_if<Answer>(&attempt);
   if (answer == nullptr) return attempt;
   if (std::optional<Progress> setback = final_check(state_, answer->stamp, taken, pinned_)) return *setback;
+  if (touched != nullptr) *touched |= taken.touched;
   return attempt;
 }
 

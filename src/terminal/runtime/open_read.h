@@ -23,7 +23,7 @@ class OpenRead {
   [[nodiscard]] Answer give(const Wait& wait, AnswerOrder::Lock& leaving) const;
   /// One attempt, with the order's lock held. A pinned answer from here is for a transaction, and binds no
   /// other until that commits.
-  [[nodiscard]] Attempt<Answer> try_to_give() const;
+  [[nodiscard]] Attempt<Answer> try_to_give(core::Touched* touched = nullptr) const;
 
  private:
   [[nodiscard]] Attempt<Answer> take(Taken& taken) const;

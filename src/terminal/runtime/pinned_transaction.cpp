@@ -25,7 +25,7 @@ const Answer& PinnedTransaction::read(const Request& request) {
       const auto lock = state.order.lock();
       overtaken_ = !answers_.empty() && !state.order.allows(answers_.front().stamp);
       if (overtaken_) give_up();
-      Attempt<Answer> attempt = open.try_to_give();
+      Attempt<Answer> attempt = open.try_to_give(&touched_);
       waited_ = waited_ || attempt.index() != 0;
       // Nobody is held back for a wait on the air.
       if (waited_ && state.order.release()) state.notifier.post();
@@ -51,6 +51,7 @@ Attempt<Stamp> PinnedTransaction::commit() {
   // Gaps since its reads cannot have changed what was true at its version, but time has passed.
   Taken taken = state.core.use([](const core::TerminalCore& core, Instant now) { return Taken(core, now); });
   taken.at = answered_;
+  taken.touched = touched_;
   const std::optional<Progress> setback = final_check(state, stamp, taken);
   if (setback && setback->cause == Cause::kTooOld) give_up();
   if (setback) return *setback;

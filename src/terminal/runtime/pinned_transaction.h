@@ -32,6 +32,7 @@ class PinnedTransaction final : public Transaction {
   AnswerOrder::Lock& leaving_;
   std::mutex reading_;  ///< The function may read on many threads.
   std::deque<Answer> answers_;
+  core::Touched touched_;
   Instant answered_;
   bool given_up_ = false;
   bool overtaken_ = false;

@@ -13,6 +13,7 @@ struct SharedState {
   SharedCore core{[this] { intake.take_reports(); }};
   Notifier notifier;
   SilenceWarnings silence;
+  std::atomic<ChannelSet> channels;  ///< Those that the core hears, and the sockets must join.
   Intake intake{core, notifier};
 };
 

@@ -1,20 +1,51 @@
 #include "terminal/runtime/socket_source.h"
 
+#include <fmt/format.h>
+
 #include "base/config/listen_settings.h"
 #include "format/wire/packet.h"
 #include "terminal/runtime/translate.h"
 
 namespace kestrel::runtime {
 
-SocketSource::SocketSource(const std::vector<config::Line>& lines, SilenceWarnings& silence)
-    : silence_(silence) {
-  for (const config::Line& line : lines)
-    sockets_.emplace_back(config::listen_settings(line), wire::is_for_second_port);
+SocketSource::SocketSource(std::vector<config::TerminalLine> lines, const std::atomic<ChannelSet>& wanted,
+                           SilenceWarnings& silence)
+    : lines_(std::move(lines)), wanted_(wanted), silence_(silence) {
+  for (const ChannelIndex channel : wanted_.load()) join(channel);
+}
+
+void SocketSource::join(ChannelIndex channel) {
+  joined_.add(channel);
+  std::vector<std::uint8_t> carriers;
+  for (std::size_t number = 0; number < lines_.size(); ++number) {
+    const config::TerminalLine& line = lines_[number];
+    if (!line.channels.has(channel)) continue;
+    carriers.push_back(static_cast<std::uint8_t>(number));
+    if (!config::is_multicast(line.address.host) && std::ranges::count(joins_, number, &Join::line) > 0)
+      continue;
+    joins_.push_back(
+        {{config::listen_settings(config::channel_line(line, channel)), wire::is_for_second_port},
+         carriers.back()});
+  }
+  if (carriers.size() == 2) pairs_[channel].lines = {carriers[0], carriers[1]};
+}
+
+void SocketSource::join_added_channels() {
+  for (const ChannelIndex channel : wanted_.load() - joined_) {
+    try {
+      join(channel);
+    } catch (const std::runtime_error& error) {
+      // The other channels go on.
+      failed_joins_.push_back(
+          fmt::format("the feed's new channel {} could not be joined, so mend this and restart: {}", channel,
+                      error.what()));
+    }
+  }
 }
 
 void SocketSource::drain_until(const PacketSink& sink, const std::function<bool()>& stop) {
   // One line must not run ahead of another that would fill its holes.
-  if (sockets_.size() > 1) return drain(sink);
+  if (!pairs_.empty()) return drain(sink);
   drain_each([&](os::LineReceiver& line, const auto& handler) { line.drain_until(handler, stop); }, sink);
 }
 
@@ -25,29 +56,36 @@ void SocketSource::drain_reports(const PacketSink& sink) {
     sink(packet);
   });
   // A line that has them on one port must not run ahead either.
-  if (brought_pages && sockets_.size() > 1) drain(sink);
+  if (brought_pages && !pairs_.empty()) drain(sink);
+}
+
+void SocketSource::take(const Packet& packet, const PacketSink& sink) {
+  const auto found = pairs_.find(wire::channel_of(packet.bytes).value_or(kMaxChannels));
+  if (found == pairs_.end()) return sink(packet);
+  Pair& pair = found->second;
+  const std::uint8_t side = packet.line == pair.lines[0] ? 0 : 1;
+  pair.aligner.take({packet.bytes, packet.arrival, side}, pair.before(sink));
 }
 
 void SocketSource::drain_each(
     const std::function<void(os::LineReceiver&, const os::UdpReceiver::Handler&)>& how,
     const PacketSink& sink) {
-  std::uint8_t line = 0;
-  std::vector<std::string> warnings;
-  for (os::LineReceiver& socket : sockets_) {
-    how(socket, [&](ByteView datagram, Instant arrival) {
-      const Packet packet{datagram, to_boot_time(arrival), line};
-      sockets_.size() > 1 ? aligner_.take(packet, sink) : sink(packet);
+  join_added_channels();
+  std::vector<std::string> warnings = failed_joins_;
+  for (Join& join : joins_) {
+    how(join.sockets, [&](ByteView datagram, Instant arrival) {
+      take({datagram, to_boot_time(arrival), join.line}, sink);
     });
-    if (const auto warning = socket.silence_warning()) warnings.push_back(*warning);
-    ++line;
+    const std::optional<std::string> warning = join.sockets.silence_warning();
+    if (warning && std::ranges::count(warnings, *warning) == 0) warnings.push_back(*warning);
   }
-  aligner_.release(sink);
+  for (auto& [channel, pair] : pairs_) pair.aligner.release(pair.before(sink));
   silence_.set(std::move(warnings));
 }
 
 std::uint64_t SocketSource::overflows() const {
   std::uint64_t drops = 0;
-  for (const os::LineReceiver& socket : sockets_) drops += socket.counters().kernel_drops;
+  for (const Join& join : joins_) drops += join.sockets.counters().kernel_drops;
   return drops;
 }
 

@@ -1,7 +1,10 @@
-// The default source of packets: the sockets of each line.
+// The default source of packets: the sockets of each channel on each line.
 #pragma once
 
-#include "base/config/address.h"
+#include <atomic>
+#include <map>
+
+#include "base/config/terminal_config.h"
 #include "base/os/line_receiver.h"
 #include "kestrel/packet_source.h"
 #include "terminal/runtime/line_aligner.h"
@@ -9,26 +12,55 @@
 
 namespace kestrel::runtime {
 
+/// On multicast each channel has sockets of its own, so that a burst in one cannot fill the others' buffers.
 class SocketSource final : public PacketSource {
  public:
-  /// It keeps `silence`, which must outlive it, up to date. Throws InputError.
-  SocketSource(const std::vector<config::Line>& lines, SilenceWarnings& silence);
+  /// It joins the `wanted` channels, and any that are added to them later. It keeps `silence` up to date.
+  /// Both must outlive it. Throws InputError.
+  SocketSource(std::vector<config::TerminalLine> lines, const std::atomic<ChannelSet>& wanted,
+               SilenceWarnings& silence);
 
   void drain(const PacketSink& sink) override { drain_each(&os::LineReceiver::drain, sink); }
   void drain_until(const PacketSink& sink, const std::function<bool()>& stop) override;
   void drain_reports(const PacketSink& sink) override;
   [[nodiscard]] std::uint64_t overflows() const override;
-  [[nodiscard]] std::size_t capacity() const override { return sockets_.front().capacity(); }
+  [[nodiscard]] std::size_t capacity() const override { return joins_.front().sockets.capacity(); }
   [[nodiscard]] std::optional<std::string> buffer_warning() const {
-    return sockets_.front().buffer_warning();
+    return joins_.front().sockets.buffer_warning();
   }
 
  private:
+  /// One channel of a multicast line, or all of a unicast one.
+  struct Join {
+    os::LineReceiver sockets;
+    std::uint8_t line = 0;
+  };
+
+  /// A channel that two lines carry.
+  struct Pair {
+    std::array<std::uint8_t, 2> lines{};
+    LineAligner aligner;
+
+    /// Gives the aligner's packets their lines' own numbers again.
+    [[nodiscard]] PacketSink before(const PacketSink& sink) const {
+      return [this, &sink](const Packet& packet) {
+        sink({packet.bytes, packet.arrival, lines[packet.line]});
+      };
+    }
+  };
+
+  void join(ChannelIndex channel);
+  void join_added_channels();
+  void take(const Packet& packet, const PacketSink& sink);
   void drain_each(const std::function<void(os::LineReceiver&, const os::UdpReceiver::Handler&)>& how,
                   const PacketSink& sink);
 
-  std::vector<os::LineReceiver> sockets_;
-  LineAligner aligner_;
+  std::vector<config::TerminalLine> lines_;
+  const std::atomic<ChannelSet>& wanted_;
+  ChannelSet joined_;
+  std::vector<Join> joins_;
+  std::vector<std::string> failed_joins_;
+  std::map<ChannelIndex, Pair> pairs_;
   SilenceWarnings& silence_;
 };
 

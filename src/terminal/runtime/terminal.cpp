@@ -105,7 +105,8 @@ class Running {
 
   std::unique_ptr<PacketSource> open_source(const config::TerminalConfig& config,
                                             const TerminalOptions& options) {
-    auto sockets = std::make_unique<runtime::SocketSource>(config.lines, state_.silence);
+    state_.channels = config.channels;
+    auto sockets = std::make_unique<runtime::SocketSource>(config.lines, state_.channels, state_.silence);
     buffer_warning_ = sockets->buffer_warning();
     if (!options.wrap_source) return sockets;
     std::unique_ptr<PacketSource> source = options.wrap_source(std::move(sockets));
@@ -122,7 +123,10 @@ class Running {
         .clock_bound = config.clock_bound,
         .for_each = [pool = std::make_shared<os::ThreadPool>("kestrel-decode", 5)](
                         std::size_t count, const auto& task) { pool->for_each(count, task); },
-        .background = background_executor(state_)};
+        .background = background_executor(state_),
+        .channels = config.channels,
+        .hears_all = config.hears_all,
+        .on_more_channels = [&state = state_](ChannelSet all) { state.channels = all; }};
     core::Remembered remembered = folder_.load_floor();
     if (trusts_clock) remembered.clock_correction = {};
     const auto cold = [&] {
@@ -216,8 +220,9 @@ FeedInfo Terminal::feed(const Wait& wait) {
 }
 
 TerminalStatus Terminal::status() const {
-  TerminalStatus status = runtime::to_status(
-      inner_->state->core.use([](const core::TerminalCore& core, Instant now) { return core.status(now); }));
+  TerminalStatus status = inner_->state->core.use([](const core::TerminalCore& core, Instant now) {
+    return runtime::to_status(core.status(now), core.channel_statuses(now));
+  });
   const std::lock_guard lock(inner_->mutex);
   if (inner_->running) inner_->running->describe(status);
   return status;

@@ -113,6 +113,19 @@ std::vector<Reading> readings_of(const core::CoreStatus& status) {
   };
 }
 
+ChannelStatus to_channel_status(const core::CoreChannelStatus& channel) {
+  return {.name = channel.name,
+          .progress = channel.condition ? std::optional(to_progress(*channel.condition)) : std::nullopt,
+          .version = channel.version,
+          .cycle = channel.cycle,
+          .records = channel.record_count,
+          .pages_on_air = channel.pages_on_air,
+          .pages_held = channel.pages_held,
+          .cache_bytes = channel.cache_bytes,
+          .datagrams = channel.receiver.datagrams,
+          .gaps = channel.gaps};
+}
+
 /// Whether a publisher with this scope could have made the answer other than it is. One that is limited to
 /// some fields can still list a key.
 bool could_change(const WriteScope& scope, const core::CoreAnswer& answer,
@@ -176,6 +189,10 @@ Answer to_answer(core::CoreAnswer&& answer, const std::optional<std::string>& pr
   const std::vector<GroupIndex> groups = answer.schema->group_by_field();
   for (const FieldIndex field : answer.fields) out.fields.push_back(describe(*answer.schema, groups, field));
   out.more = answer.more;
+  for (const KeyRun& run : answer.left_out) {
+    out.left_out.push_back({std::string(answer.schema->channels.name(run.channel)), run.range.lower,
+                            run.range.upper.value_or("")});
+  }
   out.route = static_cast<Route>(answer.route);
   static_assert(static_cast<Route>(core::Route::kHistory) == Route::kHistory);
   out.records.resize(answer.table.rows());
@@ -209,7 +226,9 @@ FeedInfo to_feed_info(const Schema& schema) {
   return feed;
 }
 
-TerminalStatus to_status(const core::CoreStatus& status) {
+TerminalStatus to_status(const core::CoreStatus& status, std::span<const core::CoreChannelStatus> channels) {
+  std::vector<ChannelStatus> by_channel(channels.size());
+  std::ranges::transform(channels, by_channel.begin(), to_channel_status);
   return {.progress = to_progress({status.condition, status.reason}),
           .stamp = {.lineage = status.lineage,
                     .version = status.version,
@@ -219,7 +238,8 @@ TerminalStatus to_status(const core::CoreStatus& status) {
           .cycle = status.cycle,
           .clock_skew = status.clock_skew,
           .readings = readings_of(status),
-          .oldest_allowed = status.oldest_allowed};
+          .oldest_allowed = status.oldest_allowed,
+          .channels = std::move(by_channel)};
 }
 
 Progress to_progress(const core::Pending& pending) {

@@ -16,7 +16,8 @@ Answer to_answer(core::CoreAnswer&& answer, const std::optional<std::string>& pr
 /// Gives a transaction the silent publishers, in order, and any unfinished load of one of its reads.
 void add_cautions(const Stamp& read, Stamp& transaction);
 FeedInfo to_feed_info(const Schema& schema);
-TerminalStatus to_status(const core::CoreStatus& status);
+TerminalStatus to_status(const core::CoreStatus& status,
+                         std::span<const core::CoreChannelStatus> channels = {});
 
 /// Throws Aborted or Refused if the condition is final.
 Progress to_progress(const core::Pending& pending);

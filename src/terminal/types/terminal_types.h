@@ -26,7 +26,10 @@ struct CoreSettings {
   Duration clock_bound = std::chrono::seconds(2);  ///< How slow the corrected wall clock may be.
   ForEach for_each = one_by_one;                   ///< Decodes a read's pages and reports.
   Executor background = at_once;  ///< Recodes pages. It should run only when there is time to spare.
-  std::function<void(const wire::Block&)> observer;  ///< If set, it is shown all that has been received.
+  std::function<void(const wire::Block&)> observer;      ///< If set, it is shown all that has been received.
+  ChannelSet channels = ChannelSet::only(kRestChannel);  ///< Those that it hears. At least one.
+  bool hears_all = true;  ///< It also hears every other that the feed has or gains.
+  std::function<void(ChannelSet)> on_more_channels;  ///< If set, it is then told all that are heard.
 };
 
 /// What must survive a restart.
@@ -84,6 +87,19 @@ enum class Route : std::uint8_t {
   kHistory,  ///< The same, with old values from the air.
 };
 
+/// What an answer rests on. A gap anywhere else says nothing against it.
+struct Touched {
+  BySection<ChannelSet> sections{};  ///< A channel's other section comes only with its first.
+  bool pinned = false;
+
+  [[nodiscard]] ChannelSet channels() const { return sections[kFirstSection]; }
+  Touched& operator|=(const Touched& other) {
+    for (const Section section : kSections) sections[section] |= other.sections[section];
+    pinned = pinned || other.pinned;
+    return *this;
+  }
+};
+
 struct CoreAnswer {
   Lineage lineage = 0;
   Version version = 0;
@@ -99,6 +115,9 @@ struct CoreAnswer {
   std::optional<LoadScope> loading;  ///< As the version's commit has it.
   std::uint32_t schema_version = 0;  ///< The commit's. `schema` may be later.
   std::vector<KeyPlace> places;      ///< None, or one for each key.
+  std::vector<KeyRun>
+      left_out;  ///< The runs of a prefix that are not heard. With `more`, up to its last key.
+  Touched touched;
 };
 
 enum class Condition : std::uint8_t {
@@ -137,7 +156,7 @@ using Outcome = std::variant<CoreAnswer, Pending>;
 
 struct CoreEvent {
   enum class Kind : std::uint8_t {
-    kGapOpened,          ///< Nothing is served from here on.
+    kGapOpened,          ///< Nothing of the channel is served from here on.
     kFirstGroupResumed,  ///< Keys and the first group are served again, while the gap stays open for the
                          ///< rest.
     kGapRepaired,        ///< Every missed report arrived, and the whole cache is good.
@@ -146,10 +165,33 @@ struct CoreEvent {
   };
   Kind kind = Kind::kGapOpened;
   Instant at;
-  Version version = 0;  ///< The terminal's version after the event.
+  Version version = 0;                  ///< The channel's version after the event.
+  ChannelIndex channel = kRestChannel;  ///< That has the gap.
 };
 
-struct CoreStatus {
+/// Of one channel, or of all that are heard.
+struct ChannelCounts {
+  std::uint64_t record_count = 0;  ///< In the feed.
+  std::size_t pages_on_air = 0;    ///< Counted once for each group.
+  std::size_t pages_held = 0;      ///< Those that are current.
+  std::size_t pages_suspect = 0;
+  std::size_t cache_bytes = 0;
+  std::size_t page_bytes = 0;  ///< Of those, the pages' own.
+  double page_loss = 0;  ///< The share of the pages on air that have lately been lost, on the worst channel.
+  std::uint64_t pages_revalidated = 0;
+  std::uint64_t pages_loaded = 0;  ///< Those that were missing or suspect.
+  wire::ReceiverCounters receiver;
+};
+
+struct CoreChannelStatus : ChannelCounts {
+  std::string name;
+  std::optional<Pending> condition;  ///< Of a read of its keys and first group. Nothing if it is not heard.
+  Version version = 0;
+  Duration cycle{};
+  std::uint64_t gaps = 0;
+};
+
+struct CoreStatus : ChannelCounts {
   Condition condition = Condition::kTuningIn;
   std::string reason;
   Lineage lineage = 0;
@@ -161,22 +203,21 @@ struct CoreStatus {
   Instant next_version_due;   ///< When it should arrive, if the feed keeps its pace.
   Duration cycle{};
   Duration clock_skew{};
-  std::uint64_t record_count = 0;  ///< In the feed.
-  std::size_t pages_on_air = 0;    ///< Counted once for each group.
-  std::size_t pages_held = 0;      ///< Those that are current.
-  std::size_t pages_suspect = 0;
-  std::size_t cache_bytes = 0;
-  std::size_t page_bytes = 0;           ///< Of those, the pages' own.
   std::size_t planned_cache_bytes = 0;  ///< What the feed's settings expect terminals to have.
-  double page_loss = 0;                 ///< The share of the pages on air that have lately been lost.
-  bool all_groups_live = false;         ///< `condition` speaks of keys and the first group.
+  ChannelSet live_channels;      ///< `condition` speaks of the first that is in use and not among them.
+  bool all_groups_live = false;  ///< `condition` speaks of keys and the first group.
   std::uint64_t gaps = 0;
   std::uint64_t gaps_abandoned = 0;
-  std::uint64_t contradictions = 0;  ///< Times that signed data made no sense, and the cache was dropped.
-  std::uint64_t pages_revalidated = 0;
-  std::uint64_t pages_loaded = 0;     ///< Those that were missing or suspect.
+  std::uint64_t contradictions = 0;   ///< Times that signed data made no sense, and the cache was dropped.
   std::uint64_t reads_completed = 0;  ///< Rises when an open read gains its last record.
-  wire::ReceiverCounters receiver;
+};
+
+/// Whether an answer that was taken earlier may still leave.
+struct Standing {
+  std::optional<Pending> hindrance;
+  Lineage lineage = 0;
+  std::uint64_t last_gap = 0;  ///< The terminal's count of gaps when one last opened in what it rests on.
+  Duration oldest_allowed{};
 };
 
 }  // namespace kestrel::core

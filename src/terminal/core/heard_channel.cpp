@@ -1,0 +1,88 @@
+#include "terminal/core/heard_channel.h"
+
+namespace kestrel::core {
+namespace {
+
+/// A portfolio can be read with any cache.
+constexpr std::size_t kLeastRoomForReads = 400'000;
+
+}  // namespace
+
+HeardChannel::HeardChannel(ChannelIndex index, FollowedFeed& feed, Pins& pins, std::uint32_t least_key_serial)
+    : feed_(feed),
+      pins_(pins),
+      tuner_(index, feed, least_key_serial, *this),
+      reads_(std::max<std::size_t>(feed.settings().cache_bytes / 4 * 3, kLeastRoomForReads), pins) {}
+
+void HeardChannel::reset() {
+  reads_.forget_cache();
+  tuner_.reset();
+  last_stamp_ = {};
+  repairs_ = {};
+}
+
+void HeardChannel::on_commit(const Commit& commit, bool after_skip) {
+  last_stamp_ = commit.reading();
+  pins_.committed(commit, after_skip);
+}
+
+void HeardChannel::advance(Instant now) {
+  tuner_.advance(now, read_load());
+  const wire::ReceiverCounters counters = tuner_.receiver().counters();
+  signal_.observe(counters, tuner_.old_lineage_blocks(), now);
+  losses_.observe(counters, tuner_.beacon(), now);
+  for (const Section section : kSections)
+    repairs_[section].observe(tuner_.reports().stream(section), tuner_.due(), counters.blocks_lost, now);
+}
+
+void HeardChannel::maintain(Instant now) {
+  tuner_.take_early_pages(now);
+  if (LocalCache* cache = heard_cache()) reads_.maintain(*cache, tuner_.beacon(), now);
+}
+
+void HeardChannel::hold_for_pins() {
+  if (LocalCache* cache = tuner_.cache())
+    cache->policy().hold_for(pins_.versions(tuner_.version(), tuner_.beacon().latest));
+}
+
+MemoryNeed HeardChannel::memory_need() const {
+  MemoryNeed need{memory_bytes()};
+  const LocalCache* cache = tuner_.cache();
+  if (cache == nullptr) return need;
+  need.fixed_bytes -= cache->pages().page_bytes();
+  for (const Section section : kSections) {
+    std::size_t held = 0;
+    MemoryNeed::Pages& pages = need.pages[section];
+    for (GroupSet groups = groups_of(section) & cache->layout().all_groups(); groups != 0;) {
+      const GroupIndex group = take_lowest(groups);
+      held += cache->pages().table(group).page_bytes();
+      const wire::DiskPlan& plan = cache->disks().plan(group);
+      if (plan.kind != wire::DiskPlan::Kind::kPages) continue;
+      pages = {pages.bytes + plan.bytes, std::max(pages.turn, plan.period)};
+    }
+    pages.bytes = std::max(pages.bytes, held);
+  }
+  return need;
+}
+
+void HeardChannel::fit(Instant now) {
+  for (bool freed = true; freed;) {
+    tuner_.fit(now, read_load());
+    const std::size_t bytes = memory_bytes();
+    LocalCache* cache = heard_cache();
+    if (bytes <= tuner_.share() || cache == nullptr) return;
+    if (reads_.make_room(*cache, bytes - tuner_.share())) continue;
+    const std::size_t overflow = tuner_.overflow(read_load());
+    freed = overflow > 0 && (tuner_.drop_deferred() || reads_.give_way(*cache, overflow));
+  }
+}
+
+bool HeardChannel::sections_level() const {
+  return tuner_.at_report(kOtherSection) && tuner_.cache()->ring(kOtherSection).head() == tuner_.version();
+}
+
+bool HeardChannel::is_at(Version version, bool all_groups, Instant now) const {
+  return tuner_.is_unbroken(now) && tuner_.version() == version && (!all_groups || sections_level());
+}
+
+}  // namespace kestrel::core

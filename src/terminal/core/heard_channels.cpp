@@ -1,0 +1,135 @@
+#include "terminal/core/heard_channels.h"
+
+#include "base/record/assert.h"
+
+namespace kestrel::core {
+namespace {
+
+/// The reports that wait for a late channel may take this part of the memory.
+constexpr std::size_t kHeldReportsDivisor = 4;
+
+}  // namespace
+
+HeardChannels::HeardChannels(const CoreSettings& settings, const Remembered& remembered, Instant now,
+                             FeedTime wall)
+    : feed_(settings, remembered, now, wall, *this), key_serial_(remembered.key_serial) {
+  KESTREL_ASSERT(!settings.channels.empty());
+  add(settings.channels);
+}
+
+void HeardChannels::add(ChannelSet channels) {
+  for (const ChannelIndex index : channels - heard_) {
+    by_index_[index] = &channels_.emplace_back(index, feed_, pins_, key_serial_);
+    tuners_.push_back(&channels_.back().tuner());
+  }
+  heard_ |= channels;
+}
+
+void HeardChannels::on_reset() {
+  for (HeardChannel& channel : channels_) channel.reset();
+  version_ = {};
+  pins_.forget_time();
+  pins_.begin_lineage();
+}
+
+void HeardChannels::on_schema(const Schema& schema) {
+  for (const Tuner* tuner : tuners_) {
+    if (LocalCache* cache = tuner->cache()) cache->extend(schema);
+  }
+  const CoreSettings& settings = feed_.settings();
+  if (!settings.hears_all || heard_.covers(schema.channels.all())) return;
+  add(schema.channels.all());
+  if (settings.on_more_channels) settings.on_more_channels(heard_);
+}
+
+HeardChannel& HeardChannels::lead() const {
+  const auto reach = [](const Tuner* tuner) {
+    return tuner->at_report(kFirstSection) ? tuner->version() : 0;
+  };
+  return *by_index_[(*std::ranges::max_element(tuners_, {}, reach))->channel()];
+}
+
+const Commit* HeardChannels::head() const {
+  const Tuner& tuner = lead().tuner();
+  return tuner.at_report(kFirstSection) ? &tuner.cache()->head() : nullptr;
+}
+
+Duration HeardChannels::longest_cycle(ChannelSet channels) const {
+  channels = channels & heard_;
+  FeedTime newest;
+  for (const ChannelIndex index : channels)
+    newest = std::max(newest, by_index_[index]->tuner().beacon().latest);
+  Duration longest{};
+  for (const ChannelIndex index : channels) {
+    const wire::BeaconFrame& beacon = by_index_[index]->tuner().beacon();
+    // A channel that has been dark for longer may have a far shorter cycle by now.
+    if (newest - beacon.latest <= beacon.cycle) longest = std::max(longest, beacon.cycle);
+  }
+  return longest;
+}
+
+void HeardChannels::receive(ByteView datagram, Instant arrival) {
+  if (const std::optional<ChannelIndex> index = wire::channel_of(datagram)) {
+    if (HeardChannel* channel = find(*index)) channel->tuner().receive(datagram, arrival);
+    return;
+  }
+  // It is damaged or of another format, and any channel may need that to explain its silence.
+  for (HeardChannel& channel : channels_) channel.tuner().receive(datagram, arrival);
+}
+
+void HeardChannels::move_on(Instant now) {
+  std::size_t held = 0;
+  for (const Tuner* tuner : tuners_) held += tuner->held_bytes();
+  version_.move_on(tuners_, held > feed_.settings().cache_bytes / kHeldReportsDivisor, now);
+}
+
+void HeardChannels::flush(Instant now) {
+  for (HeardChannel& channel : channels_) channel.tuner().flush();
+  move_on(now);
+  for (Tuner* tuner : tuners_) tuner->check_gap(now);
+}
+
+void HeardChannels::retire_keys(Instant now) {
+  for (const Tuner* tuner : tuners_) {
+    if (tuner->receiver().key_serial() <= key_serial_) continue;
+    key_serial_ = tuner->receiver().key_serial();
+    key_changed_ = now;
+  }
+  // A late channel still has reports on their way that were signed before the change.
+  if (!key_changed_ || now - *key_changed_ <= CommonVersion::kMostLag) return;
+  key_changed_.reset();
+  for (Tuner* tuner : tuners_) tuner->retire_keys_below(key_serial_);
+}
+
+void HeardChannels::advance(Instant now) {
+  flush(now);
+  share_out();
+  for (HeardChannel& channel : channels_) channel.advance(now);
+  move_on(now);
+  retire_keys(now);
+}
+
+void HeardChannels::share_out() {
+  if (tuners_.size() == 1) return;
+  std::vector<MemoryNeed> needs;
+  for (const HeardChannel& channel : channels_) needs.push_back(channel.memory_need());
+  const std::vector<std::size_t> shares = share_memory(needs, feed_.settings().cache_bytes);
+  for (std::size_t at = 0; at < shares.size(); ++at) tuners_[at]->set_share(shares[at]);
+}
+
+std::size_t HeardChannels::memory_bytes() const {
+  std::size_t bytes = 0;
+  for (const HeardChannel& channel : channels_) bytes += channel.memory_bytes();
+  return bytes;
+}
+
+void HeardChannels::fit(Instant now) {
+  share_out();
+  for (HeardChannel& channel : channels_) channel.fit(now);
+}
+
+void HeardChannels::make_room(Instant now) {
+  if (memory_bytes() > feed_.settings().cache_bytes) fit(now);
+}
+
+}  // namespace kestrel::core

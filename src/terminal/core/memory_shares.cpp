@@ -1,0 +1,72 @@
+#include "terminal/core/memory_shares.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace kestrel::core {
+namespace {
+
+/// Pages leave holes between them, and may have grown since the beacon counted them.
+constexpr double kPageMargin = 1.0625;
+/// Each channel has this much in hand, for what comes before the shares are next worked out.
+constexpr double kHeadroomBytes = 32'000;
+
+struct Claim {
+  double bytes = 0;
+  double turn_seconds = 1;
+};
+
+/// Meets the claims from `left`, or else leaves each short by what airs in the same time. Returns the rest.
+double grant(std::span<const Claim> claims, double left, std::vector<double>& shares) {
+  const auto part = [](const Claim& claim, double wait) {
+    return claim.bytes * std::max(0.0, 1 - wait / claim.turn_seconds);
+  };
+  // Newton's method from below. The sum is convex and has one straight piece for each claim.
+  double wait = 0;
+  for (std::size_t round = 0; round <= claims.size(); ++round) {
+    double excess = -left;
+    double slope = 0;
+    for (const Claim& claim : claims) {
+      excess += part(claim, wait);
+      if (wait < claim.turn_seconds) slope += claim.bytes / claim.turn_seconds;
+    }
+    if (excess <= 0 || slope == 0) break;
+    wait += excess / slope;
+  }
+  for (std::size_t at = 0; at < claims.size(); ++at) {
+    shares[at] += part(claims[at], wait);
+    left -= part(claims[at], wait);
+  }
+  return std::max(left, 0.0);
+}
+
+std::vector<Claim> claims_for_pages(std::span<const MemoryNeed> needs, Section section) {
+  // A saved cache is not given up merely because its channel's beacon comes last.
+  Duration longest = std::chrono::milliseconds(1);
+  for (const MemoryNeed& need : needs) longest = std::max(longest, need.pages[section].turn);
+  std::vector<Claim> claims;
+  for (const MemoryNeed& need : needs) {
+    const auto [bytes, turn] = need.pages[section];
+    claims.push_back({kPageMargin * static_cast<double>(bytes), seconds(turn > Duration() ? turn : longest)});
+  }
+  return claims;
+}
+
+}  // namespace
+
+std::vector<std::size_t> share_memory(std::span<const MemoryNeed> needs, std::size_t limit) {
+  std::vector<double> shares(needs.size());
+  std::vector<Claim> fixed;
+  for (const MemoryNeed& need : needs)
+    fixed.push_back({static_cast<double>(need.fixed_bytes) + kHeadroomBytes});
+  double left = grant(fixed, static_cast<double>(limit), shares);
+  for (const Section section : kSections) left = grant(claims_for_pages(needs, section), left, shares);
+
+  const double scale = static_cast<double>(limit) / std::max(std::reduce(shares.begin(), shares.end()), 1.0);
+  std::vector<std::size_t> bytes(shares.size());
+  std::ranges::transform(shares, bytes.begin(),
+                         [&](double share) { return static_cast<std::size_t>(share * scale); });
+  return bytes;
+}
+
+}  // namespace kestrel::core

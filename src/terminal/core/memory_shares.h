@@ -1,0 +1,26 @@
+// Shares one memory limit among a terminal's channels. A read waits as long as its worst channel, so the
+// pages that each channel lacks are to take equally long to air. Keys and prices of all come first.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/record/basics.h"
+#include "base/record/section.h"
+
+namespace kestrel::core {
+
+struct MemoryNeed {
+  struct Pages {
+    std::size_t bytes = 0;
+    Duration turn{};  ///< In which they all air. Zero if that is not known.
+  };
+
+  std::size_t fixed_bytes = 0;  ///< All that the channel now holds besides pages.
+  BySection<Pages> pages;
+};
+
+/// One share for each need. Together they are at most `limit`.
+std::vector<std::size_t> share_memory(std::span<const MemoryNeed> needs, std::size_t limit);
+
+}  // namespace kestrel::core

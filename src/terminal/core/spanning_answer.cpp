@@ -1,0 +1,80 @@
+// Joins the answers of a read's parts into one.
+#include "terminal/core/spanning_read.h"
+
+namespace kestrel::core {
+namespace {
+
+/// A scan sizes each piece by the one before, whose records may have been far smaller.
+constexpr std::size_t kMostPieceBytes = 3'000'000;
+
+/// Reads collect under the newest schema, but a whole record has only the fields of the answer's version.
+void keep_first_fields(std::size_t count, CoreAnswer& answer) {
+  if (answer.fields.size() <= count) return;
+  answer.fields.resize(count);
+}
+
+}  // namespace
+
+void SpanningRead::join_keys(std::span<const CoreAnswer> written, CoreAnswer& answer) const {
+  RecordTable& table = answer.table = {key_count_, answer.fields.size()};
+  if (query_.wants_places) answer.places.resize(key_count_);
+  for (auto own = written.begin(); own != written.end(); ++own) {
+    const Part& part = parts_[own - written.begin()];
+    for (std::size_t at = 0; at < own->table.rows(); ++at) table.copy_row(part.row(at), own->table, at);
+    for (std::size_t at = 0; at < own->places.size() && query_.wants_places; ++at)
+      answer.places[part.row(at)] = own->places[at];
+    if (part.channel != nullptr) continue;
+    for (std::size_t at = 0; at < part.query.keys.size(); ++at) {
+      table.set_key(part.row(at), part.query.keys[at]);
+      table.set_status(part.row(at), KeyStatus::kNotHeard);
+    }
+  }
+}
+
+void SpanningRead::join_runs(std::span<const CoreAnswer> written, CoreAnswer& answer) const {
+  std::size_t rows = 0;
+  for (const CoreAnswer& own : written) rows += own.table.rows();
+  answer.more = written.back().more || rows > query_.limit;
+  RecordTable& table = answer.table = {std::min(rows, query_.limit), answer.fields.size()};
+  std::size_t row = 0;
+  // The runs after the last key are for the answer that goes on from it.
+  for (auto own = written.begin(); own != written.end() && (row < table.rows() || !answer.more); ++own) {
+    for (std::size_t at = 0; at < own->table.rows() && row < table.rows(); ++at)
+      table.copy_row(row++, own->table, at);
+    const Part& part = parts_[own - written.begin()];
+    if (part.channel == nullptr) answer.left_out.push_back({range_of(part.query), part.index});
+  }
+}
+
+bool SpanningRead::write(std::size_t field_count, CoreAnswer& answer) {
+  const Part& first = *reading_.front();
+  OpenReads& reads = first.channel->reads();
+  LocalCache& cache = *first.channel->heard_cache();
+  answer.schema = cache.schema();
+  answer.fields = choice().value().fields;
+  if (!query_.fields) keep_first_fields(field_count, answer);
+  const std::size_t columns = answer.fields.size();
+
+  AnswerRoom room(query_.piece ? kMostPieceBytes : reads.answer_bytes());
+  if (parts_.size() == 1) {
+    first.read().write_records(cache.layout(), room, answer);
+    if (answer.table.columns() > columns) answer.table.keep_first(answer.table.rows(), columns);
+  } else if (room.rows_of(key_count_, columns) < key_count_) {
+    room.overflow();
+  } else {
+    std::vector<CoreAnswer> written;
+    for (const Part& part : std::span(parts_).first(needed_)) {
+      CoreAnswer& own = written.emplace_back();
+      if (part.channel != nullptr) part.read().write_records(cache.layout(), room, own);
+      answer.route = std::max(answer.route, own.route);
+      if (own.more) break;
+    }
+    query_.prefix ? join_runs(written, answer) : join_keys(written, answer);
+  }
+  // A piece of a scan just ends there.
+  if (!room.is_full() || query_.piece) return true;
+  reads.refuse_as_too_large(first.id, cache);
+  return false;
+}
+
+}  // namespace kestrel::core

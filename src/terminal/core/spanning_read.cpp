@@ -1,0 +1,179 @@
+#include "terminal/core/spanning_read.h"
+
+namespace kestrel::core {
+
+SpanningRead::SpanningRead(Query query, HeardChannels& channels)
+    : channels_(channels), query_(std::move(query)), router_(present_router()) {
+  channels_.lead().reads().check_size(query_);
+  cut();
+}
+
+std::shared_ptr<const KeyRouter> SpanningRead::present_router() const {
+  const Pin* pinned = pin();
+  return channels_.router_at(pinned != nullptr && pinned->version ? &*pinned->version : channels_.head());
+}
+
+void SpanningRead::cut_keys() {
+  std::vector<std::string> keys = std::exchange(query_.keys, {});
+  std::vector<KeyPlace> places = std::exchange(query_.places, {});
+  if (keys.empty()) return;
+  const ChannelIndex first = router_->channel_of(keys.front());
+  if (std::ranges::all_of(keys, [&](const std::string& key) { return router_->channel_of(key) == first; })) {
+    Query& whole = parts_.emplace_back(Part{first, query_}).query;
+    whole.keys = std::move(keys);
+    whole.places = std::move(places);
+    return;
+  }
+  parts_.resize(kMaxChannels);
+  for (std::uint32_t row = 0; row < keys.size(); ++row) {
+    const ChannelIndex index = router_->channel_of(keys[row]);
+    Part& part = parts_[index];
+    if (part.rows.empty()) part = {index, query_};
+    part.rows.push_back(row);
+    part.query.keys.push_back(std::move(keys[row]));
+    if (!places.empty()) part.query.places.push_back(places[row]);
+  }
+  std::erase_if(parts_, [](const Part& part) { return part.rows.empty(); });
+}
+
+void SpanningRead::cut_range() {
+  const std::vector<KeyRun> runs = router_->runs(range_of(query_));
+  for (const KeyRun& run : runs) {
+    Query& query = parts_.emplace_back(Part{run.channel, query_}).query;
+    if (&run != &runs.front()) query.start = run.range.lower;
+    if (&run != &runs.back()) query.end = run.range.upper.value_or("");
+  }
+}
+
+void SpanningRead::cut() {
+  query_.prefix ? cut_range() : cut_keys();
+  for (Part& part : parts_) part.channel = channels_.find(part.index);
+  has_witness_ = std::ranges::none_of(parts_, [](const Part& part) { return part.channel != nullptr; });
+  if (!has_witness_) return;
+  HeardChannel& lead = channels_.lead();
+  parts_.push_back(
+      {.index = lead.index(), .query = {.fields = query_.fields, .pin = query_.pin}, .channel = &lead});
+}
+
+void SpanningRead::gather_keys() {
+  query_.keys.resize(key_count_);
+  for (const Part& part : parts_) {
+    const std::vector<std::string>& keys = part.asked().keys;
+    for (std::size_t at = 0; at < keys.size(); ++at) query_.keys[part.row(at)] = keys[at];
+  }
+}
+
+void SpanningRead::follow_routes() {
+  const std::shared_ptr<const KeyRouter> before = std::exchange(router_, present_router());
+  const bool moves_witness = has_witness_ && parts_.back().channel != &channels_.lead();
+  if (!moves_witness && (before == router_ || *before == *router_)) return;
+  gather_keys();
+  // The old parts stay until the new ones have taken the records that they share.
+  replace_parts();
+  cut();
+}
+
+bool SpanningRead::work() {
+  if (!refusal().empty()) return false;
+  reading_.clear();
+  follow_routes();
+  std::size_t keys = 0;
+  for (needed_ = 0; needed_ < parts_.size() && keys <= query_.limit;) {
+    Part& part = parts_[needed_++];
+    if (part.channel == nullptr) continue;
+    OpenReads& reads = part.channel->reads();
+    if (part.id == 0) part.id = reads.add(std::move(part.query));
+    reading_.push_back(&part);
+    if (reads.work(part.id, part.channel->heard_cache())) return true;
+    if (!query_.prefix) continue;
+    // A later run is read only once the earlier ones are known to fall short of the limit.
+    const std::optional<KeyCount> count = part.read().key_count();
+    if (!count || count->more) break;
+    keys += count->keys;
+  }
+  close_replaced();
+  return false;
+}
+
+void SpanningRead::replace_parts() {
+  reading_.clear();
+  for (const Part& part : std::exchange(parts_, {})) {
+    if (part.id != 0) replaced_.emplace_back(part.channel, part.id);
+  }
+}
+
+void SpanningRead::close_replaced() {
+  for (const auto& [channel, id] : std::exchange(replaced_, {}))
+    channel->reads().close(id, channel->tuner().cache());
+}
+
+void SpanningRead::close() {
+  replace_parts();
+  close_replaced();
+}
+
+std::string_view SpanningRead::refusal() const {
+  for (const Part& part : parts_) {
+    if (part.id != 0 && !part.read().refusal().empty()) return part.read().refusal();
+  }
+  return {};
+}
+
+Touched SpanningRead::touched() const {
+  Touched touched{.pinned = query_.pin.has_value()};
+  for (const Part* part : reading_) {
+    touched.sections[kFirstSection].add(part->index);
+    const std::optional<FieldChoice>& chosen = part->read().choice();
+    if (chosen && chosen->needs_other_section()) touched.sections[kOtherSection].add(part->index);
+  }
+  return touched;
+}
+
+bool SpanningRead::Part::in_hand() const {
+  LocalCache* cache = channel->heard_cache();
+  return cache != nullptr && read().in_hand(*cache);
+}
+
+Pending SpanningRead::progress(const std::optional<Pending>& hindered, Instant now) const {
+  Pending slowest;
+  std::optional<std::tuple<bool, bool, Duration>> worst;
+  std::size_t held = 0;
+  std::size_t wanted = 0;
+  for (const Part* part : reading_) {
+    const bool has_all = part->in_hand();
+    Pending pending = part->channel->progress(part->read(), hindered, has_all, now);
+    held += pending.records_held;
+    wanted += pending.records_wanted;
+    const std::tuple rank(!has_all, pending.condition != Condition::kCollecting, pending.expected_wait);
+    if (rank <= worst) continue;
+    worst = rank;
+    slowest = std::move(pending);
+  }
+  // Keys that are not heard need no wait.
+  slowest.records_wanted = query_.prefix || parts_.size() == 1 ? wanted : key_count_;
+  slowest.records_held = held;
+  for (const Part& part : parts_)
+    slowest.records_held += part.channel == nullptr ? part.query.keys.size() : 0;
+  return slowest;
+}
+
+bool SpanningRead::lacks_only_history() const {
+  const auto lacks = [](const Part* part) { return part->read().shortfall().lacks_only_history; };
+  return std::ranges::any_of(reading_, lacks) &&
+         std::ranges::all_of(reading_, [&](const Part* part) { return lacks(part) || part->in_hand(); });
+}
+
+bool SpanningRead::outlived(Instant now) const {
+  return std::ranges::any_of(
+      reading_, [&](const Part* part) { return part->channel->reads().outlived(part->id, now); });
+}
+
+bool SpanningRead::is_filling() const {
+  return std::ranges::any_of(parts_, [&](const Part& part) {
+    if (part.channel == nullptr) return false;
+    const LocalCache* cache = part.channel->heard_cache();
+    return cache == nullptr || cache->policy().is_filling(choice().value().groups);
+  });
+}
+
+}  // namespace kestrel::core

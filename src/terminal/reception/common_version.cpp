@@ -1,0 +1,42 @@
+#include "terminal/reception/common_version.h"
+
+namespace kestrel::core {
+
+void CommonVersion::note_arrivals(std::span<Tuner* const> tuners, Instant now) {
+  Version newest = 0;
+  for (const Tuner* tuner : tuners) newest = std::max(newest, tuner->latest_sent());
+  if (arrivals_.empty() || newest > arrivals_.back().version) arrivals_.push_back({newest, now});
+  while (arrivals_.size() > 1 && now - arrivals_[1].at > kMostLag) arrivals_.pop_front();
+}
+
+Duration CommonVersion::lag(Version version, Instant now) const {
+  const auto later = std::ranges::upper_bound(arrivals_, version, {}, &Arrival::version);
+  return later == arrivals_.end() ? Duration() : now - later->at;
+}
+
+bool CommonVersion::sets_pace(const Tuner& tuner, Instant now) {
+  const Duration most = pace_setters_.has(tuner.channel()) ? kMostLag : kRejoiningLag;
+  const bool sets = tuner.is_unbroken(now) && lag(tuner.version(), now) <= most;
+  sets ? pace_setters_.add(tuner.channel()) : pace_setters_.remove(tuner.channel());
+  return sets;
+}
+
+void CommonVersion::move_on(std::span<Tuner* const> tuners, bool is_crowded, Instant now) {
+  // A lone channel has no ceiling, and applies each report as it comes.
+  if (tuners.size() == 1) return;
+  note_arrivals(tuners, now);
+  for (const Tuner* tuner : tuners) ceiling_ = std::max(ceiling_, tuner->version());
+  for (;;) {
+    Version next = kNever;
+    bool waits = false;
+    for (Tuner* tuner : tuners) {
+      tuner->set_ceiling(ceiling_, now);
+      next = std::min(next, tuner->held().value_or(kNever));
+      waits = (sets_pace(*tuner, now) && !tuner->held()) || waits;
+    }
+    if (next == kNever || (waits && !is_crowded)) return;
+    ceiling_ = next;
+  }
+}
+
+}  // namespace kestrel::core
