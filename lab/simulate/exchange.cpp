@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kLongestStep = 50ms;
 
 checkpoint::Checkpoint first_checkpoint(const Schema& schema, const std::vector<Row>& rows) {
-  store::StoreBuilder builder(schema);
+  store::ChannelsBuilder builder(schema);
   for (const Row& row : rows) builder.add(row);
   return {.feed = kFeed, .lineage = 1, .time = kBeginning, .store = builder.finish()};
 }
@@ -32,11 +32,11 @@ Exchange::Exchange(Dice dice, broadcast::AirSettings settings, const Schema& sch
   static std::once_flag silenced;
   std::call_once(silenced, [] { spdlog::set_level(spdlog::level::off); });
   state_.emplace(backup_);
-  cycles_.begin(backup_.lineage, backup_.store);
+  cycles_.begin(backup_.lineage, backup_.store[kRestChannel]);
   Chronicle& history = truth_.emplace(1, Chronicle(schema, rows)).first->second;
   for (const Row& row : rows) {
     const auto& key = std::get<std::string>(row[kKeyField]);
-    history.place(key, backup_.store.find(key).value());
+    history.place(key, backup_.store[backup_.store.router().channel_of(key)].find(key).value());
   }
   cluster_.on_forward = std::bind_front(&Publishing::forwarded, &publishing_);
   cluster_.on_warning = [](std::size_t, const std::string&) {};
@@ -56,7 +56,7 @@ void Exchange::restore(Time back_at) {
   backup_.lineage = lineage() + 1;
   truth_.emplace(backup_.lineage, std::move(fork));
   state_.emplace(backup_);
-  cycles_.begin(backup_.lineage, backup_.store);
+  cycles_.begin(backup_.lineage, backup_.store[kRestChannel]);
   cluster_.restore(backup_, back_at);
   publishing_.begin_lineage(true);
   next_schema_.reset();
@@ -80,7 +80,7 @@ void Exchange::restart_all_from(Disks disks, Time back_at) {
 void Exchange::begin_generation(Disks disks, Time back_at) {
   const Lineage next = lineage() + 1;
   truth_.emplace(next, std::move(disks.chronicle));
-  cycles_.begin(next, disks.state.store);
+  cycles_.begin(next, disks.state.store[kRestChannel]);
   disks.state.lineage = next;
   state_.emplace(std::move(disks.state));
   epochs_ = std::move(disks.epochs);
@@ -188,10 +188,11 @@ void Exchange::committed(ByteView bytes) {
   delivery_.committed(entry.commit.version, bytes.size(), batches);
   history.commit(batches, entry.commit.time, now_);
   history.note_reading(entry.commit.reading());
-  state_.value().apply(entry, [&](const Changes& changes, const auto& write) {
+  state_.value().apply(entry, [&](std::span<const Changes> changes, const auto& write) {
     write();
-    cycles_.committed(lineage(), history.schema(), changes, now_);
-    for (const auto& [id, row] : changes.listings) history.place(std::get<std::string>(row[kKeyField]), id);
+    cycles_.committed(lineage(), history.schema(), changes.front(), now_);
+    for (const auto& [id, row] : changes.front().listings)
+      history.place(std::get<std::string>(row[kKeyField]), id);
   });
 }
 
@@ -240,14 +241,13 @@ void Exchange::check_stores() {
   for (std::size_t index = 0; index < cluster_.servers.size(); ++index) {
     const auto& server = cluster_.servers[index];
     require(server && server->parts().node_status.get().ready(), "P6: {} is not ready", server_name(index));
-    const store::Store& store = server->parts().state_machine.store();
+    const store::ChannelStores& store = server->parts().state_machine.store();
     const std::vector<std::string> keys = chronicle().keys_with(
         "", [](const std::string&) { return true; }, SIZE_MAX, store.version());
     require(keys.size() == store.record_count(), "P6: {} has {} records, and not {}", server_name(index),
             store.record_count(), keys.size());
     for (const std::string& key : keys) {
-      const std::optional<RecordId> id = store.find(key);
-      Row held = id ? store.row(*id) : Row();
+      Row held = store.row_of(key);
       Row saved = chronicle().row(key, store.version());
       held.resize(store.schema().fields.size());
       saved.resize(held.size());

@@ -41,7 +41,7 @@ class Cluster {
   /// Until the monitors have heard a report that is yet to be committed.
   Duration run_until_heard() {
     const auto has_heard = [version = log.head().version](const auto& server) {
-      return server && server->parts().monitor.view().watermark.heard > version;
+      return server && server->parts().monitor.view().watermarks[0].heard > version;
     };
     return run_until(60s, [&] { return std::ranges::any_of(servers.servers, has_heard); });
   }
@@ -308,7 +308,7 @@ TEST(FailoverSimulation, AfterABlackoutTooLongForRepairEveryReportIsReplayed) {
   cluster.run(40s);
   EXPECT_LT(cluster.run_until_heard(), 30s);
   for (const auto& server : cluster.servers.servers)
-    EXPECT_EQ(server->parts().monitor.view().watermark.given_up, 0);
+    EXPECT_EQ(server->parts().monitor.view().watermarks[0].given_up, 0);
 }
 
 TEST(FailoverSimulation, AfterALongBlackoutBatchesWaitForOneCycleOfAir) {
@@ -316,11 +316,11 @@ TEST(FailoverSimulation, AfterALongBlackoutBatchesWaitForOneCycleOfAir) {
   cluster.run(5s);
   cluster.servers.storm(1, cluster.now + 7min);
   cluster.run(7min);
-  const Version given_up = cluster.servers.servers[0]->parts().monitor.view().watermark.given_up;
+  const Version given_up = cluster.servers.servers[0]->parts().monitor.view().watermarks[0].given_up;
   ASSERT_GT(given_up, 0);
   EXPECT_GT(cluster.refusals(), 0);
   const auto reaired = [&](const auto& server) {
-    return server->parts().monitor.view().watermark.reaired >= given_up;
+    return server->parts().monitor.view().watermarks[0].reaired >= given_up;
   };
   const auto taken = [&] {
     Tally tally = cluster.exchange.publishing().tally();

@@ -128,7 +128,8 @@ class RovingScan {
 
   void call() {
     const std::size_t server = dice_.below(exchange_.cluster().servers.size());
-    const store::Store& store = exchange_.cluster().servers[server]->parts().state_machine.store();
+    const store::Store& store =
+        exchange_.cluster().servers[server]->parts().state_machine.store()[kRestChannel];
     if (store.version() < version_) return;  // A read waits until its server has caught up.
     version_ = store.version();
     request_.count = dice_.pick<std::size_t>({1, 100, 1000, resp::kMaxScanCount});

@@ -33,7 +33,7 @@ TEST(OperatorChanges, ALargeReportStillAirsIfTheRateIsLoweredBeforeItIsHeard) {
   exchange.change_rate(600'000);
   // The report now takes over 20 s, so the exchange's deadline for a report does not apply.
   for (const Time end = now + 2min; now < end; now += 5ms) cluster.listen(cluster.transmit(now), now);
-  EXPECT_GT(cluster.servers[0]->parts().monitor.view().watermark.heard, head.version);
+  EXPECT_GT(cluster.servers[0]->parts().monitor.view().watermarks[0].heard, head.version);
 }
 
 }  // namespace

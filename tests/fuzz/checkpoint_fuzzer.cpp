@@ -19,7 +19,7 @@ void try_input(ByteView input) {
   const std::vector<ByteView> pieces = pieces_of(input);
   store::Store store = checkpoint::decode_checkpoint([&pieces, next = std::size_t{0}]() mutable {
                          return next < pieces.size() ? std::optional(pieces[next++]) : std::nullopt;
-                       }).store;
+                       }).store[kRestChannel];
   std::vector<Command> deletes;
   for (PageNumber number = 0; number < store.page_count(); ++number) {
     for (std::size_t slot = 0; slot < kSlotsPerPage; ++slot) {

@@ -14,8 +14,8 @@ std::vector<Row> records_after(std::string_view input, std::size_t bytes_at_once
     resp::converse(feed, session, input.substr(sent, bytes_at_once));
   }
   std::vector<Row> rows;
-  for (RecordId id = 0; id < record_id(feed.store.page_count(), 0); ++id) {
-    if (Row row = feed.store.row(id); !row.empty()) rows.push_back(std::move(row));
+  for (RecordId id = 0; id < record_id(feed.store[kRestChannel].page_count(), 0); ++id) {
+    if (Row row = feed.store[kRestChannel].row(id); !row.empty()) rows.push_back(std::move(row));
   }
   std::ranges::sort(rows);
   return rows;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -10,6 +11,12 @@
 #include "base/record/limits.h"
 
 namespace kestrel::broadcast {
+
+/// Terminals that hear the same channels, and have the same cache.
+struct TerminalKind {
+  std::vector<std::string> channels;  ///< By name. None stands for all.
+  std::size_t cache_bytes = 0;
+};
 
 struct AirSettings {
   /// Makes packets smaller on a slow link. No second may pass the rate, so the pacer gives up two packets of
@@ -40,6 +47,9 @@ struct AirSettings {
   Duration hot_period = std::chrono::milliseconds(3500);
   double hot_share = 0.04;                ///< The most of the air that it takes. Past that it turns slower.
   std::vector<std::string> popular_keys;  ///< Most read first. Twice `hot_records` is plenty.
+
+  std::map<std::string, std::uint64_t, std::less<>> channel_caps;  ///< In bits a second, by name.
+  std::vector<TerminalKind> terminal_kinds;
 
   std::uint8_t channel = 0;  ///< The number that every packet bears, under the signature.
 };

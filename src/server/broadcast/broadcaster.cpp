@@ -67,6 +67,8 @@ struct Broadcaster::Parts {
 
   /// What reports could carry if they had the whole link.
   [[nodiscard]] double payload_rate() const { return pacer.rate() * report_efficiency; }
+  [[nodiscard]] double beacon_rate() const { return payload_rate() * share.for_signatures; }
+  [[nodiscard]] bool shares_link() const { return share.page_rate > 0; }
   [[nodiscard]] double report_rate() const { return payload_rate() * (1 - kBulkFloor); }
   [[nodiscard]] double change_rate() const {
     return recent_changes[kFirstSection].per_second() + recent_changes[kOtherSection].per_second();
@@ -88,7 +90,7 @@ struct Broadcaster::Parts {
     const double repair =
         pace.repair[kFirstSection].bytes_per_second + pace.repair[kOtherSection].bytes_per_second;
     const double air = (pacer.rate() * (1 - bulk_floor()) - repair) * held_block_efficiency;
-    return air * (1 - beacons.share(payload_rate()));
+    return air * (1 - beacons.share(beacon_rate()) * share.for_signatures);
   }
   [[nodiscard]] Duration air_time(std::size_t bytes) const {
     return from_seconds(static_cast<double>(bytes) / drain_rate());
@@ -97,7 +99,7 @@ struct Broadcaster::Parts {
 
   /// A terminal holds a report whole until its last part comes, and each block of it beside that.
   [[nodiscard]] std::size_t most_report_bytes() const {
-    return std::min(settings.terminal_cache_bytes / 4, kMaxReportBytes);
+    return std::min((shares_link() ? share.whole_cache_bytes : settings.terminal_cache_bytes) / 4, kMaxReportBytes);
   }
   /// A burst of loss takes whole blocks, so the window of a small cache must have room for several.
   [[nodiscard]] double most_block_packets() const {
@@ -135,10 +137,10 @@ struct Broadcaster::Parts {
     schedule.describe(disks);
     bulk.plan(bulk_rate / static_cast<double>(settings.max_packet_bytes),
               plan_streams(settings, disks.disks, schedule.outlook().room_for_pages, updates_surge()), maker);
-    RepairLoad load{.link = payload_rate(),
+    RepairLoad load{.link = payload_rate() * share.for_repair,
                     .first_read_wait = schedule.outlook().record_wait,
                     .interval = block_interval(),
-                    .market_bytes = schedule.market_bytes()};
+                    .market_bytes = shares_link() ? share.turn_bytes : schedule.market_bytes()};
     for (const Section section : kSections) {
       load.reports[section] =
           std::max(recent_changes[section].per_second(), steady_changes[section].per_second());
@@ -148,12 +150,12 @@ struct Broadcaster::Parts {
     load.usual_reports =
         lasting_changes[kFirstSection].per_second() + lasting_changes[kOtherSection].per_second();
     // The frame that describes repair is not counted, so there is room for it to spare.
-    pace = {pacer.rate() * kReportOverheadShare * std::max(1 - change_rate() / payload_rate(), 0.25),
+    pace = {pacer.rate() * std::max(share.for_signatures, share.for_repair) * kReportOverheadShare * std::max(1 - change_rate() / payload_rate(), 0.25),
             report_interval(), maker.capacity(std::min(report_packets, 240.0)), plan_repair(settings, load)};
   }
 
   [[nodiscard]] AirLoad load(double bulk_rate) const {
-    AirLoad load{.link = pacer.rate() * bulk.efficiency(), .free = bulk_rate * bulk.efficiency()};
+    AirLoad load{.link = pacer.rate() * share.for_pages * bulk.efficiency(), .free = bulk_rate * bulk.efficiency()};
     load.terminal_overhead = static_cast<double>(bulk.terminal_bytes());
     for (const Section section : kSections) {
       const double rate = load.reports[section] = steady_changes[section].per_second();
@@ -185,7 +187,7 @@ struct Broadcaster::Parts {
     // A sender that is short of processor time has less air, and must not announce periods that it cannot
     // keep.
     const double reached = pacer.rate() - std::min(unused_air.per_second(), pacer.rate() / 2);
-    const double bulk_rate = std::max(reached - reports_take, pacer.rate() * bulk_floor());
+    const double bulk_rate = shares_link() ? share.page_rate : std::max(reached - reports_take, pacer.rate() * bulk_floor());
     size_blocks(bulk_rate);
     bulk_transit = from_seconds(static_cast<double>(2 * bulk.bytes_in_flight()) / bulk_rate) + kMendingTime;
     on_air.set_queued_for(std::max(bulk_transit, backlog()));
@@ -247,7 +249,7 @@ struct Broadcaster::Parts {
                              .set_back = set_back,
                              .closed_pages = store.closed_pages()};
     schedule.describe(beacon);
-    beacons.write(std::move(beacon), payload_rate(), now, payload);
+    beacons.write(std::move(beacon), beacon_rate(), now, payload);
     return true;
   }
 
@@ -266,10 +268,10 @@ struct Broadcaster::Parts {
     return std::move(packet->datagram);
   }
 
-  std::optional<Bytes> take_packet(Instant now) {
+  std::optional<Bytes> take_packet(Instant now, bool with_pages) {
     const bool owed = bulk_owed >= static_cast<double>(settings.max_packet_bytes);
     if (std::optional<Bytes> packet = owed ? std::nullopt : take_report_packet(now)) return packet;
-    if (!owed && !pacer.allows_packet()) return std::nullopt;  // Only reports run ahead of the rate.
+    if (!owed && !with_pages) return std::nullopt;
     bulk_owed = std::max(0.0, bulk_owed - static_cast<double>(settings.max_packet_bytes));
     std::optional<Bytes> packet = bulk.take_packet(
         maker, [&](Bytes& frame) { return schedule.next_frame(now, kFrameTarget, frame); }, now);
@@ -282,6 +284,7 @@ struct Broadcaster::Parts {
   wire::SigningKey key;
   AirSettings settings;
   Pacer pacer;
+  LinkShare share;
   BlockMaker maker;
   ReportJournal journal;
   std::optional<ReportSender> reports;  ///< While it is the sender.
@@ -404,19 +407,44 @@ void Broadcaster::stand_down() {
   parts_->reports.reset();
 }
 
-void Broadcaster::poll(Instant now, std::vector<Bytes>& datagrams, Duration lead) {
+bool Broadcaster::attend(Instant now) {
   Parts& parts = *parts_;
   if (now - parts.planned >= kReplanInterval) parts.replan(now);
-  const bool was_short = std::exchange(parts.stopped_by_rate, false);
-  const double spilled = parts.pacer.refill(now);
-  if (!parts.reports || now > lease_end()) return;
+  if (!parts.reports || now > lease_end()) return false;
   parts.count_time_on_air(now);
   parts.sending.tick(now, parts.report_interval() + from_seconds(1 / parts.pacer.packets_per_second()));
+  return true;
+}
+
+std::optional<Bytes> Broadcaster::take_packet(Instant now, bool with_pages) { return parts_->take_packet(now, with_pages); }
+
+AirNeed Broadcaster::need() const {
+  const Parts& parts = *parts_;
+  const double changes = std::max(parts.change_rate(), parts.lasting_rate(kFirstSection) + parts.lasting_rate(kOtherSection));
+  return {changes, parts.report_air.per_second(), parts.schedule.market_bytes()};
+}
+
+Backlog Broadcaster::backlog() const {
+  const ReportJournal::Entry* oldest = parts_->reports ? parts_->journal.from(parts_->reports->sent() + 1) : nullptr;
+  return {parts_->backlog_bytes(), oldest != nullptr ? oldest->committed : Instant::max()};
+}
+
+void Broadcaster::share_link(const LinkShare& share) {
+  parts_->share = share;
+  parts_->settings.terminal_cache_bytes = share.cache_bytes;
+}
+
+void Broadcaster::poll(Instant now, std::vector<Bytes>& datagrams, Duration lead) {
+  Parts& parts = *parts_;
+  const bool was_short = std::exchange(parts.stopped_by_rate, false);
+  const double spilled = parts.pacer.refill(now);
+  if (!attend(now)) return;
   if (was_short)
     parts.unused_air.add(
         static_cast<std::size_t>(std::min(spilled, parts.pacer.rate() * seconds(kTakeoverTimeout))));
   while (parts.pacer.allows_packet(lead)) {
-    std::optional<Bytes> packet = parts.take_packet(now);
+    // Only reports run ahead of the rate.
+    std::optional<Bytes> packet = parts.take_packet(now, parts.pacer.allows_packet());
     if (!packet) break;
     parts.pacer.spend(wire::air_bytes(*packet));
     datagrams.push_back(std::move(*packet));
@@ -452,7 +480,7 @@ std::size_t Broadcaster::largest_report() const {
 
 std::size_t Broadcaster::report_room() const {
   // A report is of no use to terminals until they have its schema.
-  if (parts_->beacons.schema_delay(parts_->payload_rate()) > kMostBacklog) return 0;
+  if (parts_->beacons.schema_delay(parts_->beacon_rate()) > kMostBacklog) return 0;
   // A report that is large enough to matter has a large block to itself.
   const double left = seconds(kMostBacklog - std::min(kMostBacklog, parts_->backlog()));
   return std::min(largest_report(),
@@ -470,7 +498,7 @@ void Broadcaster::change_settings(AirSettings settings) {
   if (!smaller_packets) return;
   // What is queued no longer fits a packet, and neither do the streams' rows.
   if (parts.reports)
-    parts.reports.emplace(parts.journal, parts.maker, parts.reports->sent(), parts.pacer.refilled());
+    parts.reports.emplace(parts.journal, parts.maker, parts.reports->sent(), std::max(parts.pacer.refilled(), parts.sending.last()));
 }
 
 void Broadcaster::change_key(const wire::SigningKey& key) {

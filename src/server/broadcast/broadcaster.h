@@ -8,6 +8,7 @@
 #include "format/wire/block_receiver.h"
 #include "format/wire/frames.h"
 #include "server/broadcast/air_plan.h"
+#include "server/broadcast/link_sharing.h"
 #include "server/store/store.h"
 
 namespace kestrel::broadcast {
@@ -36,7 +37,13 @@ struct AirStatus {
   }
 };
 
-/// Every server runs one and feeds it every commit, so that a standby can take over at once.
+/// The reports that are still to be sent.
+struct Backlog {
+  std::size_t bytes = 0;
+  Instant since = Instant::max();  ///< When the oldest was committed.
+};
+
+/// It airs one channel. Every server runs one and feeds it every commit, so that a standby can take over at once.
 /// Calls must not overlap each other or a change to the store.
 class Broadcaster {
  public:
@@ -79,6 +86,15 @@ class Broadcaster {
   [[nodiscard]] Instant lease_end() const;
   /// Says when the last poll's datagrams had left, so that a sender which was held up does not then burst.
   void left_at(Instant time);
+
+  // A Multiplex calls these in place of poll(), for a channel that shares its link.
+  /// Does all of a poll but giving packets, and says whether it may give any.
+  bool attend(Instant now);
+  /// The next packet that is due. Without `with_pages`, those get only the floor that its reports owe them.
+  std::optional<Bytes> take_packet(Instant now, bool with_pages);
+  [[nodiscard]] AirNeed need() const;
+  [[nodiscard]] Backlog backlog() const;
+  void share_link(const LinkShare& share);
 
   /// How often to commit an entry, empty or not.
   [[nodiscard]] Duration report_interval() const;

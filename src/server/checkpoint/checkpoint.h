@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "server/loads/load_state.h"
-#include "server/store/past_version.h"
+#include "server/store/channel_stores.h"
 
 namespace kestrel::checkpoint {
 
@@ -12,7 +12,7 @@ struct Checkpoint {
   FeedId feed = 0;
   Lineage lineage = 0;
   FeedTime time;  ///< That of the store's version.
-  store::Store store;
+  store::ChannelStores store;
   Bytes server_state;      ///< Opaque here. Empty stands for a new feed's.
   loads::LoadState loads;  ///< Kept beside the store, since it changes with that and may be as long to write.
 };
@@ -24,14 +24,18 @@ struct Snapshot {
       : feed(checkpoint.feed),
         lineage(checkpoint.lineage),
         time(checkpoint.time),
-        pages(std::make_shared<store::PastVersion>(checkpoint.store)),
         encode_server_state([bytes = checkpoint.server_state] { return bytes; }),
-        loads(checkpoint.loads) {}
+        loads(checkpoint.loads) {
+    for (const ChannelIndex channel : checkpoint.store.channels())
+      pages.push_back(std::make_shared<store::PastVersion>(checkpoint.store[channel]));
+  }
+
+  [[nodiscard]] Version version() const { return pages.front()->version(); }
 
   FeedId feed;
   Lineage lineage;
   FeedTime time;
-  std::shared_ptr<store::PastVersion> pages;
+  std::vector<std::shared_ptr<store::PastVersion>> pages;  ///< By channel.
   std::function<Bytes()> encode_server_state;  ///< Left to the writer, since it may be tens of megabytes.
   loads::LoadState loads;
 };

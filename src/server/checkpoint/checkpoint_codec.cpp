@@ -97,26 +97,40 @@ std::shared_ptr<store::Page> read_page(Reader in, const Schema& schema, Version 
   return page;
 }
 
+std::vector<std::shared_ptr<store::Page>> read_pages(std::size_t count, const std::function<Bytes()>& stored,
+    const std::function<std::shared_ptr<store::Page>(const Bytes&)>& decode, const ForEach& for_each) {
+  std::vector<std::shared_ptr<store::Page>> pages;
+  while (pages.size() < count) {
+    std::vector<Bytes> pieces;
+    for (std::size_t bytes = 0; bytes < kBytesReadTogether && pages.size() < count; pages.emplace_back())
+      bytes += pieces.emplace_back(stored()).size();
+    const auto fresh = std::span(pages).last(pieces.size());
+    share_out(for_each, pieces.size() * kLoadedSlotsPerPage, pieces.size(),
+              [&](std::size_t index) { fresh[index] = decode(pieces[index]); });
+  }
+  return pages;
+}
+
 }  // namespace
 
 void encode_checkpoint(Snapshot snapshot, const std::function<void(ByteView)>& write) {
-  store::PastVersion& pages = *snapshot.pages;
   Bytes piece;
   Writer out(piece);
   out.fixed(snapshot.feed);
   out.varint(snapshot.lineage);
-  out.varint(pages.version());
+  out.varint(snapshot.version());
   out.fixed(snapshot.time.time_since_epoch().count());
-  out.varint(pages.page_count());
-  write_schema(out, pages.schema());
+  out.varint(snapshot.pages.front()->page_count());
+  write_schema(out, snapshot.pages.front()->schema());
+  for (const auto& pages : std::span(snapshot.pages).subspan(1)) out.varint(pages->page_count());
   loads::write_load_state(out, std::exchange(snapshot.loads, {}));
   write(piece);
   write(std::exchange(snapshot.encode_server_state, nullptr)());
-  for (PageNumber number = 0; number < pages.page_count(); ++number) {
+  for (const auto& pages : snapshot.pages) { for (PageNumber number = 0; number < pages->page_count(); ++number) {
     piece.clear();
-    if (const store::PagePointer page = pages.take_page()) write_page(out, *page);
+    if (const store::PagePointer page = pages->take_page()) write_page(out, *page);
     write(piece);
-  }
+  }}
 }
 
 Checkpoint decode_checkpoint(const std::function<std::optional<ByteView>()>& next, const Expand& expand,
@@ -133,28 +147,24 @@ Checkpoint decode_checkpoint(const std::function<std::optional<ByteView>()>& nex
   const Lineage lineage = heading.varint();
   const Version version = heading.varint();
   const FeedTime time(Duration(heading.fixed<std::int64_t>()));
-  const std::size_t page_count = heading.bounded(kMaxPages);
-  Schema schema = read_schema(heading);
+  std::vector<std::size_t> page_counts{heading.bounded(kMaxPages)};
+  const Schema schema = read_schema(heading);
+  while (page_counts.size() < schema.channels.count()) page_counts.push_back(heading.bounded(kMaxPages));
   // Format 1 ends with the schema.
   loads::LoadState loads = heading.done() ? loads::LoadState() : loads::read_load_state(heading);
 
   Bytes server_state = expanded(stored());
-  std::vector<std::shared_ptr<store::Page>> pages;
-  while (pages.size() < page_count) {
-    std::vector<Bytes> pieces;
-    for (std::size_t bytes = 0; bytes < kBytesReadTogether && pages.size() < page_count; pages.emplace_back())
-      bytes += pieces.emplace_back(stored()).size();
-    const auto fresh = std::span(pages).last(pieces.size());
-    share_out(for_each, pieces.size() * kLoadedSlotsPerPage, pieces.size(), [&](std::size_t index) {
-      const Bytes piece = expanded(pieces[index]);
-      if (!piece.empty()) fresh[index] = read_page(Reader(piece), schema, version);
-    });
-  }
+  const auto decode = [&](const Bytes& compressed) {
+    const Bytes piece = expanded(compressed);
+    return piece.empty() ? nullptr : read_page(Reader(piece), schema, version);
+  };
+  std::deque<store::Store> stores;
+  for (const std::size_t count : page_counts) stores.emplace_back(schema, version, read_pages(count, stored, decode, for_each));
   if (next()) throw FormatError("the checkpoint goes on past its last page");
   return {feed,
           lineage,
           time,
-          store::Store(std::move(schema), version, std::move(pages)),
+          store::ChannelStores(std::move(stores)),
           std::move(server_state),
           std::move(loads)};
 }

@@ -48,10 +48,10 @@ void expect_equal_pages(const store::Page& page, const store::Page& original) {
 
 TEST(Checkpoint, LetsGoOfEachPageOnceItIsWritten) {
   checkpoint::Checkpoint state{.store = loaded_store(800)};
-  const std::weak_ptr<const store::Page> first = state.store.page(0);
-  const std::weak_ptr<const store::Page> last = state.store.page(state.store.page_count() - 1);
+  const std::weak_ptr<const store::Page> first = state.store[0].page(0);
+  const std::weak_ptr<const store::Page> last = state.store[0].page(state.store[0].page_count() - 1);
   checkpoint::Snapshot snapshot(state);
-  snapshot.pages->part();
+  snapshot.pages[0]->part();
   state.store = loaded_store(1);
   bool one_without_the_other = false;
   checkpoint::encode_checkpoint(
@@ -79,10 +79,10 @@ TEST_F(CheckpointTest, GivesBackTheSameStore) {
     EXPECT_EQ(read.store.schema(), store.schema());
     EXPECT_EQ(read.store.version(), store.version());
     EXPECT_EQ(read.store.record_count(), store.record_count());
-    ASSERT_EQ(read.store.page_count(), store.page_count());
+    ASSERT_EQ(read.store[0].page_count(), store.page_count());
     for (PageNumber number = 0; number < store.page_count(); ++number) {
-      ASSERT_EQ(read.store.peek(number) == nullptr, store.peek(number) == nullptr);
-      if (store.peek(number) != nullptr) expect_equal_pages(*read.store.peek(number), *store.peek(number));
+      ASSERT_EQ(read.store[0].peek(number) == nullptr, store.peek(number) == nullptr);
+      if (store.peek(number) != nullptr) expect_equal_pages(*read.store[0].peek(number), *store.peek(number));
     }
   }
 }

@@ -35,7 +35,7 @@ std::optional<checkpoint::Snapshot> CheckpointPlan::applied(StateMachine& state_
     unheard_.reset();
     unheard_ = state_machine.snapshot();
   }
-  if (!unheard_ || (!requested && heard < unheard_->pages->version())) return std::nullopt;
+  if (!unheard_ || (!requested && heard < unheard_->version())) return std::nullopt;
   return std::exchange(unheard_, std::nullopt);
 }
 

@@ -26,6 +26,11 @@ std::size_t most_logged(std::span<const peers::Heartbeat> heartbeats) {
   return static_cast<std::size_t>(pieces) * etcd_log::kPieceBytes;
 }
 
+/// The air that the link has for each version.
+double version_bytes(const uplink::Transmitter& transmitter) {
+  return static_cast<double>(transmitter.rate_bits_per_second()) / 8 * seconds(transmitter.report_interval());
+}
+
 std::vector<sequencer::ServerClock> clocks_in_touch(std::span<const peers::Heartbeat> heartbeats,
                                                     Instant now) {
   const FeedTime local(now.time_since_epoch());
@@ -74,18 +79,13 @@ void LeaderSession::begin(const failover::Append& order, std::span<const peers::
     refusing_ = std::move(wait);
   sequencer::Admission admission{
       .closed = refusing_, .loads = state_machine.loads(), .time = state_machine.time_floor()};
-  const sequencer::DeliveryWatermark watermark = node_.monitor.view().watermark;
-  // Giving reports up is no sign that the feed is on air.
-  uplink::Transmitter::Room air =
-      node_.transmitter.room_for_entry(watermark.heard > watermark.given_up ? watermark.heard : 0);
-  entry.bookmark = std::move(air.bookmark);
+  consult_air(order, entry, admission);
   admission.most_logged = most_logged(heartbeats);
   admission.log_memory_bytes =
       std::ranges::max(heartbeats, {}, &peers::Heartbeat::log_memory_bytes).log_memory_bytes;
-  admission.largest = air.largest_report;
-  admission.room = std::min(air.report_room, admission.largest);
   admission.publishers = wanted.publishers;
   if (!work_.schema) work_.schema = state_machine.loads().schema_wanted(state_machine.store().schema());
+  if (!work_.schema && !heavy_proposal_) work_.schema = split_.switched_schema(state_machine.store(), entry.watermarks(), node_.transmitter, now);
   if (work_.schema && !heavy_proposal_) {
     if (work_.schema->version == state_machine.store().schema().version + 1) entry.schema = work_.schema;
     work_.schema.reset();
@@ -95,6 +95,26 @@ void LeaderSession::begin(const failover::Append& order, std::span<const peers::
 
   wanted.clocks = timing.record;
   if (wanted != state_machine.controls()) entry.controls = std::move(wanted);
+}
+
+void LeaderSession::consult_air(const failover::Append& order, sequencer::Entry& entry, sequencer::Admission& admission) {
+  const store::ChannelStores& stores = node_.state_machine.store();
+  const sequencer::Watermarks watermarks = node_.monitor.view().watermarks;
+  ByChannel<Version> heard{};
+  // Giving reports up is no sign that the feed is on air.
+  std::ranges::transform(watermarks, heard.begin(), [](const sequencer::DeliveryWatermark& watermark) {
+    return watermark.heard > watermark.given_up ? watermark.heard : 0;
+  });
+  uplink::Transmitter::Room air = node_.transmitter.room_for_entry(heard);
+  admission.largest = air.reports.link.largest;
+  admission.room = std::min(air.reports.link.room, admission.largest);
+  entry.channels.resize(stores.channels().size());
+  for (const ChannelIndex channel : stores.channels()) {
+    entry.channels[channel] = {.watermark = watermarks[channel], .bookmark = std::move(air.bookmarks[channel])};
+    const broadcast::ReportRoom& own = air.reports.channels[channel];
+    admission.channels[channel] = {own.room, own.largest, order.channel_refusals[channel]};
+  }
+  admission.copy_work = split_.next_work(stores, air.reports, version_bytes(node_.transmitter));
 }
 
 std::optional<sequencer::Entry> LeaderSession::finish(Instant now) {
@@ -109,9 +129,9 @@ std::optional<sequencer::Entry> LeaderSession::finish(Instant now) {
   entry.footprints.emplace();
   if (draft.proposal) {
     entry.footprints = std::move(draft.proposal->footprints);
-    entry.commit.changes = std::move(draft.proposal->changes);
-    if (!entry.commit.changes.empty()) changes_ = std::move(draft.proposal->decoded);
-    if (entry.commit.changes.size() >= kLeastBytesFreedApart)
+    for (const ChannelIndex channel : ChannelSet::first(draft.proposal->changes.size())) entry.channels[channel].changes = std::move(draft.proposal->changes[channel]);
+    if (entry.change_bytes() > 0) changes_ = std::move(draft.proposal->decoded);
+    if (entry.change_bytes() >= kLeastBytesFreedApart)
       node_.heavy_plans([batches = std::move(draft.proposal->spent)]() mutable { batches.clear(); });
     entry.loads = std::move(draft.proposal->loads);
     entry.signs_of_life = std::move(draft.proposal->signs_of_life);
@@ -123,7 +143,10 @@ std::optional<sequencer::Entry> LeaderSession::finish(Instant now) {
   state_machine.loads().stamp(entry.loads, entry.commit);
   entry.commit.schema_version = entry.schema ? entry.schema->version : state_machine.store().schema().version;
   name_silent_publishers(entry);
-  entry.watermark = node_.monitor.view().watermark;
+  const sequencer::Watermarks watermarks = node_.monitor.view().watermarks;
+  for (const ChannelIndex channel : state_machine.store().channels()) entry.channels[channel].watermark = watermarks[channel];
+  // A new channel has no earlier report to be heard.
+  if (entry.schema) entry.channels.resize(entry.schema->channels.count(), {.watermark = {entry.commit.version - 1}});
   return std::move(entry);
 }
 
@@ -138,9 +161,7 @@ void LeaderSession::name_silent_publishers(sequencer::Entry& entry) {
   }
   std::vector<std::string> names;
   for (const auto& [name, scope] : silent) names.push_back(name);
-  const double link_bytes = static_cast<double>(node_.transmitter.rate_bits_per_second()) / 8 *
-                            seconds(node_.transmitter.report_interval());
-  silent_list_.write(silent, link_bytes, entry.commit);
+  silent_list_.write(silent, version_bytes(node_.transmitter) / static_cast<double>(entry.channels.size()), entry.commit);
   if (entry.commit.silent_part && names != before) entry.silent_publishers = std::move(names);
 }
 
@@ -176,7 +197,7 @@ void LeaderSession::propose(Draft& draft, sequencer::Admission admission, Instan
     // The entries committed meanwhile change no record and no receipt, so the proposal stays good.
     heavy_proposal_.emplace(node_.heavy_plans,
                             [=, this, loan = loan_, &state_machine, store = state_machine.store()]() mutable {
-                              const store::Store snapshot = std::move(store);
+                              const store::ChannelStores snapshot = std::move(store);
                               const std::scoped_lock lock(loan->mutex);
                               if (loan->ended) return sequencer::Proposal();
                               return sequencer_.proposal(snapshot, state_machine.retries(), admission, now);
@@ -186,7 +207,7 @@ void LeaderSession::propose(Draft& draft, sequencer::Admission admission, Instan
   if (!heavy_proposal_->done()) draft.finish_by = now + kHeavyProposalWait;
 }
 
-void LeaderSession::send_after(Version version) { node_.transmitter.take_over(epoch_, version); }
+void LeaderSession::send_after(const ByChannel<std::optional<Version>>& versions) { node_.transmitter.take_over(epoch_, versions); }
 
 std::optional<std::string> LeaderSession::asked_successor() {
   node_.leader_inbox.move_into(work_);

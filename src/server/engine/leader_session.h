@@ -2,6 +2,7 @@
 #pragma once
 
 #include "format/wire/silent_list.h"
+#include "server/engine/channel_split.h"
 #include "server/engine/shared_parts.h"
 #include "server/failover/failover_types.h"
 #include "server/sequencer/feed_clock.h"
@@ -26,11 +27,11 @@ class LeaderSession {
   /// Stamps that entry. It gives nothing before finish_by(), while a heavy proposal is being made. The
   /// session must end unless the entry commits, and also if it names a successor.
   std::optional<sequencer::Entry> finish(Instant now);
-  /// That entry's changes, if it has any, as they were read back.
-  std::optional<Changes> take_changes() { return std::exchange(changes_, std::nullopt); }
+  /// That entry's changes by channel, if it has any, as they were read back.
+  std::vector<Changes> take_changes() { return std::exchange(changes_, {}); }
   [[nodiscard]] Instant finish_by() const { return draft_.value().finish_by; }
-  /// Starts to send, or goes back, from the report after `version`.
-  void send_after(Version version);
+  /// Starts to send, or goes back, from the report after its version, on each channel that has one.
+  void send_after(const ByChannel<std::optional<Version>>& versions);
   /// Whom the operator wants it to hand over to, if anybody. Empty text leaves the choice open.
   std::optional<std::string> asked_successor();
 
@@ -53,6 +54,8 @@ class LeaderSession {
   [[nodiscard]] sequencer::Controls wanted_controls(std::span<const peers::Heartbeat> heartbeats) const;
   /// Makes the operator's changes. Gives the reason if nothing may be published yet.
   std::string change_publishers(publishers::PublisherTable& table, Instant now);
+  /// Gives the entry its bookmarks, and admits what the air has room for.
+  void consult_air(const failover::Append& order, sequencer::Entry& entry, sequencer::Admission& admission);
   void propose(Draft& draft, sequencer::Admission admission, Instant now);
   void name_silent_publishers(sequencer::Entry& entry);
 
@@ -64,7 +67,8 @@ class LeaderSession {
   sequencer::Sequencer sequencer_;
   wire::SilentListWriter silent_list_;
   std::optional<Draft> draft_;
-  std::optional<Changes> changes_;
+  std::vector<Changes> changes_;
+  ChannelSplit split_;
   /// While there is one, `sequencer_` belongs to it.
   std::optional<Job<sequencer::Proposal>> heavy_proposal_;
   std::shared_ptr<Loan> loan_ = std::make_shared<Loan>();

@@ -23,19 +23,36 @@ failover::ServerView view_of(const peers::Heartbeat& heartbeat) {
           .disk_full = heartbeat.disk_full,
           .reach = heartbeat.reach,
           .commit_time = heartbeat.commit_time,
-          .newest_heard = heartbeat.newest_heard,
+          .receptions = heartbeat.receptions,
           .checkpoint = heartbeat.checkpoint.value_or(0),
-          .recent_holes = heartbeat.recent_holes,
           .monitor_lag = heartbeat.monitor_lag};
 }
 
-failover::LinkHealth::Report report_of(const Commit& commit, FeedTime time,
-                                       std::uint64_t rate_bits_per_second) {
-  Bytes bytes;
-  Writer out(bytes);
-  write_commit(out, commit);
-  const double bits = 8.0 * static_cast<double>(bytes.size());
-  return {commit.version, time, bytes.size(), from_seconds(bits / static_cast<double>(rate_bits_per_second))};
+/// Channels take turns on the link, so a report leaves once as much of each other has. All count their bytes
+/// together, since the log must keep the whole entry for any of them.
+std::vector<failover::LinkHealth::Report> reports_of(const sequencer::Entry& entry, FeedTime time,
+                                                     const uplink::Transmitter& transmitter, std::uint64_t link_rate) {
+  Bytes heading;
+  Writer out(heading);
+  write_commit(out, entry.commit);
+  const auto air_time = [](std::size_t bytes, std::uint64_t rate) {
+    return from_seconds(8.0 * static_cast<double>(bytes) / static_cast<double>(rate));
+  };
+  std::vector<failover::LinkHealth::Report> reports;
+  for (const ChannelIndex channel : ChannelSet::first(entry.channels.size())) {
+    const std::size_t own = entry.channels[channel].changes.size();
+    std::size_t ahead = 0;
+    for (const sequencer::ChannelPart& other : entry.channels) ahead += heading.size() + std::min(other.changes.size(), own);
+    reports.push_back({entry.commit.version, time, heading.size() + entry.change_bytes(),
+                       std::max(air_time(ahead, link_rate), air_time(heading.size() + own, transmitter.cap(channel)))});
+  }
+  return reports;
+}
+
+/// A channel whose reports are being given up holds back no checkpoint, while another is heard.
+Version heard_for_checkpoint(const sequencer::Entry& entry) {
+  const auto lag = [](const sequencer::ChannelPart& part) { return std::pair(part.watermark.awaits_pages(), part.watermark.heard); };
+  return std::ranges::min_element(entry.channels, {}, lag)->watermark.heard;
 }
 
 }  // namespace
@@ -117,15 +134,15 @@ void ServerCore::join(Instant now) {
         fmt::format("the checkpoint is at version {}, but the log of its lineage ends at {}",
                     state_machine.version(), marker_->version));
   }
-  const uplink::Monitor::View before = node_.monitor.view();
+  const uplink::Monitors::View before = node_.monitor.view();
   Descent descent = marker_->descent();
-  descent.ancestors = broadcast::ancestors_to_name(std::move(descent.ancestors), before.watermark.heard);
+  descent.ancestors = broadcast::ancestors_to_name(std::move(descent.ancestors), before.heard_on_all);
   state_machine.continue_as(descent);
   logged_writes_.reached(state_machine.lineage(), state_machine.version(), now);
   enter_lineage(now);
   // Terminals keep their caches, so they wait for what an ancestor committed and did not air.
-  if (marker_->continues(before.lineage, before.watermark.heard))
-    node_.learn(marker_->lineage, before.watermark);
+  if (marker_->continues(before.lineage, sequencer::furthest_heard(before.watermarks)))
+    node_.learn(marker_->lineage, before.watermarks);
   failover_.emplace(failover_settings(node_.config),
                     failover::Base{state_machine.base(), state_machine.starts_lineage()},
                     state_machine.version(), *marker_, now);
@@ -161,6 +178,7 @@ void ServerCore::part_from_log(const std::string& reason, Instant now) {
 }
 
 void ServerCore::enter_lineage(Instant now) {
+  node_.monitor.set_channels(node_.state_machine.store().channels());
   if (node_.monitor.view().lineage == node_.state_machine.lineage()) return;
   // The old lineage's time must not pass into the new one, through this clock or through a heartbeat.
   clock_ = sequencer::FeedClock(node_.config.servers.size());
@@ -180,7 +198,7 @@ void ServerCore::decide(const Gauges& gauges, bool log_has_news) {
     status_.role = failover::Role::kStandby;
     open_or_bar_forwarder();
   }
-  review_reairing(heartbeats.back().watermark, now);
+  review_reairing(heartbeats.back().watermarks, now);
   if (const std::uint64_t rate = node_.transmitter.rate_bits_per_second(); rate != rate_)
     failover_.value().link_slowed(static_cast<double>(std::exchange(rate_, rate)) /
                                   static_cast<double>(rate));
@@ -199,20 +217,24 @@ void ServerCore::decide(const Gauges& gauges, bool log_has_news) {
   }
 }
 
-void ServerCore::review_reairing(sequencer::DeliveryWatermark watermark, Instant now) {
-  if (!session_ || !watermark.awaits_pages() || watermark.given_up > node_.state_machine.version()) return;
-  node_.transmitter.with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
-    if (broadcaster.has_reaired(watermark.given_up, now)) watermark.reaired = watermark.given_up;
+void ServerCore::review_reairing(sequencer::Watermarks watermarks, Instant now) {
+  if (!session_ || std::ranges::none_of(watermarks, &sequencer::DeliveryWatermark::awaits_pages)) return;
+  node_.transmitter.with_multiplex([&](broadcast::Multiplex& multiplex) {
+    for (const ChannelIndex channel : multiplex.channels()) {
+      sequencer::DeliveryWatermark& watermark = watermarks[channel];
+      if (!watermark.awaits_pages() || watermark.given_up > node_.state_machine.version()) continue;
+      if (multiplex[channel].has_reaired(watermark.given_up, now)) watermark.reaired = watermark.given_up;
+    }
   });
-  node_.learn(node_.state_machine.lineage(), watermark);
+  node_.learn(node_.state_machine.lineage(), watermarks);
 }
 
 failover::Observation ServerCore::observe(std::span<const peers::Heartbeat> heartbeats) {
   failover::Observation seen{.self = view_of(heartbeats.back()),
-                             .watermark = heartbeats.back().watermark,
+                             .watermarks = heartbeats.back().watermarks,
                              .leaving = node_.leaving,
                              .asked_successor = session_ ? session_->asked_successor() : std::nullopt,
-                             .report_interval = node_.transmitter.report_interval()};
+                             .report_interval = node_.transmitter.report_interval(), .slowest_interval = node_.transmitter.slowest_interval()};
   seen.self.ready = status_.may_send();
   std::ranges::transform(heartbeats.first(heartbeats.size() - 1), std::back_inserter(seen.peers), view_of);
   for (failover::ServerView& peer : seen.peers)
@@ -230,7 +252,7 @@ void ServerCore::carry_out(const failover::Effects& effects) {
     session_.emplace(node_, *effects.lead, clock_, logged_writes_);
   }
   if (effects.give_up) node_.learn(node_.state_machine.lineage(), *effects.give_up);
-  if (effects.send_after) session_.value().send_after(*effects.send_after);
+  if (effects.send_after != decltype(effects.send_after)()) session_.value().send_after(effects.send_after);
   if (effects.trim) effects_.trim = effects.trim;
 }
 
@@ -318,8 +340,9 @@ void ServerCore::apply(Passing passing, Instant alive_at) {
   // Only a lone server counts its own air.
   if (!passing.took || node_.config.servers.size() == 1)
     node_.awaited_report.expect(passing.entry.commit.version);
+  node_.monitor.set_channels(ChannelSet::first(passing.entry.channels.size()));
   node_.monitor.logged(passing.entry.commit.version, passing.entry.commit.time);
-  node_.state_machine.apply(passing.entry, alive_at, std::exchange(passing.decoded, std::nullopt));
+  node_.state_machine.apply(passing.entry, alive_at, std::exchange(passing.decoded, {}));
   applied_ = std::move(passing);
 }
 
@@ -327,8 +350,8 @@ void ServerCore::finish_applying(const Gauges& gauges) {
   auto [entry, entry_bytes, took, began, decoded] = std::exchange(applied_, std::nullopt).value();
   logged_writes_.applied(entry, gauges.now);
   node_.note_applied(entry.lineage, entry.commit.version, gauges.now);
-  node_.learn(entry.lineage, entry.watermark);
-  effects_.checkpoint = checkpoints_.applied(node_.state_machine, entry_bytes, entry.watermark.heard,
+  node_.learn(entry.lineage, entry.watermarks());
+  effects_.checkpoint = checkpoints_.applied(node_.state_machine, entry_bytes, heard_for_checkpoint(entry),
                                              node_.checkpoint_wanted, gauges);
 
   status_.applied_at = gauges.now;
@@ -336,7 +359,7 @@ void ServerCore::finish_applying(const Gauges& gauges) {
   const Duration gap = entry.commit.reading() - std::exchange(last_reading_, entry.commit.reading());
   elapsed_ += std::clamp(gap, Duration::zero(), kOnAirDeadline);
   const failover::AppliedEntry applied{entry.epoch, entry.broadcaster, entry.successor, entry_bytes,
-                                       report_of(entry.commit, elapsed_, rate_)};
+                                       reports_of(entry, elapsed_, node_.transmitter, rate_)};
   carry_out(failover_.value().applied(applied, gauges.now));
   status_.epoch = entry.epoch;
   status_.broadcaster = entry.broadcaster;
@@ -376,7 +399,7 @@ void ServerCore::append_if_composed(const Gauges& gauges) {
   std::optional<sequencer::Entry> entry = session_.value().finish(gauges.now);
   if (!entry) return;
   Bytes bytes = sequencer::encode_entry(*entry);
-  std::optional<Changes> changes = session_->take_changes();
+  std::vector<Changes> changes = session_->take_changes();
   try {
     // An entry that was committed and cannot be read would stop every server at every start.
     entry = sequencer::decode_entry(bytes);
@@ -428,7 +451,7 @@ void ServerCore::publish_status(Instant now) {
   if (const auto time = clock_.read(now))
     status_.feed_offset = time->time_since_epoch() - now.time_since_epoch();
   status_.set_back = clock_.set_back();
-  status_.unheard_for = failover_ ? failover_->unheard_for(now) : Duration::zero();
+  status_.unheard_for = failover_ ? failover_->unheard_for(now) : ByChannel<Duration>();
   status_.takeover_timeout = failover_ ? failover_->takeover_timeout() : kTakeoverTimeout;
   status_.refusing = session_ ? session_->refusing() : status_.barred;
   // Only the log can say whether a higher lineage has inherited this server's.

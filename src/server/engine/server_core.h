@@ -45,7 +45,7 @@ class ServerCore {
     std::size_t bytes = 0;
     std::optional<failover::StageTimes> took;  ///< If it is this server's own.
     Instant stage_began;
-    std::optional<Changes> decoded;
+    std::vector<Changes> decoded;
   };
 
   [[nodiscard]] bool composing() const { return session_ && session_->composing(); }
@@ -60,7 +60,7 @@ class ServerCore {
 
   void decide(const Gauges& gauges, bool log_has_news);
   /// Only a sender knows when its pages have aired. The others take its word.
-  void review_reairing(sequencer::DeliveryWatermark watermark, Instant now);
+  void review_reairing(sequencer::Watermarks watermarks, Instant now);
   failover::Observation observe(std::span<const peers::Heartbeat> heartbeats);
   /// All but a claim or an append.
   void carry_out(const failover::Effects& effects);

@@ -8,7 +8,7 @@
 namespace kestrel::engine {
 namespace {
 
-uplink::Monitor::Listeners listeners_for(SharedParts& node) {
+uplink::Monitors::Listeners listeners_for(SharedParts& node) {
   const auto on_heard = [&node] {
     // A standby has a monitor of its own, and the next entry tells it whatever that has missed.
     const std::string broadcaster = node.node_status.get().broadcaster;
@@ -53,19 +53,20 @@ void SharedParts::take_heartbeat(peers::Heartbeat heartbeat, Instant now) {
   highest_air.raise(heartbeat.highest_air);
   if (is_at_another_site(config, heartbeat.name))
     sites.applied_elsewhere(heartbeat.lineage, heartbeat.applied);
-  learn(heartbeat.lineage, heartbeat.watermark);
+  learn(heartbeat.lineage, heartbeat.watermarks);
   peers.receive(std::move(heartbeat), now);
 }
 
-void SharedParts::learn(Lineage lineage, const sequencer::DeliveryWatermark& watermark) {
-  monitor.merge(lineage, watermark);
+void SharedParts::learn(Lineage lineage, const sequencer::Watermarks& watermarks) {
+  monitor.merge(lineage, watermarks);
   release_receipts();
 }
 
 void SharedParts::release_receipts() {
-  uplink::Monitor::View air = monitor.view();
-  air.watermark.heard = std::min(air.watermark.heard, sites.safe(air.lineage));
-  forwarder.heard(air.lineage, air.watermark);
+  uplink::Monitors::View air = monitor.view();
+  const Version safe = sites.safe(air.lineage);
+  for (sequencer::DeliveryWatermark& watermark : air.watermarks) watermark.heard = std::min(watermark.heard, safe);
+  forwarder.heard(air.lineage, air.watermarks);
 }
 
 void SharedParts::note_applied(Lineage lineage, Version version, Instant now) {
@@ -76,7 +77,7 @@ void SharedParts::note_applied(Lineage lineage, Version version, Instant now) {
 }
 
 peers::Heartbeat SharedParts::own_heartbeat(const Gauges& gauges) const {
-  const uplink::Monitor::View air = monitor.view();
+  const uplink::Monitors::View air = monitor.view();
   const failover::NodeStatus status = node_status.get();
   const std::optional<HeldCheckpoint>& held = gauges.checkpoint;
   return {.name = config.name,
@@ -84,9 +85,8 @@ peers::Heartbeat SharedParts::own_heartbeat(const Gauges& gauges) const {
           .ready = status.may_send(),
           .disk_full = gauges.disk_full,
           .reach = gauges.reach,
-          .watermark = air.watermark,
-          .newest_heard = air.newest,
-          .recent_holes = air.recent_holes,
+          .watermarks = air.watermarks,
+ .receptions = air.receptions,
           .monitor_lag = gauges.now - awaited_report.listened_until(),
           .checkpoint = held && held->lineage <= air.lineage ? std::optional(held->version) : std::nullopt,
           .key_serial = transmitter.offered_key_serial(),

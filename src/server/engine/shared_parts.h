@@ -9,7 +9,7 @@
 #include "server/ingest/batch_forwarder.h"
 #include "server/ingest/leader_inbox.h"
 #include "server/uplink/awaited_report.h"
-#include "server/uplink/monitor.h"
+#include "server/uplink/monitors.h"
 
 namespace kestrel::engine {
 
@@ -38,7 +38,7 @@ struct SharedParts {
   /// Throws InputError if it is from no other server of this feed.
   void take_heartbeat(peers::Heartbeat heartbeat, Instant now);
   /// Takes in what another server has heard, and acknowledges the batches that waited for it.
-  void learn(Lineage lineage, const sequencer::DeliveryWatermark& watermark);
+  void learn(Lineage lineage, const sequencer::Watermarks& watermarks);
   /// Acknowledges the batches that have been heard, and that enough sites hold.
   void release_receipts();
   /// Tells the other sites that this server holds that version.
@@ -63,7 +63,7 @@ struct SharedParts {
   StateMachine state_machine;
   ingest::BatchForwarder forwarder;
   uplink::HighestAir highest_air;
-  uplink::Monitor monitor;
+  uplink::Monitors monitor;
   uplink::AwaitedReport awaited_report;
 };
 

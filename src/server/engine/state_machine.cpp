@@ -24,28 +24,29 @@ void StateMachine::install(checkpoint::Checkpoint checkpoint) {
 
 void StateMachine::continue_as(const Descent& descent) {
   state_->continue_as(descent.rank.lineage);
-  transmitter_.with_broadcaster(
-      [&](broadcast::Broadcaster& broadcaster) { broadcaster.continue_as(descent); });
+  transmitter_.with_multiplex([&](broadcast::Multiplex& multiplex) { multiplex.continue_as(descent); });
 }
 
-void StateMachine::apply(const sequencer::Entry& entry, Instant alive_at, std::optional<Changes> decoded) {
+void StateMachine::apply(const sequencer::Entry& entry, Instant alive_at, std::vector<Changes> decoded) {
   KESTREL_ASSERT(entry.lineage == lineage());
   state_->apply(
       entry,
-      [&](const Changes& changes, const auto& write) {
-        Replaced replaced;  // Freed outside the locks.
+      [&](std::span<const Changes> changes, const auto& write) {
+        std::vector<Replaced> replaced;  // Freed outside the locks.
         const std::scoped_lock lock(store_mutex_);
-        transmitter_.commit(entry.commit.changes.size(), [&](broadcast::Broadcaster& broadcaster) {
+        transmitter_.commit(entry.change_bytes(), [&](broadcast::Multiplex& multiplex) {
           replaced = write();
-          broadcaster.committed(entry.commit, changes, replaced, alive_at, for_each_);
-          broadcaster.keep_bookmark(entry.bookmark);
+for (const ChannelIndex channel : store().channels()) {
+ multiplex.committed(channel, entry.commit_of(channel), changes[channel], replaced[channel], alive_at, for_each_);
+ multiplex[channel].keep_bookmark(entry.channels[channel].bookmark);
+}
         });
       },
       std::move(decoded));
   if (entry.schema) publish_schema();
 }
 
-void StateMachine::read(const std::function<void(const store::Store*)>& reader) const {
+void StateMachine::read(const std::function<void(const store::ChannelStores*)>& reader) const {
   const std::shared_lock lock(store_mutex_);
   reader(state_ ? &store() : nullptr);
 }

@@ -24,7 +24,7 @@ class StateMachine {
   /// Keeps the state, and the reports that can be replayed, as those of a lineage which has inherited them.
   void continue_as(const Descent& descent);
   /// The Broadcaster falls silent kTakeoverTimeout after `alive_at`, unless another entry follows.
-  void apply(const sequencer::Entry& entry, Instant alive_at, std::optional<Changes> decoded = std::nullopt);
+  void apply(const sequencer::Entry& entry, Instant alive_at, std::vector<Changes> decoded = {});
   [[nodiscard]] checkpoint::Snapshot snapshot() { return state_->snapshot(); }
 
   [[nodiscard]] bool loaded() const { return state_ != nullptr; }
@@ -37,7 +37,7 @@ class StateMachine {
   [[nodiscard]] FeedTime time_floor() const { return starts_lineage() ? FeedTime() : time(); }
   /// The version of the checkpoint that was installed. Its report and earlier ones cannot be replayed.
   [[nodiscard]] Version base() const { return base_; }
-  [[nodiscard]] const store::Store& store() const { return state().store(); }
+  [[nodiscard]] const store::ChannelStores& store() const { return state().store(); }
   [[nodiscard]] const sequencer::RetryTable& retries() const { return state().server_state().retries; }
   [[nodiscard]] const sequencer::Controls& controls() const { return state().server_state().controls; }
   [[nodiscard]] publishers::Silence silence_after(const sequencer::Entry& entry) const {
@@ -51,7 +51,7 @@ class StateMachine {
   [[nodiscard]] const loads::LoadState& loads() const { return state().loads(); }
 
   /// Gives null if nothing is loaded.
-  void read(const std::function<void(const store::Store*)>& reader) const;
+  void read(const std::function<void(const store::ChannelStores*)>& reader) const;
   [[nodiscard]] std::shared_ptr<const Schema> schema() const;
 
  private:

@@ -26,10 +26,10 @@ bool holds_on(const Observation& seen, const std::string& holder) {
   return peer != seen.peers.end() && peer->broadcasting && peer->age < sequencer::kHeartbeatFreshness;
 }
 
-std::uint32_t fewest_holes(std::span<const ServerView> peers) {
+std::uint32_t fewest_holes(std::span<const ServerView> peers, ChannelIndex channel) {
   std::optional<std::uint32_t> fewest;
   for (const ServerView& peer : peers) {
-    if (peer.ready) fewest = std::min(fewest.value_or(UINT32_MAX), peer.recent_holes);
+    if (peer.ready) fewest = std::min(fewest.value_or(UINT32_MAX), peer.receptions[channel].recent_holes);
   }
   return fewest.value_or(0);
 }
@@ -49,7 +49,7 @@ FailoverCore::FailoverCore(Settings settings, Base base, Version applied, const 
       next_step_(now),
       lease_(base.starts_lineage && applied == base.version),
       lease_of_last_(lease_.at_most()),
-      link_(settings_.link_delay),
+      links_(1, LinkHealth(settings_.link_delay)),
       trims_(settings_.checkpoint_interval) {}
 
 Effects FailoverCore::step(const Observation& seen, Instant now) {
@@ -65,11 +65,13 @@ Effects FailoverCore::step(const Observation& seen, Instant now) {
 }
 
 void FailoverCore::watch_air(const Observation& seen, Instant now) {
-  Version newest = seen.self.newest_heard;
-  for (const ServerView& peer : seen.peers) newest = std::max(newest, peer.newest_heard);
-  link_.heard(seen.watermark, newest, now);
-  link_.holes_counted(leadership_ ? fewest_holes(seen.peers) : seen.self.recent_holes, now);
-  heard_ = seen.watermark.heard;
+  for (const ChannelIndex channel : ChannelSet::first(links_.size())) {
+    auto [newest, own_holes] = seen.self.receptions[channel];
+    for (const ServerView& peer : seen.peers) newest = std::max(newest, peer.receptions[channel].newest);
+    links_[channel].heard(seen.watermarks[channel], newest, now);
+    links_[channel].holes_counted(leadership_ ? fewest_holes(seen.peers, channel) : own_holes, now);
+  }
+  watermarks_ = seen.watermarks;
 }
 
 std::optional<Version> FailoverCore::plan_trim(const Observation& seen, Instant now) {
@@ -96,11 +98,18 @@ Effects FailoverCore::step_as_broadcaster(const Observation& seen, Instant now) 
   return effects;
 }
 
-std::optional<sequencer::DeliveryWatermark> FailoverCore::beyond_replay() const {
-  if (const Version old = link_.too_old(stamp_); old > heard_) return {{old, old}};
-  // No terminal waits for a report from before its lineage.
-  if (heard_ < base_.version) return {{base_.version, base_.starts_lineage ? 0 : base_.version}};
-  return std::nullopt;
+std::optional<sequencer::Watermarks> FailoverCore::beyond_replay() const {
+  sequencer::Watermarks lost;
+  for (const ChannelIndex channel : ChannelSet::first(links_.size())) {
+    const Version heard = watermarks_[channel].heard;
+    if (const Version old = links_[channel].too_old(stamp_); old > heard) {
+      lost[channel] = {old, old};
+    } else if (heard < base_.version) {
+      // No terminal waits for a report from before its lineage.
+      lost[channel] = {base_.version, base_.starts_lineage ? 0 : base_.version};
+    }
+  }
+  return sequencer::furthest_heard(lost) > 0 ? std::optional(lost) : std::nullopt;
 }
 
 Effects FailoverCore::step_as_standby(const Observation& seen, Instant now) {
@@ -154,7 +163,7 @@ Effects FailoverCore::lead(Instant now) {
   holder_ = settings_.self;
   named_ = false;
   next_step_ = now;
-  leadership_.emplace(settings_, link_, slowdown_, offers_, now);
+  leadership_.emplace(settings_, links_, slowdown_, offers_, now);
   return {.lead = epoch_};
 }
 
@@ -175,17 +184,21 @@ Effects FailoverCore::append_ended(LogResult result, std::size_t entry_bytes, In
 }
 
 Effects FailoverCore::applied(const AppliedEntry& entry, Instant now) {
-  KESTREL_ASSERT(entry.report.version == version_ + 1);
+  KESTREL_ASSERT(entry.reports.front().version == version_ + 1);
   KESTREL_ASSERT(!leadership_ || entry.epoch == epoch_);
-  version_ = entry.report.version;
-  stamp_ = entry.report.time;
+  version_ = entry.reports.front().version;
+  stamp_ = entry.reports.front().time;
   // Silence is counted from the end of the work, since the broadcaster has had the same work to do.
   last_sign_of_life_ = now;
   lease_of_last_ = lease_.at_most();
   lease_.note(stamp_);
   trims_.applied(version_, entry.bytes);
-  link_.committed(entry.report, ready_, now);
-  if (std::exchange(applied_epoch_, entry.epoch) != entry.epoch) link_.epoch_began();
+  while (links_.size() < entry.reports.size()) links_.emplace_back(settings_.link_delay);
+  const bool begins_epoch = std::exchange(applied_epoch_, entry.epoch) != entry.epoch;
+  for (const ChannelIndex channel : ChannelSet::first(links_.size())) {
+    links_[channel].committed(entry.reports[channel], ready_, now);
+    if (begins_epoch) links_[channel].epoch_began();
+  }
   if (entry.epoch >= epoch_) {
     epoch_ = entry.epoch;
     holder_ = entry.broadcaster;
@@ -193,7 +206,16 @@ Effects FailoverCore::applied(const AppliedEntry& entry, Instant now) {
     if (named_) next_step_ = now;
   }
   if (!leadership_ || !leadership_->renew(lease_start_ + kTakeoverTimeout, now)) return {};
-  return {.send_after = std::max(link_.replay_after(heard_), base_.version)};
+  Effects effects;
+  for (const ChannelIndex channel : ChannelSet::first(links_.size()))
+    effects.send_after[channel] = std::max(links_[channel].replay_after(watermarks_[channel].heard), base_.version);
+  return effects;
+}
+
+ByChannel<Duration> FailoverCore::unheard_for(Instant now) const {
+  ByChannel<Duration> spans{};
+  std::ranges::transform(links_, spans.begin(), [&](const LinkHealth& link) { return link.unheard_for(now); });
+  return spans;
 }
 
 Effects FailoverCore::resign() {

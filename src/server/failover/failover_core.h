@@ -30,22 +30,22 @@ class FailoverCore {
   /// Call for every entry, in order.
   Effects applied(const AppliedEntry& entry, Instant now);
   /// As LinkHealth::slowed.
-  void link_slowed(double factor) { link_.slowed(factor); }
+  void link_slowed(double factor) { for (LinkHealth& link : links_) link.slowed(factor); }
   /// Call when this server must not send, and before applying another server's entry.
   Effects resign();
 
-  [[nodiscard]] Duration unheard_for(Instant now) const { return link_.unheard_for(now); }
+  [[nodiscard]] ByChannel<Duration> unheard_for(Instant now) const;
   [[nodiscard]] Duration takeover_timeout() const { return lease_of_last_; }
 
  private:
   /// Only committed versions are aired. So whatever its member of the log says, this server must not append.
-  [[nodiscard]] bool behind_the_air() const { return heard_ > version_; }
+  [[nodiscard]] bool behind_the_air() const { return sequencer::furthest_heard(watermarks_) > version_; }
   void watch_air(const Observation& seen, Instant now);
   std::optional<Version> plan_trim(const Observation& seen, Instant now);
   Effects step_as_broadcaster(const Observation& seen, Instant now);
   Effects step_as_standby(const Observation& seen, Instant now);
   [[nodiscard]] Instant claim_due(const Observation& seen) const;
-  [[nodiscard]] std::optional<sequencer::DeliveryWatermark> beyond_replay() const;
+  [[nodiscard]] std::optional<sequencer::Watermarks> beyond_replay() const;
   Effects lead(Instant now);
 
   Settings settings_;
@@ -58,7 +58,7 @@ class FailoverCore {
   bool named_ = false;  ///< The last entry made this server its successor.
   Epoch claimed_ = 0;   ///< By a claim whose outcome may be unknown.
   bool ready_ = false;
-  Version heard_ = 0;
+  sequencer::Watermarks watermarks_;
 
   Instant last_sign_of_life_;
   Instant claim_not_before_;
@@ -68,7 +68,7 @@ class FailoverCore {
   Instant lease_start_;
   LeaseLength lease_;
   Duration lease_of_last_;  ///< The most that the last entry gave its broadcaster.
-  LinkHealth link_;
+  std::vector<LinkHealth> links_;  ///< By channel.
   Slowdown slowdown_;
   Offers offers_;
   TrimPlanner trims_;

@@ -19,7 +19,7 @@ class FailoverCoreTest : public testing::Test {
         core({std::move(servers), "b", 0s, 60s}, base, version, {1, "a", version + behind}, now) {}
 
   Effects apply(Epoch epoch, const std::string& broadcaster, const std::string& successor = "") {
-    return core.applied({epoch, broadcaster, successor, 100, {++version, FeedTime(now.time_since_epoch())}},
+    return core.applied({epoch, broadcaster, successor, 100, {{++version, FeedTime(now.time_since_epoch())}}},
                         now);
   }
   Duration time_to_claim() {
@@ -39,7 +39,7 @@ class FailoverCoreTest : public testing::Test {
   Effects commit(Duration took, Epoch epoch = 2) {
     core.append_ended(LogResult::kCommitted, 100, now, now + took);
     now += took;
-    seen.watermark.heard = version;
+    seen.watermarks[0].heard = version;
     return apply(epoch, "b");
   }
   Duration time_to_hand_over(Epoch epoch) {
@@ -48,7 +48,7 @@ class FailoverCoreTest : public testing::Test {
     return now - began;
   }
   std::string successor_while_unheard(Duration span) {
-    for (const Instant end = now + span; now < end; seen.watermark.heard = 0) {
+    for (const Instant end = now + span; now < end; seen.watermarks[0].heard = 0) {
       if (const Append entry = next_entry(); !entry.successor.empty()) return entry.successor;
       commit(1ms);
     }
@@ -74,10 +74,10 @@ TEST_F(FailoverCoreTest, TheNextInLineClaimsFirstAndANamedSuccessorAtOnce) {
 
 TEST_F(FailoverCoreTest, NeitherClaimsNorAppendsWhileALaterVersionHasBeenHeard) {
   apply(1, "a");
-  seen.watermark.heard = version + 1;
+  seen.watermarks[0].heard = version + 1;
   EXPECT_GE(time_to_claim(), 10s);
   take_over();
-  seen.watermark.heard = version + 1;
+  seen.watermarks[0].heard = version + 1;
   const Effects effects = core.step(seen, now);
   EXPECT_TRUE(effects.stand_down && !effects.append);
 }
@@ -89,12 +89,12 @@ TEST_F(FailoverCoreTest, KeepsTheAirThoughBothStandbysShareASiteInTheRain) {
     for (const Instant end = now + span; now < end;) {
       if (!next_entry().successor.empty()) return true;
       commit(1ms);
-      seen.watermark.heard = seen.self.newest_heard = version - std::min<Version>(version, 12);
+      seen.watermarks[0].heard = seen.self.receptions[0].newest = version - std::min<Version>(version, 12);
     }
     return false;
   };
   ASSERT_FALSE(hands_over_in(20s));
-  for (ServerView& peer : seen.peers) peer.recent_holes = 10;
+  for (ServerView& peer : seen.peers) peer.receptions[0].recent_holes = 10;
   ASSERT_FALSE(hands_over_in(5s));
   expect_failure("handed over", [&] { EXPECT_FALSE(hands_over_in(20s)) << "it handed over"; });
 }
@@ -149,10 +149,10 @@ TEST_F(FailoverCoreTest, SendsOnlyOnceItsFirstEntryHasCommittedAndCountsFromBefo
   take_over();
   next_entry();
   const Instant began = now;
-  EXPECT_EQ(commit(100ms).send_after, 0);
+  EXPECT_EQ(commit(100ms).send_after[0], 0);
   EXPECT_EQ(core.lease_start(), began);
   next_entry();
-  EXPECT_FALSE(commit(1ms).send_after);
+  EXPECT_FALSE(commit(1ms).send_after[0]);
   next_entry();
   EXPECT_TRUE(core.append_ended(LogResult::kUnknown, 100, now, now + 2s).stand_down);
 }
@@ -333,8 +333,8 @@ TEST_F(FailoverCoreFromCheckpoint, AssumesTheLongestLeaseUntilItHasSeenEnoughEnt
 
 TEST_F(FailoverCoreFromCheckpoint, GivesUpWhatItCannotReplay) {
   take_over();
-  EXPECT_EQ(core.step(seen, now).give_up, (sequencer::DeliveryWatermark{500, 500}));
-  EXPECT_EQ(commit(1ms).send_after, 500);
+  EXPECT_EQ(core.step(seen, now).give_up.value()[0], (sequencer::DeliveryWatermark{500, 500}));
+  EXPECT_EQ(commit(1ms).send_after[0], 500);
 }
 
 }  // namespace

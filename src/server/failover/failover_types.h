@@ -32,9 +32,8 @@ struct ServerView {
   bool disk_full = false;
   Reach reach;
   Duration commit_time{};  ///< Of a small write through its member, lately.
-  Version newest_heard = 0;
+  ByChannel<sequencer::Reception> receptions;
   Version checkpoint = 0;
-  std::uint32_t recent_holes = 0;  ///< In the air, as its monitor hears it.
   Duration monitor_lag{};          ///< As of that heartbeat.
   bool at_another_site = false;
 };
@@ -42,7 +41,7 @@ struct ServerView {
 struct Observation {
   ServerView self;
   std::vector<ServerView> peers;  ///< Those that are in touch.
-  sequencer::DeliveryWatermark watermark;
+  sequencer::Watermarks watermarks;
   bool log_has_news = false;  ///< The log may have delivered more than the core has been told.
   bool leaving = false;
   bool peer_catches_up = false;
@@ -50,6 +49,7 @@ struct Observation {
   double quota_used = 0;
   Duration report_interval{};
   bool slow_disk = false;  ///< By the syncs of this server's member.
+  Duration slowest_interval{};  ///< Between the reports of any one channel.
 };
 
 /// An entry that has been applied.
@@ -58,7 +58,7 @@ struct AppliedEntry {
   std::string broadcaster;
   std::string successor;
   std::size_t bytes = 0;
-  LinkHealth::Report report;
+  std::vector<LinkHealth::Report> reports;  ///< By channel.
 };
 
 /// Move the log from this epoch to the next, if this is its last version. Answer with claim_ended().
@@ -71,6 +71,7 @@ struct Claim {
 struct Append {
   std::string successor;  ///< If not empty, the entry names it. Stop sending before the append.
   std::string refusal;    ///< If not empty, why the entry must commit no batch.
+  ByChannel<std::string> channel_refusals;  ///< The same for the batches that touch one channel.
 };
 
 /// To be carried out in this order.
@@ -78,8 +79,8 @@ struct Effects {
   std::string warning;
   bool stand_down = false;                              ///< Stop sending, and take no more batches.
   std::optional<Epoch> lead;                            ///< Take batches for this epoch.
-  std::optional<sequencer::DeliveryWatermark> give_up;  ///< Merge this into what has been heard.
-  std::optional<Version> send_after;                    ///< Send, starting with the report after this one.
+  std::optional<sequencer::Watermarks> give_up;  ///< Merge this into what has been heard.
+  ByChannel<std::optional<Version>> send_after;                    ///< Send, starting with the report after this one.
   std::optional<Version> trim;
   std::optional<Claim> claim;
   std::optional<Append> append;

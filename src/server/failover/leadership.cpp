@@ -18,6 +18,10 @@ constexpr Duration kUsualUnwatched = 3 * sequencer::kHeartbeatInterval / 2;
 constexpr Duration kStrandedPatience = std::chrono::seconds(4);
 /// A server that has kept the air for this long was worth the handover.
 constexpr Duration kWorthwhileTenure = std::chrono::seconds(60);
+/// A channel that no server gets through is offered to the next this often, while the others are heard.
+constexpr Duration kDeadChannelPatience = std::chrono::seconds(60);
+
+bool goes_unheard(const LinkHealth& link, Instant now) { return link.unheard_for(now) > sequencer::kUnheardLimit; }
 
 /// On a busy machine the monitors' threads, or their heartbeats, may be what is late. Once the heartbeats
 /// have stopped for good, this gives nothing.
@@ -65,10 +69,11 @@ Effects Leadership::next_entry(const Observation& seen, Instant now) {
   excuse_stranding(seen, now);
   compare_logs(seen, now);
   offers_.review(seen, now);
-  const LinkHealth::Verdict verdict = link_.judge(seen.report_interval, now, unwatched_for(seen));
-  const bool unheard = verdict == LinkHealth::Verdict::kHandOver;
+  Effects replays;
+  const bool unheard = judge_channels(seen, now, replays);
   const ServerView* further = furthest_reaching(seen, now);
-  Effects effects{.append = Append{successor(seen, unheard, further), refusal(seen, now)}};
+  Effects effects{.append = Append{successor(seen, unheard, further)}};
+  refuse(seen, now, *effects.append);
   if (further != nullptr && further->name == effects.append->successor) offers_.made_to(further->name, now);
   if (unheard) {
     effects.warning = "no monitor hears this server: handing over";
@@ -78,11 +83,31 @@ Effects Leadership::next_entry(const Observation& seen, Instant now) {
     effects.warning = "this server's log commits far more slowly than another's: handing over";
   } else if (too_busy_to_send_ && !effects.append->successor.empty()) {
     effects.warning = "this server's lease keeps running out before it has sent its reports: handing over";
-  } else if (verdict == LinkHealth::Verdict::kReplay) {
+  } else if (replays.send_after != effects.send_after) {
     effects.warning = "every monitor missed a report: sending it again";
-    effects.send_after = seen.watermark.heard;
+    effects.send_after = replays.send_after;
   }
   return effects;
+}
+
+bool Leadership::judge_channels(const Observation& seen, Instant now, Effects& effects) {
+  ChannelSet unheard;
+  bool worth_a_try = now - began_ >= kDeadChannelPatience;
+  for (const ChannelIndex channel : ChannelSet::first(links_.size())) {
+    const LinkHealth::Verdict verdict = links_[channel].judge(std::max(seen.report_interval, seen.slowest_interval), now, unwatched_for(seen));
+    if (verdict == LinkHealth::Verdict::kReplay) effects.send_after[channel] = seen.watermarks[channel].heard;
+    if (verdict != LinkHealth::Verdict::kHandOver) continue;
+    unheard.add(channel);
+    worth_a_try = worth_a_try || links_[channel].fruitless_epochs() + 1 < settings_.servers.size();
+  }
+  if (unheard.size() == links_.size() || (!unheard.empty() && worth_a_try)) return true;
+  // Every server has had its turn. This one goes on, and replays once the channel is heard again.
+  for (const ChannelIndex channel : unheard) links_[channel].sending_from(now);
+  return false;
+}
+
+void Leadership::sending_from(Instant now) {
+  for (LinkHealth& link : links_) link.sending_from(now);
 }
 
 void Leadership::committed(std::size_t entry_bytes, Duration took) {
@@ -98,8 +123,8 @@ bool Leadership::renew(Instant lease_end, Instant now) {
 
 void Leadership::excuse_lapse(Instant now) {
   const bool lapsed = lease_end_ && now > *lease_end_;
-  if (!lease_end_ || lapsed) link_.sending_from(now);
-  const bool late = goes_unheard(now) || link_.behind_by(now) > kMostBehind;
+  if (!lease_end_ || lapsed) sending_from(now);
+  const bool late = std::ranges::all_of(links_, [&](const LinkHealth& link) { return goes_unheard(link, now) || link.behind_by(now) > kMostBehind; });
   const bool mute = late && lapsed && !waited_for_log_;
   if (late && !mute) return;
   first_late_lapse_ = mute ? std::optional(first_late_lapse_.value_or(now)) : std::nullopt;
@@ -112,21 +137,30 @@ void Leadership::excuse_stranding(const Observation& seen, Instant now) {
   // With no heartbeats, the others may be well and this server cut off from everything.
   const bool cut_off = seen.peers.empty() && settings_.servers.size() > 1;
   if (seen.self.reach.stranded && !cut_off && now - last_hopeless_ < kStrandedPatience)
-    link_.sending_from(now);
+    sending_from(now);
 }
 
-bool Leadership::goes_unheard(Instant now) const { return link_.unheard_for(now) > sequencer::kUnheardLimit; }
-
-std::string Leadership::refusal(const Observation& seen, Instant now) const {
-  if (goes_unheard(now) && seen.self.reach.stranded)
+std::string Leadership::refusal(const Observation& seen, ChannelIndex channel, Instant now) const {
+  const bool unheard = goes_unheard(links_[channel], now);
+  if (unheard && seen.self.reach.stranded)
     return "no monitor hears the air, and no destination that serves terminals can be reached";
-  if (goes_unheard(now)) return "no monitor hears the air";
-  if (seen.watermark.awaits_pages()) return "reports were given up, and not every page has aired again";
-  if (seen.quota_used > kMostQuotaUsed) return "the log is near its quota: checkpoints are failing";
+  if (unheard) return "no monitor hears the air";
+  if (seen.watermarks[channel].awaits_pages()) return "reports were given up, and not every page has aired again";
+  return "";
+}
+
+void Leadership::refuse(const Observation& seen, Instant now, Append& entry) const {
+  const auto reasons = std::span(entry.channel_refusals).first(links_.size());
+  for (const ChannelIndex channel : ChannelSet::first(links_.size())) reasons[channel] = refusal(seen, channel, now);
   const auto full =
       std::ranges::count(seen.peers, true, &ServerView::disk_full) + (seen.self.disk_full ? 1 : 0);
-  if (full > std::ssize(settings_.servers) / 2) return "the servers' disks are nearly full";
-  return "";
+  if (std::ranges::none_of(reasons, &std::string::empty)) {
+    entry.refusal = reasons.front();
+  } else if (seen.quota_used > kMostQuotaUsed) {
+    entry.refusal = "the log is near its quota: checkpoints are failing";
+  } else if (full > std::ssize(settings_.servers) / 2) {
+    entry.refusal = "the servers' disks are nearly full";
+  }
 }
 
 std::string Leadership::successor(const Observation& seen, bool unheard, const ServerView* further) const {

@@ -54,12 +54,13 @@ class Offers {
 class Leadership {
  public:
   /// The first four must outlive it.
-  Leadership(const Settings& settings, LinkHealth& link, const Slowdown& slowdown, Offers& offers,
+  Leadership(const Settings& settings, std::vector<LinkHealth>& links, const Slowdown& slowdown, Offers& offers,
              Instant now)
       : settings_(settings),
-        link_(link),
+        links_(links),
         slowdown_(slowdown),
         offers_(offers),
+        began_(now),
         entry_due_(now),
         last_hopeless_(now) {}
 
@@ -76,8 +77,11 @@ class Leadership {
   void excuse_lapse(Instant now);
   /// A stranded server knows why it is not heard, so it waits for a standby's probes to pass.
   void excuse_stranding(const Observation& seen, Instant now);
-  [[nodiscard]] bool goes_unheard(Instant now) const;
-  [[nodiscard]] std::string refusal(const Observation& seen, Instant now) const;
+  void sending_from(Instant now);
+  /// Orders the replays that are due, and says whether this server must hand over for going unheard.
+  bool judge_channels(const Observation& seen, Instant now, Effects& effects);
+  [[nodiscard]] std::string refusal(const Observation& seen, ChannelIndex channel, Instant now) const;
+  void refuse(const Observation& seen, Instant now, Append& entry) const;
   /// Empty to carry on.
   [[nodiscard]] std::string successor(const Observation& seen, bool unheard, const ServerView* further) const;
   /// The next in line of those that are ready, passing over any with a slow log or more failing destinations.
@@ -88,9 +92,10 @@ class Leadership {
   void compare_logs(const Observation& seen, Instant now);
 
   const Settings& settings_;
-  LinkHealth& link_;
+  std::vector<LinkHealth>& links_;  ///< By channel.
   const Slowdown& slowdown_;
   Offers& offers_;
+  Instant began_;
   Instant entry_due_;
   Instant last_hopeless_;  ///< When it was last not stranded, or every other server was too.
   std::optional<Instant> lease_end_;

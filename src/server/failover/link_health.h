@@ -1,4 +1,4 @@
-// Judges whether the broadcaster is being heard. Every server keeps one, so back-off outlasts a handover.
+// Judges whether one channel is being heard. Every server keeps one, so back-off outlasts a handover.
 #pragma once
 
 #include <deque>
@@ -42,6 +42,8 @@ class LinkHealth {
   /// For the broadcaster, which must then do as it is told.
   /// `unwatched` is for how long no monitor is known to have looked at the air, which is no silence.
   Verdict judge(Duration report_interval, Instant now, Duration unwatched = {});
+  /// How many broadcasters have taken over since it was last heard.
+  [[nodiscard]] unsigned fruitless_epochs() const { return fruitless_epochs_; }
   /// For how long the oldest unheard report has been overdue.
   [[nodiscard]] Duration unheard_for(Instant now) const;
   /// How long ago that report should have been heard, had it left at once. Progress does not shorten this.

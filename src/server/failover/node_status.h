@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/record/basics.h"
+#include "base/record/by_channel.h"
 
 namespace kestrel::failover {
 
@@ -38,7 +39,7 @@ struct NodeStatus {
   std::optional<Duration> feed_offset;  ///< The feed clock less local time, once that is known.
   SetBack set_back{};                   ///< Of that clock.
   Duration stamp_lead{};                ///< Of the last entry applied.
-  Duration unheard_for{};
+  ByChannel<Duration> unheard_for{};
   Duration takeover_timeout{};
   std::string refusing;  ///< Why this server is barred, or as the broadcaster commits no batch.
   std::uint64_t takeovers = 0;

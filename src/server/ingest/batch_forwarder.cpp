@@ -69,11 +69,11 @@ void BatchForwarder::applied(sequencer::Entry entry, Instant now) {
   news_wakeup_.notify();
 }
 
-void BatchForwarder::heard(Lineage lineage, const sequencer::DeliveryWatermark& watermark) {
+void BatchForwarder::heard(Lineage lineage, const sequencer::Watermarks& watermarks) {
   {
     const std::scoped_lock lock(news_mutex_);
-    if (std::exchange(news_.lineage, lineage) != lineage) news_.watermark = {};
-    news_.watermark.merge(watermark);
+    if (std::exchange(news_.lineage, lineage) != lineage) news_.watermarks = {};
+    for (const ChannelIndex channel : ChannelSet::every()) news_.watermarks[channel].merge(watermarks[channel]);
   }
   news_wakeup_.notify();
 }
@@ -83,13 +83,13 @@ void BatchForwarder::settle(Instant now) {
   update([&](InflightBatches::Replies& replies) {
     {
       const std::scoped_lock lock(news_mutex_);
-      news = std::exchange(news_, {.lineage = news_.lineage, .watermark = news_.watermark});
+      news = std::exchange(news_, {.lineage = news_.lineage, .watermarks = news_.watermarks});
     }
     news_taken_.notify_one();
     for (const auto& [entry, applied_at] : news.entries) inflight_.applied(entry, applied_at, replies);
     if (inflight_.lapses() != lapses_) last_lapse_ = now;
     counters_.recent.advance(now);
-    inflight_.heard(news.lineage, news.watermark, replies);
+    inflight_.heard(news.lineage, news.watermarks, replies);
     if (now - expired_ >= sequencer::kHeartbeatInterval) {
       inflight_.expire(now, replies);
       expired_ = now;

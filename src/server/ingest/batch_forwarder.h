@@ -35,7 +35,7 @@ class BatchForwarder {
   [[nodiscard]] Instant last_lapse() const { return last_lapse_; }
   /// These two leave the work to settle(). The first blocks if that is far behind.
   void applied(sequencer::Entry entry, Instant now);
-  void heard(Lineage lineage, const sequencer::DeliveryWatermark& watermark);
+  void heard(Lineage lineage, const sequencer::Watermarks& watermarks);
 
   /// Gives the receipts that are due. Call when news_wakeup() is notified, and every kHeartbeatInterval.
   void settle(Instant now);
@@ -79,8 +79,8 @@ class BatchForwarder {
 
   struct News {
     std::vector<std::pair<sequencer::Entry, Instant>> entries;
-    Lineage lineage = 0;  ///< That of `watermark`.
-    sequencer::DeliveryWatermark watermark;
+    Lineage lineage = 0;  ///< That of `watermarks`.
+    sequencer::Watermarks watermarks;
   };
   std::mutex news_mutex_;  ///< Taken after `mutex_`, if both are.
   std::condition_variable news_taken_;

@@ -99,7 +99,7 @@ class ClosedConnection : public testing::Test {
     committed_at = now;
     sequencer::Proposal proposal = sequencer->proposal(store, retries, admission, now);
     Changes changes;
-    report_codec::decode_report(store.schema(), proposal.changes, changes);
+    report_codec::decode_report(store.schema(), proposal.changes[0], changes);
     store.apply(changes);
     const std::vector<sequencer::Footprint> footprints = proposal.footprints;
     const sequencer::Entry entry{.lineage = 1,
@@ -113,7 +113,7 @@ class ClosedConnection : public testing::Test {
     }
     for (Server& server : servers) {
       server.forwarder.applied(entry, now + server.clock_offset);
-      server.forwarder.heard(1, {store.version(), 0});
+      server.forwarder.heard(1, {{{store.version(), 0}}});
       server.forwarder.settle(now + server.clock_offset);
     }
   }

@@ -18,6 +18,21 @@ bool claims_commit(const resp::Receipt& receipt) {
   return receipt.status == Status::kAcknowledged || receipt.code == resp::kCommittedCode;
 }
 
+/// What holds of all those channels, or of the one that has been heard furthest if there are none.
+sequencer::DeliveryWatermark joint_watermark(const sequencer::Watermarks& watermarks, ChannelSet channels) {
+  using sequencer::DeliveryWatermark;
+  if (channels.empty()) return std::ranges::max(watermarks, {}, &DeliveryWatermark::heard);
+  DeliveryWatermark joint{.heard = UINT64_MAX};
+  bool awaits_pages = false;
+  for (const ChannelIndex channel : channels) {
+    joint.heard = std::min(joint.heard, watermarks[channel].heard);
+    joint.given_up = std::max(joint.given_up, watermarks[channel].given_up);
+    awaits_pages = awaits_pages || watermarks[channel].awaits_pages();
+  }
+  joint.reaired = awaits_pages ? 0 : joint.given_up;
+  return joint;
+}
+
 }  // namespace
 
 void InflightBatches::submit(std::uint64_t stream, Batch batch, Done done, Instant now, Replies& replies,
@@ -89,7 +104,7 @@ void InflightBatches::applied(const sequencer::Entry& entry, Instant now, Replie
     offered_ = 0;
   }
   for (const sequencer::Outcome& outcome : entry.outcomes) {
-    if (outcome.origin == origin_) settle(outcome, entry.commit.version, replies);
+    if (outcome.origin == origin_) settle(outcome, entry, replies);
   }
   last_entry_ = now;
   word_due_ = true;
@@ -106,7 +121,7 @@ void InflightBatches::applied(const sequencer::Entry& entry, Instant now, Replie
   if (lapsed || takes_over) refuse_held(now, replies);
 }
 
-void InflightBatches::settle(const sequencer::Outcome& outcome, Version version, Replies& replies) {
+void InflightBatches::settle(const sequencer::Outcome& outcome, const sequencer::Entry& entry, Replies& replies) {
   const auto open = open_.find(outcome.ticket);
   if (open == open_.end()) return;
   resp::Receipt receipt = sequencer::decode_receipt(outcome.receipt);
@@ -119,21 +134,27 @@ void InflightBatches::settle(const sequencer::Outcome& outcome, Version version,
   }
   const Instant accepted = open->second.accepted;
   const std::uint64_t stream = open->second.submission.stream;
-  unheard_.emplace_hint(unheard_.end(), version, Unheard{std::move(receipt), close(open), accepted, stream});
+  auto& alike = unheard_[(outcome.channels & ChannelSet::first(entry.channels.size())).bits()];
+  ++unheard_count_;
+  alike.emplace_hint(alike.end(), entry.commit.version, Unheard{std::move(receipt), close(open), accepted, stream});
 }
 
-void InflightBatches::heard(Lineage lineage, const sequencer::DeliveryWatermark& watermark,
+void InflightBatches::heard(Lineage lineage, const sequencer::Watermarks& watermarks,
                             Replies& replies) {
   if (lineage != lineage_) return;
-  while (!unheard_.empty() && unheard_.begin()->first <= watermark.heard) {
-    auto& [version, batch] = *unheard_.begin();
+  for (auto& [channels, alike] : unheard_) {
+ const sequencer::DeliveryWatermark watermark = joint_watermark(watermarks, ChannelSet::from_bits(channels));
+  while (!alike.empty() && alike.begin()->first <= watermark.heard) {
+    auto& [version, batch] = *alike.begin();
     if (version <= watermark.given_up || watermark.awaits_pages()) {
       give_up(batch, replies);
     } else {
       replies.emplace_back(std::move(batch.done), std::move(batch.receipt));
     }
-    unheard_.erase(unheard_.begin());
-  }
+    alike.erase(alike.begin());
+ --unheard_count_;
+  }}
+  std::erase_if(unheard_, [](const auto& at) { return at.second.empty(); });
   refuse_behind_unknown(replies);
 }
 
@@ -143,11 +164,12 @@ void InflightBatches::expire(Instant now, Replies& replies) {
     const std::uint64_t stream = open_.begin()->second.submission.stream;
     give_up(stream, close(open_.begin()), "the log did not answer in time", replies);
   }
-  std::erase_if(unheard_, [&](auto& at) {
+  for (auto& [channels, alike] : unheard_) {
+ unheard_count_ -= std::erase_if(alike, [&](auto& at) {
     const bool late = now - at.second.accepted > sequencer::kReceiptDeadline;
     if (late) give_up(at.second, replies);
     return late;
-  });
+  });}
   refuse_behind_unknown(replies);
 }
 
@@ -189,11 +211,12 @@ void InflightBatches::refuse_held(Instant now, Replies& replies) {
 }
 
 void InflightBatches::abandon(const std::string& reason, Replies& replies) {
-  for (auto& [version, batch] : unheard_) {
+  for (auto& [channels, alike] : unheard_) { for (auto& [version, batch] : alike) {
     const Status status = claims_commit(batch.receipt) ? Status::kUnknown : Status::kTryAgain;
     replies.emplace_back(std::move(batch.done), sequencer::refusal(status, reason));
-  }
+  }}
   unheard_.clear();
+  unheard_count_ = 0;
   while (!open_.empty()) {
     const Status status = open_.begin()->first <= offered_ ? Status::kUnknown : Status::kTryAgain;
     replies.emplace_back(close(open_.begin()), sequencer::refusal(status, reason));

@@ -40,13 +40,13 @@ class InflightBatches {
 
   /// Call for every entry, in order.
   void applied(const sequencer::Entry& entry, Instant now, Replies& replies);
-  void heard(Lineage lineage, const sequencer::DeliveryWatermark& watermark, Replies& replies);
+  void heard(Lineage lineage, const sequencer::Watermarks& watermarks, Replies& replies);
   void expire(Instant now, Replies& replies);
   /// Answers every batch at once. For when entries are skipped, or the server stops.
   void abandon(const std::string& reason, Replies& replies);
 
   [[nodiscard]] const std::string& broadcaster() const { return broadcaster_; }
-  [[nodiscard]] std::size_t size() const { return open_.size() + unheard_.size(); }
+  [[nodiscard]] std::size_t size() const { return open_.size() + unheard_count_; }
   /// How often this server has been out of touch, or has skipped entries.
   [[nodiscard]] std::uint64_t lapses() const { return lapses_; }
 
@@ -82,7 +82,7 @@ class InflightBatches {
   void refuse_behind_unknown(Replies& replies);
   /// Refuses those of the batches that no epoch holds which may wait no longer.
   void refuse_held(Instant now, Replies& replies);
-  void settle(const sequencer::Outcome& outcome, Version version, Replies& replies);
+  void settle(const sequencer::Outcome& outcome, const sequencer::Entry& entry, Replies& replies);
 
   sequencer::OriginId origin_;
   sequencer::Ticket last_ticket_ = 0;
@@ -102,7 +102,9 @@ class InflightBatches {
   std::map<std::uint64_t, Stream> streams_;
   OpenBatches open_;
   std::set<std::uint64_t> newly_ended_;  ///< Streams of whose end the broadcaster has yet to be told.
-  std::multimap<Version, Unheard> unheard_;
+  /// By the bits of the channels that they wait for, so that a late channel costs the others nothing.
+  std::map<std::uint16_t, std::multimap<Version, Unheard>> unheard_;
+  std::size_t unheard_count_ = 0;
 };
 
 }  // namespace kestrel::ingest

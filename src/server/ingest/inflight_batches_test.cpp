@@ -122,10 +122,10 @@ TEST_F(InflightBatchesTest, AcknowledgesOnlyWhatIsCommittedAndHeard) {
   EXPECT_THAT(offered(), ElementsAre(1));
   apply(1, {1}, kOrigin + 1);
   apply(1, {1});
-  inflight.heard(1, {2, 0}, replies);
-  inflight.heard(2, {9, 0}, replies);
+  inflight.heard(1, {{{2, 0}}}, replies);
+  inflight.heard(2, {{{9, 0}}}, replies);
   EXPECT_THAT(answers(), IsEmpty());
-  inflight.heard(1, {3, 0}, replies);
+  inflight.heard(1, {{{3, 0}}}, replies);
   EXPECT_THAT(answers(), ElementsAre(Status::kAcknowledged));
 }
 
@@ -144,7 +144,7 @@ TEST_F(InflightBatchesTest, NeverAcknowledgesAReportThatWasGivenUp) {
   submit();
   offered();
   apply(1, {1});
-  inflight.heard(1, {9, 2}, replies);
+  inflight.heard(1, {{{9, 2}}}, replies);
   EXPECT_THAT(answers(), ElementsAre(Status::kUnknown));
 }
 
@@ -157,7 +157,7 @@ TEST_F(InflightBatchesTest, ARepeatOfABatchThatWasGivenUpWaitsForItsPagesToAir) 
     inflight.applied(
         {.lineage = 1, .epoch = 1, .commit = {++version}, .outcomes = {{kOrigin, ticket, {}, first_receipt}}},
         now, replies);
-    inflight.heard(1, {version, 1, reaired}, replies);
+    inflight.heard(1, {{{version, 1, reaired}}}, replies);
     return answers();
   };
   EXPECT_THAT(repeat(1), ElementsAre(Status::kUnknown));
@@ -170,7 +170,7 @@ TEST_F(InflightBatchesTest, ANewBatchWaitsForThePagesOfReportsThatWereGivenUp) {
   submit();
   offered();
   apply(1, {1});
-  inflight.heard(1, {version, 1}, replies);
+  inflight.heard(1, {{{version, 1}}}, replies);
   EXPECT_THAT(answers(), ElementsAre(Status::kUnknown));
 }
 
@@ -186,7 +186,7 @@ TEST_F(InflightBatchesTest, TheNextNumberIsNamedOnlyOnceThoseBeforeItHaveAired) 
     EXPECT_THAT(answers(), IsEmpty());
   };
   after_hole(1);
-  inflight.heard(1, {version, 0}, replies);
+  inflight.heard(1, {{{version, 0}}}, replies);
   EXPECT_THAT(answers(), ElementsAre(Status::kRejected));
   after_hole(2);
   now += sequencer::kReceiptDeadline + 1ms;
@@ -203,7 +203,7 @@ TEST_F(InflightBatchesTest, ARepeatIsCalledCommittedOnlyOnceItsBatchHasAired) {
         {.lineage = 1, .epoch = 1, .commit = {++version}, .outcomes = {{kOrigin, ticket, {}, too_old}}}, now,
         replies);
     EXPECT_THAT(answers(), IsEmpty());
-    inflight.heard(1, {version, ticket == 1 ? 0U : 1U, reaired}, replies);
+    inflight.heard(1, {{{version, ticket == 1 ? 0U : 1U, reaired}}}, replies);
     return answers();
   };
   EXPECT_THAT(repeat(1), ElementsAre(Status::kRejected));

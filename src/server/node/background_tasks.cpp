@@ -67,12 +67,13 @@ void keep_store_in_huge_pages(const NodeContext& node, const std::stop_token& st
   }
   for (; !stop.stop_requested(); os::pause(stop, kInterval)) {
     std::vector<const void*> columns;
-    node.state_machine.read([&](const store::Store* store) {
+    node.state_machine.read([&](const store::ChannelStores* store) {
       // Each page gives one column, since all lie together and the store must soon be let go.
-      for (PageNumber number = 0; store != nullptr && number < store->page_count(); ++number) {
-        if (const store::Page* page = store->peek(number))
+      for (const ChannelIndex channel : store != nullptr ? store->channels() : ChannelSet()) {
+      for (PageNumber number = 0; number < (*store)[channel].page_count(); ++number) {
+        if (const store::Page* page = (*store)[channel].peek(number))
           columns.push_back(page->columns[number % page->columns.size()].get());
-      }
+      }}
     });
     os::use_huge_pages(columns);
   }

@@ -77,7 +77,7 @@ void Checkpointer::write(checkpoint::Snapshot snapshot) {
   pthread_setname_np(pthread_self(), "kestrel-save");
   give_way_to_updates();
   const std::filesystem::path folder = config_.checkpoint_folder();
-  const Version version = snapshot.pages->version();
+  const Version version = snapshot.version();
   const checkpoint::CheckpointFile file{snapshot.lineage, version,
                                         checkpoint::checkpoint_path(folder, snapshot.lineage, version)};
   try {

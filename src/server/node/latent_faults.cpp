@@ -32,22 +32,31 @@ void LatentFaults::look(Instant now) {
   if (now < next_look_) return;
   next_look_ = now + kLookInterval;
   note(kDataFolder, has_left(node_.config.data_folder, data_folder_) ? "has lost its data folder" : "");
-  note(kDeafness, is_deaf() ? "does not hear the air" : "");
+  note(kDeafness, deafness());
   note(kPublishers, node_.access.fault());
 }
 
-bool LatentFaults::is_deaf() {
-  const uplink::Monitor::View view = node_.monitor.view();
-  const bool hears = std::exchange(own_blocks_, view.counters.blocks) != view.counters.blocks;
-  const bool another_hears = std::exchange(heard_by_any_, view.watermark.heard) < view.watermark.heard &&
-                             view.watermark.heard > view.watermark.given_up;
-  // Silence that every monitor shares says nothing of this one, and a broadcaster need not hear itself.
-  if (hears || node_.node_status.role() != failover::Role::kStandby) {
-    deaf_looks_ = 0;
-  } else if (another_hears && deaf_looks_ < kMostDeafLooks) {
-    ++deaf_looks_;
+std::string LatentFaults::deafness() {
+  const sequencer::Watermarks watermarks = node_.monitor.view().watermarks;
+  ChannelSet deaf;
+  for (const ChannelIndex channel : node_.monitor.channels()) {
+    Ear& ear = ears_[channel];
+    const std::uint64_t blocks = node_.monitor.counters(channel).blocks;
+    const sequencer::DeliveryWatermark& watermark = watermarks[channel];
+    const bool hears = std::exchange(ear.own_blocks, blocks) != blocks;
+    const bool another_hears = std::exchange(ear.heard_by_any, watermark.heard) < watermark.heard &&
+                               watermark.heard > watermark.given_up;
+    // Silence that every monitor shares says nothing of this one, and a broadcaster need not hear itself.
+    if (hears || node_.node_status.role() != failover::Role::kStandby) {
+      ear.deaf_looks = 0;
+    } else if (another_hears && ear.deaf_looks < kMostDeafLooks) {
+      ++ear.deaf_looks;
+    }
+    if (ear.deaf_looks == kMostDeafLooks) deaf.add(channel);
   }
-  return deaf_looks_ == kMostDeafLooks;
+  if (deaf.empty()) return "";
+  if (deaf == node_.monitor.channels()) return "does not hear the air";
+  return "does not hear channel " + node_.state_machine.schema()->channels.names_of(deaf);
 }
 
 void LatentFaults::judge_key_file(const settings::ServerConfig& config) {

@@ -27,16 +27,19 @@ class LatentFaults {
 
   /// Empty once the fault is gone.
   void note(Kind kind, const std::string& fault);
-  [[nodiscard]] bool is_deaf();
+  [[nodiscard]] std::string deafness();
   void note_bad_key(std::uint32_t serial, std::uint32_t current);
   void accept_key_file();
 
   NodeContext& node_;
   const os::Descriptor& data_folder_;
   Instant next_look_;
-  std::uint64_t own_blocks_ = 0;
-  Version heard_by_any_ = 0;
-  int deaf_looks_ = 0;
+  struct Ear {
+    std::uint64_t own_blocks = 0;
+    Version heard_by_any = 0;
+    int deaf_looks = 0;
+  };
+  ByChannel<Ear> ears_{};
 
   mutable std::mutex mutex_;
   std::array<std::string, kKinds> faults_;

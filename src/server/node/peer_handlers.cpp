@@ -89,7 +89,7 @@ Bytes present_publishers(const NodeContext& node) {
 std::string objection_to(const NodeContext& node, const publishers::PublisherTable& later) {
   const publishers::PublisherTable present = node.access.table();
   std::string objection;
-  node.state_machine.read([&](const store::Store* store) {
+  node.state_machine.read([&](const store::ChannelStores* store) {
     if (store == nullptr) return;
     for (const loads::UnfinishedLoad& load : node.state_machine.loads().unfinished) {
       const std::optional<PublisherId> id = present.find(load.publisher);

@@ -54,7 +54,7 @@ void PublisherService::show_life(Batch ping) {
       ++streams_, std::move(ping), [](const resp::Receipt& /*receipt*/) {}, now);
 }
 
-void PublisherService::read(std::function<void(const store::Store*)> reader) {
+void PublisherService::read(std::function<void(const store::ChannelStores*)> reader) {
   std::unique_lock lock(mutex_);
   if (readers_.size() >= kMostWaitingReads) {
     lock.unlock();

@@ -14,13 +14,13 @@ class PublisherService final : public resp::FeedService {
   [[nodiscard]] std::uint64_t lapses() const override { return node_.forwarder.lapses(); }
   [[nodiscard]] Instant last_lapse() const override { return node_.forwarder.last_lapse(); }
   std::unique_ptr<resp::PublishStream> open_stream(resp::ClosedTest closed) override;
-  void read(std::function<void(const store::Store*)> reader) override;
+  void read(std::function<void(const store::ChannelStores*)> reader) override;
   [[nodiscard]] const loads::LoadState& loads() const override { return node_.state_machine.loads(); }
   [[nodiscard]] Lineage lineage() const override { return node_.state_machine.lineage(); }
   void show_life(Batch ping) override;
 
  private:
-  using Readers = std::vector<std::function<void(const store::Store*)>>;
+  using Readers = std::vector<std::function<void(const store::ChannelStores*)>>;
   static constexpr std::size_t kMostWaitingReads = 250'000;
 
   void serve_reads(const std::stop_token& stop);

@@ -31,15 +31,21 @@ Json disks_json(const broadcast::AirStatus& air) {
   return disks;
 }
 
+bool is_heard(const failover::NodeStatus& status, const sequencer::Watermarks& watermarks,
+              ChannelIndex channel) {
+  return watermarks[channel].heard > std::max(watermarks[channel].given_up, status.base) &&
+         status.unheard_for[channel] < sequencer::kUnheardLimit / 2;
+}
+
 Json by_section(double first, double other) { return {{"first", first}, {"other", other}}; }
 
 Json air_json(NodeContext& node) {
   uplink::Transmitter& transmitter = node.transmitter;
   broadcast::AirStatus air;
   std::size_t room = 0;
-  transmitter.with_broadcaster([&](const broadcast::Broadcaster& broadcaster) {
-    air = broadcaster.status();
-    room = broadcaster.report_room();
+  transmitter.with_multiplex([&](const broadcast::Multiplex& multiplex) {
+    air = multiplex.status(multiplex.channels());
+    room = multiplex.room().link.room;
   });
   const auto& [first, other] = air.repair;
   const uplink::DestinationsStatus destinations = node.sending.status();
@@ -75,6 +81,48 @@ Json monitor_json(const wire::ReceiverCounters& counters) {
           {"blocks_lost", counters.blocks_lost}};
 }
 
+Json monitors_json(const uplink::Monitors& monitors) {
+  Json sums = monitor_json({});
+  for (const ChannelIndex channel : monitors.channels()) {
+    const Json own = monitor_json(monitors.counters(channel));
+    for (const auto& [name, count] : own.items())
+      sums[name] = sums[name].get<std::uint64_t>() + count.get<std::uint64_t>();
+  }
+  return sums;
+}
+
+Json channels_json(NodeContext& node, const failover::NodeStatus& status,
+                   const sequencer::Watermarks& watermarks) {
+  Json list = Json::array();
+  const config::Line line = node.config.air.multicast.value_or(node.config.air.monitor);
+  node.transmitter.with_multiplex([&](const broadcast::Multiplex& multiplex) {
+    const store::ChannelStores& stores = multiplex.stores();
+    const ChannelTable& table = stores.schema().channels;
+    const broadcast::LinkRoom room = multiplex.room();
+    for (const ChannelIndex channel : multiplex.channels()) {
+      const broadcast::AirStatus air = multiplex[channel].status();
+      std::uint64_t sent = 0;
+      for (const auto& [use, bytes] : air.bytes_sent) sent += bytes;
+      list.push_back(
+          {{"name", table.name(channel)},
+           {"address", config::channel_line(line, channel).address.to_string()},
+           {"filling", table.filling().has(channel)},
+           {"records", stores[channel].record_count() - stores.spare_copies(channel)},
+           {"spare_copies", stores.spare_copies(channel)},
+           {"heard", watermarks[channel].heard},
+           {"unheard_s", seconds(status.unheard_for[channel])},
+           {"on_air", is_heard(status, watermarks, channel) && !watermarks[channel].awaits_pages()},
+           {"max_rate_bits_per_s", multiplex.cap(channel)},
+           {"cycle_s", seconds(air.cycle)},
+           {"backlog_s", seconds(air.backlog)},
+           {"room_bytes", std::min(room.link.room, room.channels[channel].room)},
+           {"market_bytes", air.market_bytes()},
+           {"bytes_sent", sent}});
+    }
+  });
+  return list;
+}
+
 Json publishing_json(const NodeContext& node, const resp::RespCounters& counters) {
   const ingest::BatchForwarder::Counters forwarder = node.forwarder.counters();
   const auto count = [&](resp::Receipt::Status status) {
@@ -105,7 +153,7 @@ Json peers_json(const NodeContext& node) {
 
 Json loads_json(const NodeContext& node, std::optional<FeedTime> now) {
   Json list = Json::array();
-  node.state_machine.read([&](const store::Store* store) {
+  node.state_machine.read([&](const store::ChannelStores* store) {
     if (store == nullptr) return;
     for (const loads::UnfinishedLoad& load : node.state_machine.loads().unfinished) {
       const Duration idle = std::max(now.value_or(load.last_batch) - load.last_batch, Duration::zero());
@@ -125,8 +173,9 @@ status::Report own_report(NodeContext& node, const std::string& member, const re
   const peers::Heartbeat heartbeat = node.own_heartbeat(node.gauges());
   const Duration commit_age = os::local_now() - status.applied_at;
   const bool live = status.epoch > 0 && commit_age < sequencer::kHeartbeatLifetime;
-  const bool heard = heartbeat.watermark.heard > std::max(heartbeat.watermark.given_up, status.base) &&
-                     status.unheard_for < sequencer::kUnheardLimit / 2;
+  bool heard = false;
+  for (const ChannelIndex channel : node.monitor.channels())
+    heard = heard || is_heard(status, heartbeat.watermarks, channel);
   return {{"name", node.config.name},
           {"site", node.config.self().site.empty() ? Json() : Json(node.config.self().site)},
           {"only_site_left", live && node.sites.is_alone()},
@@ -138,9 +187,10 @@ status::Report own_report(NodeContext& node, const std::string& member, const re
           {"lineage", status.lineage},
           {"epoch", status.epoch},
           {"version", status.version},
-          {"heard", heartbeat.watermark.heard},
-          {"given_up", heartbeat.watermark.given_up},
-          {"unheard_s", seconds(status.unheard_for)},
+          {"heard", node.monitor.view().heard_on_all},
+          {"given_up",
+           std::ranges::max(heartbeat.watermarks, {}, &sequencer::DeliveryWatermark::given_up).given_up},
+          {"unheard_s", seconds(std::ranges::max(status.unheard_for))},
           {"commit_age_s", status.epoch > 0 ? Json(seconds(commit_age)) : Json()},
           {"records", status.records},
           {"checkpoint", heartbeat.checkpoint ? Json(*heartbeat.checkpoint) : Json()},
@@ -165,7 +215,8 @@ status::Report own_report(NodeContext& node, const std::string& member, const re
             {"trimmed", node.trimmed.load()}}},
           {"publishing", publishing_json(node, counters)},
           {"air", air_json(node)},
-          {"monitor", monitor_json(node.monitor.view().counters)},
+          {"channels", channels_json(node, status, heartbeat.watermarks)},
+          {"monitor", monitors_json(node.monitor)},
           {"warnings", node.warnings.counts()}};
 }
 

@@ -20,6 +20,27 @@ Duration read_span(Reader& in) {
   return std::clamp(Duration(in.signed_varint()), -kLongest, kLongest);
 }
 
+/// Channels of which nothing is known are left out.
+void write_hearing(Writer& out, const Heartbeat& heartbeat) {
+  ChannelSet known;
+  for (const ChannelIndex channel : ChannelSet::every()) {
+    if (heartbeat.watermarks[channel].heard > 0 || heartbeat.receptions[channel] != sequencer::Reception()) known.add(channel);
+  }
+  out.varint(known.bits());
+  for (const ChannelIndex channel : known) {
+    sequencer::write_watermark(out, heartbeat.watermarks[channel]);
+    out.varint(heartbeat.receptions[channel].newest);
+    out.varint(heartbeat.receptions[channel].recent_holes);
+  }
+}
+
+void read_hearing(Reader& in, Heartbeat& heartbeat) {
+  for (const ChannelIndex channel : ChannelSet::from_bits(in.bounded<std::uint16_t>())) {
+    heartbeat.watermarks[channel] = sequencer::read_watermark(in);
+    heartbeat.receptions[channel] = {in.varint(), in.bounded<std::uint32_t>()};
+  }
+}
+
 }  // namespace
 
 Bytes encode_heartbeat(const Heartbeat& heartbeat) {
@@ -30,9 +51,7 @@ Bytes encode_heartbeat(const Heartbeat& heartbeat) {
   out.varint(heartbeat.ready ? 1 : 0);
   out.varint(heartbeat.disk_full ? 1 : 0);
   failover::write_reach(out, heartbeat.reach);
-  sequencer::write_watermark(out, heartbeat.watermark);
-  out.varint(heartbeat.newest_heard);
-  out.varint(heartbeat.recent_holes);
+  write_hearing(out, heartbeat);
   out.signed_varint(heartbeat.monitor_lag.count());
   out.varint(heartbeat.checkpoint ? *heartbeat.checkpoint + 1 : 0);
   out.varint(heartbeat.key_serial);
@@ -59,9 +78,7 @@ Heartbeat decode_heartbeat(ByteView bytes) {
   heartbeat.ready = in.bounded(1) == 1;
   heartbeat.disk_full = in.bounded(1) == 1;
   heartbeat.reach = failover::read_reach(in);
-  heartbeat.watermark = sequencer::read_watermark(in);
-  heartbeat.newest_heard = in.varint();
-  heartbeat.recent_holes = in.bounded<std::uint32_t>();
+  read_hearing(in, heartbeat);
   heartbeat.monitor_lag = read_span(in);
   if (const Version after = in.varint(); after > 0) heartbeat.checkpoint = after - 1;
   heartbeat.key_serial = in.bounded<std::uint32_t>();

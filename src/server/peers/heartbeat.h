@@ -16,9 +16,8 @@ struct Heartbeat {
   bool ready = false;  ///< Caught up, and willing to broadcast.
   bool disk_full = false;
   failover::Reach reach;
-  sequencer::DeliveryWatermark watermark;
-  Version newest_heard = 0;
-  std::uint32_t recent_holes = 0;     ///< As its monitor counts them.
+  sequencer::Watermarks watermarks;
+  ByChannel<sequencer::Reception> receptions;
   Duration monitor_lag{};             ///< Since its monitor last looked at the air.
   std::optional<Version> checkpoint;  ///< The newest that this process has written or read back whole.
   std::uint32_t key_serial = 0;       ///< Of the newest signing key that it holds.

@@ -17,7 +17,7 @@ class CatchUp {
 
   void ask() {
     *state_ = State::kWaiting;
-    feed_.read([state = state_, wake = wake_](const store::Store* store) {
+    feed_.read([state = state_, wake = wake_](const store::ChannelStores* store) {
       *state = store != nullptr ? State::kCurrent : State::kBehind;
       wake();
     });

@@ -7,7 +7,7 @@
 #include "base/record/batch.h"
 #include "base/record/schema.h"
 #include "server/loads/load_state.h"
-#include "server/store/store.h"
+#include "server/store/channel_stores.h"
 
 namespace kestrel::resp {
 
@@ -66,7 +66,7 @@ class FeedService {
   virtual std::unique_ptr<PublishStream> open_stream(ClosedTest closed) = 0;
   /// Calls `reader` once, from any thread, with a store that holds every batch acknowledged before this
   /// call, or with null if this server cannot vouch for that. The store is good for that call alone.
-  virtual void read(std::function<void(const store::Store*)> reader) = 0;
+  virtual void read(std::function<void(const store::ChannelStores*)> reader) = 0;
   /// Only for a `reader` that has been given a store, during its call. It is of the same version.
   [[nodiscard]] virtual const loads::LoadState& loads() const = 0;
   /// The same for that version's lineage.

@@ -9,11 +9,12 @@ constexpr std::size_t kKeysReadTogether = 1024;
 constexpr std::size_t kKeysReadInStream = 128;
 constexpr std::size_t kSurveyBytes = kMaxScanCount * kMaxKeyBytes;
 
-Receipt read_keys(const store::Store& store, const Batch& batch) {
+Receipt read_keys(const store::ChannelStores& store, const Batch& batch) {
   Receipt receipt{.status = Receipt::Status::kAcknowledged};
   for (const Command& command : batch.commands) {
-    const std::optional<RecordId> id = store.find(command.key);
-    receipt.results.push_back(id ? CommandResult{1, store.row(*id)} : CommandResult{});
+    Row row = store.row_of(command.key);
+    const std::uint32_t found = row.empty() ? 0 : 1;
+    receipt.results.push_back({found, std::move(row)});
   }
   return receipt;
 }
@@ -58,7 +59,7 @@ struct Pipeline::Entry {
   std::atomic<bool> done = false;
   std::string denial;  ///< If not empty, the error that stands in for the work's reply.
 
-  void read(const store::Store* store) {
+  void read(const store::ChannelStores* store) {
     try {
       if (store != nullptr) receipt = read_keys(*store, work.batch);
       if (store != nullptr && survey) surveyed = survey(*store);
@@ -191,7 +192,7 @@ void Pipeline::read_store() {
     keys += entry->survey ? kKeysReadTogether : entry->work.batch.commands.size();
     reads.push_back(entry);
   }
-  feed_.read([reads = std::move(reads), wakeup = wakeup_](const store::Store* store) {
+  feed_.read([reads = std::move(reads), wakeup = wakeup_](const store::ChannelStores* store) {
     for (const std::shared_ptr<Entry>& entry : reads) entry->read(store);
     wakeup->notify();
   });

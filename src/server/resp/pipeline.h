@@ -17,7 +17,7 @@ namespace kestrel::resp {
 class Pipeline {
  public:
   /// Reads the store as a whole, and gives the reply.
-  using Survey = std::function<std::string(const store::Store&)>;
+  using Survey = std::function<std::string(const store::ChannelStores&)>;
 
   /// `wake` is called from any thread when `advance` has something to do, even after the pipeline is gone.
   Pipeline(FeedService& feed, std::function<void()> wake, ClosedTest closed);

@@ -10,26 +10,26 @@
 namespace kestrel::resp {
 namespace {
 
-/// With the id above them, cursors stay below 2^53 up to 20 million records: some clients hold them as
-/// doubles.
-constexpr unsigned kStampBits = 28;
+/// With the id and the channel above them, cursors stay below 2^53 up to 13 million records in a channel: some
+/// clients hold them as doubles.
+constexpr unsigned kStampBits = 25;
 constexpr std::uint64_t kStamps = std::uint64_t{1} << kStampBits;
 constexpr std::size_t kRememberedCursors = 16'384;
 
-/// It comes round after 77 days of versions. Each lineage counts from a place of its own, since a restore
+/// It comes round after 33 million versions. Each lineage counts from a place of its own, since a restore
 /// gives the same versions to other records.
 std::uint64_t stamp_of(Version version, Lineage lineage) {
   constexpr std::uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
   return (version + (lineage * kGoldenRatio >> (64 - kStampBits))) % kStamps;
 }
 
-/// The keys of the page that are not below `from`, in order, with their slots.
-auto keys_from(const store::Page& page, std::string_view from) {
+/// The keys of the page that are within `range`, in order, with their slots.
+auto keys_within(const store::Page& page, const KeyRange& range) {
   const Column& column = *page.columns[kKeyField];
   std::vector<std::pair<std::string_view, std::size_t>> keys;
   keys.reserve(column.size());
   for (std::size_t slot = 0; slot < column.size(); ++slot) {
-    if (column.present[slot] != 0 && column.text(slot) >= from) keys.emplace_back(column.text(slot), slot);
+    if (column.present[slot] != 0 && range.contains(column.text(slot))) keys.emplace_back(column.text(slot), slot);
   }
   if (!std::ranges::is_sorted(keys)) std::ranges::sort(keys);
   return keys;
@@ -58,37 +58,40 @@ ScanRequest parse_scan(Words words) {
   return request;
 }
 
-ScanResult Scanner::scan(const store::Store& store, const ScanRequest& request, Lineage lineage) {
+ScanResult Scanner::scan(const store::ChannelStores& store, const ScanRequest& request, Lineage lineage) {
   const std::string_view prefix = glob_prefix(request.pattern);
   std::optional<std::string> from = std::max(resume_key(store, request.cursor, lineage), std::string(prefix));
   const Glob glob(request.pattern);
   ScanResult result;
   for (std::size_t left = request.count; from && request.wants_hashes;) {
-    const PageNumber number = store.page_for(*from);
-    const store::PagePointer page = store.page(number);
-    for (const auto& [key, slot] : keys_from(*page, *from)) {
+    const auto& [run, channel] = store.router().run_of(*from);
+    const PageNumber number = store[channel].page_for(*from);
+    const store::PagePointer page = store[channel].page(number);
+    const KeyRange step{*from, run.upper && page->range.contains(*run.upper) ? run.upper : page->range.upper};
+    for (const auto& [key, slot] : keys_within(*page, step)) {
       if (!key.starts_with(prefix)) return result;
       if (left-- == 0) {
-        result.cursor =
-            (std::uint64_t{record_id(number, slot)} + 1) * kStamps + stamp_of(store.version(), lineage);
+        const std::uint64_t place = std::uint64_t{record_id(number, slot)} * kMaxChannels + channel;
+        result.cursor = (place + 1) * kStamps + stamp_of(store.version(), lineage);
         remember(result.cursor, key);
         return result;
       }
       if (glob.matches(key)) result.keys.emplace_back(key);
     }
-    from = page->range.upper;
+    from = step.upper;
   }
   return result;
 }
 
-std::string Scanner::resume_key(const store::Store& store, std::uint64_t cursor, Lineage lineage) {
+std::string Scanner::resume_key(const store::ChannelStores& store, std::uint64_t cursor, Lineage lineage) {
   if (cursor == 0) return {};
   const std::uint64_t place = cursor / kStamps - 1;
   const Version age = (stamp_of(store.version(), lineage) - cursor) % kStamps;
-  if (place < store.page_count() * kSlotsPerPage && age <= store.version()) {
-    const auto id = static_cast<RecordId>(place);
-    if (store.held_since(id, store.version() - age))
-      return std::string(store.peek(page_of(id))->key(slot_of(id)));
+  const auto channel = static_cast<ChannelIndex>(place % kMaxChannels);
+  if (store.channels().has(channel) && place / kMaxChannels <= UINT32_MAX && age <= store.version()) {
+    const auto id = static_cast<RecordId>(place / kMaxChannels);
+    if (store[channel].held_since(id, store.version() - age))
+      return std::string(store[channel].peek(page_of(id))->key(slot_of(id)));
   }
   const std::scoped_lock lock(mutex_);
   const auto known = keys_by_cursor_.find(cursor);

@@ -6,7 +6,7 @@
 #include <unordered_map>
 
 #include "server/resp/request_parser.h"
-#include "server/store/store.h"
+#include "server/store/channel_stores.h"
 
 namespace kestrel::resp {
 
@@ -31,10 +31,10 @@ struct ScanResult {
 /// misses none. Safe to call from any thread.
 class Scanner {
  public:
-  ScanResult scan(const store::Store& store, const ScanRequest& request, Lineage lineage = 0);
+  ScanResult scan(const store::ChannelStores& store, const ScanRequest& request, Lineage lineage = 0);
 
  private:
-  std::string resume_key(const store::Store& store, std::uint64_t cursor, Lineage lineage);
+  std::string resume_key(const store::ChannelStores& store, std::uint64_t cursor, Lineage lineage);
   void remember(std::uint64_t cursor, std::string_view key);
 
   std::mutex mutex_;

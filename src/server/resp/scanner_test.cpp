@@ -27,7 +27,7 @@ void change(store::Store& store, Command::Kind kind, std::size_t first, std::siz
 /// Every tenth key stays, while runs of the others come and go and make pages split and merge.
 void walk_under_churn(bool changes_server) {
   constexpr std::size_t kKeys = 6000;
-  store::Store store = ManualFeed().store;
+  store::Store store = ManualFeed().store[kRestChannel];
   change(store, Command::Kind::kSet, 0, kKeys, 1);
   std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test must repeat
   auto scanner = std::make_unique<Scanner>();
@@ -53,7 +53,7 @@ TEST(Scanner, ReturnsEveryLastingKeyOnceWhileRecordsMove) { walk_under_churn(fal
 TEST(Scanner, MissesNoneWhenEachCallGoesToAnotherServer) { walk_under_churn(true); }
 
 TEST(Scanner, LooksOnlyAtKeysWithThePatternsPrefix) {
-  store::Store store = ManualFeed().store;
+  store::Store store = ManualFeed().store[kRestChannel];
   change(store, Command::Kind::kSet, 0, 5000, 1);
   const ScanResult result = Scanner().scan(store, {.pattern = "a long shared prefix 0420[37]"});
   EXPECT_EQ(result.keys, (std::vector{key_of(4203), key_of(4207)}));
@@ -72,7 +72,7 @@ void walk_past_a_twin(bool changes_server) {
   std::string twin = "d";
   for (int number = 0; !lower.contains(short_hash(twin)); ++number) twin = fmt::format("d{}", number);
 
-  store::Store store = ManualFeed().store;
+  store::Store store = ManualFeed().store[kRestChannel];
   const auto commit = [&](Command::Kind kind, const std::string& key) {
     store::Planner planner(store);
     planner.add({.commands = {{kind, key}}});
@@ -95,7 +95,7 @@ TEST(Scanner, MissesNoneWhenAKeyWithTheSameHashTakesTheCursorsSlot) { walk_past_
 TEST(Scanner, MissesNoneWhenThatHappensAndTheWalkChangesServer) { walk_past_a_twin(true); }
 
 TEST(Scanner, GoesOnFromAnotherServersCursorOnlyIfItKnowsWhatTheSlotHeld) {
-  store::Store store = ManualFeed().store;
+  store::Store store = ManualFeed().store[kRestChannel];
   change(store, Command::Kind::kSet, 0, 10, 1);
   const auto resumes_at = [cursor = Scanner().scan(store, {.count = 4}, 1).cursor](const store::Store& other,
                                                                                    Lineage lineage) {
@@ -107,7 +107,7 @@ TEST(Scanner, GoesOnFromAnotherServersCursorOnlyIfItKnowsWhatTheSlotHeld) {
   auto saved = std::make_shared<store::Page>(*store.page(0));
   saved->key_tags = {};
   saved->filled_at = {};
-  EXPECT_EQ(resumes_at({store.schema(), store.version(), {saved}}, 1), key_of(0))
+  EXPECT_EQ(resumes_at(store::Store{store.schema(), store.version(), {saved}}, 1), key_of(0))
       << "from a later checkpoint";
 }
 

@@ -22,7 +22,7 @@ struct SchemaChange : testing::Test {
     feed.add_field("lot", FieldType::kInt);
     store::Planner planner(feed.store);
     planner.add({.commands = {{.key = "a", .fields = {{1, 100}, {4, 7}}}}});
-    feed.store.apply(planner.plan().changes);
+    feed.store.apply(kRestChannel, planner.plan().changes);
   }
 
   ManualFeed feed;

@@ -22,14 +22,14 @@ constexpr std::size_t kMostPiledUpBytes = std::size_t{16} << 20U;
 Pipeline::Survey survey_for(Verb verb, Words words, const ListenerState& shared,
                             const PublisherAccount& account) {
   if (verb == Verb::kLoads || verb == Verb::kLedger) {
-    return [&feed = shared.feed, survey = load_survey(verb, words, account)](const store::Store&) {
+    return [&feed = shared.feed, survey = load_survey(verb, words, account)](const store::ChannelStores&) {
       return survey(feed.loads());
     };
   }
   if (verb == Verb::kDbsize)
-    return [](const store::Store& store) { return fmt::format(":{}\r\n", store.record_count()); };
+    return [](const store::ChannelStores& store) { return fmt::format(":{}\r\n", store.record_count()); };
   return [&feed = shared.feed, scanner = shared.scanner,
-          request = parse_scan(words)](const store::Store& store) {
+          request = parse_scan(words)](const store::ChannelStores& store) {
     const ScanResult found = scanner->scan(store, request, feed.lineage());
     std::string text;
     RespWriter out(text);

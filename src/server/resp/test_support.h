@@ -25,7 +25,7 @@ class ManualFeed : public FeedService {
   std::unique_ptr<PublishStream> open_stream(ClosedTest /*closed*/) override {
     return std::make_unique<Stream>(*this);
   }
-  void read(std::function<void(const store::Store*)> reader) override {
+  void read(std::function<void(const store::ChannelStores*)> reader) override {
     readers.push_back(std::move(reader));
   }
   [[nodiscard]] const loads::LoadState& loads() const override { return load_state; }
@@ -44,7 +44,7 @@ class ManualFeed : public FeedService {
         outcomes.pop_front();
       }
     }
-    store.apply(planner.plan().changes);
+    store.apply(kRestChannel, planner.plan().changes);
   }
 
   /// As when this server applies a later schema.
@@ -62,11 +62,11 @@ class ManualFeed : public FeedService {
     for (const auto& reader : std::exchange(readers, {})) reader(vouches ? &store : nullptr);
   }
 
-  store::Store store{schema_from_json(R"({"key": "symbol", "fields": [{"name": "symbol", "type": "text"},
+  store::ChannelStores store{store::Store(schema_from_json(R"({"key": "symbol", "fields": [{"name": "symbol", "type": "text"},
       {"name": "bid", "type": "decimal", "scale": 2}, {"name": "name", "type": "text"},
-      {"name": "blob", "type": "bytes"}]})")};
+      {"name": "blob", "type": "bytes"}]})"))};
   std::vector<std::pair<Batch, std::function<void(Receipt)>>> waiting;
-  std::vector<std::function<void(const store::Store*)>> readers;
+  std::vector<std::function<void(const store::ChannelStores*)>> readers;
   std::deque<Receipt::Status> outcomes;
   std::vector<Batch> pings;
   std::size_t reads_in_batches = 0;

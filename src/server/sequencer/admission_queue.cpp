@@ -1,13 +1,34 @@
 #include "server/sequencer/admission_queue.h"
 
 #include <queue>
+#include <set>
 
 #include "base/record/assert.h"
 #include "server/sequencer/timing.h"
 
 namespace kestrel::sequencer {
+namespace {
 
-std::size_t total_weight(const std::vector<Waiting>& batches) {
+QueueKey queue_of(const Submission& submission) {
+  const std::string& publisher = submission.batch->publisher;
+  return publisher.empty() ? QueueKey{"", submission.origin, submission.stream} : QueueKey{publisher, 0, 0};
+}
+
+}  // namespace
+
+std::size_t move_to_end(std::vector<Waiting>& batches, ChannelIndex channel) {
+  std::set<QueueKey> held_up;
+  std::vector<Waiting> moved;
+  for (Waiting& batch : std::exchange(batches, {})) {
+    const QueueKey queue = queue_of(batch.submission);
+    if (batch.channels.has(channel)) held_up.insert(queue);
+    (held_up.contains(queue) ? moved : batches).push_back(std::move(batch));
+  }
+  std::ranges::move(moved, std::back_inserter(batches));
+  return batches.size() - moved.size();
+}
+
+std::size_t total_weight(std::span<const Waiting> batches) {
   std::size_t weight = 0;
   for (const Waiting& batch : batches) weight += batch.submission.weight;
   return weight;
@@ -143,10 +164,7 @@ std::vector<Waiting> AdmissionQueue::take_older_than(Instant limit, std::size_t 
 }
 
 AdmissionQueue::PublisherQueue& AdmissionQueue::queue_for(const Submission& submission) {
-  const std::string& publisher = submission.batch->publisher;
-  QueueKey key =
-      publisher.empty() ? QueueKey{"", submission.origin, submission.stream} : QueueKey{publisher, 0, 0};
-  const auto [at, added] = queues_.try_emplace(std::move(key));
+  const auto [at, added] = queues_.try_emplace(queue_of(submission));
   if (added) at->second.served = served_;
   return at->second;
 }

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 
+#include "base/record/channel_set.h"
 #include "server/sequencer/origin_clock.h"
 
 namespace kestrel::sequencer {
@@ -16,7 +17,13 @@ struct Waiting {
   Instant forwarded;                     ///< When its request was made, by its origin's clock.
   std::optional<std::size_t> air_bytes;  ///< Known once it has been coded alone and did not fit.
   bool passed_over = false;              ///< Its turn has come, but the version was too full for it.
+  std::optional<ChannelIndex> tight;  ///< The channel whose air that counts, unless it is the link's.
+  ChannelSet channels;                ///< Those of the keys that it names.
+  std::optional<std::uint32_t> routed_under;  ///< The version of the schema for which `channels` holds.
 };
+
+/// Names a queue.
+using QueueKey = std::tuple<std::string, OriginId, std::uint64_t>;
 
 /// A time at a batch's origin.
 struct Moment {
@@ -24,13 +31,15 @@ struct Moment {
   std::optional<Instant> earliest;  ///< The broadcaster's clock showed no less then, if that is known yet.
 };
 
-std::size_t total_weight(const std::vector<Waiting>& batches);
+std::size_t total_weight(std::span<const Waiting> batches);
+/// Moves to the end the batches that touch `channel`, and those that must follow them. Gives how many are left.
+std::size_t move_to_end(std::vector<Waiting>& batches, ChannelIndex channel);
 
 /// Each publisher has a queue, or each connection where publishers have no names. A queue keeps its order,
 /// and busy queues get equal weight through. Each origin's InflightBatches bounds its size.
 class AdmissionQueue {
  public:
-  using Test = std::function<bool(const Waiting&)>;
+  using Test = std::function<bool(Waiting&)>;
 
   /// Skips any submission that has been added before, so that a request may be sent twice.
   void add(ForwardRequest request, Instant now);
@@ -58,7 +67,6 @@ class AdmissionQueue {
   [[nodiscard]] std::size_t weight() const { return weight_; }
 
  private:
-  using QueueKey = std::tuple<std::string, OriginId, std::uint64_t>;
   struct PublisherQueue {
     std::uint64_t served = 0;
     std::deque<Waiting> batches;

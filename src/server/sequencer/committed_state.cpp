@@ -6,11 +6,11 @@
 namespace kestrel::sequencer {
 namespace {
 
-/// A record that only moves to another page is among the removals too, and is still listed.
-void forget_delisted(const Replaced& replaced, const store::Store& store, loads::KeyLedger& ledger) {
+/// A spare copy, or a record that only moves to another page, is among the removals too, and is still listed.
+void forget_delisted(const Replaced& replaced, const store::ChannelStores& store, loads::KeyLedger& ledger) {
   for (const Row& row : replaced.removed) {
     const auto& key = std::get<std::string>(row[kKeyField]);
-    if (!store.find(key)) ledger.forget(loads::key_hash(key));
+    if (!store.has(key)) ledger.forget(loads::key_hash(key));
   }
 }
 
@@ -23,25 +23,29 @@ CommittedState::CommittedState(checkpoint::Checkpoint checkpoint, ForEach for_ea
   checkpoint_.loads.set_time(checkpoint_.time);
 }
 
-void CommittedState::apply(const Entry& entry, const AroundWrite& around, std::optional<Changes> decoded) {
-  store::Store& store = checkpoint_.store;
+void CommittedState::apply(const Entry& entry, const AroundWrite& around, std::vector<Changes> decoded) {
+  store::ChannelStores& store = checkpoint_.store;
   if (entry.commit.version != store.version() + 1) throw FormatError("a log entry is out of order");
-  if (decoded) {
-    changes_ = std::move(*decoded);
+  const Schema& schema = entry.schema ? *entry.schema : store.schema();
+  if (entry.channels.size() != schema.channels.count()) throw FormatError("a log entry has other channels than its schema");
+  if (decoded.size() == entry.channels.size()) {
+    changes_ = std::move(decoded);
   } else {
-    report_codec::decode_report(entry.schema ? *entry.schema : store.schema(), entry.commit.changes, changes_,
-                                for_each_);
+    changes_.resize(entry.channels.size());
+    for (const ChannelIndex channel : schema.channels.all())
+      report_codec::decode_report(schema, entry.channels[channel].changes, changes_[channel], for_each_);
   }
   const auto write = [&] {
     if (entry.schema) {
       part_from_snapshot();
       store.extend_schema(*entry.schema);
     }
-    const std::shared_ptr<store::PastVersion> past = snapshot_.lock();
-    Replaced replaced = past ? past->apply(store, changes_, for_each_) : store.apply(changes_, for_each_);
+    std::vector<Replaced> replaced;
+    for (const ChannelIndex channel : store.channels())
+      replaced.push_back(store.apply(channel, changes_[channel], for_each_, snapshot_[channel].lock().get()));
     checkpoint_.loads.apply(entry.loads);
     checkpoint_.loads.set_time(entry.commit.time);
-    forget_delisted(replaced, store, checkpoint_.loads.ledger);
+    for (const Replaced& each : replaced) forget_delisted(each, store, checkpoint_.loads.ledger);
     return replaced;
   };
   if (around) {
@@ -64,12 +68,14 @@ checkpoint::Snapshot CommittedState::snapshot() {
   part_from_snapshot();
   checkpoint::Snapshot snapshot(checkpoint_);
   snapshot.encode_server_state = [state = server_state_] { return encode_server_state(state); };
-  snapshot_ = snapshot.pages;
+  std::ranges::copy(snapshot.pages, snapshot_.begin());
   return snapshot;
 }
 
 void CommittedState::part_from_snapshot() {
-  if (const std::shared_ptr<store::PastVersion> past = snapshot_.lock()) past->part();
+  for (const auto& pages : snapshot_) {
+ if (const std::shared_ptr<store::PastVersion> past = pages.lock()) past->part();
+}
 }
 
 }  // namespace kestrel::sequencer

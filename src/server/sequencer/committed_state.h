@@ -8,9 +8,9 @@ namespace kestrel::sequencer {
 
 class CommittedState {
  public:
-  /// Is given an entry's decoded changes, and must call `write` once. Only that call changes the store and
+  /// Is given an entry's decoded changes by channel, and must call `write` once. Only that call changes the store and
   /// the loads, so this is the place to lock readers out, and to tell the broadcaster.
-  using AroundWrite = std::function<void(const Changes& changes, const std::function<Replaced()>& write)>;
+  using AroundWrite = std::function<void(std::span<const Changes> changes, const std::function<std::vector<Replaced>()>& write)>;
 
   /// Throws FormatError if the checkpoint's server state cannot be read.
   explicit CommittedState(checkpoint::Checkpoint checkpoint, ForEach for_each = nullptr);
@@ -22,7 +22,7 @@ class CommittedState {
   /// again.
   /// `decoded` saves decoding the entry's changes, if that has been done already.
   void apply(const Entry& entry, const AroundWrite& around = nullptr,
-             std::optional<Changes> decoded = std::nullopt);
+             std::vector<Changes> decoded = {});
   /// Goes on as a lineage that has inherited this state.
   void continue_as(Lineage lineage) { checkpoint_.lineage = lineage; }
   /// Cheap, since it shares the store's pages.
@@ -32,7 +32,7 @@ class CommittedState {
 
   [[nodiscard]] Lineage lineage() const { return checkpoint_.lineage; }
   [[nodiscard]] FeedTime time() const { return checkpoint_.time; }
-  [[nodiscard]] const store::Store& store() const { return checkpoint_.store; }
+  [[nodiscard]] const store::ChannelStores& store() const { return checkpoint_.store; }
   [[nodiscard]] const loads::LoadState& loads() const { return checkpoint_.loads; }
   [[nodiscard]] const ServerState& server_state() const { return server_state_; }
 
@@ -42,8 +42,8 @@ class CommittedState {
   checkpoint::Checkpoint checkpoint_;  ///< Kept current, but for its server state.
   ServerState server_state_;
   ForEach for_each_;
-  std::weak_ptr<store::PastVersion> snapshot_;
-  Changes changes_;  ///< Kept for its memory.
+  ByChannel<std::weak_ptr<store::PastVersion>> snapshot_;
+  std::vector<Changes> changes_;  ///< Kept for its memory.
 };
 
 }  // namespace kestrel::sequencer

@@ -15,7 +15,7 @@ void commit_bid(CommittedState& state, std::int64_t bid, std::optional<Schema> s
   planner.add({.commands = {set_bid(numbered_key(0), bid)}});
   const store::Plan plan = planner.plan();
   Entry entry{.schema = std::move(schema), .commit = {.version = state.store().version() + 1}};
-  entry.commit.changes =
+  entry.channels[0].changes =
       report_codec::encode_report(entry.schema.value_or(state.store().schema()), plan.changes, plan.previous);
   state.apply(entry);
 }
@@ -24,7 +24,7 @@ TEST(CommittedState, ItsSnapshotsOutlastLaterVersionsLaterSnapshotsAndItself) {
   std::optional<CommittedState> state(checkpoint::Checkpoint{.store = loaded_store(1000)});
   std::vector<std::pair<checkpoint::Snapshot, Row>> taken;
   const auto take_and_go_on = [&] {
-    taken.emplace_back(state->snapshot(), state->store().row(0));
+    taken.emplace_back(state->snapshot(), state->store()[0].row(0));
     commit_bid(*state, 10 * std::ssize(taken));
   };
   take_and_go_on();
@@ -36,7 +36,7 @@ TEST(CommittedState, ItsSnapshotsOutlastLaterVersionsLaterSnapshotsAndItself) {
   commit_bid(*state, -1, later);
   take_and_go_on();
   state.reset();
-  for (const auto& [snapshot, row] : taken) EXPECT_EQ(snapshot.pages->take_page()->row(0), row);
+  for (const auto& [snapshot, row] : taken) EXPECT_EQ(snapshot.pages[0]->take_page()->row(0), row);
 }
 
 }  // namespace

@@ -50,7 +50,7 @@ class BatchEffort : public testing::Test {
 
   void commit() {
     Proposal proposal = sequencer.proposal(store, retries, admission, {});
-    store.apply(proposal.decoded);
+    store.apply(proposal.decoded[0]);
     for (Decision& decision : proposal.decisions) receipts[decision.ticket] = std::move(decision.receipt);
   }
 
@@ -178,7 +178,7 @@ TEST_F(BatchEffort, ANewKeyInEachOfManyFullPagesMovesFewRecords) {
   submit(listing(kPages, 50));
   const Proposal proposal = sequencer.proposal(store, retries, admission, {});
   EXPECT_EQ(proposal.decisions.at(0).receipt.status, Status::kAcknowledged);
-  EXPECT_EQ(proposal.decoded.removals.size(), kPages);
+  EXPECT_EQ(proposal.decoded[0].removals.size(), kPages);
 }
 
 TEST_F(BatchEffort, AFullPageTakesAKeyIfAReportHasRoomForOneOfItsRecords) {

@@ -12,8 +12,10 @@ constexpr std::uint64_t kSameReceipt = 4;
 constexpr std::uint64_t kHasDigest = 8;
 constexpr std::uint64_t kSelfChosen = 16;
 constexpr std::uint64_t kEndsName = 32;
+constexpr std::uint64_t kOtherChannels = 64;
 constexpr std::uint64_t kHasSilentPublishers = 1;
 constexpr std::uint64_t kHasFootprints = 2;
+constexpr std::uint64_t kHasFurtherChannels = 4;
 /// Refusals come in long runs with one reason. A longer receipt is always spelled, so no entry unpacks
 /// hugely.
 constexpr std::size_t kLongestSameReceipt = 256;
@@ -23,6 +25,7 @@ void write_outcomes(Writer& out, const std::vector<Outcome>& outcomes) {
   OriginId origin = 0;
   Ticket ticket = 0;
   const Bytes* before = nullptr;
+  ChannelSet channels = ChannelSet::every();
   for (const Outcome& outcome : outcomes) {
     const bool same =
         before != nullptr && before->size() <= kLongestSameReceipt && *before == outcome.receipt;
@@ -30,7 +33,7 @@ void write_outcomes(Writer& out, const std::vector<Outcome>& outcomes) {
     out.varint((outcome.origin != origin ? kNewOrigin : 0) | (outcome.remember ? kRemembered : 0) |
                (same ? kSameReceipt : 0) | (digest != 0 ? kHasDigest : 0) |
                (outcome.remember && outcome.remember->self_chosen ? kSelfChosen : 0) |
-               (outcome.ends ? kEndsName : 0));
+               (outcome.ends ? kEndsName : 0) | (outcome.channels != channels ? kOtherChannels : 0));
     if (outcome.origin != origin) out.fixed(outcome.origin);
     out.signed_varint(static_cast<std::int64_t>(outcome.ticket - ticket));
     if (outcome.remember) {
@@ -39,6 +42,7 @@ void write_outcomes(Writer& out, const std::vector<Outcome>& outcomes) {
       if (digest != 0) out.fixed(digest);
     }
     if (outcome.ends) write_run_name(out, *outcome.ends);
+    if (std::exchange(channels, outcome.channels) != outcome.channels) out.varint(channels.bits());
     if (!same) out.sized(outcome.receipt);
     before = &outcome.receipt;
     origin = outcome.origin;
@@ -59,14 +63,17 @@ std::vector<Outcome> read_outcomes(Reader& in, std::uint8_t format) {
   OriginId origin = 0;
   Ticket ticket = 0;
   std::optional<ByteView> receipt;
+  ChannelSet channels = ChannelSet::every();
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
     const std::uint64_t flags =
-        in.bounded(kNewOrigin | kRemembered | kSameReceipt | kHasDigest | kSelfChosen | kEndsName);
+        in.bounded(kNewOrigin | kRemembered | kSameReceipt | kHasDigest | kSelfChosen | kEndsName | kOtherChannels);
     if ((flags & kNewOrigin) != 0) origin = in.fixed<OriginId>();
     ticket += static_cast<Ticket>(in.signed_varint());
     Outcome& outcome = outcomes.emplace_back(Outcome{.origin = origin, .ticket = ticket});
     if ((flags & kRemembered) != 0) outcome.remember = read_retry_key(in, format, flags);
     if ((flags & kEndsName) != 0) outcome.ends = read_run_name(in);
+    if ((flags & kOtherChannels) != 0) channels = ChannelSet::from_bits(in.bounded<std::uint16_t>());
+    outcome.channels = channels;
     if ((flags & kSameReceipt) == 0) {
       receipt = in.sized();
     } else if (!receipt || receipt->size() > kLongestSameReceipt) {
@@ -95,6 +102,26 @@ std::vector<Footprint> read_footprints(Reader& in) {
   return footprints;
 }
 
+Bytes read_sized_bytes(Reader& in) {
+  const ByteView bytes = in.sized();
+  return {bytes.begin(), bytes.end()};
+}
+
+/// Channel 0's part lies where a feed of one channel has it.
+void write_further_channels(Writer& out, std::span<const ChannelPart> parts) {
+  out.varint(parts.size());
+  for (const ChannelPart& part : parts) {
+    out.sized(part.changes);
+    write_watermark(out, part.watermark);
+    out.sized(part.bookmark);
+  }
+}
+
+void read_further_channels(Reader& in, std::vector<ChannelPart>& parts) {
+  for (auto left = in.bounded(kMaxChannels - 1); left > 0; --left)
+    parts.push_back({read_sized_bytes(in), read_watermark(in), read_sized_bytes(in)});
+}
+
 void skip_publishers_ages(Reader& in) {
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
     in.text();
@@ -119,6 +146,24 @@ CommandResult read_result(Reader& in) {
 
 }  // namespace
 
+Commit Entry::commit_of(ChannelIndex channel) const {
+  Commit whole = commit;
+  whole.changes = channels.at(channel).changes;
+  return whole;
+}
+
+std::size_t Entry::change_bytes() const {
+  std::size_t bytes = 0;
+  for (const ChannelPart& part : channels) bytes += part.changes.size();
+  return bytes;
+}
+
+Watermarks Entry::watermarks() const {
+  Watermarks all;
+  std::ranges::transform(channels, all.begin(), &ChannelPart::watermark);
+  return all;
+}
+
 Bytes encode_entry(const Entry& entry) {
   Bytes bytes;
   Writer out(bytes);
@@ -127,19 +172,21 @@ Bytes encode_entry(const Entry& entry) {
   out.varint(entry.epoch);
   out.text(entry.broadcaster);
   out.text(entry.successor);
-  write_watermark(out, entry.watermark);
+  write_watermark(out, entry.channels.front().watermark);
   out.varint(entry.schema ? 1 : 0);
   if (entry.schema) write_schema(out, *entry.schema);
-  write_commit(out, entry.commit);
+  write_commit(out, entry.commit_of(kRestChannel));
   write_outcomes(out, entry.outcomes);
   out.varint(entry.controls ? 1 : 0);
   if (entry.controls) write_controls(out, *entry.controls);
-  out.sized(entry.bookmark);
+  out.sized(entry.channels.front().bookmark);
   publishers::write_signs_of_life(out, entry.signs_of_life);
   loads::write_load_changes(out, entry.loads);
-  out.varint((entry.silent_publishers ? kHasSilentPublishers : 0) | (entry.footprints ? kHasFootprints : 0));
+  const auto further = std::span(entry.channels).subspan(1);
+  out.varint((entry.silent_publishers ? kHasSilentPublishers : 0) | (entry.footprints ? kHasFootprints : 0) | (further.empty() ? 0 : kHasFurtherChannels));
   if (entry.silent_publishers) write_names(out, *entry.silent_publishers);
   if (entry.footprints) write_footprints(out, *entry.footprints);
+  if (!further.empty()) write_further_channels(out, further);
   return bytes;
 }
 
@@ -155,14 +202,14 @@ Entry decode_entry(ByteView bytes) {
   entry.epoch = in.bounded<Epoch>();
   entry.broadcaster = in.text();
   entry.successor = in.text();
-  entry.watermark = read_watermark(in, format >= 4);
+  entry.channels.front().watermark = read_watermark(in, format >= 4);
   if (in.bounded(1) == 1) entry.schema = read_schema(in);
   entry.commit = read_commit(in);
+  entry.channels.front().changes = std::exchange(entry.commit.changes, {});
   entry.outcomes = read_outcomes(in, format);
   if (format >= 2) {
     if (in.bounded(1) == 1) entry.controls = read_controls(in);
-    const ByteView bookmark = in.sized();
-    entry.bookmark.assign(bookmark.begin(), bookmark.end());
+    entry.channels.front().bookmark = read_sized_bytes(in);
     if (format >= 6) {
       entry.signs_of_life = publishers::read_signs_of_life(in);
     } else {
@@ -171,9 +218,10 @@ Entry decode_entry(ByteView bytes) {
   }
   if (format >= 3) {
     entry.loads = loads::read_load_changes(in);
-    const std::uint64_t flags = in.bounded(kHasSilentPublishers | kHasFootprints);
+    const std::uint64_t flags = in.bounded(kHasSilentPublishers | kHasFootprints | kHasFurtherChannels);
     if ((flags & kHasSilentPublishers) != 0) entry.silent_publishers = read_names(in);
     if ((flags & kHasFootprints) != 0) entry.footprints = read_footprints(in);
+    if ((flags & kHasFurtherChannels) != 0) read_further_channels(in, entry.channels);
   }
   if (!in.done()) throw FormatError("a log entry has bytes after its end");
   return entry;

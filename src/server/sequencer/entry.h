@@ -30,8 +30,19 @@ struct Outcome {
   std::optional<RetryKey> remember;  ///< Set when the receipt joins the retry table.
   Bytes receipt;                     ///< From encode_receipt.
   std::optional<RunName> ends;       ///< A self-chosen name that leaves the retry table with this entry.
+  /// The reply waits until each of these has been heard, or any channel if there are none.
+  ChannelSet channels = ChannelSet::every();
 
   bool operator==(const Outcome&) const = default;
+};
+
+/// What an entry holds for one channel.
+struct ChannelPart {
+  Bytes changes;  ///< From encode_report. Empty if nothing changed.
+  DeliveryWatermark watermark;
+  Bytes bookmark;  ///< The broadcaster's place in the schedule.
+
+  bool operator==(const ChannelPart&) const = default;
 };
 
 struct Entry {
@@ -39,18 +50,22 @@ struct Entry {
   Epoch epoch = 0;
   std::string broadcaster;
   std::string successor;  ///< If not empty, the epoch ends here and this server should take over at once.
-  DeliveryWatermark watermark;
   std::optional<Schema> schema;  ///< A later schema, which takes effect before this version's changes.
-  Commit commit;
+  Commit commit;  ///< The heading that every channel shares. It has no changes.
+  std::vector<ChannelPart> channels{1};  ///< One for each channel of this version's schema.
   std::vector<Outcome> outcomes;
   std::optional<Controls> controls;  ///< All of them, if any has changed.
-  Bytes bookmark;                    ///< The broadcaster's place in the schedule.
   publishers::SignsOfLife signs_of_life;
   loads::LoadChanges loads;
   /// All of the silent publishers, if they have changed and the commit names only a part of them.
   std::optional<std::vector<std::string>> silent_publishers;
   /// What its batches wrote, for the next broadcaster. Older entries do not say.
   std::optional<std::vector<Footprint>> footprints;
+
+  /// The version as one channel airs it.
+  [[nodiscard]] Commit commit_of(ChannelIndex channel) const;
+  [[nodiscard]] std::size_t change_bytes() const;
+  [[nodiscard]] Watermarks watermarks() const;
 
   bool operator==(const Entry&) const = default;
 };

@@ -22,15 +22,14 @@ Entry sample_entry() {
       .epoch = 3,
       .broadcaster = "s1",
       .successor = "s2",
-      .watermark = {6, 2, 1},
       .schema = quote_schema(),
-      .commit = {7, FeedTime(9s), 1, true, {"pricer"}, {1, 2, 3}, {}, 2s, 5s},
+      .commit = {7, FeedTime(9s), 1, true, {"pricer"}, {}, {}, 2s, 5s},
+      .channels = {{{1, 2, 3}, {6, 2, 1}, {4, 5}}},
       .outcomes = {{11, 500, RetryKey{{9, "run"}, 4, 0xD16E57, true}, encode_receipt(read)},
                    {11, 20, {}, encode_receipt(refusal(resp::Receipt::Status::kTryAgain, "busy"))},
                    {UINT64_MAX, 1, {}, encode_receipt(read)}},
       .controls = Controls{.key_serial = 4,
                            .clocks = {5s, FeedTime(6s), FeedTime(7s), {{"s2", ClockStanding::kExcused}}}},
-      .bookmark = {4, 5},
       .signs_of_life = {{5, {true, FeedTime(3ms)}}, {6, {}}},
       .loads = {loads::UnfinishedLoads{{"day", "files", "roll", LoadScope("A", "B", {}), 2, FeedTime(8s)}},
                 {.keys = {{{7, 8}, {1, UINT64_MAX}}},
@@ -50,6 +49,15 @@ TEST(Entry, ComesBackAsItWasWritten) {
   EXPECT_EQ(decode_receipt(entry.outcomes[1].receipt).reason, "busy");
 }
 
+TEST(Entry, KeepsEachChannelsPartAndTheChannelsOfEachOutcome) {
+  Entry entry = sample_entry();
+  entry.channels.resize(kMaxChannels);
+  entry.channels.back() = {{9, 8}, {5, 4, 3}, {7}};
+  entry.outcomes[0].channels = entry.outcomes[1].channels = ChannelSet::only(15);
+  entry.outcomes[2].channels = {};
+  EXPECT_EQ(decode_entry(encode_entry(entry)), entry);
+}
+
 TEST(Entry, IsRefusedWhenCutShortOrOfAnotherFormat) {
   Bytes bytes = encode_entry(sample_entry());
   for (std::size_t size = 0; size < bytes.size(); ++size) {
@@ -62,12 +70,12 @@ TEST(Entry, IsRefusedWhenCutShortOrOfAnotherFormat) {
 TEST(Entry, OfFormatOneChangesNoControl) {
   Entry entry = sample_entry();
   entry.controls.reset();
-  entry.bookmark.clear();
+  entry.channels[0].bookmark.clear();
   entry.signs_of_life.clear();
   entry.loads = {};
   entry.footprints.reset();
   entry.outcomes[0].remember.reset();
-  entry.watermark.reaired = 0;
+  entry.channels[0].watermark.reaired = 0;
   Bytes bytes = encode_entry(entry);
   bytes.front() = 1;
   bytes.erase(bytes.begin() + 11);  // It did not say what had aired again.
@@ -134,7 +142,8 @@ TEST(Heartbeat, TellsACheckpointAtVersionZeroFromNone) {
   heartbeat.commit_time = 120ms;
   heartbeat.synchronised = true;
   heartbeat.set_back = 3s;
-  heartbeat.watermark = {79, 78, 77};
+  heartbeat.watermarks[0] = heartbeat.watermarks[15] = {79, 78, 77};
+  heartbeat.receptions[3] = {80, 2};
   heartbeat.feed_time = FeedTime(4s);
   EXPECT_EQ(peers::decode_heartbeat(peers::encode_heartbeat(heartbeat)), heartbeat);
 }

@@ -32,13 +32,13 @@ std::vector<loads::LedgerChange> as_ledger_changes(
 
 }  // namespace
 
-LedgerDraft::LedgerDraft(const store::Store& store, const loads::LoadState& loads)
+LedgerDraft::LedgerDraft(const store::ChannelStores& store, const loads::LoadState& loads)
     : store_(store), loads_(loads), mark_(drop_mark_of(store.schema())) {}
 
 LedgerDraft::Standing LedgerDraft::standing_of(std::string_view key) const {
   const std::uint64_t hash = loads::key_hash(key);
   if (const auto found = changed_.find(hash); found != changed_.end()) return found->second;
-  const bool listed = store_.find(key).has_value();
+  const bool listed = store_.has(key);
   const std::span<const SeriesId> listers = (listed ? loads_.ledger : loads_.retired).listers_of(hash);
   return {listed, {listers.begin(), listers.end()}};
 }
@@ -67,9 +67,8 @@ std::vector<loads::SourceNumber> LedgerDraft::take_sources(const Batch& batch,
 
 void LedgerDraft::check_room_for_marks(const std::vector<std::string>& keys) const {
   for (const std::string& key : keys) {
-    const std::optional<RecordId> id = store_.find(key);
-    if (!id) continue;
-    Row row = store_.row(*id);
+    Row row = store_.row_of(key);
+    if (row.empty()) continue;
     row.resize(store_.schema().fields.size());
     row[mark_.value()] = mark_of_day(loads_.today);
     try {

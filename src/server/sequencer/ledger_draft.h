@@ -13,7 +13,7 @@ namespace kestrel::sequencer {
 class LedgerDraft {
  public:
   /// Both must outlive it, and not change meanwhile.
-  LedgerDraft(const store::Store& store, const loads::LoadState& loads);
+  LedgerDraft(const store::ChannelStores& store, const loads::LoadState& loads);
 
   /// Plans a batch and follows it. Throws InputError, and then the batch has no effect.
   std::vector<CommandResult> plan(const Batch& batch, store::Planner& planner);
@@ -40,7 +40,7 @@ class LedgerDraft {
   void set_mark(const std::string& key, std::optional<loads::Day> day);
   void plan_consequences(store::Planner& planner);
 
-  const store::Store& store_;
+  const store::ChannelStores& store_;
   const loads::LoadState& loads_;
   std::optional<FieldIndex> mark_;
   std::optional<loads::Sources> sources_;      ///< Once a batch has had a claim.

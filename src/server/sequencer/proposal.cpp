@@ -28,6 +28,12 @@ Decision decision_of(const Submission& submission, resp::Receipt receipt, const 
   return decision;
 }
 
+void Proposal::read_back(const Schema& schema, const ForEach& for_each) {
+  decoded.resize(changes.size());
+  for (std::size_t channel = 0; channel < changes.size(); ++channel)
+    report_codec::decode_report(schema, changes[channel], decoded[channel], for_each);
+}
+
 std::vector<Outcome> Proposal::outcomes_at(Version version) && {
   std::vector<Outcome> outcomes;
   outcomes.reserve(decisions.size());
@@ -35,7 +41,7 @@ std::vector<Outcome> Proposal::outcomes_at(Version version) && {
     KESTREL_ASSERT(decision.receipt.version < version);
     if (decision.receipt.version == 0) decision.receipt.version = version;
     outcomes.push_back({decision.origin, decision.ticket, std::move(decision.remember),
-                        encode_receipt(decision.receipt), std::move(decision.ends)});
+                        encode_receipt(decision.receipt), std::move(decision.ends), decision.channels});
   }
   return outcomes;
 }
@@ -165,9 +171,9 @@ Bytes ProposalBuilder::coded(const store::Plan& plan) const {
   return report_codec::encode_report(store_.schema(), plan.changes, plan.previous, for_each_);
 }
 
-Bytes ProposalBuilder::coded_changes(std::size_t largest_report, bool alone) {
+Bytes ProposalBuilder::coded_changes(ChannelIndex channel, std::size_t largest_report, bool alone) {
   try {
-    const store::Plan planned = planner_.plan(largest_report);
+    const store::Plan planned = planner_.plan(largest_report, channel);
     Bytes changes = coded(planned);
     // Records that move are among the removals.
     if (changes.size() <= largest_report || planned.changes.removals.empty()) return changes;
@@ -175,12 +181,14 @@ Bytes ProposalBuilder::coded_changes(std::size_t largest_report, bool alone) {
     if (!alone) throw;
   }
   // A batch must not be refused for moves that could wait.
-  return coded(planner_.plan(0));
+  return coded(planner_.plan(0, channel));
 }
 
-Proposal ProposalBuilder::finish(std::size_t largest_report, bool alone) && {
+Proposal ProposalBuilder::finish(const ByChannel<std::size_t>& largest, bool alone) && {
   load_changes_.ledger = ledger_.changes();
-  return {.changes = coded_changes(largest_report, alone),
+  std::vector<Bytes> changes(store_.channels().size());
+  for (const ChannelIndex channel : planner_.touched()) changes[channel] = coded_changes(channel, largest[channel], alone);
+  return {.changes = std::move(changes),
           .decisions = std::move(decisions_),
           .loads = std::move(load_changes_)};
 }

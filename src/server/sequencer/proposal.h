@@ -17,6 +17,7 @@ struct Decision {
   /// An acknowledgement at version 0 stands for the version that commits this decision.
   resp::Receipt receipt;
   std::optional<RunName> ends;
+  ChannelSet channels = ChannelSet::every();  ///< As in an Outcome.
 };
 
 /// Gives a submission its receipt. A self-chosen name ends at its first NORUN, so that a publisher which has
@@ -24,14 +25,16 @@ struct Decision {
 Decision decision_of(const Submission& submission, resp::Receipt receipt, const RetryTable& retries);
 
 struct Proposal {
-  Bytes changes;    ///< As they will air.
-  Changes decoded;  ///< As every server will read them.
+  std::vector<Bytes> changes;    ///< By channel, as they will air.
+  std::vector<Changes> decoded;  ///< The same, as every server will read them.
   std::vector<Decision> decisions;
   loads::LoadChanges loads;
   std::vector<Footprint> footprints;
   publishers::SignsOfLife signs_of_life;
   std::vector<Waiting> spent;  ///< Its batches, which take long enough to free for that to be done later.
 
+  /// Sets `decoded`. Changes that were committed and cannot be read would stop every server at every start.
+  void read_back(const Schema& schema, const ForEach& for_each);
   [[nodiscard]] std::vector<Outcome> outcomes_at(Version version) &&;
 };
 
@@ -41,7 +44,7 @@ class ProposalBuilder {
  public:
   static constexpr std::size_t kMostReadsInBatch = 10'000;
 
-  ProposalBuilder(const store::Store& store, const RetryTable& retries, const loads::LoadState& loads,
+  ProposalBuilder(const store::ChannelStores& store, const RetryTable& retries, const loads::LoadState& loads,
                   const ForEach& for_each, std::size_t most_effort)
       : store_(store),
         retries_(retries),
@@ -53,11 +56,13 @@ class ProposalBuilder {
 
   /// Decides the first of `batches`, and as many after it as can be planned together. Returns how many.
   std::size_t add(std::span<const Waiting> batches);
+  /// No batch may follow.
+  void add(const store::CopyWork& work) { planner_.add_copy_work(work); }
   /// Roughly what the rows read so far add to the entry.
   [[nodiscard]] std::size_t bytes_read() const { return bytes_read_; }
-  /// Its changes take at most `largest_report`, unless the batches need more even when no page is tidied.
+  /// Each channel's changes take at most its `largest` report, unless the batches need more even when no page is tidied.
   /// A batch that is `alone` has no other chance, so no page is tidied either if that takes too much effort.
-  [[nodiscard]] Proposal finish(std::size_t largest_report, bool alone) &&;
+  [[nodiscard]] Proposal finish(const ByChannel<std::size_t>& largest, bool alone) &&;
 
  private:
   /// The first batches, for as long as each only writes, and is in turn if those before it commit.
@@ -80,10 +85,10 @@ class ProposalBuilder {
   /// Throws InputError, and then the batch has no effect.
   std::vector<CommandResult> take(const Batch& batch);
   [[nodiscard]] Bytes coded(const store::Plan& plan) const;
-  [[nodiscard]] Bytes coded_changes(std::size_t largest_report, bool alone);
+  [[nodiscard]] Bytes coded_changes(ChannelIndex channel, std::size_t largest_report, bool alone);
   resp::Receipt acknowledge(std::vector<CommandResult> results);
 
-  const store::Store& store_;
+  const store::ChannelStores& store_;
   const RetryTable& retries_;
   ForEach for_each_;
   store::Planner planner_;

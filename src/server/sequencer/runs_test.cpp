@@ -25,7 +25,7 @@ class Runs : public testing::Test {
       request.submissions.push_back({origin, ++ticket, 1, std::make_shared<Batch>(batch)});
     sequencer.add(decode_forward_request(encode_forward_request(request)), now);
     Proposal proposal = sequencer.proposal(store, state.retries, admission, now);
-    store.apply(proposal.decoded);
+    store.apply(proposal.decoded[0]);
     entry = decode_entry(encode_entry({.outcomes = std::move(proposal).outcomes_at(store.version())}));
     state.apply(entry);
     std::vector<std::string> words;

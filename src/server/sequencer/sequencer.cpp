@@ -27,12 +27,55 @@ double share(std::size_t part, std::size_t whole) {
   return static_cast<double>(part) / static_cast<double>(std::max<std::size_t>(whole, 1));
 }
 
-/// Leaves the first batches that make up `fraction` of the weight: at least one, and fewer than all.
-std::vector<Waiting> split_off(std::vector<Waiting>& batches, double fraction) {
+/// A load changes the heading that every channel airs.
+void route(Waiting& waiting, const store::ChannelStores& store) {
+  if (std::exchange(waiting.routed_under, store.schema().version) == store.schema().version) return;
+  const Batch& batch = *waiting.submission.batch;
+  waiting.air_bytes.reset();
+  waiting.channels = store.channels();
+  if (waiting.channels.size() == 1 || !batch.load_steps.empty()) return;
+  waiting.channels = {};
+  for (const Command& command : batch.commands) waiting.channels.add(store.router().channel_of(command.key));
+  for (const SourceClaim& claim : batch.claims) {
+    for (const std::string& key : claim.keys) waiting.channels.add(store.router().channel_of(key));
+  }
+}
+
+/// Adds up the air that the chosen batches are expected to take.
+struct AirTally {
+  /// Gives the channels that it leaves short of room, which are all if the link is.
+  ChannelSet add(const Waiting& batch, std::size_t estimate, const Admission& admission) {
+    link += batch.air_bytes.value_or(estimate + 1);
+    ChannelSet short_of_room = link > admission.room ? ChannelSet::every() : ChannelSet();
+    for (const ChannelIndex channel : batch.channels) {
+      const bool known = batch.air_bytes && channel == batch.tight;
+      // Of a batch that has been tried, only the tight channel is known to matter.
+      channels[channel] += known ? *batch.air_bytes : (batch.air_bytes ? 0 : estimate / batch.channels.size()) + 1;
+      if (channels[channel] > admission.channels[channel].room) short_of_room.add(channel);
+    }
+    return short_of_room;
+  }
+
+  std::size_t link = 0;
+  ByChannel<std::size_t> channels{};
+};
+
+ChannelSet closed_channels(const Admission& admission) {
+  ChannelSet closed;
+  for (const ChannelIndex channel : ChannelSet::every()) {
+    if (!admission.channels[channel].closed.empty()) closed.add(channel);
+  }
+  return closed;
+}
+
+/// Leaves the first `spared` batches, and then those that make up `fraction` of the others' weight. That is at
+/// least one in all, and fewer than all.
+std::vector<Waiting> split_off(std::vector<Waiting>& batches, double fraction, std::size_t spared = 0) {
   KESTREL_ASSERT(batches.size() > 1);
-  const std::size_t whole = total_weight(batches);
-  auto cut = batches.begin() + 1;
-  for (std::size_t weight = batches.front().submission.weight; cut + 1 != batches.end(); ++cut) {
+  spared = std::min(spared, batches.size() - 2);
+  const std::size_t whole = total_weight(std::span(batches).subspan(spared));
+  auto cut = batches.begin() + static_cast<std::ptrdiff_t>(spared + 1);
+  for (std::size_t weight = batches[spared].submission.weight; cut + 1 != batches.end(); ++cut) {
     weight += cut->submission.weight;
     if (share(weight, whole) > fraction) break;
   }
@@ -42,10 +85,10 @@ std::vector<Waiting> split_off(std::vector<Waiting>& batches, double fraction) {
 }
 
 /// Null if the batch lists none, or several. Its publisher can split such a batch.
-const std::string* only_new_key(const Batch& batch, const store::Store& store) {
+const std::string* only_new_key(const Batch& batch, const store::ChannelStores& store) {
   const std::string* key = nullptr;
   for (const Command& command : batch.commands) {
-    if (command.kind != Command::Kind::kSet || store.find(command.key)) continue;
+    if (command.kind != Command::Kind::kSet || store.has(command.key)) continue;
     if (key != nullptr && *key != command.key) return nullptr;
     key = &command.key;
   }
@@ -66,20 +109,23 @@ void pass_through(BatchGate gate, const RetryTable& retries, std::vector<Waiting
 
 }  // namespace
 
-Proposal Sequencer::proposal(const store::Store& store, const RetryTable& retries, const Admission& admission,
+Proposal Sequencer::proposal(const store::ChannelStores& store, const RetryTable& retries, const Admission& admission,
                              Instant now) {
-  short_of_room_ = needs_time_ = false;
+  short_of_room_ = {};
+  needs_time_ = false;
   closed_connections_.begin_version();
   Proposal proposal;
   if (admission.closed.empty()) {
     std::vector<Decision> refused;
-    std::vector<Waiting> batches = choose(admission.room, retries, now, refused);
+    std::vector<Waiting> batches = choose(store, admission, retries, now, refused);
     pass_through(BatchGate(admission.publishers, store.schema(), retries, admission.time), retries, batches,
                  refused);
     proposal = fit(std::move(batches), store, retries, admission);
     std::ranges::move(refused, std::back_inserter(proposal.decisions));
   }
-  refuse_overdue(proposal, retries, admission, now);
+  proposal.changes.resize(store.channels().size());
+  proposal.decoded.resize(store.channels().size());
+  refuse_overdue(proposal, store, retries, admission, now);
   account(proposal, admission, now);
   return proposal;
 }
@@ -96,6 +142,9 @@ void Sequencer::account(Proposal& proposal, const Admission& admission, Instant 
     committed.push_back(proposal.spent[at].submission.batch.get());
     const bool is_repeat = proposal.decisions[at].receipt.version != 0;
     if (!is_repeat) publishers::note_sign_of_life(proposal.signs_of_life, *committed.back());
+    // Only its digest shows that a repeat names the keys that its first try did.
+    const bool names_its_keys = !is_repeat || (committed.back()->digest != 0 && !committed.back()->spoilt);
+    if (proposal.changes.size() > 1 && names_its_keys) proposal.decisions[at].channels = proposal.spent[at].channels;
   }
   proposal.footprints = footprints_of(committed);
   std::size_t bytes_read = 0;
@@ -105,25 +154,36 @@ void Sequencer::account(Proposal& proposal, const Admission& admission, Instant 
       std::max(reads_paid_at_, now - std::chrono::seconds(1)) + from_seconds(share(bytes_read, rate));
 }
 
-std::vector<Waiting> Sequencer::choose(std::size_t room, const RetryTable& retries, Instant now,
+std::vector<Waiting> Sequencer::choose(const store::ChannelStores& store, const Admission& admission, const RetryTable& retries, Instant now,
                                        std::vector<Decision>& refused) {
-  std::size_t air = 0;
+  AirTally air;
+  AirTally with_next;
+  bool has_room = false;
+  const ChannelSet closed = closed_channels(admission);
   std::size_t weight = 0;
   using enum ClosedConnections::Verdict;
   ClosedConnections::Verdict verdict = kMayCommit;
   std::vector<ClosedConnections::Verdict> verdicts;
-  const auto held = [&](const Waiting& batch) {
-    if (awaits_log(batch, now)) return true;
+  const auto held = [&](Waiting& batch) {
+    route(batch, store);
+    if (awaits_log(batch, now) || batch.channels.meets(closed)) return true;
     verdict = closed_connections_.judge(batch, waiting_, retries, now);
-    return verdict == kWaits;
+    if (verdict == kWaits) return true;
+    // The first is tried whatever the estimate, since only coding it tells whether it can ever fit.
+    const bool untried_first = weight == 0 && !batch.air_bytes && !batch.channels.meets(short_of_room_);
+    const auto estimate = static_cast<std::size_t>(air_for_weight_ * share(batch.submission.weight, 1));
+    with_next = air;
+    const ChannelSet newly_short = with_next.add(batch, estimate, admission) - short_of_room_;
+    short_of_room_ |= newly_short;
+    has_room = untried_first || !batch.channels.meets(short_of_room_);
+    if (has_room || short_of_room_.covers(store.channels())) return false;
+    // It keeps its turn in the channels that are full, while the others go on.
+    batch.passed_over = batch.passed_over || !newly_short.empty();
+    return true;
   };
   const auto accept = [&](const Waiting& batch) {
-    // The first is tried whatever the estimate, since only coding it tells whether it can ever fit.
-    const bool untried_first = weight == 0 && !batch.air_bytes;
-    const auto estimate = static_cast<std::size_t>(air_for_weight_ * share(batch.submission.weight, 1));
-    air += batch.air_bytes.value_or(estimate + 1);
-    short_of_room_ = air > room;
-    if (short_of_room_ && !untried_first) return false;
+    if (!has_room) return false;
+    air = with_next;
     if (weight > 0 && weight + batch.submission.weight > most_weight_) return false;
     weight += batch.submission.weight;
     if (verdict == kMayCommit) closed_connections_.chosen(batch);
@@ -131,7 +191,7 @@ std::vector<Waiting> Sequencer::choose(std::size_t room, const RetryTable& retri
     return true;
   };
   std::vector<Waiting> batches;
-  for (std::size_t at = 0; Waiting & batch : waiting_.take(room, now, accept, held)) {
+  for (std::size_t at = 0; Waiting & batch : waiting_.take(admission.room, now, accept, held)) {
     const ClosedConnections::Verdict its = verdicts[at++];
     if (its == kMayCommit) {
       batches.push_back(std::move(batch));
@@ -143,71 +203,109 @@ std::vector<Waiting> Sequencer::choose(std::size_t room, const RetryTable& retri
   return batches;
 }
 
-Proposal Sequencer::fit(std::vector<Waiting> batches, const store::Store& store, const RetryTable& retries,
+Proposal Sequencer::fit(std::vector<Waiting> batches, const store::ChannelStores& store, const RetryTable& retries,
                         const Admission& admission) {
-  constexpr double kSafety = 0.85;
   // One great batch must not leave the versions after it short for long.
   constexpr std::size_t kLeastWeight = kMostWeightInVersion / 32;
   most_weight_ = std::min(most_weight_ + most_weight_ / 16, kMostWeightInVersion);
-  while (!batches.empty()) {
-    double kept = 0.5;
+  for (bool copies = !admission.copy_work.keys.empty(); !batches.empty() || copies; copies = false) {
     try {
-      Trial trial = try_out(batches, store, retries, admission);
+      Trial trial = try_out(batches, store, retries, admission, copies);
       if (trial.fits) {
         trial.proposal.spent = std::move(batches);
         return std::move(trial.proposal);
       }
-      short_of_room_ = trial.air > admission.room;
-      if (batches.size() == 1 && trial.air > admission.largest) {
-        if (std::optional<Proposal> move = move_first(batches.front(), store, admission))
-          return std::move(*move);
+      if (copies) continue;
+      if (trial.air > trial.room) short_of_room_ |= trial.tight ? ChannelSet::only(*trial.tight) : ChannelSet::every();
+      if (batches.size() == 1 && trial.air > trial.largest) {
+        if (std::optional<Proposal> move = move_first(batches.front(), store, trial)) return std::move(*move);
       }
       if (batches.size() == 1) return turn_away(std::move(batches.front()), trial, admission);
-      if (short_of_room_) kept = kSafety * share(admission.room, trial.air);
+      make_room(batches, trial);
     } catch (const std::exception& failure) {
+      if (copies) continue;
       // Whatever it was, the next broadcaster would meet it too.
       if (batches.size() == 1) return turn_away(std::move(batches.front()), failure, admission);
       most_weight_ = std::max(total_weight(batches) / 2, kLeastWeight);
+      waiting_.put_back(split_off(batches, 0.5));
     }
-    waiting_.put_back(split_off(batches, kept));
   }
   return {};
 }
 
-Sequencer::Trial Sequencer::try_out(const std::vector<Waiting>& batches, const store::Store& store,
-                                    const RetryTable& retries, const Admission& admission) {
+void Sequencer::make_room(std::vector<Waiting>& batches, const Trial& trial) {
+  constexpr double kSafety = 0.85;
+  std::size_t spared = 0;
+  if (trial.tight) {
+    const auto touches = [&](const Waiting& batch) { return batch.channels.has(*trial.tight); };
+    const auto touching = std::ranges::count_if(batches, touches);
+    // One that can never fit must keep its place, so that it comes to be tried alone.
+    if (touching > 1 || (touching == 1 && trial.air <= trial.largest)) spared = move_to_end(batches, *trial.tight);
+    if (touching == 1 && spared > 0) {
+      batches[spared].air_bytes = trial.air;
+      batches[spared].tight = trial.tight;
+      return waiting_.put_back(split_off(batches, 0, spared - 1));
+    }
+  }
+  waiting_.put_back(split_off(batches, trial.air > trial.room ? kSafety * share(trial.room, trial.air) : 0.5, spared));
+}
+
+Sequencer::Trial Sequencer::try_out(const std::vector<Waiting>& batches, const store::ChannelStores& store,
+                                    const RetryTable& retries, const Admission& admission, bool with_copy_work) {
   const bool alone = batches.size() == 1 && !admission.hurried;
   ProposalBuilder builder(store, retries, admission.loads, for_each_,
                           alone ? kMostEffortInBatch : kMostEffortInVersion);
   for (std::span<const Waiting> rest = batches; !rest.empty() && builder.bytes_read() <= kMostBytesRead;)
     rest = rest.subspan(builder.add(rest));
-  Trial trial{.bytes_read = builder.bytes_read()};
-  trial.proposal = std::move(builder).finish(admission.largest, alone);
-  const Bytes& changes = trial.proposal.changes;
+  if (with_copy_work) builder.add(admission.copy_work);
+  Trial trial{.room = admission.room, .largest = admission.largest, .bytes_read = builder.bytes_read()};
+  ByChannel<std::size_t> largest{};
+  for (const ChannelIndex channel : store.channels())
+    largest[channel] = std::min(admission.channels[channel].largest, admission.largest);
+  trial.proposal = std::move(builder).finish(largest, alone);
+  std::size_t changed = 0;
+  for (const Bytes& changes : trial.proposal.changes) changed += changes.size();
+  if (changed > 0 && !with_copy_work) air_for_weight_ = (air_for_weight_ + share(changed, total_weight(batches))) / 2;
   // Even a batch that changes nothing is acknowledged only once its version has aired, so it needs room.
-  trial.air = std::max<std::size_t>(changes.size(), 1);
-  if (!changes.empty()) air_for_weight_ = (air_for_weight_ + share(trial.air, total_weight(batches))) / 2;
-  trial.fits = trial.air <= admission.room && trial.bytes_read <= kMostBytesRead &&
-               trial.air + trial.bytes_read <= admission.most_logged;
-  // Changes that were committed and cannot be read would stop every server at every start.
-  if (trial.fits) report_codec::decode_report(store.schema(), changes, trial.proposal.decoded, for_each_);
+  trial.air = std::max<std::size_t>(changed, 1);
+  trial.logged = trial.air + trial.bytes_read;
+  ChannelSet named;
+  for (const Waiting& batch : batches) named |= batch.channels;
+  for (const ChannelIndex channel : store.channels()) {
+    const std::size_t air = std::max<std::size_t>(trial.proposal.changes[channel].size(), named.has(channel) ? 1 : 0);
+    if (air <= admission.channels[channel].room || trial.air > trial.largest) continue;
+    trial.tight = channel;
+    trial.air = air;
+    trial.room = admission.channels[channel].room;
+    trial.largest = largest[channel];
+  }
+  trial.fits = trial.air <= trial.room && trial.bytes_read <= kMostBytesRead && trial.logged <= admission.most_logged;
+  if (trial.fits) trial.proposal.read_back(store.schema(), for_each_);
   return trial;
 }
 
-std::optional<Proposal> Sequencer::move_first(Waiting batch, const store::Store& store,
-                                              const Admission& admission) {
+std::optional<Proposal> Sequencer::move_first(Waiting batch, const store::ChannelStores& store, const Trial& trial) {
   const std::string* key = only_new_key(*batch.submission.batch, store);
-  const std::optional<Changes> move = key != nullptr ? store::room_for(store, *key) : std::nullopt;
+  if (key == nullptr) return std::nullopt;
+  ChannelIndex channel = store.router().channel_of(*key);
+  std::optional<Changes> move = store::room_for(store[channel], *key);
+  if (const std::optional<ChannelIndex> mirror = store.mirror_of(*key); mirror && !move) {
+    channel = *mirror;
+    move = store::room_for(store[channel], *key);
+  }
   if (!move) return std::nullopt;
-  Proposal proposal{.changes = report_codec::encode_report(store.schema(), *move, {}, for_each_)};
-  report_codec::decode_report(store.schema(), proposal.changes, proposal.decoded, for_each_);
+  Proposal proposal{.changes = std::vector<Bytes>(store.channels().size())};
+  proposal.changes[channel] = report_codec::encode_report(store.schema(), *move, {}, for_each_);
+  proposal.read_back(store.schema(), for_each_);
   // One record may be larger than the largest report. No reply waits for it, and nothing is admitted behind
   // it until the backlog allows.
-  const std::size_t air = std::min(proposal.changes.size(), admission.largest);
-  short_of_room_ = air > admission.room;
-  batch.air_bytes = short_of_room_ ? std::optional(air) : std::nullopt;
+  const std::size_t air = std::min(proposal.changes[channel].size(), trial.largest);
+  const bool waits = air > trial.room;
+  if (!waits) short_of_room_ = {};
+  batch.air_bytes = waits ? std::optional(air) : std::nullopt;
+  batch.tight = trial.tight;
   waiting_.put_back({std::move(batch)});
-  return short_of_room_ ? Proposal() : std::move(proposal);
+  return waits ? Proposal() : std::move(proposal);
 }
 
 Proposal Sequencer::turn_away(Waiting batch, const Trial& trial, const Admission& admission) {
@@ -215,15 +313,16 @@ Proposal Sequencer::turn_away(Waiting batch, const Trial& trial, const Admission
   std::string reason;
   if (trial.bytes_read > kMostBytesRead) {
     reason = "the batch reads more than " + std::to_string(kMostBytesRead) + " bytes";
-  } else if (trial.air > admission.largest) {
+  } else if (trial.air > trial.largest) {
     reason = "the batch takes " + std::to_string(trial.air) + " bytes of air, and this link allows " +
-             std::to_string(admission.largest);
-  } else if (trial.air + trial.bytes_read > admission.most_logged) {
+             std::to_string(trial.largest);
+  } else if (trial.logged > admission.most_logged) {
     status = Status::kTryAgain;
     reason = "the log is so slow that a batch may put only " + std::to_string(admission.most_logged) +
              " bytes in it";
   } else {
     batch.air_bytes = trial.air;
+    batch.tight = trial.tight;
     waiting_.put_back({std::move(batch)});
     return {};
   }
@@ -237,10 +336,20 @@ Proposal Sequencer::turn_away(Waiting batch, const std::exception& failure, cons
   return {};
 }
 
-void Sequencer::refuse_overdue(Proposal& proposal, const RetryTable& retries, const Admission& admission,
-                               Instant now) {
-  std::string reason = admission.closed;
-  if (reason.empty() && short_of_room_) reason = "the air is full: publish more slowly";
+std::string Sequencer::hindrance(ChannelSet channels, const Schema& schema, const Admission& admission) const {
+  if (!admission.closed.empty()) return admission.closed;
+  for (const ChannelIndex channel : channels) {
+    if (const std::string& closed = admission.channels[channel].closed; !closed.empty())
+      return closed + ", on channel " + std::string(schema.channels.name(channel));
+  }
+  if (!short_of_room_.meets(channels)) return "";
+  if (short_of_room_.covers(schema.channels.all())) return "the air is full: publish more slowly";
+  return "the air is full on channel " + schema.channels.names_of(short_of_room_ & channels) + ": publish more slowly";
+}
+
+void Sequencer::refuse_overdue(Proposal& proposal, const store::ChannelStores& store, const RetryTable& retries,
+                               const Admission& admission, Instant now) {
+  std::string reason = hindrance(store.channels(), store.schema(), admission);
   const Duration limit = reason.empty() ? kQueueWaitLimit : kRoomWaitLimit;
   if (reason.empty()) reason = "the broadcaster is overloaded: publish more slowly";
   const std::size_t most_bytes = std::min(kMostBytesRead, admission.most_logged / 4);
@@ -256,8 +365,9 @@ void Sequencer::refuse_overdue(Proposal& proposal, const RetryTable& retries, co
       bytes += batch.submission.weight + bytes_read_by(*first);
       drop_unasked_rows(*first, *batch.submission.batch);
     }
+    const std::string own = hindrance(batch.channels, store.schema(), admission);
     proposal.decisions.push_back(decision_of(
-        batch.submission, first ? std::move(*first) : refusal(Status::kTryAgain, reason), retries));
+        batch.submission, first ? std::move(*first) : refusal(Status::kTryAgain, own.empty() ? reason : own), retries));
   }
 }
 

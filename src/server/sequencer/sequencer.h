@@ -7,6 +7,13 @@
 
 namespace kestrel::sequencer {
 
+/// What one channel may carry, within what the link may.
+struct ChannelAdmission {
+  std::size_t room = SIZE_MAX;
+  std::size_t largest = SIZE_MAX;
+  std::string closed;  ///< If not empty, why no batch that touches it may be committed for now.
+};
+
 struct Admission {
   std::size_t room = 0;                ///< The most bytes of changes that the next version may have.
   std::size_t largest = 0;             ///< The most that any version may have.
@@ -17,6 +24,8 @@ struct Admission {
   publishers::PublisherTable publishers;  ///< As the next version leaves them.
   std::uint64_t log_memory_bytes = 0;     ///< The most that any member of the log holds.
   FeedTime time;                          ///< Of the last version, if there is one.
+  ByChannel<ChannelAdmission> channels;
+  store::CopyWork copy_work;  ///< It goes into the version if that has room beside its batches.
 };
 
 class Sequencer {
@@ -46,36 +55,45 @@ class Sequencer {
   [[nodiscard]] bool needs_time() const { return needs_time_; }
 
   /// Every batch that the proposal decides has left the queue, so the proposal must commit or the epoch end.
-  Proposal proposal(const store::Store& store, const RetryTable& retries, const Admission& admission,
+  Proposal proposal(const store::ChannelStores& store, const RetryTable& retries, const Admission& admission,
                     Instant now);
 
  private:
   struct Trial {
     Proposal proposal;
-    std::size_t air = 0;
+    std::size_t air = 0;  ///< These three are of the `tight` channel, or else of the link.
+    std::size_t room = 0;
+    std::size_t largest = 0;
+    std::size_t logged = 0;
     std::size_t bytes_read = 0;
     bool fits = false;
+    /// A channel whose changes pass its room or, before any other, its largest report.
+    std::optional<ChannelIndex> tight;
   };
 
   /// Those that might undo a later write go to `refused`.
-  std::vector<Waiting> choose(std::size_t room, const RetryTable& retries, Instant now,
+  std::vector<Waiting> choose(const store::ChannelStores& store, const Admission& admission, const RetryTable& retries, Instant now,
                               std::vector<Decision>& refused);
   /// Whether it reads, while reads have had their share of the log.
   [[nodiscard]] bool awaits_log(const Waiting& batch, Instant now) const;
+  /// Puts back some of the batches of a trial that was short of room.
+  void make_room(std::vector<Waiting>& batches, const Trial& trial);
   void account(Proposal& proposal, const Admission& admission, Instant now);
-  Proposal fit(std::vector<Waiting> batches, const store::Store& store, const RetryTable& retries,
+  Proposal fit(std::vector<Waiting> batches, const store::ChannelStores& store, const RetryTable& retries,
                const Admission& admission);
   /// Throws whatever keeps the batches from being planned, coded or read back.
-  Trial try_out(const std::vector<Waiting>& batches, const store::Store& store, const RetryTable& retries,
-                const Admission& admission);
+  Trial try_out(const std::vector<Waiting>& batches, const store::ChannelStores& store, const RetryTable& retries,
+                const Admission& admission, bool with_copy_work);
   /// For a batch that no report has room for beside the record that its new key displaces. That moves in a
   /// version of its own, while the batch waits. Gives nothing if the batch is not of that kind.
-  std::optional<Proposal> move_first(Waiting batch, const store::Store& store, const Admission& admission);
+  std::optional<Proposal> move_first(Waiting batch, const store::ChannelStores& store, const Trial& trial);
   /// For any other that does not fit even alone.
   Proposal turn_away(Waiting batch, const Trial& trial, const Admission& admission);
   /// For one whose trial failed even alone.
   Proposal turn_away(Waiting batch, const std::exception& failure, const Admission& admission);
-  void refuse_overdue(Proposal& proposal, const RetryTable& retries, const Admission& admission, Instant now);
+  /// Why batches wait for the air. Empty if none does.
+  [[nodiscard]] std::string hindrance(ChannelSet channels, const Schema& schema, const Admission& admission) const;
+  void refuse_overdue(Proposal& proposal, const store::ChannelStores& store, const RetryTable& retries, const Admission& admission, Instant now);
 
   ForEach for_each_;
   AdmissionQueue waiting_;
@@ -83,7 +101,7 @@ class Sequencer {
   Instant reads_paid_at_ = Instant::min();          ///< When the reads so far will have kept to their rate.
   double air_for_weight_ = 0.5;                     ///< Learned from recent versions.
   std::size_t most_weight_ = kMostWeightInVersion;  ///< Less, after versions that took too much effort.
-  bool short_of_room_ = false;
+  ChannelSet short_of_room_;
   bool needs_time_ = false;
 };
 

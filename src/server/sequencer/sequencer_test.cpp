@@ -54,9 +54,9 @@ class SequencerTest : public testing::Test {
   std::size_t commit() {
     Proposal proposal = sequencer.proposal(store, retries, admission, now);
     Changes changes;
-    report_codec::decode_report(store.schema(), proposal.changes, changes);
+    report_codec::decode_report(store.schema(), proposal.changes[0], changes);
     store.apply(changes);
-    const std::size_t size = proposal.changes.size();
+    const std::size_t size = proposal.changes[0].size();
     for (const Outcome& outcome : std::move(proposal).outcomes_at(store.version())) {
       if (outcome.remember) retries.remember(*outcome.remember, outcome.receipt);
       EXPECT_TRUE(receipts.emplace(outcome.ticket, decode_receipt(outcome.receipt)).second);

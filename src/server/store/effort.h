@@ -24,6 +24,7 @@ class Effort {
   Effort(const Effort& other) : most_(other.most_), spent_(other.spent_.load()) {}
   Effort& operator=(const Effort&) = delete;
 
+  [[nodiscard]] std::size_t spent() const { return spent_; }
   /// Each of these throws TooMuchEffort once the sum passes the limit.
   void spend(std::size_t values) {
     if (values == 0 || (spent_ += values) <= most_) return;

@@ -21,6 +21,7 @@ class Placement {
   void list(Row row);
   /// Everything but the edits. Throws InputError if the page numbers run out.
   Changes finish();
+  [[nodiscard]] const Effort& effort() const { return effort_; }
 
  private:
   struct PagePlan {

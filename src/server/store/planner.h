@@ -4,8 +4,8 @@
 #include "base/record/batch.h"
 #include "base/record/for_each.h"
 #include "base/record/limits.h"
+#include "server/store/copy_cursor.h"
 #include "server/store/effort.h"
-#include "server/store/store.h"
 
 namespace kestrel::store {
 
@@ -20,6 +20,8 @@ class Planner {
  public:
   /// Past `most_effort`, any call throws TooMuchEffort. After one that adds, the planner is of no more use.
   explicit Planner(const Store& store, ForEach for_each = nullptr, std::size_t most_effort = SIZE_MAX);
+  /// Plans each command in the channel of its key. A batch that fails in one is undone in all.
+  explicit Planner(const ChannelStores& stores, ForEach for_each = nullptr, std::size_t most_effort = SIZE_MAX);
   ~Planner();
 
   /// Takes a batch after those taken so far, and gives one result for each command. If a key, a field or
@@ -28,11 +30,15 @@ class Planner {
   /// The same for several batches, which then have no effect unless all are good. Threads can share the work
   /// of many commands, however small their batches are.
   std::vector<std::vector<CommandResult>> add_together(std::span<const Batch* const> batches);
+  /// Makes or removes spare copies, as the batches leave their records. No batch may follow.
+  void add_copy_work(const CopyWork& work);
 
-  /// The net effect of the batches so far. More may be added afterwards. It includes the records
+  /// The channels in which any command has run.
+  [[nodiscard]] ChannelSet touched() const;
+  /// The net effect of the batches so far on one channel. More may be added afterwards. It includes the records
   /// that move as pages split, merge and are sorted, even if there has been no batch.
   /// Those moves are kept to a part of `largest_report`, or for zero to the fewest that the batches need.
-  [[nodiscard]] Plan plan(std::size_t largest_report = kMaxReportBytes) const;
+  [[nodiscard]] Plan plan(std::size_t largest_report = kMaxReportBytes, ChannelIndex channel = kRestChannel) const;
 
  private:
   struct Parts;

@@ -14,6 +14,7 @@ struct LocatedCommand {
   const Command* command = nullptr;
   CommandResult* result = nullptr;
   PageNumber page = 0;  ///< The one whose range holds its key.
+  std::uint32_t place = 0;  ///< Among the commands that are planned together.
 };
 
 /// Sets each command's page.

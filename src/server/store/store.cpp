@@ -16,15 +16,14 @@ void require(bool condition, const char* otherwise) {
 
 }  // namespace
 
-Store::Store(Schema schema)
-    : schema_(std::make_shared<const Schema>(std::move(schema))), group_by_field_(schema_->group_by_field()) {
+Store::Store(Schema schema, Version version)
+    : schema_(std::make_shared<const Schema>(std::move(schema))), group_by_field_(schema_->group_by_field()), version_(version), first_version_(version) {
   open_page(0);
   directory_ = std::make_shared<Directory>(Directory().changed(pages_, {}, std::array{PageNumber{0}}));
 }
 
 Store::Store(Schema schema, Version version, std::vector<std::shared_ptr<Page>> pages)
-    : Store(std::move(schema)) {
-  version_ = first_version_ = version;
+    : Store(std::move(schema), version) {
   pages_ = std::move(pages);
   require(!pages_.empty() && pages_.back() && pages_.size() <= kMaxPages, "the pages are wrongly numbered");
   std::vector<PageNumber> live;

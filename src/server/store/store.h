@@ -13,8 +13,8 @@ namespace kestrel::store {
 /// that another thread may read.
 class Store {
  public:
-  /// Version 0: one empty page that owns every key.
-  explicit Store(Schema schema);
+  /// One empty page that owns every key.
+  explicit Store(Schema schema, Version version = 0);
   /// From pages by number, null where closed. Throws FormatError if they break the rules of a store.
   Store(Schema schema, Version version, std::vector<std::shared_ptr<Page>> pages);
 

@@ -54,4 +54,15 @@ void StoreBuilder::end_page(std::optional<std::string> upper) {
   }
 }
 
+void ChannelsBuilder::add(const Row& row) {
+  const std::string* key = row.empty() ? nullptr : std::get_if<std::string>(&row[kKeyField]);
+  builders_[key != nullptr ? router_.channel_of(*key) : kRestChannel].add(row);
+}
+
+ChannelStores ChannelsBuilder::finish() {
+  std::deque<Store> stores;
+  for (StoreBuilder& builder : builders_) stores.push_back(builder.finish());
+  return ChannelStores(std::move(stores));
+}
+
 }  // namespace kestrel::store

@@ -1,7 +1,7 @@
 // Builds a store in one go, without planning a version.
 #pragma once
 
-#include "server/store/store.h"
+#include "server/store/channel_stores.h"
 
 namespace kestrel::store {
 
@@ -23,6 +23,20 @@ class StoreBuilder {
   std::vector<std::shared_ptr<Page>> pages_;
   std::vector<Column> columns_;  ///< Those of the last page.
   std::string last_key_;
+};
+
+/// The same for all of a schema's channels.
+class ChannelsBuilder {
+ public:
+  explicit ChannelsBuilder(const Schema& schema)
+      : router_(schema.channels), builders_(schema.channels.count(), StoreBuilder(schema)) {}
+
+  void add(const Row& row);
+  ChannelStores finish();
+
+ private:
+  KeyRouter router_;
+  std::vector<StoreBuilder> builders_;
 };
 
 }  // namespace kestrel::store

@@ -11,29 +11,48 @@ namespace {
 /// The air of this long fits the smallest usual socket buffer. It also bounds the delay for a report that
 /// comes before its entry.
 constexpr Duration kLongestNap = std::chrono::milliseconds(10);
+/// A round of many sockets costs far more than one packet does.
+constexpr Duration kLeastRound = std::chrono::milliseconds(1);
 
 }  // namespace
 
-ListeningThread::ListeningThread(const config::Line& line, Monitor& monitor, AwaitedReport& awaited)
-    : monitor_(monitor), awaited_(awaited), socket_(config::listen_settings(line), wire::is_for_second_port) {
-  if (const auto& warning = socket_.buffer_warning()) spdlog::warn("{}", *warning);
+ListeningThread::ListeningThread(const config::Line& line, Monitors& monitors, AwaitedReport& awaited)
+    : line_(line), monitors_(monitors), awaited_(awaited) {
+  join_channels();
+  if (const auto& warning = sockets_.front().buffer_warning()) spdlog::warn("{}", *warning);
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+}
+
+void ListeningThread::join_channels() {
+  const std::size_t wanted = config::is_multicast(line_.address.host) ? monitors_.channels().size() : 1;
+  while (sockets_.size() < wanted) {
+    const config::Line line = config::channel_line(line_, static_cast<ChannelIndex>(sockets_.size()));
+    sockets_.emplace_back(config::listen_settings(line), wire::is_for_second_port);
+    std::ranges::copy(sockets_.back().descriptors(), std::back_inserter(descriptors_));
+  }
 }
 
 void ListeningThread::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "kestrel-monitor");
-  std::optional<std::string> silence;
+  std::optional<std::string> warned;
   while (!stop.stop_requested()) {
-    if (monitor_.view().watermark.heard >= awaited_.version()) awaited_.wait(stop, kLongestNap);
-    socket_.wait(std::chrono::milliseconds(50));
-    const Instant woke = os::local_now();
-    socket_.drain([&](ByteView datagram, Instant arrival) { monitor_.receive(datagram, arrival); });
-    monitor_.advance(woke);
-    awaited_.listened_until(woke);
-    if (silence != socket_.silence_warning()) {
-      silence = socket_.silence_warning();
-      if (silence) spdlog::warn("the monitor: {}", *silence);
+    std::optional<std::string> warning;
+    try {
+      join_channels();
+    } catch (const std::runtime_error& error) {
+      warning = error.what();
     }
+    if (monitors_.view().heard_on_all >= awaited_.version()) awaited_.wait(stop, kLongestNap);
+    os::wait_for_any(descriptors_, std::chrono::milliseconds(50));
+    const Instant woke = os::local_now();
+    for (os::LineReceiver& socket : sockets_) {
+      socket.drain([&](ByteView datagram, Instant arrival) { monitors_.receive(datagram, arrival); });
+      if (!warning) warning = socket.silence_warning();
+    }
+    monitors_.advance(woke);
+    awaited_.listened_until(woke);
+    if (std::exchange(warned, warning) != warning && warning) spdlog::warn("the monitor: {}", *warning);
+    if (sockets_.size() > 1) os::sleep_until(woke + kLeastRound);
   }
 }
 

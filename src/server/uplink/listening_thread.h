@@ -1,25 +1,29 @@
-// The socket and the thread that give a Monitor the air.
+// The sockets and the thread that give the monitors the air.
 #pragma once
 
 #include <thread>
 
 #include "base/os/line_receiver.h"
 #include "server/uplink/awaited_report.h"
-#include "server/uplink/monitor.h"
+#include "server/uplink/monitors.h"
 
 namespace kestrel::uplink {
 
 class ListeningThread {
  public:
   /// Both must outlive it.
-  ListeningThread(const config::Line& line, Monitor& monitor, AwaitedReport& awaited);
+  ListeningThread(const config::Line& line, Monitors& monitors, AwaitedReport& awaited);
 
  private:
+  /// Joins the groups of the channels that the feed has gained. Throws InputError.
+  void join_channels();
   void run(const std::stop_token& stop);
 
-  Monitor& monitor_;
+  config::Line line_;
+  Monitors& monitors_;
   AwaitedReport& awaited_;
-  os::LineReceiver socket_;
+  std::deque<os::LineReceiver> sockets_;  ///< By channel. On unicast, one carries them all.
+  std::vector<int> descriptors_;
   std::jthread thread_;
 };
 

@@ -18,11 +18,11 @@ bool listened_enough(Duration span, const wire::ReceiverCounters& heard) {
 
 }  // namespace
 
-Monitor::Monitor(const settings::ServerConfig& config, HighestAir& highest, Listeners listeners)
+Monitor::Monitor(const settings::ServerConfig& config, HighestAir& highest, Listeners listeners, ChannelIndex channel)
     : alone_(config.servers.size() == 1),
       highest_(highest),
       listeners_(std::move(listeners)),
-      blocks_(config.feed, config.root_key, highest.get().key_serial) {}
+      blocks_(config.feed, config.root_key, highest.get().key_serial, {}, channel) {}
 
 void Monitor::listen_for(Lineage lineage) {
   const std::scoped_lock lock(mutex_);

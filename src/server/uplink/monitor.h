@@ -1,4 +1,4 @@
-// Listens to the air as a terminal would, and keeps count of the reports that have been heard.
+// Listens to one channel as a terminal would, and keeps count of the reports that have been heard.
 // It owns no socket, thread or clock.
 #pragma once
 
@@ -27,7 +27,7 @@ class Monitor {
   };
 
   /// It raises `highest`, which must outlive it, with every block of the feed that it hears.
-  Monitor(const settings::ServerConfig& config, HighestAir& highest, Listeners listeners);
+  Monitor(const settings::ServerConfig& config, HighestAir& highest, Listeners listeners, ChannelIndex channel = kRestChannel);
 
   /// These two are for one thread alone. Call the second after the datagrams that had come by `now`, and
   /// several times a second in any case.

@@ -36,10 +36,11 @@ void SendQueue::start_afresh(Instant now) {
   emptied_ = std::max(emptied_, now);
 }
 
-void SendQueue::add(std::vector<Bytes> datagrams, Instant now) {
+void SendQueue::add(std::vector<Bytes> datagrams, Instant now, ChannelSet paced) {
   for (Bytes& datagram : datagrams) {
     waiting_bytes_ += wire::air_bytes(datagram);
-    const Instant place = wire::is_report_packet(datagram) ? now : now + kLongestOvertaking;
+    Instant place = wire::is_report_packet(datagram) ? now : now + kLongestOvertaking;
+    if (paced.has(wire::channel_of(datagram).value_or(kRestChannel))) place = now - kLongestOvertaking;
     waiting_.emplace(place, Waiting{now, std::move(datagram)});
   }
 }

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/record/bytes.h"
+#include "base/record/channel_set.h"
 #include "format/wire/last_second.h"
 #include "server/broadcast/air_settings.h"
 
@@ -26,7 +27,8 @@ class SendQueue {
   [[nodiscard]] Instant free_at(Instant now, Duration ahead) const;
   /// Drops what waits, and empties the bucket.
   void start_afresh(Instant now);
-  void add(std::vector<Bytes> datagrams, Instant now);
+  /// The packets of `paced` channels overtake all others, so that they leave as evenly as they came.
+  void add(std::vector<Bytes> datagrams, Instant now, ChannelSet paced = {});
   /// Nothing leaves after `end`, when a successor may be on the air.
   void lease_until(Instant end) { lease_end_ = end; }
 

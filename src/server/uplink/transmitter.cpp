@@ -5,7 +5,7 @@
 namespace kestrel::uplink {
 namespace {
 
-constexpr std::size_t kMostOverheardBlocks = 128;
+constexpr std::size_t kMostOverheardBlocks = 512;
 constexpr std::size_t kLargestSmallReport = std::size_t{32} << 10U;
 constexpr Duration kLongestSleep = std::chrono::milliseconds(50);
 /// The air that is kept queued. None is lost unless the making of packets is held up for longer.
@@ -13,8 +13,14 @@ constexpr Duration kQueuedAhead = std::chrono::milliseconds(30);
 /// Reports may lengthen the queue to this, so that they need not wait for room in it.
 constexpr Duration kMostQueued = std::chrono::milliseconds(45);
 
-Transmitter::Room room_of(const broadcast::Broadcaster& broadcaster) {
-  return {broadcaster.bookmark(), broadcaster.largest_report(), broadcaster.report_room()};
+Transmitter::Room room_of(const broadcast::Multiplex& multiplex) {
+  Transmitter::Room room{.reports = multiplex.room()};
+  for (const ChannelIndex channel : multiplex.channels()) room.bookmarks[channel] = multiplex[channel].bookmark();
+  return room;
+}
+
+void tell_heard(broadcast::Multiplex& multiplex, const ByChannel<Version>& heard) {
+  for (const ChannelIndex channel : multiplex.channels()) multiplex[channel].heard(heard[channel]);
 }
 
 }  // namespace
@@ -24,69 +30,73 @@ Transmitter::Transmitter(FeedId feed, AirSetup setup, Executor slow_jobs, std::f
   reload(std::move(setup));
 }
 
-void Transmitter::attach(Lineage lineage, const store::Store& store) {
+void Transmitter::attach(Lineage lineage, const store::ChannelStores& stores) {
   const std::scoped_lock lock(mutex_, key_mutex_);
-  broadcaster_ = std::make_unique<broadcast::Broadcaster>(feed_, lineage, key_, settings_, store, slow_jobs_);
+  multiplex_ = std::make_unique<broadcast::Multiplex>(feed_, lineage, key_, settings_, stores, slow_jobs_);
 }
 
 void Transmitter::detach() {
   const std::scoped_lock lock(mutex_);
-  broadcaster_.reset();
+  multiplex_.reset();
   room_after_large_report_.reset();
   heard_meanwhile_.reset();
 }
 
-void Transmitter::with_broadcaster(const std::function<void(broadcast::Broadcaster&)>& action) {
+void Transmitter::with_multiplex(const std::function<void(broadcast::Multiplex&)>& action) {
   std::unique_lock turn(turnstile_);
   const std::scoped_lock lock(mutex_);
   turn.unlock();
-  if (broadcaster_) action(*broadcaster_);
+  if (multiplex_) action(*multiplex_);
 }
 
 void Transmitter::commit(std::size_t report_bytes,
-                         const std::function<void(broadcast::Broadcaster&)>& action) {
+                         const std::function<void(broadcast::Multiplex&)>& action) {
   room_after_large_report_.reset();
-  with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
-    if (heard_meanwhile_) broadcaster.heard(*std::exchange(heard_meanwhile_, std::nullopt));
-    action(broadcaster);
+  with_multiplex([&](broadcast::Multiplex& multiplex) {
+    if (heard_meanwhile_) tell_heard(multiplex, *std::exchange(heard_meanwhile_, std::nullopt));
+    action(multiplex);
+    for (const ChannelIndex channel : multiplex.channels()) caps_[channel] = multiplex.cap(channel);
     if (report_bytes > kLargestSmallReport) {
-      room_after_large_report_ = room_of(broadcaster);
+      room_after_large_report_ = room_of(multiplex);
     } else {
-      poll(broadcaster, {});
+      poll(multiplex, {});
     }
   });
   // Its polls then keep step with the versions, so that each report's parity follows as soon.
   making_wakeup_.notify();
 }
 
-Transmitter::Room Transmitter::room_for_entry(Version heard) {
+Transmitter::Room Transmitter::room_for_entry(const ByChannel<Version>& heard) {
   std::optional<Room> room = std::exchange(room_after_large_report_, std::nullopt);
-  const auto ask = [&](broadcast::Broadcaster& broadcaster) {
-    broadcaster.heard(heard);
-    room = room_of(broadcaster);
+  const auto ask = [&](broadcast::Multiplex& multiplex) {
+    tell_heard(multiplex, heard);
+    room = room_of(multiplex);
   };
   if (!room) {
-    with_broadcaster(ask);
-  } else if (const std::unique_lock lock(mutex_, std::try_to_lock); lock && broadcaster_) {
-    ask(*broadcaster_);
+    with_multiplex(ask);
+  } else if (const std::unique_lock lock(mutex_, std::try_to_lock); lock && multiplex_) {
+    ask(*multiplex_);
   } else {
     heard_meanwhile_ = heard;
   }
   return std::move(room).value_or(Room());
 }
 
-void Transmitter::take_over(Epoch epoch, Version heard) {
-  with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
+void Transmitter::take_over(Epoch epoch, const ByChannel<std::optional<Version>>& heard) {
+  with_multiplex([&](broadcast::Multiplex& multiplex) {
     const std::scoped_lock lock(queue_mutex_);
-    queue_.start_afresh(clock_());
-    broadcaster.take_over(epoch, heard, clock_());
+    const auto asked = std::span(heard).first(multiplex.channels().size());
+    if (std::ranges::all_of(asked, [](const auto& after) { return after.has_value(); })) queue_.start_afresh(clock_());
+    for (const ChannelIndex channel : multiplex.channels()) {
+      if (const std::optional<Version> after = heard[channel]) multiplex.take_over(channel, epoch, *after, clock_());
+    }
   });
   making_wakeup_.notify();
 }
 
 void Transmitter::stand_down() {
-  with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
-    broadcaster.stand_down();
+  with_multiplex([&](broadcast::Multiplex& multiplex) {
+    multiplex.stand_down();
     const std::scoped_lock lock(queue_mutex_);
     queue_.start_afresh(clock_());
   });
@@ -98,7 +108,7 @@ void Transmitter::reload(AirSetup setup) {
   settings_ = std::move(setup.settings);
   queue_.configure(settings_);
   rate_ = settings_.rate_bits_per_second;
-  if (broadcaster_) broadcaster_->change_settings(settings_);
+  if (multiplex_) multiplex_->change_settings(settings_);
 }
 
 wire::SigningKey Transmitter::offered_key() const {
@@ -115,7 +125,7 @@ void Transmitter::use_offered_key(std::uint32_t serial) {
   const std::scoped_lock lock(mutex_, key_mutex_);
   if (offered_key_.serial != serial) return;
   key_ = offered_key_;
-  if (broadcaster_) broadcaster_->change_key(key_);
+  if (multiplex_) multiplex_->change_key(key_);
   spdlog::info("signing with key {}", key_.serial);
 }
 
@@ -125,27 +135,29 @@ void Transmitter::overhear(const wire::Block& block) {
   overheard_.push_back({block.label, {block.payload.begin(), block.payload.end()}, block.arrival});
 }
 
-void Transmitter::pass_on_overheard(broadcast::Broadcaster& broadcaster) {
+void Transmitter::pass_on_overheard(broadcast::Multiplex& multiplex) {
   std::vector<Overheard> blocks;
   {
     const std::scoped_lock lock(overheard_mutex_);
     blocks.swap(overheard_);
   }
-  for (const Overheard& block : blocks) broadcaster.overheard({block.label, block.payload, block.arrival});
+  for (const Overheard& block : blocks) {
+ if (multiplex.channels().has(block.label.channel)) multiplex[block.label.channel].overheard({block.label, block.payload, block.arrival});
+}
 }
 
-void Transmitter::poll(broadcast::Broadcaster& broadcaster, Duration ahead) {
+void Transmitter::poll(broadcast::Multiplex& multiplex, Duration ahead) {
   const Instant now = clock_();
   std::unique_lock lock(queue_mutex_);
-  broadcaster.left_at(queue_.free_at(now, ahead));
+  multiplex.left_at(queue_.free_at(now, ahead));
   lock.unlock();
   std::vector<Bytes> datagrams;
-  broadcaster.poll(now, datagrams, kMostQueued - ahead);
-  report_interval_ = broadcaster.report_interval();
+  multiplex.poll(now, datagrams, kMostQueued - ahead);
+  std::tie(report_interval_, slowest_interval_) = multiplex.report_intervals();
   lock.lock();
   const bool was_idle = !queue_.next_take(clock_());
-  queue_.lease_until(broadcaster.lease_end());
-  queue_.add(std::move(datagrams), now);
+  queue_.lease_until(multiplex.lease_end());
+  queue_.add(std::move(datagrams), now, multiplex.capped());
   const bool wake = was_idle && queue_.next_take(now);
   lock.unlock();
   if (wake) sending_wakeup_.notify();
@@ -153,10 +165,10 @@ void Transmitter::poll(broadcast::Broadcaster& broadcaster, Duration ahead) {
 
 Duration Transmitter::make_packets() {
   Duration wait = kLongestSleep;
-  with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
-    pass_on_overheard(broadcaster);
-    poll(broadcaster, kQueuedAhead);
-    wait = std::clamp(broadcaster.next_poll() - clock_(), Duration::zero(), kLongestSleep);
+  with_multiplex([&](broadcast::Multiplex& multiplex) {
+    pass_on_overheard(multiplex);
+    poll(multiplex, kQueuedAhead);
+    wait = std::clamp(multiplex.next_poll() - clock_(), Duration::zero(), kLongestSleep);
   });
   return wait;
 }

@@ -1,9 +1,9 @@
-// Shares the Broadcaster between the thread that commits and the one that makes packets, and queues the
+// Shares the Multiplex between the thread that commits and the one that makes packets, and queues the
 // packets for a third, which sends them. It owns no socket or thread.
 #pragma once
 
 #include "base/os/waits.h"
-#include "server/broadcast/broadcaster.h"
+#include "server/broadcast/multiplex.h"
 #include "server/uplink/send_queue.h"
 
 namespace kestrel::uplink {
@@ -25,35 +25,35 @@ class Transmitter {
   /// Fills the queue, and gives the time until it should be called again.
   Duration make_packets();
   /// Sends what is due from the queue, and gives the same. It is for one thread alone, and never waits for
-  /// the Broadcaster.
+  /// the Multiplex.
   Duration send_packets(const Send& send);
   /// Notified when those are due sooner.
   os::Wakeup& making_wakeup() { return making_wakeup_; }
   os::Wakeup& sending_wakeup() { return sending_wakeup_; }
 
-  /// Starts a new Broadcaster on `store`, which must outlive it.
-  void attach(Lineage lineage, const store::Store& store);
+  /// Starts a new Multiplex on `stores`, which must outlive it.
+  void attach(Lineage lineage, const store::ChannelStores& stores);
   void detach();
 
-  /// Runs `action` while nothing else uses the Broadcaster. Does nothing while none is attached.
-  void with_broadcaster(const std::function<void(broadcast::Broadcaster&)>& action);
+  /// Runs `action` while nothing else uses the Multiplex. Does nothing while none is attached.
+  void with_multiplex(const std::function<void(broadcast::Multiplex&)>& action);
   /// The same for applying a version. A small report is queued at once. A large one is left to
   /// make_packets(), since its sums take milliseconds in which the caller can plan the next version.
-  void commit(std::size_t report_bytes, const std::function<void(broadcast::Broadcaster&)>& action);
+  void commit(std::size_t report_bytes, const std::function<void(broadcast::Multiplex&)>& action);
   /// What the next entry needs to know of the air.
   struct Room {
-    Bytes bookmark;
-    std::size_t largest_report = 0;
-    std::size_t report_room = 0;
+    ByChannel<Bytes> bookmarks;
+    broadcast::LinkRoom reports;
   };
   /// For the thread that commits. It passes on what has been `heard`, and does not wait for the sums of a
   /// large report: it then gives the room as that report left it.
-  Room room_for_entry(Version heard);
-  /// As the Broadcaster's. A sender stops at once and its successor starts without a burst, so that the two
+  Room room_for_entry(const ByChannel<Version>& heard);
+  /// As the Multiplex's. A sender stops at once and its successor starts without a burst, so that the two
   /// together keep to the rate.
-  void take_over(Epoch epoch, Version heard);
+  /// A channel for which `heard` has no version goes on undisturbed.
+  void take_over(Epoch epoch, const ByChannel<std::optional<Version>>& heard);
   void stand_down();
-  /// Keeps a block for Broadcaster::overheard. It never waits for a version to be applied.
+  /// Keeps a block for its channel's Broadcaster::overheard. It never waits for a version to be applied.
   void overhear(const wire::Block& block);
 
   /// Takes the rate and the other air settings, and offers the signing key for use_offered_key.
@@ -66,18 +66,23 @@ class Transmitter {
   void use_offered_key(std::uint32_t serial);
 
   [[nodiscard]] std::uint64_t rate_bits_per_second() const { return rate_; }
+  /// The most bits a second that one channel may have, as of the last version. For the thread that commits.
+  [[nodiscard]] std::uint64_t cap(ChannelIndex channel) const { return caps_[channel]; }
   [[nodiscard]] Duration report_interval() const { return report_interval_; }
+  /// A channel with a low cap gathers its reports for longer.
+  [[nodiscard]] Duration slowest_interval() const { return slowest_interval_; }
 
  private:
   /// Queues pages until `ahead` of air is waiting, and whatever reports are due.
-  void poll(broadcast::Broadcaster& broadcaster, Duration ahead);
-  void pass_on_overheard(broadcast::Broadcaster& broadcaster);
+  void poll(broadcast::Multiplex& multiplex, Duration ahead);
+  void pass_on_overheard(broadcast::Multiplex& multiplex);
 
   FeedId feed_;
   Executor slow_jobs_;
   std::function<Instant()> clock_;
   std::atomic<std::uint64_t> rate_ = 0;
   std::atomic<Duration> report_interval_{};
+  std::atomic<Duration> slowest_interval_{};
 
   mutable std::mutex key_mutex_;
   wire::SigningKey key_;
@@ -88,11 +93,12 @@ class Transmitter {
   std::mutex turnstile_;
   std::mutex mutex_;
   broadcast::AirSettings settings_;
-  std::unique_ptr<broadcast::Broadcaster> broadcaster_;
+  std::unique_ptr<broadcast::Multiplex> multiplex_;
 
-  /// These two belong to the thread that commits.
+  /// These belong to the thread that commits.
+  ByChannel<std::uint64_t> caps_{};
   std::optional<Room> room_after_large_report_;
-  std::optional<Version> heard_meanwhile_;
+  std::optional<ByChannel<Version>> heard_meanwhile_;
 
   std::mutex queue_mutex_;
   SendQueue queue_;

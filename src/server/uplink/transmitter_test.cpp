@@ -14,7 +14,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-Changes megabytes_of_noise(const store::Store& store) {
+Changes megabytes_of_noise(const store::ChannelStores& store) {
   std::mt19937 random(1);  // NOLINT(cert-*): tests must repeat
   Batch batch;
   while (batch.commands.size() < 300) {
@@ -54,32 +54,32 @@ class TransmitterTest : public testing::Test {
   }
 
   void commit_nothing(std::size_t stated_bytes = 0) {
-    transmitter.commit(stated_bytes, [&](broadcast::Broadcaster& broadcaster) {
-      const Replaced replaced = store.apply({});
-      broadcaster.committed({.version = store.version()}, {}, replaced, time);
+    transmitter.commit(stated_bytes, [&](broadcast::Multiplex& multiplex) {
+      const Replaced replaced = store.apply(0, {});
+      multiplex[0].committed({.version = store.version()}, {}, replaced, time);
     });
   }
 
   /// Keeps sending for a while after the last commit. The pages then have far more to air.
   void air_pages_until(Duration since_commit) {
     step = 0ms;
-    store.apply(megabytes_of_noise(store));
+    store.apply(0, megabytes_of_noise(store));
     transmitter.attach(1, store);
     commit_nothing();
-    transmitter.take_over(1, store.version() - 1);
+    transmitter.take_over(1, {store.version() - 1});
     for (const Instant end = time + since_commit; time < end; send_for(1ms)) transmitter.make_packets();
   }
 
   void send_in(Epoch epoch) {
-    transmitter.with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
-      const Replaced replaced = store.apply({});
-      broadcaster.committed({.version = store.version()}, {}, replaced, time + 1h);
-      broadcaster.take_over(epoch, store.version() - 1, time);
+    transmitter.with_multiplex([&](broadcast::Multiplex& multiplex) {
+      const Replaced replaced = store.apply(0, {});
+      multiplex[0].committed({.version = store.version()}, {}, replaced, time + 1h);
+      multiplex[0].take_over(epoch, store.version() - 1, time);
     });
     take_turns();
-    transmitter.with_broadcaster([](broadcast::Broadcaster& broadcaster) {
-      EXPECT_GT(broadcaster.status().bytes_sent.at(0).second, 0);
-      broadcaster.stand_down();
+    transmitter.with_multiplex([](broadcast::Multiplex& multiplex) {
+      EXPECT_GT(multiplex[0].status().bytes_sent.at(0).second, 0);
+      multiplex[0].stand_down();
     });
     take_turns();
   }
@@ -87,7 +87,7 @@ class TransmitterTest : public testing::Test {
   Instant time{1h};
   Duration step = 1ms;
   std::vector<Bytes> air;
-  store::Store store = store_testing::loaded_store(10);
+  store::ChannelStores store = store_testing::loaded_store(10);
   Transmitter transmitter{1,
                           {wire::certify(wire::KeySeed{1}, 1, wire::KeySeed{2}, 1)},
                           [](const std::function<void()>& job) { job(); },
@@ -106,12 +106,12 @@ TEST_F(TransmitterTest, DropsWhatItMadeBeforeALongPause) {
 TEST_F(TransmitterTest, StartsWithoutABurstAndStopsAtOnce) {
   step = 0ms;
   transmitter.attach(1, store);
-  transmitter.with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
+  transmitter.with_multiplex([&](broadcast::Multiplex& multiplex) {
     const Changes large = megabytes_of_noise(store);
-    const Replaced replaced = store.apply(large);
-    broadcaster.committed({.version = store.version()}, large, replaced, time);
+    const Replaced replaced = store.apply(0, large);
+    multiplex[0].committed({.version = store.version()}, large, replaced, time);
   });
-  transmitter.take_over(1, store.version() - 1);
+  transmitter.take_over(1, {store.version() - 1});
   take_turns();
   EXPECT_EQ(air.size(), 0);
   time += 2ms;
@@ -126,8 +126,7 @@ TEST_F(TransmitterTest, StartsWithoutABurstAndStopsAtOnce) {
 TEST_F(TransmitterTest, GoesOnSendingDuringASlowCommit) {
   air_pages_until(50ms);
   double share = 0;
-  transmitter.commit(0,
-                     [&](broadcast::Broadcaster&) { std::jthread([&] { share = send_for(25ms); }).join(); });
+  transmitter.commit(0, [&](broadcast::Multiplex&) { std::jthread([&] { share = send_for(25ms); }).join(); });
   EXPECT_GT(share, 0.98);
 }
 
@@ -160,11 +159,11 @@ TEST_F(TransmitterTest, LeavesALargeReportToTheMakerOfPackets) {
 TEST_F(TransmitterTest, GivesTheRoomAfterALargeReportWhileTheBroadcasterIsInUse) {
   air_pages_until(50ms);
   commit_nothing(1'000'000);
-  transmitter.with_broadcaster([&](const broadcast::Broadcaster& broadcaster) {
+  transmitter.with_multiplex([&](const broadcast::Multiplex& multiplex) {
     Transmitter::Room room;
-    std::jthread([&] { room = transmitter.room_for_entry(0); }).join();
-    EXPECT_EQ(room.report_room, broadcaster.report_room());
-    EXPECT_EQ(room.bookmark, broadcaster.bookmark());
+    std::jthread([&] { room = transmitter.room_for_entry({}); }).join();
+    EXPECT_EQ(room.reports.link.room, multiplex[0].report_room());
+    EXPECT_EQ(room.bookmarks[0], multiplex[0].bookmark());
   });
 }
 

@@ -18,7 +18,7 @@ struct Predecessor {
 struct NewFeed {
   std::string settings_text;
   settings::ServerConfig settings;  ///< What parse_feed_settings makes of that text.
-  store::Store store;
+  store::ChannelStores store;
   std::optional<std::filesystem::path> popularity_file;
   bool tls = false;
   std::optional<Predecessor> predecessor;

@@ -83,7 +83,7 @@ struct Create {
   }
 
   /// Also fills in the records' source.
-  [[nodiscard]] store::Store initial_store(std::size_t cache_bytes, loads::LoadState& loads) const {
+  [[nodiscard]] store::ChannelStores initial_store(std::size_t cache_bytes, loads::LoadState& loads) const {
     const Market market = market_flags.read(cache_bytes);
     loads = market.build_loads();
     return market.build_store();

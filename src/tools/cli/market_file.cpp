@@ -43,8 +43,8 @@ importer::Source given_first_source(const MarketFlags& flags, const Schema& sche
 
 }  // namespace
 
-store::Store Market::build_store() const {
-  store::StoreBuilder builder(schema);
+store::ChannelStores Market::build_store() const {
+  store::ChannelsBuilder builder(schema);
   for (std::size_t index = 0; index < records.size(); ++index) builder.add(records.row(index));
   return builder.finish();
 }

@@ -4,7 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include "server/loads/load_state.h"
-#include "server/store/store.h"
+#include "server/store/channel_stores.h"
 #include "tools/drafting/draft_source.h"
 #include "tools/importer/record_set.h"
 
@@ -15,7 +15,7 @@ struct Market {
   importer::RecordSet records;
   std::optional<importer::Source> source;  ///< That of the file, if there is one.
 
-  [[nodiscard]] store::Store build_store() const;
+  [[nodiscard]] store::ChannelStores build_store() const;
   [[nodiscard]] loads::LoadState build_loads() const;
 };
 

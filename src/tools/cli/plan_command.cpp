@@ -38,7 +38,7 @@ struct Plan {
   [[nodiscard]] int run() const {
     const broadcast::AirSettings air =
         settings::parse_feed_settings(settings_text(settings_file, options), settings_file).air.settings;
-    store::Store store = market.read(air.terminal_cache_bytes).build_store();
+    store::ChannelStores store = market.read(air.terminal_cache_bytes).build_store();
     if (store.record_count() == 0) throw InputError(market.records_file + " has no records");
     const sizing::Traffic updates = traffic.read(store.schema());
     const sizing::Forecast forecast = sizing::forecast(std::move(store), air, updates);

@@ -68,8 +68,8 @@ class TestFeed : public FeedRecords {
     sequencer::ProposalBuilder builder(state_->store(), state_->server_state().retries, state_->loads(),
                                        nullptr, SIZE_MAX);
     for (std::size_t done = 0; done < waiting.size();) done += builder.add(std::span(waiting).subspan(done));
-    sequencer::Proposal proposal = std::move(builder).finish(kMaxReportBytes, true);
-    apply({.commit = {.changes = proposal.changes}, .loads = proposal.loads});
+    sequencer::Proposal proposal = std::move(builder).finish({kMaxReportBytes}, true);
+    apply({.channels = {{proposal.changes.front()}}, .loads = proposal.loads});
     for (const sequencer::Decision& decision : proposal.decisions) {
       if (decision.receipt.status != resp::Receipt::Status::kAcknowledged)
         throw InputError(decision.receipt.reason);
@@ -143,7 +143,7 @@ class TestFeed : public FeedRecords {
     apply({.loads = {.ledger = {.keys = {change}}}});
   }
 
-  bool has(std::string_view key) const { return state_->store().find(key).has_value(); }
+  bool has(std::string_view key) const { return state_->store().has(key); }
   std::string get(std::string_view key, std::string_view name) const {
     const Schema& schema = state_->store().schema();
     const std::size_t field = schema.find(name).value_or(UINT16_MAX);

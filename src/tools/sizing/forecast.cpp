@@ -24,16 +24,23 @@ constexpr Duration kGrowingBacklog = 500ms;
 constexpr double kSpareShare = 0.05;
 constexpr double kCacheStepBytes = 1e6;
 
+Duration planned_cycle(const broadcast::AirStatus& air) {
+  Duration turn{};
+  for (const wire::DiskPlan& disk : air.disks) turn = std::max(turn, disk.period);
+  return broadcast::announced_cycle(turn);
+}
+
 /// Runs a real broadcaster in simulated time, and throws its packets away.
 class Rehearsal {
  public:
-  Rehearsal(store::Store store, const broadcast::AirSettings& settings, const Traffic& traffic)
+  Rehearsal(store::ChannelStores store, const broadcast::AirSettings& settings, const Traffic& traffic)
       : store_(std::move(store)),
         rate_(traffic.updates_per_second),
         updates_(traffic, store_),
-        broadcaster_(kFeed, 1, wire::certify(wire::random_seed(), kFeed, wire::random_seed(), 1), settings,
-                     store_, at_once) {
-    broadcaster_.take_over(1, store_.version(), now());
+        multiplex_(kFeed, 1, wire::certify(wire::random_seed(), kFeed, wire::random_seed(), 1), settings,
+                   store_, at_once) {
+    for (const ChannelIndex channel : store_.channels())
+      multiplex_.take_over(channel, 1, store_.version(), now());
   }
 
   /// Stops early at a version that a server would have refused.
@@ -42,46 +49,66 @@ class Rehearsal {
     for (const Duration end = elapsed_ + span; elapsed_ < end && !refused_; datagrams.clear()) {
       elapsed_ += kStep;
       if (elapsed_ >= next_commit_) commit();
-      broadcaster_.poll(now(), datagrams);
+      multiplex_.poll(now(), datagrams);
+      for (const Bytes& datagram : datagrams)
+        air_bytes_.at(wire::channel_of(datagram).value()) += wire::air_bytes(datagram);
     }
   }
 
-  broadcast::Broadcaster& broadcaster() { return broadcaster_; }
+  broadcast::Multiplex& multiplex() { return multiplex_; }
   [[nodiscard]] bool overloaded() const {
-    return refused_ || broadcaster_.status().backlog > kGrowingBacklog;
+    return refused_ || multiplex_.status(store_.channels()).backlog > kGrowingBacklog;
   }
-  [[nodiscard]] double change_rate() const {
-    return static_cast<double>(change_bytes_) / seconds(next_commit_);
+  [[nodiscard]] ChannelForecast of_channel(ChannelIndex channel) const {
+    const broadcast::AirStatus air = multiplex_[channel].status();
+    return {.name = std::string(store_.schema().channels.name(channel)),
+            .records = store_[channel].record_count(),
+            .market_bytes = air.market_bytes(),
+            .change_bits_per_second = 8 * static_cast<double>(change_bytes_[channel]) / seconds(next_commit_),
+            .air_bits_per_second = 8 * static_cast<double>(air_bytes_[channel]) / seconds(elapsed_),
+            .cycle = planned_cycle(air)};
   }
 
  private:
   [[nodiscard]] Instant now() const { return Instant(1h + elapsed_); }
 
   void commit() {
-    next_commit_ += broadcaster_.report_interval();
+    next_commit_ += multiplex_.report_intervals().first;
     const auto due = static_cast<std::size_t>(rate_ * seconds(next_commit_));
     store::Planner planner(store_);
     planner.add(updates_.take(due - std::exchange(updates_made_, due)));
-    const store::Plan plan = planner.plan(broadcaster_.largest_report());
-    const Commit commit{.version = store_.version() + 1,
-                        .time = FeedTime(now().time_since_epoch()),
-                        .schema_version = store_.schema().version,
-                        .changes = report_codec::encode_report(store_.schema(), plan.changes, plan.previous)};
-    change_bytes_ += commit.changes.size();
-    refused_ = !commit.changes.empty() && commit.changes.size() > broadcaster_.report_room();
-    Changes changes;
-    report_codec::decode_report(store_.schema(), commit.changes, changes);
-    broadcaster_.committed(commit, changes, store_.apply(changes), now());
+    const broadcast::LinkRoom room = multiplex_.room();
+    std::vector<Commit> commits;
+    std::size_t bytes = 0;
+    for (const ChannelIndex channel : store_.channels()) {
+      const store::Plan plan =
+          planner.plan(std::min(room.link.largest, room.channels[channel].largest), channel);
+      commits.push_back(
+          {.version = store_.version() + 1,
+           .time = FeedTime(now().time_since_epoch()),
+           .schema_version = store_.schema().version,
+           .changes = report_codec::encode_report(store_.schema(), plan.changes, plan.previous)});
+      const std::size_t own = commits.back().changes.size();
+      change_bytes_[channel] += own;
+      bytes += own;
+      refused_ = refused_ || own > room.channels[channel].room || bytes > room.link.room;
+    }
+    for (const ChannelIndex channel : store_.channels()) {
+      Changes changes;
+      report_codec::decode_report(store_.schema(), commits[channel].changes, changes);
+      multiplex_.committed(channel, commits[channel], changes, store_.apply(channel, changes), now());
+    }
   }
 
-  store::Store store_;
+  store::ChannelStores store_;
   double rate_;
   UpdateSource updates_;
-  broadcast::Broadcaster broadcaster_;
+  broadcast::Multiplex multiplex_;
   Duration elapsed_{};
   Duration next_commit_{};
   std::size_t updates_made_ = 0;
-  std::size_t change_bytes_ = 0;
+  ByChannel<std::size_t> change_bytes_{};
+  ByChannel<std::size_t> air_bytes_{};
   bool refused_ = false;
 };
 
@@ -100,37 +127,59 @@ std::vector<std::string> scattered_keys(const store::Store& store, std::size_t m
 /// Repair and the blocks in flight take more of a larger cache, so the broadcaster is asked about each try.
 std::size_t cache_to_fit(Rehearsal& rehearsal, broadcast::AirSettings settings) {
   for (;;) {
-    const broadcast::AirStatus air = rehearsal.broadcaster().status();
+    const broadcast::AirStatus air = rehearsal.multiplex().status(rehearsal.multiplex().channels());
     const double lacking = kSpareShare * static_cast<double>(air.market_bytes()) - air.outlook.headroom;
     if (lacking <= 0 || rehearsal.overloaded()) return settings.terminal_cache_bytes;
     settings.terminal_cache_bytes +=
         static_cast<std::size_t>(std::ceil(lacking / kCacheStepBytes) * kCacheStepBytes);
-    rehearsal.broadcaster().change_settings(settings);
+    rehearsal.multiplex().change_settings(settings);
     rehearsal.run(kReplanning);
   }
 }
 
+/// Has the broadcaster plan for that kind of terminal alone, and gives what it can expect.
+broadcast::Outlook outlook_of(Rehearsal& rehearsal, broadcast::AirSettings settings,
+                              const broadcast::TerminalKind& kind) {
+  broadcast::Multiplex& multiplex = rehearsal.multiplex();
+  if (!std::exchange(settings.terminal_kinds, {kind}).empty()) {
+    settings.terminal_cache_bytes = kind.cache_bytes;
+    multiplex.change_settings(settings);
+    rehearsal.run(kReplanning);
+  }
+  return multiplex.status(broadcast::channels_of(kind, multiplex.stores().schema().channels)).outlook;
+}
+
 }  // namespace
 
-Forecast forecast(store::Store store, broadcast::AirSettings settings, const Traffic& traffic) {
+Forecast forecast(store::ChannelStores store, broadcast::AirSettings settings, const Traffic& traffic) {
   const std::size_t records = store.record_count();
-  if (traffic.updates_per_second > 0) settings.popular_keys = scattered_keys(store, settings.hot_records);
+  const ChannelSet channels = store.channels();
+  for (const ChannelIndex channel : traffic.updates_per_second > 0 ? channels : ChannelSet()) {
+    const std::size_t hot = settings.hot_records * store[channel].record_count() / records;
+    std::ranges::move(scattered_keys(store[channel], hot), std::back_inserter(settings.popular_keys));
+  }
   Rehearsal rehearsal(std::move(store), settings, traffic);
   rehearsal.run(traffic.updates_per_second > 0 ? kBusyRehearsal : kQuietRehearsal);
-  const broadcast::AirStatus air = rehearsal.broadcaster().status();
-  Duration turn{};
-  for (const wire::DiskPlan& disk : air.disks) turn = std::max(turn, disk.period);
-  return {.records = records,
-          .rate_bits_per_second = settings.rate_bits_per_second,
-          .cache_bytes = settings.terminal_cache_bytes,
-          .updates_per_second = traffic.updates_per_second,
-          .sampled = traffic.sample.size() > 0,
-          .market_bytes = air.market_bytes(),
-          .change_bits_per_second = 8 * rehearsal.change_rate(),
-          .overloaded = rehearsal.overloaded(),
-          .cycle = broadcast::announced_cycle(turn),
-          .outlook = air.outlook,
-          .cache_to_fit = cache_to_fit(rehearsal, settings)};
+  const broadcast::AirStatus air = rehearsal.multiplex().status(channels);
+  Forecast all{.records = records,
+               .rate_bits_per_second = settings.rate_bits_per_second,
+               .cache_bytes = settings.terminal_cache_bytes,
+               .updates_per_second = traffic.updates_per_second,
+               .sampled = traffic.sample.size() > 0,
+               .market_bytes = air.market_bytes(),
+               .overloaded = rehearsal.overloaded(),
+               .cycle = planned_cycle(air)};
+  for (const ChannelIndex channel : channels) {
+    const ChannelForecast own = rehearsal.of_channel(channel);
+    all.change_bits_per_second += own.change_bits_per_second;
+    if (channels.size() > 1) all.channels.push_back(own);
+  }
+  for (const broadcast::TerminalKind& kind : settings.terminal_kinds)
+    all.terminals.push_back({kind.channels, kind.cache_bytes, outlook_of(rehearsal, settings, kind)});
+  all.outlook = outlook_of(rehearsal, settings, {.cache_bytes = settings.terminal_cache_bytes});
+  settings.terminal_kinds.clear();
+  all.cache_to_fit = cache_to_fit(rehearsal, settings);
+  return all;
 }
 
 }  // namespace kestrel::sizing

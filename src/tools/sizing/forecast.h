@@ -1,11 +1,28 @@
 // Sizes a feed before it exists, by running the real broadcaster over its records in simulated time.
 #pragma once
 
-#include "server/broadcast/broadcaster.h"
+#include "server/broadcast/multiplex.h"
 #include "tools/sizing/traffic.h"
 
 namespace kestrel::sizing {
 
+struct ChannelForecast {
+  std::string name;
+  std::size_t records = 0;
+  std::uint64_t market_bytes = 0;
+  double change_bits_per_second = 0;
+  double air_bits_per_second = 0;
+  Duration cycle{};
+};
+
+/// For one kind of terminal.
+struct TerminalForecast {
+  std::vector<std::string> channels;
+  std::size_t cache_bytes = 0;
+  broadcast::Outlook outlook;
+};
+
+/// But for `terminals`, it is of a terminal that hears every channel.
 struct Forecast {
   std::size_t records = 0;
   std::uint64_t rate_bits_per_second = 0;
@@ -18,10 +35,12 @@ struct Forecast {
   bool overloaded = false;            ///< The link cannot carry the updates, so what follows means little.
   Duration cycle{};
   broadcast::Outlook outlook;
-  std::size_t cache_to_fit = 0;  ///< A cache that holds the market with a little to spare.
+  std::size_t cache_to_fit = 0;             ///< A cache that holds the market with a little to spare.
+  std::vector<ChannelForecast> channels;    ///< None for a feed of one.
+  std::vector<TerminalForecast> terminals;  ///< For each kind that the settings declare.
 };
 
 /// `store` must have a record. Throws InputError if an update of the sample cannot be applied.
-Forecast forecast(store::Store store, broadcast::AirSettings settings, const Traffic& traffic);
+Forecast forecast(store::ChannelStores store, broadcast::AirSettings settings, const Traffic& traffic);
 
 }  // namespace kestrel::sizing

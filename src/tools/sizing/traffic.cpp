@@ -10,6 +10,17 @@ namespace {
 /// A made-up update moves a number by up to this many units of its last digit.
 constexpr std::int64_t kLargestStep = 8;
 
+/// Every slot of every channel is as likely. The row is empty if the slot is.
+Row drawn_row(const store::ChannelStores& stores, std::uint64_t draw) {
+  std::size_t slots = 0;
+  for (const ChannelIndex channel : stores.channels()) slots += record_id(stores[channel].page_count(), 0);
+  draw %= slots;
+  ChannelIndex channel = kRestChannel;
+  while (draw >= record_id(stores[channel].page_count(), 0))
+    draw -= record_id(stores[channel++].page_count(), 0);
+  return stores[channel].row(static_cast<RecordId>(draw));
+}
+
 }  // namespace
 
 Batch UpdateSource::take(std::size_t count) {
@@ -24,7 +35,7 @@ Batch UpdateSource::take(std::size_t count) {
 
 Command UpdateSource::made_up() {
   Row row;
-  while (row.empty()) row = store_.row(static_cast<RecordId>(random_() % record_id(store_.page_count(), 0)));
+  while (row.empty()) row = drawn_row(store_, random_());
   const Schema& schema = store_.schema();
   row.resize(schema.fields.size());
   Command command{.key = std::get<std::string>(row[kKeyField])};
@@ -47,14 +58,15 @@ Command UpdateSource::sampled() {
   }
   const Row update = traffic_.sample.row(next_row_++);
   Command command{.key = std::get<std::string>(update[kKeyField])};
-  const std::optional<RecordId> id = store_.find(command.key);
-  Row before = id ? store_.row(*id) : Row();
+  Row before = store_.row_of(command.key);
+  const bool listed = !before.empty();
   before.resize(update.size());
-  Command& undo = undo_.emplace_back(Command{id ? Command::Kind::kSet : Command::Kind::kDelete, command.key});
+  Command& undo =
+      undo_.emplace_back(Command{listed ? Command::Kind::kSet : Command::Kind::kDelete, command.key});
   for (std::size_t field = kKeyField + 1; field < update.size(); ++field) {
     if (!has_value(update[field])) continue;
     command.fields.emplace_back(field, update[field]);
-    if (id) undo.fields.emplace_back(field, before[field]);
+    if (listed) undo.fields.emplace_back(field, before[field]);
   }
   return command;
 }

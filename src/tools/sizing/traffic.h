@@ -5,7 +5,7 @@
 #include <random>
 
 #include "base/record/batch.h"
-#include "server/store/store.h"
+#include "server/store/channel_stores.h"
 #include "tools/importer/record_set.h"
 
 namespace kestrel::sizing {
@@ -22,7 +22,8 @@ struct Traffic {
 class UpdateSource {
  public:
   /// Both outlive it.
-  UpdateSource(const Traffic& traffic, const store::Store& store) : traffic_(traffic), store_(store) {}
+  UpdateSource(const Traffic& traffic, const store::ChannelStores& store)
+      : traffic_(traffic), store_(store) {}
 
   /// The next version's updates. The store must have taken the ones before. Throws InputError if they are
   /// more than the sample has, since they would then cancel each other.
@@ -33,7 +34,7 @@ class UpdateSource {
   Command sampled();
 
   const Traffic& traffic_;
-  const store::Store& store_;
+  const store::ChannelStores& store_;
   std::mt19937_64 random_{1};  // NOLINT(cert-*): the same files must give the same figures
   std::size_t next_row_ = 0;
   std::deque<Command> undo_;

@@ -50,6 +50,32 @@ std::string advice(const Forecast& forecast) {
       cache, megabytes(-forecast.outlook.headroom));
 }
 
+std::string channels_table(const Forecast& forecast) {
+  constexpr std::string_view kRow = "{:<20}{:>10}{:>11}{:>16}{:>16}{:>9}\n";
+  if (forecast.channels.empty()) return "";
+  std::string text =
+      "\n" + fmt::format(kRow, "Channel", "Records", "On air", "Changes", "All its air", "Cycle");
+  for (const ChannelForecast& channel : forecast.channels) {
+    text += fmt::format(kRow, channel.name, channel.records, megabytes(channel.market_bytes),
+                        megabits(channel.change_bits_per_second), megabits(channel.air_bits_per_second),
+                        span(channel.cycle));
+  }
+  return text;
+}
+
+std::string terminals_table(const Forecast& forecast) {
+  constexpr std::string_view kRow = "{:<12}{:>11}{:>13}{:>15}  {}\n";
+  if (forecast.terminals.empty()) return "";
+  std::string text = "\nA first read, on each kind of terminal\n" +
+                     fmt::format(kRow, "Cache", "Headroom", "First group", "Whole records", "Channels");
+  for (const auto& [channels, cache_bytes, outlook] : forecast.terminals) {
+    text += fmt::format(kRow, megabytes(cache_bytes), megabytes(outlook.headroom), span(outlook.price_wait),
+                        span(outlook.record_wait),
+                        channels.empty() ? "all" : fmt::to_string(fmt::join(channels, ", ")));
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string in_two_lines(const Forecast& forecast) {
@@ -66,7 +92,7 @@ std::string in_full(const Forecast& forecast) {
       fmt::format("Market    {} records, {} on air\n", forecast.records, megabytes(forecast.market_bytes));
   text += fmt::format("Updates   {}, whose changes take {} of the link's {}\n", traffic(forecast),
                       megabits(forecast.change_bits_per_second), megabits(forecast.rate_bits_per_second));
-  if (forecast.overloaded) return text + "\n" + overload(forecast);
+  if (forecast.overloaded) return text + channels_table(forecast) + "\n" + overload(forecast);
   const broadcast::Outlook& outlook = forecast.outlook;
   text += fmt::format("Headroom  {} in a cache of {}\nCycle     {}\n\n", megabytes(outlook.headroom),
                       megabytes(forecast.cache_bytes), span(forecast.cycle));
@@ -82,7 +108,7 @@ std::string in_full(const Forecast& forecast) {
         "Made-up updates move only the first group's numbers. If yours change more, give a sample with "
         "--updates.\n";
   }
-  return text;
+  return text + channels_table(forecast) + terminals_table(forecast);
 }
 
 std::string as_json(const Forecast& forecast) {
@@ -101,6 +127,21 @@ std::string as_json(const Forecast& forecast) {
                  {"cycle_s", seconds(forecast.cycle)},
                  {"first_read_wait_s", waits(outlook.price_wait, outlook.record_wait)},
                  {"power_on_wait_s", waits(outlook.price_start, outlook.record_start)}});
+    for (const TerminalForecast& kind : forecast.terminals) {
+      json["terminals"].push_back(
+          {{"channels", kind.channels},
+           {"cache_bytes", kind.cache_bytes},
+           {"headroom_bytes", std::llround(kind.outlook.headroom)},
+           {"first_read_wait_s", waits(kind.outlook.price_wait, kind.outlook.record_wait)}});
+    }
+  }
+  for (const ChannelForecast& channel : forecast.channels) {
+    json["channels"].push_back({{"name", channel.name},
+                                {"records", channel.records},
+                                {"market_bytes", channel.market_bytes},
+                                {"change_bits_per_s", std::llround(channel.change_bits_per_second)},
+                                {"air_bits_per_s", std::llround(channel.air_bits_per_second)},
+                                {"cycle_s", seconds(channel.cycle)}});
   }
   return json.dump(2) + "\n";
 }

@@ -1,0 +1,41 @@
+#include "server/engine/channel_split.h"
+
+namespace kestrel::engine {
+namespace {
+
+/// Of the link, counting records before they are coded.
+constexpr double kCopyingShare = 0.2;
+
+}  // namespace
+
+store::CopyWork ChannelSplit::next_work(const store::ChannelStores& stores, const broadcast::LinkRoom& room,
+                                        double version_bytes) {
+  store::CopyWork work = cursor_.next(stores, static_cast<std::size_t>(kCopyingShare * version_bytes));
+  const broadcast::ReportRoom& own = room.channels[work.channel];
+  const bool publishers_need_air = own.room < own.largest || room.link.room < room.link.largest;
+  return publishers_need_air ? store::CopyWork() : work;
+}
+
+std::optional<Schema> ChannelSplit::switched_schema(const store::ChannelStores& stores,
+                                                    const sequencer::Watermarks& watermarks,
+                                                    uplink::Transmitter& transmitter, Instant now) {
+  if (!cursor_.has_filled(stores.schema())) {
+    filled_at_.reset();
+    return std::nullopt;
+  }
+  const Version filled_at = filled_at_.emplace(filled_at_.value_or(stores.version()));
+  ChannelSet unaired = stores.schema().channels.filling();
+  transmitter.with_multiplex([&](broadcast::Multiplex& multiplex) {
+    for (const ChannelIndex channel : stores.schema().channels.filling()) {
+      const bool heard = watermarks[channel].heard >= filled_at && !watermarks[channel].awaits_pages();
+      if (heard && multiplex[channel].has_reaired(filled_at, now)) unaired.remove(channel);
+    }
+  });
+  if (!unaired.empty()) return std::nullopt;
+  Schema switched = stores.schema();
+  ++switched.version;
+  for (KeyRoute& route : switched.channels.routes) route.since = std::min(route.since, switched.version);
+  return switched;
+}
+
+}  // namespace kestrel::engine

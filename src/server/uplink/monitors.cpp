@@ -1,0 +1,62 @@
+#include "server/uplink/monitors.h"
+
+namespace kestrel::uplink {
+
+Monitors::Monitors(const settings::ServerConfig& config, HighestAir& highest, const Listeners& listeners)
+    : on_heard_(listeners.on_heard) {
+  const auto on_heard = [this] {
+    heard_more_ = channels().size() > 1;
+    if (!heard_more_) on_heard_();
+  };
+  for (const ChannelIndex channel : ChannelSet::every())
+    monitors_.emplace_back(config, highest, Monitor::Listeners{on_heard, listeners.on_block}, channel);
+}
+
+void Monitors::receive(ByteView datagram, Instant arrival) {
+  const ChannelIndex channel = wire::channel_of(datagram).value_or(kRestChannel);
+  if (channels().has(channel)) monitors_[channel].receive(datagram, arrival);
+}
+
+void Monitors::advance(Instant now) {
+  for (const ChannelIndex channel : channels()) monitors_[channel].advance(now);
+  if (std::exchange(heard_more_, false)) on_heard_();
+}
+
+void Monitors::vouch(bool allowed) {
+  for (Monitor& monitor : monitors_) monitor.vouch(allowed);
+}
+
+void Monitors::listen_for(Lineage lineage) {
+  const std::scoped_lock lock(lineage_mutex_);
+  for (Monitor& monitor : monitors_) monitor.listen_for(lineage);
+}
+
+void Monitors::sending_in(Epoch epoch) {
+  for (Monitor& monitor : monitors_) monitor.sending_in(epoch);
+}
+
+void Monitors::logged(Version version, FeedTime stamp) {
+  for (const ChannelIndex channel : channels()) monitors_[channel].logged(version, stamp);
+}
+
+void Monitors::merge(Lineage lineage, const sequencer::Watermarks& watermarks) {
+  for (const ChannelIndex channel : ChannelSet::every()) {
+    if (watermarks[channel].heard > 0) monitors_[channel].merge(lineage, watermarks[channel]);
+  }
+}
+
+Monitors::View Monitors::view() const {
+  const std::scoped_lock lock(lineage_mutex_);
+  View all{.heard_on_all = UINT64_MAX};
+  for (const ChannelIndex channel : channels()) {
+    const Monitor::View one = monitors_[channel].view();
+    all.lineage = one.lineage;
+    all.watermarks[channel] = one.watermark;
+    all.receptions[channel] = {one.newest, one.recent_holes};
+    all.heard_on_all = std::min(all.heard_on_all, one.watermark.heard);
+    if (channel == kRestChannel) all.has_listened = one.has_listened;
+  }
+  return all;
+}
+
+}  // namespace kestrel::uplink
