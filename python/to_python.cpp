@@ -130,8 +130,13 @@ py::list to_python(const FeedInfo& feed) { return to_python(feed.fields); }
 py::object to_python(const TerminalStatus& status) {
   const py::object readings = made_by(PyDict_New);
   for (const Reading& reading : status.readings) readings[lenient_text(reading.name)] = reading.value;
+  const py::object channels = made_by(PyDict_New);
+  for (const ChannelStatus& channel : status.channels)
+    channels[lenient_text(channel.name)] =
+        channel.progress ? to_python(*channel.progress) : py::object(py::none());
   return call(class_named("Status"), to_python(status.progress), to_python(status.stamp),
-              seconds(status.cycle), seconds(status.clock_skew), readings, to_python(status.warnings));
+              seconds(status.cycle), seconds(status.clock_skew), readings, to_python(status.warnings),
+              channels);
 }
 
 Aborted to_aborted(py::handle error) {

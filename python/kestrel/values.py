@@ -112,6 +112,8 @@ class Status:
     clock_skew: float
     readings: dict[str, int]
     warnings: list[str]
+    channels: dict[str, Progress | None]
+    """By name: how a read of that channel alone stands, or None if the terminal does not hear it."""
 
 
 class Error(Exception):

@@ -39,6 +39,22 @@ inline Command set_name(std::string key, std::string name) {
   return {Command::Kind::kSet, std::move(key), {{kName, std::move(name)}}};
 }
 
+/// Makes a batch the store's next version, and gives that to its broadcaster.
+inline void commit_to(store::Store& store, broadcast::Broadcaster& broadcaster, const Batch& batch,
+                      Instant now, FeedTime wall, const std::function<void(Commit&)>& amend = nullptr) {
+  store::Planner planner(store);
+  planner.add(batch);
+  const store::Plan plan = planner.plan();
+  Commit commit{.version = store.version() + 1,
+                .time = wall,
+                .schema_version = store.schema().version,
+                .changes = report_codec::encode_report(store.schema(), plan.changes, plan.previous)};
+  if (amend) amend(commit);
+  Changes changes;
+  report_codec::decode_report(store.schema(), commit.changes, changes);
+  broadcaster.committed(commit, changes, store.apply(changes), now);
+}
+
 class Rig {
  public:
   static constexpr FeedId kFeed = 7;
@@ -166,20 +182,10 @@ class Rig {
 
  private:
   void commit() {
-    store::Planner planner(store);
     const Batch batch{.commands = traffic()};
     for (const Command& command : batch.commands)
       replaced_[command.key].try_emplace(store.version() + 1, row_at(command.key, store.version()));
-    planner.add(batch);
-    const store::Plan plan = planner.plan();
-    Commit commit{.version = store.version() + 1,
-                  .time = wall(),
-                  .schema_version = store.schema().version,
-                  .changes = report_codec::encode_report(store.schema(), plan.changes, plan.previous)};
-    amend(commit);
-    Changes changes;
-    report_codec::decode_report(store.schema(), commit.changes, changes);
-    broadcaster.committed(commit, changes, store.apply(changes), now);
+    commit_to(store, broadcaster, batch, now, wall(), amend);
     last_commit_ = now;
   }
 

@@ -24,6 +24,30 @@ prometheus::MetricFamily metric(std::string_view name, std::string_view help, do
           {sample}};
 }
 
+void add_channel_metrics(const std::vector<ChannelStatus>& channels,
+                         std::vector<prometheus::MetricFamily>& families) {
+  const auto add = [&](std::string_view name, std::string_view meaning, bool cumulative, auto value_of) {
+    prometheus::MetricFamily& family = families.emplace_back(metric(name, meaning, 0, cumulative));
+    family.metric.clear();
+    for (const ChannelStatus& channel : channels) {
+      if (!channel.progress) continue;
+      const auto value = static_cast<double>(std::invoke(value_of, channel));
+      family.metric.push_back(metric(name, meaning, value, cumulative).metric.front());
+      family.metric.back().label = {{"channel", channel.name}};
+    }
+  };
+  add("channel_live", "1 while reads of the channel can be answered", false,
+      [](const ChannelStatus& channel) {
+        return channel.progress && channel.progress->readiness == Readiness::kLive;
+      });
+  add("channel_version", "The channel's newest version", false, &ChannelStatus::version);
+  add("channel_pages_on_air", "The channel's pages", false, &ChannelStatus::pages_on_air);
+  add("channel_pages_held", "Those that are in the cache and current", false, &ChannelStatus::pages_held);
+  add("channel_cache_bytes", "Memory that the channel uses", false, &ChannelStatus::cache_bytes);
+  add("channel_datagrams", "Datagrams received on the channel", true, &ChannelStatus::datagrams);
+  add("channel_gaps", "Times that the channel missed a version or fell silent", true, &ChannelStatus::gaps);
+}
+
 }  // namespace
 
 Reply reply_to_failure(const std::exception_ptr& failure) {
@@ -99,6 +123,7 @@ std::string metrics_text(const TerminalStatus& status, std::size_t open_calls) {
     families.push_back(
         metric(reading.name, reading.meaning, static_cast<double>(reading.value), reading.cumulative));
   }
+  add_channel_metrics(status.channels, families);
   return prometheus::TextSerializer().Serialize(families);
 }
 

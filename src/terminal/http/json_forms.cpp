@@ -187,6 +187,22 @@ std::string to_json(const TerminalStatus& status) {
   json["clock_skew_ms"] = milliseconds(status.clock_skew);
   json["warnings"] = status.warnings;
   for (const Reading& reading : status.readings) json["readings"][std::string(reading.name)] = reading.value;
+  json["channels"] = Json::array();
+  for (const ChannelStatus& channel : status.channels) {
+    const Progress progress = channel.progress.value_or(Progress());
+    json["channels"].push_back({{"name", channel.name},
+                                {"state", channel.progress ? name_of(progress.readiness) : "not_heard"},
+                                {"cause", name_of(progress.cause)},
+                                {"reason", progress.reason},
+                                {"version", channel.version},
+                                {"cycle_ms", milliseconds(channel.cycle)},
+                                {"records", channel.records},
+                                {"pages_on_air", channel.pages_on_air},
+                                {"pages_held", channel.pages_held},
+                                {"cache_bytes", channel.cache_bytes},
+                                {"datagrams", channel.datagrams},
+                                {"gaps", channel.gaps}});
+  }
   return one_line(json);
 }
 

@@ -372,7 +372,7 @@ bool Tuner::silent(Instant now) const { return begun_[kFirstSection] && is_silen
 
 Gap Tuner::gap(Instant now) const {
   const auto behind = [&](Section section) {
-    return begun_[section] && (!at_report_[section] || cache_->ring(section).head() < reports_.latest_sent());
+    return begun_[section] && (!at_report_[section] || cache_->ring(section).head() < due());
   };
   if (silent(now) || behind(kFirstSection)) return Gap::kBoth;
   return behind(kOtherSection) ? Gap::kOtherSection : Gap::kNone;

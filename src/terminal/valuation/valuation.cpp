@@ -15,6 +15,12 @@
 namespace kestrel::valuation {
 namespace {
 
+const char* why_missing(const Record& record) {
+  if (record.status == KeyStatus::kNotHeard) return "in a channel that this terminal does not hear";
+  if (record.status == KeyStatus::kNotEntitled) return "in a channel that this terminal may not read";
+  return "not in the feed";
+}
+
 /// Reads records by the rules.
 class Pricer {
  public:
@@ -45,7 +51,7 @@ class Pricer {
     describe(record, position);
     const Holding& holding = *position.holding;
     if (!record.present) {
-      position.problem = "not in the feed";
+      position.problem = why_missing(record);
     } else if (!position.price) {
       position.problem = "no price";
     } else if (multiplier_ && !position.multiplier) {
@@ -113,7 +119,9 @@ Conversion find_conversion(const std::string& from, const std::string& to, const
     const auto found = std::ranges::find(rates, key, &Record::key);
     Position quote;
     if (found != rates.end()) pricer.describe(*found, quote);
-    if (!quote.price || !quote.price->positive()) {
+    if (found != rates.end() && !found->present && found->status != KeyStatus::kAbsent) {
+      conversion.problem = in_quotes(key) + " is " + why_missing(*found);
+    } else if (!quote.price || !quote.price->positive()) {
       conversion.problem = "the feed has no price for " + in_quotes(key);
     } else if (!quote.dropped_on.empty()) {
       conversion.problem =

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <set>
 #include <span>
 
 #include "base/record/basics.h"
@@ -163,8 +164,16 @@ std::string describe(const Stamp& stamp, bool dated) {
          printable(fmt::format(", MAY BE FROZEN (silent: {})", fmt::join(stamp.silent_publishers, ", ")));
 }
 
+std::string describe_omissions(const Answer& answer) {
+  std::set<std::string> channels;
+  for (const Omission& omission : answer.left_out) channels.insert(printable(omission.channel));
+  if (channels.empty()) return {};
+  return fmt::format("LEAVES OUT the keys of channel{} {}", channels.size() > 1 ? "s" : "",
+                     fmt::join(channels, ", "));
+}
+
 std::string summarise(const Answer& answer, bool dated) {
-  return describe(answer.stamp, dated) +
+  return describe(answer.stamp, dated) + (answer.left_out.empty() ? "" : ", ") + describe_omissions(answer) +
          (answer.more ? ", MORE KEYS FOLLOW (go on with --after and the last key, or use --all)" : "");
 }
 
@@ -179,7 +188,9 @@ std::string table_of(const Answer& answer, bool with_header) {
     TextRow& row = rows.emplace_back(TextRow{record.key});
     for (std::size_t column = first; column < record.cells.size(); ++column)
       row.push_back(table_text(record.cells[column]));
-    if (!record.present) row.emplace_back("(absent)");
+    if (record.status == KeyStatus::kAbsent) row.emplace_back("(absent)");
+    if (record.status == KeyStatus::kNotHeard) row.emplace_back("(not heard)");
+    if (record.status == KeyStatus::kNotEntitled) row.emplace_back("(not entitled)");
   }
   return table(std::move(rows), alignment + '<');
 }

@@ -19,6 +19,8 @@ std::string describe(const Progress& progress);
 std::string describe(const Stamp& stamp, bool dated);
 /// That, and whether more keys follow.
 std::string summarise(const Answer& answer, bool dated);
+/// Names the channels whose keys a prefix leaves out. Empty if there are none.
+std::string describe_omissions(const Answer& answer);
 /// The records. Each row follows a newline.
 std::string table_of(const Answer& answer, bool with_header = true);
 /// The totals, then their version.

@@ -61,6 +61,7 @@ struct Read {
   /// Only the first piece has the version and a header. The others are never empty.
   [[nodiscard]] std::string text_of_piece(const Answer& piece, bool first) const {
     if (flags.json) return http::to_json(piece);
+    if (!piece.left_out.empty()) std::cerr << "This scan " << describe_omissions(piece) << '\n';
     const std::string version = describe(piece.stamp, true);
     if (!flags.csv) return first ? version + table_of(piece) : table_of(piece, false).substr(1);
     if (first) std::cerr << version << '\n';

@@ -1,0 +1,37 @@
+#include "terminal/core/memory_shares.h"
+
+#include <gtest/gtest.h>
+
+namespace kestrel::core {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// In megabytes, for two channels whose later groups turn in 40 s and in 10 s.
+std::array<double, 2> shares_of(std::size_t megabytes) {
+  const std::array<MemoryNeed, 2> needs{{{1'000'000, {{{16'000'000, 4s}, {160'000'000, 40s}}}},
+                                         {3'000'000, {{{8'000'000, 4s}, {80'000'000, 10s}}}}}};
+  const std::vector<std::size_t> shares = share_memory(needs, megabytes * 1'000'000);
+  EXPECT_LE(shares[0] + shares[1], megabytes * 1'000'000);
+  return {static_cast<double>(shares[0]) / 1e6, static_cast<double>(shares[1]) / 1e6};
+}
+
+TEST(MemoryShares, GoToThePricesOfAllBeforeAnyOtherPages) {
+  EXPECT_NEAR(shares_of(40)[1], 3 + 8.5, 0.1);
+  EXPECT_NEAR(shares_of(16)[0], 1 + 8, 0.1);
+  EXPECT_NEAR(shares_of(2)[0], 0.5, 0.1);
+}
+
+TEST(MemoryShares, LeaveEachChannelTheSameTimeOfMissingPages) {
+  const auto [slow, quick] = shares_of(220);
+  EXPECT_NEAR(40 * (1 - (slow - 18) / 170), 10 * (1 - (quick - 11.5) / 85), 0.05);
+  EXPECT_NEAR(slow + quick, 220, 0.01);
+}
+
+TEST(MemoryShares, HoldEverythingWhenThereIsRoom) {
+  EXPECT_GT(shares_of(400)[0], 177);
+  EXPECT_GT(shares_of(400)[1], 91);
+}
+
+}  // namespace
+}  // namespace kestrel::core
