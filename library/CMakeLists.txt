@@ -17,9 +17,10 @@ string(SUBSTRING ${headers_digest} 0 12 headers_digest)
 set(exports ${CMAKE_CURRENT_BINARY_DIR}/exports.map)
 configure_file(exports.map.in ${exports} @ONLY)
 
-add_library(kestrel_library SHARED $<TARGET_OBJECTS:kestrel_runtime>)
+add_library(kestrel_library SHARED $<TARGET_OBJECTS:kestrel_types> $<TARGET_OBJECTS:kestrel_runtime>
+  $<TARGET_OBJECTS:kestrel_sharing>)
 add_library(kestrel::kestrel ALIAS kestrel_library)
-target_link_libraries(kestrel_library PRIVATE kestrel_runtime)
+target_link_libraries(kestrel_library PRIVATE kestrel_sharing)
 target_link_options(kestrel_library PRIVATE -Wl,--version-script=${exports})
 target_compile_features(kestrel_library PUBLIC cxx_std_20)
 target_include_directories(kestrel_library PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)

@@ -83,6 +83,11 @@ struct Request {
   std::string start;                               ///< It gives only keys from this one on,
   std::string end;                                 ///< and only earlier keys than this, if it is set.
   std::vector<KeyHandle> handles;                  ///< Instead of `keys`.
+  bool flat = false;  ///< Answers then have `table` in place of `records`, which is much quicker.
+  /// The least time between two refreshes of an attached watch's shared memory.
+  std::chrono::milliseconds refresh{25};
+  /// For a program that serves others: if it names any channels, the keys of all others are kNotEntitled.
+  std::vector<std::string> channels;
 
   bool operator==(const Request&) const = default;
 };
@@ -98,6 +103,7 @@ struct Stamp {
   /// A file that may change what was read is only partly loaded, so the answer may mix two days' records.
   bool unfinished_load = false;
   std::uint32_t schema_version = 0;  ///< Of an answer's own version. The terminal may have heard a later one.
+  std::chrono::nanoseconds max_age{};  ///< The age past which the terminal would not have given the answer.
 };
 
 struct Record {
@@ -133,9 +139,13 @@ struct Answer {
   bool more = false;  ///< The prefix has keys past the limit. To go on, ask with `after` set to the last key.
   Route route = Route::kHeld;
   std::vector<Omission> left_out;  ///< In key order. With `more`, only those before the last key.
+  RecordTable table;               ///< In place of `records`, if the request was `flat`.
+  std::vector<KeyPlace> places;    ///< For Terminal::resolve. Otherwise it is empty.
 
   /// Where a field stands in each record's cells. Throws Refused if it was not read.
   [[nodiscard]] std::size_t column(std::string_view field) const;
+  /// One cell of `table`, with its field's type.
+  [[nodiscard]] Cell cell(std::size_t row, std::size_t column) const;
 };
 
 }  // namespace v1

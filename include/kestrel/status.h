@@ -32,6 +32,7 @@ enum class Cause : std::uint8_t {
   kClockSkew,
   kOldLineage,  ///< Only a history that a restore has replaced is on air.
   kWeakSignal,  ///< So much is lost that a read cannot be expected to end until the signal improves.
+  kNoTerminal,  ///< The terminal to which this one is attached has ended, or does not answer.
 };
 
 /// Why a snapshot can no longer be read.
@@ -47,6 +48,7 @@ enum class AbortCause : std::uint8_t {
 std::string_view name_of(Readiness readiness);
 std::string_view name_of(Cause cause);
 std::string_view name_of(FieldInfo::Type type);
+std::string_view name_of(KeyStatus status);
 std::string_view name_of(Route route);
 std::string_view name_of(AbortCause cause);
 
@@ -90,7 +92,8 @@ struct TerminalStatus {
   /// The age at which a snapshot ends. The doubt about the clock has been taken off.
   std::chrono::nanoseconds oldest_allowed{};
   std::vector<ChannelStatus>
-      channels;  ///< All of the feed's, by number. Empty until the feed has been heard.
+      channels;           ///< All of the feed's, by number. Empty until the feed has been heard.
+  bool attached = false;  ///< All this is of a terminal that is reached over its local socket.
 
   /// Throws Refused if there is no such reading.
   [[nodiscard]] std::uint64_t reading(std::string_view name) const;

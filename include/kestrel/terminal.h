@@ -102,6 +102,8 @@ class Watch {
   [[nodiscard]] std::optional<WatchUpdate> next(const Wait& wait) const;
   /// For a caller who has lost an update. The next one is then whole, as the first was.
   void start_over() const;
+  /// A descriptor that polls as readable once next() may have news. Only next() clears it. The watch owns it.
+  [[nodiscard]] int descriptor() const;
 
  private:
   std::shared_ptr<Inner> inner_;
@@ -120,14 +122,26 @@ class EventStream {
   std::shared_ptr<Inner> inner_;
 };
 
+/// Whether a terminal runs in this process, and which other programs may then attach to it.
+enum class Sharing : std::uint8_t {
+  /// Attaches to the terminal that holds the state folder or, if no folder is named, to the machine's daemon.
+  /// Without either, or with `cache_bytes`, `trusts_clock` or `wrap_source`, it runs one for this user's
+  /// programs.
+  kAutomatic,
+  kAttached,  ///< The same, but it waits for another's terminal and never runs one.
+  kPrivate,   ///< Runs one for this program alone.
+  kMachine,   ///< Runs the machine's daemon, for every user.
+};
+
 /// Overrides for the terminal file.
 struct TerminalOptions {
-  std::optional<std::filesystem::path> state_folder;  ///< One terminal at a time may use it.
+  std::optional<std::filesystem::path> state_folder;  ///< One terminal at a time runs on it.
   std::optional<std::size_t> cache_bytes;
   bool saves_cache = true;    ///< False keeps only the version floor on disk, so every start is cold.
   bool trusts_clock = false;  ///< The wall clock has just been set, so the saved correction to it is dropped.
   /// Given the sockets, gives the source to use instead. It may wrap them or drop them.
   std::function<std::unique_ptr<PacketSource>(std::unique_ptr<PacketSource> sockets)> wrap_source;
+  Sharing sharing = Sharing::kAutomatic;
 };
 
 /// Every call may be made from any thread. Watches, snapshots and event streams may outlive their terminal:
@@ -135,7 +149,7 @@ struct TerminalOptions {
 /// restarts. Only a pinned snapshot stays at its own version.
 class Terminal {
  public:
-  /// Starts listening, and returns without waiting for the feed. Throws Refused.
+  /// Attaches or starts listening, and returns without waiting for the feed. Throws Refused.
   explicit Terminal(const std::filesystem::path& terminal_file, const TerminalOptions& options = {});
   Terminal(const Terminal&) = delete;
   Terminal& operator=(const Terminal&) = delete;
@@ -147,7 +161,10 @@ class Terminal {
   /// A declared read or a prefix scan, at the newest version.
   [[nodiscard]] Answer read(const Request& request, const Wait& wait);
 
-  /// The same for every key of the prefix, whatever the limit, in a snapshot of its own. That starts with the
+  /// Looks keys up once, for requests that name them by `handles`. An absent key gets a handle too.
+  [[nodiscard]] std::vector<KeyHandle> resolve(std::vector<std::string> keys, const Wait& wait);
+
+  /// Reads every key of the prefix, whatever the limit, in a snapshot of its own. That starts with the
   /// first piece, which waits until the cache has had time to fill.
   [[nodiscard]] Scan scan_all(Request request);
 

@@ -87,6 +87,7 @@ TerminalConfig load_terminal_config(const std::filesystem::path& file) {
   config.link_delay = read_link_delay(table);
   config.clock_bound = table.milliseconds("clock_bound_ms", std::chrono::seconds(60), config.clock_bound);
   config.state_folder = table.path("state_folder", default_state_folder(config.feed, file));
+  config.names_state_folder = table.has("state_folder");
   return config;
 }
 

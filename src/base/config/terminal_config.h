@@ -27,6 +27,7 @@ struct TerminalConfig {
   Duration clock_bound = std::chrono::seconds(2);
   /// The file's `state_folder`, or else kestrel/<feed id> under $XDG_STATE_HOME or ~/.local/state.
   std::filesystem::path state_folder;
+  bool names_state_folder = false;
 };
 
 /// Relative paths in the file are taken from its folder. Throws InputError.

@@ -31,6 +31,7 @@ class HeardChannels final : FeedListener {
   [[nodiscard]] std::shared_ptr<const KeyRouter> router_at(const Commit* commit) const {
     return feed_.router(commit != nullptr ? commit->schema_version : KeyRouter::kNewest);
   }
+  [[nodiscard]] std::shared_ptr<const Schema> schema() const { return feed_.schema(); }
   /// Of those that are heard among these.
   [[nodiscard]] Duration longest_cycle(ChannelSet channels) const;
   [[nodiscard]] std::uint32_t key_serial() const { return key_serial_; }

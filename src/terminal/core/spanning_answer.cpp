@@ -26,7 +26,8 @@ void SpanningRead::join_keys(std::span<const CoreAnswer> written, CoreAnswer& an
     if (part.channel != nullptr) continue;
     for (std::size_t at = 0; at < part.query.keys.size(); ++at) {
       table.set_key(part.row(at), part.query.keys[at]);
-      table.set_status(part.row(at), KeyStatus::kNotHeard);
+      table.set_status(part.row(at),
+                       barred_.has(part.index) ? KeyStatus::kNotEntitled : KeyStatus::kNotHeard);
     }
   }
 }
@@ -51,6 +52,7 @@ bool SpanningRead::write(std::size_t field_count, CoreAnswer& answer) {
   OpenReads& reads = first.channel->reads();
   LocalCache& cache = *first.channel->heard_cache();
   answer.schema = cache.schema();
+  answer.barred = barred_;
   answer.fields = choice().value().fields;
   if (!query_.fields) keep_first_fields(field_count, answer);
   const std::size_t columns = answer.fields.size();

@@ -13,6 +13,16 @@ std::shared_ptr<const KeyRouter> SpanningRead::present_router() const {
   return channels_.router_at(pinned != nullptr && pinned->version ? &*pinned->version : channels_.head());
 }
 
+ChannelSet SpanningRead::presently_barred() const {
+  if (query_.channels.empty()) return {};
+  ChannelSet barred = ChannelSet::every();
+  const std::shared_ptr<const Schema> schema = channels_.schema();
+  for (const ChannelIndex index : ChannelSet::first(schema ? schema->channels.count() : 0)) {
+    if (std::ranges::count(query_.channels, schema->channels.name(index)) > 0) barred.remove(index);
+  }
+  return barred;
+}
+
 void SpanningRead::cut_keys() {
   std::vector<std::string> keys = std::exchange(query_.keys, {});
   std::vector<KeyPlace> places = std::exchange(query_.places, {});
@@ -47,7 +57,8 @@ void SpanningRead::cut_range() {
 
 void SpanningRead::cut() {
   query_.prefix ? cut_range() : cut_keys();
-  for (Part& part : parts_) part.channel = channels_.find(part.index);
+  barred_ = presently_barred();
+  for (Part& part : parts_) part.channel = barred_.has(part.index) ? nullptr : channels_.find(part.index);
   has_witness_ = std::ranges::none_of(parts_, [](const Part& part) { return part.channel != nullptr; });
   if (!has_witness_) return;
   HeardChannel& lead = channels_.lead();
@@ -66,7 +77,7 @@ void SpanningRead::gather_keys() {
 void SpanningRead::follow_routes() {
   const std::shared_ptr<const KeyRouter> before = std::exchange(router_, present_router());
   const bool moves_witness = has_witness_ && parts_.back().channel != &channels_.lead();
-  if (!moves_witness && (before == router_ || *before == *router_)) return;
+  if (!moves_witness && barred_ == presently_barred() && (before == router_ || *before == *router_)) return;
   gather_keys();
   // The old parts stay until the new ones have taken the records that they share.
   replace_parts();

@@ -50,7 +50,7 @@ class SpanningRead {
     ChannelIndex index = kRestChannel;
     Query query;                      ///< Until it is opened.
     std::vector<std::uint32_t> rows;  ///< Of named keys in the answer. Empty if it has them all.
-    HeardChannel* channel = nullptr;  ///< Null if that is not heard.
+    HeardChannel* channel = nullptr;  ///< Null if that is barred or not heard.
     ReadId id = 0;                    ///< Zero until it is opened.
 
     [[nodiscard]] Read& read() const { return channel->reads().find(id); }
@@ -60,6 +60,8 @@ class SpanningRead {
   };
 
   [[nodiscard]] std::shared_ptr<const KeyRouter> present_router() const;
+  /// The channels that the query does not allow, by the names that the feed now gives them.
+  [[nodiscard]] ChannelSet presently_barred() const;
   void follow_routes();
   /// Takes the keys out of `query_`.
   void cut();
@@ -79,6 +81,7 @@ class SpanningRead {
   Query query_;
   std::size_t key_count_ = query_.keys.size();
   std::shared_ptr<const KeyRouter> router_;
+  ChannelSet barred_;
   std::vector<Part> parts_;           ///< For a prefix, in key order.
   std::size_t needed_ = 0;            ///< The later runs of a prefix lie past its limit.
   std::vector<const Part*> reading_;  ///< Those of the needed parts that are heard.

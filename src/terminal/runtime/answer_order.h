@@ -1,6 +1,7 @@
 // Keeps the versions that leave one terminal from going backwards, however many calls overlap.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -17,6 +18,9 @@ inline Position position_of(const Stamp& stamp) { return {stamp.lineage, stamp.v
 /// cannot be overtaken by small ones. The receiver never takes it. The other calls need it held.
 class AnswerOrder {
  public:
+  /// It counts in `advances`, if given, each time that it lets a later version leave.
+  explicit AnswerOrder(std::atomic<std::uint64_t>* advances = nullptr) : advances_(advances) {}
+
   /// A call keeps the lock under which its answer passed until it has tidied up, so that no later answer
   /// returns first.
   using Lock = std::unique_lock<std::mutex>;
@@ -40,6 +44,7 @@ class AnswerOrder {
   /// Whether an answer may leave now. If so, no earlier version may follow.
   bool admit(const Stamp& stamp) {
     if (!allows(stamp)) return false;
+    if (advances_ != nullptr && would_advance(stamp)) ++*advances_;
     latest_ = position_of(stamp);
     return true;
   }
@@ -65,6 +70,7 @@ class AnswerOrder {
  private:
   static constexpr auto kTurnOfOthers = std::chrono::milliseconds(20);
 
+  std::atomic<std::uint64_t>* advances_;
   std::timed_mutex watches_;
   std::mutex mutex_;
   Position latest_;

@@ -8,11 +8,11 @@ void EnclosingWait::set(const Wait* wait) {
   caller_ = std::this_thread::get_id();
 }
 
-Answer EnclosingWait::give(const OpenRead& read, const Wait& own) {
+Answer EnclosingWait::give(const BegunRead& read, const Wait& own) {
   std::unique_lock lock(mutex_);
   if (wait_ == nullptr) {
     lock.unlock();
-    return read.give(own);
+    return read(own);
   }
   std::stop_source either;
   const auto stop = [&] { either.request_stop(); };
@@ -22,7 +22,7 @@ Answer EnclosingWait::give(const OpenRead& read, const Wait& own) {
   const Wait& told = own.on_progress || caller_ != std::this_thread::get_id() ? own : *wait_;
   if (told.on_progress) both.on_progress = std::cref(told.on_progress);
   lock.unlock();
-  return read.give(both);
+  return read(both);
 }
 
 }  // namespace kestrel::runtime

@@ -4,9 +4,12 @@
 #include <mutex>
 #include <thread>
 
-#include "terminal/runtime/open_read.h"
+#include "kestrel/terminal.h"
 
 namespace kestrel::runtime {
+
+/// Waits for the answer to a read that the terminal may already be working on.
+using BegunRead = std::function<Answer(const Wait&)>;
 
 class EnclosingWait {
  public:
@@ -23,7 +26,7 @@ class EnclosingWait {
   };
 
   /// Waits for the read until either wait ends. Any thread may call it.
-  [[nodiscard]] Answer give(const OpenRead& read, const Wait& own);
+  [[nodiscard]] Answer give(const BegunRead& read, const Wait& own);
 
  private:
   void set(const Wait* wait);

@@ -17,6 +17,7 @@ std::optional<Progress> final_check(SharedState& state, Stamp& stamp, const Take
       return Progress{Readiness::kStale, Cause::kTooOld, "the answer grew too old while it was being made"};
     }
     if (!aside && !state.order.admit(stamp)) return contended();
+    stamp.max_age = standing.oldest_allowed;
     stamp.given = to_boot_time(now);
     return std::nullopt;
   });

@@ -181,7 +181,8 @@ bool FunctionTransaction::fill(Step& step, bool first) {
       waiting_step_ = next_step_;
     return false;
   }
-  step.answer = to_answer(std::get<core::CoreAnswer>(std::move(outcome)), step.request.prefix);
+  step.answer =
+      to_answer(std::get<core::CoreAnswer>(std::move(outcome)), step.request.prefix, step.request.flat);
   if (first) stamp_ = step.answer->stamp;
   return true;
 }
@@ -210,7 +211,8 @@ Attempt<std::monostate> FunctionTransaction::refill(std::size_t count, Duration 
   for (Step& step : steps_) step.answer.reset();
   for (std::size_t index = 0; index < count; ++index, outcomes.pop_back()) {
     Step& step = steps_[index];
-    step.answer = to_answer(std::get<core::CoreAnswer>(std::move(outcomes.back())), step.request.prefix);
+    step.answer = to_answer(std::get<core::CoreAnswer>(std::move(outcomes.back())), step.request.prefix,
+                            step.request.flat);
     if (index == 0) stamp_ = step.answer->stamp;
     if (position_of(step.answer->stamp) != position_of(stamp_)) return moved_on();
   }

@@ -1,55 +1,48 @@
-// What stands behind the handles that a terminal gives out.
+// The watches, snapshots and event streams of a terminal that runs in this process.
 #pragma once
 
-#include <atomic>
-#include <future>
-
-#include "terminal/runtime/enclosing_wait.h"
+#include "terminal/runtime/inners.h"
 #include "terminal/runtime/open_read.h"
 #include "terminal/runtime/translate.h"
 
-namespace kestrel {
+namespace kestrel::runtime {
 
-struct Watch::Inner {
-  Inner(std::shared_ptr<runtime::SharedState> shared, const Request& request, Delivery wanted)
-      : state(std::move(shared)), read(*state, runtime::to_watch_query(request)), delivery(wanted) {}
+class OwnWatch final : public Watch::Inner {
+ public:
+  OwnWatch(std::shared_ptr<SharedState> state, const Request& request, Delivery delivery);
 
-  /// Whether the cache had no room for it. A read would tell too, but its answer would put every earlier
-  /// version out of reach of new snapshots.
-  [[nodiscard]] static bool is_refused(const Watch& watch);
+  Answer read(const Wait& wait) override;
+  std::optional<WatchUpdate> next(const Wait& wait) override;
+  Doorbell& doorbell() override { return doorbell_; }
+  bool is_refused() override;
 
-  std::shared_ptr<runtime::SharedState> state;
-  runtime::OpenRead read;
-  Delivery delivery;
-  std::atomic<bool> starts_over = false;
-  // What next() last delivered. The order's lock guards them.
-  std::optional<Progress> told;
-  runtime::Position told_position;
-  std::optional<Answer> told_answer;  ///< Whole. Kept only to deliver changes, and only while live.
+ private:
+  /// Shows `judge` each outcome that may be news, under the order's lock, until it gives something true.
+  auto follow(const Wait& wait, const auto& judge);
+
+  std::shared_ptr<SharedState> state_;
+  OpenRead read_;
+  Doorbell doorbell_;
 };
 
-struct Snapshot::Inner {
-  Inner(std::shared_ptr<runtime::SharedState> shared, core::PinStart start);
-  Inner(const Inner&) = delete;
-  Inner& operator=(const Inner&) = delete;
-  ~Inner();
+struct OwnSnapshot final : Snapshot::Inner {
+  OwnSnapshot(std::shared_ptr<SharedState> shared, core::PinStart start);
+  ~OwnSnapshot() override;
 
-  std::shared_ptr<runtime::SharedState> state;
+  BegunRead begin(core::Query query) override;
+  bool retry_should_wait() override;
+
+  std::shared_ptr<SharedState> state;
   core::PinId pin;
-  runtime::EnclosingWait enclosing;
 };
 
-struct Scan::Inner {
-  std::shared_ptr<Snapshot::Inner> snapshot;
-  std::optional<core::Query> query;  ///< Of the next piece, if there is one.
-  std::unique_ptr<runtime::OpenRead> read;
-  /// Decodes that piece while the caller works on the one before.
-  std::future<std::unique_ptr<runtime::OpenRead>> opening;
+struct OwnEvents final : EventStream::Inner {
+  explicit OwnEvents(std::shared_ptr<SharedState> shared) : state(std::move(shared)) {}
+
+  std::vector<TerminalEvent> next(const Wait& wait) override;
+
+  std::shared_ptr<SharedState> state;
+  std::uint64_t next_event = state->notifier.first_event();
 };
 
-struct EventStream::Inner {
-  std::shared_ptr<runtime::SharedState> state;
-  std::uint64_t next_event = 0;
-};
-
-}  // namespace kestrel
+}  // namespace kestrel::runtime

@@ -3,6 +3,10 @@
 namespace kestrel::runtime {
 
 void Notifier::post(std::span<const TerminalEvent> events, News news) {
+  using enum TerminalEvent::Kind;
+  for (const TerminalEvent& event : events) {
+    if (gaps_ != nullptr && (event.kind == kGapOpened || event.kind == kNewLineage)) ++*gaps_;
+  }
   {
     const std::lock_guard lock(mutex_);
     ++edition_;
@@ -38,6 +42,7 @@ std::uint64_t Notifier::first_event() const {
 std::vector<TerminalEvent> Notifier::events_from(std::uint64_t& next) const {
   const std::lock_guard lock(mutex_);
   std::vector<TerminalEvent> events;
+  next = std::min<std::uint64_t>(next, first_event_ + events_.size());
   if (next < first_event_) {
     events.push_back(events_.front());
     events.back().kind = TerminalEvent::Kind::kEventsLost;

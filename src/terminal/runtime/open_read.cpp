@@ -18,6 +18,7 @@ core::ReadId open_or_refuse(SharedCore& shared, core::Query query) {
 OpenRead::OpenRead(SharedState& state, core::Query query)
     : state_(state),
       pinned_(query.pin.has_value()),
+      flat_(query.flat),
       prefix_(query.prefix),
       id_(open_or_refuse(state.core, std::move(query))) {
   // In slices, so that the receiver and other callers get the core in between.
@@ -50,7 +51,7 @@ Attempt<Answer> OpenRead::take(Taken& taken) const {
   taken.add(outcome);
   if (const auto* pending = std::get_if<core::Pending>(&outcome))
     return state_.silence.explain(to_progress(*pending));
-  return to_answer(std::get<core::CoreAnswer>(std::move(outcome)), prefix_);
+  return to_answer(std::get<core::CoreAnswer>(std::move(outcome)), prefix_, flat_);
 }
 
 Attempt<Answer> OpenRead::try_to_give(core::Touched* touched) const {

@@ -31,6 +31,7 @@ class OpenRead {
 
   SharedState& state_;
   bool pinned_;
+  bool flat_;
   std::optional<std::string> prefix_;
   core::ReadId id_ = 0;
 };

@@ -27,7 +27,7 @@ class PinnedTransaction final : public Transaction {
   Attempt<Stamp> commit();
   [[noreturn]] void give_up();
 
-  Snapshot::Inner pin_;
+  OwnSnapshot pin_;
   const Wait& wait_;
   AnswerOrder::Lock& leaving_;
   std::mutex reading_;  ///< The function may read on many threads.

@@ -38,6 +38,20 @@ std::size_t Answer::column(std::string_view field) const {
   return static_cast<std::size_t>(found - fields.begin());
 }
 
+Cell Answer::cell(std::size_t row, std::size_t column) const {
+  const FieldInfo& field = fields[column];
+  if (table.kind(row, column) == CellKind::kNone) return {};
+  if (table.kind(row, column) == CellKind::kNumber) {
+    const std::int64_t number = table.number(row, column);
+    if (field.type == FieldInfo::Type::kDecimal) return Decimal{number, field.scale};
+    if (field.type == FieldInfo::Type::kTimestamp) return Timestamp(Duration(number));
+    return number;
+  }
+  const std::string_view text = table.text(row, column);
+  if (field.type == FieldInfo::Type::kBytes) return Blob(text.begin(), text.end());
+  return std::string(text);
+}
+
 std::uint64_t TerminalStatus::reading(std::string_view name) const {
   const auto found = std::ranges::find(readings, name, &Reading::name);
   if (found == readings.end()) throw Refused(fmt::format("there is no reading \"{}\"", name));
@@ -50,16 +64,22 @@ std::string_view name_of(Readiness readiness) {
 }
 
 std::string_view name_of(Cause cause) {
-  constexpr std::array kNames = {"none",      "tuning_in", "collecting",     "saving_floor", "awaiting_mark",
-                                 "contended", "no_signal", "unknown_format", "wrong_key",    "other_feed",
-                                 "gap",       "too_old",   "clock_skew",     "old_lineage",  "weak_signal"};
-  static_assert(kNames.size() == static_cast<std::size_t>(Cause::kWeakSignal) + 1);
+  constexpr std::array kNames = {"none",          "tuning_in",   "collecting",  "saving_floor",
+                                 "awaiting_mark", "contended",   "no_signal",   "unknown_format",
+                                 "wrong_key",     "other_feed",  "gap",         "too_old",
+                                 "clock_skew",    "old_lineage", "weak_signal", "no_terminal"};
+  static_assert(kNames.size() == static_cast<std::size_t>(Cause::kNoTerminal) + 1);
   return kNames.at(static_cast<std::size_t>(cause));
 }
 
 std::string_view name_of(FieldInfo::Type type) {
   constexpr std::array kNames = {"int", "decimal", "timestamp", "text", "bytes"};
   return kNames.at(static_cast<std::size_t>(type));
+}
+
+std::string_view name_of(KeyStatus status) {
+  constexpr std::array kNames = {"absent", "present", "not_heard", "not_entitled"};
+  return kNames.at(static_cast<std::size_t>(status));
 }
 
 std::string_view name_of(Route route) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "terminal/runtime/answer_order.h"
+#include "terminal/runtime/editions.h"
 #include "terminal/runtime/intake.h"
 #include "terminal/runtime/silence_warnings.h"
 
@@ -9,9 +10,13 @@ namespace kestrel::runtime {
 
 /// Locks are taken in this order: the order's, the intake's, the core's, the notifier's.
 struct SharedState {
-  AnswerOrder order;
+  explicit SharedState(std::shared_ptr<Editions> shown = std::make_shared<Editions>())
+      : editions(std::move(shown)) {}
+
+  std::shared_ptr<Editions> editions;
+  AnswerOrder order{&editions->floor};
   SharedCore core{[this] { intake.take_reports(); }};
-  Notifier notifier;
+  Notifier notifier{&editions->revocations};
   SilenceWarnings silence;
   std::atomic<ChannelSet> channels;  ///< Those that the core hears, and the sockets must join.
   Intake intake{core, notifier};

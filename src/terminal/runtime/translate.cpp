@@ -27,19 +27,6 @@ FieldInfo describe(const Schema& schema, const std::vector<GroupIndex>& groups, 
   return {field.name, to_public(type), field.scale, groups[index]};
 }
 
-Cell to_cell(const FieldInfo& field, const RecordTable& table, std::size_t row, std::size_t column) {
-  if (table.kind(row, column) == CellKind::kNone) return {};
-  if (table.kind(row, column) == CellKind::kNumber) {
-    const std::int64_t number = table.number(row, column);
-    if (field.type == FieldInfo::Type::kDecimal) return Decimal{number, field.scale};
-    if (field.type == FieldInfo::Type::kTimestamp) return Timestamp(Duration(number));
-    return number;
-  }
-  const std::string_view text = table.text(row, column);
-  if (field.type == FieldInfo::Type::kBytes) return Blob(text.begin(), text.end());
-  return std::string(text);
-}
-
 std::pair<Readiness, Cause> classify(const core::Pending& pending) {
   switch (pending.condition) {
     case core::Condition::kLive:
@@ -162,7 +149,9 @@ core::Query to_query(const Request& request, std::optional<core::PinId> pin) {
                     .start = request.start,
                     .end = request.end,
                     .fields = request.fields,
-                    .pin = pin};
+                    .pin = pin,
+                    .flat = request.flat,
+                    .channels = request.channels};
   query.keys.reserve(request.handles.size());
   query.places.reserve(request.handles.size());
   for (const KeyHandle& handle : request.handles) {
@@ -172,13 +161,14 @@ core::Query to_query(const Request& request, std::optional<core::PinId> pin) {
   return query;
 }
 
-core::Query to_watch_query(const Request& request) {
+core::Query to_watch_query(const Request& request, bool needs_flat) {
   core::Query query = to_query(request);
   query.watch = true;
+  query.flat = query.flat || needs_flat;
   return query;
 }
 
-Answer to_answer(core::CoreAnswer&& answer, const std::optional<std::string>& prefix) {
+Answer to_answer(core::CoreAnswer&& answer, const std::optional<std::string>& prefix, bool flat) {
   for (const auto& [name, scope] : answer.silent_scopes) {
     if (!could_change(scope, answer, prefix)) std::erase(answer.silent_publishers, name);
   }
@@ -191,23 +181,31 @@ Answer to_answer(core::CoreAnswer&& answer, const std::optional<std::string>& pr
   out.more = answer.more;
   for (const KeyRun& run : answer.left_out) {
     out.left_out.push_back({std::string(answer.schema->channels.name(run.channel)), run.range.lower,
-                            run.range.upper.value_or("")});
+                            run.range.upper.value_or(""),
+                            answer.barred.has(run.channel) ? KeyStatus::kNotEntitled : KeyStatus::kNotHeard});
   }
   out.route = static_cast<Route>(answer.route);
   static_assert(static_cast<Route>(core::Route::kHistory) == Route::kHistory);
-  out.records.resize(answer.table.rows());
-  for (std::size_t row = 0; row < out.records.size(); ++row) {
-    Record& record = out.records[row];
-    record.key = answer.table.key(row);
-    record.status = answer.table.status(row);
-    record.present = answer.table.present(row);
-    if (!record.present) continue;
-    record.cells.reserve(out.fields.size());
-    for (std::size_t column = 0; column < out.fields.size(); ++column) {
-      record.cells.push_back(to_cell(out.fields[column], answer.table, row, column));
-    }
-  }
+  out.table = std::move(answer.table);
+  out.places = std::move(answer.places);
+  if (!flat) make_records(out);
   return out;
+}
+
+void make_records(Answer& answer) {
+  const RecordTable& table = answer.table;
+  answer.records.reserve(table.rows());
+  for (std::size_t row = 0; row < table.rows(); ++row) {
+    Record& record = answer.records.emplace_back();
+    record.key = table.key(row);
+    record.status = table.status(row);
+    record.present = table.present(row);
+    if (!record.present) continue;
+    record.cells.reserve(table.columns());
+    for (std::size_t column = 0; column < table.columns(); ++column)
+      record.cells.push_back(answer.cell(row, column));
+  }
+  answer.table = {};
 }
 
 void add_cautions(const Stamp& read, Stamp& transaction) {

@@ -10,9 +10,11 @@ inline BootTime to_boot_time(Instant instant) { return BootTime(instant.time_sin
 inline Instant to_instant(BootTime time) { return Instant(time.time_since_epoch()); }
 
 core::Query to_query(const Request& request, std::optional<core::PinId> pin = {});
-core::Query to_watch_query(const Request& request);
-/// `prefix` is the request's.
-Answer to_answer(core::CoreAnswer&& answer, const std::optional<std::string>& prefix);
+core::Query to_watch_query(const Request& request, bool needs_flat);
+/// `prefix` and `flat` are the request's.
+Answer to_answer(core::CoreAnswer&& answer, const std::optional<std::string>& prefix, bool flat);
+/// Replaces the table of a flat answer with records.
+void make_records(Answer& answer);
 /// Gives a transaction the silent publishers, in order, and any unfinished load of one of its reads.
 void add_cautions(const Stamp& read, Stamp& transaction);
 FeedInfo to_feed_info(const Schema& schema);

@@ -68,6 +68,8 @@ struct Query {
   /// None, or one for each key. They come from programs, so they are only hints, and may be anything.
   std::vector<KeyPlace> places;
   bool wants_places = false;
+  bool flat = false;  ///< The caller wants the table itself. The core gives nothing else anyway.
+  std::vector<std::string> channels;  ///< If there are any, no other channel is read.
 
   bool operator==(const Query&) const = default;
 };
@@ -118,6 +120,7 @@ struct CoreAnswer {
   std::vector<KeyRun>
       left_out;  ///< The runs of a prefix that are not heard. With `more`, up to its last key.
   Touched touched;
+  ChannelSet barred;  ///< The channels that the query does not allow.
 };
 
 enum class Condition : std::uint8_t {

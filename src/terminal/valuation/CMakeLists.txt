@@ -1,4 +1,4 @@
-kestrel_part(valuation LINKS kestrel_csv kestrel_runtime PACKAGES tomlplusplus libxxhash
+kestrel_part(valuation LINKS kestrel_csv kestrel_sharing PACKAGES tomlplusplus libxxhash
              TEST_LINKS kestrel_broadcast kestrel_store)
 
 # The program looks for the shipped layouts in ../share/kestrel/layouts, and in a build tree beside itself.

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/csv/row_reader.h"
-#include "terminal/runtime/handles.h"
+#include "terminal/runtime/inners.h"
 #include "terminal/valuation/cells.h"
 
 namespace kestrel::valuation {
@@ -26,7 +26,7 @@ void replace_watch(std::optional<Watch>& watch, Terminal& terminal, const Reques
   const bool had_one = watch.has_value();
   watch = terminal.watch(request);
   // The cache may have had no room for the two together.
-  if (had_one && Watch::Inner::is_refused(*watch)) watch = terminal.watch(request);
+  if (had_one && Watch::Inner::of(*watch).is_refused()) watch = terminal.watch(request);
 }
 
 }  // namespace

@@ -61,7 +61,7 @@ struct RunTerminal {
     const std::optional<config::HostPort> metrics_address =
         metrics_listen.empty() ? std::nullopt : std::optional(config::HostPort::parse(metrics_listen));
     os::raise_descriptor_limit();
-    const std::unique_ptr<Terminal> terminal = terminal_flags.open();
+    const std::unique_ptr<Terminal> terminal = terminal_flags.open(Sharing::kMachine);
     const config::TerminalConfig settings = terminal_flags.settings();
     os::Descriptor announcement;
     bool warned = false;

@@ -19,7 +19,7 @@ struct TerminalFlags {
   void declare(CLI::App& app);
   [[nodiscard]] config::TerminalConfig settings() const;
   /// Also logs its warnings, and makes Ctrl-C a request to stop, so that the cache gets saved.
-  [[nodiscard]] std::unique_ptr<Terminal> open() const;
+  [[nodiscard]] std::unique_ptr<Terminal> open(Sharing sharing = Sharing::kAutomatic) const;
 };
 
 struct AnswerFlags {

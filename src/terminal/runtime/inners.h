@@ -1,0 +1,63 @@
+// What stands behind the public classes. A terminal of the program's own and an attached one each fill these
+// in.
+#pragma once
+
+#include "terminal/runtime/doorbell.h"
+#include "terminal/runtime/enclosing_wait.h"
+#include "terminal/runtime/watch_news.h"
+#include "terminal/types/terminal_types.h"
+
+namespace kestrel {
+
+struct Watch::Inner {
+  Inner(Delivery delivery, bool flat) : news(delivery, flat) {}
+  virtual ~Inner() = default;
+  static Inner& of(const Watch& watch) { return *watch.inner_; }
+
+  virtual Answer read(const Wait& wait) = 0;
+  virtual std::optional<WatchUpdate> next(const Wait& wait) = 0;
+  virtual runtime::Doorbell& doorbell() = 0;
+  /// Whether the cache had no room for it. A read would tell too, but its answer would put every earlier
+  /// version out of reach of new snapshots.
+  virtual bool is_refused() = 0;
+
+  runtime::WatchNews news;
+};
+
+struct Snapshot::Inner {
+  virtual ~Inner() = default;
+
+  /// The snapshot outlives the result. After Unavailable, that may be called again.
+  virtual runtime::BegunRead begin(core::Query query) = 0;
+  /// For one that has aborted: whether records that the next try would lack are still coming in.
+  virtual bool retry_should_wait() = 0;
+
+  runtime::EnclosingWait enclosing;
+};
+
+struct EventStream::Inner {
+  virtual ~Inner() = default;
+  virtual std::vector<TerminalEvent> next(const Wait& wait) = 0;
+};
+
+struct Terminal::Inner {
+  virtual ~Inner() = default;
+  static Inner& of(const Terminal& terminal) { return *terminal.inner_; }
+
+  virtual void close() = 0;
+  virtual Answer read(core::Query query, const Wait& wait) = 0;
+  virtual Stamp transact(const std::function<void(Transaction&)>& function, const Wait& wait) = 0;
+  virtual std::shared_ptr<Watch::Inner> watch(const Request& request, Delivery delivery) = 0;
+  virtual std::shared_ptr<Snapshot::Inner> pin(core::PinStart start) = 0;
+  virtual FeedInfo feed(const Wait& wait) = 0;
+  virtual TerminalStatus status() = 0;
+  virtual std::shared_ptr<EventStream::Inner> events() = 0;
+  /// What its callers sleep on.
+  virtual runtime::Notifier& notifier() = 0;
+
+  void with_snapshot(const std::function<void(const Snapshot&)>& function, const Wait& wait);
+
+  std::filesystem::path file;  ///< The terminal file, as an absolute path.
+};
+
+}  // namespace kestrel

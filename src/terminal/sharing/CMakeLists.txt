@@ -1,0 +1,1 @@
+kestrel_part(sharing LINKS kestrel_runtime TEST_LINKS kestrel_broadcast kestrel_store)

@@ -1,0 +1,79 @@
+#include "terminal/sharing/attached_transaction.h"
+
+#include "terminal/runtime/translate.h"
+
+namespace kestrel::sharing {
+namespace {
+
+constexpr int kMostOvertakings = 8;
+
+/// Unwinds the function. Not a std::exception, so that its own handlers let it by.
+struct RunEnded {};
+
+class SnapshotRun final : public Transaction {
+ public:
+  SnapshotRun(const Snapshot& snapshot, const Wait& wait) : snapshot_(snapshot), wait_(wait) {}
+
+  const Answer& read(const Request& request) override {
+    const std::lock_guard lock(reading_);
+    try {
+      if (!failure_) return answers_.emplace_back(snapshot_.read(request, wait_));
+    } catch (const Refused&) {
+      throw;
+    } catch (const std::exception&) {
+      failure_ = std::current_exception();
+    }
+    throw RunEnded{};
+  }
+
+  /// Throws what ended a read, whatever the function made of that.
+  Stamp run(const std::function<void(Transaction&)>& function) {
+    try {
+      function(*this);
+    } catch (const RunEnded&) {
+      std::rethrow_exception(failure_);
+    } catch (const std::exception&) {
+      if (!failure_) throw;
+    }
+    if (failure_) std::rethrow_exception(failure_);
+    // A read of no keys shows that the terminal is live, and that the version is still young enough.
+    Stamp stamp = snapshot_.read({.fields = std::vector<std::string>()}, wait_).stamp;
+    for (const Answer& answer : answers_) runtime::add_cautions(answer.stamp, stamp);
+    if (!answers_.empty()) stamp.given = answers_.front().stamp.given;
+    return stamp;
+  }
+
+ private:
+  const Snapshot& snapshot_;
+  const Wait& wait_;
+  std::mutex reading_;  ///< The function may read on many threads.
+  std::deque<Answer> answers_;
+  std::exception_ptr failure_;
+};
+
+}  // namespace
+
+Stamp transact_attached(Terminal::Inner& terminal, Attachment& attachment,
+                        const std::function<void(Transaction&)>& function, const Wait& wait) {
+  const std::shared_ptr<void> reservation(&attachment, [](Attachment* held) { held->release(); });
+  for (int overtakings = 1;; ++overtakings) {
+    const Instant begun = os::local_now();
+    Stamp stamp;
+    try {
+      terminal.with_snapshot(
+          [&](const Snapshot& snapshot) { stamp = SnapshotRun(snapshot, wait).run(function); }, wait);
+    } catch (const Aborted& aborted) {
+      throw Unavailable({Readiness::kWaiting, Cause::kCollecting, aborted.what()});
+    }
+    if (const auto lock = attachment.order.lock(); attachment.order.admit(stamp)) return stamp;
+    if (overtakings == kMostOvertakings || Wait::Clock::now() >= wait.deadline) {
+      throw Unavailable(
+          {Readiness::kWaiting, Cause::kContended,
+           "this program's other calls keep returning later versions first: use with_snapshot"});
+    }
+    attachment.release();
+    attachment.reserve_for(os::local_now() - begun);
+  }
+}
+
+}  // namespace kestrel::sharing

@@ -1,0 +1,104 @@
+#include "terminal/sharing/attached_watch.h"
+
+#include "terminal/runtime/translate.h"
+
+namespace kestrel::sharing {
+namespace {
+
+class AttachedWatch final : public Watch::Inner {
+ public:
+  AttachedWatch(std::shared_ptr<Attachment> attachment, const Request& request, Delivery delivery)
+      : Inner(delivery, request.flat),
+        attachment_(std::move(attachment)),
+        call_{.query = runtime::to_watch_query(request, true),
+              .refresh = std::min<std::chrono::milliseconds>(request.refresh, 1s)},
+        doorbell_([this](const Wait& wait) {
+          follow<bool>(wait,
+                       [this](const runtime::Attempt<Answer>& outcome) { return news.is_news(outcome); });
+        }) {
+    open();
+  }
+
+  Answer read(const Wait& wait) override {
+    return runtime::Waiter(attachment_->notifier, wait).until([&] {
+      const std::lock_guard lock(mutex_);
+      return attempt({.flat = news.flat()});
+    });
+  }
+
+  std::optional<WatchUpdate> next(const Wait& wait) override {
+    return follow<std::optional<WatchUpdate>>(
+        wait, [this](runtime::Attempt<Answer> outcome) { return news.tell(std::move(outcome)); });
+  }
+
+  runtime::Doorbell& doorbell() override { return doorbell_; }
+  bool is_refused() override { return refused_; }
+
+ private:
+  /// Shows `judge` the outcome after each of the host's rounds, until it gives something true.
+  template <class Verdict, class Judge>
+  Verdict follow(const Wait& wait, const Judge& judge) {
+    for (;;) {
+      if (wait.stop.stop_requested()) throw Cancelled("the call was cancelled");
+      std::unique_lock lock(mutex_);
+      const std::shared_ptr<const Link> link = hosted_ ? hosted_->link : nullptr;
+      const std::uint32_t round = link ? link->bulletin().rounds.load() : 0;
+      Verdict verdict = judge(attempt({.flat = true}));
+      lock.unlock();
+      const Duration pause = std::min<Duration>(wait.deadline - Wait::Clock::now(), kBoardLife / 2);
+      if (verdict || pause <= 0s) return verdict;
+      link ? link->bulletin().await_round(round, pause) : os::pause(wait.stop, pause);
+    }
+  }
+
+  runtime::Attempt<Answer> attempt(AnswerForm form) {
+    return attachment_->give(form, [this] { return fetch(); });
+  }
+
+  runtime::Attempt<Fetched> fetch() {
+    if (std::optional<Warranted> copy =
+            board_ ? read_board(*board_, hosted_->link->bulletin()) : std::nullopt)
+      return Fetched{std::move(*copy), hosted_->link.get()};
+    if (std::optional<Progress> setback = open()) return std::move(*setback);
+    os::Descriptor made;
+    auto reply = hosted_->link->call(LookCall{hosted_->id, board_ ? serial_ : 0}, 0s, &made);
+    if (auto* progress = std::get_if<Progress>(&reply)) return std::move(*progress);
+    auto& result = std::get<LookCall::Result>(reply);
+    if (std::exchange(serial_, result.board) != result.board) board_.reset();
+    if (made.get() >= 0) board_.emplace(made);
+    return Fetched{std::move(result.given), hosted_->link.get()};
+  }
+
+  /// Has the present host keep the watch, unless it does already.
+  std::optional<Progress> open() {
+    auto link = attachment_->link();
+    if (auto* progress = std::get_if<Progress>(&link)) return std::move(*progress);
+    if (hosted_ && hosted_->link == std::get<0>(link)) return std::nullopt;
+    board_.reset();
+    auto object = std::make_unique<HostedObject>(std::get<0>(link));
+    call_.watch = object->id;
+    auto reply = object->link->call(call_, 0s);
+    if (auto* progress = std::get_if<Progress>(&reply)) return std::move(*progress);
+    refused_ = std::get<bool>(reply);
+    hosted_ = std::move(object);
+    return std::nullopt;
+  }
+
+  std::shared_ptr<Attachment> attachment_;
+  std::atomic<bool> refused_ = false;
+  std::mutex mutex_;  ///< Guards the next four.
+  WatchCall call_;
+  std::unique_ptr<HostedObject> hosted_;
+  std::optional<Mapping> board_;
+  std::uint64_t serial_ = 0;
+  runtime::Doorbell doorbell_;
+};
+
+}  // namespace
+
+std::shared_ptr<Watch::Inner> attach_watch(std::shared_ptr<Attachment> attachment, const Request& request,
+                                           Delivery delivery) {
+  return std::make_shared<AttachedWatch>(std::move(attachment), request, delivery);
+}
+
+}  // namespace kestrel::sharing

@@ -1,0 +1,129 @@
+#include "terminal/sharing/attachment.h"
+
+#include "terminal/runtime/translate.h"
+#include "terminal/sharing/host.h"
+
+namespace kestrel::sharing {
+namespace {
+
+constexpr Duration kLongestWelcome = 1s;
+/// A daemon has this long to come back, before its guests start a terminal in their own folder.
+constexpr Duration kDaemonsLeave = 30s;
+/// An answer that has waited for this program for longer is asked for again, since others have moved on.
+constexpr Duration kLongestTransit = 1s;
+constexpr Duration kTransitPerWord = 1us;
+constexpr int kMostFetches = 3;
+
+}  // namespace
+
+bool Attachment::find_host() {
+  for (const Door& door : doors_) {
+    const Instant now = os::local_now();
+    if (std::optional<Connection> connection = door.knock()) {
+      knock_ = Knock{door, std::move(*connection), now};
+      return true;
+    }
+  }
+  return false;
+}
+
+runtime::Attempt<std::shared_ptr<Link>> Attachment::link() {
+  const std::lock_guard lock(mutex_);
+  throw_if_closed();
+  if (link_ && !link_->is_lost()) return link_;
+  if (const std::shared_ptr<Link> lost = std::exchange(link_, nullptr)) {
+    lost->close();
+    // A daemon could not start again if a guest had taken its folder.
+    takes_over_at_ = !lost->is_to_daemon()       ? Instant()
+                     : lost->is_through_folder() ? Instant::max()
+                                                 : os::local_now() + kDaemonsLeave;
+  }
+  if (!knock_ && !find_host()) consider_taking_over();
+  if (!knock_) return no_terminal("no terminal of this feed runs on this machine");
+  if (!knock_->connection.await(std::max(knock_->at + kLongestWelcome - os::local_now(), Duration{})))
+    return no_terminal("the machine's terminal does not answer");
+  Knock knock = *std::exchange(knock_, std::nullopt);
+  try {
+    return link_ = std::make_shared<Link>(std::move(knock.door), std::move(knock.connection), knock.at);
+  } catch (const Broken&) {
+    return no_terminal("the machine's terminal is ending, or has too many connections");
+  }
+}
+
+void Attachment::consider_taking_over() try {
+  if (!take_over_ || own_ || os::local_now() < takes_over_at_) return;
+  own_ = take_over_();
+  find_host();
+} catch (const FolderTaken&) {
+  return;  // Another guest was quicker.
+} catch (const std::runtime_error& error) {
+  throw Refused(error.what());
+}
+
+void Attachment::close() {
+  closed_ = true;
+  notifier.post();
+  const std::lock_guard lock(mutex_);
+  if (link_) link_->close();
+  knock_.reset();
+  own_.reset();
+}
+
+void Attachment::throw_if_closed() const {
+  if (closed_) throw Cancelled("the terminal is closed");
+}
+
+runtime::Attempt<Answer> Attachment::give(AnswerForm form,
+                                          const std::function<runtime::Attempt<Fetched>()>& fetch) {
+  std::shared_ptr<void> reservation;
+  for (int fetches = 1;; ++fetches) {
+    const Instant begun = os::local_now();
+    runtime::Attempt<Fetched> attempt = fetch();
+    throw_if_closed();
+    if (auto* progress = std::get_if<Progress>(&attempt)) return std::move(*progress);
+    auto& fetched = std::get<Fetched>(attempt);
+    const std::optional<Progress> setback = let_go(form, fetched);
+    if (!setback) return std::move(fetched.given.answer);
+    if (fetches == kMostFetches) return *setback;
+    if (setback->cause != Cause::kContended || reservation) continue;
+    reserve_for(os::local_now() - begun);
+    reservation = {this, [](Attachment* self) { self->release(); }};
+  }
+}
+
+std::optional<Progress> Attachment::let_go(AnswerForm form, Fetched& fetched) {
+  Answer& answer = fetched.given.answer;
+  Stamp& stamp = answer.stamp;
+  const Duration longest = kLongestTransit + kTransitPerWord * std::ssize(answer.table.words());
+  runtime::AnswerOrder::Lock lock = order.lock();
+  while (order.would_advance(stamp) && order.reserved_by_another()) {
+    lock.unlock();
+    std::this_thread::sleep_for(1ms);
+    lock.lock();
+  }
+  if (!form.pinned && !order.allows(stamp)) return runtime::contended();
+  if (!form.flat) runtime::make_records(answer);
+  const Duration transit = BootClock::now() - stamp.given;
+  stamp.age += transit;
+  if (stamp.age > stamp.max_age || transit > longest)
+    return Progress{Readiness::kStale, Cause::kTooOld, "the answer grew too old on its way to this program"};
+  if (fetched.given.warrant.revocations != fetched.link->bulletin().editions.revocations)
+    return Progress{Readiness::kStale, Cause::kGap,
+                    "a gap came while the answer was on its way to this program"};
+  order.admit(stamp);
+  return std::nullopt;
+}
+
+void Attachment::reserve_for(Duration taken) {
+  for (;; std::this_thread::sleep_for(1ms)) {
+    const auto lock = order.lock();
+    if (order.may_reserve()) return order.reserve(std::clamp<Duration>(2 * taken, 20ms, 1s));
+  }
+}
+
+void Attachment::release() {
+  const auto lock = order.lock();
+  order.release();
+}
+
+}  // namespace kestrel::sharing

@@ -1,0 +1,67 @@
+// What the calls of an attached terminal share: the way to whichever host there is, and the order of answers.
+#pragma once
+
+#include "terminal/runtime/inners.h"
+#include "terminal/sharing/link.h"
+
+namespace kestrel::sharing {
+
+/// An answer as it came from a host. The link lasts until it has been checked.
+struct Fetched {
+  Warranted given;
+  const Link* link = nullptr;
+};
+
+struct AnswerForm {
+  bool flat = false;
+  bool pinned = false;
+};
+
+/// Any thread may call it.
+class Attachment {
+ public:
+  /// Gives a terminal of this process's own behind the first door, or throws FolderTaken.
+  using TakeOver = std::function<std::shared_ptr<Terminal::Inner>()>;
+
+  /// It tries the doors in order. Without `take_over`, it only ever waits for a host.
+  Attachment(std::vector<Door> doors, TakeOver take_over)
+      : doors_(std::move(doors)), take_over_(std::move(take_over)) {}
+
+  /// Whether somebody listens at a door. Call it before anything else.
+  bool find_host();
+  /// Looks for another host if the last one has gone. Throws Cancelled once it is closed.
+  runtime::Attempt<std::shared_ptr<Link>> link();
+  void close();
+  void throw_if_closed() const;
+
+  /// Lets an answer go, unless it has been overtaken, revoked or outlived on its way. Then it fetches
+  /// another.
+  runtime::Attempt<Answer> give(AnswerForm form, const std::function<runtime::Attempt<Fetched>()>& fetch);
+  /// Holds back other threads' answers, so that work of this length is not overtaken again.
+  void reserve_for(Duration taken);
+  void release();
+
+  runtime::AnswerOrder order;  ///< Of this program's answers. It outlasts any host.
+  runtime::Notifier notifier;
+
+ private:
+  struct Knock {
+    Door door;
+    Connection connection;
+    Instant at;
+  };
+
+  std::optional<Progress> let_go(AnswerForm form, Fetched& fetched);
+  void consider_taking_over();
+
+  std::vector<Door> doors_;
+  TakeOver take_over_;
+  std::atomic<bool> closed_ = false;
+  std::mutex mutex_;  ///< Guards the rest.
+  std::optional<Knock> knock_;
+  std::shared_ptr<Link> link_;
+  Instant takes_over_at_;
+  std::shared_ptr<Terminal::Inner> own_;
+};
+
+}  // namespace kestrel::sharing

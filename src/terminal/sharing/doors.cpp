@@ -1,0 +1,120 @@
+#include "terminal/sharing/doors.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+
+#include <thread>
+
+#include "base/record/text.h"
+
+namespace kestrel::sharing {
+namespace {
+
+/// Only root can make it, and systemd gives it to the packaged service's user.
+constexpr const char* kServiceFolder = "/run/kestrel-terminal";
+
+/// A socket's path may have only 107 bytes, so it goes through a descriptor of the folder.
+struct DoorAddress {
+  explicit DoorAddress(const Door& door) {
+    if (door.folder.empty()) {
+      path = '\0' + fmt::format("kestrel/{}/{}", door.user, door.name);
+    } else {
+      folder = os::Descriptor(open(door.folder.c_str(), O_PATH | O_CLOEXEC),
+                              "cannot open " + door.folder.string());
+      path = fmt::format("/proc/self/fd/{}/{}", folder.get(), door.name);
+    }
+    size = offsetof(sockaddr_un, sun_path) + path.copy(address.sun_path, sizeof address.sun_path - 1);
+  }
+  [[nodiscard]] const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&address); }
+
+  os::Descriptor folder;
+  std::string path;
+  sockaddr_un address{.sun_family = AF_UNIX};
+  socklen_t size = 0;
+};
+
+os::Descriptor local_socket() {
+  return {socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), "cannot make a local socket"};
+}
+
+/// Zero if there is none.
+ino_t file_of(const Door& door) {
+  struct stat status {};
+  return lstat((door.folder / door.name).c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
+std::string door_name(const config::TerminalConfig& config) {
+  return fmt::format("{:016x}-{}-{:08x}.socket", config.feed, to_hex(as_text(config.root_key).substr(0, 8)),
+                     protocol_digest());
+}
+
+}  // namespace
+
+std::optional<Connection> Door::knock() const try {
+  const DoorAddress address(*this);
+  os::Descriptor socket = local_socket();
+  if (connect(socket.get(), address.get(), address.size) != 0) return std::nullopt;
+  Connection connection(std::move(socket));
+  if (folder.empty() && connection.peer() != user) return std::nullopt;
+  return connection;
+} catch (const std::system_error&) {
+  return std::nullopt;
+}
+
+os::Descriptor Door::listen(bool for_everybody) const {
+  const DoorAddress address(*this);
+  os::Descriptor socket = local_socket();
+  if (bind(socket.get(), address.get(), address.size) != 0 ||
+      (!folder.empty() && chmod(address.path.c_str(), for_everybody ? 0666 : 0600) != 0) ||
+      ::listen(socket.get(), SOMAXCONN) != 0)
+    os::throw_errno("cannot listen " +
+                    (folder.empty() ? "as the machine's daemon" : "in " + folder.string()));
+  return socket;
+}
+
+Door folder_door(const config::TerminalConfig& config) {
+  return {door_name(config), absolute(config.state_folder)};
+}
+
+Door daemon_door(const config::TerminalConfig& config, uid_t user) { return {door_name(config), {}, user}; }
+
+std::vector<Door> trusted_daemon_doors(const config::TerminalConfig& config) {
+  std::vector<Door> doors = {daemon_door(config, geteuid())};
+  if (struct stat service{}; stat(kServiceFolder, &service) == 0)
+    doors.push_back(daemon_door(config, service.st_uid));
+  if (geteuid() != 0) doors.push_back(daemon_door(config, 0));
+  return doors;
+}
+
+OpenDoors::OpenDoors(const config::TerminalConfig& config, bool is_daemon)
+    : folder_(folder_door(config)), machine_(daemon_door(config, geteuid())), is_daemon_(is_daemon) {
+  const bool was_left = unlink((folder_.folder / folder_.name).c_str()) == 0;
+  mend();
+  // The last host was killed, so its guests may still be reading its boards.
+  if (was_left) std::this_thread::sleep_for(kBoardLife);
+}
+
+OpenDoors::~OpenDoors() {
+  if (file_ != 0 && file_of(folder_) == file_) unlink((folder_.folder / folder_.name).c_str());
+}
+
+std::string OpenDoors::mend() {
+  std::string warning;
+  const auto open = [&](const Door& door, os::Descriptor& socket) {
+    try {
+      socket = door.listen(is_daemon_);
+      return true;
+    } catch (const std::system_error& error) {
+      warning = fmt::format("other programs may not find this terminal: {}", error.what());
+      return false;
+    }
+  };
+  if (is_daemon_ && on_machine_.get() < 0) open(machine_, on_machine_);
+  if (file_of(folder_) == 0 && open(folder_, in_folder_)) file_ = file_of(folder_);
+  return warning;
+}
+
+}  // namespace kestrel::sharing

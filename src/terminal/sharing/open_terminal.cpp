@@ -1,0 +1,57 @@
+// Decides whether a Terminal attaches to another program's, or runs in this process.
+#include <fmt/format.h>
+
+#include "terminal/sharing/attached_terminal.h"
+#include "terminal/sharing/host.h"
+
+namespace kestrel {
+namespace sharing {
+namespace {
+
+/// A host takes its folder a moment before it listens there, and lets it go a moment after.
+constexpr Duration kLongestWithoutDoor = 1s;
+
+std::shared_ptr<Terminal::Inner> attach_or_run(const config::TerminalConfig& config,
+                                               const TerminalOptions& options) {
+  std::vector<Door> doors = {folder_door(config)};
+  if (!config.names_state_folder && !options.state_folder)
+    std::ranges::copy(trusted_daemon_doors(config), std::back_inserter(doors));
+  if (options.sharing == Sharing::kAttached)
+    return attach_terminal(std::make_shared<Attachment>(doors, nullptr));
+  const auto run = [config, options] { return run_terminal(config, options); };
+  const auto attachment = std::make_shared<Attachment>(doors, run);
+  for (const Instant begun = os::local_now(); !attachment->find_host(); std::this_thread::sleep_for(10ms)) {
+    try {
+      return run();
+    } catch (const FolderTaken&) {
+      if (os::local_now() - begun > kLongestWithoutDoor) throw;
+    }
+  }
+  return attach_terminal(attachment);
+}
+
+std::shared_ptr<Terminal::Inner> open_terminal(const std::filesystem::path& file,
+                                               const TerminalOptions& options) {
+  config::TerminalConfig config = config::load_terminal_config(file);
+  config.state_folder = absolute(options.state_folder.value_or(config.state_folder));
+  config.cache_bytes = options.cache_bytes.value_or(config.cache_bytes);
+  if (config.cache_bytes < config::kLeastCacheBytes)
+    throw InputError(fmt::format("the cache needs at least {} bytes", config::kLeastCacheBytes));
+  const bool shapes_its_own = options.cache_bytes || options.trusts_clock || options.wrap_source;
+  if (options.sharing == Sharing::kAttached && shapes_its_own)
+    throw InputError("cache_bytes, trusts_clock and wrap_source are for a terminal of the program's own");
+  const bool may_attach = options.sharing == Sharing::kAutomatic || options.sharing == Sharing::kAttached;
+  return may_attach && !shapes_its_own ? attach_or_run(config, options) : run_terminal(config, options);
+}
+
+}  // namespace
+}  // namespace sharing
+
+Terminal::Terminal(const std::filesystem::path& terminal_file, const TerminalOptions& options) try
+    : inner_(sharing::open_terminal(terminal_file, options)) {
+  inner_->file = absolute(terminal_file);
+} catch (const std::runtime_error& error) {
+  throw Refused(error.what());
+}
+
+}  // namespace kestrel

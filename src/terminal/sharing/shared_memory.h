@@ -1,0 +1,50 @@
+// The memory that a host writes and its guests read. They can neither change it nor hold it.
+#pragma once
+
+#include "base/os/descriptor.h"
+#include "terminal/runtime/editions.h"
+#include "terminal/sharing/protocol.h"
+
+namespace kestrel::sharing {
+
+/// Both constructors throw std::system_error.
+class Mapping {
+ public:
+  /// Makes memory of zeros, and gives a descriptor with which others can only read it.
+  Mapping(std::size_t bytes, os::Descriptor& for_readers);
+  explicit Mapping(const os::Descriptor& from_host);
+  Mapping(const Mapping&) = delete;
+  Mapping& operator=(const Mapping&) = delete;
+  ~Mapping();
+
+  [[nodiscard]] std::span<std::uint8_t> bytes() const { return bytes_; }
+  template <class Head>
+  [[nodiscard]] Head& head() const {
+    return *reinterpret_cast<Head*>(bytes_.data());
+  }
+
+ private:
+  std::span<std::uint8_t> bytes_;
+};
+
+/// What a host shows to all its guests.
+struct Bulletin {
+  runtime::Editions editions;
+  std::atomic<Instant> alive_at;
+  std::atomic<std::uint32_t> rounds;  ///< Rises whenever the boards have been refreshed.
+
+  [[nodiscard]] bool is_silent(Instant now) const { return now - alive_at.load() > kSilence; }
+  void end_round();
+  /// Returns once `rounds` is no longer `seen`, or sooner.
+  void await_round(std::uint32_t seen, Duration most) const;
+};
+
+/// A board holds the last answer of one watch, as bytes.
+std::size_t board_bytes_for(std::size_t answer_bytes);
+/// Empties the board if the answer does not fit, and says whether it did fit. For one thread at a time.
+bool write_board(const Mapping& board, ByteView answer);
+/// Nothing if the board is empty or being written, or if a later version has left the terminal, a gap has
+/// come, or kBoardLife has passed since its answer was given.
+std::optional<Warranted> read_board(const Mapping& board, const Bulletin& bulletin);
+
+}  // namespace kestrel::sharing

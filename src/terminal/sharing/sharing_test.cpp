@@ -1,0 +1,238 @@
+#include <sys/mman.h>
+
+#include "terminal/runtime/test_feed.h"
+#include "terminal/sharing/attachment.h"
+#include "terminal/sharing/guest_service.h"
+
+namespace kestrel::sharing {
+namespace {
+
+using namespace client_testing;
+
+TerminalOptions as_daemon(TestFeed& feed, const char* folder = "state") {
+  TerminalOptions options = feed.options();
+  options.sharing = Sharing::kMachine;
+  options.state_folder = feed.file().parent_path() / folder;
+  return options;
+}
+
+config::TerminalConfig config_of(const TestFeed& feed) { return config::load_terminal_config(feed.file()); }
+
+void never_give_up(Duration) {}
+
+/// A connection that has joined a session of its own.
+Connection joined(const TestFeed& feed) {
+  Connection connection = folder_door(config_of(feed)).knock().value();
+  connection.send(make_frame(CallKind::kJoin, 0, random_secret()), never_give_up);
+  std::ignore = connection.receive_body(connection.receive_head(never_give_up), never_give_up);
+  return connection;
+}
+
+struct BoardTest : testing::Test {
+  void post(Duration ago = {}, std::int64_t number = 1) {
+    Warranted given{{bulletin.editions.floor, bulletin.editions.revocations}};
+    given.answer.stamp.given = BootClock::now() - ago;
+    given.answer.table = {1000, 1};
+    for (std::size_t row = 0; row < 1000; ++row) given.answer.table.set_number(row, 0, number);
+    Bytes bytes;
+    Writer out(bytes);
+    put(out, given);
+    ASSERT_TRUE(write_board(written, bytes));
+  }
+  [[nodiscard]] std::optional<Warranted> read() const { return read_board(mapped, bulletin); }
+
+  static constexpr Duration kLasting = -1h;
+  Bulletin bulletin;
+  os::Descriptor file;
+  Mapping written{board_bytes_for(20'000), file};
+  Mapping mapped{file};
+};
+
+TEST_F(BoardTest, LapsesAtALaterVersionAtAGapAndWithTime) {
+  EXPECT_FALSE(read());
+  for (std::atomic<std::uint64_t>* count : {&bulletin.editions.floor, &bulletin.editions.revocations}) {
+    post(kLasting);
+    EXPECT_TRUE(read());
+    ++*count;
+    EXPECT_FALSE(read());
+  }
+  post(kBoardLife + 1ms);
+  EXPECT_FALSE(read());
+}
+
+TEST_F(BoardTest, NeverGivesAMixOfTwoWrites) {
+  const std::jthread writer([this](const std::stop_token& stop) {
+    for (std::int64_t number = 0; !stop.stop_requested(); ++number) post(kLasting, number);
+  });
+  for (int copies = 0; copies < 100'000;) {
+    const std::optional<Warranted> copy = read();
+    if (!copy) continue;
+    ++copies;
+    ASSERT_EQ(copy->answer.table.numbers(0).front(), copy->answer.table.numbers(0).back());
+  }
+}
+
+TEST_F(BoardTest, AReaderCanNeitherWriteNorShrinkIt) {
+  EXPECT_EQ(mmap(nullptr, 4096, PROT_WRITE, MAP_SHARED, file.get(), 0), MAP_FAILED);
+  EXPECT_NE(mprotect(mapped.bytes().data(), 4096, PROT_READ | PROT_WRITE), 0);
+  EXPECT_NE(ftruncate(file.get(), 0), 0);
+  EXPECT_EQ(write(file.get(), "x", 1), -1);
+}
+
+TEST(Allowance, LeavesHalfToOtherUsers) {
+  Allowance allowance(4);
+  std::vector<Lease> leases = {allowance.take(1), allowance.take(1)};
+  EXPECT_FALSE(allowance.take(1));
+  EXPECT_TRUE(leases.emplace_back(allowance.take(2, 2)));
+  EXPECT_FALSE(allowance.take(3));
+  leases.clear();
+  EXPECT_TRUE(allowance.take(1));
+}
+
+struct Guests : testing::Test {
+  TestFeed feed;
+  std::optional<Terminal> host{std::in_place, feed.file(), feed.options()};
+  Terminal guest{feed.file()};
+};
+
+TEST_F(Guests, NoWatchGoesBackBehindAnotherProgramsAnswer) {
+  Request slowly = moving_bids();
+  slowly.refresh = 50ms;
+  const Watch watch = guest.watch(slowly);
+  for (int round = 0; round < 300; ++round) {
+    const std::uint64_t given = host->read(moving_bids(), kPatience).stamp.version;
+    const Answer answer = watch.read(kPatience);
+    ASSERT_GE(answer.stamp.version, given);
+    expect_bids_at(answer, answer.stamp.version);
+    std::this_thread::sleep_for(3ms);
+  }
+}
+
+TEST_F(Guests, AGapRevokesWhatIsOnItsWayAndSoDoesAge) {
+  Attachment attachment({folder_door(config_of(feed))}, nullptr);
+  wait_until([&] { return attachment.link().index() == 0; });
+  const std::shared_ptr<Link> link = std::get<0>(attachment.link());
+  const Warranted first = std::get<0>(link->call(ReadCall{}, kPatience));
+  const auto cause_against = [&](Warranted given, Duration transit = {}) {
+    given.answer.stamp.given = BootClock::now() - transit;
+    const auto outcome = attachment.give({}, [&] { return Fetched{given, link.get()}; });
+    return outcome.index() == 0 ? Cause::kNone : std::get<Progress>(outcome).cause;
+  };
+  EXPECT_EQ(cause_against(first), Cause::kNone);
+  Warranted other = first;
+  --other.answer.stamp.version;
+  EXPECT_EQ(cause_against(other), Cause::kContended);
+  other = first;
+  other.answer.stamp.age = other.answer.stamp.max_age - 1ms;
+  EXPECT_EQ(cause_against(other, 2ms), Cause::kTooOld);
+  EventStream events = host->events();
+  feed.deaf = true;
+  wait_until([&] {
+    return std::ranges::count(events.next(1s), TerminalEvent::Kind::kGapOpened, &TerminalEvent::kind) > 0;
+  });
+  EXPECT_EQ(cause_against(first), Cause::kGap);
+}
+
+TEST_F(Guests, OneTakesOverWhenAProgramThatHostsEnds) {
+  Terminal other(feed.file());
+  wait_until([&] { return host->status().reading("attached_programs") == 2; });
+  host.reset();
+  for (const Terminal* each : {&guest, &other})
+    wait_until([&] { return each->status().progress.cause != Cause::kNoTerminal; });
+  EXPECT_EQ(guest.status().reading("attached_programs"), 2U) << "both use one terminal";
+}
+
+TEST_F(Guests, OnlyADaemonsSocketIsOpenToOtherUsers) {
+  const Door door = folder_door(config_of(feed));
+  const auto mode = [&] {
+    return static_cast<int>(std::filesystem::status(door.folder / door.name).permissions());
+  };
+  EXPECT_EQ(mode(), 0600);
+  EXPECT_FALSE(daemon_door(config_of(feed), geteuid()).knock());
+  host.emplace(feed.file(), as_daemon(feed));
+  EXPECT_EQ(mode(), 0666);
+  EXPECT_TRUE(daemon_door(config_of(feed), geteuid()).knock());
+}
+
+TEST_F(Guests, ASocketInAnotherUsersNameIsNotBelieved) {
+  const Door door = daemon_door(config_of(feed), geteuid() + 1);
+  const os::Descriptor socket = door.listen(true);
+  EXPECT_FALSE(door.knock());
+}
+
+TEST_F(Guests, ABadOrOversizedCallEndsOnlyItsOwnConnection) {
+  const std::vector<ObjectId> none;
+  const FrameHead huge{kMostCallBytes + 1, static_cast<std::uint8_t>(CallKind::kRead)};
+  const auto huge_bytes = std::bit_cast<std::array<std::uint8_t, sizeof huge>>(huge);
+  for (const Bytes& frame :
+       {Bytes(huge_bytes.begin(), huge_bytes.end()), make_frame(200, 0, none, Duration()),
+        make_frame(CallKind::kRead, 0, none, Duration(), ObjectId(), UINT64_MAX),
+        make_frame(CallKind::kRead, 0, none, Duration(), ReadCall{.snapshot = 1}),
+        make_frame(CallKind::kLook, 0, none, Duration(), LookCall{1})}) {
+    const Snapshot anothers = guest.pin();
+    const Connection connection = joined(feed);
+    connection.send(frame, never_give_up);
+    EXPECT_THROW(connection.receive_head(never_give_up), Broken);
+    EXPECT_NO_THROW(std::ignore = anothers.read(moving_bids(), kPatience));
+  }
+}
+
+TEST_F(Guests, AReaderThatTakesNothingHoldsUpNobody) {
+  const Connection stuck = joined(feed);
+  const ReadCall large{
+      .query = {.keys = std::vector(5000, numbered_key(1)), .fields = std::vector<std::string>(100, "bid")}};
+  stuck.send(make_frame(CallKind::kRead, 0, std::vector<ObjectId>(), Duration(kPatience), large),
+             never_give_up);
+  for (FrameHead head{}; ReplyKind((head = stuck.receive_head(never_give_up)).kind) != ReplyKind::kResult;)
+    std::ignore = stuck.receive_body(head, never_give_up);
+  const std::uint64_t version = guest.watch(moving_bids()).read(kPatience).stamp.version;
+  wait_until([&] { return guest.read(moving_bids(), kPatience).stamp.version > version; });
+  EXPECT_EQ(host->status().reading("attached_programs"), 2U)
+      << "the other was served before this one was dropped";
+}
+
+TEST_F(Guests, SnapshotsAreBoundedAndEndWithTheirProgram) {
+  wait_until(guest, Readiness::kLive);
+  std::vector<Snapshot> held;
+  while (held.size() < kMostObjects / 2) held.push_back(guest.pin(os::wall_now() + 1h));
+  EXPECT_THROW(std::ignore = guest.pin(), Refused);
+  held.pop_back();
+  held.push_back(guest.pin());
+  guest.close();
+  wait_until([&] { return host->status().reading("attached_programs") == 0; });
+  EXPECT_NO_THROW(std::ignore = Terminal(feed.file()).pin().read(moving_bids(), kPatience));
+}
+
+TEST(Daemon, GuestsAreStaleWhileItRestartsAndThenGoOn) {
+  TestFeed feed;
+  std::optional<Terminal> daemon(std::in_place, feed.file(), as_daemon(feed));
+  Terminal guest(feed.file());
+  const Watch watch = guest.watch(moving_bids());
+  const Snapshot snapshot = guest.pin();
+  std::ignore = snapshot.read(moving_bids(), kPatience);
+  const std::uint64_t before = watch.read(kPatience).stamp.version;
+  daemon.reset();
+  EXPECT_THROW(std::ignore = watch.read(0s), Unavailable);
+  EXPECT_EQ(watch.next(kPatience).value().progress.cause, Cause::kNoTerminal);
+  EXPECT_EQ(guest.status().progress.readiness, Readiness::kStale);
+  daemon.emplace(feed.file(), as_daemon(feed));
+  const Answer after = watch.read(kPatience);
+  EXPECT_GT(after.stamp.version, before);
+  expect_bids_at(after, after.stamp.version);
+  EXPECT_THROW(std::ignore = snapshot.read(moving_bids(), kPatience), Aborted);
+}
+
+TEST(Daemon, AProgramMayInsistOnAttachingOrOnBeingAlone) {
+  TestFeed feed;
+  Terminal guest(feed.file(), {.sharing = Sharing::kAttached});
+  {
+    const Terminal alone(feed.file(), {.sharing = Sharing::kPrivate});
+    EXPECT_EQ(guest.status().progress.cause, Cause::kNoTerminal);
+    EXPECT_THROW(Terminal{feed.file()}, Refused);
+  }
+  const Terminal daemon(feed.file(), as_daemon(feed));
+  EXPECT_NO_THROW(std::ignore = guest.read(moving_bids(), kPatience));
+}
+
+}  // namespace
+}  // namespace kestrel::sharing
