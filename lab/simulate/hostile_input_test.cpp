@@ -45,7 +45,7 @@ class HostileFeed : public testing::TestWithParam<int> {
         Batch ping = signed_by(publishers[dice.below(publishers.size())]);
         ping.alive = true;
         server.parts().submit(
-            UINT64_MAX - ++pings, std::move(ping), [](const resp::Receipt&) {}, server.clock(now));
+            UINT64_MAX - ++pings, std::move(ping), [](const publishers::Receipt&) {}, server.clock(now));
       }
     }
     return done();

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "lab/simulate/server_faults.h"
-#include "server/resp/access.h"
+#include "server/publishers/access.h"
 
 namespace kestrel::lab::simulate {
 namespace {
@@ -24,9 +24,9 @@ class PublishersModel {
     const FeedTime now = entry.commit.reading();
     if (entry.controls && entry.controls->publishers != table) follow(entry.controls->publishers, now);
     for (const sequencer::Outcome& outcome : entry.outcomes) {
-      const resp::Receipt receipt = sequencer::decode_receipt(outcome.receipt);
+      const publishers::Receipt receipt = sequencer::decode_receipt(outcome.receipt);
       if (receipt.code == "NOPERM") ++tally["denials"];
-      if (receipt.status == resp::Receipt::Status::kAcknowledged)
+      if (receipt.status == publishers::Receipt::Status::kAcknowledged)
         take(*batches_.at({outcome.origin, outcome.ticket}), now);
     }
     const std::vector<std::string> silent = silent_at(now);
@@ -131,9 +131,9 @@ class PublisherChanges : public testing::TestWithParam<int> {
   void write() {
     SimulatedServer* server = running(dice.below(cluster.servers.size()));
     if (server == nullptr) return;
-    std::ranges::move(resp::accounts_of(server->parts().access.table()), std::back_inserter(accounts));
+    std::ranges::move(publishers::accounts_of(server->parts().access.table()), std::back_inserter(accounts));
     if (accounts.empty()) return;
-    const resp::PublisherAccount& account = accounts[accounts.size() - dice.count(1, accounts.size())];
+    const publishers::PublisherAccount& account = accounts[accounts.size() - dice.count(1, accounts.size())];
     const std::string key = account.key_prefixes.empty() ? "Z" : account.key_prefixes.front();
     // The exchange passes over a batch that is marked alive, and this one deletes no record.
     Batch batch{.publisher = account.name,
@@ -144,7 +144,7 @@ class PublisherChanges : public testing::TestWithParam<int> {
                 .publisher_id = account.id};
     if (dice.chance(0.02)) batch.reopens = kBeginning + now + dice.up_to(4s);
     server->parts().submit(
-        ++serial, std::move(batch), [](const resp::Receipt&) {}, server->clock(now));
+        ++serial, std::move(batch), [](const publishers::Receipt&) {}, server->clock(now));
   }
 
   Dice dice{static_cast<std::uint64_t>(GetParam()), 0};
@@ -157,7 +157,7 @@ class PublisherChanges : public testing::TestWithParam<int> {
                     {.servers = dice.pick<std::size_t>({3, 3, 5}), .checkpoint_interval = 3s}};
   ServerCluster& cluster = exchange.cluster();
   ServerFaults faults{dice.fork(), exchange, [](const std::string&, const std::string&) {}};
-  std::vector<resp::PublisherAccount> accounts;
+  std::vector<publishers::PublisherAccount> accounts;
   std::uint64_t serial = 0;
   Time now{};
 };

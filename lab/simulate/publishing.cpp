@@ -3,7 +3,7 @@
 namespace kestrel::lab::simulate {
 namespace {
 
-using Status = resp::Receipt::Status;
+using Status = publishers::Receipt::Status;
 
 /// No simulated record has a key that starts with this.
 constexpr char kMarkPrefix = '~';
@@ -49,7 +49,7 @@ Publishing::Mark Publishing::send(std::size_t index, Batch batch, Time now) {
   SimulatedServer& server = *cluster_.servers[connection.server];
   batch.received = batch.open_until = server.clock(now);
   // A dying process gives its receipts to nobody.
-  const auto done = [this, mark, at = connection.server](resp::Receipt receipt) {
+  const auto done = [this, mark, at = connection.server](publishers::Receipt receipt) {
     if (cluster_.servers[at]) replies_.emplace_back(mark, std::move(receipt));
   };
   server.parts().submit(connection.stream, std::move(batch), done, server.clock(now));
@@ -84,7 +84,7 @@ void Publishing::forwarded(const sequencer::ForwardRequest& request) {
 Batch Publishing::committed(const sequencer::Entry& entry) {
   std::map<std::uint32_t, Mark> taken;
   for (const sequencer::Outcome& outcome : entry.outcomes) {
-    const resp::Receipt receipt = sequencer::decode_receipt(outcome.receipt);
+    const publishers::Receipt receipt = sequencer::decode_receipt(outcome.receipt);
     // A repeat gets the receipt of its first try, which comes before it.
     if (receipt.status == Status::kAcknowledged && receipt.version == entry.commit.version)
       taken.try_emplace(receipt.position, tickets_.at({outcome.origin, outcome.ticket}));
@@ -110,14 +110,14 @@ Batch Publishing::committed(const sequencer::Entry& entry) {
   return all;
 }
 
-void Publishing::answered(Mark mark, const resp::Receipt& receipt) {
+void Publishing::answered(Mark mark, const publishers::Receipt& receipt) {
   require(unanswered_.erase(mark) == 1, "batch {} is answered twice", mark);
   Try& attempt = tries_.at(mark);
   constexpr std::array kKinds{"acknowledged", "refused for now", "rejected", "of unknown outcome"};
   ++tally_[fmt::format("batches {}", kKinds.at(static_cast<std::size_t>(receipt.status)))];
   if (receipt.status == Status::kAcknowledged) return check_acknowledgement(mark, receipt);
   if (receipt.reason.ends_with("split it")) ++tally_["batches too large"];
-  if (receipt.code == resp::kNoRunCode) {
+  if (receipt.code == publishers::kNoRunCode) {
     const std::string& run = attempt.sequence.value().first;
     require(!last_of_run_.contains(run), "the feed has forgotten the live run of batch {}", mark);
     ++tally_["batches of lost runs refused"];
@@ -130,7 +130,7 @@ void Publishing::answered(Mark mark, const resp::Receipt& receipt) {
   attempt.commands = {};
 }
 
-void Publishing::check_acknowledgement(Mark mark, const resp::Receipt& receipt) {
+void Publishing::check_acknowledgement(Mark mark, const publishers::Receipt& receipt) {
   Try& attempt = tries_.at(mark);
   const auto saved = places_.find({receipt.version, receipt.position});
   require(saved != places_.end(), "P1: batch {} is acknowledged at version {}, and is not saved", mark,

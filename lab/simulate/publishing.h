@@ -67,8 +67,8 @@ class Publishing {
 
   Mark send(std::size_t index, Batch batch, Time now);
   void take_run(Mark mark, const std::string& run);
-  void answered(Mark mark, const resp::Receipt& receipt);
-  void check_acknowledgement(Mark mark, const resp::Receipt& receipt);
+  void answered(Mark mark, const publishers::Receipt& receipt);
+  void check_acknowledgement(Mark mark, const publishers::Receipt& receipt);
   void start_afresh(const Try& failed, const std::string& reason);
 
   Dice dice_;
@@ -87,7 +87,7 @@ class Publishing {
   std::map<Place, Mark> places_;
   std::map<std::uint64_t, Mark> last_of_stream_;
   Version acknowledged_ = 0;
-  std::vector<std::pair<Mark, resp::Receipt>> replies_;
+  std::vector<std::pair<Mark, publishers::Receipt>> replies_;
   Tally tally_;
 };
 

@@ -7,7 +7,7 @@ namespace kestrel::fuzz {
 
 std::vector<Bytes> seeds() {
   const Bytes receipt =
-      sequencer::encode_receipt({resp::Receipt::Status::kAcknowledged, "", 5, 1, {{1, {"A", 2}}, {3}}});
+      sequencer::encode_receipt({publishers::Receipt::Status::kAcknowledged, "", 5, 1, {{1, {"A", 2}}, {3}}});
   const sequencer::RetryKey key{{7, "desk"}, 1};
   sequencer::RetryTable table;
   table.remember(key, receipt);

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/record/text.h"
-#include "server/resp/access.h"
+#include "server/publishers/access.h"
 
 namespace kestrel::engine {
 
@@ -45,8 +45,8 @@ void PublisherAccess::announce() const {
   if (!listener_ || (listed_.sections.empty() && (!table_ || table_->is_open()))) return;
   if (!table_) return listener_({});
   // Those that are about to be entered may log in meanwhile. The broadcaster takes no write until they are.
-  listener_(
-      resp::accounts_of(table_->revision > 0 ? *table_ : with_first_publishers(*table_, listed_, feed_)));
+  listener_(publishers::accounts_of(table_->revision > 0 ? *table_
+                                                         : with_first_publishers(*table_, listed_, feed_)));
 }
 
 bool PublisherAccess::lists_publishers() const {

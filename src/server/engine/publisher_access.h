@@ -6,7 +6,7 @@
 
 #include "base/record/batch.h"
 #include "server/peers/heartbeat.h"
-#include "server/resp/resp_settings.h"
+#include "server/publishers/access.h"
 #include "server/settings/server_config.h"
 
 namespace kestrel::engine {
@@ -14,7 +14,7 @@ namespace kestrel::engine {
 /// Safe to call from any thread.
 class PublisherAccess {
  public:
-  using Listener = std::function<void(std::vector<resp::PublisherAccount>)>;
+  using Listener = std::function<void(std::vector<publishers::PublisherAccount>)>;
 
   explicit PublisherAccess(const settings::ServerConfig& config);
 

@@ -30,9 +30,9 @@ struct FirstPublishers : testing::Test {
   std::vector<std::string> admitted_by(const settings::ServerConfig& config) {
     std::vector<std::string> names{"anybody"};
     PublisherAccess access(config);
-    access.tell([&](const std::vector<resp::PublisherAccount>& accounts) {
+    access.tell([&](const std::vector<publishers::PublisherAccount>& accounts) {
       names.clear();
-      for (const resp::PublisherAccount& account : accounts) names.push_back(account.name);
+      for (const publishers::PublisherAccount& account : accounts) names.push_back(account.name);
     });
     access.committed(table);
     return names;

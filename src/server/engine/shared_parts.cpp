@@ -37,7 +37,7 @@ SharedParts::SharedParts(const settings::ServerConfig& settings, Host host)
       monitor(config, highest_air, listeners_for(*this)) {}
 
 void SharedParts::submit(std::uint64_t stream, Batch batch, ingest::InflightBatches::Done done, Instant now,
-                         const resp::ClosedTest& closed) {
+                         const publishers::ClosedTest& closed) {
   if (!batch.publisher.empty()) access.count_writes(batch);
   forwarder.submit(stream, std::move(batch), std::move(done), now, closed);
 }
@@ -65,7 +65,8 @@ void SharedParts::learn(Lineage lineage, const sequencer::Watermarks& watermarks
 void SharedParts::release_receipts() {
   uplink::Monitors::View air = monitor.view();
   const Version safe = sites.safe(air.lineage);
-  for (sequencer::DeliveryWatermark& watermark : air.watermarks) watermark.heard = std::min(watermark.heard, safe);
+  for (sequencer::DeliveryWatermark& watermark : air.watermarks)
+    watermark.heard = std::min(watermark.heard, safe);
   forwarder.heard(air.lineage, air.watermarks);
 }
 
@@ -86,7 +87,7 @@ peers::Heartbeat SharedParts::own_heartbeat(const Gauges& gauges) const {
           .disk_full = gauges.disk_full,
           .reach = gauges.reach,
           .watermarks = air.watermarks,
- .receptions = air.receptions,
+          .receptions = air.receptions,
           .monitor_lag = gauges.now - awaited_report.listened_until(),
           .checkpoint = held && held->lineage <= air.lineage ? std::optional(held->version) : std::nullopt,
           .key_serial = transmitter.offered_key_serial(),

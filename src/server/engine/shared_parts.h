@@ -32,7 +32,7 @@ struct SharedParts {
 
   /// Takes a publisher's batch. `stream` stands for its connection.
   void submit(std::uint64_t stream, Batch batch, ingest::InflightBatches::Done done, Instant now,
-              const resp::ClosedTest& closed = nullptr);
+              const publishers::ClosedTest& closed = nullptr);
   /// Takes batches that another server forwards. Says whether this one is the broadcaster of their epoch.
   bool take_request(sequencer::ForwardRequest request, Instant now);
   /// Throws InputError if it is from no other server of this feed.

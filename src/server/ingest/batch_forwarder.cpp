@@ -43,12 +43,13 @@ void BatchForwarder::abandon(const std::string& reason) {
 }
 
 void BatchForwarder::submit(std::uint64_t stream, Batch batch, InflightBatches::Done done, Instant now,
-                            const resp::ClosedTest& closed) {
+                            const publishers::ClosedTest& closed) {
   update([&](InflightBatches::Replies& replies) {
     if (closed_.empty()) {
       inflight_.submit(stream, std::move(batch), std::move(done), now, replies, closed);
     } else {
-      replies.emplace_back(std::move(done), sequencer::refusal(resp::Receipt::Status::kTryAgain, closed_));
+      replies.emplace_back(std::move(done),
+                           sequencer::refusal(publishers::Receipt::Status::kTryAgain, closed_));
     }
   });
   request_wakeup_.notify();
@@ -73,7 +74,8 @@ void BatchForwarder::heard(Lineage lineage, const sequencer::Watermarks& waterma
   {
     const std::scoped_lock lock(news_mutex_);
     if (std::exchange(news_.lineage, lineage) != lineage) news_.watermarks = {};
-    for (const ChannelIndex channel : ChannelSet::every()) news_.watermarks[channel].merge(watermarks[channel]);
+    for (const ChannelIndex channel : ChannelSet::every())
+      news_.watermarks[channel].merge(watermarks[channel]);
   }
   news_wakeup_.notify();
 }

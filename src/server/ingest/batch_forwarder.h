@@ -27,7 +27,7 @@ class BatchForwarder {
   void abandon(const std::string& reason);
 
   void submit(std::uint64_t stream, Batch batch, InflightBatches::Done done, Instant now,
-              const resp::ClosedTest& closed);
+              const publishers::ClosedTest& closed);
   /// As InflightBatches::hurry and lapses.
   void hurry(std::uint64_t stream);
   [[nodiscard]] std::uint64_t lapses() const { return lapses_; }

@@ -14,7 +14,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using namespace store_testing;
-using Status = resp::Receipt::Status;
+using Status = publishers::Receipt::Status;
 
 class ClosedConnection : public testing::Test {
  protected:
@@ -57,8 +57,9 @@ class ClosedConnection : public testing::Test {
     batch.open_until = link.open_until + offset;
     auto reply = std::make_shared<std::optional<Status>>();
     link.server->forwarder.submit(
-        link.stream, std::move(batch), [reply](const resp::Receipt& receipt) { *reply = receipt.status; },
-        now + offset, [&link] { return link.closed; });
+        link.stream, std::move(batch),
+        [reply](const publishers::Receipt& receipt) { *reply = receipt.status; }, now + offset,
+        [&link] { return link.closed; });
     now += 1us;
     return reply;
   }

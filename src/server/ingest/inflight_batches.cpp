@@ -8,14 +8,14 @@
 namespace kestrel::ingest {
 namespace {
 
-using Status = resp::Receipt::Status;
+using Status = publishers::Receipt::Status;
 
 constexpr unsigned kMostBroadcastersLost = 2;
 constexpr const char* kNotHeard = "the batch was committed, but no monitor heard it on the air in time";
 constexpr const char* kBroken = "the outcome of an earlier write on this connection is unknown";
 
-bool claims_commit(const resp::Receipt& receipt) {
-  return receipt.status == Status::kAcknowledged || receipt.code == resp::kCommittedCode;
+bool claims_commit(const publishers::Receipt& receipt) {
+  return receipt.status == Status::kAcknowledged || receipt.code == publishers::kCommittedCode;
 }
 
 /// What holds of all those channels, or of the one that has been heard furthest if there are none.
@@ -36,7 +36,7 @@ sequencer::DeliveryWatermark joint_watermark(const sequencer::Watermarks& waterm
 }  // namespace
 
 void InflightBatches::submit(std::uint64_t stream, Batch batch, Done done, Instant now, Replies& replies,
-                             const resp::ClosedTest& closed) {
+                             const publishers::ClosedTest& closed) {
   const std::size_t weight = sequencer::weight_of(batch);
   if (size() >= kMostBatches || weight_ >= kMostWeight) {
     replies.emplace_back(std::move(done),
@@ -121,10 +121,11 @@ void InflightBatches::applied(const sequencer::Entry& entry, Instant now, Replie
   if (lapsed || takes_over) refuse_held(now, replies);
 }
 
-void InflightBatches::settle(const sequencer::Outcome& outcome, const sequencer::Entry& entry, Replies& replies) {
+void InflightBatches::settle(const sequencer::Outcome& outcome, const sequencer::Entry& entry,
+                             Replies& replies) {
   const auto open = open_.find(outcome.ticket);
   if (open == open_.end()) return;
-  resp::Receipt receipt = sequencer::decode_receipt(outcome.receipt);
+  publishers::Receipt receipt = sequencer::decode_receipt(outcome.receipt);
   if (outcome.remember && open->second.submission.batch->opens_run) receipt.run = outcome.remember->run.id;
   // A number that is out of turn is told which is next, and so that the one before it has committed.
   const bool out_of_turn = receipt.status == Status::kRejected && open->second.submission.batch->sequence;
@@ -136,24 +137,26 @@ void InflightBatches::settle(const sequencer::Outcome& outcome, const sequencer:
   const std::uint64_t stream = open->second.submission.stream;
   auto& alike = unheard_[(outcome.channels & ChannelSet::first(entry.channels.size())).bits()];
   ++unheard_count_;
-  alike.emplace_hint(alike.end(), entry.commit.version, Unheard{std::move(receipt), close(open), accepted, stream});
+  alike.emplace_hint(alike.end(), entry.commit.version,
+                     Unheard{std::move(receipt), close(open), accepted, stream});
 }
 
-void InflightBatches::heard(Lineage lineage, const sequencer::Watermarks& watermarks,
-                            Replies& replies) {
+void InflightBatches::heard(Lineage lineage, const sequencer::Watermarks& watermarks, Replies& replies) {
   if (lineage != lineage_) return;
   for (auto& [channels, alike] : unheard_) {
- const sequencer::DeliveryWatermark watermark = joint_watermark(watermarks, ChannelSet::from_bits(channels));
-  while (!alike.empty() && alike.begin()->first <= watermark.heard) {
-    auto& [version, batch] = *alike.begin();
-    if (version <= watermark.given_up || watermark.awaits_pages()) {
-      give_up(batch, replies);
-    } else {
-      replies.emplace_back(std::move(batch.done), std::move(batch.receipt));
+    const sequencer::DeliveryWatermark watermark =
+        joint_watermark(watermarks, ChannelSet::from_bits(channels));
+    while (!alike.empty() && alike.begin()->first <= watermark.heard) {
+      auto& [version, batch] = *alike.begin();
+      if (version <= watermark.given_up || watermark.awaits_pages()) {
+        give_up(batch, replies);
+      } else {
+        replies.emplace_back(std::move(batch.done), std::move(batch.receipt));
+      }
+      alike.erase(alike.begin());
+      --unheard_count_;
     }
-    alike.erase(alike.begin());
- --unheard_count_;
-  }}
+  }
   std::erase_if(unheard_, [](const auto& at) { return at.second.empty(); });
   refuse_behind_unknown(replies);
 }
@@ -165,11 +168,12 @@ void InflightBatches::expire(Instant now, Replies& replies) {
     give_up(stream, close(open_.begin()), "the log did not answer in time", replies);
   }
   for (auto& [channels, alike] : unheard_) {
- unheard_count_ -= std::erase_if(alike, [&](auto& at) {
-    const bool late = now - at.second.accepted > sequencer::kReceiptDeadline;
-    if (late) give_up(at.second, replies);
-    return late;
-  });}
+    unheard_count_ -= std::erase_if(alike, [&](auto& at) {
+      const bool late = now - at.second.accepted > sequencer::kReceiptDeadline;
+      if (late) give_up(at.second, replies);
+      return late;
+    });
+  }
   refuse_behind_unknown(replies);
 }
 
@@ -200,7 +204,7 @@ void InflightBatches::refuse_held(Instant now, Replies& replies) {
     // It may be what brought them down, and must not take the rest.
     if (batch.lost_with >= kMostBroadcastersLost)
       return "two broadcasters have failed while they had the batch";
-    if (batch.submission.ticket <= outdated_) return resp::kOutOfTouch;
+    if (batch.submission.ticket <= outdated_) return publishers::kOutOfTouch;
     return now - batch.accepted > stream.hold_limit ? "no server is broadcasting" : "";
   };
   for (auto next = open_.upper_bound(offered_); next != open_.end();) {
@@ -211,10 +215,12 @@ void InflightBatches::refuse_held(Instant now, Replies& replies) {
 }
 
 void InflightBatches::abandon(const std::string& reason, Replies& replies) {
-  for (auto& [channels, alike] : unheard_) { for (auto& [version, batch] : alike) {
-    const Status status = claims_commit(batch.receipt) ? Status::kUnknown : Status::kTryAgain;
-    replies.emplace_back(std::move(batch.done), sequencer::refusal(status, reason));
-  }}
+  for (auto& [channels, alike] : unheard_) {
+    for (auto& [version, batch] : alike) {
+      const Status status = claims_commit(batch.receipt) ? Status::kUnknown : Status::kTryAgain;
+      replies.emplace_back(std::move(batch.done), sequencer::refusal(status, reason));
+    }
+  }
   unheard_.clear();
   unheard_count_ = 0;
   while (!open_.empty()) {

@@ -17,9 +17,9 @@ namespace kestrel::ingest {
 /// touch.
 class InflightBatches {
  public:
-  using Done = std::function<void(resp::Receipt)>;
+  using Done = std::function<void(publishers::Receipt)>;
   /// Receipts for the caller to deliver once it holds no lock.
-  using Replies = std::vector<std::pair<Done, resp::Receipt>>;
+  using Replies = std::vector<std::pair<Done, publishers::Receipt>>;
 
   static constexpr std::size_t kMostBatches = 250'000;
   static constexpr std::size_t kMostWeight = std::size_t{64} << 20U;
@@ -28,7 +28,7 @@ class InflightBatches {
   explicit InflightBatches(sequencer::OriginId origin) : origin_(origin) {}
 
   void submit(std::uint64_t stream, Batch batch, Done done, Instant now, Replies& replies,
-              const resp::ClosedTest& closed = nullptr);
+              const publishers::ClosedTest& closed = nullptr);
   /// The stream's connection has ended, so its batches are held only briefly.
   void hurry(std::uint64_t stream);
   /// The next batches for broadcaster(). Gives nothing while the log stands still, so that they stay
@@ -58,7 +58,7 @@ class InflightBatches {
     unsigned lost_with = 0;  ///< How many broadcasters have failed while they may have had it.
   };
   struct Unheard {
-    resp::Receipt receipt;
+    publishers::Receipt receipt;
     Done done;
     Instant accepted;
     std::uint64_t stream = 0;
@@ -69,7 +69,7 @@ class InflightBatches {
     Duration hold_limit = sequencer::kHoldLimit;
     sequencer::Ticket last = 0;
     bool broken = false;
-    resp::ClosedTest closed;
+    publishers::ClosedTest closed;
   };
   using OpenBatches = std::map<sequencer::Ticket, Open>;
 

@@ -9,7 +9,7 @@ namespace kestrel::ingest {
 namespace {
 
 using namespace std::chrono_literals;
-using Status = resp::Receipt::Status;
+using Status = publishers::Receipt::Status;
 using testing::ElementsAre;
 using testing::IsEmpty;
 

@@ -1,7 +1,7 @@
 // How many of a server's batches got a temporary refusal in the last 5 to 10 s, and why.
 #pragma once
 
-#include "server/resp/feed_service.h"
+#include "server/publishers/receipt.h"
 
 namespace kestrel::ingest {
 
@@ -13,10 +13,10 @@ class RecentReceipts {
     std::string reason;  ///< Of the latest refusal.
   };
 
-  void add(const resp::Receipt& receipt) {
+  void add(const publishers::Receipt& receipt) {
     for (Tally* tally : {&longer_, &shorter_}) {
       ++tally->batches;
-      if (receipt.status != resp::Receipt::Status::kTryAgain) continue;
+      if (receipt.status != publishers::Receipt::Status::kTryAgain) continue;
       ++tally->refused;
       tally->reason = receipt.reason;
     }

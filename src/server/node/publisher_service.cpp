@@ -8,10 +8,10 @@ namespace {
 
 class Stream final : public resp::PublishStream {
  public:
-  Stream(NodeContext& node, std::uint64_t number, resp::ClosedTest closed)
+  Stream(NodeContext& node, std::uint64_t number, publishers::ClosedTest closed)
       : node_(node), number_(number), closed_(std::move(closed)) {}
 
-  void submit(Batch batch, std::function<void(resp::Receipt)> done) override {
+  void submit(Batch batch, std::function<void(publishers::Receipt)> done) override {
     node_.submit(number_, std::move(batch), std::move(done), os::local_now(), closed_);
   }
   void hurry() override { node_.forwarder.hurry(number_); }
@@ -19,7 +19,7 @@ class Stream final : public resp::PublishStream {
  private:
   NodeContext& node_;
   std::uint64_t number_;
-  resp::ClosedTest closed_;
+  publishers::ClosedTest closed_;
 };
 
 }  // namespace
@@ -36,7 +36,7 @@ std::uint64_t PublisherService::air_bits_per_second() const {
   return node_.transmitter.rate_bits_per_second();
 }
 
-std::unique_ptr<resp::PublishStream> PublisherService::open_stream(resp::ClosedTest closed) {
+std::unique_ptr<resp::PublishStream> PublisherService::open_stream(publishers::ClosedTest closed) {
   return std::make_unique<Stream>(node_, ++streams_, std::move(closed));
 }
 
@@ -51,7 +51,7 @@ void PublisherService::show_life(Batch ping) {
     next = now + kLeastInterval;
   }
   node_.submit(
-      ++streams_, std::move(ping), [](const resp::Receipt& /*receipt*/) {}, now);
+      ++streams_, std::move(ping), [](const publishers::Receipt& /*receipt*/) {}, now);
 }
 
 void PublisherService::read(std::function<void(const store::ChannelStores*)> reader) {

@@ -125,7 +125,7 @@ Json channels_json(NodeContext& node, const failover::NodeStatus& status,
 
 Json publishing_json(const NodeContext& node, const resp::RespCounters& counters) {
   const ingest::BatchForwarder::Counters forwarder = node.forwarder.counters();
-  const auto count = [&](resp::Receipt::Status status) {
+  const auto count = [&](publishers::Receipt::Status status) {
     return forwarder.receipts.at(static_cast<std::size_t>(status));
   };
   const ingest::RecentReceipts::Tally& lately = forwarder.recent.tally();
@@ -136,10 +136,10 @@ Json publishing_json(const NodeContext& node, const resp::RespCounters& counters
           {"writes", node.access.writes()},
           {"lately", {{"batches", lately.batches}, {"refused", lately.refused}, {"reason", lately.reason}}},
           {"batches",
-           {{"acknowledged", count(resp::Receipt::Status::kAcknowledged)},
-            {"try_again", count(resp::Receipt::Status::kTryAgain)},
-            {"rejected", count(resp::Receipt::Status::kRejected)},
-            {"unknown", count(resp::Receipt::Status::kUnknown)}}}};
+           {{"acknowledged", count(publishers::Receipt::Status::kAcknowledged)},
+            {"try_again", count(publishers::Receipt::Status::kTryAgain)},
+            {"rejected", count(publishers::Receipt::Status::kRejected)},
+            {"unknown", count(publishers::Receipt::Status::kUnknown)}}}};
 }
 
 Json peers_json(const NodeContext& node) {

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/record/text.h"
-#include "server/resp/access.h"
+#include "server/publishers/access.h"
 #include "server/resp/work.h"
 
 namespace kestrel::resp {

@@ -5,7 +5,7 @@
 #include <array>
 
 #include "base/record/text.h"
-#include "server/resp/access.h"
+#include "server/publishers/access.h"
 
 namespace kestrel::resp {
 namespace {

@@ -8,25 +8,11 @@
 #include <string>
 #include <vector>
 
-#include "base/record/publisher_id.h"
-#include "server/publishers/credential.h"
+#include "server/publishers/access.h"
 
 namespace kestrel::resp {
 
-/// One credential of one publisher.
-struct PublisherAccount {
-  std::string name;
-  publishers::CredentialHash credential{};
-  std::vector<std::string> key_prefixes;  ///< Of the keys that it may change. Empty allows every key.
-  std::vector<std::string> fields;        ///< Empty allows every field. Only then may it delist keys.
-  bool may_list = true;                   ///< Whether it may list new keys.
-  /// What each of its batches carries, as Batch::publisher_id, Batch::credential and Batch::rights.
-  PublisherId id = kAnonymous;
-  std::uint64_t fingerprint = 0;
-  std::uint64_t rights_digest = 0;
-
-  bool operator==(const PublisherAccount&) const = default;
-};
+using publishers::PublisherAccount;
 
 struct RespSettings {
   std::string address = "127.0.0.1";      ///< Any address off loopback needs TLS and a list of publishers.

@@ -6,17 +6,13 @@
 #include <concepts>
 #include <string>
 
-#include "base/record/basics.h"
+#include "server/publishers/access.h"
 
 namespace kestrel::resp {
 
 enum class Protocol : std::uint8_t { kResp2 = 2, kResp3 = 3 };
 
-/// A refusal whose message starts with its own RESP error code. Any other InputError is sent as ERR.
-class CodedError : public InputError {
- public:
-  using InputError::InputError;
-};
+using publishers::CodedError;
 
 /// Appends to a string that outlives it.
 class RespWriter {

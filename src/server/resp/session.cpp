@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/record/time_spelling.h"
-#include "server/resp/access.h"
+#include "server/publishers/access.h"
 #include "server/resp/load_commands.h"
 
 namespace kestrel::resp {
@@ -92,7 +92,7 @@ std::size_t Session::room() const {
 void Session::review_lapses() {
   const std::uint64_t lapses = shared_.feed.lapses();
   if (std::exchange(lapses_, lapses) == lapses) return;
-  refuse_unsent(kOutOfTouch);
+  refuse_unsent(publishers::kOutOfTouch);
   if (!starved_ || arrival_.more_waits) outdated_ = kMostPiledUpBytes;
 }
 
@@ -231,7 +231,8 @@ void Session::run_alone(const CommandSpec& spec, Words words) {
 
 void Session::add(Work work) {
   if ((outdated_ || given_up_) && work.writes())
-    return reply_error(temporary_refusal(work.effect, given_up_ ? kClosedMeanwhile : kOutOfTouch));
+    return reply_error(
+        temporary_refusal(work.effect, given_up_ ? kClosedMeanwhile : publishers::kOutOfTouch));
   work.batch.received = arrival_.received;
   work.batch.open_until = arrival_.open_until;
   work.batch.round_trip = arrival_.round_trip;
@@ -262,7 +263,7 @@ void Session::follow_schema(Transaction& open) const {
   if (!open.postponed.empty() || open.work.schema == schema_) return;
   open.work.schema = schema_;
   const std::string& relied_on = open.work.batch.utc_offset;
-  if (!relied_on.empty() && relied_on != utc_offset_of(*schema_)) open.postponed = kOffsetChanged;
+  if (!relied_on.empty() && relied_on != utc_offset_of(*schema_)) open.postponed = publishers::kOffsetChanged;
 }
 
 void Session::control_transaction(Verb verb) {

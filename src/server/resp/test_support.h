@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <deque>
 
-#include "server/resp/access.h"
+#include "server/publishers/access.h"
 #include "server/resp/session.h"
 #include "server/store/planner.h"
 
@@ -12,8 +12,8 @@ namespace kestrel::resp {
 
 inline PublisherAccount account(const std::string& name, std::string_view credential,
                                 publishers::Rights rights = {}) {
-  return account_of(first_id_of(name), {.name = name, .rights = std::move(rights)},
-                    publishers::hash_of(0, credential));
+  return publishers::account_of(first_id_of(name), {.name = name, .rights = std::move(rights)},
+                                publishers::hash_of(0, credential));
 }
 
 class ManualFeed : public FeedService {
@@ -62,7 +62,8 @@ class ManualFeed : public FeedService {
     for (const auto& reader : std::exchange(readers, {})) reader(vouches ? &store : nullptr);
   }
 
-  store::ChannelStores store{store::Store(schema_from_json(R"({"key": "symbol", "fields": [{"name": "symbol", "type": "text"},
+  store::ChannelStores store{
+      store::Store(schema_from_json(R"({"key": "symbol", "fields": [{"name": "symbol", "type": "text"},
       {"name": "bid", "type": "decimal", "scale": 2}, {"name": "name", "type": "text"},
       {"name": "blob", "type": "bytes"}]})"))};
   std::vector<std::pair<Batch, std::function<void(Receipt)>>> waiting;

@@ -5,7 +5,7 @@
 
 #include "base/record/text.h"
 #include "base/record/time_spelling.h"
-#include "server/resp/access.h"
+#include "server/publishers/access.h"
 #include "server/resp/load_commands.h"
 #include "server/resp/reopening.h"
 #include "server/resp/work.h"

@@ -84,8 +84,9 @@ void write_reply(const Work& work, const Receipt& receipt, std::string& text) {
   RespWriter out(text, work.protocol);
   if (receipt.status == Receipt::Status::kTryAgain)
     return out.error(temporary_refusal(work.effect, receipt.reason));
-  const bool number_is_used =
-      receipt.code == kCommittedCode || receipt.code == kConflictCode || receipt.code == kNoRunCode;
+  const bool number_is_used = receipt.code == publishers::kCommittedCode ||
+                              receipt.code == publishers::kConflictCode ||
+                              receipt.code == publishers::kNoRunCode;
   if (!work.refusal.empty() && receipt.status == Receipt::Status::kRejected && !number_is_used)
     return out.error(work.refusal);
   if (receipt.status == Receipt::Status::kRejected)

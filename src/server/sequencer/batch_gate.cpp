@@ -3,60 +3,61 @@
 #include <algorithm>
 
 #include "base/record/time_spelling.h"
-#include "server/resp/access.h"
-#include "server/resp/resp_writer.h"
+#include "server/publishers/access.h"
 #include "server/sequencer/repeats.h"
 
 namespace kestrel::sequencer {
 namespace {
 
-using Status = resp::Receipt::Status;
+using Status = publishers::Receipt::Status;
 
 constexpr std::string_view kPublisherChanged =
     "the publisher's rights or name changed while the write waited";
 
-resp::Receipt denial(std::string reason) { return refusal(Status::kRejected, std::move(reason), "NOPERM"); }
-resp::Receipt postponement(std::string_view reason) {
+publishers::Receipt denial(std::string reason) {
+  return refusal(Status::kRejected, std::move(reason), "NOPERM");
+}
+publishers::Receipt postponement(std::string_view reason) {
   return refusal(Status::kTryAgain, std::string(reason));
 }
 
 }  // namespace
 
-std::optional<resp::Receipt> BatchGate::check(Submission& submission) {
-  std::optional<resp::Receipt> refused = check_this_try(submission);
+std::optional<publishers::Receipt> BatchGate::check(Submission& submission) {
+  std::optional<publishers::Receipt> refused = check_this_try(submission);
   if (!refused || (refused->status != Status::kRejected && !submission.batch->spoilt)) return refused;
-  std::optional<resp::Receipt> first = answer_to_refused_repeat(retries_, *submission.batch);
+  std::optional<publishers::Receipt> first = answer_to_refused_repeat(retries_, *submission.batch);
   return first ? first : refused;
 }
 
-std::optional<resp::Receipt> BatchGate::check_this_try(Submission& submission) {
-  if (std::optional<resp::Receipt> refused = check_publisher(submission)) return refused;
+std::optional<publishers::Receipt> BatchGate::check_this_try(Submission& submission) {
+  if (std::optional<publishers::Receipt> refused = check_publisher(submission)) return refused;
   if (submission.batch->spoilt) return refusal(Status::kRejected, "the batch is spoilt");
-  if (submission.late) return postponement(resp::kOutOfTouch);
+  if (submission.late) return postponement(publishers::kOutOfTouch);
   if (time_ != FeedTime() && submission.batch->reopens > time_ + publishers::kLongestClosure)
     return refusal(Status::kRejected, "a session must reopen within 31 days");
   const std::string& relied_on = submission.batch->utc_offset;
   if (relied_on.empty()) return std::nullopt;
   if (utc_offset_.empty()) utc_offset_ = utc_offset_of(schema_);
-  if (relied_on != utc_offset_) return postponement(resp::kOffsetChanged);
+  if (relied_on != utc_offset_) return postponement(publishers::kOffsetChanged);
   return std::nullopt;
 }
 
-const resp::PublisherAccount* BatchGate::account_of(const Batch& batch) {
+const publishers::PublisherAccount* BatchGate::account_of(const Batch& batch) {
   if (const auto met = accounts_.find(batch.credential); met != accounts_.end()) return &met->second;
   const auto row = table_.rows.find(batch.publisher_id);
   if (row == table_.rows.end()) return nullptr;
   const std::vector<publishers::CredentialHash>& good = row->second.credentials;
   const auto credential = std::ranges::find(good, batch.credential, publishers::fingerprint_of);
   if (credential == good.end()) return nullptr;
-  return &(accounts_[batch.credential] = resp::account_of(row->first, row->second, *credential));
+  return &(accounts_[batch.credential] = publishers::account_of(row->first, row->second, *credential));
 }
 
-std::optional<resp::Receipt> BatchGate::check_publisher(Submission& submission) {
+std::optional<publishers::Receipt> BatchGate::check_publisher(Submission& submission) {
   const Batch& batch = *submission.batch;
   if (batch.credential == 0)
     return table_.is_open() ? std::nullopt : std::optional(denial("this feed needs a credential"));
-  const resp::PublisherAccount* account = account_of(batch);
+  const publishers::PublisherAccount* account = account_of(batch);
   if (account == nullptr) return denial("this credential has been revoked");
   if (batch.publisher != account->name) return postponement(kPublisherChanged);
   if (batch.rights == account->rights_digest) return std::nullopt;
@@ -64,12 +65,12 @@ std::optional<resp::Receipt> BatchGate::check_publisher(Submission& submission) 
   return batch.spoilt ? postponement(kPublisherChanged) : check_rights(submission, *account);
 }
 
-std::optional<resp::Receipt> BatchGate::check_rights(Submission& submission,
-                                                     const resp::PublisherAccount& account) {
+std::optional<publishers::Receipt> BatchGate::check_rights(Submission& submission,
+                                                           const publishers::PublisherAccount& account) {
   Batch batch = *submission.batch;
   try {
-    for (Command& command : batch.commands) resp::apply_rights(account, schema_, command);
-  } catch (const resp::CodedError& error) {
+    for (Command& command : batch.commands) publishers::apply_rights(account, schema_, command);
+  } catch (const publishers::CodedError& error) {
     const std::string_view text = error.what();
     return denial(std::string(text.substr(text.find(' ') + 1)));
   }

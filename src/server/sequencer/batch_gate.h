@@ -1,7 +1,7 @@
 // Checks, where a batch is ordered, what the server that took it could judge only by its own view.
 #pragma once
 
-#include "server/resp/resp_settings.h"
+#include "server/publishers/access.h"
 #include "server/sequencer/retry_table.h"
 
 namespace kestrel::sequencer {
@@ -16,20 +16,21 @@ class BatchGate {
       : table_(table), schema_(schema), retries_(retries), time_(time) {}
 
   /// The refusal, if the batch may not be part of the version. Otherwise it is confined to its rights.
-  std::optional<resp::Receipt> check(Submission& submission);
+  std::optional<publishers::Receipt> check(Submission& submission);
 
  private:
-  std::optional<resp::Receipt> check_this_try(Submission& submission);
-  std::optional<resp::Receipt> check_publisher(Submission& submission);
-  std::optional<resp::Receipt> check_rights(Submission& submission, const resp::PublisherAccount& account);
+  std::optional<publishers::Receipt> check_this_try(Submission& submission);
+  std::optional<publishers::Receipt> check_publisher(Submission& submission);
+  std::optional<publishers::Receipt> check_rights(Submission& submission,
+                                                  const publishers::PublisherAccount& account);
   /// Null unless its credential is good.
-  const resp::PublisherAccount* account_of(const Batch& batch);
+  const publishers::PublisherAccount* account_of(const Batch& batch);
 
   const publishers::PublisherTable& table_;
   const Schema& schema_;
   const RetryTable& retries_;
   FeedTime time_;
-  std::map<publishers::Fingerprint, resp::PublisherAccount> accounts_;  ///< Those met so far.
+  std::map<publishers::Fingerprint, publishers::PublisherAccount> accounts_;  ///< Those met so far.
   std::string utc_offset_;  ///< Empty until a batch relies on one.
 };
 

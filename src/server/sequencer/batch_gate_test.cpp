@@ -22,11 +22,11 @@ struct BatchGateTest : testing::Test {
   std::string verdict(const Batch& batch) {
     const ForwardRequest request{1, {{1, 1, 1, std::make_shared<Batch>(batch)}}};
     passed = decode_forward_request(encode_forward_request(request)).submissions.at(0);
-    const std::optional<resp::Receipt> refused = BatchGate(table, schema, retries, now).check(passed);
+    const std::optional<publishers::Receipt> refused = BatchGate(table, schema, retries, now).check(passed);
     if (!refused) return "OK";
-    if (refused->status == resp::Receipt::Status::kAcknowledged)
+    if (refused->status == publishers::Receipt::Status::kAcknowledged)
       return "version " + std::to_string(refused->version);
-    return (refused->status == resp::Receipt::Status::kTryAgain ? "TRYAGAIN" : refused->code) + " " +
+    return (refused->status == publishers::Receipt::Status::kTryAgain ? "TRYAGAIN" : refused->code) + " " +
            refused->reason;
   }
   /// From a server that still believes that the publisher may write everything.
@@ -85,7 +85,7 @@ TEST_F(BatchGateTest, ANumberThatHasCommittedIsNeverCalledRefused) {
   EXPECT_THAT(verdict(spoilt), testing::EndsWith("spoilt"));
 
   retries.remember(retry_key_of(batch).value(),
-                   encode_receipt({.status = resp::Receipt::Status::kAcknowledged, .version = 7}));
+                   encode_receipt({.status = publishers::Receipt::Status::kAcknowledged, .version = 7}));
   EXPECT_EQ(verdict(batch), "version 7");
   EXPECT_EQ(verdict(spoilt), "version 7");
   spoilt.commands.clear();
@@ -101,7 +101,7 @@ TEST_F(BatchGateTest, ARefusedBatchDoesNotGetTheReplyOfOtherCommands) {
   batch.sequence = {"quotes", 1};
   batch.digest = 1;
   retries.remember(retry_key_of(batch).value(),
-                   encode_receipt({.status = resp::Receipt::Status::kAcknowledged, .version = 7}));
+                   encode_receipt({.status = publishers::Receipt::Status::kAcknowledged, .version = 7}));
   batch.spoilt = true;
   EXPECT_EQ(verdict(batch), "version 7");
   batch.digest = 2;

@@ -8,7 +8,7 @@ namespace kestrel::sequencer {
 namespace {
 
 using namespace store_testing;
-using Status = resp::Receipt::Status;
+using Status = publishers::Receipt::Status;
 using testing::EndsWith;
 
 /// Each record has `text` in its first field, and nothing in the others.
@@ -54,7 +54,7 @@ class BatchEffort : public testing::Test {
     for (Decision& decision : proposal.decisions) receipts[decision.ticket] = std::move(decision.receipt);
   }
 
-  resp::Receipt answer_to(Batch batch) {
+  publishers::Receipt answer_to(Batch batch) {
     const Ticket ticket = submit(std::move(batch));
     commit();
     return receipts.at(ticket);
@@ -75,7 +75,7 @@ class BatchEffort : public testing::Test {
 
   void expect_too_large(Batch batch) {
     const std::size_t records = store.record_count();
-    const resp::Receipt receipt = answer_to(std::move(batch));
+    const publishers::Receipt receipt = answer_to(std::move(batch));
     EXPECT_EQ(receipt.status, Status::kRejected);
     EXPECT_THAT(receipt.reason, EndsWith("values in all: split it"));
     EXPECT_EQ(store.record_count(), records);
@@ -98,7 +98,7 @@ class BatchEffort : public testing::Test {
   Sequencer sequencer;
   Admission admission{kMaxReportBytes, kMaxReportBytes};
   Ticket last_ticket = 0;
-  std::map<Ticket, resp::Receipt> receipts;
+  std::map<Ticket, publishers::Receipt> receipts;
 };
 
 TEST_F(BatchEffort, TooManyWideRecordsAreNeitherDelistedNorListed) {
@@ -156,7 +156,7 @@ TEST_F(BatchEffort, AStreamOfNewKeysIsNotPlannedOverAndOverInEachVersion) {
 
 TEST_F(BatchEffort, RefusalsAfterAHoleAreAllAlikeSoThatTheLogHoldsOne) {
   retries.remember({{kAnonymous, "run"}}, {});
-  const resp::Receipt fifth = answer_to({.sequence = {{"run", 5}}});
+  const publishers::Receipt fifth = answer_to({.sequence = {{"run", 5}}});
   EXPECT_EQ(fifth.status, Status::kRejected);
   EXPECT_EQ(answer_to({.sequence = {{"run", 6}}}).reason, fifth.reason);
   EXPECT_EQ(answer_to({.sequence = {{"one", 1}}}).reason, answer_to({.sequence = {{"other", 2}}}).reason);
@@ -226,7 +226,7 @@ TEST_F(BatchEffort, ABatchThatASlowLogCannotCommitInTimeIsRefusedAtOnce) {
   store = store_of(100, 2, std::string(10'000, 'x'));
   admission.most_logged = 500'000;
   const auto read = [](std::string key) { return Command{Command::Kind::kRead, std::move(key)}; };
-  const resp::Receipt receipt = answer_to(batch_of(60, read));
+  const publishers::Receipt receipt = answer_to(batch_of(60, read));
   EXPECT_EQ(receipt.status, Status::kTryAgain);
   EXPECT_THAT(receipt.reason, EndsWith("split it"));
   EXPECT_EQ(answer_to(batch_of(30, read)).status, Status::kAcknowledged);

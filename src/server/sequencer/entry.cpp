@@ -65,8 +65,8 @@ std::vector<Outcome> read_outcomes(Reader& in, std::uint8_t format) {
   std::optional<ByteView> receipt;
   ChannelSet channels = ChannelSet::every();
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
-    const std::uint64_t flags =
-        in.bounded(kNewOrigin | kRemembered | kSameReceipt | kHasDigest | kSelfChosen | kEndsName | kOtherChannels);
+    const std::uint64_t flags = in.bounded(kNewOrigin | kRemembered | kSameReceipt | kHasDigest |
+                                           kSelfChosen | kEndsName | kOtherChannels);
     if ((flags & kNewOrigin) != 0) origin = in.fixed<OriginId>();
     ticket += static_cast<Ticket>(in.signed_varint());
     Outcome& outcome = outcomes.emplace_back(Outcome{.origin = origin, .ticket = ticket});
@@ -183,7 +183,8 @@ Bytes encode_entry(const Entry& entry) {
   publishers::write_signs_of_life(out, entry.signs_of_life);
   loads::write_load_changes(out, entry.loads);
   const auto further = std::span(entry.channels).subspan(1);
-  out.varint((entry.silent_publishers ? kHasSilentPublishers : 0) | (entry.footprints ? kHasFootprints : 0) | (further.empty() ? 0 : kHasFurtherChannels));
+  out.varint((entry.silent_publishers ? kHasSilentPublishers : 0) | (entry.footprints ? kHasFootprints : 0) |
+             (further.empty() ? 0 : kHasFurtherChannels));
   if (entry.silent_publishers) write_names(out, *entry.silent_publishers);
   if (entry.footprints) write_footprints(out, *entry.footprints);
   if (!further.empty()) write_further_channels(out, further);
@@ -227,13 +228,13 @@ Entry decode_entry(ByteView bytes) {
   return entry;
 }
 
-Bytes encode_receipt(const resp::Receipt& receipt) {
+Bytes encode_receipt(const publishers::Receipt& receipt) {
   constexpr std::size_t kUsualHeadingBytes = 12;
   Bytes bytes;
   bytes.reserve(kUsualHeadingBytes + receipt.results.size());
   Writer out(bytes);
   out.varint(static_cast<std::uint64_t>(receipt.status));
-  if (receipt.status != resp::Receipt::Status::kAcknowledged) {
+  if (receipt.status != publishers::Receipt::Status::kAcknowledged) {
     out.text(receipt.reason);
     if (!receipt.code.empty()) out.text(receipt.code);
     return bytes;
@@ -244,12 +245,12 @@ Bytes encode_receipt(const resp::Receipt& receipt) {
   return bytes;
 }
 
-resp::Receipt decode_receipt(ByteView bytes, std::size_t most_results) {
+publishers::Receipt decode_receipt(ByteView bytes, std::size_t most_results) {
   Reader in(bytes);
-  resp::Receipt receipt;
-  receipt.status = static_cast<resp::Receipt::Status>(
-      in.bounded(static_cast<std::uint64_t>(resp::Receipt::Status::kUnknown)));
-  if (receipt.status != resp::Receipt::Status::kAcknowledged) {
+  publishers::Receipt receipt;
+  receipt.status = static_cast<publishers::Receipt::Status>(
+      in.bounded(static_cast<std::uint64_t>(publishers::Receipt::Status::kUnknown)));
+  if (receipt.status != publishers::Receipt::Status::kAcknowledged) {
     receipt.reason = in.text();
     if (!in.done()) receipt.code = in.text();
     return receipt;

@@ -4,8 +4,9 @@
 #include <map>
 
 #include "base/record/commit.h"
+#include "server/loads/load_state.h"
+#include "server/publishers/receipt.h"
 #include "server/publishers/silence.h"
-#include "server/resp/feed_service.h"
 #include "server/sequencer/controls.h"
 #include "server/sequencer/delivery_watermark.h"
 #include "server/sequencer/footprint.h"
@@ -51,7 +52,7 @@ struct Entry {
   std::string broadcaster;
   std::string successor;  ///< If not empty, the epoch ends here and this server should take over at once.
   std::optional<Schema> schema;  ///< A later schema, which takes effect before this version's changes.
-  Commit commit;  ///< The heading that every channel shares. It has no changes.
+  Commit commit;                 ///< The heading that every channel shares. It has no changes.
   std::vector<ChannelPart> channels{1};  ///< One for each channel of this version's schema.
   std::vector<Outcome> outcomes;
   std::optional<Controls> controls;  ///< All of them, if any has changed.
@@ -71,12 +72,13 @@ struct Entry {
 };
 
 Bytes encode_entry(const Entry& entry);
-Bytes encode_receipt(const resp::Receipt& receipt);
+Bytes encode_receipt(const publishers::Receipt& receipt);
 /// These throw FormatError.
 Entry decode_entry(ByteView bytes);
-resp::Receipt decode_receipt(ByteView bytes, std::size_t most_results = SIZE_MAX);
+publishers::Receipt decode_receipt(ByteView bytes, std::size_t most_results = SIZE_MAX);
 
-inline resp::Receipt refusal(resp::Receipt::Status status, std::string reason, std::string code = {}) {
+inline publishers::Receipt refusal(publishers::Receipt::Status status, std::string reason,
+                                   std::string code = {}) {
   return {.status = status, .reason = std::move(reason), .code = std::move(code)};
 }
 

@@ -13,10 +13,10 @@ using namespace std::chrono_literals;
 using namespace store_testing;
 
 Entry sample_entry() {
-  const resp::Receipt read{.status = resp::Receipt::Status::kAcknowledged,
-                           .version = 7,
-                           .position = 3,
-                           .results = {{2, {}}, {1, {"K", std::int64_t{-5}, Value()}}}};
+  const publishers::Receipt read{.status = publishers::Receipt::Status::kAcknowledged,
+                                 .version = 7,
+                                 .position = 3,
+                                 .results = {{2, {}}, {1, {"K", std::int64_t{-5}, Value()}}}};
   return {
       .lineage = 2,
       .epoch = 3,
@@ -26,7 +26,7 @@ Entry sample_entry() {
       .commit = {7, FeedTime(9s), 1, true, {"pricer"}, {}, {}, 2s, 5s},
       .channels = {{{1, 2, 3}, {6, 2, 1}, {4, 5}}},
       .outcomes = {{11, 500, RetryKey{{9, "run"}, 4, 0xD16E57, true}, encode_receipt(read)},
-                   {11, 20, {}, encode_receipt(refusal(resp::Receipt::Status::kTryAgain, "busy"))},
+                   {11, 20, {}, encode_receipt(refusal(publishers::Receipt::Status::kTryAgain, "busy"))},
                    {UINT64_MAX, 1, {}, encode_receipt(read)}},
       .controls = Controls{.key_serial = 4,
                            .clocks = {5s, FeedTime(6s), FeedTime(7s), {{"s2", ClockStanding::kExcused}}}},
@@ -42,7 +42,7 @@ Entry sample_entry() {
 TEST(Entry, ComesBackAsItWasWritten) {
   const Entry entry = sample_entry();
   EXPECT_EQ(decode_entry(encode_entry(entry)), entry);
-  const resp::Receipt read = decode_receipt(entry.outcomes[0].receipt);
+  const publishers::Receipt read = decode_receipt(entry.outcomes[0].receipt);
   EXPECT_EQ(read.position, 3);
   ASSERT_EQ(read.results.size(), 2);
   EXPECT_EQ(read.results[1].row, (Row{"K", std::int64_t{-5}, Value()}));

@@ -8,7 +8,7 @@
 namespace kestrel::sequencer {
 namespace {
 
-using Status = resp::Receipt::Status;
+using Status = publishers::Receipt::Status;
 
 std::size_t reads_in(const Batch& batch) {
   return std::ranges::count(batch.commands, Command::Kind::kRead, &Command::kind);
@@ -20,9 +20,9 @@ bool follows(std::uint64_t sequence, std::optional<std::uint64_t> last) {
 
 }  // namespace
 
-Decision decision_of(const Submission& submission, resp::Receipt receipt, const RetryTable& retries) {
+Decision decision_of(const Submission& submission, publishers::Receipt receipt, const RetryTable& retries) {
   Decision decision{.origin = submission.origin, .ticket = submission.ticket, .receipt = std::move(receipt)};
-  if (decision.receipt.code != resp::kNoRunCode) return decision;
+  if (decision.receipt.code != publishers::kNoRunCode) return decision;
   RunName run = retry_key_of(*submission.batch).value().run;
   if (retries.is_self_chosen(run)) decision.ends = std::move(run);
   return decision;
@@ -85,7 +85,7 @@ void ProposalBuilder::decide(const Waiting& waiting, std::vector<CommandResult>*
   const Batch& batch = *submission.batch;
   Decision decision{.origin = submission.origin, .ticket = submission.ticket};
   const std::optional<RetryKey> key = retry_key_of(batch);
-  if (std::optional<resp::Receipt> first = key ? repeat(*key, batch) : std::nullopt) {
+  if (std::optional<publishers::Receipt> first = key ? repeat(*key, batch) : std::nullopt) {
     decision = decision_of(submission, std::move(*first), retries_);
   } else if (key && follows_conflict(*key, batch)) {
     decision.receipt = refusal(Status::kTryAgain, "the batch before it on this connection was not applied");
@@ -115,11 +115,11 @@ std::optional<std::uint64_t> ProposalBuilder::last_in(const RunName& run) const 
   return decided == sequenced_.end() ? retries_.last(run) : decided->second.rbegin()->first;
 }
 
-std::optional<resp::Receipt> ProposalBuilder::repeat(const RetryKey& key, const Batch& batch) const {
-  if (std::optional<resp::Receipt> first = answer_to_repeat(retries_, batch)) return first;
+std::optional<publishers::Receipt> ProposalBuilder::repeat(const RetryKey& key, const Batch& batch) const {
+  if (std::optional<publishers::Receipt> first = answer_to_repeat(retries_, batch)) return first;
   const std::optional<std::size_t> place = place_of(key);
   if (!place && key.sequence > 0) return std::nullopt;
-  std::optional<resp::Receipt> refused = refuse_restart(retries_, key, batch);
+  std::optional<publishers::Receipt> refused = refuse_restart(retries_, key, batch);
   if (refused || !place) return refused;
   return conflicts(key) ? conflict() : answer_to_repeat(decisions_[*place].receipt, batch);
 }
@@ -140,7 +140,7 @@ std::optional<std::size_t> ProposalBuilder::place_of(const RetryKey& key) const 
   return run->second.at(key.sequence);
 }
 
-resp::Receipt ProposalBuilder::plan(const Batch& batch) {
+publishers::Receipt ProposalBuilder::plan(const Batch& batch) {
   if (reads_in(batch) > kMostReadsInBatch) {
     return refusal(Status::kRejected,
                    "a batch may read at most " + std::to_string(kMostReadsInBatch) + " records");
@@ -163,7 +163,7 @@ std::vector<CommandResult> ProposalBuilder::take(const Batch& batch) {
   return results;
 }
 
-resp::Receipt ProposalBuilder::acknowledge(std::vector<CommandResult> results) {
+publishers::Receipt ProposalBuilder::acknowledge(std::vector<CommandResult> results) {
   return {.status = Status::kAcknowledged, .position = position_++, .results = std::move(results)};
 }
 
@@ -187,10 +187,10 @@ Bytes ProposalBuilder::coded_changes(ChannelIndex channel, std::size_t largest_r
 Proposal ProposalBuilder::finish(const ByChannel<std::size_t>& largest, bool alone) && {
   load_changes_.ledger = ledger_.changes();
   std::vector<Bytes> changes(store_.channels().size());
-  for (const ChannelIndex channel : planner_.touched()) changes[channel] = coded_changes(channel, largest[channel], alone);
-  return {.changes = std::move(changes),
-          .decisions = std::move(decisions_),
-          .loads = std::move(load_changes_)};
+  for (const ChannelIndex channel : planner_.touched())
+    changes[channel] = coded_changes(channel, largest[channel], alone);
+  return {
+      .changes = std::move(changes), .decisions = std::move(decisions_), .loads = std::move(load_changes_)};
 }
 
 }  // namespace kestrel::sequencer

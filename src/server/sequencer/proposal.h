@@ -15,14 +15,14 @@ struct Decision {
   Ticket ticket = 0;
   std::optional<RetryKey> remember;
   /// An acknowledgement at version 0 stands for the version that commits this decision.
-  resp::Receipt receipt;
+  publishers::Receipt receipt;
   std::optional<RunName> ends;
   ChannelSet channels = ChannelSet::every();  ///< As in an Outcome.
 };
 
 /// Gives a submission its receipt. A self-chosen name ends at its first NORUN, so that a publisher which has
 /// started again gets no old receipt on any connection.
-Decision decision_of(const Submission& submission, resp::Receipt receipt, const RetryTable& retries);
+Decision decision_of(const Submission& submission, publishers::Receipt receipt, const RetryTable& retries);
 
 struct Proposal {
   std::vector<Bytes> changes;    ///< By channel, as they will air.
@@ -60,8 +60,9 @@ class ProposalBuilder {
   void add(const store::CopyWork& work) { planner_.add_copy_work(work); }
   /// Roughly what the rows read so far add to the entry.
   [[nodiscard]] std::size_t bytes_read() const { return bytes_read_; }
-  /// Each channel's changes take at most its `largest` report, unless the batches need more even when no page is tidied.
-  /// A batch that is `alone` has no other chance, so no page is tidied either if that takes too much effort.
+  /// Each channel's changes take at most its `largest` report, unless the batches need more even when no page
+  /// is tidied. A batch that is `alone` has no other chance, so no page is tidied either if that takes too
+  /// much effort.
   [[nodiscard]] Proposal finish(const ByChannel<std::size_t>& largest, bool alone) &&;
 
  private:
@@ -74,19 +75,19 @@ class ProposalBuilder {
   /// The last number that has committed, or is acknowledged here. None if the run is not known.
   [[nodiscard]] std::optional<std::uint64_t> last_in(const RunName& run) const;
   /// The answer to a batch whose number has committed, or is acknowledged here.
-  [[nodiscard]] std::optional<resp::Receipt> repeat(const RetryKey& key, const Batch& batch) const;
+  [[nodiscard]] std::optional<publishers::Receipt> repeat(const RetryKey& key, const Batch& batch) const;
   /// Whether that number has committed, or is acknowledged here, with other commands than the key's.
   [[nodiscard]] bool conflicts(const RetryKey& key) const;
   /// Whether it was sent behind a batch that lost its number to another. It would overtake that one.
   [[nodiscard]] bool follows_conflict(const RetryKey& key, const Batch& batch) const;
   /// Where in `decisions_` that number is acknowledged.
   [[nodiscard]] std::optional<std::size_t> place_of(const RetryKey& key) const;
-  resp::Receipt plan(const Batch& batch);
+  publishers::Receipt plan(const Batch& batch);
   /// Throws InputError, and then the batch has no effect.
   std::vector<CommandResult> take(const Batch& batch);
   [[nodiscard]] Bytes coded(const store::Plan& plan) const;
   [[nodiscard]] Bytes coded_changes(ChannelIndex channel, std::size_t largest_report, bool alone);
-  resp::Receipt acknowledge(std::vector<CommandResult> results);
+  publishers::Receipt acknowledge(std::vector<CommandResult> results);
 
   const store::ChannelStores& store_;
   const RetryTable& retries_;

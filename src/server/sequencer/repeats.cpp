@@ -5,15 +5,16 @@
 namespace kestrel::sequencer {
 namespace {
 
-resp::Receipt rejection(std::string reason, std::string_view code = {}) {
-  return refusal(resp::Receipt::Status::kRejected, std::move(reason), std::string(code));
+publishers::Receipt rejection(std::string reason, std::string_view code = {}) {
+  return refusal(publishers::Receipt::Status::kRejected, std::move(reason), std::string(code));
 }
 
 /// In place of a number's first reply. `remark` says why that is not given.
-resp::Receipt already_committed(const RetryTable& retries, const RetryKey& key, const std::string& remark) {
+publishers::Receipt already_committed(const RetryTable& retries, const RetryKey& key,
+                                      const std::string& remark) {
   return rejection("sequence " + std::to_string(key.sequence) + " " + remark +
                        ": the last one committed is " + std::to_string(retries.last(key.run).value()),
-                   resp::kCommittedCode);
+                   publishers::kCommittedCode);
 }
 
 }  // namespace
@@ -23,18 +24,18 @@ std::optional<RetryKey> retry_key_of(const Batch& batch) {
   return RetryKey{{batch.publisher_id, batch.sequence->first}, batch.sequence->second, batch.digest};
 }
 
-std::optional<resp::Receipt> answer_to_repeat(const RetryTable& retries, const Batch& batch) {
+std::optional<publishers::Receipt> answer_to_repeat(const RetryTable& retries, const Batch& batch) {
   const std::optional<RetryKey> key = retry_key_of(batch);
   if (!key || !retries.committed(*key)) return std::nullopt;
-  if (std::optional<resp::Receipt> refused = refuse_restart(retries, *key, batch)) return refused;
+  if (std::optional<publishers::Receipt> refused = refuse_restart(retries, *key, batch)) return refused;
   if (retries.conflicts(*key)) return conflict();
   if (const Bytes* first = retries.receipt(*key)) return decode_receipt(*first, batch.commands.size());
   return already_committed(retries, *key, "is too old to repeat");
 }
 
-std::optional<resp::Receipt> answer_to_refused_repeat(const RetryTable& retries, const Batch& batch) {
-  std::optional<resp::Receipt> first = answer_to_repeat(retries, batch);
-  if (!first || first->status != resp::Receipt::Status::kAcknowledged) return first;
+std::optional<publishers::Receipt> answer_to_refused_repeat(const RetryTable& retries, const Batch& batch) {
+  std::optional<publishers::Receipt> first = answer_to_repeat(retries, batch);
+  if (!first || first->status != publishers::Receipt::Status::kAcknowledged) return first;
   // Rows are not given again, since they would take room in the log that nothing has admitted.
   if (batch.commands.empty() ||
       std::ranges::count(batch.commands, Command::Kind::kRead, &Command::kind) > 0) {
@@ -45,36 +46,36 @@ std::optional<resp::Receipt> answer_to_refused_repeat(const RetryTable& retries,
   return first;
 }
 
-std::optional<resp::Receipt> refuse_restart(const RetryTable& retries, const RetryKey& key,
-                                            const Batch& batch) {
+std::optional<publishers::Receipt> refuse_restart(const RetryTable& retries, const RetryKey& key,
+                                                  const Batch& batch) {
   const bool from_start = key.sequence <= 1 || batch.counts_from_start;
   if (!from_start || !retries.is_self_chosen(key.run)) return std::nullopt;
   return rejection(
       "a self-chosen name cannot start again: send KESTREL.OPEN, and number batches from 1 under the id "
       "that it gives. This try changed nothing, but an earlier one may have committed",
-      resp::kNoRunCode);
+      publishers::kNoRunCode);
 }
 
-resp::Receipt conflict() {
+publishers::Receipt conflict() {
   // It names no later number, which a publisher might take to mean that its own earlier ones are saved.
   return rejection("this batch was not applied, as its run and number were used for other commands",
-                   resp::kConflictCode);
+                   publishers::kConflictCode);
 }
 
-resp::Receipt out_of_turn(const RetryKey& key, std::optional<std::uint64_t> last) {
+publishers::Receipt out_of_turn(const RetryKey& key, std::optional<std::uint64_t> last) {
   // These leave out the batch's own run and number, so that many of them are one receipt in the log.
   if (!last) {
     return rejection(
         "the feed never opened this run for you, or has forgotten it: send KESTREL.OPEN, and number "
         "batches from 1 under the id that it gives. This try changed nothing, but an earlier one may have "
         "committed",
-        resp::kNoRunCode);
+        publishers::kNoRunCode);
   }
   if (key.sequence == 0) return rejection("batches are numbered from 1, under an id from KESTREL.OPEN");
   return rejection("the sequence comes after a hole: the next one is " + std::to_string(*last + 1));
 }
 
-resp::Receipt answer_to_repeat(const resp::Receipt& first, const Batch& batch) {
+publishers::Receipt answer_to_repeat(const publishers::Receipt& first, const Batch& batch) {
   const auto results = std::span(first.results).first(std::min(first.results.size(), batch.commands.size()));
   return {.status = first.status,
           .version = first.version,
@@ -82,7 +83,7 @@ resp::Receipt answer_to_repeat(const resp::Receipt& first, const Batch& batch) {
           .results = {results.begin(), results.end()}};
 }
 
-std::size_t bytes_read_by(const resp::Receipt& receipt) {
+std::size_t bytes_read_by(const publishers::Receipt& receipt) {
   std::size_t bytes = 0;
   for (const CommandResult& result : receipt.results) {
     for (const Value& value : result.row) {
@@ -93,7 +94,7 @@ std::size_t bytes_read_by(const resp::Receipt& receipt) {
   return bytes;
 }
 
-void drop_unasked_rows(resp::Receipt& receipt, const Batch& batch) {
+void drop_unasked_rows(publishers::Receipt& receipt, const Batch& batch) {
   for (std::size_t index = 0; index < receipt.results.size(); ++index) {
     if (batch.commands.at(index).kind != Command::Kind::kRead) receipt.results[index].row = Row();
   }

@@ -30,8 +30,8 @@ class Runs : public testing::Test {
     state.apply(entry);
     std::vector<std::string> words;
     for (const Outcome& outcome : entry.outcomes) {
-      const resp::Receipt receipt = decode_receipt(outcome.receipt);
-      const bool acknowledged = receipt.status == resp::Receipt::Status::kAcknowledged;
+      const publishers::Receipt receipt = decode_receipt(outcome.receipt);
+      const bool acknowledged = receipt.status == publishers::Receipt::Status::kAcknowledged;
       words.push_back(acknowledged ? "OK" : receipt.code.empty() ? "ERR" : receipt.code);
     }
     return words;
@@ -45,8 +45,9 @@ class Runs : public testing::Test {
   /// As a feed of 0.4.0 left it. Each batch's bid was its number.
   void store_name(std::uint64_t last) {
     for (std::uint64_t sequence = 0; sequence <= last; ++sequence) {
-      state.retries.remember({{kAnonymous, "name"}, sequence, sequence, true},
-                             encode_receipt({.status = resp::Receipt::Status::kAcknowledged, .version = 1}));
+      state.retries.remember(
+          {{kAnonymous, "name"}, sequence, sequence, true},
+          encode_receipt({.status = publishers::Receipt::Status::kAcknowledged, .version = 1}));
     }
     commit({{.commands = {store_testing::set_bid("A", 99)}}});
   }

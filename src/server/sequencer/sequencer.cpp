@@ -10,11 +10,11 @@
 namespace kestrel::sequencer {
 namespace {
 
-using Status = resp::Receipt::Status;
+using Status = publishers::Receipt::Status;
 
 constexpr std::string_view kMightUndo = "the connection is closed, and the write might undo a later one";
 
-Decision decide(const Waiting& batch, resp::Receipt receipt) {
+Decision decide(const Waiting& batch, publishers::Receipt receipt) {
   return {
       .origin = batch.submission.origin, .ticket = batch.submission.ticket, .receipt = std::move(receipt)};
 }
@@ -50,7 +50,8 @@ struct AirTally {
     for (const ChannelIndex channel : batch.channels) {
       const bool known = batch.air_bytes && channel == batch.tight;
       // Of a batch that has been tried, only the tight channel is known to matter.
-      channels[channel] += known ? *batch.air_bytes : (batch.air_bytes ? 0 : estimate / batch.channels.size()) + 1;
+      channels[channel] +=
+          known ? *batch.air_bytes : (batch.air_bytes ? 0 : estimate / batch.channels.size()) + 1;
       if (channels[channel] > admission.channels[channel].room) short_of_room.add(channel);
     }
     return short_of_room;
@@ -68,8 +69,8 @@ ChannelSet closed_channels(const Admission& admission) {
   return closed;
 }
 
-/// Leaves the first `spared` batches, and then those that make up `fraction` of the others' weight. That is at
-/// least one in all, and fewer than all.
+/// Leaves the first `spared` batches, and then those that make up `fraction` of the others' weight. That is
+/// at least one in all, and fewer than all.
 std::vector<Waiting> split_off(std::vector<Waiting>& batches, double fraction, std::size_t spared = 0) {
   KESTREL_ASSERT(batches.size() > 1);
   spared = std::min(spared, batches.size() - 2);
@@ -99,7 +100,7 @@ const std::string* only_new_key(const Batch& batch, const store::ChannelStores& 
 void pass_through(BatchGate gate, const RetryTable& retries, std::vector<Waiting>& batches,
                   std::vector<Decision>& refused) {
   for (Waiting& batch : batches) {
-    if (std::optional<resp::Receipt> receipt = gate.check(batch.submission)) {
+    if (std::optional<publishers::Receipt> receipt = gate.check(batch.submission)) {
       refused.push_back(decision_of(batch.submission, std::move(*receipt), retries));
       batch.submission.batch.reset();
     }
@@ -109,8 +110,8 @@ void pass_through(BatchGate gate, const RetryTable& retries, std::vector<Waiting
 
 }  // namespace
 
-Proposal Sequencer::proposal(const store::ChannelStores& store, const RetryTable& retries, const Admission& admission,
-                             Instant now) {
+Proposal Sequencer::proposal(const store::ChannelStores& store, const RetryTable& retries,
+                             const Admission& admission, Instant now) {
   short_of_room_ = {};
   needs_time_ = false;
   closed_connections_.begin_version();
@@ -144,7 +145,8 @@ void Sequencer::account(Proposal& proposal, const Admission& admission, Instant 
     if (!is_repeat) publishers::note_sign_of_life(proposal.signs_of_life, *committed.back());
     // Only its digest shows that a repeat names the keys that its first try did.
     const bool names_its_keys = !is_repeat || (committed.back()->digest != 0 && !committed.back()->spoilt);
-    if (proposal.changes.size() > 1 && names_its_keys) proposal.decisions[at].channels = proposal.spent[at].channels;
+    if (proposal.changes.size() > 1 && names_its_keys)
+      proposal.decisions[at].channels = proposal.spent[at].channels;
   }
   proposal.footprints = footprints_of(committed);
   std::size_t bytes_read = 0;
@@ -154,7 +156,8 @@ void Sequencer::account(Proposal& proposal, const Admission& admission, Instant 
       std::max(reads_paid_at_, now - std::chrono::seconds(1)) + from_seconds(share(bytes_read, rate));
 }
 
-std::vector<Waiting> Sequencer::choose(const store::ChannelStores& store, const Admission& admission, const RetryTable& retries, Instant now,
+std::vector<Waiting> Sequencer::choose(const store::ChannelStores& store, const Admission& admission,
+                                       const RetryTable& retries, Instant now,
                                        std::vector<Decision>& refused) {
   AirTally air;
   AirTally with_next;
@@ -197,14 +200,15 @@ std::vector<Waiting> Sequencer::choose(const store::ChannelStores& store, const 
       batches.push_back(std::move(batch));
     } else {
       refused.push_back(decide(
-          batch, refusal(Status::kTryAgain, std::string(its == kClosed ? kMightUndo : resp::kOutOfTouch))));
+          batch,
+          refusal(Status::kTryAgain, std::string(its == kClosed ? kMightUndo : publishers::kOutOfTouch))));
     }
   }
   return batches;
 }
 
-Proposal Sequencer::fit(std::vector<Waiting> batches, const store::ChannelStores& store, const RetryTable& retries,
-                        const Admission& admission) {
+Proposal Sequencer::fit(std::vector<Waiting> batches, const store::ChannelStores& store,
+                        const RetryTable& retries, const Admission& admission) {
   // One great batch must not leave the versions after it short for long.
   constexpr std::size_t kLeastWeight = kMostWeightInVersion / 32;
   most_weight_ = std::min(most_weight_ + most_weight_ / 16, kMostWeightInVersion);
@@ -216,7 +220,8 @@ Proposal Sequencer::fit(std::vector<Waiting> batches, const store::ChannelStores
         return std::move(trial.proposal);
       }
       if (copies) continue;
-      if (trial.air > trial.room) short_of_room_ |= trial.tight ? ChannelSet::only(*trial.tight) : ChannelSet::every();
+      if (trial.air > trial.room)
+        short_of_room_ |= trial.tight ? ChannelSet::only(*trial.tight) : ChannelSet::every();
       if (batches.size() == 1 && trial.air > trial.largest) {
         if (std::optional<Proposal> move = move_first(batches.front(), store, trial)) return std::move(*move);
       }
@@ -240,18 +245,21 @@ void Sequencer::make_room(std::vector<Waiting>& batches, const Trial& trial) {
     const auto touches = [&](const Waiting& batch) { return batch.channels.has(*trial.tight); };
     const auto touching = std::ranges::count_if(batches, touches);
     // One that can never fit must keep its place, so that it comes to be tried alone.
-    if (touching > 1 || (touching == 1 && trial.air <= trial.largest)) spared = move_to_end(batches, *trial.tight);
+    if (touching > 1 || (touching == 1 && trial.air <= trial.largest))
+      spared = move_to_end(batches, *trial.tight);
     if (touching == 1 && spared > 0) {
       batches[spared].air_bytes = trial.air;
       batches[spared].tight = trial.tight;
       return waiting_.put_back(split_off(batches, 0, spared - 1));
     }
   }
-  waiting_.put_back(split_off(batches, trial.air > trial.room ? kSafety * share(trial.room, trial.air) : 0.5, spared));
+  waiting_.put_back(
+      split_off(batches, trial.air > trial.room ? kSafety * share(trial.room, trial.air) : 0.5, spared));
 }
 
 Sequencer::Trial Sequencer::try_out(const std::vector<Waiting>& batches, const store::ChannelStores& store,
-                                    const RetryTable& retries, const Admission& admission, bool with_copy_work) {
+                                    const RetryTable& retries, const Admission& admission,
+                                    bool with_copy_work) {
   const bool alone = batches.size() == 1 && !admission.hurried;
   ProposalBuilder builder(store, retries, admission.loads, for_each_,
                           alone ? kMostEffortInBatch : kMostEffortInVersion);
@@ -265,26 +273,30 @@ Sequencer::Trial Sequencer::try_out(const std::vector<Waiting>& batches, const s
   trial.proposal = std::move(builder).finish(largest, alone);
   std::size_t changed = 0;
   for (const Bytes& changes : trial.proposal.changes) changed += changes.size();
-  if (changed > 0 && !with_copy_work) air_for_weight_ = (air_for_weight_ + share(changed, total_weight(batches))) / 2;
+  if (changed > 0 && !with_copy_work)
+    air_for_weight_ = (air_for_weight_ + share(changed, total_weight(batches))) / 2;
   // Even a batch that changes nothing is acknowledged only once its version has aired, so it needs room.
   trial.air = std::max<std::size_t>(changed, 1);
   trial.logged = trial.air + trial.bytes_read;
   ChannelSet named;
   for (const Waiting& batch : batches) named |= batch.channels;
   for (const ChannelIndex channel : store.channels()) {
-    const std::size_t air = std::max<std::size_t>(trial.proposal.changes[channel].size(), named.has(channel) ? 1 : 0);
+    const std::size_t air =
+        std::max<std::size_t>(trial.proposal.changes[channel].size(), named.has(channel) ? 1 : 0);
     if (air <= admission.channels[channel].room || trial.air > trial.largest) continue;
     trial.tight = channel;
     trial.air = air;
     trial.room = admission.channels[channel].room;
     trial.largest = largest[channel];
   }
-  trial.fits = trial.air <= trial.room && trial.bytes_read <= kMostBytesRead && trial.logged <= admission.most_logged;
+  trial.fits =
+      trial.air <= trial.room && trial.bytes_read <= kMostBytesRead && trial.logged <= admission.most_logged;
   if (trial.fits) trial.proposal.read_back(store.schema(), for_each_);
   return trial;
 }
 
-std::optional<Proposal> Sequencer::move_first(Waiting batch, const store::ChannelStores& store, const Trial& trial) {
+std::optional<Proposal> Sequencer::move_first(Waiting batch, const store::ChannelStores& store,
+                                              const Trial& trial) {
   const std::string* key = only_new_key(*batch.submission.batch, store);
   if (key == nullptr) return std::nullopt;
   ChannelIndex channel = store.router().channel_of(*key);
@@ -336,7 +348,8 @@ Proposal Sequencer::turn_away(Waiting batch, const std::exception& failure, cons
   return {};
 }
 
-std::string Sequencer::hindrance(ChannelSet channels, const Schema& schema, const Admission& admission) const {
+std::string Sequencer::hindrance(ChannelSet channels, const Schema& schema,
+                                 const Admission& admission) const {
   if (!admission.closed.empty()) return admission.closed;
   for (const ChannelIndex channel : channels) {
     if (const std::string& closed = admission.channels[channel].closed; !closed.empty())
@@ -344,11 +357,12 @@ std::string Sequencer::hindrance(ChannelSet channels, const Schema& schema, cons
   }
   if (!short_of_room_.meets(channels)) return "";
   if (short_of_room_.covers(schema.channels.all())) return "the air is full: publish more slowly";
-  return "the air is full on channel " + schema.channels.names_of(short_of_room_ & channels) + ": publish more slowly";
+  return "the air is full on channel " + schema.channels.names_of(short_of_room_ & channels) +
+         ": publish more slowly";
 }
 
-void Sequencer::refuse_overdue(Proposal& proposal, const store::ChannelStores& store, const RetryTable& retries,
-                               const Admission& admission, Instant now) {
+void Sequencer::refuse_overdue(Proposal& proposal, const store::ChannelStores& store,
+                               const RetryTable& retries, const Admission& admission, Instant now) {
   std::string reason = hindrance(store.channels(), store.schema(), admission);
   const Duration limit = reason.empty() ? kQueueWaitLimit : kRoomWaitLimit;
   if (reason.empty()) reason = "the broadcaster is overloaded: publish more slowly";
@@ -356,7 +370,7 @@ void Sequencer::refuse_overdue(Proposal& proposal, const store::ChannelStores& s
   std::size_t bytes = 0;
   for (const Waiting& batch : waiting_.take_older_than(now - limit, kMostOverdueInVersion)) {
     // A repeat needs no air, so it gets its first reply for as long as the entry has room for that.
-    std::optional<resp::Receipt> first;
+    std::optional<publishers::Receipt> first;
     // While publishing is closed the log may not be trimmed, so no rows go into it.
     const bool may_log = admission.closed.empty() ? !awaits_log(batch, now) : !reads(batch);
     if (bytes <= most_bytes && may_log && !batch.submission.batch->spoilt)
@@ -367,7 +381,8 @@ void Sequencer::refuse_overdue(Proposal& proposal, const store::ChannelStores& s
     }
     const std::string own = hindrance(batch.channels, store.schema(), admission);
     proposal.decisions.push_back(decision_of(
-        batch.submission, first ? std::move(*first) : refusal(Status::kTryAgain, own.empty() ? reason : own), retries));
+        batch.submission, first ? std::move(*first) : refusal(Status::kTryAgain, own.empty() ? reason : own),
+        retries));
   }
 }
 

@@ -13,7 +13,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using namespace store_testing;
-using Status = resp::Receipt::Status;
+using Status = publishers::Receipt::Status;
 using testing::HasSubstr;
 
 /// Its bid serves as its digest.
@@ -73,7 +73,7 @@ class SequencerTest : public testing::Test {
   Admission admission{100'000, 100'000};
   Instant now{1h};
   Ticket last_ticket = 0;
-  std::map<Ticket, resp::Receipt> receipts;
+  std::map<Ticket, publishers::Receipt> receipts;
   std::mt19937_64 random{1};  // NOLINT(cert-msc*): a test must repeat
 };
 
@@ -86,7 +86,7 @@ TEST_F(SequencerTest, ARepeatedSequenceGetsItsFirstReceiptAndAppliesNothing) {
   commit();
   EXPECT_EQ(bid(), Value(20));
   for (const Ticket ticket : {first, same_version, later_version}) {
-    const resp::Receipt& receipt = receipts.at(ticket);
+    const publishers::Receipt& receipt = receipts.at(ticket);
     EXPECT_EQ(std::tuple(receipt.status, receipt.version, receipt.position),
               std::tuple(Status::kAcknowledged, 1, 1));
   }
@@ -373,7 +373,7 @@ TEST_F(SequencerTest, OverloadIsSharedFairlyAndInOrder) {
   for (const auto& [publisher, sent] : tickets) {
     std::pair<Version, std::uint32_t> last;
     for (const Ticket ticket : sent) {
-      const resp::Receipt& receipt = receipts[ticket];
+      const publishers::Receipt& receipt = receipts[ticket];
       if (receipt.status != Status::kAcknowledged) continue;
       const std::pair place(receipt.version, receipt.position);
       EXPECT_LT(std::exchange(last, place), place);

@@ -7,7 +7,7 @@
 
 #include "base/record/drop_mark.h"
 #include "format/report_codec/section_codec.h"
-#include "server/resp/access.h"
+#include "server/publishers/access.h"
 #include "server/resp/work.h"
 #include "server/sequencer/committed_state.h"
 #include "server/sequencer/proposal.h"
@@ -71,7 +71,7 @@ class TestFeed : public FeedRecords {
     sequencer::Proposal proposal = std::move(builder).finish({kMaxReportBytes}, true);
     apply({.channels = {{proposal.changes.front()}}, .loads = proposal.loads});
     for (const sequencer::Decision& decision : proposal.decisions) {
-      if (decision.receipt.status != resp::Receipt::Status::kAcknowledged)
+      if (decision.receipt.status != publishers::Receipt::Status::kAcknowledged)
         throw InputError(decision.receipt.reason);
     }
   }
@@ -158,7 +158,7 @@ class TestFeed : public FeedRecords {
     return text;
   }
 
-  resp::PublisherAccount account;
+  publishers::PublisherAccount account;
   importer::ImportOptions options;
 
  private:

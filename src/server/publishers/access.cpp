@@ -1,4 +1,4 @@
-#include "server/resp/access.h"
+#include "server/publishers/access.h"
 
 #include <fmt/format.h>
 #include <openssl/crypto.h>
@@ -7,9 +7,8 @@
 
 #include "base/record/drop_mark.h"
 #include "base/record/text.h"
-#include "server/resp/resp_writer.h"
 
-namespace kestrel::resp {
+namespace kestrel::publishers {
 namespace {
 
 [[noreturn]] void refuse(const PublisherAccount& account, std::string_view act) {
@@ -75,4 +74,4 @@ void apply_rights(const PublisherAccount& account, const Schema& schema, Command
       std::ranges::none_of(command.fields, [](const auto& field) { return has_value(field.second); });
 }
 
-}  // namespace kestrel::resp
+}  // namespace kestrel::publishers
