@@ -3,6 +3,7 @@
 #include <random>
 
 #include "base/record/limits.h"
+#include "base/record/version_pace.h"
 
 namespace kestrel::cluster {
 namespace {
@@ -15,8 +16,6 @@ constexpr Lineage kLongestRandomStep = 500'000;
 constexpr Lineage kGenerationSlowdown = 100'000;
 /// A feed that was never restored begins at 1, and so has far more room below any restore.
 constexpr Lineage kFirstSiteSlowdown = 10;
-/// Versions commit at least this far apart.
-constexpr Duration kLeastVersionSpan = std::chrono::milliseconds(25);
 /// A longer stop may be no more than the difference between two slow clocks.
 constexpr Duration kLongestCountedStop = std::chrono::days(30);
 
@@ -48,7 +47,7 @@ Lineage step_earned(Lineage site, Duration span) {
 Duration least_span_of(const etcd_log::LogHead& head) {
   return head.ancestors.empty()
              ? Duration()
-             : kLeastVersionSpan * static_cast<std::int64_t>(head.version - head.ancestors.back().last);
+             : kLeastVersionGap * static_cast<std::int64_t>(head.version - head.ancestors.back().last);
 }
 
 }  // namespace

@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "base/record/version_pace.h"
+
 namespace kestrel::cluster {
 namespace {
 
@@ -49,7 +51,7 @@ TEST(Lineage, OfAGenerationIsAboveThoseThatItsDiskHasForgotten) {
 /// Seeds a generation by `clock`, and has it commit as fast as a feed can.
 void run_generation(etcd_log::LogState& log, FeedTime clock, Duration span) {
   branch(log, lineage_of_next_generation(log, {}, clock));
-  log.head.version += span / 25ms;
+  log.head.version += most_versions_in(span);
 }
 
 TEST(Lineage, OfAnOldDiskIsAboveAllThatASlowClockHasGiven) {
@@ -92,7 +94,7 @@ TEST(Lineage, OfACopyFromAfterAFastClockWasSetIsAboveThoseThatItHasForgotten) {
     for (const Duration span : {Duration(1s), Duration(1h), Duration(1s), Duration(72h)}) {
       const FeedTime stopped = std::exchange(now, now + 1s);
       branch(log, lineage_of_next_generation(log, {}, now, stopped));
-      log.head.version += span / 25ms;
+      log.head.version += most_versions_in(span);
       now += span;
       const Lineage from_copy = lineage_of_next_generation(copy, {}, now, copied);
       EXPECT_GT(from_copy, log.head.lineage);
