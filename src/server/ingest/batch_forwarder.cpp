@@ -91,6 +91,8 @@ void BatchForwarder::settle(Instant now) {
     for (const auto& [entry, applied_at] : news.entries) inflight_.applied(entry, applied_at, replies);
     if (inflight_.lapses() != lapses_) last_lapse_ = now;
     counters_.recent.advance(now);
+    commands_per_second_ = counters_.recent.pace().commands_per_second;
+    steady_since_ = counters_.recent.pace().steady_since;
     inflight_.heard(news.lineage, news.watermarks, replies);
     if (now - expired_ >= sequencer::kHeartbeatInterval) {
       inflight_.expire(now, replies);

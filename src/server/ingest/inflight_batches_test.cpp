@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "server/ingest/recent_receipts.h"
 #include "server/sequencer/admission_queue.h"
 #include "server/sequencer/timing.h"
 
@@ -325,6 +326,25 @@ TEST_F(InflightBatchesTest, APauseOfTheWholeFeedOrAStepOfItsClockIsNoLapse) {
   follow(1, 1h, 25ms, 2);
   EXPECT_THAT(offered(), ElementsAre(1));
   EXPECT_EQ(inflight.lapses(), 0);
+}
+
+TEST(RecentReceipts, MeasuresThePaceAndSinceWhenItHasBeenSteady) {
+  RecentReceipts recent;
+  Instant now(std::chrono::hours(1));
+  const auto run = [&](int seconds, std::size_t commands) {
+    for (int step = 0; step < 8 * seconds; ++step, now += std::chrono::milliseconds(125)) {
+      recent.add({.status = publishers::Receipt::Status::kAcknowledged,
+                  .results = std::vector<CommandResult>(commands)});
+      recent.advance(now);
+    }
+  };
+  run(3, 100);
+  EXPECT_EQ(recent.pace().commands_per_second, 800);
+  EXPECT_EQ(recent.pace().steady_since, now - std::chrono::seconds(3));
+  run(1, 0);
+  EXPECT_EQ(recent.pace().steady_since, Instant::max());
+  run(1, 100);
+  EXPECT_EQ(recent.pace().steady_since, now - std::chrono::seconds(1));
 }
 
 }  // namespace

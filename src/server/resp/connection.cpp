@@ -76,13 +76,27 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void exchange() {
     if (may_have_given_up()) session_->give_up_writes();
+    measure_delays();
     session_->advance(sending_.size());
     if (sending_.empty()) {
       sending_ = session_->take_output();
       if (!sending_.empty()) write();
     }
     if (session_->finished()) return finish();
-    if (session_->wants_input()) read();
+    if (!session_->wants_input()) return;
+    if (!more_waits()) caught_up_ = os::local_now();
+    read();
+  }
+
+  void measure_delays() {
+    const Instant now = os::local_now();
+    const std::optional<Instant> waiting = session_->write_waiting_since();
+    if (!waiting) {
+      caught_up_ = now;
+      return;
+    }
+    shared_.write_waits.note(*waiting, now);
+    shared_.holdups.note(caught_up_, now);
   }
 
   /// A publisher that only closed its sending half keeps getting replies, and one that has gone resets the
@@ -121,8 +135,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
     last_exchange_ = std::max(last_exchange_, arrival);
     if (session_->wants_input() && !session_->finished())
       contained([&] {
-        session_->receive({received_.data(), size}, {arrival, more_waits(), socket_.received(),
-                                                     socket_.open_until(), socket_.round_trip()});
+        session_->receive({received_.data(), size},
+                          {arrival, more_waits(), socket_.received(), socket_.open_until(),
+                           socket_.round_trip(), os::local_now()});
       });
     pump();
   }
@@ -190,6 +205,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Clock::time_point opened_ = Clock::now();
   Clock::time_point last_progress_ = opened_;
   Instant last_exchange_;  ///< When the machine last got bytes from the publisher, or sent it some.
+  Instant caught_up_;      ///< When it last had no write waiting, or no input left to read.
   std::optional<Clock::time_point> closing_since_;
 };
 

@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "server/resp/accounts.h"
+#include "server/resp/delay_meter.h"
 #include "server/resp/feed_service.h"
 #include "server/resp/resp_settings.h"
 #include "server/resp/scanner.h"
@@ -29,6 +30,8 @@ struct ListenerState {
   std::atomic<std::uint64_t> commands = 0;
   std::atomic<std::uint64_t> error_replies = 0;
   std::atomic<std::uint64_t> failed_logins = 0;
+  DelayMeter write_waits;  ///< From a write's arrival at this machine, for as long as it has no reply.
+  DelayMeter holdups;  ///< For as long as a connection that writes has input which there is no room to read.
 
   [[nodiscard]] bool short_of_memory() const { return buffered_bytes > max_buffered_bytes; }
 

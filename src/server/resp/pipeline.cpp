@@ -111,6 +111,11 @@ void Pipeline::review_unsent(const std::function<void(Work&)>& check) {
   }
 }
 
+std::optional<Instant> Pipeline::write_waiting_since() const {
+  if (entries_.empty() || !entries_.front()->work.writes()) return std::nullopt;
+  return entries_.front()->work.batch.received;
+}
+
 void Pipeline::hurry() {
   if (stream_ && started_ > 0) stream_->hurry();
 }

@@ -40,6 +40,8 @@ class Pipeline {
   std::string take_output() { return std::exchange(output_, {}); }
 
   [[nodiscard]] bool idle() const { return entries_.empty(); }
+  /// When the oldest unanswered command reached this machine, if it is a write.
+  [[nodiscard]] std::optional<Instant> write_waiting_since() const;
   /// A write's outcome is unknown, so no reply can follow the output so far.
   [[nodiscard]] bool broken() const { return broken_; }
   [[nodiscard]] std::size_t waiting_bytes() const { return waiting_bytes_; }

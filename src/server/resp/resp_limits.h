@@ -30,6 +30,9 @@ inline constexpr std::size_t kAssuredBytes = 128 * std::size_t{1024};
 /// reply.
 inline constexpr std::size_t kReadBytesPerWrite = 512;
 
+/// While several connections wait for a feed that is working, a write that has lain unread for this long is
+/// refused. A lone one is only slowed down, since it may be a bulk load, and it delays nobody else.
+inline constexpr Duration kUnreadLimit = std::chrono::seconds(2);
 inline constexpr Duration kLoginDeadline = std::chrono::seconds(10);
 /// For a connection that holds more than the assured amount, and neither sends nor receives.
 inline constexpr Duration kStallDeadline = std::chrono::seconds(60);

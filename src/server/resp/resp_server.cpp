@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/http/asio.h"
+#include "base/os/clock.h"
 #include "server/resp/connection.h"
 #include "server/resp/dated_socket.h"
 
@@ -148,7 +149,9 @@ RespCounters RespServer::counters() const {
           .refused_connections = shared.refused_connections,
           .commands = shared.commands,
           .error_replies = shared.error_replies,
-          .failed_logins = shared.failed_logins};
+          .failed_logins = shared.failed_logins,
+          .longest_wait = shared.write_waits.longest(os::local_now()),
+          .longest_holdup = shared.holdups.longest(os::local_now())};
 }
 
 }  // namespace kestrel::resp

@@ -13,6 +13,8 @@ struct RespCounters {
   std::uint64_t commands = 0;
   std::uint64_t error_replies = 0;
   std::uint64_t failed_logins = 0;
+  Duration longest_wait{};    ///< Lately, from a write's arrival at this machine to its reply.
+  Duration longest_holdup{};  ///< Lately, for which a publisher has sent more than the feed took.
 };
 
 /// Serves on threads of its own from construction to destruction. `feed` must outlive it. The callbacks that

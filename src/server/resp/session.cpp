@@ -16,6 +16,7 @@ constexpr std::string_view kQueued = "+QUEUED\r\n";
 constexpr std::string_view kAborted = "EXECABORT Transaction discarded because of previous errors.";
 constexpr std::string_view kNoMemory = "publishers' requests fill the memory set aside for them";
 constexpr std::string_view kClosedMeanwhile = "the connection was closed while the write waited";
+constexpr std::string_view kOverloaded = "the feed is overloaded: publish more slowly";
 /// More than the sockets at both ends hold. A publisher that never pauses is believed again after this.
 constexpr std::size_t kMostPiledUpBytes = std::size_t{16} << 20U;
 
@@ -58,6 +59,8 @@ void Session::receive(std::string_view bytes, Arrival arrival) {
   if (outdated_ == 0) outdated_.reset();
   if (outdated_) *outdated_ -= std::min(*outdated_, bytes.size());
   if (arrival.last < shared_.feed.last_lapse()) outdated_ = kMostPiledUpBytes;
+  overdue_ = shared_.waiting_connections > (charged_waiting_ > 0 ? 1U : 0U) &&
+             std::max(arrival.received, shared_.feed.pace().steady_since) < arrival.read - kUnreadLimit;
   catch_up_.forget();
   parser_.append(bytes);
   starved_ = false;
@@ -210,7 +213,7 @@ void Session::run(Words words) {
 
 void Session::show_life() {
   // One that has waited too long says nothing of the present.
-  if (client_.account()->id == kAnonymous || outdated_ || given_up_) return;
+  if (client_.account()->id == kAnonymous || !objection().empty()) return;
   Batch ping = new_work(false).batch;
   ping.alive = true;
   ping.received = arrival_.received;
@@ -229,10 +232,14 @@ void Session::run_alone(const CommandSpec& spec, Words words) {
   add(std::move(work));
 }
 
+std::string_view Session::objection() const {
+  if (given_up_) return kClosedMeanwhile;
+  if (outdated_) return publishers::kOutOfTouch;
+  return overdue_ ? kOverloaded : "";
+}
+
 void Session::add(Work work) {
-  if ((outdated_ || given_up_) && work.writes())
-    return reply_error(
-        temporary_refusal(work.effect, given_up_ ? kClosedMeanwhile : publishers::kOutOfTouch));
+  if (work.writes() && !objection().empty()) return reply_error(temporary_refusal(work.effect, objection()));
   work.batch.received = arrival_.received;
   work.batch.open_until = arrival_.open_until;
   work.batch.round_trip = arrival_.round_trip;

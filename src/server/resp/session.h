@@ -16,6 +16,7 @@ struct Arrival {
   Instant received;         ///< As a batch has these three.
   Instant open_until;
   Duration round_trip{};
+  Instant read;  ///< When they left the socket.
 };
 
 class Session {
@@ -43,6 +44,7 @@ class Session {
     return pipeline_.broken() || (ended_ && starved_ && pipeline_.idle());
   }
   [[nodiscard]] bool logged_in() const { return client_.account() != nullptr; }
+  [[nodiscard]] std::optional<Instant> write_waiting_since() const { return pipeline_.write_waiting_since(); }
   [[nodiscard]] std::size_t held_bytes() const { return charged_; }
 
  private:
@@ -60,6 +62,8 @@ class Session {
   void refuse_unsent(std::string_view cause);
   void review_rights();
   void keep_only_number(Work& work) const;
+  /// Why the writes in the present input are refused. Empty if they are not.
+  [[nodiscard]] std::string_view objection() const;
   void add(Work work);
   void run_commands(std::size_t unsent);
   void hang_up(std::string_view error);
@@ -92,6 +96,7 @@ class Session {
   /// The input being read has waited too long, as may this many more bytes.
   std::optional<std::size_t> outdated_;
   bool given_up_ = false;
+  bool overdue_ = false;  ///< The present input lay unread for too long.
   std::uint64_t lapses_;
   std::size_t charged_ = 0;
   std::size_t charged_waiting_ = 0;

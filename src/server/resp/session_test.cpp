@@ -281,5 +281,21 @@ TEST_F(Publishing, AReadThatMightBeTooLargeForABatchStaysOutOfTheStream) {
   EXPECT_EQ(feed.reads_in_batches, 0);
 }
 
+TEST_F(Publishing, AWriteThatLayUnreadInAnOverloadIsRefusedAtOnce) {
+  const Instant came(std::chrono::hours(1));
+  const auto reply_after = [&](Duration unread) {
+    session.receive("HSET a bid 1\nDBSIZE\n", {.received = came, .read = came + unread});
+    return say("");
+  };
+  feed.recent_pace.steady_since = Instant();
+  EXPECT_EQ(reply_after(2 * kUnreadLimit), ":1 :1 ") << "a lone connection is only slowed";
+  ++shared.waiting_connections;
+  EXPECT_EQ(reply_after(kUnreadLimit), ":0 :1 ");
+  EXPECT_THAT(reply_after(2 * kUnreadLimit),
+              testing::AllOf(StartsWith("-REFUSED the feed is overloaded"), EndsWith(" :1 ")));
+  feed.recent_pace.steady_since = came + kUnreadLimit;
+  EXPECT_EQ(reply_after(2 * kUnreadLimit), ":0 :1 ") << "an outage is no overload";
+}
+
 }  // namespace
 }  // namespace kestrel::resp

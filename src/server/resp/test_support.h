@@ -22,6 +22,7 @@ class ManualFeed : public FeedService {
   [[nodiscard]] std::uint64_t air_bits_per_second() const override { return 1'000'000; }
   [[nodiscard]] std::uint64_t lapses() const override { return lapse_count; }
   [[nodiscard]] Instant last_lapse() const override { return lapsed_at; }
+  [[nodiscard]] publishers::Pace pace() const override { return recent_pace; }
   std::unique_ptr<PublishStream> open_stream(ClosedTest /*closed*/) override {
     return std::make_unique<Stream>(*this);
   }
@@ -73,6 +74,7 @@ class ManualFeed : public FeedService {
   std::size_t reads_in_batches = 0;
   std::uint64_t lapse_count = 0;
   Instant lapsed_at;
+  publishers::Pace recent_pace;
   bool hurried = false;
   bool starting = false;
   bool vouches = true;

@@ -154,10 +154,14 @@ void check_links(const std::vector<Report>& reports, Problems& problems) {
 /// What an operator should know of a feed that may yet be healthy.
 Problems cautions_of(const std::vector<Report>& reports) {
   double batches = 0;
+  double wait = 0;
+  double held_back = 0;
   std::map<std::string, double> refused;
   for (const Report& report : reports) {
     if (!answers(report)) continue;
     const Report& lately = report.at("publishing").at("lately");
+    wait = std::max(wait, lately.value("wait_s", 0.0));
+    held_back = std::max(held_back, lately.value("held_back_s", 0.0));
     batches += lately.at("batches").get<double>();
     if (lately.at("refused") > 0) refused[text_at(lately, "reason")] += lately.at("refused").get<double>();
   }
@@ -165,6 +169,13 @@ Problems cautions_of(const std::vector<Report>& reports) {
   for (const auto& [reason, count] : refused)
     cautions.push_back(fmt::format("{:.0f}% of the latest batches were refused, because {}.",
                                    std::ceil(100 * count / batches), reason));
+  constexpr double kNotableSeconds = 2;
+  if (wait >= kNotableSeconds)
+    cautions.push_back(
+        fmt::format("Writes have waited up to {:.0f} s, which the ages at terminals leave out.", wait));
+  if (held_back >= kNotableSeconds)
+    cautions.push_back(fmt::format(
+        "The feed is overloaded: a publisher has sent more than it takes for {:.0f} s.", held_back));
   return cautions;
 }
 

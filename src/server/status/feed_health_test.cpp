@@ -165,5 +165,12 @@ TEST_F(FeedHealth, AStandbyShowsTheBroadcastersAirOrNone) {
   EXPECT_TRUE(server_status(reports_[1], reports_)["air"]["cycle_s"].is_null());
 }
 
+TEST_F(FeedHealth, CautionsWhileWritesQueueThoughNoneIsRefused) {
+  reports_[1]["publishing"]["lately"]["wait_s"] = 3.2;
+  reports_[2]["publishing"]["lately"]["held_back_s"] = 14.0;
+  EXPECT_THAT(feed_status(reports_)["cautions"].get<std::vector<std::string>>(),
+              ElementsAre(testing::HasSubstr("waited up to 3 s"), testing::HasSubstr("overloaded")));
+}
+
 }  // namespace
 }  // namespace kestrel::status
