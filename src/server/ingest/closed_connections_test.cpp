@@ -127,6 +127,15 @@ class ClosedConnection : public testing::Test {
     ASSERT_EQ(*newer, Status::kAcknowledged);
   }
 
+  /// Writes more than the broadcaster remembers.
+  void crowd_out(Link& busy) {
+    for (std::size_t key = 0; key < 2 * sequencer::RecentWrites::kWrites; pass(25ms)) {
+      Batch batch;
+      while (batch.commands.size() < 20'000) batch.commands.push_back(delete_key(std::to_string(key++)));
+      send(busy, std::move(batch));
+    }
+  }
+
   Value bid(const std::string& key = "A") { return store.row(store.find(key).value()).at(kBid); }
 
   std::deque<Link> links;
@@ -323,17 +332,26 @@ TEST_F(ClosedConnection, NorIsItLetInOnceTheKeyHasBeenForgotten) {
   Link& old = connect(1);
   move_on(old, 2);
   Link& busy = connect(2);
-  for (std::size_t key = 0; key < 3 * sequencer::RecentWrites::kNotes; pass(25ms)) {
-    Batch batch;
-    while (batch.commands.size() < 20'000) batch.commands.push_back(delete_key(std::to_string(key++)));
-    send(busy, std::move(batch));
-  }
+  crowd_out(busy);
   busy.closed = true;
   const Reply held_up = write(old, 2);
   const Reply own = write(busy, 2, "B");
   pass(1s);
   EXPECT_EQ(*held_up, Status::kTryAgain);
   EXPECT_EQ(*own, Status::kAcknowledged) << "a connection's own writes are no rivals";
+}
+
+TEST_F(ClosedConnection, NorIsOneThatWasHeldUpBetweenTheServersUntilThen) {
+  Link& old = connect(1);
+  servers[1].cut = true;
+  write(old, 2);
+  pass(5ms);
+  move_on(old, 2);
+  crowd_out(connect(2));
+  pass(24ms - (now - committed_at));
+  servers[1].cut = false;
+  pass(1s);
+  EXPECT_EQ(bid(), Value(3));
 }
 
 TEST_F(ClosedConnection, AWriteThatCanUndoNothingLaterCommits) {
@@ -455,7 +473,7 @@ TEST(RecentWrites, MissesNoFieldOfAKeyThatIsWrittenInManyWays) {
                               .latest = sent};
   };
   sequencer::RecentWrites writes;
-  for (FieldIndex field = 1; field < 40; ++field) writes.note(write(field, field, Instant(field * 1s)));
+  for (FieldIndex field = 1; field < 40; ++field) writes.chosen(write(field, field, Instant(field * 1s)));
   for (FieldIndex field = 1; field <= 40; ++field) {
     const Instant open(field * 1s - 1ms);
     EXPECT_EQ(writes.written_after(write(0, field, open), {open, open}), field < 40) << field;

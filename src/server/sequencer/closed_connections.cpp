@@ -19,7 +19,7 @@ bool changes_records(const Batch& batch, const RetryTable& retries) {
 }  // namespace
 
 void ClosedConnections::begin_version() {
-  chosen_ = {};
+  writes_.begin_version();
   waiting_from_ = Instant::max();
 }
 
@@ -36,27 +36,27 @@ ClosedConnections::Verdict ClosedConnections::judge(const Waiting& batch, const 
 }
 
 ClosedConnections::Verdict ClosedConnections::judge_closed(const Waiting& batch,
-                                                           const AdmissionQueue& queue) const {
+                                                           const AdmissionQueue& queue) {
   const Moment open = queue.open_until(batch);
   const bool unknown = !open.earliest || earlier_.written_after(*batch.submission.batch, *open.earliest) ||
-                       committed_.forgotten_after(batch, open);
-  if (!unknown && !written_after(batch, open)) return kMayCommit;
+                       writes_.forgotten_after(batch, open);
+  if (!unknown && !writes_.written_after(batch, open)) return kMayCommit;
   // The request that follows its own ties the two clocks closer, which may clear it.
   return queue.last_word(batch).at_origin == batch.forwarded ? kWaits : kClosed;
 }
 
 ClosedConnections::Verdict ClosedConnections::judge_open(const Waiting& batch, const AdmissionQueue& queue,
-                                                         Instant now) const {
+                                                         Instant now) {
   const Batch& written = *batch.submission.batch;
   // A connection that is kept busy has a round trip in every version, and never waits for this.
-  const bool close_may_trail = written.received - written.open_until > doubtful_silence(written.round_trip) &&
-                               now - batch.arrived < close_grace(written.round_trip) &&
-                               committed_.written_after(batch, queue.open_until(batch));
-  return close_may_trail || written_after(batch, queue.last_word(batch)) ? kWaits : kMayCommit;
-}
-
-bool ClosedConnections::written_after(const Waiting& batch, const Moment& since) const {
-  return committed_.written_after(batch, since) || chosen_.written_after(batch, since);
+  const bool close_may_trail =
+      written.received - written.open_until > doubtful_silence(written.round_trip) &&
+      now - batch.arrived < close_grace(written.round_trip) &&
+      writes_.written_after(batch, queue.open_until(batch), RecentWrites::Stage::kCommitted);
+  const Moment word = queue.last_word(batch);
+  return close_may_trail || writes_.forgotten_after(batch, word) || writes_.written_after(batch, word)
+             ? kWaits
+             : kMayCommit;
 }
 
 }  // namespace kestrel::sequencer

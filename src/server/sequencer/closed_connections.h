@@ -26,17 +26,15 @@ class ClosedConnections {
   void begin_version();
   /// For each batch in the order of the version.
   Verdict judge(const Waiting& batch, const AdmissionQueue& queue, const RetryTable& retries, Instant now);
-  void chosen(const Waiting& batch) { chosen_.note(batch); }
-  void committed(const Waiting& batch) { committed_.note(batch); }
+  void chosen(const Waiting& batch) { writes_.chosen(batch); }
+  void committed(const Waiting& batch) { writes_.committed(batch); }
 
  private:
-  [[nodiscard]] Verdict judge_closed(const Waiting& batch, const AdmissionQueue& queue) const;
-  [[nodiscard]] Verdict judge_open(const Waiting& batch, const AdmissionQueue& queue, Instant now) const;
-  [[nodiscard]] bool written_after(const Waiting& batch, const Moment& since) const;
+  [[nodiscard]] Verdict judge_closed(const Waiting& batch, const AdmissionQueue& queue);
+  [[nodiscard]] Verdict judge_open(const Waiting& batch, const AdmissionQueue& queue, Instant now);
 
   LoggedWrites earlier_;  ///< Before this epoch.
-  RecentWrites committed_;
-  RecentWrites chosen_;  ///< For this version.
+  RecentWrites writes_;
   /// Nameless batches that were sent after one that waits would only give it more to wait for.
   Instant waiting_from_ = Instant::max();
 };

@@ -8,9 +8,11 @@
 
 namespace kestrel::sequencer {
 
-std::uint64_t hash_of(std::string_view publisher, std::string_view key) {
+KeyHasher::KeyHasher(std::string_view publisher) : publisher_(loads::key_hash(publisher)) {}
+
+std::uint64_t KeyHasher::operator()(std::string_view key) const {
   constexpr std::uint64_t kOdd = 31;
-  return loads::key_hash(key) * kOdd + loads::key_hash(publisher);
+  return loads::key_hash(key) * kOdd + publisher_;
 }
 
 FieldMask fields_written(const Command& command) {

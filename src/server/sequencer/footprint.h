@@ -13,7 +13,14 @@ using FieldMask = std::uint64_t;
 inline constexpr FieldMask kWholeRecord = ~FieldMask{0};
 
 /// The same in every build. Keys that share one only seem to conflict.
-std::uint64_t hash_of(std::string_view publisher, std::string_view key);
+class KeyHasher {
+ public:
+  explicit KeyHasher(std::string_view publisher);
+  std::uint64_t operator()(std::string_view key) const;
+
+ private:
+  std::uint64_t publisher_;
+};
 /// A write that gives no field a value may list or delist its key, so it counts as the whole record. A read
 /// has none.
 FieldMask fields_written(const Command& command);
@@ -24,11 +31,11 @@ struct Footprint {
   FieldMask fields = 0;
 
   static Footprint of(std::string_view publisher, const Command& command) {
-    return {static_cast<std::uint32_t>(hash_of(publisher, command.key)), fields_written(command)};
+    return {static_cast<std::uint32_t>(KeyHasher(publisher)(command.key)), fields_written(command)};
   }
   /// It stands for any write of the publisher, since no key is empty.
   static Footprint of_any_key(std::string_view publisher) {
-    return {static_cast<std::uint32_t>(hash_of(publisher, "")), kWholeRecord};
+    return {static_cast<std::uint32_t>(KeyHasher(publisher)("")), kWholeRecord};
   }
 
   auto operator<=>(const Footprint&) const = default;

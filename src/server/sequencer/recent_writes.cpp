@@ -3,72 +3,134 @@
 #include <algorithm>
 
 namespace kestrel::sequencer {
-namespace {
 
-constexpr std::size_t kMostNotesOfKey = 8;
-
-}  // namespace
-
-bool RecentWrites::Write::may_follow(const Waiting& batch, const Moment& since) const {
-  if (latest == Instant::min() || connection == batch.submission.connection()) return false;
-  if (connection.first == batch.submission.origin) return received > since.at_origin;
+bool RecentWrites::Sending::may_follow(OriginId origin, const Moment& since) const {
+  if (connection.first == origin) return received > since.at_origin;
   return !since.earliest || latest > *since.earliest;
 }
 
-void RecentWrites::Latest::add(const Write& write) {
-  Write& replaced = writes[write.connection == writes[0].connection ? 0 : 1];
-  if (write.latest >= replaced.latest) replaced = write;
-  if (writes[1].latest > writes[0].latest) std::swap(writes[0], writes[1]);
+bool RecentWrites::Sending::rivals(const Waiting& batch, const Moment& since) const {
+  return latest != Instant::min() && connection != batch.submission.connection() &&
+         may_follow(batch.submission.origin, since);
 }
 
-void RecentWrites::note(const Waiting& batch) {
-  const Batch& written = *batch.submission.batch;
-  const Write write{batch.submission.connection(), written.received, batch.latest};
-  if (generations_[0].notes >= kNotes) forget_older();
-  for (const Command& command : written.commands) {
-    if (command.kind == Command::Kind::kRead) continue;
-    note_for(hash_of(written.publisher, command.key), fields_written(command)).latest.add(write);
+void RecentWrites::LatestTwo::add(const Sending& sending) {
+  Sending& replaced = sendings[sending.connection == sendings[0].connection ? 0 : 1];
+  if (sending.latest >= replaced.latest) replaced = sending;
+  if (sendings[1].latest > sendings[0].latest) std::swap(sendings[0], sendings[1]);
+}
+
+void RecentWrites::begin_version() {
+  for (const auto& [ticket, batch] : chosen_) {
+    if (batch->stage == Stage::kChosen) batch->stage = Stage::kDropped;
   }
-  generations_[0].by_publisher[written.publisher].add(write);
+  chosen_.clear();
 }
 
-RecentWrites::Note& RecentWrites::note_for(std::uint64_t key, FieldMask fields) {
-  Notes& notes = generations_[0].by_key[key];
-  if (auto* found = std::ranges::find(notes, fields, &Note::fields); found != notes.end()) return *found;
-  if (notes.size() < kMostNotesOfKey) {
-    ++generations_[0].notes;
-    return notes.emplace_back(Note{fields});
+void RecentWrites::chosen(const Waiting& batch) {
+  const Submission& submission = batch.submission;
+  const Batch& written = *submission.batch;
+  const auto reads = [](const auto& command) { return command.kind == Command::Kind::kRead; };
+  if (std::ranges::all_of(written.commands, reads)) return;
+
+  std::deque<NotedBatch>& of_origin = batches_[submission.origin];
+  const Sending sending{submission.connection(), written.received, batch.latest};
+  const Sending earlier = of_origin.empty() ? sending : of_origin.back().bound;
+  const Sending bound{sending.connection, std::max(earlier.received, sending.received),
+                      std::max(earlier.latest, sending.latest)};
+  NotedBatch& noted = of_origin.emplace_back(NotedBatch{.sending = sending,
+                                                        .bound = bound,
+                                                        .ticket = submission.ticket,
+                                                        .first = next_,
+                                                        .forgotten = &forgotten_[written.publisher]});
+  chosen_[{submission.origin, submission.ticket}] = &noted;
+
+  newest_.resize(kBuckets);
+  writes_.reserve(kWrites);
+  const KeyHasher hash_of(written.publisher);
+  for (const auto& command : written.commands) {
+    if (reads(command)) continue;
+    if (writes_.size() < kWrites) writes_.emplace_back();
+    const std::uint64_t key = hash_of(command.key);
+    at(next_) = {key, fields_written(command), &noted, std::exchange(newest_[key % kBuckets], next_)};
+    ++next_;
   }
-  std::ranges::sort(notes, {}, [](const Note& note) { return note.latest.writes[0].latest; });
-  notes[1].fields |= notes[0].fields;
-  for (const Write& write : notes[0].latest.writes) notes[1].latest.add(write);
-  return notes[0] = {fields};
+  noted.end = next_;
+  if (next_ - oldest_ > kWrites) forget_before(next_ - kWrites);
 }
 
-void RecentWrites::forget_older() {
-  for (const auto& [publisher, latest] : generations_[1].by_publisher) {
-    for (const Write& write : latest.writes) forgotten_[publisher].add(write);
+void RecentWrites::committed(const Waiting& batch) {
+  const auto noted = chosen_.find({batch.submission.origin, batch.submission.ticket});
+  if (noted != chosen_.end()) noted->second->stage = Stage::kCommitted;
+}
+
+void RecentWrites::forget_before(Place place) {
+  for (auto& [origin, batches] : batches_) {
+    for (; !batches.empty() && batches.front().first < place; batches.pop_front()) {
+      const NotedBatch& old = batches.front();
+      if (old.stage != Stage::kDropped) old.forgotten->add(old.sending);
+      if (const auto noted = chosen_.find({origin, old.ticket});
+          noted != chosen_.end() && noted->second == &old)
+        chosen_.erase(noted);
+      oldest_ = std::max(oldest_, old.end);
+    }
   }
-  generations_[1] = std::exchange(generations_[0], {});
-  generations_[0].by_key.reserve(kNotes);
+  std::erase_if(batches_, [](const auto& of_origin) { return of_origin.second.empty(); });
 }
 
-bool RecentWrites::written_after(const Waiting& batch, const Moment& since) const {
-  const Batch& written = *batch.submission.batch;
-  return std::ranges::any_of(generations_, [&](const Generation& generation) {
-    return std::ranges::any_of(written.commands, [&](const Command& command) {
-      if (command.kind == Command::Kind::kRead) return false;
-      const auto notes = generation.by_key.find(hash_of(written.publisher, command.key));
-      return notes != generation.by_key.end() && std::ranges::any_of(notes->second, [&](const Note& note) {
-               return note.latest.may_follow(batch, since) && (note.fields & fields_written(command)) != 0;
-             });
+RecentWrites::Place RecentWrites::first_after(OriginId origin, const Moment& since) const {
+  Place first = next_;
+  for (const auto& [its_origin, batches] : batches_) {
+    const auto is_earlier = [&](const NotedBatch& batch) { return !batch.bound.may_follow(origin, since); };
+    if (!is_earlier(batches.back()))
+      first = std::min(first, std::ranges::partition_point(batches, is_earlier)->first);
+  }
+  return first;
+}
+
+bool RecentWrites::any_write_of(std::uint64_t key, Place first, const auto& is_rival) {
+  constexpr std::size_t kMostCompared = 16;
+  std::array<const Write*, kMostCompared> later;  // NOLINT(*-member-init): only `compared` are read
+  std::size_t compared = 0;
+  for (Place* link = &newest_[key % kBuckets]; *link >= first;) {
+    Write& write = at(*link);
+    if (write.key == key && is_rival(write)) return true;
+    // A write that its connection has since repeated leaves the chain, or a busy key's would be walked whole
+    // for each of its batches. The repeat stands for it, even if that never commits.
+    const auto seen = std::span(later).first(compared);
+    const auto repeat = std::ranges::find_if(seen, [&](const Write* other) {
+      return other->key == write.key && other->fields == write.fields &&
+             other->batch->sending.connection == write.batch->sending.connection;
+    });
+    if (repeat != seen.end() && write.batch->stage != Stage::kDropped)
+      (*repeat)->batch->stage = Stage::kCommitted;
+    if (repeat != seen.end() || write.batch->stage == Stage::kDropped) {
+      *link = write.before;
+    } else {
+      if (compared < kMostCompared) later[compared++] = &write;
+      link = &write.before;
+    }
+  }
+  return false;
+}
+
+bool RecentWrites::written_after(const Waiting& batch, const Moment& since, Stage least) {
+  const Place first = first_after(batch.submission.origin, since);
+  if (first == next_) return false;
+  const KeyHasher hash_of(batch.submission.batch->publisher);
+  return std::ranges::any_of(batch.submission.batch->commands, [&](const auto& command) {
+    return any_write_of(hash_of(command.key), first, [&](const Write& write) {
+      return write.batch->stage >= least && write.batch->sending.rivals(batch, since) &&
+             (write.fields & fields_written(command)) != 0;
     });
   });
 }
 
 bool RecentWrites::forgotten_after(const Waiting& batch, const Moment& since) const {
   const auto latest = forgotten_.find(batch.submission.batch->publisher);
-  return latest != forgotten_.end() && latest->second.may_follow(batch, since);
+  return latest != forgotten_.end() &&
+         std::ranges::any_of(latest->second.sendings,
+                             [&](const Sending& sending) { return sending.rivals(batch, since); });
 }
 
 }  // namespace kestrel::sequencer

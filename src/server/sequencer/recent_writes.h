@@ -1,65 +1,84 @@
-// Who last wrote each field, so that what a closed connection left behind undoes nothing later.
+// Who has lately written each field, so that what a closed connection left behind undoes nothing later.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
-
-#include <array>
 
 #include "server/sequencer/admission_queue.h"
 #include "server/sequencer/footprint.h"
 
 namespace kestrel::sequencer {
 
-/// Publishers are kept apart, and all that have no name count as one.
+/// The last writes, in the order in which they were chosen for the log. Each is chained to the one before it
+/// whose key has the same bucket, so noting one costs an append and a word. Publishers are kept apart, and
+/// all that have no name count as one.
 class RecentWrites {
  public:
-  /// It remembers at least so many notes, and at most twice as many. A key has a note for each set of its
-  /// fields that is written.
-  static constexpr std::size_t kNotes = 400'000;
+  static constexpr std::size_t kWrites = std::size_t{1} << 19U;
 
-  void note(const Waiting& batch);
+  enum class Stage : std::uint8_t { kDropped, kChosen, kCommitted };
+
+  /// Drops the batches that were chosen and did not commit.
+  void begin_version();
+  void chosen(const Waiting& batch);
+  void committed(const Waiting& batch);
+
   /// Whether another connection of its publisher has written one of the same fields, and may have sent that
   /// after `since`.
-  [[nodiscard]] bool written_after(const Waiting& batch, const Moment& since) const;
+  [[nodiscard]] bool written_after(const Waiting& batch, const Moment& since, Stage least = Stage::kChosen);
   /// The same for the writes whose keys are forgotten, which may have been any.
   [[nodiscard]] bool forgotten_after(const Waiting& batch, const Moment& since) const;
 
  private:
-  struct Write {
+  /// Counts every write that has been noted, from 1.
+  using Place = std::uint64_t;
+  struct Sending {
     Connection connection;
     Instant received;  ///< By its origin's clock.
     Instant latest = Instant::min();
 
-    /// Whether it is of another connection than `batch`, and may have been sent after `since`.
-    [[nodiscard]] bool may_follow(const Waiting& batch, const Moment& since) const;
+    /// `since` is a time at `origin`.
+    [[nodiscard]] bool may_follow(OriginId origin, const Moment& since) const;
+    /// The same, and it is of another connection than `batch`.
+    [[nodiscard]] bool rivals(const Waiting& batch, const Moment& since) const;
   };
-  /// The latest of some writes, and the latest through any other connection than that one.
-  struct Latest {
-    std::array<Write, 2> writes;
+  /// The latest of some sendings, and the latest through any other connection than that one.
+  struct LatestTwo {
+    std::array<Sending, 2> sendings;
 
-    void add(const Write& write);
-    [[nodiscard]] bool may_follow(const Waiting& batch, const Moment& since) const {
-      return writes[0].may_follow(batch, since) || writes[1].may_follow(batch, since);
-    }
+    void add(const Sending& sending);
   };
-  struct Note {
+  struct NotedBatch {
+    Sending sending;
+    Sending bound;  ///< No earlier batch of its origin has later times.
+    Ticket ticket = 0;
+    Place first = 0;
+    Place end = 0;
+    Stage stage = Stage::kChosen;
+    LatestTwo* forgotten = nullptr;  ///< Its publisher's.
+  };
+  struct Write {
+    std::uint64_t key = 0;
     FieldMask fields = 0;
-    Latest latest;
-  };
-  using Notes = absl::InlinedVector<Note, 1>;
-  struct Generation {
-    absl::flat_hash_map<std::uint64_t, Notes> by_key;
-    std::size_t notes = 0;
-    std::map<std::string, Latest> by_publisher;
+    NotedBatch* batch = nullptr;
+    Place before = 0;  ///< In its bucket.
   };
 
-  /// The note for those fields. Where a key has too many, its two oldest become one.
-  Note& note_for(std::uint64_t key, FieldMask fields);
-  void forget_older();
+  static constexpr std::size_t kBuckets = kWrites / 4;
 
-  std::array<Generation, 2> generations_;  ///< The newer comes first.
-  std::map<std::string, Latest> forgotten_;
+  Write& at(Place place) { return writes_[(place - 1) % kWrites]; }
+  /// No write before this one may have been sent after `since`.
+  [[nodiscard]] Place first_after(OriginId origin, const Moment& since) const;
+  /// Whether `is_rival` holds for a write of that key, from `first` on.
+  bool any_write_of(std::uint64_t key, Place first, const auto& is_rival);
+  void forget_before(Place place);
+
+  std::vector<Write> writes_;  ///< A ring.
+  std::vector<Place> newest_;  ///< By bucket.
+  Place oldest_ = 1;
+  Place next_ = 1;
+  std::map<OriginId, std::deque<NotedBatch>> batches_;
+  absl::flat_hash_map<std::pair<OriginId, Ticket>, NotedBatch*> chosen_;  ///< For this version.
+  std::map<std::string, LatestTwo> forgotten_;
 };
 
 }  // namespace kestrel::sequencer
