@@ -40,23 +40,32 @@ void ThreadPool::for_each(std::size_t count, const std::function<void(std::size_
     const std::lock_guard lock(mutex_);
     while (threads_.size() < std::min(most_helpers_, other_cores))
       threads_.emplace_back([this](const std::stop_token& stop) { help(stop); });
-    job_ = job;
+    jobs_.push_back(job);
   }
-  posted_.notify_all();
-  job->work();
+  posted_.notify_one();
+  work_on(job);
   finished.wait();
   if (job->failure) std::rethrow_exception(job->failure);
 }
 
 void ThreadPool::help(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), name_);
-  for (std::shared_ptr<Job> done;;) {
+  while (true) {
     std::unique_lock lock(mutex_);
-    if (!posted_.wait(lock, stop, [&] { return job_ != done; })) return;
-    done = job_;
+    if (!posted_.wait(lock, stop, [&] { return !jobs_.empty(); })) return;
+    const std::shared_ptr<Job> job = jobs_.back();
+    const bool needs_more = jobs_.size() > 1 || job->next + 1 < job->count;
     lock.unlock();
-    done->work();
+    // Each helper wakes two more, so that the caller does not spend its own time on waking them all.
+    for (int woken = 0; needs_more && woken < 2; ++woken) posted_.notify_one();
+    work_on(job);
   }
+}
+
+void ThreadPool::work_on(const std::shared_ptr<Job>& job) {
+  job->work();
+  const std::lock_guard lock(mutex_);
+  std::erase(jobs_, job);
 }
 
 }  // namespace kestrel::os

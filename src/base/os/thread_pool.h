@@ -17,7 +17,7 @@ class ThreadPool {
   /// It has fewer helpers on a machine with fewer cores. `name` is their threads', and must outlive it.
   ThreadPool(const char* name, unsigned most_helpers) : name_(name), most_helpers_(most_helpers) {}
 
-  /// Safe to call from any thread. Throws what a task threw, once all have ended.
+  /// Safe to call from any thread, and from a task. Throws what a task threw, once all have ended.
   void for_each(std::size_t count, const std::function<void(std::size_t)>& task);
   /// The same as a value, good while the pool is.
   [[nodiscard]] ForEach as_for_each() { return std::bind_front(&ThreadPool::for_each, this); }
@@ -25,13 +25,15 @@ class ThreadPool {
  private:
   struct Job;
   void help(const std::stop_token& stop);
+  /// Returns once all its tasks have been taken.
+  void work_on(const std::shared_ptr<Job>& job);
 
   const char* name_;
   unsigned most_helpers_;
   std::mutex mutex_;
   std::condition_variable_any posted_;
-  std::shared_ptr<Job> job_;
-  std::vector<std::jthread> threads_;  ///< Started by the first list.
+  std::vector<std::shared_ptr<Job>> jobs_;  ///< Those that may have tasks left to take.
+  std::vector<std::jthread> threads_;       ///< Started by the first list.
 };
 
 }  // namespace kestrel::os

@@ -23,5 +23,10 @@ TEST(ThreadPool, RunsEachTaskOfTwoCallersOnceAndGoesOnAfterOneThrows) {
   run_lists(pool);
 }
 
+TEST(ThreadPool, LetsATaskShareOutTasksOfItsOwn) {
+  ThreadPool pool("pool", 3);
+  pool.for_each(5, [&](std::size_t /*index*/) { run_lists(pool); });
+}
+
 }  // namespace
 }  // namespace kestrel::os
