@@ -10,6 +10,7 @@
 #include "base/record/text.h"
 #include "tools/drafting/column_habits.h"
 #include "tools/drafting/key_shape.h"
+#include "tools/importer/row_lots.h"
 #include "tools/importer/saved_options.h"
 #include "tools/importer/source_options.h"
 #include "tools/importer/source_table.h"
@@ -33,6 +34,12 @@ SavedOptions layout_of(const Source& source) {
     layout.options.separator = source.separator;
   if (!source.has_header) layout.header = layout.options.column_names = source.labels();
   return layout;
+}
+
+bool is_full(const csv::TableRow& row, const Source& source) {
+  const std::size_t width = source.columns.size();
+  return !row.misquoted && row.cells.size() >= width &&
+         std::ranges::none_of(std::span(row.cells).subspan(width), csv::is_filled);
 }
 
 class SourceDrafter {
@@ -210,13 +217,23 @@ class SourceDrafter {
     const RE2 earlier_pattern(source.key.pattern, RE2::Quiet);
     bool fits_earlier = !source.key.pattern.empty();
     KeyShape shape;
-    for_each_full_row(file_, source, [&](const csv::TableRow& row) {
-      const std::string key = keys.joined(row);
-      if (key.empty()) return;
-      shape.add(key);
-      fits_earlier = fits_earlier && RE2::FullMatch(key, earlier_pattern);
-      for (ColumnHabits& column : habits) column.add(row);
-    });
+    std::vector<const csv::TableRow*> keyed;
+    const auto study = [&](std::span<const csv::TableRow> rows) {
+      keyed.clear();
+      for (const csv::TableRow& row : rows) {
+        const std::string key = is_full(row, source) ? keys.joined(row) : "";
+        if (key.empty()) continue;
+        shape.add(key);
+        fits_earlier = fits_earlier && RE2::FullMatch(key, earlier_pattern);
+        keyed.push_back(&row);
+      }
+      share_out(importer::on_all_cores(), keyed.size(), habits.size(), [&](std::size_t column) {
+        for (const csv::TableRow* row : keyed) habits[column].add(*row);
+      });
+      return true;
+    };
+    importer::SourceTable table(file_, source, source.separator);
+    importer::read_in_lots([&] { return table.next(); }, study);
     if (!fits_earlier) source.key.pattern = shape.pattern();
     for (std::size_t at = 0; at < habits.size(); ++at) habits[at].declare(source.columns[at], outline_.notes);
     check_decimal_mark(habits);
@@ -306,11 +323,8 @@ DraftedSource draft_source(const importer::InputFile& file, const Schema& schema
 void for_each_full_row(const importer::InputFile& file, const Source& source,
                        const std::function<void(const csv::TableRow&)>& visit) {
   importer::SourceTable table(file, source, source.separator);
-  const std::size_t width = source.columns.size();
   while (const csv::TableRow* row = table.next()) {
-    if (!row->misquoted && row->cells.size() >= width &&
-        std::ranges::none_of(std::span(row->cells).subspan(width), csv::is_filled))
-      visit(*row);
+    if (is_full(*row, source)) visit(*row);
   }
 }
 

@@ -1,1 +1,1 @@
-kestrel_part(importer LINKS kestrel_config kestrel_csv kestrel_page_training kestrel_store PACKAGES re2)
+kestrel_part(importer LINKS kestrel_config kestrel_csv kestrel_os kestrel_page_training kestrel_store PACKAGES re2)

@@ -106,6 +106,17 @@ void RecordMaker::watch_number(std::string_view cell, FieldIndex field, std::uin
   is_mark_proved_ = is_mark_proved_ || (!reads_both_ways && !could_be_time(cell));
 }
 
+void RecordMaker::absorb(const RecordMaker& later) {
+  if (!width_) width_ = later.width_;
+  if (!two_way_) two_way_ = later.two_way_;
+  is_mark_proved_ = is_mark_proved_ || later.is_mark_proved_;
+  if (later.rows_ == 0) return;
+  least_tail_ = std::min({least_tail_, later.least_tail_, rows_ > 0 ? last_tail_ : SIZE_MAX});
+  most_tail_ = std::max({most_tail_, later.most_tail_, last_tail_});
+  last_tail_ = later.last_tail_;
+  rows_ += later.rows_;
+}
+
 void RecordMaker::check_decimal_mark(char separator) const {
   if (!two_way_ || is_mark_proved_ || separator == source_.separator) return;
   throw InputError(

@@ -20,6 +20,12 @@ class RecordMaker {
   /// Good until the next call.
   const Row& read(const csv::TableRow& row);
 
+  /// Once a row has shown how many cells all must have, other makers can read the later ones.
+  [[nodiscard]] bool knows_width() const { return width_.has_value(); }
+  void take_width_of(const RecordMaker& first) { width_ = first.width_; }
+  /// Goes on as if it had read the rows that `later` has.
+  void absorb(const RecordMaker& later);
+
   /// After the last row. Refuses a number such as 1.234 unless something shows what its mark means.
   void check_decimal_mark(char separator) const;
   /// For a file that ends within its last row. Refuses a last cell that is shorter than all above it.

@@ -1,11 +1,14 @@
 #include "tools/importer/record_set.h"
 
 #include <algorithm>
+#include <array>
+
+#include "tools/importer/row_lots.h"
 
 namespace kestrel::importer {
 namespace {
 
-constexpr std::size_t kBlockBytes = 1 << 20;
+constexpr std::size_t kBlockBytes = 1 << 14;
 constexpr std::size_t kUsualFields = 40;
 
 }  // namespace
@@ -36,7 +39,24 @@ void RecordSet::add(const Row& row, std::uint64_t line) {
   Writer(block).raw(packed_);
 }
 
-void RecordSet::sort() { std::ranges::stable_sort(entries_, {}, &Entry::key); }
+void RecordSet::append(const RecordSet& later) {
+  blocks_.insert(blocks_.end(), later.blocks_.begin(), later.blocks_.end());
+  entries_.insert(entries_.end(), later.entries_.begin(), later.entries_.end());
+}
+
+void RecordSet::sort() {
+  constexpr std::size_t kSortedAlone = 100'000;
+  const std::function<void(std::span<Entry>)> sort_part = [&](std::span<Entry> part) {
+    if (part.size() <= kSortedAlone) {
+      std::ranges::stable_sort(part, {}, &Entry::key);
+      return;
+    }
+    const std::array halves{part.first(part.size() / 2), part.subspan(part.size() / 2)};
+    on_all_cores()(halves.size(), [&](std::size_t half) { sort_part(halves.at(half)); });
+    std::ranges::inplace_merge(part, halves[1].begin(), {}, &Entry::key);
+  };
+  sort_part(entries_);
+}
 
 void RecordSet::drop_repeats(RepeatedKeys kept) {
   if (kept == RepeatedKeys::kKeepLast) std::ranges::reverse(entries_);

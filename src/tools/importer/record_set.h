@@ -17,6 +17,7 @@ class RecordSet {
   [[nodiscard]] Row row(std::size_t index) const;
 
   void add(const Row& row, std::uint64_t line);
+  void append(const RecordSet& later);
   /// By key, and then by line.
   void sort();
   /// Leaves one record of each key in a sorted set.

@@ -3,11 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <deque>
 
 #include "base/csv/column_name.h"
 #include "base/record/text.h"
 #include "tools/importer/problem_list.h"
 #include "tools/importer/record_maker.h"
+#include "tools/importer/row_lots.h"
 #include "tools/importer/saved_options.h"
 #include "tools/importer/source_options.h"
 #include "tools/importer/source_table.h"
@@ -51,6 +53,43 @@ void drop_repeated_keys(FileRecords& read, RepeatedKeys rule) {
   read.records.drop_repeats(rule);
 }
 
+struct ReadSlice {
+  void read(std::span<const csv::TableRow> rows) {
+    for (const csv::TableRow& row : rows) {
+      try {
+        records.add(maker->read(row), row.line);
+        if (maker->is_delete()) delete_lines.push_back(row.line);
+      } catch (const InputError& error) {
+        bad_rows.emplace_back(row.line, error.what());
+      }
+    }
+  }
+
+  std::unique_ptr<RecordMaker> maker;
+  RecordSet records;
+  std::vector<std::uint64_t> delete_lines;
+  std::vector<std::pair<std::uint64_t, std::string>> bad_rows;
+};
+
+/// Reads the rows on several threads, and leaves `maker` as if it had read them all.
+std::deque<ReadSlice> read_slices(std::span<const csv::TableRow> rows, const Source& source,
+                                  const Schema& schema, RecordMaker& maker) {
+  constexpr std::size_t kRowsInSlice = 1024;
+  std::deque<ReadSlice> slices((rows.size() + kRowsInSlice - 1) / kRowsInSlice);
+  for (std::size_t done = 0; done < slices.size();) {
+    const std::size_t count = maker.knows_width() ? slices.size() - done : 1;
+    on_all_cores()(count, [&](std::size_t index) {
+      ReadSlice& slice = slices[done + index];
+      slice.maker = std::make_unique<RecordMaker>(source, schema);
+      slice.maker->take_width_of(maker);
+      const auto rest = rows.subspan((done + index) * kRowsInSlice);
+      slice.read(rest.first(std::min(rest.size(), kRowsInSlice)));
+    });
+    for (const std::size_t end = done + count; done < end; ++done) maker.absorb(*slices[done].maker);
+  }
+  return slices;
+}
+
 /// The records stay in the file's order. Returns the lines that name deletes.
 std::vector<std::uint64_t> read_rows(const InputFile& file, Source source, const Schema& schema,
                                      const ImportOptions& options, FileRecords& read) {
@@ -59,18 +98,25 @@ std::vector<std::uint64_t> read_rows(const InputFile& file, Source source, const
   RecordMaker maker(source, schema);
   std::vector<std::uint64_t> delete_lines;
   ProblemList bad_rows;
-  while (const csv::TableRow* row = table.next()) {
-    try {
-      read.records.add(maker.read(*row), row->line);
-      if (maker.is_delete()) delete_lines.push_back(row->line);
-    } catch (const InputError& error) {
-      bad_rows.add(row->line, error.what());
-      if (bad_rows.count() >= kBadRowsCounted && bad_rows.count() > options.max_bad_rows) break;
+  const auto has_enough = [&] {
+    return bad_rows.count() >= kBadRowsCounted && bad_rows.count() > options.max_bad_rows;
+  };
+  bool uncounted = false;
+  const auto take = [&](std::span<const csv::TableRow> rows) {
+    for (const ReadSlice& slice : read_slices(rows, source, schema, maker)) {
+      read.records.append(slice.records);
+      delete_lines.insert(delete_lines.end(), slice.delete_lines.begin(), slice.delete_lines.end());
+      for (const auto& [line, problem] : slice.bad_rows) {
+        uncounted = has_enough();
+        if (!uncounted) bad_rows.add(line, problem);
+      }
     }
-  }
+    return !has_enough();
+  };
+  const bool unread = read_in_lots([&] { return table.next(); }, take);
   if (bad_rows.count() > options.max_bad_rows)
-    throw Misfit(fmt::format("bad rows ({}{}):{}", bad_rows.count(),
-                             table.next() == nullptr ? "" : " or more", bad_rows.lines()));
+    throw Misfit(fmt::format("bad rows ({}{}):{}", bad_rows.count(), unread || uncounted ? " or more" : "",
+                             bad_rows.lines()));
   table.finish();
   if (!options.decimal_mark) maker.check_decimal_mark(table.separator());
   if (!options.trusted && table.ends_within_row()) maker.check_last_cell();

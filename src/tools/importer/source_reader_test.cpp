@@ -244,5 +244,22 @@ TEST_F(SourceReader, SeesALostZeroOnlyWhereKeysHaveOneLength) {
   EXPECT_EQ(read(head + "700,1,x\n"), "700 1.000 x");
 }
 
+TEST_F(SourceReader, JudgesAFileThatThreadsShareAsAWhole) {
+  constexpr std::size_t kRows = 300'000;
+  source.key.pattern = "K[0-9]+";
+  std::string text = head;
+  for (std::size_t row = 0; row < kRows; ++row) text += fmt::format("K{:06},1.5,n{}\n", kRows - row, row);
+  read(text);
+  ASSERT_EQ(last.records.size(), kRows);
+  for (std::size_t at = 0; at < kRows; at += 997) {
+    EXPECT_EQ(last.records.key(at), fmt::format("K{:06}", at + 1));
+    EXPECT_EQ(last.records.row(at)[2], Value(fmt::format("n{}", kRows - 1 - at)));
+  }
+  EXPECT_THAT(read(text + "K0,1.5,n,\n"),
+              HasSubstr("line 300002: it has 4 cells, and the first record has 3"));
+  EXPECT_THAT(read(text + "K0,1.5,"), HasSubstr("may be cut short"));
+  EXPECT_THAT(read(text + "K300000,1.5,n\n"), HasSubstr("is also on line 2"));
+}
+
 }  // namespace
 }  // namespace kestrel::importer
