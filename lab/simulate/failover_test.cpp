@@ -67,12 +67,12 @@ class Cluster {
 
  private:
   Batch next_batch() {
-    Batch batch{.commands = {{.key = "A", .fields = {{1, now / 1ms}}}}};
+    std::vector<Command> commands{{.key = "A", .fields = {{1, now / 1ms}}}};
     std::string note(note_bytes, ' ');
     for (char& letter : note) letter = static_cast<char>('!' + dice.below(90));
-    if (note_bytes > 0) batch.commands.front().fields.emplace_back(2, std::move(note));
-    batch.commands.resize(1 + reads_in_batch, {Command::Kind::kRead, "A"});
-    return batch;
+    if (note_bytes > 0) commands.front().fields.emplace_back(2, std::move(note));
+    commands.resize(1 + reads_in_batch, {Command::Kind::kRead, "A"});
+    return {.commands = commands};
   }
 };
 

@@ -116,7 +116,7 @@ Batch HostileInput::large_batch(const Schema& schema) {
   const std::size_t step = dice_.pick<std::size_t>({1, kKeySpacing / 2, kKeySpacing});
   for (std::size_t number = dice_.below(records_) * kKeySpacing; batch.commands.size() < count;
        number += step) {
-    Command& command = batch.commands.emplace_back(Command{.key = key(number)});
+    Command command{.key = key(number)};
     switch (kind) {
       case Kind::kNoise:
         command.fields = {{kNote, noise(note_bytes)}};
@@ -135,6 +135,7 @@ Batch HostileInput::large_batch(const Schema& schema) {
       case Kind::kReads:
         command.kind = Command::Kind::kRead;
     }
+    batch.commands.push_back(command);
   }
   return batch;
 }
@@ -150,8 +151,9 @@ Batch HostileInput::laborious_batch(const Schema& schema) {
   Batch batch;
   for (std::size_t number = dice_.below(records_) * kKeySpacing; batch.commands.size() < count;
        number += step) {
-    Command& command = batch.commands.emplace_back(Command{kind, key(number)});
+    Command command{kind, key(number)};
     if (kind == kSet) command.fields = {{kPrice, std::int64_t{1}}};
+    batch.commands.push_back(command);
   }
   return batch;
 }

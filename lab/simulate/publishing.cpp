@@ -77,7 +77,7 @@ void Publishing::forwarded(const sequencer::ForwardRequest& request) {
   for (const sequencer::Submission& submission : request.submissions) {
     const Batch& batch = *submission.batch;
     tickets_[{submission.origin, submission.ticket}] =
-        batch.alive ? kPing : std::stoull(batch.commands.back().key.substr(1));
+        batch.alive ? kPing : std::stoull(std::string(batch.commands.back().key.substr(1)));
   }
 }
 
@@ -105,7 +105,7 @@ Batch Publishing::committed(const sequencer::Entry& entry) {
     }
     attempt.place = {entry.commit.version, position};
     places_[*attempt.place] = mark;
-    std::ranges::move(std::exchange(attempt.commands, {}), back_inserter(all.commands));
+    for (const Command command : std::exchange(attempt.commands, {})) all.commands.push_back(command);
   }
   return all;
 }

@@ -59,7 +59,7 @@ class Publishing {
     std::size_t server = 0;
     std::uint64_t stream = 0;
     std::optional<std::pair<std::string, std::uint64_t>> sequence;
-    std::vector<Command> commands;  ///< Until it has committed, or certainly never will.
+    CommandList commands;  ///< Until it has committed, or certainly never will.
     std::optional<Place> place;
     bool refused = false;
     Duration waited{};  ///< While its server ran.

@@ -160,7 +160,9 @@ Batch Traffic::hostile_batch(const Schema& schema) {
   for (std::size_t left = dice_.count(50, 20'000); left > 0; --left) {
     const std::string name = key(dice_.below(key_space_));
     if (kind == 0) {  // Few values, which are cheap to code once and dear to code in every piece.
-      batch.commands.emplace_back(patterns[dice_.below(patterns.size())]).key = name;
+      Command command = patterns[dice_.below(patterns.size())];
+      command.key = name;
+      batch.commands.push_back(command);
     } else if (kind == 1) {  // Perhaps more than a report can hold.
       batch.commands.push_back(whole_record(schema, name));
     } else if (kind == 2) {  // Much to plan, and next to nothing to air.

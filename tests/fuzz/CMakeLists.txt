@@ -4,7 +4,7 @@ add_custom_target(fuzzers)
 add_library(kestrel_fuzz OBJECT fuzz_target.cpp sample_feed.cpp)
 target_include_directories(kestrel_fuzz PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(kestrel_fuzz PUBLIC
-  kestrel_broadcast kestrel_csv kestrel_runtime kestrel_sequencer kestrel_settings GTest::gtest)
+  kestrel_broadcast kestrel_csv kestrel_runtime kestrel_resp kestrel_sequencer kestrel_settings GTest::gtest)
 
 file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cpp)
 foreach(source IN LISTS sources)

@@ -14,13 +14,14 @@ namespace {
 Batch batch_of(const Schema& schema, const workload::UpdateBatch& updates) {
   Batch batch;
   for (const workload::UpdateBatch::Set& set : updates.sets) {
-    Command& command = batch.commands.emplace_back(Command{.key = std::string(set.key)});
+    Command command{.key = std::string(set.key)};
     for (const auto& [name, spelling] : set.fields) {
       const std::optional<FieldIndex> field = schema.find(name);
       if (!field) throw InputError(fmt::format("an update names the unknown field {}", name));
       if (*field != kKeyField)
         command.fields.emplace_back(*field, parse_value(schema.fields[*field], spelling));
     }
+    batch.commands.push_back(command);
   }
   for (const std::string_view key : updates.deletions)
     batch.commands.push_back({Command::Kind::kDelete, std::string(key)});

@@ -4,26 +4,12 @@
 #include <optional>
 #include <utility>
 
+#include "base/record/command_list.h"
 #include "base/record/load_step.h"
 #include "base/record/publisher_id.h"
-#include "base/record/value.h"
 
 namespace kestrel {
 inline namespace record {
-
-struct Command {
-  enum class Kind : std::uint8_t {
-    kSet,     ///< Sets fields, and lists the key if it is new. No value clears a field.
-    kClear,   ///< Clears fields of a listed key.
-    kDelete,  ///< Delists the key.
-    kRead,    ///< Reads the record as the commands before it left it.
-  };
-  Kind kind = Kind::kSet;
-  std::string key;
-  std::vector<std::pair<FieldIndex, Value>> fields;
-  bool keeps_listing = false;  ///< A kSet does not list a new key, and a kClear does not delist.
-  bool may_list = true;        ///< Otherwise a kSet that would list a new key is refused.
-};
 
 struct CommandResult {
   std::uint32_t count = 0;  ///< Fields that gained a value, fields cleared, or keys delisted or found.
@@ -51,7 +37,7 @@ struct Batch {
   std::string publisher;  ///< The authenticated name. Empty on a feed without credentials.
   /// The run and the number that KESTREL.BATCH gave, which make a retry apply once.
   std::optional<std::pair<std::string, std::uint64_t>> sequence;
-  std::vector<Command> commands;
+  CommandList commands;
   std::vector<LoadStep> load_steps;
   std::vector<SourceClaim> claims;
   bool opens_run = false;  ///< It is KESTREL.OPEN, and has no commands.

@@ -89,9 +89,8 @@ std::string PublisherAccess::fault() const {
 }
 
 void PublisherAccess::count_writes(const Batch& batch) {
-  const std::size_t reads = std::ranges::count(batch.commands, Command::Kind::kRead, &Command::kind);
   const std::scoped_lock lock(mutex_);
-  writes_[batch.publisher] += batch.commands.size() - reads;
+  writes_[batch.publisher] += batch.commands.writes();
 }
 
 std::map<std::string, std::uint64_t> PublisherAccess::writes() const {

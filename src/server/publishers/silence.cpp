@@ -19,9 +19,8 @@ FeedTime read_moment(Reader& in) { return FeedTime(Duration(in.bounded(INT64_MAX
 }  // namespace
 
 void note_sign_of_life(SignsOfLife& signs, const Batch& batch) {
-  const auto changes = [](const Command& command) { return command.kind != Command::Kind::kRead; };
   const bool loads = !batch.load_steps.empty() || !batch.claims.empty();
-  const bool live = batch.alive || batch.reopens || (!loads && std::ranges::any_of(batch.commands, changes));
+  const bool live = batch.alive || batch.reopens || (!loads && batch.commands.writes() > 0);
   if (batch.publisher_id == kAnonymous || !(loads || live)) return;
   SignOfLife& sign = signs[batch.publisher_id];
   sign.live = sign.live || live;

@@ -11,7 +11,7 @@ constexpr std::size_t kSurveyBytes = kMaxScanCount * kMaxKeyBytes;
 
 Receipt read_keys(const store::ChannelStores& store, const Batch& batch) {
   Receipt receipt{.status = Receipt::Status::kAcknowledged};
-  for (const Command& command : batch.commands) {
+  for (const CommandView command : batch.commands) {
     Row row = store.row_of(command.key);
     const std::uint32_t found = row.empty() ? 0 : 1;
     receipt.results.push_back({found, std::move(row)});

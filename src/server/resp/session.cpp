@@ -83,7 +83,7 @@ void Session::advance(std::size_t unsent) {
   }
   if (starved_ && !arrival_.more_waits) outdated_.reset();
   if (ended_ || pipeline_.broken()) pipeline_.hurry();
-  const std::size_t queued = transaction_ ? transaction_->work.bytes : 0;
+  const std::size_t queued = transaction_ ? transaction_->work.counted_bytes() : 0;
   charge(parser_.held_bytes() + queued + pipeline_.waiting_bytes() + pipeline_.output_bytes() + unsent,
          pipeline_.waiting_load());
 }
@@ -114,7 +114,7 @@ void Session::review_rights() {
     // A connection may log in again under another name while its earlier writes wait.
     if (work.batch.publisher != account->name) throw CodedError("NOPERM the publishers' rights have changed");
     work.batch.rights = account->rights_digest;
-    for (Command& command : work.batch.commands) apply_rights(*account, *work.schema, command);
+    work.batch.commands.rewrite([&](Command& command) { apply_rights(*account, *work.schema, command); });
     apply_rights_to_loads(work, *account);
   };
   pipeline_.review_unsent([&](Work& work) {
@@ -228,7 +228,7 @@ void Session::run_alone(const CommandSpec& spec, Words words) {
   if (spec.role == Role::kSurvey)
     return pipeline_.add(std::move(work), survey_for(spec.verb, words, shared_, *client_.account()));
   add_command(work, spec, words, *client_.account());
-  if (work.bytes > kAssuredBytes && shared_.short_of_memory()) return refuse(kNoMemory);
+  if (work.counted_bytes() > kAssuredBytes && shared_.short_of_memory()) return refuse(kNoMemory);
   add(std::move(work));
 }
 
@@ -254,7 +254,7 @@ void Session::queue(const CommandSpec& spec, Words words) {
   Transaction& open = transaction_.value();
   open.effect = std::max(open.effect, effect_of(spec));
   follow_schema(open);
-  if (open.work.bytes > kAssuredBytes && shared_.short_of_memory()) {
+  if (open.work.counted_bytes() > kAssuredBytes && shared_.short_of_memory()) {
     open.work = new_work(true);
     open.postponed = kNoMemory;
   }

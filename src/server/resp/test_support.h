@@ -85,7 +85,7 @@ class ManualFeed : public FeedService {
    public:
     explicit Stream(ManualFeed& feed) : feed_(feed) {}
     void submit(Batch batch, std::function<void(Receipt)> done) override {
-      feed_.reads_in_batches += std::ranges::count(batch.commands, Command::Kind::kRead, &Command::kind);
+      feed_.reads_in_batches += batch.commands.reads();
       feed_.waiting.emplace_back(std::move(batch), std::move(done));
     }
     void hurry() override { feed_.hurried = true; }

@@ -11,6 +11,7 @@ namespace kestrel::resp {
 struct ReplyShape {
   Verb verb = Verb::kPing;
   std::uint32_t commands = 0;      ///< How many of the batch's commands it stands for.
+  std::uint32_t times = 1;         ///< How many RESP commands in a row have this shape.
   std::vector<FieldIndex> fields;  ///< For HGET and HMGET.
   std::string spelled;             ///< The whole reply, for a command that needs no result.
 };
@@ -31,9 +32,11 @@ struct Work {
   Effect effect = Effect::kNone;
   Batch batch;
   std::vector<ReplyShape> shapes;
-  std::size_t bytes = 0;  ///< The memory that it and its results may come to hold.
-  std::string refusal;    ///< The reply to a spoilt batch whose number has not committed.
+  std::size_t bytes = 0;           ///< The memory that it and its results may come to hold.
+  std::size_t unpacked_bytes = 0;  ///< How much more it counts towards a batch's limits, for its planning.
+  std::string refusal;             ///< The reply to a spoilt batch whose number has not committed.
 
+  [[nodiscard]] std::size_t counted_bytes() const { return bytes + unpacked_bytes; }
   [[nodiscard]] bool writes() const { return effect != Effect::kNone; }
   /// Refuses a numbered batch for good, unless the broadcaster says that an earlier try committed.
   void spoil(std::string error);

@@ -35,9 +35,15 @@ void add_cleared(Command& command, const Schema& schema, Words names) {
   }
 }
 
-Command command_for(const Schema& schema, Verb verb, std::string_view key, Words arguments) {
+/// It is good until the next call on this thread, which uses its memory again.
+Command& command_for(const Schema& schema, Verb verb, std::string_view key, Words arguments) {
   check_key(key);
-  Command command{.kind = Command::Kind::kRead, .key = std::string(key)};
+  thread_local Command command;
+  command.kind = Command::Kind::kRead;
+  command.key = key;
+  command.fields.clear();
+  command.keeps_listing = false;
+  command.may_list = true;
   if (verb == Verb::kHset || verb == Verb::kHmset) {
     if (arguments.size() % 2 != 0) refuse_arity(verb == Verb::kHset ? "hset" : "hmset");
     command.kind = Command::Kind::kSet;
@@ -59,11 +65,14 @@ bool has_iso_time(const Schema& schema, const Command& command, Words pairs) {
   return std::ranges::any_of(command.fields, is_time) && std::ranges::any_of(pairs, starts_with_iso_date);
 }
 
+/// About what a command, or a field, takes in a CommandList beside its text.
+constexpr std::size_t kPackedPartBytes = 12;
+
 std::size_t bytes_held_by(const Command& command) {
-  std::size_t bytes = sizeof(Command) + sizeof(CommandResult) + command.key.size();
+  std::size_t bytes = kPackedPartBytes + sizeof(CommandResult) + command.key.size();
   for (const auto& field : command.fields) {
     const auto* text = std::get_if<std::string>(&field.second);
-    bytes += sizeof field + (text == nullptr ? 0 : text->size());
+    bytes += kPackedPartBytes + (text == nullptr ? 0 : text->size());
   }
   return bytes + (command.kind == Command::Kind::kRead ? kMaxRecordBytes : 0);
 }
@@ -92,8 +101,20 @@ void open_run(Work& work) {
   work.bytes += kBytesForOpening;
 }
 
+void add_shape(Work& work, ReplyShape shape) {
+  ReplyShape* last = work.shapes.empty() ? nullptr : &work.shapes.back();
+  if (last != nullptr && last->verb == shape.verb && last->commands == 1 && shape.commands == 1 &&
+      last->fields == shape.fields) {
+    ++last->times;
+  } else {
+    work.bytes += sizeof shape;
+    work.unpacked_bytes -= shape.commands * sizeof shape;
+    work.shapes.push_back(std::move(shape));
+  }
+}
+
 void check_size(const Work& work) {
-  if (work.bytes <= kMaxTransactionBytes) return;
+  if (work.counted_bytes() <= kMaxTransactionBytes) return;
   throw InputError(too_large(fmt::format("a batch may take at most {} MiB, counting {} KiB for each key read",
                                          kMaxTransactionBytes / kMebibyte, kMaxRecordBytes / 1024)));
 }
@@ -125,20 +146,23 @@ void add_command(Work& work, const CommandSpec& spec, Words words, const Publish
   if (spec.verb == Verb::kLoad) add_load_command(work, words, account);
   if (spec.role == CommandSpec::Role::kRead) choose_fields(work, shape, arguments);
   for (const std::string_view key : keys) {
-    Command& command = work.batch.commands.emplace_back(command_for(*work.schema, spec.verb, key, arguments));
+    Command& command = command_for(*work.schema, spec.verb, key, arguments);
     try {
       apply_rights(account, *work.schema, command);
     } catch (const CodedError& denial) {
       if (!work.batch.sequence) throw;
       work.spoil(denial.what());
     }
+    work.batch.commands.push_back(command);
     work.bytes += bytes_held_by(command);
+    work.unpacked_bytes += sizeof(Command) + sizeof shape +
+                           command.fields.size() * (sizeof command.fields[0] - kPackedPartBytes) -
+                           kPackedPartBytes;
     if (work.batch.utc_offset.empty() && has_iso_time(*work.schema, command, arguments))
       work.batch.utc_offset = utc_offset_of(*work.schema);
   }
   work.effect = std::max(work.effect, effect_of(spec));
-  work.bytes += sizeof shape;
-  work.shapes.push_back(std::move(shape));
+  add_shape(work, std::move(shape));
   check_size(work);
 }
 

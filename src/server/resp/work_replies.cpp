@@ -91,13 +91,17 @@ void write_reply(const Work& work, const Receipt& receipt, std::string& text) {
     return out.error(work.refusal);
   if (receipt.status == Receipt::Status::kRejected)
     return out.error(fmt::format("{} {}", receipt.code.empty() ? "ERR" : receipt.code, receipt.reason));
-  if (work.transaction) out.array(work.shapes.size());
+  std::size_t replies = 0;
+  for (const ReplyShape& shape : work.shapes) replies += shape.times;
+  if (work.transaction) out.array(replies);
   // A repeated sequence brings the first batch's results, which may be fewer.
   Results left = receipt.results;
   for (const ReplyShape& shape : work.shapes) {
-    const std::size_t count = std::min<std::size_t>(shape.commands, left.size());
-    write_shape(work, shape, receipt, left.first(count), out);
-    left = left.subspan(count);
+    for (std::uint32_t time = 0; time < shape.times; ++time) {
+      const std::size_t count = std::min<std::size_t>(shape.commands, left.size());
+      write_shape(work, shape, receipt, left.first(count), out);
+      left = left.subspan(count);
+    }
   }
 }
 

@@ -69,7 +69,7 @@ std::optional<publishers::Receipt> BatchGate::check_rights(Submission& submissio
                                                            const publishers::PublisherAccount& account) {
   Batch batch = *submission.batch;
   try {
-    for (Command& command : batch.commands) publishers::apply_rights(account, schema_, command);
+    batch.commands.rewrite([&](Command& command) { apply_rights(account, schema_, command); });
   } catch (const publishers::CodedError& error) {
     const std::string_view text = error.what();
     return denial(std::string(text.substr(text.find(' ') + 1)));

@@ -70,7 +70,7 @@ TEST_F(BatchGateTest, TheCommittedRightsBindAServerWithWiderOnes) {
             "NOPERM publisher 'vendor' may not change the key 'DE:A'");
   EXPECT_THAT(verdict(from_vendor({{Command::Kind::kDelete, "US:A"}})), StartsWith("NOPERM"));
   EXPECT_EQ(verdict(from_vendor({{Command::Kind::kClear, "US:A", {{kBid, Value()}}}})), "OK");
-  EXPECT_TRUE(passed.batch->commands.at(0).keeps_listing);
+  EXPECT_TRUE(passed.batch->commands.front().keeps_listing);
 }
 
 TEST_F(BatchGateTest, ANumberThatHasCommittedIsNeverCalledRefused) {
@@ -88,7 +88,7 @@ TEST_F(BatchGateTest, ANumberThatHasCommittedIsNeverCalledRefused) {
                    encode_receipt({.status = publishers::Receipt::Status::kAcknowledged, .version = 7}));
   EXPECT_EQ(verdict(batch), "version 7");
   EXPECT_EQ(verdict(spoilt), "version 7");
-  spoilt.commands.clear();
+  spoilt.commands = {};
   EXPECT_THAT(verdict(spoilt), StartsWith("COMMITTED"));
   table.revoke_credentials("vendor");
   EXPECT_EQ(verdict(batch), "version 7");
@@ -106,7 +106,7 @@ TEST_F(BatchGateTest, ARefusedBatchDoesNotGetTheReplyOfOtherCommands) {
   EXPECT_EQ(verdict(batch), "version 7");
   batch.digest = 2;
   EXPECT_THAT(verdict(batch), StartsWith("CONFLICT"));
-  batch.commands.clear();
+  batch.commands = {};
   EXPECT_THAT(verdict(batch), StartsWith("CONFLICT"));
 }
 

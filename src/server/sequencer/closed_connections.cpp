@@ -12,8 +12,7 @@ using enum ClosedConnections::Verdict;
 
 bool changes_records(const Batch& batch, const RetryTable& retries) {
   if (const std::optional<RetryKey> key = retry_key_of(batch); key && retries.committed(*key)) return false;
-  return std::ranges::any_of(batch.commands,
-                             [](const Command& command) { return command.kind != Command::Kind::kRead; });
+  return batch.commands.writes() > 0;
 }
 
 }  // namespace

@@ -130,7 +130,7 @@ TEST(ForwardRequest, ComesBackAsItWasWritten) {
   EXPECT_EQ(submission.batch->sequence, batch.sequence);
   EXPECT_EQ(submission.batch->load_steps, batch.load_steps);
   EXPECT_EQ(submission.batch->claims, batch.claims);
-  EXPECT_EQ(submission.batch->commands[0].fields, batch.commands[0].fields);
+  EXPECT_EQ(Command(submission.batch->commands[0]).fields, Command(batch.commands[0]).fields);
   EXPECT_EQ(submission.batch->commands[1].kind, Command::Kind::kDelete);
 }
 

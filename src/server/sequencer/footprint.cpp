@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "base/record/schema.h"
 #include "server/loads/key_ledger.h"
 
 namespace kestrel::sequencer {
@@ -15,23 +14,11 @@ std::uint64_t KeyHasher::operator()(std::string_view key) const {
   return loads::key_hash(key) * kOdd + publisher_;
 }
 
-FieldMask fields_written(const Command& command) {
-  if (command.kind == Command::Kind::kRead) return 0;
-  FieldMask fields = 0;
-  bool gives_value = false;
-  for (const auto& [field, value] : command.fields) {
-    if (field == kKeyField) continue;
-    fields |= FieldMask{1} << (field % 64U);
-    gives_value = gives_value || has_value(value);
-  }
-  return command.kind == Command::Kind::kSet && gives_value ? fields : kWholeRecord;
-}
-
 std::vector<Footprint> footprints_of(const std::vector<const Batch*>& batches) {
   std::map<std::string_view, std::vector<Footprint>> by_publisher;
   for (const Batch* batch : batches) {
     std::vector<Footprint>& own = by_publisher[batch->publisher];
-    for (const Command& command : batch->commands) {
+    for (const CommandView command : batch->commands) {
       if (own.size() > kMostFootprintsOfPublisher) break;
       if (command.kind != Command::Kind::kRead) own.push_back(Footprint::of(batch->publisher, command));
     }

@@ -8,10 +8,6 @@
 
 namespace kestrel::sequencer {
 
-/// Fields that are 64 apart share a bit.
-using FieldMask = std::uint64_t;
-inline constexpr FieldMask kWholeRecord = ~FieldMask{0};
-
 /// The same in every build. Keys that share one only seem to conflict.
 class KeyHasher {
  public:
@@ -21,17 +17,13 @@ class KeyHasher {
  private:
   std::uint64_t publisher_;
 };
-/// A write that gives no field a value may list or delist its key, so it counts as the whole record. A read
-/// has none.
-FieldMask fields_written(const Command& command);
-
 /// A write as the log has it, whether or not it changed anything.
 struct Footprint {
   std::uint32_t key = 0;
   FieldMask fields = 0;
 
-  static Footprint of(std::string_view publisher, const Command& command) {
-    return {static_cast<std::uint32_t>(KeyHasher(publisher)(command.key)), fields_written(command)};
+  static Footprint of(std::string_view publisher, const CommandView& command) {
+    return {static_cast<std::uint32_t>(KeyHasher(publisher)(command.key)), command.written};
   }
   /// It stands for any write of the publisher, since no key is empty.
   static Footprint of_any_key(std::string_view publisher) {

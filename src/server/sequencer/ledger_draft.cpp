@@ -18,7 +18,7 @@ std::optional<Membership> drop_in(const Listers& listers) {
 }
 
 Batch without_listing(Batch batch) {
-  for (Command& command : batch.commands) command.keeps_listing = true;
+  batch.commands.rewrite([](Command& command) { command.keeps_listing = true; });
   return batch;
 }
 
@@ -112,17 +112,18 @@ void LedgerDraft::follow(const Batch& batch, std::span<const CommandResult> resu
   plan_consequences(planner);
 }
 
-void LedgerDraft::follow(const Command& command, const CommandResult& result) {
+void LedgerDraft::follow(const CommandView& command, const CommandResult& result) {
   const auto is_mark = [&](const auto& field) { return field.first == mark_; };
   const bool clears_mark =
-      command.kind == Command::Kind::kClear && std::ranges::any_of(command.fields, is_mark);
+      command.kind == Command::Kind::kClear && std::ranges::any_of(Command(command).fields, is_mark);
   if (!result.listed && !clears_mark) return;
   const Standing before = standing_of(command.key);
   const std::optional<Membership> dropped = drop_in(before.listers);
   if (!result.listed && !(dropped && before.listed)) return;
   // A dropped key stays dropped however often it is deleted and listed, until somebody takes its mark away.
   Standing now{result.listed.value_or(true), dropped && !clears_mark ? before.listers : Listers()};
-  if (dropped && now.listed) set_mark(command.key, clears_mark ? std::nullopt : dropped->dropped);
+  if (dropped && now.listed)
+    set_mark(std::string(command.key), clears_mark ? std::nullopt : dropped->dropped);
   changed_[loads::key_hash(command.key)] = std::move(now);
 }
 
@@ -167,7 +168,7 @@ void LedgerDraft::plan_consequences(store::Planner& planner) {
   } catch (const InputError&) {
     // A write of this version has left a record no room for a mark, and the batch can no longer be refused.
     // Such a key is deleted only once it has been marked, and its source's next roll names it.
-    for (const Command& command : all.commands) {
+    for (const Command command : all.commands) {
       try {
         planner.add({.commands = {command}});
       } catch (const InputError&) {  // NOLINT(bugprone-empty-catch): this is that record.

@@ -34,7 +34,7 @@ class LedgerDraft {
   /// A batch cannot be refused once its marks are planned, so this asks first.
   void check_room_for_marks(const std::vector<std::string>& keys) const;
   [[nodiscard]] Standing standing_of(std::string_view key) const;
-  void follow(const Command& command, const CommandResult& result);
+  void follow(const CommandView& command, const CommandResult& result);
   void list(loads::SourceNumber source, const std::string& key);
   void drop(loads::SourceNumber source, const std::string& key, bool deletes);
   void set_mark(const std::string& key, std::optional<loads::Day> day);

@@ -10,10 +10,6 @@ namespace {
 
 using Status = publishers::Receipt::Status;
 
-std::size_t reads_in(const Batch& batch) {
-  return std::ranges::count(batch.commands, Command::Kind::kRead, &Command::kind);
-}
-
 bool follows(std::uint64_t sequence, std::optional<std::uint64_t> last) {
   return last && sequence == *last + 1;
 }
@@ -51,7 +47,7 @@ std::vector<const Batch*> ProposalBuilder::plain_writes(std::span<const Waiting>
   std::map<RunName, RetryKey> latest;
   for (const Waiting& waiting : batches) {
     const Batch& batch = *waiting.submission.batch;
-    if (reads_in(batch) > 0 || !batch.load_steps.empty() || !batch.claims.empty()) break;
+    if (batch.commands.reads() > 0 || !batch.load_steps.empty() || !batch.claims.empty()) break;
     if (const std::optional<RetryKey> key = retry_key_of(batch)) {
       const auto [run, first] = latest.try_emplace(key->run);
       RetryKey& before = run->second;
@@ -96,7 +92,7 @@ void ProposalBuilder::decide(const Waiting& waiting, std::vector<CommandResult>*
     decision.receipt = planned != nullptr ? acknowledge(std::move(*planned)) : plan(batch);
     if (decision.receipt.status == Status::kAcknowledged) decision.remember = enter(submission);
   }
-  bytes_read_ += bytes_read_by(decision.receipt);
+  if (planned == nullptr) bytes_read_ += bytes_read_by(decision.receipt);
   if (key && !decision.remember) drop_unasked_rows(decision.receipt, batch);
   decisions_.push_back(std::move(decision));
 }
@@ -141,7 +137,7 @@ std::optional<std::size_t> ProposalBuilder::place_of(const RetryKey& key) const 
 }
 
 publishers::Receipt ProposalBuilder::plan(const Batch& batch) {
-  if (reads_in(batch) > kMostReadsInBatch) {
+  if (batch.commands.reads() > kMostReadsInBatch) {
     return refusal(Status::kRejected,
                    "a batch may read at most " + std::to_string(kMostReadsInBatch) + " records");
   }

@@ -30,8 +30,7 @@ void RecentWrites::begin_version() {
 void RecentWrites::chosen(const Waiting& batch) {
   const Submission& submission = batch.submission;
   const Batch& written = *submission.batch;
-  const auto reads = [](const auto& command) { return command.kind == Command::Kind::kRead; };
-  if (std::ranges::all_of(written.commands, reads)) return;
+  if (written.commands.writes() == 0) return;
 
   std::deque<NotedBatch>& of_origin = batches_[submission.origin];
   const Sending sending{submission.connection(), written.received, batch.latest};
@@ -48,11 +47,11 @@ void RecentWrites::chosen(const Waiting& batch) {
   newest_.resize(kBuckets);
   writes_.reserve(kWrites);
   const KeyHasher hash_of(written.publisher);
-  for (const auto& command : written.commands) {
-    if (reads(command)) continue;
+  for (const CommandView command : written.commands) {
+    if (command.kind == Command::Kind::kRead) continue;
     if (writes_.size() < kWrites) writes_.emplace_back();
     const std::uint64_t key = hash_of(command.key);
-    at(next_) = {key, fields_written(command), &noted, std::exchange(newest_[key % kBuckets], next_)};
+    at(next_) = {key, command.written, &noted, std::exchange(newest_[key % kBuckets], next_)};
     ++next_;
   }
   noted.end = next_;
@@ -121,7 +120,7 @@ bool RecentWrites::written_after(const Waiting& batch, const Moment& since, Stag
   return std::ranges::any_of(batch.submission.batch->commands, [&](const auto& command) {
     return any_write_of(hash_of(command.key), first, [&](const Write& write) {
       return write.batch->stage >= least && write.batch->sending.rivals(batch, since) &&
-             (write.fields & fields_written(command)) != 0;
+             (write.fields & command.written) != 0;
     });
   });
 }

@@ -37,8 +37,7 @@ std::optional<publishers::Receipt> answer_to_refused_repeat(const RetryTable& re
   std::optional<publishers::Receipt> first = answer_to_repeat(retries, batch);
   if (!first || first->status != publishers::Receipt::Status::kAcknowledged) return first;
   // Rows are not given again, since they would take room in the log that nothing has admitted.
-  if (batch.commands.empty() ||
-      std::ranges::count(batch.commands, Command::Kind::kRead, &Command::kind) > 0) {
+  if (batch.commands.empty() || batch.commands.reads() > 0) {
     return already_committed(retries, retry_key_of(batch).value(),
                              "committed on an earlier try, though this one is refused");
   }
@@ -96,7 +95,8 @@ std::size_t bytes_read_by(const publishers::Receipt& receipt) {
 
 void drop_unasked_rows(publishers::Receipt& receipt, const Batch& batch) {
   for (std::size_t index = 0; index < receipt.results.size(); ++index) {
-    if (batch.commands.at(index).kind != Command::Kind::kRead) receipt.results[index].row = Row();
+    if (index >= batch.commands.size() || batch.commands[index].kind != Command::Kind::kRead)
+      receipt.results[index].row = Row();
   }
 }
 

@@ -19,9 +19,7 @@ Decision decide(const Waiting& batch, publishers::Receipt receipt) {
       .origin = batch.submission.origin, .ticket = batch.submission.ticket, .receipt = std::move(receipt)};
 }
 
-bool reads(const Waiting& batch) {
-  return std::ranges::count(batch.submission.batch->commands, Command::Kind::kRead, &Command::kind) > 0;
-}
+bool reads(const Waiting& batch) { return batch.submission.batch->commands.reads() > 0; }
 
 double share(std::size_t part, std::size_t whole) {
   return static_cast<double>(part) / static_cast<double>(std::max<std::size_t>(whole, 1));
@@ -35,7 +33,8 @@ void route(Waiting& waiting, const store::ChannelStores& store) {
   waiting.channels = store.channels();
   if (waiting.channels.size() == 1 || !batch.load_steps.empty()) return;
   waiting.channels = {};
-  for (const Command& command : batch.commands) waiting.channels.add(store.router().channel_of(command.key));
+  for (const CommandView command : batch.commands)
+    waiting.channels.add(store.router().channel_of(command.key));
   for (const SourceClaim& claim : batch.claims) {
     for (const std::string& key : claim.keys) waiting.channels.add(store.router().channel_of(key));
   }
@@ -85,13 +84,13 @@ std::vector<Waiting> split_off(std::vector<Waiting>& batches, double fraction, s
   return rest;
 }
 
-/// Null if the batch lists none, or several. Its publisher can split such a batch.
-const std::string* only_new_key(const Batch& batch, const store::ChannelStores& store) {
-  const std::string* key = nullptr;
-  for (const Command& command : batch.commands) {
+/// Nothing if the batch lists none, or several. Its publisher can split such a batch.
+std::optional<std::string> only_new_key(const Batch& batch, const store::ChannelStores& store) {
+  std::optional<std::string> key;
+  for (const CommandView command : batch.commands) {
     if (command.kind != Command::Kind::kSet || store.has(command.key)) continue;
-    if (key != nullptr && *key != command.key) return nullptr;
-    key = &command.key;
+    if (key && *key != command.key) return std::nullopt;
+    key = command.key;
   }
   return key;
 }
@@ -297,8 +296,8 @@ Sequencer::Trial Sequencer::try_out(const std::vector<Waiting>& batches, const s
 
 std::optional<Proposal> Sequencer::move_first(Waiting batch, const store::ChannelStores& store,
                                               const Trial& trial) {
-  const std::string* key = only_new_key(*batch.submission.batch, store);
-  if (key == nullptr) return std::nullopt;
+  const std::optional<std::string> key = only_new_key(*batch.submission.batch, store);
+  if (!key) return std::nullopt;
   ChannelIndex channel = store.router().channel_of(*key);
   std::optional<Changes> move = store::room_for(store[channel], *key);
   if (const std::optional<ChannelIndex> mirror = store.mirror_of(*key); mirror && !move) {

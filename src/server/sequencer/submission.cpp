@@ -7,10 +7,6 @@
 namespace kestrel::sequencer {
 namespace {
 
-constexpr std::uint64_t kKeepsListing = 4;  ///< Added to a command's kind.
-constexpr std::uint64_t kMayNotList = 8;    ///< Likewise.
-static_assert(static_cast<std::uint64_t>(Command::Kind::kRead) == kKeepsListing - 1);
-
 void write_instant(Writer& out, Instant time) {
   out.varint(std::max(time.time_since_epoch(), Duration::zero()).count());
 }
@@ -25,17 +21,7 @@ void write_batch(Writer& out, const Batch& batch) {
     out.fixed(batch.digest);
     out.fixed(batch.digest_before);
   }
-  out.varint(batch.commands.size());
-  for (const Command& command : batch.commands) {
-    out.varint(static_cast<std::uint64_t>(command.kind) + (command.keeps_listing ? kKeepsListing : 0) +
-               (command.may_list ? 0 : kMayNotList));
-    out.text(command.key);
-    out.varint(command.fields.size());
-    for (const auto& [field, value] : command.fields) {
-      out.varint(field);
-      write_value(out, value);
-    }
-  }
+  batch.commands.write(out);
   loads::write_load_steps(out, batch.load_steps);
   loads::write_claims(out, batch.claims);
   out.varint((batch.opens_run ? 1 : 0) + (batch.spoilt ? 2 : 0) + (batch.counts_from_start ? 4 : 0));
@@ -50,22 +36,6 @@ void write_batch(Writer& out, const Batch& batch) {
   if (batch.reopens) out.varint(batch.reopens->time_since_epoch().count());
 }
 
-Command read_command(Reader& in) {
-  Command command;
-  const std::uint64_t code = in.bounded(2 * kMayNotList - 1);
-  command.kind = static_cast<Command::Kind>(code % kKeepsListing);
-  command.keeps_listing = (code & kKeepsListing) != 0;
-  command.may_list = (code & kMayNotList) == 0;
-  command.key = in.text();
-  const std::size_t count = in.bounded(in.remaining());
-  command.fields.reserve(std::min(count, kMaxFields));
-  for (std::size_t index = 0; index < count; ++index) {
-    const auto field = in.bounded<FieldIndex>(kMaxFields - 1);
-    command.fields.emplace_back(field, read_value(in));
-  }
-  return command;
-}
-
 Batch read_batch(Reader& in) {
   Batch batch;
   batch.publisher = in.text();
@@ -75,7 +45,7 @@ Batch read_batch(Reader& in) {
     batch.digest = in.fixed<BatchDigest>();
     batch.digest_before = in.fixed<BatchDigest>();
   }
-  for (auto left = in.bounded(in.remaining()); left > 0; --left) batch.commands.push_back(read_command(in));
+  batch.commands = CommandList::read(in);
   batch.load_steps = loads::read_load_steps(in);
   batch.claims = loads::read_claims(in);
   const std::uint64_t flags = in.bounded(7);
@@ -103,13 +73,7 @@ std::size_t weight_of(const Batch& batch) {
   // So that one version opens only a small part of the runs that the feed remembers.
   constexpr std::size_t kBytesForRun = 512;
   std::size_t weight = batch.opens_run ? kBytesForRun : kBytesForReceipt;
-  for (const Command& command : batch.commands) {
-    weight += kBytesForEachPart + command.key.size();
-    for (const auto& [field, value] : command.fields) {
-      const auto* text = std::get_if<std::string>(&value);
-      weight += kBytesForEachPart + (text == nullptr ? 0 : text->size());
-    }
-  }
+  weight += batch.commands.weight();
   for (const LoadStep& step : batch.load_steps) weight += sizeof step + kBytesForEachPart * step.turns.size();
   for (const SourceClaim& claim : batch.claims) {
     weight += claim.least_weight();

@@ -177,9 +177,10 @@ TEST_P(ModelTest, APastVersionGivesItsPagesWhateverFollows) {
         Batch batch = random_batch(round % 4 == 3);
         // Most versions only edit, so that pages have several to take back before they are reshaped.
         if (below(8) != 0) {
-          std::erase_if(batch.commands, [&](const Command& command) {
-            return command.kind == Command::Kind::kDelete || !store.find(command.key);
-          });
+          for (const Command command : std::exchange(batch.commands, {})) {
+            if (command.kind != Command::Kind::kDelete && store.find(command.key))
+              batch.commands.push_back(command);
+          }
         }
         store::Planner planner(store);
         planner.add(batch);

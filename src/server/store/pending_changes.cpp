@@ -8,7 +8,7 @@
 
 namespace kestrel::store {
 
-CommandResult PendingChanges::run(const Schema& schema, const Command& command, Effort& effort) {
+CommandResult PendingChanges::run(const Schema& schema, const CommandView& command, Effort& effort) {
   const auto result_of = [this, was_listed = listed_](std::uint32_t count) {
     return CommandResult{.count = count,
                          .listed = listed_ == was_listed ? std::nullopt : std::optional(listed_)};
@@ -29,7 +29,7 @@ CommandResult PendingChanges::run(const Schema& schema, const Command& command, 
   return result;
 }
 
-std::uint32_t PendingChanges::set(const Schema& schema, const Command& command, Effort& effort) {
+std::uint32_t PendingChanges::set(const Schema& schema, const CommandView& command, Effort& effort) {
   if (!listed_ && command.keeps_listing) return 0;
   if (!listed_ && !command.may_list)
     throw InputError("the feed has no key " + in_quotes(command.key) +
@@ -38,29 +38,30 @@ std::uint32_t PendingChanges::set(const Schema& schema, const Command& command, 
   bool grew = false;
   std::uint32_t gained = 0;
   listed_ = true;
-  written_.reserve(command.fields.size());
-  for (const auto& [field, value] : command.fields) {
+  written_.reserve(command.field_count());
+  command.for_each_field([&](FieldIndex field, Value&& value) {
     check_value_type(schema, field, value);
     if (field == kKeyField) {
-      if (value != Value(command.key)) throw InputError("the key field cannot differ from the key");
-      continue;
+      if (value != Value(std::string(command.key)))
+        throw InputError("the key field cannot differ from the key");
+      return;
     }
     Value& target = written(field, effort);
     gained += has_value(value) && !has_value(target) ? 1 : 0;
     grew = grew || plain_bytes(value) > plain_bytes(target);
-    target = value;
-  }
+    target = std::move(value);
+  });
   if (grew) check_record_size(command.key.size() + extent().bytes);
   return gained;
 }
 
-std::uint32_t PendingChanges::clear(const Schema& schema, const Command& command, Effort& effort) {
+std::uint32_t PendingChanges::clear(const Schema& schema, const CommandView& command, Effort& effort) {
   std::uint32_t cleared = 0;
-  for (const auto& [field, unused] : command.fields) {
+  command.for_each_field([&](FieldIndex field, const Value& /*unused*/) {
     check_value_type(schema, field, {});
     if (field == kKeyField) throw InputError("the key field cannot be cleared. Delete the key instead");
     cleared += has_value(std::exchange(written(field, effort), {})) ? 1 : 0;
-  }
+  });
   const bool may_delist = cleared > 0 && !command.keeps_listing;
   if (may_delist && extent().values == 0) delist(effort);
   return cleared;
@@ -107,17 +108,11 @@ Row PendingChanges::row(const Schema& schema, std::string_view key) const {
   return values;
 }
 
-std::size_t PendingChanges::edit_count() const {
-  return std::ranges::count_if(written_, [](const Written& entry) { return entry.stored != entry.latest; });
-}
-
-void PendingChanges::write_edits(RecordId id, Edit*& edits, Value*& previous) const {
+void PendingChanges::write_edits(RecordId id, std::vector<Edit>& edits, std::vector<Value>& previous) const {
   for (const auto& [field, stored, latest] : written_) {
     if (stored == latest) continue;
-    edits->id = id;
-    edits->field = field;
-    edits++->value = latest;
-    *previous++ = stored;
+    edits.push_back({id, field, false, latest});
+    previous.push_back(stored);
   }
 }
 

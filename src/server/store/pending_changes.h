@@ -19,14 +19,13 @@ class PendingChanges {
       : page_(&page), slot_(slot), listed_(true), written_(&memory) {}
 
   /// Throws InputError or TooMuchEffort, and is then fit only to be thrown away.
-  CommandResult run(const Schema& schema, const Command& command, Effort& effort);
+  CommandResult run(const Schema& schema, const CommandView& command, Effort& effort);
 
   [[nodiscard]] bool listed() const { return listed_; }
   [[nodiscard]] Row row(const Schema& schema, std::string_view key) const;
-  /// How many fields differ from the stored record.
-  [[nodiscard]] std::size_t edit_count() const;
-  /// Writes an edit for each of those, and the value that it replaces, and moves both pointers on.
-  void write_edits(RecordId id, Edit*& edits, Value*& previous) const;
+  [[nodiscard]] std::size_t written_fields() const { return written_.size(); }
+  /// Appends an edit for each field that differs from the stored record, and the value that it replaces.
+  void write_edits(RecordId id, std::vector<Edit>& edits, std::vector<Value>& previous) const;
 
  private:
   struct Extent {
@@ -39,8 +38,8 @@ class PendingChanges {
     Value latest;
   };
 
-  std::uint32_t set(const Schema& schema, const Command& command, Effort& effort);
-  std::uint32_t clear(const Schema& schema, const Command& command, Effort& effort);
+  std::uint32_t set(const Schema& schema, const CommandView& command, Effort& effort);
+  std::uint32_t clear(const Schema& schema, const CommandView& command, Effort& effort);
   std::uint32_t delist(Effort& effort);
   /// Of the fields but the key. It copies nothing, since a batch may ask once for each command.
   [[nodiscard]] Extent extent() const;

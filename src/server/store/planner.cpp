@@ -2,118 +2,141 @@
 
 #include <algorithm>
 
-#include "server/store/part_plan.h"
+#include "server/store/lane.h"
 
 namespace kestrel::store {
 namespace {
 
-/// Several for each thread, since the market is busier in some places than in others.
-constexpr std::size_t kParts = 16;
+/// Each lane's part of a report has code tables of its own, which at this size take under 1% of it.
+constexpr std::size_t kCommandsInLane = 2560;
+constexpr std::size_t kCommandsForSample = 128;
+constexpr std::size_t kCommandsSortedTogether = 2048;
 
 /// What the batches do to one store.
 struct StorePlan {
   explicit StorePlan(const Store& records) : store(records) {}
 
-  [[nodiscard]] std::size_t part_of(PageNumber page) const { return page * kParts / store.page_count(); }
+  [[nodiscard]] std::size_t lane_of(PageNumber page) const {
+    return static_cast<std::size_t>(
+        std::ranges::count_if(bounds, [&](PageNumber bound) { return bound <= page; }));
+  }
 
-  /// Adds what the placement takes to `effort`.
-  Changes place(std::size_t largest_report, Effort& effort) const {
-    Placement placement(store, largest_report, effort, [this](RecordId id) {
-      const std::optional<PartPlan>& plan = plans[part_of(page_of(id))];
-      return plan ? plan->latest_row(id) : store.row(id);
-    });
-    for (const std::optional<PartPlan>& plan : plans) {
-      if (plan) plan->list_and_delist(placement);
+  /// Gives each lane about as many of the `sampled` commands, which are named by their pages.
+  void divide(std::vector<PageNumber> sampled) {
+    std::ranges::sort(sampled);
+    const std::size_t count = (sampled.size() * kCommandsForSample + kCommandsInLane - 1) / kCommandsInLane;
+    for (std::size_t lane = 1; lane < count; ++lane) {
+      const PageNumber bound = sampled[sampled.size() * lane / count];
+      if (bound > (bounds.empty() ? sampled.front() : bounds.back())) bounds.push_back(bound);
     }
-    Changes changes = placement.finish();
-    effort.spend(placement.effort().spent() - effort.spent());
-    return changes;
+    lanes.resize(bounds.size() + 1);
   }
 
   const Store& store;
-  std::array<std::optional<PartPlan>, kParts> plans;
-  std::vector<LocatedCommand> commands;  ///< Those of the coming run.
-  std::size_t commands_run = 0;
-  std::size_t placing_effort = 0;  ///< Of its last placement.
+  std::vector<PageNumber> bounds;               ///< The first page of each lane but the first.
+  std::vector<std::unique_ptr<Lane>> lanes{1};  ///< Null until a command has run in it.
+  std::size_t first_lane = 0;                   ///< Among those of all the stores.
+  std::atomic<std::size_t> placing_effort = 0;  ///< Of its last placement.
 };
 
-/// The commands of one run that fall to one part of one store.
-struct PartShare {
-  StorePlan* owner = nullptr;
-  std::size_t part = 0;
-  std::vector<const LocatedCommand*> commands;
-  std::optional<PartPlan::Failure> failure;
+/// Consecutive commands of one run, sorted into their lanes.
+struct SortedCommands {
+  ByChannel<std::vector<LocatedCommand>> by_channel;
+  std::vector<std::vector<const LocatedCommand*>> by_lane;
 };
+
+/// Calls `visit(batch, index, place)` for every `stride`th command of the batches.
+void for_every(std::size_t stride, std::span<const Batch* const> batches, const auto& visit) {
+  std::size_t index = 0;
+  std::size_t place = 0;
+  for (std::size_t batch = 0; batch < batches.size(); index -= batches[batch++]->commands.size()) {
+    for (; index < batches[batch]->commands.size(); index += stride, place += stride)
+      visit(batch, index, place);
+  }
+}
 
 }  // namespace
 
 struct Planner::Parts {
   Parts(ForEach sharing, std::size_t most_effort) : for_each(std::move(sharing)), effort(most_effort) {}
 
-  void route(const Command& command, CommandResult& result, std::uint32_t place) {
-    const ChannelIndex home = routes != nullptr ? routes->router().channel_of(command.key) : kRestChannel;
-    stores[home].commands.push_back({.command = &command, .result = &result, .place = place});
-    if (routes == nullptr || command.kind == Command::Kind::kRead) return;
-    if (const std::optional<ChannelIndex> mirror = routes->mirror_of(command.key))
-      stores[*mirror].commands.push_back({.command = &command, .result = &unread.emplace_back(), .place = place});
+  [[nodiscard]] ChannelIndex home_of(std::string_view key) const {
+    return routes != nullptr ? routes->router().channel_of(key) : kRestChannel;
   }
 
-  void locate(const Store& store, std::span<LocatedCommand> commands) const {
-    const std::size_t shares = commands.size() < kLeastSharedRecords ? 1 : kParts;
-    share_out(for_each, commands.size(), shares, [&](std::size_t share) {
-      const std::size_t first = commands.size() * share / shares;
-      locate_commands(store, commands.subspan(first, commands.size() * (share + 1) / shares - first));
-    });
+  void route(const LocatedCommand& command, SortedCommands& sorted) const {
+    sorted.by_channel[home_of(command.command.key)].push_back(command);
+    if (routes == nullptr || command.command.kind == Command::Kind::kRead) return;
+    if (const std::optional<ChannelIndex> mirror = routes->mirror_of(command.command.key))
+      sorted.by_channel[*mirror].push_back({.command = command.command, .place = command.place});
   }
 
-  /// Runs the commands that the stores have been given, and undoes them all if one fails.
-  void run() {
-    std::vector<std::vector<LocatedCommand>> running;
-    std::vector<PartShare> shares;
-    std::size_t count = 0;
-    for (StorePlan& owner : stores) {
-      if (owner.commands.empty()) continue;
-      std::vector<LocatedCommand>& commands = running.emplace_back(std::exchange(owner.commands, {}));
-      locate(owner.store, commands);
-      std::array<std::vector<const LocatedCommand*>, kParts> by_part;
-      for (const LocatedCommand& command : commands) by_part[owner.part_of(command.page)].push_back(&command);
-      for (std::size_t part = 0; part < kParts; ++part) {
-        if (!by_part[part].empty()) shares.push_back({&owner, part, std::move(by_part[part])});
-      }
-      owner.commands_run += commands.size();
-      count += commands.size();
+  void sort_into_lanes(SortedCommands& sorted) const {
+    sorted.by_lane.resize(lanes.size());
+    for (const ChannelIndex channel : ChannelSet::first(stores.size())) {
+      const StorePlan& owner = stores[channel];
+      locate_commands(owner.store, sorted.by_channel[channel]);
+      for (const LocatedCommand& command : sorted.by_channel[channel])
+        sorted.by_lane[owner.first_lane + owner.lane_of(command.page)].push_back(&command);
     }
-    share_out(for_each, count, shares.size(), [&](std::size_t index) {
-      PartShare& share = shares[index];
-      std::optional<PartPlan>& plan = share.owner->plans[share.part];
-      if (!plan) plan.emplace(share.owner->store, effort);
-      share.failure = plan->run(share.commands);
-    });
-    unread.clear();
-    undo_if_failed(shares);
   }
 
-  static void undo_if_failed(std::span<const PartShare> shares) {
-    std::optional<PartPlan::Failure> first;
-    for (const PartShare& share : shares) {
-      if (share.failure && (!first || share.failure->first->place < first->first->place)) first = share.failure;
+  /// Runs `count` commands, and undoes them in every lane if one fails.
+  void run(std::span<const SortedCommands> sorted, std::size_t count) {
+    std::vector<std::size_t> busy;
+    for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
+      if (std::ranges::any_of(sorted,
+                              [&](const SortedCommands& some) { return !some.by_lane[lane].empty(); }))
+        busy.push_back(lane);
+    }
+    commands_run += count;
+    std::vector<std::optional<Lane::Failure>> failures(busy.size());
+    share_out(for_each, count, busy.size(), [&](std::size_t index) {
+      std::vector<const LocatedCommand*> commands;
+      for (const SortedCommands& some : sorted)
+        commands.insert(commands.end(), some.by_lane[busy[index]].begin(), some.by_lane[busy[index]].end());
+      const auto [store, lane] = lanes[busy[index]];
+      if (!*lane) *lane = std::make_unique<Lane>(*store, effort);
+      failures[index] = (*lane)->run(commands);
+    });
+    std::optional<Lane::Failure> first;
+    for (const std::optional<Lane::Failure>& failure : failures) {
+      if (failure && (!first || failure->first->place < first->first->place)) first = failure;
     }
     if (!first) return;
-    for (const PartShare& share : shares) share.owner->plans[share.part].value().undo();
+    for (const std::size_t lane : busy) (*lanes[lane].second)->undo();
     throw InputError(first->second);
   }
 
-  void for_each_plan(const StorePlan& owner, const std::function<void(std::size_t part)>& task) const {
-    share_out(for_each, owner.commands_run, kParts, [&](std::size_t part) {
-      if (owner.plans[part]) task(part);
+  /// That of the commands, and of each channel's last placement.
+  [[nodiscard]] Effort whole_effort() const {
+    Effort whole = effort;
+    for (const StorePlan& owner : stores) whole.spend(owner.placing_effort);
+    return whole;
+  }
+
+  Changes place(StorePlan& owner, std::size_t largest_report) const {
+    owner.placing_effort = 0;
+    const Effort before = whole_effort();
+    Placement placement(owner.store, largest_report, before, [&](RecordId id) {
+      const std::unique_ptr<Lane>& lane = owner.lanes[owner.lane_of(page_of(id))];
+      return lane ? lane->latest_row(id) : owner.store.row(id);
     });
+    for (const std::unique_ptr<Lane>& lane : owner.lanes) {
+      if (lane) lane->list_and_delist(placement);
+    }
+    Changes changes = placement.finish();
+    owner.placing_effort = placement.effort().spent() - before.spent();
+    std::ignore = whole_effort();  // Another channel may have been placed meanwhile.
+    return changes;
   }
 
   const ChannelStores* routes = nullptr;  ///< Without it, there is one store.
   ForEach for_each;
-  Effort effort;                     ///< Of the commands. Each placement goes on from a copy.
-  std::deque<StorePlan> stores;      ///< By channel.
-  std::deque<CommandResult> unread;  ///< The results of commands on spare copies.
+  Effort effort;                 ///< Of the commands. Each placement goes on from a copy.
+  std::deque<StorePlan> stores;  ///< By channel.
+  std::vector<std::pair<const Store*, std::unique_ptr<Lane>*>> lanes;  ///< Of all the stores, once divided.
+  std::size_t commands_run = 0;
 };
 
 Planner::Planner(const Store& store, ForEach for_each, std::size_t most_effort)
@@ -128,8 +151,26 @@ Planner::Planner(const ChannelStores& stores, ForEach for_each, std::size_t most
 }
 
 Planner::~Planner() {
-  for (StorePlan& owner : parts_->stores)
-    parts_->for_each_plan(owner, [&](std::size_t part) { owner.plans[part].reset(); });
+  share_out(parts_->for_each, parts_->commands_run, parts_->lanes.size(),
+            [&](std::size_t lane) { parts_->lanes[lane].second->reset(); });
+}
+
+void Planner::expect(std::span<const Batch* const> batches) {
+  Parts& parts = *parts_;
+  if (!parts.lanes.empty()) return;
+  ByChannel<std::vector<PageNumber>> sampled;
+  for_every(kCommandsForSample, batches, [&](std::size_t batch, std::size_t index, std::size_t place) {
+    if (place == 0) return;
+    const std::string_view key = batches[batch]->commands[index].key;
+    const ChannelIndex channel = parts.home_of(key);
+    sampled[channel].push_back(parts.stores[channel].store.page_for(key));
+  });
+  for (const ChannelIndex channel : ChannelSet::first(parts.stores.size())) {
+    StorePlan& owner = parts.stores[channel];
+    owner.divide(std::move(sampled[channel]));
+    owner.first_lane = parts.lanes.size();
+    for (std::unique_ptr<Lane>& lane : owner.lanes) parts.lanes.emplace_back(&owner.store, &lane);
+  }
 }
 
 std::vector<CommandResult> Planner::add(const Batch& batch) {
@@ -137,66 +178,92 @@ std::vector<CommandResult> Planner::add(const Batch& batch) {
 }
 
 std::vector<std::vector<CommandResult>> Planner::add_together(std::span<const Batch* const> batches) {
+  expect(batches);
   std::vector<std::vector<CommandResult>> results;
   results.reserve(batches.size());
-  std::uint32_t place = 0;
-  for (const Batch* batch : batches) {
-    CommandResult* result = results.emplace_back(batch->commands.size()).data();
-    for (const Command& command : batch->commands) parts_->route(command, *result++, place++);
-  }
-  parts_->run();
+  std::size_t count = 0;
+  for (const Batch* batch : batches) count += results.emplace_back(batch->commands.size()).size();
+  std::vector<std::array<std::size_t, 3>> starts;
+  for_every(kCommandsSortedTogether, batches, [&](auto... start) { starts.push_back({start...}); });
+
+  std::vector<SortedCommands> sorted(starts.size());
+  share_out(parts_->for_each, count, starts.size(), [&](std::size_t share) {
+    auto [batch, index, place] = starts[share];
+    for (const std::size_t end = std::min(place + kCommandsSortedTogether, count); place < end;
+         ++place, ++index) {
+      for (; index == batches[batch]->commands.size(); index = 0) ++batch;
+      parts_->route({.command = batches[batch]->commands[index],
+                     .result = &results[batch][index],
+                     .place = static_cast<std::uint32_t>(place)},
+                    sorted[share]);
+    }
+    parts_->sort_into_lanes(sorted[share]);
+  });
+  parts_->run(sorted, count);
   return results;
 }
 
 void Planner::add_copy_work(const CopyWork& work) {
+  expect({});
   Batch batch;
   for (const std::string& key : work.keys)
     batch.commands.push_back({work.removes ? Command::Kind::kDelete : Command::Kind::kRead, key});
   if (!work.removes) {
     std::vector<CommandResult> records = add(batch);
-    batch.commands.clear();
+    batch.commands = {};
     for (CommandResult& record : records) {
       if (record.row.empty()) continue;
-      Command& copy = batch.commands.emplace_back(Command{.key = std::get<std::string>(record.row[kKeyField])});
+      Command copy{.key = std::get<std::string>(record.row[kKeyField])};
       for (std::size_t field = kKeyField + 1; field < record.row.size(); ++field)
         copy.fields.emplace_back(field, std::move(record.row[field]));
+      batch.commands.push_back(copy);
     }
   }
-  for (const Command& command : batch.commands)
-    parts_->stores[work.channel].commands.push_back({&command, &parts_->unread.emplace_back()});
-  parts_->run();
+  SortedCommands sorted;
+  for (const CommandView command : batch.commands) sorted.by_channel[work.channel].push_back({command});
+  parts_->sort_into_lanes(sorted);
+  parts_->run({&sorted, 1}, batch.commands.size());
 }
 
 ChannelSet Planner::touched() const {
   ChannelSet channels;
   for (const ChannelIndex channel : ChannelSet::first(parts_->stores.size())) {
-    if (parts_->stores[channel].commands_run > 0) channels.add(channel);
+    if (std::ranges::any_of(parts_->stores[channel].lanes, [](const auto& lane) { return lane != nullptr; }))
+      channels.add(channel);
   }
   return channels;
 }
 
-Plan Planner::plan(std::size_t largest_report, ChannelIndex channel) const {
-  StorePlan& owner = parts_->stores[channel];
-  parts_->for_each_plan(owner, [&](std::size_t part) { owner.plans[part]->sort(); });
-  owner.placing_effort = 0;
-  Effort effort = parts_->effort;
-  for (const StorePlan& other : parts_->stores) effort.spend(other.placing_effort);
-  const std::size_t before = effort.spent();
-  Plan plan{owner.place(largest_report, effort)};
-  owner.placing_effort = effort.spent() - before;
+std::size_t Planner::lane_count(ChannelIndex channel) const { return parts_->stores[channel].lanes.size(); }
 
-  std::array<std::size_t, kParts + 1> starts{};
-  for (std::size_t part = 0; part < kParts; ++part) {
-    if (owner.plans[part]) owner.plans[part]->leave_out(plan.changes.removals);
-    starts[part + 1] = starts[part] + (owner.plans[part] ? owner.plans[part]->edit_count() : 0);
-  }
-  plan.changes.edits.resize(starts.back());
-  plan.previous.resize(starts.back());
-  parts_->for_each_plan(owner, [&](std::size_t part) {
-    owner.plans[part]->write_edits(plan.changes.edits.data() + starts[part],
-                                   plan.previous.data() + starts[part]);
+void Planner::plan_lanes(std::size_t largest_report, ChannelIndex channel,
+                         const std::function<void(std::size_t, Plan)>& take) const {
+  StorePlan& owner = parts_->stores[channel];
+  const auto in_lanes = [&](const std::function<void(std::size_t)>& task) {
+    share_out(parts_->for_each, parts_->commands_run, owner.lanes.size(), task);
+  };
+  in_lanes([&](std::size_t lane) {
+    if (owner.lanes[lane]) owner.lanes[lane]->sort();
   });
-  return plan;
+  Changes placed = parts_->place(owner, largest_report);
+  const std::vector<RecordId> removals = placed.removals;
+  in_lanes([&](std::size_t index) {
+    Plan plan{index == 0 ? std::move(placed) : Changes()};
+    if (const std::unique_ptr<Lane>& lane = owner.lanes[index])
+      lane->write_edits(removals, plan.changes.edits, plan.previous);
+    take(index, std::move(plan));
+  });
+}
+
+Plan Planner::plan(std::size_t largest_report, ChannelIndex channel) const {
+  std::vector<Plan> lanes(lane_count(channel));
+  plan_lanes(largest_report, channel, [&](std::size_t lane, Plan plan) { lanes[lane] = std::move(plan); });
+  Plan whole = std::move(lanes.front());
+  for (Plan& lane : std::span(lanes).subspan(1)) {
+    std::ranges::move(lane.changes.edits, std::back_inserter(whole.changes.edits));
+    std::ranges::move(lane.previous, std::back_inserter(whole.previous));
+  }
+  return whole;
 }
 
 std::optional<Changes> room_for(const Store& store, const std::string& key) {

@@ -21,8 +21,13 @@ class Planner {
   /// Past `most_effort`, any call throws TooMuchEffort. After one that adds, the planner is of no more use.
   explicit Planner(const Store& store, ForEach for_each = nullptr, std::size_t most_effort = SIZE_MAX);
   /// Plans each command in the channel of its key. A batch that fails in one is undone in all.
-  explicit Planner(const ChannelStores& stores, ForEach for_each = nullptr, std::size_t most_effort = SIZE_MAX);
+  explicit Planner(const ChannelStores& stores, ForEach for_each = nullptr,
+                   std::size_t most_effort = SIZE_MAX);
   ~Planner();
+
+  /// Divides each channel's pages into lanes, so that they share these batches evenly. Few commands make one
+  /// lane. Only the first call counts, and adding batches makes one.
+  void expect(std::span<const Batch* const> batches);
 
   /// Takes a batch after those taken so far, and gives one result for each command. If a key, a field or
   /// a record is beyond the limits or the schema, it throws InputError and the batch has no effect.
@@ -35,10 +40,16 @@ class Planner {
 
   /// The channels in which any command has run.
   [[nodiscard]] ChannelSet touched() const;
-  /// The net effect of the batches so far on one channel. More may be added afterwards. It includes the records
-  /// that move as pages split, merge and are sorted, even if there has been no batch.
-  /// Those moves are kept to a part of `largest_report`, or for zero to the fewest that the batches need.
-  [[nodiscard]] Plan plan(std::size_t largest_report = kMaxReportBytes, ChannelIndex channel = kRestChannel) const;
+  /// The net effect of the batches so far on one channel. More may be added afterwards. It includes the
+  /// records that move as pages split, merge and are sorted, even if there has been no batch. Those moves are
+  /// kept to a part of `largest_report`, or for zero to the fewest that the batches need.
+  [[nodiscard]] Plan plan(std::size_t largest_report = kMaxReportBytes,
+                          ChannelIndex channel = kRestChannel) const;
+  [[nodiscard]] std::size_t lane_count(ChannelIndex channel) const;
+  /// The same effect, with each lane's part given to `take` on the thread that planned it. The first lane's
+  /// also has all that is no edit. Several channels may be planned at once.
+  void plan_lanes(std::size_t largest_report, ChannelIndex channel,
+                  const std::function<void(std::size_t lane, Plan)>& take) const;
 
  private:
   struct Parts;

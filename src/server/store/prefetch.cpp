@@ -1,6 +1,7 @@
 #include "server/store/prefetch.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace kestrel::store {
 namespace {
@@ -30,33 +31,37 @@ void fetch_value(const Page& page, std::size_t field, std::size_t slot) {
 
 /// The steps from one command to its values.
 struct Path {
-  const Command* command = nullptr;
+  const CommandView* command = nullptr;
   const Page* page = nullptr;
   std::size_t likely_slot = 0;
 
+  /// It takes a field past the first 64 for another, which only wastes a hint.
+  void for_each_written(const auto& visit) const {
+    for (FieldMask left = command->written; left != 0; left &= left - 1)
+      visit(static_cast<std::size_t>(std::countr_zero(left)));
+  }
+
   void fetch_command() const {
     fetch(command->key.data());
-    for (const auto& field : command->fields) fetch(&field);
+    fetch(command->packed_fields.data());
   }
   void fetch_page() const {
-    fetch(&command->key);
-    fetch(&command->fields);
     for (std::size_t offset = 0; offset < sizeof(Page); offset += kCacheLineBytes) {
       fetch(reinterpret_cast<const char*>(page) + offset);
     }
   }
   void fetch_pointers() const {
     fetch_pointer(*page, kKeyField);
-    for (const auto& [field, value] : command->fields) fetch_pointer(*page, field);
+    for_each_written([&](std::size_t field) { fetch_pointer(*page, field); });
   }
   void fetch_columns() const {
     fetch_column(*page, kKeyField);
-    for (const auto& [field, value] : command->fields) fetch_column(*page, field);
+    for_each_written([&](std::size_t field) { fetch_column(*page, field); });
   }
   void fetch_values() {
     likely_slot = as_text(page->key_tags).find(static_cast<char>(key_tag(command->key)));
     fetch_value(*page, kKeyField, likely_slot);
-    for (const auto& [field, value] : command->fields) fetch_value(*page, field, likely_slot);
+    for_each_written([&](std::size_t field) { fetch_value(*page, field, likely_slot); });
   }
   void fetch_key() const {
     if (likely_slot < page->slot_count()) fetch(page->key(likely_slot).data());
@@ -71,7 +76,7 @@ void locate_commands(const Store& store, std::span<LocatedCommand> commands) {
     const std::size_t count = std::min(kTogether, commands.size());
     std::array<std::string_view, kTogether> keys;
     for (std::size_t index = 0; index < count; ++index) {
-      keys[index] = commands[index].command->key;
+      keys[index] = commands[index].command.key;
       fetch(keys[index].data());
     }
     const auto pages = store.pages_for(std::span(keys).first(count));
@@ -83,7 +88,7 @@ void prefetch_commands(const Store& store, std::span<const LocatedCommand* const
   std::array<Path, kCommandsFetchedTogether> room;
   const auto paths = std::span(room).first(std::min(room.size(), commands.size()));
   for (std::size_t index = 0; index < paths.size(); ++index) {
-    paths[index] = {commands[index]->command, store.peek(commands[index]->page)};
+    paths[index] = {&commands[index]->command, store.peek(commands[index]->page)};
     paths[index].fetch_page();
   }
   for (const Path& path : paths) path.fetch_command();

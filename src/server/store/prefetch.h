@@ -11,10 +11,10 @@ inline constexpr std::size_t kCommandsFetchedTogether = 16;
 
 /// A command on its way through the planner.
 struct LocatedCommand {
-  const Command* command = nullptr;
-  CommandResult* result = nullptr;
-  PageNumber page = 0;  ///< The one whose range holds its key.
-  std::uint32_t place = 0;  ///< Among the commands that are planned together.
+  CommandView command;
+  CommandResult* result = nullptr;  ///< It starts empty. Null if nobody wants it.
+  PageNumber page = 0;              ///< The one whose range holds its key.
+  std::uint32_t place = 0;          ///< Among the commands that are planned together.
 };
 
 /// Sets each command's page.

@@ -12,10 +12,10 @@
 
 namespace kestrel::store {
 
-/// Parts have no page in common, so each can be planned on a thread of its own.
-class PartPlan {
+/// Lanes have no page in common, so each can be planned on a thread of its own.
+class Lane {
  public:
-  PartPlan(const Store& store, Effort& effort) : store_(&store), effort_(&effort) {}
+  Lane(const Store& store, Effort& effort) : store_(&store), effort_(&effort) {}
 
   /// Runs commands in order, and sets their results. Gives the one that broke a rule, if one did, and why.
   using Failure = std::pair<const LocatedCommand*, std::string>;
@@ -28,11 +28,9 @@ class PartPlan {
   void list_and_delist(Placement& placement) const;
   /// The record at an id as the batches leave it, for a move to another page.
   [[nodiscard]] Row latest_row(RecordId id) const;
-  /// Writes edit_count() edits, in order, and the values that they replace.
-  void write_edits(Edit* edits, Value* previous) const;
-  [[nodiscard]] std::size_t edit_count() const { return edit_count_; }
-  /// Leaves those records out of the edits. `removals` is sorted.
-  void leave_out(std::span<const RecordId> removals);
+  /// Appends the edits in order, and the values that they replace. It leaves out the sorted `removals`.
+  void write_edits(std::span<const RecordId> removals, std::vector<Edit>& edits,
+                   std::vector<Value>& previous) const;
 
  private:
   struct Entry {
@@ -53,7 +51,7 @@ class PartPlan {
 
   std::vector<std::pair<RecordId, const PendingChanges*>> edited_;
   std::vector<RecordId> delisted_;
-  std::size_t edit_count_ = 0;
+  std::size_t written_fields_ = 0;
 };
 
 }  // namespace kestrel::store

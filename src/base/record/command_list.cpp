@@ -1,0 +1,92 @@
+#include "base/record/command_list.h"
+
+#include "base/record/limits.h"
+#include "base/record/schema.h"
+
+namespace kestrel {
+inline namespace record {
+
+class CommandList::FieldTally {
+ public:
+  static constexpr std::size_t kWeightOfPart = 4;
+
+  void add(FieldIndex field, const Value& value) {
+    const auto* text = std::get_if<std::string>(&value);
+    weight_ += kWeightOfPart + (text == nullptr ? 0 : text->size());
+    if (field == kKeyField) return;
+    named_ |= FieldMask{1} << (field % 64U);
+    gives_value_ = gives_value_ || has_value(value);
+  }
+
+  [[nodiscard]] std::size_t weight() const { return weight_; }
+  [[nodiscard]] FieldMask written_by(Command::Kind kind) const {
+    if (kind == Command::Kind::kRead) return 0;
+    return kind == Command::Kind::kSet && gives_value_ ? named_ : kWholeRecord;
+  }
+
+ private:
+  FieldMask named_ = 0;
+  bool gives_value_ = false;
+  std::size_t weight_ = 0;
+};
+
+CommandView::operator Command() const {
+  Command command{kind, std::string(key), {}, keeps_listing, may_list};
+  for_each_field(
+      [&](FieldIndex field, Value&& value) { command.fields.emplace_back(field, std::move(value)); });
+  return command;
+}
+
+CommandList::CommandList(std::initializer_list<Command> commands) {
+  for (const Command& command : commands) push_back(command);
+}
+
+CommandList::CommandList(const std::vector<Command>& commands) {
+  for (const Command& command : commands) push_back(command);
+}
+
+void CommandList::add_heading(unsigned code, std::size_t key_at, std::size_t key_size,
+                              const FieldTally& fields) {
+  const auto kind = static_cast<Command::Kind>(code % kKeepsListing);
+  headings_.push_back({fields.written_by(kind), static_cast<std::uint32_t>(key_at),
+                       static_cast<std::uint32_t>(key_size), code});
+  reads_ += kind == Command::Kind::kRead ? 1 : 0;
+  weight_ += FieldTally::kWeightOfPart + key_size + fields.weight();
+}
+
+void CommandList::push_back(const Command& command) {
+  const unsigned code = static_cast<unsigned>(command.kind) + (command.keeps_listing ? kKeepsListing : 0) +
+                        (command.may_list ? 0 : kMayNotList);
+  Writer out(bytes_);
+  out.varint(code);
+  out.text(command.key);
+  const std::size_t key_at = bytes_.size() - command.key.size();
+  out.varint(command.fields.size());
+  FieldTally fields;
+  for (const auto& [field, value] : command.fields) {
+    out.varint(field);
+    write_value(out, value);
+    fields.add(field, value);
+  }
+  add_heading(code, key_at, command.key.size(), fields);
+}
+
+CommandList CommandList::read(Reader& in) {
+  const ByteView bytes = in.raw(in.bounded(UINT32_MAX));
+  CommandList list;
+  list.bytes_.assign(bytes.begin(), bytes.end());
+  for (Reader rest(bytes); !rest.done();) {
+    const auto code = rest.bounded<unsigned>(2 * kMayNotList - 1);
+    const ByteView key = rest.raw(rest.bounded(UINT16_MAX));
+    FieldTally fields;
+    for (std::uint64_t left = rest.varint(); left > 0; --left) {
+      const auto field = rest.bounded<FieldIndex>(kMaxFields - 1);
+      fields.add(field, read_value(rest));
+    }
+    list.add_heading(code, static_cast<std::size_t>(key.data() - bytes.data()), key.size(), fields);
+  }
+  return list;
+}
+
+}  // namespace record
+}  // namespace kestrel
