@@ -70,6 +70,15 @@ Bytes encode_edits(const Schema& schema, const std::vector<Edit>& edits, std::sp
   return encode_rows(rows, for_each);
 }
 
+Bytes join_parts(unsigned first_byte, std::span<const Bytes> parts) {
+  if (parts.empty()) return {};
+  Bytes bytes;
+  Writer out(bytes);
+  out.fixed(static_cast<std::uint8_t>(first_byte));
+  for (const Bytes& part : parts) &part == &parts.back() ? out.raw(part) : out.sized(part);
+  return bytes;
+}
+
 /// Visits a part that begins with ids, with its reader placed after them.
 template <typename Visit>
 void with_ids(ByteView part, const RecordFilter& filter, const Visit& visit) {
@@ -96,18 +105,13 @@ Bytes encode_changes(const Schema& schema, const Changes& changes, std::span<con
   if (!changes.removals.empty()) add(kRemovals, encode_removals(changes.removals));
   if (!changes.listings.empty()) add(kListings, encode_listings(schema, changes.listings, for_each));
   if (!changes.edits.empty()) add(kEdits, encode_edits(schema, changes.edits, previous, for_each));
-  if (parts.empty()) return {};
-  Bytes bytes;
-  Writer out(bytes);
-  out.fixed(static_cast<std::uint8_t>(first));
-  for (const Bytes& part : parts) &part == &parts.back() ? out.raw(part) : out.sized(part);
-  return bytes;
+  return join_parts(first, parts);
 }
 
 CodedChanges::CodedChanges(const Schema& schema, ByteView bytes) : schema_(schema) {
   if (bytes.empty()) return;
   Reader in(bytes);
-  const unsigned first = in.fixed<std::uint8_t>();
+  const unsigned first = first_byte_ = in.fixed<std::uint8_t>();
   unsigned present = first >> kFormatBits;
   if (bits::low_bits(first, kFormatBits) != kByRow || present == 0)
     throw FormatError("the changes have an unknown format version");
@@ -154,6 +158,17 @@ void CodedChanges::read_edits(std::vector<Edit>& edits, const RecordFilter& filt
   for (const Edit& edit : std::span(edits).subspan(before)) {
     if (edit.field == kKeyField) throw FormatError("an edit changes a key");
   }
+}
+
+Bytes CodedChanges::cut(const ChunkTest& needs) const {
+  std::vector<Bytes> parts;
+  for (const ByteView part : std::span(parts_).first(kEdits)) {
+    if (!part.empty()) parts.emplace_back(part.begin(), part.end());
+  }
+  Bytes edits = parts_[kEdits].empty() ? Bytes() : cut_rows(schema_, parts_[kEdits], needs);
+  if (edits.empty()) return join_parts(first_byte_ & ~(1U << (kFormatBits + kEdits)), parts);
+  parts.push_back(std::move(edits));
+  return join_parts(first_byte_, parts);
 }
 
 void decode_changes(const Schema& schema, ByteView bytes, Changes& changes) {

@@ -28,8 +28,12 @@ class CodedChanges {
   void read_listings(std::vector<Listing>& listings, const RecordFilter& filter = {}) const;
   void read_edits(std::vector<Edit>& edits, const RecordFilter& filter = {}) const;
 
+  /// The same changes without the chunks of edits that are not needed. No bytes if nothing is left.
+  [[nodiscard]] Bytes cut(const ChunkTest& needs) const;
+
  private:
   const Schema& schema_;
+  std::uint8_t first_byte_ = 0;
   std::array<ByteView, 4> parts_;
 };
 

@@ -64,4 +64,7 @@ struct RecordFilter {
   std::function<bool(RecordId)> wants;
 };
 
+/// Whether the edits of any of these records, which ascend, must stay in a report that is being cut.
+using ChunkTest = std::function<bool(std::span<const RecordId>)>;
+
 }  // namespace kestrel::report_codec

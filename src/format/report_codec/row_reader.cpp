@@ -3,6 +3,7 @@
 #include <list>
 
 #include "format/report_codec/change_parts.h"
+#include "format/report_codec/chunk_cutter.h"
 #include "format/report_codec/id_list.h"
 #include "format/report_codec/row_format.h"
 #include "format/report_codec/text_column.h"
@@ -13,6 +14,7 @@ namespace {
 using bits::BitReader;
 
 constexpr std::size_t kMostMasks = kMaxFields * kMostColumnsOfField / kColumnsPerMask + 1;
+constexpr std::size_t kUsualRoomBytes = 48 * 1024;
 
 class RowReader {
  public:
@@ -23,6 +25,7 @@ class RowReader {
         records_in_chunk_(records_in_chunk),
         allowance_(allowance),
         memory_(memory),
+        codes_start_(in.position()),
         lengths_(in),
         rows_(in) {
     divide_ = static_cast<RecordId>(in.bounded(kIdLimit));
@@ -40,6 +43,7 @@ class RowReader {
       codes[0].numbers = NumberDecoder::read_short_code(in, memory);
       codes[1].numbers = split ? NumberDecoder::read_short_code(in, memory) : codes[0].numbers;
     }
+    codes_end_ = in.position();
     read_chunk_lengths(in);
   }
 
@@ -48,6 +52,14 @@ class RowReader {
     if (next_ <= record - record % records_in_chunk_) enter_chunk(record / records_in_chunk_);
     while (next_ < record) read_row<false>(cells);
     read_row<true>(cells);
+  }
+
+  /// Call in place of reading any record.
+  ChunkBounds bounds() && {
+    ChunkBounds found{codes_start_, codes_end_, {chunk_start_}, 1 + masks_.size() + columns_.size()};
+    while (found.starts.size() * records_in_chunk_ < list_.count)
+      found.starts.push_back(found.starts.back() + least_length_ + lengths_.bits(length_width_));
+    return found;
   }
 
   /// Call after the last record.
@@ -172,6 +184,8 @@ class RowReader {
   std::pmr::vector<std::int64_t> latest_{&memory_};
   std::pmr::vector<std::int64_t> anchors_{&memory_};
 
+  std::size_t codes_start_;
+  std::size_t codes_end_ = 0;
   std::size_t least_length_ = 0;
   unsigned length_width_ = 0;
   BitReader lengths_;  ///< At the length of `chunk_`.
@@ -186,7 +200,7 @@ class RowReader {
 
 void read_rows(const Schema& schema, ByteView bytes, std::size_t records_in_chunk, const RecordFilter& filter,
                std::vector<Edit>& cells) {
-  std::array<std::byte, 48 * 1024> usual_room;  // NOLINT(*-member-init): only what is used may be touched
+  std::array<std::byte, kUsualRoomBytes> usual_room;  // NOLINT(*-member-init): only what is used is touched
   std::pmr::monotonic_buffer_resource memory(usual_room.data(), usual_room.size());
   BitReader in(bytes);
   Allowance allowance(bytes.size());
@@ -195,6 +209,22 @@ void read_rows(const Schema& schema, ByteView bytes, std::size_t records_in_chun
   RowReader reader(in, schema, list, records_in_chunk, allowance, memory);
   for (const std::uint32_t record : list.picked) reader.read(record, cells);
   if (list.picked.back() + 1 == list.count) reader.finish();
+}
+
+Bytes cut_rows(const Schema& schema, ByteView bytes, const ChunkTest& needs) {
+  std::array<std::byte, kUsualRoomBytes> usual_room;  // NOLINT(*-member-init): as above
+  std::pmr::monotonic_buffer_resource memory(usual_room.data(), usual_room.size());
+  BitReader in(bytes);
+  Allowance allowance(bytes.size());
+  const IdList list = read_ids(in, {}, allowance, memory);
+  std::vector<std::size_t> kept;
+  for (std::size_t chunk = 0; chunk * kEditsInChunk < list.count; ++chunk) {
+    if (needs(chunk_of(list.ids, chunk))) kept.push_back(chunk);
+  }
+  if (kept.empty()) return {};
+  if (kept.size() * kEditsInChunk >= list.count) return {bytes.begin(), bytes.end()};
+  return join_chunks(bytes, list.ids, RowReader(in, schema, list, kEditsInChunk, allowance, memory).bounds(),
+                     kept);
 }
 
 }  // namespace kestrel::report_codec

@@ -12,4 +12,7 @@ namespace kestrel::report_codec {
 void read_rows(const Schema& schema, ByteView bytes, std::size_t records_in_chunk, const RecordFilter& filter,
                std::vector<Edit>& cells);
 
+/// Coded edits without the chunks that are not needed, or no bytes if none is. Throws FormatError.
+Bytes cut_rows(const Schema& schema, ByteView bytes, const ChunkTest& needs);
+
 }  // namespace kestrel::report_codec

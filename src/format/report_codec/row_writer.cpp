@@ -1,5 +1,6 @@
 #include "format/report_codec/row_writer.h"
 
+#include "format/report_codec/chunk_cutter.h"
 #include "format/report_codec/id_list.h"
 
 namespace kestrel::report_codec {
@@ -7,15 +8,6 @@ namespace {
 
 /// A record is close if its id is at most this much past the one before.
 constexpr RecordId kCloseDivide = 2;
-
-/// Lets a reader find every chunk: the least length, and by how much each but the last exceeds it.
-void write_chunk_lengths(bits::BitWriter& out, std::span<const std::size_t> lengths) {
-  if (lengths.empty()) return;
-  const auto [least, most] = std::ranges::minmax(lengths);
-  out.golomb(least, 8);
-  out.golomb(bits::width_of(most - least), 2);
-  for (const std::size_t length : lengths) out.bits(length - least, bits::width_of(most - least));
-}
 
 }  // namespace
 

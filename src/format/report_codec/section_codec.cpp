@@ -94,6 +94,13 @@ class SectionCutter {
   PieceCutter cutter_{kMostPlainBytesInPiece};
 };
 
+void write_piece(Writer& out, const Piece& piece) {
+  out.varint(piece.first);
+  out.varint(piece.last);
+  out.varint(piece.groups);
+  out.sized(piece.coded);
+}
+
 /// Each section's pieces, end to end.
 BySection<Bytes> encode_pieces(const Schema& schema, const Layout& layout, const Changes& changes,
                                std::span<const Value> previous, const ForEach& for_each) {
@@ -116,12 +123,8 @@ BySection<Bytes> encode_pieces(const Schema& schema, const Layout& layout, const
   auto next = coded.begin();
   for (const Section section : kSections) {
     Writer out(bodies[section]);
-    for (const PlainPiece& piece : pieces[section]) {
-      out.varint(std::min(piece.first, piece.last));
-      out.varint(piece.last);
-      out.varint(piece.groups);
-      out.sized(*next++);
-    }
+    for (const PlainPiece& piece : pieces[section])
+      write_piece(out, {std::min(piece.first, piece.last), piece.last, piece.groups, *next++});
   }
   return bodies;
 }
@@ -203,6 +206,22 @@ BySection<Bytes> encode_sections(const Schema& schema, const Layout& layout, con
   const std::optional<LoggedReport> logged = read_logged(commit.changes);
   if (logged && logged->coding == kCoding) return bodies(logged->pieces);
   return bodies(encode_pieces(schema, layout, changes, replaced.edited, for_each));
+}
+
+Bytes cut_section(const Schema& schema, Section section, ByteView body, const PieceChunkTest& needs) {
+  SectionReader reader(section, body);
+  Bytes cut;
+  cut.reserve(body.size());
+  Writer out(cut);
+  out.raw(body.first(body.size() - reader.bytes_left()));
+  for (Piece piece; reader.next(piece);) {
+    const Bytes coded = CodedChanges(schema, piece.coded).cut([&](std::span<const RecordId> ids) {
+      return needs(ids, piece.groups);
+    });
+    if (!coded.empty()) write_piece(out, {piece.first, piece.last, piece.groups, coded});
+  }
+  cut.shrink_to_fit();
+  return cut;
 }
 
 SectionReader::SectionReader(Section section, ByteView body) : section_(section), in_(body) {

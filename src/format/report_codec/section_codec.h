@@ -40,12 +40,20 @@ class SectionReader {
   /// Without changes. Only the first section has one.
   [[nodiscard]] Commit heading() const;
   bool next(Piece& piece);
+  /// The bytes of the pieces that next() has yet to give.
+  [[nodiscard]] std::size_t bytes_left() const { return Reader(in_).rest().size(); }
 
  private:
   Section section_;
   Reader in_;
   ByteView heading_;
 };
+
+/// A ChunkTest that is also told the groups of the chunk's piece.
+using PieceChunkTest = std::function<bool(std::span<const RecordId>, GroupSet)>;
+/// A section without the chunks of edits that are not needed. All that happens to keys stays. Throws
+/// FormatError.
+Bytes cut_section(const Schema& schema, Section section, ByteView body, const PieceChunkTest& needs);
 
 /// Gives each of a piece's changes as edits of a slot: kEveryField empties it, and the key is a field.
 template <typename Visit>

@@ -54,6 +54,41 @@ class Sections : public testing::Test {
   Replaced replaced;
 };
 
+TEST_F(Sections, ACutLeavesJustTheChunksThatAreNeededAndAllThatHappensToKeys) {
+  constexpr RecordId kRecords = 1000;
+  changes = {.removals = {5000}, .listings = {{5001, {"B", 20, "Bee"}}}};
+  replaced.removed = {{"A", 10}};
+  for (RecordId id = 0; id < 3 * kRecords; id += 3) {
+    changes.edits.push_back({id, kBid, false, std::int64_t{id} * id % 977});
+    changes.edits.push_back({id, kName, false, "Name " + std::to_string(id % 700)});
+    replaced.edited.insert(replaced.edited.end(), {std::int64_t{id}, "Old"});
+  }
+  const auto edits_in = [&](Section section, ByteView body) {
+    std::vector<Edit> edits;
+    SectionReader reader(section, body);
+    Changes some;
+    for (Piece piece; reader.next(piece);
+         each_slot_edit(some, [&](const Edit& edit) { edits.push_back(edit); }))
+      decode_changes(schema, piece.coded, some);
+    return edits;
+  };
+  for (const Section section : kSections) {
+    Bytes body = encode()[section];
+    std::vector<Edit> expected = edits_in(section, body);
+    for (const RecordId divisor : {7, 3, 2, 1}) {
+      // The last chunk is short, and stays throughout.
+      const auto goes = [&](RecordId id) { return id / 96 < kRecords / 32 && id / 96 % divisor == 0; };
+      const std::size_t before = body.size();
+      body = cut_section(schema, section, body, [&](auto ids, GroupSet) { return !goes(ids.front()); });
+      std::erase_if(expected, [&](const Edit& edit) { return goes(edit.id); });
+      EXPECT_EQ(edits_in(section, body), expected) << divisor;
+      EXPECT_LT(body.size(), before);
+    }
+    body = cut_section(schema, section, body, [](auto, GroupSet) { return false; });
+    EXPECT_EQ(edits_in(section, body).size(), section == kFirstSection ? 4 : 2);
+  }
+}
+
 TEST_F(Sections, EachHaveTheirOwnFieldsAndEveryRemoval) {
   changes = {
       .removals = {1}, .listings = {{2, {"B", 20, "Bee"}}}, .edits = {{3, kBid}, {3, kName, false, "New"}}};

@@ -17,6 +17,8 @@ constexpr int kMostFillingTurns = 4;
 constexpr std::size_t kLeastRingBytes = 128'000;
 /// Evicted pages free reports too, so the ring is trimmed after each run of this many.
 constexpr int kPagesBetweenTrims = 8;
+/// Cuts take time, and end the chance to pin an earlier version. None is made while this share is free.
+constexpr double kAmpleShare = 1.0 / 64;
 
 // When memory is short, these are the shares of the cache that each may take ahead of pages.
 
@@ -142,14 +144,25 @@ void CachePolicy::trim(Section section) {
     }
     return false;
   };
-  while (ring.tail() < through && !is_needed(ring.entries().front())) ring.pop();
+  while (ring.start() < std::max(through, ring.tail()) && !is_needed(ring.at(ring.start() + 1))) ring.pop();
   ring.release_bytes(cramped);
 }
 
-void CachePolicy::cut(Section section, Keep keep, std::size_t bytes) {
+void CachePolicy::cut_reports() {
+  const RecodingRoom room = recoding_room();
+  const bool is_ample =
+      -recoding_.shortfall(room, layout_.all_groups()) > kAmpleShare * static_cast<double>(budget_);
+  for (const Section section : kSections) {
+    is_ample ? cutters_[section].rest() : cutters_[section].cut_some(room.before[section]);
+    trim(section);
+  }
+}
+
+void CachePolicy::shorten(Section section, Keep keep, std::size_t bytes) {
   ReportRing& ring = rings_[section];
-  while (is_over() && ring.memory_bytes() > bytes && ring.tail() < spare_through(section, keep)) {
-    pages_.drop_touched_by(section, ring.entries().front());
+  while (is_over() && ring.memory_bytes() > bytes &&
+         ring.start() < std::max(spare_through(section, keep), ring.tail())) {
+    pages_.drop_touched_by(section, ring.at(ring.start() + 1));
     ring.pop();
     ring.release_bytes(keep != Keep::kForSnapshotsAndRepair);
   }
@@ -157,7 +170,7 @@ void CachePolicy::cut(Section section, Keep keep, std::size_t bytes) {
 
 void CachePolicy::empty_ring(Section section) {
   budget_ = 0;
-  cut(section, Keep::kNothing, 0);
+  shorten(section, Keep::kNothing, 0);
   rings_[section].release_bytes(true);
 }
 
@@ -208,10 +221,9 @@ void CachePolicy::tidy(std::size_t bytes, Instant now) {
   const bool recoded = recoder_.collect();
   if (!recoded && now - tidied_ < kTidyInterval) return;
   const double fading = std::exp(-seconds(now - std::exchange(tidied_, now)) / seconds(disks_.cycle()));
-  for (const Section section : kSections) {
-    trim(section);
-    lag_[section] *= fading;
-  }
+  for (double& lag : lag_) lag *= fading;
+  recoding_.keep_prices(prices_recoder_, recoding_room());
+  cut_reports();
   // A snapshot can still be opened at any version that the ring has.
   old_values_.drop_through(
       std::min(rings_[kFirstSection].tail(), holds_.empty() ? kNever : std::ranges::min(holds_)));
@@ -245,13 +257,13 @@ void CachePolicy::halve_least_rings(std::size_t excess) {
   std::size_t spare = 0;
   for (const ReportRing& ring : rings_) spare += ring.memory_bytes() - std::min(ring.memory_bytes(), kHalf);
   if (spare < excess) return;
-  for (const Section section : {kOtherSection, kFirstSection}) cut(section, Keep::kNothing, kHalf);
+  for (const Section section : {kOtherSection, kFirstSection}) shorten(section, Keep::kNothing, kHalf);
 }
 
 bool CachePolicy::cut_least_rings(std::size_t bytes) {
   const std::size_t before = memory_bytes();
   budget_ = before - std::min(bytes, before);
-  for (const Section section : {kOtherSection, kFirstSection}) cut(section, Keep::kNothing, 0);
+  for (const Section section : {kOtherSection, kFirstSection}) shorten(section, Keep::kNothing, 0);
   return memory_bytes() < before;
 }
 
@@ -271,20 +283,20 @@ void CachePolicy::give_up(Saving saving, std::size_t bytes, Instant now) {
     case Saving::kFirstGroupPages:
       return evict(only(kFirstGroup) | with_prices_, now);
     case Saving::kLongRing:
-      return cut(kFirstSection, Keep::kForPagesInFlight, share_of(cache_bytes_, kWindowShare));
+      return shorten(kFirstSection, Keep::kForPagesInFlight, share_of(cache_bytes_, kWindowShare));
     case Saving::kKeyPages:
       return evict(only(kKeyGroup), now);
     case Saving::kRings:
       for (const Section section : {kOtherSection, kFirstSection}) {
         if (is_over()) rings_[section].release_bytes(true);
-        cut(section, Keep::kForPagesInFlight, 0);
+        shorten(section, Keep::kForPagesInFlight, 0);
       }
       return;
     case Saving::kLatestReports:
       // Where the models alone pass the bound, a shorter ring would only starve the reads.
       if (models_pass_limit()) return;
       for (const Section section : {kOtherSection, kFirstSection})
-        cut(section, Keep::kNothing, kLeastRingBytes / kSections.size());
+        shorten(section, Keep::kNothing, kLeastRingBytes / kSections.size());
       return;
     case Saving::kOldValues:
       return old_values_.shrink_to(old_values_.memory_bytes() - std::min(bytes, old_values_.memory_bytes()));

@@ -6,6 +6,7 @@
 #include "terminal/cache/heard_disks.h"
 #include "terminal/cache/old_values.h"
 #include "terminal/cache/recoding_policy.h"
+#include "terminal/cache/ring_cutter.h"
 #include "terminal/cache/saving.h"
 #include "terminal/types/terminal_types.h"
 
@@ -31,6 +32,8 @@ class CachePolicy {
         old_values_(old_values),
         disks_(disks),
         share_(settings.cache_bytes),
+        cutters_{RingCutter(rings[kFirstSection], pages), RingCutter(rings[kOtherSection], pages)},
+        prices_recoder_(layout, reader, pages, rings, at_once),
         recoder_(layout, reader, pages, rings, settings.background),
         recoding_(layout, pages, rings, disks, share_),
         cache_bytes_(settings.cache_bytes) {}
@@ -86,9 +89,11 @@ class CachePolicy {
   [[nodiscard]] Version spare_through(Section section, Keep keep) const;
   /// Lets go of the reports that nothing needs.
   void trim(Section section);
+  /// Cuts the older reports if memory will soon be short.
+  void cut_reports();
   /// Lets reports go while the ring takes more than `bytes` and memory is over, and drops the pages that need
   /// them.
-  void cut(Section section, Keep keep, std::size_t bytes);
+  void shorten(Section section, Keep keep, std::size_t bytes);
   /// Evicts pages of these groups of one section while memory is over.
   void evict(GroupSet groups, Instant now);
   [[nodiscard]] RecodingRoom recoding_room() const;
@@ -104,6 +109,8 @@ class CachePolicy {
   OldValues& old_values_;
   const HeardDisks& disks_;
   std::size_t share_;  ///< This channel's part of the terminal's memory.
+  BySection<RingCutter> cutters_;
+  Recoder prices_recoder_;
   Recoder recoder_;
   RecodingPolicy recoding_;
   std::size_t cache_bytes_;

@@ -33,8 +33,8 @@ struct KeyCopy {
 
 struct FoundKey;
 
-// Each copy must be of the ring's section, from its tail up to `target`, which it must have reached. All
-// throw FormatError.
+// Each copy must be of the ring's section, from its tail up to `target`, which it must have reached. A
+// key's, or one that has just been taken from a cached page, may be from its start. All throw FormatError.
 
 /// These two sort the copies.
 void roll_forward(const Layout& layout, const ReportRing& ring, std::span<ItemCopy> copies, Version target);

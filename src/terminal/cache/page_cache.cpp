@@ -187,6 +187,13 @@ void PageCache::apply(Section section, Version version, const RangeChange& chang
   }
 }
 
+bool PageCache::any_older(std::span<const RecordId> ids, GroupSet groups, Version version) const {
+  for (groups &= layout_.all_groups(); groups != 0;) {
+    if (tables_[take_lowest(groups)].any_older(ids, version)) return true;
+  }
+  return false;
+}
+
 void PageCache::drop_touched_by(Section section, const ReportRing::Entry& entry) {
   const Version version = entry.record.version;
   GroupSet late = 0;
@@ -202,7 +209,10 @@ void PageCache::drop_touched_by(Section section, const ReportRing::Entry& entry)
     }
   };
   rings_[section].each_piece(
-      entry, late, [](RecordId, GroupSet) { return true; },
+      entry, late,
+      [&](RecordId id, GroupSet groups) {
+        return any_older({&id, 1}, groups & late, version);
+      },
       [&](const Changes& changes) { report_codec::each_slot_edit(changes, drop); });
 }
 

@@ -23,7 +23,7 @@ class PageCache {
   /// The earliest version that the ring has and at which a page is true.
   [[nodiscard]] Version version_of(GroupIndex group, const CachedPage& cached) const {
     return cached.suspect ? cached.version
-                          : std::max<Version>(cached.version, rings_[section_of(group)].tail());
+                          : std::max<Version>(cached.version, rings_[section_of(group)].start());
   }
   /// Any number of threads may call this at once. The image is good while `scratch` and the cache stay as
   /// they are.
@@ -52,6 +52,8 @@ class PageCache {
 
   /// Follows a change that the ring's next version makes.
   void apply(Section section, Version version, const RangeChange& change);
+  /// Whether a page of any of these records, in any of these groups, needs that version's report.
+  [[nodiscard]] bool any_older(std::span<const RecordId> ids, GroupSet groups, Version version) const;
   /// Drops the pages that would need a report which is about to leave the ring. Throws FormatError.
   void drop_touched_by(Section section, const ReportRing::Entry& entry);
   /// Call when the ring is about to skip to `version`. Older pages are not used again until a window clears

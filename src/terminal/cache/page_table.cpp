@@ -99,6 +99,14 @@ void PageTable::erase(PageNumber page, std::size_t first_slot, std::size_t end_s
 
 Version PageTable::oldest() const { return oldest_.empty() ? kNever : std::ranges::min(oldest_); }
 
+bool PageTable::any_older(std::span<const RecordId> ids, Version version) const {
+  return std::ranges::any_of(ids, [&](RecordId id) {
+    const std::size_t shelf = shelf_of(page_of(id));
+    const CachedPage* cached = shelf < oldest_.size() && oldest_[shelf] < version ? find(id) : nullptr;
+    return cached != nullptr && !cached->suspect && cached->version < version;
+  });
+}
+
 void PageTable::each(const std::function<void(PageNumber, CachedPage&)>& visit, PageNumber first,
                      PageNumber end) {
   for (std::size_t index = shelf_of(first); index < shelves_.size() && index * kPagesOnShelf < end; ++index) {

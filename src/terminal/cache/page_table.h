@@ -49,6 +49,8 @@ class PageTable {
 
   /// No page that is not suspect has a lower version.
   [[nodiscard]] Version oldest() const;
+  /// Whether any of these records has a page that is not suspect and has a lower version.
+  [[nodiscard]] bool any_older(std::span<const RecordId> ids, Version version) const;
 
   /// Visits the pages from `first` up to `end`, in order. The visitor may change a page, but not its slots.
   void each(const std::function<void(PageNumber, CachedPage&)>& visit, PageNumber first = 0,

@@ -87,7 +87,7 @@ std::vector<Recoder::Page> Recoder::choose(GroupIndex group, Version before) con
   return pages;
 }
 
-bool Recoder::start(GroupSet groups, Version before, Version target) {
+std::size_t Recoder::start(GroupSet groups, Version before, Version target) {
   std::vector<GroupIndex> oldest_first;
   while (groups != 0) oldest_first.push_back(take_lowest(groups));
   std::ranges::sort(oldest_first, {}, [&](GroupIndex group) { return pages_.table(group).oldest(); });
@@ -105,9 +105,9 @@ bool Recoder::start(GroupSet groups, Version before, Version target) {
     }
     Work work{group, layout_, reader_, rings_[section_of(group)].excerpt(oldest, target), std::move(pages)};
     batches_.push_back({group, target, std::move(first_slots), {executor_, std::move(work)}});
-    return true;
+    return batches_.back().first_slots.size();
   }
-  return false;
+  return 0;
 }
 
 bool Recoder::collect() {

@@ -19,8 +19,8 @@ class Recoder {
   /// Whether it could start another batch.
   [[nodiscard]] bool has_room() const;
   /// Starts on a batch of the oldest pages in some groups of one section, from before `before`, which are to
-  /// be coded as they stand at `target`. Returns whether there were any.
-  bool start(GroupSet groups, Version before, Version target);
+  /// be coded as they stand at `target`. Returns how many there were.
+  std::size_t start(GroupSet groups, Version before, Version target);
   /// Puts the finished pages in the cache, and returns whether there were any. Throws FormatError.
   bool collect();
 

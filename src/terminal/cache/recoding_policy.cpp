@@ -16,14 +16,27 @@ constexpr Duration kDelay = 500ms;
 constexpr Duration kLead = 4s;
 /// An ordinary market's rate wanders by up to this factor, and soon comes back.
 constexpr double kUsualSwing = 1.5;
+/// It takes a burst for the reports that cuts leave to fill this share of the cache.
+constexpr double kBurstShare = 1.0 / 16;
+/// Prices are recoded from when only this share of the cache is left for their reports to grow into.
+constexpr double kPricesMarginShare = 1.0 / 8;
+/// Each is then recoded this often while as many reports arrive as the ring has. Half would hold it steady.
+constexpr double kPassesForEachRing = 1.5;
 
 }  // namespace
 
 double RecodingPolicy::report_rate(const ReportRing& ring, Duration span) const {
-  const Version versions = std::min<Version>(disks_.versions_in(span), ring.entries().size());
+  const Version versions = std::min<Version>(disks_.versions_in(span), ring.head() - ring.start());
   if (versions == 0) return 0;
-  return static_cast<double>(ring.bytes_between(ring.head() - versions, ring.head())) /
+  const repair::StreamRecord& last = ring.at(ring.head()).record;
+  return static_cast<double>(last.position + last.size -
+                             ring.at(ring.head() - versions + 1).record.position) /
          seconds(disks_.report_interval() * versions);
+}
+
+double RecodingPolicy::surge_bytes(const ReportRing& ring) const {
+  const double rise = report_rate(ring, 1s) - kUsualSwing * report_rate(ring, disks_.cycle());
+  return std::max(rise, 0.0) * seconds(kLead);
 }
 
 double RecodingPolicy::shortfall(const RecodingRoom& room, GroupSet groups) const {
@@ -35,11 +48,7 @@ double RecodingPolicy::shortfall(const RecodingRoom& room, GroupSet groups) cons
     bytes -= static_cast<double>(pages_.table(group).page_bytes());
     if (wanted) bytes += static_cast<double>(disks_.plan(group).bytes);
   }
-  for (const ReportRing& ring : rings_) {
-    const double rate = report_rate(ring, 1s);
-    bytes += rate * seconds(kDelay) +
-             std::max(rate - kUsualSwing * report_rate(ring, disks_.cycle()), 0.0) * seconds(kLead);
-  }
+  for (const ReportRing& ring : rings_) bytes += report_rate(ring, 1s) * seconds(kDelay) + surge_bytes(ring);
   return bytes;
 }
 
@@ -51,21 +60,22 @@ RecodingPolicy::Recodable RecodingPolicy::recodable(Section section, const Recod
   // The other groups are evicted in their turn, and hold the ring back until then.
   for (GroupSet others = groups_of(section) & layout_.all_groups() & ~found.groups; others != 0;)
     found.before = std::min(found.before, pages_.table(take_lowest(others)).oldest());
-  found.bytes = static_cast<double>(ring.bytes_between(ring.tail(), found.before));
+  found.bytes = static_cast<double>(ring.bytes_through(found.before));
 
   const auto lowest = static_cast<GroupIndex>(std::countr_zero(found.groups));
   const Version turn = disks_.versions_in(disks_.longest_turn(lowest) + kUsualPageLag);
   found.missed_before = std::min(found.before, ring.head() - std::min(ring.head(), turn));
-  const double unrecoded = report_rate(ring, disks_.cycle()) * seconds(disks_.plan(lowest).period);
-  found.gain =
-      std::max(found.bytes, unrecoded - static_cast<double>(ring.bytes_between(found.before, ring.head())));
+  const double in_turn = report_rate(ring, disks_.cycle()) * seconds(disks_.plan(lowest).period);
+  const double older =
+      std::max(in_turn - static_cast<double>(ring.bytes_between(found.before, ring.head())), 0.0);
+  found.gain = std::max(found.bytes, older * older / (2 * in_turn + 1));
   return found;
 }
 
-void RecodingPolicy::start(Recoder& recoder, const RecodingRoom& room) const {
+void RecodingPolicy::start(Recoder& recoder, const RecodingRoom& room) {
   const auto start = [&](const Recodable& pages, Version before) {
-    while (before > rings_[pages.section].tail() && recoder.has_room() &&
-           recoder.start(pages.groups, before, room.target[pages.section]))
+    while (before > rings_[pages.section].start() && recoder.has_room() &&
+           recoder.start(pages.groups, before, room.target[pages.section]) > 0)
       continue;
   };
   std::array sections{recodable(kFirstSection, room), recodable(kOtherSection, room)};
@@ -73,14 +83,41 @@ void RecodingPolicy::start(Recoder& recoder, const RecodingRoom& room) const {
   // Pages that have missed their airing would hold the ring back for another turn, and every read scans it.
   const bool is_short = shortfall(room, layout_.all_groups()) > 0;
   for (const Recodable& pages : sections) {
-    if (is_short || rings_[pages.section].entries().size() > disks_.versions_in(2 * disks_.cycle()))
+    const ReportRing& ring = rings_[pages.section];
+    if (is_short || ring.head() - ring.start() > disks_.versions_in(2 * disks_.cycle()))
       start(pages, pages.missed_before);
   }
   const double lacking = shortfall(room, room.groups);
   const double lacking_after = lacking - sections[0].bytes - sections[1].bytes;
   if (lacking <= 0 || sections[0].gain + sections[1].gain < lacking_after * kLeastGain) return;
+  const Version head = rings_[kFirstSection].head();
+  double coming = sections[0].bytes + sections[1].bytes;
+  for (const ReportRing& ring : rings_) coming += surge_bytes(ring);
+  if (coming > kBurstShare * static_cast<double>(cache_bytes_))
+    burst_felt_until_ = head + disks_.versions_in(disks_.cycle());
+  if (head > burst_felt_until_) return;
   start(sections[0], sections[0].before);
   if (lacking > sections[0].bytes) start(sections[1], sections[1].before);
+}
+
+void RecodingPolicy::keep_prices(Recoder& recoder, const RecodingRoom& room) {
+  const ReportRing& ring = rings_[kFirstSection];
+  const std::uint64_t arrived =
+      ring.received_bytes() - std::exchange(prices_paid_for_, ring.received_bytes());
+  const Recodable prices = recodable(kFirstSection, room);
+  const PageTable& table = pages_.table(kFirstGroup);
+  // Prices that nearly fill the cache by themselves would have to be recoded again and again.
+  if (prices.groups != groups_of(kFirstSection) ||
+      2 * prices.bytes <= static_cast<double>(table.page_bytes()) ||
+      shortfall(room, prices.groups) < -kPricesMarginShare * static_cast<double>(cache_bytes_))
+    return;
+  const double passes = std::min(kPassesForEachRing * static_cast<double>(arrived) / prices.bytes, 1.0);
+  price_pages_owed_ = std::min(price_pages_owed_, 0.0) +
+                      passes * static_cast<double>(table.pages() + pages_.table(kKeyGroup).pages());
+  for (std::size_t done = 1; done > 0 && price_pages_owed_ > 0; recoder.collect()) {
+    done = recoder.start(prices.groups, prices.before, room.target[kFirstSection]);
+    price_pages_owed_ -= static_cast<double>(done);
+  }
 }
 
 }  // namespace kestrel::core

@@ -15,8 +15,8 @@ struct RecodingRoom {
   BySection<Version> target{};  ///< Pages are coded as they stand at this version.
 };
 
-/// The oldest pages are recoded when that keeps others from being evicted, and only then, since it costs
-/// processor time.
+/// Cuts keep the ring short in steady traffic. Recoding costs many times as much, so the oldest pages are
+/// recoded only when a burst or lost airings would otherwise have others evicted.
 class RecodingPolicy {
  public:
   /// The references must outlive it.
@@ -27,7 +27,10 @@ class RecodingPolicy {
   /// The bytes that the cache will soon lack, if it is to hold every page of these groups and no others.
   [[nodiscard]] double shortfall(const RecodingRoom& room, GroupSet groups) const;
   /// Gives the recoder all that is worth doing, as far as it has room.
-  void start(Recoder& recoder, const RecodingRoom& room) const;
+  void start(Recoder& recoder, const RecodingRoom& room);
+  /// Recodes keys and prices at the pace of their reports, if those would soon leave them no room. This
+  /// cannot wait for spare time, so the recoder must be one that works at once. Throws FormatError.
+  void keep_prices(Recoder& recoder, const RecodingRoom& room);
 
  private:
   /// The pages of a section whose recoding would shorten its ring.
@@ -37,11 +40,13 @@ class RecodingPolicy {
     Version before = 0;
     Version missed_before = 0;  ///< Those older than this have missed their airing.
     double bytes = 0;           ///< What the ring has that only they need.
-    double gain = 0;            ///< What it would have if nothing were recoded.
+    double gain = 0;            ///< What it would have if it were only cut.
   };
 
   /// The bytes a second of the ring's last reports.
   [[nodiscard]] double report_rate(const ReportRing& ring, Duration span) const;
+  /// What a rise in the rate of reports will add to a ring before recoding can keep up with it.
+  [[nodiscard]] double surge_bytes(const ReportRing& ring) const;
   [[nodiscard]] Recodable recodable(Section section, const RecodingRoom& room) const;
 
   const Layout& layout_;
@@ -49,6 +54,9 @@ class RecodingPolicy {
   const BySection<ReportRing>& rings_;
   const HeardDisks& disks_;
   const std::size_t& cache_bytes_;
+  Version burst_felt_until_ = 0;
+  std::uint64_t prices_paid_for_ = 0;  ///< The first ring's received bytes at the last keep_prices().
+  double price_pages_owed_ = 0;
 };
 
 }  // namespace kestrel::core

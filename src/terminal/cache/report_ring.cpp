@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/record/assert.h"
+#include "base/record/prefetch.h"
 #include "format/repair/stream_record.h"
 
 namespace kestrel::core {
@@ -42,15 +44,47 @@ void seek_edits(const Schema& schema, report_codec::SectionReader section, Group
   });
 }
 
+std::size_t heap_bytes_of(const ReportRing::Entry& entry) {
+  constexpr std::size_t kBlocksBytes = 64;
+  return entry.remains ? entry.remains->size() + kBlocksBytes : 0;
+}
+
 }  // namespace
 
 void ReportRing::pop() {
-  entries_.pop_front();
-  ++tail_;
-  while (!range_changes_.empty() && range_changes_.front().first <= tail_) range_changes_.pop_front();
+  if (cut_.empty()) {
+    entries_.pop_front();
+    ++tail_;
+  } else {
+    cut_bytes_ -= heap_bytes_of(cut_.front());
+    cut_.pop_front();
+  }
+  while (!range_changes_.empty() && range_changes_.front().first <= start()) range_changes_.pop_front();
+}
+
+void ReportRing::cut(Version version, const report_codec::PieceChunkTest& needs) {
+  KESTREL_ASSERT(version > start() && version <= std::min(tail_ + 1, head()));
+  Bytes scratch;
+  auto remains = std::make_shared<const Bytes>(
+      report_codec::cut_section(*schema_, section_, body(at(version), scratch), needs));
+  if (version > tail_) {
+    cut_.push_back(std::move(entries_.front()));
+    entries_.pop_front();
+    tail_ = version;
+  }
+  Entry& entry = cut_[version - start() - 1];
+  cut_bytes_ -= heap_bytes_of(entry);
+  entry.groups = 0;
+  report_codec::SectionReader reader(section_, *remains);
+  for (Piece piece; reader.next(piece);) entry.groups |= piece.groups;
+  entry.remains = std::move(remains);
+  entry.cut_at = received_bytes_;
+  cut_bytes_ += heap_bytes_of(entry);
 }
 
 void ReportRing::skip_to(Version version) {
+  cut_.clear();
+  cut_bytes_ = 0;
   entries_.clear();
   range_changes_.clear();
   tail_ = resumed_ = version;
@@ -64,10 +98,9 @@ Version ReportRing::last_before_window() const {
 }
 
 RingExcerpt ReportRing::excerpt(Version after, Version through) const {
-  const auto at = [&](Version version) {
-    return entries_.begin() + static_cast<std::ptrdiff_t>(std::max(version, tail_) - tail_);
-  };
-  return {section_, schema_, {at(after), at(through)}, stream_.buffer()};
+  std::vector<Entry> some;
+  for (Version done = std::max(after, start()); done < through; ++done) some.push_back(at(done + 1));
+  return {section_, schema_, std::move(some), stream_.buffer()};
 }
 
 void RingExcerpt::take_edits(GroupSet groups, const IdFilter& ids,
@@ -79,7 +112,8 @@ void RingExcerpt::take_edits(GroupSet groups, const IdFilter& ids,
     const auto [version, position, size] = entry.record;
     bytes_.discard_before(position);
     if ((entry.groups & groups) == 0) continue;
-    const ByteView body = repair::open_record(bytes_.read(position, size, scratch)).second;
+    const ByteView body =
+        entry.remains ? *entry.remains : repair::open_record(bytes_.read(position, size, scratch)).second;
     edits.clear();
     seek_edits(
         *schema_, {section_, body}, groups, ids,
@@ -103,7 +137,7 @@ const RangeChange* ReportRing::range_change_after(Version version, PageNumber pa
 
 Commit ReportRing::heading(const Entry& entry) const {
   Bytes scratch;
-  return report_codec::SectionReader(section_, stream_.body(entry.record, scratch)).heading();
+  return report_codec::SectionReader(section_, body(entry, scratch)).heading();
 }
 
 void ReportRing::each_piece(const Entry& entry, GroupSet groups,
@@ -111,7 +145,7 @@ void ReportRing::each_piece(const Entry& entry, GroupSet groups,
                             const std::function<void(Changes&)>& visit, const IdFilter* ids) const {
   if ((entry.groups & groups) == 0) return;
   Bytes scratch;
-  each_coded(*schema_, {section_, stream_.body(entry.record, scratch)}, groups,
+  each_coded(*schema_, {section_, body(entry, scratch)}, groups,
              [&](const CodedChanges& coded, const Piece& piece) {
                Changes changes;
                coded.read_range_changes(changes.range_changes);
@@ -131,7 +165,7 @@ void ReportRing::each_edit(const EditQuery& query,
 }
 
 EditSearch::EditSearch(const ReportRing& ring, const EditQuery& query)
-    : ring_(ring), query_(query), done_(std::max(ring.tail(), std::ranges::min(query.after))) {
+    : ring_(ring), query_(query), done_(std::max(ring.start(), std::ranges::min(query.after))) {
   take_batch();
 }
 
@@ -146,7 +180,7 @@ void EditSearch::take_batch() {
   const Version through = std::min(query_.through, ring_.head());
   batch_.clear();
   for (std::size_t bytes = 0; done_ < through && bytes < kReportBytesAtOnce; ++done_) {
-    const ReportRing::Entry& entry = ring_.entries()[done_ - ring_.tail()];
+    const ReportRing::Entry& entry = ring_.at(done_ + 1);
     if ((entry.groups & wanted_groups(done_ + 1)) == 0) continue;
     batch_.push_back(&entry);
     bytes += entry.record.size;
@@ -161,14 +195,19 @@ void EditSearch::run(std::size_t task) {
   const std::size_t end = std::min(batch_.size(), first + kReportsInTask);
   for (std::size_t at = first, fetched = first; at < end; ++at) {
     for (; fetched < std::min(end, at + kReportsFetchedAhead); ++fetched) {
-      const repair::StreamRecord& later = batch_[fetched]->record;
-      ring_.stream().buffer().prefetch(later.position, later.size, later.size / kIdsDivisor);
+      const ReportRing::Entry& later = *batch_[fetched];
+      if (later.remains) {
+        prefetch(ByteView(*later.remains).first(later.remains->size() / kIdsDivisor));
+      } else {
+        ring_.stream().buffer().prefetch(later.record.position, later.record.size,
+                                         later.record.size / kIdsDivisor);
+      }
     }
     const Version version = batch_[at]->record.version;
     const auto wants = [&](RecordId id, GroupSet groups) { return query_.wants(id, version, groups); };
     const std::size_t before = found.edits.size();
-    seek_edits(*ring_.schema_, {ring_.section_, ring_.stream().body(batch_[at]->record, scratch)},
-               wanted_groups(version), *query_.ids, wants, found.edits);
+    seek_edits(*ring_.schema_, {ring_.section_, ring_.body(*batch_[at], scratch)}, wanted_groups(version),
+               *query_.ids, wants, found.edits);
     if (found.edits.size() != before) found.ends.emplace_back(version, found.edits.size());
   }
 }
@@ -190,10 +229,10 @@ void ReportRing::each_key_change(Version after, Version through,
                                  const IdFilter* ids) const {
   Changes changes;
   Bytes scratch;
-  for (Version done = std::max(after, tail_); done < std::min(through, head()); ++done) {
-    const Entry& entry = entries_[done - tail_];
+  for (Version done = std::max(after, start()); done < std::min(through, head()); ++done) {
+    const Entry& entry = at(done + 1);
     if ((entry.groups & only(kKeyGroup)) == 0) continue;
-    each_coded(*schema_, {section_, stream_.body(entry.record, scratch)}, only(kKeyGroup),
+    each_coded(*schema_, {section_, body(entry, scratch)}, only(kKeyGroup),
                [&](const CodedChanges& coded, const Piece& piece) {
                  if (ids != nullptr && !ids->may_have(piece.first, piece.last)) return;
                  changes.removals.clear();
@@ -205,6 +244,13 @@ void ReportRing::each_key_change(Version after, Version through,
   }
 }
 
+std::size_t ReportRing::bytes_through(Version version) const {
+  if (version >= tail_) return cut_bytes_ + bytes_between(tail_, version);
+  std::size_t bytes = 0;
+  for (; version > start(); --version) bytes += heap_bytes_of(at(version));
+  return bytes;
+}
+
 std::size_t ReportRing::bytes_between(Version after, Version through) const {
   after = std::max(after, tail_);
   if (through <= after) return 0;
@@ -213,7 +259,7 @@ std::size_t ReportRing::bytes_between(Version after, Version through) const {
 }
 
 std::size_t ReportRing::memory_bytes() const {
-  return stream_.memory_bytes() + entries_.size() * sizeof(Entry) +
+  return stream_.memory_bytes() + cut_bytes_ + (cut_.size() + entries_.size()) * sizeof(Entry) +
          range_changes_.size() * (sizeof(RangeChange) + 32);
 }
 

@@ -21,13 +21,19 @@ struct EditQuery {
 
 class RingExcerpt;
 
-/// It has every version after tail(), up to head(), and decodes them only when asked.
+/// It has the whole report of every version after tail(), up to head(), and decodes them only when asked.
+///
+/// The reports after start() and up to tail() have been cut. They have all that happened to keys, but may
+/// lack any edit that no cached page needed. So values from before tail() can be brought forward only if they
+/// have just been taken from a cached page, and none can be taken back past it.
 class ReportRing {
  public:
   struct Entry {
     repair::StreamRecord record;
     GroupSet groups = 0;  ///< All that its pieces name.
     FeedTime time;
+    std::shared_ptr<const Bytes> remains;  ///< Its body, once it has been cut.
+    std::uint64_t cut_at = 0;              ///< What received_bytes() gave then, or else when it came.
   };
 
   /// `stream` holds the bytes. It must outlive the ring, and so must `schema`, which may grow.
@@ -37,17 +43,27 @@ class ReportRing {
 
   [[nodiscard]] Version head() const { return tail_ + entries_.size(); }
   [[nodiscard]] Version tail() const { return tail_; }
+  [[nodiscard]] Version start() const { return tail_ - cut_.size(); }
   /// The version after the latest hole, or after which listening began.
   [[nodiscard]] Version resumed() const { return resumed_; }
+  /// The whole reports.
   [[nodiscard]] const std::deque<Entry>& entries() const { return entries_; }
+  /// Of any version after start().
+  [[nodiscard]] const Entry& at(Version version) const {
+    return version > tail_ ? entries_[version - tail_ - 1] : cut_[version - start() - 1];
+  }
   /// How the work of a read is spread over threads.
   [[nodiscard]] const ForEach& for_each() const { return for_each_; }
   [[nodiscard]] const repair::ReportStream& stream() const { return stream_; }
 
-  void push(const Entry& entry) { entries_.push_back(entry); }
+  void push(const Entry& entry) {
+    entries_.emplace_back(entry).cut_at = received_bytes_ += entry.record.size;
+  }
   void note(Version version, const RangeChange& change) { range_changes_.emplace_back(version, change); }
-  /// Lets the oldest report go.
+  /// Lets the oldest report go, whether or not it has been cut.
   void pop();
+  /// Cuts the oldest whole report, or one that has been cut before. Throws FormatError.
+  void cut(Version version, const report_codec::PieceChunkTest& needs);
   /// Lets all go, and goes on after a hole.
   void skip_to(Version version);
   /// Frees the bytes that no entry needs. Those that repair needs stay unless `all`.
@@ -75,7 +91,11 @@ class ReportRing {
                        const std::function<void(Version, const Changes&)>& visit,
                        const IdFilter* ids = nullptr) const;
 
-  /// The bytes of its reports after `after` and up to `through`.
+  /// Of all the reports that it has ever taken.
+  [[nodiscard]] std::uint64_t received_bytes() const { return received_bytes_; }
+  /// What its reports up to a version now take.
+  [[nodiscard]] std::size_t bytes_through(Version version) const;
+  /// The bytes of its whole reports after `after` and up to `through`.
   [[nodiscard]] std::size_t bytes_between(Version after, Version through) const;
   /// With all that its stream holds.
   [[nodiscard]] std::size_t memory_bytes() const;
@@ -83,13 +103,20 @@ class ReportRing {
  private:
   friend class EditSearch;
 
+  [[nodiscard]] ByteView body(const Entry& entry, Bytes& scratch) const {
+    return entry.remains ? *entry.remains : stream_.body(entry.record, scratch);
+  }
+
   Section section_;
   repair::ReportStream& stream_;
   const std::shared_ptr<const Schema>& schema_;
   ForEach for_each_;
   Version tail_ = 0;
   Version resumed_ = 0;
+  std::deque<Entry> cut_;
   std::deque<Entry> entries_;
+  std::size_t cut_bytes_ = 0;
+  std::uint64_t received_bytes_ = 0;
   std::deque<std::pair<Version, RangeChange>> range_changes_;
 };
 

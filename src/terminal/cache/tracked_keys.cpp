@@ -124,7 +124,7 @@ std::vector<std::string_view> TrackedKeys::unknown(const KeyRange& range) const 
 void TrackedKeys::stage(std::vector<KeyCopy> copies) {
   for (KeyCopy& copy : copies) {
     const auto entry = by_key_.find(copy.key);
-    if (entry == by_key_.end() || entry->second.state != State::kUnknown || copy.version < ring_.tail())
+    if (entry == by_key_.end() || entry->second.state != State::kUnknown || copy.version < ring_.start())
       continue;
     set_state(*entry, State::kStaged);
     staged_.push_back(std::move(copy));
@@ -135,7 +135,7 @@ bool TrackedKeys::catch_up(std::vector<ItemPlace>& lacking) {
   const auto due =
       std::ranges::partition(staged_, [&](const KeyCopy& copy) { return copy.version > ring_.head(); });
   const auto in_time =
-      std::ranges::partition(due, [&](const KeyCopy& copy) { return copy.version < ring_.tail(); });
+      std::ranges::partition(due, [&](const KeyCopy& copy) { return copy.version < ring_.start(); });
   const bool all_in_time = in_time.size() == due.size();
   roll_forward(ring_, in_time, ring_.head());
   for (const KeyCopy& copy : due) {

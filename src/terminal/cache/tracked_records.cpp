@@ -13,7 +13,16 @@ constexpr std::size_t kRetriedAtOnce = 256;
 void TrackedRecords::fetch(std::vector<ItemPlace> places) {
   std::ranges::sort(places);
   places.erase(std::unique(places.begin(), places.end()), places.end());
-  items_.stage(lookup_.copy_items(places));
+  std::vector<ItemCopy> copies = lookup_.copy_items(places);
+  // The reports that have been cut serve a copy only for as long as its page stays cached.
+  for (const Section section : kSections) {
+    const ReportRing& ring = rings_[section];
+    const auto early = std::ranges::partition(copies, [&](const ItemCopy& copy) {
+      return section_of(copy.group) != section || copy.version >= ring.tail();
+    });
+    if (!early.empty()) roll_forward(layout_, ring, early, ring.tail());
+  }
+  items_.stage(std::move(copies));
   if (items_.staged() >= kMostStaged && !items_.catch_up()) retry();
 }
 

@@ -14,6 +14,7 @@ class TrackedRecords {
       : layout_(layout),
         reader_(reader),
         lookup_(lookup),
+        rings_(rings),
         items_(layout, rings),
         keys_(items_, rings[kFirstSection]) {}
 
@@ -51,6 +52,7 @@ class TrackedRecords {
   const Layout& layout_;
   PageReader& reader_;
   const PageLookup& lookup_;
+  const BySection<ReportRing>& rings_;
   TrackedItems items_;
   TrackedKeys keys_;
   Retry retry_;

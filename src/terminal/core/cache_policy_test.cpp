@@ -173,6 +173,44 @@ TEST(CachePolicy, AMarketThatFitsOnlyWithAShortRingIsKeptWhole) {
   }
 }
 
+// A turn's reports take over 4 MB, and the pages leave room for about 3.
+TEST(CachePolicy, CutsAloneKeepAMarketThatFitsOnlyWithAShortRing) {
+  Rig rig(noisy_store(kRecords, 450), 12'500'000);
+  rig.settings.background = [](const auto&) {};
+  rig.loss = 0;
+  rig.power_on();
+  const FieldIndex volume = rig.add_field("volume");
+  rig.traffic = [&] {
+    std::vector<Command> commands;
+    for (std::string& key : rig.some_keys(600, kRecords))
+      commands.push_back(
+          {Command::Kind::kSet, std::move(key), {{volume, static_cast<std::int64_t>(rig.random() >> 32U)}}});
+    return commands;
+  };
+  rig.run(100s);
+  for (int round = 0; round < 20; ++round) {
+    run_within_cache(rig, 1s);
+    ASSERT_EQ(rig.status().pages_held, rig.status().pages_on_air) << round;
+    ASSERT_TRUE(rig.read({.keys = rig.some_keys(300, kRecords), .watch = round % 2 == 0}, 50ms));
+  }
+}
+
+// A turn's reports on prices take several times the cache.
+TEST(CachePolicy, PricesStayCachedAtAnyRateWithNoTimeToSpare) {
+  Rig rig(noisy_store(kRecords, 100), 1'000'000, 8'000'000);
+  rig.settings.background = [](const auto&) {};
+  rig.loss = 0;
+  rig.power_on();
+  rig.run(15s);
+  rig.terminal->set_short_of_time(true);
+  miss_every_page(rig);
+  tick_prices(rig, 2000);
+  for (int round = 0; round < 20; ++round) {
+    run_within_cache(rig, 1s);
+    ASSERT_TRUE(rig.read(some_bids(rig), 50ms)) << round << ": " << rig.pending.reason;
+  }
+}
+
 TEST(CachePolicy, AWholeCacheGivesUpLostRowsBeforeAnyPage) {
   Rig rig(noisy_store(kRecords, 450));
   rig.loss = 0;
@@ -226,7 +264,7 @@ TEST(CachePolicy, RecodingThatEndsLateChangesNoAnswer) {
   EXPECT_GT(done, 10U);
 }
 
-TEST(CachePolicy, WithNoTimeToRecodeKeysOutlastTheReportsThatDoNotTouchThem) {
+TEST(CachePolicy, WithNoTimeToSpareKeysOutlastTheirReports) {
   Rig rig(loaded_store(kRecords), 600'000);
   rig.settings.background = [](const auto&) {};
   rig.loss = 0;
@@ -241,7 +279,7 @@ TEST(CachePolicy, WithNoTimeToRecodeKeysOutlastTheReportsThatDoNotTouchThem) {
                     100ms);
   };
   EXPECT_TRUE(read_key(10'000));
-  EXPECT_FALSE(read_key(7));
+  EXPECT_TRUE(read_key(7));
 }
 
 TEST(CachePolicy, APageThatComesAfterItsReportsHaveLeftTheRingIsNotTaken) {
