@@ -141,11 +141,10 @@ Batch HostileInput::large_batch(const Schema& schema) {
 }
 
 Batch HostileInput::laborious_batch(const Schema& schema) {
-  using sequencer::Sequencer;
   using enum Command::Kind;
   const Command::Kind kind = dice_.pick({kSet, kSet, kDelete, kRead});
-  const std::size_t values = dice_.chance(0.1) ? Sequencer::kMostEffortInBatch * 11 / 10
-                                               : dice_.count(1, 2 * Sequencer::kMostEffortInVersion);
+  const std::size_t values = dice_.chance(0.1) ? sequencer::kMostEffortInBatch * 11 / 10
+                                               : dice_.count(1, 2 * sequencer::kMostEffortInVersion);
   const std::size_t count = std::min<std::size_t>(values / schema.fields.size() + 1, 20'000);
   const std::size_t step = dice_.pick<std::size_t>({1, kKeySpacing / 2, kKeySpacing});
   Batch batch;

@@ -194,7 +194,7 @@ void decode_report(const Schema& schema, ByteView report, Changes& changes, cons
   }
   share_out(for_each, report.size() / kUsualBytesInRecord, tasks.size(),
             [&](std::size_t task) { decode_changes(schema, tasks[task].first, *tasks[task].second); });
-  join_sections(std::move(pieces), changes);
+  join_sections(std::move(pieces), changes, for_each);
 }
 
 BySection<Bytes> encode_sections(const Schema& schema, const Layout& layout, const Commit& commit,

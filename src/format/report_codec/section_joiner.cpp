@@ -23,44 +23,118 @@ std::pair<RecordId, FieldIndex> place_of(const Edit& edit) { return {edit.id, ed
 
 /// Moves the edits that stand for the rest of a listing into its row.
 void complete_listings(std::vector<Listing>& listings, std::vector<Edit>& edits) {
-  if (listings.empty()) return;
-  auto listing = listings.begin();
-  std::vector<Edit> others;
-  for (Edit& edit : edits) {
-    while (listing != listings.end() && listing->id < edit.id) ++listing;
-    if (listing == listings.end() || listing->id != edit.id) {
-      others.push_back(std::move(edit));
-      continue;
+  if (edits.empty()) return;
+  bool moved = false;
+  for (auto listing = std::ranges::lower_bound(listings, edits.front().id, {}, &Listing::id);
+       listing != listings.end() && listing->id <= edits.back().id; ++listing) {
+    for (Edit& edit : std::ranges::equal_range(edits, listing->id, {}, &Edit::id)) {
+      if (edit.relative) throw FormatError("a listing has a difference");
+      if (listing->row.size() <= edit.field) listing->row.resize(edit.field + 1U);
+      listing->row[std::exchange(edit.field, kEveryField)] = std::move(edit.value);
+      moved = true;
     }
-    if (edit.relative) throw FormatError("a listing has a difference");
-    if (listing->row.size() <= edit.field) listing->row.resize(edit.field + 1U);
-    listing->row[edit.field] = std::move(edit.value);
   }
-  edits = std::move(others);
+  if (moved) std::erase_if(edits, [](const Edit& edit) { return edit.field == kEveryField; });
+}
+
+/// Consecutive edits of one section, which may lie in several pieces.
+class EditRun {
+ public:
+  /// Those from the id `first` up to `end`.
+  EditRun(std::vector<Changes>& pieces, std::uint64_t first, std::uint64_t end) {
+    for (Changes& piece : pieces) {
+      if (piece.edits.empty() || piece.edits.back().id < first || piece.edits.front().id >= end) continue;
+      const auto at = [&](std::uint64_t id) {
+        return std::ranges::lower_bound(piece.edits, id, {}, &Edit::id);
+      };
+      if (at(first) != at(end)) size_ += spans_.emplace_back(at(first), at(end)).size();
+    }
+    std::ranges::reverse(spans_);
+  }
+
+  [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] const Edit& front() const { return spans_.back().front(); }
+  Edit&& take() {
+    Edit& edit = spans_.back().front();
+    spans_.back() = spans_.back().subspan(1);
+    if (spans_.back().empty()) spans_.pop_back();
+    --size_;
+    return std::move(edit);
+  }
+
+ private:
+  std::vector<std::span<Edit>> spans_;  ///< The last comes first.
+  std::size_t size_ = 0;
+};
+
+/// The id with which each piece's edits begin.
+std::vector<std::uint64_t> starts_of(const std::vector<Changes>& pieces) {
+  std::vector<std::uint64_t> starts;
+  const Edit* last = nullptr;
+  for (const Changes& piece : pieces) {
+    if (piece.edits.empty()) continue;
+    if (last != nullptr)
+      require_ascending(std::array{place_of(*last), place_of(piece.edits.front())}, std::identity());
+    starts.push_back(piece.edits.front().id);
+    last = &piece.edits.back();
+  }
+  return starts;
+}
+
+void merge_edits(BySection<std::vector<Changes>>& pieces, std::vector<Edit>& merged,
+                 const ForEach& for_each) {
+  std::vector<std::uint64_t> bounds =
+      std::ranges::max({starts_of(pieces[kFirstSection]), starts_of(pieces[kOtherSection]), {0}}, {},
+                       &std::vector<std::uint64_t>::size);
+  bounds.front() = 0;
+  bounds.push_back(UINT64_MAX);
+  struct Share {
+    EditRun first;
+    EditRun other;
+    std::size_t at;
+  };
+  std::vector<Share> shares;
+  std::size_t count = 0;
+  for (std::size_t end = 1; end < bounds.size(); ++end) {
+    shares.push_back({{pieces[kFirstSection], bounds[end - 1], bounds[end]},
+                      {pieces[kOtherSection], bounds[end - 1], bounds[end]},
+                      count});
+    count += shares.back().first.size() + shares.back().other.size();
+  }
+  merged.resize(count);
+  share_out(for_each, count / kUsualEditsInRecord, shares.size(), [&](std::size_t index) {
+    auto [first, other, at] = shares[index];
+    while (first.size() + other.size() > 0) {
+      const bool from_first =
+          other.size() == 0 || (first.size() > 0 && place_of(first.front()) < place_of(other.front()));
+      merged[at++] = (from_first ? first : other).take();
+    }
+    require_ascending(std::span(merged).first(at).subspan(shares[index].at), place_of);
+  });
 }
 
 }  // namespace
 
-void join_sections(BySection<std::vector<Changes>> pieces, Changes& changes) {
+void join_sections(BySection<std::vector<Changes>> pieces, Changes& changes, const ForEach& for_each) {
   // The other section only repeats the range changes and the removals.
   changes.range_changes = gather(pieces[kFirstSection], &Changes::range_changes);
   changes.removals = gather(pieces[kFirstSection], &Changes::removals);
   changes.listings = gather(pieces[kFirstSection], &Changes::listings);
-  std::vector<Edit> first = gather(pieces[kFirstSection], &Changes::edits);
-  std::vector<Edit> other = gather(pieces[kOtherSection], &Changes::edits);
-  complete_listings(changes.listings, other);
-
-  changes.edits.clear();
-  changes.edits.reserve(first.size() + other.size());
-  std::merge(std::move_iterator(first.begin()), std::move_iterator(first.end()),
-             std::move_iterator(other.begin()), std::move_iterator(other.end()),
-             std::back_inserter(changes.edits),
-             [](const Edit& left, const Edit& right) { return place_of(left) < place_of(right); });
-
   require_ascending(changes.range_changes, &RangeChange::page);
   require_ascending(changes.removals, std::identity());
   require_ascending(changes.listings, &Listing::id);
-  require_ascending(changes.edits, place_of);
+
+  std::vector<std::vector<Edit>*> all;
+  std::size_t records = 0;
+  for (const Section section : kSections) {
+    for (Changes& piece : pieces[section])
+      records += all.emplace_back(&piece.edits)->size() / kUsualEditsInRecord;
+  }
+  share_out(for_each, records, all.size(),
+            [&](std::size_t piece) { require_ascending(*all[piece], place_of); });
+  for (Changes& piece : pieces[kOtherSection]) complete_listings(changes.listings, piece.edits);
+  merge_edits(pieces, changes.edits, for_each);
+  share_out(for_each, records, all.size(), [&](std::size_t piece) { all[piece]->clear(); });
 }
 
 }  // namespace kestrel::report_codec

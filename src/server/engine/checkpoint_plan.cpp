@@ -26,12 +26,15 @@ std::optional<checkpoint::Snapshot> CheckpointPlan::applied(StateMachine& state_
   if (last_stamp_ == FeedTime()) last_stamp_ = state_machine.time();
   // The feed's time counts too, or a server that keeps restarting would have ever more to replay.
   const Duration age = std::max(gauges.now - last_started_, state_machine.time() - last_stamp_);
-  const bool due = age >= interval_ || bytes_since_ >= log_worth_a_checkpoint(gauges);
+  const bool due =
+      age >= share_ * interval_ ||
+      static_cast<double>(bytes_since_) >= share_ * static_cast<double>(log_worth_a_checkpoint(gauges));
   const bool requested = wanted.exchange(false);
   if (requested || (due && !unheard_)) {
     last_started_ = gauges.now;
     last_stamp_ = state_machine.time();
     bytes_since_ = 0;
+    share_ = 1;
     unheard_.reset();
     unheard_ = state_machine.snapshot();
   }

@@ -8,8 +8,7 @@
 namespace kestrel::engine {
 namespace {
 
-/// Heavier work is planned on another thread, while empty entries show that the broadcaster is alive.
-constexpr std::size_t kHeavyWeight = std::size_t{512} << 10U;
+/// A great batch is planned on another thread, while empty entries show that the broadcaster is alive.
 constexpr Duration kHeavyProposalWait = std::chrono::milliseconds(40);
 constexpr std::size_t kLeastBytesFreedApart = std::size_t{16} << 10U;
 /// No other version commits while the log takes in the pieces of one entry.
@@ -65,6 +64,7 @@ void LeaderSession::begin(const failover::Append& order, std::span<const peers::
                           Instant now) {
   const StateMachine& state_machine = node_.state_machine;
   node_.leader_inbox.move_into(work_);
+  budget_.note(std::exchange(last_weight_, 0), now - std::exchange(last_begun_, now));
   Draft& draft = draft_.emplace(Draft{.finish_by = now});
   sequencer::Entry& entry = draft.entry;
   entry = {.lineage = state_machine.lineage(), .epoch = epoch_, .broadcaster = node_.config.name};
@@ -80,12 +80,14 @@ void LeaderSession::begin(const failover::Append& order, std::span<const peers::
   sequencer::Admission admission{
       .closed = refusing_, .loads = state_machine.loads(), .time = state_machine.time_floor()};
   consult_air(order, entry, admission);
+  admission.budget = budget_.weight();
   admission.most_logged = most_logged(heartbeats);
   admission.log_memory_bytes =
       std::ranges::max(heartbeats, {}, &peers::Heartbeat::log_memory_bytes).log_memory_bytes;
   admission.publishers = wanted.publishers;
   if (!work_.schema) work_.schema = state_machine.loads().schema_wanted(state_machine.store().schema());
-  if (!work_.schema && !heavy_proposal_) work_.schema = split_.switched_schema(state_machine.store(), entry.watermarks(), node_.transmitter, now);
+  if (!work_.schema && !heavy_proposal_)
+    work_.schema = split_.switched_schema(state_machine.store(), entry.watermarks(), node_.transmitter, now);
   if (work_.schema && !heavy_proposal_) {
     if (work_.schema->version == state_machine.store().schema().version + 1) entry.schema = work_.schema;
     work_.schema.reset();
@@ -97,7 +99,8 @@ void LeaderSession::begin(const failover::Append& order, std::span<const peers::
   if (wanted != state_machine.controls()) entry.controls = std::move(wanted);
 }
 
-void LeaderSession::consult_air(const failover::Append& order, sequencer::Entry& entry, sequencer::Admission& admission) {
+void LeaderSession::consult_air(const failover::Append& order, sequencer::Entry& entry,
+                                sequencer::Admission& admission) {
   const store::ChannelStores& stores = node_.state_machine.store();
   const sequencer::Watermarks watermarks = node_.monitor.view().watermarks;
   ByChannel<Version> heard{};
@@ -110,7 +113,8 @@ void LeaderSession::consult_air(const failover::Append& order, sequencer::Entry&
   admission.room = std::min(air.reports.link.room, admission.largest);
   entry.channels.resize(stores.channels().size());
   for (const ChannelIndex channel : stores.channels()) {
-    entry.channels[channel] = {.watermark = watermarks[channel], .bookmark = std::move(air.bookmarks[channel])};
+    entry.channels[channel] = {.watermark = watermarks[channel],
+                               .bookmark = std::move(air.bookmarks[channel])};
     const broadcast::ReportRoom& own = air.reports.channels[channel];
     admission.channels[channel] = {own.room, own.largest, order.channel_refusals[channel]};
   }
@@ -129,7 +133,8 @@ std::optional<sequencer::Entry> LeaderSession::finish(Instant now) {
   entry.footprints.emplace();
   if (draft.proposal) {
     entry.footprints = std::move(draft.proposal->footprints);
-    for (const ChannelIndex channel : ChannelSet::first(draft.proposal->changes.size())) entry.channels[channel].changes = std::move(draft.proposal->changes[channel]);
+    for (const ChannelIndex channel : ChannelSet::first(draft.proposal->changes.size()))
+      entry.channels[channel].changes = std::move(draft.proposal->changes[channel]);
     if (entry.change_bytes() > 0) changes_ = std::move(draft.proposal->decoded);
     if (entry.change_bytes() >= kLeastBytesFreedApart)
       node_.heavy_plans([batches = std::move(draft.proposal->spent)]() mutable { batches.clear(); });
@@ -144,9 +149,11 @@ std::optional<sequencer::Entry> LeaderSession::finish(Instant now) {
   entry.commit.schema_version = entry.schema ? entry.schema->version : state_machine.store().schema().version;
   name_silent_publishers(entry);
   const sequencer::Watermarks watermarks = node_.monitor.view().watermarks;
-  for (const ChannelIndex channel : state_machine.store().channels()) entry.channels[channel].watermark = watermarks[channel];
+  for (const ChannelIndex channel : state_machine.store().channels())
+    entry.channels[channel].watermark = watermarks[channel];
   // A new channel has no earlier report to be heard.
-  if (entry.schema) entry.channels.resize(entry.schema->channels.count(), {.watermark = {entry.commit.version - 1}});
+  if (entry.schema)
+    entry.channels.resize(entry.schema->channels.count(), {.watermark = {entry.commit.version - 1}});
   return std::move(entry);
 }
 
@@ -161,7 +168,8 @@ void LeaderSession::name_silent_publishers(sequencer::Entry& entry) {
   }
   std::vector<std::string> names;
   for (const auto& [name, scope] : silent) names.push_back(name);
-  silent_list_.write(silent, version_bytes(node_.transmitter) / static_cast<double>(entry.channels.size()), entry.commit);
+  silent_list_.write(silent, version_bytes(node_.transmitter) / static_cast<double>(entry.channels.size()),
+                     entry.commit);
   if (entry.commit.silent_part && names != before) entry.silent_publishers = std::move(names);
 }
 
@@ -189,9 +197,10 @@ void LeaderSession::propose(Draft& draft, sequencer::Admission admission, Instan
   if (!heavy_proposal_) {
     for (sequencer::ForwardRequest& request : std::exchange(work_.requests, {}))
       sequencer_.add(std::move(request), now);
-    admission.hurried = sequencer_.waiting_weight() < kHeavyWeight && !sequencer_.needs_time();
+    admission.hurried = !sequencer_.needs_time(admission.budget);
     if (admission.hurried) {
       draft.proposal = sequencer_.proposal(state_machine.store(), state_machine.retries(), admission, now);
+      last_weight_ = total_weight(draft.proposal->spent);
       return;
     }
     // The entries committed meanwhile change no record and no receipt, so the proposal stays good.
@@ -207,7 +216,9 @@ void LeaderSession::propose(Draft& draft, sequencer::Admission admission, Instan
   if (!heavy_proposal_->done()) draft.finish_by = now + kHeavyProposalWait;
 }
 
-void LeaderSession::send_after(const ByChannel<std::optional<Version>>& versions) { node_.transmitter.take_over(epoch_, versions); }
+void LeaderSession::send_after(const ByChannel<std::optional<Version>>& versions) {
+  node_.transmitter.take_over(epoch_, versions);
+}
 
 std::optional<std::string> LeaderSession::asked_successor() {
   node_.leader_inbox.move_into(work_);

@@ -65,6 +65,9 @@ class LeaderSession {
   std::string refusing_;
   ingest::LeaderInbox::Work work_;
   sequencer::Sequencer sequencer_;
+  sequencer::VersionBudget budget_;
+  Instant last_begun_;
+  std::size_t last_weight_ = 0;  ///< Of the batches in the entry that was begun then.
   wire::SilentListWriter silent_list_;
   std::optional<Draft> draft_;
   std::vector<Changes> changes_;

@@ -15,6 +15,11 @@ failover::Settings failover_settings(const settings::ServerConfig& config) {
   return {server_names(config), config.name, config.air.link_delay, config.checkpoint_interval};
 }
 
+double checkpoint_share(const settings::ServerConfig& config) {
+  const auto own = std::ranges::find(config.servers, config.name, &settings::ServerAddress::name);
+  return static_cast<double>(config.servers.end() - own) / static_cast<double>(config.servers.size());
+}
+
 failover::ServerView view_of(const peers::Heartbeat& heartbeat) {
   return {.name = heartbeat.name,
           .age = heartbeat.age,
@@ -31,7 +36,8 @@ failover::ServerView view_of(const peers::Heartbeat& heartbeat) {
 /// Channels take turns on the link, so a report leaves once as much of each other has. All count their bytes
 /// together, since the log must keep the whole entry for any of them.
 std::vector<failover::LinkHealth::Report> reports_of(const sequencer::Entry& entry, FeedTime time,
-                                                     const uplink::Transmitter& transmitter, std::uint64_t link_rate) {
+                                                     const uplink::Transmitter& transmitter,
+                                                     std::uint64_t link_rate) {
   Bytes heading;
   Writer out(heading);
   write_commit(out, entry.commit);
@@ -42,23 +48,29 @@ std::vector<failover::LinkHealth::Report> reports_of(const sequencer::Entry& ent
   for (const ChannelIndex channel : ChannelSet::first(entry.channels.size())) {
     const std::size_t own = entry.channels[channel].changes.size();
     std::size_t ahead = 0;
-    for (const sequencer::ChannelPart& other : entry.channels) ahead += heading.size() + std::min(other.changes.size(), own);
-    reports.push_back({entry.commit.version, time, heading.size() + entry.change_bytes(),
-                       std::max(air_time(ahead, link_rate), air_time(heading.size() + own, transmitter.cap(channel)))});
+    for (const sequencer::ChannelPart& other : entry.channels)
+      ahead += heading.size() + std::min(other.changes.size(), own);
+    reports.push_back(
+        {entry.commit.version, time, heading.size() + entry.change_bytes(),
+         std::max(air_time(ahead, link_rate), air_time(heading.size() + own, transmitter.cap(channel)))});
   }
   return reports;
 }
 
 /// A channel whose reports are being given up holds back no checkpoint, while another is heard.
 Version heard_for_checkpoint(const sequencer::Entry& entry) {
-  const auto lag = [](const sequencer::ChannelPart& part) { return std::pair(part.watermark.awaits_pages(), part.watermark.heard); };
+  const auto lag = [](const sequencer::ChannelPart& part) {
+    return std::pair(part.watermark.awaits_pages(), part.watermark.heard);
+  };
   return std::ranges::min_element(entry.channels, {}, lag)->watermark.heard;
 }
 
 }  // namespace
 
 ServerCore::ServerCore(SharedParts& node, Instant now)
-    : node_(node), clock_(node.config.servers.size()), checkpoints_(node.config.checkpoint_interval, now) {}
+    : node_(node),
+      clock_(node.config.servers.size()),
+      checkpoints_(node.config.checkpoint_interval, checkpoint_share(node.config), now) {}
 
 Effects ServerCore::step(const Gauges& gauges, bool log_has_news) {
   if (applied_) finish_applying(gauges);
@@ -234,7 +246,8 @@ failover::Observation ServerCore::observe(std::span<const peers::Heartbeat> hear
                              .watermarks = heartbeats.back().watermarks,
                              .leaving = node_.leaving,
                              .asked_successor = session_ ? session_->asked_successor() : std::nullopt,
-                             .report_interval = node_.transmitter.report_interval(), .slowest_interval = node_.transmitter.slowest_interval()};
+                             .report_interval = node_.transmitter.report_interval(),
+                             .slowest_interval = node_.transmitter.slowest_interval()};
   seen.self.ready = status_.may_send();
   std::ranges::transform(heartbeats.first(heartbeats.size() - 1), std::back_inserter(seen.peers), view_of);
   for (failover::ServerView& peer : seen.peers)

@@ -1,6 +1,7 @@
 #include "server/engine/state_machine.h"
 
 #include "base/record/assert.h"
+#include "server/store/sharing.h"
 
 namespace kestrel::engine {
 
@@ -36,10 +37,13 @@ void StateMachine::apply(const sequencer::Entry& entry, Instant alive_at, std::v
         const std::scoped_lock lock(store_mutex_);
         transmitter_.commit(entry.change_bytes(), [&](broadcast::Multiplex& multiplex) {
           replaced = write();
-for (const ChannelIndex channel : store().channels()) {
- multiplex.committed(channel, entry.commit_of(channel), changes[channel], replaced[channel], alive_at, for_each_);
- multiplex[channel].keep_bookmark(entry.channels[channel].bookmark);
-}
+          // A version that adds a channel tells them in order.
+          const std::size_t updates = entry.schema ? 0 : entry.change_bytes() / store::kUsualBytesInUpdate;
+          store::share_channels(for_each_, updates, store().channels(), [&](ChannelIndex channel) {
+            multiplex.committed(channel, entry.commit_of(channel), changes[channel], replaced[channel],
+                                alive_at, for_each_);
+            multiplex[channel].keep_bookmark(entry.channels[channel].bookmark);
+          });
         });
       },
       std::move(decoded));

@@ -38,7 +38,7 @@ sequencer::DeliveryWatermark joint_watermark(const sequencer::Watermarks& waterm
 void InflightBatches::submit(std::uint64_t stream, Batch batch, Done done, Instant now, Replies& replies,
                              const publishers::ClosedTest& closed) {
   const std::size_t weight = sequencer::weight_of(batch);
-  if (size() >= kMostBatches || weight_ >= kMostWeight) {
+  if (size() >= sequencer::kMostUnansweredBatches || weight_ >= sequencer::kMostUncommittedWeight) {
     replies.emplace_back(std::move(done),
                          sequencer::refusal(Status::kTryAgain, "too many batches are waiting"));
     return;
@@ -72,7 +72,8 @@ std::optional<sequencer::ForwardRequest> InflightBatches::take_request(Instant n
     if (stream.closed && stream.closed()) hurry(number);
   }
   std::size_t weight = 0;
-  for (auto next = open_.upper_bound(offered_); next != open_.end() && weight < kRequestWeight; ++next) {
+  for (auto next = open_.upper_bound(offered_);
+       next != open_.end() && weight < sequencer::kMostWeightInRequest; ++next) {
     request.submissions.push_back(next->second.submission);
     weight += next->second.submission.weight;
     offered_ = next->first;

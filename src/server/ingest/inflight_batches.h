@@ -5,6 +5,7 @@
 #include <set>
 
 #include "server/ingest/replay_meter.h"
+#include "server/sequencer/capacity.h"
 #include "server/sequencer/entry.h"
 
 namespace kestrel::ingest {
@@ -20,10 +21,6 @@ class InflightBatches {
   using Done = std::function<void(publishers::Receipt)>;
   /// Receipts for the caller to deliver once it holds no lock.
   using Replies = std::vector<std::pair<Done, publishers::Receipt>>;
-
-  static constexpr std::size_t kMostBatches = 250'000;
-  static constexpr std::size_t kMostWeight = std::size_t{64} << 20U;
-  static constexpr std::size_t kRequestWeight = std::size_t{1} << 20U;
 
   explicit InflightBatches(sequencer::OriginId origin) : origin_(origin) {}
 

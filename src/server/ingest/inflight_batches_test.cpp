@@ -133,7 +133,7 @@ TEST_F(InflightBatchesTest, AcknowledgesOnlyWhatIsCommittedAndHeard) {
 TEST_F(InflightBatchesTest, ASteadyPublisherCannotShutOutALargeBatch) {
   apply(1);
   submit();
-  const Command large{.key = "a", .fields = {{1, std::string(InflightBatches::kMostWeight, 'a')}}};
+  const Command large{.key = "a", .fields = {{1, std::string(sequencer::kMostUncommittedWeight, 'a')}}};
   inflight.submit(2, {.commands = {large}}, nullptr, now, replies);
   EXPECT_THAT(answers(), IsEmpty());
   submit();
@@ -261,7 +261,7 @@ TEST_F(InflightBatchesTest, CannotTellWhatSkippedEntriesHeld) {
 }
 
 TEST_F(InflightBatchesTest, RefusesAtOnceWhenFull) {
-  for (std::size_t count = 0; count <= InflightBatches::kMostBatches; ++count) submit();
+  for (std::size_t count = 0; count <= sequencer::kMostUnansweredBatches; ++count) submit();
   EXPECT_THAT(answers(), ElementsAre(Status::kTryAgain));
 }
 

@@ -9,8 +9,12 @@
 namespace kestrel::node {
 namespace {
 
-constexpr unsigned kMostHelpers = 3;
-constexpr std::size_t kSlowJobThreads = 4;
+/// The link bounds both the updates and the pages that there are to code.
+unsigned threads_for(const settings::ServerConfig& settings) {
+  constexpr std::uint64_t kBitsForThread = 25'000'000;
+  return static_cast<unsigned>(
+      std::clamp<std::uint64_t>(settings.air.settings.rate_bits_per_second / kBitsForThread, 4, 16));
+}
 
 sequencer::OriginId random_origin() {
   std::random_device source;
@@ -19,7 +23,8 @@ sequencer::OriginId random_origin() {
 
 }  // namespace
 
-Lender::Lender() : pool("kestrel-pool", kMostHelpers), slow_jobs(kSlowJobThreads), planner(1) {}
+Lender::Lender(const settings::ServerConfig& settings)
+    : pool("kestrel-pool", threads_for(settings) - 1), slow_jobs(threads_for(settings)), planner(1) {}
 
 engine::Host Lender::host(const settings::ServerConfig& settings) {
   const auto plan = [this](std::function<void()> job) {
@@ -46,7 +51,8 @@ engine::Host Lender::host(const settings::ServerConfig& settings) {
 }
 
 NodeContext::NodeContext(const settings::ServerConfig& settings, etcd_log::ReplicatedLog& replicated_log)
-    : SharedParts(settings, Lender::host(settings)),
+    : Lender(settings),
+      SharedParts(settings, Lender::host(settings)),
       log(replicated_log),
       trimmer(log, trimmed),
       checkpoints(config, warnings, for_each),

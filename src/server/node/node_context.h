@@ -15,7 +15,7 @@ namespace kestrel::node {
 
 /// What the shared parts borrow, and so must be made before them.
 struct Lender {
-  Lender();
+  explicit Lender(const settings::ServerConfig& settings);
   engine::Host host(const settings::ServerConfig& settings);
 
   peers::FoldedLog warnings;

@@ -31,6 +31,12 @@ std::optional<std::size_t> largest_result_in(const Receipt& receipt) {
   return largest;
 }
 
+std::size_t load_of_command(const Schema& schema, const publishers::Pace& pace) {
+  const auto waiting =
+      static_cast<std::size_t>(static_cast<double>(pace.commands_per_second) * seconds(kPipelineSpan));
+  return std::min(schema.fields.size() * kLoadOfField, kPipelineBytes / (waiting + 1));
+}
+
 bool has_every_field(const Schema& schema, const Receipt& receipt) {
   return std::ranges::all_of(receipt.results, [&](const CommandResult& result) {
     return result.row.size() <= schema.fields.size();
@@ -80,7 +86,7 @@ void Pipeline::add(Work work, Survey survey) {
   waiting_bytes_ += work.bytes;
   Entry& entry = *entries_.emplace_back(std::make_shared<Entry>());
   if (work.writes()) {
-    const std::size_t load = work.batch.commands.size() * work.schema->fields.size() * kLoadOfField;
+    const std::size_t load = work.batch.commands.size() * load_of_command(*work.schema, feed_.pace());
     entry.extra_load = load - std::min(load, work.bytes);
     extra_load_ += entry.extra_load;
   }

@@ -23,6 +23,8 @@ inline constexpr std::size_t kPipelineBytes = 64 * kMebibyte;
 /// A write may list or delist its record, which takes time for every field of the schema. So it counts this
 /// much for each, and the million values that may then wait are planned well before any is overdue.
 inline constexpr std::size_t kLoadOfField = kPipelineBytes / 1'000'000;
+/// Writes count for less where the feed has shown that it answers more of them in this long.
+inline constexpr Duration kPipelineSpan = std::chrono::milliseconds(500);
 /// For all connections together. Past it, each is held to the assured amount.
 inline constexpr std::size_t kMaxBufferedBytes = 256 * kMebibyte;
 inline constexpr std::size_t kAssuredBytes = 128 * std::size_t{1024};

@@ -297,5 +297,14 @@ TEST_F(Publishing, AWriteThatLayUnreadInAnOverloadIsRefusedAtOnce) {
   EXPECT_EQ(reply_after(2 * kUnreadLimit), ":0 :1 ") << "an outage is no overload";
 }
 
+TEST_F(Publishing, MoreWritesWaitForAFeedThatHasShownItsSpeed) {
+  while (feed.store.schema().fields.size() < 200)
+    feed.add_field("f" + std::to_string(feed.store.schema().fields.size()), FieldType::kInt);
+  feed.recent_pace.commands_per_second = 80'000;
+  session.receive(repeated("HSET a bid 1\n", 60'000));
+  session.advance();
+  EXPECT_NEAR(static_cast<double>(feed.waiting.size()), 40'000, 1000);
+}
+
 }  // namespace
 }  // namespace kestrel::resp

@@ -82,6 +82,12 @@ Instant AdmissionQueue::origin_heard(const Waiting& batch) const {
   return origins_.at(batch.submission.origin).heard;
 }
 
+bool AdmissionQueue::has_next_over(std::size_t weight) const {
+  return weight_ > weight && std::ranges::any_of(queues_, [&](const auto& at) {
+           return !at.second.batches.empty() && at.second.batches.front().submission.weight > weight;
+         });
+}
+
 Instant AdmissionQueue::horizon(Instant now) const {
   const bool backed_up = std::ranges::any_of(
       queues_, [&](const auto& at) { return now - at.second.batches.front().arrived > kEndedHoldLimit; });

@@ -13,12 +13,12 @@ namespace kestrel::sequencer {
 struct Waiting {
   Submission submission;
   Instant arrived;
-  Instant latest;                        ///< It was sent no later than this, by the broadcaster's clock.
-  Instant forwarded;                     ///< When its request was made, by its origin's clock.
-  std::optional<std::size_t> air_bytes;  ///< Known once it has been coded alone and did not fit.
-  bool passed_over = false;              ///< Its turn has come, but the version was too full for it.
-  std::optional<ChannelIndex> tight;  ///< The channel whose air that counts, unless it is the link's.
-  ChannelSet channels;                ///< Those of the keys that it names.
+  Instant latest;                             ///< It was sent no later than this, by the broadcaster's clock.
+  Instant forwarded;                          ///< When its request was made, by its origin's clock.
+  std::optional<std::size_t> air_bytes;       ///< Known once it has been coded alone and did not fit.
+  bool passed_over = false;                   ///< Its turn has come, but the version was too full for it.
+  std::optional<ChannelIndex> tight;          ///< The channel whose air that counts, unless it is the link's.
+  ChannelSet channels;                        ///< Those of the keys that it names.
   std::optional<std::uint32_t> routed_under;  ///< The version of the schema for which `channels` holds.
 };
 
@@ -32,7 +32,8 @@ struct Moment {
 };
 
 std::size_t total_weight(std::span<const Waiting> batches);
-/// Moves to the end the batches that touch `channel`, and those that must follow them. Gives how many are left.
+/// Moves to the end the batches that touch `channel`, and those that must follow them. Gives how many are
+/// left.
 std::size_t move_to_end(std::vector<Waiting>& batches, ChannelIndex channel);
 
 /// Each publisher has a queue, or each connection where publishers have no names. A queue keeps its order,
@@ -64,6 +65,8 @@ class AdmissionQueue {
   [[nodiscard]] Moment last_word(const Waiting& batch) const;
   /// When that reached the broadcaster.
   [[nodiscard]] Instant origin_heard(const Waiting& batch) const;
+  /// Whether the next batch of any queue is heavier than that.
+  [[nodiscard]] bool has_next_over(std::size_t weight) const;
   [[nodiscard]] std::size_t weight() const { return weight_; }
 
  private:

@@ -2,6 +2,7 @@
 
 #include "base/record/assert.h"
 #include "format/report_codec/section_codec.h"
+#include "server/store/sharing.h"
 
 namespace kestrel::sequencer {
 namespace {
@@ -27,22 +28,26 @@ void CommittedState::apply(const Entry& entry, const AroundWrite& around, std::v
   store::ChannelStores& store = checkpoint_.store;
   if (entry.commit.version != store.version() + 1) throw FormatError("a log entry is out of order");
   const Schema& schema = entry.schema ? *entry.schema : store.schema();
-  if (entry.channels.size() != schema.channels.count()) throw FormatError("a log entry has other channels than its schema");
+  if (entry.channels.size() != schema.channels.count())
+    throw FormatError("a log entry has other channels than its schema");
+  const std::size_t updates = entry.change_bytes() / store::kUsualBytesInUpdate;
   if (decoded.size() == entry.channels.size()) {
     changes_ = std::move(decoded);
   } else {
     changes_.resize(entry.channels.size());
-    for (const ChannelIndex channel : schema.channels.all())
+    store::share_channels(for_each_, updates, schema.channels.all(), [&](ChannelIndex channel) {
       report_codec::decode_report(schema, entry.channels[channel].changes, changes_[channel], for_each_);
+    });
   }
   const auto write = [&] {
     if (entry.schema) {
       part_from_snapshot();
       store.extend_schema(*entry.schema);
     }
-    std::vector<Replaced> replaced;
-    for (const ChannelIndex channel : store.channels())
-      replaced.push_back(store.apply(channel, changes_[channel], for_each_, snapshot_[channel].lock().get()));
+    std::vector<Replaced> replaced(store.channels().size());
+    store::share_channels(for_each_, updates, store.channels(), [&](ChannelIndex channel) {
+      replaced[channel] = store.apply(channel, changes_[channel], for_each_, snapshot_[channel].lock().get());
+    });
     checkpoint_.loads.apply(entry.loads);
     checkpoint_.loads.set_time(entry.commit.time);
     for (const Replaced& each : replaced) forget_delisted(each, store, checkpoint_.loads.ledger);
@@ -74,8 +79,8 @@ checkpoint::Snapshot CommittedState::snapshot() {
 
 void CommittedState::part_from_snapshot() {
   for (const auto& pages : snapshot_) {
- if (const std::shared_ptr<store::PastVersion> past = pages.lock()) past->part();
-}
+    if (const std::shared_ptr<store::PastVersion> past = pages.lock()) past->part();
+  }
 }
 
 }  // namespace kestrel::sequencer

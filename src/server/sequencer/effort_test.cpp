@@ -133,7 +133,7 @@ TEST_F(BatchEffort, SmallBatchesOfGreatEffortTogetherAreSpreadOverVersionsInOrde
   for (int version = 0; version < 40 && store.record_count() > 0; ++version) {
     const std::size_t before = store.record_count();
     commit();
-    EXPECT_LE((before - store.record_count()) * kMaxFields, Sequencer::kMostEffortInVersion);
+    EXPECT_LE((before - store.record_count()) * kMaxFields, sequencer::kMostEffortInVersion);
     EXPECT_EQ(receipts.rbegin()->first, receipts.size());
   }
   EXPECT_EQ(store.record_count(), 0);

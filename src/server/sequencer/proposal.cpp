@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "base/record/assert.h"
+#include "format/report_codec/report_lanes.h"
 #include "format/report_codec/section_codec.h"
+#include "server/store/sharing.h"
 
 namespace kestrel::sequencer {
 namespace {
@@ -26,8 +28,12 @@ Decision decision_of(const Submission& submission, publishers::Receipt receipt, 
 
 void Proposal::read_back(const Schema& schema, const ForEach& for_each) {
   decoded.resize(changes.size());
-  for (std::size_t channel = 0; channel < changes.size(); ++channel)
-    report_codec::decode_report(schema, changes[channel], decoded[channel], for_each);
+  std::size_t bytes = 0;
+  for (const Bytes& report : changes) bytes += report.size();
+  store::share_channels(for_each, bytes / store::kUsualBytesInUpdate, ChannelSet::first(changes.size()),
+                        [&](ChannelIndex channel) {
+                          report_codec::decode_report(schema, changes[channel], decoded[channel], for_each);
+                        });
 }
 
 std::vector<Outcome> Proposal::outcomes_at(Version version) && {
@@ -163,28 +169,35 @@ publishers::Receipt ProposalBuilder::acknowledge(std::vector<CommandResult> resu
   return {.status = Status::kAcknowledged, .position = position_++, .results = std::move(results)};
 }
 
-Bytes ProposalBuilder::coded(const store::Plan& plan) const {
-  return report_codec::encode_report(store_.schema(), plan.changes, plan.previous, for_each_);
+ProposalBuilder::Coded ProposalBuilder::coded(ChannelIndex channel, std::size_t largest_report) const {
+  std::vector<Bytes> lanes(planner_.lane_count(channel));
+  bool removes = false;
+  const ForEach within_lane = lanes.size() <= 2 ? for_each_ : nullptr;
+  planner_.plan_lanes(largest_report, channel, [&](std::size_t lane, const store::Plan& plan) {
+    if (lane == 0) removes = !plan.changes.removals.empty();
+    lanes[lane] = report_codec::encode_report(store_.schema(), plan.changes, plan.previous, within_lane);
+  });
+  return {report_codec::join_reports(std::move(lanes)), removes};
 }
 
 Bytes ProposalBuilder::coded_changes(ChannelIndex channel, std::size_t largest_report, bool alone) {
   try {
-    const store::Plan planned = planner_.plan(largest_report, channel);
-    Bytes changes = coded(planned);
+    Coded tidied = coded(channel, largest_report);
     // Records that move are among the removals.
-    if (changes.size() <= largest_report || planned.changes.removals.empty()) return changes;
+    if (tidied.report.size() <= largest_report || !tidied.removes) return std::move(tidied.report);
   } catch (const store::TooMuchEffort&) {
     if (!alone) throw;
   }
   // A batch must not be refused for moves that could wait.
-  return coded(planner_.plan(0, channel));
+  return coded(channel, 0).report;
 }
 
 Proposal ProposalBuilder::finish(const ByChannel<std::size_t>& largest, bool alone) && {
   load_changes_.ledger = ledger_.changes();
   std::vector<Bytes> changes(store_.channels().size());
-  for (const ChannelIndex channel : planner_.touched())
+  store::share_channels(for_each_, planner_.command_count(), planner_.touched(), [&](ChannelIndex channel) {
     changes[channel] = coded_changes(channel, largest[channel], alone);
+  });
   return {
       .changes = std::move(changes), .decisions = std::move(decisions_), .loads = std::move(load_changes_)};
 }

@@ -66,6 +66,11 @@ class ProposalBuilder {
   [[nodiscard]] Proposal finish(const ByChannel<std::size_t>& largest, bool alone) &&;
 
  private:
+  struct Coded {
+    Bytes report;
+    bool removes = false;
+  };
+
   /// The first batches, for as long as each only writes, and is in turn if those before it commit.
   [[nodiscard]] std::vector<const Batch*> plain_writes(std::span<const Waiting> batches) const;
   /// `planned` holds the results, if the planner has taken the batch already.
@@ -85,7 +90,7 @@ class ProposalBuilder {
   publishers::Receipt plan(const Batch& batch);
   /// Throws InputError, and then the batch has no effect.
   std::vector<CommandResult> take(const Batch& batch);
-  [[nodiscard]] Bytes coded(const store::Plan& plan) const;
+  [[nodiscard]] Coded coded(ChannelIndex channel, std::size_t largest_report) const;
   [[nodiscard]] Bytes coded_changes(ChannelIndex channel, std::size_t largest_report, bool alone);
   publishers::Receipt acknowledge(std::vector<CommandResult> results);
 

@@ -186,7 +186,8 @@ std::vector<Waiting> Sequencer::choose(const store::ChannelStores& store, const 
   const auto accept = [&](const Waiting& batch) {
     if (!has_room) return false;
     air = with_next;
-    if (weight > 0 && weight + batch.submission.weight > most_weight_) return false;
+    if (weight > 0 && weight + batch.submission.weight > std::min(most_weight_, admission.budget))
+      return false;
     weight += batch.submission.weight;
     if (verdict == kMayCommit) closed_connections_.chosen(batch);
     verdicts.push_back(verdict);
@@ -209,8 +210,8 @@ std::vector<Waiting> Sequencer::choose(const store::ChannelStores& store, const 
 Proposal Sequencer::fit(std::vector<Waiting> batches, const store::ChannelStores& store,
                         const RetryTable& retries, const Admission& admission) {
   // One great batch must not leave the versions after it short for long.
-  constexpr std::size_t kLeastWeight = kMostWeightInVersion / 32;
-  most_weight_ = std::min(most_weight_ + most_weight_ / 16, kMostWeightInVersion);
+  constexpr std::size_t kLeastWeight = kLeastVersionBudget / 32;
+  most_weight_ = std::min(most_weight_ + most_weight_ / 16, kMostVersionBudget);
   for (bool copies = !admission.copy_work.keys.empty(); !batches.empty() || copies; copies = false) {
     try {
       Trial trial = try_out(batches, store, retries, admission, copies);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/sequencer/admission_queue.h"
+#include "server/sequencer/capacity.h"
 #include "server/sequencer/closed_connections.h"
 #include "server/sequencer/proposal.h"
 
@@ -26,33 +27,21 @@ struct Admission {
   FeedTime time;                          ///< Of the last version, if there is one.
   ByChannel<ChannelAdmission> channels;
   store::CopyWork copy_work;  ///< It goes into the version if that has room beside its batches.
+  std::size_t budget = kLeastVersionBudget;  ///< The weight of batches that there is time for.
 };
 
 class Sequencer {
  public:
-  /// Keeps one version short to plan, commit and apply, since long gaps between entries lengthen the lease
-  /// and so a failover. A single batch may be heavier.
-  static constexpr std::size_t kMostWeightInVersion = std::size_t{512} << 10U;
-  static constexpr std::size_t kMostEffortInVersion = 250'000;
-  /// This bounds a server's memory for one version, and the time that all spend applying it.
-  static constexpr std::size_t kMostEffortInBatch = 2'500'000;
-  static constexpr std::size_t kMostBytesRead = std::size_t{4} << 20U;
-  /// Values that batches read go through the log, and take no air. This is under half of what trimming frees.
-  static constexpr std::size_t kMostBytesReadInSecond = std::size_t{16} << 20U;
-  /// etcd's leader keeps every entry in memory until 30 s after it has sent a snapshot, as it does to each
-  /// server that starts. So while a member holds more than this, reads get a sixteenth of their share.
-  static constexpr std::uint64_t kMostLogMemory = std::uint64_t{640} << 20U;
-  /// Keeps an entry of refusals as short. All that five servers may hold are still refused in 20 versions.
-  static constexpr std::size_t kMostOverdueInVersion = 65'536;
-
   /// `earlier` are the writes before its epoch.
   explicit Sequencer(ForEach for_each = nullptr, LoggedWrites earlier = {})
       : for_each_(std::move(for_each)), closed_connections_(std::move(earlier)) {}
 
   void add(ForwardRequest request, Instant now) { waiting_.add(std::move(request), now); }
   [[nodiscard]] std::size_t waiting_weight() const { return waiting_.weight(); }
-  /// Whether the last proposal left a batch for one that is not hurried.
-  [[nodiscard]] bool needs_time() const { return needs_time_; }
+  /// Whether a batch waits for a proposal that is not hurried.
+  [[nodiscard]] bool needs_time(std::size_t budget = SIZE_MAX) const {
+    return needs_time_ || waiting_.has_next_over(budget);
+  }
 
   /// Every batch that the proposal decides has left the queue, so the proposal must commit or the epoch end.
   Proposal proposal(const store::ChannelStores& store, const RetryTable& retries, const Admission& admission,
@@ -72,8 +61,8 @@ class Sequencer {
   };
 
   /// Those that might undo a later write go to `refused`.
-  std::vector<Waiting> choose(const store::ChannelStores& store, const Admission& admission, const RetryTable& retries, Instant now,
-                              std::vector<Decision>& refused);
+  std::vector<Waiting> choose(const store::ChannelStores& store, const Admission& admission,
+                              const RetryTable& retries, Instant now, std::vector<Decision>& refused);
   /// Whether it reads, while reads have had their share of the log.
   [[nodiscard]] bool awaits_log(const Waiting& batch, Instant now) const;
   /// Puts back some of the batches of a trial that was short of room.
@@ -82,8 +71,8 @@ class Sequencer {
   Proposal fit(std::vector<Waiting> batches, const store::ChannelStores& store, const RetryTable& retries,
                const Admission& admission);
   /// Throws whatever keeps the batches from being planned, coded or read back.
-  Trial try_out(const std::vector<Waiting>& batches, const store::ChannelStores& store, const RetryTable& retries,
-                const Admission& admission, bool with_copy_work);
+  Trial try_out(const std::vector<Waiting>& batches, const store::ChannelStores& store,
+                const RetryTable& retries, const Admission& admission, bool with_copy_work);
   /// For a batch that no report has room for beside the record that its new key displaces. That moves in a
   /// version of its own, while the batch waits. Gives nothing if the batch is not of that kind.
   std::optional<Proposal> move_first(Waiting batch, const store::ChannelStores& store, const Trial& trial);
@@ -92,15 +81,17 @@ class Sequencer {
   /// For one whose trial failed even alone.
   Proposal turn_away(Waiting batch, const std::exception& failure, const Admission& admission);
   /// Why batches wait for the air. Empty if none does.
-  [[nodiscard]] std::string hindrance(ChannelSet channels, const Schema& schema, const Admission& admission) const;
-  void refuse_overdue(Proposal& proposal, const store::ChannelStores& store, const RetryTable& retries, const Admission& admission, Instant now);
+  [[nodiscard]] std::string hindrance(ChannelSet channels, const Schema& schema,
+                                      const Admission& admission) const;
+  void refuse_overdue(Proposal& proposal, const store::ChannelStores& store, const RetryTable& retries,
+                      const Admission& admission, Instant now);
 
   ForEach for_each_;
   AdmissionQueue waiting_;
   ClosedConnections closed_connections_;
-  Instant reads_paid_at_ = Instant::min();          ///< When the reads so far will have kept to their rate.
-  double air_for_weight_ = 0.5;                     ///< Learned from recent versions.
-  std::size_t most_weight_ = kMostWeightInVersion;  ///< Less, after versions that took too much effort.
+  Instant reads_paid_at_ = Instant::min();        ///< When the reads so far will have kept to their rate.
+  double air_for_weight_ = 0.5;                   ///< Learned from recent versions.
+  std::size_t most_weight_ = kMostVersionBudget;  ///< Less, after versions that took too much effort.
   ChannelSet short_of_room_;
   bool needs_time_ = false;
 };

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "base/os/thread_pool.h"
 #include "format/report_codec/section_codec.h"
 #include "server/sequencer/timing.h"
 #include "server/store/test_support.h"
@@ -185,8 +186,8 @@ TEST_F(SequencerTest, ReadsPutNoMoreInTheLogThanTrimmingFreesAndHoldUpNoOtherPub
     EXPECT_TRUE(receipts.contains(write));
     for (const auto& [ticket, receipt] : std::exchange(receipts, {})) bytes += bytes_read_by(receipt);
   }
-  EXPECT_GT(bytes, 2 * Sequencer::kMostBytesReadInSecond);
-  EXPECT_LT(bytes, 3 * Sequencer::kMostBytesReadInSecond + Sequencer::kMostBytesRead);
+  EXPECT_GT(bytes, 2 * sequencer::kMostBytesReadInSecond);
+  EXPECT_LT(bytes, 3 * sequencer::kMostBytesReadInSecond + sequencer::kMostBytesRead);
 }
 
 TEST_F(SequencerTest, RefusesABatchAfterAHole) {
@@ -206,12 +207,12 @@ TEST_F(SequencerTest, ReadsSlowDownWhileTheLogHoldsMuchMemory) {
     for (const auto& [ticket, receipt] : std::exchange(receipts, {})) bytes += bytes_read_by(receipt);
     return bytes;
   };
-  admission.log_memory_bytes = Sequencer::kMostLogMemory + 1;
+  admission.log_memory_bytes = sequencer::kMostLogMemory + 1;
   const std::size_t slowed = bytes_read_in(8s);
   EXPECT_GT(slowed, 0);
-  EXPECT_LT(slowed, Sequencer::kMostBytesReadInSecond);
-  admission.log_memory_bytes = Sequencer::kMostLogMemory;
-  EXPECT_GT(bytes_read_in(3s), Sequencer::kMostBytesReadInSecond);
+  EXPECT_LT(slowed, sequencer::kMostBytesReadInSecond);
+  admission.log_memory_bytes = sequencer::kMostLogMemory;
+  EXPECT_GT(bytes_read_in(3s), sequencer::kMostBytesReadInSecond);
 }
 
 TEST_F(SequencerTest, WithoutItsReceiptANumberIsCalledCommittedOnlyIfItWas) {
@@ -387,7 +388,7 @@ TEST_F(SequencerTest, OverloadIsSharedFairlyAndInOrder) {
 TEST_F(SequencerTest, ATrickleOfTicksDoesNotStarveABatchThatMustGoAlone) {
   admission = {kMaxReportBytes, kMaxReportBytes};
   Batch roll{"operations"};
-  while (weight_of(roll) <= Sequencer::kMostWeightInVersion) {
+  while (weight_of(roll) <= sequencer::kLeastVersionBudget) {
     for (std::size_t number = 0; number < 5000; ++number)
       roll.commands.push_back(set_bid(numbered_key(number), 0));
   }
@@ -441,6 +442,43 @@ TEST_F(SequencerTest, OnASlowLinkANewKeyIsListedHoweverFullItsPage) {
     commit();
     ASSERT_EQ(receipts.at(ticket).status, Status::kAcknowledged) << count << receipts.at(ticket).reason;
   }
+}
+
+TEST_F(SequencerTest, LanesOnSeveralThreadsMakeOneVersionAndABadBatchFailsInAll) {
+  constexpr std::size_t kRecords = 30'000;
+  os::ThreadPool pool("lanes", 3);
+  sequencer = Sequencer(pool.as_for_each());
+  store = loaded_store(kRecords, 2);
+  admission = {.room = kMaxReportBytes, .largest = kMaxReportBytes, .budget = kMostVersionBudget};
+  const auto everywhere = [](std::int64_t bid) {
+    Batch batch;
+    for (std::size_t record = 0; record < kRecords; ++record) {
+      const std::string key = numbered_key(2 * record + (record % 100 == 1 ? 1 : 0));
+      batch.commands.push_back(
+          record % 100 == 0 ? delete_key(key) : Command{.key = key, .fields = {{kBid, bid}, {kName, key}}});
+    }
+    return batch;
+  };
+  Batch bad = everywhere(-2);
+  bad.commands.push_back({.key = numbered_key(kRecords), .fields = {{kBid, "text"}}});
+  const Ticket good = submit(everywhere(-1));
+  const Ticket refused = submit(bad);
+  commit();
+  EXPECT_EQ(receipts.at(good).status, Status::kAcknowledged);
+  EXPECT_EQ(receipts.at(refused).status, Status::kRejected);
+  for (const Command command : everywhere(-1).commands) {
+    const std::optional<RecordId> id = store.find(command.key);
+    ASSERT_EQ(id.has_value(), command.kind == Command::Kind::kSet) << command.key;
+    if (!id) continue;
+    ASSERT_EQ(store.row(*id), (Row{command.key, -1, Value(), command.key}));
+  }
+
+  store::Planner planner(store);
+  planner.add(everywhere(0));
+  EXPECT_GT(planner.lane_count(kRestChannel), 8);
+  store::Planner quiet(store);
+  quiet.add(noise("", 1000));
+  EXPECT_EQ(quiet.lane_count(kRestChannel), 1);
 }
 
 }  // namespace

@@ -4,14 +4,15 @@
 #include <ranges>
 
 #include "base/record/assert.h"
+#include "base/record/limits.h"
 #include "server/store/page_writes.h"
+#include "server/store/sharing.h"
 
 namespace kestrel::store {
 namespace {
 
-/// Once the replaced values take this much for each record, copying the columns that change is about as
-/// cheap.
-constexpr std::int64_t kMostUndoBytesForRecord = 64;
+/// Once the replaced values of a page take this much, copying its columns that change is about as cheap.
+constexpr std::size_t kMostUndoBytesOfPage = 8000;
 
 }  // namespace
 
@@ -21,7 +22,7 @@ PastVersion::PastVersion(const Store& store)
       page_count_(store.page_count()),
       store_(&store),
       shared_(page_count_),
-      room_for_undo_(kMostUndoBytesForRecord * static_cast<std::int64_t>(store.record_count())) {}
+      undo_(page_count_) {}
 
 bool PastVersion::follows(PageNumber page) const {
   return page >= next_ && page < page_count_ && !shared_[page];
@@ -43,32 +44,37 @@ void PastVersion::part() {
 
 Replaced PastVersion::apply(Store& store, const Changes& changes, const ForEach& for_each) {
   std::unique_lock lock(mutex_);
-  if (room_for_undo_ < 0) share_all();
   if (store_ == nullptr) {
     lock.unlock();
     return store.apply(changes, for_each);
   }
-  KESTREL_ASSERT(&store == store_ && store.version() == version_ + undo_.size());
+  KESTREL_ASSERT(&store == store_);
   for (const RangeChange& change : changes.range_changes) share(change.page);
   for (const RecordId id : changes.removals) share(page_of(id));
   for (const Listing& listing : changes.listings) share(page_of(listing.id));
   ruined_ = true;
   Replaced replaced = store.apply(changes, for_each);
-  keep_replaced(changes.edits, replaced.edited);
+  keep_replaced(changes.edits, replaced.edited, for_each);
   ruined_ = false;
   return replaced;
 }
 
-void PastVersion::keep_replaced(std::span<const Edit> edits, std::span<const Value> replaced) {
-  const auto is_needed = [this](const Edit& edit) { return follows(page_of(edit.id)); };
-  std::vector<Edit>& undo = undo_.emplace_back();
-  undo.reserve(std::ranges::count_if(edits, is_needed));
-  for (std::size_t at = 0; at < edits.size(); ++at) {
-    if (!is_needed(edits[at])) continue;
-    undo.push_back({.id = edits[at].id, .field = edits[at].field, .value = replaced[at]});
-    if (const auto* text = std::get_if<std::string>(&replaced[at])) room_for_undo_ -= std::ssize(*text);
-  }
-  room_for_undo_ -= static_cast<std::int64_t>((undo.size() + 1) * sizeof(Edit));
+void PastVersion::keep_replaced(std::span<const Edit> edits, std::span<const Value> replaced,
+                                const ForEach& for_each) {
+  static_assert(kSlotsPerPage <= 256 && kMaxFields <= 256);
+  share_edits(for_each, edits, [&](std::size_t begin, std::size_t end) {
+    for (std::size_t at = begin; at < end; ++at) {
+      const PageNumber page = page_of(edits[at].id);
+      if (!follows(page)) continue;
+      Bytes& undo = undo_[page];
+      undo.push_back(static_cast<std::uint8_t>(slot_of(edits[at].id)));
+      undo.push_back(static_cast<std::uint8_t>(edits[at].field));
+      Writer out(undo);
+      write_value(out, replaced[at]);
+      if (undo.size() > kMostUndoBytesOfPage && (at + 1 == end || page_of(edits[at + 1].id) != page))
+        share(page);
+    }
+  });
 }
 
 PagePointer PastVersion::take_page() {
@@ -78,17 +84,18 @@ PagePointer PastVersion::take_page() {
   share(next_);
   const PageNumber number = next_++;
   PagePointer later = std::exchange(shared_[number], std::nullopt).value();
-  // A version's edits stay where they are, however many versions follow.
-  const std::vector<std::span<const Edit>> versions(undo_.begin(), undo_.end());
+  const Bytes undo = std::move(undo_[number]);
   lock.unlock();
   if (!later) return nullptr;
 
   auto page = std::make_shared<Page>(*later);
-  for (const std::span<const Edit> undo : versions | std::views::reverse) {
-    for (const Edit& edit :
-         std::ranges::equal_range(undo, number, {}, [](const Edit& each) { return page_of(each.id); }))
-      set_value(*page, slot_of(edit.id), edit.field, edit.value);
-  }
+  std::vector<Edit> edits;
+  for (Reader in(undo); !in.done();)
+    edits.push_back({.id = record_id(number, in.fixed<std::uint8_t>()),
+                     .field = in.fixed<std::uint8_t>(),
+                     .value = read_value(in)});
+  for (const Edit& edit : edits | std::views::reverse)
+    set_value(*page, slot_of(edit.id), edit.field, edit.value);
   // A group that was edited since may have last changed earlier than this, but is stamped again on replay.
   for (Version& changed_at : page->changed_at) changed_at = std::min(changed_at, version_);
   return page;

@@ -33,7 +33,7 @@ class PastVersion {
   [[nodiscard]] bool follows(PageNumber page) const;
   void share(PageNumber page);
   void share_all();
-  void keep_replaced(std::span<const Edit> edits, std::span<const Value> replaced);
+  void keep_replaced(std::span<const Edit> edits, std::span<const Value> replaced, const ForEach& for_each);
 
   const Schema schema_;
   const Version version_;
@@ -45,8 +45,8 @@ class PastVersion {
   PageNumber next_ = 0;
   /// By number: pages as they were just before something other than an edit changed them.
   std::vector<std::optional<PagePointer>> shared_;
-  std::vector<std::vector<Edit>> undo_;  ///< For each later version, the edits that take it back.
-  std::int64_t room_for_undo_;           ///< In bytes.
+  /// By number: the slot, the field and the replaced value of each edit, until the page was shared.
+  std::vector<Bytes> undo_;
 };
 
 }  // namespace kestrel::store

@@ -225,6 +225,8 @@ void Planner::add_copy_work(const CopyWork& work) {
   parts_->run({&sorted, 1}, batch.commands.size());
 }
 
+std::size_t Planner::command_count() const { return parts_->commands_run; }
+
 ChannelSet Planner::touched() const {
   ChannelSet channels;
   for (const ChannelIndex channel : ChannelSet::first(parts_->stores.size())) {

@@ -38,6 +38,7 @@ class Planner {
   /// Makes or removes spare copies, as the batches leave their records. No batch may follow.
   void add_copy_work(const CopyWork& work);
 
+  [[nodiscard]] std::size_t command_count() const;
   /// The channels in which any command has run.
   [[nodiscard]] ChannelSet touched() const;
   /// The net effect of the batches so far on one channel. More may be added afterwards. It includes the

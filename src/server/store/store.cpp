@@ -6,6 +6,7 @@
 #include "base/record/limits.h"
 #include "server/store/page_writes.h"
 #include "server/store/prefetch.h"
+#include "server/store/sharing.h"
 
 namespace kestrel::store {
 namespace {
@@ -17,7 +18,10 @@ void require(bool condition, const char* otherwise) {
 }  // namespace
 
 Store::Store(Schema schema, Version version)
-    : schema_(std::make_shared<const Schema>(std::move(schema))), group_by_field_(schema_->group_by_field()), version_(version), first_version_(version) {
+    : schema_(std::make_shared<const Schema>(std::move(schema))),
+      group_by_field_(schema_->group_by_field()),
+      version_(version),
+      first_version_(version) {
   open_page(0);
   directory_ = std::make_shared<Directory>(Directory().changed(pages_, {}, std::array{PageNumber{0}}));
 }
@@ -93,16 +97,8 @@ Replaced Store::apply(const Changes& changes, const ForEach& for_each) {
 }
 
 void Store::edit_all(std::span<const Edit> edits, std::span<Value> replaced, const ForEach& for_each) {
-  constexpr std::size_t kEditsInShare = 2048;
-  const std::size_t shares = edits.size() / kEditsInShare + 1;
-  // Each share begins with a page, so that no two write to the same one.
-  const auto start_of = [&](std::size_t share) {
-    std::size_t at = edits.size() * share / shares;
-    while (at > 0 && at < edits.size() && page_of(edits[at].id) == page_of(edits[at - 1].id)) ++at;
-    return at;
-  };
-  share_out(for_each, edits.size() / kUsualEditsInRecord, shares, [&](std::size_t share) {
-    for (std::size_t at = start_of(share), end = start_of(share + 1); at < end; ++at) {
+  share_edits(for_each, edits, [&](std::size_t begin, std::size_t end) {
+    for (std::size_t at = begin; at < end; ++at) {
       prefetch_edits(*this, edits.subspan(at, end - at));
       replaced[at] = edit(edits[at]);
     }
