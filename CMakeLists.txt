@@ -11,7 +11,7 @@ enable_testing()
 # Each folder with a CMakeLists.txt is one part. docs/architecture.md shows how they depend on each other.
 if(KESTREL_TERMINAL_ONLY)
   file(GLOB parts CONFIGURE_DEPENDS src/base/*/CMakeLists.txt src/format/*/CMakeLists.txt src/terminal/*/CMakeLists.txt)
-  list(FILTER parts EXCLUDE REGEX "/(csv|page_training|valuation|proposer|http)/CMakeLists.txt$")
+  list(FILTER parts EXCLUDE REGEX "/(page_training|http)/CMakeLists.txt$")
   list(APPEND parts library/CMakeLists.txt)
   if(NOT embedded)
     list(APPEND parts python/CMakeLists.txt)

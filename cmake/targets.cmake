@@ -58,6 +58,18 @@ function(kestrel_collect_programs folder)
   endforeach()
 endfunction()
 
+# Writes a file for the target to include, which has {"name", "text"} for each of the files that follow.
+function(kestrel_embed target output)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${ARGN})
+  foreach(path IN LISTS ARGN)
+    cmake_path(GET path FILENAME name)
+    file(READ ${path} text)
+    string(APPEND embedded_files "{\"${name}\", R\"embedded(${text})embedded\"},\n")
+  endforeach()
+  file(CONFIGURE OUTPUT ${output} CONTENT "@embedded_files@" @ONLY)
+  target_include_directories(${target} PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+endfunction()
+
 # Gives ctest a command to run, with a timeout that allows for the sanitizers on two cores.
 function(kestrel_test name)
   add_test(NAME ${name} COMMAND ${ARGN})

@@ -4,7 +4,7 @@ find_package(Python 3.9 REQUIRED COMPONENTS Interpreter Development.Module)
 find_package(pybind11 CONFIG REQUIRED)
 
 Python_add_library(kestrel_python MODULE WITH_SOABI native.cpp to_python.cpp)
-target_link_libraries(kestrel_python PRIVATE kestrel_sharing pybind11::headers)
+target_link_libraries(kestrel_python PRIVATE kestrel_bindings pybind11::headers)
 target_link_options(kestrel_python PRIVATE -Wl,--exclude-libs,ALL)
 set_target_properties(kestrel_python PROPERTIES
   OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/kestrel CXX_VISIBILITY_PRESET hidden)

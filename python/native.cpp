@@ -82,7 +82,7 @@ class ScanPlace {
 
 template <class Reader>
 ScanPlace scan_all(Reader& reader, const Request& request) {
-  return ScanPlace(reader.scan_all(request));
+  return ScanPlace(without_gil([&] { return reader.scan_all(request); }));
 }
 
 /// Carries Ctrl-C or an exit out of a transaction. After a miss, a std::exception only starts another run.
@@ -149,16 +149,41 @@ py::object with_snapshot(Terminal& terminal, const py::function& function, const
 
 std::unique_ptr<Terminal> open_terminal(const std::string& file,
                                         const std::optional<std::string>& state_folder,
-                                        std::optional<std::size_t> cache_bytes, bool trusts_clock) {
+                                        std::optional<std::size_t> cache_bytes, bool trusts_clock,
+                                        std::uint8_t sharing) {
   return without_gil([&] {
-    return std::make_unique<Terminal>(
-        file, TerminalOptions{
-                  .state_folder = state_folder, .cache_bytes = cache_bytes, .trusts_clock = trusts_clock});
+    return std::make_unique<Terminal>(file, TerminalOptions{.state_folder = state_folder,
+                                                            .cache_bytes = cache_bytes,
+                                                            .trusts_clock = trusts_clock,
+                                                            .sharing = Sharing{sharing}});
   });
 }
 
+std::optional<Timestamp> to_time(std::optional<std::int64_t> time) {
+  return time ? std::optional(Timestamp(std::chrono::nanoseconds(*time))) : std::nullopt;
+}
+
 Snapshot pin(Terminal& terminal, std::optional<std::int64_t> time) {
-  return time ? terminal.pin(Timestamp(std::chrono::nanoseconds(*time))) : terminal.pin();
+  return without_gil([&] { return terminal.pin(to_time(time)); });
+}
+
+using Names = std::vector<std::string>;
+
+Request make_request(Names keys, std::optional<Names> fields, std::optional<std::string> prefix,
+                     std::size_t limit, std::string after, std::string start, std::string end,
+                     std::vector<KeyHandle> handles, std::int64_t refresh_ms) {
+  return {
+      std::move(keys),  std::move(fields), std::move(prefix),  limit, std::move(after),
+      std::move(start), std::move(end),    std::move(handles), true,  std::chrono::milliseconds(refresh_ms)};
+}
+
+PortfolioValuer open_portfolio(Terminal& terminal, std::string holdings, const std::string& currency,
+                               const Names& prices, const std::string& aliases, const std::string& layout,
+                               const std::string& encoding, bool names, std::optional<std::int64_t> at) {
+  return without_gil([&] {
+    return PortfolioValuer(terminal, std::move(holdings),
+                           {currency, prices, aliases, layout, encoding, names, to_time(at)});
+  });
 }
 
 /// A method that runs without the GIL, and whose result is then converted.
@@ -170,16 +195,15 @@ auto blocking(auto method) {
 }
 
 void define(py::module_& module) {
-  using Names = std::vector<std::string>;
   py::register_local_exception_translator(translate_error);
   py::class_<std::stop_source>(module, "Canceller", py::module_local(),
                                "Cancels the calls that were given it, from any thread.")
       .def(py::init())
       .def("cancel", [](std::stop_source& source) { source.request_stop(); });
   py::class_<Wait>(module, "Wait").def(py::init(&make_wait));
-  py::class_<Request>(module, "Request")
-      .def(py::init<Names, std::optional<Names>, std::optional<std::string>, std::size_t, std::string,
-                    std::string, std::string>());
+  py::class_<KeyHandle>(module, "Handle", "A key that has been looked up.")
+      .def_readonly("key", &KeyHandle::key);
+  py::class_<Request>(module, "Request").def(py::init(&make_request));
   py::class_<TransactionHandle, std::shared_ptr<TransactionHandle>>(module, "Transaction")
       .def("read", &TransactionHandle::read);
   py::class_<ScanPlace>(module, "ScanPlace").def("piece", &ScanPlace::piece);
@@ -189,11 +213,16 @@ void define(py::module_& module) {
   py::class_<Watch>(module, "Watch")
       .def("read", blocking<Watch, Wait>(&Watch::read))
       .def("next", blocking<Watch, Wait>(&Watch::next))
-      .def("start_over", &Watch::start_over);
+      .def("start_over", &Watch::start_over)
+      .def("descriptor", &Watch::descriptor);
+  py::class_<PortfolioValuer>(module, "Portfolio")
+      .def(py::init(&open_portfolio), py::keep_alive<1, 2>())
+      .def("value", blocking<PortfolioValuer, Wait>(&PortfolioValuer::value));
   py::class_<Terminal>(module, "Terminal")
       .def(py::init(&open_terminal))
       .def("read", blocking<Terminal, Request, Wait>(&Terminal::read))
       .def("scan_all", &scan_all<Terminal>)
+      .def("resolve", blocking<Terminal, Names, Wait>(&Terminal::resolve))
       .def("transact", &transact)
       .def("watch",
            [](Terminal& terminal, const Request& request, bool changes) {

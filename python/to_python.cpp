@@ -94,20 +94,41 @@ py::object to_python(const Stamp& stamp) {
 }
 
 py::object to_python(const Answer& answer) {
-  Decimals decimals(answer.records.size());
+  const RecordTable& table = answer.table;
+  Decimals decimals(table.rows());
   std::vector<py::object> names;
   names.reserve(answer.fields.size());
   for (const FieldInfo& field : answer.fields) names.push_back(lenient_text(field.name));
   const py::object records = made_by(PyDict_New);
-  for (const Record& record : answer.records) {
-    const py::object values = record.present ? made_by(PyDict_New) : py::object(py::none());
-    for (std::size_t column = 0; column < record.cells.size(); ++column) {
-      values[names[column]] = to_python(record.cells[column], decimals);
+  const py::object unknown = made_by(PyDict_New);
+  for (std::size_t row = 0; row < table.rows(); ++row) {
+    if (table.status(row) > KeyStatus::kPresent) {
+      unknown[lenient_text(table.key(row))] = name_of(table.status(row));
+      continue;
     }
-    records[lenient_text(record.key)] = values;
+    const py::object values = table.present(row) ? made_by(PyDict_New) : py::object(py::none());
+    for (std::size_t column = 0; table.present(row) && column < table.columns(); ++column) {
+      values[names[column]] = to_python(answer.cell(row, column), decimals);
+    }
+    records[lenient_text(table.key(row))] = values;
+  }
+  py::list left_out = new_list();
+  for (const Omission& each : answer.left_out) {
+    left_out.append(call(class_named("Omission"), each.channel, lenient_text(each.start),
+                         lenient_text(each.end), name_of(each.status)));
   }
   return call(class_named("Answer"), to_python(answer.stamp), records, to_python(answer.fields), answer.more,
-              name_of(answer.route));
+              name_of(answer.route), unknown, left_out);
+}
+
+py::object to_python(const std::vector<KeyHandle>& handles) {
+  py::list list = new_list();
+  for (const KeyHandle& handle : handles) list.append(py::cast(handle));
+  return list;
+}
+
+py::object to_python(const PortfolioValue& value) {
+  return call(class_named("valuation_from_json"), to_python(value.stamp), value.json);
 }
 
 py::object to_python(const std::optional<Answer>& piece) { return piece ? to_python(*piece) : py::none(); }

@@ -5,17 +5,20 @@
 #include <pybind11/stl.h>
 
 #include "gil.h"
-#include "kestrel/terminal.h"
+#include "kestrel/valuation.h"
 
 namespace kestrel::python {
 
 py::object to_python(const Stamp& stamp);
+/// The answer is flat.
 py::object to_python(const Answer& answer);
 py::object to_python(const std::optional<Answer>& piece);
 py::object to_python(const Progress& progress);
 py::object to_python(const std::optional<WatchUpdate>& update);
 py::list to_python(const FeedInfo& feed);
 py::object to_python(const TerminalStatus& status);
+py::object to_python(const std::vector<KeyHandle>& handles);
+py::object to_python(const PortfolioValue& value);
 
 py::object class_named(const char* name);
 void translate_error(std::exception_ptr error);

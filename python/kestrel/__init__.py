@@ -1,14 +1,17 @@
 """The terminal library and the publisher of Kestrel Feed, a one-way broadcast database."""
 
-from kestrel._native import Canceller
+from kestrel._native import Canceller, Handle
 from kestrel.publisher import Publisher, PublisherStopped, Receipt
-from kestrel.terminal import Snapshot, Terminal, Transaction, Watch
+from kestrel.terminal import Portfolio, Snapshot, Terminal, Transaction, Watch
 from kestrel.values import (
     Aborted,
     Answer,
     Cancelled,
     Error,
     Field,
+    NotHeard,
+    Omission,
+    Position,
     Progress,
     Record,
     Refused,
@@ -17,6 +20,7 @@ from kestrel.values import (
     Status,
     Unavailable,
     Update,
+    Valuation,
     Value,
     Waiting,
 )
@@ -28,6 +32,11 @@ __all__ = [
     "Canceller",
     "Error",
     "Field",
+    "Handle",
+    "NotHeard",
+    "Omission",
+    "Portfolio",
+    "Position",
     "Progress",
     "Publisher",
     "PublisherStopped",
@@ -42,6 +51,7 @@ __all__ = [
     "Transaction",
     "Unavailable",
     "Update",
+    "Valuation",
     "Value",
     "Waiting",
     "Watch",

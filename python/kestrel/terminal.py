@@ -7,40 +7,54 @@ import os
 import time
 from collections.abc import Callable, Iterable, Iterator
 from datetime import datetime, timedelta, timezone
-from typing import Optional, TypeVar, Union
+from typing import Any, Literal, Optional, TypeVar, Union, get_args
 
 from kestrel import _native
-from kestrel._native import Canceller, Wait
-from kestrel.values import Answer, Cancelled, Field, Progress, Stamp, Status, Update
+from kestrel._native import Canceller, Handle, Wait
+from kestrel.values import Answer, Cancelled, Field, Progress, Stamp, Status, Update, Valuation
 
 Result = TypeVar("Result")
 Names = Iterable[str]
+Keys = Union[Names, Iterable[Handle]]
+Sharing = Literal["automatic", "attached", "private"]
 Path = Union[str, os.PathLike[str]]
 OnProgress = Optional[Callable[[Progress], object]]
 
 DEFAULT_TIMEOUT = 60.0
 DEFAULT_LIMIT = 1000
+DEFAULT_REFRESH = 0.025
 _GLANCE = 0.1
 _EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
 
 
-def _listed(names: Names) -> list[str]:
+def _listed(names: Keys) -> list[Any]:
     if isinstance(names, (str, bytes)):
         raise TypeError(f"wanted a list of names, such as [{names!r}]")
     return list(names)
 
 
+def _nanoseconds(at: Union[None, int, datetime]) -> Optional[int]:
+    if not isinstance(at, datetime):
+        return at
+    if at.utcoffset() is None:
+        raise ValueError("the time needs a zone, since desks in other zones must pin the same version")
+    return (at - _EPOCH) // timedelta(microseconds=1) * 1000
+
+
 def _request(
-    keys: Names,
+    keys: Keys,
     fields: Optional[Names],
     prefix: Optional[str] = None,
     limit: int = DEFAULT_LIMIT,
     after: str = "",
     start: str = "",
     end: str = "",
+    refresh: float = DEFAULT_REFRESH,
 ) -> _native.Request:
     names = None if fields is None else _listed(fields)
-    return _native.Request(_listed(keys), names, prefix, limit, after, start, end)
+    listed = _listed(keys)
+    handles = listed if listed and isinstance(listed[0], Handle) else []
+    return _native.Request([] if handles else listed, names, prefix, limit, after, start, end, handles, round(1000 * refresh))
 
 
 class Transaction:
@@ -49,7 +63,7 @@ class Transaction:
     def __init__(self, native: _native.Transaction) -> None:
         self._native = native
 
-    def read(self, keys: Names, fields: Optional[Names] = None) -> Answer:
+    def read(self, keys: Keys, fields: Optional[Names] = None) -> Answer:
         return self._native.read(_request(keys, fields))
 
     def scan(
@@ -95,7 +109,7 @@ class _Reader:
 
     def read(
         self,
-        keys: Names,
+        keys: Keys,
         fields: Optional[Names] = None,
         *,
         timeout: Optional[float] = None,
@@ -197,6 +211,14 @@ class Watch:
                 native.start_over()
                 raise
 
+    def start_over(self) -> None:
+        """For a caller who has lost an update. The next one is then whole."""
+        self._open().start_over()
+
+    def fileno(self) -> int:
+        """A descriptor that is readable until next() has taken the news."""
+        return self._open().descriptor()
+
     def close(self) -> None:
         self._native = None
 
@@ -222,6 +244,16 @@ class Watch:
         return native
 
 
+class Portfolio:
+    """A holdings file, whose prices are kept in hand until its last reference goes."""
+
+    def __init__(self, native: _native.Portfolio) -> None:
+        self._native = native
+
+    def value(self, *, timeout: float = DEFAULT_TIMEOUT, cancel: Optional[Canceller] = None, on_progress: OnProgress = None) -> Valuation:
+        return self._native.value(Wait(timeout, cancel, on_progress))
+
+
 class Terminal(_Reader):
     """Listens to one feed, never transmits, and answers each read from one committed version.
 
@@ -238,10 +270,14 @@ class Terminal(_Reader):
         state_folder: Optional[Path] = None,
         cache_bytes: Optional[int] = None,
         trusts_clock: bool = False,
+        sharing: Sharing = "automatic",
     ) -> None:
-        """Starts listening, and returns without waiting for the feed."""
+        """Attaches to the machine's terminal or runs one, and returns without waiting for the feed."""
+        ways = get_args(Sharing)
+        if sharing not in ways:
+            raise ValueError(f"sharing must be one of {ways}, not {sharing!r}")
         state = None if state_folder is None else os.fsencode(state_folder)
-        self._native = _native.Terminal(os.fsencode(terminal_file), state, cache_bytes, trusts_clock)
+        self._native = _native.Terminal(os.fsencode(terminal_file), state, cache_bytes, trusts_clock, ways.index(sharing))
 
     def transact(
         self,
@@ -261,29 +297,45 @@ class Terminal(_Reader):
 
     def watch(
         self,
-        keys: Names = (),
+        keys: Keys = (),
         fields: Optional[Names] = None,
         *,
         prefix: Optional[str] = None,
         limit: int = DEFAULT_LIMIT,
         after: str = "",
         changes: bool = False,
+        refresh: float = DEFAULT_REFRESH,
     ) -> Watch:
         """Raises Refused at once if the keys cannot fit the cache.
 
         With `changes`, an update after the first has only the records that have changed: see Update.
         """
-        return Watch(self._native.watch(_request(keys, fields, prefix, limit, after), changes))
+        return Watch(self._native.watch(_request(keys, fields, prefix, limit, after, refresh=refresh), changes))
 
     def pin(self, at: Union[None, int, datetime] = None) -> Snapshot:
         """Pins the newest version, or the first from a time on, which is the same for every terminal."""
-        if isinstance(at, datetime):
-            if at.utcoffset() is None:
-                raise ValueError(
-                    "the time needs a zone, since desks in other zones must pin the same version"
-                )
-            at = (at - _EPOCH) // timedelta(microseconds=1) * 1000
-        return Snapshot(self._native.pin(at))
+        return Snapshot(self._native.pin(_nanoseconds(at)))
+
+    def resolve(self, keys: Names, *, timeout: float = DEFAULT_TIMEOUT, cancel: Optional[Canceller] = None) -> list[Handle]:
+        """Looks keys up once. Reads take the handles in place of keys, and are then quicker. They never expire."""
+        return self._native.resolve(_listed(keys), Wait(timeout, cancel, None))
+
+    def portfolio(
+        self,
+        holdings: Union[str, bytes],
+        *,
+        currency: str = "",
+        prices: Names = (),
+        aliases: str = "",
+        layout: str = "",
+        encoding: str = "",
+        names: bool = True,
+        at: Union[None, int, datetime] = None,
+    ) -> Portfolio:
+        """`holdings`, `aliases` and `layout` are the contents of such files as `kestrel value` takes."""
+        text = holdings.encode() if isinstance(holdings, str) else holdings
+        options = currency, _listed(prices), aliases, layout, encoding, names, _nanoseconds(at)
+        return Portfolio(_native.Portfolio(self._native, text, *options))
 
     def with_snapshot(
         self,

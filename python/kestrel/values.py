@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from decimal import Decimal
@@ -39,6 +40,16 @@ class Field:
     group: int
 
 
+@dataclass(frozen=True)
+class Omission:
+    """Keys of a prefix that an answer says nothing about: from `start` on, and before `end` if that is set."""
+
+    channel: str
+    start: str
+    end: str
+    status: Literal["not_heard", "not_entitled"]
+
+
 def _column(of: Field, values: list[Value]) -> NDArray[Any]:
     import numpy
 
@@ -59,6 +70,9 @@ class Answer(Mapping[str, Optional[Record]]):
     """The prefix has keys past the limit."""
     route: Literal["held", "undone", "history"] = "held"
     """The hardest way that any record had to come. Only a snapshot has more than the first."""
+    unknown: dict[str, Literal["not_heard", "not_entitled"]] = field(default_factory=dict)
+    """Keys of channels that the terminal cannot read. They are not in the mapping, and raise NotHeard."""
+    left_out: list[Omission] = field(default_factory=list)
 
     def columns(self) -> dict[str, NDArray[Any]]:
         """Each field as a NumPy array, with a row for each key and no digit lost. Needs NumPy.
@@ -72,7 +86,12 @@ class Answer(Mapping[str, Optional[Record]]):
         }
 
     def __getitem__(self, key: str) -> Optional[Record]:
+        if key in self.unknown:
+            raise NotHeard(f"nothing is known of {key!r}: {self.unknown[key]}")
         return self.records[key]
+
+    def __contains__(self, key: object) -> bool:
+        return key in self.records
 
     def __iter__(self) -> Iterator[str]:
         return iter(self.records)
@@ -116,6 +135,43 @@ class Status:
     """By name: how a read of that channel alone stands, or None if the terminal does not hear it."""
 
 
+@dataclass(frozen=True)
+class Position:
+    """One line of a holdings file. If it has no value, `problem` says why."""
+
+    line: int
+    symbol: Optional[str]
+    key: Optional[str]
+    currency: Optional[str]
+    problem: Optional[str]
+    quantity: Optional[Decimal]
+    price: Optional[Decimal]
+    value: Optional[Decimal]
+
+
+@dataclass(frozen=True)
+class Valuation:
+    stamp: Stamp
+    partial: bool
+    """The totals rest on a guess, leave out a line, or have prices that may be frozen or of two loads."""
+    totals: dict[str, Decimal]
+    """By currency, which is "" if the feed names none."""
+    positions: list[Position]
+    details: dict[str, Any] = field(repr=False)
+    """All that `kestrel value --json` prints."""
+
+
+def _position(line: dict[str, Any]) -> Position:
+    amounts = {name: line[name] and Decimal(line[name]) for name in ("quantity", "price", "value")}
+    return Position(line["line"], line["symbol"], line["key"], line["currency"], line["problem"], **amounts)
+
+
+def valuation_from_json(stamp: Stamp, text: str) -> Valuation:
+    details = json.loads(text)
+    totals = {total["currency"] or "": Decimal(total["value"]) for total in details["totals"]}
+    return Valuation(stamp, details["partial"], totals, list(map(_position, details["positions"])), details)
+
+
 class Error(Exception):
     """The base of what a terminal or a publisher raises."""
 
@@ -154,6 +210,10 @@ class Aborted(Error):
 
 class Refused(Error, ValueError):
     """It fails until its cause changes: an unknown field, a bad batch, a full cache, or bad settings."""
+
+
+class NotHeard(Error, LookupError):
+    """The key may or may not be listed. It is no KeyError, so that `get` cannot take it for absent."""
 
 
 class Miss(BaseException):

@@ -70,7 +70,7 @@ def assert_the_manual_lists_the_packages_of_its_headers(build):
 def git_url(tmp_path_factory):
     """A repository of the files as they are now, committed or not."""
     copy = tmp_path_factory.mktemp("repository")
-    for name in ("cmake", "include", "library", "python", "src"):
+    for name in ("cmake", "include", "layouts", "library", "python", "src"):
         shutil.copytree(
             ROOT / name, copy / name, ignore=shutil.ignore_patterns("build", "*.egg-info", "__pycache__")
         )

@@ -54,21 +54,21 @@ Reply reply_to_failure(const std::exception_ptr& failure) {
   try {
     std::rethrow_exception(failure);
   } catch (const Unavailable& error) {
-    return {to_json(error.progress()), 503};
+    return {forms::to_json(error.progress()), 503};
   } catch (const Cancelled& error) {
-    return {failure_json("cancelled", error.what()), 503};
+    return {forms::failure_json("cancelled", error.what()), 503};
   } catch (const Aborted& error) {
-    return {to_json(error), 409};
+    return {forms::to_json(error), 409};
   } catch (const HttpRefusal& error) {
-    return {failure_json("refused", error.what(), error.status() == 429), error.status()};
+    return {forms::failure_json("refused", error.what(), error.status() == 429), error.status()};
   } catch (const Refused& error) {
-    return {refusal_json("terminal", error.what()), 400};
+    return {forms::refusal_json("terminal", error.what()), 400};
   } catch (const valuation::UnusableRules& error) {
-    return {refusal_json("rules", error.what()), 400};
+    return {forms::refusal_json("rules", error.what()), 400};
   } catch (const InputError& error) {
-    return {failure_json("refused", error.what()), 400};
+    return {forms::failure_json("refused", error.what()), 400};
   } catch (const std::exception& error) {
-    return {failure_json("failed", error.what()), 500};
+    return {forms::failure_json("failed", error.what()), 500};
   }
 }
 

@@ -3,7 +3,7 @@
 
 #include "base/http/http_message.h"
 #include "kestrel/terminal.h"
-#include "terminal/http/json_forms.h"
+#include "terminal/forms/json_forms.h"
 
 namespace kestrel::http {
 

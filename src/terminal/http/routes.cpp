@@ -31,7 +31,7 @@ std::optional<Reply> page_file(const std::string& path) {
   static const std::map<std::string_view, const char*> kFiles = {
 #include "web_files.inc"
   };
-  const auto file = kFiles.find(path == "/" ? std::string_view("/page.html") : path);
+  const auto file = kFiles.find(path.size() <= 1 ? "page.html" : path.substr(1));
   if (file == kFiles.end()) return {};
   if (path.ends_with(".css")) return Reply{file->second, 200, "text/css; charset=utf-8"};
   if (path.ends_with(".js")) return Reply{file->second, 200, "text/javascript; charset=utf-8"};
@@ -51,7 +51,7 @@ Reply last_line(Reply live, const Timing& timing, const Terminal& terminal) {
 Wait wait_for(const Timing& timing, Caller& caller) {
   Wait wait(timing.timeout, caller.stop_token());
   if (timing.progress)
-    wait.on_progress = [&](const Progress& progress) { caller.send_line(to_json(progress)); };
+    wait.on_progress = [&](const Progress& progress) { caller.send_line(forms::to_json(progress)); };
   return wait;
 }
 
@@ -64,8 +64,8 @@ Reply Routes::handle(HttpRequest request, Caller& caller) {
   const bool post = request.method == "POST";
   if (std::optional<Reply> file = page_file(path); get && file) return std::move(*file);
   if (get && path == "/metrics") return {metrics(), 200, kMetricsType};
-  if (get && path == "/v1/status") return {to_json(terminal_.status())};
-  if (get && path == "/v1/feed") return {to_json(terminal_.feed(Duration{}))};
+  if (get && path == "/v1/status") return {forms::to_json(terminal_.status())};
+  if (get && path == "/v1/feed") return {forms::to_json(terminal_.feed(Duration{}))};
 
   const auto slot = take_slot();
   if ((get || post) && path == "/v1/read") return read(read_call(request), caller);
@@ -95,7 +95,7 @@ std::shared_ptr<void> Routes::lease_for(const Answer& answer) {
 
 Reply Routes::reply_with(const Answer& answer, bool changes_only) {
   Reply reply{.lease = lease_for(answer)};
-  reply.body = to_json(answer, changes_only);
+  reply.body = forms::to_json(answer, changes_only);
   return reply;
 }
 
@@ -130,7 +130,7 @@ void Routes::watch(const ReadCall& call, Caller& caller) {
     const std::optional<WatchUpdate> update = watch.next(wait);
     if (!update) return {};
     return update->answer ? reply_with(*update->answer, update->changes_only)
-                          : Reply{to_json(update->progress)};
+                          : Reply{forms::to_json(update->progress)};
   });
 }
 
@@ -145,9 +145,10 @@ valuation::Valuer Routes::valuer_for(ValueCall& call, const Caller& caller) {
 Reply Routes::value(ValueCall call, Caller& caller) {
   valuation::Valuer valuer = valuer_for(call, caller);
   const Wait wait = wait_for(call.timing, caller);
-  return last_line({to_json(call.code.empty() ? valuer.value(wait)
-                                              : valuer.confirm(call.code, layouts_.of(caller.user()), wait))},
-                   call.timing, terminal_);
+  return last_line(
+      {forms::to_json(call.code.empty() ? valuer.value(wait)
+                                        : valuer.confirm(call.code, layouts_.of(caller.user()), wait))},
+      call.timing, terminal_);
 }
 
 void Routes::watch_value(ValueCall call, Caller& caller) {
@@ -159,8 +160,8 @@ void Routes::watch_value(ValueCall call, Caller& caller) {
     const std::optional<valuation::ValuationUpdate> update = valuer.next(wait);
     if (!update) return {};
     const auto last = std::exchange(reviewed, update->valuation ? update->valuation->portfolio : nullptr);
-    return Reply{update->valuation ? to_json(*update->valuation, reviewed != last)
-                                   : to_json(update->progress)};
+    return Reply{update->valuation ? forms::to_json(*update->valuation, reviewed != last)
+                                   : forms::to_json(update->progress)};
   });
 }
 

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "terminal/http/json_forms.h"
+#include "terminal/forms/json_forms.h"
 #include "terminal/runtime/test_feed.h"
 
 namespace kestrel::client_testing {
@@ -62,7 +62,7 @@ TEST(Routes, NobodysConfirmationChangesAnotherUsersTotal) {
 TEST(JsonForms, AnAgeHasTheTimeSinceTheTerminalGaveTheAnswer) {
   const Stamp stamp{.age = std::chrono::seconds(1), .given = BootClock::now() - std::chrono::seconds(4)};
   for (const std::string& line :
-       {http::to_json(Answer{.stamp = stamp}), http::to_json(valuation::Valuation{.stamp = stamp})}) {
+       {forms::to_json(Answer{.stamp = stamp}), forms::to_json(valuation::Valuation{.stamp = stamp})}) {
     constexpr std::string_view kAge = R"("age_ms":)";
     EXPECT_GE(std::stod(line.substr(line.find(kAge) + kAge.size())), 5000) << line;
   }

@@ -5,13 +5,17 @@
 namespace kestrel::runtime {
 namespace {
 
+bool is_known(const Answer& answer, std::size_t row) {
+  return answer.table.status(row) <= KeyStatus::kPresent;
+}
+
 /// Whether `later` can be told as changes to the records of `earlier`.
 bool same_shape(const Answer& earlier, const Answer& later) {
   bool same = earlier.stamp.lineage == later.stamp.lineage && earlier.fields == later.fields &&
               earlier.more == later.more && earlier.left_out == later.left_out &&
               earlier.table.rows() == later.table.rows();
   for (std::size_t row = 0; same && row < later.table.rows(); ++row)
-    same = earlier.table.key(row) == later.table.key(row);
+    same = earlier.table.key(row) == later.table.key(row) && is_known(earlier, row) == is_known(later, row);
   return same;
 }
 

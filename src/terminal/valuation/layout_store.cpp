@@ -29,11 +29,12 @@ std::vector<fs::path> layout_files(const fs::path& folder) {
 
 const SavedLayouts& shipped_layouts() {
   static const SavedLayouts kShipped = [] {
-    std::error_code error;
-    const fs::path programs = fs::read_symlink("/proc/self/exe", error).parent_path();
-    SavedLayouts layouts = layouts_in(programs.parent_path() / "share/kestrel/layouts");
-    if (layouts.empty()) layouts = layouts_in(programs / "layouts");
-    for (SavedLayout& layout : layouts) layout.is_shipped = true;
+    const std::vector<std::pair<const char*, const char*>> files = {
+#include "shipped_layouts.inc"
+    };
+    SavedLayouts layouts;
+    for (const auto& [name, text] : files)
+      layouts.push_back({fs::path(name).stem(), parse_layout(text), true});
     return layouts;
   }();
   return kShipped;

@@ -4,7 +4,7 @@
 #include "base/os/stop_signal.h"
 #include "base/record/basics.h"
 #include "base/record/text.h"
-#include "terminal/http/json_forms.h"
+#include "terminal/forms/json_forms.h"
 #include "tools/cli/answer_csv.h"
 #include "tools/cli/answer_text.h"
 #include "tools/cli/daemon_replies.h"
@@ -49,7 +49,7 @@ struct Read {
   }
 
   [[nodiscard]] std::string text_of(const Answer& answer) const {
-    if (flags.json) return http::to_json(answer);
+    if (flags.json) return forms::to_json(answer);
     if (!flags.csv) {
       const std::string table = table_of(answer);  // First, so that the age has the time that it took.
       return summarise(answer, flags.dated()) + table;
@@ -60,7 +60,7 @@ struct Read {
 
   /// Only the first piece has the version and a header. The others are never empty.
   [[nodiscard]] std::string text_of_piece(const Answer& piece, bool first) const {
-    if (flags.json) return http::to_json(piece);
+    if (flags.json) return forms::to_json(piece);
     if (!piece.left_out.empty()) std::cerr << "This scan " << describe_omissions(piece) << '\n';
     const std::string version = describe(piece.stamp, true);
     if (!flags.csv) return first ? version + table_of(piece) : table_of(piece, false).substr(1);

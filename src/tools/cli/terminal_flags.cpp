@@ -9,7 +9,7 @@
 #include "base/os/resident_memory.h"
 #include "base/os/stop_signal.h"
 #include "base/record/text.h"
-#include "terminal/http/json_forms.h"
+#include "terminal/forms/json_forms.h"
 #include "tools/cli/answer_text.h"
 #include "tools/cli/daemon_address.h"
 #include "tools/cli/watch_output.h"
@@ -140,7 +140,7 @@ int AnswerFlags::in_pieces(const std::function<int(const Wait&, const Print&)>& 
     });
   } catch (const Unavailable& unavailable) {
     line.clear();
-    if (json) print(http::to_json(unavailable.progress()));
+    if (json) print(forms::to_json(unavailable.progress()));
     std::cerr << "kestrel: no answer in time. " << describe(unavailable.progress()) << '\n';
     return kNoAnswerStatus;
   } catch (const std::exception&) {
@@ -190,7 +190,7 @@ int AnswerFlags::until_stopped(const DaemonClient& client, DaemonCall call,
 }
 
 std::string AnswerFlags::text_of(const Progress& progress) const {
-  return json ? http::to_json(progress) : describe(progress);
+  return json ? forms::to_json(progress) : describe(progress);
 }
 
 bool AnswerFlags::fills_screen() const { return watch && !json && isatty(STDOUT_FILENO) == 1; }

@@ -4,7 +4,7 @@
 #include "base/http/form_data.h"
 #include "base/record/basics.h"
 #include "base/record/text.h"
-#include "terminal/http/json_forms.h"
+#include "terminal/forms/json_forms.h"
 #include "terminal/proposer/proposer.h"
 #include "tools/cli/answer_csv.h"
 #include "tools/cli/answer_text.h"
@@ -109,7 +109,7 @@ struct ValuePortfolio {
 
   [[nodiscard]] std::string text_of(const valuation::Valuation& valuation) const {
     if (prints_layout) return valuation.portfolio->review.value().layout_text;
-    if (flags.json) return http::to_json(valuation);
+    if (flags.json) return forms::to_json(valuation);
     if (flags.csv) {
       std::string rows = to_csv(valuation);
       std::cerr << summarise(valuation, flags.dated()) << describe_reading(valuation) << '\n';

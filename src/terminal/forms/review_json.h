@@ -5,8 +5,8 @@
 
 #include "terminal/valuation/valuation.h"
 
-namespace kestrel::http {
+namespace kestrel::forms {
 
 void add_reading(nlohmann::ordered_json& json, const valuation::Valuation& valuation, bool with_review);
 
-}  // namespace kestrel::http
+}  // namespace kestrel::forms

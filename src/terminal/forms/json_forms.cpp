@@ -1,11 +1,11 @@
-#include "terminal/http/json_forms.h"
+#include "terminal/forms/json_forms.h"
 
 #include <nlohmann/json.hpp>
 
 #include "base/record/basics.h"
-#include "terminal/http/review_json.h"
+#include "terminal/forms/review_json.h"
 
-namespace kestrel::http {
+namespace kestrel::forms {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -220,4 +220,4 @@ std::string failure_json(std::string_view state, std::string_view reason, bool r
   return one_line(json);
 }
 
-}  // namespace kestrel::http
+}  // namespace kestrel::forms

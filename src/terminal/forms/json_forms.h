@@ -3,7 +3,7 @@
 
 #include "terminal/valuation/valuer.h"
 
-namespace kestrel::http {
+namespace kestrel::forms {
 
 /// Each is one object on one line. Field values are strings, since JSON's numbers are not exact.
 std::string to_json(const Answer& answer, bool changes_only = false);
@@ -18,4 +18,4 @@ std::string failure_json(std::string_view state, std::string_view reason, bool r
 /// For a refusal that comes from the feed or the terminal as they are now, and not from the request alone.
 std::string refusal_json(std::string_view cause, std::string_view reason);
 
-}  // namespace kestrel::http
+}  // namespace kestrel::forms

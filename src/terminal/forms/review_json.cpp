@@ -1,6 +1,6 @@
-#include "terminal/http/review_json.h"
+#include "terminal/forms/review_json.h"
 
-namespace kestrel::http {
+namespace kestrel::forms {
 namespace {
 
 using nlohmann::ordered_json;
@@ -68,4 +68,4 @@ void add_reading(ordered_json& json, const valuation::Valuation& valuation, bool
   json["review"] = portfolio.review ? review_json(*portfolio.review) : ordered_json();
 }
 
-}  // namespace kestrel::http
+}  // namespace kestrel::forms

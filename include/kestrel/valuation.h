@@ -1,0 +1,57 @@
+// What a holdings file is worth, at one version. It is read by the same rules and layouts as in `kestrel
+// value`.
+#pragma once
+
+#include "kestrel/terminal.h"
+
+namespace kestrel {
+inline namespace v1 {
+
+struct ValuationOptions {
+  std::string currency;             ///< To convert the totals to.
+  std::vector<std::string> prices;  ///< Price fields in order of choice, instead of the feed's.
+  std::string aliases;              ///< The text of a file of spellings and keys.
+  std::string layout;               ///< The text of a layout, to use instead of the saved ones.
+  std::string encoding;             ///< Of the holdings, if they are not UTF-8.
+  bool names = true;                ///< Whether to wait for the instruments' names.
+  std::optional<Timestamp> at;      ///< Values at the first version from then on.
+};
+
+/// Amounts are exact decimal numbers, which may have more digits than any number type.
+struct PortfolioValue {
+  struct Total {
+    std::string currency;  ///< Empty if the feed names none.
+    std::string value;
+  };
+  struct Line {
+    std::uint64_t number = 0;  ///< In the file.
+    std::string symbol;
+    std::string currency;
+    std::string value;  ///< If it is empty, `problem` says why.
+    std::string problem;
+  };
+
+  Stamp stamp;
+  /// The totals rest on a guess, leave out a line, or have prices that may be frozen or of two loads.
+  bool partial = true;
+  std::vector<Total> totals;
+  std::vector<Line> lines;
+  std::string json;  ///< All that is known, as `kestrel value --json` prints it.
+};
+
+/// Keeps a portfolio's prices in hand, as a watch does. Calls from several threads take turns.
+class PortfolioValuer {
+ public:
+  /// `holdings` is the text of the file. The terminal outlives it. Throws Refused.
+  PortfolioValuer(Terminal& terminal, std::string holdings, const ValuationOptions& options = {});
+
+  /// Throws what a read does. Refused may also mean that the feed's rules cannot be used.
+  [[nodiscard]] PortfolioValue value(const Wait& wait) const;
+
+ private:
+  struct Inner;
+  std::shared_ptr<Inner> inner_;
+};
+
+}  // namespace v1
+}  // namespace kestrel

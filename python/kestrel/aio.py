@@ -1,0 +1,166 @@
+"""The terminal for asyncio. Each call runs on a thread, and cancelling its task cancels it.
+
+Options are those of the calls of the same name in kestrel.terminal. `on_progress` runs on the call's thread.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import functools
+import math
+from collections.abc import AsyncIterator, Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
+from typing import Any, Optional, Union
+
+from kestrel import terminal
+from kestrel._native import Canceller, Handle
+from kestrel.terminal import Keys, Names, Result
+from kestrel.values import Answer, Cancelled, Field, Stamp, Status, Update, Valuation
+
+# A call may wait for minutes, so none may queue behind another. Threads start only as they are needed.
+_THREADS = ThreadPoolExecutor(max_workers=100_000, thread_name_prefix="kestrel")
+
+
+async def _on_thread(call: Callable[..., Result], *arguments: Any, **options: Any) -> Result:
+    work = functools.partial(call, *arguments, **options)
+    return await asyncio.get_running_loop().run_in_executor(_THREADS, work)
+
+
+async def _cancellable(call: Callable[..., Result], *arguments: Any, **options: Any) -> Result:
+    canceller = Canceller()
+    try:
+        return await _on_thread(call, *arguments, cancel=canceller, **options)
+    finally:
+        canceller.cancel()
+
+
+class _Reader:
+    blocking: Union[terminal.Terminal, terminal.Snapshot]
+
+    async def read(self, keys: Keys, fields: Optional[Names] = None, **options: Any) -> Answer:
+        return await _cancellable(self.blocking.read, keys, fields, **options)
+
+    async def scan(self, prefix: str = "", fields: Optional[Names] = None, **options: Any) -> Answer:
+        return await _cancellable(self.blocking.scan, prefix, fields, **options)
+
+    async def scan_all(self, prefix: str = "", fields: Optional[Names] = None, **options: Any) -> AsyncIterator[Answer]:
+        canceller = Canceller()
+        try:
+            pieces = await _on_thread(self.blocking.scan_all, prefix, fields, cancel=canceller, **options)
+            while (piece := await _on_thread(lambda: next(pieces, None))) is not None:
+                yield piece
+        finally:
+            canceller.cancel()
+
+
+class Snapshot(_Reader):
+    def __init__(self, blocking: terminal.Snapshot) -> None:
+        self.blocking = blocking
+
+
+class Watch:
+    def __init__(self, blocking: terminal.Watch) -> None:
+        self.blocking = blocking
+        self._closed = False
+        self._coming: Optional[asyncio.Task[Optional[Update]]] = None
+
+    async def read(self, **options: Any) -> Answer:
+        return await _cancellable(self.blocking.read, **options)
+
+    async def next(self, *, timeout: float = terminal.DEFAULT_TIMEOUT) -> Optional[Update]:
+        """For one task at a time. After a call that was cancelled, the next update is whole."""
+        if self._coming is not None:  # A cancelled call may still take an update, which nobody gets.
+            await asyncio.wait([self._coming])
+            self.blocking.start_over()
+        canceller = Canceller()
+        self._coming = asyncio.create_task(_on_thread(self.blocking.next, timeout=timeout, cancel=canceller))
+        self._coming.add_done_callback(lambda task: task.cancelled() or task.exception())
+        try:
+            update = await asyncio.shield(self._coming)
+        finally:
+            canceller.cancel()
+        self._coming = None
+        return update
+
+    def close(self) -> None:
+        self._closed = True
+        self.blocking.close()
+
+    async def __aiter__(self) -> AsyncIterator[Update]:
+        """Each update, until the watch is closed."""
+        try:
+            while (update := await self.next(timeout=math.inf)) is not None:
+                yield update
+        except Cancelled:
+            if not self._closed:
+                raise
+
+    def __enter__(self) -> Watch:
+        return self
+
+    def __exit__(self, *failure: object) -> None:
+        self.close()
+
+
+class Portfolio:
+    def __init__(self, blocking: terminal.Portfolio) -> None:
+        self.blocking = blocking
+
+    async def value(self, **options: Any) -> Valuation:
+        return await _cancellable(self.blocking.value, **options)
+
+
+class Terminal(_Reader):
+    blocking: terminal.Terminal
+
+    def __init__(self, terminal_file: terminal.Path, **options: Any) -> None:
+        self.blocking = terminal.Terminal(terminal_file, **options)
+
+    async def resolve(self, keys: Names, **options: Any) -> list[Handle]:
+        return await _cancellable(self.blocking.resolve, keys, **options)
+
+    async def watch(self, keys: Keys = (), fields: Optional[Names] = None, **options: Any) -> Watch:
+        return Watch(await _on_thread(self.blocking.watch, keys, fields, **options))
+
+    async def pin(self, at: Union[None, int, datetime] = None) -> Snapshot:
+        return Snapshot(await _on_thread(self.blocking.pin, at))
+
+    async def with_snapshot(self, function: Callable[[Snapshot], Coroutine[Any, Any, Result]], **options: Any) -> Result:
+        loop = asyncio.get_running_loop()
+        over: asyncio.Future[None] = loop.create_future()
+
+        async def attempt(snapshot: terminal.Snapshot) -> Result:
+            task = asyncio.create_task(function(Snapshot(snapshot)))
+            over.add_done_callback(lambda _: task.cancel())
+            return await task
+
+        def run(snapshot: terminal.Snapshot) -> Result:
+            return asyncio.run_coroutine_threadsafe(attempt(snapshot), loop).result()
+
+        try:
+            return await _cancellable(lambda cancel: self.blocking.with_snapshot(run, cancel=cancel, **options))
+        finally:
+            over.cancel()
+
+    async def transact(self, function: Callable[[terminal.Transaction], Result], **options: Any) -> tuple[Result, Stamp]:
+        """The function only computes, so it is no coroutine. It runs on the call's thread."""
+        return await _cancellable(lambda cancel: self.blocking.transact(function, cancel=cancel, **options))
+
+    async def portfolio(self, holdings: Union[str, bytes], **options: Any) -> Portfolio:
+        return Portfolio(await _on_thread(self.blocking.portfolio, holdings, **options))
+
+    async def fields(self, **options: Any) -> list[Field]:
+        return await _cancellable(self.blocking.fields, **options)
+
+    async def status(self) -> Status:
+        return await _on_thread(self.blocking.status)
+
+    async def close(self) -> None:
+        await _on_thread(self.blocking.close)
+
+    async def __aenter__(self) -> Terminal:
+        return self
+
+    async def __aexit__(self, *failure: object) -> None:
+        await self.close()

@@ -1,0 +1,1 @@
+kestrel_part(bindings LINKS kestrel_forms kestrel_proposer TEST_LINKS kestrel_broadcast kestrel_store)

@@ -1,0 +1,61 @@
+#include "kestrel/valuation.h"
+#include "terminal/forms/json_forms.h"
+#include "terminal/proposer/proposer.h"
+#include "terminal/runtime/inners.h"
+
+namespace kestrel {
+namespace {
+
+valuation::HoldingsFile holdings_file(const Terminal& terminal, std::string text,
+                                      const ValuationOptions& options) {
+  valuation::HoldingsFile file{
+      .sheet = valuation::read_holdings(csv::whole_text(std::move(text)), options.encoding),
+      .aliases = valuation::read_aliases(csv::whole_text(options.aliases))};
+  if (options.layout.empty()) {
+    file.layouts = valuation::layouts_with_shipped(
+        {valuation::own_layout_folder(), valuation::firm_layout_folder(Terminal::Inner::of(terminal).file)});
+  } else {
+    file.layouts = {{"given", valuation::parse_layout(options.layout)}};
+  }
+  return file;
+}
+
+PortfolioValue to_public(const valuation::Valuation& valuation) {
+  PortfolioValue value{.stamp = valuation.stamp, .partial = valuation.partial()};
+  for (const valuation::Total& total : valuation.totals)
+    value.totals.push_back({total.currency, total.value.text(2)});
+  for (const valuation::Position& position : valuation.positions) {
+    value.lines.push_back({position.holding->line, position.holding->symbol, position.currency,
+                           position.value ? position.value->text(2) : "", position.problem});
+  }
+  value.json = forms::to_json(valuation);
+  value.stamp.age = valuation::age_now(valuation.stamp);
+  return value;
+}
+
+}  // namespace
+
+struct PortfolioValuer::Inner {
+  Inner(Terminal& terminal, std::string holdings, const ValuationOptions& options)
+      : valuer(terminal, holdings_file(terminal, std::move(holdings), options), proposer::propose,
+               {options.prices, options.currency, options.names, options.at}) {}
+
+  std::mutex mutex;
+  valuation::Valuer valuer;
+};
+
+PortfolioValuer::PortfolioValuer(Terminal& terminal, std::string holdings,
+                                 const ValuationOptions& options) try
+    : inner_(std::make_shared<Inner>(terminal, std::move(holdings), options)) {
+} catch (const InputError& error) {
+  throw Refused(error.what());
+}
+
+PortfolioValue PortfolioValuer::value(const Wait& wait) const try {
+  const std::lock_guard lock(inner_->mutex);
+  return to_public(inner_->valuer.value(wait));
+} catch (const InputError& error) {
+  throw Refused(error.what());
+}
+
+}  // namespace kestrel

@@ -1,0 +1,1 @@
+kestrel_part(forms LINKS kestrel_valuation)
