@@ -17,7 +17,7 @@ async def main(terminal_file: str, prefix: str, field: str, answers: str) -> Non
                 if update.answer is None:
                     print(f"{update.progress.cause}: {update.progress.reason}", file=sys.stderr)
                     continue
-                cells = [f"{key}={record[field]}" for key, record in update.answer.items() if record]
+                cells = [f"{key}={record[field]!s}" for key, record in update.answer.items() if record]
                 print(update.answer.stamp.version, *cells, flush=True)
                 if (left := left - 1) == 0:
                     return

@@ -102,7 +102,7 @@ export class Stream {
 
   /** The terminal sends a line only once the last is acknowledged, so none can queue up here. */
   async #follow(query, messages) {
-    const socket = new WebSocket(`ws://${location.host}/v1/value/watch?${query}`);
+    const socket = new WebSocket(`${location.origin.replace("http", "ws")}/v1/value/watch?${query}`);
     const ended = new Promise((resolve) => (socket.onclose = this.#end = resolve));
     const giveUp = () => {
       this.#silences += 1;

@@ -52,12 +52,28 @@ class Watch:
     def descriptor(self) -> int: ...
 
 class Portfolio:
-    def __init__(self, terminal: "Terminal", holdings: bytes, currency: str, prices: list[str], aliases: str, layout: str, encoding: str, names: bool, at_ns: Optional[int]) -> None: ...
+    def __init__(
+        self,
+        terminal: "Terminal",
+        holdings: bytes,
+        currency: str,
+        prices: list[str],
+        aliases: str,
+        layout: str,
+        encoding: str,
+        names: bool,
+        at_ns: Optional[int],
+    ) -> None: ...
     def value(self, wait: Wait) -> Valuation: ...
 
 class Terminal:
     def __init__(
-        self, file: bytes, state_folder: Optional[bytes], cache_bytes: Optional[int], trusts_clock: bool, sharing: int
+        self,
+        file: bytes,
+        state_folder: Optional[bytes],
+        cache_bytes: Optional[int],
+        trusts_clock: bool,
+        sharing: int,
     ) -> None: ...
     def read(self, request: Request, wait: Wait) -> Answer: ...
     def scan_all(self, request: Request) -> ScanPlace: ...

@@ -44,7 +44,9 @@ class _Reader:
     async def scan(self, prefix: str = "", fields: Optional[Names] = None, **options: Any) -> Answer:
         return await _cancellable(self.blocking.scan, prefix, fields, **options)
 
-    async def scan_all(self, prefix: str = "", fields: Optional[Names] = None, **options: Any) -> AsyncIterator[Answer]:
+    async def scan_all(
+        self, prefix: str = "", fields: Optional[Names] = None, **options: Any
+    ) -> AsyncIterator[Answer]:
         canceller = Canceller()
         try:
             pieces = await _on_thread(self.blocking.scan_all, prefix, fields, cancel=canceller, **options)
@@ -126,7 +128,9 @@ class Terminal(_Reader):
     async def pin(self, at: Union[None, int, datetime] = None) -> Snapshot:
         return Snapshot(await _on_thread(self.blocking.pin, at))
 
-    async def with_snapshot(self, function: Callable[[Snapshot], Coroutine[Any, Any, Result]], **options: Any) -> Result:
+    async def with_snapshot(
+        self, function: Callable[[Snapshot], Coroutine[Any, Any, Result]], **options: Any
+    ) -> Result:
         loop = asyncio.get_running_loop()
         over: asyncio.Future[None] = loop.create_future()
 
@@ -139,11 +143,15 @@ class Terminal(_Reader):
             return asyncio.run_coroutine_threadsafe(attempt(snapshot), loop).result()
 
         try:
-            return await _cancellable(lambda cancel: self.blocking.with_snapshot(run, cancel=cancel, **options))
+            return await _cancellable(
+                lambda cancel: self.blocking.with_snapshot(run, cancel=cancel, **options)
+            )
         finally:
             over.cancel()
 
-    async def transact(self, function: Callable[[terminal.Transaction], Result], **options: Any) -> tuple[Result, Stamp]:
+    async def transact(
+        self, function: Callable[[terminal.Transaction], Result], **options: Any
+    ) -> tuple[Result, Stamp]:
         """The function only computes, so it is no coroutine. It runs on the call's thread."""
         return await _cancellable(lambda cancel: self.blocking.transact(function, cancel=cancel, **options))
 

@@ -54,7 +54,9 @@ def _request(
     names = None if fields is None else _listed(fields)
     listed = _listed(keys)
     handles = listed if listed and isinstance(listed[0], Handle) else []
-    return _native.Request([] if handles else listed, names, prefix, limit, after, start, end, handles, round(1000 * refresh))
+    return _native.Request(
+        [] if handles else listed, names, prefix, limit, after, start, end, handles, round(1000 * refresh)
+    )
 
 
 class Transaction:
@@ -250,7 +252,13 @@ class Portfolio:
     def __init__(self, native: _native.Portfolio) -> None:
         self._native = native
 
-    def value(self, *, timeout: float = DEFAULT_TIMEOUT, cancel: Optional[Canceller] = None, on_progress: OnProgress = None) -> Valuation:
+    def value(
+        self,
+        *,
+        timeout: float = DEFAULT_TIMEOUT,
+        cancel: Optional[Canceller] = None,
+        on_progress: OnProgress = None,
+    ) -> Valuation:
         return self._native.value(Wait(timeout, cancel, on_progress))
 
 
@@ -277,7 +285,9 @@ class Terminal(_Reader):
         if sharing not in ways:
             raise ValueError(f"sharing must be one of {ways}, not {sharing!r}")
         state = None if state_folder is None else os.fsencode(state_folder)
-        self._native = _native.Terminal(os.fsencode(terminal_file), state, cache_bytes, trusts_clock, ways.index(sharing))
+        self._native = _native.Terminal(
+            os.fsencode(terminal_file), state, cache_bytes, trusts_clock, ways.index(sharing)
+        )
 
     def transact(
         self,
@@ -310,14 +320,18 @@ class Terminal(_Reader):
 
         With `changes`, an update after the first has only the records that have changed: see Update.
         """
-        return Watch(self._native.watch(_request(keys, fields, prefix, limit, after, refresh=refresh), changes))
+        return Watch(
+            self._native.watch(_request(keys, fields, prefix, limit, after, refresh=refresh), changes)
+        )
 
     def pin(self, at: Union[None, int, datetime] = None) -> Snapshot:
         """Pins the newest version, or the first from a time on, which is the same for every terminal."""
         return Snapshot(self._native.pin(_nanoseconds(at)))
 
-    def resolve(self, keys: Names, *, timeout: float = DEFAULT_TIMEOUT, cancel: Optional[Canceller] = None) -> list[Handle]:
-        """Looks keys up once. Reads take the handles in place of keys, and are then quicker. They never expire."""
+    def resolve(
+        self, keys: Names, *, timeout: float = DEFAULT_TIMEOUT, cancel: Optional[Canceller] = None
+    ) -> list[Handle]:
+        """Looks keys up once. Reads take the handles in place of keys. They never expire."""
         return self._native.resolve(_listed(keys), Wait(timeout, cancel, None))
 
     def portfolio(

@@ -42,7 +42,7 @@ class Field:
 
 @dataclass(frozen=True)
 class Omission:
-    """Keys of a prefix that an answer says nothing about: from `start` on, and before `end` if that is set."""
+    """Keys of a prefix that an answer says nothing about: from `start` on, and before any `end`."""
 
     channel: str
     start: str

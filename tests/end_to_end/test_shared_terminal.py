@@ -18,7 +18,13 @@ from harness import BUILD, DEADLINE_S, ROOT, wait_until
 from rig import programs
 from terminal_daemon import Daemon, until_deadline
 
-JAVA = ["java", "-XX:TieredStopAtLevel=1", f"-Djna.library.path={BUILD}/library", "-cp", BUILD / "java/kestrel.jar"]
+JAVA = [
+    "java",
+    "-XX:TieredStopAtLevel=1",
+    f"-Djna.library.path={BUILD}/library",
+    "-cp",
+    BUILD / "java/kestrel.jar",
+]
 WATCHERS = {
     "C": [BUILD / "examples/poll_prices"],
     "C++": [BUILD / "examples/watch_prices"],
@@ -89,7 +95,9 @@ def test_ten_programs_in_four_languages_share_one_cache_through_restarts(feed, t
         stack.enter_context(ticking(feed))
         daemon = stack.enter_context(Daemon(feed, tmp_path / "the daemon's own folder"))
         commands = (3 * list(WATCHERS.values()))[:10]
-        watchers = [stack.enter_context(Watcher(each, feed, tmp_path / f"{n}.log")) for n, each in enumerate(commands)]
+        watchers = [
+            stack.enter_context(Watcher(each, feed, tmp_path / f"{n}.log")) for n, each in enumerate(commands)
+        ]
         all_move_on(watchers)
         for ending in (signal.SIGKILL, signal.SIGTERM):
             said = [watcher.errors.stat().st_size for watcher in watchers]
@@ -201,10 +209,16 @@ def test_python_values_a_file_as_the_command_does(either_way, tmp_path):
         valuation = terminal.portfolio(standard).value()
         assert (valuation.totals, valuation.partial) == ({"USD": Decimal("-1.25")}, False)
         assert [(line.key, line.value) for line in valuation.positions] == [("K0002", 9), ("K0010", -10.25)]
-        for text, partial in ((standard + "nothing,1\n", True), ("Main book\n" + standard, True), (shipped, None)):
+        for text, partial in (
+            (standard + "nothing,1\n", True),
+            ("Main book\n" + standard, True),
+            (shipped, None),
+        ):
             (tmp_path / "holdings.csv").write_text(text)
             options = ["--config", either_way, "--json"]
-            printed = json.loads(programs.kestrel("value", tmp_path / "holdings.csv", *options, check=False).stdout)
+            printed = json.loads(
+                programs.kestrel("value", tmp_path / "holdings.csv", *options, check=False).stdout
+            )
             valuation = terminal.portfolio(text.encode()).value()
             assert valuation.partial == printed["partial"] and partial in (None, valuation.partial)
             for member in ("totals", "positions", "reading", "layout", "confirm"):

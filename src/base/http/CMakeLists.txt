@@ -1,2 +1,2 @@
 find_package(Boost 1.81 REQUIRED CONFIG COMPONENTS url)
-kestrel_part(http LINKS kestrel_config Boost::url)
+kestrel_part(http LINKS kestrel_config Boost::url PACKAGES openssl)

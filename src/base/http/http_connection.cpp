@@ -16,6 +16,7 @@ namespace {
 using boost::system::error_code;
 
 constexpr std::size_t kLargestBodiesAtOnce = 16;
+constexpr auto kHandshakeTimeout = std::chrono::seconds(10);
 constexpr auto kHangUpInterval = std::chrono::milliseconds(100);
 constexpr std::size_t kMostIdleWorkers = 8;
 /// A refused connection lingers so that its client can read why, but a crowd must not take every descriptor.
@@ -75,7 +76,12 @@ void HttpConnection::stop() {
 
 asio::awaitable<void> HttpConnection::serve() {
   stream_.socket().set_option(Tcp::no_delay(true));
+  if (server_.identity) {
+    stream_.expires_after(kHandshakeTimeout);
+    co_await stream_.begin_tls(server_.identity.get());
+  }
   do {
+    own_headers_.clear();
     serializer_.reset();
     response_ = {};
     head_only_ = false;
@@ -113,6 +119,7 @@ asio::awaitable<std::optional<HttpRequest>> HttpConnection::read_request() {
   if (error) co_return std::nullopt;
   HttpRequest request = without_body(parser.get());
   head_only_ = request.method == "HEAD";
+  if (service_.headers_for) own_headers_ = service_.headers_for(request);
   const auto larger = service_.larger_bodies.find(request.path);
   body_limit_ = larger == service_.larger_bodies.end() ? service_.max_body_bytes : larger->second;
   if (parser.content_length().value_or(0) > body_limit_) refuse_if_malformed(http::error::body_limit);
@@ -222,6 +229,7 @@ void HttpConnection::begin_reply(int status, const char* type) {
   response_.result(static_cast<unsigned>(status));
   response_.set(http::field::content_type, type);
   for (const auto& [name, value] : service_.reply_headers) response_.set(name, value);
+  for (const auto& [name, value] : own_headers_) response_.set(name, value);
   serializer_.emplace(response_);
 }
 

@@ -21,6 +21,7 @@ struct ListenerState {
   std::vector<std::unique_ptr<asio::thread_pool>> idle_workers;  ///< One thread each.
   std::optional<asio::thread_pool> fixed_pool;  ///< Replaces those, if the service limits its threads.
   std::size_t body_bytes = 0;                   ///< Set aside for the requests under way.
+  std::shared_ptr<TlsIdentity> identity;
 };
 
 class HttpConnection final : public Caller, public std::enable_shared_from_this<HttpConnection> {
@@ -68,7 +69,7 @@ class HttpConnection final : public Caller, public std::enable_shared_from_this<
   ListenerState& server_;
   const Service& service_ = server_.service;
   bool admitted_;
-  boost::beast::tcp_stream stream_;
+  Transport stream_;
   boost::beast::flat_buffer buffer_{kMaxHeadBytes};
   asio::steady_timer hang_up_timer_;
   std::stop_source stop_;
@@ -80,6 +81,7 @@ class HttpConnection final : public Caller, public std::enable_shared_from_this<
   int queued_bytes_ = 0;  ///< In the socket, when it was last looked at.
   std::chrono::steady_clock::time_point last_taken_;
   std::atomic<Duration> allowed_pause_{};
+  Parameters own_headers_;  ///< For the reply to the request under way.
   bool head_only_ = false;  ///< The method is HEAD, so the reply has no body.
   http::response<http::buffer_body> response_;
   std::optional<http::response_serializer<http::buffer_body>> serializer_;  ///< Once the reply has begun.

@@ -28,6 +28,7 @@ class HttpServer::Listener {
         acceptor_(listen_on(io_, wanted)),
         address_{wanted.host, acceptor_.local_endpoint().port()} {
     if (shared_.service.max_threads) shared_.fixed_pool.emplace(*shared_.service.max_threads);
+    if (shared_.service.tls) shared_.identity = load_identity(*shared_.service.tls);
     if (on_listening) on_listening(address_);
     asio::co_spawn(io_, accept(), asio::detached);
     thread_ = std::jthread([this] { io_.run(); });

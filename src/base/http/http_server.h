@@ -12,6 +12,12 @@
 
 namespace kestrel::http {
 
+/// In PEM. The certificate's file may go on with its chain.
+struct TlsFiles {
+  std::string certificate;
+  std::string key;
+};
+
 /// What a server offers, and its limits.
 struct Service {
   /// Runs on a worker thread and may block, but must heed the caller's stop token.
@@ -21,6 +27,9 @@ struct Service {
   /// Makes the reply to what those two throw, and to the server's own refusals.
   std::function<Reply(const std::exception_ptr&)> reply_to_failure;
   Parameters reply_headers;
+  /// If set, it gives more headers for the reply to a request, whatever that is. It must not block.
+  std::function<Parameters(const HttpRequest&)> headers_for;
+  std::optional<TlsFiles> tls;
 
   std::size_t max_connections = 0;
   /// If set, requests queue for a pool of this many threads. Otherwise none waits for another.

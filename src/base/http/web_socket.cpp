@@ -14,13 +14,13 @@ constexpr std::size_t kMostBytesAtOnce = 65'536;
 
 }  // namespace
 
-struct WebSocket::Stream : websocket::stream<boost::beast::tcp_stream&, /*deflateSupported=*/false> {
+struct WebSocket::Stream : websocket::stream<Transport&, /*deflateSupported=*/false> {
   using stream::stream;
 };
 
 bool WebSocket::requested(const http::request_header<>& head) { return websocket::is_upgrade(head); }
 
-WebSocket::WebSocket(boost::beast::tcp_stream& stream) : stream_(std::make_unique<Stream>(stream)) {
+WebSocket::WebSocket(Transport& stream) : stream_(std::make_unique<Stream>(stream)) {
   stream_->auto_fragment(false);
 }
 

@@ -3,8 +3,7 @@
 
 #include <functional>
 
-#include "base/http/asio.h"
-#include "base/http/http_message.h"
+#include "base/http/transport.h"
 
 namespace kestrel::http {
 
@@ -17,7 +16,7 @@ class WebSocket {
   static bool requested(const http::request_header<>& head);
 
   /// The stream outlives it.
-  explicit WebSocket(boost::beast::tcp_stream& stream);
+  explicit WebSocket(Transport& stream);
   WebSocket(const WebSocket&) = delete;
   WebSocket& operator=(const WebSocket&) = delete;
   ~WebSocket();

@@ -28,6 +28,7 @@ Json stamped(const Stamp& stamp) {
           {"version", stamp.version},
           {"time_ns", to_text(stamp.time)},
           {"age_ms", milliseconds(stamp.age)},
+          {"max_age_ms", milliseconds(stamp.max_age)},
           {"silent_publishers", stamp.silent_publishers},
           {"unfinished_load", stamp.unfinished_load}};
 }
@@ -69,6 +70,10 @@ void write_string(std::string& out, std::string_view text) {
 void write_record(std::string& out, const Record& record, const std::vector<std::string>& labels) {
   out += R"({"key":)";
   write_string(out, record.key);
+  if (record.status > KeyStatus::kPresent) {  // It has no "values", since null there means absent.
+    out.append(R"(,"status":")").append(name_of(record.status)).append("\"}");
+    return;
+  }
   out += record.present ? R"(,"values":{)" : R"(,"values":null)";
   for (std::size_t column = 0; column < record.cells.size(); ++column) {
     out += labels[column];
@@ -129,6 +134,13 @@ std::string to_json(const Answer& answer, bool changes_only) {
   Json json = stamped(answer.stamp);
   json["more"] = answer.more;
   json["route"] = name_of(answer.route);
+  json["left_out"] = Json::array();
+  for (const Omission& each : answer.left_out) {
+    json["left_out"].push_back({{"channel", each.channel},
+                                {"start", each.start},
+                                {"end", or_null(each.end)},
+                                {"status", name_of(each.status)}});
+  }
   if (changes_only) json["changes_only"] = true;
   json["fields"] = describe(answer.fields);
   std::vector<std::string> labels;
@@ -183,6 +195,7 @@ std::string to_json(const TerminalStatus& status) {
   json["state"] = name_of(status.progress.readiness);
   json["cause"] = name_of(status.progress.cause);
   json["reason"] = status.progress.reason;
+  json["max_age_ms"] = milliseconds(status.oldest_allowed);
   json["cycle_ms"] = milliseconds(status.cycle);
   json["clock_skew_ms"] = milliseconds(status.clock_skew);
   json["warnings"] = status.warnings;

@@ -1,4 +1,4 @@
-// The daemon has no credentials, so it keeps each user's layouts apart. Nobody's confirmation can change
+// The daemon keeps each user's layouts apart. Nobody's confirmation can change
 // another user's total.
 #pragma once
 

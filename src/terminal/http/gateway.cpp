@@ -7,24 +7,21 @@
 namespace kestrel::http {
 namespace {
 
-const config::HostPort& on_loopback(const config::HostPort& address) {
-  if (config::is_loopback(address.host)) return address;
-  throw InputError(
-      fmt::format("{} is not a loopback address, and the terminal's HTTP has no credentials", address.host));
-}
-
 /// The holdings and the aliases, and the form around them.
 constexpr std::size_t kMaxValuationBytes = 2 * valuation::kMaxHoldingsBytes + (std::size_t{64} << 10U);
 
-Service service_of(Routes& routes) {
+Service service_of(Routes& routes, const Access& access, const config::HostPort& address) {
+  access.check(address);
   return {.handle = std::bind_front(&Routes::handle, &routes),
-          .check_head = refuse_foreign_origin,
+          .check_head = std::bind_front(&Access::admit, access),
           .reply_to_failure = reply_to_failure,
           .reply_headers = {{"Cache-Control", "no-store"},
                             {"Content-Security-Policy",
                              "default-src 'self'; img-src data:; frame-ancestors 'none'; base-uri 'none'"},
                             {"Cross-Origin-Resource-Policy", "same-origin"},
                             {"X-Content-Type-Options", "nosniff"}},
+          .headers_for = std::bind_front(&Access::reply_headers, access),
+          .tls = access.tls,
           .max_connections = kMaxConnections,
           .max_body_bytes = kMaxBodyBytes,
           .larger_bodies = {{"/v1/value", kMaxValuationBytes}, {"/v1/value/watch", kMaxValuationBytes}},
@@ -34,9 +31,9 @@ Service service_of(Routes& routes) {
 }  // namespace
 
 Gateway::Gateway(Terminal& terminal, FeedId feed, LayoutFolders layouts, const config::HostPort& address,
-                 const OnListening& on_listening) try
-    : routes_(terminal, feed, std::move(layouts)),
-      server_(on_loopback(address), service_of(routes_), on_listening) {
+                 const Access& access, const OnListening& on_listening) try
+    : routes_(terminal, feed, std::move(layouts), access.tokens),
+      server_(address, service_of(routes_, access, address), on_listening) {
 } catch (const CannotListen& error) {
   throw InputError(fmt::format("{}. Choose another with --listen", error.what()));
 }

@@ -1,4 +1,4 @@
-// Lets the programs and browsers on one machine share a terminal, over HTTP and JSON.
+// Lets programs, browsers and spreadsheets share a terminal, over HTTP and JSON.
 #pragma once
 
 #include "base/http/http_server.h"
@@ -10,9 +10,9 @@ namespace kestrel::http {
 class Gateway {
  public:
   /// Starts serving. Port 0 takes any free port. The terminal outlives it.
-  /// Throws InputError if the address is not loopback or is in use.
+  /// Throws InputError if the address is in use, or needs more than `access` has.
   Gateway(Terminal& terminal, FeedId feed, LayoutFolders layouts, const config::HostPort& address,
-          const OnListening& on_listening);
+          const Access& access, const OnListening& on_listening);
 
   [[nodiscard]] config::HostPort address() const { return server_.address(); }
   [[nodiscard]] std::string metrics() const { return routes_.metrics(); }

@@ -5,7 +5,6 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 
-#include "base/config/address.h"
 #include "base/config/settings_table.h"
 #include "base/http/form_data.h"
 #include "base/record/text.h"
@@ -39,11 +38,20 @@ bool set_timing(Timing& timing, const std::string& name, const std::string& text
         milliseconds(whole_number(name, text, kMaxTimeout / milliseconds(1)));
   } else if (name == "progress") {
     timing.progress = flag(name, text);
+  } else if (name == "snapshot") {
+    if (text.empty()) throw InputError("snapshot must be an id from /v1/snapshot");
+    timing.snapshot = text;
+  } else if (name == "format") {
+    if (text != "json" && text != "csv")
+      throw InputError("format must be json or csv, not " + in_quotes(text));
+    timing.for_sheet = text == "csv";
   } else if (name == "at_ns") {
     timing.at = Timestamp(Duration(whole_number(name, text, INT64_MAX)));
   } else {
     return false;
   }
+  if (timing.at && !timing.snapshot.empty()) throw InputError("a call takes at_ns or a snapshot, not both");
+  if (timing.for_sheet && timing.progress) throw InputError("CSV is one table, so it has no progress");
   return true;
 }
 
@@ -158,19 +166,6 @@ void add_json(ReadCall& call, const std::string& body) {
 
 }  // namespace
 
-void refuse_foreign_origin(const HttpRequest& request) {
-  // A site can point its own name at 127.0.0.1, but its requests then still carry that name.
-  const std::string host = request.header("host");
-  if (!config::is_loopback(host.substr(0, host.find(':'))))
-    throw HttpRefusal(403, "the Host header must name this machine's loopback address");
-  const std::string site = request.header("sec-fetch-site");
-  const bool opens_page = request.path == "/" && request.header("sec-fetch-mode") == "navigate";
-  if ((request.headers.contains("origin") && request.header("origin") != "http://" + host) ||
-      (!opens_page && !site.empty() && site != "same-origin" && site != "none")) {
-    throw HttpRefusal(403, "pages from other origins may not use this terminal");
-  }
-}
-
 void refuse_other_feed(const HttpRequest& request, FeedId feed) {
   const std::string wanted = request.header("kestrel-feed");
   if (!wanted.empty() && wanted != config::feed_id_text(feed))
@@ -184,6 +179,17 @@ ReadCall read_call(const HttpRequest& request) {
   if (request.method == "POST") add_json(call, request.body);
   if (call.request.keys.size() > kMaxKeys) throw too_many_keys();
   return call;
+}
+
+Timing snapshot_call(const HttpRequest& request) {
+  const std::string_view option = request.method == "POST" ? "at_ns" : "snapshot";
+  if (!request.body.empty()) throw InputError("a snapshot takes its options in the URL, and no body");
+  Timing timing;
+  for (const auto& [name, text] : request.query) {
+    if (name != option || !set_timing(timing, name, text))
+      throw InputError(fmt::format("this call takes only {}, not {}", option, in_quotes(name)));
+  }
+  return timing;
 }
 
 ValueCall value_call(HttpRequest request) {

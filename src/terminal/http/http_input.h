@@ -15,8 +15,6 @@ inline constexpr Duration kIdleTimeout = std::chrono::minutes(2);
 inline constexpr Duration kDefaultTimeout = std::chrono::seconds(60);
 inline constexpr Duration kMaxTimeout = std::chrono::days(365);
 
-/// Throws HttpRefusal if the request may have come from another site's page.
-void refuse_foreign_origin(const HttpRequest& request);
 /// Throws InputError if the request names a feed, and it is not this one.
 void refuse_other_feed(const HttpRequest& request, FeedId feed);
 
@@ -24,7 +22,9 @@ struct Timing {
   Duration timeout = kDefaultTimeout;
   Duration interval{};  ///< The least time between a watch's updates.
   std::optional<Timestamp> at;
-  bool progress = false;  ///< Whether lines of progress go before a single answer.
+  bool progress = false;   ///< Whether lines of progress go before a single answer.
+  std::string snapshot;    ///< The id of a held one.
+  bool for_sheet = false;  ///< The answer is CSV.
 };
 
 struct ReadCall {
@@ -45,6 +45,7 @@ struct ValueCall {
 
 /// These throw InputError.
 ReadCall read_call(const HttpRequest& request);
+Timing snapshot_call(const HttpRequest& request);
 ValueCall value_call(HttpRequest request);
 
 }  // namespace kestrel::http

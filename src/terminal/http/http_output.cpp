@@ -48,6 +48,18 @@ void add_channel_metrics(const std::vector<ChannelStatus>& channels,
   add("channel_gaps", "Times that the channel missed a version or fell silent", true, &ChannelStatus::gaps);
 }
 
+prometheus::MetricFamily by_token(std::string_view name, std::string_view help, const TokenUses& uses,
+                                  std::atomic<std::uint64_t> TokenUse::*count) {
+  prometheus::MetricFamily family = metric(name, help, 0, true);
+  family.metric.clear();
+  for (const auto& [token, use] : uses) {
+    prometheus::ClientMetric& sample = family.metric.emplace_back();
+    sample.label = {{"token", token}};
+    sample.counter.value = static_cast<double>((*use).*count);
+  }
+  return family;
+}
+
 }  // namespace
 
 Reply reply_to_failure(const std::exception_ptr& failure) {
@@ -72,15 +84,15 @@ Reply reply_to_failure(const std::exception_ptr& failure) {
   }
 }
 
-Reply dated(Reply live, const Terminal& terminal) {
-  const std::chrono::nanoseconds max_age = std::max(terminal.status().oldest_allowed, Duration{});
-  const std::chrono::nanoseconds now = os::local_now() - Instant();
+Reply dated(Reply live, const Client& client, Duration max_age) {
+  const Duration now = os::local_now() - Instant();
   live.body.insert(live.body.size() - 1,
-                   fmt::format(R"({}{}"{}{}")", kMaxAgeMember, max_age.count(), kSentMember, now.count()));
+                   fmt::format(R"({}{}"{}{}"{}{}")", kElapsedMember, client.elapsed().count(), kMaxAgeMember,
+                               max_age.count(), kSentMember, now.count()));
   return live;
 }
 
-void stream(Caller& caller, const Terminal& terminal, Duration interval, const NextUpdate& next) {
+void stream(Client& caller, const Terminal& terminal, Duration interval, const NextUpdate& next) {
   const std::stop_token stop = caller.stop_token();
   bool sent_live = false;
   for (Instant due;;) {
@@ -96,13 +108,12 @@ void stream(Caller& caller, const Terminal& terminal, Duration interval, const N
       const Instant now = os::local_now();
       sent_live = update->body.starts_with(R"({"state":"live",)");
       due = now + (sent_live ? interval : std::min(interval, kHeartbeat));
-      if (sent_live) *update = dated(std::move(*update), terminal);
     }
     caller.send_line(update ? std::move(update->body) : "");
   }
 }
 
-std::string metrics_text(const TerminalStatus& status, std::size_t open_calls) {
+std::string metrics_text(const TerminalStatus& status, std::size_t open_calls, const TokenUses& uses) {
   std::vector<prometheus::MetricFamily> families = {
       metric("state", "1, labelled with the present state and its cause", 1),
       metric("live", "1 while the terminal can answer",
@@ -124,6 +135,13 @@ std::string metrics_text(const TerminalStatus& status, std::size_t open_calls) {
         metric(reading.name, reading.meaning, static_cast<double>(reading.value), reading.cumulative));
   }
   add_channel_metrics(status.channels, families);
+  if (!uses.empty()) {
+    families.push_back(by_token("token_requests", "Requests made with a token", uses, &TokenUse::requests));
+    families.push_back(
+        by_token("token_answers", "Answers, pieces and updates that it was sent", uses, &TokenUse::answers));
+    families.push_back(
+        by_token("token_records", "The listed records and positions in those", uses, &TokenUse::records));
+  }
   return prometheus::TextSerializer().Serialize(families);
 }
 

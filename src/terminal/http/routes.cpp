@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "terminal/forms/sheet_csv.h"
 #include "terminal/http/http_output.h"
 #include "terminal/proposer/proposer.h"
 
@@ -38,14 +39,27 @@ std::optional<Reply> page_file(const std::string& path) {
   return Reply{file->second, 200, "text/html; charset=utf-8"};
 }
 
-void refuse_pin(const Timing& timing) {
-  if (timing.at) throw InputError("a watch follows the newest version, so it takes no at_ns");
+/// Call once the wait has been made. A reply that follows its progress is a stream already.
+void make_a_stream(Timing& timing) {
+  if (timing.for_sheet)
+    throw InputError("CSV is one table, so it is not for a watch or for all=1. Raise the limit");
+  timing.progress = true;
 }
 
-/// A reply that follows its progress is a stream too.
-Reply last_line(Reply live, const Timing& timing, const Terminal& terminal) {
-  if (timing.progress) return dated(std::move(live), terminal);
-  return live;
+void make_a_watch(Timing& timing) {
+  if (timing.at || !timing.snapshot.empty())
+    throw InputError("a watch follows the newest version, so it takes no at_ns or snapshot");
+  make_a_stream(timing);
+}
+
+constexpr const char* kSheetType = "text/csv; charset=utf-8";
+
+Reply valuation_reply(const valuation::Valuation& valuation, const Timing& timing, const Client& client,
+                      bool with_review = true) {
+  client.count_answer(valuation.positions.size() - valuation.unvalued);
+  if (timing.for_sheet) return {forms::to_sheet(valuation), 200, kSheetType};
+  Reply reply{forms::to_json(valuation, with_review)};
+  return timing.progress ? dated(std::move(reply), client, valuation.stamp.max_age) : std::move(reply);
 }
 
 Wait wait_for(const Timing& timing, Caller& caller) {
@@ -58,24 +72,41 @@ Wait wait_for(const Timing& timing, Caller& caller) {
 }  // namespace
 
 Reply Routes::handle(HttpRequest request, Caller& caller) {
+  if (request.method == "OPTIONS") return {"{}"};
+  Client client(caller, tokens_ ? tokens_->of(request) : nullptr);
+  std::erase_if(request.query, [](const auto& parameter) { return parameter.first == "token"; });
+  try {
+    return route(std::move(request), client);
+  } catch (const Cancelled&) {
+    client.refuse_if_withdrawn();
+    throw;
+  }
+}
+
+Reply Routes::route(HttpRequest request, Client& client) {
   refuse_other_feed(request, feed_);
   const std::string path = request.path;
   const bool get = request.method == "GET";
   const bool post = request.method == "POST";
   if (std::optional<Reply> file = page_file(path); get && file) return std::move(*file);
-  if (get && path == "/metrics") return {metrics(), 200, kMetricsType};
+  if (get && path == "/metrics") return {metrics(client.name()), 200, kMetricsType};
   if (get && path == "/v1/status") return {forms::to_json(terminal_.status())};
   if (get && path == "/v1/feed") return {forms::to_json(terminal_.feed(Duration{}))};
+  if ((post || request.method == "DELETE") && path == "/v1/snapshot") return hold_or_release(request, client);
 
   const auto slot = take_slot();
-  if ((get || post) && path == "/v1/read") return read(read_call(request), caller);
-  if ((get || post) && path == "/v1/watch") watch(read_call(request), caller);
-  if (post && path == "/v1/value") return value(value_call(std::move(request)), caller);
-  if (post && path == "/v1/value/watch") watch_value(value_call(std::move(request)), caller);
+  if ((get || post) && path == "/v1/read") return read(read_call(request), client);
+  if ((get || post) && path == "/v1/watch") watch(read_call(request), client);
+  if (post && path == "/v1/value") return value(value_call(std::move(request)), client);
+  if (post && path == "/v1/value/watch") watch_value(value_call(std::move(request)), client);
   throw HttpRefusal(404, "no such path, or not with this method");
 }
 
-std::string Routes::metrics() const { return metrics_text(terminal_.status(), open_calls_); }
+std::string Routes::metrics(const std::string& token) const {
+  TokenUses uses = tokens_ ? tokens_->uses() : TokenUses();
+  if (!token.empty()) uses = {{token, uses.at(token)}};
+  return metrics_text(terminal_.status(), open_calls_, uses);
+}
 
 std::shared_ptr<void> Routes::take_slot() {
   const std::size_t open = ++open_calls_;
@@ -93,75 +124,98 @@ std::shared_ptr<void> Routes::lease_for(const Answer& answer) {
   throw HttpRefusal(429, "too many large answers are being sent already");
 }
 
-Reply Routes::reply_with(const Answer& answer, bool changes_only) {
+Reply Routes::reply_with(const Answer& answer, const Timing& timing, const Client& client,
+                         bool changes_only) {
   Reply reply{.lease = lease_for(answer)};
-  reply.body = forms::to_json(answer, changes_only);
-  return reply;
+  client.count_answer(std::ranges::count(answer.records, true, &Record::present));
+  reply.body = timing.for_sheet ? forms::to_sheet(answer) : forms::to_json(answer, changes_only);
+  if (timing.for_sheet) reply.type = kSheetType;
+  return timing.progress ? dated(std::move(reply), client, answer.stamp.max_age) : std::move(reply);
 }
 
-Reply Routes::read(const ReadCall& call, Caller& caller) {
+Reply Routes::hold_or_release(const HttpRequest& request, const Client& client) {
+  const Timing timing = snapshot_call(request);
+  if (request.method == "POST")
+    return {fmt::format(R"({{"snapshot":"{}"}})", snapshots_.hold(terminal_, timing.at, client.name()))};
+  snapshots_.release(timing.snapshot, client.name());
+  return {"{}"};
+}
+
+std::optional<Snapshot> Routes::snapshot_for(const Timing& timing, const Client& client) {
+  if (!timing.snapshot.empty()) return snapshots_.find(timing.snapshot, client.name());
+  return timing.at ? std::optional(terminal_.pin(timing.at)) : std::nullopt;
+}
+
+Reply Routes::read(ReadCall call, Client& client) {
   if (call.delivery == Delivery::kChanges) throw InputError("only a watch can deliver changes");
-  if (call.all) return scan_all(call, caller);
-  const Wait wait = wait_for(call.timing, caller);
-  return last_line(reply_with(call.timing.at ? terminal_.pin(call.timing.at).read(call.request, wait)
-                                             : terminal_.read(call.request, wait)),
-                   call.timing, terminal_);
+  call.request.channels = client.channels();
+  if (call.all) return scan_all(std::move(call), client);
+  const Wait wait = wait_for(call.timing, client);
+  const std::optional<Snapshot> snapshot = snapshot_for(call.timing, client);
+  return reply_with(snapshot ? snapshot->read(call.request, wait) : terminal_.read(call.request, wait),
+                    call.timing, client);
 }
 
-Reply Routes::scan_all(const ReadCall& call, Caller& caller) {
-  const Wait wait = wait_for(call.timing, caller);
-  Scan scan = call.timing.at ? terminal_.pin(call.timing.at).scan_all(call.request)
-                             : terminal_.scan_all(call.request);
-  for (;;) {
+Reply Routes::scan_all(ReadCall call, Client& client) {
+  const Wait wait = wait_for(call.timing, client);
+  make_a_stream(call.timing);
+  const std::optional<Snapshot> snapshot = snapshot_for(call.timing, client);
+  for (Scan scan = snapshot ? snapshot->scan_all(call.request) : terminal_.scan_all(call.request);;) {
     const Answer piece = scan.next(wait).value();
     // A scan cannot skip ahead or start again, so its reader has as long as its snapshot may last.
-    caller.allow_pause(terminal_.status().oldest_allowed);
-    Reply reply = dated(reply_with(piece), terminal_);
+    client.allow_pause(piece.stamp.max_age);
+    Reply reply = reply_with(piece, call.timing, client);
     if (!piece.more) return reply;
-    caller.send_line(std::move(reply.body));
+    client.send_line(std::move(reply.body));
   }
 }
 
-void Routes::watch(const ReadCall& call, Caller& caller) {
+void Routes::watch(ReadCall call, Client& client) {
   if (call.all) throw InputError("only a read can give all of a prefix in pieces");
-  refuse_pin(call.timing);
+  make_a_watch(call.timing);
+  call.request.channels = client.channels();
   const Watch watch = terminal_.watch(call.request, call.delivery);
-  stream(caller, terminal_, call.timing.interval, [&](const Wait& wait) -> std::optional<Reply> {
+  stream(client, terminal_, call.timing.interval, [&](const Wait& wait) -> std::optional<Reply> {
     const std::optional<WatchUpdate> update = watch.next(wait);
     if (!update) return {};
-    return update->answer ? reply_with(*update->answer, update->changes_only)
+    return update->answer ? reply_with(*update->answer, call.timing, client, update->changes_only)
                           : Reply{forms::to_json(update->progress)};
   });
 }
 
-valuation::Valuer Routes::valuer_for(ValueCall& call, const Caller& caller) {
+std::filesystem::path Routes::layout_folder(const Client& client) const {
+  return tokens_ ? layouts_.others / ("token-" + client.name()) : layouts_.of(client.user());
+}
+
+valuation::Valuer Routes::valuer_for(ValueCall& call, const Client& client) {
   if (!call.has_one_layout) {
-    std::ranges::move(valuation::layouts_with_shipped({layouts_.of(caller.user()), layouts_.firm}),
+    std::ranges::move(valuation::layouts_with_shipped({layout_folder(client), layouts_.firm}),
                       std::back_inserter(call.file.layouts));
   }
+  call.options.channels = client.channels();
+  if (!call.timing.snapshot.empty()) call.options.snapshot = snapshot_for(call.timing, client);
   return {terminal_, std::move(call.file), proposer::propose, std::move(call.options)};
 }
 
-Reply Routes::value(ValueCall call, Caller& caller) {
-  valuation::Valuer valuer = valuer_for(call, caller);
-  const Wait wait = wait_for(call.timing, caller);
-  return last_line(
-      {forms::to_json(call.code.empty() ? valuer.value(wait)
-                                        : valuer.confirm(call.code, layouts_.of(caller.user()), wait))},
-      call.timing, terminal_);
+Reply Routes::value(ValueCall call, Client& client) {
+  valuation::Valuer valuer = valuer_for(call, client);
+  const Wait wait = wait_for(call.timing, client);
+  return valuation_reply(
+      call.code.empty() ? valuer.value(wait) : valuer.confirm(call.code, layout_folder(client), wait),
+      call.timing, client);
 }
 
-void Routes::watch_value(ValueCall call, Caller& caller) {
-  refuse_pin(call.timing);
+void Routes::watch_value(ValueCall call, Client& client) {
+  make_a_watch(call.timing);
   if (!call.code.empty()) throw InputError("a watch confirms nothing. Use /v1/value");
-  valuation::Valuer valuer = valuer_for(call, caller);
+  valuation::Valuer valuer = valuer_for(call, client);
   std::shared_ptr<const valuation::Portfolio> reviewed;
-  stream(caller, terminal_, call.timing.interval, [&](const Wait& wait) -> std::optional<Reply> {
+  stream(client, terminal_, call.timing.interval, [&](const Wait& wait) -> std::optional<Reply> {
     const std::optional<valuation::ValuationUpdate> update = valuer.next(wait);
     if (!update) return {};
     const auto last = std::exchange(reviewed, update->valuation ? update->valuation->portfolio : nullptr);
-    return Reply{update->valuation ? forms::to_json(*update->valuation, reviewed != last)
-                                   : forms::to_json(update->progress)};
+    return update->valuation ? valuation_reply(*update->valuation, call.timing, client, reviewed != last)
+                             : Reply{forms::to_json(update->progress)};
   });
 }
 

@@ -3,7 +3,9 @@
 
 #include <atomic>
 
+#include "terminal/http/access.h"
 #include "terminal/http/caller_layouts.h"
+#include "terminal/http/held_snapshots.h"
 #include "terminal/http/http_input.h"
 
 namespace kestrel::http {
@@ -11,13 +13,13 @@ namespace kestrel::http {
 class Routes {
  public:
   /// The terminal outlives it.
-  Routes(Terminal& terminal, FeedId feed, LayoutFolders layouts = {})
-      : terminal_(terminal), feed_(feed), layouts_(std::move(layouts)) {}
+  Routes(Terminal& terminal, FeedId feed, LayoutFolders layouts = {}, std::shared_ptr<Tokens> tokens = {})
+      : terminal_(terminal), feed_(feed), layouts_(std::move(layouts)), tokens_(std::move(tokens)) {}
 
   /// May be called from many threads.
   Reply handle(HttpRequest request, Caller& caller);
-  /// In Prometheus's text format. It holds no record.
-  [[nodiscard]] std::string metrics() const;
+  /// In Prometheus's text format. It holds no record. Given a token's name, it has no other's counts.
+  [[nodiscard]] std::string metrics(const std::string& token = "") const;
 
  private:
   /// Counts as an open call while it lives. Throws HttpRefusal if too many are open.
@@ -25,18 +27,26 @@ class Routes {
   /// Counts an answer's memory while it lives. Throws HttpRefusal if large answers take too much already.
   std::shared_ptr<void> lease_for(const Answer& answer);
   /// The answer counts until the reply has been sent.
-  Reply reply_with(const Answer& answer, bool changes_only = false);
+  Reply reply_with(const Answer& answer, const Timing& timing, const Client& client,
+                   bool changes_only = false);
 
-  Reply read(const ReadCall& call, Caller& caller);
-  Reply scan_all(const ReadCall& call, Caller& caller);
-  [[noreturn]] void watch(const ReadCall& call, Caller& caller);
-  valuation::Valuer valuer_for(ValueCall& call, const Caller& caller);
-  Reply value(ValueCall call, Caller& caller);
-  [[noreturn]] void watch_value(ValueCall call, Caller& caller);
+  Reply route(HttpRequest request, Client& client);
+  Reply hold_or_release(const HttpRequest& request, const Client& client);
+  /// The one that the call names, by its id or its time.
+  std::optional<Snapshot> snapshot_for(const Timing& timing, const Client& client);
+  Reply read(ReadCall call, Client& client);
+  Reply scan_all(ReadCall call, Client& client);
+  [[noreturn]] void watch(ReadCall call, Client& client);
+  [[nodiscard]] std::filesystem::path layout_folder(const Client& client) const;
+  valuation::Valuer valuer_for(ValueCall& call, const Client& client);
+  Reply value(ValueCall call, Client& client);
+  [[noreturn]] void watch_value(ValueCall call, Client& client);
 
   Terminal& terminal_;
   FeedId feed_;
   LayoutFolders layouts_;
+  std::shared_ptr<Tokens> tokens_;
+  HeldSnapshots snapshots_;
   std::atomic<std::size_t> open_calls_ = 0;
   std::atomic<std::size_t> answer_bytes_ = 0;
 };

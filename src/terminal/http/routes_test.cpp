@@ -10,9 +10,10 @@ namespace {
 
 struct PatientCaller final : http::Caller {
   [[nodiscard]] std::stop_token stop_token() const override { return {}; }
-  void send_line(std::string) override { throw std::runtime_error("it streams"); }
+  void send_line(std::string) override { on_line(); }
   [[nodiscard]] std::optional<uid_t> user() const override { return owner; }
   std::optional<uid_t> owner;
+  std::function<void()> on_line = [] { throw std::runtime_error("it streams"); };
 };
 
 TEST(Routes, LargeAnswersThatClientsHaveNotTakenShareOneBound) {
@@ -57,6 +58,44 @@ TEST(Routes, NobodysConfirmationChangesAnotherUsersTotal) {
        {std::optional<uid_t>(1000), std::optional<uid_t>(1002), std::optional<uid_t>()})
     EXPECT_EQ(value(other)["reading"], "unconfirmed");
   EXPECT_FALSE(std::filesystem::exists(folder / "firm"));
+}
+
+TEST(Routes, ATokenReadsOnlyItsChannelsAndOnlyUntilItIsChanged) {
+  TestFeed feed;
+  Terminal terminal(feed.file(), feed.options());
+  const std::filesystem::path file = feed.file().parent_path() / "tokens.toml";
+  const auto allow = [&](std::vector<std::string> channels) {
+    std::ofstream(file) << http::tokens_text(
+        {{"desk", http::digest_of_token("secret"), std::move(channels)}});
+  };
+  allow({"other"});
+  const auto tokens = std::make_shared<http::Tokens>(file);
+  http::Routes routes(terminal, TestFeed::kFeed, {}, tokens);
+  PatientCaller caller;
+  const auto ask = [&](const char* path, http::Parameters query, const std::string& body = "{}") {
+    query.emplace_back("token", "secret");
+    return nlohmann::json::parse(routes.handle({"POST", path, query, {}, body}, caller).body);
+  };
+  const http::Parameters key = {{"key", numbered_key(100)}};
+  const auto value = [&] {
+    return ask("/v1/value", {{"price", "bid"}}, "symbol,quantity\n" + numbered_key(100) + ",5\n");
+  };
+  EXPECT_EQ(ask("/v1/read", key)["records"][0]["status"], "not_entitled");
+  EXPECT_EQ(value()["positions"][0]["price"], nullptr);
+
+  allow({});
+  tokens->reload();
+  EXPECT_NE(value()["positions"][0]["price"], nullptr);
+  std::ofstream(file) << "[[tokens";
+  EXPECT_THROW(tokens->reload(), InputError);
+  EXPECT_TRUE(ask("/v1/read", key)["records"][0].contains("values"));
+
+  caller.on_line = [&, lines = 0]() mutable {
+    if (++lines > 1) throw std::runtime_error("the stream goes on");
+    allow({"other"});
+    tokens->reload();
+  };
+  EXPECT_THROW(ask("/v1/watch", key), http::HttpRefusal);
 }
 
 TEST(JsonForms, AnAgeHasTheTimeSinceTheTerminalGaveTheAnswer) {

@@ -41,7 +41,7 @@ Valuer::Valuer(Terminal& terminal, HoldingsFile file, Proposer proposer, ValuerO
   // A rate's key has the currency as the feed spells it, which for pence may be GBp.
   options_.currency = std::string(csv::trimmed(options_.currency));
   if (options_.currency != "GBp") options_.currency = currency_code(options_.currency);
-  if (options_.at) snapshot_ = terminal_.pin(options_.at);
+  snapshot_ = options_.at ? terminal_.pin(options_.at) : options_.snapshot;
 }
 
 auto Valuer::under_current_rules(const Wait& wait, const auto& read) {
@@ -152,7 +152,8 @@ bool Valuer::read_file() {
   try {
     const std::set<std::string>& wished = market_.wished();
     if (!wished.empty() && !snapshot_)
-      hints_ = terminal_.watch({{wished.begin(), wished.end()}, rules_.fields()});
+      hints_ = terminal_.watch(
+          {.keys = {wished.begin(), wished.end()}, .fields = rules_.fields(), .channels = options_.channels});
   } catch (const Refused&) {
     hints_.reset();  // The cache has no room for them.
   }
@@ -160,7 +161,7 @@ bool Valuer::read_file() {
       market_.awaits_names() && !std::exchange(needs_names_, true) && !options_.names;
   if (request_.fields && keys == files_keys_ && !starts_on_names) return false;
   files_keys_ = keys;
-  request_ = {.keys = std::move(keys), .fields = rules_.fields()};
+  request_ = {.keys = std::move(keys), .fields = rules_.fields(), .channels = options_.channels};
   knows_rates_ = false;
   start_watches();
   return true;
@@ -232,7 +233,7 @@ void Valuer::start_watches() {
 Request Valuer::request_with_names() const {
   std::vector<std::string> fields = rules_.fields();
   if (std::ranges::count(fields, rules_.name) == 0) fields.push_back(rules_.name);
-  return {.keys = request_.keys, .fields = std::move(fields)};
+  return {.keys = request_.keys, .fields = std::move(fields), .channels = options_.channels};
 }
 
 std::optional<Answer> Valuer::read_with_names(const Wait& wait) {

@@ -10,10 +10,12 @@
 namespace kestrel::valuation {
 
 struct ValuerOptions {
-  std::vector<std::string> prices;  ///< Instead of the feed's price fields.
-  std::string currency;             ///< To convert totals to.
-  bool names = true;                ///< Whether to show the instruments' names.
-  std::optional<Timestamp> at;      ///< Values at the first version from then on. Not for next().
+  std::vector<std::string> prices;    ///< Instead of the feed's price fields.
+  std::string currency;               ///< To convert totals to.
+  bool names = true;                  ///< Whether to show the instruments' names.
+  std::optional<Timestamp> at;        ///< Values at the first version from then on. Not for next().
+  std::optional<Snapshot> snapshot;   ///< The same, at its version.
+  std::vector<std::string> channels;  ///< As in a Request.
 };
 
 struct ValuationUpdate {

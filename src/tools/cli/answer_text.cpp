@@ -143,17 +143,6 @@ std::string describe(const Progress& progress) {
   return text;
 }
 
-std::size_t first_value(const Answer& answer) {
-  return !answer.fields.empty() && answer.fields.front().group == 0 ? 1 : 0;
-}
-
-TextRow header_of(const Answer& answer) {
-  const std::size_t first = first_value(answer);
-  TextRow header = {first == 1 ? answer.fields.front().name : "key"};
-  for (const FieldInfo& field : std::span(answer.fields).subspan(first)) header.push_back(field.name);
-  return header;
-}
-
 std::string describe(const Stamp& stamp, bool dated) {
   std::string text =
       fmt::format("version {}, {:.0f} ms old", stamp.version, 1000 * seconds(valuation::age_now(stamp)));
@@ -178,12 +167,12 @@ std::string summarise(const Answer& answer, bool dated) {
 }
 
 std::string table_of(const Answer& answer, bool with_header) {
-  const std::size_t first = first_value(answer);
+  const std::size_t first = forms::first_value(answer);
   std::string alignment = "<";
   for (const FieldInfo& field : std::span(answer.fields).subspan(first))
     alignment += field.type == FieldInfo::Type::kInt || field.type == FieldInfo::Type::kDecimal ? '>' : '<';
   std::vector<TextRow> rows;
-  if (with_header) rows.push_back(header_of(answer));
+  if (with_header) rows.push_back(forms::header_of(answer));
   for (const Record& record : answer.records) {
     TextRow& row = rows.emplace_back(TextRow{record.key});
     for (std::size_t column = first; column < record.cells.size(); ++column)

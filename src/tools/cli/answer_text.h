@@ -2,16 +2,11 @@
 #pragma once
 
 #include "kestrel/status.h"
-#include "terminal/valuation/valuation.h"
+#include "terminal/forms/answer_csv.h"
 
 namespace kestrel::cli {
 
-using TextRow = std::vector<std::string>;
-
-/// The key's name, then those of the fields from first_value() on.
-TextRow header_of(const Answer& answer);
-/// Whole records start with the key, which has a column anyway.
-std::size_t first_value(const Answer& answer);
+using forms::TextRow;
 
 /// None of these ends in a newline.
 std::string describe(const Progress& progress);

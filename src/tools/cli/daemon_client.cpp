@@ -54,6 +54,7 @@ Received receive(std::string line) {
   constexpr Duration kWaitPerByte = std::chrono::nanoseconds(50);  // A long line takes time to carry.
   const std::optional<Duration> sent = take_last(line, http::kSentMember);
   const std::optional<Duration> max_age = take_last(line, http::kMaxAgeMember);
+  take_last(line, http::kElapsedMember);
   if (!sent || !max_age) return {std::move(line)};
   const Instant expiry = Instant() + *sent + *max_age - age_in(line);
   const Duration waited = std::max(os::local_now() - (Instant() + *sent), Duration{});
@@ -75,7 +76,7 @@ DaemonClient::DaemonClient(config::HostPort address, FeedId feed)
     : address_(std::move(address)), feed_(feed) {
   if (!config::is_loopback(address_.host))
     throw InputError(
-        fmt::format("{} is not a loopback address, and daemons listen on no other", address_.host));
+        fmt::format("{} is not a loopback address, and commands call no other machine", address_.host));
 }
 
 std::string DaemonClient::ask(DaemonCall call, const Wait& wait, std::optional<Timestamp> at) const {

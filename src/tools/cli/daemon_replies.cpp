@@ -60,6 +60,8 @@ FieldInfo field_in(Element json) {
 
 /// The values are in the order of the answer's fields.
 Record record_in(Element json, const std::vector<FieldInfo>& fields) {
+  if (json["status"].is_string())
+    return {.key = text_in(json["key"]), .status = named<KeyStatus>(json["status"])};
   const Element values = json["values"];
   Record record{text_in(json["key"]), !values.is_null()};
   if (!record.present) return record;
@@ -181,6 +183,11 @@ Answer answer_from_json(const std::string& text) {
   const Element json = parse(text);
   Answer answer{.stamp = stamp_in(json, received), .more = json["more"]};
   for (const Element field : JsonList(json["fields"])) answer.fields.push_back(field_in(field));
+  if (JsonList left_out; json["left_out"].get(left_out) == simdjson::SUCCESS) {
+    for (const Element each : left_out)
+      answer.left_out.push_back({text_in(each["channel"]), text_in(each["start"]), text_in(each["end"]),
+                                 named<KeyStatus>(each["status"])});
+  }
   const JsonList records = json["records"];
   answer.records.reserve(records.size());
   for (const Element record : records) answer.records.push_back(record_in(record, answer.fields));

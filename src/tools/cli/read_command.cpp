@@ -4,8 +4,8 @@
 #include "base/os/stop_signal.h"
 #include "base/record/basics.h"
 #include "base/record/text.h"
+#include "terminal/forms/answer_csv.h"
 #include "terminal/forms/json_forms.h"
-#include "tools/cli/answer_csv.h"
 #include "tools/cli/answer_text.h"
 #include "tools/cli/daemon_replies.h"
 #include "tools/cli/subcommand.h"
@@ -55,7 +55,7 @@ struct Read {
       return summarise(answer, flags.dated()) + table;
     }
     std::cerr << summarise(answer, flags.dated()) << '\n';
-    return to_csv(answer);
+    return forms::to_csv(answer);
   }
 
   /// Only the first piece has the version and a header. The others are never empty.
@@ -65,7 +65,7 @@ struct Read {
     const std::string version = describe(piece.stamp, true);
     if (!flags.csv) return first ? version + table_of(piece) : table_of(piece, false).substr(1);
     if (first) std::cerr << version << '\n';
-    return to_csv(piece, first);
+    return forms::to_csv(piece, first);
   }
 
   [[nodiscard]] DaemonCall daemon_call() const {

@@ -30,13 +30,13 @@ void log_changes(const TerminalStatus& last, const TerminalStatus& status) {
 }
 
 /// Looks only now and then, so that a flickering link cannot flood the log.
-void attend_until_stopped(const Terminal& terminal, const std::function<void()>& while_live) {
+void attend_until_stopped(const Terminal& terminal, const std::function<void(bool is_live)>& tend) {
   Instant trimmed = os::local_now();
   for (TerminalStatus last = terminal.status(); !os::stop_requested();
        os::sleep_until(os::local_now() + kLogInterval)) {
     TerminalStatus status = terminal.status();
     log_changes(last, status);
-    if (status.progress.readiness == Readiness::kLive) while_live();
+    tend(status.progress.readiness == Readiness::kLive);
     last = std::move(status);
     if (os::local_now() < trimmed + kTrimInterval) continue;
     malloc_trim(0);  // Gives back what large answers left behind.
@@ -44,20 +44,52 @@ void attend_until_stopped(const Terminal& terminal, const std::function<void()>&
   }
 }
 
+/// `problem` is what was last logged.
+void reload_tokens(http::Tokens& tokens, std::string& problem) try {
+  tokens.reload();
+  problem.clear();
+} catch (const std::runtime_error& error) {
+  if (std::exchange(problem, error.what()) != error.what())
+    spdlog::warn("The tokens stay as they were: {}", problem);
+}
+
 struct RunTerminal {
   TerminalFlags terminal_flags;
   std::string listen = "127.0.0.1:7800";
+  std::string local_listen;
   std::string metrics_listen;
+  http::TlsFiles tls;
+  std::string token_file;
+  std::vector<std::string> origins;
 
   void declare(CLI::App& app) {
     terminal_flags.declare(app);
-    app.add_option("--listen", listen, "A loopback address for HTTP")->capture_default_str();
+    app.add_option("--listen", listen, "The address for HTTP. Off loopback it needs TLS and tokens")
+        ->capture_default_str();
+    auto* certificate =
+        app.add_option("--tls-certificate", tls.certificate, "A PEM file, to serve HTTPS there");
+    certificate->needs(app.add_option("--tls-key", tls.key, "Its key")->needs(certificate));
+    auto* tokens =
+        app.add_option("--tokens", token_file, "A file from `kestrel token`. Each call there then needs one");
+    app.add_option("--local-listen", local_listen, "A second, loopback address that needs neither")
+        ->needs(tokens);
+    app.add_option("--allow-origin", origins, "A site whose pages may call, such as https://desk.example")
+        ->allow_extra_args(false);
     app.add_option("--metrics-listen", metrics_listen,
                    "A host:port that serves /metrics alone, and need not be loopback");
   }
 
+  [[nodiscard]] http::Access access_at(const config::HostPort& address) const {
+    http::Access access{.origins = origins};
+    if (!tls.certificate.empty()) access.tls = tls;
+    if (!token_file.empty()) access.tokens = std::make_shared<http::Tokens>(token_file);
+    access.check(address);
+    return access;
+  }
+
   [[nodiscard]] int run() const {
     const config::HostPort address = config::HostPort::parse(listen);
+    const http::Access access = access_at(address);
     const std::optional<config::HostPort> metrics_address =
         metrics_listen.empty() ? std::nullopt : std::optional(config::HostPort::parse(metrics_listen));
     os::raise_descriptor_limit();
@@ -70,23 +102,33 @@ struct RunTerminal {
         announcement = announce_daemon(settings, taken);
       } catch (const std::system_error& error) {  // A full disk must not keep a terminal from starting.
         if (!std::exchange(warned, true))
-          spdlog::warn("`read` and `value` will need --daemon: {}", error.what());
+          spdlog::warn("The address is not in the state folder: {}", error.what());
       }
     };
     const http::LayoutFolders layouts{valuation::firm_layout_folder(terminal_flags.config),
                                       valuation::own_layout_folder(), settings.state_folder / "layouts",
                                       geteuid()};
     // Whoever has had an answer over HTTP must also find the daemon by its state folder.
-    const http::Gateway gateway(*terminal, settings.feed, layouts, address, announce);
-    spdlog::info("Serving http://{}/", gateway.address().to_string());
+    const bool is_open = !access.tls && !access.tokens;
+    const http::Gateway gateway(*terminal, settings.feed, layouts, address, access,
+                                is_open ? announce : http::OnListening());
+    spdlog::info("Serving {}://{}/", access.tls ? "https" : "http", gateway.address().to_string());
+    std::optional<http::Gateway> local;
+    if (!local_listen.empty()) {
+      local.emplace(*terminal, settings.feed, layouts, config::HostPort::parse(local_listen), http::Access(),
+                    nullptr);
+      spdlog::info("Serving http://{}/", local->address().to_string());
+    }
     std::optional<http::PageServer> metrics;
     if (metrics_address) {
       const auto page = [&] { return http::Reply{gateway.metrics(), 200, http::kMetricsType}; };
       metrics.emplace(*metrics_address, http::PageServer::Pages{{"/metrics", page}});
       spdlog::info("Serving http://{}/metrics", metrics_address->to_string());
     }
-    attend_until_stopped(*terminal, [&] {
-      if (lacks_announcement(settings)) announce(gateway.address());
+    std::string token_problem;
+    attend_until_stopped(*terminal, [&](bool is_live) {
+      if (access.tokens) reload_tokens(*access.tokens, token_problem);
+      if (is_live && is_open && lacks_announcement(settings)) announce(gateway.address());
     });
     return 0;
   }

@@ -4,9 +4,9 @@
 #include "base/http/form_data.h"
 #include "base/record/basics.h"
 #include "base/record/text.h"
+#include "terminal/forms/answer_csv.h"
 #include "terminal/forms/json_forms.h"
 #include "terminal/proposer/proposer.h"
-#include "tools/cli/answer_csv.h"
 #include "tools/cli/answer_text.h"
 #include "tools/cli/daemon_replies.h"
 #include "tools/cli/subcommand.h"
@@ -111,7 +111,7 @@ struct ValuePortfolio {
     if (prints_layout) return valuation.portfolio->review.value().layout_text;
     if (flags.json) return forms::to_json(valuation);
     if (flags.csv) {
-      std::string rows = to_csv(valuation);
+      std::string rows = forms::to_csv(valuation);
       std::cerr << summarise(valuation, flags.dated()) << describe_reading(valuation) << '\n';
       return rows;
     }

@@ -1,0 +1,49 @@
+#include "base/http/transport.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/ssl.hpp>
+
+namespace kestrel::http {
+
+struct TlsIdentity {
+  asio::ssl::context context{asio::ssl::context::tls_server};
+};
+
+struct Transport::Tls : asio::ssl::stream<boost::beast::tcp_stream&> {
+  using stream::stream;
+};
+
+std::shared_ptr<TlsIdentity> load_identity(const TlsFiles& files) try {
+  auto identity = std::make_shared<TlsIdentity>();
+  SSL_CTX* context = identity->context.native_handle();
+  SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
+  identity->context.use_certificate_chain_file(files.certificate);
+  identity->context.use_private_key_file(files.key, asio::ssl::context::pem);
+  if (SSL_CTX_check_private_key(context) != 1) throw std::runtime_error("they do not belong together");
+  return identity;
+} catch (const std::runtime_error& error) {
+  throw InputError(fmt::format("cannot use the certificate {} with the key {}: {}", files.certificate,
+                               files.key, error.what()));
+}
+
+Transport::Transport(Tcp::socket socket) : boost::beast::tcp_stream(std::move(socket)) {}
+
+Transport::~Transport() = default;
+
+asio::awaitable<void> Transport::begin_tls(TlsIdentity* identity) {
+  tls_ = std::make_unique<Tls>(static_cast<boost::beast::tcp_stream&>(*this), identity->context);
+  co_await tls_->async_handshake(asio::ssl::stream_base::server, asio::use_awaitable);
+}
+
+void Transport::transfer(const BufferList<asio::mutable_buffer>& into, std::function<Outcome> then) {
+  tls_ ? tls_->async_read_some(into, std::move(then))
+       : boost::beast::tcp_stream::async_read_some(into, std::move(then));
+}
+
+void Transport::transfer(const BufferList<asio::const_buffer>& from, std::function<Outcome> then) {
+  tls_ ? tls_->async_write_some(from, std::move(then))
+       : boost::beast::tcp_stream::async_write_some(from, std::move(then));
+}
+
+}  // namespace kestrel::http

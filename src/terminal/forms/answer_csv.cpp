@@ -1,0 +1,90 @@
+#include "terminal/forms/answer_csv.h"
+
+#include <csv.h>
+
+#include "kestrel/status.h"
+
+namespace kestrel::forms {
+namespace {
+
+void add_cell(std::string& out, std::string_view cell) {
+  if (cell.empty()) return;
+  const std::size_t start = out.size();
+  const std::size_t most = 2 * cell.size() + 2;
+  out.resize(start + most);
+  out.resize(start + csv_write(&out[start], most, cell.data(), cell.size()));
+}
+
+std::string exactly(const std::optional<valuation::Amount>& amount, unsigned least_places) {
+  return amount ? amount->text(least_places) : "";
+}
+
+}  // namespace
+
+void add_row(std::string& out, const TextRow& row) {
+  if (!out.empty()) out += '\n';
+  for (const std::string& cell : row) {
+    if (&cell != row.data()) out += ',';
+    add_cell(out, cell);
+  }
+}
+
+std::size_t first_value(const Answer& answer) {
+  return !answer.fields.empty() && answer.fields.front().group == 0 ? 1 : 0;
+}
+
+TextRow header_of(const Answer& answer) {
+  const std::size_t first = first_value(answer);
+  TextRow header = {first == 1 ? answer.fields.front().name : "key"};
+  for (const FieldInfo& field : std::span(answer.fields).subspan(first)) header.push_back(field.name);
+  return header;
+}
+
+std::string to_csv(const Answer& answer, bool with_header) {
+  std::string out;
+  TextRow header = header_of(answer);
+  header.emplace_back("present");
+  if (with_header) add_row(out, header);
+  const std::size_t first = first_value(answer);
+  for (const Record& record : answer.records) {
+    if (!out.empty()) out += '\n';
+    add_cell(out, record.key);
+    for (std::size_t column = first; column < answer.fields.size(); ++column) {
+      out += ',';
+      if (record.present) add_cell(out, to_text(record.cells[column]));
+    }
+    out += ',';
+    add_cell(out, record.present ? "1" : record.status == KeyStatus::kAbsent ? "0" : name_of(record.status));
+  }
+  return out;
+}
+
+TextRow position_header() {
+  return {"line",  "symbol",     "key",      "name",  "matched_name", "quantity",
+          "price", "multiplier", "currency", "value", "problem"};
+}
+
+TextRow position_row(const valuation::Position& position, std::string (*spell)(std::string_view)) {
+  const valuation::Holding& holding = *position.holding;
+  return {std::to_string(holding.line),
+          spell(holding.symbol),
+          holding.kind == valuation::Holding::Kind::kInstrument ? spell(holding.key) : "",
+          spell(holding.name),
+          spell(position.matched_name),
+          holding.has_quantity ? holding.quantity.text() : "",
+          exactly(position.price, 2),
+          exactly(position.multiplier, 0),
+          spell(position.currency),
+          exactly(position.value, 2),
+          spell(position.problem)};
+}
+
+std::string to_csv(const valuation::Valuation& valuation) {
+  std::string out;
+  add_row(out, position_header());
+  for (const valuation::Position& position : valuation.positions)
+    add_row(out, position_row(position, [](std::string_view text) { return std::string(text); }));
+  return out;
+}
+
+}  // namespace kestrel::forms

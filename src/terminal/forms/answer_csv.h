@@ -1,0 +1,24 @@
+// Answers and valuations as CSV: a header, then a row for each key or position, with every digit.
+#pragma once
+
+#include "terminal/valuation/valuation.h"
+
+namespace kestrel::forms {
+
+using TextRow = std::vector<std::string>;
+
+/// The first of the answer's fields that is not the key.
+std::size_t first_value(const Answer& answer);
+/// The key's name, and those of the other fields.
+TextRow header_of(const Answer& answer);
+TextRow position_header();
+/// Its texts go through `spell`, and its numbers do not.
+TextRow position_row(const valuation::Position& position, std::string (*spell)(std::string_view));
+/// It begins a new line, unless `out` is empty.
+void add_row(std::string& out, const TextRow& row);
+
+/// Neither ends in a newline.
+std::string to_csv(const Answer& answer, bool with_header = true);
+std::string to_csv(const valuation::Valuation& valuation);
+
+}  // namespace kestrel::forms

@@ -1,0 +1,121 @@
+#include "terminal/forms/sheet_csv.h"
+
+#include <fmt/chrono.h>
+
+#include <boost/algorithm/string/join.hpp>
+#include <boost/algorithm/string/predicate.hpp>
+
+#include "kestrel/status.h"
+#include "terminal/forms/answer_csv.h"
+
+namespace kestrel::forms {
+namespace {
+
+/// Excel takes no longer string in a formula.
+constexpr std::size_t kLongestLiteral = 250;
+/// A sheet keeps no more digits of a number.
+constexpr std::int64_t kLeastRounded = 1'000'000'000'000'000;
+
+bool is_letter(char each) {
+  return (each >= 'a' && each <= 'z') || (each >= 'A' && each <= 'Z') || (each & 0x80) != 0;
+}
+
+bool is_plainly_text(std::string_view text) {
+  if (text.empty()) return true;
+  if (!is_letter(text.front()) || (text.front() & 0x80) != 0) return false;
+  const std::string_view word(text.begin(), std::ranges::find_if_not(text, is_letter));
+  const std::string_view rest = text.substr(word.size());
+  if (boost::iequals(word, "true") || boost::iequals(word, "false")) return false;
+  // A month in some language, and then a figure.
+  const std::size_t next = rest.find_first_not_of(" -/.,");
+  return word.size() < 3 || next == std::string_view::npos || rest[next] < '0' || rest[next] > '9';
+}
+
+std::string sheet_cell(const Cell& cell) {
+  const auto* whole = std::get_if<std::int64_t>(&cell);
+  const bool is_number = whole != nullptr ? *whole > -kLeastRounded && *whole < kLeastRounded
+                                          : std::holds_alternative<Decimal>(cell);
+  return is_number ? to_text(cell) : kept_as_text(to_text(cell));
+}
+
+class SheetWriter {
+ public:
+  SheetWriter(const Stamp& stamp, TextRow header, std::vector<std::string> cautions) {
+    if (stamp.unfinished_load) cautions.emplace_back("unfinished load");
+    for (const std::string& name : stamp.silent_publishers) cautions.push_back("silent publisher " + name);
+    const auto second = std::chrono::floor<std::chrono::seconds>(stamp.time);
+    stamp_ = {std::to_string(stamp.version),
+              fmt::format("{:%F %T}", fmt::gmtime(second.time_since_epoch().count())),
+              boost::join(cautions, "; ")};
+    header.insert(header.end(), {"feed_version", "feed_time_utc", "cautions"});
+    add_row(text_, header);
+  }
+
+  void add(TextRow row) {
+    row.insert(row.end(), stamp_.begin(), stamp_.end());
+    add_row(text_, row);
+  }
+
+  /// Without the byte order mark, Excel would not take it for UTF-8.
+  [[nodiscard]] std::string text() const { return "\xEF\xBB\xBF" + text_ + '\n'; }
+
+ private:
+  TextRow stamp_;
+  std::string text_;
+};
+
+}  // namespace
+
+std::string kept_as_text(std::string_view text) {
+  if (is_plainly_text(text)) return std::string(text);
+  std::string formula = "=\"";
+  for (std::size_t length = 0; const char each : text) {
+    if (++length > kLongestLiteral && (each & 0xC0) != 0x80) {
+      formula += "\"&\"";
+      length = 1;
+    }
+    if (static_cast<unsigned char>(each) < ' ') {
+      formula += fmt::format("\"&CHAR({})&\"", static_cast<int>(each));
+    } else {
+      formula.append(each == '"' ? 2 : 1, each);
+    }
+  }
+  return formula + '"';
+}
+
+std::string to_sheet(const Answer& answer) {
+  TextRow header = header_of(answer);
+  std::ranges::transform(header, header.begin(), kept_as_text);
+  header.emplace_back("key_status");
+  std::vector<std::string> cautions;
+  if (answer.more) cautions.emplace_back("more keys follow");
+  for (const Omission& omission : answer.left_out) {
+    const std::string caution = fmt::format("channel {} {}", omission.channel, name_of(omission.status));
+    if (std::ranges::count(cautions, caution) == 0) cautions.push_back(caution);
+  }
+  const bool has_cautions = !cautions.empty();
+  SheetWriter sheet(answer.stamp, header, std::move(cautions));
+  if (answer.records.empty() && has_cautions) sheet.add(TextRow(header.size()));
+  for (const Record& record : answer.records) {
+    TextRow row = {kept_as_text(record.key)};
+    for (std::size_t column = first_value(answer); column < answer.fields.size(); ++column)
+      row.push_back(record.present ? sheet_cell(record.cells[column]) : "");
+    row.emplace_back(name_of(record.status));
+    sheet.add(std::move(row));
+  }
+  return sheet.text();
+}
+
+std::string to_sheet(const valuation::Valuation& valuation) {
+  SheetWriter sheet(valuation.stamp, position_header(), {});
+  const char* label = valuation.unconfirmed() ? "UNCONFIRMED total"
+                      : valuation.partial()   ? "PARTIAL total"
+                                              : "Total";
+  for (const valuation::Total& total : valuation.totals)
+    sheet.add({label, "", "", "", "", "", "", "", kept_as_text(total.currency), total.value.text(2), ""});
+  for (const valuation::Position& position : valuation.positions)
+    sheet.add(position_row(position, kept_as_text));
+  return sheet.text();
+}
+
+}  // namespace kestrel::forms

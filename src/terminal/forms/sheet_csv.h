@@ -1,0 +1,17 @@
+// One answer as one table for a spreadsheet. Each row has the version and its time, since a sheet outlasts
+// them.
+#pragma once
+
+#include "terminal/valuation/valuation.h"
+
+namespace kestrel::forms {
+
+std::string to_sheet(const Answer& answer);
+/// The totals come first.
+std::string to_sheet(const valuation::Valuation& valuation);
+
+/// Text that a sheet could take for a formula, a number, a date or a truth value becomes a formula that gives
+/// it.
+std::string kept_as_text(std::string_view text);
+
+}  // namespace kestrel::forms

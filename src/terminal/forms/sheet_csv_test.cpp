@@ -1,0 +1,39 @@
+#include "terminal/forms/sheet_csv.h"
+
+#include <gmock/gmock.h>
+
+#include "terminal/forms/answer_csv.h"
+#include "terminal/forms/json_forms.h"
+
+namespace kestrel::forms {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(Sheet, TextStaysText) {
+  for (const std::string text : {"", "AAPL", "K0001", "BRK.B", "GC=F", "Apple Inc. 2030"})
+    EXPECT_EQ(kept_as_text(text), text);
+  for (const std::string text :
+       {"=USD", "+1", "-A1", "@SUM(A1)", "00700", "1E5", "MAR26", "Sept 2", "März-26", "true", " =1", "＝1"})
+    EXPECT_EQ(kept_as_text(text), "=\"" + text + '"');
+  EXPECT_EQ(kept_as_text("=\"&A1\n"), R"(="=""&A1"&CHAR(10)&"")");
+  EXPECT_EQ(kept_as_text(std::string(251, '1')), "=\"" + std::string(250, '1') + R"("&"1")");
+}
+
+TEST(Forms, NoneCallsAKeyOfAnotherChannelAbsent) {
+  const Answer answer{
+      .stamp = {.version = 7},
+      .fields = {{"bid", FieldInfo::Type::kDecimal, 2, 1}},
+      .records = {{"A", true, {Decimal{-150, 2}}}, {"B"}, {.key = "C", .status = KeyStatus::kNotHeard}},
+      .left_out = {{"options", "O", "P", KeyStatus::kNotEntitled}}};
+  EXPECT_THAT(to_json(answer), HasSubstr(R"({"key":"B","values":null},{"key":"C","status":"not_heard"})"));
+  EXPECT_THAT(to_json(answer),
+              HasSubstr(R"([{"channel":"options","start":"O","end":"P","status":"not_entitled"}])"));
+  EXPECT_THAT(to_csv(answer), testing::EndsWith("\"B\",,\"0\"\n\"C\",,\"not_heard\""));
+  EXPECT_THAT(to_sheet(answer),
+              HasSubstr(R"("A","-1.50","present","7","1970-01-01 00:00:00","channel options not_entitled")"));
+  EXPECT_THAT(to_sheet(answer), HasSubstr(R"("C",,"not_heard","7")"));
+}
+
+}  // namespace
+}  // namespace kestrel::forms

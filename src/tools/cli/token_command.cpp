@@ -1,0 +1,73 @@
+// `kestrel token`: adds, removes and lists the tokens with which other machines call a daemon.
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+
+#include "base/os/file.h"
+#include "base/record/text.h"
+#include "terminal/http/token_file.h"
+#include "tools/cli/subcommand.h"
+
+namespace kestrel::cli {
+namespace {
+
+struct ChangeTokens {
+  std::string action;
+  std::string file;
+  http::TokenEntry entry;
+
+  void declare(CLI::App& app) {
+    app.add_option("action", action, "What to do")
+        ->required()
+        ->check(CLI::IsMember({"add", "remove", "list"}));
+    app.add_option("name", entry.name, "Whose token it is");
+    app.add_option("--tokens", file, "The file that `kestrel terminal --tokens` reads")->required();
+    app.add_option("--channels", entry.channels,
+                   "The channels that it may read, split by commas. Otherwise all")
+        ->delimiter(',')
+        ->allow_extra_args(false);
+  }
+
+  [[nodiscard]] std::vector<http::TokenEntry> load() const {
+    if (action == "add" && !std::filesystem::exists(file)) return {};
+    return http::parse_tokens(as_text(os::read_file(file)), file);
+  }
+
+  void save(const std::vector<http::TokenEntry>& tokens) const {
+    const std::string text = http::tokens_text(tokens);
+    http::parse_tokens(text, file);
+    os::write_file(file, as_bytes(text));
+  }
+
+  int run() {
+    if (action == "list") {
+      for (const http::TokenEntry& token : load())
+        fmt::print("{}: {}{}\n", token.name, fmt::join(token.channels, ", "),
+                   token.channels.empty() ? "all channels" : "");
+      return 0;
+    }
+    // Otherwise one command could put back a token that another has just removed.
+    const os::Descriptor turn(
+        open((file + ".lock").c_str(), O_CREAT | O_WRONLY | O_CLOEXEC, os::kPrivateFile),
+        "cannot lock " + file);
+    if (flock(turn.get(), LOCK_EX) != 0) os::throw_errno("cannot lock " + file);
+    std::vector<http::TokenEntry> tokens = load();
+    if (action == "remove") {
+      if (std::erase_if(tokens, [&](const auto& token) { return token.name == entry.name; }) == 0)
+        throw InputError("there is no token called " + in_quotes(entry.name));
+      save(tokens);
+      return 0;
+    }
+    const std::string secret = http::new_token_secret();
+    entry.sha256 = http::digest_of_token(secret);
+    tokens.push_back(entry);
+    save(tokens);
+    fmt::print("{}\n", secret);
+    return 0;
+  }
+};
+
+const Subcommand<ChangeTokens> kToken("token", "Add, remove or list the tokens of a terminal's desks");
+
+}  // namespace
+}  // namespace kestrel::cli

@@ -1,0 +1,232 @@
+"""Desks on other machines call a daemon over TLS, each with its token."""
+
+import base64
+import contextlib
+import csv
+import ctypes
+import http.client
+import json
+import re
+import ssl
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import DEADLINE_S, SCHEMA, kestrel, wait_until
+from rig import programs
+from rig.network import CLONE_NEWNET
+from terminal_daemon import Daemon, next_update, until_deadline
+from test_cut_link import Machine, ip
+
+HOST, PORT = "192.0.2.254", 7843
+PAGE = "https://vendor.example"
+KEYS = [f"K{number:04}" for number in range(1, 501)]
+
+
+class Site:
+    """A daemon that listens on a bridge, and on loopback too."""
+
+    def __init__(self, feed, folder):
+        self.feed, self.tokens = feed, folder / "tokens.toml"
+        self.certificate, key = folder / "desk.pem", folder / "desk.key"
+        request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=desk".split()
+        programs.run(
+            "openssl",
+            *request,
+            "-addext",
+            f"subjectAltName=IP:{HOST}",
+            "-out",
+            self.certificate,
+            "-keyout",
+            key,
+        )
+        self.context = ssl.create_default_context(cafile=self.certificate)
+        self.secret = self.token("add", "everything")
+        self.local = Daemon(feed, folder / "state")
+        self.local.options[-2] = "--local-listen"
+        self.tls = ["--tls-certificate", self.certificate, "--tls-key", key]
+        self.local.options += [
+            "--listen",
+            f"{HOST}:{PORT}",
+            *self.tls,
+            "--tokens",
+            self.tokens,
+            "--allow-origin",
+            PAGE,
+        ]
+
+    def token(self, *words):
+        return kestrel("token", *words, "--tokens", self.tokens).stdout.strip()
+
+    def add_token(self, *words):
+        secret = self.token("add", *words)
+        wait_until(lambda: self.call("/v1/status", secret=secret)[0] == 200, "the new token")
+        return secret
+
+    def open(self, path, body=None, secret=None, method=None, **headers):
+        connection = http.client.HTTPSConnection(HOST, PORT, timeout=DEADLINE_S, context=self.context)
+        if secret != "":
+            headers["Authorization"] = f"Bearer {secret or self.secret}"
+        connection.request(method or ("POST" if body else "GET"), path, body, headers)
+        with connection.sock:
+            return connection.getresponse()
+
+    def call(self, *arguments, **options):
+        with self.open(*arguments, **options) as response:
+            return response.status, json.load(response)
+
+
+@pytest.fixture(scope="module")
+def site(make_module_feed, tmp_path_factory):
+    ip(f"link add switch up type bridge; address add {HOST}/24 dev switch")
+    channels = [{"name": "shares"}, {"name": "dear", "prefixes": ["K09"]}]
+    made = Site(make_module_feed(schema=SCHEMA | {"channels": channels}), tmp_path_factory.mktemp("site"))
+    with made.local:
+        yield made
+    ip("link delete switch")
+
+
+def set_volumes(feed, volume):
+    batch = feed.redis().pipeline()
+    for key in KEYS:
+        batch.hset(key, "volume", volume)
+    batch.execute()
+
+
+def follow(site, machine, secret, seen):
+    """Watches from the other machine until the volume is -1, and gives the last line."""
+    with open(machine.wrapper[1].removeprefix("--net=")) as namespace:
+        assert ctypes.CDLL(None).setns(namespace.fileno(), CLONE_NEWNET) == 0
+    asked = time.monotonic_ns()
+    with site.open(
+        "/v1/watch?interval_ms=200", json.dumps({"keys": KEYS, "fields": ["volume"]}), secret
+    ) as lines:
+        for line in filter(bytes.strip, until_deadline(lines)):
+            if (update := json.loads(line))["state"] != "live":
+                continue
+            assert 0 < int(update["elapsed_ns"]) <= time.monotonic_ns() - asked
+            assert update["age_ms"] < update["max_age_ms"] and len(update["records"]) == len(KEYS)
+            (volume,) = {int(record["values"]["volume"]) for record in update["records"]}
+            seen.append((update["version"], volume))
+            if volume == -1:
+                break
+    return update
+
+
+def test_forty_clients_on_another_machine_watch_and_a_removed_tokens_stream_ends(site):
+    secrets = [site.token("add", f"desk{number}") for number in range(39)] + [site.add_token("leaver")]
+    seen = [[] for _ in secrets]
+    set_volumes(site.feed, 0)
+    with contextlib.closing(Machine("192.0.2.1")) as machine, ThreadPoolExecutor(40) as pool:
+        desks = [pool.submit(follow, site, machine, *each) for each in zip(secrets, seen)]
+        for volume in range(1, 8):
+            set_volumes(site.feed, volume)
+            wait_until(
+                lambda: all(desk.done() or (own and own[-1][1] == volume) for desk, own in zip(desks, seen))
+            )
+            if volume == 4:
+                site.token("remove", "leaver")
+                assert "token has been removed" in desks[-1].result(DEADLINE_S)["reason"]
+        set_volumes(site.feed, -1)
+        assert [desk.result()["state"] for desk in desks] == ["live"] * 39 + ["refused"]
+    assert all(own == sorted(own) for own in seen) and seen[-1][-1][1] == 4
+    assert site.call("/v1/read?key=K0001", secret=secrets[-1])[0] == 401
+
+
+def test_every_call_needs_a_token_which_may_come_in_three_ways(site):
+    for path in ("/", "/metrics", "/v1/status", "/v1/read?key=K0001", "/v1/read?key=K0001&token="):
+        assert site.call(path, secret="")[0] == site.call(path, secret="wrong")[0] == 401
+    login = "Basic " + base64.b64encode(f"anyone:{site.secret}".encode()).decode()
+    assert site.call("/v1/read?key=K0001", secret="", Authorization=login)[0] == 200
+    assert site.call(f"/v1/read?key=K0001&token={site.secret}", secret="")[0] == 200
+    assert site.local.call("/v1/read?key=K0001")[0] == 200
+    assert "1.25" in kestrel("read", "K0001", *site.local.options[:4]).stdout
+    assert site.secret not in site.tokens.read_text()
+    assert "also called" in kestrel("token", "add", "everything", "--tokens", site.tokens, check=False).stderr
+
+
+def test_it_listens_off_loopback_only_with_both_tls_and_tokens(site):
+    tokens, open_address = ["--tokens", site.tokens], f"{HOST}:{PORT + 1}"
+    for options in (
+        ["--listen", open_address, *site.tls],
+        ["--listen", open_address, *tokens],
+        ["--local-listen", open_address, *tokens],
+    ):
+        done = kestrel("terminal", "--config", site.feed.terminal_config, *options, check=False)
+        assert done.returncode == 1 and "not a loopback" in done.stderr
+
+
+def test_a_token_reads_only_its_channels_and_its_use_is_counted(site):
+    secret = site.add_token("cheap", "--channels", "shares")
+    records = site.call("/v1/read?key=K0001&key=K0900&key=K09X&field=bid", secret=secret)[1]["records"]
+    assert [record.get("status") or record["values"] for record in records] == [
+        {"bid": "1.00"},
+        "not_entitled",
+        "not_entitled",
+    ]
+    for path in ("read?", "read?all=1&", "watch?"):
+        with site.open(f"/v1/{path}prefix=K&start=K0899&field=bid", secret=secret) as lines:
+            answer = next_update(lines, lambda update: update["state"] == "live")
+        assert [record["key"] for record in answer["records"]] == ["K0899", "K1000"]
+        assert answer["left_out"] == [
+            {"channel": "dear", "start": "K09", "end": "K0:", "status": "not_entitled"}
+        ]
+        if path == "read?":
+            with site.open("/metrics", secret=secret) as metrics:
+                counts = re.findall(r'token_(\w+)_total{token="(.*)"} (\d+)', metrics.read().decode())
+            assert counts == [
+                ("requests", "cheap", "4"),
+                ("answers", "cheap", "2"),
+                ("records", "cheap", "3"),
+            ]
+    holdings = "symbol,quantity\nK0002,1\nK0900,1\nk0901,1\n"
+    valuation = site.call("/v1/value?review=1", holdings, secret)[1]
+    assert valuation["partial"] and valuation["totals"][0]["value"] == "2.25"
+    assert not re.search(r"90[01]\.25|Company 90", json.dumps(valuation | {"age_ms": 0, "max_age_ms": 0}))
+    assert site.call("/v1/read?key=K0900&field=bid")[1]["records"][0]["values"] == {"bid": "900.00"}
+
+
+def test_only_an_allowed_sites_page_may_call(site):
+    with site.open("/v1/read", secret="", method="OPTIONS", Origin=PAGE) as asked:
+        assert asked.status == 200 and "Authorization" in asked.headers["Access-Control-Allow-Headers"]
+    for origin, status, allowed in (
+        (PAGE, 200, PAGE),
+        (PAGE + ".other", 403, None),
+        (f"https://{HOST}:{PORT}", 200, None),
+    ):
+        with site.open("/v1/watch?key=K0001", Origin=origin) as response:
+            assert (response.status, response.headers["Access-Control-Allow-Origin"]) == (status, allowed)
+
+
+def test_a_snapshot_gives_its_own_token_many_answers_of_one_version(site):
+    held = "snapshot=" + site.call("/v1/snapshot", method="POST")[1]["snapshot"]
+    first = site.call(f"/v1/read?key=K0001&{held}")[1]
+    site.feed.redis().hset("K0700", "last", "1")
+    wait_until(lambda: site.call("/v1/read?key=K0700")[1]["records"][0]["values"]["last"] == "1.00")
+    later = site.call(f"/v1/read?key=K0700&{held}")[1]
+    assert (later["version"], later["records"][0]["values"]["last"]) == (first["version"], "700.25")
+    valuation = site.call(f"/v1/value?{held}", "symbol,quantity\nK0700,2\n")[1]
+    assert (valuation["version"], valuation["totals"][0]["value"]) == (first["version"], "1400.50")
+    assert site.call(f"/v1/read?key=K0001&{held}", secret=site.add_token("other"))[0] == 409
+    assert site.call(f"/v1/watch?key=K0001&{held}")[0] == 400
+    assert site.call(f"/v1/snapshot?{held}", method="DELETE")[0] == 200
+    assert site.call(f"/v1/read?key=K0001&{held}")[0] == 409
+
+
+def test_a_sheet_gets_one_table_or_an_error(site):
+    def table(*arguments):
+        with site.open(*arguments) as response:
+            assert response.headers["Content-Type"].startswith("text/csv")
+            return list(csv.DictReader(response.read().decode("utf-8-sig").splitlines()))
+
+    site.feed.redis().hset("=USD", mapping={"bid": "-1.5", "name": "00700"})
+    path = "/v1/read?format=csv&key==USD&key=nothing&field=bid&field=name"
+    wait_until(lambda: table(path)[0]["key_status"] == "present")
+    listed, absent = table(path)
+    assert (listed["key"], listed["bid"], listed["name"]) == ('="=USD"', "-1.50", '="00700"')
+    assert (absent["key_status"], absent["feed_version"]) == ("absent", listed["feed_version"])
+    total = table("/v1/value?format=csv", "symbol,quantity\nK0002,4\nnothing,1\n")[0]
+    assert (total["line"], total["value"]) == ("PARTIAL total", "9.00")
+    assert site.call(f"{path}&timeout_ms=0&at_ns={2**62}")[0] == 503
+    assert site.call(path.replace("read", "watch"))[0] == 400
