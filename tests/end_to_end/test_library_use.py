@@ -146,12 +146,15 @@ def test_cmake_fetches_the_library_from_a_git_url(feed, git_url, tmp_path):
     assert_the_manual_lists_the_packages_of_its_headers(tmp_path / "build")
 
 
-def test_pip_makes_a_typed_wheel_from_a_git_url(feed, git_url, tmp_path):
-    pip, offline = [sys.executable, "-m", "pip"], ["--no-index", "--no-build-isolation", "--no-cache-dir"]
-    run(*pip, "wheel", *offline, "-w", tmp_path, f"git+{git_url}#subdirectory=python")
-    run(*pip, "install", *offline, "--target", tmp_path / "packages", *tmp_path.glob("kestrel-*.whl"))
-    assert_values_a_portfolio(tmp_path / "packages", feed)
-    assert_holds_only_a_terminal(next(tmp_path.glob("packages/kestrel/_native*.so")))
+def test_the_manuals_pip_command_makes_a_typed_package_from_a_git_url(feed, git_url, tmp_path):
+    manual = (ROOT / "docs" / "apis.md").read_text()
+    (make_venv,) = re.findall(r"^python3 -m venv [^&]*", manual, re.M)
+    (install,) = re.findall(r"^ +(.*git\+URL.*)$", manual, re.M)
+    script = f"cd {tmp_path} && {make_venv} && {install.replace('URL', git_url)}"
+    run("bash", "-c", script, PATH="/usr/bin", PIP_NO_INDEX=1, PIP_NO_CACHE_DIR=1)
+    (packages,) = tmp_path.glob("venv/lib/*/site-packages")
+    assert_values_a_portfolio(packages, feed)
+    assert_holds_only_a_terminal(next(packages.glob("kestrel/_native*.so")))
     example = shutil.copy(ROOT / "examples/value_portfolio.py", tmp_path)
     run(
         sys.executable,
@@ -161,5 +164,5 @@ def test_pip_makes_a_typed_wheel_from_a_git_url(feed, git_url, tmp_path):
         "--cache-dir",
         tmp_path / "cache",
         example,
-        PYTHONPATH=tmp_path / "packages",
+        PYTHONPATH=packages,
     )

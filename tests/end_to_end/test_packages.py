@@ -4,6 +4,7 @@ import csv
 import io
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -43,6 +44,35 @@ def test_the_packages_hold_the_manual_the_alerts_and_the_dashboard(installed):
     assert (manual / "README.md").is_file() and list(dead_links(manual)) == []
     shipped = {file.name for file in (installed / "usr/share/kestrel").iterdir()}
     assert shipped == {"server-alerts.yml", "terminal-alerts.yml", "dashboard.json", "layouts"}
+
+
+def test_the_manuals_commands_install_every_package_and_build_the_examples(feed, tmp_path):
+    """They run as written, on a copy of this machine's system that ends with the test."""
+    if not PACKAGES.is_dir() or os.stat("/etc").st_uid != 0:
+        pytest.skip("needs: make package, and root")
+    (block,) = re.findall(r"```sh\n(.*?)```", (ROOT / "docs/apis.md").read_text(), re.S)
+    page = (ROOT / "docs/install.md").read_text()
+    assert [each for each in PACKAGES.glob("*.deb") if f"`{each.name.split('_')[0]}`" not in page] == []
+    services = re.findall(r"^ +(apt install .*)$", page, re.M)
+    (tmp_path / "build").symlink_to(BUILD)
+    (tmp_path / "examples").symlink_to(ROOT / "examples")
+    script = f"""cd {tmp_path}; mkdir changes; mount -t tmpfs none changes
+        for top in etc usr var; do
+          mkdir changes/$top changes/$top-work
+          mount -t overlay -o lowerdir=/$top,upperdir=changes/$top,workdir=changes/$top-work none /$top
+        done
+        mount -t tmpfs none /run
+        apt() {{ command apt --yes --no-install-recommends "$@"; }}
+        {{ {block} (cd build/packages; {"; ".join(services)}) }} >&2
+        kestrel --version
+        for watcher in ./watch_prices ./poll_prices "venv/bin/python examples/watch_prices.py" \\
+            "java -cp /usr/share/java/kestrel.jar:. WatchPrices"; do
+          $watcher {feed.terminal_config} K0002 last 1
+        done"""
+    said = run("unshare", "--mount", "bash", "-ec", script, PATH="/usr/bin:/usr/sbin", PIP_NO_INDEX="1")
+    version, *answers = said.splitlines()
+    assert len(services) == 2 and version == kestrel("--version").stdout.strip()
+    assert [answer.split()[1] for answer in answers] == ["K0002=2.25"] * 4
 
 
 def test_the_packages_value_500_contracts_of_a_real_exchange_file(
