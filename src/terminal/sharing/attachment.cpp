@@ -17,7 +17,7 @@ constexpr int kMostFetches = 3;
 }  // namespace
 
 bool Attachment::find_host() {
-  for (const Door& door : doors_) {
+  for (const Door& door : doors_()) {
     const Instant now = os::local_now();
     if (std::optional<Connection> connection = door.knock()) {
       knock_ = Knock{door, std::move(*connection), now};

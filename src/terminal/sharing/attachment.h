@@ -23,9 +23,11 @@ class Attachment {
   /// Gives a terminal of this process's own behind the first door, or throws FolderTaken.
   using TakeOver = std::function<std::shared_ptr<Terminal::Inner>()>;
 
+  /// They may change, as when the packaged service starts.
+  using Doors = std::function<std::vector<Door>()>;
+
   /// It tries the doors in order. Without `take_over`, it only ever waits for a host.
-  Attachment(std::vector<Door> doors, TakeOver take_over)
-      : doors_(std::move(doors)), take_over_(std::move(take_over)) {}
+  Attachment(Doors doors, TakeOver take_over) : doors_(std::move(doors)), take_over_(std::move(take_over)) {}
 
   /// Whether somebody listens at a door. Call it before anything else.
   bool find_host();
@@ -54,7 +56,7 @@ class Attachment {
   std::optional<Progress> let_go(AnswerForm form, Fetched& fetched);
   void consider_taking_over();
 
-  std::vector<Door> doors_;
+  Doors doors_;
   TakeOver take_over_;
   std::atomic<bool> closed_ = false;
   std::mutex mutex_;  ///< Guards the rest.

@@ -76,13 +76,26 @@ class GuestService {
  private:
   template <class... Call>
   void dispatch(CallKind kind, Reader& in) {
-    if (!((kind == Call::kKind && (answer(decode<Call>(in)), true)) || ...)) throw Broken();
+    if (!((kind == Call::kKind && (take<Call>(in), true)) || ...)) throw Broken();
+  }
+
+  /// A query can take many times the memory of its frame, so large ones are decoded and counted in turn.
+  template <class Call>
+  void take(Reader& in) {
+    std::unique_lock turn(premises_.decoding, std::defer_lock);
+    if (in.remaining() > kSmallFrameBytes) turn.lock();
+    auto call = decode<Call>(in);
+    Lease lease;
+    if constexpr (requires { call.query; }) {
+      tame(call.query, Call::kKind == CallKind::kWatch);
+      lease = lease_for(memory_of(call.query));
+    }
+    turn = {};
+    answer(std::move(call));
   }
 
   void answer(ReadCall call) {
     core::Query& query = call.query;
-    const Lease lease = lease_for(memory_of(query));
-    tame(query, false);
     query.piece = query.piece && query.prefix && call.snapshot != 0;
     // Each report of progress is followed by a new try, which only a later gap can spoil.
     Warranted given{.warrant = {.revocations = premises_.bulletin.editions.revocations}};
@@ -106,7 +119,6 @@ class GuestService {
   }
 
   void answer(WatchCall call) {
-    tame(call.query, true);
     call.query.piece = false;
     Lease lease = lease_for_object();
     const auto watch = std::make_shared<HostedWatch>(

@@ -25,6 +25,7 @@ struct Premises {
   Allowance in_transit{kMostBytesInTransit};
   Allowance board_bytes{kMostBoardBytes};
   BoardKeeper boards{*terminal.state(), bulletin};
+  std::mutex decoding;
   std::mutex mutex;  ///< Guards `sessions`.
   std::map<std::pair<uid_t, std::uint64_t>, std::weak_ptr<GuestSession>> sessions;
 

@@ -13,9 +13,11 @@ constexpr Duration kLongestWithoutDoor = 1s;
 
 std::shared_ptr<Terminal::Inner> attach_or_run(const config::TerminalConfig& config,
                                                const TerminalOptions& options) {
-  std::vector<Door> doors = {folder_door(config)};
-  if (!config.names_state_folder && !options.state_folder)
-    std::ranges::copy(trusted_daemon_doors(config), std::back_inserter(doors));
+  const auto doors = [config, names_folder = config.names_state_folder || options.state_folder] {
+    std::vector<Door> all = names_folder ? std::vector<Door>() : trusted_daemon_doors(config);
+    all.insert(all.begin(), folder_door(config));
+    return all;
+  };
   if (options.sharing == Sharing::kAttached)
     return attach_terminal(std::make_shared<Attachment>(doors, nullptr));
   const auto run = [config, options] { return run_terminal(config, options); };

@@ -109,7 +109,7 @@ TEST_F(Guests, NoWatchGoesBackBehindAnotherProgramsAnswer) {
 }
 
 TEST_F(Guests, AGapRevokesWhatIsOnItsWayAndSoDoesAge) {
-  Attachment attachment({folder_door(config_of(feed))}, nullptr);
+  Attachment attachment([&] { return std::vector{folder_door(config_of(feed))}; }, nullptr);
   wait_until([&] { return attachment.link().index() == 0; });
   const std::shared_ptr<Link> link = std::get<0>(attachment.link());
   const Warranted first = std::get<0>(link->call(ReadCall{}, kPatience));
