@@ -1,4 +1,4 @@
-"""Runs three servers, a synthetic market and three terminals, and values a portfolio live until Ctrl-C."""
+"""Runs three servers, a synthetic market and three terminals, and values a portfolio across channels, live."""
 
 import argparse
 import contextlib
@@ -21,13 +21,16 @@ from rig.workload import air_options, record_options  # noqa: E402
 SERVERS = "127.0.0.1:7400,127.0.0.1:7410,127.0.0.1:7420"
 INSTRUMENTS = 500
 MARKET_SECONDS = 900
+# Exchanges split their feeds by the alphabet. The channel for the rest has A to H.
+CHANNELS = {"i-to-q": "IJKLMNOPQ", "r-to-z": "RSTUVWXYZ"}
 
 
 def create_feed(market: Path, folder: Path, scale: float) -> Feed:
     print("Generating a market...", flush=True)
     length = ["--seconds", 1, "--tail-seconds", MARKET_SECONDS, "--terminals", 1]
     run(KESTREL_LAB, "generate", "market", "--out", market, "--scale", scale, *length)
-    return Feed.create(folder, *record_options(market), *air_options(market))
+    channels = [f"--channel={name}={','.join(letters)}" for name, letters in CHANNELS.items()]
+    return Feed.create(folder, *record_options(market), *air_options(market), *channels)
 
 
 def write_portfolio(market: Path, portfolio: Path) -> None:
@@ -53,6 +56,7 @@ def show(folder: Path, scale: float) -> None:
             return ["--config", feed.terminal_config, "--state", folder / f"terminal-{number}"]
 
         print(f"Starting three servers and three terminals. Their log is {log}", flush=True)
+        print("The portfolio spans three channels, and each total is of one version.", flush=True)
         started = [programs.enter_context(feed.running_locally(log))]
         for number in (1, 2):
             started.append(

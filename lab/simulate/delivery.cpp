@@ -43,6 +43,7 @@ std::optional<std::string> Delivery::lacking(Version version, const Tap& tap,
   const Layout layout(chronicle.schema());
   for (const Command& command : lost->second.commands) {
     if (command.kind != Command::Kind::kSet || chronicle.row(command.key, version).empty()) continue;
+    if (chronicle.channel_of(command.key, version) != channel_) continue;
     const std::optional<RecordId> id = chronicle.id_if_untouched(command.key, version, chronicle.head());
     for (const auto& [field, value] : command.fields) {
       if (id && !tap.evidence().vouches_for(layout.group_of(field), *id, version))

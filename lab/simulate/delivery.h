@@ -9,12 +9,13 @@
 
 namespace kestrel::lab::simulate {
 
-/// For one lineage, and those that inherit all of it. It takes no server's word for what was heard or given
-/// up.
+/// For one channel of one lineage, and of those that inherit all of it. It takes no server's word for what
+/// was heard or given up.
 class Delivery {
  public:
   /// The lineage begins after version `base`.
-  Delivery(Lineage lineage, Version base) : lineage_(lineage), reports_(lineage), through_(base) {}
+  Delivery(Lineage lineage, Version base, ChannelIndex channel)
+      : lineage_(lineage), channel_(channel), reports_(lineage), through_(base) {}
 
   void committed(Version version, std::size_t entry_bytes, const Batch& batch);
   void hear(const wire::Block& block, Time now) { reports_.hear(block, now); }
@@ -39,6 +40,7 @@ class Delivery {
   [[nodiscard]] bool has_report(Version version, const Tap& tap) const;
 
   Lineage lineage_;
+  ChannelIndex channel_;
   AiredReports reports_;
   Version through_;
   std::deque<Awaited> awaited_;  ///< The versions after `through_`.

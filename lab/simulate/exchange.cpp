@@ -27,17 +27,14 @@ Exchange::Exchange(Dice dice, broadcast::AirSettings settings, const Schema& sch
       publishers_(std::move(publishers)),
       backup_(first_checkpoint(schema, rows)),
       cluster_(dice_.fork(), cluster, settings_, backup_, [this](ByteView entry) { committed(entry); }),
-      publishing_(dice_.fork(), cluster_, connections,
-                  [this](Version version) { return delivery_.lacking(version, tap_, chronicle()); }) {
+      publishing_(dice_.fork(), cluster_, connections, std::bind_front(&Exchange::lacking, this)) {
   static std::once_flag silenced;
   std::call_once(silenced, [] { spdlog::set_level(spdlog::level::off); });
   state_.emplace(backup_);
-  cycles_.begin(backup_.lineage, backup_.store[kRestChannel]);
-  Chronicle& history = truth_.emplace(1, Chronicle(schema, rows)).first->second;
-  for (const Row& row : rows) {
-    const auto& key = std::get<std::string>(row[kKeyField]);
-    history.place(key, backup_.store[backup_.store.router().channel_of(key)].find(key).value());
-  }
+  cycles_.begin(backup_.lineage, backup_.store);
+  truth_.emplace(1, Chronicle(schema, rows));
+  place_arrivals();
+  await_reports(channels(), 0);
   cluster_.on_forward = std::bind_front(&Publishing::forwarded, &publishing_);
   cluster_.on_warning = [](std::size_t, const std::string&) {};
 }
@@ -56,12 +53,12 @@ void Exchange::restore(Time back_at) {
   backup_.lineage = lineage() + 1;
   truth_.emplace(backup_.lineage, std::move(fork));
   state_.emplace(backup_);
-  cycles_.begin(backup_.lineage, backup_.store[kRestChannel]);
+  cycles_.begin(backup_.lineage, backup_.store);
   cluster_.restore(backup_, back_at);
   publishing_.begin_lineage(true);
   next_schema_.reset();
   epochs_.clear();
-  delivery_ = Delivery(lineage(), backup_.store.version());
+  await_reports(channels(), backup_.store.version());
 }
 
 Exchange::Disks Exchange::copy_disks() {
@@ -74,13 +71,13 @@ void Exchange::restart_all_from(Disks disks, Time back_at) {
   begin_generation(std::move(disks), back_at);
   publishing_.begin_lineage(false);
   next_schema_.reset();
-  delivery_ = Delivery(lineage(), chronicle().head());
+  await_reports(channels(), chronicle().head());
 }
 
 void Exchange::begin_generation(Disks disks, Time back_at) {
   const Lineage next = lineage() + 1;
   truth_.emplace(next, std::move(disks.chronicle));
-  cycles_.begin(next, disks.state.store[kRestChannel]);
+  cycles_.begin(next, disks.state.store);
   disks.state.lineage = next;
   state_.emplace(std::move(disks.state));
   epochs_ = std::move(disks.epochs);
@@ -179,21 +176,66 @@ void Exchange::committed(ByteView bytes) {
     epochs_[entry.commit.version] = entry.epoch;
     ++takeovers_;
     // The first successor of a change's own sender must still air it in time.
-    const std::optional<Version> awaited = delivery_.first_awaited_change();
-    if (awaited && std::distance(epochs_.upper_bound(*awaited), epochs_.end()) > 1) calm_for_ = {};
+    for (const ChannelIndex channel : channels()) {
+      const std::optional<Version> awaited = listeners_[channel].delivery.first_awaited_change();
+      if (awaited && std::distance(epochs_.upper_bound(*awaited), epochs_.end()) > 1) calm_for_ = {};
+    }
   }
   if (on_entry) on_entry(entry);
+  if (entry.schema) await_reports(entry.schema->channels.all() - channels(), history.head());
   if (entry.schema) history.extend_schema(*entry.schema);
   const Batch batches = publishing_.committed(entry);
-  delivery_.committed(entry.commit.version, bytes.size(), batches);
+  for (const ChannelIndex channel : channels())
+    listeners_[channel].delivery.committed(entry.commit.version, bytes.size(), batches);
   history.commit(batches, entry.commit.time, now_);
   history.note_reading(entry.commit.reading());
   state_.value().apply(entry, [&](std::span<const Changes> changes, const auto& write) {
     write();
-    cycles_.committed(lineage(), history.schema(), changes.front(), now_);
-    for (const auto& [id, row] : changes.front().listings)
-      history.place(std::get<std::string>(row[kKeyField]), id);
+    for (const ChannelIndex channel : channels()) {
+      cycles_.committed({lineage(), channel}, history.schema(), changes[channel], now_);
+      for (const auto& [id, row] : changes[channel].listings) {
+        const auto& key = std::get<std::string>(row[kKeyField]);
+        if (history.channel_of(key, history.head()) == channel) history.place(key, id);
+      }
+    }
   });
+  if (entry.schema) place_arrivals();
+}
+
+void Exchange::await_reports(ChannelSet channels, Version base) {
+  for (const ChannelIndex channel : channels) {
+    if (channel == listeners_.size()) listeners_.emplace_back(channel);
+    listeners_[channel].delivery = Delivery(lineage(), base, channel);
+  }
+}
+
+void Exchange::place_arrivals() {
+  Chronicle& history = truth_.rbegin()->second;
+  const Version head = history.head();
+  const auto has_come = [&](const std::string& key) {
+    return head == 0 || history.channel_of(key, head) != history.channel_of(key, head - 1);
+  };
+  for (const std::string& key : history.keys_with("", has_come, SIZE_MAX, head))
+    history.place(key, state_.value().store()[history.channel_of(key, head)].find(key).value());
+}
+
+std::optional<std::string> Exchange::lacking(Version version, std::span<const std::string> keys) const {
+  // Every try has a mark, which is a key of this channel.
+  ChannelSet touched = ChannelSet::only(kRestChannel);
+  for (const std::string& key : keys) touched.add(chronicle().channel_of(key, version));
+  for (const ChannelIndex channel : touched) {
+    const auto& [tap, delivery] = listeners_[channel];
+    if (const auto what = delivery.lacking(version, tap, chronicle()))
+      return fmt::format("{} on channel {}", *what, channel);
+  }
+  return std::nullopt;
+}
+
+Version Exchange::aired() const {
+  Version least = UINT64_MAX;
+  for (const ChannelIndex channel : channels())
+    least = std::min(least, listeners_[channel].delivery.through());
+  return least;
 }
 
 Epoch Exchange::epoch_of(Version version) const {
@@ -204,25 +246,30 @@ Epoch Exchange::epoch_of(Version version) const {
 void Exchange::listen(const std::vector<Bytes>& air) {
   if (now_ < former_until_) cycles_.interrupted(lineage());
   for (const Bytes& datagram : air) {
-    tap_.hear(datagram, now_, [this](const wire::Block& block) {
-      delivery_.hear(block, now_);
+    Listener& listener = listeners_.at(wire::channel_of(datagram).value());
+    listener.tap.hear(datagram, now_, [&](const wire::Block& block) {
+      listener.delivery.hear(block, now_);
       cycles_.hear(block, now_);
       if (block.from_rows) truth_.at(block.label.lineage).note_aired(block.payload);
     });
-    delivery_.hear(datagram, now_);
-    cycles_.hear_packet(now_);
+    listener.delivery.hear(datagram, now_);
+    cycles_.hear_packet(wire::channel_of(datagram).value(), now_);
   }
-  tap_.advance(now_);
-  delivery_.advance(tap_);
+  for (auto& [tap, delivery] : listeners_) {
+    tap.advance(now_);
+    delivery.advance(tap);
+  }
 }
 
 void Exchange::check_deadline(Duration length) {
   if (cluster_.in_storm(now_) || cluster_.troubled_servers(now_) > 1) calm_for_ = {};
   calm_for_ += length;
-  const std::optional<Version> version = delivery_.first_awaited_change();
-  if (!version) return;
-  require(std::min(calm_for_, now_ - chronicle().made(*version)) <= kOnAirDeadline,
-          "P1: version {} is not on air after 10 s with at most one server in trouble", *version);
+  for (const ChannelIndex channel : channels()) {
+    const std::optional<Version> version = listeners_[channel].delivery.first_awaited_change();
+    if (!version) continue;
+    require(std::min(calm_for_, now_ - chronicle().made(*version)) <= kOnAirDeadline,
+            "P1: version {} is not on air after 10 s with at most one server in trouble", *version);
+  }
 }
 
 void Exchange::check_rate(const std::vector<Bytes>& air) {

@@ -59,12 +59,12 @@ class Exchange {
   [[nodiscard]] const Truth& truth() const { return truth_; }
   [[nodiscard]] const Chronicle& chronicle() const { return truth_.rbegin()->second; }
   [[nodiscard]] Lineage lineage() const { return truth_.rbegin()->first; }
-  [[nodiscard]] const Tap& tap() const { return tap_; }
+  [[nodiscard]] const Tap& tap(ChannelIndex channel = kRestChannel) const { return listeners_[channel].tap; }
   [[nodiscard]] const RealCycles& cycles() const { return cycles_; }
   /// The first epoch of each lineage counts too.
   [[nodiscard]] std::uint64_t takeovers() const { return takeovers_; }
-  /// Every report up to this one has been on the air, or is too old for a replay.
-  [[nodiscard]] Version aired() const { return delivery_.through(); }
+  /// Every report up to this one has been on the air of every channel, or is too old for a replay.
+  [[nodiscard]] Version aired() const;
   /// The epoch of the entry with that report.
   [[nodiscard]] Epoch epoch_of(Version version) const;
 
@@ -76,6 +76,20 @@ class Exchange {
     std::size_t packet_bytes = 0;
   };
 
+  /// What one channel has aired.
+  struct Listener {
+    explicit Listener(ChannelIndex channel) : tap(0, {}, channel), delivery(1, 0, channel) {}
+
+    Tap tap;
+    Delivery delivery;
+  };
+
+  [[nodiscard]] ChannelSet channels() const { return chronicle().schema().channels.all(); }
+  /// Those channels have no report to air up to `base`.
+  void await_reports(ChannelSet channels, Version base);
+  /// Tells the chronicle the id of each record that has come to its channel since the version before.
+  void place_arrivals();
+  [[nodiscard]] std::optional<std::string> lacking(Version version, std::span<const std::string> keys) const;
   /// What the air may carry. Just after a change, the former settings still count.
   [[nodiscard]] Allowance allowed() const;
   void begin_generation(Disks disks, Time back_at);
@@ -102,9 +116,8 @@ class Exchange {
   std::uint64_t takeovers_ = 0;
   std::map<Version, Epoch> epochs_;  ///< By the first version of each.
 
-  Tap tap_;
+  std::deque<Listener> listeners_;  ///< By channel.
   RealCycles cycles_;
-  Delivery delivery_{1, 0};
   Duration calm_for_{};  ///< Since the last fault that excuses a late report.
   wire::LastSecond last_second_;
   Allowance former_settings_;

@@ -4,6 +4,7 @@
 #include <array>
 #include <vector>
 
+#include "base/record/channel_set.h"
 #include "lab/simulate/world.h"
 
 namespace kestrel::lab::simulate {
@@ -22,6 +23,7 @@ struct Troubles {
   Duration disk = 2ms;                                ///< What it adds to a commit.
   Duration work{};                                    ///< To apply an entry.
   Duration wall_error{};
+  ChannelSet cut_channels;  ///< What it sends on these reaches nobody.
 
   [[nodiscard]] bool runs(Time now) const { return now >= dead_until && now >= paused_until; }
 };

@@ -103,6 +103,7 @@ Batch Publishing::committed(const sequencer::Entry& entry) {
       const std::uint64_t last = last_of_run_.at(run)++;
       require(sequence == last + 1, "sequence {} has committed after {}", sequence, last);
     }
+    for (const CommandView command : attempt.commands) attempt.keys.emplace_back(command.key);
     attempt.place = {entry.commit.version, position};
     places_[*attempt.place] = mark;
     for (const Command command : std::exchange(attempt.commands, {})) all.commands.push_back(command);
@@ -138,7 +139,7 @@ void Publishing::check_acknowledgement(Mark mark, const publishers::Receipt& rec
   const Try& first = tries_.at(saved->second);
   const bool repeats = attempt.sequence && first.sequence == attempt.sequence;
   require(saved->second == mark || repeats, "P1: batch {} has the receipt of batch {}", mark, saved->second);
-  const std::optional<std::string> lacking = lacking_(receipt.version);
+  const std::optional<std::string> lacking = lacking_(receipt.version, first.keys);
   require(!lacking, "P1: batch {} is acknowledged at version {} before the air has had {}", mark,
           receipt.version, lacking.value_or(""));
   acknowledged_ = std::max(acknowledged_, receipt.version);

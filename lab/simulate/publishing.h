@@ -11,8 +11,9 @@ namespace kestrel::lab::simulate {
 /// receipts are traced to it without trusting any server. The checks throw Violation.
 class Publishing {
  public:
-  /// Names what is still to air before a batch of that version may be acknowledged, if anything is.
-  using Lacking = std::function<std::optional<std::string>(Version)>;
+  /// Names what is still to air before a batch of that version with those keys may be acknowledged, if
+  /// anything is.
+  using Lacking = std::function<std::optional<std::string>(Version, std::span<const std::string>)>;
 
   /// Every other connection numbers its batches, starting with the second.
   Publishing(Dice dice, ServerCluster& cluster, std::size_t connections, Lacking lacking);
@@ -62,7 +63,8 @@ class Publishing {
     CommandList commands;  ///< Until it has committed, or certainly never will.
     std::optional<Place> place;
     bool refused = false;
-    Duration waited{};  ///< While its server ran.
+    Duration waited{};              ///< While its server ran.
+    std::vector<std::string> keys;  ///< Once it has committed.
   };
 
   Mark send(std::size_t index, Batch batch, Time now);

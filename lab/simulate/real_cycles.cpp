@@ -20,7 +20,7 @@ void measure(const wire::Frame& frame, recording::Time at, check::CycleMeter& me
 }  // namespace
 
 void RealCycles::hear(const wire::Block& block, Time now) {
-  check::CycleMeter& meter = meters_[block.label.lineage];
+  check::CycleMeter& meter = meters_[{block.label.lineage, block.label.channel}];
   on_air_ = block.label.lineage;
   meter.on_air(recording::Time(now), block.label.epoch);
   for (Reader payload(block.payload); !payload.done();) {
@@ -28,23 +28,32 @@ void RealCycles::hear(const wire::Block& block, Time now) {
   }
 }
 
-void RealCycles::hear_packet(Time now) {
-  if (on_air_) meters_[*on_air_].packet_aired(recording::Time(now));
+void RealCycles::hear_packet(ChannelIndex channel, Time now) {
+  if (on_air_) meters_[{*on_air_, channel}].packet_aired(recording::Time(now));
 }
 
-void RealCycles::begin(Lineage lineage, const store::Store& store) {
-  check::CycleMeter& meter = meters_[lineage];
-  meter.has_groups(store.schema().groups.size(), {});
-  for (PageNumber page = 0; page < store.page_count(); ++page) {
-    if (store.peek(page) != nullptr) meter.opened(page, {});
+void RealCycles::begin(Lineage lineage, const store::ChannelStores& stores) {
+  for (const ChannelIndex channel : stores.channels()) {
+    const store::Store& store = stores[channel];
+    check::CycleMeter& meter = meters_[{lineage, channel}];
+    meter.has_groups(store.schema().groups.size(), {});
+    for (PageNumber page = 0; page < store.page_count(); ++page) {
+      if (store.peek(page) != nullptr) meter.opened(page, {});
+    }
   }
 }
 
-void RealCycles::committed(Lineage lineage, const Schema& schema, const Changes& changes, Time now) {
-  meters_[lineage].has_groups(schema.groups.size(), recording::Time(now));
+void RealCycles::interrupted(Lineage lineage) {
+  for (auto& [carrier, meter] : meters_) {
+    if (carrier.first == lineage) meter.rows_interrupted();
+  }
+}
+
+void RealCycles::committed(Carrier carrier, const Schema& schema, const Changes& changes, Time now) {
+  meters_[carrier].has_groups(schema.groups.size(), recording::Time(now));
   for (const RangeChange& change : changes.range_changes) {
-    if (change.kind == RangeChange::Kind::kOpened) meters_[lineage].opened(change.page, recording::Time(now));
-    if (change.kind == RangeChange::Kind::kClosed) meters_[lineage].closed(change.page, recording::Time(now));
+    if (change.kind == RangeChange::Kind::kOpened) meters_[carrier].opened(change.page, recording::Time(now));
+    if (change.kind == RangeChange::Kind::kClosed) meters_[carrier].closed(change.page, recording::Time(now));
   }
 }
 
@@ -52,8 +61,11 @@ void RealCycles::check_ages(const AnswerTimes& answers, const Truth& truth) cons
   for (const auto& [position, answered] : answers) {
     const auto [lineage, version] = position;
     const Time made = truth.at(lineage).made(version);
-    const Duration allowed =
-        meters_.at(lineage).oldest_allowed(recording::Time(made), recording::Time(answered));
+    Duration allowed{};
+    for (const auto& [carrier, meter] : meters_) {
+      if (carrier.first == lineage)
+        allowed = std::max(allowed, meter.oldest_allowed(recording::Time(made), recording::Time(answered)));
+    }
     require(answered - made <= allowed,
             "P4: the answer at {:.3f} s was {:.3f} s old, and two real cycles are {:.3f} s",
             seconds(answered), seconds(answered - made), seconds(allowed));
@@ -61,7 +73,7 @@ void RealCycles::check_ages(const AnswerTimes& answers, const Truth& truth) cons
 }
 
 void RealCycles::check_announcements() const {
-  for (const auto& [lineage, meter] : meters_) {
+  for (const auto& [carrier, meter] : meters_) {
     const check::CycleMeter::Announcement worst = meter.worst_announcement();
     require(!worst.too_long(),
             "P4: at {:.3f} s a cycle of {:.3f} s was announced, and the real one was {:.3f} s",

@@ -6,7 +6,7 @@
 #include "format/wire/frames.h"
 #include "lab/bench/check/cycle_meter.h"
 #include "lab/simulate/truth.h"
-#include "server/store/store.h"
+#include "server/store/channel_stores.h"
 
 namespace kestrel::lab::simulate {
 
@@ -15,21 +15,24 @@ using AnswerTimes = std::map<std::pair<Lineage, Version>, Time>;
 
 class RealCycles {
  public:
+  using Carrier = std::pair<Lineage, ChannelIndex>;
+
   /// Call with every block that airs.
   void hear(const wire::Block& block, Time now);
   /// Call with every packet that airs, since on a slow link one block can take seconds.
-  void hear_packet(Time now);
-  void begin(Lineage lineage, const store::Store& store);
-  void committed(Lineage lineage, const Schema& schema, const Changes& changes, Time now);
+  void hear_packet(ChannelIndex channel, Time now);
+  void begin(Lineage lineage, const store::ChannelStores& stores);
+  void committed(Carrier carrier, const Schema& schema, const Changes& changes, Time now);
   /// The sender may be airing again what it had on its way.
-  void interrupted(Lineage lineage) { meters_[lineage].rows_interrupted(); }
+  void interrupted(Lineage lineage);
 
   // These throw Violation.
+  /// An answer may be as old as the channel with the longest cycle allows.
   void check_ages(const AnswerTimes& answers, const Truth& truth) const;
   void check_announcements() const;
 
  private:
-  std::map<Lineage, check::CycleMeter> meters_;
+  std::map<Carrier, check::CycleMeter> meters_;
   std::optional<Lineage> on_air_;  ///< That of the last block.
 };
 

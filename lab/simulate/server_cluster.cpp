@@ -62,6 +62,7 @@ void ServerCluster::send(std::size_t sender, std::vector<Bytes> datagrams, Time 
   if (midway_pause_ > 0s) troubles.paused_until = now + std::exchange(midway_pause_, {});
   for (Bytes& datagram : datagrams) {
     check_one_sender(datagram, now);
+    if (troubles.cut_channels.has(wire::channel_of(datagram).value())) continue;
     if (now < troubles.cut_from_air_until) {
       to_monitors_.push_back(
           {now + settings_.monitor_delay, sender, std::make_shared<Bytes>(std::move(datagram))});
@@ -102,7 +103,8 @@ std::size_t ServerCluster::troubled_servers(Time now) const {
     const Troubles& troubles = machines[index];
     if (!log.serves(index) ||
         now < std::max(troubles.cut_from_air_until, std::ranges::max(troubles.unheard_by_until)) ||
-        troubles.uplink_loss > 0 || troubles.disk > Troubles().disk || troubles.work > 1ms)
+        troubles.uplink_loss > 0 || !troubles.cut_channels.empty() || troubles.disk > Troubles().disk ||
+        troubles.work > 1ms)
       ++count;
   }
   return count;

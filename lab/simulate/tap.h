@@ -18,8 +18,9 @@ struct Hearing {
 
 class Tap {
  public:
-  explicit Tap(std::uint32_t least_key_serial = 0, const Hearing& saved = {})
-      : receiver_(kFeed, wire::public_key_of(kRootSeed), least_key_serial, {.cache_bytes = kBoundlessBytes}),
+  explicit Tap(std::uint32_t least_key_serial = 0, const Hearing& saved = {}, std::uint8_t channel = 0)
+      : receiver_(kFeed, wire::public_key_of(kRootSeed), least_key_serial, {.cache_bytes = kBoundlessBytes},
+                  channel),
         lineage_(saved.lineage),
         evidence_(saved.evidence) {}
 

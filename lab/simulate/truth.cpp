@@ -26,6 +26,7 @@ void Chronicle::commit(const Batch& batch, FeedTime time, std::optional<Time> ma
 void Chronicle::extend_schema(Schema schema) {
   schema_ = std::move(schema);
   added_at_.resize(schema_.groups.size(), head() + 1);
+  routers_[head() + 1] = KeyRouter(schema_.channels);
 }
 
 bool Chronicle::has_reached(Version version, FeedTime wanted) const {
@@ -36,6 +37,7 @@ bool Chronicle::has_reached(Version version, FeedTime wanted) const {
 void Chronicle::rewind(Version version, Schema schema) {
   schema_ = std::move(schema);
   added_at_.resize(schema_.groups.size());
+  routers_.erase(routers_.upper_bound(version), routers_.end());
   times_.resize(version + 1);
   made_.resize(version + 1);
   for (auto& [key, versions] : rows_) versions.erase(versions.upper_bound(version), versions.end());

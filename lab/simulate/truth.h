@@ -21,7 +21,7 @@ class Chronicle {
   void commit(const Batch& batch, FeedTime time, std::optional<Time> made = std::nullopt);
   /// Notes what the feed clock read at the head. Stamps stall ahead of it after it has been set back.
   void note_reading(FeedTime reading) { readings_[head()] = reading; }
-  /// Notes the id that a key has from the head on. Only the check of reloading looks at it.
+  /// Notes the id that a key has in its channel, from the head on. Only the check of reloading looks at it.
   void place(const std::string& key, RecordId id) { ids_[key][head()] = id; }
   /// Notes a frame of the bulk traffic as it really aired. Only the check of reloading looks at it.
   void note_aired(ByteView frame) { aired_.insert(hash_of(frame)); }
@@ -35,6 +35,9 @@ class Chronicle {
   [[nodiscard]] FeedTime time(Version version) const { return times_.at(version); }
   [[nodiscard]] Time made(Version version) const { return made_.at(version); }
   [[nodiscard]] bool has_aired(ByteView frame) const { return aired_.contains(hash_of(frame)); }
+  [[nodiscard]] ChannelIndex channel_of(std::string_view key, Version version) const {
+    return std::prev(routers_.upper_bound(version))->second.channel_of(key);
+  }
   /// The first version that had a group.
   [[nodiscard]] Version added_at(GroupIndex group) const { return added_at_.at(group); }
   /// Whether the feed clock had reached a time at that version, or the time is exactly its stamp.
@@ -52,7 +55,8 @@ class Chronicle {
   static std::size_t hash_of(ByteView bytes) { return std::hash<std::string_view>()(as_text(bytes)); }
 
   Schema schema_;
-  std::vector<Version> added_at_;  ///< By group.
+  std::vector<Version> added_at_;                                           ///< By group.
+  std::map<Version, KeyRouter> routers_{{0, KeyRouter(schema_.channels)}};  ///< By the first version of each.
   std::vector<FeedTime> times_;
   std::map<Version, FeedTime> readings_;
   std::vector<Time> made_{Time()};

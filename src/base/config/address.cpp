@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/os/channel_group.h"
 #include "base/record/basics.h"
 
 namespace kestrel::config {
@@ -43,10 +44,8 @@ bool is_multicast(std::string_view host) {
 
 Line channel_line(Line line, ChannelIndex channel) {
   if (!is_multicast(line.address.host)) return line;
-  const std::uint32_t first = ntohl(inet_addr(line.address.host.c_str()));
-  // The last two bytes wrap, so that every channel stays in the scope of the first.
-  const auto low = static_cast<std::uint16_t>(first + channel * line.channel_step);
-  line.address.host = fmt::format("{}.{}.{}.{}", first >> 24U, (first >> 16U) % 256, low / 256, low % 256);
+  const os::UdpAddress first = os::UdpAddress::parse(line.address.to_string());
+  line.address = HostPort::parse(os::channel_group(first, channel, line.channel_step).text());
   return line;
 }
 

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/os/channel_group.h"
 #include "base/os/clock.h"
 
 namespace kestrel::os {
@@ -81,7 +82,10 @@ int send_segments(const Descriptor& socket, UdpAddress destination, std::span<co
 }  // namespace
 
 UdpSender::UdpSender(const SenderSettings& settings)
-    : is_report_(settings.is_report), interface_(settings.interface) {
+    : is_report_(settings.is_report),
+      channel_of_(settings.channel_of),
+      channel_step_(settings.channel_step),
+      interface_(settings.interface) {
   for (const UdpAddress& destination : settings.destinations) {
     if (destination.port == 0) throw InputError(fmt::format("cannot send to {}: port 0", destination.text()));
     Descriptor socket = open_udp_socket();
@@ -115,9 +119,10 @@ bool UdpSender::send(std::span<const Bytes> datagrams) {
   const std::uint64_t failed_before = counters_.failed;
   while (!datagrams.empty()) {
     std::span<const Bytes> batch = datagrams.first(batch_length(datagrams));
-    if (is_report_ != nullptr) {
-      batch = {batch.begin(), std::ranges::find(batch, !is_report_(batch.front()), is_report_)};
-    }
+    const auto goes_elsewhere = [&, way = way_of(batch.front())](ByteView next) {
+      return way_of(next) != way;
+    };
+    batch = {batch.begin(), std::ranges::find_if(batch, goes_elsewhere)};
     for (const Line& line : lines_) send_batch(line, batch);
     datagrams = datagrams.subspan(batch.size());
   }
@@ -148,9 +153,16 @@ bool UdpSender::holds_packets() const {
   });
 }
 
+std::pair<std::uint8_t, bool> UdpSender::way_of(ByteView datagram) const {
+  const std::uint8_t channel =
+      channel_of_ != nullptr ? channel_of_(datagram).value_or(kRestChannel) : kRestChannel;
+  return {channel < kMaxChannels ? channel : kRestChannel, is_report_ != nullptr && is_report_(datagram)};
+}
+
 UdpAddress UdpSender::address_for(const Line& line, ByteView datagram) const {
-  const bool apart = line.destination.is_multicast() && is_report_ != nullptr && is_report_(datagram);
-  return apart ? line.destination.for_reports() : line.destination;
+  const auto [channel, apart] = way_of(datagram);
+  const UdpAddress address = channel_group(line.destination, channel, channel_step_);
+  return apart && address.is_multicast() ? address.for_reports() : address;
 }
 
 void UdpSender::send_batch(const Line& line, std::span<const Bytes> batch) {

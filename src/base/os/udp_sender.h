@@ -1,6 +1,7 @@
 // Sends datagrams to multicast groups and unicast addresses, in as few system calls as the kernel allows.
 #pragma once
 
+#include <optional>
 #include <utility>
 
 #include "base/os/udp_address.h"
@@ -10,12 +11,16 @@ namespace kestrel::os {
 
 inline constexpr int kHighestDscp = 63;
 
+using ChannelOf = std::optional<std::uint8_t> (*)(ByteView datagram);
+
 struct SenderSettings {
   std::vector<UdpAddress> destinations;  ///< Each gets every datagram.
   std::string interface;                 ///< For multicast: a name or an address. Empty follows the routes.
   int hops = 1;                          ///< The multicast time to live.
   int dscp = 0;                          ///< The differentiated services code point, up to kHighestDscp.
   IsReport is_report = nullptr;          ///< Without it, a group gets everything on one port.
+  ChannelOf channel_of = nullptr;        ///< Without it, one group gets every channel.
+  std::uint32_t channel_step = 0;        ///< As for channel_group.
 };
 
 /// Counted once for each destination.
@@ -53,12 +58,16 @@ class UdpSender {
     Descriptor socket;
   };
 
+  /// Its channel, and whether it goes to a group's second port.
+  [[nodiscard]] std::pair<std::uint8_t, bool> way_of(ByteView datagram) const;
   [[nodiscard]] UdpAddress address_for(const Line& line, ByteView datagram) const;
   void send_batch(const Line& line, std::span<const Bytes> batch);
   void choose_interface();
   void choose_interface_again();
 
   IsReport is_report_;
+  ChannelOf channel_of_;
+  std::uint32_t channel_step_;
   std::string interface_;
   Instant next_choice_;
   std::vector<Line> lines_;

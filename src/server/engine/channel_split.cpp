@@ -38,4 +38,13 @@ std::optional<Schema> ChannelSplit::switched_schema(const store::ChannelStores& 
   return switched;
 }
 
+bool may_follow(const ChannelTable& present, const ChannelTable& later) {
+  if (later == present) return true;
+  ChannelTable kept = later;
+  std::erase_if(kept.routes,
+                [&](const KeyRoute& route) { return route.filling() && route.channel >= present.count(); });
+  return present.filling().empty() && kept.routes == present.routes && later.count() > present.count() &&
+         later.names_of(present.all()) == present.names_of(present.all());
+}
+
 }  // namespace kestrel::engine

@@ -4,6 +4,7 @@
 
 #include "base/os/clock.h"
 #include "base/record/text.h"
+#include "server/engine/channel_split.h"
 #include "server/sequencer/timing.h"
 
 namespace kestrel::node {
@@ -39,7 +40,7 @@ void extend_schema(NodeContext& node, Reader arguments) {
     return whole.size() >= start.size() && std::equal(start.begin(), start.end(), whole.begin());
   };
   if (!present || later.version != present->version + 1 || !begins_with(later.fields, present->fields) ||
-      !begins_with(later.groups, present->groups)) {
+      !begins_with(later.groups, present->groups) || !engine::may_follow(present->channels, later.channels)) {
     throw InputError("the schema has changed meanwhile");
   }
   if (later.valuation != present->valuation && later.valuation.size() > kMaxValuationBytes)

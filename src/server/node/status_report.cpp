@@ -91,10 +91,16 @@ Json monitors_json(const uplink::Monitors& monitors) {
   return sums;
 }
 
+std::string state_of(bool on_air, bool filling, std::size_t spare_copies) {
+  std::string state = on_air ? "on air" : "not heard";
+  if (filling) return state + ", filling: " + std::to_string(spare_copies) + " copied";
+  return spare_copies > 0 ? state + ", with " + std::to_string(spare_copies) + " moved records to remove"
+                          : state;
+}
+
 Json channels_json(NodeContext& node, const failover::NodeStatus& status,
                    const sequencer::Watermarks& watermarks) {
   Json list = Json::array();
-  const config::Line line = node.config.air.multicast.value_or(node.config.air.monitor);
   node.transmitter.with_multiplex([&](const broadcast::Multiplex& multiplex) {
     const store::ChannelStores& stores = multiplex.stores();
     const ChannelTable& table = stores.schema().channels;
@@ -103,21 +109,22 @@ Json channels_json(NodeContext& node, const failover::NodeStatus& status,
       const broadcast::AirStatus air = multiplex[channel].status();
       std::uint64_t sent = 0;
       for (const auto& [use, bytes] : air.bytes_sent) sent += bytes;
-      list.push_back(
-          {{"name", table.name(channel)},
-           {"address", config::channel_line(line, channel).address.to_string()},
-           {"filling", table.filling().has(channel)},
-           {"records", stores[channel].record_count() - stores.spare_copies(channel)},
-           {"spare_copies", stores.spare_copies(channel)},
-           {"heard", watermarks[channel].heard},
-           {"unheard_s", seconds(status.unheard_for[channel])},
-           {"on_air", is_heard(status, watermarks, channel) && !watermarks[channel].awaits_pages()},
-           {"max_rate_bits_per_s", multiplex.cap(channel)},
-           {"cycle_s", seconds(air.cycle)},
-           {"backlog_s", seconds(air.backlog)},
-           {"room_bytes", std::min(room.link.room, room.channels[channel].room)},
-           {"market_bytes", air.market_bytes()},
-           {"bytes_sent", sent}});
+      const bool on_air = is_heard(status, watermarks, channel) && !watermarks[channel].awaits_pages();
+      list.push_back({{"name", table.name(channel)},
+                      {"address", node.config.air.line_of(channel).address.to_string()},
+                      {"filling", table.filling().has(channel)},
+                      {"records", stores[channel].record_count() - stores.spare_copies(channel)},
+                      {"spare_copies", stores.spare_copies(channel)},
+                      {"heard", watermarks[channel].heard},
+                      {"unheard_s", seconds(status.unheard_for[channel])},
+                      {"on_air", on_air},
+                      {"state", state_of(on_air, table.filling().has(channel), stores.spare_copies(channel))},
+                      {"max_rate_bits_per_s", multiplex.cap(channel)},
+                      {"cycle_s", seconds(air.cycle)},
+                      {"backlog_s", seconds(air.backlog)},
+                      {"room_bytes", std::min(room.link.room, room.channels[channel].room)},
+                      {"market_bytes", air.market_bytes()},
+                      {"bytes_sent", sent}});
     }
   });
   return list;

@@ -8,7 +8,8 @@ namespace kestrel::settings {
 namespace {
 
 std::string spelled(const config::Line& line) {
-  return fmt::format("{} {} {}", line.address.to_string(), line.interface, fmt::join(line.sources, " "));
+  return fmt::format("{} {} {} {}", line.address.to_string(), line.channel_step, line.interface,
+                     fmt::join(line.sources, " "));
 }
 
 std::string with_contents(const std::filesystem::path& file) {
@@ -28,6 +29,7 @@ FixedSettings fixed_settings_of(const ServerConfig& config) {
       {"checkpoint_interval_s", std::to_string(config.checkpoint_interval.count())},
       {"air.group", air.multicast ? air.multicast->address.to_string() : ""},
       {"air.interface", air.multicast ? air.multicast->interface : ""},
+      {"air.channel_step", std::to_string(air.line_of(kRestChannel).channel_step)},
       {"air.ttl", std::to_string(air.ttl)},
       {"air.dscp", std::to_string(air.dscp)},
       {"air.destinations", ""},

@@ -8,11 +8,15 @@
 #include "base/config/shared_settings.h"
 #include "base/os/udp_sender.h"
 #include "base/record/limits.h"
+#include "base/record/text.h"
 #include "server/broadcast/loss_limit.h"
 #include "server/settings/names.h"
 
 namespace kestrel::settings {
 namespace {
+
+constexpr std::int64_t kLeastRate = 64'000;
+constexpr std::int64_t kMostRate = 10'000'000'000;
 
 std::string read_host(const config::SettingsTable& table) {
   std::string host = table.text("host");
@@ -77,10 +81,24 @@ void require_packets_within_rate(const config::SettingsTable& table, const broad
                                                air.rate_bits_per_second, air.max_packet_bytes));
 }
 
+void read_channel_settings(const config::SettingsTable& table, broadcast::AirSettings& air) {
+  for (const config::SettingsTable& cap : table.tables("caps")) {
+    cap.allow_only({"channel", "rate_bits_per_s"});
+    if (!air.channel_caps.emplace(cap.text("channel"), cap.integer("rate_bits_per_s", kLeastRate, kMostRate))
+             .second)
+      cap.refuse("channel", "that channel has a cap already");
+  }
+  for (const config::SettingsTable& kind : table.tables("terminals")) {
+    kind.allow_only({"channels", "cache_bytes"});
+    air.terminal_kinds.push_back(
+        {kind.texts("channels"), config::read_cache_bytes(kind, "cache_bytes", air.terminal_cache_bytes)});
+  }
+}
+
 broadcast::AirSettings read_air_settings(const config::SettingsTable& table) {
   broadcast::AirSettings air;
   air.rate_bits_per_second =
-      table.integer("rate_bits_per_s", 64'000, 10'000'000'000, air.rate_bits_per_second);
+      table.integer("rate_bits_per_s", kLeastRate, kMostRate, air.rate_bits_per_second);
   air.max_packet_bytes =
       table.integer("max_packet_bytes", kMinPacketBytes, kMaxPacketBytes, air.max_packet_bytes);
   air.encapsulation_overhead = table.real("encapsulation_overhead", 0, 0.25, air.encapsulation_overhead);
@@ -105,6 +123,7 @@ broadcast::AirSettings read_air_settings(const config::SettingsTable& table) {
   air.repair_share = table.real("repair_share", 0.01, 0.5, air.repair_share);
   air.first_repair_speed = table.real("first_repair_speed", 0.1, 20, air.first_repair_speed);
   air.other_repair_speed = table.real("other_repair_speed", 0.1, 20, air.other_repair_speed);
+  read_channel_settings(table, air);
   return air;
 }
 
@@ -113,14 +132,16 @@ AirConfig read_air(const config::SettingsTable& table) {
                     "terminals_on_group", "monitor", "link_delay_ms", "rate_bits_per_s", "max_packet_bytes",
                     "terminal_cache_bytes", "design_loss", "history_share", "hot_records", "hot_period_s",
                     "hot_share", "repair_window_s", "repair_share", "first_repair_speed",
-                    "other_repair_speed",
+                    "other_repair_speed", "channel_step", "caps", "terminals",
                     // The settings files of 0.2.0 may have these two, which have no effect.
                     "first_read_weight", "warm_up_s"});
   AirConfig air;
   air.settings = read_air_settings(table);
   if (table.has("group")) {
-    air.multicast =
-        config::Line{table.address("group"), table.text("interface", "lo"), table.texts("sources")};
+    air.multicast = config::Line{table.address("group"), table.text("interface", "lo"),
+                                 table.texts("sources"), config::read_channel_step(table)};
+  } else if (table.has("channel_step")) {
+    table.refuse("channel_step", "it belongs to a `group`. A `monitor` has its own");
   } else if (table.has("sources")) {
     table.refuse("sources", "they belong to a `group`. A `monitor` has its own");
   }
@@ -221,6 +242,22 @@ ServerConfig parse_feed_settings(std::string_view text, const std::filesystem::p
   require_packets_within_rate(root.table("air"), config.air.settings);
   require_credentials(root, config);
   return config;
+}
+
+void check_room_for_channels(const broadcast::AirSettings& air, const ChannelTable& table) {
+  if (air.rate_bits_per_second >= table.count() * kLeastRate) return;
+  throw InputError(fmt::format("{} channels need a link of at least {} bit/s, and this one has {}",
+                               table.count(), table.count() * kLeastRate, air.rate_bits_per_second));
+}
+
+void check_channel_names(const broadcast::AirSettings& air, const ChannelTable& table) {
+  const auto check = [&](const std::string& name) {
+    if (table.find(name)) return;
+    throw InputError(fmt::format("the settings name the channel {}, but the feed's are {}", in_quotes(name),
+                                 table.names_of(table.all())));
+  };
+  for (const auto& [name, cap] : air.channel_caps) check(name);
+  for (const broadcast::TerminalKind& kind : air.terminal_kinds) std::ranges::for_each(kind.channels, check);
 }
 
 }  // namespace kestrel::settings

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/config/address.h"
+#include "base/record/channel_table.h"
 #include "format/wire/keys.h"
 #include "server/broadcast/air_settings.h"
 #include "server/settings/listed_publishers.h"
@@ -35,6 +36,11 @@ struct AirConfig {
   bool terminals_on_group = true;              ///< Otherwise only the monitors hear `multicast`.
   config::Line monitor;   ///< Where this server listens to the air. By default, `multicast`.
   Duration link_delay{};  ///< The least time from the sender to a monitor.
+
+  /// Where terminals hear a channel, as far as these settings say.
+  [[nodiscard]] config::Line line_of(ChannelIndex channel) const {
+    return config::channel_line(multicast.value_or(monitor), channel);
+  }
 };
 
 /// PEM files. The certificate names this server's host, and serves for both ends of a connection.
@@ -71,5 +77,10 @@ struct ServerConfig {
 ServerConfig load_server_config(const std::filesystem::path& file);
 /// Reads what all of a feed's servers share: `servers`, `air` and `publishers`. `file` is for messages.
 ServerConfig parse_feed_settings(std::string_view text, const std::filesystem::path& file);
+
+/// These throw InputError. The first is for a link too slow to sign so many channels.
+void check_room_for_channels(const broadcast::AirSettings& air, const ChannelTable& table);
+/// For a new feed alone, since a running one's settings may name a channel that is yet to be added.
+void check_channel_names(const broadcast::AirSettings& air, const ChannelTable& table);
 
 }  // namespace kestrel::settings

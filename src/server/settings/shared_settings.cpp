@@ -12,11 +12,19 @@ SharedSettings shared_settings_of(const ServerConfig& started, const broadcast::
     servers.push_back(server.name);
     if (!server.site.empty()) sites.push_back(server.site);
   }
+  std::vector<std::string> caps;
+  for (const auto& [channel, cap] : air.channel_caps) caps.push_back(fmt::format("{}={}", channel, cap));
+  std::vector<std::string> kinds;
+  for (const auto& [channels, cache_bytes] : air.terminal_kinds)
+    kinds.push_back(fmt::format("{}={}", fmt::join(channels, ","), cache_bytes));
   return {{"the order of [[servers]]", to_string(fmt::join(servers, ", "))},
           {"servers.site", sites.empty() ? "none" : to_string(fmt::join(sites, ","))},
           {"air.group", started.air.multicast ? started.air.multicast->address.to_string() : "none"},
           // Each site may reach a destination by an address of its own.
           {"the number of air.destinations", to_string(started.air.destinations.size())},
+          {"air.channel_step", to_string(started.air.line_of(kRestChannel).channel_step)},
+          {"air.caps", caps.empty() ? "none" : to_string(fmt::join(caps, " "))},
+          {"air.terminals", kinds.empty() ? "none" : to_string(fmt::join(kinds, " "))},
           {"air.terminals_on_group", to_string(started.air.terminals_on_group)},
           {"air.rate_bits_per_s", to_string(air.rate_bits_per_second)},
           {"air.max_packet_bytes", to_string(air.max_packet_bytes)},

@@ -32,6 +32,16 @@ void check_air(const Report* broadcaster, Problems& problems) {
   }
 }
 
+void check_each_channel(const Report* broadcaster, Problems& problems) {
+  if (broadcaster == nullptr || broadcaster->at("on_air") == false) return;
+  const Report channels = broadcaster->value("channels", Report::array());
+  for (const Report& channel : channels) {
+    if (channels.size() > 1 && channel.at("on_air") == false)
+      problems.push_back(fmt::format("Channel {} is not heard at {}.", text_at(channel, "name"),
+                                     text_at(channel, "address")));
+  }
+}
+
 void check_refusals(const std::vector<Report>& reports, Problems& problems) {
   for (const Report& report : reports) {
     const std::string reason = report.value("refusing", "");
@@ -209,6 +219,7 @@ Problems feed_problems(const std::vector<Report>& reports) {
   } else {
     check_air(broadcaster, problems);
   }
+  check_each_channel(broadcaster, problems);
   check_refusals(reports, problems);
   check_destinations(reports, broadcaster, problems);
   check_sites(reports, problems);
@@ -240,6 +251,8 @@ Report server_status(Report own, const std::vector<Report>& reports) {
         "first_read_wait_s", "power_on_wait_s", "repair_window_s", "repair_speed", "history_versions"})
     own["air"][figure] = broadcaster != nullptr ? broadcaster->at("air").at(figure) : Report();
   own["air"]["disks"] = broadcaster != nullptr ? broadcaster->at("air").at("disks") : Report::array();
+  own["channels"] =
+      broadcaster != nullptr ? broadcaster->value("channels", Report::array()) : Report::array();
   return own;
 }
 

@@ -72,6 +72,22 @@ constexpr auto kMetrics = std::to_array<Metric>({
     {"monitor_events_total", "/monitor", "What this server's monitor has received", "event"},
 });
 
+/// These are the broadcaster's figures. Their sources are in each of the status's channels.
+constexpr auto kChannelMetrics = std::to_array<Metric>({
+    {"channel_on_air", "/on_air", "1 while a monitor hears the channel", "channel"},
+    {"channel_filling", "/filling", "1 while its keys are being copied to it", "channel"},
+    {"channel_records", "/records", "Its listed records", "channel"},
+    {"channel_heard_version", "/heard", "The last of its versions that a monitor has heard", "channel"},
+    {"channel_unheard_seconds", "/unheard_s", "How long its oldest unheard report is overdue", "channel"},
+    {"channel_cycle_seconds", "/cycle_s", "The time in which each of its items airs", "channel"},
+    {"channel_backlog_seconds", "/backlog_s", "How long its queued reports will take to send", "channel"},
+    {"channel_room_bytes", "/room_bytes", "The most bytes of changes that it may have in the next version",
+     "channel"},
+    {"channel_market_bytes", "/market_bytes", "Each of its records once, as it is coded on air", "channel"},
+    {"channel_air_bytes_total", "/bytes_sent", "Bytes that the present broadcaster has sent on it",
+     "channel"},
+});
+
 double number_in(const Json& value) {
   if (value.is_boolean()) return value.get<bool>() ? 1 : 0;
   return value.is_array() ? static_cast<double>(value.size()) : value.get<double>();
@@ -104,6 +120,12 @@ std::string metrics_text(const std::string& status) {
   for (const Metric& metric : kMetrics) {
     const Json& source = json.at(Json::json_pointer(metric.source));
     if (!source.is_null()) families.push_back(family_of(metric, source));
+  }
+  for (const Metric& metric : kChannelMetrics) {
+    Json by_name;
+    for (const Json& channel : json.at("channels"))
+      by_name[channel.at("name").get<std::string>()] = channel.at(Json::json_pointer(metric.source));
+    if (!by_name.is_null()) families.push_back(family_of(metric, by_name));
   }
   return prometheus::TextSerializer().Serialize(families);
 }

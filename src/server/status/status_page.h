@@ -12,6 +12,7 @@ inline constexpr const char* kStatusPage = R"page(<!doctype html>
   :root { color-scheme: light dark; }
   body { font: 15px/1.5 system-ui, sans-serif; max-width: 60rem; margin: 2rem auto; padding: 0 1rem; }
   main { display: grid; grid-template-columns: repeat(auto-fit, minmax(min(22rem, 100%), 1fr)); gap: 0 3rem; }
+  .wide { grid-column: 1 / -1; overflow-x: auto; }
   h2 { font-size: 1.05rem; margin: 1.5rem 0 .3rem; }
   table { width: 100%; border-collapse: collapse; font-variant-numeric: tabular-nums; }
   td { border-top: 1px solid #8884; padding: .2rem 0; }
@@ -75,6 +76,14 @@ function market(air) {
           ...waits("first read", air.first_read_wait_s), ...waits("from power-on", air.power_on_wait_s)];
 }
 
+function channels(list) {
+  if (list.length < 2) return [];
+  const row = (channel) => [channel.name, channel.address, `${number(channel.records)} records`,
+                            megabytes(channel.market_bytes), `cycle ${span(channel.cycle_s)}`,
+                            `backlog ${span(channel.backlog_s)}`, channel.state];
+  return [Object.assign(table("Channels", list.map(row)), {className: "wide"})];
+}
+
 function announceHealth({healthy, problems, cautions, broadcaster}) {
   if (!healthy) return announce(["The feed is NOT healthy.", ...problems, ...cautions], "");
   if (cautions.length) return announce(["The feed is on air, but is refusing writes.", ...cautions], "caution");
@@ -106,6 +115,7 @@ function show(status) {
                       ["lineage, epoch", `${status.lineage}, ${status.epoch}`],
                       ["checkpoint", number(status.checkpoint)],
                       ["log quota used", `${(100 * status.log.quota_used).toFixed(1)}%`]]),
+    ...channels(status.channels),
     table(`Shares of ${air.rate_bits_per_s / 1e6} Mbit/s, lately`, shares(air)),
     table("The market and its expected waits", market(air)),
     table("For terminals", forTerminals(air)),

@@ -34,7 +34,9 @@ void Destinations::add(const std::string& address, bool serves_terminals, const 
       .interface = air.multicast && parsed.is_multicast() ? air.multicast->interface : "",
       .hops = air.ttl,
       .dscp = air.dscp,
-      .is_report = wire::is_for_second_port};
+      .is_report = wire::is_for_second_port,
+      .channel_of = wire::channel_of,
+      .channel_step = air.line_of(kRestChannel).channel_step};
   destinations_.push_back({address, serves_terminals, parsed, settings.interface, os::UdpSender(settings)});
 }
 

@@ -31,8 +31,11 @@ void SendingThread::run(const std::stop_token& stop) {
   const sched_param lowest{.sched_priority = 1};
   pthread_setschedparam(pthread_self(), SCHED_FIFO, &lowest);
   bool sent = false;
-  const Transmitter::Send send = [&](const std::vector<Bytes>& datagrams) {
+  const Transmitter::Send send = [&](std::vector<Bytes> datagrams) {
     if (datagrams.empty()) return;
+    // Each channel's packets then pass through the kernel together.
+    if (!std::ranges::is_sorted(datagrams, {}, wire::channel_of))
+      std::ranges::stable_sort(datagrams, {}, wire::channel_of);
     destinations_.send(datagrams, os::local_now());
     sent = true;
   };

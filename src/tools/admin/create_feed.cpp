@@ -52,7 +52,8 @@ class FeedWriter {
                      os::kPrivateFile);
     }
     for (const settings::ServerAddress& server : feed_.settings.servers) write_bundle(server);
-    os::write_file(folder_ / "terminal.toml", as_bytes(terminal_settings_text(feed_.settings)));
+    os::write_file(folder_ / "terminal.toml",
+                   as_bytes(terminal_settings_text(feed_.settings, feed_.store.schema().channels)));
     return root_.feed;
   }
 

@@ -146,6 +146,11 @@ Schema change_schema(const settings::ServerConfig& config,
   return present;
 }
 
+void await_filling(const settings::ServerConfig& config, ChannelIndex channel) {
+  while (call_broadcaster(config, schema_of).channels.filling().has(channel))
+    os::sleep_until(os::local_now() + std::chrono::milliseconds(250));
+}
+
 publishers::PublisherTable live_publishers(const settings::ServerConfig& config) {
   return call_broadcaster(config, [](PeerClient& server) { return publishers_of(server, kChangeTimeout); });
 }

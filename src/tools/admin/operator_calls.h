@@ -18,6 +18,9 @@ Schema live_schema(const settings::ServerConfig& config);
 Schema change_schema(const settings::ServerConfig& config,
                      const std::function<Schema(const Schema&)>& change);
 
+/// Returns once the channel carries its keys, however long that takes, unless the servers stop answering.
+void await_filling(const settings::ServerConfig& config, ChannelIndex channel);
+
 publishers::PublisherTable live_publishers(const settings::ServerConfig& config);
 
 /// Commits what `change` makes of the live publishers, unless that is no change. If another change comes

@@ -40,6 +40,23 @@ void require_same_layout(const Schema& live, const Schema& given, std::size_t st
   }
 }
 
+std::vector<std::string> prefixes_of(const ChannelTable& table, std::string_view name) {
+  std::vector<std::string> prefixes;
+  for (const KeyRoute& route : table.routes) {
+    if (table.name(route.channel) == name) prefixes.push_back(route.prefix);
+  }
+  return prefixes;
+}
+
+/// A file may predate `add-channel`.
+void require_same_channels(const ChannelTable& live, const ChannelTable& given) {
+  for (const KeyRoute& route : given.routes) {
+    if (std::ranges::count(prefixes_of(live, given.name(route.channel)), route.prefix) > 0) continue;
+    throw InputError("the channel " + in_quotes(given.name(route.channel)) +
+                     " is not as the feed has it. Add a channel with `kestrel add-channel`");
+  }
+}
+
 }  // namespace
 
 Schema extended_schema(Schema live, const std::vector<Field>& fields) {
@@ -67,6 +84,7 @@ Schema revised_schema(const Schema& live, std::string_view json) {
   whole.update(file);
   const Schema given = schema_from_json(whole.dump());
   require_same_layout(live, given, file.value("groups", Json()).size());
+  require_same_channels(live.channels, given.channels);
 
   Schema revised = live;
   revised.valuation = given.valuation;
@@ -75,6 +93,23 @@ Schema revised_schema(const Schema& live, std::string_view json) {
     valuation::pricing_rules(runtime::to_feed_info(revised));
   importer::check_saved_options(revised);
   return revised;
+}
+
+Schema with_channel(Schema live, const std::string& name, const std::vector<std::string>& prefixes) {
+  ChannelTable& table = live.channels;
+  if (table.find(name)) {
+    if (std::ranges::is_permutation(prefixes_of(table, name), prefixes)) return live;
+    throw InputError("the feed already has a channel " + in_quotes(name) + ", with other prefixes");
+  }
+  if (!table.filling().empty())
+    throw InputError("channel " + table.names_of(table.filling()) +
+                     " is still filling: see `kestrel status`");
+  if (table.names.empty()) table.names.emplace_back(kRestChannelName);
+  for (const std::string& prefix : prefixes)
+    table.routes.push_back({prefix, static_cast<ChannelIndex>(table.count()), KeyRoute::kFilling});
+  table.names.push_back(name);
+  check_schema(live);
+  return live;
 }
 
 }  // namespace kestrel::admin

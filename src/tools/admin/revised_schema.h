@@ -12,4 +12,7 @@ Schema extended_schema(Schema live, const std::vector<Field>& fields);
 /// Any fields and groups in the file must be the feed's.
 Schema revised_schema(const Schema& live, std::string_view json);
 
+/// With a new channel that is filling, or unchanged if it has just that channel already. Throws InputError.
+Schema with_channel(Schema live, const std::string& name, const std::vector<std::string>& prefixes);
+
 }  // namespace kestrel::admin

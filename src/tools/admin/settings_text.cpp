@@ -39,6 +39,9 @@ design_loss = {loss}
 # history_share = 0.2
 # The most records on the hot disk.
 hot_records = {hot}
+# With channels: the most that one may take of the link, and the kinds of terminal that the air is planned for.
+{caps}
+{kinds}
 
 )";
 
@@ -47,6 +50,8 @@ constexpr std::string_view kMulticastRoute =
 group = {0}
 interface = {1}
 ttl = 1
+# From each channel's group to the next one's. With 256 the address's third byte counts up, and with 1 its last.
+# channel_step = 256
 # The servers' addresses on that interface, so that listeners join for these senders alone.
 # sources = ["192.0.2.1", "192.0.2.2", "192.0.2.3"]
 # Unicast copies, for relays.
@@ -80,7 +85,7 @@ constexpr std::string_view kTerminalSettings =
 format = {format}
 feed_id = "{feed}"
 root_key = "{root}"
-
+{channels}
 cache_bytes = {cache}
 # The least time from the sender to this terminal.
 link_delay_ms = {delay}
@@ -93,7 +98,7 @@ link_delay_ms = {delay}
 [[lines]]
 address = {address}
 interface = {interface}
-{sources})";
+{sources}{step})";
 
 std::string toml_text(std::string_view text) {
   std::string quoted = "\"";
@@ -122,6 +127,28 @@ std::string servers_text(const FeedOptions& options) {
   return text;
 }
 
+std::string toml_list(std::vector<std::string> values) {
+  std::ranges::transform(values, values.begin(), toml_text);
+  return fmt::format("[{}]", fmt::join(values, ", "));
+}
+
+std::string caps_text(const broadcast::AirSettings& air) {
+  if (air.channel_caps.empty()) return R"(# caps = [{ channel = "options", rate_bits_per_s = 20000000 }])";
+  std::string text = "caps = [\n";
+  for (const auto& [channel, cap] : air.channel_caps)
+    text += fmt::format("  {{ channel = {}, rate_bits_per_s = {} }},\n", toml_text(channel), cap);
+  return text + "]";
+}
+
+std::string kinds_text(const broadcast::AirSettings& air) {
+  if (air.terminal_kinds.empty())
+    return R"(# terminals = [{ channels = ["shares", "options"], cache_bytes = 64000000 }])";
+  std::string text = "terminals = [\n";
+  for (const auto& [channels, cache_bytes] : air.terminal_kinds)
+    text += fmt::format("  {{ channels = {}, cache_bytes = {} }},\n", toml_list(channels), cache_bytes);
+  return text + "]";
+}
+
 std::string air_text(const FeedOptions& options, bool on_loopback) {
   std::vector<std::string> destinations;
   std::ranges::transform(options.destinations, std::back_inserter(destinations), toml_text);
@@ -132,7 +159,8 @@ std::string air_text(const FeedOptions& options, bool on_loopback) {
   return fmt::format(kAirSection, fmt::arg("route", route), fmt::arg("rate", air.rate_bits_per_second),
                      fmt::arg("packet", air.max_packet_bytes), fmt::arg("delay", options.link_delay_ms),
                      fmt::arg("cache", air.terminal_cache_bytes), fmt::arg("loss", air.design_loss),
-                     fmt::arg("hot", air.hot_records));
+                     fmt::arg("hot", air.hot_records), fmt::arg("caps", caps_text(air)),
+                     fmt::arg("kinds", kinds_text(air)));
 }
 
 std::string first_publishers_text(std::vector<std::string> names, bool on_loopback) {
@@ -233,12 +261,26 @@ std::string server_heading_text(const settings::ServerConfig& config) {
   return text + "\n# The rest is the same on every server.\n\n";
 }
 
-std::string terminal_settings_text(const settings::ServerConfig& config) {
-  const config::Line line = config.air.multicast.value_or(config.air.monitor);
+std::string feed_channels_text(const ChannelTable& channels) {
+  return "feed_channels = " + toml_list(channels.names) + "\n";
+}
+
+std::string terminal_settings_text(const settings::ServerConfig& config, const ChannelTable& channels) {
+  const config::Line line = config.air.line_of(kRestChannel);
+  std::string choice;
+  if (!channels.names.empty()) {
+    choice = feed_channels_text(channels) +
+             "\n# The channels that this terminal hears. Without this it hears all, and any that the feed "
+             "gains.\n# " +
+             "channels = " + toml_list({channels.names.back()}) + "\n";
+  }
   std::vector<std::string> sources;
   std::ranges::transform(line.sources, std::back_inserter(sources), toml_text);
   return fmt::format(
-      kTerminalSettings,
+      kTerminalSettings, fmt::arg("channels", choice),
+      fmt::arg("step", line.channel_step == config::kUsualChannelStep
+                           ? ""
+                           : fmt::format("channel_step = {}\n", line.channel_step)),
       fmt::arg("sources", sources.empty() ? "" : fmt::format("sources = [{}]\n", fmt::join(sources, ", "))),
       fmt::arg("format", config::kSettingsFormat), fmt::arg("feed", config::feed_id_text(config.feed)),
       fmt::arg("root", to_hex(as_text(config.root_key))),

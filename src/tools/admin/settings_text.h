@@ -28,6 +28,8 @@ std::string without_publishers(const std::string& feed_settings);
 /// The sections that give a rebuilt feed the same publishers. They hold no secret.
 std::string publishers_text(const publishers::PublisherTable& table, const publishers::Silence& silence);
 std::string random_credential();
-std::string terminal_settings_text(const settings::ServerConfig& config);
+std::string terminal_settings_text(const settings::ServerConfig& config, const ChannelTable& channels);
+/// The line of a terminal's file that names the feed's channels.
+std::string feed_channels_text(const ChannelTable& channels);
 
 }  // namespace kestrel::admin

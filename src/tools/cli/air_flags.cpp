@@ -1,9 +1,38 @@
 #include "tools/cli/air_flags.h"
 
 #include "base/os/file.h"
+#include "base/record/text.h"
 #include "tools/importer/source_reader.h"
 
 namespace kestrel::cli {
+namespace {
+
+/// Each use of the option names something, and gives it a number.
+CLI::Option* declare_amounts(CLI::App& app, const std::string& name, const std::string& form,
+                             const char* help,
+                             const std::function<void(const std::string&, std::uint64_t)>& take) {
+  const auto read = [=](const std::vector<std::string>& values) {
+    for (const std::string& value : values) {
+      const auto [subject, number] = split_at_equals(value, name + " " + form);
+      std::uint64_t amount = 0;
+      if (!CLI::detail::lexical_cast(number, amount))
+        throw InputError(name + " wants a whole number, not " + in_quotes(number));
+      take(subject, amount);
+    }
+  };
+  return app.add_option_function<std::vector<std::string>>(name, read, help)
+      ->type_name(form)
+      ->allow_extra_args(false);
+}
+
+}  // namespace
+
+std::pair<std::string, std::string> split_at_equals(const std::string& text, std::string_view form) {
+  const std::size_t sign = text.find('=');
+  if (sign == std::string::npos)
+    throw InputError("wanted " + std::string(form) + ", found " + in_quotes(text));
+  return {text.substr(0, sign), text.substr(sign + 1)};
+}
 
 std::vector<CLI::Option*> declare_air(CLI::App& app, broadcast::AirSettings& air) {
   const auto add = [&app](const char* name, auto& value, const char* help) {
@@ -11,7 +40,15 @@ std::vector<CLI::Option*> declare_air(CLI::App& app, broadcast::AirSettings& air
   };
   return {add("--rate", air.rate_bits_per_second, "The link's rate, in bits a second"),
           add("--max-packet-bytes", air.max_packet_bytes, "The link's MTU"),
-          add("--cache-bytes", air.terminal_cache_bytes, "The size of a terminal's cache")};
+          add("--cache-bytes", air.terminal_cache_bytes, "The size of a terminal's cache"),
+          declare_amounts(
+              app, "--cap", "CHANNEL=RATE", "The most bits a second for one channel. May be repeated",
+              [&air](const std::string& channel, std::uint64_t rate) { air.channel_caps[channel] = rate; }),
+          declare_amounts(app, "--terminal", "CHANNEL,...=BYTES",
+                          "A kind of terminal: its channels and its cache. May be repeated",
+                          [&air](const std::string& channels, std::uint64_t bytes) {
+                            air.terminal_kinds.push_back({CLI::detail::split(channels, ','), bytes});
+                          })};
 }
 
 std::string settings_text(const std::string& file, const admin::FeedOptions& options) {

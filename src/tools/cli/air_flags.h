@@ -8,7 +8,10 @@
 
 namespace kestrel::cli {
 
-/// The options for the link's rate, its MTU and the cache.
+/// Takes apart the value of an option, which has the `form` LEFT=RIGHT. Throws InputError.
+std::pair<std::string, std::string> split_at_equals(const std::string& text, std::string_view form);
+
+/// The options for the link's rate, its MTU, its channels' caps and the caches.
 std::vector<CLI::Option*> declare_air(CLI::App& app, broadcast::AirSettings& air);
 /// The text of the settings file if one is named, or else what the options stand for.
 std::string settings_text(const std::string& file, const admin::FeedOptions& options);

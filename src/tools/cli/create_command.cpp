@@ -83,8 +83,9 @@ struct Create {
   }
 
   /// Also fills in the records' source.
-  [[nodiscard]] store::ChannelStores initial_store(std::size_t cache_bytes, loads::LoadState& loads) const {
-    const Market market = market_flags.read(cache_bytes);
+  [[nodiscard]] store::ChannelStores initial_store(const broadcast::AirSettings& air,
+                                                   loads::LoadState& loads) const {
+    const Market market = market_flags.read(air);
     loads = market.build_loads();
     return market.build_store();
   }
@@ -106,8 +107,8 @@ struct Create {
     // A bad file is refused here, and not when a server starts.
     if (!popularity_file.empty()) uplink::read_popular_keys(popularity_file, 1);
     loads::LoadState loads;
-    admin::NewFeed feed{text, settings, initial_store(settings.air.settings.terminal_cache_bytes, loads),
-                        std::nullopt, tls || !settings.on_loopback()};
+    admin::NewFeed feed{text, settings, initial_store(settings.air.settings, loads), std::nullopt,
+                        tls || !settings.on_loopback()};
     feed.loads = std::move(loads);
     if (!popularity_file.empty()) feed.popularity_file = popularity_file;
     if (!predecessor.root_file.empty()) {
@@ -141,6 +142,11 @@ struct Create {
     if (feed.tls) line("authority.pem", "for publishers, to check the servers' certificates");
     if (feed.tls) line("authority.key", "secret: move it offline");
     line("root.key", "secret: move it offline");
+    const ChannelTable& channels = feed.store.schema().channels;
+    for (const ChannelIndex channel : ChannelSet::first(channels.names.size())) {
+      fmt::print("Channel {} has {} records, at {}\n", channels.name(channel),
+                 feed.store[channel].record_count(), feed.settings.air.line_of(channel).address.to_string());
+    }
     if (feed.predecessor) fmt::print("Stop the old servers first. These retire their signing key\n");
     if (!feed.settings.air.multicast) {
       fmt::print("Writes are refused until the air comes back to {}, as through `kestrel relay`\n",

@@ -1,12 +1,13 @@
 // kestrel inspect: measures live or recorded air.
 #include <spdlog/spdlog.h>
 
+#include <nlohmann/json.hpp>
+
 #include "base/config/listen_settings.h"
 #include "base/config/terminal_config.h"
 #include "base/os/clock.h"
-#include "base/os/line_receiver.h"
 #include "base/os/stop_signal.h"
-#include "base/os/udp_receiver.h"
+#include "tools/cli/channel_sockets.h"
 #include "tools/cli/subcommand.h"
 #include "tools/inspect/current_reader.h"
 #include "tools/inspect/survey_report.h"
@@ -16,16 +17,43 @@ namespace {
 
 using namespace std::chrono_literals;
 
+using Surveys = std::map<ChannelIndex, inspect::AirSurvey>;
+
 /// Long enough for every page to come round twice.
-Duration time_needed(const inspect::AirSurvey& survey) {
-  const auto& beacon = survey.tally().beacon;
-  return beacon ? 2 * beacon->cycle + 2s : 10s;
+Duration time_needed(const Surveys& surveys) {
+  Duration longest{};
+  for (const auto& [channel, survey] : surveys) {
+    const auto& beacon = survey.tally().beacon;
+    longest = std::max<Duration>(longest, beacon ? 2 * beacon->cycle + 2s : 10s);
+  }
+  return longest;
+}
+
+/// Gives the exit status, which is 1 if a channel was not heard.
+int print_each(const Surveys& surveys, const std::vector<std::string>& names, bool as_json) {
+  nlohmann::ordered_json all;
+  int status = 0;
+  for (const auto& [channel, survey] : surveys) {
+    const std::string name = channel < names.size() ? names[channel] : std::to_string(channel);
+    const bool heard = survey.reception().blocks > 0;
+    if (!heard) status = 1;
+    if (as_json) {
+      all["channels"][name] = nlohmann::ordered_json::parse(heard ? inspect::survey_as_json(survey) : "null");
+    } else {
+      fmt::print(
+          "== Channel {}\n{}\n", name,
+          heard ? inspect::survey_as_text(survey) : inspect::explain_silence(survey.reception()) + "\n");
+    }
+  }
+  if (as_json) fmt::print("{}\n", all.dump(2));
+  return status;
 }
 
 struct InspectOptions {
   std::filesystem::path config_file;
   std::filesystem::path from;
   std::filesystem::path record;
+  std::vector<std::string> channels;
   std::size_t line = 1;
   double length = 0;
   bool json = false;
@@ -39,35 +67,65 @@ struct InspectOptions {
         ->check(CLI::Range(0.1, 86'400.0))
         ->needs(live);
     app.add_option("--line", line, "Which of the terminal's lines to listen to")
-        ->check(CLI::Range(1, 2))
+        ->check(CLI::PositiveNumber)
         ->needs(live);
     app.add_option("--record", record, "Also save the air in this file")->needs(live);
+    app.add_option("--channels", channels,
+                   "Measure only these, with commas between. A recording has only their numbers")
+        ->delimiter(',');
     app.add_flag("--json", json, "Print JSON");
   }
 
-  [[nodiscard]] inspect::AirSurvey survey_live() const {
+  [[nodiscard]] Surveys survey_live() const {
     const config::TerminalConfig config = config::load_terminal_config(config_file);
-    if (line > config.lines.size()) throw InputError(config_file.string() + " has only one line");
-    os::LineReceiver receiver(config::listen_settings(config.lines[line - 1]), wire::is_for_second_port);
-    if (receiver.buffer_warning()) spdlog::warn("{}", *receiver.buffer_warning());
+    if (line > config.lines.size())
+      throw InputError(fmt::format("{} has no line {}", config_file.string(), line));
+    const config::TerminalLine& heard = config.lines[line - 1];
+    const ChannelSet chosen =
+        channels.empty() ? config.channels & heard.channels : chosen_channels(channels, config_file);
+    if (chosen.empty()) throw InputError("that line carries none of the terminal's channels");
+    ChannelSockets receiver(config::listen_settings(heard), heard.channel_step, chosen);
     const inspect::AirSource source{config.feed, config.root_key};
-    inspect::AirSurvey survey(std::make_unique<inspect::CurrentReader>(source));
+    Surveys surveys;
+    for (const ChannelIndex channel : chosen) {
+      receiver.join(channel);
+      surveys.emplace(channel, std::make_unique<inspect::CurrentReader>(source, channel));
+    }
     std::optional<inspect::RecordingWriter> recording;
     if (!record.empty()) recording.emplace(record, source);
-    listen(receiver, survey, recording);
-    if (recording && survey.reception().packets > 0) recording->commit();
-    return survey;
+    listen(receiver, surveys, recording);
+    if (recording && receiver.counters().datagrams > 0) recording->commit();
+    return surveys;
   }
 
-  void listen(os::LineReceiver& receiver, inspect::AirSurvey& survey,
+  [[nodiscard]] Surveys survey_recorded() const {
+    ChannelSet chosen = chosen_channels(channels, {});
+    if (chosen.empty()) {
+      inspect::RecordingReader(from).play([&](ByteView datagram, Instant /*arrival*/) {
+        if (const ChannelIndex channel = wire::channel_of(datagram).value_or(kRestChannel);
+            channel < kMaxChannels)
+          chosen.add(channel);
+      });
+    }
+    Surveys surveys;
+    for (const ChannelIndex channel : chosen) {
+      inspect::AirSurvey survey = inspect::survey_recording(from, channel);
+      // Stray packets may claim any channel.
+      if (survey.reception().blocks > 0 || !channels.empty()) surveys.emplace(channel, std::move(survey));
+    }
+    if (surveys.empty()) surveys.emplace(kRestChannel, inspect::survey_recording(from));
+    return surveys;
+  }
+
+  void listen(ChannelSockets& receiver, Surveys& surveys,
               std::optional<inspect::RecordingWriter>& recording) const {
     os::catch_stop_signals();
-    spdlog::info("listening to {} for {}", receiver.address().text(),
+    spdlog::info("listening to {} for {}", receiver.first().address().text(),
                  length > 0 ? fmt::format("{} s", length) : "two cycles, or until Ctrl-C");
     const Instant start = os::local_now();
     Instant latest;
     while (!os::stop_requested() &&
-           os::local_now() - start < (length > 0 ? from_seconds(length) : time_needed(survey))) {
+           os::local_now() - start < (length > 0 ? from_seconds(length) : time_needed(surveys))) {
       os::sleep_until(os::local_now() + 10ms);
       // A group's two ports are merged, and a recording's times never go back.
       std::multimap<Instant, Bytes> heard;
@@ -76,11 +134,13 @@ struct InspectOptions {
       });
       for (const auto& [arrival, datagram] : heard) {
         latest = arrival;
-        survey.add(datagram, arrival);
+        const auto survey = surveys.find(wire::channel_of(datagram).value_or(surveys.begin()->first));
+        if (survey == surveys.end()) continue;
+        survey->second.add(datagram, arrival);
         if (recording) recording->add(datagram, arrival);
       }
     }
-    if (const auto& warning = receiver.silence_warning()) spdlog::warn("{}", *warning);
+    if (const auto& warning = receiver.first().silence_warning()) spdlog::warn("{}", *warning);
     if (const auto drops = receiver.counters().kernel_drops; drops > 0) {
       spdlog::warn("this machine's kernel dropped {} packets or batches, so not all loss is the link's",
                    drops);
@@ -88,7 +148,9 @@ struct InspectOptions {
   }
 
   [[nodiscard]] int run() const {
-    const inspect::AirSurvey survey = from.empty() ? survey_live() : inspect::survey_recording(from);
+    const Surveys surveys = from.empty() ? survey_live() : survey_recorded();
+    if (surveys.size() > 1) return print_each(surveys, channel_names_in(config_file), json);
+    const inspect::AirSurvey& survey = surveys.begin()->second;
     if (survey.reception().blocks == 0) throw InputError(inspect::explain_silence(survey.reception()));
     fmt::print("{}", json ? inspect::survey_as_json(survey) : inspect::survey_as_text(survey));
     return 0;

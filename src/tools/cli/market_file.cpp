@@ -2,9 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+
 #include "base/os/file.h"
 #include "base/record/drop_mark.h"
+#include "base/record/schema_json.h"
 #include "server/store/store_builder.h"
+#include "tools/cli/air_flags.h"
 #include "tools/cli/import_flags.h"
 #include "tools/drafting/draft_schema.h"
 #include "tools/importer/choose_groups.h"
@@ -41,6 +45,17 @@ importer::Source given_first_source(const MarketFlags& flags, const Schema& sche
   return source;
 }
 
+std::string with_channels(const std::string& schema_json, const std::vector<std::string>& channels) {
+  nlohmann::ordered_json schema = parse_schema_object(schema_json);
+  if (!schema["channels"].empty()) throw InputError("the schema declares channels, so --channel cannot");
+  schema["channels"] = nullptr;
+  for (const std::string& channel : channels) {
+    const auto [name, prefixes] = split_at_equals(channel, "--channel NAME=PREFIX,...");
+    schema["channels"].push_back({{"name", name}, {"prefixes", CLI::detail::split(prefixes, ',')}});
+  }
+  return schema.dump();
+}
+
 }  // namespace
 
 store::ChannelStores Market::build_store() const {
@@ -65,10 +80,13 @@ void MarketFlags::declare(CLI::App& app) {
   app.add_option("--source", source_file,
                  "The file's source, as `source draft` prints one. By default it is drafted")
       ->check(CLI::ExistingFile);
+  app.add_option("--channel", channels, "A channel for the keys with these prefixes. May be repeated")
+      ->type_name("NAME=PREFIX,...")
+      ->allow_extra_args(false);
   add_import_options(app, options);
 }
 
-Market MarketFlags::read(std::size_t cache_bytes) const {
+Market MarketFlags::read(const broadcast::AirSettings& air) const {
   std::optional<importer::InputFile> file;
   if (!records_file.empty()) file.emplace(records_file);
   std::string schema_json;
@@ -79,7 +97,10 @@ Market MarketFlags::read(std::size_t cache_bytes) const {
   } else {
     schema_json = text_of_file(schema_file);
   }
+  if (!channels.empty()) schema_json = with_channels(schema_json, channels);
   Market market{.schema = schema_from_json(schema_json)};
+  settings::check_channel_names(air, market.schema.channels);
+  settings::check_room_for_channels(air, market.schema.channels);
   const importer::SavedOptions saved = importer::saved_in(market.schema);
   market.schema.import = importer::options_to_json(importer::merged(options, saved.options), saved.header);
   if (!source_file.empty()) market.source = given_first_source(*this, market.schema);
@@ -92,7 +113,7 @@ Market MarketFlags::read(std::size_t cache_bytes) const {
     if (market.source->name.empty()) market.source->name = importer::kFirstSource;
     market.records = std::move(read.records);
     const std::string import = market.schema.import;
-    market.schema = importer::schema_for_records(schema_json, market.records, cache_bytes);
+    market.schema = importer::schema_for_records(schema_json, market.records, air.terminal_cache_bytes);
     market.schema.import = import;
   }
   market.schema = with_drop_mark(std::move(market.schema));

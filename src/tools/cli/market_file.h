@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "server/broadcast/air_settings.h"
 #include "server/loads/load_state.h"
 #include "server/store/channel_stores.h"
 #include "tools/drafting/draft_source.h"
@@ -25,11 +26,12 @@ struct MarketFlags {
   std::string source_file;   ///< Empty for a drafted source.
   drafting::SourceTerms terms;
   importer::ImportOptions options;
+  std::vector<std::string> channels;  ///< As --channel spells them.
 
-  /// Declares --source and the import options.
+  /// Declares --source, --channel and the import options.
   void declare(CLI::App& app);
   /// Prints what was guessed. Throws InputError.
-  [[nodiscard]] Market read(std::size_t cache_bytes) const;
+  [[nodiscard]] Market read(const broadcast::AirSettings& air) const;
 };
 
 }  // namespace kestrel::cli

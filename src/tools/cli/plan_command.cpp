@@ -27,7 +27,7 @@ struct Plan {
         ->check(CLI::ExistingFile);
     traffic.declare(app)->required();
     CLI::Option* file = app.add_option("--config", settings_file,
-                                       "A settings file as for `create`, in place of the next three")
+                                       "A settings file as for `create`, in place of the next five")
                             ->check(CLI::ExistingFile);
     for (CLI::Option* option : declare_air(app, options.air)) option->excludes(file);
     app.add_flag("--json", json, "Print the figures as JSON");
@@ -38,7 +38,7 @@ struct Plan {
   [[nodiscard]] int run() const {
     const broadcast::AirSettings air =
         settings::parse_feed_settings(settings_text(settings_file, options), settings_file).air.settings;
-    store::ChannelStores store = market.read(air.terminal_cache_bytes).build_store();
+    store::ChannelStores store = market.read(air).build_store();
     if (store.record_count() == 0) throw InputError(market.records_file + " has no records");
     const sizing::Traffic updates = traffic.read(store.schema());
     const sizing::Forecast forecast = sizing::forecast(std::move(store), air, updates);

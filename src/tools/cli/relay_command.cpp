@@ -1,12 +1,14 @@
 // kestrel relay: repeats the air for a site or network that multicast does not reach.
 #include <spdlog/spdlog.h>
 
+#include "base/config/address.h"
 #include "base/os/clock.h"
-#include "base/os/line_receiver.h"
 #include "base/os/stop_signal.h"
 #include "base/os/udp_sender.h"
+#include "base/record/text.h"
 #include "format/wire/packet.h"
 #include "format/wire/relay_answer.h"
+#include "tools/cli/channel_sockets.h"
 #include "tools/cli/subcommand.h"
 #include "tools/relay/relay_queue.h"
 
@@ -19,7 +21,7 @@ using namespace std::chrono_literals;
 constexpr Duration kGathering = 2ms;
 constexpr Duration kReportInterval = 10s;
 
-std::string describe_losses(const os::LineReceiver& receiver, const relay::RelayQueue& queue,
+std::string describe_losses(const ChannelSockets& receiver, const relay::RelayQueue& queue,
                             const os::UdpSender& sender) {
   const os::SocketCounters socket = receiver.counters();
   std::string text;
@@ -34,7 +36,7 @@ std::string describe_losses(const os::LineReceiver& receiver, const relay::Relay
   return text;
 }
 
-void repeat_until_stopped(os::LineReceiver& receiver, relay::RelayQueue& queue, os::UdpSender& sender) {
+void repeat_until_stopped(ChannelSockets& receiver, relay::RelayQueue& queue, os::UdpSender& sender) {
   std::string reported;
   std::optional<std::string> silence;
   Instant next_report = os::local_now();
@@ -45,8 +47,8 @@ void repeat_until_stopped(os::LineReceiver& receiver, relay::RelayQueue& queue, 
     if (queue.empty()) receiver.wait(wire::kRelayAnswerInterval);
     receiver.drain(
         [&](ByteView datagram, Instant arrival) { queue.add(datagram, arrival, os::local_now()); });
-    if (silence != receiver.silence_warning()) {
-      silence = receiver.silence_warning();
+    if (silence != receiver.first().silence_warning()) {
+      silence = receiver.first().silence_warning();
       if (silence) spdlog::warn("{}", *silence);
     }
     const Instant now = os::local_now();
@@ -58,7 +60,7 @@ void repeat_until_stopped(os::LineReceiver& receiver, relay::RelayQueue& queue, 
     // No other server could do better, so none is to think that it would.
     if (!due.empty()) blocked = sent == 0;
     if (now >= next_answer && !blocked) {
-      receiver.reply(wire::write_relay_answer(repeated));
+      receiver.first().reply(wire::write_relay_answer(repeated + queue.counters().passed_over));
       next_answer = now + wire::kRelayAnswerInterval;
     }
     if (const std::string losses = describe_losses(receiver, queue, sender);
@@ -76,8 +78,12 @@ struct RelayOptions {
   std::string listen_interface;
   std::vector<std::string> sources;
   std::vector<std::string> destinations;
-  os::SenderSettings sending{.is_report = wire::is_for_second_port};
-  std::uint64_t rate = 40'000'000;
+  os::SenderSettings sending{.is_report = wire::is_for_second_port,
+                             .channel_of = wire::channel_of,
+                             .channel_step = config::kUsualChannelStep};
+  std::optional<std::uint64_t> rate;
+  std::vector<std::string> channels;
+  std::filesystem::path terminal_file;
 
   void declare(CLI::App& app) {
     app.add_option("--listen", listen, "The local address:port that the air is sent to, or a group")
@@ -93,8 +99,15 @@ struct RelayOptions {
     app.add_option("--dscp", sending.dscp, "The differentiated services code point of what it sends")
         ->check(CLI::Range(0, os::kHighestDscp))
         ->capture_default_str();
-    app.add_option("--rate", rate, "The most bits in any second, IP and UDP headers included")
-        ->check(CLI::Range(100'000.0, 1e10))
+    app.add_option("--rate", rate,
+                   "The most bits in any second, IP and UDP headers included. By default, the feed's")
+        ->check(CLI::Range(100'000.0, 1e10));
+    app.add_option("--channels", channels,
+                   "Repeat only these, with commas between: numbers, or names with --config")
+        ->delimiter(',');
+    app.add_option("--config", terminal_file, "The feed's terminal.toml, for its channels' names");
+    app.add_option("--channel-step", sending.channel_step, "From each channel's group to the next one's")
+        ->check(CLI::Range(std::size_t{1}, UINT16_MAX / kMaxChannels))
         ->capture_default_str();
   }
 
@@ -119,12 +132,13 @@ struct RelayOptions {
   [[nodiscard]] int run() const {
     os::catch_stop_signals();
     const os::UdpAddress source = os::UdpAddress::parse(listen);
+    const ChannelSet chosen =
+        channels.empty() ? ChannelSet::every() : chosen_channels(channels, terminal_file);
     os::UdpSender sender(sending_from(source));
-    os::LineReceiver receiver({.address = source, .interface = listen_interface, .sources = sources},
-                              wire::is_for_second_port);
-    if (receiver.buffer_warning()) spdlog::warn("{}", *receiver.buffer_warning());
-    spdlog::info("repeating {} to {}", receiver.address().text(), fmt::join(destinations, ", "));
-    relay::RelayQueue queue(rate);
+    ChannelSockets receiver({.address = source, .interface = listen_interface, .sources = sources},
+                            sending.channel_step, chosen);
+    spdlog::info("repeating {} to {}", receiver.first().address().text(), fmt::join(destinations, ", "));
+    relay::RelayQueue queue(rate, chosen);
     repeat_until_stopped(receiver, queue, sender);
     spdlog::info("{} packets repeated{}", queue.counters().forwarded,
                  describe_losses(receiver, queue, sender));

@@ -21,8 +21,22 @@ void print_server(const Json& server) {
              server["site"].is_null() ? "" : fmt::format(" (site {})", server["site"].get<std::string>()));
 }
 
+void print_channels(const Json& channels) {
+  constexpr std::string_view kRow = "{:<16} {:<21} {:>10} {:>9} {:>8} {:>8}  {}\n";
+  fmt::print("\n");
+  fmt::print(kRow, "CHANNEL", "ADDRESS", "RECORDS", "SIZE", "CYCLE", "BACKLOG", "STATE");
+  for (const Json& channel : channels) {
+    fmt::print(
+        kRow, channel["name"].get<std::string>(), channel["address"].get<std::string>(),
+        channel["records"].dump(), fmt::format("{:.1f} MB", channel["market_bytes"].get<double>() / 1e6),
+        fmt::format("{:.1f} s", channel["cycle_s"].get<double>()),
+        fmt::format("{:.2f} s", channel["backlog_s"].get<double>()), channel["state"].get<std::string>());
+  }
+}
+
 void print_broadcaster(const Json& server) {
   const Json& air = server["air"];
+  if (server["channels"].size() > 1) print_channels(server["channels"]);
   fmt::print("\n{} records, lineage {}, epoch {}. The cycle is {:.1f} s and the backlog {:.2f} s.\n",
              server["records"].dump(), server["lineage"].dump(), server["epoch"].dump(),
              air["cycle_s"].get<double>(), air["backlog_s"].get<double>());

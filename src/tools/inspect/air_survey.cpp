@@ -11,23 +11,25 @@ namespace {
 
 constexpr std::size_t kRecentParts = 20'000;
 
-AirSurvey survey_as(std::uint8_t format, const std::filesystem::path& file) {
+AirSurvey survey_as(std::uint8_t format, const std::filesystem::path& file, std::uint8_t channel) {
   RecordingReader recording(file);
-  std::unique_ptr<AirReader> reader = std::make_unique<CurrentReader>(recording.source());
+  std::unique_ptr<AirReader> reader = std::make_unique<CurrentReader>(recording.source(), channel);
   if (format != wire::kAirFormat)
     reader = std::make_unique<released::BlockReader>(recording.source(), format);
   AirSurvey survey(std::move(reader));
-  recording.play([&](ByteView datagram, Instant arrival) { survey.add(datagram, arrival); });
+  recording.play([&](ByteView datagram, Instant arrival) {
+    if (wire::channel_of(datagram).value_or(channel) == channel) survey.add(datagram, arrival);
+  });
   return survey;
 }
 
 }  // namespace
 
-AirSurvey survey_recording(const std::filesystem::path& file) {
+AirSurvey survey_recording(const std::filesystem::path& file, std::uint8_t channel) {
   std::optional<AirSurvey> best;
   for (std::uint8_t format = wire::kAirFormat; format > 0 && (!best || best->reception().unknown_format > 0);
        --format) {
-    AirSurvey survey = survey_as(format, file);
+    AirSurvey survey = survey_as(format, file, channel);
     if (!best || survey.reception().unknown_format < best->reception().unknown_format)
       best.emplace(std::move(survey));
   }

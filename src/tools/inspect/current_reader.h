@@ -8,7 +8,8 @@ namespace kestrel::inspect {
 
 class CurrentReader final : public AirReader {
  public:
-  explicit CurrentReader(const AirSource& source) : receiver_(source.feed, source.root_key) {}
+  explicit CurrentReader(const AirSource& source, std::uint8_t channel = 0)
+      : receiver_(source.feed, source.root_key, 0, {}, channel) {}
 
   std::optional<BlockAired> receive(ByteView datagram, Instant arrival) override;
   [[nodiscard]] Reception reception() const override;

@@ -5,6 +5,10 @@
 namespace kestrel::relay {
 namespace {
 
+/// Without this margin over the feed's rate, each packet's wait would be added to that of a later one.
+constexpr std::size_t kRateMarginDivisor = 50;
+constexpr Duration kRateMemory = std::chrono::minutes(1);
+
 /// A later format passes, so that relays need not be upgraded with the servers.
 bool is_damaged(ByteView datagram) {
   const auto packet = wire::read_packet(datagram);
@@ -14,8 +18,22 @@ bool is_damaged(ByteView datagram) {
 
 }  // namespace
 
+void RelayQueue::follow_feed(std::size_t bytes, Instant arrival) {
+  arrived_.add(arrival, bytes);
+  const std::size_t second = arrived_.bytes(arrival);
+  const std::size_t wanted = second + second / kRateMarginDivisor + bytes;
+  if (wanted < bytes_per_second_ && arrival - rate_set_ < kRateMemory) return;
+  bytes_per_second_ = std::max(wanted, bytes_per_second_ / 2);
+  rate_set_ = arrival;
+}
+
 void RelayQueue::add(ByteView datagram, Instant arrival, Instant now) {
   if (datagram.empty()) return;  // A standby's probe.
+  if (left_out_.has(wire::channel_of(datagram).value_or(kMaxChannels))) {
+    ++counters_.passed_over;
+    return;
+  }
+  if (follows_feed_) follow_feed(wire::air_bytes(datagram), arrival);
   if (is_damaged(datagram)) {
     ++counters_.damaged;
   } else if (now - arrival > kMaxDelay) {

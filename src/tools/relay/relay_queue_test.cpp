@@ -55,5 +55,21 @@ TEST_F(Relay, WhatSatThroughAPauseIsNotRepeated) {
   EXPECT_EQ(queue.counters().damaged, 1);
 }
 
+TEST_F(Relay, FollowsAFeedOfAnyRateAndDoesNotPassItAfterAPause) {
+  constexpr std::size_t kInMillisecond = 30;
+  queue = RelayQueue(std::nullopt);
+  wire::LastSecond sent;
+  const Instant start{std::chrono::hours(1)};
+  for (int millisecond = 0; millisecond < 5000; ++millisecond) {
+    const Instant now = start + std::chrono::milliseconds(millisecond);
+    for (std::size_t count = 0; count < kInMillisecond; ++count) queue.add(packet, now, now);
+    if (millisecond % 2 == 1 || (millisecond > 2000 && millisecond < 2150)) continue;
+    sent.add(now, queue.take(now).size());
+    ASSERT_LE(sent.bytes(now), kInMillisecond * 1025);
+  }
+  EXPECT_EQ(queue.counters().over_rate, 0);
+  EXPECT_GT(queue.counters().forwarded, kInMillisecond * 4800);
+}
+
 }  // namespace
 }  // namespace kestrel::relay
