@@ -18,6 +18,7 @@ from rig import programs
 from rig.network import CLONE_NEWNET
 from terminal_daemon import Daemon, next_update, until_deadline
 from test_cut_link import Machine, ip
+from test_terminal_http import open_web_socket
 
 HOST, PORT = "192.0.2.254", 7843
 PAGE = "https://vendor.example"
@@ -230,3 +231,11 @@ def test_a_sheet_gets_one_table_or_an_error(site):
     assert (total["line"], total["value"]) == ("PARTIAL total", "9.00")
     assert site.call(f"{path}&timeout_ms=0&at_ns={2**62}")[0] == 503
     assert site.call(path.replace("read", "watch"))[0] == 400
+
+
+def test_a_web_socket_works_over_tls(site):
+    connection = http.client.HTTPSConnection(HOST, PORT, timeout=DEADLINE_S, context=site.context)
+    with open_web_socket(connection, f"/v1/value?token={site.secret}") as opened:
+        for message in (b"text/csv", b"symbol,quantity\nK0002,4\n"):
+            opened.sendall(bytes([0x81, 0x80 | len(message), 0, 0, 0, 0]) + message)
+        assert b'{"state":"live"' in opened.makefile("rb").read(100)
