@@ -1,1 +1,1 @@
-kestrel_part(stages LINKS kestrel_updater kestrel_report_codec)
+kestrel_part(stages LINKS kestrel_updater kestrel_engine)

@@ -4,12 +4,15 @@
 #include <fmt/core.h>
 
 #include <ctime>
+#include <nlohmann/json.hpp>
 
 #include "base/os/clock.h"
+#include "base/os/file.h"
 #include "base/os/thread_pool.h"
-#include "format/report_codec/section_codec.h"
 #include "lab/measure/updater/updater.h"
-#include "server/broadcast/air_settings.h"
+#include "server/engine/state_machine.h"
+#include "server/sequencer/sequencer.h"
+#include "server/store/store_builder.h"
 
 namespace kestrel::lab::stages {
 namespace {
@@ -45,42 +48,68 @@ class Stage {
   double processor_seconds_ = 0;
 };
 
-store::Store load(const std::filesystem::path& workload) {
-  const auto [schema, records] =
-      updater::read_records(workload, broadcast::AirSettings().terminal_cache_bytes);
-  return updater::build_store(schema, records);
+store::ChannelStores load(const std::filesystem::path& workload, const ForEach& for_each) {
+  auto [schema, records] = updater::read_records(workload, broadcast::AirSettings().terminal_cache_bytes);
+  if (const auto file = workload / "channels.json"; exists(file)) {
+    const auto json = nlohmann::json::parse(os::read_file(file));
+    for (const nlohmann::json& channel : json.at("channels")) {
+      for (const std::string prefix : channel.at("prefixes"))
+        schema.channels.routes.push_back({prefix, static_cast<ChannelIndex>(schema.channels.names.size())});
+      schema.channels.names.push_back(channel.at("name"));
+    }
+  }
+  return store::build_stores(schema, records.size(), std::bind_front(&importer::RecordSet::key, &records),
+                             std::bind_front(&importer::RecordSet::row, &records), for_each);
+}
+
+/// As the broadcaster has them from another server.
+sequencer::ForwardRequest forwarded(std::vector<Batch> batches, sequencer::Ticket& last) {
+  sequencer::ForwardRequest request;
+  for (Batch& batch : batches)
+    request.submissions.push_back({.ticket = ++last, .batch = std::make_shared<Batch>(std::move(batch))});
+  return sequencer::decode_forward_request(encode_forward_request(request));
+}
+
+sequencer::Entry entry_of(sequencer::Proposal& proposal, Version version) {
+  sequencer::Entry entry{.commit = {.version = version}};
+  entry.channels.clear();
+  for (Bytes& changes : proposal.changes) entry.channels.push_back({.changes = std::move(changes)});
+  entry.outcomes = sequencer::Proposal{.decisions = std::move(proposal.decisions)}.outcomes_at(version);
+  return sequencer::decode_entry(encode_entry(entry));
 }
 
 void run(const Options& options) {
-  store::Store store = load(options.folder);
   os::ThreadPool pool("stages", options.helpers);
   const ForEach for_each = pool.as_for_each();
+  uplink::Transmitter transmitter(
+      1, {wire::certify(wire::random_seed(), 1, wire::random_seed(), 1)}, [](const auto& /*slow_job*/) {},
+      os::local_now);
+  engine::StateMachine state(transmitter, for_each);
+  state.install({.store = load(options.folder, for_each)});
+  sequencer::Sequencer sequencer(for_each);
   updater::Updater updater(options.folder);
-  std::array stages{Stage("plan"), Stage("code"), Stage("free"), Stage("decode"), Stage("store")};
-  auto& [planning, coding, freeing, decoding, storing] = stages;
-  Changes decoded;
+  std::array stages{Stage("forward"), Stage("propose"), Stage("entry"), Stage("apply"), Stage("decode")};
+  auto& [forwarding, proposing, composing, applying, decoding] = stages;
+  const sequencer::Admission admission{
+      .room = kMaxReportBytes, .largest = kMaxReportBytes, .budget = SIZE_MAX};
+  sequencer::Proposal standby;
+  sequencer::Ticket ticket = 0;
   std::size_t bytes = 0;
   const Duration interval = from_seconds(options.interval_ms / 1000);
-  for (Duration due = interval; !updater.done() && due <= from_seconds(options.seconds); due += interval) {
-    std::vector<Batch> batches = updater.batches_until(store.schema(), due);
-    store::Plan plan;
-    planning.time([&] {
-      std::vector<const Batch*> all;
-      for (const Batch& batch : batches) all.push_back(&batch);
-      store::Planner planner(store, for_each);
-      planner.add_together(all);
-      plan = planner.plan();
-    });
-    Bytes report;
-    coding.time(
-        [&] { report = report_codec::encode_report(store.schema(), plan.changes, plan.previous, for_each); });
-    freeing.time([&] {
-      batches = {};
-      plan = {};
-    });
-    decoding.time([&] { report_codec::decode_report(store.schema(), report, decoded, for_each); });
-    storing.time([&] { store.apply(decoded, for_each); });
-    bytes += report.size();
+  for (Duration due = interval;
+       (!updater.done() && due <= from_seconds(options.seconds)) || sequencer.waiting_weight() > 0;
+       due += interval) {
+    std::vector<Batch> batches =
+        updater.batches_until(state.store().schema(), std::min(due, from_seconds(options.seconds)));
+    forwarding.time([&] { sequencer.add(forwarded(std::move(batches), ticket), {}); });
+    sequencer::Proposal proposal;
+    proposing.time([&] { proposal = sequencer.proposal(state.store(), state.retries(), admission, {}); });
+    sequencer::Entry entry;
+    standby.changes = proposal.changes;
+    composing.time([&] { entry = entry_of(proposal, state.version() + 1); });
+    applying.time([&] { state.apply(entry, Instant(due), std::move(proposal.decoded)); });
+    decoding.time([&] { standby.read_back(state.store().schema(), for_each); });
+    bytes += entry.change_bytes();
   }
   const auto updates = static_cast<double>(updater.records_updated());
   if (updates == 0) throw InputError("the workload has no updates in that time");

@@ -19,20 +19,15 @@ constexpr int kCompressionLevel = 1;
 /// No block of zstd's takes fewer than four bytes. So this refuses nothing that the writer can write.
 constexpr std::size_t kMostExpansion = ZSTD_BLOCKSIZE_MAX / 4;
 
-class Compressor {
- public:
-  ByteView operator()(ByteView piece) {
-    buffer_.resize(std::max(buffer_.size(), ZSTD_compressBound(piece.size())));
-    const std::size_t size = ZSTD_compressCCtx(context_.get(), buffer_.data(), buffer_.size(), piece.data(),
-                                               piece.size(), kCompressionLevel);
-    if (ZSTD_isError(size) != 0) throw std::system_error(std::make_error_code(std::errc::not_enough_memory));
-    return std::span(buffer_).first(size);
-  }
-
- private:
-  std::shared_ptr<ZSTD_CCtx> context_{ZSTD_createCCtx(), ZSTD_freeCCtx};
-  Bytes buffer_;
-};
+Bytes compress(ByteView piece) {
+  thread_local const std::shared_ptr<ZSTD_CCtx> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  Bytes compressed(ZSTD_compressBound(piece.size()));
+  const std::size_t size = ZSTD_compressCCtx(context.get(), compressed.data(), compressed.size(),
+                                             piece.data(), piece.size(), kCompressionLevel);
+  if (ZSTD_isError(size) != 0) throw std::system_error(std::make_error_code(std::errc::not_enough_memory));
+  compressed.resize(size);
+  return compressed;
+}
 
 Bytes expand(ByteView piece) {
   thread_local const std::shared_ptr<ZSTD_DCtx> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
@@ -57,10 +52,10 @@ std::optional<CheckpointFile> describe(const std::filesystem::path& path) {
 
 }  // namespace
 
-void write_snapshot(const std::filesystem::path& file, Snapshot snapshot) {
+void write_snapshot(const std::filesystem::path& file, Snapshot snapshot, const ForEach& for_each) {
   os::CheckedFileWriter writer(file, kFormat, os::kPrivateFile);
-  Compressor compress;
-  encode_checkpoint(std::move(snapshot), [&](ByteView piece) { writer.write(compress(piece)); });
+  encode_checkpoint(
+      std::move(snapshot), [&](ByteView piece) { writer.write(piece); }, compress, for_each);
   writer.commit();
 }
 

@@ -41,9 +41,10 @@ struct Snapshot {
 };
 
 /// Replaces `file` atomically and durably, or throws std::system_error and leaves it as it was.
-void write_snapshot(const std::filesystem::path& file, Snapshot snapshot);
-inline void write_checkpoint(const std::filesystem::path& file, const Checkpoint& checkpoint) {
-  write_snapshot(file, Snapshot(checkpoint));
+void write_snapshot(const std::filesystem::path& file, Snapshot snapshot, const ForEach& for_each = nullptr);
+inline void write_checkpoint(const std::filesystem::path& file, const Checkpoint& checkpoint,
+                             const ForEach& for_each = nullptr) {
+  write_snapshot(file, Snapshot(checkpoint), for_each);
 }
 /// Throws FormatError if the file is damaged, and std::system_error if it cannot be read.
 Checkpoint read_checkpoint(const std::filesystem::path& file, const ForEach& for_each = nullptr);

@@ -8,6 +8,7 @@
 namespace kestrel::checkpoint {
 namespace {
 
+constexpr PageNumber kPagesWrittenTogether = 512;
 constexpr std::size_t kBytesReadTogether = std::size_t{4} << 20U;
 
 enum Presence : std::uint8_t { kNoRow, kEveryRow, kBitmap };
@@ -37,12 +38,17 @@ void read_presence(Reader& in, std::vector<std::uint8_t>& present) {
 /// Numbers go as differences. For text, where each number is the end of a row, those are the lengths.
 void write_column(Writer& out, const Column& column) {
   write_presence(out, column.present);
+  constexpr std::size_t kMostBytesInNumber = 10;
+  std::array<std::uint8_t, kSlotsPerPage * kMostBytesInNumber>
+      numbers;  // NOLINT(*-member-init): it is read up to `end`
+  std::uint8_t* end = numbers.data();
   std::int64_t previous = 0;
   for (std::size_t row = 0; row < column.size(); ++row) {
     if (column.present[row] == 0) continue;
-    out.signed_varint(wrapping_subtract(column.numbers[row], previous));
+    end = put_varint(end, zigzag(wrapping_subtract(column.numbers[row], previous)));
     previous = column.numbers[row];
   }
+  out.raw({numbers.data(), end});
   out.raw(as_bytes(column.characters));
 }
 
@@ -97,7 +103,8 @@ std::shared_ptr<store::Page> read_page(Reader in, const Schema& schema, Version 
   return page;
 }
 
-std::vector<std::shared_ptr<store::Page>> read_pages(std::size_t count, const std::function<Bytes()>& stored,
+std::vector<std::shared_ptr<store::Page>> read_pages(
+    std::size_t count, const std::function<Bytes()>& stored,
     const std::function<std::shared_ptr<store::Page>(const Bytes&)>& decode, const ForEach& for_each) {
   std::vector<std::shared_ptr<store::Page>> pages;
   while (pages.size() < count) {
@@ -113,7 +120,9 @@ std::vector<std::shared_ptr<store::Page>> read_pages(std::size_t count, const st
 
 }  // namespace
 
-void encode_checkpoint(Snapshot snapshot, const std::function<void(ByteView)>& write) {
+void encode_checkpoint(Snapshot snapshot, const std::function<void(ByteView)>& write,
+                       const Compress& compress, const ForEach& for_each) {
+  const auto stored = [&compress](const Bytes& plain) { return compress ? compress(plain) : plain; };
   Bytes piece;
   Writer out(piece);
   out.fixed(snapshot.feed);
@@ -124,13 +133,22 @@ void encode_checkpoint(Snapshot snapshot, const std::function<void(ByteView)>& w
   write_schema(out, snapshot.pages.front()->schema());
   for (const auto& pages : std::span(snapshot.pages).subspan(1)) out.varint(pages->page_count());
   loads::write_load_state(out, std::exchange(snapshot.loads, {}));
-  write(piece);
-  write(std::exchange(snapshot.encode_server_state, nullptr)());
-  for (const auto& pages : snapshot.pages) { for (PageNumber number = 0; number < pages->page_count(); ++number) {
-    piece.clear();
-    if (const store::PagePointer page = pages->take_page()) write_page(out, *page);
-    write(piece);
-  }}
+  write(stored(std::exchange(piece, {})));
+  write(stored(std::exchange(snapshot.encode_server_state, nullptr)()));
+  const PageNumber together = for_each ? kPagesWrittenTogether : 1;
+  for (const auto& pages : snapshot.pages) {
+    for (PageNumber first = 0; first < pages->page_count(); first += together) {
+      std::vector<store::PagePointer> taken(std::min(together, pages->page_count() - first));
+      std::ranges::generate(taken, [&] { return pages->take_page(); });
+      std::vector<Bytes> pieces(taken.size());
+      share_out(for_each, taken.size() * kLoadedSlotsPerPage, taken.size(), [&](std::size_t index) {
+        Writer page_out(pieces[index]);
+        if (const store::PagePointer page = std::move(taken[index])) write_page(page_out, *page);
+        pieces[index] = stored(pieces[index]);
+      });
+      for (const Bytes& page : pieces) write(page);
+    }
+  }
 }
 
 Checkpoint decode_checkpoint(const std::function<std::optional<ByteView>()>& next, const Expand& expand,
@@ -159,7 +177,8 @@ Checkpoint decode_checkpoint(const std::function<std::optional<ByteView>()>& nex
     return piece.empty() ? nullptr : read_page(Reader(piece), schema, version);
   };
   std::deque<store::Store> stores;
-  for (const std::size_t count : page_counts) stores.emplace_back(schema, version, read_pages(count, stored, decode, for_each));
+  for (const std::size_t count : page_counts)
+    stores.emplace_back(schema, version, read_pages(count, stored, decode, for_each));
   if (next()) throw FormatError("the checkpoint goes on past its last page");
   return {feed,
           lineage,

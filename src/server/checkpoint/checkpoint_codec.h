@@ -7,7 +7,10 @@
 
 namespace kestrel::checkpoint {
 
-void encode_checkpoint(Snapshot snapshot, const std::function<void(ByteView)>& write);
+/// Turns a piece into what is stored. Calls may overlap.
+using Compress = std::function<Bytes(ByteView)>;
+void encode_checkpoint(Snapshot snapshot, const std::function<void(ByteView)>& write,
+                       const Compress& compress = nullptr, const ForEach& for_each = nullptr);
 
 /// Turns a piece as it is stored into the piece that was written. Calls may overlap.
 using Expand = std::function<Bytes(ByteView)>;

@@ -68,10 +68,24 @@ void LoadState::declare_first_source(std::string name, std::string text) {
   sources.apply({{0, {std::move(name), std::move(text)}}});
 }
 
-void LoadState::enter_first_record(std::string_view key, const Value& mark) {
-  const auto* number = std::get_if<std::int64_t>(&mark);
-  const Membership membership{0, number == nullptr ? std::nullopt : day_of_mark(*number)};
-  ledger.apply({{membership.id()}, {key_hash(key)}});
+void LoadState::enter_first_records(std::size_t count, const std::function<Row(std::size_t)>& row_at,
+                                    FieldIndex mark, const ForEach& for_each) {
+  constexpr std::size_t kShares = 64;
+  std::vector<std::pair<std::uint64_t, SeriesId>> entries(count);
+  share_out(for_each, count, kShares, [&](std::size_t share) {
+    for (std::size_t at = count * share / kShares; at < count * (share + 1) / kShares; ++at) {
+      const Row row = row_at(at);
+      const auto* number = mark < row.size() ? std::get_if<std::int64_t>(&row[mark]) : nullptr;
+      const Membership membership{0, number == nullptr ? std::nullopt : day_of_mark(*number)};
+      entries[at] = {key_hash(std::get<std::string>(row.front())), membership.id()};
+    }
+  });
+  std::ranges::sort(entries);  // Each then joins the end of its bucket.
+  LedgerChange change{{0}, {0}};
+  for (const auto& entry : entries) {
+    std::tie(change.key_hashes[0], change.listers[0]) = entry;
+    ledger.apply(change);
+  }
 }
 
 void write_load_changes(Writer& out, const LoadChanges& changes) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/record/commit.h"
+#include "base/record/for_each.h"
 #include "base/record/schema.h"
 #include "server/loads/key_ledger.h"
 #include "server/loads/sources.h"
@@ -52,7 +53,9 @@ struct LoadState {
 
   /// For a new feed: declares the source of its records, or enters one of them with its mark's value.
   void declare_first_source(std::string name, std::string text);
-  void enter_first_record(std::string_view key, const Value& mark);
+  /// Several threads may ask for rows at once. `mark` is the field of their drop marks.
+  void enter_first_records(std::size_t count, const std::function<Row(std::size_t)>& row_at, FieldIndex mark,
+                           const ForEach& for_each);
 };
 
 void write_load_changes(Writer& out, const LoadChanges& changes);

@@ -12,7 +12,7 @@ void StoreBuilder::add(const Row& row) {
   const auto& key = std::get<std::string>(row[kKeyField]);
   check_key(key);
   check_record_size(row);
-  if (key <= last_key_) throw InputError("the key " + in_quotes(key) + " is repeated or out of order");
+  check_order(key);
 
   if (pages_.empty()) start_page("");
   if (columns_[kKeyField].size() == kLoadedSlotsPerPage) {
@@ -23,6 +23,23 @@ void StoreBuilder::add(const Row& row) {
   const std::size_t slot = columns_[kKeyField].size();
   for (std::size_t field = 0; field < row.size(); ++field) columns_[field].set(slot, row[field]);
   last_key_ = key;
+}
+
+void StoreBuilder::append(StoreBuilder later) {
+  if (!pages_.empty()) {
+    Page& next = *later.pages_.front();
+    const std::string_view key = later.pages_.size() > 1 ? next.key(0) : later.columns_[kKeyField].text(0);
+    check_order(key);
+    next.range.lower = bound_between(last_key_, key);
+    end_page(next.range.lower);
+  }
+  pages_.insert(pages_.end(), later.pages_.begin(), later.pages_.end());
+  columns_ = std::move(later.columns_);
+  last_key_ = std::move(later.last_key_);
+}
+
+void StoreBuilder::check_order(std::string_view key) const {
+  if (key <= last_key_) throw InputError("the key " + in_quotes(key) + " is repeated or out of order");
 }
 
 Store StoreBuilder::finish() {
@@ -62,6 +79,28 @@ void ChannelsBuilder::add(const Row& row) {
 ChannelStores ChannelsBuilder::finish() {
   std::deque<Store> stores;
   for (StoreBuilder& builder : builders_) stores.push_back(builder.finish());
+  return ChannelStores(std::move(stores));
+}
+
+ChannelStores build_stores(const Schema& schema, std::size_t count,
+                           const std::function<std::string_view(std::size_t)>& key_at,
+                           const std::function<Row(std::size_t)>& row_at, const ForEach& for_each) {
+  constexpr std::size_t kRowsInShare = 64 * kLoadedSlotsPerPage;
+  const KeyRouter router(schema.channels);
+  std::vector<std::vector<std::size_t>> places(schema.channels.count());
+  for (std::size_t at = 0; at < count; ++at) places[router.channel_of(key_at(at))].push_back(at);
+  std::deque<Store> stores(places.size(), Store(schema));
+  share_out(for_each, count, places.size(), [&](std::size_t channel) {
+    const std::vector<std::size_t>& own = places[channel];
+    StoreBuilder whole(schema);
+    std::vector<StoreBuilder> shares((own.size() + kRowsInShare - 1) / kRowsInShare, whole);
+    share_out(for_each, own.size(), shares.size(), [&](std::size_t share) {
+      for (std::size_t at = share * kRowsInShare; at < std::min((share + 1) * kRowsInShare, own.size()); ++at)
+        shares[share].add(row_at(own[at]));
+    });
+    for (StoreBuilder& share : shares) whole.append(std::move(share));
+    stores[channel] = whole.finish();
+  });
   return ChannelStores(std::move(stores));
 }
 

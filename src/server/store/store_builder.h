@@ -12,10 +12,13 @@ class StoreBuilder {
   /// Takes rows in rising order of key, as the importer gives them. Throws InputError for one that is out of
   /// order, or beyond the limits or the schema.
   void add(const Row& row);
+  /// Goes on with the rows of `later`, which has some. The last page here must be full, if there is one.
+  void append(StoreBuilder later);
   /// Version 0, with kLoadedSlotsPerPage records a page.
   Store finish();
 
  private:
+  void check_order(std::string_view key) const;
   void start_page(std::string lower);
   void end_page(std::optional<std::string> upper);
 
@@ -38,5 +41,10 @@ class ChannelsBuilder {
   KeyRouter router_;
   std::vector<StoreBuilder> builders_;
 };
+
+/// The same as a ChannelsBuilder gives for `count` rows, which several threads may ask for at once.
+ChannelStores build_stores(const Schema& schema, std::size_t count,
+                           const std::function<std::string_view(std::size_t)>& key_at,
+                           const std::function<Row(std::size_t)>& row_at, const ForEach& for_each);
 
 }  // namespace kestrel::store

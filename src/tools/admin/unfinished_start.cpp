@@ -3,6 +3,7 @@
 #include "base/os/checked_file.h"
 #include "base/os/file.h"
 #include "server/cluster/log_folder.h"
+#include "tools/importer/row_lots.h"
 
 namespace kestrel::admin {
 namespace {
@@ -32,7 +33,9 @@ void start_with(const settings::ServerConfig& server, cluster::Checkpointed stat
 void start_lineage(const settings::ServerConfig& server, const checkpoint::Checkpoint& checkpoint,
                    const cluster::Predecessor& predecessor) {
   start_with(server, {checkpoint.lineage, checkpoint.store.version()}, predecessor,
-             [&](const std::filesystem::path& file) { checkpoint::write_checkpoint(file, checkpoint); });
+             [&](const std::filesystem::path& file) {
+               checkpoint::write_checkpoint(file, checkpoint, importer::on_all_cores());
+             });
 }
 
 void start_staged_lineage(const settings::ServerConfig& server, cluster::Checkpointed staged) {

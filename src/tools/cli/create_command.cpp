@@ -8,6 +8,7 @@
 #include "tools/admin/settings_text.h"
 #include "tools/cli/air_flags.h"
 #include "tools/cli/market_file.h"
+#include "tools/cli/progress_bar.h"
 #include "tools/cli/source_draft.h"
 #include "tools/cli/subcommand.h"
 #include "tools/sizing/wording.h"
@@ -86,6 +87,7 @@ struct Create {
   [[nodiscard]] store::ChannelStores initial_store(const broadcast::AirSettings& air,
                                                    loads::LoadState& loads) const {
     const Market market = market_flags.read(air);
+    const ProgressBar bar("Building the pages");
     loads = market.build_loads();
     return market.build_store();
   }
@@ -118,8 +120,11 @@ struct Create {
     const std::size_t records = feed.store.record_count();
     const sizing::Traffic updates = traffic.read(feed.store.schema());
     const std::string outlook =
-        records > 0 ? sizing::in_two_lines(sizing::forecast(feed.store, settings.air.settings, updates)) : "";
-    const FeedId id = admin::create_feed(folder, feed);
+        records > 0 ? sizing::in_two_lines(with_progress(
+                          "Rehearsing the air",
+                          [&] { return sizing::forecast(feed.store, settings.air.settings, updates); }))
+                    : "";
+    const FeedId id = with_progress("Writing the bundles", [&] { return admin::create_feed(folder, feed); });
     fmt::print("Created feed {} with {} records in {}\n", config::feed_id_text(id), records, folder);
     fmt::print("{}", outlook);
     describe_files(feed);

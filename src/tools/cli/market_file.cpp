@@ -10,8 +10,10 @@
 #include "server/store/store_builder.h"
 #include "tools/cli/air_flags.h"
 #include "tools/cli/import_flags.h"
+#include "tools/cli/progress_bar.h"
 #include "tools/drafting/draft_schema.h"
 #include "tools/importer/choose_groups.h"
+#include "tools/importer/row_lots.h"
 #include "tools/importer/saved_options.h"
 #include "tools/importer/source_options.h"
 #include "tools/importer/source_reader.h"
@@ -24,7 +26,9 @@ std::string text_of_file(const std::string& file) { return std::string(as_text(o
 /// A drafted source has no name yet, since no command can change it before the feed exists.
 importer::Source drafted_first_source(const MarketFlags& flags, const importer::InputFile& file,
                                       Schema& schema) {
-  const drafting::DraftedSource draft = drafting::draft_source(file, schema, flags.options, flags.terms);
+  const drafting::DraftedSource draft = with_progress(
+      "Studying the file", [&] { return drafting::draft_source(file, schema, flags.options, flags.terms); },
+      [&, before = file.readings()] { return (file.readings() - before) / 2; });
   if (!draft.strays.empty()) {
     throw InputError(
         fmt::format("{}: the schema has no field for the columns {}: add the fields, or give --columns or "
@@ -59,20 +63,16 @@ std::string with_channels(const std::string& schema_json, const std::vector<std:
 }  // namespace
 
 store::ChannelStores Market::build_store() const {
-  store::ChannelsBuilder builder(schema);
-  for (std::size_t index = 0; index < records.size(); ++index) builder.add(records.row(index));
-  return builder.finish();
+  return store::build_stores(schema, records.size(), std::bind_front(&importer::RecordSet::key, &records),
+                             std::bind_front(&importer::RecordSet::row, &records), importer::on_all_cores());
 }
 
 loads::LoadState Market::build_loads() const {
   loads::LoadState loads;
   if (!source) return loads;
   loads.declare_first_source(source->name, importer::source_to_toml(*source));
-  const FieldIndex mark = drop_mark_of(schema).value();
-  for (std::size_t index = 0; index < records.size(); ++index) {
-    const Row row = records.row(index);
-    loads.enter_first_record(records.key(index), mark < row.size() ? row[mark] : Value());
-  }
+  loads.enter_first_records(records.size(), std::bind_front(&importer::RecordSet::row, &records),
+                            drop_mark_of(schema).value(), importer::on_all_cores());
   return loads;
 }
 
@@ -108,7 +108,10 @@ Market MarketFlags::read(const broadcast::AirSettings& air) const {
     if (!market.source) market.source = drafted_first_source(*this, *file, market.schema);
     importer::Source unnamed = *market.source;
     unnamed.name.clear();
-    importer::FileRecords read = importer::read_file(*file, unnamed, market.schema, options.allowances());
+    importer::FileRecords read = with_progress(
+        "Reading the records",
+        [&] { return importer::read_file(*file, unnamed, market.schema, options.allowances()); },
+        [&, before = file->readings()] { return file->readings() - before; });
     print_notes(read.notes);
     if (market.source->name.empty()) market.source->name = importer::kFirstSource;
     market.records = std::move(read.records);

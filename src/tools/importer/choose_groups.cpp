@@ -6,6 +6,7 @@
 #include "base/record/limits.h"
 #include "format/page_training/page_trainer.h"
 #include "server/store/page.h"
+#include "tools/importer/row_lots.h"
 
 namespace kestrel::importer {
 namespace {
@@ -58,14 +59,20 @@ Schema schema_for_records(std::string_view json, const RecordSet& records, std::
 
   const std::vector<SamplePage> pages = sample_pages(apart, records);
   std::map<std::vector<FieldIndex>, double> known;
+  std::vector<std::pair<const Schema*, GroupIndex>> distinct;
+  for (const Schema* schema : {&apart, &joined}) {
+    for (std::size_t group = 0; group < schema->groups.size(); ++group) {
+      if (known.try_emplace(schema->groups[group]).second) distinct.emplace_back(schema, group);
+    }
+  }
+  on_all_cores()(distinct.size(), [&](std::size_t index) {
+    const auto [schema, group] = distinct[index];
+    known.at(schema->groups[group]) =
+        coded_bytes(*schema, group, pages) * static_cast<double>(records.size());
+  });
   const auto bytes_of = [&](const Schema& schema, std::size_t groups) {
     double bytes = 0;
-    for (std::size_t index = 0; index < groups; ++index) {
-      const auto group = static_cast<GroupIndex>(index);
-      const auto [entry, is_new] = known.try_emplace(schema.groups[group]);
-      if (is_new) entry->second = coded_bytes(schema, group, pages) * static_cast<double>(records.size());
-      bytes += entry->second;
-    }
+    for (const auto& group : std::span(schema.groups).first(groups)) bytes += known.at(group);
     return bytes;
   };
   const auto cache = static_cast<double>(cache_bytes);

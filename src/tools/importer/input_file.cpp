@@ -7,7 +7,10 @@
 namespace kestrel::importer {
 
 InputFile::InputFile(std::filesystem::path path) : path_(std::move(path)) {
-  if (path_ != "-" && std::filesystem::is_regular_file(path_)) return;
+  if (path_ != "-" && std::filesystem::is_regular_file(path_)) {
+    size_ = std::filesystem::file_size(path_);
+    return;
+  }
   std::string whole;
   try {
     const csv::TextSource source = csv::unpacked_file(path_);
@@ -15,6 +18,7 @@ InputFile::InputFile(std::filesystem::path path) : path_(std::move(path)) {
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}: {}", name(), error.what()));
   }
+  size_ = whole.size();
   held_ = std::make_shared<const std::string>(std::move(whole));
 }
 
@@ -25,7 +29,12 @@ csv::TextSource InputFile::text(const std::string& encoding) const {
     at += piece.size();
     return piece;
   };
-  const csv::TextSource bytes = held_ ? from_memory : csv::unpacked_file(path_);
+  const csv::TextSource bytes = [source = held_ ? from_memory : csv::unpacked_file(path_),
+                                 count = bytes_read_] {
+    const std::string_view piece = source();
+    *count += piece.size();
+    return piece;
+  };
   return encoding.empty() ? bytes : csv::decoded(bytes, encoding);
 }
 

@@ -1,6 +1,7 @@
 // A file of records that can be read more than once.
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "base/csv/text_source.h"
@@ -16,10 +17,16 @@ class InputFile {
   [[nodiscard]] std::string name() const { return path_.string(); }
   /// From its start, in UTF-8. An empty `encoding` converts nothing.
   [[nodiscard]] csv::TextSource text(const std::string& encoding) const;
+  /// How many times over it has been read so far. A compressed file counts too many. Any thread may ask.
+  [[nodiscard]] double readings() const {
+    return static_cast<double>(*bytes_read_) / static_cast<double>(size_ + 1);
+  }
 
  private:
   std::filesystem::path path_;
   std::shared_ptr<const std::string> held_;
+  std::uintmax_t size_ = 0;
+  std::shared_ptr<std::atomic<std::uint64_t>> bytes_read_ = std::make_shared<std::atomic<std::uint64_t>>();
 };
 
 }  // namespace kestrel::importer

@@ -4,6 +4,7 @@
 
 #include "format/report_codec/section_codec.h"
 #include "server/store/planner.h"
+#include "tools/importer/row_lots.h"
 
 namespace kestrel::sizing {
 namespace {
@@ -38,7 +39,7 @@ class Rehearsal {
         rate_(traffic.updates_per_second),
         updates_(traffic, store_),
         multiplex_(kFeed, 1, wire::certify(wire::random_seed(), kFeed, wire::random_seed(), 1), settings,
-                   store_, at_once) {
+                   store_, [this](std::function<void()> job) { jobs_.push_back(std::move(job)); }) {
     for (const ChannelIndex channel : store_.channels())
       multiplex_.take_over(channel, 1, store_.version(), now());
   }
@@ -50,6 +51,8 @@ class Rehearsal {
       elapsed_ += kStep;
       if (elapsed_ >= next_commit_) commit();
       multiplex_.poll(now(), datagrams);
+      importer::on_all_cores()(jobs_.size(), [this](std::size_t job) { jobs_[job](); });
+      jobs_.clear();
       for (const Bytes& datagram : datagrams)
         air_bytes_.at(wire::channel_of(datagram).value()) += wire::air_bytes(datagram);
     }
@@ -103,6 +106,7 @@ class Rehearsal {
   store::ChannelStores store_;
   double rate_;
   UpdateSource updates_;
+  std::vector<std::function<void()>> jobs_;  ///< Those of the present step.
   broadcast::Multiplex multiplex_;
   Duration elapsed_{};
   Duration next_commit_{};
