@@ -58,6 +58,9 @@ struct Batch {
   std::string utc_offset;        ///< The feed's remembered one, if a time in ISO 8601 was read with it.
   PublisherId publisher_id = kAnonymous;  ///< Whose runs it may name.
   std::optional<FeedTime> reopens;        ///< From KESTREL.SESSION. One that is past opens the session.
+  /// It is a train: plain writes of one key each, which came together and travel as one. They are uncoupled
+  /// as soon as they might not all have the same outcome.
+  bool is_train = false;
 };
 
 }  // namespace record

@@ -58,8 +58,11 @@ class ClosedConnection : public testing::Test {
     auto reply = std::make_shared<std::optional<Status>>();
     link.server->forwarder.submit(
         link.stream, std::move(batch),
-        [reply](const publishers::Receipt& receipt) { *reply = receipt.status; }, now + offset,
-        [&link] { return link.closed; });
+        [this, reply](const publishers::Receipt& receipt) {
+          *reply = receipt.status;
+          for (const publishers::Receipt& each : receipt.apart) apart.push_back(each.status);
+        },
+        now + offset, [&link] { return link.closed; });
     now += 1us;
     return reply;
   }
@@ -139,6 +142,7 @@ class ClosedConnection : public testing::Test {
   Value bid(const std::string& key = "A") { return store.row(store.find(key).value()).at(kBid); }
 
   std::deque<Link> links;
+  std::vector<Status> apart;  ///< Of the writes of trains that were uncoupled.
   std::array<Server, 3> servers{
       {{BatchForwarder(1), 0h}, {BatchForwarder(2), 5h}, {BatchForwarder(3), -30min}}};
   store::Store store = loaded_store(5000);
@@ -538,6 +542,57 @@ TEST(OriginClock, BoundsTheOtherClockWhateverIsLateOrSentTwice) {
   take(2000ms, 60s + 1ms, true);
   take(2002ms, 60s + 1ms, true);
   expect_within(2s, 62s + kOffset, 2ms);
+}
+
+struct Train : ClosedConnection {
+  Reply send_train(Link& link, const std::vector<Command>& writes) {
+    return send(link, {.commands = writes, .is_train = true});
+  }
+
+  const Command too_long{.key = "C", .fields = {{kName, std::string(kMaxRecordBytes, 'x')}}};
+};
+
+TEST_F(Train, CommitsWholeIfItCan) {
+  const Reply reply = send_train(connect(1), {set_bid("A", 1), set_bid("A", 2)});
+  pass(100ms);
+  EXPECT_EQ(*reply, Status::kAcknowledged);
+  EXPECT_THAT(apart, testing::IsEmpty());
+  EXPECT_EQ(bid(), Value(2));
+}
+
+TEST_F(Train, ABadWriteFailsAloneAndTheOthersStandAgainstOlderOnes) {
+  Link& old = connect(2);
+  old.closed = true;
+  send_train(connect(1), {set_bid("B", 1), too_long, set_bid("A", 3)});
+  pass(100ms);
+  EXPECT_THAT(apart, testing::ElementsAre(Status::kAcknowledged, Status::kRejected, Status::kAcknowledged));
+  write(old, 2);
+  pass(1s);
+  EXPECT_EQ(bid(), Value(3));
+}
+
+TEST_F(Train, OnlyTheWriteThatMightUndoALaterOneIsRefused) {
+  Link& old = connect(1);
+  move_on(old, 2);
+  send_train(old, {set_bid("A", 2), set_bid("B", 2)});
+  pass(1s);
+  EXPECT_THAT(apart, testing::ElementsAre(Status::kTryAgain, Status::kAcknowledged));
+  EXPECT_EQ(bid(), Value(3));
+}
+
+TEST_F(Train, OneThatNoReportHoldsCommitsOnceAndInOrderAcrossATakeover) {
+  admission.room = admission.largest = 400;
+  std::vector<Command> writes;
+  while (writes.size() < 400)
+    writes.push_back(set_bid(numbered_key(writes.size() % 300), static_cast<std::int64_t>(random())));
+  send_train(connect(1), writes);
+  pass(100ms);
+  ASSERT_THAT(apart, testing::IsEmpty());
+  ASSERT_EQ(bid(writes[0].key), writes[0].fields[0].second);
+  take_over();
+  pass(900ms);
+  EXPECT_EQ(apart, std::vector(writes.size(), Status::kAcknowledged));
+  for (const Command& last : std::span(writes).last(300)) EXPECT_EQ(bid(last.key), last.fields[0].second);
 }
 
 }  // namespace

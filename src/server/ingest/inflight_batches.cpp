@@ -1,5 +1,7 @@
 #include "server/ingest/inflight_batches.h"
 
+#include <algorithm>
+#include <atomic>
 #include <utility>
 
 #include "base/record/assert.h"
@@ -33,6 +35,25 @@ sequencer::DeliveryWatermark joint_watermark(const sequencer::Watermarks& waterm
   return joint;
 }
 
+/// Gives a train its one receipt, once each of its writes has had its own from any thread.
+class GatheredReceipts {
+ public:
+  GatheredReceipts(std::size_t count, InflightBatches::Done done)
+      : receipts_(count), missing_(count), done_(std::move(done)) {}
+
+  void take(std::size_t at, publishers::Receipt receipt) {
+    receipts_[at] = std::move(receipt);
+    if (--missing_ > 0) return;
+    done_({.status = std::ranges::max_element(receipts_, {}, &publishers::Receipt::status)->status,
+           .apart = std::move(receipts_)});
+  }
+
+ private:
+  std::vector<publishers::Receipt> receipts_;
+  std::atomic<std::size_t> missing_;
+  InflightBatches::Done done_;
+};
+
 }  // namespace
 
 void InflightBatches::submit(std::uint64_t stream, Batch batch, Done done, Instant now, Replies& replies,
@@ -45,6 +66,7 @@ void InflightBatches::submit(std::uint64_t stream, Batch batch, Done done, Insta
   }
   weight_ += weight;
   if (streams_[stream].open++ == 0) streams_[stream].closed = closed;
+  if (batch.is_train) last_ticket_ += batch.commands.size();
   streams_[stream].last = last_ticket_ + 1;
   sequencer::Submission submission{origin_, ++last_ticket_, stream, std::make_shared<Batch>(std::move(batch)),
                                    weight};
@@ -67,7 +89,7 @@ std::optional<sequencer::ForwardRequest> InflightBatches::take_request(Instant n
                                     .seen = version_,
                                     .origin = origin_,
                                     .made = made_,
-                                    .first_open = open_.begin()->first};
+                                    .first_open = open_.begin()->second.submission.first_ticket()};
   for (auto& [number, stream] : streams_) {
     if (stream.closed && stream.closed()) hurry(number);
   }
@@ -122,10 +144,27 @@ void InflightBatches::applied(const sequencer::Entry& entry, Instant now, Replie
   if (lapsed || takes_over) refuse_held(now, replies);
 }
 
+void InflightBatches::uncouple(OpenBatches::iterator train) {
+  std::vector<sequencer::Submission> writes = sequencer::uncouple(train->second.submission);
+  const auto gathered = std::make_shared<GatheredReceipts>(writes.size(), train->second.done);
+  for (std::size_t at = 0; sequencer::Submission & write : writes) {
+    weight_ += write.weight;
+    ++streams_.at(write.stream).open;
+    Open& open = open_[write.ticket] = train->second;
+    open.submission = std::move(write);
+    open.done = std::bind_front(&GatheredReceipts::take, gathered, at++);
+  }
+  close(train);
+}
+
 void InflightBatches::settle(const sequencer::Outcome& outcome, const sequencer::Entry& entry,
                              Replies& replies) {
-  const auto open = open_.find(outcome.ticket);
-  if (open == open_.end()) return;
+  auto open = open_.lower_bound(outcome.ticket);
+  if (open == open_.end() || outcome.ticket < open->second.submission.first_ticket()) return;
+  if (open->first != outcome.ticket) {
+    uncouple(open);
+    open = open_.find(outcome.ticket);
+  }
   publishers::Receipt receipt = sequencer::decode_receipt(outcome.receipt);
   if (outcome.remember && open->second.submission.batch->opens_run) receipt.run = outcome.remember->run.id;
   // A number that is out of turn is told which is next, and so that the one before it has committed.

@@ -70,6 +70,8 @@ class InflightBatches {
   };
   using OpenBatches = std::map<sequencer::Ticket, Open>;
 
+  /// For a train of which the log has an outcome for one write.
+  void uncouple(OpenBatches::iterator train);
   Done close(OpenBatches::iterator open);
   /// Answers a batch whose outcome is unknown, which makes the server close its connection.
   void give_up(std::uint64_t stream, Done done, const char* reason, Replies& replies);

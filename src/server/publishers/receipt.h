@@ -21,6 +21,8 @@ struct Receipt {
   std::vector<CommandResult> results;  ///< One for each command.
   std::string code;                    ///< For kRejected, the error's first word if it is not ERR.
   std::string run;                     ///< The id that a KESTREL.OPEN was given.
+  /// For a train that was uncoupled, the receipt of each write. The status is then the worst of theirs.
+  std::vector<Receipt> apart;
 };
 
 /// The code for a repeat of a batch that committed so long ago that its receipt is gone.

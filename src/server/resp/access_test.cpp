@@ -90,7 +90,7 @@ TEST_F(Access, AFailedLoginIsLoggedWithoutAnySecret) {
 TEST_F(Access, WritesAfterAnotherLoginWaitForThoseBefore) {
   session.receive("AUTH one\nHSET a bid 1\nHSET a bid 2\nHELLO 2 AUTH admin two\nHSET a bid 3\n");
   session.advance();
-  EXPECT_EQ(feed.waiting.size(), 2);
+  EXPECT_EQ(feed.waiting_commands, 2);
   EXPECT_THAT(say("HGET a bid\n"), testing::EndsWith(" :0 $4 3.00 "));
 }
 

@@ -31,10 +31,12 @@ std::optional<std::size_t> largest_result_in(const Receipt& receipt) {
   return largest;
 }
 
-std::size_t load_of_command(const Schema& schema, const publishers::Pace& pace) {
+std::size_t load_of_command(const Work& work, const publishers::Pace& pace) {
   const auto waiting =
       static_cast<std::size_t>(static_cast<double>(pace.commands_per_second) * seconds(kPipelineSpan));
-  return std::min(schema.fields.size() * kLoadOfField, kPipelineBytes / (waiting + 1));
+  const std::size_t if_uncoupled = work.batch.is_train ? sizeof(Work) : 0;
+  return std::min(std::max(work.schema->fields.size() * kLoadOfField, if_uncoupled),
+                  kPipelineBytes / (waiting + 1));
 }
 
 bool has_every_field(const Schema& schema, const Receipt& receipt) {
@@ -86,12 +88,18 @@ void Pipeline::add(Work work, Survey survey) {
   waiting_bytes_ += work.bytes;
   Entry& entry = *entries_.emplace_back(std::make_shared<Entry>());
   if (work.writes()) {
-    const std::size_t load = work.batch.commands.size() * load_of_command(*work.schema, feed_.pace());
+    const std::size_t load = work.batch.commands.size() * load_of_command(work, feed_.pace());
     entry.extra_load = load - std::min(load, work.bytes);
     extra_load_ += entry.extra_load;
   }
   entry.work = std::move(work);
   entry.survey = std::move(survey);
+}
+
+bool Pipeline::is_clear_for(const std::string& publisher) {
+  if (broken_) return false;
+  start_next();
+  return entries_.empty() || (started_ == entries_.size() && !reading_store_ && publisher == publisher_);
 }
 
 void Pipeline::add_reply(std::string_view spelled) {

@@ -26,6 +26,8 @@ class Pipeline {
   Pipeline& operator=(const Pipeline&) = delete;
 
   void add(Work work, Survey survey = nullptr);
+  /// Starts what it can, and says whether a further write of that publisher would start at once.
+  bool is_clear_for(const std::string& publisher);
   void add_reply(std::string_view spelled);
 
   /// Shows `check` each write that the feed does not have yet. If it throws CodedError, that is the reply.

@@ -150,6 +150,7 @@ void Session::run_commands(std::size_t unsent) {
     }
     if (client_.must_leave()) hang_up({});
   }
+  send_train();
   shared_.commands += count;
   if (starved_ && parser_.held_bytes() > kAssuredBytes && shared_.short_of_memory()) {
     // The unfinished command may be a write.
@@ -199,6 +200,8 @@ void Session::await_schema(Words words) {
 void Session::run(Words words) {
   const CommandSpec& spec = find_command(words);
   if (!logged_in() && spec.role != Role::kLogin) throw CodedError(std::string(kNoAuth));
+  if (board_train(spec, words)) return;
+  send_train();
   // Client libraries send a bare PING by themselves, whatever has become of the publisher's source.
   if (spec.verb == Verb::kPing && words.size() == 2 && is_named(words[1], "alive")) show_life();
   if (spec.verb == Verb::kSchema && schema_ && schema_state_ != CatchUp::State::kCurrent)
@@ -209,6 +212,29 @@ void Session::run(Words words) {
     return pipeline_.add_reply(client_.answer(spec.verb, words));
   }
   run_alone(spec, words);
+}
+
+bool Session::board_train(const CommandSpec& spec, Words words) {
+  const bool writes_one_key =
+      spec.role == Role::kWrite && (spec.last_key == 1 || (spec.last_key < 0 && words.size() == 2));
+  if (transaction_ || !writes_one_key) return false;
+  if (!train_) {
+    // One that had to wait here might have to be judged again, write by write.
+    if (!schema_ || !objection().empty() || shared_.short_of_memory() ||
+        !pipeline_.is_clear_for(client_.account()->name))
+      return false;
+    train_ = new_work(false);
+  }
+  add_command(*train_, spec, words, *client_.account());
+  if (train_->counted_bytes() > kAssuredBytes) send_train();
+  return true;
+}
+
+void Session::send_train() {
+  if (!train_) return;
+  train_->batch.is_train = train_->batch.commands.size() > 1;
+  if (train_->writes()) pipeline_.add(dated(std::move(*train_)));
+  train_.reset();
 }
 
 void Session::show_life() {
@@ -240,10 +266,14 @@ std::string_view Session::objection() const {
 
 void Session::add(Work work) {
   if (work.writes() && !objection().empty()) return reply_error(temporary_refusal(work.effect, objection()));
+  pipeline_.add(dated(std::move(work)));
+}
+
+Work Session::dated(Work work) const {
   work.batch.received = arrival_.received;
   work.batch.open_until = arrival_.open_until;
   work.batch.round_trip = arrival_.round_trip;
-  pipeline_.add(std::move(work));
+  return work;
 }
 
 void Session::queue(const CommandSpec& spec, Words words) {
@@ -317,6 +347,7 @@ void Session::keep_only_number(Work& work) const {
 }
 
 void Session::reply_error(std::string_view error) {
+  send_train();
   std::string text;
   RespWriter(text).error(error);
   pipeline_.add_reply(text);

@@ -65,12 +65,16 @@ class Session {
   /// Why the writes in the present input are refused. Empty if they are not.
   [[nodiscard]] std::string_view objection() const;
   void add(Work work);
+  [[nodiscard]] Work dated(Work work) const;
   void run_commands(std::size_t unsent);
   void hang_up(std::string_view error);
   void run_or_refuse(Words words);
   /// For a command that needs the feed's latest schema, which this server is not known to have.
   void await_schema(Words words);
   void run(Words words);
+  /// Says whether the command has joined the train.
+  bool board_train(const CommandSpec& spec, Words words);
+  void send_train();
   void show_life();
   void run_alone(const CommandSpec& spec, Words words);
   void queue(const CommandSpec& spec, Words words);
@@ -89,6 +93,7 @@ class Session {
   CatchUp::State schema_state_ = CatchUp::State::kUnasked;  ///< As it was before `schema_` was taken.
   Words awaiting_schema_;  ///< The parser's last command, if it is to be run again.
   std::optional<Transaction> transaction_;
+  std::optional<Work> train_;  ///< The last plain writes, until any other reply is due or the input runs out.
   LatestTries latest_tries_;
   bool starved_ = true;  ///< No whole command is left to run.
   bool ended_ = false;

@@ -38,7 +38,7 @@ TEST_F(Publishing, FewerWritesWaitForTheFeedWhereRecordsAreWide) {
     feed.add_field("f" + std::to_string(feed.store.schema().fields.size()), FieldType::kInt);
   session.receive(repeated("HSET a bid 1\n", 60'000));
   session.advance();
-  EXPECT_NEAR(static_cast<double>(feed.waiting.size() * 60), 1e6, 5e4);
+  EXPECT_NEAR(static_cast<double>(feed.waiting_commands * 60), 1e6, 5e4);
   EXPECT_EQ(say("").size(), 60'000 * std::string(":0 ").size());
   EXPECT_EQ(shared.waiting_bytes, 0);
 }
@@ -154,7 +154,7 @@ TEST_F(Publishing, StopsReadingWhileTheFeedIsBehind) {
   session.receive(repeated("DEL a\n", 200'000));
   session.advance();
   EXPECT_FALSE(session.wants_input());
-  EXPECT_LT(feed.waiting.size(), 200'000);
+  EXPECT_LT(feed.waiting_commands, 200'000);
   EXPECT_EQ(say(""), repeated(":0 ", 200'000));
   EXPECT_EQ(shared.buffered_bytes, 0);
 }
@@ -168,7 +168,7 @@ TEST_F(Publishing, BusyConnectionsShareTheWindow) {
       flood.advance();
     }
   }
-  EXPECT_LT(feed.waiting.size(), 250'000);
+  EXPECT_LT(feed.waiting_commands, 250'000);
   session.receive(repeated("DEL a\n", 5000));
   session.advance();
   EXPECT_TRUE(session.wants_input());
@@ -303,7 +303,21 @@ TEST_F(Publishing, MoreWritesWaitForAFeedThatHasShownItsSpeed) {
   feed.recent_pace.commands_per_second = 80'000;
   session.receive(repeated("HSET a bid 1\n", 60'000));
   session.advance();
-  EXPECT_NEAR(static_cast<double>(feed.waiting.size()), 40'000, 1000);
+  EXPECT_NEAR(static_cast<double>(feed.waiting_commands), 40'000, 1000);
+}
+
+TEST_F(Publishing, PlainWritesThatComeTogetherTravelAsOneAndAreAnsweredApart) {
+  using enum Receipt::Status;
+  session.receive("HSET a bid 1\nHMSET b bid 1\nDEL c\nHSET a bid x\nDEL a\nDEL b\nPING\nDEL a b\n");
+  session.advance();
+  ASSERT_EQ(feed.waiting.size(), 3);
+  const auto sent = std::exchange(feed.waiting, {});
+  const Receipt done{.status = kAcknowledged, .results = {{1}}};
+  sent[0].second({.status = kRejected, .apart = {{kRejected, "too long"}, done, done}});
+  sent[1].second({kTryAgain, "later"});
+  sent[2].second({.status = kAcknowledged, .results = {{1}, {1}}});
+  EXPECT_EQ(say(""), "-ERR too long +OK :1 -ERR field 'bid': 'x' is not a decimal number " +
+                         repeated("-" + temporary_refusal(Effect::kPlain, "later") + " ", 2) + "+PONG :2 ");
 }
 
 }  // namespace

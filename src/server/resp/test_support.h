@@ -37,6 +37,7 @@ class ManualFeed : public FeedService {
   void commit() {
     store::Planner planner(store);
     std::uint32_t position = 0;
+    waiting_commands = 0;
     for (auto& [batch, done] : std::exchange(waiting, {})) {
       if (outcomes.empty()) {
         done(planned(planner, batch, position++));
@@ -71,6 +72,7 @@ class ManualFeed : public FeedService {
   std::vector<std::function<void(const store::ChannelStores*)>> readers;
   std::deque<Receipt::Status> outcomes;
   std::vector<Batch> pings;
+  std::size_t waiting_commands = 0;
   std::size_t reads_in_batches = 0;
   std::uint64_t lapse_count = 0;
   Instant lapsed_at;
@@ -86,6 +88,7 @@ class ManualFeed : public FeedService {
     explicit Stream(ManualFeed& feed) : feed_(feed) {}
     void submit(Batch batch, std::function<void(Receipt)> done) override {
       feed_.reads_in_batches += batch.commands.reads();
+      feed_.waiting_commands += batch.commands.size();
       feed_.waiting.emplace_back(std::move(batch), std::move(done));
     }
     void hurry() override { feed_.hurried = true; }

@@ -67,6 +67,17 @@ void write_shape(const Work& work, const ReplyShape& shape, const Receipt& recei
   }
 }
 
+/// For a train that was uncoupled, or refused whole.
+void write_replies_apart(const Work& train, const Receipt& receipt, std::string& text) {
+  std::size_t at = 0;
+  for (const ReplyShape& shape : train.shapes) {
+    const Work write{
+        .protocol = train.protocol, .effect = train.effect, .shapes = {{.verb = shape.verb, .commands = 1}}};
+    for (const std::size_t end = at + shape.times; at < end; ++at)
+      write_reply(write, receipt.apart.empty() ? receipt : receipt.apart.at(at), text);
+  }
+}
+
 }  // namespace
 
 std::string temporary_refusal(Effect effect, std::string_view cause) {
@@ -81,6 +92,7 @@ void Work::spoil(std::string error) {
 }
 
 void write_reply(const Work& work, const Receipt& receipt, std::string& text) {
+  if (work.batch.is_train && receipt.results.empty()) return write_replies_apart(work, receipt, text);
   RespWriter out(text, work.protocol);
   if (receipt.status == Receipt::Status::kTryAgain)
     return out.error(temporary_refusal(work.effect, receipt.reason));

@@ -28,6 +28,16 @@ std::size_t move_to_end(std::vector<Waiting>& batches, ChannelIndex channel) {
   return batches.size() - moved.size();
 }
 
+std::vector<Waiting> uncouple(const Waiting& train) {
+  std::vector<Waiting> writes;
+  for (Submission& write : uncouple(train.submission))
+    writes.push_back({.submission = std::move(write),
+                      .arrived = train.arrived,
+                      .latest = train.latest,
+                      .forwarded = train.forwarded});
+  return writes;
+}
+
 std::size_t total_weight(std::span<const Waiting> batches) {
   std::size_t weight = 0;
   for (const Waiting& batch : batches) weight += batch.submission.weight;
@@ -82,6 +92,15 @@ Instant AdmissionQueue::origin_heard(const Waiting& batch) const {
   return origins_.at(batch.submission.origin).heard;
 }
 
+std::vector<Waiting*> AdmissionQueue::unrouted() {
+  std::vector<Waiting*> found;
+  for (auto& [key, queue] : queues_) {
+    for (auto batch = queue.batches.rbegin(); batch != queue.batches.rend() && !batch->routed_under; ++batch)
+      found.push_back(&*batch);
+  }
+  return found;
+}
+
 bool AdmissionQueue::has_next_over(std::size_t weight) const {
   return weight_ > weight && std::ranges::any_of(queues_, [&](const auto& at) {
            return !at.second.batches.empty() && at.second.batches.front().submission.weight > weight;
@@ -132,6 +151,10 @@ std::vector<Waiting> AdmissionQueue::take(std::size_t room, Instant now, const T
     const bool waits = held(queue->batches.front());
     if (!waits && !accept(queue->batches.front())) break;
     turns.pop();
+    if (queue->batches.front().must_uncouple) {
+      uncouple_first(*queue);
+      line_up(*queue);
+    }
     if (waits) continue;
     served_ = std::max(served_, queue->served);
     queue->served = finish(queue);
@@ -143,6 +166,13 @@ std::vector<Waiting> AdmissionQueue::take(std::size_t room, Instant now, const T
   weight_ -= total_weight(taken);
   KESTREL_ASSERT(turns.empty() || weight_ > 0);
   return taken;
+}
+
+void AdmissionQueue::uncouple_first(PublisherQueue& queue) {
+  const std::vector<Waiting> writes = uncouple(queue.batches.front());
+  weight_ += total_weight(writes) - queue.batches.front().submission.weight;
+  queue.batches.pop_front();
+  queue.batches.insert(queue.batches.begin(), writes.begin(), writes.end());
 }
 
 void AdmissionQueue::put_back(std::vector<Waiting> batches) {

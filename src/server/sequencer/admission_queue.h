@@ -20,7 +20,10 @@ struct Waiting {
   std::optional<ChannelIndex> tight;          ///< The channel whose air that counts, unless it is the link's.
   ChannelSet channels;                        ///< Those of the keys that it names.
   std::optional<std::uint32_t> routed_under;  ///< The version of the schema for which `channels` holds.
+  bool must_uncouple = false;                 ///< It is a train whose writes need a verdict each.
 };
+
+std::vector<Waiting> uncouple(const Waiting& train);
 
 /// Names a queue.
 using QueueKey = std::tuple<std::string, OriginId, std::uint64_t>;
@@ -50,7 +53,7 @@ class AdmissionQueue {
   /// a large one that must go alone, would keep that waiting for ever. Any nameless connection may be
   /// another's next, so a batch passes one that was sent earlier only if that one's connection has looked
   /// open since, or has closed and a batch has waited long. A queue is passed over from the first batch that
-  /// is `held`.
+  /// is `held`, unless that marks it to be uncoupled.
   std::vector<Waiting> take(std::size_t room, Instant now, const Test& accept, const Test& held);
   /// Undoes the end of the last take().
   void put_back(std::vector<Waiting> batches);
@@ -65,6 +68,8 @@ class AdmissionQueue {
   [[nodiscard]] Moment last_word(const Waiting& batch) const;
   /// When that reached the broadcaster.
   [[nodiscard]] Instant origin_heard(const Waiting& batch) const;
+  /// The newest batches, whose channels are not known yet. They stay where they are until a queue changes.
+  std::vector<Waiting*> unrouted();
   /// Whether the next batch of any queue is heavier than that.
   [[nodiscard]] bool has_next_over(std::size_t weight) const;
   [[nodiscard]] std::size_t weight() const { return weight_; }
@@ -81,6 +86,7 @@ class AdmissionQueue {
     Instant heard;
   };
 
+  void uncouple_first(PublisherQueue& queue);
   void forget_old_ends(Instant now);
   PublisherQueue& queue_for(const Submission& submission);
   /// Batches that were sent until then may go in any order.

@@ -43,6 +43,11 @@ std::optional<publishers::Receipt> BatchGate::check_this_try(Submission& submiss
   return std::nullopt;
 }
 
+bool BatchGate::has_other_rights(const Batch& batch) {
+  const publishers::PublisherAccount* account = batch.credential == 0 ? nullptr : account_of(batch);
+  return account != nullptr && batch.rights != account->rights_digest;
+}
+
 const publishers::PublisherAccount* BatchGate::account_of(const Batch& batch) {
   if (const auto met = accounts_.find(batch.credential); met != accounts_.end()) return &met->second;
   const auto row = table_.rows.find(batch.publisher_id);

@@ -17,6 +17,8 @@ class BatchGate {
 
   /// The refusal, if the batch may not be part of the version. Otherwise it is confined to its rights.
   std::optional<publishers::Receipt> check(Submission& submission);
+  /// Whether its server checked it against other rights than its publisher has now.
+  bool has_other_rights(const Batch& batch);
 
  private:
   std::optional<publishers::Receipt> check_this_try(Submission& submission);

@@ -4,7 +4,6 @@
 
 #include "base/record/assert.h"
 #include "format/report_codec/section_codec.h"
-#include "server/sequencer/batch_gate.h"
 #include "server/sequencer/timing.h"
 
 namespace kestrel::sequencer {
@@ -38,6 +37,14 @@ void route(Waiting& waiting, const store::ChannelStores& store) {
   for (const SourceClaim& claim : batch.claims) {
     for (const std::string& key : claim.keys) waiting.channels.add(store.router().channel_of(key));
   }
+}
+
+void route_all(const std::vector<Waiting*>& batches, const store::ChannelStores& store,
+               const ForEach& for_each) {
+  std::size_t keys = 0;
+  for (const Waiting* batch : batches) keys += batch->submission.batch->commands.size();
+  share_out(for_each, store.channels().size() > 1 ? keys : 0, batches.size(),
+            [&](std::size_t at) { route(*batches[at], store); });
 }
 
 /// Adds up the air that the chosen batches are expected to take.
@@ -96,7 +103,7 @@ std::optional<std::string> only_new_key(const Batch& batch, const store::Channel
 }
 
 /// Takes out the batches that the gate refuses.
-void pass_through(BatchGate gate, const RetryTable& retries, std::vector<Waiting>& batches,
+void pass_through(BatchGate& gate, const RetryTable& retries, std::vector<Waiting>& batches,
                   std::vector<Decision>& refused) {
   for (Waiting& batch : batches) {
     if (std::optional<publishers::Receipt> receipt = gate.check(batch.submission)) {
@@ -117,9 +124,10 @@ Proposal Sequencer::proposal(const store::ChannelStores& store, const RetryTable
   Proposal proposal;
   if (admission.closed.empty()) {
     std::vector<Decision> refused;
-    std::vector<Waiting> batches = choose(store, admission, retries, now, refused);
-    pass_through(BatchGate(admission.publishers, store.schema(), retries, admission.time), retries, batches,
-                 refused);
+    route_all(waiting_.unrouted(), store, for_each_);
+    BatchGate gate(admission.publishers, store.schema(), retries, admission.time);
+    std::vector<Waiting> batches = choose(store, admission, retries, gate, now, refused);
+    pass_through(gate, retries, batches, refused);
     proposal = fit(std::move(batches), store, retries, admission);
     std::ranges::move(refused, std::back_inserter(proposal.decisions));
   }
@@ -156,7 +164,7 @@ void Sequencer::account(Proposal& proposal, const Admission& admission, Instant 
 }
 
 std::vector<Waiting> Sequencer::choose(const store::ChannelStores& store, const Admission& admission,
-                                       const RetryTable& retries, Instant now,
+                                       const RetryTable& retries, BatchGate& gate, Instant now,
                                        std::vector<Decision>& refused) {
   AirTally air;
   AirTally with_next;
@@ -171,6 +179,9 @@ std::vector<Waiting> Sequencer::choose(const store::ChannelStores& store, const 
     if (awaits_log(batch, now) || batch.channels.meets(closed)) return true;
     verdict = closed_connections_.judge(batch, waiting_, retries, now);
     if (verdict == kWaits) return true;
+    batch.must_uncouple = batch.submission.batch->is_train &&
+                          (verdict != kMayCommit || gate.has_other_rights(*batch.submission.batch));
+    if (batch.must_uncouple) return true;
     // The first is tried whatever the estimate, since only coding it tells whether it can ever fit.
     const bool untried_first = weight == 0 && !batch.air_bytes && !batch.channels.meets(short_of_room_);
     const auto estimate = static_cast<std::size_t>(air_for_weight_ * share(batch.submission.weight, 1));
@@ -212,14 +223,21 @@ Proposal Sequencer::fit(std::vector<Waiting> batches, const store::ChannelStores
   // One great batch must not leave the versions after it short for long.
   constexpr std::size_t kLeastWeight = kLeastVersionBudget / 32;
   most_weight_ = std::min(most_weight_ + most_weight_ / 16, kMostVersionBudget);
+  const auto uncouples_alone = [&] {
+    return batches.size() == 1 && uncouple_where(batches, store, [](std::size_t /*at*/) { return true; });
+  };
   for (bool copies = !admission.copy_work.keys.empty(); !batches.empty() || copies; copies = false) {
     try {
       Trial trial = try_out(batches, store, retries, admission, copies);
+      const auto is_bad = [&](std::size_t at) {
+        return trial.proposal.decisions[at].receipt.status == Status::kRejected;
+      };
+      if (trial.fits && uncouple_where(batches, store, is_bad)) continue;
       if (trial.fits) {
         trial.proposal.spent = std::move(batches);
         return std::move(trial.proposal);
       }
-      if (copies) continue;
+      if (copies || uncouples_alone()) continue;
       if (trial.air > trial.room)
         short_of_room_ |= trial.tight ? ChannelSet::only(*trial.tight) : ChannelSet::every();
       if (batches.size() == 1 && trial.air > trial.largest) {
@@ -228,7 +246,7 @@ Proposal Sequencer::fit(std::vector<Waiting> batches, const store::ChannelStores
       if (batches.size() == 1) return turn_away(std::move(batches.front()), trial, admission);
       make_room(batches, trial);
     } catch (const std::exception& failure) {
-      if (copies) continue;
+      if (copies || uncouples_alone()) continue;
       // Whatever it was, the next broadcaster would meet it too.
       if (batches.size() == 1) return turn_away(std::move(batches.front()), failure, admission);
       most_weight_ = std::max(total_weight(batches) / 2, kLeastWeight);
@@ -236,6 +254,22 @@ Proposal Sequencer::fit(std::vector<Waiting> batches, const store::ChannelStores
     }
   }
   return {};
+}
+
+bool Sequencer::uncouple_where(std::vector<Waiting>& batches, const store::ChannelStores& store,
+                               const std::function<bool(std::size_t)>& wanted) {
+  const std::size_t before = batches.size();
+  for (std::size_t at = 0; Waiting & batch : std::exchange(batches, {})) {
+    if (!wanted(at++) || !batch.submission.batch->is_train) {
+      batches.push_back(std::move(batch));
+      continue;
+    }
+    for (Waiting& write : uncouple(batch)) {
+      route(write, store);
+      closed_connections_.chosen(batches.emplace_back(std::move(write)));
+    }
+  }
+  return batches.size() > before;
 }
 
 void Sequencer::make_room(std::vector<Waiting>& batches, const Trial& trial) {

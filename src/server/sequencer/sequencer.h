@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/sequencer/admission_queue.h"
+#include "server/sequencer/batch_gate.h"
 #include "server/sequencer/capacity.h"
 #include "server/sequencer/closed_connections.h"
 #include "server/sequencer/proposal.h"
@@ -62,7 +63,11 @@ class Sequencer {
 
   /// Those that might undo a later write go to `refused`.
   std::vector<Waiting> choose(const store::ChannelStores& store, const Admission& admission,
-                              const RetryTable& retries, Instant now, std::vector<Decision>& refused);
+                              const RetryTable& retries, BatchGate& gate, Instant now,
+                              std::vector<Decision>& refused);
+  /// Uncouples the trains at the places that are `wanted`, and says whether there were any.
+  bool uncouple_where(std::vector<Waiting>& batches, const store::ChannelStores& store,
+                      const std::function<bool(std::size_t)>& wanted);
   /// Whether it reads, while reads have had their share of the log.
   [[nodiscard]] bool awaits_log(const Waiting& batch, Instant now) const;
   /// Puts back some of the batches of a trial that was short of room.

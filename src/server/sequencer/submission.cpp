@@ -24,7 +24,8 @@ void write_batch(Writer& out, const Batch& batch) {
   batch.commands.write(out);
   loads::write_load_steps(out, batch.load_steps);
   loads::write_claims(out, batch.claims);
-  out.varint((batch.opens_run ? 1 : 0) + (batch.spoilt ? 2 : 0) + (batch.counts_from_start ? 4 : 0));
+  out.varint((batch.opens_run ? 1 : 0) + (batch.spoilt ? 2 : 0) + (batch.counts_from_start ? 4 : 0) +
+             (batch.is_train ? 8 : 0));
   write_instant(out, batch.received);
   write_instant(out, batch.open_until);
   out.varint(batch.round_trip.count());
@@ -48,7 +49,8 @@ Batch read_batch(Reader& in) {
   batch.commands = CommandList::read(in);
   batch.load_steps = loads::read_load_steps(in);
   batch.claims = loads::read_claims(in);
-  const std::uint64_t flags = in.bounded(7);
+  const std::uint64_t flags = in.bounded(15);
+  batch.is_train = (flags & 8U) != 0;
   batch.opens_run = (flags & 1U) != 0;
   batch.spoilt = (flags & 2U) != 0;
   batch.counts_from_start = (flags & 4U) != 0;
@@ -81,6 +83,19 @@ std::size_t weight_of(const Batch& batch) {
     for (const std::string& key : claim.keys) weight += sizeof(std::uint64_t) + key.size();
   }
   return weight;
+}
+
+std::vector<Submission> uncouple(const Submission& train) {
+  Batch terms = *train.batch;
+  terms.commands = {};
+  terms.is_train = false;
+  std::vector<Submission> writes;
+  for (Ticket ticket = train.first_ticket(); const Command command : train.batch->commands) {
+    const auto batch = std::make_shared<Batch>(terms);
+    batch->commands.push_back(command);
+    writes.push_back({train.origin, ticket++, train.stream, batch, weight_of(*batch), train.late});
+  }
+  return writes;
 }
 
 void mark_if_late(ForwardRequest& request, Version head, Duration interval) {

@@ -9,7 +9,7 @@ namespace kestrel::sequencer {
 
 /// Drawn at random by each server process, so that a restarted one never claims an earlier receipt.
 using OriginId = std::uint64_t;
-/// Rises with each batch that one origin accepts.
+/// Rises with each batch that one origin accepts. The writes of a train have those just before its own.
 using Ticket = std::uint64_t;
 using Connection = std::pair<OriginId, std::uint64_t>;
 
@@ -22,7 +22,13 @@ struct Submission {
   bool late = false;       ///< Not sent. The broadcaster sets it, and then refuses the batch.
 
   [[nodiscard]] Connection connection() const { return {origin, stream}; }
+  [[nodiscard]] Ticket first_ticket() const {
+    return ticket - (batch->is_train ? batch->commands.size() : 0);
+  }
 };
+
+/// Each write of a train, as it would have been submitted alone.
+std::vector<Submission> uncouple(const Submission& train);
 
 /// Submissions of one origin, in ticket order. They may commit in `epoch` and in no other.
 struct ForwardRequest {
