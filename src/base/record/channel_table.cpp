@@ -31,6 +31,14 @@ ChannelIndex by_longest_prefix(const ChannelTable& table, std::uint32_t schema_v
   return channel;
 }
 
+/// Numbers that differ are ordered as their keys are.
+std::uint64_t first_bytes_of(std::string_view key) {
+  std::uint64_t bytes = 0;
+  for (std::size_t at = 0; at < sizeof bytes; ++at)
+    bytes = bytes << 8U | (at < key.size() ? static_cast<std::uint8_t>(key[at]) : 0U);
+  return bytes;
+}
+
 }  // namespace
 
 std::string_view ChannelTable::name(ChannelIndex channel) const {
@@ -130,10 +138,16 @@ KeyRouter::KeyRouter(const ChannelTable& table, std::uint32_t schema_version) {
     if (channel == runs_.back().channel) continue;
     runs_.back().range.upper = bound;
     runs_.push_back({{bound}, channel});
+    starts_.push_back(first_bytes_of(bound));
   }
 }
 
 const KeyRun& KeyRouter::run_of(std::string_view key) const {
+  const std::uint64_t start = first_bytes_of(key);
+  std::size_t at = 0;
+  for (std::size_t span = starts_.size(); span > 1; span -= span / 2)
+    at += starts_[at + span / 2] <= start ? span / 2 : 0;
+  if (starts_[at] < start) return runs_[at];
   const auto lower = [](const KeyRun& run) -> std::string_view { return run.range.lower; };
   return *std::prev(std::ranges::upper_bound(runs_, key, {}, lower));
 }

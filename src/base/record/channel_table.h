@@ -88,6 +88,8 @@ class KeyRouter {
 
  private:
   std::vector<KeyRun> runs_{KeyRun{}};
+  std::vector<std::uint64_t> starts_{
+      0};  ///< The first bytes of each run's lower bound, which settle most searches.
 };
 
 }  // namespace record

@@ -31,7 +31,6 @@ class Effort {
     throw TooMuchEffort(too_large("the batch lists, delists, moves or reads records with over " +
                                   std::to_string(most_) + " values in all"));
   }
-  void spend_on_text(const Value& value) { spend(text_values(value)); }
   void spend_on(const Row& row) {
     std::size_t values = row.size();
     for (const Value& value : row) values += text_values(value);

@@ -8,7 +8,9 @@ namespace kestrel::store {
 Lane::Entry& Lane::entry_for(const LocatedCommand& command) {
   const Page& page = *store_->peek(command.page);
   const auto slot = page.find(command.command.key);
-  if (!slot) return unstored_[std::string(command.command.key)];
+  if (!slot)
+    return unstored_.try_emplace(std::string(command.command.key), Entry{PendingChanges(memory_)})
+        .first->second;
   Entry*& entry = stored_[record_id(command.page, *slot)];
   if (entry == nullptr) entry = &stored_entries_.emplace_back(Entry{PendingChanges(page, *slot, memory_)});
   return *entry;
@@ -17,14 +19,18 @@ Lane::Entry& Lane::entry_for(const LocatedCommand& command) {
 std::optional<Lane::Failure> Lane::run(std::span<const LocatedCommand* const> commands) {
   ++run_count_;
   before_run_.clear();
-  before_run_.reserve(commands.size());
+  new_in_run_.clear();
+  new_in_run_.reserve(commands.size());
   if (stored_.empty()) stored_.reserve(commands.size());
   for (std::size_t index = 0; index < commands.size(); ++index) {
     if (index % kCommandsFetchedTogether == 0) prefetch_commands(*store_, commands.subspan(index));
     const LocatedCommand& next = *commands[index];
     Entry& entry = entry_for(next);
-    if (std::exchange(entry.saved_in_run, run_count_) != run_count_)
+    if (const std::size_t saved = std::exchange(entry.saved_in_run, run_count_); saved == 0) {
+      new_in_run_.push_back(&entry);
+    } else if (saved != run_count_) {
       before_run_.emplace_back(&entry, entry.pending);
+    }
     try {
       CommandResult result = entry.pending.run(store_->schema(), next.command, *effort_);
       // Its neighbours belong to other threads, so the usual empty one is not written.
@@ -39,6 +45,7 @@ std::optional<Lane::Failure> Lane::run(std::span<const LocatedCommand* const> co
 void Lane::undo() {
   for (auto& [entry, pending] : before_run_) entry->pending = std::move(pending);
   before_run_.clear();
+  for (Entry* entry : std::exchange(new_in_run_, {})) entry->pending.reset();
 }
 
 void Lane::sort() {

@@ -48,6 +48,7 @@ class Lane {
   std::map<std::string, Entry> unstored_;
   std::size_t run_count_ = 0;
   std::vector<std::pair<Entry*, PendingChanges>> before_run_;
+  std::vector<Entry*> new_in_run_;
 
   std::vector<std::pair<RecordId, const PendingChanges*>> edited_;
   std::vector<RecordId> delisted_;

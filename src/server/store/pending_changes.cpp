@@ -39,17 +39,17 @@ std::uint32_t PendingChanges::set(const Schema& schema, const CommandView& comma
   std::uint32_t gained = 0;
   listed_ = true;
   written_.reserve(command.field_count());
-  command.for_each_field([&](FieldIndex field, Value&& value) {
+  command.for_each_field([&](FieldIndex field, const Value& value) {
     check_value_type(schema, field, value);
     if (field == kKeyField) {
       if (value != Value(std::string(command.key)))
         throw InputError("the key field cannot differ from the key");
       return;
     }
-    Value& target = written(field, effort);
-    gained += has_value(value) && !has_value(target) ? 1 : 0;
-    grew = grew || plain_bytes(value) > plain_bytes(target);
-    target = std::move(value);
+    ValueView& target = written(field, effort);
+    gained += has_value(value) && !target.has_value() ? 1 : 0;
+    grew = grew || plain_bytes(value) > target.plain_bytes();
+    target = keep(value);
   });
   if (grew) check_record_size(command.key.size() + extent().bytes);
   return gained;
@@ -60,7 +60,7 @@ std::uint32_t PendingChanges::clear(const Schema& schema, const CommandView& com
   command.for_each_field([&](FieldIndex field, const Value& /*unused*/) {
     check_value_type(schema, field, {});
     if (field == kKeyField) throw InputError("the key field cannot be cleared. Delete the key instead");
-    cleared += has_value(std::exchange(written(field, effort), {})) ? 1 : 0;
+    cleared += std::exchange(written(field, effort), {}).has_value() ? 1 : 0;
   });
   const bool may_delist = cleared > 0 && !command.keeps_listing;
   if (may_delist && extent().values == 0) delist(effort);
@@ -85,34 +85,46 @@ PendingChanges::Extent PendingChanges::extent() const {
     extent.bytes += column.textual ? column.text(slot_).size() : sizeof(std::int64_t);
   }
   for (const Written& entry : written_) {
-    extent.values = extent.values + (has_value(entry.latest) ? 1 : 0) - (has_value(entry.stored) ? 1 : 0);
-    extent.bytes = extent.bytes + plain_bytes(entry.latest) - plain_bytes(entry.stored);
+    extent.values = extent.values + (entry.latest.has_value() ? 1 : 0) - (entry.stored.has_value() ? 1 : 0);
+    extent.bytes = extent.bytes + entry.latest.plain_bytes() - entry.stored.plain_bytes();
   }
   return extent;
 }
 
-Value& PendingChanges::written(FieldIndex field, Effort& effort) {
-  auto place = std::ranges::lower_bound(written_, field, {}, &Written::field);
-  if (place == written_.end() || place->field != field) {
-    const Value stored = page_ == nullptr ? Value() : page_->columns[field]->get(slot_);
-    effort.spend_on_text(stored);
-    place = written_.insert(place, {field, stored, stored});
+ValueView& PendingChanges::written(FieldIndex field, Effort& effort) {
+  auto place = written_.end();
+  if (!written_.empty() && written_.back().field >= field) {
+    place = std::ranges::lower_bound(written_, field, {}, &Written::field);
+    if (place->field == field) return place->latest;
   }
-  return place->latest;
+  const ValueView stored = page_ == nullptr ? ValueView() : ValueView::in(*page_->columns[field], slot_);
+  effort.spend(stored.text().size() / Effort::kTextBytesInValue);
+  return written_.insert(place, {field, stored, stored})->latest;
+}
+
+ValueView PendingChanges::keep(const Value& value) {
+  if (const auto* number = std::get_if<std::int64_t>(&value)) return ValueView(*number);
+  const auto* text = std::get_if<std::string>(&value);
+  if (text == nullptr) return {};
+  char* copy = written_.get_allocator().allocate_object<char>(text->size());
+  return ValueView(std::string_view(copy, text->copy(copy, text->size())));
 }
 
 Row PendingChanges::row(const Schema& schema, std::string_view key) const {
   Row values = page_ == nullptr ? Row(schema.fields.size()) : page_->row(slot_);
   values[kKeyField] = std::string(key);
-  for (const Written& entry : written_) values[entry.field] = entry.latest;
+  for (const Written& entry : written_) entry.latest.copy_to(values[entry.field] = {});
   return values;
 }
 
 void PendingChanges::write_edits(RecordId id, std::vector<Edit>& edits, std::vector<Value>& previous) const {
   for (const auto& [field, stored, latest] : written_) {
     if (stored == latest) continue;
-    edits.push_back({id, field, false, latest});
-    previous.push_back(stored);
+    Edit& edit = edits.emplace_back();
+    edit.id = id;
+    edit.field = field;
+    latest.copy_to(edit.value);
+    stored.copy_to(previous.emplace_back());
   }
 }
 

@@ -6,6 +6,7 @@
 #include "base/record/batch.h"
 #include "server/store/effort.h"
 #include "server/store/page.h"
+#include "server/store/value_view.h"
 
 namespace kestrel::store {
 
@@ -13,10 +14,16 @@ namespace kestrel::store {
 class PendingChanges {
  public:
   /// For a key that the store does not hold.
-  PendingChanges() = default;
+  explicit PendingChanges(std::pmr::memory_resource& memory) : written_(&memory) {}
   /// For a stored record. The page and the memory must outlive the draft.
   PendingChanges(const Page& page, std::size_t slot, std::pmr::memory_resource& memory)
       : page_(&page), slot_(slot), listed_(true), written_(&memory) {}
+
+  /// The same record, as no command had touched it.
+  void reset() {
+    listed_ = page_ != nullptr;
+    written_.clear();
+  }
 
   /// Throws InputError or TooMuchEffort, and is then fit only to be thrown away.
   CommandResult run(const Schema& schema, const CommandView& command, Effort& effort);
@@ -34,8 +41,8 @@ class PendingChanges {
   };
   struct Written {
     FieldIndex field = 0;
-    Value stored;
-    Value latest;
+    ValueView stored;
+    ValueView latest;
   };
 
   std::uint32_t set(const Schema& schema, const CommandView& command, Effort& effort);
@@ -44,7 +51,9 @@ class PendingChanges {
   /// Of the fields but the key. It copies nothing, since a batch may ask once for each command.
   [[nodiscard]] Extent extent() const;
   /// The field's present value, to be overwritten.
-  Value& written(FieldIndex field, Effort& effort);
+  ValueView& written(FieldIndex field, Effort& effort);
+  /// Copies any text to its memory.
+  ValueView keep(const Value& value);
 
   const Page* page_ = nullptr;
   std::size_t slot_ = 0;
