@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <span>
+#include <vector>
 
 #include "kestrel/status.h"
 
@@ -42,6 +43,11 @@ class PacketSource {
   /// How many packets it can keep between two drains. With enough, an idle terminal drains only four times a
   /// second. With zero, it drains at least every 30 ms. The figure may change.
   [[nodiscard]] virtual std::size_t capacity() const { return 0; }
+
+  /// File descriptors that poll() finds readable when reports have arrived, and that stay open as long as the
+  /// source. With none, a terminal looks for an awaited version on a timer, and finds it a few milliseconds
+  /// later.
+  [[nodiscard]] virtual std::vector<int> report_descriptors() const { return {}; }
 };
 
 }  // namespace v1

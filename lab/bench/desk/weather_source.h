@@ -32,6 +32,9 @@ class WeatherSource : public PacketSource {
   }
   [[nodiscard]] std::uint64_t overflows() const override;
   [[nodiscard]] std::size_t capacity() const override { return sockets_->capacity(); }
+  [[nodiscard]] std::vector<int> report_descriptors() const override {
+    return sockets_->report_descriptors();
+  }
 
  private:
   using Held = std::multimap<BootTime, std::pair<Bytes, std::uint8_t>>;

@@ -8,8 +8,9 @@ namespace kestrel::os {
 /// Its one thread starts with the first job, and ends with the last copy of the executor. `name` is the
 /// thread's, and must outlive it. Calls must not overlap.
 ///
-/// The thread has its caller's priority. At a lower one it would starve on a busy core while it held the
-/// allocator's lock, and so stall every other thread, and whoever waits for it to end.
+/// A job waits, for up to 10 s, until no other thread wants the core. It then runs at its caller's priority.
+/// At a lower one it would starve on a busy core while it held the allocator's lock, and so stall every other
+/// thread, and whoever waits for it to end.
 Executor background_thread(const char* name);
 
 }  // namespace kestrel::os

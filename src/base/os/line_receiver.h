@@ -24,6 +24,10 @@ class LineReceiver {
   /// Blocks until something is queued, the timeout passes or a signal arrives.
   void wait(Duration timeout) const { wait_for_any(descriptors(), timeout); }
   [[nodiscard]] std::vector<int> descriptors() const;
+  /// That of the reports' socket, unless they share one with the rest.
+  [[nodiscard]] std::optional<int> report_descriptor() const {
+    return reports_are_apart() ? std::optional(reports_.value().descriptor()) : std::nullopt;
+  }
 
   [[nodiscard]] UdpAddress address() const { return main_.address(); }
   [[nodiscard]] const std::optional<std::string>& buffer_warning() const { return main_.buffer_warning(); }

@@ -21,6 +21,10 @@ constexpr std::size_t kRegainingDivisor = 8;
 constexpr Duration kLongestCut = std::chrono::minutes(1);
 /// Tracked records as they were at the versions of open snapshots may take this part of the cache.
 constexpr std::size_t kEarlierCopiesDivisor = 32;
+/// Each pinned read searches the rings by itself. Past this many, they rest between drains, though not for so
+/// long that the rings could move on.
+constexpr int kPinnedReadsAtOnce = 4;
+constexpr Duration kLongestPinnedRest = kUsualPageLag / 3;
 /// A read may repeat a field, but one record of its answer must stay small.
 constexpr std::size_t kMostFieldsNamed = 4 * kMaxFields;
 /// An answer is made for a moment and is its caller's, so even a small cache allows this much.
@@ -394,11 +398,16 @@ void OpenReads::maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Ins
     reserves_weighed_ = now;
     regain_reserves(cache);
   }
+  auto takes_turn = [now, turns = 0](Open& open) mutable {
+    if (++turns > kPinnedReadsAtOnce && now - open.worked < kLongestPinnedRest) return false;
+    open.worked = now;
+    return true;
+  };
   const bool is_crowded = watched_bytes(cache) > cache.capacity() / 3;
   for (auto& [id, open] : reads_) {
     // A scan of the newest version is redone only when it is asked for its answer, or to free its spare keys.
     const bool freed = is_crowded && open.read->give_up_spare(cache);
-    if (!open.read->query().prefix || open.pinned != nullptr || freed) work(open, cache);
+    if (freed || (open.pinned != nullptr ? takes_turn(open) : !open.read->query().prefix)) work(open, cache);
     if (freed) note_cut();
     if (open.read->newly_in_hand(cache)) ++completions_;
     const std::optional<Version> awaited = open.pinned != nullptr ? open.pinned->awaited() : std::nullopt;

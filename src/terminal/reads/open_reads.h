@@ -71,6 +71,7 @@ class OpenReads {
     bool begun = false;
     std::optional<Version> awaited_in_vain;
     Instant awaited_since;
+    Instant worked;  ///< When maintain() last gave the pinned read a turn.
     // Its part of the three totals.
     std::size_t unwatched_keys = 0;
     std::size_t watch_bytes = 0;

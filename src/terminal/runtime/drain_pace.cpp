@@ -17,6 +17,10 @@ constexpr Duration kPauseForPages = 100ms;
 constexpr Duration kPauseForVersions = 28ms;
 /// A version is looked for this long after it is due, and then each time that its delay has tripled.
 constexpr Duration kLeeway = 3ms;
+/// Reports wake the receiver at most this often, and so that it rests for this many times as long as it
+/// works.
+constexpr Duration kLeastPause = 500us;
+constexpr int kRestForWork = 6;
 constexpr int kPausePerLateness = 8;
 constexpr int kWakesInMean = 8;
 /// A thread waits this long only where several others are queueing for each core.
@@ -26,6 +30,11 @@ constexpr Duration kLatenessOfShortage = 15ms;
 constexpr std::size_t kAssumedCapacity = 180;
 constexpr Duration kCountingSpan = 200ms;
 constexpr double kRateKeptEachSpan = 0.98;
+/// The first span ends at the first drain, so the rate is known after the second. Until then it may be this.
+constexpr int kSpansToKnowRate = 2;
+constexpr double kMostPacketsASecond = 100'000;
+/// A wake-up may be this late on a machine that is not overloaded.
+constexpr Duration kUsualDelay = 40ms;
 
 }  // namespace
 
@@ -35,6 +44,7 @@ void DrainPace::drained(std::size_t packets, Instant now) {
   const double rate = static_cast<double>(counted_) / seconds(now - std::exchange(counting_since_, now));
   const double kept = std::exchange(counted_, 0) == 0 ? 1 : kRateKeptEachSpan;
   most_packets_a_second_ = std::max(rate, most_packets_a_second_ * kept);
+  spans_counted_ = std::min(spans_counted_ + 1, kSpansToKnowRate);
 }
 
 void DrainPace::woke(Duration lateness) {
@@ -44,9 +54,11 @@ void DrainPace::woke(Duration lateness) {
 bool DrainPace::is_short_of_time() const { return lateness_ > kLatenessOfShortage; }
 
 Duration DrainPace::safe_pause(Duration most) const {
-  // Half of the room is for a wake-up that comes late.
-  const double room = static_cast<double>(capacity_ == 0 ? kAssumedCapacity : capacity_) / 2;
-  return std::clamp(from_seconds(room / most_packets_a_second_), kLeeway,
+  const double rate = spans_counted_ < kSpansToKnowRate ? kMostPacketsASecond : most_packets_a_second_;
+  const Duration filling =
+      from_seconds(static_cast<double>(capacity_ == 0 ? kAssumedCapacity : capacity_) / rate);
+  // At least half of the room is for a wake-up that comes late.
+  return std::clamp(std::clamp(filling - kUsualDelay, filling / 4, filling / 2), kLeeway,
                     capacity_ == 0 ? kPauseForVersions : most);
 }
 
@@ -66,6 +78,10 @@ Duration DrainPace::pause(Awaited awaited, Instant next_version_due, Instant now
           : std::min(look > now ? look - now : 2 * (now - next_version_due), kPauseForVersions);
   // While others queue for the processor, waking often would only lengthen the queue.
   return std::min(std::max(wanted, kPausePerLateness * (lateness_ - kLeeway)), longest_pause());
+}
+
+Duration DrainPace::least_pause(Duration work) const {
+  return std::max({kLeastPause, kRestForWork * work, kPausePerLateness * (lateness_ - kLeeway)});
 }
 
 }  // namespace kestrel::runtime

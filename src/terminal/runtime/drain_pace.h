@@ -27,14 +27,17 @@ class DrainPace {
   [[nodiscard]] Duration pause_for_pages(Awaited awaited) const;
   /// The pause after a drain at `now`.
   [[nodiscard]] Duration pause(Awaited awaited, Instant next_version_due, Instant now) const;
+  /// How long the receiver rests before reports may wake it, after a drain of them that took `work`.
+  [[nodiscard]] Duration least_pause(Duration work) const;
 
  private:
   [[nodiscard]] Duration safe_pause(Duration most) const;
 
   std::size_t capacity_;
-  /// It falls slowly, so that the end of a fade is no surprise. It starts at that of a very fast link.
+  /// It falls slowly, so that the end of a fade is no surprise.
   double most_packets_a_second_ = 12'000;
-  Duration lateness_{};  ///< The mean of the latest wake-ups.
+  int spans_counted_ = 0;  ///< Up to the few in which the link may be of any speed.
+  Duration lateness_{};    ///< The mean of the latest wake-ups.
   Instant counting_since_;
   std::size_t counted_ = 0;
 };

@@ -31,6 +31,20 @@ TEST(DrainPace, NeverLetsTheSourceFillEvenAfterAFade) {
   }
 }
 
+TEST(DrainPace, LeavesMostOfTheSourceFreeOnAGigabitLinkFromTheStart) {
+  DrainPace pace(3600);
+  Instant now(1h);
+  EXPECT_LT(follow(pace, now, 85'000), 3600 / 3);
+}
+
+TEST(DrainPace, BoundsHowOftenReportsWakeTheReceiver) {
+  DrainPace pace(2000);
+  EXPECT_EQ(pace.least_pause(10us), 500us);
+  EXPECT_EQ(pace.least_pause(1ms), 6ms);
+  for (int wake = 0; wake < 100; ++wake) pace.woke(20ms);
+  EXPECT_GT(pace.least_pause(10us), 100ms);
+}
+
 TEST(DrainPace, SleepsLongOnlyWithASourceThatSaysItHasRoom) {
   DrainPace roomy(2000);
   DrainPace unknown(0);
@@ -52,8 +66,9 @@ TEST(DrainPace, LeavesPagesLongerOnlyWhereTheyFitAndNobodyWaits) {
 }
 
 TEST(DrainPace, FindsAnAwaitedVersionSoonAfterItComes) {
-  const DrainPace pace(2000);
-  const Instant due(1h);
+  DrainPace pace(2000);
+  Instant due(1h);
+  follow(pace, due, 3500);
   for (const Duration delay : {0ms, 1ms, 3ms, 9ms, 600ms}) {
     Instant now = due - 23ms;
     while (now < due + delay) now += pace.pause(Awaited::kVersion, due, now);
@@ -63,7 +78,8 @@ TEST(DrainPace, FindsAnAwaitedVersionSoonAfterItComes) {
 
 TEST(DrainPace, WakesLessOftenOnlyWhileTheProcessorIsShort) {
   DrainPace pace(100'000);
-  const Instant now(1h);
+  Instant now(1h);
+  follow(pace, now, 3500);
   const auto pause_after = [&](Duration lateness) {
     for (int wake = 0; wake < 100; ++wake) pace.woke(lateness);
     return pace.pause(Awaited::kVersion, now + 20ms, now);

@@ -1,5 +1,6 @@
 #include "terminal/runtime/intake.h"
 
+#include "base/record/limits.h"
 #include "format/wire/packet.h"
 
 namespace kestrel::runtime {
@@ -45,11 +46,11 @@ void Intake::close() {
   source_.reset();
 }
 
-std::optional<Instant> Intake::take_turn() {
+std::optional<Intake::NextTurn> Intake::take_turn() {
   const Instant woke = os::local_now();
   const std::lock_guard lock(mutex_);
-  if (next_drain_ != Instant() && woke >= next_drain_)
-    pace_.woke(woke - next_drain_ + std::exchange(preempted_, {}));
+  if (next_drain_ != Instant())
+    pace_.woke(std::max(woke - next_drain_, Duration()) + std::exchange(preempted_, {}));
   // Pages are taken at the last wake-up before they are due. A gap needs repair, which travels with them.
   const Demand& demand = notifier_.demand();
   const Instant following = woke + pace_.pause(demand.at(woke), announcer_.next_version_due(), woke);
@@ -57,6 +58,7 @@ std::optional<Instant> Intake::take_turn() {
   const bool urgent = !announcer_.all_groups_live();
   const Duration patience =
       urgent ? Duration::zero() : pause_for_pages / kGivingWayDivisor - kPauseAfterGivingWay;
+  const Duration worked = os::thread_time();
   run({.whole = following > emptied_wholly_ + pause_for_pages || urgent || pages_left_since_,
        .gives_way_until = pages_left_since_.value_or(woke) + patience});
   if (!source_) return std::nullopt;
@@ -65,10 +67,13 @@ std::optional<Instant> Intake::take_turn() {
   const Instant latest = pages_left_since_ ? now + kPauseAfterGivingWay
                                            : emptied_wholly_ + pace_.pause_for_pages(demand.for_pages(now));
   next_drain_ = std::max(os::local_now(), std::min(next, latest));
-  return next_drain_;
+  if (demand.at(now) != Awaited::kVersion) return NextTurn{next_drain_, next_drain_};
+  const Instant earliest =
+      now + pace_.least_pause(emptied_wholly_ < woke ? os::thread_time() - worked : Duration());
+  return NextTurn{std::min(earliest, next_drain_), next_drain_, source_->report_descriptors()};
 }
 
-bool Intake::is_fresh() const { return os::local_now() - emptied_.load() < kFresh; }
+bool Intake::is_fresh() const { return os::local_now() - finished_.load() < kFresh; }
 
 void Intake::take_reports() {
   if (is_fresh()) return;
@@ -99,6 +104,8 @@ void Intake::run(Drain drain) {
       if (!drain.for_caller)
         preempted_ += emptied_.load() - drain.began - (os::thread_time() - drain.thread_time);
       finish(*drain.hold->core);
+      // Otherwise slow housekeeping would have every caller begin with a drain, and with more of it.
+      finished_ = os::local_now();
     }
     drain.hold.reset();
   } catch (const std::exception& error) {
@@ -196,7 +203,9 @@ void Intake::finish(core::TerminalCore& core) {
   if (now < next_count_) return;
   next_count_ = now + 500ms;
   pace_.set_capacity(source_->capacity());
-  losses_ = source_->overflows() + arrived_.overflows() + pages_dropped_;
+  const std::uint64_t losses = source_->overflows() + arrived_.overflows() + pages_dropped_;
+  if (losses != losses_) loss_felt_until_ = now + 2 * std::max(core.status(now).cycle, kMinCycle);
+  losses_ = losses;
 }
 
 }  // namespace kestrel::runtime

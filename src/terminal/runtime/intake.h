@@ -15,6 +15,13 @@ namespace kestrel::runtime {
 /// must never answer again.
 class Intake {
  public:
+  /// When the receiver is to take its next turn.
+  struct NextTurn {
+    Instant earliest;
+    Instant latest;
+    std::vector<int> descriptors;  ///< Between those two, it is as soon as one of these is readable.
+  };
+
   /// It keeps both references.
   Intake(SharedCore& core, Notifier& notifier) : core_(core), notifier_(notifier), announcer_(notifier) {}
 
@@ -25,12 +32,14 @@ class Intake {
 
   /// Takes in the reports that have arrived, and the pages if they are due. Gives when to call it again, or
   /// nothing once it is closed.
-  std::optional<Instant> take_turn();
+  std::optional<NextTurn> take_turn();
   /// Takes in the reports that have arrived, unless that has only just been done.
   void take_reports();
 
   /// Packets lost on this machine.
   [[nodiscard]] std::uint64_t losses() const { return losses_; }
+  /// Whether it has lost any recently enough to sway the measure of the link's loss.
+  [[nodiscard]] bool has_lately_lost() const { return os::local_now() < loss_felt_until_.load(); }
 
  private:
   /// One emptying of the source.
@@ -59,8 +68,10 @@ class Intake {
   SharedCore& core_;
   Notifier& notifier_;
   std::atomic<Instant> emptied_{};
+  std::atomic<Instant> finished_{};  ///< When the core had dealt with that.
   std::atomic<unsigned> callers_waiting_ = 0;
   std::atomic<std::uint64_t> losses_ = 0;
+  std::atomic<Instant> loss_felt_until_{};
 
   std::timed_mutex mutex_;  ///< Guards all that follows.
   std::unique_ptr<PacketSource> source_;
@@ -71,7 +82,7 @@ class Intake {
   PacketQueue pages_;    ///< Those that reports have overtaken.
   std::uint64_t pages_dropped_ = 0;
   Instant next_drain_;
-  Duration preempted_{};  ///< In the receiver's drains, since its last timed wake-up.
+  Duration preempted_{};  ///< In the receiver's drains, since its last wake-up.
   Instant emptied_wholly_;
   std::optional<Instant> pages_left_since_;  ///< When a whole drain first gave way, if none has ended since.
   std::size_t packets_since_then_ = 0;

@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "terminal/runtime/local_drops.h"
 #include "terminal/runtime/test_feed.h"
 
 namespace kestrel::client_testing {
@@ -175,10 +176,19 @@ TEST_F(BufferedAir, ALateTerminalDropsPagesAndKeepsEveryReport) {
     ASSERT_LT(Wait::Clock::now(), deadline);
     std::this_thread::sleep_for(10ms);
   }
+  EXPECT_THAT(terminal.status().warnings,
+              testing::Contains(testing::HasSubstr("this machine has lately dropped")));
   const Answer answer = terminal.read(moving_bids(), kPatience);
   EXPECT_GT(answer.stamp.version, before);
   expect_bids_at(answer, answer.stamp.version);
   EXPECT_EQ(terminal.status().reading("gaps_abandoned"), 0);
+}
+
+TEST(LocalDrops, AreNotCalledAWeakSignal) {
+  Progress progress{Readiness::kStale, Cause::kWeakSignal, "the signal is too weak"};
+  runtime::blame_this_machine(progress);
+  EXPECT_EQ(progress.cause, Cause::kGap);
+  EXPECT_EQ(progress.reason, runtime::kLocalDropsWarning);
 }
 
 }  // namespace

@@ -5,9 +5,12 @@
 namespace kestrel::runtime {
 namespace {
 
-core::ReadId open_or_refuse(SharedCore& shared, core::Query query) {
+/// The core reads some fields of this many keys in one slice.
+constexpr std::size_t kMostQuickKeys = 2048;
+
+core::ReadId open_or_refuse(core::TerminalCore& core, core::Query query) {
   try {
-    return shared.use([&](core::TerminalCore& core, Instant) { return core.open(std::move(query)); });
+    return core.open(std::move(query));
   } catch (const InputError& error) {
     throw Refused(error.what());
   }
@@ -19,10 +22,17 @@ OpenRead::OpenRead(SharedState& state, core::Query query)
     : state_(state),
       pinned_(query.pin.has_value()),
       flat_(query.flat),
-      prefix_(query.prefix),
-      id_(open_or_refuse(state.core, std::move(query))) {
+      quick_(!pinned_ && query.fields && (query.prefix ? query.limit : query.keys.size()) <= kMostQuickKeys),
+      prefix_(query.prefix) {
   // In slices, so that the receiver and other callers get the core in between.
-  while (state_.core.use([this](core::TerminalCore& core, Instant) { return core.prepare(id_); })) continue;
+  for (bool more = true; more;) {
+    const Precedence::Step step(state_.precedence, quick_);
+    more = state_.core.use([&](core::TerminalCore& core, Instant) {
+      if (id_ != 0) return core.prepare(id_);
+      id_ = open_or_refuse(core, std::move(query));
+      return !quick_ || core.prepare(id_);
+    });
+  }
 }
 
 OpenRead::~OpenRead() {
@@ -35,7 +45,10 @@ Answer OpenRead::give(const Wait& wait) const {
 }
 
 Answer OpenRead::give(const Wait& wait, AnswerOrder::Lock& leaving) const {
+  bool quick = quick_;
   return Waiter(state_.notifier, wait).until([&] {
+    // Any news wakes all the reads that are waiting for the air.
+    const Precedence::Step step(state_.precedence, std::exchange(quick, false));
     AnswerOrder::Lock lock = pinned_ ? AnswerOrder::Lock() : state_.order.lock();
     Attempt<Answer> attempt = pinned_ ? try_to_give_pinned(lock) : try_to_give();
     if (std::holds_alternative<Answer>(attempt)) leaving = std::move(lock);
@@ -50,7 +63,7 @@ Attempt<Answer> OpenRead::take(Taken& taken) const {
   });
   taken.add(outcome);
   if (const auto* pending = std::get_if<core::Pending>(&outcome))
-    return state_.silence.explain(to_progress(*pending));
+    return state_.explain(to_progress(*pending));
   return to_answer(std::get<core::CoreAnswer>(std::move(outcome)), prefix_, flat_);
 }
 

@@ -32,6 +32,7 @@ class OpenRead {
   SharedState& state_;
   bool pinned_;
   bool flat_;
+  bool quick_;
   std::optional<std::string> prefix_;
   core::ReadId id_ = 0;
 };

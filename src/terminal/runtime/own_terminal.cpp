@@ -62,7 +62,10 @@ class OwnTerminal::Running {
   /// These sentences hold no figure that moves, since the daemon logs each new one.
   void warn_of_slow_reads(TerminalStatus& status) const {
     constexpr std::uint64_t kHeavyLossPerMillion = 50'000;
-    if (status.reading("pages_lost_per_million") > kHeavyLossPerMillion) {
+    if (state_.intake.has_lately_lost()) {
+      status.warnings.emplace_back(kLocalDropsWarning);
+      blame_this_machine(status.progress);
+    } else if (status.reading("pages_lost_per_million") > kHeavyLossPerMillion) {
       status.warnings.emplace_back(
           "packet loss is spoiling pages, so records that are not cached come slowly: check the link, "
           "add a second line, or raise the feed's design_loss");

@@ -2,6 +2,8 @@
 
 #include <future>
 
+#include "base/os/udp_receiver.h"
+
 namespace kestrel::runtime {
 
 Receiver::Receiver(SharedState& state, FloorPersister& floor_persister, std::unique_ptr<PacketSource> source,
@@ -15,8 +17,12 @@ Receiver::Receiver(SharedState& state, FloorPersister& floor_persister, std::uni
   thread_ = std::jthread([&state, open = std::move(open)](const std::stop_token& stop) mutable {
     pthread_setname_np(pthread_self(), "kestrel-receive");
     open();
-    for (std::optional<Instant> next; !stop.stop_requested() && (next = state.intake.take_turn());)
-      state.notifier.demand().sleep(*next - os::local_now(), stop);
+    for (std::optional<Intake::NextTurn> next; !stop.stop_requested() && (next = state.intake.take_turn());) {
+      state.notifier.demand().sleep(next->earliest - os::local_now(), stop);
+      const Instant now = os::local_now();
+      if (next->earliest < next->latest && now < next->latest)
+        os::wait_for_any(next->descriptors, next->latest - now);
+    }
     state.intake.close();
   });
   opened.get();

@@ -4,16 +4,25 @@
 #include "terminal/runtime/answer_order.h"
 #include "terminal/runtime/editions.h"
 #include "terminal/runtime/intake.h"
+#include "terminal/runtime/local_drops.h"
+#include "terminal/runtime/precedence.h"
 #include "terminal/runtime/silence_warnings.h"
 
 namespace kestrel::runtime {
 
-/// Locks are taken in this order: the order's, the intake's, the core's, the notifier's.
+/// Locks are taken in this order: the precedence's, the order's, the intake's, the core's, the notifier's.
 struct SharedState {
   explicit SharedState(std::shared_ptr<Editions> shown = std::make_shared<Editions>())
       : editions(std::move(shown)) {}
 
+  /// Adds to a reason what this machine has to do with it.
+  [[nodiscard]] Progress explain(Progress progress) const {
+    if (intake.has_lately_lost()) blame_this_machine(progress);
+    return silence.explain(std::move(progress));
+  }
+
   std::shared_ptr<Editions> editions;
+  Precedence precedence;
   AnswerOrder order{&editions->floor};
   SharedCore core{[this] { intake.take_reports(); }};
   Notifier notifier{&editions->revocations};

@@ -83,6 +83,15 @@ void SocketSource::drain_each(
   silence_.set(std::move(warnings));
 }
 
+std::vector<int> SocketSource::report_descriptors() const {
+  std::vector<int> descriptors;
+  for (const Join& join : joins_) {
+    if (const std::optional<int> descriptor = join.sockets.report_descriptor())
+      descriptors.push_back(*descriptor);
+  }
+  return descriptors;
+}
+
 std::uint64_t SocketSource::overflows() const {
   std::uint64_t drops = 0;
   for (const Join& join : joins_) drops += join.sockets.counters().kernel_drops;

@@ -25,6 +25,7 @@ class SocketSource final : public PacketSource {
   void drain_reports(const PacketSink& sink) override;
   [[nodiscard]] std::uint64_t overflows() const override;
   [[nodiscard]] std::size_t capacity() const override { return joins_.front().sockets.capacity(); }
+  [[nodiscard]] std::vector<int> report_descriptors() const override;
   [[nodiscard]] std::optional<std::string> buffer_warning() const {
     return joins_.front().sockets.buffer_warning();
   }
