@@ -38,10 +38,10 @@ RealRun::RealRun(const recording::RunFolder& run, const workload::LinkProfile& l
     : run_(run),
       air_(air),
       warm_up_(warm_up),
-      tapped_(run.tap_log(), span_of(run).from, findings_),
+      tapped_(run, link.channels, span_of(run).from, findings_),
       publishing_(run.publisher_log(), tapped_, findings_),
       evidence_{link, tapped_, publishing_, span_of(run)},
-      origin_(find_origin(air, tapped_, link.delay)) {
+      origin_(find_origin(air, tapped_[kRestChannel], link.delay)) {
   for (std::uint32_t place = 0; place < air.digests.size(); ++place)
     places_.emplace(air.digests[place], place);
   if (watched().end - watched().start < std::chrono::seconds(1))

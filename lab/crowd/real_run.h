@@ -43,7 +43,7 @@ class RealRun {
   const AirMap& air_;
   Duration warm_up_;
   check::Findings findings_{recording::Time()};
-  check::AirRecord tapped_;
+  check::ChannelAirs tapped_;
   check::PublishingRecord publishing_;
   check::Evidence evidence_;
   recording::Time origin_;  ///< Of the recording's first packet.

@@ -1,6 +1,6 @@
 #include "lab/workload/link_profile.h"
 
-#include <set>
+#include <algorithm>
 
 #include "lab/workload/json_file.h"
 
@@ -28,16 +28,31 @@ std::uint64_t seed_of(Json json) {
   return seed->is_uint64() ? static_cast<std::uint64_t>(*seed) : static_cast<std::int64_t>(*seed);
 }
 
-std::vector<TerminalGroup> read_groups(Json json, std::size_t usual_cache_bytes) {
-  std::set<std::string_view> channels;
-  for (const Json channel : list_at(json, "channels")) channels.emplace(channel["name"]);
+ChannelTable read_channel_list(Json json) {
+  std::vector<Json> listed = list_at(json, "channels");
+  std::ranges::stable_partition(listed, [](Json channel) {
+    const std::vector<Json> prefixes = list_at(channel, "prefixes");
+    return prefixes.empty() || std::ranges::any_of(prefixes, [](Json prefix) { return std::string_view(prefix).empty(); });
+  });
+  ChannelTable table;
+  for (const Json channel : listed) {
+    for (const std::string_view prefix : list_at(channel, "prefixes")) {
+      if (!prefix.empty()) table.routes.push_back({std::string(prefix), static_cast<ChannelIndex>(table.names.size())});
+    }
+    table.names.emplace_back(std::string_view(channel["name"]));
+  }
+  check_channels(table);
+  return table;
+}
+
+std::vector<TerminalGroup> read_groups(Json json, const ChannelTable& channels, std::size_t usual_cache_bytes) {
   std::vector<TerminalGroup> groups;
   for (const Json entry : list_at(json, "terminals")) {
     TerminalGroup& group =
         groups.emplace_back(TerminalGroup{number_or(entry, "share", 1), usual_cache_bytes});
     if (member(entry, "cache_bytes")) group.cache_bytes = count_at(entry, "cache_bytes");
     for (const Json name : list_at(entry, "channels")) {
-      if (!channels.contains(group.channels.emplace_back(name)))
+      if (!channels.find(group.channels.emplace_back(name)))
         throw InputError("a group of terminals hears the unknown channel '" + group.channels.back() + "'");
     }
   }
@@ -51,6 +66,19 @@ std::size_t LinkProfile::group_of(std::size_t terminal) const {
   for (double end = 0; group + 1 < groups.size() && position_of(terminal) >= (end += groups[group].share);)
     ++group;
   return group;
+}
+
+ChannelSet LinkProfile::heard_by(std::size_t terminal) const {
+  if (channels.count() == 1) return channels.all();
+  ChannelSet heard;
+  for (const std::string& name : groups[group_of(terminal)].channels) heard.add(channels.find(name).value());
+  return heard.empty() ? channels.all() : heard;
+}
+
+Duration LinkProfile::delay_of(ChannelSet heard) const {
+  Duration skew{};
+  for (const ChannelIndex channel : heard) skew = std::max(skew, skews[channel]);
+  return delay + skew;
 }
 
 LinkProfile read_link_profile(const std::filesystem::path& workload) {
@@ -76,7 +104,7 @@ LinkProfile read_link_profile(const std::filesystem::path& workload) {
     }
   });
   if (const auto file = workload / "channels.json"; exists(file))
-    read_json(file, [&link](Json json) { link.groups = read_groups(json, link.terminal_cache_bytes); });
+    read_json(file, [&link](Json json) { link.channels = read_channel_list(json); link.groups = read_groups(json, link.channels, link.terminal_cache_bytes); });
   if (link.groups.empty()) link.groups = {{.cache_bytes = link.terminal_cache_bytes}};
   return link;
 }

@@ -1,10 +1,11 @@
-// A workload's link.json, and the groups of terminals in its channels.json.
+// A workload's link.json, and the channels and groups of terminals in its channels.json.
 #pragma once
 
 #include <filesystem>
 #include <vector>
 
-#include "base/record/basics.h"
+#include "base/record/by_channel.h"
+#include "base/record/channel_table.h"
 
 namespace kestrel::lab::workload {
 
@@ -47,11 +48,16 @@ struct LinkProfile {
   std::vector<Fade> fades;
   /// They take consecutive shares of the positions. The last has any terminals that are left over.
   std::vector<TerminalGroup> groups;
+  ChannelTable channels;  ///< The first also takes the keys that no prefix claims.
+  ByChannel<Duration> skews{};  ///< What a run adds to `delay`.
 
   [[nodiscard]] double position_of(std::size_t terminal) const {
     return (static_cast<double>(terminal) + 0.5) / static_cast<double>(terminals);
   }
   [[nodiscard]] std::size_t group_of(std::size_t terminal) const;
+  [[nodiscard]] ChannelSet heard_by(std::size_t terminal) const;
+  /// That of the slowest among them.
+  [[nodiscard]] Duration delay_of(ChannelSet heard) const;
 };
 
 /// Throws InputError.

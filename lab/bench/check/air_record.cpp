@@ -1,7 +1,6 @@
 #include "lab/bench/check/air_record.h"
 
 #include <boost/icl/interval_set.hpp>
-#include <numeric>
 
 namespace kestrel::lab::check {
 namespace {
@@ -227,9 +226,8 @@ void AirRecord::describe(Result& result) const {
          {"dropped_oversize", totals_.oversize},
          {"unreadable", totals_.unreadable},
          {"missed_by_the_link", totals_.missed}};
-  const auto all = std::reduce(totals_.bytes_by_use.begin(), totals_.bytes_by_use.end());
   for (std::size_t use = 0; use < totals_.uses.size(); ++use) {
-    air["shares"][totals_.uses[use]] = std::round(share(totals_.bytes_by_use[use], all) * 1e4) / 1e4;
+    air["shares"][totals_.uses[use]] = std::round(share(totals_.bytes_by_use[use], bytes()) * 1e4) / 1e4;
   }
 }
 

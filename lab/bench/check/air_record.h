@@ -1,9 +1,10 @@
-// What the tap heard: when each version aired, in which packets, and how long the cycle took.
+// What one channel's tap heard: when each version aired, in which packets, and how long the cycle took.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <numeric>
 
 #include "lab/bench/check/cycle_meter.h"
 #include "lab/bench/check/findings.h"
@@ -56,6 +57,7 @@ class AirRecord {
   [[nodiscard]] const CycleMeter& meter() const { return meter_; }
   [[nodiscard]] Duration cycle() const { return cycle_; }
   [[nodiscard]] Duration announced_cycle() const { return announced_cycle_; }
+  [[nodiscard]] std::uint64_t bytes() const { return std::reduce(totals_.bytes_by_use.begin(), totals_.bytes_by_use.end()); }
   void describe(Result& result) const;
 
  private:

@@ -15,7 +15,7 @@ constexpr std::size_t kTroublesListed = 20;
 
 struct Conduct {
   Spell run;
-  Duration skew{};
+  std::vector<Duration> skews;
   std::vector<recording::FaultMade> faults;
   std::vector<recording::Trouble> troubles;
   std::map<std::string, std::vector<double>> back_in_seconds;
@@ -27,7 +27,7 @@ Conduct read_conduct(const recording::RunFolder& run) {
       run.run_log(),
       [&](const recording::RunStarted& started) {
         conduct.run.from = started.at;
-        conduct.skew = started.skew;
+        conduct.skews = started.skews;
       },
       [&](const recording::RunEnded& ended) { conduct.run.to = ended.at; },
       [&](const recording::FaultMade& fault) { conduct.faults.push_back(fault); },
@@ -59,7 +59,7 @@ void judge_terminals(const recording::RunFolder& run, const Evidence& evidence, 
   for (std::size_t first = 0; first < numbers.size();) {
     std::vector<std::unique_ptr<TerminalRecord>> terminals(std::min(allowed_cores(), numbers.size() - first));
     for_each_number(terminals.size(), [&](std::size_t index) {
-      terminals[index] = std::make_unique<TerminalRecord>(run, numbers[first + index], evidence.run.to);
+      terminals[index] = std::make_unique<TerminalRecord>(run, numbers[first + index], evidence.run.to, evidence.link);
       judge_terminal(*terminals[index], evidence, findings);
     });
     for (const auto& terminal : terminals) take(*terminal);
@@ -107,8 +107,9 @@ Result check_run(const std::filesystem::path& workload, const workload::Updates&
   Conduct conduct = read_conduct(run);
   Findings findings(conduct.run.from);
   workload::LinkProfile link = workload::read_link_profile(workload);
-  link.delay += conduct.skew;
-  const AirRecord air(run.tap_log(), conduct.run.from, findings);
+  conduct.skews.resize(kMaxChannels);
+  std::ranges::copy(conduct.skews, link.skews.begin());
+  const ChannelAirs air(run, link.channels, conduct.run.from, findings);
   air.judge_lineages(conduct.faults, findings);
   const PublishingRecord publishing(run.publisher_log(), air, findings);
   if (!publishing.all_known())

@@ -792,8 +792,60 @@ TEST_F(CheckTest, TakesEachKindOfWaitFromItsWorstGroup) {
   EXPECT_EQ(result["worst_group_wait_s"]["power_on_prices"]["p99"], 4.0);
 }
 
+/// A and B are in channels of their own, and a third has nothing that is read.
+class ChannelsCheckTest : public CheckTest {
+ protected:
+  ChannelsCheckTest() {
+    write("channels.json", R"({"channels": [{"name": "a", "prefixes": ["A"]}, {"name": "b", "prefixes": ["B"]},
+                                            {"name": "c", "prefixes": ["C"]}]})");
+    for (const std::size_t channel : {1, 2}) {
+      recording::EventWriter log(recording::RunFolder{folder.path()}.tap_log(channel));
+      for (recording::Event event : tap) {
+        if (auto* packet = std::get_if<recording::PacketAired>(&event)) packet->packet += channel * kOfChannel;
+        log.write(event);
+      }
+    }
+  }
+
+  static constexpr workload::Digest kOfChannel = 1'000'000;
+};
+
+TEST_F(ChannelsCheckTest, AGapBearsOnlyOnTheReadsThatTouchItsChannel) {
+  terminal.insert(terminal.end(), {recording::GapOpened{at(45), at(45), 2}, recording::SilenceBegan{at(45), 2}});
+  answer_prices(48.5, 48);
+  terminal.emplace_back(recording::GapClosed{at(49), true, 2});
+  EXPECT_EQ(check()["violations"], 0);
+  terminal.insert(terminal.end(), {recording::GapOpened{at(50), at(50), 1}, recording::GapClosed{at(50.1), true, 0}});
+  answer_prices(50.5, 49);
+  terminal.emplace_back(recording::GapClosed{at(51), true, 1});
+  expect_only("P5");
+}
+
+TEST_F(ChannelsCheckTest, FindsAnAnswerFromAChannelThatHasFallenSilent) {
+  terminal.emplace_back(recording::SilenceBegan{at(45), 1});
+  answer_prices(48.5, 45);
+  expect_only("P5");
+}
+
+TEST_F(ChannelsCheckTest, FindsAVersionThatOneChannelMissedWithoutAGap) {
+  answer_prices(39.5, 39);
+  pass_over_41({kOfChannel + 41});
+  expect_only("P5");
+}
+
+TEST_F(ChannelsCheckTest, FindsAnAnswerThatMixesItsChannelsVersions) {
+  answer(ask(70.25), 70.5, 70, {quote("A", 110), quote("B", 200)});
+  expect_only("P2");
+}
+
+TEST_F(ChannelsCheckTest, FindsABatchThatOneChannelNeverAired) {
+  std::filesystem::remove(recording::RunFolder{folder.path()}.tap_log(1));
+  recording::EventWriter(recording::RunFolder{folder.path()}.tap_log(1)).write(recording::AirTotals{});
+  expect_only("P1");
+}
+
 TEST_F(CheckTest, LeavesTheSkewOutOfTheAge) {
-  conduct[0] = recording::RunStarted{kStart, 100ms};
+  conduct[0] = recording::RunStarted{kStart, {100ms}};
   terminal.insert(terminal.end(), {recording::Readable{at(69.01), 69}, recording::Readable{at(70.05), 70}});
   EXPECT_NEAR(check()["age_ms"]["p50"].get<double>(), 50, 1);
 }

@@ -141,7 +141,7 @@ TEST(Forgery, OfOneRecordByOneUpdateIsCaughtAmongRightAnswers) {
 
   const recording::Time began = recording::now();
   Findings of_no_air({});
-  const AirRecord air(run.tap_log(), {}, of_no_air);
+  const ChannelAirs air(run, {}, {}, of_no_air);
   const PublishingRecord publishing(run.publisher_log(), air, of_no_air);
   ValueCheck values;
   for (const std::size_t number : run.terminals()) {

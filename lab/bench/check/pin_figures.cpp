@@ -26,7 +26,7 @@ void PinFigures::add(const TerminalRecord& terminal) {
 // Disks turn without a seam, so cycles are counted from the run's start.
 void PinFigures::add_finished(const recording::Answered& answer, recording::Time began) {
   ++by_route_.at(answer.route);
-  const Duration cycle = std::max({evidence_.air.announced_cycle(), evidence_.air.cycle(), Duration(1)});
+  const Duration cycle = std::max(evidence_.air.longest_cycle(), Duration(1));
   if (answer.route + 1U != by_route_.size()) return;
   in_a_later_cycle_ +=
       (answer.at - evidence_.run.from) / cycle > (began - evidence_.run.from) / cycle ? 1 : 0;

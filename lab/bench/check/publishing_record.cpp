@@ -19,7 +19,7 @@ void went_back(const PublishingRecord::Receipt& receipt, const PublishingRecord:
 
 }  // namespace
 
-PublishingRecord::PublishingRecord(const std::filesystem::path& publisher_log, const AirRecord& air,
+PublishingRecord::PublishingRecord(const std::filesystem::path& publisher_log, const ChannelAirs& air,
                                    Findings& findings)
     : air_(air) {
   recording::read_events(
@@ -85,17 +85,18 @@ void PublishingRecord::judge_order(Findings& findings) {
 
 void PublishingRecord::judge_airing(Findings& findings) {
   std::optional<std::uint64_t> version;
+  recording::Time first;
   recording::Time aired;
   for (const Receipt& receipt : receipts_) {
-    if (std::exchange(version, receipt.version) != receipt.version) aired = air_.aired(receipt.version);
-    if (aired <= receipt.acknowledged + kOnAirWithin && aired >= receipt.sent) {
+    if (std::exchange(version, receipt.version) != receipt.version) std::tie(first, aired) = air_.aired(receipt.version);
+    if (aired <= receipt.acknowledged + kOnAirWithin && first >= receipt.sent) {
       time_to_air_.add(aired - receipt.sent);
       continue;
     }
     findings.broke(
         Promise::kSavedAndAired, receipt.acknowledged,
         fmt::format("line {} was acknowledged in version {}, which {}", receipt.line + 1, receipt.version,
-                    aired < receipt.sent ? "had aired before it was sent" : "did not air in 10 s"));
+                    first < receipt.sent ? "had aired before it was sent" : "did not air in 10 s"));
   }
 }
 

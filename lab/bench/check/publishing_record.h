@@ -1,7 +1,7 @@
 // What the publishers sent and were told.
 #pragma once
 
-#include "lab/bench/check/air_record.h"
+#include "lab/bench/check/channel_airs.h"
 
 namespace kestrel::lab::check {
 
@@ -17,7 +17,7 @@ class PublishingRecord {
   };
 
   /// Holds each acknowledgement against P1 and P6.
-  PublishingRecord(const std::filesystem::path& publisher_log, const AirRecord& air, Findings& findings);
+  PublishingRecord(const std::filesystem::path& publisher_log, const ChannelAirs& air, Findings& findings);
 
   /// In the order in which they took effect.
   [[nodiscard]] const std::vector<Receipt>& receipts() const { return receipts_; }
@@ -45,7 +45,7 @@ class PublishingRecord {
   /// Between two acknowledgements, or from the last of them to the last outcome.
   [[nodiscard]] Duration longest_gap() const;
 
-  const AirRecord& air_;
+  const ChannelAirs& air_;
   std::vector<Receipt> receipts_;
   std::vector<recording::Time> first_acknowledged_from_;  ///< For each receipt, of it and all later ones.
   std::map<std::uint32_t, Publisher> publishers_;

@@ -9,7 +9,7 @@ void TerminalFigures::add(const TerminalRecord& terminal) {
   Duration lived{};
   std::uint64_t resident_bytes = 0;
   for (const Life& life : terminal.lives) {
-    add_ages(life);
+    add_ages(life, evidence_.link.delay_of(terminal.heard));
     for (const recording::FaultMade& fault : evidence_.faults) add_failover(life, fault);
     gaps_ += life.gaps.size();
     gaps_abandoned_ += std::ranges::count_if(
@@ -34,15 +34,15 @@ void TerminalFigures::add(const TerminalRecord& terminal) {
 }
 
 // Every update that was sent once the terminal was first readable, and that became readable in its life.
-void TerminalFigures::add_ages(const Life& life) {
+void TerminalFigures::add_ages(const Life& life, Duration delay) {
   if (life.steps.empty()) return;
   auto step = life.steps.begin();
   for (const auto& receipt : evidence_.publishing.receipts()) {
     if (receipt.sent < life.steps.front().readable.at) continue;
     while (step != life.steps.end() && step->readable.version < receipt.version) ++step;
     if (step != life.steps.end()) {
-      ages_.add(step->readable.at - receipt.sent - evidence_.link.delay, receipt.records);
-    } else if (life.on.to - receipt.acknowledged > 10s + evidence_.link.delay) {
+      ages_.add(step->readable.at - receipt.sent - delay, receipt.records);
+    } else if (life.on.to - receipt.acknowledged > 10s + delay) {
       ages_.add_endless(receipt.records);
     }
   }

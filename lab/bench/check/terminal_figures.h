@@ -26,7 +26,7 @@ class TerminalFigures {
     [[nodiscard]] double resident_mb() const { return static_cast<double>(peak_resident_bytes) / 1e6; }
   };
 
-  void add_ages(const Life& life);
+  void add_ages(const Life& life, Duration delay);
   void add_failover(const Life& life, const recording::FaultMade& fault);
 
   const Evidence& evidence_;

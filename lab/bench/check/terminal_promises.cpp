@@ -24,13 +24,14 @@ Moment highest(Moment one, Moment other) {
   return {std::max(one.lineage, other.lineage), std::max(one.version, other.version)};
 }
 
+/// Gaps are judged on one channel at a time.
 class Judge {
  public:
-  Judge(const TerminalRecord& terminal, const Evidence& evidence, Findings& findings)
-      : terminal_(terminal),
+  Judge(const TerminalRecord& terminal, ChannelIndex channel, const Evidence& evidence, Findings& findings)
+      : terminal_(terminal), channel_(channel), air_(evidence.air[channel]), delay_(evidence.link.delay_of(ChannelSet::only(channel))),
         evidence_(evidence),
         findings_(findings),
-        losses_(evidence.air.losses(terminal.dropped)) {}
+        losses_(air_.losses(terminal.dropped)) {}
 
   void order() {
     std::vector<std::pair<recording::Time, Moment>> floors;  // Every answer raises it, a pinned one too.
@@ -62,16 +63,23 @@ class Judge {
     }
   }
 
+  /// An answer is judged on the first channel that it touches.
   void age(const recording::Answered& answer) {
+    if (*terminal_.portfolios.at(answer.ask.portfolio).channels.begin() != channel_) return;
     const recording::Time committed = evidence_.publishing.committed_by(answer.version);
-    if (!evidence_.air.is_of_lineage(answer.version, answer.lineage, answer.at) ||
+    if (!air_.is_of_lineage(answer.version, answer.lineage, answer.at) ||
         committed > answer.at + 1s) {
       broke(Promise::kOneVersion, answer, "no such version had aired");
       return;
     }
     const Duration age = made_at(answer) - committed;
-    if (const Duration allowed = evidence_.air.meter().oldest_allowed(committed, made_at(answer));
-        age > allowed) {
+    // A read that is pinned or follows links may touch any channel.
+    const PlannedPortfolio& portfolio = terminal_.portfolios.at(answer.ask.portfolio);
+    const bool is_plain = answer.step == recording::Step::kWhole && !portfolio.shape.follows;
+    Duration allowed{};
+    for (const ChannelIndex channel : is_plain ? portfolio.channels : terminal_.heard)
+      allowed = std::max(allowed, evidence_.air[channel].meter().oldest_allowed(committed, made_at(answer)));
+    if (age > allowed) {
       broke(Promise::kFresh, answer,
             fmt::format("it was {:.1f} s old, and {:.1f} s is allowed", seconds(age), seconds(allowed)));
     }
@@ -79,7 +87,7 @@ class Judge {
 
   /// A pinned snapshot is exempt: no later version, missed or not, bears on its own.
   void gaps(const Life& life, const recording::Answered& answer) {
-    if (answer.step != recording::Step::kWhole) return;
+    if (answer.step != recording::Step::kWhole || !touches(answer)) return;
     const recording::Time at = made_at(answer);
     const auto gap = std::ranges::upper_bound(life.gaps, at, {}, &Gap::told);
     const auto silence = std::ranges::upper_bound(life.silences, at - kLongestSilence, {}, &Spell::from);
@@ -96,12 +104,17 @@ class Judge {
   void unnoticed_gaps(const Life& life) {
     // A terminal may join the other section later than the first, but has by its first answer from it.
     const auto first_whole = std::ranges::find_if(life.answers, [this](const recording::Answered& answer) {
-      return answer.step == recording::Step::kWhole && !is_of_prices(answer);
+      return answer.step == recording::Step::kWhole && !is_of_prices(answer) && touches(answer);
+    });
+    // Among several, a channel takes no part in the terminal's version before it is tuned in, or in a gap.
+    const auto first = std::ranges::find_if(life.answers, [this](const recording::Answered& answer) {
+      return answer.step == recording::Step::kWhole && touches(answer);
     });
     for (std::size_t index = 1; index < life.steps.size(); ++index) {
       const auto& [step, after_gap, prices_only] = life.steps[index];
       if (after_gap) continue;
       const std::uint64_t before = life.steps[index - 1].readable.version;
+      if (terminal_.heard.size() > 1 && (prices_only || first == life.answers.end() || first->version > before)) continue;
       std::optional<std::uint64_t> missed = missed_in(0, before, step);
       if (!missed && !prices_only && first_whole != life.answers.end() && first_whole->version <= before)
         missed = missed_in(1, before, step);
@@ -124,14 +137,14 @@ class Judge {
     std::optional<std::uint32_t> block;
     std::uint64_t lost_bytes = 0;
     for (auto version = step.version; version > before; --version) {
-      const AirRecord::Reception direct = evidence_.air.reception(version, section, losses_);
+      const AirRecord::Reception direct = air_.reception(version, section, losses_);
       lost_bytes += direct.lost_bytes;
       if (!direct.vouchers || direct.vouchers->second != block)
         later_heard = std::min(later_heard, heard_in_block);
       const auto in_time = [&](recording::Time heard) {
-        return heard <= step.at - evidence_.link.delay && heard - slack <= later_heard;
+        return heard <= step.at - delay_ && heard - slack <= later_heard;
       };
-      if (!in_time(direct.whole) && !in_time(evidence_.air.repairable(
+      if (!in_time(direct.whole) && !in_time(air_.repairable(
                                         version, section, std::max<std::uint64_t>(lost_bytes, 1), losses_)))
         return version;
       // One that began in an earlier block ended in a later one than the reports before it.
@@ -141,6 +154,8 @@ class Judge {
     }
     return std::nullopt;
   }
+
+  [[nodiscard]] bool touches(const recording::Answered& answer) const { return terminal_.portfolios.at(answer.ask.portfolio).channels.has(channel_); }
 
   [[nodiscard]] bool is_of_prices(const recording::Answered& answer) const {
     return terminal_.portfolios.at(answer.ask.portfolio).shape.prices;
@@ -157,8 +172,8 @@ class Judge {
   bool revalidated(const Gap& gap, const recording::Answered& answer) {
     if (gap.repaired || gap.open.to == recording::Time::max() || answer.hints.empty() || cleared_ == &gap)
       return true;
-    const recording::Time from = gap.open.from - evidence_.link.delay - kLongestBlock;
-    if (evidence_.air.could_revalidate(from, made_at(answer), losses_)) cleared_ = &gap;
+    const recording::Time from = gap.open.from - delay_ - kLongestBlock;
+    if (air_.could_revalidate(from, made_at(answer), losses_)) cleared_ = &gap;
     return cleared_ == &gap;
   }
 
@@ -170,6 +185,9 @@ class Judge {
   }
 
   const TerminalRecord& terminal_;
+  ChannelIndex channel_;
+  const AirRecord& air_;
+  Duration delay_;
   const Evidence& evidence_;
   Findings& findings_;
   Losses losses_;
@@ -179,13 +197,16 @@ class Judge {
 }  // namespace
 
 void judge_terminal(const TerminalRecord& terminal, const Evidence& evidence, Findings& findings) {
-  Judge judge(terminal, evidence, findings);
-  judge.order();
-  for (const Life& life : terminal.lives) {
-    judge.unnoticed_gaps(life);
-    for (const recording::Answered& answer : life.answers) {
-      judge.age(answer);
-      judge.gaps(life, answer);
+  for (const ChannelIndex channel : terminal.heard) {
+    Judge judge(terminal, channel, evidence, findings);
+    if (channel == *terminal.heard.begin()) judge.order();
+    const std::vector<Life> own = terminal.heard.size() > 1 ? terminal.lives_on(channel) : std::vector<Life>();
+    for (const Life& life : terminal.heard.size() > 1 ? own : terminal.lives) {
+      judge.unnoticed_gaps(life);
+      for (const recording::Answered& answer : life.answers) {
+        judge.age(answer);
+        judge.gaps(life, answer);
+      }
     }
   }
 }

@@ -10,7 +10,7 @@ namespace kestrel::lab::check {
 /// What every part of the checker may consult.
 struct Evidence {
   const workload::LinkProfile& link;
-  const AirRecord& air;
+  const ChannelAirs& air;
   const PublishingRecord& publishing;
   Spell run;
   std::vector<recording::FaultMade> faults;

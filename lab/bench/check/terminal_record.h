@@ -3,6 +3,7 @@
 
 #include "lab/bench/check/deafness.h"
 #include "lab/bench/recording/event_log.h"
+#include "lab/workload/link_profile.h"
 
 namespace kestrel::lab::check {
 
@@ -50,27 +51,39 @@ struct Life {
 struct PlannedPortfolio {
   recording::Portfolio shape;  ///< Without its keys.
   std::vector<workload::Digest> keys;
+  ChannelSet channels;  ///< Of those keys.
 };
 
-PlannedPortfolio planned(recording::Portfolio portfolio);
+PlannedPortfolio planned(recording::Portfolio portfolio, const KeyRouter& router = {});
 
 struct TerminalRecord {
   /// `end` is when the run ended.
-  TerminalRecord(const recording::RunFolder& run, std::size_t terminal, recording::Time end);
+  TerminalRecord(const recording::RunFolder& run, std::size_t terminal, recording::Time end, const workload::LinkProfile& link = {});
+
+  /// Its lives, with the gaps and silences of that channel alone.
+  [[nodiscard]] std::vector<Life> lives_on(ChannelIndex channel) const;
 
   [[nodiscard]] bool stands(const recording::Ask& ask) const {
     return portfolios.at(ask.portfolio).shape.standing;
   }
 
-  std::size_t number;
+  std::size_t number = 0;
+  ChannelSet heard;
   Duration power_on{};
   std::vector<PlannedPortfolio> portfolios;  ///< By id.
   std::vector<recording::Ask> asks;          ///< By id.
+  /// A gap lasts while any channel has one. The silences are the first channel's.
   std::vector<Life> lives;
   std::vector<workload::Digest> dropped;
   Deafness deafness;
   std::vector<recording::PinAborted> pin_aborts;
   std::vector<recording::ReadRefused> refusals;
+
+ private:
+  TerminalRecord() = default;
+
+  std::filesystem::path log_;
+  recording::Time end_;
 };
 
 }  // namespace kestrel::lab::check

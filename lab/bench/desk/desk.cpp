@@ -21,14 +21,26 @@ recording::Event recorded(const TerminalEvent& event) {
     case TerminalEvent::Kind::kReadable:
       return recording::Readable{at, event.version};
     case TerminalEvent::Kind::kGapOpened:
-      return recording::GapOpened{at, recording::now()};
+      return recording::GapOpened{at, recording::now(), event.channel};
     case TerminalEvent::Kind::kFirstGroupResumed:
-      return recording::PricesResumed{at};
+      return recording::PricesResumed{at, event.channel};
     case TerminalEvent::Kind::kEventsLost:
       return recording::EventsLost{};
     default:
-      return recording::GapClosed{at, event.kind == TerminalEvent::Kind::kGapRepaired};
+      return recording::GapClosed{at, event.kind == TerminalEvent::Kind::kGapRepaired, event.channel};
   }
+}
+
+/// The feed's file, or a copy of it that names the terminal's channels.
+std::filesystem::path terminal_file_of(const DeskSettings& settings) {
+  const workload::LinkProfile link = workload::read_link_profile(settings.workload);
+  if (link.heard_by(settings.terminal) == link.channels.all()) return settings.terminal_file;
+  std::filesystem::path file = settings.run.terminal(settings.terminal, "toml");
+  std::ofstream out(file);
+  out << "channels = [";
+  for (const ChannelIndex channel : link.heard_by(settings.terminal)) out << '"' << link.channels.name(channel) << "\", ";
+  out << "]\n" << std::ifstream(settings.terminal_file).rdbuf();
+  return file;
 }
 
 }  // namespace
@@ -38,7 +50,7 @@ Desk::Desk(DeskSettings settings, recording::Time power_on)
       power_on_(power_on),
       layout_(settings_.workload),
       log_(settings_.run.terminal(settings_.terminal, "log")),
-      terminal_(settings_.terminal_file, options()),
+      terminal_(terminal_file_of(settings_), options()),
       asker_(terminal_, layout_, log_, lab_time_),
       listener_([this] { listen(); }),
       planner_([this](const std::stop_token& stop) { follow_plan(stop); }) {}
@@ -135,8 +147,9 @@ void Desk::read_repeats(const std::shared_ptr<const Holding>& holding) {
 
 void Desk::listen() {
   try {
-    bool in_gap = false;
+    ChannelSet with_gaps;
     for (EventStream events = terminal_.events();;) {
+      const bool in_gap = !with_gaps.empty();
       const recording::Time asked = recording::now();
       // Waiting for events has the terminal wake for each version, as waiting on a watch does.
       if (settings_.crowded) std::this_thread::sleep_for(kCrowdsGlance);
@@ -146,9 +159,10 @@ void Desk::listen() {
       for (const TerminalEvent& event : news) {
         log_.write(recorded(event));
         if (event.kind == TerminalEvent::Kind::kGapOpened) start_probes();
-        in_gap = event.kind == TerminalEvent::Kind::kGapOpened ||
-                 event.kind == TerminalEvent::Kind::kFirstGroupResumed ||
-                 (in_gap && event.kind == TerminalEvent::Kind::kReadable);
+        using enum TerminalEvent::Kind;
+        if (event.kind == kEventsLost) with_gaps = {};
+        if (event.kind != kReadable) with_gaps.remove(event.channel);
+        if (event.kind == kGapOpened || event.kind == kFirstGroupResumed) with_gaps.add(event.channel);
       }
     }
   } catch (const Cancelled&) {

@@ -13,17 +13,23 @@ WeatherSource::WeatherSource(std::unique_ptr<PacketSource> sockets, const worklo
                              std::size_t terminal, recording::Time start, recording::EventWriter& log,
                              PacketCounts& counts, LabTime& lab_time)
     : sockets_(std::move(sockets)),
-      reports_{{link, terminal, 0}},
-      others_{{link, terminal, 1}},
+      heard_(link.heard_by(terminal)),
       start_(start),
       log_(log),
       counts_(counts),
-      stopwatch_(lab_time) {}
+      stopwatch_(lab_time) {
+  for (const ChannelIndex channel : heard_)
+    carriers_[channel] = std::make_unique<Carrier>(Carrier{{{link, terminal, 2U * channel}}, {{link, terminal, 2U * channel + 1}}});
+}
+
+ChannelIndex WeatherSource::channel_of(const Packet& packet) const {
+  const ChannelIndex channel = wire::channel_of(packet.bytes).value_or(kRestChannel);
+  return heard_.has(channel) ? channel : *heard_.begin();
+}
 
 void WeatherSource::take(const std::function<void(PacketSource&, const PacketSink&)>& how,
                          const PacketSink& sink) {
   const BootTime began = BootClock::now();
-  any_delivered_ = false;
   stopwatch_.next_drain();
   how(*sockets_, [&](const Packet& packet) {
     stopwatch_.start();
@@ -31,11 +37,14 @@ void WeatherSource::take(const std::function<void(PacketSource&, const PacketSin
     stopwatch_.stop();
   });
   stopwatch_.start();
-  release(reports_, began, sink);
-  release(others_, began, sink);
   const recording::Time time = recording::run_time(began.time_since_epoch());
-  // After a pause, one drain may not empty the socket.
-  if (!any_delivered_) notice_silence(time);
+  for (const ChannelIndex channel : heard_) {
+    Carrier& carrier = *carriers_[channel];
+    release(carrier.reports, began, sink);
+    release(carrier.others, began, sink);
+    // After a pause, one drain may not empty the socket.
+    if (!std::exchange(carrier.any_delivered, false)) notice_silence(channel, time);
+  }
   if (!dropped_.packets.empty()) {
     counts_.dropped += dropped_.packets.size();
     log_.write(std::exchange(dropped_, {}));
@@ -51,9 +60,10 @@ std::uint64_t WeatherSource::overflows() const { return sockets_->overflows(); }
 void WeatherSource::receive(const Packet& packet, BootTime drained, const PacketSink& sink) {
   ++counts_.packets;
   const recording::Time arrival = recording::run_time(packet.arrival.time_since_epoch());
-  Port& port = wire::is_for_second_port(packet.bytes) ? reports_ : others_;
+  Carrier& carrier = *carriers_[channel_of(packet)];
+  Port& port = wire::is_for_second_port(packet.bytes) ? carrier.reports : carrier.others;
   const workload::Fate fate = port.weather.next(arrival - start_);
-  if (&port == &reports_ && std::exchange(deaf_, fate.deaf) != fate.deaf)
+  if (&port == &carriers_[*heard_.begin()]->reports && std::exchange(deaf_, fate.deaf) != fate.deaf)
     log_.write(recording::DeafnessChanged{arrival, fate.deaf});
   if (fate.lost) {
     dropped_.packets.push_back(workload::digest_text(as_text(packet.bytes)));
@@ -90,20 +100,23 @@ void WeatherSource::release(Port& port, BootTime until, const PacketSink& sink) 
 void WeatherSource::deliver(const Packet& packet, const PacketSink& sink) {
   if (wire::is_for_second_port(packet.bytes)) {
     const recording::Time arrival = recording::run_time(packet.arrival.time_since_epoch());
-    any_delivered_ = true;
-    notice_silence(arrival);
-    if (std::exchange(silent_, false)) log_.write(recording::SilenceEnded{arrival});
-    last_delivered_ = std::max(last_delivered_, arrival);
+    const ChannelIndex channel = channel_of(packet);
+    Carrier& carrier = *carriers_[channel];
+    carrier.any_delivered = true;
+    notice_silence(channel, arrival);
+    if (std::exchange(carrier.silent, false)) log_.write(recording::SilenceEnded{arrival, channel});
+    carrier.last_delivered = std::max(carrier.last_delivered, arrival);
   }
   stopwatch_.stop();
   sink(packet);
   stopwatch_.start();
 }
 
-void WeatherSource::notice_silence(recording::Time at) {
-  if (silent_ || at - last_delivered_ < kShortestSilence) return;
-  silent_ = true;
-  log_.write(recording::SilenceBegan{last_delivered_});
+void WeatherSource::notice_silence(ChannelIndex channel, recording::Time at) {
+  Carrier& carrier = *carriers_[channel];
+  if (carrier.silent || at - carrier.last_delivered < kShortestSilence) return;
+  carrier.silent = true;
+  log_.write(recording::SilenceBegan{carrier.last_delivered, channel});
 }
 
 }  // namespace kestrel::lab::desk

@@ -43,27 +43,33 @@ class WeatherSource : public PacketSource {
     workload::Weather weather;
     Held held;  ///< Bounded by the longest hold.
   };
+  /// Each channel draws its own losses.
+  struct Carrier {
+    Port reports;
+    Port others;
+    recording::Time last_delivered = recording::now();  ///< Silence is that of the reports.
+    bool any_delivered = false;
+    bool silent = false;
+  };
 
   void take(const std::function<void(PacketSource&, const PacketSink&)>& how, const PacketSink& sink);
+  [[nodiscard]] ChannelIndex channel_of(const Packet& packet) const;
   void receive(const Packet& packet, BootTime drained, const PacketSink& sink);
   void hold(Port& port, const Packet& packet, BootTime due);
   void release(Port& port, BootTime until, const PacketSink& sink);
   void deliver(const Packet& packet, const PacketSink& sink);
-  void notice_silence(recording::Time at);
+  void notice_silence(ChannelIndex channel, recording::Time at);
 
   std::unique_ptr<PacketSource> sockets_;
-  Port reports_;
-  Port others_;
+  ChannelSet heard_;
+  ByChannel<std::unique_ptr<Carrier>> carriers_;
   recording::Time start_;
   recording::EventWriter& log_;
   PacketCounts& counts_;
   PacketStopwatch stopwatch_;
   std::vector<Held::node_type> spares_;
   recording::PacketsDropped dropped_;
-  recording::Time last_delivered_ = recording::now();  ///< Silence is that of the reports.
-  bool any_delivered_ = false;
   recording::Time next_count_;
-  bool silent_ = false;
   bool deaf_ = false;
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/config/address.h"
+
 namespace kestrel::lab::link {
 namespace {
 
@@ -13,28 +15,29 @@ constexpr unsigned kDownlinkLosesOneIn = 100;
 os::UdpSender air_sender(std::vector<os::UdpAddress> destinations, std::string interface) {
   return os::UdpSender({.destinations = std::move(destinations),
                         .interface = std::move(interface),
-                        .is_report = wire::is_for_second_port});
+                        .is_report = wire::is_for_second_port, .channel_of = wire::channel_of, .channel_step = config::kUsualChannelStep});
 }
 
 Link::Link(const workload::LinkProfile& profile, std::vector<Uplink> uplinks, os::UdpSender to_terminals,
-           Duration tick, const std::filesystem::path& tap_file)
+           Duration tick, const recording::RunFolder& run)
     : max_packet_bytes_(profile.max_packet_bytes),
       limit_(profile.rate_bits_per_second, profile.max_packet_bytes),
       uplinks_(std::move(uplinks)),
-      to_terminals_(std::move(to_terminals)),
-      tap_(tap_file) {
-  terminal_line_.emplace(profile.delay, tick, [this](auto packets, auto) {
-    // Each port keeps its order, and gets its packets in as few batches as can be.
-    std::ranges::stable_partition(packets, wire::is_for_second_port);
-    to_terminals_.send(packets);
-  });
+      to_terminals_(std::move(to_terminals)) {
+  for (const ChannelIndex channel : profile.channels.all()) {
+    Carrier& carrier = carriers_.emplace_back(run.tap_log(channel));
+    carrier.terminal_line.emplace(profile.delay_of(ChannelSet::only(channel)), tick, [this](auto packets, auto) {
+      // Each port keeps its order, and gets its packets in as few batches as can be.
+      std::ranges::stable_partition(packets, wire::is_for_second_port);
+      const std::scoped_lock lock(terminals_mutex_);
+      to_terminals_.send(packets);
+    });
+    carrier.tap_line.emplace(Duration::zero(), std::chrono::milliseconds(50), [&tap = carrier.tap](auto packets, auto arrivals) {
+      for (std::size_t index = 0; index < packets.size(); ++index) tap.hear(as_text(packets[index]), arrivals[index]);
+    });
+  }
   monitor_line_.emplace(kDownlinkDelay, std::chrono::milliseconds(5),
                         [this](auto packets, auto) { send_to_monitors(packets); });
-  tap_line_.emplace(Duration::zero(), std::chrono::milliseconds(50), [this](auto packets, auto arrivals) {
-    for (std::size_t index = 0; index < packets.size(); ++index) {
-      tap_.hear(as_text(packets[index]), arrivals[index]);
-    }
-  });
   thread_ = std::jthread([this](const std::stop_token& stop) {
     std::vector<int> sockets;
     for (const Uplink& uplink : uplinks_)
@@ -49,12 +52,14 @@ Link::Link(const workload::LinkProfile& profile, std::vector<Uplink> uplinks, os
 Link::~Link() {
   thread_ = {};
   monitor_line_.reset();
-  terminal_line_.reset();
-  tap_line_.reset();
+  for (Carrier& carrier : carriers_) {
+ carrier.terminal_line.reset();
+  carrier.tap_line.reset();
+}
   totals_.busiest_second_bytes = limit_.busiest_second_bytes();
   totals_.missed += to_terminals_.counters().failed;
   for (const Uplink& uplink : uplinks_) totals_.missed += uplink.from_servers.counters().kernel_drops;
-  tap_.finish(totals_);
+  for (Carrier& carrier : carriers_) carrier.tap.finish(std::exchange(totals_, {}));
 }
 
 void Link::cut(unsigned unheard, unsigned deaf) {
@@ -67,11 +72,13 @@ void Link::carry_waiting_packets() {
   for (std::size_t sender = 0; sender < uplinks_.size(); ++sender) {
     uplinks_[sender].from_servers.drain([&](ByteView packet, Instant arrival) {
       const recording::Time at = recording::run_time(arrival.time_since_epoch());
-      if ((unheard_ >> sender & 1U) != 0 || !admit(packet, at)) return;
+      const ChannelIndex channel = wire::channel_of(packet).value_or(kRestChannel);
+      if ((unheard_ >> sender & 1U) != 0 || muted_.load().has(channel) || !admit(packet, at)) return;
       last_sender_ = sender;
       last_carried_ = at;
       const Bytes& copy = carried.emplace_back(packet.begin(), packet.end());
-      if (!tap_line_->push(copy, at) || !terminal_line_->push(copy, at)) ++totals_.missed;
+      Carrier& carrier = carriers_[channel < carriers_.size() ? channel : kRestChannel];
+      if (!carrier.tap_line->push(copy, at) || !carrier.terminal_line->push(copy, at)) ++totals_.missed;
     });
   }
   if (!distant_monitors_) return send_to_monitors(carried);
@@ -81,7 +88,8 @@ void Link::carry_waiting_packets() {
   }
 }
 
-void Link::send_to_monitors(std::span<const Bytes> packets) {
+void Link::send_to_monitors(std::span<Bytes> packets) {
+  if (carriers_.size() > 1) std::ranges::stable_sort(packets, {}, wire::channel_of);
   const std::scoped_lock lock(monitors_mutex_);
   for (std::size_t listener = 0; listener < uplinks_.size(); ++listener) {
     if ((deaf_ >> listener & 1U) == 0) uplinks_[listener].to_monitors.send(packets);

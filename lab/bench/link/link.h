@@ -13,7 +13,7 @@
 
 namespace kestrel::lab::link {
 
-/// Sends to a group on its two ports, as servers do.
+/// Sends each channel to its group's two ports, as servers do.
 os::UdpSender air_sender(std::vector<os::UdpAddress> destinations, std::string interface);
 
 /// A place where servers stand. Their monitors hear the air without the link's delay.
@@ -26,13 +26,15 @@ class Link {
  public:
   /// Packets for terminals leave once in each `tick`. Runs on threads of its own until it is destroyed.
   Link(const workload::LinkProfile& profile, std::vector<Uplink> uplinks, os::UdpSender to_terminals,
-       Duration tick, const std::filesystem::path& tap_file);
+       Duration tick, const recording::RunFolder& run);
   Link(const Link&) = delete;
   Link& operator=(const Link&) = delete;
   ~Link();
 
   /// Each is a set of uplinks, one bit for each: those whose packets are lost, and those that hear nothing.
   void cut(unsigned unheard, unsigned deaf);
+  /// These channels reach nobody.
+  void mute(ChannelSet channels) { muted_ = channels; }
   /// Distant monitors hear the air 270 ms late, and all lose the same 1% of it.
   void move_monitors(bool distant) { distant_monitors_ = distant; }
   /// The uplink whose packet was carried last, and when.
@@ -40,15 +42,25 @@ class Link {
   [[nodiscard]] recording::Time last_carried() const { return last_carried_; }
 
  private:
+  /// Each channel has a tap and a delay of its own.
+  struct Carrier {
+    explicit Carrier(const std::filesystem::path& tap_file) : tap(tap_file) {}
+
+    Tap tap;
+    std::optional<DelayLine> terminal_line;
+    std::optional<DelayLine> tap_line;
+  };
+
   void carry_waiting_packets();
-  void send_to_monitors(std::span<const Bytes> packets);
+  void send_to_monitors(std::span<Bytes> packets);
   bool admit(ByteView packet, recording::Time at);
 
   std::size_t max_packet_bytes_;
   RateLimit limit_;
   std::vector<Uplink> uplinks_;
   os::UdpSender to_terminals_;
-  Tap tap_;
+  std::mutex terminals_mutex_;
+  std::atomic<ChannelSet> muted_;
   recording::AirTotals totals_;
   std::atomic<unsigned> unheard_ = 0;
   std::atomic<unsigned> deaf_ = 0;
@@ -58,8 +70,7 @@ class Link {
   std::minstd_rand monitor_losses_;
   std::mutex monitors_mutex_;
   std::optional<DelayLine> monitor_line_;
-  std::optional<DelayLine> terminal_line_;
-  std::optional<DelayLine> tap_line_;
+  std::deque<Carrier> carriers_;
   std::jthread thread_;
 };
 

@@ -14,7 +14,7 @@ namespace kestrel::lab::recording {
 
 struct RunStarted {
   Time at;          ///< The workload's time zero.
-  Duration skew{};  ///< What was added to the delay of link.json.
+  std::vector<Duration> skews;  ///< What was added to the delay of link.json, by channel.
 };
 /// Reads still open at this time never got an answer.
 struct RunEnded {
@@ -128,14 +128,17 @@ struct Readable {
 struct GapOpened {
   Time at;
   Time told;  ///< When the program had the event in hand.
+  std::uint8_t channel = 0;
 };
 /// In a gap: only the other groups still lack a version, until the next GapOpened.
 struct PricesResumed {
   Time at;
+  std::uint8_t channel = 0;
 };
 struct GapClosed {
   Time at;
   bool repaired = false;
+  std::uint8_t channel = 0;
 };
 /// Every event up to this time has been recorded. Written while a gap is open, because a process that is
 /// stopped may have recorded an answer and not yet the closing of the gap before it.
@@ -149,9 +152,11 @@ struct PacketsDropped {
 /// The terminal has been given no packet since this time.
 struct SilenceBegan {
   Time at;
+  std::uint8_t channel = 0;
 };
 struct SilenceEnded {
   Time at;
+  std::uint8_t channel = 0;
 };
 /// From this packet on, the weather takes 90% or more, or no longer does.
 struct DeafnessChanged {

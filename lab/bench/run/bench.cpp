@@ -28,10 +28,13 @@ Sites sites_of(const BenchSettings& settings) {
   return sites;
 }
 
-/// The feed airs all of its records as one channel, which has one delay.
-Duration draw_skew(const workload::LinkProfile& link, double most_ms) {
-  std::mt19937_64 random(workload::combine(link.seed, 0));
-  return std::chrono::milliseconds(random() % (static_cast<std::uint64_t>(most_ms) + 1));
+std::vector<Duration> draw_skews(const workload::LinkProfile& link, double most_ms) {
+  std::vector<Duration> skews;
+  for (const ChannelIndex channel : link.channels.all()) {
+    std::mt19937_64 random(workload::combine(link.seed, channel));
+    skews.emplace_back(std::chrono::milliseconds(random() % (static_cast<std::uint64_t>(most_ms) + 1)));
+  }
+  return skews;
 }
 
 void fit_to_machine(BenchSettings& settings, const workload::LinkProfile& link, std::size_t servers,
@@ -128,13 +131,11 @@ check::Result run_bench(BenchSettings settings) {
   settings.workload = absolute(settings.workload);
   const workload::LinkProfile link = workload::read_link_profile(settings.workload);
   const Sites sites = sites_of(settings);
-  const Duration skew = draw_skew(link, settings.most_skew_ms);
+  const std::vector<Duration> skews = draw_skews(link, settings.most_skew_ms);
   check::Result notes = check::Result::array();
   fit_to_machine(settings, link, sites.servers(), notes);
-  if (exists(settings.workload / "channels.json"))
-    notes.push_back("the feed airs one channel, so every terminal heard all of the workload's");
-  if (settings.most_skew_ms > 0)
-    notes.push_back(fmt::format("the feed's one channel had a skew of {} ms", skew / 1ms));
+  if (const auto [least, most] = std::ranges::minmax(skews); settings.most_skew_ms > 0)
+    notes.push_back(fmt::format("the channels had skews of {} to {} ms", least / 1ms, most / 1ms));
   enter_private_network();
   os::catch_stop_signals();
 
@@ -157,7 +158,7 @@ check::Result run_bench(BenchSettings settings) {
           .publishers = settings.publishers > 0
                             ? settings.publishers
                             : std::max(publisher::publishers_needed(*updates), sites.count()),
-          .skew = skew,
+          .skews = skews,
           .saved_feed = settings.saved_feed},
       *updates, run);
   const check::Result measured = record_run(settings, *stage, asking);

@@ -31,6 +31,7 @@ const std::map<std::string, Faults::Maker>& Faults::makers() {
       {"cut-from-air", &Faults::cut_from_air},
       {"cut-all-from-air", &Faults::cut_all_from_air},
       {"deafen-monitor", &Faults::deafen_monitor},
+      {"silence-channel", &Faults::silence_channel},
       {"cut-one-link", &Faults::cut_one_link},
       {"distant-monitors", &Faults::distant_monitors},
       {"slow-disk", &Faults::slow_disk},
@@ -49,6 +50,7 @@ std::vector<std::string> Faults::names() {
 }
 
 void Faults::make_until(recording::Time end, std::vector<std::string> kinds) {
+  if (stage_.channels().count() == 1 && kinds.size() > 1) std::erase(kinds, "silence-channel");
   std::vector<std::string> deck;
   if (std::ranges::count(kinds, "kill-broadcaster") > 0) deck = {"kill-broadcaster"};
   while (recording::now() < end && !stage_.over()) {
@@ -190,6 +192,17 @@ void Faults::cut_all_from_air() {
   stage_.link().cut(~0U, 0);
   stage_.pass(span);
   stage_.link().cut(0, 0);
+}
+
+void Faults::silence_channel() {
+  // The checker takes every batch to touch every channel, so each must air it within the deadline.
+  const Duration span = draw_span(1, 5);
+  const auto channel = static_cast<ChannelIndex>(draw(stage_.channels().count()));
+  stage_.record(recording::FaultMade{
+      recording::now(), fmt::format("channel {} silent for {:.1f} s", stage_.channels().name(channel), seconds(span))});
+  stage_.link().mute(ChannelSet::only(channel));
+  stage_.pass(span);
+  stage_.link().mute({});
 }
 
 void Faults::deafen_monitor() {

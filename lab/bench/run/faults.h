@@ -41,6 +41,7 @@ class Faults {
   void cut_from_air();
   void cut_all_from_air();
   void deafen_monitor();
+  void silence_channel();
   void cut_one_link();
   void distant_monitors();
   void slow_disk();

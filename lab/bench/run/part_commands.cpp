@@ -87,7 +87,7 @@ void carry(const PartOptions& options) {
        link::air_sender(parse_addresses(options.monitors), options.interface)});
   const link::Link link(workload::read_link_profile(options.workload), std::move(uplinks),
                         link::air_sender(parse_addresses(options.terminals), options.interface), 2ms,
-                        options.run.tap_log());
+                        options.run);
   wait_for(recording::Time::max(), [] { return false; });
 }
 

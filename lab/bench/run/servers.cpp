@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include <nlohmann/json.hpp>
+
 #include "base/os/file.h"
 #include "lab/bench/recording/process_usage.h"
 
@@ -24,6 +26,17 @@ void point_terminals_at_downlink(const std::filesystem::path& file, Duration del
   std::ofstream(file) << settings << '\n';
 }
 
+/// Gives the file.
+std::filesystem::path write_schema_with_channels(const std::filesystem::path& workload, const ChannelTable& table, std::filesystem::path file) {
+  auto schema = nlohmann::ordered_json::parse(std::ifstream(workload / "schema.json"));
+  nlohmann::ordered_json& channels = schema["channels"] = nullptr;
+  for (const std::string& name : table.names) channels.push_back({{"name", name}});
+  channels[kRestChannel]["prefixes"].push_back("");
+  for (const KeyRoute& route : table.routes) channels[route.channel]["prefixes"].push_back(route.prefix);
+  std::ofstream(file) << schema;
+  return file;
+}
+
 os::UdpSender multicast_to(const char* group) {
   return link::air_sender({os::UdpAddress::parse(group)}, "lo");
 }
@@ -43,7 +56,6 @@ Servers::Servers(const std::filesystem::path& workload, const workload::LinkProf
   const auto option = [&options](const char* name, const auto& value) {
     options.insert(options.end(), {name, fmt::to_string(value)});
   };
-  option("--schema", (workload / "schema.json").string());
   option("--records", (workload / "records.csv").string());
   if (exists(workload / "popularity.csv")) option("--popularity", (workload / "popularity.csv").string());
   option("--date-format", "nanoseconds");
@@ -57,11 +69,17 @@ Servers::Servers(const std::filesystem::path& workload, const workload::LinkProf
   option("--rate", link.rate_bits_per_second);
   option("--max-packet-bytes", link.max_packet_bytes);
   option("--cache-bytes", link.terminal_cache_bytes);
-  create(options, saved);
-  point_terminals_at_downlink(terminal_file(), link.delay);
+  std::filesystem::path schema = workload / "schema.json";
+  if (link.channels.count() > 1) {
+    schema = write_schema_with_channels(workload, link.channels, folder_.parent_path() / "schema.json");
+    for (const workload::TerminalGroup& group : link.groups)
+      option("--terminal", fmt::format("{}={}", fmt::join(group.channels.empty() ? link.channels.names : group.channels, ","), group.cache_bytes));
+  }
+  create(schema, options, saved);
+  point_terminals_at_downlink(terminal_file(), link.delay + std::ranges::min(std::span(link.skews).first(link.channels.count())));
 }
 
-void Servers::create(const CommandLine& options, const std::filesystem::path& saved) {
+void Servers::create(const std::filesystem::path& schema, const CommandLine& options, const std::filesystem::path& saved) {
   const std::filesystem::path log = folder_.parent_path() / "create.out";
   const std::string wanted = fmt::format("{}", fmt::join(options, " "));
   if (!saved.empty() && exists(saved / "options")) {
@@ -72,7 +90,7 @@ void Servers::create(const CommandLine& options, const std::filesystem::path& sa
   }
   if (!saved.empty() && !create_directories(saved) && !is_empty(saved))
     throw InputError(saved.string() + " is not empty, and holds no feed of the bench's");
-  CommandLine command = {sibling_program("kestrel"), "create", folder_};
+  CommandLine command = {sibling_program("kestrel"), "create", folder_, "--schema", schema};
   command.insert(command.end(), options.begin(), options.end());
   const recording::Time began = recording::now();
   run_to_end(command, log);

@@ -18,7 +18,7 @@ Duration downlink_tick(std::size_t terminals) { return terminals <= 250 ? 2ms : 
 
 workload::LinkProfile skewed_link(const StageSettings& settings) {
   workload::LinkProfile link = workload::read_link_profile(settings.workload);
-  link.delay += settings.skew;
+  std::ranges::copy(settings.skews, link.skews.begin());
   return link;
 }
 
@@ -37,7 +37,7 @@ Stage::Stage(StageSettings settings, const workload::Updates& updates, const rec
       network_(settings_.sites, settings_.separate_hosts, run.path / "network.out"),
       servers_(settings_.workload, profile_, network_, run.path / "feed", settings_.saved_feed),
       link_(profile_, servers_.open_uplinks(), Servers::open_downlink(),
-            downlink_tick(run.terminals().size()), run.tap_log()) {
+            downlink_tick(run.terminals().size()), run) {
   if (settings_.history_share) servers_.set_history_share(*settings_.history_share);
   const recording::Time began = recording::now();
   for (std::size_t server = 0; server < servers_.size(); ++server) servers_.start(server);
@@ -53,7 +53,7 @@ Stage::Stage(StageSettings settings, const workload::Updates& updates, const rec
 recording::Time Stage::begin() {
   start_ =
       std::chrono::ceil<std::chrono::milliseconds>(recording::now() + 1s + run_.terminals().size() * 5ms);
-  run_log_.write(recording::RunStarted{start_, settings_.skew});
+  run_log_.write(recording::RunStarted{start_, settings_.skews});
   own_time_ = -recording::usage_of(getpid()).processor;
   desks_ = std::make_unique<Desks>(settings_.workload, run_, servers_.terminal_file(), start_);
   publisher::PublisherSettings publishing{

@@ -17,7 +17,7 @@ struct StageSettings {
   bool separate_hosts = false;
   std::optional<double> history_share;
   std::size_t publishers = 1;
-  Duration skew{};  ///< Added to the link's delay.
+  std::vector<Duration> skews;  ///< Added to the link's delay, by channel.
   std::filesystem::path saved_feed;
 };
 
@@ -48,6 +48,7 @@ class Stage {
   [[nodiscard]] const recording::RunFolder& run() const { return run_; }
   [[nodiscard]] const Network& network() const { return network_; }
   Servers& servers() { return servers_; }
+  [[nodiscard]] const ChannelTable& channels() const { return profile_.channels; }
   link::Link& link() { return link_; }
   Desks& desks() { return *desks_; }
   [[nodiscard]] recording::Time start() const { return start_; }
