@@ -77,13 +77,14 @@ void read_lines_and_channels(const SettingsTable& table, TerminalConfig& config)
 TerminalConfig load_terminal_config(const std::filesystem::path& file) {
   const auto table = SettingsTable::load(file);
   table.require_format(kSettingsFormat);
-  table.allow_only({"format", "feed_id", "root_key", "lines", "cache_bytes", "link_delay_ms",
+  table.allow_only({"format", "feed_id", "root_key", "lines", "cache_bytes", "keep", "link_delay_ms",
                     "clock_bound_ms", "state_folder", "feed_channels", "channels"});
   TerminalConfig config;
   config.feed = table.feed_id("feed_id");
   table.hex("root_key", config.root_key);
   read_lines_and_channels(table, config);
   config.cache_bytes = read_cache_bytes(table, "cache_bytes", config.cache_bytes);
+  config.keep = table.texts("keep");
   config.link_delay = read_link_delay(table);
   config.clock_bound = table.milliseconds("clock_bound_ms", std::chrono::seconds(60), config.clock_bound);
   config.state_folder = table.path("state_folder", default_state_folder(config.feed, file));

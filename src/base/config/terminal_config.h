@@ -23,6 +23,7 @@ struct TerminalConfig {
   ChannelSet channels = ChannelSet::only(kRestChannel);  ///< Those that it hears.
   bool hears_all = true;  ///< It also hears those that the feed has gained since the file was written.
   std::size_t cache_bytes = 64'000'000;
+  std::vector<std::string> keep;  ///< The records under these prefixes are evicted last.
   Duration link_delay{};
   Duration clock_bound = std::chrono::seconds(2);
   /// The file's `state_folder`, or else kestrel/<feed id> under $XDG_STATE_HOME or ~/.local/state.

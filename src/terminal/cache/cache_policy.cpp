@@ -175,6 +175,11 @@ void CachePolicy::empty_ring(Section section) {
 }
 
 void CachePolicy::evict(GroupSet groups, Instant now) {
+  using enum OwnMarket::Claim;
+  for (const OwnMarket::Claim claim : {kNone, kRead, kKept}) evict(groups, claim, now);
+}
+
+void CachePolicy::evict(GroupSet groups, OwnMarket::Claim claim, Instant now) {
   groups &= layout_.all_groups();
   if (groups == 0 || !is_over()) return;
   const auto lowest = static_cast<GroupIndex>(std::countr_zero(groups));
@@ -188,7 +193,7 @@ void CachePolicy::evict(GroupSet groups, Instant now) {
   int evicted = 0;
   for (const auto& [start, end] : {std::pair(next, PageNumber{kMaxPages}), std::pair(PageNumber{0}, next)}) {
     for (PageNumber page = first_from(start); page < end && is_over(); page = first_from(page + 1)) {
-      if (lowest == kKeyGroup && protected_.contains(page)) continue;
+      if ((lowest == kKeyGroup && protected_.contains(page)) || own_market_.claim_of(page) > claim) continue;
       for (GroupSet left = groups; left != 0;) pages_.erase(take_lowest(left), page);
       evicted_ = now;
       if (++evicted % kPagesBetweenTrims == 0) trim(section_of(lowest));

@@ -5,6 +5,7 @@
 
 #include "terminal/cache/heard_disks.h"
 #include "terminal/cache/old_values.h"
+#include "terminal/cache/own_market.h"
 #include "terminal/cache/recoding_policy.h"
 #include "terminal/cache/ring_cutter.h"
 #include "terminal/cache/saving.h"
@@ -33,6 +34,7 @@ class CachePolicy {
         disks_(disks),
         share_(settings.cache_bytes),
         cutters_{RingCutter(rings[kFirstSection], pages), RingCutter(rings[kOtherSection], pages)},
+        own_market_(pages, settings.keep),
         prices_recoder_(layout, reader, pages, rings, at_once),
         recoder_(layout, reader, pages, rings, settings.background),
         recoding_(layout, pages, rings, disks, share_),
@@ -47,6 +49,7 @@ class CachePolicy {
   void set_short_of_time(bool is_short) { short_of_time_ = is_short; }
   /// That later group is evicted only with the first.
   void keep_with_prices(std::optional<GroupIndex> group) { with_prices_ = group ? only(*group) : 0; }
+  [[nodiscard]] OwnMarket& own_market() { return own_market_; }
   /// Pages of keys that are not to be evicted.
   void protect(std::set<PageNumber> key_pages) { protected_ = std::move(key_pages); }
   /// Call with the version of each page or row that comes, so that the ring reaches back far enough for the
@@ -96,6 +99,8 @@ class CachePolicy {
   void shorten(Section section, Keep keep, std::size_t bytes);
   /// Evicts pages of these groups of one section while memory is over.
   void evict(GroupSet groups, Instant now);
+  /// The same, of those with no better claim than this.
+  void evict(GroupSet groups, OwnMarket::Claim claim, Instant now);
   [[nodiscard]] RecodingRoom recoding_room() const;
   void drop_spare_old_values();
   void give_up_holds(Section section);
@@ -110,6 +115,7 @@ class CachePolicy {
   const HeardDisks& disks_;
   std::size_t share_;  ///< This channel's part of the terminal's memory.
   BySection<RingCutter> cutters_;
+  OwnMarket own_market_;
   Recoder prices_recoder_;
   Recoder recoder_;
   RecodingPolicy recoding_;

@@ -41,8 +41,14 @@ class KeyIndex {
     return end == entries_.begin() ? std::nullopt : std::optional(std::prev(end)->page);
   }
 
-  /// The same for each key, but it may be wrong for one that begins as a bound does. The searches go side by
-  /// side, so that their misses of the processor's cache overlap.
+  /// The share of the pages that come before that one, which is less than all.
+  [[nodiscard]] double share_before(std::string_view key, const LowerOf& lower_of) const {
+    const auto place = std::max<std::ptrdiff_t>(after(key, lower_of) - entries_.begin(), 1) - 1;
+    return static_cast<double>(place) / static_cast<double>(std::max<std::size_t>(entries_.size(), 1));
+  }
+
+  /// As last_up_to() for each key, but it may be wrong for one that begins as a bound does. The searches go
+  /// side by side, so that their misses of the processor's cache overlap.
   [[nodiscard]] std::vector<PageNumber> guess_pages(std::span<const std::string_view> keys) const {
     if (entries_.empty()) return {};
     std::vector<Entry> searches;  // Each has its place so far in place of a page.

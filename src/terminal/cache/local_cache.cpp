@@ -70,6 +70,7 @@ void LocalCache::apply(Section section, const repair::StreamRecord& record,
         if (section == kFirstSection) {
           tracked_.keys().apply(changes);
           followed_.apply(changes);
+          key_places_.note_removals(changes.removals, record.version);
         }
         items.apply(section, changes);
       },
@@ -87,6 +88,7 @@ void LocalCache::skip_to(Section section, Version version) {
   if (section == kFirstSection) {
     tracked_.keys().forget_places();
     followed_.skip_to(version);
+    key_places_.forget();
   }
 
   pages_.suspect_before(section, version);
@@ -176,8 +178,8 @@ std::size_t LocalCache::tracked_bytes(std::size_t unwatched) const {
 }
 
 std::size_t LocalCache::memory_bytes(std::size_t unwatched) const {
-  return reader_.memory_bytes() + followed_.memory_bytes() + tracked_bytes(unwatched) +
-         policy_.memory_bytes();
+  return reader_.memory_bytes() + followed_.memory_bytes() + key_places_.memory_bytes() +
+         tracked_bytes(unwatched) + policy_.memory_bytes();
 }
 
 void LocalCache::tidy(std::size_t bytes, std::size_t unwatched, Instant now) {

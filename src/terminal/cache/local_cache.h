@@ -5,6 +5,7 @@
 #include "terminal/cache/cache_policy.h"
 #include "terminal/cache/field_counts.h"
 #include "terminal/cache/followed_pages.h"
+#include "terminal/cache/key_places.h"
 #include "terminal/cache/tracked_records.h"
 #include "terminal/types/terminal_types.h"
 
@@ -83,6 +84,8 @@ class LocalCache {
 
   [[nodiscard]] TrackedRecords& tracked() { return tracked_; }
   [[nodiscard]] FollowedPages& followed() { return followed_; }
+  [[nodiscard]] KeyPlaces& key_places() { return key_places_; }
+  [[nodiscard]] const KeyPlaces& key_places() const { return key_places_; }
   [[nodiscard]] const PageLookup& lookup() const { return lookup_; }
   [[nodiscard]] CachePolicy& policy() { return policy_; }
   [[nodiscard]] const CachePolicy& policy() const { return policy_; }
@@ -121,6 +124,7 @@ class LocalCache {
   PageLookup lookup_;
   FollowedPages followed_{rings_[kFirstSection]};
   TrackedRecords tracked_{layout_, reader_, lookup_, rings_};
+  KeyPlaces key_places_;
   std::size_t keyless_items_ = 0;
   std::set<PageNumber> scanned_pages_;
   std::vector<std::string> scan_needs_;

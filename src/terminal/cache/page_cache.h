@@ -34,6 +34,10 @@ class PageCache {
   [[nodiscard]] KeyRange range_of(PageNumber page) const;
   /// The usable page of keys whose range holds `key`.
   [[nodiscard]] std::optional<PageNumber> page_for(std::string_view key) const;
+  /// The share of the cached pages of keys that come before that one, which is less than all.
+  [[nodiscard]] double share_before(std::string_view key) const {
+    return key_index_.share_before(key, lower_of());
+  }
   /// A read finds little of the cache in the processor's own. These two fetch what it will need to reach some
   /// pages, many at a time.
   void prefetch(GroupIndex group, std::span<const RecordId> ids) const;

@@ -60,6 +60,7 @@ bool SpanningRead::write(std::size_t field_count, CoreAnswer& answer) {
   AnswerRoom room(query_.piece ? kMostPieceBytes : reads.answer_bytes());
   if (parts_.size() == 1) {
     first.read().write_records(cache.layout(), room, answer);
+    first.read().write_places(cache, answer);
     if (answer.table.columns() > columns) answer.table.keep_first(answer.table.rows(), columns);
   } else if (room.rows_of(key_count_, columns) < key_count_) {
     room.overflow();
@@ -67,7 +68,9 @@ bool SpanningRead::write(std::size_t field_count, CoreAnswer& answer) {
     std::vector<CoreAnswer> written;
     for (const Part& part : std::span(parts_).first(needed_)) {
       CoreAnswer& own = written.emplace_back();
-      if (part.channel != nullptr) part.read().write_records(cache.layout(), room, own);
+      if (part.channel == nullptr) continue;
+      part.read().write_records(cache.layout(), room, own);
+      part.read().write_places(*part.channel->heard_cache(), own);
       answer.route = std::max(answer.route, own.route);
       if (own.more) break;
     }

@@ -29,24 +29,37 @@ std::size_t bytes_of(const page_codec::FlatValues& values) {
 }  // namespace
 
 std::optional<CopiedRecords> CopiedRecords::take(const LocalCache& cache,
-                                                 std::span<const std::string_view> keys, GroupSet groups,
+                                                 std::span<const std::string_view> keys,
+                                                 std::span<const KeyPlace> hints, GroupSet groups,
                                                  BySection<Version> versions) {
   CopiedRecords records(keys, groups);
-  if (!records.find_keys(cache, versions[kFirstSection]) || !records.read_items(cache, versions))
+  if (!records.find_keys(cache, hints, versions[kFirstSection]) || !records.read_items(cache, versions))
     return std::nullopt;
   records.versions_ = versions;
   return records;
 }
 
-bool CopiedRecords::find_keys(const LocalCache& cache, Version version) {
-  places_.resize(keys_.size());
-  cache.ring(kFirstSection).for_each()(shares_of(keys_.size()), [&](std::size_t share) {
-    std::ranges::copy(cache.lookup().find_keys(share_of(keys_, share), version),
-                      share_of(std::span(places_), share).begin());
+bool CopiedRecords::find_keys(const LocalCache& cache, std::span<const KeyPlace> hints, Version version) {
+  places_.resize(keys_.size(), {version});
+  std::vector<std::string_view> sought;
+  sought.reserve(hints.empty() ? keys_.size() : 0);
+  for (std::size_t at = 0; at < keys_.size(); ++at) {
+    if (!hints.empty()) places_[at].id = cache.key_places().find(keys_[at], hints[at], version);
+    if (!places_[at].id) sought.push_back(keys_[at]);
+  }
+  if (sought.empty()) return true;
+
+  std::vector<FoundKey> found(sought.size());
+  cache.ring(kFirstSection).for_each()(shares_of(sought.size()), [&](std::size_t share) {
+    std::ranges::copy(cache.lookup().find_keys(share_of(std::span(sought), share), version),
+                      share_of(std::span(found), share).begin());
   });
-  if (std::ranges::find(places_, kNever, &FoundKey::version) != places_.end()) return false;
-  roll_forward(cache.ring(kFirstSection), keys_, places_, version,
+  if (std::ranges::find(found, kNever, &FoundKey::version) != found.end()) return false;
+  roll_forward(cache.ring(kFirstSection), sought, found, version,
                [&](std::string_view key) { return cache.pages().page_for(key).value(); });
+  for (auto next = found.begin(); FoundKey & place : places_) {
+    if (!place.id) place = *next++;
+  }
   return true;
 }
 

@@ -12,9 +12,10 @@ class CopiedRecords {
  public:
   /// Gives nothing unless the cache has every page that is needed, from no later than its section's version.
   /// The rings must have those versions, of which the first section's is not the earlier. The keys are in
-  /// order, and their characters must outlive it.
+  /// order, and their characters must outlive it. There is a hint for each key, or for none.
   static std::optional<CopiedRecords> take(const LocalCache& cache, std::span<const std::string_view> keys,
-                                           GroupSet groups, BySection<Version> versions);
+                                           std::span<const KeyPlace> hints, GroupSet groups,
+                                           BySection<Version> versions);
 
   /// Whether it is true at these versions.
   [[nodiscard]] bool is_at(BySection<Version> versions) const;
@@ -25,13 +26,14 @@ class CopiedRecords {
   /// Fills a row with one of the keys, and with the chosen fields of its record if it is listed.
   void write(const Layout& layout, const FieldChoice& choice, std::size_t key, RecordTable& table,
              std::size_t row) const;
+  [[nodiscard]] std::optional<RecordId> id_of(std::size_t key) const { return places_[key].id; }
   /// About what it took at first.
   [[nodiscard]] std::size_t memory_bytes() const { return bytes_ + places_.size() * sizeof(FoundKey); }
 
  private:
   CopiedRecords(std::span<const std::string_view> keys, GroupSet groups) : keys_(keys), groups_(groups) {}
 
-  bool find_keys(const LocalCache& cache, Version version);
+  bool find_keys(const LocalCache& cache, std::span<const KeyPlace> hints, Version version);
   /// Those of the listed keys, in order and once each.
   [[nodiscard]] std::vector<RecordId> ids() const;
   /// Gives a section its items, still without values, unless a page is lacking.

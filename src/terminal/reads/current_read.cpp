@@ -188,6 +188,14 @@ void CurrentRead::write_records(const Layout& layout, AnswerRoom& room, CoreAnsw
   }
 }
 
+std::vector<std::optional<RecordId>> CurrentRead::ids() const {
+  std::vector<std::optional<RecordId>> ids(entries_.size());
+  for (std::size_t row = 0; row < ids.size(); ++row) {
+    if (entries_[row]->second.state == TrackedKey::State::kListed) ids[row] = entries_[row]->second.id;
+  }
+  return ids;
+}
+
 std::size_t CurrentRead::record_bytes() const {
   std::size_t bytes = Read::record_bytes();
   for (const Entry* entry : entries_)

@@ -18,6 +18,7 @@ class CurrentRead final : public Read {
   }
   [[nodiscard]] Shortfall shortfall() const override;
   void write_records(const Layout& layout, AnswerRoom& room, CoreAnswer& answer) const override;
+  [[nodiscard]] std::vector<std::optional<RecordId>> ids() const override;
   [[nodiscard]] std::size_t tracked() const override { return entries_.size() + reserve_.size(); }
   [[nodiscard]] std::size_t record_bytes() const override;
   void add_needs(TrackedKeys::Needs& needs) const override;

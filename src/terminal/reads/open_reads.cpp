@@ -224,7 +224,12 @@ bool OpenReads::work(ReadId id, LocalCache* cache) {
     open.pinned = pinned.get();
     open.before = std::exchange(open.read, std::move(pinned));
   }
-  return work(open, *cache);
+  const bool more = work(open, *cache);
+  const Read& read = *open.read;
+  if (read.choice() && !std::exchange(open.noted, true) && read.choice()->needs_other_section() &&
+      !read.query().watch && !read.query().prefix && cache->policy().lacks_pages(read.choice()->groups))
+    cache->policy().own_market().note_read(read.query().keys);
+  return more;
 }
 
 void OpenReads::reached(Version version, LocalCache& cache) {

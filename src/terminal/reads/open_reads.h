@@ -69,6 +69,7 @@ class OpenReads {
     std::optional<Trails::Step> step;
     TrailWork trail = TrailWork::kNone;
     bool begun = false;
+    bool noted = false;  ///< The cache has been told which part of the market it reads.
     std::optional<Version> awaited_in_vain;
     Instant awaited_since;
     Instant worked;  ///< When maintain() last gave the pinned read a turn.

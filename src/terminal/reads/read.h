@@ -78,6 +78,14 @@ class Read {
   [[nodiscard]] CollectionPace& pace() const { return pace_; }
   /// Fills in the keys and the records, and stops once the room is full.
   virtual void write_records(const Layout& layout, AnswerRoom& room, CoreAnswer& answer) const = 0;
+  /// Gives an answer at the newest version the places of its keys, if the query asks for them.
+  void write_places(LocalCache& cache, CoreAnswer& answer) const {
+    if (!query_.wants_places || query_.pin || query_.prefix) return;
+    for (const std::optional<RecordId> id : ids()) {
+      const std::string& key = query_.keys[answer.places.size()];
+      answer.places.push_back(id ? cache.key_places().make(key, *id, cache.head()) : KeyPlace());
+    }
+  }
   /// How many keys or items it has the cache track.
   [[nodiscard]] virtual std::size_t tracked() const = 0;
   /// About what those take, if no other read shares them.
@@ -88,6 +96,8 @@ class Read {
   [[nodiscard]] virtual std::size_t memory_bytes() const = 0;
 
  protected:
+  /// The slot of each key, for a read of the newest version that is in hand.
+  [[nodiscard]] virtual std::vector<std::optional<RecordId>> ids() const { return {}; }
   /// Chooses them by the cache's schema. Returns false if that lacks one, which a later schema may have.
   bool choose_fields(const LocalCache& cache) {
     return choice_.emplace(query_, cache.schema(), cache.layout()).refusal.empty();

@@ -19,7 +19,9 @@ BySection<Version> UntrackedRead::wanted_versions(const LocalCache& cache) const
 void UntrackedRead::take(const LocalCache& cache, std::size_t batch) {
   const std::size_t first = batch * records_at_once();
   const std::span keys = std::span(keys_).subspan(first, std::min(records_at_once(), keys_.size() - first));
-  batches_[batch] = CopiedRecords::take(cache, keys, choice()->groups, wanted_versions(cache));
+  std::vector<KeyPlace> hints(query().places.empty() ? 0 : keys.size());
+  for (std::size_t at = 0; at < hints.size(); ++at) hints[at] = query().places[order_[first + at]];
+  batches_[batch] = CopiedRecords::take(cache, keys, hints, choice()->groups, wanted_versions(cache));
   gave_up_ = !batches_[batch];
 }
 
@@ -69,6 +71,13 @@ void UntrackedRead::write_records(const Layout& layout, AnswerRoom& room, CoreAn
     batches_[at / in_batch].value().write(layout, *choice(), at % in_batch, answer.table, order_[at]);
     room.take(answer.table, order_[at]);
   }
+}
+
+std::vector<std::optional<RecordId>> UntrackedRead::ids() const {
+  std::vector<std::optional<RecordId>> ids(order_.size());
+  for (std::size_t at = 0; at < order_.size(); ++at)
+    ids[order_[at]] = batches_[at / records_at_once()].value().id_of(at % records_at_once());
+  return ids;
 }
 
 std::size_t UntrackedRead::memory_bytes() const {

@@ -22,6 +22,7 @@ class UntrackedRead final : public Read {
   [[nodiscard]] bool in_hand(LocalCache& cache) override;
   [[nodiscard]] Shortfall shortfall() const override;
   void write_records(const Layout& layout, AnswerRoom& room, CoreAnswer& answer) const override;
+  [[nodiscard]] std::vector<std::optional<RecordId>> ids() const override;
   [[nodiscard]] std::size_t tracked() const override { return 0; }
   [[nodiscard]] std::size_t memory_bytes() const override;
 

@@ -99,7 +99,8 @@ class OwnTerminal::Running {
         .background = background_executor(state_),
         .channels = config.channels,
         .hears_all = config.hears_all,
-        .on_more_channels = [&state = state_](ChannelSet all) { state.channels = all; }};
+        .on_more_channels = [&state = state_](ChannelSet all) { state.channels = all; },
+        .keep = config.keep};
     core::Remembered remembered = folder_.load_floor();
     if (trusts_clock) remembered.clock_correction = {};
     const auto cold = [&] {

@@ -30,6 +30,7 @@ struct CoreSettings {
   ChannelSet channels = ChannelSet::only(kRestChannel);  ///< Those that it hears. At least one.
   bool hears_all = true;  ///< It also hears every other that the feed has or gains.
   std::function<void(ChannelSet)> on_more_channels;  ///< If set, it is then told all that are heard.
+  std::vector<std::string> keep;                     ///< The records under these prefixes are evicted last.
 };
 
 /// What must survive a restart.

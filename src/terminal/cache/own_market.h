@@ -1,0 +1,38 @@
+// The part of the market that a desk works with, whose pages are evicted last.
+#pragma once
+
+#include <bitset>
+
+#include "terminal/cache/page_cache.h"
+
+namespace kestrel::core {
+
+class OwnMarket {
+ public:
+  /// Pages are evicted in this order.
+  enum class Claim : std::uint8_t { kNone, kRead, kKept };
+
+  /// `pages` must outlive it.
+  OwnMarket(const PageCache& pages, std::vector<std::string> kept_prefixes)
+      : pages_(pages), kept_prefixes_(std::move(kept_prefixes)) {}
+
+  /// Call once for each read that needs more than prices.
+  void note_read(std::span<const std::string> keys);
+  /// A page has no claim unless its keys are cached.
+  [[nodiscard]] Claim claim_of(PageNumber page) const;
+
+ private:
+  /// The pages are divided, in the order of their keys, into this many equal stretches.
+  static constexpr std::size_t kStretches = 128;
+
+  [[nodiscard]] std::size_t stretch_of(std::string_view key) const {
+    return static_cast<std::size_t>(pages_.share_before(key) * kStretches);
+  }
+
+  const PageCache& pages_;
+  std::vector<std::string> kept_prefixes_;
+  std::array<std::bitset<16>, kStretches> touches_;  ///< By each of the latest reads.
+  std::bitset<kStretches> favoured_;
+};
+
+}  // namespace kestrel::core
