@@ -8,11 +8,13 @@ constexpr std::size_t kLeastRoomForReads = 400'000;
 
 }  // namespace
 
-HeardChannel::HeardChannel(ChannelIndex index, FollowedFeed& feed, Pins& pins, std::uint32_t least_key_serial)
+HeardChannel::HeardChannel(ChannelIndex index, FollowedFeed& feed, Pins& pins, ReadsMemory& reads_memory,
+                           std::uint32_t least_key_serial)
     : feed_(feed),
       pins_(pins),
       tuner_(index, feed, least_key_serial, *this),
-      reads_(std::max<std::size_t>(feed.settings().cache_bytes / 4 * 3, kLeastRoomForReads), pins) {}
+      reads_(std::max<std::size_t>(feed.settings().cache_bytes / 4 * 3, kLeastRoomForReads), pins,
+             reads_memory) {}
 
 void HeardChannel::reset() {
   reads_.forget_cache();

@@ -14,7 +14,8 @@ namespace kestrel::core {
 class HeardChannel final : TunerListener {
  public:
   /// `feed` and `pins` are the whole terminal's, and must outlive it.
-  HeardChannel(ChannelIndex index, FollowedFeed& feed, Pins& pins, std::uint32_t least_key_serial);
+  HeardChannel(ChannelIndex index, FollowedFeed& feed, Pins& pins, ReadsMemory& reads_memory,
+               std::uint32_t least_key_serial);
 
   [[nodiscard]] ChannelIndex index() const { return tuner_.channel(); }
   [[nodiscard]] Tuner& tuner() { return tuner_; }

@@ -19,7 +19,7 @@ HeardChannels::HeardChannels(const CoreSettings& settings, const Remembered& rem
 
 void HeardChannels::add(ChannelSet channels) {
   for (const ChannelIndex index : channels - heard_) {
-    by_index_[index] = &channels_.emplace_back(index, feed_, pins_, key_serial_);
+    by_index_[index] = &channels_.emplace_back(index, feed_, pins_, reads_memory_, key_serial_);
     tuners_.push_back(&channels_.back().tuner());
   }
   heard_ |= channels;

@@ -66,6 +66,7 @@ class HeardChannels final : FeedListener {
 
   FollowedFeed feed_;
   Pins pins_;
+  ReadsMemory reads_memory_;
   std::uint32_t key_serial_;  ///< The highest that any channel has heard.
   std::optional<Instant> key_changed_;
   std::list<HeardChannel> channels_;

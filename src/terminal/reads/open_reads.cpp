@@ -196,6 +196,10 @@ bool OpenReads::work(Open& open, LocalCache& cache) {
     const bool more = work_untracked(open, pin, cache);
     if (open.untracked != nullptr) return more;
   }
+  if (!std::exchange(open.admitted, true) && !has_room_for(open.read->query(), cache)) {
+    refuse_as_crowded(open, cache);
+    return false;
+  }
   if (open.trail == TrailWork::kDue) {
     if (trails_.keep(open.step.value(), open.read->query(), room_for_trails(cache), cache)) return true;
     open.trail = TrailWork::kDone;
@@ -224,7 +228,9 @@ bool OpenReads::work(ReadId id, LocalCache* cache) {
     open.pinned = pinned.get();
     open.before = std::exchange(open.read, std::move(pinned));
   }
+  const bool was_admitted = open.admitted;
   const bool more = work(open, *cache);
+  if (!was_admitted && open.admitted) excess(*cache);  // The other channels must count it from now on.
   const Read& read = *open.read;
   if (read.choice() && !std::exchange(open.noted, true) && read.choice()->needs_other_section() &&
       !read.query().watch && !read.query().prefix && cache->policy().lacks_pages(read.choice()->groups))
@@ -313,22 +319,45 @@ std::size_t OpenReads::asked_bytes() const {
   return bytes;
 }
 
-void OpenReads::refuse_excess(LocalCache& cache, Instant now) {
-  const auto over = [](std::size_t bytes, std::size_t most) { return bytes - std::min(bytes, most); };
+ReadsMemory OpenReads::excess(LocalCache& cache, std::size_t more) {
   // A read's records are its caller's for a moment. A watch's stay, and take the place of pages.
-  const auto watch_excess = [&] {
-    return now < next_weighing_ ? 0 : over(cache.tracked_bytes(unwatched_keys_) + watch_bytes_, most_bytes_);
+  ReadsMemory own{cache.tracked().memory_bytes(), cache.tracked_bytes(unwatched_keys_) + watch_bytes_};
+  for (const auto& [id, open] : reads_) own.all += open.read->memory_bytes();
+  terminal_memory_.all += own.all - own_memory_.all;
+  terminal_memory_.watches += own.watches - own_memory_.watches;
+  own_memory_ = own;
+  const auto over = [](std::size_t bytes, std::size_t most) { return bytes - std::min(bytes, most); };
+  return {over(terminal_memory_.all + more, 2 * most_bytes_), over(terminal_memory_.watches, most_bytes_)};
+}
+
+bool OpenReads::has_room_for(const Query& query, LocalCache& cache) {
+  do {
+    std::size_t bytes = 0;
+    for (const std::string& key : query.keys)
+      bytes += cache.tracked().keys().find(key) == nullptr ? TrackedKeys::kRecordBytes + key.size() : 0;
+    if (bytes == 0 || excess(cache, bytes).all == 0) return true;
+  } while (free_spare(cache));
+  return false;
+}
+
+// Records may turn out larger than a read could know when it opened.
+void OpenReads::refuse_excess(LocalCache& cache, Instant now) {
+  const auto own_excess = [&] {
+    const ReadsMemory over = excess(cache);
+    // The reads of a channel that has little are left alone. Some other channel has more.
+    return ReadsMemory{own_memory_.all * kMaxChannels >= terminal_memory_.all ? over.all : 0,
+                       own_memory_.watches * kMaxChannels >= terminal_memory_.watches && now >= next_weighing_
+                           ? over.watches
+                           : 0};
   };
-  const auto excess = [&] {
-    std::size_t bytes = cache.tracked().memory_bytes();
-    for (const auto& [id, open] : reads_) bytes += open.read->memory_bytes();
-    return over(bytes, 2 * most_bytes_);
-  };
-  for (bool refused = true; refused && watch_excess() + excess() > 0;) {
+  for (bool refused = true; refused;) {
+    const ReadsMemory over = own_excess();
+    if (over.all + over.watches == 0) return;
     if (free_spare(cache)) continue;
-    refused = refuse_some(cache, true, watch_excess(), most_bytes_) ||
-              refuse_some(cache, false, excess(), 0) || refuse_some(cache, true, excess(), 0);
-    if (!refused && watch_excess() > 0) next_weighing_ = now + kWeighingInterval;
+    const std::size_t elsewhere = std::min(terminal_memory_.watches - own_memory_.watches, most_bytes_);
+    refused = refuse_some(cache, true, over.watches, most_bytes_ - elsewhere) ||
+              refuse_some(cache, false, over.all, 0) || refuse_some(cache, true, over.all, 0);
+    if (!refused && over.watches > 0) next_weighing_ = now + kWeighingInterval;
   }
 }
 
@@ -440,6 +469,8 @@ void OpenReads::forget_cache() {
   for (auto& [id, open] : reads_) let_go(open, nullptr);
   trails_.clear(nullptr);
   trail_scans_.clear();
+  terminal_memory_.all -= std::exchange(own_memory_.all, 0);
+  terminal_memory_.watches -= std::exchange(own_memory_.watches, 0);
 }
 
 }  // namespace kestrel::core

@@ -8,11 +8,18 @@
 
 namespace kestrel::core {
 
+/// What reads hold, with the records that caches track for them.
+struct ReadsMemory {
+  std::size_t all = 0;
+  std::size_t watches = 0;
+};
+
 class OpenReads {
  public:
   /// Watches may have the cache track `most_bytes` of records, and all reads together twice that.
-  /// `pins` are the whole terminal's, and must outlive it.
-  OpenReads(std::size_t most_bytes, Pins& pins) : most_bytes_(most_bytes), pins_(pins) {}
+  /// `pins` and `memory` are the whole terminal's, and must outlive it.
+  OpenReads(std::size_t most_bytes, Pins& pins, ReadsMemory& memory)
+      : most_bytes_(most_bytes), terminal_memory_(memory), pins_(pins) {}
 
   /// Shrinks a piece's limit to suit the cache. Throws InputError if the query could not fit.
   void check_size(Query& query) const;
@@ -69,7 +76,8 @@ class OpenReads {
     std::optional<Trails::Step> step;
     TrailWork trail = TrailWork::kNone;
     bool begun = false;
-    bool noted = false;  ///< The cache has been told which part of the market it reads.
+    bool admitted = false;  ///< There was room to track its keys.
+    bool noted = false;     ///< The cache has been told which part of the market it reads.
     std::optional<Version> awaited_in_vain;
     Instant awaited_since;
     Instant worked;  ///< When maintain() last gave the pinned read a turn.
@@ -113,9 +121,15 @@ class OpenReads {
   void recount_or_refuse(Open& open, LocalCache& cache);
   /// Lets go of the groups that only reads which have closed wanted of keys that others still hold.
   void narrow_keys(LocalCache& cache);
+  /// By how much the terminal's reads would pass their bounds, if they held `more` bytes in all.
+  ReadsMemory excess(LocalCache& cache, std::size_t more = 0);
+  /// Whether there is room to track a query's keys, if need be once what no read has asked for has gone.
+  bool has_room_for(const Query& query, LocalCache& cache);
   void refuse_excess(LocalCache& cache, Instant now);
 
   std::size_t most_bytes_;
+  ReadsMemory& terminal_memory_;
+  ReadsMemory own_memory_;  ///< Its part of that.
   std::map<ReadId, Open> reads_;
   ReadId last_id_ = 0;
   std::size_t unwatched_keys_ = 0;
