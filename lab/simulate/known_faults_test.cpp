@@ -123,8 +123,7 @@ bool finishes_a_late_step(std::size_t cache_bytes) {
 }
 
 TEST(KnownFault, ASnapshotFinishesThoughItsOldValuesTakeOverAQuarterOfTheCache) {
-  ASSERT_TRUE(finishes_a_late_step(2 * kLeastCacheBytes));
-  expect_failure("it aborted", [] { EXPECT_TRUE(finishes_a_late_step(kLeastCacheBytes)) << "it aborted"; });
+  EXPECT_TRUE(finishes_a_late_step(kLeastCacheBytes));
 }
 
 // Nobody pauses. The first step waits a turn for its pages, and by then the oldest values have been let go.

@@ -14,8 +14,9 @@ std::vector<Bytes> seeds() {
     planner.add({.commands = sample_commands(step)});
     const store::Plan plan = planner.plan();
     // Earlier releases logged changes without sections.
-    const auto encode = step % 2 == 0 ? report_codec::encode_report : report_codec::encode_changes;
-    append_piece(input, encode(store.schema(), plan.changes, plan.previous, nullptr));
+    append_piece(input, step % 2 == 0
+                            ? report_codec::encode_report(store.schema(), plan.changes, plan.previous)
+                            : report_codec::encode_changes(store.schema(), plan.changes, plan.previous));
     inputs.push_back(input);
     store.apply(plan.changes);
   }

@@ -29,7 +29,8 @@ void SimulatedAir::commit() {
   const Commit commit{.version = store_.version() + 1,
                       .time = wall(),
                       .schema_version = store_.schema().version,
-                      .changes = report_codec::encode_report(store_.schema(), plan.changes, plan.previous)};
+                      .changes = report_codec::encode_report(store_.schema(), plan.changes, plan.previous,
+                                                             nullptr, broadcaster_.report_forms())};
   Changes changes;
   report_codec::decode_report(store_.schema(), commit.changes, changes);
   broadcaster_.committed(commit, changes, store_.apply(changes), now());

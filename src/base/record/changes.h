@@ -44,20 +44,13 @@ struct Listing {
 struct Edit {
   RecordId id = 0;
   FieldIndex field = 0;
-  bool relative = false;  ///< `value` is a number to add, wrapping, to the field's present number.
+  /// `value` is a number to add, wrapping, to the field's number, or a mask for its text: see text_mask.h.
+  /// Such an edit can be undone. It needs the value just before it, and must be applied exactly once.
+  bool relative = false;
   Value value;
 
-  /// Throws FormatError if a relative edit meets anything but numbers.
-  void apply_to(Value& target) const {
-    if (!relative) {
-      target = value;
-      return;
-    }
-    auto* number = std::get_if<std::int64_t>(&target);
-    const auto* difference = std::get_if<std::int64_t>(&value);
-    if (number == nullptr || difference == nullptr) throw FormatError("a difference meets no number");
-    *number = wrapping_add(*number, *difference);
-  }
+  /// Throws FormatError if a relative edit does not fit the value that it meets.
+  void apply_to(Value& target) const;
 
   bool operator==(const Edit&) const = default;
 };

@@ -57,17 +57,21 @@ class Layout {
   }
 
   /// The groups in which one record's edits state every field outright, and so carry the whole item.
-  [[nodiscard]] GroupSet restated_by(std::span<const Edit> record) const {
+  [[nodiscard]] GroupSet restated_by(std::span<const Edit> record) const { return covered_by(record, false); }
+  /// Those in which they change every field, in any form.
+  [[nodiscard]] GroupSet rewritten_by(std::span<const Edit> record) const { return covered_by(record, true); }
+
+ private:
+  [[nodiscard]] GroupSet covered_by(std::span<const Edit> record, bool in_any_form) const {
     std::array<std::uint16_t, kMaxGroups> stated{};
     GroupSet whole = 0;
     for (const Edit& edit : record) {
       const GroupIndex group = group_of(edit.field);
-      if (!edit.relative && ++stated[group] == groups_[group].size()) whole |= only(group);
+      if ((in_any_form || !edit.relative) && ++stated[group] == groups_[group].size()) whole |= only(group);
     }
     return whole;
   }
 
- private:
   std::vector<std::vector<FieldIndex>> groups_;
   std::vector<GroupIndex> group_by_field_;
   std::vector<FieldIndex> places_;

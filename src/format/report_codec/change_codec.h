@@ -10,7 +10,7 @@
 
 namespace kestrel::report_codec {
 
-/// Codes absolute edits. Given `previous`, one value for each edit, it may turn some into differences.
+/// Given `previous`, one value for each edit, it turns numbers into differences where those are shorter.
 /// No changes give no bytes.
 Bytes encode_changes(const Schema& schema, const Changes& changes, std::span<const Value> previous = {},
                      const ForEach& for_each = nullptr);

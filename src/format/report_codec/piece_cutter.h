@@ -7,7 +7,7 @@ namespace kestrel::report_codec {
 
 struct PlainPiece {
   Changes changes;
-  std::vector<Value> previous;  ///< For each edit, the number that it may air as a difference from, if any.
+  std::vector<Value> previous;  ///< For each edit, the value that it may air relative to, if any.
   RecordId first = UINT32_MAX;
   RecordId last = 0;
   GroupSet groups = 0;

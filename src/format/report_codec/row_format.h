@@ -22,6 +22,9 @@ constexpr bool is_close(const RecordId* id, std::size_t place_in_chunk, RecordId
   return place_in_chunk != 0 && id[0] - id[-1] <= divide;
 }
 
+/// The divide is even. With this bit added, each column of texts says whether it has masks.
+inline constexpr RecordId kHasTextMasks = 1;
+
 /// What is taken from a number before it is coded. Any higher reference `r` means the latest number of the
 /// column `r` - 1 back. At the start of a chunk, a column's latest number is its anchor.
 inline constexpr std::size_t kNoReference = 0;

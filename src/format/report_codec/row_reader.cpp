@@ -5,6 +5,7 @@
 #include "format/report_codec/change_parts.h"
 #include "format/report_codec/chunk_cutter.h"
 #include "format/report_codec/id_list.h"
+#include "format/report_codec/mask_column.h"
 #include "format/report_codec/row_format.h"
 #include "format/report_codec/text_column.h"
 
@@ -29,6 +30,8 @@ class RowReader {
         lengths_(in),
         rows_(in) {
     divide_ = static_cast<RecordId>(in.bounded(kIdLimit));
+    has_text_masks_ = (divide_ & kHasTextMasks) != 0;
+    divide_ &= ~kHasTextMasks;
     const std::size_t count = 1 + in.bounded(schema.fields.size() * kMostColumnsOfField - 1, 1);
     columns_.reserve(count);
     latest_.resize(1 + count);
@@ -76,12 +79,18 @@ class RowReader {
     bool has_numbers = false;
     bool relative = false;
     TextColumnReader* texts = nullptr;
+    const MaskColumnReader* text_masks = nullptr;
     Codes codes;
   };
 
   void read_column(BitReader& in, FieldIndex field, bool textual) {
     Column& column = columns_.emplace_back(Column{field});
     if (in.flag()) return;
+    if (textual && has_text_masks_ && in.flag()) {
+      column.relative = true;
+      column.text_masks = &text_masks_.emplace_back(in, memory_);
+      return;
+    }
     if (textual) {
       column.texts = &texts_.emplace_back(in, allowance_, memory_);
       return;
@@ -156,6 +165,14 @@ class RowReader {
           const std::string_view text = column.texts->get(rows_, allowance_);
           in = rows_;
           if (Wanted) cell->value.emplace<std::string>(text);
+        } else if (column.text_masks != nullptr) {
+          rows_ = in;
+          if constexpr (Wanted) {
+            cell->value = column.text_masks->get(rows_);
+          } else {
+            column.text_masks->skip(rows_);
+          }
+          in = rows_;
         }
       }
     }
@@ -177,9 +194,11 @@ class RowReader {
   Allowance& allowance_;
   std::pmr::memory_resource& memory_;
   RecordId divide_ = 0;
+  bool has_text_masks_ = false;
   std::pmr::vector<Column> columns_{&memory_};
   std::pmr::vector<Codes> masks_{&memory_};
   std::pmr::list<TextColumnReader> texts_{&memory_};
+  std::pmr::list<MaskColumnReader> text_masks_{&memory_};
   /// Zero, and then each column's latest number.
   std::pmr::vector<std::int64_t> latest_{&memory_};
   std::pmr::vector<std::int64_t> anchors_{&memory_};

@@ -2,6 +2,7 @@
 
 #include "format/report_codec/chunk_cutter.h"
 #include "format/report_codec/id_list.h"
+#include "format/report_codec/mask_column.h"
 
 namespace kestrel::report_codec {
 namespace {
@@ -21,7 +22,8 @@ void RowWriter::add(RecordId id, FieldIndex field, const Value& value, bool rela
   const auto* old_number = std::get_if<std::int64_t>(previous);
   Kind kind = has_value(value) ? Kind::kAbsolute : Kind::kCleared;
   if (number != nullptr && old_number != nullptr) kind = Kind::kEither;
-  if (number != nullptr && relative) kind = Kind::kDifference;
+  if (has_value(value) && relative) kind = Kind::kDifference;
+  has_text_masks_ = has_text_masks_ || (text != nullptr && relative);
 
   if (ids_.empty() || ids_.back() != id) {
     ids_.push_back(id);
@@ -35,6 +37,14 @@ void RowWriter::add(RecordId id, FieldIndex field, const Value& value, bool rela
   if (number != nullptr)
     relative ? column->numbers.add_difference(*number) : column->numbers.add_value(*number);
   if (kind == Kind::kEither) column->numbers.add_difference(wrapping_subtract(*number, *old_number));
+}
+
+void RowWriter::code_texts(Column& column) const {
+  const bool masked = column.kind == Kind::kDifference;
+  if (has_text_masks_) column.code.bits(masked ? 1 : 0, 1);
+  if (masked) return write_mask_column(column.texts, column.code, column.cells);
+  column.text_cells = write_text_column(column.texts, column.numbers.records(), shape_.records_in_chunk,
+                                        column.code, column.cells);
 }
 
 bool RowWriter::code_columns(const ForEach& for_each) {
@@ -52,8 +62,7 @@ bool RowWriter::code_columns(const ForEach& for_each) {
       column.numbers.write(shape_, std::span(numbers).first(is_mask ? 0 : place), any_split, column.code,
                            column.cells);
     } else if (!column.texts.empty()) {
-      column.text_cells = write_text_column(column.texts, column.numbers.records(), shape_.records_in_chunk,
-                                            column.code, column.cells);
+      code_texts(column);
     }
   });
   return any_split;
@@ -106,7 +115,7 @@ std::size_t RowWriter::write(bits::BitWriter& out, const ForEach& for_each) {
   const bool any_split = code_columns(for_each);
 
   write_ids(out, ids_);
-  out.golomb(any_split ? kCloseDivide : 0);
+  out.golomb((any_split ? kCloseDivide : 0) | (has_text_masks_ ? kHasTextMasks : 0));
   out.golomb(columns_.size() - 1, 1);
   std::size_t spent = ids_.size() * (1 + masks_.size()) + cells_.size();
   for (FieldIndex last_field = 0; const Column* column : columns_) {

@@ -28,7 +28,7 @@ class RowWriter {
     kCleared,
     kAbsolute,    ///< A text, or a number that replaces none that is known.
     kEither,      ///< A number that replaces a known one, so its column may carry values or differences.
-    kDifference,  ///< An edit that was handed in as a difference.
+    kDifference,  ///< An edit that was handed in as a difference or a mask.
   };
   /// The cells of one field and kind.
   struct Column {
@@ -46,6 +46,7 @@ class RowWriter {
   void make_masks();
   /// Returns whether any column has a second code for the close records.
   bool code_columns(const ForEach& for_each);
+  void code_texts(Column& column) const;
   void write_rows(bits::BitWriter& out);
 
   const Schema& schema_;
@@ -56,6 +57,7 @@ class RowWriter {
   std::vector<Column*> cells_;
   std::vector<std::uint32_t> first_cells_;  ///< For each record.
   std::vector<Column> masks_;
+  bool has_text_masks_ = false;
 };
 
 }  // namespace kestrel::report_codec

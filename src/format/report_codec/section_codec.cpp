@@ -81,10 +81,9 @@ class SectionCutter {
     for (std::size_t at = 0; at < record.size(); ++at) {
       const GroupSet group = own_group(record[at].field);
       if (group == 0) continue;
-      const bool may_be_difference = std::holds_alternative<std::int64_t>(previous[at]);
       Edit edit{record[at].id, record[at].field, false, record[at].relative ? previous[at] : Value()};
       record[at].apply_to(edit.value);
-      cutter_.add(std::move(edit), may_be_difference ? previous[at] : Value(), group);
+      cutter_.add(std::move(edit), previous[at], group);
     }
   }
 
@@ -103,7 +102,7 @@ void write_piece(Writer& out, const Piece& piece) {
 
 /// Each section's pieces, end to end.
 BySection<Bytes> encode_pieces(const Schema& schema, const Layout& layout, const Changes& changes,
-                               std::span<const Value> previous, const ForEach& for_each) {
+                               std::span<const Value> previous, const ForEach& for_each, const Forms& forms) {
   KESTREL_ASSERT(previous.size() == changes.edits.size());
   const std::size_t records = changes.edits.size() / kUsualEditsInRecord + changes.listings.size();
   BySection<std::vector<PlainPiece>> pieces;
@@ -116,7 +115,9 @@ BySection<Bytes> encode_pieces(const Schema& schema, const Layout& layout, const
   }
   std::vector<Bytes> coded(all.size());
   share_out(for_each, records, all.size(), [&](std::size_t index) {
-    coded[index] = encode_changes(schema, all[index]->changes, all[index]->previous, for_each);
+    PlainPiece& piece = *all[index];
+    make_reversible(layout, forms, piece.changes.edits, piece.previous);
+    coded[index] = encode_changes(schema, piece.changes, piece.previous, for_each);
   });
 
   BySection<Bytes> bodies;
@@ -167,9 +168,9 @@ Bytes write_section(Section section, const Commit& commit, ByteView pieces) {
 }  // namespace
 
 Bytes encode_report(const Schema& schema, const Changes& changes, std::span<const Value> previous,
-                    const ForEach& for_each) {
+                    const ForEach& for_each, const Forms& forms) {
   if (changes == Changes()) return {};
-  const BySection<Bytes> pieces = encode_pieces(schema, Layout(schema), changes, previous, for_each);
+  const BySection<Bytes> pieces = encode_pieces(schema, Layout(schema), changes, previous, for_each, forms);
   Bytes report;
   Writer out(report);
   out.fixed(kInSections);
@@ -205,7 +206,7 @@ BySection<Bytes> encode_sections(const Schema& schema, const Layout& layout, con
   };
   const std::optional<LoggedReport> logged = read_logged(commit.changes);
   if (logged && logged->coding == kCoding) return bodies(logged->pieces);
-  return bodies(encode_pieces(schema, layout, changes, replaced.edited, for_each));
+  return bodies(encode_pieces(schema, layout, changes, replaced.edited, for_each, {}));
 }
 
 Bytes cut_section(const Schema& schema, Section section, ByteView body, const PieceChunkTest& needs) {

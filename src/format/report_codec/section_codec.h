@@ -4,6 +4,7 @@
 #include "base/record/commit.h"
 #include "base/record/section.h"
 #include "format/report_codec/change_codec.h"
+#include "format/report_codec/forms.h"
 
 namespace kestrel::report_codec {
 
@@ -13,7 +14,7 @@ namespace kestrel::report_codec {
 /// The first section has all that happens to keys and the first group. The other has the remaining groups,
 /// where a listing is a removal followed by edits.
 Bytes encode_report(const Schema& schema, const Changes& changes, std::span<const Value> previous,
-                    const ForEach& for_each = nullptr);
+                    const ForEach& for_each = nullptr, const Forms& forms = {});
 /// Replaces `changes` with those of a report that any release has logged. Throws FormatError.
 void decode_report(const Schema& schema, ByteView report, Changes& changes,
                    const ForEach& for_each = nullptr);

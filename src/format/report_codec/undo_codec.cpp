@@ -77,22 +77,27 @@ void encode_edits(const Schema& schema, std::span<const Edit> edits, std::vector
 }  // namespace
 
 std::vector<Undo> undo_of(const Layout& layout, const Changes& changes, const Replaced& replaced,
-                          GroupSet groups) {
+                          GroupSet groups, bool implied) {
   std::vector<Undo> undo(layout.group_count());
-  if ((groups & only(kKeyGroup)) != 0) undo[kKeyGroup].keys = displaced_keys(changes, replaced);
+  if (!implied && (groups & only(kKeyGroup)) != 0) undo[kKeyGroup].keys = displaced_keys(changes, replaced);
   const auto add = [&](RecordId id, FieldIndex field, const Value& value) {
     const GroupIndex group = layout.group_of(field);
     if ((groups & only(group)) != 0) undo[group].edits.push_back({id, field, false, value});
   };
-  for (std::size_t at = 0; at < changes.edits.size(); ++at)
-    add(changes.edits[at].id, changes.edits[at].field, replaced.edited[at]);
+  for (std::size_t at = 0; at < changes.edits.size(); ++at) {
+    if (changes.edits[at].relative == implied)
+      add(changes.edits[at].id, changes.edits[at].field, replaced.edited[at]);
+  }
   for (std::size_t at = 0; at < changes.removals.size(); ++at) {
     const Row& row = replaced.removed[at];
-    for (std::size_t field = kKeyField + 1; field < layout.field_count(); ++field)
-      add(changes.removals[at], static_cast<FieldIndex>(field), field < row.size() ? row[field] : Value());
+    for (std::size_t field = kKeyField + 1; field < layout.field_count(); ++field) {
+      const Value old = field < row.size() ? row[field] : Value();
+      if (has_value(old) != implied) add(changes.removals[at], static_cast<FieldIndex>(field), old);
+    }
   }
+  // The schema may have gained a field since the slot's last record was removed.
   for (const auto& [id, row] : changes.listings) {
-    if (std::ranges::binary_search(changes.removals, id)) continue;
+    if (!implied || std::ranges::binary_search(changes.removals, id)) continue;
     for (std::size_t field = kKeyField + 1; field < row.size(); ++field) {
       if (has_value(row[field])) add(id, static_cast<FieldIndex>(field), Value());
     }

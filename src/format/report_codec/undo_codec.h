@@ -1,4 +1,4 @@
-// The old values that one version replaced, a group at a time.
+// The old values that one version replaced, a group at a time, for where its report cannot give them.
 #pragma once
 
 #include "base/record/layout.h"
@@ -14,7 +14,7 @@ struct KeyUndo {
   bool operator==(const KeyUndo&) const = default;
 };
 
-/// One group's old values. A group of fields has absolute edits that put back each field that was edited or
+/// One group's old values. A group of fields has absolute edits, which put back each field that was edited or
 /// that a listing filled, and every field of a record that was removed.
 struct Undo {
   std::vector<KeyUndo> keys;
@@ -23,9 +23,11 @@ struct Undo {
   [[nodiscard]] bool empty() const { return keys.empty() && edits.empty(); }
 };
 
-/// By group. Those that are not in `groups` are left empty.
+/// By group. Those that are not in `groups` are left empty. It gives what the version's report cannot undo,
+/// or else the rest, which the report implies: what its differences and masks replaced, and which fields of
+/// an emptied or filled slot had no value.
 std::vector<Undo> undo_of(const Layout& layout, const Changes& changes, const Replaced& replaced,
-                          GroupSet groups);
+                          GroupSet groups, bool implied = false);
 
 /// In parts that each decode alone and fit a frame.
 std::vector<Bytes> encode_undo(const Schema& schema, GroupIndex group, Undo undo);

@@ -148,6 +148,7 @@ Frame read_history(Reader& in) {
     if (version == frame.after) throw FormatError("an old value is outside its frame's versions");
     frame.entries.push_back({version, read_group(in), in.sized()});
   }
+  frame.complete = in.bounded(1) != 0;
   return frame;
 }
 

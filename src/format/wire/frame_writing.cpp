@@ -115,6 +115,7 @@ void put(Writer& out, const HistoryFrame& frame) {
     out.fixed(entry.group);
     out.sized(entry.undo);
   }
+  out.varint(frame.complete ? 1 : 0);
 }
 
 void put(Writer& out, const DiskPlan& disk) {

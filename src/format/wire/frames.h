@@ -163,6 +163,8 @@ struct HistoryFrame {
   std::uint32_t part = 0;  ///< A large version takes several frames, which hold no other.
   std::uint32_t parts = 1;
   std::vector<Entry> entries;  ///< By version. One that replaced nothing has none.
+  /// It has what differences and masks replaced too, so a snapshot can do without these versions' reports.
+  bool complete = false;
 };
 
 /// How some groups air, or the hot records. The keys and the first group each have one to themselves. Pages

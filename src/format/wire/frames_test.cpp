@@ -64,7 +64,7 @@ TEST(Frames, FollowTheDocumentedLayout) {
   EXPECT_EQ(written(frames[0]), (Bytes{1,    20,   3, 1, 100, 1, 0x80, 0x80, 0x80, 0x80, 0x80,
                                        0x20, 0xAC, 2, 9, 4,   5, 'c',  'o',  'd',  'e',  'd'}));
   EXPECT_EQ(written(frames[5]),
-            (Bytes{6, 18, 3, 6, 2, 0, 1, 2, 2, 2, 5, 'c', 'o', 'd', 'e', 'd', 4, 0, 1, 'u'}));
+            (Bytes{6, 19, 3, 6, 2, 0, 1, 2, 2, 2, 5, 'c', 'o', 'd', 'e', 'd', 4, 0, 1, 'u', 0}));
   Bytes repair{8, 30, 3, 1, 100, 2, 50, 4, 0, 7, 1, 6, 1, 0, 3, 0xAA};
   repair.resize(repair.size() + 16);
   EXPECT_EQ(written(frames[7]), repair);

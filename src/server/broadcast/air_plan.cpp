@@ -26,6 +26,9 @@ constexpr double kUsualHistoryShare = 0.1;
 constexpr double kRepeatSpeed = 1.1;
 /// Past this share of the link, it would cost first reads more than it gave to snapshots.
 constexpr double kMostRepeatShare = 0.055;
+/// The same for a repeat that is not complete, which only mends fades that reports have been repaired
+/// through.
+constexpr double kMostPartialRepeatShare = 0.01;
 
 /// A second of waiting for keys and prices from power-on counts as this many seconds of waiting for the rest.
 /// It is below 1 because the flat disk's period also sets the wait of every first read beyond the cache.
@@ -71,7 +74,11 @@ HistoryPlan plan_history(double cap, const AirLoad& load, double& need) {
   }
   // It takes only what it needs of this.
   const double room = std::min(cap - need, load.link * kMostRepeatShare);
-  if (need * kRepeatSpeed <= room) plan.repeat_air = room;
+  plan.complete = (need + load.implied) * kRepeatSpeed <= room;
+  if (!plan.complete && need * kRepeatSpeed > std::min(room, load.link * kMostPartialRepeatShare))
+    return plan;
+  plan.repeat_air = room;
+  need += need + (plan.complete ? load.implied : 0);
   return plan;
 }
 
@@ -150,8 +157,7 @@ AirPlan plan_air(const AirSettings& settings, const AirLoad& load) {
       .most_model_bytes =
           static_cast<std::size_t>(std::clamp(load.link * kModelSeconds, kLeastModelBytes, kMostModelBytes)),
       .history = plan_history(history_share(settings, load, for_shares) * for_shares, load, old_values)};
-  const double others =
-      load.models_and_windows + load.hot + old_values * (plan.history.repeat_air > 0 ? 2 : 1);
+  const double others = load.models_and_windows + load.hot + old_values;
   const auto turn = [&](double quick_weight) {
     turn_disks(std::max(load.free - others, load.free / 8), load.disk_bytes, quick_weight, plan);
     plan.outlook = outlook_for(settings, load, plan);

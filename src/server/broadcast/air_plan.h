@@ -27,8 +27,9 @@ struct AirLoad {
   ByDisk<double> disk_bytes{};
   std::size_t pages = 0;  ///< Counted once for each group.
   BySection<double> reports{};
-  BySection<double> old_values{};      ///< What airing all of a section's would take.
+  BySection<double> old_values{};      ///< What airing all that a section's reports cannot undo would take.
   BySection<double> old_values_now{};  ///< The same in the last moments, which shows that a burst has ended.
+  double implied = 0;                  ///< What airing the old values of differences and masks would take.
   BySection<Duration> repair_window{};
   double hot = 0;                 ///< What the hot disk takes, within its share.
   double models_and_windows = 0;  ///< What those take.
@@ -41,6 +42,8 @@ struct HistoryPlan {
   GroupSet groups = 0;
   double air = 0;         ///< The most that their first airing may take.
   double repeat_air = 0;  ///< For airing them again. It is zero unless there is room to repeat them all.
+  /// The repeat has the old values of differences and masks too, for terminals that lack the reports.
+  bool complete = false;
 };
 
 /// What a terminal with the cache of the settings can expect. The disks' periods depend on it only where the

@@ -80,6 +80,19 @@ TEST(AirPlan, AirsOldValuesASectionAtATimeAndRepeatsThemOnlyWithRoomToSpare) {
   EXPECT_EQ(plan_air({.history_share = 0}, market_of(1, 1)).history.groups, 0);
 }
 
+TEST(AirPlan, RepeatsEveryOldValueOrElseTheFewThatReportsCannotUndo) {
+  const auto history = [](double irreversible, double implied) {
+    AirLoad load = market_of(10e6, 90e6);
+    load.old_values = load.old_values_now = {0, irreversible};
+    load.implied = implied;
+    return plan_air({}, load).history;
+  };
+  EXPECT_TRUE(history(10e3, 100e3).complete);
+  EXPECT_FALSE(history(10e3, 400e3).complete);
+  EXPECT_GT(history(10e3, 400e3).repeat_air, 10e3);
+  EXPECT_EQ(history(200e3, 400e3).repeat_air, 0);
+}
+
 TEST(AirPlan, RaisesTheShareOfOldValuesBeyondTheCacheRatherThanLetEverySnapshotAbort) {
   AirLoad load = market_of(10e6, 90e6);
   load.old_values = load.old_values_now = {100e3, 500e3};

@@ -99,7 +99,8 @@ struct Broadcaster::Parts {
 
   /// A terminal holds a report whole until its last part comes, and each block of it beside that.
   [[nodiscard]] std::size_t most_report_bytes() const {
-    return std::min((shares_link() ? share.whole_cache_bytes : settings.terminal_cache_bytes) / 4, kMaxReportBytes);
+    return std::min((shares_link() ? share.whole_cache_bytes : settings.terminal_cache_bytes) / 4,
+                    kMaxReportBytes);
   }
   /// A burst of loss takes whole blocks, so the window of a small cache must have room for several.
   [[nodiscard]] double most_block_packets() const {
@@ -150,12 +151,14 @@ struct Broadcaster::Parts {
     load.usual_reports =
         lasting_changes[kFirstSection].per_second() + lasting_changes[kOtherSection].per_second();
     // The frame that describes repair is not counted, so there is room for it to spare.
-    pace = {pacer.rate() * std::max(share.for_signatures, share.for_repair) * kReportOverheadShare * std::max(1 - change_rate() / payload_rate(), 0.25),
+    pace = {pacer.rate() * std::max(share.for_signatures, share.for_repair) * kReportOverheadShare *
+                std::max(1 - change_rate() / payload_rate(), 0.25),
             report_interval(), maker.capacity(std::min(report_packets, 240.0)), plan_repair(settings, load)};
   }
 
   [[nodiscard]] AirLoad load(double bulk_rate) const {
-    AirLoad load{.link = pacer.rate() * share.for_pages * bulk.efficiency(), .free = bulk_rate * bulk.efficiency()};
+    AirLoad load{.link = pacer.rate() * share.for_pages * bulk.efficiency(),
+                 .free = bulk_rate * bulk.efficiency()};
     load.terminal_overhead = static_cast<double>(bulk.terminal_bytes());
     for (const Section section : kSections) {
       const double rate = load.reports[section] = steady_changes[section].per_second();
@@ -187,7 +190,8 @@ struct Broadcaster::Parts {
     // A sender that is short of processor time has less air, and must not announce periods that it cannot
     // keep.
     const double reached = pacer.rate() - std::min(unused_air.per_second(), pacer.rate() / 2);
-    const double bulk_rate = shares_link() ? share.page_rate : std::max(reached - reports_take, pacer.rate() * bulk_floor());
+    const double bulk_rate =
+        shares_link() ? share.page_rate : std::max(reached - reports_take, pacer.rate() * bulk_floor());
     size_blocks(bulk_rate);
     bulk_transit = from_seconds(static_cast<double>(2 * bulk.bytes_in_flight()) / bulk_rate) + kMendingTime;
     on_air.set_queued_for(std::max(bulk_transit, backlog()));
@@ -416,16 +420,20 @@ bool Broadcaster::attend(Instant now) {
   return true;
 }
 
-std::optional<Bytes> Broadcaster::take_packet(Instant now, bool with_pages) { return parts_->take_packet(now, with_pages); }
+std::optional<Bytes> Broadcaster::take_packet(Instant now, bool with_pages) {
+  return parts_->take_packet(now, with_pages);
+}
 
 AirNeed Broadcaster::need() const {
   const Parts& parts = *parts_;
-  const double changes = std::max(parts.change_rate(), parts.lasting_rate(kFirstSection) + parts.lasting_rate(kOtherSection));
+  const double changes =
+      std::max(parts.change_rate(), parts.lasting_rate(kFirstSection) + parts.lasting_rate(kOtherSection));
   return {changes, parts.report_air.per_second(), parts.schedule.market_bytes()};
 }
 
 Backlog Broadcaster::backlog() const {
-  const ReportJournal::Entry* oldest = parts_->reports ? parts_->journal.from(parts_->reports->sent() + 1) : nullptr;
+  const ReportJournal::Entry* oldest =
+      parts_->reports ? parts_->journal.from(parts_->reports->sent() + 1) : nullptr;
   return {parts_->backlog_bytes(), oldest != nullptr ? oldest->committed : Instant::max()};
 }
 
@@ -487,6 +495,11 @@ std::size_t Broadcaster::report_room() const {
                   static_cast<std::size_t>(parts_->payload_rate() * (1 - parts_->bulk_floor()) * left));
 }
 
+report_codec::Forms Broadcaster::report_forms() const {
+  // Updates come before snapshots, and a longer queue would turn some away.
+  return {.shortest = parts_->backlog() > kMostBacklog / 2, .whole = parts_->schedule.wanted_whole()};
+}
+
 void Broadcaster::change_settings(AirSettings settings) {
   Parts& parts = *parts_;
   const bool smaller_packets = settings.max_packet_bytes < parts.settings.max_packet_bytes;
@@ -498,7 +511,8 @@ void Broadcaster::change_settings(AirSettings settings) {
   if (!smaller_packets) return;
   // What is queued no longer fits a packet, and neither do the streams' rows.
   if (parts.reports)
-    parts.reports.emplace(parts.journal, parts.maker, parts.reports->sent(), std::max(parts.pacer.refilled(), parts.sending.last()));
+    parts.reports.emplace(parts.journal, parts.maker, parts.reports->sent(),
+                          std::max(parts.pacer.refilled(), parts.sending.last()));
 }
 
 void Broadcaster::change_key(const wire::SigningKey& key) {

@@ -5,6 +5,7 @@
 
 #include "base/record/commit.h"
 #include "base/record/executor.h"
+#include "format/report_codec/forms.h"
 #include "format/wire/block_receiver.h"
 #include "format/wire/frames.h"
 #include "server/broadcast/air_plan.h"
@@ -43,8 +44,8 @@ struct Backlog {
   Instant since = Instant::max();  ///< When the oldest was committed.
 };
 
-/// It airs one channel. Every server runs one and feeds it every commit, so that a standby can take over at once.
-/// Calls must not overlap each other or a change to the store.
+/// It airs one channel. Every server runs one and feeds it every commit, so that a standby can take over at
+/// once. Calls must not overlap each other or a change to the store.
 class Broadcaster {
  public:
   /// `store` must outlive the broadcaster. Make a new one when the store is replaced from a checkpoint.
@@ -102,6 +103,8 @@ class Broadcaster {
   [[nodiscard]] std::size_t largest_report() const;
   /// The most that the next commit may have without risk to the on-air deadline or the disks' share.
   [[nodiscard]] std::size_t report_room() const;
+  /// What the next version's changes are to be coded with.
+  [[nodiscard]] report_codec::Forms report_forms() const;
 
   void change_settings(AirSettings settings);
   void change_key(const wire::SigningKey& key);

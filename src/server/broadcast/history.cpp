@@ -36,17 +36,26 @@ void History::committed(const Schema& schema, const Layout& layout, Version vers
     entries_.clear();
     cursors_.fill({version - 1});
   }
-  Entry& entry = entries_.emplace_back(Entry{.version = version, .committed = now, .groups = plan_.groups});
+  Entry& entry = entries_.emplace_back(
+      Entry{.version = version, .committed = now, .groups = plan_.groups, .complete = plan_.complete});
   if (version % kSampleInterval == 0 && plan_.groups != 0) entry.sample_of = report_bytes;
   std::vector<report_codec::Undo> undo =
       report_codec::undo_of(layout, changes, replaced, entry.sample_of ? layout.all_groups() : plan_.groups);
-  if (std::ranges::all_of(undo, &report_codec::Undo::empty)) return;
-  entry.code = [schema = schema_, undo = std::move(undo)]() mutable {
+  std::vector<report_codec::Undo> rest;
+  if (entry.complete || entry.sample_of)
+    rest = report_codec::undo_of(layout, changes, replaced, layout.all_groups(), true);
+  const auto has_none = [](const auto& groups) {
+    return std::ranges::all_of(groups, &report_codec::Undo::empty);
+  };
+  if (has_none(undo) && has_none(rest)) return;
+  entry.code = [schema = schema_, undo = std::move(undo), rest = std::move(rest)]() mutable {
     std::vector<Part> parts;
-    for (GroupIndex group = 0; report_codec::Undo & old : std::exchange(undo, {})) {
-      for (Bytes& part : report_codec::encode_undo(*schema, group, std::move(old)))
-        parts.push_back({group, std::move(part)});
-      ++group;
+    for (const bool implied : {false, true}) {
+      for (GroupIndex group = 0; report_codec::Undo & old : std::exchange(implied ? rest : undo, {})) {
+        for (Bytes& part : report_codec::encode_undo(*schema, group, std::move(old)))
+          parts.push_back({group, std::move(part), implied});
+        ++group;
+      }
     }
     return parts;
   };
@@ -61,30 +70,40 @@ bool History::is_coded(Entry& entry) {
   if (entry.sample_of) {
     for (const Section section : kSections) {
       sampled_old_[section] *= kSampleMemory;
+      sampled_implied_[section] *= kSampleMemory;
       sampled_new_[section] =
           sampled_new_[section] * kSampleMemory + static_cast<double>((*entry.sample_of)[section]);
     }
-    for (const Part& part : entry.parts)
-      sampled_old_[section_of(part.group)] += static_cast<double>(part.undo.size());
+    for (const Part& part : entry.parts) {
+      BySection<double>& sampled = part.implied ? sampled_implied_ : sampled_old_;
+      sampled[section_of(part.group)] += static_cast<double>(part.undo.size());
+    }
   }
   entry.keep_only(entry.groups);
   return true;
 }
 
-std::size_t History::Entry::bytes() const {
-  return std::transform_reduce(parts.begin(), parts.end(), std::size_t{0}, std::plus(),
+std::span<const History::Part> History::Entry::parts_in(Pass pass) const {
+  return {parts.begin(), pass == kRepeat ? parts.end() : std::ranges::find_if(parts, &Part::implied)};
+}
+
+std::size_t History::Entry::bytes(Pass pass) const {
+  const std::span<const Part> airing = parts_in(pass);
+  return std::transform_reduce(airing.begin(), airing.end(), std::size_t{0}, std::plus(),
                                [](const Part& part) { return part.undo.size(); });
 }
 
 void History::Entry::keep_only(GroupSet kept) {
   groups &= kept;
-  std::erase_if(parts, [&](const Part& part) { return (groups & only(part.group)) == 0; });
+  std::erase_if(parts, [&](const Part& part) {
+    return (groups & only(part.group)) == 0 || (part.implied && !complete);
+  });
 }
 
 double History::backlog() const {
   double bytes = 0;
   for (Version version = std::max(cursors_[kFirstAiring].version, oldest()); version < latest_; ++version)
-    bytes += static_cast<double>(entries_[version - oldest()].bytes());
+    bytes += static_cast<double>(entries_[version - oldest()].bytes(kFirstAiring));
   return bytes;
 }
 
@@ -139,21 +158,26 @@ Version History::aired_by(Instant time) const {
   return unsure == entries_.rend() ? oldest() : unsure->version;
 }
 
-Bytes History::write(Cursor& cursor, Version through, std::size_t target_bytes) {
+Bytes History::write(Pass pass, Version through, std::size_t target_bytes) {
+  Cursor& cursor = cursors_[pass];
   auto entry = entries_.begin() + static_cast<std::ptrdiff_t>(cursor.version - oldest());
-  wire::HistoryFrame frame{.after = cursor.version, .through = cursor.version, .groups = entry->groups};
-  if (cursor.part > 0 || (entry->parts.size() > 1 && entry->bytes() > target_bytes)) {
-    const Part& part = entry->parts[cursor.part];
+  const auto is_complete = [&] { return pass == kRepeat && entry->complete; };
+  wire::HistoryFrame frame{
+      .after = cursor.version, .through = cursor.version, .groups = entry->groups, .complete = is_complete()};
+  if (const std::span<const Part> parts = entry->parts_in(pass);
+      cursor.part > 0 || (parts.size() > 1 && entry->bytes(pass) > target_bytes)) {
+    const Part& part = parts[cursor.part];
     frame.through = entry->version;
     frame.part = cursor.part;
-    frame.parts = static_cast<std::uint32_t>(entry->parts.size());
+    frame.parts = static_cast<std::uint32_t>(parts.size());
     frame.entries = {{entry->version, part.group, part.undo}};
   }
   for (std::size_t bytes = 0; frame.parts == 1 && frame.through < through; ++entry) {
-    if (!is_coded(*entry) || entry->groups != frame.groups) break;
-    bytes += entry->bytes();
+    if (!is_coded(*entry) || entry->groups != frame.groups || is_complete() != frame.complete) break;
+    bytes += entry->bytes(pass);
     if (bytes > target_bytes && frame.through > frame.after) break;
-    for (const Part& part : entry->parts) frame.entries.push_back({entry->version, part.group, part.undo});
+    for (const Part& part : entry->parts_in(pass))
+      frame.entries.push_back({entry->version, part.group, part.undo});
     frame.through = entry->version;
   }
   cursor.part = (frame.part + 1) % frame.parts;
@@ -172,7 +196,7 @@ std::optional<Bytes> History::next(Pass pass, Instant now, std::size_t target_by
   if (cursor.version < oldest()) cursor = {oldest()};
   const Version after = cursor.version;
   if (after >= through || !is_coded(entries_[after - oldest()])) return std::nullopt;
-  Bytes frame = write(cursor, through, target_bytes);
+  Bytes frame = write(pass, through, target_bytes);
   for (Version version = after; pass == kFirstAiring && version < cursor.version; ++version)
     entries_[version - oldest()].aired = now;
   // The newest version is usually still being coded.

@@ -1,4 +1,4 @@
-// Airs the old values that each version replaced.
+// Airs the old values that reports cannot undo: those of whole cells, and of the records that were removed.
 #pragma once
 
 #include <deque>
@@ -12,6 +12,7 @@ namespace kestrel::broadcast {
 /// Each version's old values air once, straight after it, and terminals keep them while a snapshot is open.
 /// Those of a short burst of updates queue for their share of the air, and those of a long one are given up.
 /// Where the plan has room they air again some seconds later, for terminals that lost them in a fade.
+/// Where it has more, that repeat has every old value, for terminals that lack the reports.
 class History {
  public:
   enum Pass : std::uint8_t { kFirstAiring, kRepeat };
@@ -23,6 +24,10 @@ class History {
                  const Replaced& replaced, const BySection<std::size_t>& report_bytes, Instant now);
   /// The bytes of old values that have lately gone with each byte of a section's reports.
   [[nodiscard]] double weight(Section section) const { return sampled_old_[section] / sampled_new_[section]; }
+  /// The same for what a complete repeat adds.
+  [[nodiscard]] double implied_weight(Section section) const {
+    return sampled_implied_[section] / sampled_new_[section];
+  }
   /// `life` is a snapshot's.
   void follow(const HistoryPlan& plan, Duration life, bool sending, Instant now);
 
@@ -44,6 +49,7 @@ class History {
   struct Part {
     GroupIndex group = 0;
     Bytes undo;
+    bool implied = false;  ///< Its report can undo the same.
   };
   struct Entry {
     Version version = 0;
@@ -54,9 +60,11 @@ class History {
     std::function<std::vector<Part>()> code;
     std::optional<Job<std::vector<Part>>> coding;
     std::optional<BySection<std::size_t>> sample_of;  ///< The size of its report.
-    std::vector<Part> parts;
+    bool complete = false;
+    std::vector<Part> parts;  ///< The implied ones come last.
 
-    [[nodiscard]] std::size_t bytes() const;
+    [[nodiscard]] std::span<const Part> parts_in(Pass pass) const;
+    [[nodiscard]] std::size_t bytes(Pass pass) const;
     void keep_only(GroupSet kept);
   };
   struct Cursor {
@@ -73,7 +81,7 @@ class History {
   void shorten_queue(double most_bytes, Instant now);
   [[nodiscard]] Version oldest() const { return latest_ - entries_.size(); }
   [[nodiscard]] Version version_at(Instant time) const;
-  Bytes write(Cursor& cursor, Version through, std::size_t target_bytes);
+  Bytes write(Pass pass, Version through, std::size_t target_bytes);
 
   Executor executor_;
   std::shared_ptr<const Schema> schema_;
@@ -86,6 +94,7 @@ class History {
   bool sending_ = false;
   bool gave_up_ = false;
   BySection<double> sampled_old_{1, 1};
+  BySection<double> sampled_implied_{};
   BySection<double> sampled_new_{1, 1};
 };
 

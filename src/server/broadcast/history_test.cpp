@@ -5,6 +5,7 @@
 #include <random>
 #include <set>
 
+#include "format/report_codec/forms.h"
 #include "format/report_codec/undo_codec.h"
 #include "format/wire/frames.h"
 #include "server/store/test_support.h"
@@ -37,17 +38,18 @@ class OldValues : public testing::Test {
     }
   }
 
-  /// Takes every key from a later version back to `version`, by what has been heard alone.
+  /// Takes every key from a later version back to `version`, by what has been heard. Unless that is complete,
+  /// the reports say which slots were emptied.
   void expect_to_undo(Version later, Version version) {
     std::map<std::string, std::optional<RecordId>> ids;
-    std::map<std::pair<RecordId, FieldIndex>, Value> values;
+    std::map<std::pair<RecordId, FieldIndex>, std::pair<Version, Value>> values;
     for (GroupIndex group = 0; group <= kNames; ++group) {
       for (Version at = version + 1; at <= later; ++at) ASSERT_GT(heard[group].airings[at], 0) << at;
       for (const auto& [at, part] : heard[group].parts) {
         if (at <= version || at > later) continue;
         const report_codec::Undo undo = report_codec::decode_undo(store.schema(), group, part);
         for (const auto& [key, id] : undo.keys) ids.try_emplace(key, id);
-        for (const Edit& edit : undo.edits) values.try_emplace({edit.id, edit.field}, edit.value);
+        for (const Edit& edit : undo.edits) values.try_emplace({edit.id, edit.field}, at, edit.value);
       }
     }
     for (std::size_t number = 0; number < kKeys; ++number) {
@@ -55,21 +57,32 @@ class OldValues : public testing::Test {
       const std::optional<RecordId> id = ids.try_emplace(key, states.at(later).find(key)).first->second;
       ASSERT_EQ(id, states.at(version).find(key)) << key;
       for (FieldIndex field = kBid; id && field <= kName; ++field) {
+        const auto removal = emptied.lower_bound({*id, version + 1});
+        const Version gone = !hears_only_complete && removal != emptied.end() && removal->first == *id
+                                 ? removal->second
+                                 : later + 1;
         const auto old = values.find({*id, field});
-        ASSERT_EQ(old != values.end() ? old->second : states.at(later).row(*id).at(field),
-                  states.at(version).row(*id).at(field))
-            << key;
+        Value value;
+        if (old != values.end() && old->second.first <= gone) {
+          value = old->second.second;
+        } else if (gone > later) {
+          value = states.at(later).row(*id).at(field);
+        }
+        ASSERT_EQ(value, states.at(version).row(*id).at(field)) << key;
       }
     }
   }
 
   store::Store store = loaded_store(kKeys / 2, 2);
   std::map<Version, store::Store> states;
+  std::set<std::pair<RecordId, Version>> emptied;
   History history{[](const auto& job) { job(); }};
   std::array<Heard, 3> heard;
   Instant now{1h};
   HistoryPlan plan{.groups = ~GroupSet{0}, .air = 2e6};
   Duration life = kLife;
+  report_codec::Forms forms{.whole = ~GroupSet{0}};
+  bool hears_only_complete = false;
   bool sending = true;
   std::uint32_t most_parts = 0;
 
@@ -101,10 +114,12 @@ class OldValues : public testing::Test {
   void commit(std::vector<Command> made) {
     store::Planner planner(store);
     planner.add({.commands = std::move(made)});
-    const Changes changes = planner.plan().changes;
+    auto [changes, previous] = planner.plan();
+    report_codec::make_reversible(Layout(store.schema()), forms, changes.edits, previous);
     const Replaced replaced = store.apply(changes);
     history.committed(store.schema(), Layout(store.schema()), store.version(), changes, replaced, {100, 100},
                       now);
+    for (const RecordId id : changes.removals) emptied.emplace(id, store.version());
     states.emplace(store.version(), store);
   }
 
@@ -112,6 +127,7 @@ class OldValues : public testing::Test {
     ASSERT_LE(bytes.size(), kMaxFrameBytes);
     Reader in(bytes);
     const auto frame = std::get<wire::HistoryFrame>(wire::read_frame(in).value());
+    if (hears_only_complete && !frame.complete) return;
     for (const auto& [version, group, undo] : frame.entries)
       heard.at(group).parts.emplace(version, Bytes(undo.begin(), undo.end()));
     most_parts = std::max(most_parts, frame.parts);
@@ -157,6 +173,18 @@ TEST_F(OldValues, AirAgainAfterAnyShortFadeWhereThereIsRoom) {
     run(kLife / 2, 10);
     for (Version at = first; at <= last; ++at) ASSERT_GT(heard[kNames].airings[at], 0) << fade << ", " << at;
   }
+}
+
+TEST_F(OldValues, OfDifferencesAirOnlyInARepeatThatIsCalledComplete) {
+  forms = {};
+  plan.repeat_air = 2e6;
+  plan.complete = hears_only_complete = true;
+  run(2s, 10);
+  const Version later = store.version();
+  EXPECT_TRUE(heard[kFirstGroup].parts.empty());
+  run(kLife / 2, 10);
+  for (Version version = states.begin()->first; version < later; version += 7) expect_to_undo(later, version);
+  EXPECT_GT(history.implied_weight(kOtherSection), 0);
 }
 
 TEST_F(OldValues, NeverAirOnceTheyAreSaidToBeGone) {

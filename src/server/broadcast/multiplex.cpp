@@ -225,7 +225,10 @@ std::pair<Duration, Duration> Multiplex::report_intervals() const {
 }
 
 LinkRoom Multiplex::room() const {
-  if (lone()) return {{(*this)[kRestChannel].report_room(), (*this)[kRestChannel].largest_report()}};
+  ByChannel<report_codec::Forms> forms;
+  for (const ChannelIndex channel : channels()) forms[channel] = (*this)[channel].report_forms();
+  if (lone())
+    return {{(*this)[kRestChannel].report_room(), (*this)[kRestChannel].largest_report()}, {}, forms};
   const auto bytes = [](double amount) { return static_cast<std::size_t>(std::max(amount, 0.0)); };
   const double most = pacer_.rate() * seconds(kLongestLinkQueue);
   const double reserve = most * kReservedPartOfQueue;
@@ -250,6 +253,7 @@ LinkRoom Multiplex::room() const {
                    ? 0
                    : std::min({(*this)[channel].report_room(), left, own.largest});
   }
+  all.forms = forms;
   return all;
 }
 

@@ -17,6 +17,7 @@ struct ReportRoom {
 struct LinkRoom {
   ReportRoom link{0, 0};
   ByChannel<ReportRoom> channels;  ///< Each within the link's. A lone channel has no limit of its own.
+  ByChannel<report_codec::Forms> forms;
 };
 
 /// Reports go first, and busy channels get equal air for them, so a burst in one takes only what the others

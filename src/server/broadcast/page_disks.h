@@ -51,6 +51,8 @@ class PageDisks {
   [[nodiscard]] std::vector<wire::DiskPlan> describe() const;
   /// The longest that any item has waited on air for its turn.
   [[nodiscard]] Duration cycle() const;
+  /// As RowDisks'.
+  [[nodiscard]] GroupSet wanted_whole() const { return rows_.wanted_whole(); }
 
  private:
   struct Turning {

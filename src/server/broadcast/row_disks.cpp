@@ -5,16 +5,18 @@ namespace kestrel::broadcast {
 using namespace std::chrono_literals;
 
 void RowDisks::committed(const Layout& layout, const Changes& changes) {
-  rewrites_.resize(layout.group_count(), Meter(2s));
+  rates_.resize(layout.group_count());
   for (auto& [group, order] : orders_) {
     for (const RecordId id : changes.removals) order.remove(id);
     for (const Listing& listing : changes.listings) order.aired(listing.id, clock_.on_leaving());
   }
   for (std::span<const Edit> edits = changes.edits; !edits.empty();) {
     const std::span<const Edit> record = take_record(edits);
+    for (GroupSet groups = layout.rewritten_by(record); groups != 0;)
+      rates_[take_lowest(groups)].rewritten.add(1);
     for (GroupSet whole = layout.restated_by(record); whole != 0;) {
       const GroupIndex group = take_lowest(whole);
-      rewrites_[group].add(1);
+      rates_[group].restated.add(1);
       if (const auto found = orders_.find(group); found != orders_.end())
         found->second.aired(record.front().id, clock_.on_leaving());
     }
@@ -30,17 +32,31 @@ void RowDisks::overheard(const wire::RowsFrame& frame) {
 }
 
 void RowDisks::settle(Duration elapsed) {
-  for (Meter& meter : rewrites_) meter.settle(elapsed);
+  for (Rates& rates : rates_) {
+    rates.rewritten.settle(elapsed);
+    rates.restated.settle(elapsed);
+  }
 }
 
 std::optional<double> RowDisks::share_to_air(GroupIndex group, double bytes, double turn_seconds,
                                              double cache_bytes) {
-  const double rate = group < rewrites_.size() ? rewrites_[group].per_second() : 0;
-  const double rewrites_per_turn = rate * turn_seconds / static_cast<double>(store_.record_count() + 1);
+  if (group >= rates_.size()) return std::nullopt;
+  const auto per_turn = [&](const Meter& meter) {
+    return meter.per_second() * turn_seconds / static_cast<double>(store_.record_count() + 1);
+  };
+  // Rows cannot be cached as pages can, so they pay only where most of the group would not be cached anyway.
   // Only pages are measured, so a group whose pages were last seen nearly empty must air as pages again.
-  if (rewrites_per_turn < 0.2 || bytes < cache_bytes) orders_.erase(group);
-  // Rows cannot be cached as pages can, so this pays only where most of the group would not be cached anyway.
-  if (!orders_.contains(group) && rewrites_per_turn >= 1 && bytes >= 2 * cache_bytes) {
+  const auto pays = [&](const Meter& meter, bool has_paid) {
+    return has_paid ? per_turn(meter) >= 0.2 && bytes >= cache_bytes
+                    : per_turn(meter) >= 1 && bytes >= 2 * cache_bytes;
+  };
+  const bool wanted = pays(rates_[group].rewritten, (wanted_whole_ & only(group)) != 0);
+  wanted_whole_ = wanted ? wanted_whole_ | only(group) : wanted_whole_ & ~only(group);
+  if (!pays(rates_[group].restated, carries(group))) {
+    orders_.erase(group);
+    return std::nullopt;
+  }
+  if (!carries(group)) {
     AiringOrder& order = orders_[group];
     for (PageNumber number = 0; number < store_.page_count(); ++number) {
       const store::Page* page = store_.peek(number);
@@ -49,9 +65,8 @@ std::optional<double> RowDisks::share_to_air(GroupIndex group, double bytes, dou
       }
     }
   }
-  if (!orders_.contains(group)) return std::nullopt;
   // Exact if rewrites fall on records at random. They seldom do, so a part is taken never to be rewritten.
-  const double rewrites = std::min(rewrites_per_turn, 2.5);
+  const double rewrites = std::min(per_turn(rates_[group].restated), 2.5);
   return rewrites / std::expm1(rewrites);
 }
 

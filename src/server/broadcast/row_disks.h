@@ -24,6 +24,8 @@ class RowDisks {
 
   /// Decides whether a group of `bytes` airs as rows, and returns how much of it one turn must then carry.
   std::optional<double> share_to_air(GroupIndex group, double bytes, double turn_seconds, double cache_bytes);
+  /// The groups that would air as rows if reports gave their values outright.
+  [[nodiscard]] GroupSet wanted_whole() const { return wanted_whole_; }
   [[nodiscard]] bool empty() const { return orders_.empty(); }
   [[nodiscard]] bool carries(GroupIndex group) const { return orders_.contains(group); }
   /// Call when it begins to send. The last sender knew that no record had waited longer than this, whereas a
@@ -44,6 +46,10 @@ class RowDisks {
   void retract_since(Instant time);
 
  private:
+  struct Rates {
+    Meter rewritten{std::chrono::seconds(2)};
+    Meter restated{std::chrono::seconds(2)};  ///< A difference or a mask is no airing.
+  };
   struct Sent {
     Instant at;
     GroupIndex group = 0;
@@ -53,7 +59,8 @@ class RowDisks {
   const store::Store& store_;
   const OnAirClock& clock_;
   std::map<GroupIndex, AiringOrder> orders_;
-  std::vector<Meter> rewrites_;  ///< By group.
+  std::vector<Rates> rates_;  ///< By group.
+  GroupSet wanted_whole_ = 0;
   std::deque<Sent> sent_;
   Duration waiting_since_{};
 };

@@ -43,6 +43,18 @@ TEST(RowDisks, AGroupThatSeemsToFitTheCacheGoesBackToPages) {
   EXPECT_FALSE(rows.share_to_air(kNames, 4, 10'000, 1e5));
 }
 
+TEST(RowDisks, AskForWholeValuesAndCountNoMaskAsAnAiring) {
+  const store::Store store = loaded_store(1000);
+  const OnAirClock clock;
+  RowDisks rows(store, clock);
+  for (const bool relative : {true, false}) {
+    rows.committed(Layout(store.schema()), {.edits = {{1, kName, relative, "Anything"}}});
+    rows.settle(1s);
+    EXPECT_NE(rows.share_to_air(kNames, 1e6, 10'000, 1e5).has_value(), relative);
+    EXPECT_EQ(rows.wanted_whole(), only(kNames));
+  }
+}
+
 TEST(RowDisks, ASuccessorCountsNoLongerAWaitThanTheLastSenderKnewOf) {
   store::Store store = loaded_store(1000);
   OnAirClock clock;

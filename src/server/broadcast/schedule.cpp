@@ -72,6 +72,7 @@ void Schedule::replan(Instant now, const AirSettings& settings, AirLoad load, bo
     recent_reports_[section].settle(elapsed);
     load.old_values[section] = load.reports[section] * history_.weight(section);
     load.old_values_now[section] = recent_reports_[section].per_second() * history_.weight(section);
+    load.implied += load.reports[section] * history_.implied_weight(section);
   }
   // A standby has no queue to tell it when they are too many.
   load.history_groups = sending && !history_.gave_up() ? plan_.history.groups : 0;

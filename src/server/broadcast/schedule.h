@@ -49,6 +49,7 @@ class Schedule {
   /// Fills in the cycle, the disks and how far back old values will air.
   void describe(wire::BeaconFrame& beacon) const;
   [[nodiscard]] bool airs_all_old_values() const { return plan_.history.groups == ~GroupSet{0}; }
+  [[nodiscard]] GroupSet wanted_whole() const { return disks_.wanted_whole(); }
   [[nodiscard]] const Outlook& outlook() const { return plan_.outlook; }
   /// What it takes to air every page once. It is zero until the pages have been sized up.
   [[nodiscard]] double market_bytes() const {

@@ -116,7 +116,8 @@ void LeaderSession::consult_air(const failover::Append& order, sequencer::Entry&
     entry.channels[channel] = {.watermark = watermarks[channel],
                                .bookmark = std::move(air.bookmarks[channel])};
     const broadcast::ReportRoom& own = air.reports.channels[channel];
-    admission.channels[channel] = {own.room, own.largest, order.channel_refusals[channel]};
+    admission.channels[channel] = {own.room, own.largest, order.channel_refusals[channel],
+                                   air.reports.forms[channel]};
   }
   admission.copy_work = split_.next_work(stores, air.reports, version_bytes(node_.transmitter));
 }

@@ -169,34 +169,39 @@ publishers::Receipt ProposalBuilder::acknowledge(std::vector<CommandResult> resu
   return {.status = Status::kAcknowledged, .position = position_++, .results = std::move(results)};
 }
 
-ProposalBuilder::Coded ProposalBuilder::coded(ChannelIndex channel, std::size_t largest_report) const {
+ProposalBuilder::Coded ProposalBuilder::coded(ChannelIndex channel, std::size_t largest_report,
+                                              const report_codec::Forms& forms) const {
   std::vector<Bytes> lanes(planner_.lane_count(channel));
   bool removes = false;
   const ForEach within_lane = lanes.size() <= 2 ? for_each_ : nullptr;
   planner_.plan_lanes(largest_report, channel, [&](std::size_t lane, const store::Plan& plan) {
     if (lane == 0) removes = !plan.changes.removals.empty();
-    lanes[lane] = report_codec::encode_report(store_.schema(), plan.changes, plan.previous, within_lane);
+    lanes[lane] =
+        report_codec::encode_report(store_.schema(), plan.changes, plan.previous, within_lane, forms);
   });
   return {report_codec::join_reports(std::move(lanes)), removes};
 }
 
-Bytes ProposalBuilder::coded_changes(ChannelIndex channel, std::size_t largest_report, bool alone) {
+Bytes ProposalBuilder::coded_changes(ChannelIndex channel, std::size_t largest_report,
+                                     report_codec::Forms forms, bool alone) {
   try {
-    Coded tidied = coded(channel, largest_report);
+    Coded tidied = coded(channel, largest_report, forms);
     // Records that move are among the removals.
-    if (tidied.report.size() <= largest_report || !tidied.removes) return std::move(tidied.report);
+    if (tidied.report.size() <= largest_report || !(tidied.removes || alone)) return std::move(tidied.report);
   } catch (const store::TooMuchEffort&) {
     if (!alone) throw;
   }
-  // A batch must not be refused for moves that could wait.
-  return coded(channel, 0).report;
+  // A batch must not be refused for moves that could wait, nor so that its edits can be undone.
+  forms.shortest = forms.shortest || alone;
+  return coded(channel, 0, forms).report;
 }
 
-Proposal ProposalBuilder::finish(const ByChannel<std::size_t>& largest, bool alone) && {
+Proposal ProposalBuilder::finish(const ByChannel<std::size_t>& largest,
+                                 const ByChannel<report_codec::Forms>& forms, bool alone) && {
   load_changes_.ledger = ledger_.changes();
   std::vector<Bytes> changes(store_.channels().size());
   store::share_channels(for_each_, planner_.command_count(), planner_.touched(), [&](ChannelIndex channel) {
-    changes[channel] = coded_changes(channel, largest[channel], alone);
+    changes[channel] = coded_changes(channel, largest[channel], forms[channel], alone);
   });
   return {
       .changes = std::move(changes), .decisions = std::move(decisions_), .loads = std::move(load_changes_)};

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "format/report_codec/forms.h"
 #include "server/sequencer/admission_queue.h"
 #include "server/sequencer/ledger_draft.h"
 #include "server/sequencer/repeats.h"
@@ -63,7 +64,8 @@ class ProposalBuilder {
   /// Each channel's changes take at most its `largest` report, unless the batches need more even when no page
   /// is tidied. A batch that is `alone` has no other chance, so no page is tidied either if that takes too
   /// much effort.
-  [[nodiscard]] Proposal finish(const ByChannel<std::size_t>& largest, bool alone) &&;
+  [[nodiscard]] Proposal finish(const ByChannel<std::size_t>& largest,
+                                const ByChannel<report_codec::Forms>& forms, bool alone) &&;
 
  private:
   struct Coded {
@@ -90,8 +92,10 @@ class ProposalBuilder {
   publishers::Receipt plan(const Batch& batch);
   /// Throws InputError, and then the batch has no effect.
   std::vector<CommandResult> take(const Batch& batch);
-  [[nodiscard]] Coded coded(ChannelIndex channel, std::size_t largest_report) const;
-  [[nodiscard]] Bytes coded_changes(ChannelIndex channel, std::size_t largest_report, bool alone);
+  [[nodiscard]] Coded coded(ChannelIndex channel, std::size_t largest_report,
+                            const report_codec::Forms& forms) const;
+  [[nodiscard]] Bytes coded_changes(ChannelIndex channel, std::size_t largest_report,
+                                    report_codec::Forms forms, bool alone);
   publishers::Receipt acknowledge(std::vector<CommandResult> results);
 
   const store::ChannelStores& store_;

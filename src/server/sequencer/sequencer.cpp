@@ -302,9 +302,12 @@ Sequencer::Trial Sequencer::try_out(const std::vector<Waiting>& batches, const s
   if (with_copy_work) builder.add(admission.copy_work);
   Trial trial{.room = admission.room, .largest = admission.largest, .bytes_read = builder.bytes_read()};
   ByChannel<std::size_t> largest{};
-  for (const ChannelIndex channel : store.channels())
+  ByChannel<report_codec::Forms> forms;
+  for (const ChannelIndex channel : store.channels()) {
     largest[channel] = std::min(admission.channels[channel].largest, admission.largest);
-  trial.proposal = std::move(builder).finish(largest, alone);
+    forms[channel] = admission.channels[channel].forms;
+  }
+  trial.proposal = std::move(builder).finish(largest, forms, alone);
   std::size_t changed = 0;
   for (const Bytes& changes : trial.proposal.changes) changed += changes.size();
   if (changed > 0 && !with_copy_work)

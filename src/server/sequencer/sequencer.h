@@ -14,6 +14,7 @@ struct ChannelAdmission {
   std::size_t room = SIZE_MAX;
   std::size_t largest = SIZE_MAX;
   std::string closed;  ///< If not empty, why no batch that touches it may be committed for now.
+  report_codec::Forms forms;
 };
 
 struct Admission {

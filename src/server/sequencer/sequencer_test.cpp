@@ -416,6 +416,22 @@ TEST_F(SequencerTest, ATrickleOfTicksDoesNotStarveABatchThatNearlyFillsAVersion)
   EXPECT_EQ(receipts[ticket].status, Status::kAcknowledged);
 }
 
+TEST_F(SequencerTest, ABatchIsNotRefusedForTheAirThatWouldLetItBeUndone) {
+  Batch scatter;
+  Batch reset;
+  for (std::size_t number = 0; number < 1000; ++number) {
+    scatter.commands.push_back(
+        set_bid(numbered_key(number), static_cast<std::int64_t>(random() % 1'000'000'000)));
+    reset.commands.push_back(set_bid(numbered_key(number), 0));
+  }
+  submit(scatter);
+  commit();
+  admission.room = admission.largest = 2000;
+  const Ticket ticket = submit(reset);
+  commit();
+  EXPECT_EQ(receipts.at(ticket).status, Status::kAcknowledged);
+}
+
 TEST_F(SequencerTest, TextThatTheAirRepeatsInEachPieceIsCountedInEach) {
   std::vector<std::string> notices(5, std::string(4000, ' '));
   for (std::string& notice : notices) std::ranges::generate(notice, [&] { return 'a' + random() % 26; });

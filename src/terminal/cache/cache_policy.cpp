@@ -26,8 +26,12 @@ constexpr double kAmpleShare = 1.0 / 64;
 /// in a cache that lacks pages anyway.
 constexpr double kWasteShare = 1.0 / 512;
 constexpr double kPassingWasteShare = 1.0 / 128;
-/// The reports since a snapshot, in each section. Past this, the snapshot relies on old values.
-constexpr double kHoldShare = 1.0 / 16;
+/// The reports since a snapshot, in each section. Past this its pages move on, and it undoes those reports.
+constexpr double kOldPagesShare = 1.0 / 16;
+/// The same in both sections together. They may take any share ahead of other pages, but only the first ahead
+/// of prices that would all fit, and the second ahead of keys.
+constexpr double kHoldShareOverPrices = 1.0 / 2;
+constexpr double kHoldShareOverKeys = 1.0 / 3;
 constexpr double kOldValuesShare = 1.0 / 4;
 /// Each section's repair window, in a cache that is less than the second share of what the feed expects.
 constexpr double kWindowShare = 1.0 / 6;
@@ -90,18 +94,20 @@ bool CachePolicy::admits(const wire::PageFrame& frame) const {
   const std::span old = pages_.table(frame.group).overlapping(frame.page, frame.first_slot, frame.end_slot);
   return std::ranges::none_of(old, [&](const CachedPage& cached) {
     const auto needs_old = [&](Version hold) {
-      return hold >= holds_from_[section] && pages_.version_of(frame.group, cached) <= hold &&
-             hold < frame.version;
+      return hold >= std::max(holds_from_[section], old_pages_from_[section]) &&
+             pages_.version_of(frame.group, cached) <= hold && hold < frame.version;
     };
     return cached.version > frame.version || (!cached.suspect && (frame.version < rings_[section].resumed() ||
                                                                   std::ranges::any_of(holds_, needs_old)));
   });
 }
 
-Version CachePolicy::oldest_hold(Section section) const {
+Version CachePolicy::oldest_hold(Section section, Version from) const {
+  // A snapshot from before a gap has a use for the later reports if old values will bridge that gap.
+  from = std::max({from, holds_from_[section], old_values_.can_bridge() ? 0 : rings_[section].tail()});
   Version oldest = kNever;
   for (const Version hold : holds_) {
-    if (hold >= std::max(holds_from_[section], rings_[section].tail())) oldest = std::min(oldest, hold);
+    if (hold >= from) oldest = std::min(oldest, hold);
   }
   return oldest;
 }
@@ -112,6 +118,7 @@ Version CachePolicy::spare_through(Section section, Keep keep) const {
   const Version lag = std::max(static_cast<Version>(lag_[section]), disks_.versions_in(kUsualPageLag));
   const Version through = ring.head() - std::min(ring.head(), lag);
   if (keep == Keep::kForPagesInFlight) return through;
+  if (keep == Keep::kForSnapshots) return std::min(through, oldest_hold(section));
   return std::min({through, oldest_hold(section), ring.last_before_window()});
 }
 
@@ -212,7 +219,7 @@ RecodingRoom CachePolicy::recoding_room() const {
   }
   for (const Section section : kSections) {
     room.before[section] = spare_through(section, Keep::kForSnapshotsAndRepair);
-    room.target[section] = std::min(rings_[section].head(), oldest_hold(section));
+    room.target[section] = std::min(rings_[section].head(), oldest_page_hold(section));
   }
   return room;
 }
@@ -239,14 +246,27 @@ void CachePolicy::tidy(std::size_t bytes, Instant now) {
   pages_.forget_unused_models();
 }
 
-void CachePolicy::give_up_holds(Section section) {
+void CachePolicy::give_up_old_pages(Section section) {
   const ReportRing& ring = rings_[section];
   const auto is_spare = [&](Version hold) {
-    return hold < ring.head() && (ring.bytes_between(hold, ring.head()) > share_of(share_, kHoldShare) ||
+    return hold < ring.head() && (ring.bytes_between(hold, ring.head()) > share_of(share_, kOldPagesShare) ||
                                   has_old_values(section, hold));
   };
-  while (is_spare(oldest_hold(section))) holds_from_[section] = oldest_hold(section) + 1;
+  while (is_spare(oldest_page_hold(section))) old_pages_from_[section] = oldest_page_hold(section) + 1;
   trim(section);
+}
+
+void CachePolicy::give_up_holds(double share) {
+  const auto held = [&](Section section) {
+    return rings_[section].bytes_between(oldest_hold(section), rings_[section].head());
+  };
+  while (is_over() && held(kFirstSection) + held(kOtherSection) > share_of(share_, share)) {
+    // A snapshot that reads only prices can finish without the other section.
+    const bool is_first = held(kOtherSection) == 0 || oldest_hold(kFirstSection) < oldest_hold(kOtherSection);
+    const Section section = is_first ? kFirstSection : kOtherSection;
+    holds_from_[section] = oldest_hold(section) + 1;
+    trim(section);
+  }
 }
 
 void CachePolicy::close_holes(Instant now) {
@@ -279,23 +299,28 @@ void CachePolicy::give_up(Saving saving, std::size_t bytes, Instant now) {
       drop_spare_old_values();
       return old_values_.shrink_to(share_of(share_, kOldValuesShare));
     case Saving::kSpareReports:
-      for (const Section section : kSections) give_up_holds(section);
+      for (const Section section : kSections) give_up_old_pages(section);
       return;
     case Saving::kHoles:
       return close_holes(now);
     case Saving::kOtherPages:
       return evict(groups_of(kOtherSection) & ~with_prices_, now);
     case Saving::kFirstGroupPages:
+      if ((groups_with_room() & only(kFirstGroup)) != 0) give_up_holds(kHoldShareOverPrices);
       return evict(only(kFirstGroup) | with_prices_, now);
     case Saving::kLongRing:
-      return shorten(kFirstSection, Keep::kForPagesInFlight, share_of(cache_bytes_, kWindowShare));
+      shorten(kFirstSection, Keep::kForSnapshots, share_of(share_, kWindowShare));
+      give_up_holds(kHoldShareOverKeys);
+      return shorten(kFirstSection, Keep::kForSnapshots, share_of(share_, kWindowShare));
     case Saving::kKeyPages:
       return evict(only(kKeyGroup), now);
     case Saving::kRings:
       for (const Section section : {kOtherSection, kFirstSection}) {
         if (is_over()) rings_[section].release_bytes(true);
-        shorten(section, Keep::kForPagesInFlight, 0);
+        shorten(section, Keep::kForSnapshots, 0);
       }
+      for (const Section section : {kOtherSection, kFirstSection})
+        shorten(section, Keep::kForPagesInFlight, 0);
       return;
     case Saving::kLatestReports:
       // Where the models alone pass the bound, a shorter ring would only starve the reads.

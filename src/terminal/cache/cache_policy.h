@@ -42,8 +42,8 @@ class CachePolicy {
 
   void set_share(std::size_t bytes) { share_ = bytes; }
   [[nodiscard]] std::size_t share() const { return share_; }
-  /// Snapshots are open at these versions. They need the old values since, and would like the pages that they
-  /// can read to stay as they are.
+  /// Snapshots are open at these versions. They need the reports and the old values since, and would like the
+  /// pages that they can read to stay as they are.
   void hold_for(std::vector<Version> versions) { holds_ = std::move(versions); }
   /// No recoding starts while this is set.
   void set_short_of_time(bool is_short) { short_of_time_ = is_short; }
@@ -80,13 +80,17 @@ class CachePolicy {
 
  private:
   /// What a ring is to keep besides the reports that cached pages need. Each includes those after it.
-  enum class Keep : std::uint8_t { kForSnapshotsAndRepair, kForPagesInFlight, kNothing };
+  enum class Keep : std::uint8_t { kForSnapshotsAndRepair, kForSnapshots, kForPagesInFlight, kNothing };
 
   [[nodiscard]] bool is_over() const { return memory_bytes() > budget_; }
   /// The keys, those and the first group, or all groups: the most of these whose pages could all be cached.
   [[nodiscard]] GroupSet groups_with_room() const;
-  [[nodiscard]] Version oldest_hold(Section section) const;
-  /// Whether a snapshot at this version could do without the ring and the older pages.
+  /// The oldest snapshot for which a ring keeps its reports, and the oldest for which pages stay as they are.
+  [[nodiscard]] Version oldest_hold(Section section, Version from = 0) const;
+  [[nodiscard]] Version oldest_page_hold(Section section) const {
+    return oldest_hold(section, std::max(old_pages_from_[section], rings_[section].tail()));
+  }
+  /// Whether a snapshot at this version could do without the older pages.
   [[nodiscard]] bool has_old_values(Section section, Version since) const;
   /// The version up to which the ring's reports are of use to cached pages alone.
   [[nodiscard]] Version spare_through(Section section, Keep keep) const;
@@ -103,7 +107,10 @@ class CachePolicy {
   void evict(GroupSet groups, OwnMarket::Claim claim, Instant now);
   [[nodiscard]] RecodingRoom recoding_room() const;
   void drop_spare_old_values();
-  void give_up_holds(Section section);
+  void give_up_old_pages(Section section);
+  /// Keeps no reports for the oldest snapshots, until those for the rest take at most this share of the
+  /// cache.
+  void give_up_holds(double share);
   void close_holes(Instant now);
   void halve_least_rings(std::size_t excess);
 
@@ -123,7 +130,8 @@ class CachePolicy {
 
   std::size_t budget_ = 0;
   std::vector<Version> holds_;
-  BySection<Version> holds_from_{};  ///< Earlier ones have been given up for want of memory.
+  BySection<Version> holds_from_{};      ///< Earlier ones have been given up for want of memory.
+  BySection<Version> old_pages_from_{};  ///< Earlier ones hold the ring, but no pages.
   std::set<PageNumber> protected_;
   GroupSet with_prices_ = 0;
   BySection<double> lag_{};  ///< In versions: how late pages have lately come.

@@ -18,29 +18,29 @@ class EditLog {
   /// `place` is the field's in its group.
   void add(Version version, std::size_t place, const Edit& edit) {
     if (version > reach_) since_ = std::max(since_, version - reach_);
-    // A value makes the field's earlier edits needless, so the log holds at most one for each field.
+    // A value makes the field's earlier edits needless, so the log holds at most one for each field, and
+    // the masks that followed it.
     const auto is_needless = [&](const auto& earlier) {
       return earlier.version <= since_ || (earlier.place == place && !edit.relative);
     };
     std::erase_if(values_, is_needless);
     std::erase_if(differences_, is_needless);
-    if (edit.relative) {
-      differences_.push_back({version, place, std::get<std::int64_t>(edit.value)});
+    if (edit.relative && std::holds_alternative<std::int64_t>(edit.value)) {
+      differences_.push_back({version, place, true, std::get<std::int64_t>(edit.value)});
     } else {
-      values_.push_back({version, place, edit.value});
+      values_.push_back({version, place, edit.relative, edit.value});
     }
   }
 
   /// Brings a copy up to `head`, if it has every edit since the copy's version.
   [[nodiscard]] bool roll_forward(ItemCopy& copy, Version head) const {
     if (copy.version < since_) return false;
-    for (const Entry<Value>& entry : values_) {
-      if (entry.version > copy.version) copy.values[entry.place] = entry.value;
-    }
-    for (const Entry<std::int64_t>& entry : differences_) {
+    const auto apply = [&](const auto& entry) {
       if (entry.version > copy.version)
-        Edit{.relative = true, .value = entry.value}.apply_to(copy.values[entry.place]);
-    }
+        Edit{.relative = entry.relative, .value = entry.value}.apply_to(copy.values[entry.place]);
+    };
+    std::ranges::for_each(values_, apply);
+    std::ranges::for_each(differences_, apply);
     copy.version = head;
     return true;
   }
@@ -58,7 +58,8 @@ class EditLog {
   template <typename Content>
   struct Entry {
     Version version : 48 = 0;
-    std::uint64_t place : 16 = 0;
+    std::uint64_t place : 15 = 0;
+    bool relative : 1 = false;
     Content value{};
   };
 

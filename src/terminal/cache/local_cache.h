@@ -51,7 +51,9 @@ class LocalCache {
   bool take(const wire::PageFrame& frame);
   bool take(const wire::RowsFrame& frame);
   void take(const wire::WindowFrame& frame);
-  void take(const wire::HistoryFrame& frame) { old_values_.take(frame); }
+  void take(const wire::HistoryFrame& frame) {
+    old_values_.take(frame, std::max(rings_[kFirstSection].tail(), rings_[kOtherSection].tail()));
+  }
   /// Returns whether the model is new. Throws NewerFormat too, having changed nothing.
   bool take(const wire::ModelFrame& frame);
 

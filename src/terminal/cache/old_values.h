@@ -1,4 +1,4 @@
-// The old values that the air has carried, kept for the snapshots that may need them.
+// The old values that air apart from the reports, kept for the snapshots that may need them.
 #pragma once
 
 #include <functional>
@@ -22,18 +22,22 @@ class Coverage {
 
 class OldValues {
  public:
-  void take(const wire::HistoryFrame& frame);
+  /// The rings have every report after `ring_tail`, so later versions need no complete frame.
+  void take(const wire::HistoryFrame& frame, Version ring_tail = 0);
   /// Lets go of those that no later version than this replaced, and takes no more of them.
   void drop_through(Version version);
   /// Lets the oldest go until the rest take at most `bytes`.
   void shrink_to(std::size_t bytes);
 
-  [[nodiscard]] Coverage coverage(GroupIndex group) const;
+  /// With `complete`, only the versions for which it has what their reports could undo too.
+  [[nodiscard]] Coverage coverage(GroupIndex group, bool complete = false) const;
   /// Visits the coded old values of one group, for the versions after `after` and up to `through`. They may
   /// come in any order, and more than once.
   void each(GroupIndex group, Version after, Version through,
             const std::function<void(Version, ByteView undo)>& visit) const;
 
+  /// Whether the feed has been heard to air complete frames.
+  [[nodiscard]] bool can_bridge() const { return can_bridge_; }
   /// Rises whenever more versions are covered.
   [[nodiscard]] std::uint64_t generation() const { return generation_; }
   [[nodiscard]] std::size_t memory_bytes() const { return bytes_; }
@@ -49,12 +53,22 @@ class OldValues {
       return frames.size() == parts && (groups & only(group)) != 0;
     }
   };
-  using Runs = std::map<std::pair<Version, Version>, Run>;  ///< By after and through.
+  struct Span {
+    Version after = 0;
+    Version through = 0;
+    bool complete = false;
 
+    auto operator<=>(const Span&) const = default;
+  };
+  using Runs = std::map<Span, Run>;
+
+  /// Has the run that ends where a frame begins cover its versions too, if the two are alike.
+  bool lengthen(const wire::HistoryFrame& frame);
   Runs::iterator erase(Runs::iterator run);
 
   Runs runs_;
   Version dropped_ = 0;
+  bool can_bridge_ = false;
   std::size_t bytes_ = 0;
   std::uint64_t generation_ = 0;
 };

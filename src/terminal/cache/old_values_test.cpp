@@ -28,9 +28,32 @@ TEST(Coverage, CountsALargeVersionOnceAllItsPartsHaveCome) {
   EXPECT_EQ(old.coverage(1).reach(kSnapshot), kSnapshot + 1);
 }
 
+TEST(OldValues, KeepACompleteRepeatOnlyOfVersionsThatTheRingLacks) {
+  OldValues old;
+  old.take({0, 20, kAll});
+  EXPECT_EQ(old.coverage(1, true).reach(0), 0);
+  for (const Version after : {0, 10})
+    old.take({.after = after, .through = after + 10, .groups = kAll, .complete = true}, 5);
+  EXPECT_EQ(old.coverage(1, true).reach(0), 10);
+  EXPECT_EQ(old.coverage(1).reach(0), 20);
+}
+
+TEST(OldValues, TakeNoMemoryForVersionsThatHaveNone) {
+  OldValues old;
+  old.take({0, 10, kAll});
+  const std::size_t bytes = old.memory_bytes();
+  for (const Version after : {10, 20}) old.take({after, after + 10, kAll});
+  EXPECT_EQ(old.memory_bytes(), bytes);
+  old.take({30, 40, only(kKeyGroup)});
+  old.take({41, 50, only(kKeyGroup)});
+  EXPECT_EQ(old.coverage(1).reach(0), 30);
+  EXPECT_EQ(old.coverage(kKeyGroup).reach(0), 40);
+}
+
 TEST(OldValues, KeepNoRepeatAndCoverNothingThatHasBeenLetGo) {
   OldValues old;
-  for (Version after = 0; after < 40; after += 10) old.take({after, after + 10, kAll});
+  for (Version after = 0; after < 40; after += 10)
+    old.take({.after = after, .through = after + 10, .groups = kAll, .entries = {{after + 1}}});
   const std::size_t bytes = old.memory_bytes();
   old.take({5, 25, kAll});
   EXPECT_EQ(old.memory_bytes(), bytes);

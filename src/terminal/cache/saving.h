@@ -10,7 +10,7 @@ namespace kestrel::core {
 enum class Saving : std::uint8_t {
   /// Old values that no open snapshot needs, and any past their share of the cache.
   kSpareOldValues,
-  /// The reports and older pages that are kept for a snapshot, if it has old values instead or they have
+  /// The older pages that are kept for a snapshot, if it has old values instead or the reports since have
   /// grown large. Also a repair window that was sized for a larger cache.
   kSpareReports,
   /// The room that replaced pages have left between others.

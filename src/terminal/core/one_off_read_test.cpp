@@ -62,7 +62,8 @@ TEST_F(OneOffReads, ThatStayOpenAreNotServedAcrossAGapThatWasNotRepaired) {
   EXPECT_EQ(rig.status().gaps_abandoned, 1U);
 }
 
-/// A terminal that holds few of the names, on air with no old values. The followed records' names never rest.
+/// A terminal that holds few of the names, on air with no old values. The followed records' names never rest,
+/// and change their length, so that no report can undo them.
 class FollowedKeys : public testing::Test {
  public:
   static constexpr std::size_t kCacheBytes = 2'000'000;
@@ -73,7 +74,7 @@ class FollowedKeys : public testing::Test {
         {.rate_bits_per_second = kRate, .terminal_cache_bytes = kCacheBytes, .history_share = 0});
     rig.traffic = [this] {
       const auto version = static_cast<std::int64_t>(rig.store.version());
-      return std::vector{set_name(second[version % 7], std::to_string(version)),
+      return std::vector{set_name(second[version % 7], std::to_string(version).append(version % 2, '+')),
                          set_bid(first[version % 5], version)};
     };
     rig.run(25s);

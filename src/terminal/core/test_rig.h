@@ -48,7 +48,8 @@ inline void commit_to(store::Store& store, broadcast::Broadcaster& broadcaster, 
   Commit commit{.version = store.version() + 1,
                 .time = wall,
                 .schema_version = store.schema().version,
-                .changes = report_codec::encode_report(store.schema(), plan.changes, plan.previous)};
+                .changes = report_codec::encode_report(store.schema(), plan.changes, plan.previous, nullptr,
+                                                       broadcaster.report_forms())};
   if (amend) amend(commit);
   Changes changes;
   report_codec::decode_report(store.schema(), commit.changes, changes);

@@ -110,7 +110,9 @@ void PinnedRead::follow(const LocalCache& cache, Section section) {
 void PinnedRead::take_old_values(const LocalCache& cache, GroupIndex group) {
   const std::ranges::subrange items(late_.lower_bound({group, 0}), late_.upper_bound({group, UINT32_MAX}));
   if (items.empty()) return;
-  const ItemRewind::Sources sources{cache.old_values().coverage(group), cache.ring(section_of(group)).tail()};
+  const ItemRewind::Sources sources{cache.old_values().coverage(group),
+                                    cache.old_values().coverage(group, true),
+                                    cache.ring(section_of(group)).tail()};
   std::set<std::pair<Version, Version>> runs;
   IdFilter filter(late_.size());
   for (const auto& [place, late] : items) {
@@ -137,6 +139,7 @@ void PinnedRead::take_old_values(const LocalCache& cache, GroupIndex group) {
 
 void PinnedRead::capture(LocalCache& cache) {
   awaited_.reset();
+  undoing_bytes_ = 0;
   for (auto at = late_.begin(); at != late_.end();) {
     auto& [place, late] = *at;
     if (late.tracked != nullptr && (late.tracked->valid & only(place.group)) != 0) {
@@ -149,6 +152,7 @@ void PinnedRead::capture(LocalCache& cache) {
       if (const std::optional<Version> version =
               late.rewind.awaited(cache.ring(section_of(place.group)).tail()))
         awaited_ = std::min(*version, awaited_.value_or(kNever));
+      undoing_bytes_ += late.rewind.memory_bytes();
       ++at;
       continue;
     }
@@ -220,7 +224,7 @@ void PinnedRead::detach(LocalCache* cache) {
   awaited_.reset();
   keys_.reset();
   items_.clear();
-  copied_bytes_ = text_bytes_ = 0;
+  copied_bytes_ = text_bytes_ = undoing_bytes_ = 0;
   unfetched_ = {};
   set_scan_needs({});
 }
@@ -279,7 +283,7 @@ void PinnedRead::write_records(const Layout& layout, AnswerRoom& room, CoreAnswe
 
 std::size_t PinnedRead::memory_bytes() const {
   const std::size_t fields = choice() ? choice()->fields.size() : 0;
-  return late_.size() * (sizeof(LateItems::value_type) + fields * sizeof(Value));
+  return late_.size() * (sizeof(LateItems::value_type) + fields * sizeof(Value)) + undoing_bytes_;
 }
 
 }  // namespace kestrel::core

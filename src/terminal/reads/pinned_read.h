@@ -65,6 +65,7 @@ class PinnedRead final : public Read {
   std::vector<ItemCopy> items_;  ///< True at the version. They are put in order once all are here.
   bool sorted_ = true;
   LateItems late_;
+  std::size_t undoing_bytes_ = 0;
   /// What the late items were last rewound by: the rings' heads, and the generations of the tracked records
   /// and the old values.
   std::array<std::uint64_t, 4> rewound_at_{};

@@ -2,33 +2,41 @@
 
 #include <algorithm>
 
+#include "base/record/text_mask.h"
+
 namespace kestrel::core {
 
-/// A version's differences count only once it is known to have no other edit of their fields.
-void ItemRewind::settle() {
-  for (FieldRewind& field : fields_)
-    field.difference = wrapping_add(field.difference, std::exchange(field.pending, 0));
+void ItemRewind::undo_later(FieldRewind& field, const Value& change) {
+  if (const auto* difference = std::get_if<std::int64_t>(&change)) {
+    if (field.undoing.empty()) memory_bytes_ += sizeof(Value);
+    field.undoing.resize(1, 0);
+    field.undoing[0] = wrapping_subtract(std::get<std::int64_t>(field.undoing[0]), *difference);
+    return;
+  }
+  const auto& mask = std::get<std::string>(change);
+  if (!field.undoing.empty() && join_masks(std::get<std::string>(field.undoing.back()), mask)) return;
+  field.undoing.push_back(change);
+  memory_bytes_ += sizeof(Value) + mask.size();
 }
 
 void ItemRewind::follow(Version version, const Edit& edit, std::size_t place) {
   if (version <= known_ || version > captured_) return;
-  if (std::exchange(pending_version_, version) != version) settle();
   const std::span all(fields_);
   for (FieldRewind& field : edit.field == kEveryField ? all : all.subspan(place, 1)) {
     if (field.is_replaced()) continue;
     if (edit.relative) {
-      field.pending = std::get<std::int64_t>(edit.value);
+      undo_later(field, edit.value);
     } else {
-      field = {.difference = field.difference, .replaced_at = version, .awaited = true};
+      field = {.undoing = std::move(field.undoing),
+               .replaced_at = version,
+               .awaited = true,
+               .unnamed = edit.field != kEveryField};
       used_history_ = true;
     }
   }
 }
 
-void ItemRewind::followed_to(Version version) {
-  settle();
-  known_ = std::max(known_, version);
-}
+void ItemRewind::followed_to(Version version) { known_ = std::max(known_, version); }
 
 void ItemRewind::capture(std::vector<Value> values, Version version) {
   for (std::size_t place = 0; place < fields_.size(); ++place) {
@@ -38,7 +46,7 @@ void ItemRewind::capture(std::vector<Value> values, Version version) {
 }
 
 Version ItemRewind::bridged_to(const Sources& sources) const {
-  return std::max(known_, std::min({sources.old_values.reach(known_), sources.ring_tail, captured_}));
+  return std::max(known_, std::min({sources.complete.reach(known_), sources.ring_tail, captured_}));
 }
 
 void ItemRewind::each_wanted(const Sources& sources,
@@ -54,11 +62,12 @@ void ItemRewind::take_old_value(const Sources& sources, Version version, std::si
   FieldRewind& field = fields_[place];
   const bool bridges = version > known_ && version <= bridged_to(sources) && version < field.replaced_at;
   if (bridges || (field.awaited && version == field.replaced_at))
-    std::tie(field.replaced_at, field.value) = std::tie(version, value);
+    std::tie(field.replaced_at, field.value, field.unnamed) = std::tuple(version, value, false);
 }
 
 void ItemRewind::took_old_values(const Sources& sources) {
-  for (FieldRewind& field : fields_) field.awaited = field.awaited && !field.can_be_given(sources.old_values);
+  for (FieldRewind& field : fields_)
+    field.awaited = field.awaited && (field.unnamed || !field.can_be_given(sources.old_values));
   const Version through = bridged_to(sources);
   used_history_ = used_history_ || through > known_;
   known_ = through;
@@ -74,8 +83,8 @@ std::vector<Value> ItemRewind::values() && {
   std::vector<Value> values;
   for (FieldRewind& field : fields_) {
     Value& value = values.emplace_back(std::move(field.value));
-    if (field.difference != 0)
-      Edit{.relative = true, .value = wrapping_subtract(0, field.difference)}.apply_to(value);
+    for (; !field.undoing.empty(); field.undoing.pop_back())
+      Edit{.relative = true, .value = std::move(field.undoing.back())}.apply_to(value);
   }
   return values;
 }

@@ -1,5 +1,5 @@
-// Takes what is known at a later version back to a snapshot's, by undoing the ring's differences and with the
-// air's old values.
+// Takes what is known at a later version back to a snapshot's, by undoing the ring's differences and masks,
+// and with the old values of its other edits.
 #pragma once
 
 #include <map>
@@ -11,14 +11,15 @@
 namespace kestrel::core {
 
 /// One item's way back. It accounts for the versions since the snapshot in order: from the ring where that
-/// has them, and otherwise from their old values. A difference in the ring can be undone. Any other edit
-/// needs the value that it replaced, so old values that were lost matter only if the item changed in their
-/// version.
+/// has them, and otherwise from complete old values. A relative edit in the ring can be undone. Any other
+/// needs the value that it replaced, so old values that were lost matter only if the item had such an edit in
+/// their version.
 class ItemRewind {
  public:
   /// What there is to go by.
   struct Sources {
     Coverage old_values;
+    Coverage complete;  ///< Only these can stand in for reports.
     Version ring_tail = 0;
   };
 
@@ -47,18 +48,20 @@ class ItemRewind {
 
   [[nodiscard]] bool done() const { return !wants_more() && !awaited(0); }
   [[nodiscard]] bool used_history() const { return used_history_; }
+  /// What the edits that it will undo take.
+  [[nodiscard]] std::size_t memory_bytes() const { return memory_bytes_; }
   /// Once it is done. Throws FormatError.
   [[nodiscard]] std::vector<Value> values() &&;
 
  private:
   struct FieldRewind {
-    /// As captured, or else as it was just before `replaced_at`. A field that a removed record did not yet
-    /// have is not among its old values, and had no value.
+    /// As captured, or else as it was just before `replaced_at`.
     Value value;
-    std::int64_t difference = 0;       ///< From the snapshot up to that.
-    std::int64_t pending = 0;          ///< In the version that is being followed.
+    std::vector<Value> undoing;        ///< Relative edits that lead from that to the snapshot, last first.
     Version replaced_at = UINT64_MAX;  ///< The first version whose edit cannot be undone.
     bool awaited = false;              ///< That version's old values have not come.
+    /// They must name the field. Those of an emptied slot leave out the fields that had no value.
+    bool unnamed = false;
 
     [[nodiscard]] bool is_replaced() const { return replaced_at != UINT64_MAX; }
     [[nodiscard]] bool can_be_given(const Coverage& coverage) const {
@@ -69,12 +72,12 @@ class ItemRewind {
   [[nodiscard]] bool all_replaced() const { return std::ranges::all_of(fields_, &FieldRewind::is_replaced); }
   /// How far old values can account for the versions that the ring lacks.
   [[nodiscard]] Version bridged_to(const Sources& sources) const;
-  void settle();
+  void undo_later(FieldRewind& field, const Value& change);
 
   Version known_;
-  Version pending_version_ = 0;
   Version captured_ = UINT64_MAX;
   std::vector<FieldRewind> fields_;
+  std::size_t memory_bytes_ = 0;
   bool used_history_ = false;
 };
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/record/text_mask.h"
+
 namespace kestrel::core {
 namespace {
 
@@ -12,6 +14,7 @@ Edit difference(std::int64_t amount) { return {.relative = true, .value = amount
 ItemRewind::Sources sources(Version after, Version through, Version ring_tail) {
   ItemRewind::Sources made{.ring_tail = ring_tail};
   made.old_values.add(after, through);
+  made.complete.add(after, through);
   return made;
 }
 
@@ -73,6 +76,36 @@ TEST(ItemRewind, GoesOnFromOldValuesToTheRingAndStopsWhereItWasCaptured) {
   rewind.followed_to(22);
   ASSERT_TRUE(rewind.done());
   EXPECT_EQ(std::move(rewind).values(), Row{100});
+}
+
+TEST(ItemRewind, UndoesMasksOfDifferentAlphabetsLastFirst) {
+  const Alphabet digits(Alphabet::Letters(0x3FFULL << '0'));
+  const Alphabet bytes(~Alphabet::Letters());
+  ItemRewind rewind(kSnapshot, 1);
+  rewind.follow(11, {.relative = true, .value = digits.mask("1234", "9876")}, 0);
+  rewind.follow(12, {.relative = true, .value = digits.mask("9876", "5005")}, 0);
+  rewind.follow(13, {.relative = true, .value = bytes.mask("5005", "Five")}, 0);
+  rewind.followed_to(14);
+  rewind.capture({"Five"}, 14);
+  ASSERT_TRUE(rewind.done());
+  EXPECT_EQ(std::move(rewind).values(), Row{"1234"});
+}
+
+TEST(ItemRewind, CrossesMissingReportsOnlyByCompleteOldValues) {
+  ItemRewind rewind(kSnapshot, 1);
+  rewind.capture({107}, 20);
+  ItemRewind::Sources partial = sources(kSnapshot, 20, 20);
+  partial.complete = {};
+  rewind.took_old_values(partial);
+  EXPECT_EQ(rewind.awaited(20), 11);
+}
+
+TEST(ItemRewind, NeverMakesUpTheOldValueOfAWholeEdit) {
+  ItemRewind rewind(kSnapshot, 1);
+  rewind.follow(12, {.value = "New"}, 0);
+  rewind.followed_to(14);
+  rewind.took_old_values(sources(kSnapshot, 14, kSnapshot));
+  EXPECT_FALSE(rewind.done());
 }
 
 TEST(ItemRewind, HasARemovedRecordFromItsOldValuesAlone) {

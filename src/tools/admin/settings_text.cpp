@@ -35,7 +35,7 @@ link_delay_ms = {delay}
 terminal_cache_bytes = {cache}
 # The packet loss that parity is sized for.
 design_loss = {loss}
-# The most of the air for old versions. Without this it is 0.2 if the market fits the cache, and otherwise 0.1.
+# The most of the air for old values. Without this it is 0.2 if the market fits the cache, and otherwise 0.1.
 # history_share = 0.2
 # The most records on the hot disk.
 hot_records = {hot}

@@ -68,7 +68,7 @@ class TestFeed : public FeedRecords {
     sequencer::ProposalBuilder builder(state_->store(), state_->server_state().retries, state_->loads(),
                                        nullptr, SIZE_MAX);
     for (std::size_t done = 0; done < waiting.size();) done += builder.add(std::span(waiting).subspan(done));
-    sequencer::Proposal proposal = std::move(builder).finish({kMaxReportBytes}, true);
+    sequencer::Proposal proposal = std::move(builder).finish({kMaxReportBytes}, {}, true);
     apply({.channels = {{proposal.changes.front()}}, .loads = proposal.loads});
     for (const sequencer::Decision& decision : proposal.decisions) {
       if (decision.receipt.status != publishers::Receipt::Status::kAcknowledged)

@@ -86,11 +86,11 @@ class Rehearsal {
     for (const ChannelIndex channel : store_.channels()) {
       const store::Plan plan =
           planner.plan(std::min(room.link.largest, room.channels[channel].largest), channel);
-      commits.push_back(
-          {.version = store_.version() + 1,
-           .time = FeedTime(now().time_since_epoch()),
-           .schema_version = store_.schema().version,
-           .changes = report_codec::encode_report(store_.schema(), plan.changes, plan.previous)});
+      commits.push_back({.version = store_.version() + 1,
+                         .time = FeedTime(now().time_since_epoch()),
+                         .schema_version = store_.schema().version,
+                         .changes = report_codec::encode_report(store_.schema(), plan.changes, plan.previous,
+                                                                nullptr, room.forms[channel])});
       const std::size_t own = commits.back().changes.size();
       change_bytes_[channel] += own;
       bytes += own;
