@@ -97,6 +97,9 @@ class Watch {
 
   /// The answer at the newest version, whether or not it has been given before.
   [[nodiscard]] Answer read(const Wait& wait) const;
+  /// The same, into an answer whose memory it may use again. That is quicker for an attached, flat watch. If
+  /// it throws, the answer is left empty.
+  void read_into(Answer& answer, const Wait& wait) const;
   /// Waits for news since the last next(): a later version, progress, going stale or recovering.
   /// Gives nothing at the deadline.
   [[nodiscard]] std::optional<WatchUpdate> next(const Wait& wait) const;

@@ -166,7 +166,16 @@ void time_library(Stopwatch& stopwatch, const char* file) {
     return [&] { return present_in(watch->read(kPatience)); };
   };
   stopwatch.time("C++, flat, watched", watching);
-  stopwatch.time("C++, flat, watched, with no pause", watching, 0us);
+  kestrel::Answer reused;
+  const auto reusing = [&] {
+    watching();
+    return [&] {
+      watch->read_into(reused, kPatience);
+      return present_in(reused);
+    };
+  };
+  stopwatch.time("C++, flat, watched, read_into", reusing);
+  stopwatch.time("The same with no pause", reusing, 0us);
 }
 
 void time_c(Stopwatch& stopwatch, const char* file) {
@@ -204,6 +213,11 @@ int main(int count, char** arguments) {
   time_c(stopwatch, arguments[1]);
   time_library(stopwatch, arguments[1]);
   stopwatch.time("Redis", [&] { return std::bind_front(&Stores::from_redis, &stores, stopwatch.draw()); });
+  // This is what the machine allows a watch, after the same pause.
+  const std::vector<std::int64_t> words(kestrel::RecordTable::words_for(stopwatch.count, kFields.size() + 2),
+                                        1);
+  std::vector<std::int64_t> copy = words;
+  stopwatch.time("A bare copy of as many bytes", [&] { return [&] { return (copy = words).size(); }; });
   stores.from_lmdb(stopwatch.market);  // This maps its pages into the process.
   stopwatch.time("LMDB", [&] { return std::bind_front(&Stores::from_lmdb, &stores, stopwatch.draw()); });
 }

@@ -15,6 +15,8 @@ struct Watch::Inner {
   static Inner& of(const Watch& watch) { return *watch.inner_; }
 
   virtual Answer read(const Wait& wait) = 0;
+  /// Whether it could give the answer at once, in the memory of an earlier one.
+  virtual bool copy_into(Answer& /*answer*/) { return false; }
   virtual std::optional<WatchUpdate> next(const Wait& wait) = 0;
   virtual runtime::Doorbell& doorbell() = 0;
   /// Whether the cache had no room for it. A read would tell too, but its answer would put every earlier

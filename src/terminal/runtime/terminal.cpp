@@ -82,6 +82,12 @@ EventStream Terminal::events() { return EventStream(inner_->events()); }
 
 Answer Watch::read(const Wait& wait) const { return inner_->read(wait); }
 
+void Watch::read_into(Answer& answer, const Wait& wait) const {
+  if (!wait.stop.stop_requested() && inner_->copy_into(answer)) return;
+  answer = {};
+  answer = inner_->read(wait);
+}
+
 std::optional<WatchUpdate> Watch::next(const Wait& wait) const {
   std::optional<WatchUpdate> update = inner_->next(wait);
   inner_->doorbell().answered();

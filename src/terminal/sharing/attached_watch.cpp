@@ -26,6 +26,15 @@ class AttachedWatch final : public Watch::Inner {
     });
   }
 
+  bool copy_into(Answer& answer) override {
+    const std::lock_guard lock(mutex_);
+    Warrant warrant;
+    answer.records.clear();
+    return board_ && !attachment_->is_closed() &&
+           read_board(*board_, hosted_->link->bulletin(), warrant, answer) &&
+           !attachment_->let_go({.flat = news.flat()}, *hosted_->link, warrant, answer);
+  }
+
   std::optional<WatchUpdate> next(const Wait& wait) override {
     return follow<std::optional<WatchUpdate>>(
         wait, [this](runtime::Attempt<Answer> outcome) { return news.tell(std::move(outcome)); });
@@ -56,9 +65,8 @@ class AttachedWatch final : public Watch::Inner {
   }
 
   runtime::Attempt<Fetched> fetch() {
-    if (std::optional<Warranted> copy =
-            board_ ? read_board(*board_, hosted_->link->bulletin()) : std::nullopt)
-      return Fetched{std::move(*copy), hosted_->link.get()};
+    if (Warranted copy; board_ && read_board(*board_, hosted_->link->bulletin(), copy.warrant, copy.answer))
+      return Fetched{std::move(copy), hosted_->link.get()};
     if (std::optional<Progress> setback = open()) return std::move(*setback);
     os::Descriptor made;
     auto reply = hosted_->link->call(LookCall{hosted_->id, board_ ? serial_ : 0}, 0s, &made);

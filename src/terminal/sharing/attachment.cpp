@@ -82,7 +82,8 @@ runtime::Attempt<Answer> Attachment::give(AnswerForm form,
     throw_if_closed();
     if (auto* progress = std::get_if<Progress>(&attempt)) return std::move(*progress);
     auto& fetched = std::get<Fetched>(attempt);
-    const std::optional<Progress> setback = let_go(form, fetched);
+    const std::optional<Progress> setback =
+        let_go(form, *fetched.link, fetched.given.warrant, fetched.given.answer);
     if (!setback) return std::move(fetched.given.answer);
     if (fetches == kMostFetches) return *setback;
     if (setback->cause != Cause::kContended || reservation) continue;
@@ -91,8 +92,8 @@ runtime::Attempt<Answer> Attachment::give(AnswerForm form,
   }
 }
 
-std::optional<Progress> Attachment::let_go(AnswerForm form, Fetched& fetched) {
-  Answer& answer = fetched.given.answer;
+std::optional<Progress> Attachment::let_go(AnswerForm form, const Link& link, Warrant warrant,
+                                           Answer& answer) {
   Stamp& stamp = answer.stamp;
   const Duration longest = kLongestTransit + kTransitPerWord * std::ssize(answer.table.words());
   runtime::AnswerOrder::Lock lock = order.lock();
@@ -107,7 +108,7 @@ std::optional<Progress> Attachment::let_go(AnswerForm form, Fetched& fetched) {
   stamp.age += transit;
   if (stamp.age > stamp.max_age || transit > longest)
     return Progress{Readiness::kStale, Cause::kTooOld, "the answer grew too old on its way to this program"};
-  if (fetched.given.warrant.revocations != fetched.link->bulletin().editions.revocations)
+  if (warrant.revocations != link.bulletin().editions.revocations)
     return Progress{Readiness::kStale, Cause::kGap,
                     "a gap came while the answer was on its way to this program"};
   order.admit(stamp);

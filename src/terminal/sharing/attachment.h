@@ -34,11 +34,14 @@ class Attachment {
   /// Looks for another host if the last one has gone. Throws Cancelled once it is closed.
   runtime::Attempt<std::shared_ptr<Link>> link();
   void close();
+  [[nodiscard]] bool is_closed() const { return closed_; }
   void throw_if_closed() const;
 
   /// Lets an answer go, unless it has been overtaken, revoked or outlived on its way. Then it fetches
   /// another.
   runtime::Attempt<Answer> give(AnswerForm form, const std::function<runtime::Attempt<Fetched>()>& fetch);
+  /// One try at that. Gives why the answer may not go.
+  std::optional<Progress> let_go(AnswerForm form, const Link& link, Warrant warrant, Answer& answer);
   /// Holds back other threads' answers, so that work of this length is not overtaken again.
   void reserve_for(Duration taken);
   void release();
@@ -53,7 +56,6 @@ class Attachment {
     Instant at;
   };
 
-  std::optional<Progress> let_go(AnswerForm form, Fetched& fetched);
   void consider_taking_over();
 
   Doors doors_;

@@ -50,7 +50,7 @@ void put(Writer& out, const Type& value) {
   }
 }
 
-/// Fills a value that has just been made. Throws FormatError.
+/// Uses the value's memory again, but leaves any records as they are. Throws FormatError.
 template <class Type>
 void get(Reader& in, Type& value) {
   if constexpr (std::same_as<Type, bool>) {
@@ -62,6 +62,7 @@ void get(Reader& in, Type& value) {
   } else if constexpr (Text<Type>) {
     value = in.text();
   } else if constexpr (Optional<Type>) {
+    value.reset();
     if (in.fixed<std::uint8_t>() != 0) get(in, value.emplace());
   } else if constexpr (List<Type>) {
     value.resize(in.bounded(std::min(kMostListed, in.remaining())));

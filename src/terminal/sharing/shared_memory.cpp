@@ -80,23 +80,22 @@ bool write_board(const Mapping& board, ByteView answer) {
   return fits;
 }
 
-std::optional<Warranted> read_board(const Mapping& board, const Bulletin& bulletin) try {
+bool read_board(const Mapping& board, const Bulletin& bulletin, Warrant& warrant, Answer& copy) try {
   const auto& head = board.head<const BoardHead>();
   const std::uint64_t writes = head.writes;
-  if (writes % 2 != 0 || head.bytes == 0) return std::nullopt;
+  if (writes % 2 != 0 || head.bytes == 0) return false;
   // The decoder stays within its bounds whatever it reads, so it may read bytes that are changing.
   Reader in(board.bytes().subspan(sizeof head));
-  std::optional<Warranted> copy(std::in_place);
-  get(in, copy->warrant);
-  if (copy->warrant.floor != bulletin.editions.floor) return std::nullopt;
-  if (copy->warrant.revocations != bulletin.editions.revocations) return std::nullopt;
-  get(in, copy->answer);
+  get(in, warrant);
+  if (warrant.floor != bulletin.editions.floor) return false;
+  if (warrant.revocations != bulletin.editions.revocations) return false;
+  get(in, copy);
   fence(std::memory_order_acquire);
-  if (head.writes != writes) return std::nullopt;
-  if (BootClock::now() - copy->answer.stamp.given > kBoardLife) return std::nullopt;
-  return copy;
+  if (head.writes != writes) return false;
+  if (BootClock::now() - copy.stamp.given > kBoardLife) return false;
+  return true;
 } catch (const FormatError&) {
-  return std::nullopt;
+  return false;
 }
 
 }  // namespace kestrel::sharing

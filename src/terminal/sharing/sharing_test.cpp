@@ -39,7 +39,11 @@ struct BoardTest : testing::Test {
     put(out, given);
     ASSERT_TRUE(write_board(written, bytes));
   }
-  [[nodiscard]] std::optional<Warranted> read() const { return read_board(mapped, bulletin); }
+  [[nodiscard]] std::optional<Warranted> read() const {
+    Warranted copy;
+    return read_board(mapped, bulletin, copy.warrant, copy.answer) ? std::optional(std::move(copy))
+                                                                   : std::nullopt;
+  }
 
   static constexpr Duration kLasting = -1h;
   Bulletin bulletin;

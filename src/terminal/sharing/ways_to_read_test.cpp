@@ -43,8 +43,13 @@ void read_flat_by_handles(Terminal& terminal, TestFeed&) {
   EXPECT_EQ(answer.table.status(0), KeyStatus::kAbsent);
   EXPECT_EQ(answer.table.key(1), numbered_key(300));
   EXPECT_EQ(answer.table.number(1, 0), answer.stamp.version);
-  const Answer watched = terminal.watch(request).read(kPatience);
-  EXPECT_EQ(watched.table.numbers(0)[1], watched.stamp.version);
+  const Watch watch = terminal.watch(request);
+  for (int round = 0; round < 5; ++round) {
+    Answer reused{.stamp = {.silent_publishers = {"old"}}, .records = {{"old"}}, .left_out = {{"old"}}};
+    watch.read_into(reused, kPatience);
+    EXPECT_EQ(reused.table.numbers(0)[1], reused.stamp.version);
+    EXPECT_EQ(reused.stamp.silent_publishers.size() + reused.records.size() + reused.left_out.size(), 0U);
+  }
 }
 
 void read_prefix_and_scan(Terminal& terminal, TestFeed&) {
@@ -159,12 +164,13 @@ void fail_and_cancel(Terminal& terminal, TestFeed&) {
 
 void close_under_a_call(Terminal& terminal, TestFeed&) {
   const Watch watch = terminal.watch(moving_bids());
-  std::ignore = watch.read(kPatience);
+  Answer answer = watch.read(kPatience);
   const Snapshot later = terminal.pin(os::wall_now() + 1h);
   auto waiting = std::async(std::launch::async, [&] { return later.read(moving_bids(), kPatience); });
   std::this_thread::sleep_for(20ms);
   terminal.close();
-  EXPECT_THROW(std::ignore = watch.read(kPatience), Cancelled);
+  EXPECT_THROW(watch.read_into(answer, kPatience), Cancelled);
+  EXPECT_TRUE(answer.records.empty());
   EXPECT_THROW(waiting.get(), Cancelled);
 }
 
