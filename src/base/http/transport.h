@@ -46,9 +46,9 @@ class Transport : public boost::beast::tcp_stream {
   template <class Buffer, class Token, class Buffers>
   auto start(const Buffers& buffers, Token& token) {
     const auto begin = [this](auto handler, const BufferList<Buffer>& list) {
-      transfer(list,
-               [held = std::make_shared<decltype(handler)>(std::move(handler))](
-                   boost::system::error_code error, std::size_t bytes) { std::move (*held)(error, bytes); });
+      this->transfer(
+          list, [held = std::make_shared<decltype(handler)>(std::move(handler))](
+                    boost::system::error_code error, std::size_t bytes) { std::move (*held)(error, bytes); });
     };
     BufferList<Buffer> list;
     for (const Buffer buffer : boost::beast::buffers_range_ref(buffers)) list.push_back(buffer);

@@ -7,8 +7,8 @@ namespace {
 
 // How long a watch waits for its turn among the others. A caller who only polls still gets one, and a long
 // queue keeps no caller from its deadline or from being cancelled.
-constexpr auto kShortestQueueing = std::chrono::milliseconds(100);
-constexpr auto kLongestQueueing = std::chrono::seconds(1);
+constexpr auto kShortestWaitForTurn = std::chrono::milliseconds(100);
+constexpr auto kLongestWaitForTurn = std::chrono::seconds(1);
 
 /// Spares decoding an answer that the caller already has.
 bool still_live_at(SharedState& state, Position position) {
@@ -23,7 +23,7 @@ auto OwnWatch::follow(const Wait& wait, const auto& judge) {
   return Waiter(state_->notifier, wait).until_some([&]() -> decltype(judge(Progress())) {
     const auto now = Wait::Clock::now();
     const auto lock = state_->order.lock_for_watch(
-        std::clamp(wait.deadline, now + kShortestQueueing, now + kLongestQueueing));
+        std::clamp(wait.deadline, now + kShortestWaitForTurn, now + kLongestWaitForTurn));
     if (!lock) return {};
     const std::optional<Position> told = news.told_position();
     if (told && still_live_at(*state_, *told)) return {};
