@@ -9,7 +9,7 @@ pytest = $(PYTHON) -m pytest -q -rfEs -p no:cacheprovider -n $(1) --dist loadgro
 TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
 REAL_TIME_JOBS ?= $(shell echo $$(( ($(JOBS) + 2) / 3 )))
 ORDINARY := not real_time and not packaged
-REAL_TIME_PARTS := cluster resp runtime
+REAL_TIME_PARTS := cluster resp runtime sharing
 REAL_TIME_UNITS := '^($(subst $() ,|,$(REAL_TIME_PARTS)))$$'
 # These test the lab, the tools and other programs than `kestrel`, so the sanitizers would add only time.
 # They cannot run at all in `no_descriptors`, and `body_memory` would measure their memory.
