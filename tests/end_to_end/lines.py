@@ -1,6 +1,7 @@
 """Lines of the tests' own, between a feed's group and a terminal."""
 
 import contextlib
+import ipaddress
 import select
 import socket
 import threading
@@ -17,7 +18,7 @@ def joined(group, port):
 
 
 @contextlib.contextmanager
-def carrying_air(feed, carry):
+def carrying_air(feed, carry, channel=0):
     """Calls `carry(packet, out)` with each packet, and with None in a lull. `out` is for sending."""
 
     def listen():
@@ -27,6 +28,7 @@ def carrying_air(feed, carry):
                 carry(packet, out)
 
     group, port = tomllib.loads(feed.terminal_config.read_text())["lines"][0]["address"].split(":")
+    group = str(ipaddress.ip_address(group) + 256 * channel)
     with (
         joined(group, int(port)) as air,
         joined(group, int(port) + 1000) as reports,

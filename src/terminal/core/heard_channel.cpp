@@ -51,7 +51,9 @@ MemoryNeed HeardChannel::memory_need() const {
   MemoryNeed need{memory_bytes()};
   const LocalCache* cache = tuner_.cache();
   if (cache == nullptr) return need;
-  need.fixed_bytes -= cache->pages().page_bytes();
+  const std::size_t logs = cache->policy().memory_bytes() - cache->pages().memory_bytes();
+  need.log_bytes = logs - std::min(logs, kLeastRoom + tuner_.held_bytes());
+  need.fixed_bytes -= cache->pages().page_bytes() + need.log_bytes;
   for (const Section section : kSections) {
     std::size_t held = 0;
     MemoryNeed::Pages& pages = need.pages[section];

@@ -124,8 +124,14 @@ std::size_t HeardChannels::memory_bytes() const {
 }
 
 void HeardChannels::fit(Instant now) {
-  share_out();
-  for (HeardChannel& channel : channels_) channel.fit(now);
+  for (std::size_t before = SIZE_MAX;;) {
+    share_out();
+    for (HeardChannel& channel : channels_) channel.fit(now);
+    if (tuners_.size() == 1) return;
+    // A channel that cannot come within its share leaves less for the others in the next round.
+    const std::size_t bytes = memory_bytes();
+    if (bytes <= feed_.settings().cache_bytes || bytes >= std::exchange(before, bytes)) return;
+  }
 }
 
 void HeardChannels::make_room(Instant now) {

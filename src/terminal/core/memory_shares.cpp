@@ -57,9 +57,12 @@ std::vector<Claim> claims_for_pages(std::span<const MemoryNeed> needs, Section s
 std::vector<std::size_t> share_memory(std::span<const MemoryNeed> needs, std::size_t limit) {
   std::vector<double> shares(needs.size());
   std::vector<Claim> fixed;
-  for (const MemoryNeed& need : needs)
+  std::vector<Claim> logs;
+  for (const MemoryNeed& need : needs) {
     fixed.push_back({static_cast<double>(need.fixed_bytes) + kHeadroomBytes});
-  double left = grant(fixed, static_cast<double>(limit), shares);
+    logs.push_back({static_cast<double>(need.log_bytes)});
+  }
+  double left = grant(logs, grant(fixed, static_cast<double>(limit), shares), shares);
   for (const Section section : kSections) left = grant(claims_for_pages(needs, section), left, shares);
 
   const double scale = static_cast<double>(limit) / std::max(std::reduce(shares.begin(), shares.end()), 1.0);

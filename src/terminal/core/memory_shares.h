@@ -16,8 +16,9 @@ struct MemoryNeed {
     Duration turn{};  ///< In which they all air. Zero if that is not known.
   };
 
-  std::size_t fixed_bytes = 0;  ///< All that the channel now holds besides pages.
+  std::size_t fixed_bytes = 0;  ///< All that the channel now holds besides pages and `log_bytes`.
   BySection<Pages> pages;
+  std::size_t log_bytes = 0;  ///< The reports and old values that it could do without, at a cost.
 };
 
 /// One share for each need. Together they are at most `limit`.
