@@ -19,6 +19,7 @@ Weather Weather::draw(Dice& dice) {
 
 void AirLine::carry(const std::vector<Bytes>& air, Time now, InFlight& in_flight) {
   for (const Bytes& datagram : air) {
+    if (!channels_.has(wire::channel_of(datagram).value())) continue;
     const auto packet = std::get<wire::AirPacket>(wire::read_packet(datagram));
     const wire::Traffic traffic = wire::traffic_of(packet.block);
     if (now < forging_end_ && packet.shape.data == 0) {

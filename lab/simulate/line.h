@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/record/channel_set.h"
 #include "format/wire/packet.h"
 #include "lab/simulate/world.h"
 
@@ -24,8 +25,8 @@ using InFlight = std::multimap<Time, Bytes>;
 
 class AirLine {
  public:
-  AirLine(Dice dice, Duration delay, const Weather& weather)
-      : dice_(dice), delay_(delay), weather_(weather) {}
+  AirLine(Dice dice, Duration delay, const Weather& weather, ChannelSet channels = ChannelSet::every())
+      : dice_(dice), delay_(delay), weather_(weather), channels_(channels) {}
 
   /// Adds what survives, by its time of arrival.
   void carry(const std::vector<Bytes>& air, Time now, InFlight& in_flight);
@@ -49,6 +50,7 @@ class AirLine {
   Dice dice_;
   Duration delay_;
   Weather weather_;
+  ChannelSet channels_;  ///< Those that it carries.
   Time burst_start_{};
   Time burst_end_{};
   Time fade_end_{};

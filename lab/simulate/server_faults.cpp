@@ -119,6 +119,18 @@ void ServerFaults::set(std::size_t victim, Setting Troubles::*setting, Setting v
   endings_.emplace(until, [=, this] { cluster_.machines[victim].*setting = Troubles().*setting; });
 }
 
+void ServerFaults::kill_between_channels(Time now) {
+  if (!overlapping_ && now < over_at_ + 1s) return;
+  const std::size_t sender = cluster_.broadcaster();
+  const Time death = now + dice_.span(25ms, 60ms);
+  const Time until = death + dice_.span(50ms, 5s);
+  const ChannelSet all = exchange_.chronicle().schema().channels.all();
+  set(sender, &Troubles::cut_channels, ChannelSet::from_bits(1 + dice_.below(all.bits() - 1)), death);
+  endings_.emplace(death, [=, this] { cluster_.machines[sender].dead_until = until; });
+  over_at_ = std::max(over_at_, until);
+  tell_("senders killed between two channels' reports", server_name(sender));
+}
+
 void ServerFaults::restore(Time now) {
   const Time back_at = now + dice_.span(1s, 5s);
   over_at_ = std::max(over_at_, back_at);

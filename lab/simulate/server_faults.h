@@ -17,6 +17,8 @@ class ServerFaults {
 
   /// Starts a fault. In most runs, it does nothing while another lasts.
   void start_one(Time now);
+  /// The sender dies having aired its last version or two on only some of the channels.
+  void kill_between_channels(Time now);
   void restore(Time now);
   /// The monitors lose most of the air or all of it, for so long that thousands of reports wait.
   void start_long_storm(Time now);

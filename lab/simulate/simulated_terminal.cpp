@@ -13,6 +13,7 @@ SimulatedTerminal::SimulatedTerminal(Dice dice, const Truth& truth, const core::
                                      const TerminalClocks& desk_clocks, Time now)
     : clocks(desk_clocks), dice_(dice), settings_(settings), auditor_(truth, settings) {
   settings_.observer = [this](const wire::Block& block) { auditor_.showed(block); };
+  settings_.on_more_channels = [this](ChannelSet channels) { auditor_.joined(channels); };
   restart(Disk::kEmpty, now);
 }
 

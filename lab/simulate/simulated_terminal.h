@@ -68,7 +68,7 @@ class SimulatedTerminal {
   std::vector<core::Remembered> written_{core::Remembered{}};  ///< All that the disk has held.
   std::optional<std::pair<Time, core::Remembered>> writing_;
   std::vector<Bytes> saved_cache_;
-  Hearing saved_hearing_;  ///< When that was saved.
+  ByChannel<Hearing> saved_hearing_;  ///< When that was saved.
 };
 
 }  // namespace kestrel::lab::simulate

@@ -62,7 +62,8 @@ class Run {
         market_(draw_market(Dice(seed, 1))),
         records_(draw_records(dice_, market_)),
         traffic_(dice_.fork(), records_, market_ == Market::kBulky),
-        air_(draw_air(dice_, traffic_, records_, market_)),
+        channels_(Dice(seed, 2), traffic_),
+        air_(channels_.widened(draw_air(dice_, traffic_, records_, market_))),
         updates_per_version_(dice_.count(2, 120)),
         run_chance_(dice_.maybe(0.002, 0.05)),
         series_chance_(market_ == Market::kVast ? dice_.spread(0.1, 0.8) : 0),
@@ -70,7 +71,7 @@ class Run {
         between_hostile_batches_(dice_.pick<Duration>({10s, 40s, 1000h, 1000h})),
         cluster_(draw_cluster(dice_.fork())),
         exchange_(
-            dice_.fork(), air_, traffic_.first_schema(), traffic_.first_rows(),
+            dice_.fork(), air_, channels_.first_schema(), traffic_.first_rows(),
             [this](const Chronicle& chronicle) { return publish(chronicle); }, cluster_,
             cluster_.servers + dice_.below(3)),
         faults_(dice_.fork(), exchange_, std::bind_front(&Run::tell, this)) {
@@ -80,10 +81,12 @@ class Run {
     tell("", fmt::format("{} servers, with monitors {:.2f} s away", cluster_.servers,
                          seconds(cluster_.monitor_delay)));
     // The second terminal's cache may not be what the schedule counts on.
-    for (const std::size_t cache : {air_.terminal_cache_bytes, dice_.count(100'000, 5'000'000)}) {
+    for (const std::size_t cache :
+         {air_.terminal_cache_bytes, dice_.count(100'000, 5'000'000) + channels_.further_cache_bytes()}) {
+      const Dish dish = channels_.draw_dish();
       sites_.push_back(
-          std::make_unique<Site>(dice_.fork(), exchange_.truth(), traffic_, cache, result_.tally));
-      tell("", fmt::format("a terminal with a cache of {} bytes", cache));
+          std::make_unique<Site>(dice_.fork(), exchange_.truth(), traffic_, cache, dish, result_.tally));
+      tell("", fmt::format("a terminal with a cache of {} bytes, {}", cache, dish.describe()));
     }
     tell("",
          fmt::format("{} records of {} bytes, {} groups, {} bit/s, packets of {}, up to {} updates a version",
@@ -114,6 +117,7 @@ class Run {
     result_.tally["models retrained"] += exchange_.tap().retrainings();
     result_.tally["rows of large reports"] += exchange_.tap().report_rows();
     if (exchange_.tap().heard_row_disk()) ++result_.tally["runs in which a group airs as rows"];
+    if (exchange_.chronicle().schema().channels.count() > 1) ++result_.tally["runs with several channels"];
     if (market_ == Market::kVast) ++result_.tally["runs on a vast market"];
     result_.tally["takeovers"] += exchange_.takeovers() - 1;
     result_.tally["simulated seconds"] += static_cast<std::uint64_t>(seconds(now_));
@@ -174,12 +178,29 @@ class Run {
            fmt::format("{} commands, weighing {}", batch.commands.size(), sequencer::weight_of(batch)));
       exchange_.publishing().publish(std::move(batch), now_);
     }
+    stir_channels(length);
     if (!dice_.happens(length, between_faults_)) return;
     if (dice_.chance(0.4)) {
       change_feed();
     } else {
       faults_.start_one(now_);
     }
+  }
+
+  void stir_channels(Duration length) {
+    const Schema& schema = exchange_.chronicle().schema();
+    if (schema.channels.count() > 1 && dice_.happens(length, 40s)) faults_.kill_between_channels(now_);
+    if (std::optional<Schema> split = channels_.draw_split(schema, length)) {
+      exchange_.extend_schema(std::move(*split));
+      tell("channels split off", "");
+    }
+  }
+
+  [[nodiscard]] std::size_t report_bytes() const {
+    std::size_t bytes = 0;
+    for (const ChannelIndex channel : exchange_.chronicle().schema().channels.all())
+      bytes += exchange_.tap(channel).report_bytes();
+    return bytes;
   }
 
   void change_feed() {
@@ -232,7 +253,8 @@ class Run {
       }
       if (hopeless && (!waiting || waiting->pinned)) return hopeless;
       // A pin may wait for its time, and may have to start again.
-      cycle = std::max(cycle, exchange_.tap().cycle());
+      for (const ChannelIndex channel : exchange_.chronicle().schema().channels.all())
+        cycle = std::max(cycle, exchange_.tap(channel).cycle());
       if (!waiting || now_ - start > 60s + 6 * std::min<Duration>(cycle, 200s)) return waiting;
     }
   }
@@ -252,12 +274,12 @@ class Run {
   /// that ask for other keys each time may abort while old values outgrow their share of the air.
   void demand_answers() {
     const Time start = now_;
-    const std::size_t reported = exchange_.tap().report_bytes();
+    const std::size_t reported = report_bytes();
     std::optional<Unfinished> left = await_answers();
     if (left && left->pinned) {
       // The values that reports replace take about as many bytes as those reports.
-      const double share = static_cast<double>(exchange_.tap().report_bytes() - reported) * 8 /
-                           seconds(now_ - start) / static_cast<double>(air_.rate_bits_per_second);
+      const double share = static_cast<double>(report_bytes() - reported) * 8 / seconds(now_ - start) /
+                           static_cast<double>(air_.rate_bits_per_second);
       tell(share > air_.history_share.value() ? kPinsOutgrowTheirShare : kPinsNeedLighterLoad,
            left->description);
       for (auto& site : sites_) site->trader().retry_same_steps();
@@ -297,6 +319,7 @@ class Run {
   Market market_;
   std::size_t records_;
   Traffic traffic_;
+  ChannelPlan channels_;
   broadcast::AirSettings air_;
   std::size_t updates_per_version_;
   double run_chance_;

@@ -11,19 +11,22 @@ TerminalClocks draw_clocks(Dice& dice) {
 
 }  // namespace
 
-Site::Site(Dice dice, const Truth& truth, const Traffic& traffic, std::size_t cache_bytes, Tally& tally)
+Site::Site(Dice dice, const Truth& truth, const Traffic& traffic, std::size_t cache_bytes, const Dish& dish,
+           Tally& tally)
     : dice_(dice),
       tally_(tally),
       desk_{dice_.fork(),
             truth,
-            desk_settings(cache_bytes, dice_.pick<Duration>({0ms, 270ms})),
+            dish.tuned(desk_settings(cache_bytes, dice_.pick<Duration>({0ms, 270ms}))),
             draw_clocks(dice_),
             {}},
       trader_(dice_.fork(), desk_, traffic, tally),
+      carriers_(dish.carriers.size()),
       between_mishaps_(dice_.span(3s, 60s)),
       socket_packets_(dice_.count(100, 10'000)) {
   const Duration delay = desk_.settings().link_delay;
-  lines_.push_back({dice_.fork(), delay, Weather::draw(dice_)});
+  for (const auto& [channels, skew] : dish.carriers)
+    lines_.push_back({dice_.fork(), delay + skew, Weather::draw(dice_), channels});
   if (dice_.chance(0.2)) lines_.push_back({dice_.fork(), delay + dice_.up_to(400ms), Weather::draw(dice_)});
 }
 
@@ -65,6 +68,24 @@ void Site::stir(const Schema& schema, Time now, Duration step, const Narrator& t
   if (now < paused_until_ || restart_with_) return;
   trader_.browse(schema, now, step);
   if (dice_.happens(step, between_mishaps_)) start_mishap(now, tell);
+  if (carriers_ > 1 && dice_.happens(step, between_mishaps_)) trouble_carriers(now, tell);
+}
+
+void Site::trouble_carriers(Time now, const Narrator& tell) {
+  const Duration length = dice_.span(100ms, 25s);
+  const std::size_t carrier = dice_.below(carriers_);
+  const std::string detail = fmt::format("carrier {}, {:.2f} s", carrier, seconds(length));
+  const std::size_t draw = dice_.below(5);
+  if (draw < 2) {
+    lines_[carrier].fade(now + length, 1);
+    tell("silences of one carrier", detail);
+  } else if (draw < 4) {
+    lines_[carrier].lag(now + length, dice_.span(200ms, 4s));
+    tell("spells with one carrier late", detail);
+  } else {
+    for (AirLine& line : lines_) line.fade(now + length, 1);
+    tell("fades of every carrier", detail);
+  }
 }
 
 void Site::start_mishap(Time now, const Narrator& tell) {

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "lab/simulate/channel_plan.h"
 #include "lab/simulate/line.h"
 #include "lab/simulate/trader.h"
 
@@ -10,7 +11,8 @@ namespace kestrel::lab::simulate {
 
 class Site {
  public:
-  Site(Dice dice, const Truth& truth, const Traffic& traffic, std::size_t cache_bytes, Tally& tally);
+  Site(Dice dice, const Truth& truth, const Traffic& traffic, std::size_t cache_bytes, const Dish& dish,
+       Tally& tally);
 
   void step(const std::vector<Bytes>& air, Time now);
   /// Starts reads, and now and then a mishap.
@@ -26,6 +28,7 @@ class Site {
 
  private:
   void start_mishap(Time now, const Narrator& tell);
+  void trouble_carriers(Time now, const Narrator& tell);
   void switch_off(Time until, const Narrator& tell);
   void restart(Time now);
   void count_since_start(Time now);
@@ -37,6 +40,7 @@ class Site {
   SimulatedTerminal desk_;
   Trader trader_;
   std::vector<AirLine> lines_;
+  std::size_t carriers_;  ///< The first of the lines. They share the channels out.
   Duration between_mishaps_;
   InFlight in_flight_;
   std::deque<std::pair<Time, Bytes>> socket_;

@@ -9,7 +9,8 @@ namespace kestrel::lab::simulate {
 /// such excuse for one whose packets came together, so this hears only those.
 class SureHearing {
  public:
-  explicit SureHearing(std::uint32_t least_key_serial = 0) : tap_(least_key_serial) {}
+  explicit SureHearing(std::uint32_t least_key_serial = 0, ChannelIndex channel = kRestChannel)
+      : tap_(least_key_serial, {}, channel) {}
 
   /// Says whether the datagram ended such a block.
   bool hear(const wire::AirPacket& packet, ByteView datagram, Time now) {
