@@ -12,8 +12,8 @@ constexpr Duration kLongestUnnoticedSilence = 601ms;
 constexpr std::size_t kFixedBytes = 160'000;
 /// For all of that together, however large the models.
 constexpr std::size_t kMostAllowedBytes = 200'000;
-/// By the manual, a channel waits 1.5 s for a later one.
-constexpr Duration kLongestWaitForOthers = 1501ms;
+/// By the manual, a channel waits up to 5 s for a later one.
+constexpr Duration kLongestWaitForOthers = 5001ms;
 
 Position newest_report(const Tap& tap) { return {tap.lineage(), tap.newest_report()}; }
 
@@ -127,7 +127,7 @@ void ChannelAuditor::check_gap(const core::CoreAnswer& answer, Time now) const {
   require(!gap_open_[kFirstSection], "P5: an answer during a gap that the terminal announced");
   if (!heard_by_.empty() && now - heard_by_.front().first > kLongestWaitForOthers) {
     require(Position(answer.lineage, answer.version) >= heard_by_.front().second,
-            "P5: an answer at version {} over 1.5 s after report {} was heard", answer.version,
+            "P5: an answer at version {} over 5 s after report {} was heard", answer.version,
             heard_by_.front().second.second);
   }
   const Duration silence = now - std::max(tap_.last_news(), heard_again_);

@@ -101,6 +101,22 @@ TEST_F(Channels, OneThatIsFarTooLateIsLeftBehindUntilItIsNearAgain) {
   EXPECT_TRUE(read(across("AB")));
 }
 
+TEST_F(Channels, OneWhoseReportsQueueAtTheSenderIsWaitedFor) {
+  clear_skies();
+  const core::ReadId both = terminal->open(across("AB"));
+  run(10s);
+  std::mt19937_64 random(3);  // NOLINT(cert-*): tests must repeat
+  for (int batch = 0; batch < 5; ++batch) {
+    std::vector<Command> names;
+    for (std::size_t number = 100; number < 300; ++number)
+      names.push_back(set_name(key('B', number), noise(random, 500)));
+    commit(names);
+  }
+  EXPECT_EQ(answered_share(both, 2500ms), 1);
+  EXPECT_GT(wall() - await(both, 0s).value().time, 2s);
+  EXPECT_EQ(answered_share(both, 5s), 1);
+}
+
 TEST_F(Channels, ATakeoverLosesNoReportThatWaitsForALateChannel) {
   clear_skies();
   carriers[2].delay = 500ms;

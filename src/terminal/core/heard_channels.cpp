@@ -96,7 +96,7 @@ void HeardChannels::retire_keys(Instant now) {
     key_changed_ = now;
   }
   // A late channel still has reports on their way that were signed before the change.
-  if (!key_changed_ || now - *key_changed_ <= CommonVersion::kMostLag) return;
+  if (!key_changed_ || now - *key_changed_ <= CommonVersion::kMostSkew) return;
   key_changed_.reset();
   for (Tuner* tuner : tuners_) tuner->retire_keys_below(key_serial_);
 }

@@ -4,7 +4,11 @@ namespace kestrel::core {
 
 void CommonVersion::note_arrivals(std::span<Tuner* const> tuners, Instant now) {
   Version newest = 0;
-  for (const Tuner* tuner : tuners) newest = std::max(newest, tuner->latest_sent());
+  quickest_transit_ = Duration::max();
+  for (const Tuner* tuner : tuners) {
+    newest = std::max(newest, tuner->latest_sent());
+    if (tuner->is_unbroken(now)) quickest_transit_ = std::min(quickest_transit_, tuner->transit());
+  }
   if (arrivals_.empty() || newest > arrivals_.back().version) arrivals_.push_back({newest, now});
   while (arrivals_.size() > 1 && now - arrivals_[1].at > kMostLag) arrivals_.pop_front();
 }
@@ -15,8 +19,12 @@ Duration CommonVersion::lag(Version version, Instant now) const {
 }
 
 bool CommonVersion::sets_pace(const Tuner& tuner, Instant now) {
-  const Duration most = pace_setters_.has(tuner.channel()) ? kMostLag : kRejoiningLag;
-  const bool sets = tuner.is_unbroken(now) && lag(tuner.version(), now) <= most;
+  // One that has been left behind must come a little nearer, so that it does not come and go.
+  const auto allowed = [&](Duration most) {
+    return pace_setters_.has(tuner.channel()) ? most : most / 5 * 4;
+  };
+  const bool sets = tuner.is_unbroken(now) && lag(tuner.version(), now) <= allowed(kMostLag) &&
+                    tuner.transit() - allowed(kMostSkew) <= quickest_transit_;
   sets ? pace_setters_.add(tuner.channel()) : pace_setters_.remove(tuner.channel());
   return sets;
 }

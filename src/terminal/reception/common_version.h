@@ -8,10 +8,11 @@ namespace kestrel::core {
 
 class CommonVersion {
  public:
-  /// A channel that trails the quickest by more than this is left behind, as for a gap.
-  static constexpr Duration kMostLag = std::chrono::milliseconds(1500);
-  /// The others wait for it again once it is this near. Admission lets a channel's reports queue for 1 s.
-  static constexpr Duration kRejoiningLag = std::chrono::milliseconds(1200);
+  /// A channel that trails the quickest by more than this is left behind, as for a gap. Its reports may queue
+  /// at the sender for nearly as long, and go on doing so while the link is full.
+  static constexpr Duration kMostLag = std::chrono::seconds(5);
+  /// So is one whose carrier is this much later than the quickest.
+  static constexpr Duration kMostSkew = std::chrono::milliseconds(1500);
 
   /// Has the tuners apply as many reports as they can together. With `is_crowded` the reports that wait take
   /// too much memory, so no channel is waited for.
@@ -31,6 +32,7 @@ class CommonVersion {
 
   Version ceiling_ = 0;
   ChannelSet pace_setters_;
+  Duration quickest_transit_{};   ///< Among the channels that have no gap.
   std::deque<Arrival> arrivals_;  ///< On the quickest channel. Only the first may be older than kMostLag.
 };
 

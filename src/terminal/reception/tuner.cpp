@@ -21,7 +21,7 @@ constexpr Duration kOutdatedFor = 10s;
 /// that they plan for, and the air adds a little to that.
 constexpr std::size_t kPassedReportDivisor = 3;
 /// Pages wait for the ceiling for no longer than a channel can hold it down, and in this part of the cache.
-constexpr Duration kLongestEarliness = 2s;
+constexpr Duration kLongestEarliness = 6s;
 constexpr std::size_t kEarlyPagesDivisor = 8;
 
 /// Of a page or rows.
@@ -149,6 +149,7 @@ void Tuner::take_beacon(const wire::BeaconFrame& beacon, Instant arrival) {
   beacon_.version = std::max(beacon.version, before.version);
   // Of two between the same commits, either may be the late one.
   if (std::is_eq(order) && before.schema.version != 0) beacon_.cycle = std::min(beacon.cycle, before.cycle);
+  transit_ = arrival.time_since_epoch() - beacon.latest.time_since_epoch();
   clock_.follow(beacon.set_back);
   clock_.observe_air(beacon.latest, arrival, oldest_snapshot(beacon_.cycle));
   cache_->hear(beacon_);

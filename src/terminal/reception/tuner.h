@@ -80,6 +80,8 @@ class Tuner {
   [[nodiscard]] Version version() const { return cache_ ? cache_->ring(kFirstSection).head() : 0; }
   /// The highest version that is known to have been sent whole.
   [[nodiscard]] Version latest_sent() const { return reports_.latest_sent(); }
+  /// How long its last beacon took, less a constant that all channels share. Beacons pass queued reports.
+  [[nodiscard]] Duration transit() const { return transit_; }
   /// The version of the next whole report, if only the ceiling holds it back.
   [[nodiscard]] std::optional<Version> held() const { return held_; }
   /// The version that it would be at if it had lost nothing.
@@ -147,6 +149,7 @@ class Tuner {
   repair::AirReceiver::OnBlock on_block_;
   Bytes recalled_;
   wire::BeaconFrame beacon_;
+  Duration transit_{};
   wire::SchemaCollector next_schema_;
   wire::SilentListReader silent_publishers_;
   repair::ReportReceiver reports_;
