@@ -104,9 +104,14 @@ struct Broadcaster::Parts {
   }
   /// A burst of loss takes whole blocks, so the window of a small cache must have room for several.
   [[nodiscard]] double most_block_packets() const {
-    return std::max(
+    const double for_cache = std::max(
         static_cast<double>(most_report_bytes()) / 4 / static_cast<double>(settings.max_packet_bytes),
         kLeastBlockPackets);
+    if (!shares_link()) return for_cache;
+    // A block that took longer would pass for silence. Another channel may have half of the link, and its
+    // turn too.
+    const double sure_packets = pacer.packets_per_second() * share.for_signatures / 2 * seconds(kLongestHold);
+    return std::clamp(sure_packets, 2.0, for_cache);
   }
 
   [[nodiscard]] double bulk_floor() const {
