@@ -1,6 +1,7 @@
 #include "server/broadcast/models.h"
 
 #include "format/page_training/page_trainer.h"
+#include "server/broadcast/long_job.h"
 
 namespace kestrel::broadcast {
 namespace {
@@ -139,8 +140,9 @@ bool Models::maintain(Instant now, bool sending, std::span<const double> bytes, 
   if (const GroupSet groups = training_ ? 0 : due(now, sending, bytes); groups != 0) {
     training_began_ = now;
     const bool rough = models_.size() < results_.size();
+    const Executor apart = [this](std::function<void()> job) { executor_(LongJob{std::move(job)}); };
     training_.emplace(
-        executor_,
+        apart,
         Training{store_.schema(), groups,
                  sample_pages(store_, rough ? kRoughSamplePages : page_training::kWantedSamplePages, 0),
                  sample_pages(store_, rough ? kRoughSamplePages : kTrialPages, 1), models_, max_model_bytes,

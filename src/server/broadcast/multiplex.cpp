@@ -9,12 +9,15 @@ constexpr Duration kSharingInterval = 250ms;
 /// Beyond each channel's own floor, the disks of all keep this much for each byte of reports. So a quiet
 /// channel goes on turning while another fills the link.
 constexpr double kPagesForReportByte = 0.08;
-/// A channel admits nothing while its queued reports need this long, since terminals move at the slowest
-/// one's pace. One whose reports have waited this long gets half of the link, whatever the others have
-/// admitted since.
+/// A channel admits what it can send in this long, since terminals move at the slowest one's pace. One whose reports
+/// have waited this long gets half of the link, whatever the others have admitted since.
 constexpr Duration kLongestChannelQueue = 1s;
-/// The reports that all channels together may have queued, as time on the link before parity and repair.
-constexpr Duration kLongestLinkQueue = 2250ms;
+/// Behind a queue as short as this, it admits a report of any size.
+constexpr Duration kShortChannelQueue = kLongestChannelQueue / 4;
+/// For the reports of all channels together.
+constexpr Duration kLongestLinkQueue = 3s;
+/// About what parity, repair and the disks' floor leave.
+constexpr double kReportsPartOfFullLink = 0.7;
 /// Of that, this much is kept for the channels that have queued little.
 constexpr double kReservedPartOfQueue = 0.1;
 constexpr double kLargestPartOfQueue = 0.8;
@@ -230,7 +233,7 @@ LinkRoom Multiplex::room() const {
   if (lone())
     return {{(*this)[kRestChannel].report_room(), (*this)[kRestChannel].largest_report()}, {}, forms};
   const auto bytes = [](double amount) { return static_cast<std::size_t>(std::max(amount, 0.0)); };
-  const double most = pacer_.rate() * seconds(kLongestLinkQueue);
+  const double most = pacer_.rate() * seconds(kLongestLinkQueue) * kReportsPartOfFullLink;
   const double reserve = most * kReservedPartOfQueue;
   ByChannel<double> queued{};
   double free = most - reserve;
@@ -244,14 +247,12 @@ LinkRoom Multiplex::room() const {
     double ahead = 0;
     for (const ChannelIndex other : channels()) ahead += std::min(queued[other], queued[channel]);
     const std::optional<Pacer>& cap = members_[channel].cap;
-    const double wait = std::max(ahead / pacer_.rate(), cap ? queued[channel] / cap->rate() : 0);
-    const std::size_t left =
-        bytes(std::max(free, reserve / static_cast<double>(members_.size()) - queued[channel]));
+    const double wait = std::max(ahead / pacer_.rate(), cap ? queued[channel] / cap->rate() : 0) / kReportsPartOfFullLink;
+    double left = std::max(free, reserve / static_cast<double>(members_.size()) - queued[channel]);
+    if (wait > seconds(kShortChannelQueue)) left = std::min(left, queued[channel] * (seconds(kLongestChannelQueue) / wait - 1));
     ReportRoom& own = all.channels[channel];
     own.largest = std::min((*this)[channel].largest_report(), largest);
-    own.room = wait > seconds(kLongestChannelQueue)
-                   ? 0
-                   : std::min({(*this)[channel].report_room(), left, own.largest});
+    own.room = std::min({(*this)[channel].report_room(), bytes(left), own.largest});
   }
   all.forms = forms;
   return all;

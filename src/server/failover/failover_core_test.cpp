@@ -72,6 +72,20 @@ TEST_F(FailoverCoreTest, TheNextInLineClaimsFirstAndANamedSuccessorAtOnce) {
   EXPECT_EQ(time_to_claim(), 0ms);
 }
 
+TEST_F(FailoverCoreTest, ReplaysEachChannelFromItsOwnWatermark) {
+  const auto apply_on_two = [&](Epoch epoch, const std::string& broadcaster) {
+    const LinkHealth::Report report{++version, FeedTime(now.time_since_epoch())};
+    return core.applied({epoch, broadcaster, "", 100, {report, report}}, now);
+  };
+  while (version < 40) apply_on_two(1, "a");
+  seen.watermarks = {{{40}, {20}}};
+  time_to_claim();
+  core.claim_ended(LogResult::kCommitted, now);
+  const Effects effects = apply_on_two(2, "b");
+  EXPECT_GT(effects.send_after[0], 30);
+  EXPECT_LT(effects.send_after[1].value(), 20);
+}
+
 TEST_F(FailoverCoreTest, NeitherClaimsNorAppendsWhileALaterVersionHasBeenHeard) {
   apply(1, "a");
   seen.watermarks[0].heard = version + 1;

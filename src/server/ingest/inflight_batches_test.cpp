@@ -130,6 +130,22 @@ TEST_F(InflightBatchesTest, AcknowledgesOnlyWhatIsCommittedAndHeard) {
   EXPECT_THAT(answers(), ElementsAre(Status::kAcknowledged));
 }
 
+TEST_F(InflightBatchesTest, WaitsForEachChannelThatTheBatchTouchesAndForNoOther) {
+  apply(1);
+  submit();
+  ASSERT_THAT(offered(), ElementsAre(1));
+  sequencer::Entry entry{.lineage = 1, .epoch = 1, .commit = {.version = 2}};
+  entry.channels.resize(3);
+  entry.outcomes.push_back({kOrigin, 1, {}, sequencer::encode_receipt({Status::kAcknowledged, "", 2})});
+  entry.outcomes.back().channels = ChannelSet::only(1) | ChannelSet::only(2);
+  inflight.applied(entry, now, replies);
+  inflight.heard(1, {{{2}, {2}, {1}}}, replies);
+  inflight.heard(1, {{{2}, {1}, {2}}}, replies);
+  EXPECT_THAT(answers(), IsEmpty());
+  inflight.heard(1, {{{1, 1}, {2}, {2}}}, replies);
+  EXPECT_THAT(answers(), ElementsAre(Status::kAcknowledged));
+}
+
 TEST_F(InflightBatchesTest, ASteadyPublisherCannotShutOutALargeBatch) {
   apply(1);
   submit();

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "base/os/clock.h"
+#include "server/broadcast/long_job.h"
 #include "server/node/background_priority.h"
 
 namespace kestrel::node {
@@ -24,7 +25,10 @@ sequencer::OriginId random_origin() {
 }  // namespace
 
 Lender::Lender(const settings::ServerConfig& settings)
-    : pool("kestrel-pool", threads_for(settings) - 1), slow_jobs(threads_for(settings)), planner(1) {}
+    : pool("kestrel-pool", threads_for(settings) - 1),
+      slow_jobs(threads_for(settings)),
+      long_jobs(threads_for(settings) / 2),
+      planner(1) {}
 
 engine::Host Lender::host(const settings::ServerConfig& settings) {
   const auto plan = [this](std::function<void()> job) {
@@ -34,7 +38,8 @@ engine::Host Lender::host(const settings::ServerConfig& settings) {
     });
   };
   const auto work_slowly = [this](std::function<void()> job) {
-    boost::asio::post(slow_jobs, [job = std::move(job)] {
+    boost::asio::thread_pool& threads = broadcast::is_long(job) ? long_jobs : slow_jobs;
+    boost::asio::post(threads, [job = std::move(job)] {
       give_way_to_updates();
       job();
     });

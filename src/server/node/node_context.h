@@ -22,6 +22,7 @@ struct Lender {
   os::ThreadPool pool;  ///< Shares the work of a large version, or of loading a checkpoint.
   os::Wakeup plan_made;
   boost::asio::thread_pool slow_jobs;
+  boost::asio::thread_pool long_jobs;
   boost::asio::thread_pool planner;
 };
 

@@ -80,6 +80,10 @@ std::string terminals_table(const Forecast& forecast) {
 
 std::string in_two_lines(const Forecast& forecast) {
   if (forecast.overloaded) return overload(forecast);
+  if (!forecast.terminals.empty())
+    return fmt::format("The market takes {} on air. With {}:", megabytes(forecast.market_bytes),
+                       traffic(forecast)) +
+           terminals_table(forecast);
   return fmt::format(
       "The market takes {} on air. With {} it {}\n"
       "The wait for whole records is {} on a first read and {} from power-on. `kestrel plan` says more\n",
