@@ -25,11 +25,6 @@ std::size_t most_logged(std::span<const peers::Heartbeat> heartbeats) {
   return static_cast<std::size_t>(pieces) * etcd_log::kPieceBytes;
 }
 
-/// The air that the link has for each version.
-double version_bytes(const uplink::Transmitter& transmitter) {
-  return static_cast<double>(transmitter.rate_bits_per_second()) / 8 * seconds(transmitter.report_interval());
-}
-
 std::vector<sequencer::ServerClock> clocks_in_touch(std::span<const peers::Heartbeat> heartbeats,
                                                     Instant now) {
   const FeedTime local(now.time_since_epoch());
@@ -60,10 +55,26 @@ LeaderSession::~LeaderSession() {
   loan_->ended = true;
 }
 
+double LeaderSession::version_bytes() const {
+  return static_cast<double>(node_.transmitter.rate_bits_per_second()) / 8 *
+         seconds(std::max(gap_, node_.transmitter.least_gap()));
+}
+
+Instant LeaderSession::wanted_at() const {
+  const Duration gap = node_.transmitter.least_gap();
+  if (gap >= node_.transmitter.report_interval() || heavy_proposal_ || !refusing_.empty())
+    return Instant::max();
+  // A batch that was left waiting may need only its origin's next word.
+  const bool any = sequencer_.waiting_weight() > 0;
+  return work_.has_requests(any) || node_.leader_inbox.has_requests(any) ? last_begun_ + gap : Instant::max();
+}
+
 void LeaderSession::begin(const failover::Append& order, std::span<const peers::Heartbeat> heartbeats,
                           Instant now) {
   const StateMachine& state_machine = node_.state_machine;
   node_.leader_inbox.move_into(work_);
+  gap_ = std::min(now - last_begun_, node_.transmitter.report_interval());
+  node_.leader_inbox.began(state_machine.version() + 1, gap_);
   budget_.note(std::exchange(last_weight_, 0), now - std::exchange(last_begun_, now));
   Draft& draft = draft_.emplace(Draft{.finish_by = now});
   sequencer::Entry& entry = draft.entry;
@@ -119,7 +130,7 @@ void LeaderSession::consult_air(const failover::Append& order, sequencer::Entry&
     admission.channels[channel] = {own.room, own.largest, order.channel_refusals[channel],
                                    air.reports.forms[channel]};
   }
-  admission.copy_work = split_.next_work(stores, air.reports, version_bytes(node_.transmitter));
+  admission.copy_work = split_.next_work(stores, air.reports, version_bytes());
 }
 
 std::optional<sequencer::Entry> LeaderSession::finish(Instant now) {
@@ -169,8 +180,7 @@ void LeaderSession::name_silent_publishers(sequencer::Entry& entry) {
   }
   std::vector<std::string> names;
   for (const auto& [name, scope] : silent) names.push_back(name);
-  silent_list_.write(silent, version_bytes(node_.transmitter) / static_cast<double>(entry.channels.size()),
-                     entry.commit);
+  silent_list_.write(silent, version_bytes() / static_cast<double>(entry.channels.size()), entry.commit);
   if (entry.commit.silent_part && names != before) entry.silent_publishers = std::move(names);
 }
 

@@ -21,6 +21,8 @@ class LeaderSession {
   /// Why no batch is being committed. Empty if they are.
   [[nodiscard]] const std::string& refusing() const { return refusing_; }
 
+  /// When batches call for the next entry, if that may be sooner than the usual interval.
+  [[nodiscard]] Instant wanted_at() const;
   /// Begins the next entry, and plans its batches or has them planned. `heartbeats` are as of `now`.
   void begin(const failover::Append& order, std::span<const peers::Heartbeat> heartbeats, Instant now);
   [[nodiscard]] bool composing() const { return draft_.has_value(); }
@@ -57,6 +59,8 @@ class LeaderSession {
   /// Gives the entry its bookmarks, and admits what the air has room for.
   void consult_air(const failover::Append& order, sequencer::Entry& entry, sequencer::Admission& admission);
   void propose(Draft& draft, sequencer::Admission admission, Instant now);
+  /// The air that the link has for this version.
+  [[nodiscard]] double version_bytes() const;
   void name_silent_publishers(sequencer::Entry& entry);
 
   SharedParts& node_;
@@ -67,6 +71,7 @@ class LeaderSession {
   sequencer::Sequencer sequencer_;
   sequencer::VersionBudget budget_;
   Instant last_begun_;
+  Duration gap_{};               ///< Between that and the one before, but no longer than the usual interval.
   std::size_t last_weight_ = 0;  ///< Of the batches in the entry that was begun then.
   wire::SilentListWriter silent_list_;
   std::optional<Draft> draft_;

@@ -90,6 +90,7 @@ Effects ServerCore::step(const Gauges& gauges, bool log_has_news) {
 Instant ServerCore::next_step() const {
   if (applied_) return applied_->stage_began;
   if (composing()) return session_->finish_by();
+  if (session_) return std::min(failover_.value().next_step(), session_->wanted_at());
   return failover_ ? failover_->next_step() : join_at_;
 }
 
@@ -220,6 +221,7 @@ void ServerCore::decide(const Gauges& gauges, bool log_has_news) {
   seen.peer_catches_up = std::ranges::any_of(node_.peers.live(now), &peers::Heartbeat::catching_up);
   seen.quota_used = gauges.quota_used;
   seen.slow_disk = gauges.slow_disk;
+  if (session_ && session_->wanted_at() <= now) failover_.value().hasten(now);
   const failover::Effects effects = failover_.value().step(seen, now);
   carry_out(effects);
   if (effects.claim) claim(*effects.claim, heartbeats, now);

@@ -43,7 +43,7 @@ void SharedParts::submit(std::uint64_t stream, Batch batch, ingest::InflightBatc
 }
 
 bool SharedParts::take_request(sequencer::ForwardRequest request, Instant now) {
-  sequencer::mark_if_late(request, node_status.get().version, transmitter.report_interval());
+  sequencer::mark_if_late(request, leader_inbox.time_since(request.seen));
   return leader_inbox.offer(std::move(request), now);
 }
 

@@ -20,6 +20,10 @@ class FailoverCore {
   /// Call by next_step(), and after any news from the log.
   Effects step(const Observation& seen, Instant now);
   [[nodiscard]] Instant next_step() const { return next_step_; }
+  /// A broadcaster's next entry is due at once.
+  void hasten(Instant now) {
+    if (leadership_) leadership_->hasten(now);
+  }
 
   /// The log told of its epoch, or of a piece of a large entry.
   Effects head_seen(const etcd_log::LogHead& head, Instant now);
@@ -30,7 +34,9 @@ class FailoverCore {
   /// Call for every entry, in order.
   Effects applied(const AppliedEntry& entry, Instant now);
   /// As LinkHealth::slowed.
-  void link_slowed(double factor) { for (LinkHealth& link : links_) link.slowed(factor); }
+  void link_slowed(double factor) {
+    for (LinkHealth& link : links_) link.slowed(factor);
+  }
   /// Call when this server must not send, and before applying another server's entry.
   Effects resign();
 
@@ -67,7 +73,7 @@ class FailoverCore {
   Instant next_step_;
   Instant lease_start_;
   LeaseLength lease_;
-  Duration lease_of_last_;  ///< The most that the last entry gave its broadcaster.
+  Duration lease_of_last_;         ///< The most that the last entry gave its broadcaster.
   std::vector<LinkHealth> links_;  ///< By channel.
   Slowdown slowdown_;
   Offers offers_;

@@ -54,8 +54,8 @@ class Offers {
 class Leadership {
  public:
   /// The first four must outlive it.
-  Leadership(const Settings& settings, std::vector<LinkHealth>& links, const Slowdown& slowdown, Offers& offers,
-             Instant now)
+  Leadership(const Settings& settings, std::vector<LinkHealth>& links, const Slowdown& slowdown,
+             Offers& offers, Instant now)
       : settings_(settings),
         links_(links),
         slowdown_(slowdown),
@@ -65,6 +65,7 @@ class Leadership {
         last_hopeless_(now) {}
 
   [[nodiscard]] Instant entry_due() const { return entry_due_; }
+  void hasten(Instant now) { entry_due_ = std::min(entry_due_, now); }
   /// Call once the entry is due. It is over if the effects name a successor.
   Effects next_entry(const Observation& seen, Instant now);
   void committed(std::size_t entry_bytes, Duration took);

@@ -1,8 +1,12 @@
 // Where other threads leave work for this server while it is the broadcaster.
 #pragma once
 
+#include <algorithm>
+#include <functional>
+#include <map>
 #include <mutex>
 
+#include "base/record/limits.h"
 #include "base/record/schema.h"
 #include "server/publishers/publisher_table.h"
 #include "server/sequencer/submission.h"
@@ -17,12 +21,19 @@ class LeaderInbox {
     std::optional<std::string> successor;             ///< Empty text leaves the choice to the broadcaster.
     std::optional<Schema> schema;
     std::vector<publishers::PublisherTable> publishers;  ///< Each is to follow the revision before its own.
+
+    [[nodiscard]] bool has_requests(bool even_without_batches) const {
+      return std::ranges::any_of(requests, [&](const sequencer::ForwardRequest& request) {
+        return even_without_batches || !request.submissions.empty();
+      });
+    }
   };
 
   void open(Epoch epoch) {
     const std::scoped_lock lock(mutex_);
     epoch_ = epoch;
     work_ = {};
+    elapsed_.clear();
   }
   void close() { open(0); }
 
@@ -31,7 +42,34 @@ class LeaderInbox {
     const std::scoped_lock lock(mutex_);
     if (epoch_ == 0 || request.epoch != epoch_) return false;
     work_.requests.push_back(std::move(request));
+    if (on_offer_) on_offer_();
     return true;
+  }
+
+  /// `call` is made under a lock, for each request that is taken, until another replaces it.
+  void on_offer(std::function<void()> call) {
+    const std::scoped_lock lock(mutex_);
+    on_offer_ = std::move(call);
+  }
+
+  [[nodiscard]] bool has_requests(bool even_without_batches) {
+    const std::scoped_lock lock(mutex_);
+    return work_.has_requests(even_without_batches);
+  }
+
+  /// Call for each of the epoch's versions, with the time that it stands for.
+  void began(Version version, Duration gap) {
+    const std::scoped_lock lock(mutex_);
+    elapsed_.emplace(version, gap + (elapsed_.empty() ? Duration() : elapsed_.rbegin()->second));
+    if (elapsed_.rbegin()->second - elapsed_.begin()->second > kOnAirDeadline)
+      elapsed_.erase(elapsed_.begin());
+  }
+
+  /// The time that the versions after that one stand for, up to kOnAirDeadline.
+  [[nodiscard]] Duration time_since(Version version) {
+    const std::scoped_lock lock(mutex_);
+    const auto then = elapsed_.lower_bound(version);
+    return then == elapsed_.end() ? Duration() : elapsed_.rbegin()->second - then->second;
   }
   bool ask_to_hand_over(const std::string& successor) {
     const std::scoped_lock lock(mutex_);
@@ -63,6 +101,8 @@ class LeaderInbox {
   std::mutex mutex_;
   Epoch epoch_ = 0;
   Work work_;
+  std::function<void()> on_offer_;
+  std::map<Version, Duration> elapsed_;
 };
 
 }  // namespace kestrel::ingest

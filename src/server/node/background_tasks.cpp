@@ -5,13 +5,14 @@
 
 #include "base/os/clock.h"
 #include "base/os/huge_pages.h"
+#include "base/record/version_pace.h"
 #include "server/sequencer/timing.h"
 
 namespace kestrel::node {
 namespace {
 
 /// The least time between two requests, in which single writes gather, so that a busy server makes few calls.
-constexpr Duration kGatherTime = std::chrono::milliseconds(1);
+constexpr Duration kGatherTime = kLeastVersionGap / 4;
 constexpr Duration kRetryPause = std::chrono::milliseconds(5);
 
 /// Short, since a paused broadcaster holds the call while its successor waits. Allows 5 MB a second.
@@ -22,7 +23,9 @@ Duration timeout_for(ByteView request) {
 void forward_batches(NodeContext& node, std::map<std::string, peers::PeerClient>& peers,
                      const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "kestrel-forward");
+  Duration gathering{};
   const auto deliver = [&](const sequencer::ForwardRequest& request, const std::string& broadcaster) {
+    gathering = request.submissions.empty() ? Duration() : kGatherTime;
     if (broadcaster == node.config.name) return node.leader_inbox.offer(request, os::local_now());
     const auto peer = peers.find(broadcaster);
     if (peer == peers.end()) return false;
@@ -41,7 +44,7 @@ void forward_batches(NodeContext& node, std::map<std::string, peers::PeerClient>
     if (done == kDelivered) node.forwarder.answered_at(os::local_now());
     if (done == kIdle) node.forwarder.request_wakeup().wait(stop, sequencer::kHeartbeatInterval);
     if (done != kIdle)
-      os::sleep_until(done == kDelivered ? began + kGatherTime : os::local_now() + kRetryPause);
+      os::sleep_until(done == kDelivered ? began + gathering : os::local_now() + kRetryPause);
   }
 }
 
@@ -70,10 +73,11 @@ void keep_store_in_huge_pages(const NodeContext& node, const std::stop_token& st
     node.state_machine.read([&](const store::ChannelStores* store) {
       // Each page gives one column, since all lie together and the store must soon be let go.
       for (const ChannelIndex channel : store != nullptr ? store->channels() : ChannelSet()) {
-      for (PageNumber number = 0; number < (*store)[channel].page_count(); ++number) {
-        if (const store::Page* page = (*store)[channel].peek(number))
-          columns.push_back(page->columns[number % page->columns.size()].get());
-      }}
+        for (PageNumber number = 0; number < (*store)[channel].page_count(); ++number) {
+          if (const store::Page* page = (*store)[channel].peek(number))
+            columns.push_back(page->columns[number % page->columns.size()].get());
+        }
+      }
     });
     os::use_huge_pages(columns);
   }

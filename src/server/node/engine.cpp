@@ -24,6 +24,11 @@ void Engine::run(const std::stop_token& stop) {
     failed_ = true;
   }
   core_.stop(os::local_now());
+  stop_following();
+}
+
+void Engine::stop_following() {
+  node_.leader_inbox.on_offer(nullptr);
   inbox_.reset();
 }
 
@@ -39,10 +44,14 @@ void Engine::wait_for_step() {
 void Engine::carry_out(engine::Effects effects) {
   while (true) {
     for (const std::string& warning : effects.warnings) node_.warnings.warn(warning);
-    if (effects.stop_following) inbox_.reset();
+    if (effects.stop_following) stop_following();
     if (effects.follow) {
       node_.log.write_only_to(node_.state_machine.lineage());
-      inbox_.emplace(node_.log, *effects.follow);
+      stop_following();
+      node_.leader_inbox.on_offer(
+          [&inbox = inbox_.emplace(node_.log, *effects.follow), &air = node_.transmitter] {
+            if (air.least_gap() < air.report_interval()) inbox.interrupt();
+          });
     }
     if (effects.trim) node_.trimmer.trim(*effects.trim);
     if (effects.checkpoint) node_.checkpoints.start_writing(std::move(*effects.checkpoint));

@@ -25,12 +25,20 @@ LogInbox::~LogInbox() {
 
 std::optional<LogInbox::Event> LogInbox::take(Duration longest_wait) {
   std::unique_lock lock(mutex_);
-  if (!changed_.wait_for(lock, longest_wait, [&] { return !events_.empty(); })) return std::nullopt;
+  changed_.wait_for(lock, longest_wait,
+                    [&] { return std::exchange(interrupted_, false) || !events_.empty(); });
+  if (events_.empty()) return std::nullopt;
   bytes_ -= bytes_in(events_.front());
   Event event = std::move(events_.front());
   events_.pop_front();
   changed_.notify_all();
   return event;
+}
+
+void LogInbox::interrupt() {
+  const std::scoped_lock lock(mutex_);
+  interrupted_ = true;
+  changed_.notify_all();
 }
 
 bool LogInbox::empty() {

@@ -30,6 +30,8 @@ class LogInbox final : public etcd_log::LogListener {
   LogInbox& operator=(const LogInbox&) = delete;
 
   std::optional<Event> take(Duration longest_wait);
+  /// Ends the present wait in take(), or else the next.
+  void interrupt();
   [[nodiscard]] bool empty();
 
   void on_entry(Version version, ByteView entry) override;
@@ -47,6 +49,7 @@ class LogInbox final : public etcd_log::LogListener {
   std::deque<Event> events_;
   std::size_t bytes_ = 0;
   bool closed_ = false;
+  bool interrupted_ = false;
 };
 
 }  // namespace kestrel::sequencer

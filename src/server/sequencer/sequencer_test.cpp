@@ -267,7 +267,7 @@ TEST_F(SequencerTest, ARequestThatWasHeldUpOnItsWayIsRefused) {
     const auto batch = std::make_shared<Batch>(Batch{.commands = {set_bid("A", bid)}});
     ForwardRequest request = decode_forward_request(encode_forward_request(
         {.epoch = 1, .submissions = {{1, ++last_ticket, 1, batch}}, .seen = 1000, .origin = 1}));
-    mark_if_late(request, 1000 + missed, 25ms);
+    mark_if_late(request, missed * 25ms);
     sequencer.add(request, now);
     commit();
     return receipts.at(last_ticket).status;

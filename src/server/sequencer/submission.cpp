@@ -98,12 +98,11 @@ std::vector<Submission> uncouple(const Submission& train) {
   return writes;
 }
 
-void mark_if_late(ForwardRequest& request, Version head, Duration interval) {
+void mark_if_late(ForwardRequest& request, Duration missed) {
   Duration allowed = kMostLag;
   for (const Submission& submission : request.submissions)
     allowed += kForwardingForByte * static_cast<std::int64_t>(submission.weight);
-  const auto missed = static_cast<std::int64_t>(head - std::min(head, request.seen));
-  for (Submission& submission : request.submissions) submission.late = interval * missed > allowed;
+  for (Submission& submission : request.submissions) submission.late = missed > allowed;
 }
 
 Bytes encode_forward_request(const ForwardRequest& request) {

@@ -46,9 +46,9 @@ struct ForwardRequest {
   Instant arrived;          ///< Not sent. The broadcaster sets it.
 };
 
-/// Marks its submissions if it was held up on its way, or made by a server that was far behind. `head` is the
-/// broadcaster's version as it arrives, and `interval` the time between versions.
-void mark_if_late(ForwardRequest& request, Version head, Duration interval);
+/// Marks its submissions if it was held up on its way, or made by a server that was far behind. `missed` is
+/// the time that the versions after `seen` stand for.
+void mark_if_late(ForwardRequest& request, Duration missed);
 
 /// Roughly a batch's size in bytes before any coding. Never zero.
 std::size_t weight_of(const Batch& batch);

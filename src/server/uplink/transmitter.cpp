@@ -15,7 +15,8 @@ constexpr Duration kMostQueued = std::chrono::milliseconds(45);
 
 Transmitter::Room room_of(const broadcast::Multiplex& multiplex) {
   Transmitter::Room room{.reports = multiplex.room()};
-  for (const ChannelIndex channel : multiplex.channels()) room.bookmarks[channel] = multiplex[channel].bookmark();
+  for (const ChannelIndex channel : multiplex.channels())
+    room.bookmarks[channel] = multiplex[channel].bookmark();
   return room;
 }
 
@@ -49,8 +50,7 @@ void Transmitter::with_multiplex(const std::function<void(broadcast::Multiplex&)
   if (multiplex_) action(*multiplex_);
 }
 
-void Transmitter::commit(std::size_t report_bytes,
-                         const std::function<void(broadcast::Multiplex&)>& action) {
+void Transmitter::commit(std::size_t report_bytes, const std::function<void(broadcast::Multiplex&)>& action) {
   room_after_large_report_.reset();
   with_multiplex([&](broadcast::Multiplex& multiplex) {
     if (heard_meanwhile_) tell_heard(multiplex, *std::exchange(heard_meanwhile_, std::nullopt));
@@ -86,9 +86,11 @@ void Transmitter::take_over(Epoch epoch, const ByChannel<std::optional<Version>>
   with_multiplex([&](broadcast::Multiplex& multiplex) {
     const std::scoped_lock lock(queue_mutex_);
     const auto asked = std::span(heard).first(multiplex.channels().size());
-    if (std::ranges::all_of(asked, [](const auto& after) { return after.has_value(); })) queue_.start_afresh(clock_());
+    if (std::ranges::all_of(asked, [](const auto& after) { return after.has_value(); }))
+      queue_.start_afresh(clock_());
     for (const ChannelIndex channel : multiplex.channels()) {
-      if (const std::optional<Version> after = heard[channel]) multiplex.take_over(channel, epoch, *after, clock_());
+      if (const std::optional<Version> after = heard[channel])
+        multiplex.take_over(channel, epoch, *after, clock_());
     }
   });
   making_wakeup_.notify();
@@ -142,8 +144,9 @@ void Transmitter::pass_on_overheard(broadcast::Multiplex& multiplex) {
     blocks.swap(overheard_);
   }
   for (const Overheard& block : blocks) {
- if (multiplex.channels().has(block.label.channel)) multiplex[block.label.channel].overheard({block.label, block.payload, block.arrival});
-}
+    if (multiplex.channels().has(block.label.channel))
+      multiplex[block.label.channel].overheard({block.label, block.payload, block.arrival});
+  }
 }
 
 void Transmitter::poll(broadcast::Multiplex& multiplex, Duration ahead) {
@@ -163,11 +166,20 @@ void Transmitter::poll(broadcast::Multiplex& multiplex, Duration ahead) {
   if (wake) sending_wakeup_.notify();
 }
 
+void Transmitter::review_gap(const broadcast::Multiplex& multiplex) {
+  if (!version_gap_.review_due(clock_())) return;
+  std::vector<broadcast::AirStatus> channels;
+  for (const ChannelIndex channel : multiplex.channels()) channels.push_back(multiplex[channel].status());
+  version_gap_.review(channels, static_cast<double>(rate_) / 8, clock_());
+  least_gap_ = version_gap_.least().value_or(kTakeoverTimeout);
+}
+
 Duration Transmitter::make_packets() {
   Duration wait = kLongestSleep;
   with_multiplex([&](broadcast::Multiplex& multiplex) {
     pass_on_overheard(multiplex);
     poll(multiplex, kQueuedAhead);
+    review_gap(multiplex);
     wait = std::clamp(multiplex.next_poll() - clock_(), Duration::zero(), kLongestSleep);
   });
   return wait;

@@ -5,6 +5,7 @@
 #include "base/os/waits.h"
 #include "server/broadcast/multiplex.h"
 #include "server/uplink/send_queue.h"
+#include "server/uplink/version_gap.h"
 
 namespace kestrel::uplink {
 
@@ -65,6 +66,8 @@ class Transmitter {
   /// Does nothing if another has been offered since `serial` was.
   void use_offered_key(std::uint32_t serial);
 
+  /// How soon a version may follow another, if batches are waiting.
+  [[nodiscard]] Duration least_gap() const { return std::min<Duration>(least_gap_, report_interval_); }
   [[nodiscard]] std::uint64_t rate_bits_per_second() const { return rate_; }
   /// The most bits a second that one channel may have, as of the last version. For the thread that commits.
   [[nodiscard]] std::uint64_t cap(ChannelIndex channel) const { return caps_[channel]; }
@@ -75,11 +78,13 @@ class Transmitter {
  private:
   /// Queues pages until `ahead` of air is waiting, and whatever reports are due.
   void poll(broadcast::Multiplex& multiplex, Duration ahead);
+  void review_gap(const broadcast::Multiplex& multiplex);
   void pass_on_overheard(broadcast::Multiplex& multiplex);
 
   FeedId feed_;
   Executor slow_jobs_;
   std::function<Instant()> clock_;
+  std::atomic<Duration> least_gap_ = kTakeoverTimeout;
   std::atomic<std::uint64_t> rate_ = 0;
   std::atomic<Duration> report_interval_{};
   std::atomic<Duration> slowest_interval_{};
@@ -93,6 +98,7 @@ class Transmitter {
   std::mutex turnstile_;
   std::mutex mutex_;
   broadcast::AirSettings settings_;
+  VersionGap version_gap_;
   std::unique_ptr<broadcast::Multiplex> multiplex_;
 
   /// These belong to the thread that commits.

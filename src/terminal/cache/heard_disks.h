@@ -1,6 +1,7 @@
 // What a terminal knows of the disks: the beacon's word on each group, and the page that aired last.
 #pragma once
 
+#include "base/record/version_pace.h"
 #include "format/wire/frames.h"
 
 namespace kestrel::core {
@@ -22,7 +23,7 @@ class HeardDisks {
     planned_cache_bytes_ = beacon.cache_bytes;
     page_count_ = std::max<PageNumber>(beacon.page_count, 1);
     open_pages_ = std::max<PageNumber>(beacon.open_pages(), 1);
-    report_interval_ = std::max<Duration>(beacon.report_interval, std::chrono::milliseconds(1));
+    pace_.note(beacon.version, beacon.latest, std::max(beacon.report_interval, kLeastVersionGap));
     cycle_ = std::max(beacon.cycle, kMinCycle);
   }
 
@@ -50,10 +51,8 @@ class HeardDisks {
   [[nodiscard]] Duration longest_turn(GroupIndex group) const {
     return from_seconds(seconds(plan(group).period) * std::max(seconds(cycle_) / seconds(slowest_), 1.0));
   }
-  [[nodiscard]] Duration report_interval() const { return report_interval_; }
-  [[nodiscard]] Version versions_in(Duration span) const {
-    return static_cast<Version>(span / report_interval_);
-  }
+  [[nodiscard]] Duration report_interval() const { return pace_.gap(); }
+  [[nodiscard]] Version versions_in(Duration span) const { return static_cast<Version>(span / pace_.gap()); }
 
   /// Whether any of the group's pages has been heard.
   [[nodiscard]] bool is_located(GroupIndex group) const { return groups_[group].version != 0; }
@@ -89,7 +88,7 @@ class HeardDisks {
   PageNumber page_count_ = 1;
   PageNumber open_pages_ = 1;
   std::uint64_t planned_cache_bytes_ = 0;
-  Duration report_interval_ = std::chrono::milliseconds(25);
+  VersionPace pace_;
   Duration cycle_ = kMinCycle;
   Duration slowest_ = kMinCycle;  ///< Of the planned periods.
 };

@@ -1,11 +1,12 @@
 #include "terminal/core/version_floor.h"
 
+#include "base/record/version_pace.h"
+
 namespace kestrel::core {
 namespace {
 
 // The floor on disk runs this far ahead, and is renewed when half of that is left. A restart waits it out.
 constexpr Duration kFloorLead = std::chrono::seconds(4);
-constexpr Version kFloorLeadVersions = 400;
 /// The first floor is saved this long before the first answer, which then need not wait for the disk.
 constexpr Duration kFloorHeadStart = std::chrono::milliseconds(500);
 
@@ -36,14 +37,26 @@ std::optional<Pending> VersionFloor::hindrance(const Commit& head) const {
 std::optional<Remembered> VersionFloor::to_remember(const Commit& head, Instant now, FeedTime wall) const {
   // Until the old floor is passed nothing is answered, and saving would only push it further off.
   if (!feed_.clock().agreed() || !past_start(head, kFloorHeadStart)) return std::nullopt;
-  if (floor_covers(head.time + kFloorLead / 2, head.version + kFloorLeadVersions / 2)) return std::nullopt;
+  if (floor_covers(head.time + kFloorLead / 2, head.version + lead_ / 2)) return std::nullopt;
   Remembered remembered{.lineage = lineage(),
                         .floor = head.time + kFloorLead,
-                        .floor_version = head.version + kFloorLeadVersions,
+                        .floor_version = head.version + lead_,
                         .origin = feed_.lineage().origin(),
                         .name = feed_.lineage().name()};
   feed_.clock().remember(remembered, now, wall);
   return remembered;
+}
+
+void VersionFloor::saved(const Remembered& remembered) {
+  const Version head = remembered.floor_version - lead_;
+  const Version versions = head - std::exchange(saved_at_, head);
+  const double span =
+      seconds(remembered.floor.time_since_epoch()) - seconds(on_disk_.floor.time_since_epoch());
+  const double gap = span / static_cast<double>(std::max<Version>(versions, 1));
+  // Stamps that are closer than versions can be have stalled, and a restart then waits out the whole lead.
+  const bool is_pace = gap >= seconds(kLeastVersionGap) / 2;
+  lead_ = std::max(is_pace ? static_cast<Version>(seconds(kFloorLead) / gap) : 0, kLeastLead);
+  on_disk_ = remembered;
 }
 
 }  // namespace kestrel::core

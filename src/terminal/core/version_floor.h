@@ -24,15 +24,19 @@ class VersionFloor {
 
   /// What to save, if it is time to. The signing key's serial is left to the caller.
   [[nodiscard]] std::optional<Remembered> to_remember(const Commit& head, Instant now, FeedTime wall) const;
-  void saved(const Remembered& remembered) { on_disk_ = remembered; }
+  void saved(const Remembered& remembered);
 
  private:
+  static constexpr Version kLeastLead = 400;
+
   [[nodiscard]] Lineage lineage() const { return feed_.lineage().number(); }
   [[nodiscard]] bool floor_covers(FeedTime time, Version version) const;
 
   const FollowedFeed& feed_;
   Remembered at_start_;
   Remembered on_disk_;
+  Version saved_at_ = 0;       ///< The head for which that was saved.
+  Version lead_ = kLeastLead;  ///< It follows the pace of versions.
   std::pair<Lineage, Version> returned_{};
 };
 

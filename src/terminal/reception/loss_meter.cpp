@@ -46,9 +46,10 @@ void LossMeter::observe(const wire::ReceiverCounters& counters, const wire::Beac
 
 void LossMeter::judge_silence(const wire::BeaconFrame& beacon, Instant now) {
   if (beacon.version == beacon_version_) return;
+  const Duration gap = pace_.gap();  // As it was before the silence.
+  pace_.note(beacon.version, beacon.latest, beacon.report_interval);
   const double versions = static_cast<double>(beacon.version) - static_cast<double>(beacon_version_);
-  const double stopped =
-      std::max(seconds(now - beacon_heard_) - versions * seconds(beacon.report_interval), 0.0);
+  const double stopped = std::max(seconds(now - beacon_heard_) - versions * seconds(gap), 0.0);
   sums_.silent_seconds += std::max(seconds(std::exchange(unjudged_silence_, {})) - stopped, 0.0);
   beacon_version_ = beacon.version;
   beacon_heard_ = now;

@@ -1,6 +1,7 @@
 // Measures how much of the disks a terminal is losing.
 #pragma once
 
+#include "base/record/version_pace.h"
 #include "format/wire/block_receiver.h"
 #include "format/wire/frames.h"
 
@@ -37,6 +38,7 @@ class LossMeter {
   Duration unjudged_silence_{};
   Version beacon_version_ = 0;
   Instant beacon_heard_;
+  VersionPace pace_;
 };
 
 }  // namespace kestrel::core
