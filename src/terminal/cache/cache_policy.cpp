@@ -92,10 +92,16 @@ std::size_t CachePolicy::memory_bytes() const {
 bool CachePolicy::admits(const wire::PageFrame& frame) const {
   const Section section = section_of(frame.group);
   const std::span old = pages_.table(frame.group).overlapping(frame.page, frame.first_slot, frame.end_slot);
+  // A full cache keeps no page for a snapshot that began when the page was overdue. Snapshots that overlap
+  // would keep it, and all its reports, for ever.
+  const Version turn = has_lately_evicted(tidied_)
+                           ? disks_.versions_in(disks_.longest_turn(frame.group) + kUsualPageLag)
+                           : CachedPage::kMostVersion;
   return std::ranges::none_of(old, [&](const CachedPage& cached) {
     const auto needs_old = [&](Version hold) {
       return hold >= std::max(holds_from_[section], old_pages_from_[section]) &&
-             pages_.version_of(frame.group, cached) <= hold && hold < frame.version;
+             pages_.version_of(frame.group, cached) <= hold && hold < frame.version &&
+             hold < cached.version + turn;
     };
     return cached.version > frame.version || (!cached.suspect && (frame.version < rings_[section].resumed() ||
                                                                   std::ranges::any_of(holds_, needs_old)));
@@ -218,6 +224,7 @@ RecodingRoom CachePolicy::recoding_room() const {
     if (lacks_pages(group)) room.lacking |= group;
   }
   for (const Section section : kSections) {
+    room.uncuttable[section] = cutters_[section].is_futile();
     room.before[section] = spare_through(section, Keep::kForSnapshotsAndRepair);
     room.target[section] = std::min(rings_[section].head(), oldest_page_hold(section));
   }
@@ -269,6 +276,14 @@ void CachePolicy::give_up_holds(double share) {
   }
 }
 
+void CachePolicy::make_way_for_prices() {
+  give_up_holds(kHoldShareOverPrices);
+  // The rest costs snapshots and whole records dearly, so it is done only where prices would then fit well.
+  const std::size_t needed = disks_.plan(kKeyGroup).bytes + 2 * disks_.plan(kFirstGroup).bytes;
+  const std::size_t least_other = std::max(share_of(share_, kWindowShare), kLeastRingBytes);
+  if (needed + least_other < budget_) shorten(kOtherSection, Keep::kNothing, least_other);
+}
+
 void CachePolicy::close_holes(Instant now) {
   const bool may_wait = now - compacted_ < kCompactionInterval && lacks_pages(layout_.all_groups());
   const double share = may_wait ? kPassingWasteShare : kWasteShare;
@@ -306,7 +321,7 @@ void CachePolicy::give_up(Saving saving, std::size_t bytes, Instant now) {
     case Saving::kOtherPages:
       return evict(groups_of(kOtherSection) & ~with_prices_, now);
     case Saving::kFirstGroupPages:
-      if ((groups_with_room() & only(kFirstGroup)) != 0) give_up_holds(kHoldShareOverPrices);
+      if ((groups_with_room() & only(kFirstGroup)) != 0) make_way_for_prices();
       return evict(only(kFirstGroup) | with_prices_, now);
     case Saving::kLongRing:
       shorten(kFirstSection, Keep::kForSnapshots, share_of(share_, kWindowShare));

@@ -111,6 +111,8 @@ class CachePolicy {
   /// Keeps no reports for the oldest snapshots, until those for the rest take at most this share of the
   /// cache.
   void give_up_holds(double share);
+  /// Gives up the reports of snapshots, and then most of the other section's.
+  void make_way_for_prices();
   void close_holes(Instant now);
   void halve_least_rings(std::size_t excess);
 

@@ -10,6 +10,7 @@ constexpr std::size_t kMostFavouredDivisor = 6;
 }  // namespace
 
 void OwnMarket::note_read(std::span<const std::string> keys) {
+  if (keys.size() < 2) return;  // A look at one record says nothing of a desk's market.
   for (auto& touches : touches_) touches <<= 1;
   for (const std::string& key : keys) touches_[stretch_of(key)].set(0);
   for (std::size_t stretch = 0; stretch < kStretches; ++stretch)

@@ -22,6 +22,8 @@ constexpr double kBurstShare = 1.0 / 16;
 constexpr double kPricesMarginShare = 1.0 / 8;
 /// Each is then recoded this often while as many reports arrive as the ring has. Half would hold it steady.
 constexpr double kPassesForEachRing = 1.5;
+/// Reads wait meanwhile.
+constexpr double kMostPassesAtOnce = 1.0 / 5;
 
 }  // namespace
 
@@ -95,7 +97,7 @@ void RecodingPolicy::start(Recoder& recoder, const RecodingRoom& room) {
   for (const ReportRing& ring : rings_) coming += surge_bytes(ring);
   if (coming > kBurstShare * static_cast<double>(cache_bytes_))
     burst_felt_until_ = head + disks_.versions_in(disks_.cycle());
-  if (head > burst_felt_until_) return;
+  if (head > burst_felt_until_ && !room.uncuttable[sections[0].section]) return;
   start(sections[0], sections[0].before);
   if (lacking > sections[0].bytes) start(sections[1], sections[1].before);
 }
@@ -108,10 +110,11 @@ void RecodingPolicy::keep_prices(Recoder& recoder, const RecodingRoom& room) {
   const PageTable& table = pages_.table(kFirstGroup);
   // Prices that nearly fill the cache by themselves would have to be recoded again and again.
   if (prices.groups != groups_of(kFirstSection) ||
-      2 * prices.bytes <= static_cast<double>(table.page_bytes()) ||
+      4 * prices.bytes <= static_cast<double>(table.page_bytes()) ||
       shortfall(room, prices.groups) < -kPricesMarginShare * static_cast<double>(cache_bytes_))
     return;
-  const double passes = std::min(kPassesForEachRing * static_cast<double>(arrived) / prices.bytes, 1.0);
+  const double passes =
+      std::min(kPassesForEachRing * static_cast<double>(arrived) / prices.bytes, kMostPassesAtOnce);
   price_pages_owed_ = std::min(price_pages_owed_, 0.0) +
                       passes * static_cast<double>(table.pages() + pages_.table(kKeyGroup).pages());
   for (std::size_t done = 1; done > 0 && price_pages_owed_ > 0; recoder.collect()) {

@@ -8,15 +8,16 @@ namespace kestrel::core {
 
 /// What the cache has room for, and how far its rings may be shortened.
 struct RecodingRoom {
-  double free_bytes = 0;        ///< Negative if the cache is over its memory.
-  GroupSet groups = 0;          ///< Those whose pages could all be cached.
-  GroupSet lacking = 0;         ///< Those of which some pages are not cached.
-  BySection<Version> before{};  ///< The reports after this stay in the ring in any case.
-  BySection<Version> target{};  ///< Pages are coded as they stand at this version.
+  double free_bytes = 0;         ///< Negative if the cache is over its memory.
+  GroupSet groups = 0;           ///< Those whose pages could all be cached.
+  GroupSet lacking = 0;          ///< Those of which some pages are not cached.
+  BySection<Version> before{};   ///< The reports after this stay in the ring in any case.
+  BySection<Version> target{};   ///< Pages are coded as they stand at this version.
+  BySection<bool> uncuttable{};  ///< Its reports are too small for cuts to shorten.
 };
 
 /// Cuts keep the ring short in steady traffic. Recoding costs many times as much, so the oldest pages are
-/// recoded only when a burst or lost airings would otherwise have others evicted.
+/// recoded only when a burst, lost airings or reports that cannot be cut would otherwise have others evicted.
 class RecodingPolicy {
  public:
   /// The references must outlive it.

@@ -11,6 +11,7 @@ constexpr std::int64_t kBudgetForEachByte = 8;
 constexpr std::int64_t kLeastBudget = 32'000;
 /// Any cut takes about as long as this many further bytes would.
 constexpr std::int64_t kCostOfCut = 500;
+constexpr double kWeightOfReport = 1.0 / 256;
 
 }  // namespace
 
@@ -20,7 +21,10 @@ void RingCutter::cut_if_due(Version version) {
       (entry.groups == 0 || ring_.received_bytes() - entry.cut_at < ring_.memory_bytes() / kDueDivisor))
     return;
   budget_ -= kCostOfCut + (entry.remains ? std::ssize(*entry.remains) : entry.record.size);
+  const double weight = entry.remains || entry.groups == 0 ? 0 : kWeightOfReport;
+  chunks_in_report_ *= 1 - weight;
   ring_.cut(version, [&](std::span<const RecordId> ids, GroupSet groups) {
+    chunks_in_report_ += weight;
     return pages_.any_older(ids, groups & ~only(kKeyGroup), version);
   });
 }

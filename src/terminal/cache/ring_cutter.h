@@ -16,15 +16,20 @@ class RingCutter {
   void cut_some(Version through);
   /// Call in its place while memory is ample, so that no budget is saved up.
   void rest() { paid_for_ = ring_.received_bytes(); }
+  /// Whether the reports have lately had so few chunks that cuts free little.
+  [[nodiscard]] bool is_futile() const { return chunks_in_report_ < kFewestChunks; }
 
  private:
+  static constexpr double kFewestChunks = 2;
+
   void cut_if_due(Version version);
 
   ReportRing& ring_;
   const PageCache& pages_;
-  std::uint64_t paid_for_ = 0;  ///< The ring's received bytes when the budget was last renewed.
-  std::int64_t budget_ = 0;     ///< In bytes of reports. A large one leaves a debt.
-  Version swept_ = 0;           ///< The last that was looked at for a further cut.
+  std::uint64_t paid_for_ = 0;               ///< The ring's received bytes when the budget was last renewed.
+  std::int64_t budget_ = 0;                  ///< In bytes of reports. A large one leaves a debt.
+  double chunks_in_report_ = kFewestChunks;  ///< A running mean.
+  Version swept_ = 0;                        ///< The last that was looked at for a further cut.
 };
 
 }  // namespace kestrel::core

@@ -211,6 +211,34 @@ TEST(CachePolicy, PricesStayCachedAtAnyRateWithNoTimeToSpare) {
   }
 }
 
+TEST(CachePolicy, PricesStayCachedThoughASecondOfOtherReportsWouldFillTheCache) {
+  Rig rig(noisy_store(kRecords, 100), 1'000'000, 40'000'000);
+  rig.loss = 0;
+  tick_prices(rig);
+  rig.run(10s);
+  miss_every_page(rig);
+  rename_too(rig, 250, 100);
+  for (int round = 0; round < 5; ++round) {
+    run_within_cache(rig, 1s);
+    ASSERT_TRUE(rig.read(some_bids(rig), 50ms)) << round << ": " << rig.pending.reason;
+  }
+}
+
+TEST(CachePolicy, SnapshotsThatOverlapDoNotFillTheCacheWithReports) {
+  Rig rig(noisy_store(kRecords, 100), 3'500'000);
+  rig.settings.background = [](const auto&) {};
+  rig.loss = 0;
+  rig.power_on();
+  tick_prices(rig, 300);
+  rig.run(20s);
+  const std::size_t whole = rig.status().page_bytes;
+  core::PinId pin = rig.pin();
+  for (int round = 0; round < 100; ++round, rig.run(1s)) {
+    rig.terminal->unpin(std::exchange(pin, rig.pin()));
+    ASSERT_GT(rig.status().page_bytes, whole * 3 / 4) << round;
+  }
+}
+
 TEST(CachePolicy, AWholeCacheGivesUpLostRowsBeforeAnyPage) {
   Rig rig(noisy_store(kRecords, 450));
   rig.loss = 0;
