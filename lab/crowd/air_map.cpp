@@ -56,17 +56,13 @@ class Mapper {
   void add(Duration at, ByteView datagram) {
     auto parsed = wire::read_packet(datagram);
     auto* packet = std::get_if<wire::AirPacket>(&parsed);
-    if (packet == nullptr || packet->feed_tag != wire::feed_tag(feed_)) return;
-    const ByteView shard = std::exchange(packet->shard, {});
-    const wire::BlockId id = packet->block;
-    if (packet->shape.data == 0 && wire::traffic_of(id) == wire::Traffic::kBulk) {
-      if (!file_row(id)) return;
+    if (packet == nullptr || packet->channel != 0) return;
+    if (packet->id.flow == wire::Flow::kBulk) {
+      if (!file_row(packet->id)) return;
+    } else if (wire::is_report_packet(datagram)) {
+      file_report_packet(*packet);
     } else {
-      const auto [place, is_new] = map_.places.try_emplace({id, packet->shape.data == 0}, map_.blocks.size());
-      if (is_new) map_.blocks.push_back({*packet});
-      if (is_new && packet->shape.data == 0) map_.blocks.back().contents.assign(shard.begin(), shard.end());
-      map_.blocks[place->second].packets.push_back(map_.packets.size());
-      map_.packets.push_back({place->second, packet->index});
+      map_.packets.push_back({.is_bulk = true});
     }
     map_.arrivals.push_back(at);
     map_.digests.push_back(workload::digest_text(as_text(datagram)));
@@ -83,22 +79,39 @@ class Mapper {
  private:
   /// What a manifest has said of a packet.
   struct Announced {
-    std::uint32_t block = 0;
     std::uint32_t stream = 0;
     std::uint64_t row = 0;
     wire::ManifestFrame::Packet packet;
     wire::BulkWindow window;
   };
 
+  void file_report_packet(const wire::AirPacket& packet) {
+    AirMap::Block block{packet.id};
+    if (packet.id.flow == wire::Flow::kSeals) {
+      const wire::Seal seal = wire::read_seal(feed_, packet).value_or(wire::Seal());
+      block.id.number -= seal.part;
+      block.seals = seal.parts;
+    } else if (packet.id.flow == wire::Flow::kSealSums) {
+      Reader in(packet.body);
+      block = {{wire::Flow::kSeals, packet.id.sender, in.fixed<std::uint32_t>()}, in.fixed<std::uint8_t>()};
+    } else {
+      block.contents.assign(packet.body.begin(), packet.body.end());
+    }
+    const auto [place, is_new] = map_.places.try_emplace(block.id, map_.blocks.size());
+    if (is_new) map_.blocks.push_back(std::move(block));
+    map_.blocks[place->second].packets.push_back(map_.packets.size());
+    map_.packets.push_back({place->second});
+  }
+
   /// Leaves out a packet that comes before its manifest, as only those at the recording's start do.
-  bool file_row(wire::BlockId id) {
+  bool file_row(wire::PacketId id) {
     const auto node = announced_.extract(id);
     if (node.empty()) return false;
-    const auto& [block, stream, row, packet, window] = node.mapped();
+    const auto& [stream, row, packet, window] = node.mapped();
     const auto place = static_cast<std::uint32_t>(map_.packets.size());
-    map_.packets.push_back({.block = block, .in_run = true});
+    map_.packets.push_back({.is_bulk = true});
     if (packet.sum > 0) {
-      map_.streams[stream].sums.push_back({place, repair::BulkSum(window, row, packet.sum), window.sums});
+      map_.streams[stream].sums.push_back({place, repair::Sum(window, row, packet.sum), window.sums});
     } else {
       map_.streams[stream].rows.emplace_back(row, place);
       last_row_ = {.stream = stream, .last_row = row};
@@ -106,16 +119,19 @@ class Mapper {
     return true;
   }
 
-  void announce(wire::ManifestFrame manifest, Epoch epoch, std::uint32_t block) {
-    const auto [first_stream, is_new] = streams_.try_emplace({epoch, manifest.serial}, map_.streams.size());
+  void announce(wire::ManifestFrame manifest, const wire::BlockLabel& label) {
+    const auto [first_stream, is_new] =
+        streams_.try_emplace({label.epoch, manifest.serial}, map_.streams.size());
     if (is_new) map_.streams.resize(map_.streams.size() + wire::kBulkStreamCount);
     frames_end_.resize(map_.streams.size());
     row_bytes_ = manifest.row_bytes;
     wire::ByBulkStream<std::uint64_t> rows{};
     for (const wire::ManifestFrame::Packet& packet : manifest.packets) {
-      const wire::BulkWindow& window = manifest.windows[packet.stream];
-      announced_[wire::block_id(epoch, wire::Traffic::kBulk, manifest.first_number++)] = {
-          block, first_stream->second + packet.stream, window.next_row + rows[packet.stream], packet, window};
+      const wire::PacketId id{wire::Flow::kBulk, label.sender(), manifest.first_number++};
+      const wire::BulkWindow* window = manifest.window_of(packet.stream);
+      if (window == nullptr || packet.stream >= wire::kBulkStreamCount) continue;
+      announced_[id] = {first_stream->second + packet.stream, window->next_row + rows[packet.stream], packet,
+                        *window};
       if (packet.sum == 0) ++rows[packet.stream];
     }
   }
@@ -133,11 +149,12 @@ class Mapper {
     if (map_.lineage != 0 && map_.lineage != block.label.lineage)
       throw InputError("the recording has two lineages");
     map_.lineage = block.label.lineage;
-    const std::uint32_t place = map_.packets.back().block;
-    AirMap::Block& filed = map_.blocks[place];
-    if (!block.from_rows && filed.whole_at != Duration{}) return;
-    if (!block.from_rows) filed.whole_at = at;
     const bool has_reports = block.label.traffic == wire::Traffic::kReport;
+    AirMap::Block unfiled;
+    AirMap::Block& filed = has_reports ? map_.blocks[map_.packets.back().block] : unfiled;
+    if (filed.whole_at != Duration{}) return;
+    filed.whole_at = at;
+    filed.label = block.label;
     if (has_reports) filed.contents.assign(block.payload.begin(), block.payload.end());
     const Filing filing{map_, schemas_, at, at < warm_up_,
                         block.from_rows ? locate(block.payload.size()) : AirMap::Chance{}};
@@ -145,8 +162,7 @@ class Mapper {
       const auto frame = wire::read_frame(payload);
       if (!frame) continue;
       std::visit(filing, *frame);
-      if (const auto* manifest = std::get_if<wire::ManifestFrame>(&*frame))
-        announce(*manifest, block.label.epoch, place);
+      if (const auto* manifest = std::get_if<wire::ManifestFrame>(&*frame)) announce(*manifest, block.label);
       if (has_reports) filed.frames.push_back(*frame);
     }
   }
@@ -154,7 +170,7 @@ class Mapper {
   FeedId feed_;
   Duration warm_up_;
   repair::AirReceiver receiver_;
-  std::map<wire::BlockId, Announced> announced_;
+  std::map<wire::PacketId, Announced> announced_;
   std::map<std::pair<Epoch, std::uint32_t>, std::uint32_t>
       streams_;  ///< The first of each sender's, by its serial.
   std::size_t row_bytes_ = 1;

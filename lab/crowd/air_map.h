@@ -26,22 +26,24 @@ struct AirMap {
   ~AirMap() = default;
 
   struct Packet {
-    std::uint32_t block = 0;  ///< For one of the bulk streams' rows or sums, that of its manifest.
-    std::uint8_t index = 0;
-    bool in_run = false;  ///< It is such a row or sum.
+    std::uint32_t block = 0;
+    bool is_bulk = false;  ///< It then has no block.
   };
   /// One of the bulk streams, under one sender.
   struct BulkStream {
     struct Sum {
       std::uint32_t place = 0;
-      repair::BulkSum rows;
+      repair::Sum rows;
       std::uint32_t most_unknowns = 0;
     };
     std::vector<std::pair<std::uint64_t, std::uint32_t>> rows;  ///< Each one's number and place, in order.
     std::vector<Sum> sums;
   };
+  /// The seals of some reports with their spares, or else one row or sum of the reports.
   struct Block {
-    wire::AirPacket header;           ///< With no shard.
+    wire::PacketId id;      ///< Of its first packet.
+    std::size_t seals = 0;  ///< Any so many of its packets give it.
+    wire::BlockLabel label;
     Bytes contents;                   ///< The payload of a block of reports, or the row of a repair packet.
     std::vector<wire::Frame> frames;  ///< Of that payload.
     std::vector<std::uint32_t> packets;  ///< Their places.
@@ -70,8 +72,7 @@ struct AirMap {
       digests;  ///< Of each packet, as the bench's terminals name those that they drop.
   std::deque<Block> blocks;
   std::vector<BulkStream> streams;
-  /// In `blocks`, by id and by whether it is a lone packet.
-  std::map<std::pair<wire::BlockId, bool>, std::uint32_t> places;
+  std::map<wire::PacketId, std::uint32_t> places;          ///< In `blocks`.
   std::vector<std::vector<std::vector<Chance>>> chances;   ///< By group and page, in order of time.
   std::vector<std::pair<Duration, Version>> newest_aired;  ///< Each time that it rose.
   std::map<Duration, std::vector<wire::DiskPlan>> disks;   ///< From each beacon.

@@ -24,12 +24,11 @@ class CountingListener {
         latest_sent_(air.first_version),
         last_news_(air.from) {
     for (const std::uint32_t place : lost) lost_[place] = 1;
-    hearing_.completed = air.whole_at;
   }
 
   Hearing play() && {
     for (const CountedAir::Block& block : air_.blocks) {
-      const Duration at = hearing_.completed[block.number] = gather(block.number);
+      const Duration at = gather(block.number);
       const std::vector<wire::Frame>& frames = air_.map.blocks[block.number].frames;
       if (at == kNever || frames.empty()) continue;
       note_silence(at);
@@ -65,7 +64,7 @@ class CountingListener {
     const AirMap::Block& block = air_.map.blocks[number];
     std::size_t shards = 0;
     for (const std::uint32_t place : block.packets) {
-      if (lost_[place] == 0 && ++shards == block.header.shape.data) return air_.map.arrivals[place];
+      if (lost_[place] == 0 && ++shards == block.seals) return air_.map.arrivals[place];
     }
     return kNever;
   }
@@ -77,23 +76,20 @@ class CountingListener {
 
   [[nodiscard]] bool is_lost(std::uint32_t place) const { return place == kNeverAired || lost_[place] != 0; }
 
-  /// How many of a block's recent sums came. Each stands for one of its lost rows, and for none of earlier
+  /// How many of a block's short sums came. Each stands for one of its lost rows, and for none of earlier
   /// blocks.
-  [[nodiscard]] BySection<int> recent_sums(std::span<const wire::Frame> frames,
-                                           const CountedAir::Block& block) const {
+  [[nodiscard]] BySection<int> short_sums(std::span<const wire::Frame> frames,
+                                          const CountedAir::Block& block) const {
     BySection<int> sums{};
-    for (std::size_t index = 0; index < frames.size(); ++index) {
-      const auto* repair = std::get_if<wire::RepairFrame>(&frames[index]);
-      for (std::size_t number = 0; repair != nullptr && repair->recent && number < repair->packets.size();
-           ++number)
-        sums[repair->packets[number].section] += is_lost(block.announced[index][number]) ? 0 : 1;
-    }
+    const auto* repair = std::get_if<wire::RepairFrame>(&frames.back());
+    for (std::size_t number = 0; repair != nullptr && number < block.short_sums.size(); ++number)
+      sums[repair->short_sums.packets[number].section] += is_lost(block.short_sums[number]) ? 0 : 1;
     return sums;
   }
 
   void take_reports(std::span<const wire::Frame> frames, const CountedAir::Block& block, Duration at) {
     const Version before = latest_sent_;
-    BySection<int> sums = recent_sums(frames, block);
+    BySection<int> sums = short_sums(frames, block);
     bool waits = false;
     for (std::size_t index = 0; index < frames.size(); ++index) {
       if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frames[index])) {
@@ -132,7 +128,8 @@ class CountingListener {
     if (sections_[kOtherSection].taken == latest_sent_ && !lacks_rows_) return;
     for (std::size_t number = 0; number < places.size(); ++number) {
       if (is_lost(places[number])) continue;
-      sections_[frame.packets[number].section].stream.take_equation(frame.packets[number].row_class);
+      sections_[frame.long_sums.packets[number].section].stream.take_equation(
+          frame.long_sums.packets[number].row_class);
       apply_reports(std::max(at, air_.map.arrivals[places[number]]));
     }
     for (const Section section : kSections) {
@@ -182,22 +179,28 @@ class CountingListener {
   Hearing hearing_;
 };
 
-std::vector<std::vector<std::uint32_t>> announced_places(const AirMap& air, const AirMap::Block& block) {
-  const Epoch epoch = wire::epoch_of(block.header.block);
-  std::vector<std::vector<std::uint32_t>> by_frame;
+CountedAir::Block with_announced_places(const AirMap& air, const AirMap::Block& block) {
+  const auto places_of = [&](wire::PacketId first, std::size_t count) {
+    std::vector<std::uint32_t> places;
+    while (places.size() < count) {
+      const auto found = air.places.find(first + places.size());
+      places.push_back(found == air.places.end() ? kNeverAired : air.blocks[found->second].packets.front());
+    }
+    return places;
+  };
+  CountedAir::Block counted{air.places.at(block.id)};
   for (const wire::Frame& frame : block.frames) {
-    const auto add = [&, places = &by_frame.emplace_back()](wire::BlockId id) {
-      const auto found = air.places.find({id, true});
-      places->push_back(found == air.places.end() ? kNeverAired : air.blocks[found->second].packets.front());
-    };
-    const auto* report = std::get_if<wire::ReportFrame>(&frame);
-    for (std::uint32_t count = 0; report != nullptr && count < report->row_count(); ++count)
-      add(wire::block_id(epoch, wire::Traffic::kReport, report->rows.first_number + count));
-    const auto* repair = std::get_if<wire::RepairFrame>(&frame);
-    for (std::size_t count = 0; repair != nullptr && count < repair->packets.size(); ++count)
-      add(repair->id_of(epoch, count));
+    std::vector<std::uint32_t>& places = counted.announced.emplace_back();
+    if (const auto* report = std::get_if<wire::ReportFrame>(&frame))
+      places = places_of({wire::Flow::kReportRows, block.label.sender(), report->rows.first_number},
+                         report->row_count());
+    if (const auto* repair = std::get_if<wire::RepairFrame>(&frame)) {
+      places = places_of(repair->long_sums.first(block.label), repair->long_sums.packets.size());
+      counted.short_sums =
+          places_of(repair->short_sums.first(block.label), repair->short_sums.packets.size());
+    }
   }
-  return by_frame;
+  return counted;
 }
 
 }  // namespace
@@ -208,10 +211,7 @@ std::optional<CountedAir> CountedAir::of(const AirMap& air, Duration from) {
   BySection<std::map<Version, wire::StreamOffset>> ends;
   for (const AirMap::Block& block : air.blocks) {
     const bool watched = air.arrivals[block.packets.back()] >= from;
-    if (watched && block.whole_at != Duration{})
-      counted.blocks.push_back(
-          {static_cast<std::uint32_t>(counted.whole_at.size()), announced_places(air, block)});
-    counted.whole_at.push_back(block.whole_at);
+    if (watched && block.whole_at != Duration{}) counted.blocks.push_back(with_announced_places(air, block));
     for (const wire::Frame& frame : block.frames) {
       if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame); beacon != nullptr && !watched)
         counted.beacon = beacon;

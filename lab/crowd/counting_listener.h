@@ -10,7 +10,8 @@ struct CountedAir {
   /// A block, with the places of the packets that it announces.
   struct Block {
     std::uint32_t number = 0;                           ///< In the map.
-    std::vector<std::vector<std::uint32_t>> announced;  ///< By frame.
+    std::vector<std::vector<std::uint32_t>> announced;  ///< By frame. Of the sums, only the long ones.
+    std::vector<std::uint32_t> short_sums;
   };
 
   /// Nothing unless the reports from `from` on form one stream. `air` must outlive the result.
@@ -18,8 +19,7 @@ struct CountedAir {
 
   const AirMap& map;
   Duration from{};
-  std::vector<Block> blocks;       ///< Of reports and of manifests, from that time on.
-  std::vector<Duration> whole_at;  ///< Of every block in the map.
+  std::vector<Block> blocks;  ///< Of reports, from that time on.
   std::size_t row_bytes = 0;
   const wire::BeaconFrame* beacon = nullptr;  ///< The last before that time.
   Version first_version = 0;                  ///< Likewise.

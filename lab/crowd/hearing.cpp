@@ -10,7 +10,7 @@ void set_open(std::vector<Gap>& gaps, bool open, Duration now) {
 }
 
 /// Runs the shipped solver on one stream's coefficients, without their bytes. It takes the cache to hold
-/// every page.
+/// every page, and every manifest to be mended.
 class StreamModel {
  public:
   /// It sets the time of each row that it solves for.
@@ -67,17 +67,14 @@ void Hearing::mend_rows(const AirMap& air, const LostPackets& lost) {
   if (std::ranges::all_of(skips, &std::vector<Skip>::empty)) return;
   std::vector<bool> unusable(air.packets.size());
   for (const std::uint32_t place : lost) unusable[place] = true;
-  const auto lacks = [&](std::uint32_t place) {
-    return unusable[place] || completed[air.packets[place].block] == kNever;
-  };
   for (const AirMap::BulkStream& stream : air.streams) {
     std::map<std::uint64_t, Duration>& rows = lost_rows.emplace_back();
     for (const auto& [row, place] : stream.rows) {
-      if (lacks(place)) rows.emplace_hint(rows.end(), row, kNever);
+      if (unusable[place]) rows.emplace_hint(rows.end(), row, kNever);
     }
     StreamModel model(rows);
     for (const AirMap::BulkStream::Sum& sum : stream.sums) {
-      if (!lacks(sum.place)) model.take(sum, air.arrivals[sum.place]);
+      if (!unusable[sum.place]) model.take(sum, air.arrivals[sum.place]);
     }
   }
 }

@@ -27,13 +27,12 @@ struct Hearing {
 
   void observe(core::Gap gap, Duration now);
   void skipped(Section section, const Skip& skip);
-  /// Works out when the bulk streams' lost rows are solved for, once all blocks have been heard. Only a
+  /// Works out when the bulk streams' lost rows are solved for. Only a
   /// terminal that has skipped versions waits for pages, so it does nothing for the rest.
   void mend_rows(const AirMap& air, const LostPackets& lost);
   /// When that frame came, or kNever.
   [[nodiscard]] Duration arrival(const AirMap::Chance& chance) const;
 
-  std::vector<Duration> completed;  ///< By block.
   std::vector<std::map<std::uint64_t, Duration>>
       lost_rows;  ///< By stream: when each was solved for, or kNever.
   /// While each section is not served. The other section waits for the first too.

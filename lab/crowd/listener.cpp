@@ -17,34 +17,25 @@ constexpr Duration kLongestUnnoticedSilence = 1s;
 class Listener {
  public:
   Listener(const AirMap& air, Duration warm_up)
-      : air_(air), warm_up_(warm_up), due_(air.newest_aired.begin()) {
-    for (const AirMap::Block& block : air.blocks)
-      hearing_.completed.push_back(block.whole_at < warm_up ? block.whole_at : kNever);
-  }
+      : air_(air), warm_up_(warm_up), due_(air.newest_aired.begin()) {}
 
   void receive(AirMap::Packet packet, Duration at) {
-    if (packet.in_run) return;
+    if (packet.is_bulk) return;
     const AirMap::Block& block = air_.blocks[packet.block];
-    wire::AirPacket header = block.header;
-    if (header.shape.data == 0) {
-      if (reports_.take(wire::RowPacket{header.block, block.contents}, Instant(at))) apply_reports(at);
+    if (block.seals == 0) {
+      if (reports_.take(wire::RowPacket{block.id, block.contents}, Instant(at))) apply_reports(at);
       return;
     }
-    header.index = packet.index;
-    header.shard = as_bytes("-");
-    if (!collector_.add(header, Instant(at))) return;
-    collector_.settle(header.block, Instant(at));
-    hearing_.completed[packet.block] = at;
+    if (++packets_heard_[packet.block] != block.seals) return;
     if (block.frames.empty()) return;
     note_gap(at);
-    const wire::Block labelled{.label = {.epoch = wire::epoch_of(header.block)}, .arrival = Instant(at)};
+    const wire::Block labelled{.label = block.label, .arrival = Instant(at)};
     rows_follow_ = false;
     for (const wire::Frame& frame : block.frames) take(frame, labelled);
     apply_reports(at);
   }
 
   void tick(Duration now) {
-    collector_.expire(Instant(now));
     if (beacon_ == nullptr) return;
     note_gap(now);
     for (const Section section : kSections) {
@@ -106,7 +97,7 @@ class Listener {
 
   const AirMap& air_;
   Duration warm_up_;
-  wire::ShardCollector collector_;
+  std::vector<std::uint8_t> packets_heard_ = std::vector<std::uint8_t>(air_.blocks.size());
   repair::ReportReceiver reports_;
   const wire::BeaconFrame* beacon_ = nullptr;
   /// It has heard this version's report, or had a second to notice that it has not.

@@ -6,34 +6,42 @@ namespace kestrel::lab::simulate {
 
 void AiredReports::hear(const wire::Block& block, Time now) {
   if (block.label.lineage < lineage_ || block.label.traffic != wire::Traffic::kReport) return;
-  for (Reader payload(block.payload); !payload.done();) {
-    if (const auto frame = wire::read_frame(payload)) receiver_.take(*frame, block);
+  if (const std::pair sender(block.label.lineage, block.label.epoch); sender > sender_) {
+    sender_ = sender;
+    terminals_[kFresh] = {};
   }
-  read_streams(now);
+  for (Terminal& terminal : terminals_) {
+    for (Reader payload(block.payload); !payload.done();) {
+      if (const auto frame = wire::read_frame(payload)) terminal.receiver.take(*frame, block);
+    }
+    read_streams(terminal, now);
+  }
 }
 
 void AiredReports::hear(ByteView datagram, Time now) {
   const auto packet = std::get<wire::AirPacket>(wire::read_packet(datagram));
-  if (packet.shape.data == 0 && wire::traffic_of(packet.block) != wire::Traffic::kBulk &&
-      receiver_.take(wire::RowPacket{packet.block, packet.shard}, Instant(now)))
-    read_streams(now);
-}
-
-void AiredReports::read_streams(Time now) {
-  for (const Section section : kSections) {
-    repair::ReportStream& stream = receiver_.stream(section);
-    do {
-      for (auto record = stream.next(); record; record = stream.next()) {
-        whole_[section].insert(record->version);
-        stream.advance(*record, Instant(now));
-      }
-    } while (stream.give_up({.for_repair = kLongestRepairWindow}, Instant(now)));
+  if (packet.id.flow < wire::Flow::kReportRows || packet.id.flow > wire::Flow::kLongSums) return;
+  for (Terminal& terminal : terminals_) {
+    if (terminal.receiver.take(wire::RowPacket{packet.id, packet.body}, Instant(now)))
+      read_streams(terminal, now);
   }
 }
 
-bool AiredReports::has_repaired(Version version) const {
-  return std::ranges::all_of(whole_,
-                             [&](const std::set<Version>& versions) { return versions.contains(version); });
+void AiredReports::read_streams(Terminal& terminal, Time now) {
+  const repair::Patience patience{kLongestRepairWindow, &terminal == &terminals_[kPatient]};
+  for (const Section section : kSections) {
+    repair::ReportStream& stream = terminal.receiver.stream(section);
+    do {
+      for (auto record = stream.next(); record; record = stream.next()) {
+        const bool has_other = terminal.sections[1 - section].erase(record->version) > 0;
+        (has_other ? whole_ : terminal.sections[section]).insert(record->version);
+        stream.advance(*record, Instant(now));
+      }
+    } while (stream.give_up(patience, Instant(now)));
+    stream.discard_before(std::min(stream.cursor(), stream.window_start()) - std::int64_t{kReplayableBytes});
+  }
 }
+
+bool AiredReports::has_repaired(Version version) const { return whole_.contains(version); }
 
 }  // namespace kestrel::lab::simulate

@@ -19,11 +19,19 @@ class AiredReports {
   [[nodiscard]] bool has_repaired(Version version) const;
 
  private:
-  void read_streams(Time now);
+  /// One that does not wait for replays, one that does, and one that is switched on as each begins.
+  enum Kind : std::uint8_t { kImpatient, kPatient, kFresh, kKinds };
+  struct Terminal {
+    repair::ReportReceiver receiver;
+    BySection<std::set<Version>> sections;  ///< Those that wait for the other.
+  };
+
+  void read_streams(Terminal& terminal, Time now);
 
   Lineage lineage_;
-  repair::ReportReceiver receiver_;
-  BySection<std::set<Version>> whole_;
+  std::pair<Lineage, Epoch> sender_;
+  std::array<Terminal, kKinds> terminals_;
+  std::set<Version> whole_;
 };
 
 }  // namespace kestrel::lab::simulate

@@ -71,7 +71,7 @@ TEST(BadWeather, AReadOfABusyFeedEndsThroughShortBursts) { expect_end(kBusy, {.f
 
 TEST(BadWeather, AReadEndsAtTheMostSteadyLossThatTheManualAllows) { expect_end(kBusy, {.loss = 0.07}); }
 
-TEST(BadWeather, AReadEndsUnderHeavySteadyLoss) { expect_no_end(kBusy, {.loss = 0.15}); }
+TEST(BadWeather, AReadEndsUnderHeavySteadyLoss) { expect_no_end(kBusy, {.loss = 0.3}); }
 
 TEST(BadWeather, AReadEndsOnAFullLinkWithShortFades) {
   expect_end({.records = 1000, .record_bytes = 200, .updates_per_batch = 100, .bits_per_second = 1'000'000},

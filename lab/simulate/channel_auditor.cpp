@@ -72,8 +72,8 @@ void ChannelAuditor::received(ByteView datagram, Time arrival, bool admitted, st
   if (packet == nullptr) return;
   const bool is_sure = sure_.hear(*packet, datagram, arrival);
   // A block that a tiny cache gave up is news when a slower line brings it again, but only once.
-  const bool is_news = (is_sure || admitted) && had_.emplace(tap_.lineage(), packet->block).second;
-  if (is_news && is_tiny && wire::traffic_of(packet->block) == wire::Traffic::kReport) heard_again_ = arrival;
+  const bool is_news = (is_sure || admitted) && had_.emplace(tap_.lineage(), block_of(*packet)).second;
+  if (is_news && is_tiny && wire::traffic_of(datagram) == wire::Traffic::kReport) heard_again_ = arrival;
   if (!is_sure || sure_.tap().lineage() != tap_.lineage()) return;
   heard_ = std::max(heard_, std::min(newest_report(sure_.tap()), newest_report(tap_)));
   if (sure_.tap().cycle() == tap_.cycle()) cycle_ = tap_.cycle();

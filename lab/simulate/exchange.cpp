@@ -127,14 +127,14 @@ std::vector<Bytes> Exchange::frames_of_a_later_release() {
   }
   const std::uint32_t serial = std::max(cluster_.disks.front().highest_air.key_serial, 1U);
   const etcd_log::LogHead& head = cluster_.log.head();
-  return wire::BlockEncoder(kFeed, signing_key(serial), settings_.max_packet_bytes)
-      .encode({.epoch = --stray_epoch_,
-               .lineage = lineage(),
-               .with_certificate = true,
-               .name = head.name,
-               .origin = head.origin,
-               .reach = head.version},
-              payload, 0);
+  return wire::SealWriter(kFeed, signing_key(serial), settings_.max_packet_bytes)
+      .write({.epoch = --stray_epoch_,
+              .lineage = lineage(),
+              .with_certificate = true,
+              .name = head.name,
+              .origin = head.origin,
+              .reach = head.version},
+             payload);
 }
 
 std::vector<Bytes> Exchange::step(Time now) {

@@ -196,10 +196,10 @@ TEST(FailoverSimulation, ABroadcasterWhoseUplinkLosesTwoFifthsIsReplacedThoughTh
 }
 
 // Few pages survive this loss, but nearly every report does, so the monitors count too few holes.
-TEST(FailoverSimulation, ABroadcasterWhoseUplinkLosesAFifthIsReplaced) {
+TEST(FailoverSimulation, ABroadcasterWhoseUplinkLosesATwentiethIsReplaced) {
   Cluster cluster({}, 1);
   cluster.run(5s);
-  cluster.sender().uplink_loss = 0.2;
+  cluster.sender().uplink_loss = 0.05;
   cluster.run(30s);
   expect_failure("it stayed", [&] { EXPECT_GT(cluster.epoch(), 1) << "it stayed"; });
 }

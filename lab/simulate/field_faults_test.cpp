@@ -79,14 +79,14 @@ TEST_F(WarmTerminal, ServesTheFirstGroupWhileOnlyTheOtherSectionIsMissing) {
   EXPECT_EQ(desk.status(now).gaps_abandoned, 0);
 }
 
-TEST_F(WarmTerminal, AFloodOfForgedShardsCostsPagesButNoRightAnswerAndNoMemory) {
+TEST_F(WarmTerminal, AFloodOfForgedPacketsCostsPagesButNoRightAnswerAndNoMemory) {
   run(15s);
   const std::size_t held = desk.status(now).pages_held;
-  const Bytes shard(wire::shard_bytes_in(kMaxPacketBytes));
+  const Bytes body(wire::body_bytes_in(kMaxPacketBytes), 40);
   for (std::uint8_t index = 0; index < 200; ++index) {
     for (std::uint32_t number = 0; number < 20; ++number) {
-      const wire::BlockId block = wire::block_id(99, wire::Traffic::kBulk, number);
-      in_flight.emplace(now, wire::write_packet({wire::feed_tag(kFeed), block, {240, 10}, index, shard}));
+      const wire::PacketId id{static_cast<wire::Flow>(number % 8), 99, index * 20U + number};
+      in_flight.emplace(now, wire::write_packet({id, body}));
     }
     run(kStep);
     ASSERT_LE(desk.status(now).cache_bytes, kCacheBytes);
@@ -228,10 +228,10 @@ TEST_F(WarmTerminal, CarriesOnWhenAPausedOldSenderWakes) {
   EXPECT_EQ(run(5s), 5s / kStep);
   EXPECT_EQ(exchange.takeovers(), 2);
   EXPECT_EQ(desk.status(now).gaps_abandoned, 0);
-  std::map<std::pair<wire::BlockId, int>, Bytes> by_id;
+  std::map<wire::PacketId, Bytes> by_id;
   for (const auto& [time, datagram] : aired) {
     const auto packet = std::get<wire::AirPacket>(wire::read_packet(datagram));
-    EXPECT_EQ(by_id.try_emplace({packet.block, packet.index}, datagram).first->second, datagram);
+    EXPECT_EQ(by_id.try_emplace(packet.id, datagram).first->second, datagram);
   }
 }
 
@@ -260,8 +260,8 @@ TEST_F(WarmTerminal, SendersStayWithinTheRateThroughPausesAndCuts) {
 TEST_F(WarmTerminal, IgnoresAndReportsAnotherFeedWithHigherVersions) {
   Bytes payload;
   wire::write_frame(payload, wire::ReportFrame{.version = 1'000'000});
-  wire::BlockEncoder other(kFeed + 1, signing_key(1), 1500);
-  in_flight.emplace(now, other.encode({.lineage = 9, .with_certificate = true}, payload, 0).front());
+  wire::SealWriter other(kFeed + 1, signing_key(1), 1500);
+  in_flight.emplace(now, other.write({.lineage = 9, .with_certificate = true}, payload).front());
   EXPECT_EQ(run(1s), 1s / kStep);
   EXPECT_EQ(desk.status(now).receiver.other_feed, 1);
 }
@@ -310,8 +310,8 @@ TEST_F(ColdTerminal, TellsSilenceAnUnknownFormatAWrongKeyAndAnotherFeedApart) {
     return condition();
   };
   deaf = true;
-  wire::BlockEncoder wrong_key(kFeed, wire::certify(wire::KeySeed{9}, kFeed, wire::KeySeed{8}, 1), 1500);
-  wire::BlockEncoder other_feed(kFeed + 1, signing_key(1), 1500);
+  wire::SealWriter wrong_key(kFeed, wire::certify(wire::KeySeed{9}, kFeed, wire::KeySeed{8}, 1), 1500);
+  wire::SealWriter other_feed(kFeed + 1, signing_key(1), 1500);
   Bytes future(100, wire::kAirFormat + 1);
   const std::uint32_t checksum = ~crc32_iscsi(future.data() + 4, 96, ~0U);
   std::memcpy(future.data(), &checksum, sizeof checksum);
@@ -319,9 +319,9 @@ TEST_F(ColdTerminal, TellsSilenceAnUnknownFormatAWrongKeyAndAnotherFeedApart) {
   EXPECT_EQ(condition_after([] { return std::vector<Bytes>{Bytes(1316, 0x47)}; }),
             core::Condition::kNoSignal);
   EXPECT_EQ(condition_after([&] { return std::vector<Bytes>{future}; }), core::Condition::kUnknownFormat);
-  EXPECT_EQ(condition_after([&] { return wrong_key.encode({.with_certificate = true}, {}, 0); }),
+  EXPECT_EQ(condition_after([&] { return wrong_key.write({.with_certificate = true}, {}); }),
             core::Condition::kWrongKey);
-  EXPECT_EQ(condition_after([&] { return other_feed.encode({}, {}, 0); }), core::Condition::kOtherFeed);
+  EXPECT_EQ(condition_after([&] { return other_feed.write({}, {}); }), core::Condition::kOtherFeed);
 }
 
 // To keep the test short, the whole world sleeps between visits. The clocks do not.

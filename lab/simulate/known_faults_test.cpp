@@ -159,10 +159,7 @@ std::size_t handovers_after_a_flicker(std::size_t updates) {
 }
 
 TEST(KnownFault, AFlickerAtTheMonitorsDuringALargeReportCausesNoHandover) {
-  ASSERT_EQ(handovers_after_a_flicker(100), 0);
-  const std::size_t handovers = handovers_after_a_flicker(150);
-  ASSERT_LE(handovers, 1);
-  expect_failure("it handed over", [&] { EXPECT_EQ(handovers, 0) << "it handed over"; });
+  for (const std::size_t updates : {100, 150, 200}) EXPECT_EQ(handovers_after_a_flicker(updates), 0);
 }
 
 /// Of 30 batches of 750 kB, which take a quarter of the link.
@@ -193,16 +190,17 @@ TEST(KnownFault, LargeBatchesThatTheLinkCarriesAreTakenOnVerySlowDisks) {
 
 // A second line repeats a packet just after a stray one of another block, and then memory runs short.
 TEST(KnownFault, AFullCacheTakesABlockWhosePacketsCameTogether) {
-  wire::BlockEncoder encoder(kFeed, signing_key(1), 1500);
+  wire::SealWriter encoder(kFeed, signing_key(1), 1500);
   const wire::BlockLabel label{.traffic = wire::Traffic::kReport, .lineage = 1, .with_certificate = true};
-  const std::vector<Bytes> stray = encoder.encode(label, Bytes(8000), 0);
-  const std::vector<Bytes> packets = encoder.encode(label, Bytes(8000), 0);
-  wire::BlockReceiver receiver(kFeed, wire::public_key_of(kRootSeed), 0);
+  const std::vector<Bytes> stray = encoder.write(label, Bytes(8000));
+  const std::vector<Bytes> packets = encoder.write(label, Bytes(8000));
+  repair::AirReceiver receiver(kFeed, wire::public_key_of(kRootSeed), 0);
   const Instant now(1h);
   for (const Bytes& packet : {packets.front(), stray.front(), packets.front()})
-    receiver.receive(packet, now, false);
-  receiver.shrink(0, now);
-  for (const Bytes& packet : std::span(packets).subspan(1)) receiver.receive(packet, now, false);
+    receiver.receive(packet, now, [](const wire::Block&) {});
+  receiver.shrink(0);
+  for (const Bytes& packet : std::span(packets).subspan(1))
+    receiver.receive(packet, now, [](const wire::Block&) {});
   EXPECT_EQ(receiver.counters().blocks, 1) << "the block is lost";
 }
 

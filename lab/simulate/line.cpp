@@ -21,8 +21,9 @@ void AirLine::carry(const std::vector<Bytes>& air, Time now, InFlight& in_flight
   for (const Bytes& datagram : air) {
     if (!channels_.has(wire::channel_of(datagram).value())) continue;
     const auto packet = std::get<wire::AirPacket>(wire::read_packet(datagram));
-    const wire::Traffic traffic = wire::traffic_of(packet.block);
-    if (now < forging_end_ && packet.shape.data == 0) {
+    const wire::Traffic traffic = wire::traffic_of(packet.id.flow);
+    if (now < forging_end_ && packet.id.flow != wire::Flow::kSeals &&
+        packet.id.flow != wire::Flow::kManifests) {
       for (std::size_t left = dice_.count(1, traffic == wire::Traffic::kBulk ? 2 : 50); left > 0; --left)
         in_flight.emplace(now + delay_, forged(packet));
     }
@@ -71,10 +72,12 @@ bool AirLine::loses(Time now) {
 }
 
 Bytes AirLine::forged(wire::AirPacket packet) {
-  Bytes shard(packet.shard.begin(), packet.shard.end());
-  flip_a_bit(shard, dice_);
-  packet.shard = shard;
-  if (dice_.chance(0.3)) packet.block ^= wire::BlockId{1} << dice_.below(57);
+  Bytes body(packet.body.begin(), packet.body.end());
+  flip_a_bit(body, dice_);
+  packet.body = body;
+  if (dice_.chance(0.1)) packet.id.number ^= 1U << dice_.below(32);
+  if (dice_.chance(0.1)) packet.id.sender ^= 1U << dice_.below(8);
+  if (dice_.chance(0.1)) packet.id.flow = static_cast<wire::Flow>(dice_.below(9));
   return wire::write_packet(packet);
 }
 

@@ -34,7 +34,7 @@ class AirLine {
   void fade(Time until, double loss);
   /// As behind a relay that buffers.
   void lag(Time until, Duration extra);
-  /// Loses every packet of one traffic, and no other.
+  /// Loses every packet of one kind, and no other.
   void block(wire::Traffic traffic, Time until);
   /// Holds up the blocks of pages, and lets the rest by.
   void delay_pages(Time until, Duration extra);

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/record/changes.h"
-#include "format/wire/block_receiver.h"
+#include "format/wire/block.h"
 #include "format/wire/frames.h"
 #include "lab/bench/check/cycle_meter.h"
 #include "lab/simulate/truth.h"

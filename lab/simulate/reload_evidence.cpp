@@ -10,11 +10,13 @@ void ReloadEvidence::note_report(const wire::ReportFrame& report) {
 }
 
 void ReloadEvidence::note_repair(const wire::RepairFrame& repair) {
-  for (const wire::RepairFrame::Packet& packet : repair.packets) {
-    const wire::RepairWindow& window = repair.windows[packet.section];
-    streams_[packet.section].repairable[repair.stream].add(
-        boost::icl::interval<wire::StreamOffset>::right_open(window.first_row * repair.stream.row_bytes,
-                                                             window.end));
+  for (const wire::RepairFrame::Sums* sums : {&repair.long_sums, &repair.short_sums}) {
+    for (const wire::RepairFrame::Packet& packet : sums->packets) {
+      const wire::RepairWindow window = repair.window_of(*sums, packet.section);
+      streams_[packet.section].repairable[repair.stream].add(
+          boost::icl::interval<wire::StreamOffset>::right_open(window.first_row * repair.stream.row_bytes,
+                                                               window.end));
+    }
   }
 }
 

@@ -156,10 +156,11 @@ void ServerCluster::heal() {
 }
 
 void ServerCluster::check_one_sender(const Bytes& datagram, Time now) {
-  const auto packet = wire::read_packet(datagram);
-  const auto* shard = std::get_if<wire::AirPacket>(&packet);
-  if (shard == nullptr) return;
-  const Epoch epoch = wire::epoch_of(shard->block);
+  const std::optional<wire::AirPacket> packet = wire::peek_packet(datagram);
+  if (!packet || packet->channel == wire::kProbeChannel) return;
+  if (packet->id.flow == wire::Flow::kSeals || packet->id.flow == wire::Flow::kManifests)
+    epochs_by_tag_[packet->id.sender] = wire::read_seal(kFeed, *packet).value().label.epoch;
+  const Epoch epoch = epochs_by_tag_[packet->id.sender];
   // Its lease had ended by then, and its queue drops what is older than this.
   require(epoch + 1 >= epochs_begun_.size() || now - epochs_begun_[epoch + 1] <= kTakeoverTimeout,
           "epoch {} sends long after the next one was claimed", epoch);

@@ -77,6 +77,7 @@ class ServerCluster : public ServerRoom {
   Time storm_until_{};
   Version first_version_;  ///< Of the present lineage.
   std::vector<Time> epochs_begun_;
+  std::array<Epoch, 256> epochs_by_tag_{};
   Epoch epoch_on_air_ = 0;
   std::size_t stale_bytes_ = 0;  ///< Of earlier epochs, since that one came on the air.
 };

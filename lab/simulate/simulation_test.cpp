@@ -39,7 +39,7 @@ class Audit : public testing::Test {
   void hear(const wire::Frame& frame) {
     Bytes payload;
     wire::write_frame(payload, frame);
-    auditor.received(encoder.encode({.lineage = 1, .with_certificate = true}, payload, 0).front(), 300ms);
+    auditor.received(encoder.write({.lineage = 1, .with_certificate = true}, payload).front(), 300ms);
   }
 
   core::CoreAnswer answer_at(std::int64_t version) const {
@@ -65,7 +65,7 @@ class Audit : public testing::Test {
       Schema{.fields = {{.name = "key"}, {.name = "bid", .type = FieldType::kInt}}, .groups = {{0}, {1}}});
   core::Query query{.keys = {"A", "B"}, .fields = std::vector<std::string>{"bid"}};
   Truth truth;
-  wire::BlockEncoder encoder{kFeed, signing_key(1), 1500};
+  wire::SealWriter encoder{kFeed, signing_key(1), 1500};
   Auditor auditor{truth, desk_settings(1'000'000, {})};
 };
 
@@ -115,8 +115,7 @@ TEST_F(Audit, TakesNoTerminalsWordThatABlockNeverCame) {
                                                  .size = 1,
                                                  .bytes = as_bytes("x")});
   }
-  auditor.received(encoder.encode({.lineage = 1, .with_certificate = true}, payload, 0).front(), 300ms,
-                   false);
+  auditor.received(encoder.write({.lineage = 1, .with_certificate = true}, payload).front(), 300ms, false);
   expect_caught(answer_at(2), 300ms, "after report 3");
 }
 
@@ -128,8 +127,8 @@ class TinyCacheAudit : public Audit {
   std::vector<Bytes> beacon(Duration cycle) {
     Bytes payload;
     wire::write_frame(payload, wire::BeaconFrame{.cycle = cycle});
-    return encoder.encode({.traffic = wire::Traffic::kReport, .lineage = 1, .with_certificate = true},
-                          payload, 0);
+    return encoder.write({.traffic = wire::Traffic::kReport, .lineage = 1, .with_certificate = true},
+                         payload);
   }
   /// In several packets.
   std::vector<Bytes> report(Version version) {
@@ -137,7 +136,7 @@ class TinyCacheAudit : public Audit {
     Bytes payload;
     for (const Section section : kSections)
       wire::write_frame(payload, wire::ReportFrame{{.row_bytes = 1000}, section, version, 0, 2000, 0, bytes});
-    return encoder.encode({.traffic = wire::Traffic::kReport, .lineage = 1}, payload, 0);
+    return encoder.write({.traffic = wire::Traffic::kReport, .lineage = 1}, payload);
   }
   void hear(std::span<const Bytes> packets, Time now, bool admitted) {
     for (const Bytes& packet : packets) tiny.received(packet, now, admitted);
@@ -173,14 +172,14 @@ TEST_F(TinyCacheAudit, HoldsAnAnswerToTheLastCycleThatWasSureToBeHeard) {
 
 TEST(Tap, CountsAsNewestNoReportThatCameBeforeTheFirstBeacon) {
   Tap tap;
-  wire::BlockEncoder encoder{kFeed, signing_key(1), 1500};
+  wire::SealWriter encoder{kFeed, signing_key(1), 1500};
   const auto hear = [&](Version version, bool with_beacon) {
     Bytes payload;
     if (with_beacon) wire::write_frame(payload, wire::BeaconFrame{.cycle = 5s});
     for (const Section section : kSections)
       wire::write_frame(payload,
                         wire::ReportFrame{{.row_bytes = 1000}, section, version, 0, 1, 0, as_bytes("x")});
-    tap.hear(encoder.encode({.lineage = 1, .with_certificate = true}, payload, 0).front(), 1s);
+    tap.hear(encoder.write({.lineage = 1, .with_certificate = true}, payload).front(), 1s);
     return tap.newest_report();
   };
   EXPECT_EQ(hear(8, false), 0);
@@ -190,13 +189,13 @@ TEST(Tap, CountsAsNewestNoReportThatCameBeforeTheFirstBeacon) {
 
 TEST(Tap, TakesAPartOfAReportForNewsOnlyIfItHasNewBytes) {
   Tap tap;
-  wire::BlockEncoder encoder{kFeed, signing_key(1), 1500};
+  wire::SealWriter encoder{kFeed, signing_key(1), 1500};
   const auto hear = [&](std::uint32_t at, std::size_t size, Time now) {
     Bytes payload;
     const Bytes bytes(size);
     wire::write_frame(payload, wire::BeaconFrame{.cycle = 5s});
     wire::write_frame(payload, wire::ReportFrame{{.row_bytes = 1000}, kFirstSection, 1, 0, 900, at, bytes});
-    tap.hear(encoder.encode({.lineage = 1, .with_certificate = true}, payload, 0).front(), now);
+    tap.hear(encoder.write({.lineage = 1, .with_certificate = true}, payload).front(), now);
     return tap.last_news();
   };
   EXPECT_EQ(hear(0, 500, 1s), 1s);

@@ -62,12 +62,10 @@ void Story::step() {
 void Story::carry(const Bytes& datagram) {
   taken_apart_ = taken_apart_ || fate;
   tap_.hear(datagram, now, [this](const wire::Block& block) {
-    // Keeps pace with the sender's block numbers, so that none is used twice. Repair depends on its epoch.
-    if (!taken_apart_ && !block.from_rows) encoder_.encode(block.label, {}, 0);
     if (taken_apart_ && !deaf) carry_frames(block);
   });
   if (deaf) return;
-  const wire::Traffic kind = wire::traffic_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block);
+  const wire::Traffic kind = wire::traffic_of(datagram);
   if (without_repair && kind == wire::Traffic::kRepair) return;
   if (!taken_apart_ || kind == wire::Traffic::kRepair) in_flight.emplace(now, datagram);
 }
@@ -80,7 +78,7 @@ void Story::carry_frames(const wire::Block& block) {
     if (alter) alter(*frame);
     Bytes alone;
     wire::write_frame(alone, *frame);
-    for (Bytes& packet : encoder_.encode(block.label, alone, 0))
+    for (Bytes& packet : encoder_.write(block.label, alone))
       in_flight.emplace(now + *delay, std::move(packet));
   }
 }

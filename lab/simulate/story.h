@@ -55,7 +55,7 @@ class Story {
 
   Tap tap_;
   bool taken_apart_ = false;
-  wire::BlockEncoder encoder_{kFeed, signing_key(1), 1500};
+  wire::SealWriter encoder_{kFeed, signing_key(1), 1500};
 };
 
 }  // namespace kestrel::lab::simulate

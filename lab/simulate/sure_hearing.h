@@ -5,6 +5,15 @@
 
 namespace kestrel::lab::simulate {
 
+/// For a seal or a sum of seals, the first seal of its block. Any other packet stands by itself.
+inline wire::PacketId block_of(const wire::AirPacket& packet) {
+  const auto [flow, sender, number] = packet.id;
+  if (flow == wire::Flow::kSealSums && packet.body.size() >= sizeof number)
+    return {wire::Flow::kSeals, sender, Reader(packet.body).fixed<std::uint32_t>()};
+  const auto seal = flow == wire::Flow::kSeals ? wire::read_seal(kFeed, packet) : std::nullopt;
+  return {flow, sender, number - (seal ? seal->part : 0)};
+}
+
 /// A cache with no room may give up a block of reports for another whose packets come in between. It has no
 /// such excuse for one whose packets came together, so this hears only those.
 class SureHearing {
@@ -14,10 +23,12 @@ class SureHearing {
 
   /// Says whether the datagram ended such a block.
   bool hear(const wire::AirPacket& packet, ByteView datagram, Time now) {
-    if (wire::traffic_of(packet.block) != wire::Traffic::kReport || packet.shape.data == 0) return false;
-    if (std::exchange(block_, packet.block) != packet.block) together_.clear();
-    if (!together_.try_emplace(packet.index, datagram.begin(), datagram.end()).second ||
-        together_.size() != packet.shape.data)
+    const auto seal = packet.id.flow == wire::Flow::kSeals ? wire::read_seal(kFeed, packet) : std::nullopt;
+    if (!seal) return false;
+    const wire::PacketId block = block_of(packet);
+    if (std::exchange(block_, block) != block) together_.clear();
+    if (!together_.try_emplace(seal->part, datagram.begin(), datagram.end()).second ||
+        together_.size() != seal->parts)
       return false;
     bool ended = false;
     for (const auto& [index, each] : together_) ended = tap_.hear(each, now) || ended;
@@ -28,7 +39,7 @@ class SureHearing {
 
  private:
   Tap tap_;
-  wire::BlockId block_ = 0;
+  wire::PacketId block_;
   std::map<std::uint8_t, Bytes> together_;  ///< Its latest packets, by index.
 };
 

@@ -3,19 +3,23 @@
 namespace kestrel::lab::simulate {
 
 bool Tap::hear(ByteView datagram, Time now, const repair::AirReceiver::OnBlock& pass_on) {
-  const auto parsed = wire::read_packet(datagram);
-  if (const auto* packet = std::get_if<wire::AirPacket>(&parsed)) {
-    std::size_t& largest = largest_block_[wire::traffic_of(packet->block)];
-    largest = std::max(largest, packet->shape.data * packet->shard.size());
+  const std::optional<wire::AirPacket> packet = wire::peek_packet(datagram);
+  const bool is_seal =
+      packet && (packet->id.flow == wire::Flow::kSeals || packet->id.flow == wire::Flow::kManifests);
+  if (const auto seal = is_seal ? wire::read_seal(kFeed, *packet) : std::nullopt) {
+    std::size_t& largest = largest_block_[seal->label.traffic];
+    largest = std::max(largest, seal->parts * packet->body.size());
   }
   bool any = false;
-  const std::optional<wire::RowPacket> row =
-      receiver_.receive(datagram, Instant(now), [&](const wire::Block& block) {
+  receiver_.receive(
+      datagram, Instant(now),
+      [&](const wire::Block& block) {
         any = true;
         note(block, now);
         if (pass_on) pass_on(block);
-      });
-  return any || (row && note(*row));
+      },
+      [&](const wire::RowPacket& row, Instant) { any = note(row) || any; });
+  return any;
 }
 
 void Tap::advance(Time now) { receiver_.expire(Instant(now)); }
@@ -57,7 +61,7 @@ void Tap::note(const wire::Block& block, Time arrival) {
     const auto frame = wire::read_frame(payload);
     if (!frame) continue;
     if (is_news(*frame)) last_news_ = std::max(last_news_, arrival);
-    note(*frame, block.label.epoch);
+    note(*frame, block.label.sender());
   }
 }
 
@@ -77,7 +81,7 @@ bool Tap::is_news(const wire::Frame& frame) {
   return bytes.size() > before;
 }
 
-void Tap::note(const wire::ReportFrame& report, Epoch epoch) {
+void Tap::note(const wire::ReportFrame& report, std::uint8_t sender) {
   largest_report_[report.section] = std::max<std::size_t>(largest_report_[report.section], report.size);
   if (beacon_time_ && !rows_follow_) newest_report_ = std::max(newest_report_, report.version - 1);
   rows_follow_ = rows_follow_ || report.rows.bytes > 0;
@@ -85,8 +89,8 @@ void Tap::note(const wire::ReportFrame& report, Epoch epoch) {
   wire::ReportFrame bare = report;
   bare.rows = {};
   for (std::uint32_t place = 0; place < report.row_count(); ++place) {
-    awaited_[wire::block_id(epoch, wire::Traffic::kReport, report.rows.first_number + place)] = {
-        bare, report.row(place), report.digest(place)};
+    awaited_[{wire::Flow::kReportRows, sender, report.rows.first_number + place}] = {bare, report.row(place),
+                                                                                     report.digest(place)};
   }
 }
 
@@ -111,7 +115,7 @@ void Tap::note_bytes(const wire::ReportFrame& report, wire::ReportFrame::Row pla
   while (whole_since_beacon_.contains(newest_report_ + 1)) ++newest_report_;
 }
 
-void Tap::note(const wire::Frame& frame, Epoch epoch) {
+void Tap::note(const wire::Frame& frame, std::uint8_t sender) {
   evidence_.note(frame);
   if (const auto* model = std::get_if<wire::ModelFrame>(&frame)) {
     std::set<wire::ModelId>& ids = models_[model->group];
@@ -123,7 +127,7 @@ void Tap::note(const wire::Frame& frame, Epoch epoch) {
     lag(rows->version);
     heard_row_disk_ = heard_row_disk_ || rows->parts.front().group != kKeyGroup;
   }
-  if (const auto* report = std::get_if<wire::ReportFrame>(&frame)) note(*report, epoch);
+  if (const auto* report = std::get_if<wire::ReportFrame>(&frame)) note(*report, sender);
   if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame);
       beacon != nullptr && std::pair(beacon->set_back, beacon->latest) >= beacon_time_) {
     beacon_time_ = {beacon->set_back, beacon->latest};

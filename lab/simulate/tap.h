@@ -55,7 +55,7 @@ class Tap {
   [[nodiscard]] std::size_t report_rows() const { return report_rows_; }
   /// Whether rows have aired without their keys, as the hot disk's never do.
   [[nodiscard]] bool heard_row_disk() const { return heard_row_disk_; }
-  /// What no receiver can do without: the largest block of each traffic, the largest report, and a frame in
+  /// What no receiver can do without: the largest block of each kind, the largest report, and a frame in
   /// each stream.
   [[nodiscard]] std::size_t working_bytes() const;
   [[nodiscard]] std::size_t largest_report_block() const {
@@ -84,8 +84,8 @@ class Tap {
 
   void note(const wire::Block& block, Time arrival);
   [[nodiscard]] bool is_news(const wire::Frame& frame);
-  void note(const wire::Frame& frame, Epoch epoch);
-  void note(const wire::ReportFrame& report, Epoch epoch);
+  void note(const wire::Frame& frame, std::uint8_t sender);
+  void note(const wire::ReportFrame& report, std::uint8_t sender);
   /// Says whether the packet is an awaited row.
   bool note(const wire::RowPacket& packet);
   void note_bytes(const wire::ReportFrame& report, wire::ReportFrame::Row place);
@@ -95,7 +95,7 @@ class Tap {
   Lineage origin_ = 0;
   Version reach_ = 0;
   std::map<Version, BySection<Parts>> parts_;
-  std::map<wire::BlockId, AwaitedRow> awaited_;
+  std::map<wire::PacketId, AwaitedRow> awaited_;
   bool rows_follow_ = false;  ///< The block that is being read has announced some.
   std::size_t report_rows_ = 0;
   std::set<Version> whole_;

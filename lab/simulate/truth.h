@@ -23,7 +23,7 @@ class Chronicle {
   void note_reading(FeedTime reading) { readings_[head()] = reading; }
   /// Notes the id that a key has in its channel, from the head on. Only the check of reloading looks at it.
   void place(const std::string& key, RecordId id) { ids_[key][head()] = id; }
-  /// Notes a frame of the bulk traffic as it really aired. Only the check of reloading looks at it.
+  /// Notes a frame of the bulk streams as it really aired. Only the check of reloading looks at it.
   void note_aired(ByteView frame) { aired_.insert(hash_of(frame)); }
   /// Call before the commit that brings it.
   void extend_schema(Schema schema);

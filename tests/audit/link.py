@@ -10,7 +10,8 @@ from audit.record import AirSecond, Recorder, Spell
 
 SO_TIMESTAMPNS = 35
 HEADER_BYTES = 28
-TRAFFIC_OFFSET = 16
+FLOW_OFFSET = 6
+FIRST_SLOW_FLOW = 4
 LONGEST_LAG_S = 30
 Packets = deque[tuple[float, bytes]]
 # Seconds, and the lag of the packets that come meanwhile. With no lag, none come.
@@ -119,7 +120,7 @@ class Dish:
         self._give(packet)
 
     def _give(self, packet: bytes) -> None:
-        is_report = packet.startswith(b"\0", TRAFFIC_OFFSET)
+        is_report = len(packet) > FLOW_OFFSET and packet[FLOW_OFFSET] < FIRST_SLOW_FLOW
         self._socket.sendto(packet, air_address(self._terminal, is_report))
 
 

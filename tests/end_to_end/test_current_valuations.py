@@ -104,7 +104,7 @@ def test_a_pinned_valuation_goes_without_names_that_do_not_air_in_time(make_feed
     thinned, chance = threading.Event(), random.Random(1)
 
     def forward(packet, out):
-        if packet and not (thinned.is_set() and packet[16] == 1 and chance.random() < 0.7):
+        if packet and not (thinned.is_set() and packet[6] > 4 and chance.random() < 0.7):
             out.sendto(packet, ("127.0.0.1", 7811))
 
     config = terminal_on([("127.0.0.1", 7811)], feed, tmp_path / "thin")

@@ -2,7 +2,7 @@
 // being asked for answers.
 #include "format/repair/air_receiver.h"
 #include "format/repair/stream_record.h"
-#include "format/wire/block_encoder.h"
+#include "format/wire/seal.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/fuzz/sample_feed.h"
 
@@ -24,7 +24,7 @@ class Sender {
     std::vector<Bytes> rows;
     if (variant >= kInRows) move_to_rows(payload, rows);
     const wire::BlockLabel label{traffic, kEpoch, variant == 1 ? 2U : 1U, variant == 2 ? 2U : 1U, true};
-    for (const Bytes& datagram : encoder_.encode(label, payload, 0)) terminal_.receive(datagram, now);
+    for (const Bytes& datagram : encoder_.write(label, payload)) terminal_.receive(datagram, now);
     for (std::size_t place = 0; place < rows.size(); ++place) {
       if (place + 1 != variant - kInRows) terminal_.receive(rows[place], now);
     }
@@ -32,16 +32,17 @@ class Sender {
 
   /// As one of the packets of the last repair frame.
   void send_repair(std::size_t index, ByteView row, Instant now) {
-    if (index >= repair_.packets.size()) return;
-    const auto number = static_cast<std::uint32_t>(repair_.first_number + index);
-    wire::RepairFrame frame{
-        repair_.stream, repair_.windows, number, {repair_.packets[index]}, repair_.recent};
-    if (std::exchange(frame.packets[0].digest, wire::short_digest_of(row)) != frame.packets[0].digest) {
+    wire::RepairFrame frame = repair_;
+    const std::size_t short_ones = frame.short_sums.packets.size();
+    wire::RepairFrame::Sums& sums = index < short_ones ? frame.short_sums : frame.long_sums;
+    if (index >= short_ones) index -= short_ones;
+    if (index >= sums.packets.size()) return;
+    if (std::exchange(sums.packets[index].digest, wire::short_digest_of(row)) != sums.packets[index].digest) {
       Bytes payload;
       wire::write_frame(payload, frame);
       send_block(wire::Traffic::kReport, 0, payload, now);
     }
-    terminal_.receive(encoder_.encode_row(frame.id_of(kEpoch, 0), row), now);
+    terminal_.receive(wire::write_packet({sums.first({.epoch = kEpoch}) + index, row}), now);
   }
 
  private:
@@ -57,8 +58,7 @@ class Sender {
         for (std::size_t place = 0; place < report->row_count(); ++place) {
           const ByteView row = bytes.subspan(report->row(place).at - report->at, report->row(place).size);
           Writer(digests).raw(wire::short_digest_of(row));
-          rows.push_back(
-              encoder_.encode_row(wire::block_id(kEpoch, wire::Traffic::kReport, rows_sent_++), row));
+          rows.push_back(wire::write_packet({{wire::Flow::kReportRows, kEpoch, rows_sent_++}, row}));
         }
         report->rows.digests = digests;
       }
@@ -84,7 +84,7 @@ class Sender {
   }
 
   core::TerminalCore& terminal_;
-  wire::BlockEncoder encoder_{Rig::kFeed, sample_air().key, kMaxPacketBytes};
+  wire::SealWriter encoder_{Rig::kFeed, sample_air().key, kMaxPacketBytes};
   wire::RepairFrame repair_;
   std::uint32_t rows_sent_ = 0;
 };
@@ -121,13 +121,15 @@ Bytes seed(wire::Traffic lossy, std::size_t first, std::size_t end, unsigned var
       Writer(piece).raw(bytes);
       append_piece(input, piece);
     };
-    const auto packet = receiver.receive(datagram, arrival, [&](const wire::Block& block) {
-      const wire::Traffic traffic = block.label.traffic;
-      if (traffic == wire::Traffic::kReport) rows = 0;
-      if (traffic == lossy) ++blocks;
-      if (traffic != lossy || blocks < first || blocks >= end) add(traffic, variant, block.payload);
-    });
-    if (packet) add(wire::Traffic::kRepair, rows++, packet->row);
+    receiver.receive(
+        datagram, arrival,
+        [&](const wire::Block& block) {
+          const wire::Traffic traffic = block.label.traffic;
+          if (traffic == wire::Traffic::kReport) rows = 0;
+          if (traffic == lossy) ++blocks;
+          if (traffic != lossy || blocks < first || blocks >= end) add(traffic, variant, block.payload);
+        },
+        [&](const wire::RowPacket& packet, Instant) { add(wire::Traffic::kRepair, rows++, packet.row); });
   }
   return input;
 }

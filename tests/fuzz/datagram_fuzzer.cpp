@@ -5,19 +5,13 @@
 
 namespace kestrel::fuzz {
 namespace {
-constexpr std::size_t kFieldBytes = sizeof(wire::BlockId) + 3;
+constexpr std::size_t kFieldBytes = wire::kPacketHeaderBytes - wire::kFlowOffset;
 }  // namespace
 
 std::vector<Bytes> seeds() {
   Bytes input;
   for (const auto& [arrival, datagram] : sample_air().datagrams) {
-    const auto packet = std::get<wire::AirPacket>(wire::read_packet(datagram));
-    Bytes piece;
-    Writer out(piece);
-    out.fixed(packet.block);
-    out.raw(std::array{packet.shape.data, packet.shape.parity, packet.index});
-    out.raw(packet.shard);
-    if (input.size() < 8000) append_piece(input, piece);
+    if (input.size() < 8000) append_piece(input, ByteView(datagram).subspan(wire::kFlowOffset));
   }
   return {input};
 }
@@ -31,16 +25,14 @@ void try_input(ByteView input) {
     receiver.receive(piece, now, ignore);
     if (piece.size() < kFieldBytes) continue;
     Reader in(piece);
-    receiver.receive(wire::write_packet({wire::feed_tag(Rig::kFeed),
-                                         in.fixed<wire::BlockId>(),
-                                         {in.fixed<std::uint8_t>(), in.fixed<std::uint8_t>()},
-                                         in.fixed<std::uint8_t>(),
+    receiver.receive(wire::write_packet({{wire::Flow{in.fixed<std::uint8_t>()}, in.fixed<std::uint8_t>(),
+                                          in.fixed<std::uint32_t>()},
                                          in.rest()}),
-                     now, ignore, true);
+                     now, ignore, nullptr, true);
     now += std::chrono::milliseconds(300);
     if (piece.size() % 2 == 0) receiver.flush(ignore);
     receiver.expire(now);
-    receiver.shrink(50'000, now);
+    receiver.shrink(50'000);
   }
 }
 

@@ -33,7 +33,8 @@ std::vector<Bytes> seeds() {
                                     .page_count = 2,
                                     .disks = {{.groups = 6, .bytes = 2000}},
                                     .history_after = 3}),
-          written(wire::RepairFrame{stream, {{{2, 1250, 4}, {0, 7, 1}}}, 6, {{kFirstSection, 3}}})};
+          written(wire::RepairFrame{
+              stream, {{{2, 1250, 4}, {0, 7, 1}}}, {wire::Flow::kLongSums, 6, {{kFirstSection, 3}}}})};
 }
 
 void try_input(ByteView input) {

@@ -18,7 +18,7 @@ constexpr Duration kInterval = 25ms;
 constexpr std::size_t kPartBytes = 200;
 
 struct Row {
-  wire::BlockId id = 0;
+  wire::PacketId id;
   Bytes bytes;
 };
 
@@ -46,24 +46,27 @@ struct TrueAir {
     for (std::uint32_t index = 0; index < frame.row_count(); ++index) {
       const ByteView row = record.subspan(frame.row(index).at, frame.row(index).size);
       Writer(row_digests).raw(wire::short_digest_of(row));
-      messages.emplace_back(
-          Row{wire::block_id(kStream.epoch, wire::Traffic::kReport, frame.rows.first_number + index),
-              {row.begin(), row.end()}});
+      messages.emplace_back(Row{{wire::Flow::kReportRows, kStream.epoch, frame.rows.first_number + index},
+                                {row.begin(), row.end()}});
     }
     frame.rows.digests = row_digests;
     messages[place] = frame;
   }
 
-  void add_repair(broadcast::RepairSource& source, std::size_t count, const wire::RepairWindow& window,
-                  bool recent) {
-    wire::RepairFrame frame{kStream, {window}, next_number(), {}, recent};
+  void add_repair(broadcast::RepairSource& source, std::size_t count,
+                  std::optional<std::uint64_t> short_from) {
+    wire::RepairFrame frame{
+        .stream = kStream, .windows = {source.window()}, .short_from = {short_from.value_or(0)}};
+    wire::RepairFrame::Sums& sums = short_from ? frame.short_sums : frame.long_sums;
+    sums.first_number = next_number();
     const std::size_t place = messages.size();
     messages.emplace_back();
-    while (frame.packets.size() < count) {
-      const repair::RowSum sum{window, recent ? std::uint8_t{0} : source.next_class(),
-                               frame.id_of(kStream.epoch, frame.packets.size())};
+    while (sums.packets.size() < count) {
+      const repair::RowSum sum{frame.window_of(sums, kFirstSection),
+                               short_from ? std::uint8_t{0} : source.next_class(),
+                               sums.first({.epoch = kStream.epoch}) + sums.packets.size()};
       Bytes row = source.sum(sum);
-      frame.packets.push_back({kFirstSection, sum.row_class, wire::short_digest_of(row)});
+      sums.packets.push_back({kFirstSection, sum.row_class, wire::short_digest_of(row)});
       messages.emplace_back(Row{sum.packet, std::move(row)});
     }
     messages[place] = std::move(frame);
@@ -83,8 +86,8 @@ const TrueAir& true_air() {
       version % 3 == 0 ? air.add_report(version, offset, record) : air.add_rows(version, offset, record);
       source.add(std::exchange(offset, offset + record.size()), record, now);
       const std::size_t due = source.advance({30 * kInterval, 1'000'000, 15'000, kInterval}, now);
-      air.add_repair(source, 1, source.recent_window(offset - record.size()), true);
-      air.add_repair(source, due, source.window(), false);
+      air.add_repair(source, 1, source.short_from(offset - record.size()));
+      air.add_repair(source, due, std::nullopt);
     }
     return air;
   }();

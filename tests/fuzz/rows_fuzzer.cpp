@@ -1,4 +1,4 @@
-// The bulk traffic: true packets that are damaged on their way to a cache that changes its pages, or any
+// The bulk streams: true packets that are damaged on their way to a cache that changes its pages, or any
 // manifest with any rows that it vouches for.
 #include "format/repair/air_receiver.h"
 #include "server/broadcast/bulk_streams.h"
@@ -87,7 +87,7 @@ void try_damage(Reader steps) {
 /// lost.
 void try_signed(ByteView input) {
   Cache cache{.expects_truth = false};
-  wire::BlockEncoder encoder(Rig::kFeed, sample_air().key, kMaxPacketBytes);
+  wire::SealWriter encoder(Rig::kFeed, sample_air().key, kMaxPacketBytes);
   for (const ByteView piece : pieces_of(input)) {
     std::optional<wire::ManifestFrame> manifest = wire::as_manifest(piece);
     if (!manifest) continue;
@@ -97,13 +97,13 @@ void try_signed(ByteView input) {
     for (std::uint32_t number = manifest->first_number;
          wire::ManifestFrame::Packet & packet : manifest->packets) {
       const ByteView row = in.raw(std::min<std::size_t>(in.remaining(), manifest->row_bytes));
-      const wire::BlockId id = wire::block_id(0, wire::Traffic::kBulk, number++);
+      const wire::PacketId id{wire::Flow::kBulk, 0, number++};
       if (std::exchange(packet.digest, wire::short_digest_of(row)).front() % 2 == 0)
-        datagrams.push_back(encoder.encode_row(id, row));
+        datagrams.push_back(wire::write_packet({id, row}));
     }
     Bytes payload;
     wire::write_frame(payload, *manifest);
-    for (const Bytes& datagram : encoder.encode({.with_certificate = true}, payload, 0))
+    for (const Bytes& datagram : encoder.write({.with_certificate = true}, payload))
       cache.hear(datagram, sample_air().start);
     for (const Bytes& datagram : datagrams) cache.hear(datagram, sample_air().start);
   }
@@ -114,7 +114,8 @@ Bytes signed_seed() {
   Bytes input{1};
   for (std::uint32_t run = 0; run < 3; ++run) {
     wire::ManifestFrame manifest{.row_bytes = kShortRowBytes, .first_number = run * 100};
-    manifest.windows.fill(stream.begin_run({std::chrono::seconds(8), kCacheBytes, 1, 0.2}, {}));
+    stream.begin_run({std::chrono::seconds(8), kCacheBytes, 1, 0.2}, {});
+    manifest.streams = {{wire::kQuickStream, stream.window()}};
     stream.add(true_air().frames[run + 1]);
     stream.add(true_air().frames[run + 2]);
     stream.pad();

@@ -5,7 +5,6 @@
 namespace kestrel::lab::check {
 namespace {
 
-constexpr std::uint32_t kPacketNumbers = 1U << 24U;
 /// A fault is recorded just before it is made, and blocks may be on their way then.
 constexpr Duration kTimeToFallSilent = std::chrono::seconds(1);
 
@@ -40,7 +39,7 @@ AirRecord::AirRecord(const std::filesystem::path& tap_log, recording::Time start
       [&](const recording::RepairAired& repair) { repairs_.push_back(repair); },
       [&](const recording::RepairAnnounced& frame) {
         for (std::uint32_t number = frame.first_number; const std::uint32_t section : frame.sections)
-          vouchers_[{carrier.epoch, number++ % kPacketNumbers, frame.among_rows}] = {carrier.block, section};
+          vouchers_[{carrier.epoch, number++, frame.is_short}] = {carrier.block, section};
       },
       [&](const recording::ValuesAired& frame) { revalidation_.add(frame); },
       [&](const recording::SumAired& sum) { revalidation_.add(sum); },
@@ -93,12 +92,13 @@ void AirRecord::add_report(const recording::ReportAired& report, const recording
                            Findings& findings) {
   if (!report.is_row) meter_.reported(report.version);
   Section& section = sections_.try_emplace({report.version, report.section}, report.size).first->second;
-  // Parts that overlap without being equal could not be compared. A report is cut in one way for blocks and
-  // in another for rows, and those two are compared by its checksum.
+  // Parts that overlap without being equal could not be compared. Rows are cut wherever their stream's end,
+  // so
+  // those are compared by the report's checksum.
   const std::tuple span(report.is_row, report.begin, report.end);
   const bool cut_alike = std::ranges::all_of(section.parts, [&](const auto& other) {
     const auto [is_row, begin, end] = other.first;
-    return other.first == span || is_row != report.is_row || end <= report.begin || begin >= report.end;
+    return other.first == span || is_row || report.is_row || end <= report.begin || begin >= report.end;
   });
   if (section.checksum == 0) section.checksum = report.checksum;
   Part& part = section.parts.try_emplace(span, report.bytes).first->second;
@@ -163,7 +163,7 @@ AirRecord::Reception AirRecord::reception(std::uint64_t version, std::uint32_t s
   std::vector<std::pair<recording::Time, std::pair<std::uint32_t, std::uint32_t>>> heard;
   Reception result;
   for (const auto& [span, part] : aired->second.parts) {
-    // A replay lies in its blocks, and sorts before the rows that it repeats.
+    // A replay may lie in its seals, and then sorts before the rows that it repeats.
     if (std::get<0>(span) == std::get<0>(aired->second.parts.rbegin()->first) && !part.blocks.empty()) {
       const std::uint32_t voucher = part.blocks.front().second;
       result.vouchers = {result.vouchers ? result.vouchers->first : voucher, voucher};
@@ -190,7 +190,7 @@ recording::Time AirRecord::repairable(std::uint64_t version, std::uint32_t secti
                                       const Losses& losses) const {
   auto repair = std::ranges::lower_bound(repairs_, first_seen(version), {}, &recording::RepairAired::at);
   for (std::uint64_t heard = 0; repair != repairs_.end(); ++repair) {
-    const auto voucher = vouchers_.find({repair->epoch, repair->number, repair->among_rows});
+    const auto voucher = vouchers_.find({repair->epoch, repair->number, repair->is_short});
     if (voucher == vouchers_.end() || voucher->second.section != section || losses.contains(repair->block))
       continue;
     const Block& carrier = blocks_[voucher->second.block];

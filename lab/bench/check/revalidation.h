@@ -1,4 +1,4 @@
-// Whether a terminal could have had any frame of the bulk traffic that clears a suspect item.
+// Whether a terminal could have had any frame of the bulk streams that clears a suspect item.
 #pragma once
 
 #include <functional>

@@ -4,8 +4,8 @@
 #include "format/repair/stream_record.h"
 #include "format/repair/window_code.h"
 #include "format/report_codec/section_codec.h"
-#include "format/wire/block_encoder.h"
 #include "format/wire/frames.h"
+#include "format/wire/seal.h"
 #include "lab/bench/link/rate_limit.h"
 #include "lab/bench/link/tap.h"
 #include "server/broadcast/bulk_streams.h"
@@ -46,8 +46,8 @@ TEST(Tap, ReadsABlockOfTheProductsWithDataPacketsMissing) {
   wire::write_frame(payload, wire::ReportFrame{.version = 300, .size = 6000, .at = 1000, .bytes = filler});
   wire::write_frame(payload,
                     wire::PageFrame{.version = 300, .page = 9, .range = {"A", "C"}, .coded = filler});
-  wire::BlockEncoder encoder(1, wire::certify({}, 1, {}, 1), 1500);
-  const auto packets = encoder.encode({.epoch = 4, .lineage = 5, .with_certificate = true}, payload, 2);
+  auto [packets, sums] = broadcast::BlockMaker(1, 5, wire::certify({}, 1, {}, 1), {}).seal(payload, true);
+  packets.insert(packets.end(), sums.begin(), sums.end());
 
   const os::ScratchFolder folder;
   Tap tap(folder.path() / "tap");
@@ -73,16 +73,15 @@ TEST(Tap, PlacesTheRowsOfALargeReportWhetherTheyComeBeforeTheirBlockOrAfter) {
   const wire::ReportFrame frame{{.row_bytes = 500}, kOtherSection, 300, 400, 900, 0, {}, {900, 7, digests}};
   Bytes payload;
   wire::write_frame(payload, frame);
-  wire::BlockEncoder encoder(1, wire::certify({}, 1, {}, 1), 1500);
+  wire::SealWriter encoder(1, wire::certify({}, 1, {}, 1), 1500);
   const auto row = [&](std::uint32_t place) {
-    return encoder.encode_row(wire::block_id(4, wire::Traffic::kReport, 7 + place),
-                              Bytes(frame.row(place).size));
+    return wire::write_packet({{wire::Flow::kReportRows, 4, 7 + place}, Bytes(frame.row(place).size)});
   };
 
   const os::ScratchFolder folder;
   Tap tap(folder.path() / "tap");
   for (const Bytes& packet :
-       {row(0), encoder.encode({wire::Traffic::kReport, 4}, payload, 0).at(0), row(2), row(1)})
+       {row(0), encoder.write({wire::Traffic::kReport, 4}, payload).at(0), row(2), row(1)})
     tap.hear(as_text(packet), recording::Time(1s));
   tap.finish({});
 
@@ -101,14 +100,14 @@ TEST(Tap, ReadsTheProductsStampsSlicesAndRepair) {
   Bytes payload;
   wire::write_frame(payload, wire::ReportFrame{.version = commit.version, .bytes = record});
   wire::write_frame(payload, wire::PageFrame{.group = 1, .first_slot = 64, .end_slot = 128});
-  wire::write_frame(payload,
-                    wire::RepairFrame{.first_number = 70'000, .packets = {{kOtherSection}, {kFirstSection}}});
-  wire::BlockEncoder encoder(1, wire::certify({}, 1, {}, 1), 1500);
+  wire::write_frame(payload, wire::RepairFrame{.long_sums = {.first_number = 70'000,
+                                                             .packets = {{kOtherSection}, {kFirstSection}}}});
+  wire::SealWriter encoder(1, wire::certify({}, 1, {}, 1), 1500);
 
   const os::ScratchFolder folder;
   Tap tap(folder.path() / "tap");
-  tap.hear(as_text(encoder.encode({.epoch = 4}, payload, 0).at(0)), recording::Time(1s));
-  tap.hear(as_text(encoder.encode_row(wire::block_id(4, wire::Traffic::kRepair, 70'001), Bytes(500))),
+  tap.hear(as_text(encoder.write({.epoch = 4}, payload).at(0)), recording::Time(1s));
+  tap.hear(as_text(wire::write_packet({{wire::Flow::kLongSums, 4, 70'001}, Bytes(500)})),
            recording::Time(1s));
   tap.finish({});
 
@@ -145,7 +144,7 @@ TEST(Tap, TellsWhichPagesOpenAndCloseInEachLineage) {
   const Changes changes{.range_changes = {{3, RangeChange::Kind::kResized, {"A", "M"}},
                                           {4, RangeChange::Kind::kOpened, {"M", "T"}},
                                           {7, RangeChange::Kind::kClosed}}};
-  wire::BlockEncoder encoder(1, wire::certify({}, 1, {}, 1), 1500);
+  wire::SealWriter encoder(1, wire::certify({}, 1, {}, 1), 1500);
   std::vector<Bytes> packets;
   // A restore goes back in versions.
   for (const auto& [lineage, version] : {std::pair(1U, 300U), std::pair(2U, 200U)}) {
@@ -157,7 +156,7 @@ TEST(Tap, TellsWhichPagesOpenAndCloseInEachLineage) {
                                                  .version = version,
                                                  .size = static_cast<std::uint32_t>(record.size()),
                                                  .bytes = record});
-    packets.push_back(encoder.encode({.epoch = lineage, .lineage = lineage}, payload, 0).at(0));
+    packets.push_back(encoder.write({.epoch = lineage, .lineage = lineage}, payload).at(0));
   }
   std::vector<std::string> told;
   for (const auto& change : tapped<recording::PageOpenedOrClosed>(packets))
@@ -196,11 +195,11 @@ TEST(Tap, ReadsTheProductsRowsAndGoesOnAfterAHole) {
 TEST(Tap, CountsALostReportOnlyIfItsRepairReallySolves) {
   constexpr std::size_t kRowBytes = 500;
   const wire::StreamId stream{.epoch = 1, .row_bytes = kRowBytes};
-  wire::BlockEncoder encoder(1, wire::certify({}, 1, {}, 1), 1500);
+  wire::SealWriter encoder(1, wire::certify({}, 1, {}, 1), 1500);
   const auto block_of = [&](const wire::Frame& frame) {
     Bytes payload;
     wire::write_frame(payload, frame);
-    return encoder.encode({.epoch = 1}, payload, 0).at(0);
+    return encoder.write({.epoch = 1}, payload).at(0);
   };
   repair::StreamBuffer sent(kRowBytes, 0);
   wire::StreamOffset end = 0;
@@ -221,11 +220,11 @@ TEST(Tap, CountsALostReportOnlyIfItsRepairReallySolves) {
   const auto repaired_with = [&](const Bytes& row) {
     const wire::RepairFrame frame{.stream = stream,
                                   .windows = {window, window},
-                                  .packets = {{kFirstSection, 0, wire::short_digest_of(row)}}};
+                                  .long_sums = {.packets = {{kFirstSection, 0, wire::short_digest_of(row)}}}};
     return tapped<recording::ReportRepaired>(
-        {reports[0], block_of(frame), encoder.encode_row(wire::block_id(1, wire::Traffic::kRepair, 0), row)});
+        {reports[0], block_of(frame), wire::write_packet({{wire::Flow::kLongSums, 1}, row})});
   };
-  Bytes row = repair::sum_rows(sent, {window, 0, wire::block_id(1, wire::Traffic::kRepair, 0)});
+  Bytes row = repair::sum_rows(sent, {window, 0, {wire::Flow::kLongSums, 1}});
   EXPECT_THAT(repaired_with(row),
               testing::ElementsAre(testing::Field(&recording::ReportRepaired::version, 2)));
   ++row[150];

@@ -5,20 +5,28 @@
 
 namespace kestrel::lab::link {
 
-void RepairSolver::take_block(std::string_view payload, const recording::BlockAired& aired) {
+void RepairSolver::take_block(std::string_view payload, std::uint8_t sender,
+                              const recording::BlockAired& aired) {
   if (aired.lineage < lineage_) return;
   if (std::exchange(lineage_, aired.lineage) != aired.lineage) reports_ = {};
-  const wire::Block block{.label = {.epoch = aired.epoch}, .arrival = Instant(aired.at.time_since_epoch())};
+  if (std::exchange(epoch_, aired.epoch) < aired.epoch) reports_.back() = {};
+  // Any name will do that gives the sender's tag.
+  const wire::Block block{.label = {.epoch = aired.epoch, .name = sender - aired.epoch},
+                          .arrival = Instant(aired.at.time_since_epoch())};
   for (Reader in(as_bytes(payload)); !in.done();) {
     const std::optional<wire::Frame> frame = wire::read_frame(in);
     if (!frame) continue;
-    reports_.take(*frame, block);
-    take_reports(aired.at, std::holds_alternative<wire::RepairFrame>(*frame));
+    for (repair::ReportReceiver& reports : reports_) {
+      reports.take(*frame, block);
+      take_reports(reports, aired.at, std::holds_alternative<wire::RepairFrame>(*frame));
+    }
   }
 }
 
-void RepairSolver::take_packet(wire::BlockId id, std::string_view row, recording::Time at) {
-  if (reports_.take({id, as_bytes(row)}, Instant(at.time_since_epoch()))) take_reports(at, true);
+void RepairSolver::take_packet(wire::PacketId id, std::string_view row, recording::Time at) {
+  for (repair::ReportReceiver& reports : reports_) {
+    if (reports.take({id, as_bytes(row)}, Instant(at.time_since_epoch()))) take_reports(reports, at, true);
+  }
 }
 
 void RepairSolver::note_pages(ByteView first_section, recording::Time at) {
@@ -33,14 +41,17 @@ void RepairSolver::note_pages(ByteView first_section, recording::Time at) {
   }
 }
 
-void RepairSolver::take_reports(recording::Time at, bool repaired) {
+void RepairSolver::take_reports(repair::ReportReceiver& reports, recording::Time at, bool repaired) {
   const Instant now(at.time_since_epoch());
   for (const Section section : kSections) {
-    repair::ReportStream& stream = reports_.stream(section);
+    repair::ReportStream& stream = reports.stream(section);
+    const bool is_first = &reports == &reports_.front();
     stream.give_up({.for_repair = kLongestRepairWindow}, now);
     while (const std::optional<repair::StreamRecord> record = stream.next()) {
-      if (repaired) log_.write(recording::ReportRepaired{record->version, section, record->size, at});
-      if (Bytes scratch; section == kFirstSection) note_pages(stream.body(*record, scratch), at);
+      const bool is_repeat = !is_first && record->version == reports_.front().stream(section).taken();
+      if (repaired && !is_repeat)
+        log_.write(recording::ReportRepaired{record->version, section, record->size, at});
+      if (Bytes scratch; is_first && section == kFirstSection) note_pages(stream.body(*record, scratch), at);
       stream.advance(*record, now);
     }
     stream.discard_before(std::min(stream.cursor(), stream.window_start()));

@@ -14,17 +14,19 @@ class RepairSolver {
   /// `log` must outlive it.
   explicit RepairSolver(recording::EventWriter& log) : log_(log) {}
 
-  void take_block(std::string_view payload, const recording::BlockAired& aired);
+  void take_block(std::string_view payload, std::uint8_t sender, const recording::BlockAired& aired);
   /// A row of the reports, or a sum.
-  void take_packet(wire::BlockId id, std::string_view row, recording::Time at);
+  void take_packet(wire::PacketId id, std::string_view row, recording::Time at);
 
  private:
-  void take_reports(recording::Time at, bool repaired);
+  void take_reports(repair::ReportReceiver& reports, recording::Time at, bool repaired);
   void note_pages(ByteView first_section, recording::Time at);
 
   recording::EventWriter& log_;
   std::uint64_t lineage_ = 0;
-  repair::ReportReceiver reports_;
+  std::uint32_t epoch_ = 0;
+  /// The second starts afresh with each epoch, so it takes a replay of what the first has given up.
+  std::array<repair::ReportReceiver, 2> reports_;
 };
 
 }  // namespace kestrel::lab::link

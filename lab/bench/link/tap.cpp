@@ -5,11 +5,11 @@
 namespace kestrel::lab::link {
 namespace {
 
-constexpr std::size_t kPacketHeader = 20;
+constexpr std::size_t kPacketHeader = 12;
 constexpr std::size_t kNoFrameBegins = 0xFFFF;
 constexpr std::uint64_t kReport = 1;
 constexpr std::uint64_t kManifest = 9;
-constexpr std::uint32_t kStreams = 3;
+constexpr std::uint32_t kStreams = 16;
 constexpr Duration kLongestRun = std::chrono::milliseconds(50);
 constexpr Duration kBlockLife = std::chrono::seconds(10);
 
@@ -44,34 +44,65 @@ class Cursor {
   std::string_view rest_;
 };
 
-/// The data shards, joined, from any `shards` that are as many.
-std::string rebuild(std::map<std::size_t, std::string>& shards) {
-  const std::size_t count = shards.size();
-  const std::size_t size = shards.begin()->second.size();
-  std::string block;
-  if (shards.rbegin()->first < count) {
-    for (const auto& shard : shards) block += shard.second;
-    return block;
-  }
-  std::vector<std::uint8_t> mixture;
+std::uint8_t coefficient(std::uint64_t seed, std::uint64_t number) {
+  std::uint64_t mixed = (seed ^ seed >> 32U) * 0x9E3779B97F4A7C15U + number;
+  for (int round = 0; round < 2; ++round) mixed = (mixed ^ mixed >> 32U) * 0xD6E8FEB86659FD93U;
+  return (mixed >> 32U) % 255 + 1;
+}
+
+/// A block's seals, from as many seals and sums. Nothing if those say the same thing twice.
+std::vector<std::string> separate(std::map<std::vector<std::uint8_t>, std::string>& mixtures) {
+  std::size_t size = 0;
+  for (const auto& mixture : mixtures) size = std::max(size, mixture.second.size());
+  std::vector<std::string> seals(mixtures.size(), std::string(size, 0));
+  std::vector<std::uint8_t> matrix;
   std::vector<std::uint8_t*> sources;
   std::vector<std::uint8_t*> targets;
-  block.resize(count * size);
-  for (auto& [index, shard] : shards) {
-    for (std::size_t data = 0; data < count; ++data) {
-      mixture.push_back(index < count ? static_cast<std::uint8_t>(index == data) : gf_inv(index ^ data));
-    }
-    targets.push_back(reinterpret_cast<std::uint8_t*>(&block[targets.size() * size]));
-    sources.push_back(reinterpret_cast<std::uint8_t*>(shard.data()));
+  for (auto& [factors, bytes] : mixtures) {
+    matrix.insert(matrix.end(), factors.begin(), factors.end());
+    bytes.resize(size);
+    sources.push_back(reinterpret_cast<std::uint8_t*>(bytes.data()));
+    targets.push_back(reinterpret_cast<std::uint8_t*>(seals[targets.size()].data()));
   }
-  const int rows = static_cast<int>(count);
-  std::vector<std::uint8_t> inverse(mixture.size());
-  std::vector<std::uint8_t> tables(32 * mixture.size());
-  gf_invert_matrix(mixture.data(), inverse.data(), rows);
+  const int rows = static_cast<int>(seals.size());
+  std::vector<std::uint8_t> inverse(matrix.size());
+  std::vector<std::uint8_t> tables(32 * matrix.size());
+  if (gf_invert_matrix(matrix.data(), inverse.data(), rows) != 0) return {};
   ec_init_tables(rows, rows, inverse.data(), tables.data());
   ec_encode_data(static_cast<int>(size), rows, rows, tables.data(), sources.data(), targets.data());
-  return block;
+  for (std::string& seal : seals) seal = seal.substr(2, Cursor(seal).little_endian(2));
+  return seals;
 }
+
+struct SealFields {
+  explicit SealFields(std::string_view body) {
+    Cursor in(body);
+    in.take(68);
+    const std::uint64_t flags = in.little_endian(1);
+    lineage = in.varint();
+    epoch = in.count();
+    // The schema's version and the key's serial.
+    in.varint();
+    in.varint();
+    if ((flags & 4U) != 0) {
+      in.take(8);
+      in.varint();
+      in.varint();
+    }
+    in.take(flags % 2 * 96 + flags / 2 % 2 * 16);
+    if ((flags & 8U) != 0) {
+      part = in.count();
+      parts = in.count();
+    }
+    payload = in.take(in.left());
+  }
+
+  std::uint64_t lineage;
+  std::uint32_t epoch;
+  std::uint32_t part = 0;
+  std::uint32_t parts = 1;
+  std::string_view payload;
+};
 
 /// A report's frame, up to its bytes.
 struct ReportHeading {
@@ -141,22 +172,24 @@ std::string read_rows(Cursor body, std::vector<recording::Event>& events) {
   return "group_" + std::to_string(rows.group);
 }
 
-recording::RepairAnnounced read_repair(Cursor body) {
+void read_repair(Cursor body, std::vector<recording::Event>& events) {
   // Three numbers name the streams, and three give each one's window.
   for (int number = 0; number < 9; ++number) body.varint();
-  recording::RepairAnnounced announced{.first_number = body.count()};
-  for (std::uint32_t left = body.count(); left > 0; --left) {
-    announced.sections.push_back(body.count());
-    body.varint();
-    body.take(16);
+  for (const bool is_short : {false, true}) {
+    std::uint32_t left = body.count();
+    if (left == 0) continue;
+    recording::RepairAnnounced announced{.first_number = body.count(), .is_short = is_short};
+    for (; left > 0; --left) {
+      announced.sections.push_back(body.count() % 2);
+      body.take(16);
+    }
+    events.emplace_back(announced);
   }
-  announced.among_rows = body.varint() == 1;
-  return announced;
 }
 
 /// Gives the frame's use of the air.
 std::string read_frame(std::uint64_t kind, Cursor body, std::vector<recording::Event>& events) {
-  enum : std::uint8_t { kPage = 2, kRows, kModel, kWindow, kHistory, kBeacon, kRepair };
+  enum : std::uint8_t { kPage = 2, kRows, kModel, kWindow, kHistory, kBeacon, kRepair, kSymbol = 10 };
   switch (kind) {
     case kReport:
       read_report(body, events);
@@ -177,10 +210,12 @@ std::string read_frame(std::uint64_t kind, Cursor body, std::vector<recording::E
       events.emplace_back(recording::BeaconAired{Duration(body.varint())});
       return "beacon";
     case kRepair:
-      events.emplace_back(read_repair(body));
+      read_repair(body, events);
       return "repair";
     case kManifest:
       return "manifests";
+    case kSymbol:
+      return "live_code";
     default:
       return "other";
   }
@@ -216,56 +251,90 @@ void Tap::take_packet(std::string_view packet, recording::Time at) {
   Cursor header(packet);
   header.take(4);
   if (header.little_endian(1) != 4) throw std::out_of_range("another format");
-  header.take(4);
-  const auto epoch = static_cast<std::uint32_t>(header.little_endian(4));
-  const auto number = static_cast<std::uint32_t>(header.little_endian(3));
-  const std::uint64_t traffic = header.little_endian(1);
-  const auto needed = static_cast<std::uint32_t>(header.little_endian(1));
-  header.take(1);
-  const std::size_t index = header.little_endian(1);
-  if (traffic == 0 && needed == 0) return take_report_row(packet, epoch, number, at);
-  if (traffic == 2) return take_repair(packet, {.at = at, .epoch = epoch, .number = number});
-  if (needed == 0) return take_row(packet, epoch, number, at);
-  if (index >= needed) parity_bytes_ += packet.size() + kIpAndUdpBytes;
+  enum : std::uint8_t {
+    kSeals,
+    kSealSums,
+    kReportRows,
+    kShortSums,
+    kLongSums,
+    kManifests,
+    kManifestSums,
+    kBulk
+  };
+  if (header.little_endian(1) != 0) return;
+  const std::uint64_t flow = header.little_endian(1);
+  const Id id{static_cast<std::uint8_t>(header.little_endian(1)),
+              static_cast<std::uint32_t>(header.little_endian(4))};
+  if (flow <= kSealSums) return take_seal(packet, id, flow == kSealSums, at);
+  if (flow == kReportRows) return take_report_row(packet, id, at);
+  if (flow <= kLongSums) return take_repair(packet, id, flow == kShortSums, at);
+  if (flow == kBulk) return take_row(packet, id, at);
+  if (flow == kManifestSums) parity_bytes_ += packet.size() + kIpAndUdpBytes;
+  // Any of the next second's sums may give a terminal a manifest, so none of its packets is needed.
+  if (flow == kManifests)
+    read_block({.block = block_count_++, .at = at}, id.first, {std::string(packet.substr(kPacketHeader))});
+}
 
-  const std::string identity = std::string(packet.substr(5, 13)) + std::to_string(packet.size());
-  const auto [entry, is_new] = blocks_.try_emplace(identity);
+void Tap::take_seal(std::string_view packet, Id id, bool is_sum, recording::Time at) {
+  const std::string_view body = packet.substr(kPacketHeader);
+  Id first = id;
+  std::vector<std::uint8_t> factors;
+  std::string bytes;
+  if (is_sum) {
+    Cursor in(body);
+    first.second = static_cast<std::uint32_t>(in.little_endian(4));
+    const std::uint64_t seed = id.second | std::uint64_t{id.first} << 32U | std::uint64_t{1} << 40U;
+    for (auto left = in.little_endian(1); left > 0; --left)
+      factors.push_back(coefficient(seed, first.second + factors.size()));
+    bytes = in.take(in.left());
+  } else {
+    const SealFields seal(body);
+    first.second -= seal.part;
+    factors.resize(static_cast<std::uint8_t>(seal.parts));
+    factors.at(seal.part) = 1;
+    bytes = {static_cast<char>(body.size() % 256), static_cast<char>(body.size() / 256)};
+    bytes += body;
+  }
+  const auto [entry, is_new] = blocks_.try_emplace(first);
   OpenBlock& block = entry->second;
   if (is_new) block.number = block_count_++;
   block.last_heard = at;
   log_.write(recording::PacketAired{workload::digest_text(packet), block.number});
-  if (block.read) return;
-  block.shards.emplace(index, packet.substr(kPacketHeader));
-  if (block.shards.size() < needed) return;
-  const std::string bytes = rebuild(block.shards);
+  if (is_sum || block.read) parity_bytes_ += packet.size() + kIpAndUdpBytes;
+  if (block.read || (!block.mixtures.empty() && block.mixtures.begin()->first.size() != factors.size()))
+    return;
+  block.mixtures.emplace(factors, bytes);
+  if (block.mixtures.size() != factors.size()) return;
+  const std::vector<std::string> seals = separate(block.mixtures);
+  block.mixtures.erase(factors);
+  if (seals.empty()) return;
   block.read = true;
-  block.shards.clear();
-  read_block({.block = block.number, .at = at, .packets_needed = needed, .epoch = epoch}, bytes);
+  block.mixtures.clear();
+  read_block({.block = block.number, .at = at, .packets_needed = static_cast<std::uint32_t>(seals.size())},
+             id.first, seals);
 }
 
-void Tap::take_repair(std::string_view packet, recording::RepairAired repair) {
-  frame_bytes_["repair"] += packet.size() + kIpAndUdpBytes;
+void Tap::take_repair(std::string_view packet, Id id, bool is_short, recording::Time at) {
+  frame_bytes_[is_short ? "parity" : "repair"] += packet.size() + kIpAndUdpBytes;
   log_.write(recording::PacketAired{workload::digest_text(packet), block_count_});
-  repair.block = block_count_++;
-  repair.bytes = static_cast<std::uint32_t>(packet.size() - kPacketHeader);
-  log_.write(repair);
-  solver_.take_packet(wire::block_id(repair.epoch, wire::Traffic::kRepair, repair.number),
-                      packet.substr(kPacketHeader), repair.at);
+  log_.write(recording::RepairAired{block_count_++, at,
+                                    static_cast<std::uint32_t>(packet.size() - kPacketHeader),
+                                    epochs_[id.first], id.second, is_short});
+  solver_.take_packet({is_short ? wire::Flow::kShortSums : wire::Flow::kLongSums, id.first, id.second},
+                      packet.substr(kPacketHeader), at);
 }
 
-void Tap::take_report_row(std::string_view packet, std::uint32_t epoch, std::uint32_t number,
-                          recording::Time at) {
-  ReportRow& row = report_rows_[{epoch, number}];
+void Tap::take_report_row(std::string_view packet, Id id, recording::Time at) {
+  ReportRow& row = report_rows_[id];
   row.bytes = packet.substr(kPacketHeader);
   row.packet.block = block_count_++;
   row.packet.at = at;
   log_.write(recording::PacketAired{workload::digest_text(packet), row.packet.block});
-  record_if_known({epoch, number});
-  solver_.take_packet(wire::block_id(epoch, wire::Traffic::kReport, number), packet.substr(kPacketHeader),
-                      at);
+  record_if_known(id);
+  solver_.take_packet({wire::Flow::kReportRows, id.first, id.second}, packet.substr(kPacketHeader), at);
 }
 
-void Tap::expect_report_rows(std::string_view body, const recording::BlockAired& block) {
+void Tap::expect_report_rows(std::string_view body, std::uint8_t sender, const recording::BlockAired& block) {
   Cursor in(body);
   auto [row_bytes, offset, part] = ReportHeading(in);
   if (!in.sized().empty()) return;
@@ -275,7 +344,7 @@ void Tap::expect_report_rows(std::string_view body, const recording::BlockAired&
   const std::uint64_t end = part.begin + in.varint();
   for (std::uint32_t number = in.count(); part.begin < end; ++number) {
     in.take(16);
-    const std::pair id(block.epoch, number % (1U << 24U));
+    const Id id(sender, number);
     ReportRow& row = report_rows_[id];
     row.part = part;
     row.packet = {row.packet.block, block.at, 1, block.lineage, block.epoch};
@@ -284,34 +353,20 @@ void Tap::expect_report_rows(std::string_view body, const recording::BlockAired&
   }
 }
 
-void Tap::expect_recent_sums(const recording::RepairAnnounced& frame, const recording::BlockAired& block) {
-  for (std::uint32_t place = 0; frame.among_rows && place < frame.sections.size(); ++place) {
-    const std::pair id(block.epoch, (frame.first_number + place) % (1U << 24U));
-    report_rows_[id].is_sum = true;
-    report_rows_[id].packet.at = block.at;
-    record_if_known(id);
-  }
-}
-
-void Tap::record_if_known(std::pair<std::uint32_t, std::uint32_t> id) {
+void Tap::record_if_known(Id id) {
   const ReportRow& row = report_rows_.at(id);
-  if ((!row.part && !row.is_sum) || row.bytes.empty()) return;
-  frame_bytes_[row.is_sum ? "parity" : "reports"] += row.bytes.size();
-  if (row.is_sum) {
-    log_.write(recording::RepairAired{row.packet.block, row.packet.at,
-                                      static_cast<std::uint32_t>(row.bytes.size()), id.first, id.second,
-                                      true});
-  } else {
-    log_.write(row.packet);
-    log_.write(with_bytes(*row.part, row.bytes));
-  }
+  if (!row.part || row.bytes.empty()) return;
+  frame_bytes_["reports"] += row.bytes.size();
+  log_.write(row.packet);
+  log_.write(with_bytes(*row.part, row.bytes));
   report_rows_.erase(id);
 }
 
 // The tap loses next to nothing, so it neither solves for a row nor waits for a manifest that is late.
-void Tap::take_row(std::string_view packet, std::uint32_t epoch, std::uint32_t number, recording::Time at) {
+void Tap::take_row(std::string_view packet, Id id, recording::Time at) {
+  const std::uint32_t epoch = epochs_[id.first];
   if (run_ && run_->epoch != epoch) end_run();
-  const auto announced = announced_.extract({epoch, number});
+  const auto announced = announced_.extract(id);
   if (announced) lineage_ = announced.mapped().lineage;
   if (lineage_ == 0) return;
   if (!run_) {
@@ -323,6 +378,12 @@ void Tap::take_row(std::string_view packet, std::uint32_t epoch, std::uint32_t n
   const recording::VouchedPacket vouched{block_count_++, announced ? announced.mapped().voucher : run_->block,
                                          at};
   log_.write(recording::PacketAired{workload::digest_text(packet), vouched.block});
+  if (announced && announced.mapped().is_frame) {
+    Cursor frame(packet.substr(kPacketHeader));
+    const std::uint64_t kind = frame.little_endian(1);
+    frame_bytes_[read_frame(kind, Cursor(frame.sized()), run_frames_)] += packet.size() - kPacketHeader;
+    return log_.write(recording::ValuesAired{{vouched}});
+  }
   if (announced && !announced.mapped().stream.empty())
     return read_row(streams_[announced.mapped().stream], announced.mapped().row, packet.substr(kPacketHeader),
                     vouched);
@@ -364,36 +425,34 @@ void Tap::end_run() {
   for (const recording::Event& frame : std::exchange(run_frames_, {})) log_.write(frame);
 }
 
-void Tap::read_manifest(std::string_view body, const recording::BlockAired& block) {
+void Tap::read_manifest(std::string_view body, std::uint8_t sender, const recording::BlockAired& block) {
   Cursor in(body);
-  const std::string sender = std::to_string(block.epoch) + '.' + std::to_string(in.varint()) + '.';
+  const std::string streams = std::to_string(block.epoch) + '.' + std::to_string(in.varint()) + '.';
   in.varint();
-  std::array<std::uint64_t, kStreams> next_rows{};
-  for (std::uint64_t& row : next_rows) {
+  std::map<std::uint64_t, std::uint64_t> next_rows;
+  for (std::uint32_t left = in.count(); left > 0; --left) {
+    std::uint64_t& row = next_rows[in.varint()];
     row = in.varint();
     for (int of_window = 0; of_window < 5; ++of_window) in.varint();
   }
   std::uint32_t number = in.count();
   for (std::uint32_t left = in.count(); left > 0; --left) {
     const std::uint64_t role = in.varint();
-    Announced& packet = announced_[{block.epoch, number++ % (1U << 24U)}] = {block.lineage, block.block};
-    if (role < kStreams)
-      packet = {block.lineage, block.block, sender + std::to_string(role), next_rows[role]++};
-    if (role >= kStreams) in.take(4);
-    in.take(16);
+    Announced& packet = announced_[{sender, number++}] = {block.lineage, block.block};
+    if (next_rows.contains(role))
+      packet = {block.lineage, block.block, streams + std::to_string(role), next_rows[role]++};
+    packet.is_frame = role < kStreams && !next_rows.contains(role);
+    in.take(role < kStreams ? 16 : 20);
   }
 }
 
-void Tap::read_block(recording::BlockAired block, std::string_view bytes) {
-  Cursor seal(bytes);
-  seal.take(64);
-  block.lineage = seal.little_endian(8);
-  seal.take(8);
-  const std::size_t length = seal.little_endian(4);
-  seal.take(1);
-  const std::uint64_t flags = seal.little_endian(1);
-  seal.take(flags % 2 * 96 + flags / 2 % 2 * 16);
-  const std::string_view frame_bytes = seal.take(length);
+void Tap::read_block(recording::BlockAired block, std::uint8_t sender,
+                     const std::vector<std::string>& seals) {
+  const SealFields first(seals.front());
+  block.lineage = first.lineage;
+  epochs_[sender] = block.epoch = first.epoch;
+  std::string frame_bytes;
+  for (const std::string& seal : seals) frame_bytes += SealFields(seal).payload;
   std::vector<recording::Event> frames;
   std::vector<std::string_view> reports;
   for (Cursor payload(frame_bytes); payload.more();) {
@@ -402,16 +461,13 @@ void Tap::read_block(recording::BlockAired block, std::string_view bytes) {
     const std::string use = read_frame(kind, Cursor(body), frames);
     frame_bytes_[use] += body.size();
     if (kind == kReport) reports.push_back(body);
-    if (kind == kManifest) read_manifest(body, block);
+    if (kind == kManifest) read_manifest(body, sender, block);
     block.revalidates = block.revalidates || revalidates(use);
   }
   log_.write(block);
   for (const recording::Event& frame : frames) log_.write(frame);
-  for (const std::string_view report : reports) expect_report_rows(report, block);
-  for (const recording::Event& frame : frames) {
-    if (const auto* sums = std::get_if<recording::RepairAnnounced>(&frame)) expect_recent_sums(*sums, block);
-  }
-  if (!block.revalidates) solver_.take_block(frame_bytes, block);
+  for (const std::string_view report : reports) expect_report_rows(report, sender, block);
+  if (!block.revalidates) solver_.take_block(frame_bytes, sender, block);
 }
 
 void Tap::finish(recording::AirTotals totals) {

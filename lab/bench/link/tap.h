@@ -17,11 +17,13 @@ class Tap {
   void finish(recording::AirTotals totals);
 
  private:
+  using Id = std::pair<std::uint8_t, std::uint32_t>;  ///< A sender's tag, and a number.
   struct OpenBlock {
     std::uint32_t number = 0;
     recording::Time last_heard;
     bool read = false;
-    std::map<std::size_t, std::string> shards;  ///< By index.
+    /// Each seal or sum that has come, by the multiple of each seal that it holds.
+    std::map<std::vector<std::uint8_t>, std::string> mixtures;
   };
   /// What a manifest has said of a packet.
   struct Announced {
@@ -29,14 +31,14 @@ class Tap {
     std::uint32_t voucher = 0;
     std::string stream;  ///< Its name, which is empty for a sum.
     std::uint64_t row = 0;
+    bool is_frame = false;  ///< It is one whole frame, and no row.
   };
-  /// A row of a large report, or a sum among those. It is recorded once both it and the block that announces
+  /// A row of a large report. It is recorded once both it and the block that announces
   /// it have passed.
   struct ReportRow {
     recording::BlockAired packet;
     std::string bytes;
     std::optional<recording::ReportAired> part;
-    bool is_sum = false;
   };
   struct BulkStream {
     std::uint64_t next_row = UINT64_MAX;
@@ -46,25 +48,25 @@ class Tap {
 
   void sweep(recording::Time at);
   void take_packet(std::string_view packet, recording::Time at);
-  void take_repair(std::string_view packet, recording::RepairAired repair);
-  void take_report_row(std::string_view packet, std::uint32_t epoch, std::uint32_t number,
-                       recording::Time at);
+  void take_seal(std::string_view packet, Id id, bool is_sum, recording::Time at);
+  void take_repair(std::string_view packet, Id id, bool is_short, recording::Time at);
+  void take_report_row(std::string_view packet, Id id, recording::Time at);
   /// Announces the rows that follow a report's frame, if it has no bytes of its own.
-  void expect_report_rows(std::string_view body, const recording::BlockAired& block);
-  void expect_recent_sums(const recording::RepairAnnounced& frame, const recording::BlockAired& block);
-  void record_if_known(std::pair<std::uint32_t, std::uint32_t> id);
-  void take_row(std::string_view packet, std::uint32_t epoch, std::uint32_t number, recording::Time at);
+  void expect_report_rows(std::string_view body, std::uint8_t sender, const recording::BlockAired& block);
+  void record_if_known(Id id);
+  void take_row(std::string_view packet, Id id, recording::Time at);
   void read_row(BulkStream& stream, std::uint64_t number, std::string_view row,
                 recording::VouchedPacket packet);
   void end_run();
-  void read_manifest(std::string_view body, const recording::BlockAired& block);
-  void read_block(recording::BlockAired block, std::string_view bytes);
+  void read_manifest(std::string_view body, std::uint8_t sender, const recording::BlockAired& block);
+  void read_block(recording::BlockAired block, std::uint8_t sender, const std::vector<std::string>& seals);
 
   recording::EventWriter log_;
   RepairSolver solver_{log_};
-  std::map<std::string, OpenBlock, std::less<>> blocks_;  ///< By the header's bytes that they have in common.
-  std::map<std::pair<std::uint32_t, std::uint32_t>, Announced> announced_;    ///< By epoch and number.
-  std::map<std::pair<std::uint32_t, std::uint32_t>, ReportRow> report_rows_;  ///< Likewise.
+  std::map<Id, OpenBlock> blocks_;           ///< By their first seals.
+  std::array<std::uint32_t, 256> epochs_{};  ///< By the sender's tag.
+  std::map<Id, Announced> announced_;
+  std::map<Id, ReportRow> report_rows_;
   std::map<std::string, BulkStream> streams_;
   std::uint64_t lineage_ = 0;                 ///< Of the last of those packets.
   std::optional<recording::BlockAired> run_;  ///< The latest rows and sums, which are recorded together.

@@ -13,7 +13,7 @@ namespace kestrel::lab::recording {
 // ---- run.log: written by whoever conducts the run.
 
 struct RunStarted {
-  Time at;          ///< The workload's time zero.
+  Time at;                      ///< The workload's time zero.
   std::vector<Duration> skews;  ///< What was added to the delay of link.json, by channel.
 };
 /// Reads still open at this time never got an answer.
@@ -221,7 +221,7 @@ struct BlockAired {
   std::uint32_t epoch = 0;
   bool revalidates = false;  ///< It is a signed block that itself carries pages, rows, windows or history.
 };
-/// A row or a sum of the bulk traffic. It has a number of its own, and is of use only with the block
+/// A row or a sum of the bulk streams. It has a number of its own, and is of use only with the block
 /// `voucher`.
 struct VouchedPacket {
   std::uint32_t block = 0;
@@ -242,7 +242,7 @@ struct RepairAired {
   std::uint32_t bytes = 0;
   std::uint32_t epoch = 0;
   std::uint32_t number = 0;
-  bool among_rows = false;  ///< It is numbered in the reports' traffic.
+  bool is_short = false;  ///< Those are numbered by themselves.
 };
 /// The tap has one section of a report whole, thanks to repair.
 struct ReportRepaired {
@@ -261,7 +261,7 @@ struct PageOpenedOrClosed {
 struct RepairAnnounced {
   std::uint32_t first_number = 0;
   std::vector<std::uint32_t> sections;  ///< Of each packet.
-  bool among_rows = false;
+  bool is_short = false;
 };
 struct ReportAired {
   std::uint64_t version = 0;

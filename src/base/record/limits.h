@@ -40,7 +40,7 @@ inline constexpr Duration kLongestRepairWindow = std::chrono::seconds(60);
 
 /// For the reports that repair covers.
 constexpr std::size_t most_repair_window_bytes(std::size_t cache_bytes) {
-  return std::min(cache_bytes / 14, kReplayableBytes / 2);
+  return std::min(cache_bytes / 14, std::size_t{160'000'000});
 }
 /// For each of the bulk streams' windows that a terminal keeps a copy of. A longer one is of pages in its
 /// cache.

@@ -1,193 +1,168 @@
 #include "format/repair/air_receiver.h"
 
+#include <ranges>
+
 #include "base/record/limits.h"
 
 namespace kestrel::repair {
 namespace {
 
-// Shares of the cache.
+using wire::Flow;
 
-/// For report blocks that wait for one signature check.
-constexpr std::size_t kHeldDivisor = 128;
-/// For the packets that wait for their manifest, up to two of the longest runs.
-constexpr std::size_t kVoucherDivisor = 8;
-constexpr std::size_t kMostVoucherBytes = 800'000;
-/// For a stream's equations, and the rows around its holes. These pile up while it solves for
-/// heavy loss, and if any were dropped the later sums would be of no use. So only a hopeless stream is held
-/// to the least.
-constexpr std::size_t kSolvingDivisor = 6;
-constexpr std::size_t kLeastSolvingDivisor = 64;
-constexpr std::size_t kLeastSolvingBytes = 200'000;
-/// For a stream's short sums, and for the long ones of pages that the cache does not keep.
-constexpr std::size_t kShortSumsDivisor = 4;
-constexpr std::size_t kLongSumsDivisor = 16;
-/// The stream of the keys has a longer window only where the first group fills the cache. Its pages are then
-/// evicted soon, and any snapshot has the cache refuse the keys among them.
-constexpr std::size_t kRecalledKeysDivisor = 4;
-/// A stream keeps this part of its usual memory for solving in any case, which does for light loss.
-constexpr std::size_t kLeastBacklogDivisor = 8;
+/// The share of the cache for reports that wait for one signature check.
+constexpr std::size_t kHeldDivisor = 256;
+
+bool is_seal(Flow flow) { return flow == Flow::kSeals || flow == Flow::kManifests; }
 
 }  // namespace
 
 AirReceiver::AirReceiver(FeedId feed, const wire::PublicKey& root, std::uint32_t least_key_serial,
                          ReceiverMemory memory, std::uint8_t channel)
-    : memory_(std::move(memory)),
-      blocks_(feed, root, least_key_serial, channel),
-      vouchers_(std::min(memory_.cache_bytes / kVoucherDivisor, kMostVoucherBytes)) {}
+    : feed_(feed), channel_(channel), checker_(feed, root, least_key_serial), bulk_(std::move(memory)) {
+  set_cache_bytes(bulk_.cache_bytes());
+}
 
-std::optional<wire::RowPacket> AirReceiver::receive(ByteView datagram, Instant arrival,
-                                                    const OnBlock& on_block, bool may_hold) {
-  const wire::Received received = blocks_.receive(datagram, arrival, may_hold);
-  const auto* block = std::get_if<wire::Block>(&received);
-  if ((block != nullptr && block->label.traffic == wire::Traffic::kReport) ||
-      blocks_.held_bytes() > memory_.cache_bytes / kHeldDivisor)
-    flush(on_block);
-  if (block != nullptr) take_block(*block, on_block);
-  const auto* packet = std::get_if<wire::RowPacket>(&received);
-  if (packet == nullptr) return std::nullopt;
-  if (wire::traffic_of(packet->id) != wire::Traffic::kBulk) return *packet;
-  vouchers_.take(*packet, arrival, [&](const Role& role, const wire::RowPacket& vouched) {
-    use(role, vouched, arrival, on_block);
-  });
+void AirReceiver::set_cache_bytes(std::size_t bytes) {
+  most_held_bytes_ = bytes / kHeldDivisor;
+  manifests_.set_window_bytes(wire::kept_manifest_bytes(bytes));
+  bulk_.set_cache_bytes(bytes);
+}
+
+std::optional<wire::AirPacket> AirReceiver::read(ByteView datagram) {
+  const auto parsed = wire::read_packet(datagram);
+  if (const auto* fault = std::get_if<wire::PacketFault>(&parsed)) {
+    ++(*fault == wire::PacketFault::kDamaged ? counters_.damaged : counters_.unknown_format);
+    if (*fault == wire::PacketFault::kEarlierFormat) ++counters_.earlier_format;
+    return std::nullopt;
+  }
+  const auto& packet = std::get<wire::AirPacket>(parsed);
+  const bool is_foreign =
+      !is_seal(packet.id.flow) && packet.id.sender == foreign_sender_ && foreign_sender_ != own_sender_;
+  if (packet.channel == channel_ && !is_foreign) return packet;
+  ++(packet.channel == channel_ ? counters_.other_feed : counters_.other_channel);
   return std::nullopt;
 }
 
-void AirReceiver::flush(const OnBlock& on_block) {
-  while (const std::optional<wire::Block> block = blocks_.take_held()) on_block(*block);
+bool AirReceiver::claims_new_key(const wire::AirPacket& packet) const {
+  const std::optional<wire::Seal> seal = wire::read_seal(feed_, packet);
+  return seal && seal->key_serial > checker_.key_serial();
 }
 
-void AirReceiver::take_block(const wire::Block& block, const OnBlock& on_block) {
-  const std::optional<wire::ManifestFrame> manifest =
-      block.label.traffic == wire::Traffic::kBulk ? wire::as_manifest(block.payload) : std::nullopt;
-  on_block(block);
-  if (manifest && follow_streams(*manifest, block.label)) take_manifest(*manifest, block, on_block);
-}
-
-bool AirReceiver::follow_streams(const wire::ManifestFrame& manifest, const wire::BlockLabel& label) {
-  if (memory_.follows && !memory_.follows(label)) return false;
-  const auto order = std::tie(label.lineage, label.name, label.epoch, manifest.serial, manifest.row_bytes) <=>
-                     std::tie(label_.lineage, label_.name, label_.epoch, serial_, row_bytes_);
-  if (std::is_gt(order)) {
-    vouchers_.forget_runs();
-    for (const BulkDecoder& stream : std::exchange(streams_, {})) stream.add_to(earlier_streams_);
-    for (const wire::BulkWindow& window : manifest.windows)
-      streams_.emplace_back(manifest.row_bytes, window.next_row, streams_.size() != wire::kLooseStream);
-    label_ = label;
-    serial_ = manifest.serial;
-    row_bytes_ = manifest.row_bytes;
+void AirReceiver::receive(ByteView datagram, Instant arrival, const OnBlock& on_block, const OnRow& on_row,
+                          bool may_hold) {
+  if (wire::channel_of(datagram) == wire::kProbeChannel) return;
+  ++counters_.datagrams;
+  const std::optional<wire::AirPacket> claimed = wire::peek_packet(datagram);
+  if (claimed && claimed->id.flow == Flow::kBulk && claimed->channel == channel_ &&
+      bulk_.take({claimed->id, claimed->body}, arrival, on_block))
+    return;
+  const std::optional<wire::AirPacket> packet = read(datagram);
+  if (!packet) return;
+  const Flow flow = packet->id.flow;
+  if (wire::traffic_of(flow) == wire::Traffic::kBulk) {
+    if (flow == Flow::kManifests && !held_.empty() && claims_new_key(*packet)) flush(on_block, on_row);
+    return take(*packet, arrival, on_block, on_row);
   }
-  if (std::is_eq(order)) label_.schema_version = std::max(label_.schema_version, label.schema_version);
-  return std::is_gteq(order);
+  if (held_.empty() && (!may_hold || flow != Flow::kSeals)) return take(*packet, arrival, on_block, on_row);
+  held_.push_back({packet->id, static_cast<std::uint32_t>(held_bodies_.size()),
+                   static_cast<std::uint32_t>(packet->body.size()), arrival});
+  Writer(held_bodies_).raw(packet->body);
+  if (!may_hold || held_bodies_.size() > most_held_bytes_) flush(on_block, on_row);
 }
 
-void AirReceiver::take_manifest(const wire::ManifestFrame& manifest, const wire::Block& block,
-                                const OnBlock& on_block) {
-  wire::ByBulkStream<std::uint64_t> ends{};
-  std::ranges::transform(manifest.windows, ends.begin(), &wire::BulkWindow::next_row);
-  std::vector<Vouchers<Role>::Voucher> vouchers;
-  vouchers.reserve(manifest.packets.size());
-  for (const auto& [stream, sum, checks, digest] : manifest.packets) {
-    Role role{ends[stream], checks, stream};
-    if (sum > 0) role.row_or_sum = BulkSum(manifest.windows[stream], ends[stream], sum);
-    if (sum == 0) ++ends[stream];
-    vouchers.push_back({role, digest, static_cast<std::uint16_t>(vouchers.size())});
+void AirReceiver::flush(const OnBlock& on_block, const OnRow& on_row) {
+  const std::vector<Held> held = std::exchange(held_, {});
+  const Bytes bodies = std::exchange(held_bodies_, {});
+  const auto packet_of = [&](const Held& each) {
+    return wire::AirPacket{each.id, ByteView(bodies).subspan(each.at, each.size), channel_};
+  };
+  for (const Held& each : std::views::reverse(held)) {
+    if (each.id.flow != Flow::kSeals) continue;
+    const std::optional<wire::Seal> seal = wire::read_seal(feed_, packet_of(each));
+    if (seal && !seals_.has_had(each.id, *seal)) checker_.preview(*seal);
   }
-  for (const wire::BulkStream stream : {wire::kQuickStream, wire::kFlatStream, wire::kLooseStream}) {
-    BulkDecoder& decoder = streams_[stream];
-    decoder.follow(manifest.windows[stream], ends[stream], room_of(stream), memory_.recall);
-    const std::size_t usual = decoder.window_copy_bytes() + usual_solving_bytes();
-    if (decoder.solving_bytes() <= usual) continue;
-    decoder.drop_given_up();
-    decoder.give_up_beyond(usual + (decoder.is_overwhelmed() ? 0 : memory_.cache_bytes / kSolvingDivisor));
+  for (const Held& each : held) take(packet_of(each), each.arrival, on_block, on_row);
+  checker_.forget_previews();
+}
+
+void AirReceiver::take(const wire::AirPacket& packet, Instant arrival, const OnBlock& on_block,
+                       const OnRow& on_row) {
+  SealFlow& flow = wire::traffic_of(packet.id.flow) == wire::Traffic::kBulk ? manifests_ : seals_;
+  switch (packet.id.flow) {
+    case Flow::kSeals:
+    case Flow::kManifests:
+      take_seal(flow, packet, arrival, on_block);
+      break;
+    case Flow::kSealSums:
+    case Flow::kManifestSums:
+      flow.add_sum(packet, arrival);
+      break;
+    case Flow::kReportRows:
+    case Flow::kShortSums:
+    case Flow::kLongSums:
+      if (on_row) on_row({packet.id, packet.body}, arrival);
+      return;
+    case Flow::kBulk:
+      return bulk_.keep({packet.id, packet.body}, arrival);
   }
-  vouchers_.expect(
-      wire::block_id(block.label.epoch, wire::Traffic::kBulk, manifest.first_number), manifest.packets.size(),
-      std::move(vouchers), block.arrival,
-      [&](const Role& role, const wire::RowPacket& packet) { use(role, packet, block.arrival, on_block); });
-}
-
-BulkDecoder::Room AirReceiver::room_of(wire::BulkStream stream) const {
-  const std::size_t cache = memory_.cache_bytes;
-  std::size_t for_long = most_running_bytes(cache);
-  if (stream != wire::kLooseStream)
-    for_long = memory_.has_room_for_all && memory_.has_room_for_all() ? 0 : cache / kLongSumsDivisor;
-  return {copied_window_bytes(cache), cache / kShortSumsDivisor + for_long, for_long,
-          stream == wire::kQuickStream ? cache / kRecalledKeysDivisor : SIZE_MAX};
-}
-
-std::size_t AirReceiver::usual_solving_bytes() const {
-  const std::size_t cache = memory_.cache_bytes;
-  return std::max(cache / kLeastSolvingDivisor, std::min(cache / 4, kLeastSolvingBytes));
-}
-
-void AirReceiver::drop_backlog(std::size_t bytes) {
-  if (streams_.empty()) return;
-  const std::size_t room = memory_bytes() - std::min(bytes, memory_bytes());
-  for (BulkDecoder& stream : streams_) stream.drop_given_up();
-  const auto backlog = [this](wire::BulkStream stream) { return streams_[stream].solving_bytes(); };
-  const auto [smaller, larger] = std::ranges::minmax({wire::kQuickStream, wire::kFlatStream}, {}, backlog);
-  for (const wire::BulkStream stream : {larger, smaller}) {
-    const std::size_t excess = memory_bytes() - std::min(room, memory_bytes());
-    const std::size_t least =
-        streams_[stream].window_copy_bytes() + usual_solving_bytes() / kLeastBacklogDivisor;
-    streams_[stream].give_up_beyond(std::max(least, backlog(stream) - std::min(excess, backlog(stream))));
+  while (const std::optional<SealFlow::Solved> solved = flow.take_solved()) {
+    if (!take_seal(flow, {solved->id, solved->body, channel_}, arrival, on_block)) return flow.forget_sums();
+    ++counters_.blocks_repaired;
   }
 }
 
-void AirReceiver::use(const Role& role, const wire::RowPacket& packet, Instant arrival,
-                      const OnBlock& on_block) {
-  const auto give = [&](ByteView frame) { on_block({label_, frame, arrival, true}); };
-  const FrameSink sink{std::ref(give), memory_.recall};
-  BulkDecoder& stream = streams_[role.stream];
-  stream.set_short_of_time(short_of_time_);
-  if (const auto* sum = std::get_if<BulkSum>(&role.row_or_sum))
-    return stream.take_sum(*sum, packet.row, role.checks, sink);
-  last_stream_ = role.stream;
-  stream.take_row(std::get<std::uint64_t>(role.row_or_sum), packet.row, sink);
+bool AirReceiver::take_seal(SealFlow& flow, const wire::AirPacket& packet, Instant arrival,
+                            const OnBlock& on_block) {
+  using Verdict = wire::SealChecker::Verdict;
+  const std::optional<wire::Seal> seal = wire::read_seal(feed_, packet);
+  if (seal && seal->feed_tag != wire::feed_tag(feed_)) {
+    foreign_sender_ = packet.id.sender;
+    ++counters_.other_feed;
+    return false;
+  }
+  if (seal && flow.has_had(packet.id, *seal)) return true;
+  const Verdict verdict = seal ? checker_.check(*seal) : Verdict::kFalse;
+  if (!seal || verdict != Verdict::kTrue) {
+    ++(verdict == Verdict::kBeforeKey ? counters_.before_key : counters_.bad_signature);
+    return false;
+  }
+  own_sender_ = packet.id.sender;
+  if (foreign_sender_ == own_sender_) foreign_sender_.reset();
+  Bytes joined;
+  const std::optional<wire::Block> block = flow.add(packet, *seal, arrival, joined);
+  if (!seal->is_plain) ++counters_.unknown_format;
+  if (!block || !seal->is_plain) return true;
+  ++counters_.blocks;
+  if (block->label.traffic == wire::Traffic::kReport) ++counters_.report_blocks;
+  on_block(*block);
+  if (block->label.traffic == wire::Traffic::kBulk) bulk_.take_manifest(*block, on_block);
+  return true;
 }
 
-void AirReceiver::shrink(std::size_t bytes, Instant now) {
-  const auto room_for = [&](std::size_t part) { return bytes - std::min(bytes, memory_bytes() - part); };
-  for (BulkDecoder& stream : streams_) {
-    if (memory_bytes() > bytes) stream.drop_given_up();
-  }
-  // A page that stays lost costs a turn, where the loose stream's frames come again sooner.
-  if (!streams_.empty()) {
-    BulkDecoder& loose = streams_[wire::kLooseStream];
-    loose.stop_running_beyond(room_for(loose.running_bytes()));
-    loose.give_up_beyond(room_for(loose.solving_bytes()));
-  }
-  for (BulkDecoder& stream : streams_) stream.give_up_beyond(room_for(stream.solving_bytes()));
-  // A lost block of reports costs a gap, which is worse than what a stream had yet to solve.
-  blocks_.shrink(room_for(blocks_.memory_bytes()), now, wire::Spared::kNewReports);
-  if (memory_bytes() > bytes) vouchers_.shed(0);
-  for (BulkDecoder& stream : streams_) stream.stop_running_beyond(room_for(stream.running_bytes()));
-  for (BulkDecoder& stream : streams_) {
-    if (memory_bytes() > bytes) stream.forget_the_past();
-  }
-  for (std::size_t stream = 0; stream < streams_.size() && memory_bytes() > bytes; ++stream) {
-    if (stream != last_stream_ && streams_[stream].solving_bytes() > wire::kLargeFrameBytes)
-      streams_[stream].drop_arriving_frame();
-  }
+void AirReceiver::expire(Instant now) {
+  seals_.expire(now);
+  manifests_.expire(now);
 }
 
-void AirReceiver::drop_new_reports(std::size_t bytes, Instant now) {
-  blocks_.shrink(blocks_.memory_bytes() - std::min(bytes, blocks_.memory_bytes()), now);
+void AirReceiver::shrink(std::size_t bytes) {
+  const auto for_bulk = [&] { return bytes - std::min(bytes, memory_bytes() - bulk_.memory_bytes()); };
+  bulk_.give_up_solving(for_bulk());
+  // A lost seal costs all that it vouches for, which is worse than what a stream had yet to solve.
+  for (SealFlow* flow : {&manifests_, &seals_}) {
+    if (memory_bytes() > bytes) flow->shed();
+  }
+  bulk_.shrink(for_bulk());
 }
 
 std::size_t AirReceiver::memory_bytes() const {
-  std::size_t bytes = blocks_.memory_bytes() + vouchers_.memory_bytes();
-  for (const BulkDecoder& stream : streams_) bytes += stream.memory_bytes();
-  return bytes;
+  return held_bodies_.capacity() + seals_.memory_bytes() + manifests_.memory_bytes() + bulk_.memory_bytes();
 }
 
 wire::ReceiverCounters AirReceiver::counters() const {
-  wire::ReceiverCounters counters = blocks_.counters();
-  counters.bulk_bytes = earlier_streams_.bulk_bytes;
-  counters.bulk_bytes_lost = earlier_streams_.bulk_bytes_lost;
-  counters.rows_recovered = earlier_streams_.rows_recovered;
-  counters.rows_refused = earlier_streams_.rows_refused;
-  for (const BulkDecoder& stream : streams_) stream.add_to(counters);
+  wire::ReceiverCounters counters = counters_;
+  counters.signatures_checked = checker_.signatures_checked();
+  counters.blocks_lost = seals_.missed();
+  bulk_.add_to(counters);
   return counters;
 }
 

@@ -54,16 +54,18 @@ void BulkDecoder::follow(const wire::BulkWindow& window, std::uint64_t end, cons
   if (end < rows_.end()) return;
   count_losses(window, end);
   const bool reshaped = window.reach != window_.reach || window.spacing != window_.spacing;
+  // The rows of the last manifest may still be on their way.
+  const std::uint64_t on_their_way =
+      std::max(end - window.next_row, window_.reach == 0 ? 0 : rows_.end() - window_.next_row);
   window_ = window;
-  // The last run may still be on its way.
   const std::uint64_t passed =
-      std::max(before(window.next_row, end - window.next_row), std::min(window.next_row, arrived_));
+      std::max(before(window.next_row, on_their_way), std::min(window.next_row, arrived_));
   const std::uint64_t start = before(passed, window.rows);
   const std::uint64_t first = before(start, window.rows / 2 + kLeastGraceRows);
   const std::uint64_t from = std::max(rows_.end(), start);
   copies_window_ = window_bytes() <= room.copies;
   const std::uint64_t for_extra_sums =
-      std::min<std::uint64_t>(BulkSum::kExtraReach, room.copies / kExtraCopiesDivisor / rows_.row_bytes());
+      std::min<std::uint64_t>(Sum::kExtraReach, room.copies / kExtraCopiesDivisor / rows_.row_bytes());
   rows_.keep_copies_of(copies_window_ ? UINT64_MAX : of_pages_ ? 0 : for_extra_sums);
   // With room to spare, copies serve late sums for as long as a cache could.
   rows_.advance(first, before(end, first) * rows_.row_bytes() < room.copies ? first : start, end);
@@ -73,12 +75,13 @@ void BulkDecoder::follow(const wire::BulkWindow& window, std::uint64_t end, cons
 
   // Only a late packet could still bring one that ends before the last run.
   const std::uint64_t late = before(passed, std::max(end - window.next_row, kLeastGraceRows));
-  running_.drop_if([&](const BulkSum& sum) {
+  running_.drop_if([&](const Sum& sum) {
     const bool is_void = reshaped && sum.end() > window.next_row &&
-                         (sum.end() % window.spacing != 0 || sum != BulkSum(window, sum.end(), 1));
+                         (sum.end() % window.spacing != 0 || sum != Sum(window, sum.end(), 1));
     return sum.end() < late || !is_usable(sum) || is_void;
   });
-  for (std::uint64_t row = window.next_row; of_pages_ && row < end; row += kRowsForEachProbe)
+  for (std::uint64_t row = window.next_row | (kRowsForEachProbe - 1); of_pages_ && row < end;
+       row += kRowsForEachProbe)
     probe(before(passed, scramble(row, 0) % (window.rows + 1)), recall);
   if (window.reach * rows_.row_bytes() > room.copies) start_running(from, room);
 }
@@ -117,16 +120,16 @@ void BulkDecoder::start_running(std::uint64_t from, const Room& room) {
       (!of_pages_ || gone_share_ > kMostGoneShare || window_.reach * rows_.row_bytes() > room.recalled);
   // If they do not all fit, those that do are spread evenly.
   const std::size_t all_long = window_.reach / window_.spacing * running_.bytes_for_each() *
-                               (BulkSum::kSumsForEachShort - 1) / BulkSum::kSumsForEachShort;
-  const auto has_room = [&](const BulkSum& sum) {
+                               (Sum::kSumsForEachShort - 1) / Sum::kSumsForEachShort;
+  const auto has_room = [&](const Sum& sum) {
     return running_.memory_bytes() < room.running &&
            (sum.is_short() || (runs_long && scramble(sum.end(), 0) % (all_long + 1) < room.running_long));
   };
   const std::uint32_t reach =
-      runs_long ? window_.reach : std::min(window_.reach, BulkSum::kShortReach << window_.class_bits);
+      runs_long ? window_.reach : std::min(window_.reach, Sum::kShortReach << window_.class_bits);
   for (std::uint64_t end = (from / window_.spacing + 1) * window_.spacing; end < rows_.end() + reach;
        end += window_.spacing) {
-    const BulkSum sum(window_, end, 1);
+    const Sum sum(window_, end, 1);
     if (sum.first() >= from && sum.first() < rows_.end() && has_room(sum)) running_.open(sum);
   }
 }
@@ -174,12 +177,12 @@ bool BulkDecoder::can_wait() const {
          rows_.missing(first_missing_, arrived_ + 1) <= kFewLosses << window_.class_bits;
 }
 
-bool BulkDecoder::is_usable(const BulkSum& sum) const {
+bool BulkDecoder::is_usable(const Sum& sum) const {
   // A short one takes few of the rows that were given up, if any.
   return sum.first() >= (sum.is_short() ? rows_.first() : given_up_);
 }
 
-bool BulkDecoder::wants(const BulkSum& sum) {
+bool BulkDecoder::wants(const Sum& sum) {
   while (first_missing_ < rows_.end() && rows_.state(first_missing_) != State::kMissing) ++first_missing_;
   if (!is_usable(sum) || sum.end() > rows_.end() || first_missing_ >= sum.end()) return false;
   bool lacks_any = false;
@@ -188,9 +191,15 @@ bool BulkDecoder::wants(const BulkSum& sum) {
   return lacks_any;
 }
 
-void BulkDecoder::take_sum(const BulkSum& sum, ByteView bytes, wire::Checksum checks, const FrameSink& sink) {
-  std::optional<Bytes> running = running_.take(sum);
-  if (bytes.size() != rows_.row_bytes() || (!running && can_wait()) || !wants(sum)) return;
+bool BulkDecoder::passes_over(const Sum& sum) {
+  if (wants(sum) && (running_.has(sum) || !can_wait())) return false;
+  running_.take(sum);
+  return true;
+}
+
+void BulkDecoder::take_sum(const Sum& sum, ByteView bytes, wire::Checksum checks, const FrameSink& sink) {
+  if (bytes.size() != rows_.row_bytes() || passes_over(sum)) return;
+  const std::optional<Bytes> running = running_.take(sum);
   Bytes rest;
   rest.reserve(bytes.size() + kCheckBytes);
   Writer(rest).raw(bytes);
@@ -241,7 +250,7 @@ void BulkDecoder::give_up_beyond(std::size_t bytes) {
 void BulkDecoder::stop_running_beyond(std::size_t bytes) {
   std::size_t left = running_bytes();
   for (const bool short_too : {false, true}) {
-    running_.drop_if([&](const BulkSum& sum) {
+    running_.drop_if([&](const Sum& sum) {
       if (left <= bytes || (sum.is_short() && !short_too)) return false;
       left -= running_.bytes_for_each();
       return true;

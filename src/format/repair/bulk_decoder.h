@@ -4,7 +4,7 @@
 #include "format/repair/bulk_rows.h"
 #include "format/repair/linear_system.h"
 #include "format/repair/running_sums.h"
-#include "format/wire/block_receiver.h"
+#include "format/wire/block.h"
 
 namespace kestrel::repair {
 
@@ -34,7 +34,9 @@ class BulkDecoder {
   /// Takes a manifest's word on the stream, whose rows in that run go up to `end`.
   void follow(const wire::BulkWindow& window, std::uint64_t end, const Room& room, const RecallPage& recall);
   void take_row(std::uint64_t row, ByteView bytes, const FrameSink& sink);
-  void take_sum(const BulkSum& sum, ByteView bytes, wire::Checksum checks, const FrameSink& sink);
+  /// Says whether a sum that has come is of no use, and if so forgets it. Its bytes then need no check.
+  bool passes_over(const Sum& sum);
+  void take_sum(const Sum& sum, ByteView bytes, wire::Checksum checks, const FrameSink& sink);
   /// While it is set, no sum is used whose rows would have to be had again from the cache.
   void set_short_of_time(bool is_short) { short_of_time_ = is_short; }
 
@@ -70,9 +72,9 @@ class BulkDecoder {
   void probe(std::uint64_t row, const RecallPage& recall);
   /// Opens the sums that start among the rows from `from` on.
   void start_running(std::uint64_t from, const Room& room);
-  [[nodiscard]] bool is_usable(const BulkSum& sum) const;
+  [[nodiscard]] bool is_usable(const Sum& sum) const;
   /// Whether the sum has a missing row, and could be solved.
-  [[nodiscard]] bool wants(const BulkSum& sum);
+  [[nodiscard]] bool wants(const Sum& sum);
   /// Whether short sums will soon mend all that a long one could, or there is no time for one.
   [[nodiscard]] bool can_wait() const;
   void keep(std::uint64_t row, ByteView bytes, const FrameSink& sink);

@@ -7,11 +7,11 @@
 namespace kestrel::repair {
 namespace {
 
-TEST(BulkSum, ListsTheSameRowsThatItGivesFactors) {
+TEST(Sum, ListsTheSameRowsThatItGivesFactors) {
   for (const std::uint8_t class_bits : {0, 1, 3}) {
     for (const std::uint64_t end : {0, 1, 7, 600, 50'000, 50'010, 50'020, 50'033}) {
       const auto rows = static_cast<std::uint32_t>(std::min<std::uint64_t>(end, 20'000));
-      const BulkSum sum({end, rows, 20'000, class_bits, 10}, end, 1);
+      const Sum sum({end, rows, 20'000, class_bits, 10}, end, 1);
       std::map<std::uint64_t, std::uint8_t> listed;
       sum.each_term(0, [&](std::uint64_t row, std::uint8_t factor) { listed[row] = factor; });
       std::map<std::uint64_t, std::uint8_t> with_factors;
@@ -25,8 +25,8 @@ TEST(BulkSum, ListsTheSameRowsThatItGivesFactors) {
 }
 
 /// Others write receivers from the format's description, so these must not change.
-TEST(BulkSum, IsAsTheFormatSays) {
-  const BulkSum sum({50'000, 20'000, 20'000, 2, 10}, 50'010, 1);
+TEST(Sum, IsAsTheFormatSays) {
+  const Sum sum({50'000, 20'000, 20'000, 2, 10}, 50'010, 1);
   std::vector<std::pair<std::uint64_t, int>> terms;
   sum.each_term(0, [&](std::uint64_t row, std::uint8_t factor) { terms.emplace_back(row, factor); });
   EXPECT_EQ(terms.size(), 263);
@@ -69,7 +69,7 @@ class SolvedRow : public testing::Test {
   }
   /// `used(row)` says which row the sender really adds in the place of each, if any.
   void hear_sum(std::uint8_t number, const std::function<std::optional<std::uint64_t>(std::uint64_t)>& used) {
-    const BulkSum sum(kWindow, kRows, number);
+    const Sum sum(kWindow, kRows, number);
     Bytes total(kRowBytes + kCheckBytes);
     sum.each_term(0, [&](std::uint64_t row, std::uint8_t factor) {
       if (const std::optional<std::uint64_t> other = used(row))

@@ -15,6 +15,8 @@ bool is_nonzero(std::uint8_t coefficient) { return coefficient != 0; }
 }  // namespace
 
 void LinearSystem::Equation::add(std::uint8_t factor, const Equation& other) {
+  if (factor == 0) return;
+  if (sum.size() < other.sum.size()) sum.resize(other.sum.size());
   wire::add_multiple(factor, other.coefficients, coefficients);
   wire::add_multiple(factor, other.sum, sum);
 }

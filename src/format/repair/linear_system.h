@@ -20,7 +20,8 @@ class LinearSystem {
   using Term = std::pair<Unknown, std::uint8_t>;
   using Solution = std::pair<Unknown, Bytes>;
 
-  /// Says that the terms add up to `sum`, and gives the unknowns that this settles, oldest first.
+  /// Says that the terms add up to `sum`, and gives the unknowns that this settles, oldest first. A sum that
+  /// is shorter than the others goes on with zeros.
   std::vector<Solution> add(std::span<const Term> terms, Bytes sum);
   /// Gives up on the earlier rows, and keeps all that is known of the others alone.
   void forget_before(std::uint64_t row);

@@ -21,7 +21,7 @@ void ReportReceiver::take(const wire::Frame& frame, const wire::Block& block) {
   if (const auto* report = std::get_if<wire::ReportFrame>(&frame)) {
     take(*report, block);
   } else if (const auto* repair = std::get_if<wire::RepairFrame>(&frame)) {
-    if (!repair->recent) measure_rate(*repair, block.arrival);
+    measure_rate(*repair, block.arrival);
     take(*repair, block);
   } else if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame)) {
     learn_of(beacon->version, block.arrival);
@@ -61,9 +61,8 @@ void ReportReceiver::expect_rows(const wire::ReportFrame& frame, Part part, cons
     part.to = part.from + frame.row(place).size;
     vouchers.push_back({part, frame.digest(place), static_cast<std::uint16_t>(place)});
   }
-  rows_.expect(wire::block_id(block.label.epoch, wire::Traffic::kReport, frame.rows.first_number),
-               frame.row_count(), std::move(vouchers), block.arrival,
-               std::bind_front(&ReportReceiver::use, this));
+  rows_.expect({wire::Flow::kReportRows, block.label.sender(), frame.rows.first_number}, frame.row_count(),
+               std::move(vouchers), block.arrival, std::bind_front(&ReportReceiver::use, this));
 }
 
 void ReportReceiver::settle(bool overdue) {
@@ -77,25 +76,32 @@ void ReportReceiver::settle(bool overdue) {
 }
 
 void ReportReceiver::take(const wire::RepairFrame& frame, const wire::Block& block) {
-  block_ended_ = !frame.recent;
-  if (block_ended_) behind_rows_ = false;
-  if (!wants_repair()) sums_.clear();
-  for (const Section section : kSections)
-    streams_[section].take(frame.stream, frame.windows[section], frame.recent);
-  // A packet among the rows would wait for its voucher if it had none.
-  if (!frame.recent && !wants_repair()) return sums_.clear();
-  std::vector<Vouchers<Role>::Voucher> vouchers;
-  vouchers.reserve(frame.packets.size());
-  for (std::uint16_t place = 0; const auto& [section, row_class, digest] : frame.packets) {
-    const RowSum rows{frame.windows[section], row_class, frame.id_of(block.label.epoch, place)};
-    if (streams_[section].wants_repair())
-      vouchers.push_back({Sum{frame.stream, section, rows}, digest, place});
-    ++place;
+  block_ended_ = true;
+  behind_rows_ = false;
+  if (!wants_repair()) sums_.forget_runs();
+  for (const Section section : kSections) {
+    streams_[section].take(frame.stream, frame.windows[section], false);
+    if (!frame.short_sums.packets.empty())
+      streams_[section].take(frame.stream, frame.window_of(frame.short_sums, section), true);
   }
-  (frame.recent ? rows_ : sums_)
-      .expect(frame.id_of(block.label.epoch, 0), frame.packets.size(), std::move(vouchers), block.arrival,
-              std::bind_front(&ReportReceiver::use, this));
+  if (!wants_repair()) return sums_.clear();
+  expect_sums(frame, frame.long_sums, block);
+  expect_sums(frame, frame.short_sums, block);
   settle();
+}
+
+void ReportReceiver::expect_sums(const wire::RepairFrame& frame, const wire::RepairFrame::Sums& sums,
+                                 const wire::Block& block) {
+  if (sums.packets.empty()) return;
+  const wire::PacketId first = sums.first(block.label);
+  std::vector<Vouchers<Role>::Voucher> vouchers;
+  vouchers.reserve(sums.packets.size());
+  for (std::uint16_t place = 0; const auto& [section, row_class, digest] : sums.packets) {
+    const RowSum rows{frame.window_of(sums, section), row_class, first + place};
+    vouchers.push_back({StreamSum{frame.stream, section, rows}, digest, place++});
+  }
+  sums_.expect(first, sums.packets.size(), std::move(vouchers), block.arrival,
+               std::bind_front(&ReportReceiver::use, this));
 }
 
 void ReportReceiver::measure_rate(const wire::RepairFrame& frame, Instant arrival) {
@@ -104,7 +110,8 @@ void ReportReceiver::measure_rate(const wire::RepairFrame& frame, Instant arriva
   const double kept = 1 - step / kRateMemorySeconds;
   recent_seconds_ = recent_seconds_ * kept + step;
   for (const Section section : kSections) {
-    const auto packets = std::ranges::count(frame.packets, section, &wire::RepairFrame::Packet::section);
+    const auto packets =
+        std::ranges::count(frame.long_sums.packets, section, &wire::RepairFrame::Packet::section);
     recent_packets_[section] = recent_packets_[section] * kept + static_cast<double>(packets);
   }
 }
@@ -117,7 +124,7 @@ std::optional<Duration> ReportReceiver::repair_time(Section section) const {
 }
 
 bool ReportReceiver::use(const Role& role, const wire::RowPacket& packet) {
-  if (const auto* sum = std::get_if<Sum>(&role)) {
+  if (const auto* sum = std::get_if<StreamSum>(&role)) {
     streams_[sum->section].take(sum->stream, sum->rows, packet.row);
     return true;
   }
@@ -132,12 +139,18 @@ bool ReportReceiver::wants_repair() const {
 }
 
 bool ReportReceiver::take(const wire::RowPacket& packet, Instant arrival) {
-  const bool among_rows = wire::traffic_of(packet.id) == wire::Traffic::kReport;
-  if (!among_rows && !wants_repair()) return false;
+  const bool is_row = packet.id.flow == wire::Flow::kReportRows;
+  if (!is_row && !wants_repair()) return false;
+  const auto is_wanted = [this](const Role& role) {
+    const auto* sum = std::get_if<StreamSum>(&role);
+    return sum == nullptr || streams_[sum->section].wants_repair();
+  };
   bool fills_hole = false;
-  (among_rows ? rows_ : sums_).take(packet, arrival, [&](const Role& role, const wire::RowPacket& vouched) {
+  const auto fill = [&](const Role& role, const wire::RowPacket& vouched) {
     fills_hole = use(role, vouched);
-  });
+  };
+  Vouchers<Role>& vouchers = is_row ? rows_ : sums_;
+  if (!vouchers.redeem(packet, is_wanted, fill)) vouchers.keep(packet, arrival);
   const std::size_t waiting = arriving_.size();
   settle();
   return fills_hole || arriving_.size() < waiting;

@@ -47,13 +47,13 @@ class ReportReceiver {
   };
   /// A version, a section and a place in its report. Unlike a stream's offsets, all senders agree on it.
   using Reach = std::tuple<Version, Section, std::size_t>;
-  struct Sum {
+  struct StreamSum {
     wire::StreamId stream;
     Section section = kFirstSection;
     RowSum rows;
   };
-  using Role = std::variant<Part, Sum>;
-  /// Nothing vouches yet for the packets whose frame is waiting for parity, so they must not crowd out pages.
+  using Role = std::variant<Part, StreamSum>;
+  /// Nothing vouches yet for the packets whose frame has yet to come, so they must not crowd out pages.
   static constexpr std::size_t kMostVoucherBytes = 48'000;
   /// Rows wait while their block does, and those of one block may have a frame each.
   static constexpr std::size_t kMostRowVoucherBytes = 64'000;
@@ -61,6 +61,8 @@ class ReportReceiver {
   void take(const wire::ReportFrame& frame, const wire::Block& block);
   void expect_rows(const wire::ReportFrame& frame, Part part, const wire::Block& block);
   void take(const wire::RepairFrame& frame, const wire::Block& block);
+  void expect_sums(const wire::RepairFrame& frame, const wire::RepairFrame::Sums& sums,
+                   const wire::Block& block);
   void measure_rate(const wire::RepairFrame& frame, Instant arrival);
   /// Says whether it may have filled a hole in a version that has been sent.
   bool use(const Role& role, const wire::RowPacket& packet);
@@ -70,7 +72,7 @@ class ReportReceiver {
   void learn_of(Version version, Instant arrival);
 
   BySection<ReportStream> streams_;
-  Vouchers<Role> rows_{kMostRowVoucherBytes};  ///< With the sums over the recent ones.
+  Vouchers<Role> rows_{kMostRowVoucherBytes};
   Vouchers<Role> sums_{kMostVoucherBytes};
   /// The newest block's parts, from the first that lacks rows. Those are not missed until a later block
   /// comes.

@@ -21,8 +21,8 @@ constexpr Version kWindowVersions = 200;
 struct Aired {
   Epoch epoch = 0;
   std::vector<wire::Frame> frames;
-  std::vector<std::pair<wire::BlockId, Bytes>> rows;
-  std::vector<std::pair<wire::BlockId, Bytes>> repair;
+  std::vector<std::pair<wire::PacketId, Bytes>> rows;
+  std::vector<std::pair<wire::PacketId, Bytes>> repair;
 };
 
 /// Sends one section alone.
@@ -46,15 +46,14 @@ class Sender {
     }
     starts_.push_back(end_);
     buffer_.write(buffer_.position_of(std::exchange(end_, end_ + record.size())), record);
-    if (in_rows) add_repair(aired, true);
-    add_repair(aired, false);
+    add_repair(aired);
     return aired;
   }
 
   Epoch epoch;
   Section section = kFirstSection;
   bool in_rows = false;
-  std::size_t recent_packets = 0;  ///< Over the last two versions.
+  std::size_t short_packets = 0;  ///< Over the last two versions.
   std::uint8_t classes = 2;
   std::size_t packets = 6;
   std::size_t window_versions = kWindowVersions;
@@ -65,8 +64,9 @@ class Sender {
     Bytes& digests = digests_.emplace_back();
     for (std::size_t place = 0; place < frame.row_count(); ++place) {
       const ByteView row = record.subspan(frame.row(place).at, frame.row(place).size);
-      aired.rows.emplace_back(wire::block_id(epoch, wire::Traffic::kReport, rows_made_++),
-                              Bytes(row.begin(), row.end()));
+      aired.rows.emplace_back(
+          wire::PacketId{wire::Flow::kReportRows, static_cast<std::uint8_t>(epoch), rows_made_++},
+          Bytes(row.begin(), row.end()));
       Writer(digests).raw(wire::short_digest_of(row));
     }
     frame.rows.digests = digests;
@@ -76,17 +76,24 @@ class Sender {
     return starts_[starts_.size() - std::min(starts_.size(), versions)] / id_.row_bytes;
   }
 
-  void add_repair(Aired& aired, bool recent) {
-    std::uint32_t& number = recent ? rows_made_ : made_;
-    wire::RepairFrame frame{.stream = id_, .first_number = number, .recent = recent};
-    wire::RepairWindow& window = frame.windows[section];
-    window = recent ? wire::RepairWindow{first_row_of_last(2), end_}
-                    : wire::RepairWindow{first_row_of_last(window_versions), end_, classes};
-    for (std::size_t place = 0; place < (recent ? recent_packets : packets); ++place, ++number) {
-      const RowSum sum{window, static_cast<std::uint8_t>(number % window.classes), frame.id_of(epoch, place)};
+  void add_sums(Aired& aired, const wire::RepairFrame& frame, wire::RepairFrame::Sums& sums,
+                std::size_t count, std::uint32_t& number) {
+    sums.first_number = number;
+    const wire::RepairWindow window = frame.window_of(sums, section);
+    for (std::size_t place = 0; place < count; ++place, ++number) {
+      const RowSum sum{window, static_cast<std::uint8_t>(number % window.classes),
+                       sums.first({.epoch = epoch}) + place};
       const Bytes& row = aired.repair.emplace_back(sum.packet, sum_rows(buffer_, sum)).second;
-      frame.packets.push_back({section, sum.row_class, wire::short_digest_of(row)});
+      sums.packets.push_back({section, sum.row_class, wire::short_digest_of(row)});
     }
+  }
+
+  void add_repair(Aired& aired) {
+    wire::RepairFrame frame{.stream = id_};
+    frame.windows[section] = {first_row_of_last(window_versions), end_, classes};
+    frame.short_from[section] = first_row_of_last(2);
+    if (in_rows) add_sums(aired, frame, frame.short_sums, short_packets, short_made_);
+    add_sums(aired, frame, frame.long_sums, packets, made_);
     aired.frames.emplace_back(std::move(frame));
   }
 
@@ -95,8 +102,9 @@ class Sender {
   std::vector<wire::StreamOffset> starts_;
   wire::StreamOffset end_ = 0;
   std::deque<Bytes> digests_;
-  std::uint32_t rows_made_ = 0xFF'FF80;
-  std::uint32_t made_ = 0xFF'FF00;  // Packet numbers wrap soon.
+  std::uint32_t rows_made_ = 0xFFFF'FF80;
+  std::uint32_t short_made_ = 0;
+  std::uint32_t made_ = 0xFFFF'FF00;  // Packet numbers wrap soon.
 };
 
 class Repair : public testing::Test {
@@ -362,7 +370,7 @@ TEST_F(Repair, ForgedPacketsChangeNothing) {
       for (const auto& [id, row] : aired.repair) {
         receiver.take(wire::RowPacket{id, noise(row.size())}, now);
         receiver.take(wire::RowPacket{id, noise(1 + random() % 400)}, now);
-        receiver.take(wire::RowPacket{id + (wire::BlockId{1} << 32U), row}, now);
+        receiver.take(wire::RowPacket{id + 1, row}, now);
       }
     };
     forge();
@@ -380,7 +388,7 @@ TEST_F(Repair, LargeForgedPacketsTakeLittleMemory) {
   fade(50);
   hear_frames(next());
   for (std::uint32_t number = 0; number < 100; ++number)
-    receiver.take(wire::RowPacket{wire::block_id(99, wire::Traffic::kRepair, number), noise(8900)}, now);
+    receiver.take(wire::RowPacket{{wire::Flow::kLongSums, 99, number}, noise(8900)}, now);
   EXPECT_LT(receiver.own_bytes(), 64'000);
 }
 
@@ -453,7 +461,7 @@ class LargeReports : public Repair {
     most_body = 7000;
     sender.section = kOtherSection;
     sender.in_rows = true;
-    sender.recent_packets = 2;
+    sender.short_packets = 2;
     sender.packets = 4;
     run(kWindowVersions);
   }
@@ -476,7 +484,7 @@ TEST_F(LargeReports, CostNoMoreRepairThanTheRowsThatWereLost) {
 }
 
 TEST_F(LargeReports, AreMendedByBothKindsOfSumWhereNeitherWouldBeEnough) {
-  sender.recent_packets = 4;
+  sender.short_packets = 4;
   sender.classes = 16;
   run(2);
   int behind = 0;
@@ -544,7 +552,7 @@ TEST_F(LargeReports, EndNoSilenceByRowsThatComeLongAfterTheirBlock) {
   EXPECT_EQ(receiver.last_news(), announced);
 }
 
-TEST_F(LargeReports, AreMendedByTheRecentSumsWhereTheWindowIsNotKept) {
+TEST_F(LargeReports, AreMendedByTheShortSumsWhereTheWindowIsNotKept) {
   for (int version = 0; version < 100; ++version) {
     const Position before = stream().cursor();
     Aired aired = next();
@@ -579,7 +587,7 @@ TEST_F(LargeReports, TakeNoForgedRow) {
     const auto forge = [&] {
       for (const auto& [id, row] : aired.rows) {
         receiver.take(wire::RowPacket{id, noise(row.size())}, now);
-        receiver.take(wire::RowPacket{id + (wire::BlockId{1} << 32U), row}, now);
+        receiver.take(wire::RowPacket{id + 1, row}, now);
         receiver.take(wire::RowPacket{id + 1, noise(8900)}, now);
       }
     };
@@ -594,17 +602,17 @@ TEST_F(LargeReports, TakeNoForgedRow) {
 }
 
 TEST_F(LargeReports, AreKnownToBeWholeBehindAHole) {
-  sender.packets = sender.recent_packets = 0;
+  sender.packets = sender.short_packets = 0;
   fade(1);
   const Aired aired = next();
   hear_frames(aired);
-  EXPECT_FALSE(stream().has_waiting(bodies.size()));
+  EXPECT_FALSE(stream().waiting(bodies.size()));
   hear_rows(aired);
-  EXPECT_TRUE(stream().has_waiting(bodies.size()));
+  EXPECT_TRUE(stream().waiting(bodies.size()));
 }
 
 TEST(WindowCode, CoefficientsAreAsDocumented) {
-  EXPECT_THAT((std::array{coefficient(0, 0), coefficient(wire::block_id(7, wire::Traffic::kRepair, 1), 2)}),
+  EXPECT_THAT((std::array{coefficient(0, 0), coefficient(0x0200'0001'0000'0007, 2)}),
               testing::ElementsAre(1, 210));
 }
 

@@ -37,12 +37,13 @@ void ReportStream::change_stream(const wire::ReportFrame& frame) {
   if (decoder_) decoder->copy_before(cursor_, *decoder_);
   decoder_ = std::move(decoder);
   id_ = frame.stream;
-  window_ = recent_ = {};
+  window_ = short_window_ = {};
   summed_ = 0;
   starts_.clear();
   newest_ = {};
   damaged_ = false;
   // Otherwise the reports that this receiver lacks may still be at the new stream's start.
+  resumed_at_ = last == 0 ? frame.version : 0;
   if (last == 0 || frame.version <= last + 1) cursor_ = decoder_->buffer().position_of(frame.offset);
 }
 
@@ -68,10 +69,10 @@ void ReportStream::take(const wire::StreamId& id, wire::StreamOffset offset, Byt
   if (decoder_ && id == id_) decoder_->write(buffer().position_of(offset), bytes);
 }
 
-void ReportStream::take(const wire::StreamId& id, const wire::RepairWindow& window, bool recent) {
+void ReportStream::take(const wire::StreamId& id, const wire::RepairWindow& window, bool is_short) {
   if (!decoder_ || id != id_) return;
-  if (recent) {
-    recent_ = window;
+  if (is_short) {
+    short_window_ = window;
     return;
   }
   // The new window may have rows that are still on their way, so this goes by the last. A late frame from a
@@ -82,7 +83,7 @@ void ReportStream::take(const wire::StreamId& id, const wire::RepairWindow& wind
   if (is_settled || decoder_->equation_bytes() > 3 * window_bytes + kMaxFrameBytes)
     decoder_->forget_equations();
   window_ = window;
-  if (recent_.end < window.end) recent_ = {};
+  if (short_window_.end < window.end) short_window_ = {};
   summed_ = std::max(summed_, window.end);
 }
 
@@ -91,7 +92,7 @@ void ReportStream::take(const wire::StreamId& id, const RowSum& sum, ByteView pa
 }
 
 bool ReportStream::wants_repair() const {
-  return decoder_ && (decoder_->needs(window_) || decoder_->needs(recent_));
+  return decoder_ && (decoder_->needs(window_) || decoder_->needs(short_window_));
 }
 
 bool ReportStream::lacks(const wire::StreamId& id, wire::StreamOffset from, wire::StreamOffset to) const {
@@ -99,10 +100,14 @@ bool ReportStream::lacks(const wire::StreamId& id, wire::StreamOffset from, wire
   return decoder_->first_missing(std::max(buffer().position_of(from), cursor_)) < buffer().position_of(to);
 }
 
-bool ReportStream::has_waiting(Version version) const {
+std::optional<StreamRecord> ReportStream::waiting(Version version) const {
   const auto start = starts_.find(version);
-  return start != starts_.end() &&
-         decoder_->first_missing(start->second.position) >= start->second.position + start->second.size;
+  if (start == starts_.end()) return std::nullopt;
+  const StreamRecord record{version, start->second.position, start->second.size};
+  if (record.size < kLeastRecordBytes ||
+      decoder_->first_missing(record.position) < record.position + record.size)
+    return std::nullopt;
+  return record;
 }
 
 std::optional<std::size_t> ReportStream::packets_lacking() const {
@@ -148,7 +153,8 @@ void ReportStream::advance(const StreamRecord& record, Instant now) {
 
 bool ReportStream::repairable() const {
   if (damaged_ || !wants_repair()) return false;
-  return decoder_->may_solve(decoder_->first_missing(cursor_), decoder_->needs(window_) ? window_ : recent_);
+  return decoder_->may_solve(decoder_->first_missing(cursor_),
+                             decoder_->needs(window_) ? window_ : short_window_);
 }
 
 /// Each skip costs a terminal a pass over all that it holds, and the reports between two are of no use to it.
@@ -157,6 +163,7 @@ void ReportStream::pass_hopeless_holes(Instant now) {
     if (start.position <= decoder_->first_missing(cursor_)) continue;
     if (now - start.heard <= kLateness || repairable()) return;
     cursor_ = start.position;
+    resumed_at_ = version;
   }
 }
 
@@ -183,6 +190,7 @@ bool ReportStream::give_up(const Patience& patience, Instant now) {
   if (hopeful && !patience.out_of_memory) return false;
   if (patience.out_of_memory) decoder_->forget_equations();
   cursor_ = resumes;
+  resumed_at_ = starts_.begin()->first;
   given_up_at_ = now;
   damaged_ = false;
   if (!patience.replay_pending) pass_hopeless_holes(now);

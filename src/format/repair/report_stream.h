@@ -37,13 +37,13 @@ class ReportStream {
   void take(const wire::ReportFrame& frame, Epoch epoch, Instant arrival);
   /// Takes bytes that have followed their frame.
   void take(const wire::StreamId& id, wire::StreamOffset offset, ByteView bytes);
-  void take(const wire::StreamId& id, const wire::RepairWindow& window, bool recent);
+  void take(const wire::StreamId& id, const wire::RepairWindow& window, bool is_short);
   void take(const wire::StreamId& id, const RowSum& sum, ByteView packet);
   [[nodiscard]] bool wants_repair() const;
   /// Whether it still waits for any of these bytes.
   [[nodiscard]] bool lacks(const wire::StreamId& id, wire::StreamOffset from, wire::StreamOffset to) const;
-  /// Whether it has a report that lies behind a hole.
-  [[nodiscard]] bool has_waiting(Version version) const;
+  /// A report that lies whole behind a hole.
+  [[nodiscard]] std::optional<StreamRecord> waiting(Version version) const;
   /// About how many more repair packets will bring it up to date. Nothing if they cannot.
   [[nodiscard]] std::optional<std::size_t> packets_lacking() const;
 
@@ -52,6 +52,8 @@ class ReportStream {
   void advance(const StreamRecord& record, Instant now);
   /// Zero until there has been one.
   [[nodiscard]] Version taken() const { return taken_; }
+  /// No earlier report will be given any more.
+  [[nodiscard]] Version awaited() const { return std::max(taken_ + 1, resumed_at_); }
   /// When it last gave up on a hole.
   [[nodiscard]] Instant given_up_at() const { return given_up_at_; }
   /// Stops waiting for what next() lacks if it is time to, and says whether it did. Later holes that are past
@@ -97,10 +99,11 @@ class ReportStream {
   Epoch epoch_ = 0;  ///< The latest in which that stream has been heard.
   std::unique_ptr<StreamDecoder> decoder_;
   wire::RepairWindow window_;
-  wire::RepairWindow recent_;
+  wire::RepairWindow short_window_;
   wire::StreamOffset summed_ = 0;  ///< The furthest that any window has reached.
   Position cursor_ = 0;            ///< The start of the first report that has not been taken.
   Version taken_ = 0;
+  Version resumed_at_ = 0;               ///< Where it began, or last went on after a hole.
   std::deque<StreamRecord> kept_;        ///< Whole reports of an earlier stream that have yet to be taken.
   std::optional<StreamRecord> checked_;  ///< The last whose checksum held. It may wait for other channels.
   Instant advanced_;

@@ -4,7 +4,7 @@
 
 namespace kestrel::repair {
 
-void RunningSums::open(const BulkSum& sum) {
+void RunningSums::open(const Sum& sum) {
   if (const std::size_t classes = std::size_t{1} << sum.class_bits(); by_class_.size() != classes) {
     by_class_.assign(classes, {});
     count_ = 0;
@@ -19,7 +19,11 @@ void RunningSums::add(std::uint64_t row, ByteView bytes) {
   }
 }
 
-std::optional<Bytes> RunningSums::take(const BulkSum& sum) {
+bool RunningSums::has(const Sum& sum) const {
+  return std::ranges::count(by_class_[sum.row_class() & (by_class_.size() - 1)], sum, &Running::sum) > 0;
+}
+
+std::optional<Bytes> RunningSums::take(const Sum& sum) {
   std::vector<Running>& sums = by_class_[sum.row_class() & (by_class_.size() - 1)];
   const auto found = std::ranges::find(sums, sum, &Running::sum);
   if (found == sums.end()) return std::nullopt;

@@ -15,11 +15,12 @@ class RunningSums {
   explicit RunningSums(std::size_t row_bytes) : row_bytes_(row_bytes) {}
 
   /// Call before any of its rows has been added.
-  void open(const BulkSum& sum);
+  void open(const Sum& sum);
   /// Call once with each row, in any order.
   void add(std::uint64_t row, ByteView bytes);
+  [[nodiscard]] bool has(const Sum& sum) const;
   /// The sum's terms from all the rows that have been added, if it has been running from its start.
-  std::optional<Bytes> take(const BulkSum& sum);
+  std::optional<Bytes> take(const Sum& sum);
   template <typename Unwanted>
   void drop_if(const Unwanted& unwanted) {
     for (std::vector<Running>& sums : by_class_) {
@@ -34,7 +35,7 @@ class RunningSums {
  private:
   static constexpr std::size_t kBytesPerSum = 96;
   struct Running {
-    BulkSum sum;
+    Sum sum;
     Bytes total;
   };
 

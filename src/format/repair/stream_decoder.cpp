@@ -71,19 +71,18 @@ void StreamDecoder::substitute(LinearSystem& system) {
 }
 
 std::vector<LinearSystem::Term> StreamDecoder::unknown_terms(const RowSum& sum) const {
-  const auto& [first_row, end, classes] = sum.window;
   const std::size_t row_bytes = buffer_.row_bytes();
   std::vector<LinearSystem::Term> terms;
-  for (std::uint64_t row = first_row;; ++row) {
-    row = first_of_class(row_at(first_missing(buffer_.row_start(row))), sum.row_class, classes);
-    if (row * row_bytes >= end) return terms;
+  const std::uint64_t first = row_at(first_missing(buffer_.row_start(sum.window.first_row)));
+  sum.terms(row_bytes).each_term(first, [&](std::uint64_t row, std::uint8_t factor) {
     if (const std::size_t missing =
-            missing_prefix(row, std::min<std::uint64_t>(row_bytes, end - row * row_bytes)))
-      terms.push_back({{row, missing}, coefficient(sum.packet, row)});
-  }
+            missing_prefix(row, std::min<std::uint64_t>(row_bytes, sum.window.end - row * row_bytes)))
+      terms.push_back({{row, missing}, factor});
+  });
+  return terms;
 }
 
-// The recent sums and those of the classes would each have to outrun the loss alone, if they were never
+// The short sums and those of the classes would each have to outrun the loss alone, if they were never
 // solved together.
 LinearSystem& StreamDecoder::system_for(const RowSum& sum) {
   const Stretch window(buffer_.row_start(sum.window.first_row), buffer_.position_of(sum.window.end));

@@ -38,14 +38,14 @@ class StreamDecoder {
  private:
   using Stretch = boost::icl::right_open_interval<Position>;
   /// While no more rows than this are missing, all classes are solved together.
-  static constexpr std::size_t kMostJointRows = 64;
+  static constexpr std::size_t kMostJointRows = 160;
 
   [[nodiscard]] std::uint64_t row_at(Position position) const {
     return static_cast<std::uint64_t>(position - buffer_.position_of(0)) / buffer_.row_bytes();
   }
   /// How many of a row's first `bytes` it takes to include every missing one.
   [[nodiscard]] std::size_t missing_prefix(std::uint64_t row, std::size_t bytes) const;
-  /// The rows of a sum that are not known.
+  /// The rows of a sum that are not known, newest first.
   [[nodiscard]] std::vector<LinearSystem::Term> unknown_terms(const RowSum& sum) const;
   LinearSystem& system_for(const RowSum& sum);
   void solve(LinearSystem& system, std::span<const LinearSystem::Term> terms, Bytes sum);

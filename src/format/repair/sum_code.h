@@ -1,32 +1,54 @@
-// The erasure code of the bulk streams: which rows each sum takes, and how a row is checked.
+// The erasure code of every stream: which rows each sum takes, and how a row is checked.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 
-#include "format/repair/window_code.h"
+#include "format/wire/manifest.h"
 
 namespace kestrel::repair {
+
+/// Bits that look random, and that both ends can work out.
+constexpr std::uint32_t scramble(std::uint64_t seed, std::uint64_t number) {
+  std::uint64_t mixed = (seed ^ (seed >> 32U)) * 0x9E37'79B9'7F4A'7C15U + number;
+  for (int round = 0; round < 2; ++round) mixed = (mixed ^ (mixed >> 32U)) * 0xD6E8'FEB8'6659'FD93U;
+  return mixed >> 32U;
+}
+
+/// Never zero.
+constexpr std::uint8_t coefficient(std::uint64_t seed, std::uint64_t row) {
+  return scramble(seed, row) % 255 + 1;
+}
 
 /// A sum of rows of one class. A short one takes them all. A long one takes older rows ever more thinly. A
 /// loss that is still unsolved after a long time is a large one, so the sum still meets it, at a tenth of the
 /// work.
-class BulkSum {
+class Sum {
  public:
-  /// A short sum reaches back over this many rows of its class.
+  /// A short sum reaches back over at most this many rows of its class.
   static constexpr std::uint32_t kShortReach = 200;
+  /// In a bulk stream it reaches only so far that each row is in five, since terminals add up them all.
+  static constexpr std::uint32_t short_reach(const wire::BulkWindow& window) {
+    return std::min(kShortReach, 20U * window.spacing);
+  }
   /// A slow stream has extra sums between the regular ones, which reach back over this many.
   static constexpr std::uint32_t kExtraReach = 16;
   /// One regular sum in this many is short.
   static constexpr std::uint32_t kSumsForEachShort = 4;
 
-  /// The sum of the rows before `end` that has this number among those there, from 1.
-  BulkSum(const wire::BulkWindow& window, std::uint64_t end, std::uint8_t number);
+  /// Over the rows from `first` up to `end`. One within the short reach is always short.
+  Sum(std::uint64_t seed, std::uint64_t first, std::uint64_t end, std::uint8_t class_bits,
+      std::uint8_t row_class, bool is_short);
+  /// The sum of a bulk stream's rows before `end` that has this number among those there, from 1.
+  Sum(const wire::BulkWindow& window, std::uint64_t end, std::uint8_t number)
+      : Sum(window, end, number, short_reach(window)) {}
+  Sum(const wire::BulkWindow& window, std::uint64_t end, std::uint8_t number, std::uint32_t short_rows);
 
-  bool operator==(const BulkSum&) const = default;
+  bool operator==(const Sum&) const = default;
 
   /// No earlier row is a part of it.
   [[nodiscard]] std::uint64_t first() const { return end() - reach_; }
-  [[nodiscard]] std::uint64_t end() const { return seed_ >> kNumberBits; }
+  [[nodiscard]] std::uint64_t end() const { return end_; }
   [[nodiscard]] std::uint8_t class_bits() const { return class_bits_; }
   [[nodiscard]] std::uint8_t row_class() const { return row_class_; }
   [[nodiscard]] bool is_short() const { return is_short_; }
@@ -66,6 +88,7 @@ class BulkSum {
   }
 
   std::uint64_t seed_;
+  std::uint64_t end_;
   std::uint32_t reach_;
   std::uint8_t class_bits_;
   std::uint8_t row_class_;

@@ -1,10 +1,10 @@
-// Matches packets that are no blocks with the signed frames that give their digests, whichever comes first.
+// Matches rows and sums with the signed frames that give their digests, whichever comes first.
 #pragma once
 
 #include <algorithm>
 #include <deque>
 
-#include "format/wire/block_receiver.h"
+#include "format/wire/block.h"
 
 namespace kestrel::repair {
 
@@ -21,29 +21,50 @@ class Vouchers {
 
   /// Bounds the memory of the vouchers, and again that of the packets that wait for theirs.
   explicit Vouchers(std::size_t most_bytes) : most_bytes_(most_bytes) {}
+  void set_most_bytes(std::size_t bytes) { most_bytes_ = bytes; }
 
   /// Takes the vouchers, by rising place, for a run of `count` packets whose numbers follow on from `first`.
   /// Calls `use(role, packet)` for those packets that have already come.
   template <typename Use>
-  void expect(wire::BlockId first, std::size_t count, std::vector<Voucher> vouchers, Instant now,
+  void expect(wire::PacketId first, std::size_t count, std::vector<Voucher> vouchers, Instant now,
               const Use& use) {
     if (runs_.size() >= kRunsOnTheirWay) compact(runs_[runs_.size() - kRunsOnTheirWay]);
     run_bytes_ += runs_.emplace_back(Run{first, count, std::move(vouchers), now}).memory_bytes();
     for (; runs_.size() > kRunsOnTheirWay &&
-           (run_bytes_ > most_bytes_ || now - runs_.front().heard > wire::ShardCollector::kPatience);
+           (run_bytes_ > most_bytes_ || now - runs_.front().heard > wire::kPacketPatience);
          runs_.pop_front())
       run_bytes_ -= runs_.front().memory_bytes();
     std::erase_if(early_, [&](const Early& packet) {
-      const bool done = redeem({packet.id, packet.row}, use) || now - packet.arrival > kLongestWait;
+      const bool is_its = runs_.back().has(packet.id);
+      if (is_its)
+        redeem(
+            {packet.id, packet.row}, [](const Role&) { return true; }, use);
+      const bool done = is_its || now - packet.arrival > kLongestWait;
       if (done) early_bytes_ -= sizeof packet + packet.row.size();
       return done;
     });
   }
 
-  /// Calls `use(role, packet)` if the packet is vouched for and has not come before.
-  template <typename Use>
-  void take(const wire::RowPacket& packet, Instant arrival, const Use& use) {
-    if (redeem(packet, use)) return;
+  /// Calls `use(role, packet)` if the packet is vouched for and has not come before. It hashes none whose
+  /// role is not `wanted(role)`. Says whether it is done with the packet, which it is not if that may be
+  /// false.
+  template <typename Wanted, typename Use>
+  bool redeem(const wire::RowPacket& packet, const Wanted& wanted, const Use& use) {
+    Run* run = run_of(packet.id);
+    if (run == nullptr) return false;
+    const std::size_t place = packet.id.number - run->first.number;
+    const auto voucher = std::ranges::lower_bound(run->vouchers, place, {}, &Voucher::place);
+    if (voucher == run->vouchers.end() || voucher->place != place || voucher->used) return true;
+    const bool is_wanted = wanted(voucher->role);
+    if (is_wanted && wire::short_digest_of(packet.row) != voucher->digest) return false;
+    voucher->used = true;
+    if (is_wanted) use(voucher->role, packet);
+    return true;
+  }
+
+  /// Has a packet wait for its run, unless that is known.
+  void keep(const wire::RowPacket& packet, Instant arrival) {
+    if (run_of(packet.id) != nullptr) return;
     early_.push_back({packet.id, {packet.row.begin(), packet.row.end()}, arrival});
     early_bytes_ += sizeof(Early) + packet.row.size();
     shed(most_bytes_);
@@ -66,29 +87,24 @@ class Vouchers {
 
  private:
   static constexpr std::size_t kRunsOnTheirWay = 2;
-  /// For a frame that needs its parity, or a slower line.
+  /// For a seal that must be solved for, or a slower line.
   static constexpr Duration kLongestWait = std::chrono::seconds(1);
 
   struct Run {
-    wire::BlockId first = 0;
+    wire::PacketId first;
     std::size_t count = 0;
     std::vector<Voucher> vouchers;
     Instant heard;
 
-    /// Past the count if the packet is not of this run.
-    [[nodiscard]] std::size_t place_of(wire::BlockId id) const {
-      const std::uint32_t place = wire::number_of(id - first);
-      return wire::block_id(wire::epoch_of(first), wire::traffic_of(first), wire::number_of(first) + place) ==
-                     id
-                 ? place
-                 : count;
+    [[nodiscard]] bool has(wire::PacketId id) const {
+      return id.number - first.number < count && id.flow == first.flow && id.sender == first.sender;
     }
     [[nodiscard]] std::size_t memory_bytes() const {
       return sizeof(Run) + vouchers.capacity() * sizeof(Voucher);
     }
   };
   struct Early {
-    wire::BlockId id = 0;
+    wire::PacketId id;
     Bytes row;
     Instant arrival;
   };
@@ -100,18 +116,10 @@ class Vouchers {
     run_bytes_ += run.memory_bytes();
   }
 
-  /// Says whether the packet's run is known.
-  template <typename Use>
-  bool redeem(const wire::RowPacket& packet, const Use& use) {
-    const auto run = std::find_if(runs_.rbegin(), runs_.rend(),
-                                  [&](const Run& each) { return each.place_of(packet.id) < each.count; });
-    if (run == runs_.rend()) return false;
-    const std::size_t place = run->place_of(packet.id);
-    const auto voucher = std::ranges::lower_bound(run->vouchers, place, {}, &Voucher::place);
-    if (voucher == run->vouchers.end() || voucher->place != place || voucher->used) return true;
-    voucher->used = wire::short_digest_of(packet.row) == voucher->digest;
-    if (voucher->used) use(voucher->role, packet);
-    return true;
+  Run* run_of(wire::PacketId id) {
+    const auto run =
+        std::find_if(runs_.rbegin(), runs_.rend(), [&](const Run& each) { return each.has(id); });
+    return run == runs_.rend() ? nullptr : &*run;
   }
 
   std::size_t most_bytes_;

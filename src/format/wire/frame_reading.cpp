@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t kMaxSpans = 16;
 constexpr std::size_t kLeastRowBytes = 64;
+constexpr unsigned kMostRepairClassBits = 7;
 
 /// Of things that take at least a byte each.
 std::size_t read_count(Reader& in, std::size_t most = SIZE_MAX) {
@@ -73,19 +74,31 @@ Frame read_repair(Reader& in) {
   RepairFrame frame{.stream = read_stream(in)};
   for (RepairWindow& window : frame.windows) {
     window.first_row = in.bounded<std::uint64_t>((std::uint64_t{1} << 60U) / frame.stream.row_bytes);
-    window.end = window.first_row * frame.stream.row_bytes + in.bounded(kReplayableBytes);
-    window.classes = in.bounded<std::uint8_t>();
-    if (window.classes == 0) throw FormatError("a repair window has no classes");
+    window.end = window.first_row * frame.stream.row_bytes + in.bounded(kMostRepairWindowBytes);
+    window.classes = 1U << in.bounded<unsigned>(kMostRepairClassBits);
   }
-  frame.first_number = in.bounded<std::uint32_t>();
-  for (auto left = read_count(in, UINT16_MAX); left > 0; --left) {
-    RepairFrame::Packet& packet = frame.packets.emplace_back(RepairFrame::Packet{read_section(in)});
-    packet.row_class = in.bounded<std::uint8_t>(frame.windows[packet.section].classes - 1U);
-    std::ranges::copy(in.raw(packet.digest.size()), packet.digest.begin());
+  for (RepairFrame::Sums* sums : {&frame.long_sums, &frame.short_sums}) {
+    sums->packets.resize(read_count(in, in.remaining() / sizeof(ShortDigest)));
+    if (!sums->packets.empty()) sums->first_number = in.bounded<std::uint32_t>();
+    for (RepairFrame::Packet& packet : sums->packets) {
+      const auto role = in.bounded<std::uint8_t>();
+      packet = {static_cast<Section>(role % kSections.size()),
+                static_cast<std::uint8_t>(role / kSections.size())};
+      if (packet.row_class >= frame.window_of(*sums, packet.section).classes)
+        throw FormatError("a sum is of a class that its window lacks");
+      std::ranges::copy(in.raw(packet.digest.size()), packet.digest.begin());
+    }
   }
-  frame.recent = in.bounded<std::uint8_t>(1) == 1;
+  if (frame.short_sums.packets.empty()) return frame;
+  for (const Section section : kSections) {
+    const RepairWindow& window = frame.windows[section];
+    frame.short_from[section] =
+        window.first_row + in.bounded(window.end / frame.stream.row_bytes - window.first_row);
+  }
   return frame;
 }
+
+Frame read_symbol(Reader& in) { return SymbolFrame{in.rest()}; }
 
 Frame read_manifest_frame(Reader& in) { return read_manifest(in); }
 
@@ -201,13 +214,18 @@ Frame read_beacon(Reader& in) {
 }
 
 /// A frame's kind on air is one more than its place here, and in Frame.
-constexpr std::array kReaders{read_report,  read_page,   read_rows,   read_model,         read_window,
-                              read_history, read_beacon, read_repair, read_manifest_frame};
+constexpr std::array kReaders{read_report,  read_page,   read_rows,   read_model,          read_window,
+                              read_history, read_beacon, read_repair, read_manifest_frame, read_symbol};
 static_assert(kReaders.size() == std::variant_size_v<Frame>);
 
 template <typename Kind>
+bool begins_with(ByteView frames) {
+  return !frames.empty() && frames.front() == Frame(Kind{}).index() + 1;
+}
+
+template <typename Kind>
 std::optional<Kind> first_as(ByteView frames) {
-  if (frames.empty() || frames.front() != Frame(Kind{}).index() + 1) return std::nullopt;
+  if (!begins_with<Kind>(frames)) return std::nullopt;
   try {
     Reader in(frames);
     return std::get<Kind>(read_frame(in).value());
@@ -221,6 +239,14 @@ std::optional<Kind> first_as(ByteView frames) {
 std::optional<PageFrame> as_page(ByteView frames) { return first_as<PageFrame>(frames); }
 
 std::optional<ManifestFrame> as_manifest(ByteView frames) { return first_as<ManifestFrame>(frames); }
+
+BulkStream stream_for(ByteView frame) {
+  if (const std::optional<PageFrame> page = as_page(frame)) return stream_of(page->group);
+  if (begins_with<SymbolFrame>(frame)) return kLiveStream;
+  if (begins_with<HistoryFrame>(frame)) return kOldStream;
+  const std::optional<RowsFrame> rows = first_as<RowsFrame>(frame);
+  return rows && !rows->parts.empty() && rows->parts.front().group == kKeyGroup ? kHotStream : kLooseStream;
+}
 
 std::optional<Frame> read_frame(Reader& payload) {
   const std::size_t kind = payload.fixed<std::uint8_t>();

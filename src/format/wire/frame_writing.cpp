@@ -41,17 +41,22 @@ void put(Writer& out, const RepairFrame& frame) {
   for (const RepairWindow& window : frame.windows) {
     out.varint(window.first_row);
     out.varint(window.end - window.first_row * frame.stream.row_bytes);
-    out.varint(window.classes);
+    out.varint(std::countr_zero(window.classes));
   }
-  out.varint(frame.first_number);
-  out.varint(frame.packets.size());
-  for (const RepairFrame::Packet& packet : frame.packets) {
-    out.varint(packet.section);
-    out.varint(packet.row_class);
-    out.raw(packet.digest);
+  for (const RepairFrame::Sums* sums : {&frame.long_sums, &frame.short_sums}) {
+    out.varint(sums->packets.size());
+    if (!sums->packets.empty()) out.varint(sums->first_number);
+    for (const RepairFrame::Packet& packet : sums->packets) {
+      out.varint(packet.row_class * kSections.size() + packet.section);
+      out.raw(packet.digest);
+    }
   }
-  out.varint(frame.recent ? 1 : 0);
+  if (frame.short_sums.packets.empty()) return;
+  for (const Section section : kSections)
+    out.varint(frame.short_from[section] - frame.windows[section].first_row);
 }
+
+void put(Writer& out, const SymbolFrame& frame) { out.raw(frame.bytes); }
 
 void put(Writer& out, const ManifestFrame& frame) { write_manifest(out, frame); }
 

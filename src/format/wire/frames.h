@@ -8,8 +8,8 @@
 #include "base/record/lineage.h"
 #include "base/record/schema.h"
 #include "base/record/section.h"
+#include "format/wire/block.h"
 #include "format/wire/manifest.h"
-#include "format/wire/packet.h"
 #include "format/wire/schema_parts.h"
 
 namespace kestrel::wire {
@@ -74,33 +74,42 @@ struct ReportFrame {
   }
 };
 
+inline constexpr std::size_t kMostRepairWindowBytes = std::size_t{1} << 28U;
+
 /// What repair covers of one stream.
 struct RepairWindow {
   std::uint64_t first_row = 0;
   StreamOffset end = 0;      ///< Bytes from here on count as zeros.
-  std::uint8_t classes = 1;  ///< A packet sums the rows whose numbers leave one remainder by this.
+  std::uint8_t classes = 1;  ///< A power of two. A sum takes rows that leave one remainder by it.
 
   bool operator==(const RepairWindow&) const = default;
 };
 
-/// Describes sums that follow its block, and vouches for them. The last frame of a block of reports is one
-/// that is not `recent`.
+/// Describes sums that follow its block, and vouches for them. It is the last frame of a block of reports.
 struct RepairFrame {
   struct Packet {
     Section section = kFirstSection;
     std::uint8_t row_class = 0;
     ShortDigest digest{};
   };
+  struct Sums {
+    Flow flow = Flow::kLongSums;
+    std::uint32_t first_number = 0;  ///< Of the first packet. The others follow it.
+    std::vector<Packet> packets;
+
+    [[nodiscard]] PacketId first(const BlockLabel& label) const {
+      return {flow, label.sender(), first_number};
+    }
+  };
   StreamId stream;
   BySection<RepairWindow> windows;
-  std::uint32_t first_number = 0;  ///< Of the first packet. The others follow it.
-  std::vector<Packet> packets;
-  /// Its windows have the last few blocks' rows alone, and its packets travel among those.
-  bool recent = false;
+  Sums long_sums;
+  Sums short_sums{Flow::kShortSums};
+  BySection<std::uint64_t> short_from{};  ///< The first row of their windows, if there are any.
 
-  [[nodiscard]] BlockId id_of(Epoch epoch, std::size_t place) const {
-    return block_id(epoch, recent ? Traffic::kReport : Traffic::kRepair,
-                    first_number + static_cast<std::uint32_t>(place));
+  [[nodiscard]] RepairWindow window_of(const Sums& sums, Section section) const {
+    return sums.flow == Flow::kLongSums ? windows[section]
+                                        : RepairWindow{short_from[section], windows[section].end};
   }
 };
 
@@ -206,8 +215,13 @@ struct BeaconFrame {
   [[nodiscard]] PageNumber open_pages() const { return page_count - closed_pages; }
 };
 
+/// One symbol of the live code. Its frame must fit the body of one packet.
+struct SymbolFrame {
+  ByteView bytes;
+};
+
 using Frame = std::variant<ReportFrame, PageFrame, RowsFrame, ModelFrame, WindowFrame, HistoryFrame,
-                           BeaconFrame, RepairFrame, ManifestFrame>;
+                           BeaconFrame, RepairFrame, ManifestFrame, SymbolFrame>;
 
 /// Appends the frame's kind, length and body.
 void write_frame(Bytes& payload, const Frame& frame);
@@ -222,6 +236,9 @@ std::optional<Frame> read_frame(Reader& payload);
 // These two give the first frame if it is of that kind, and well formed.
 std::optional<PageFrame> as_page(ByteView frames);
 std::optional<ManifestFrame> as_manifest(ByteView frames);
+
+/// The stream that a frame airs in where each has its own.
+BulkStream stream_for(ByteView frame);
 
 ModelId model_id(GroupIndex group, ByteView model);
 

@@ -38,10 +38,14 @@ std::vector<Frame> one_of_each() {
                   .history_after = 4,
                   .latest = FeedTime(5s),
                   .set_back = 3s},
-      RepairFrame{kStream, {{{2, 250, 4}, {0, 7, 1}}}, 6, {{kFirstSection, 3, {0xAA}}}},
+      RepairFrame{kStream,
+                  {{{2, 250, 4}, {0, 7, 1}}},
+                  {Flow::kLongSums, 6, {{kFirstSection, 3, {0xAA}}}},
+                  {Flow::kShortSums, 8, {{kOtherSection, 0, {0xBB}}}},
+                  {2, 0}},
       ManifestFrame{2,
                     100,
-                    {{{50, 30, 40, 2, 10, 5}, {0, 0, 1}, {7, 6, 8, 1, 4, 3}}},
+                    {{kQuickStream, {50, 30, 40, 2, 10, 5}}, {kLooseStream, {7, 6, 8, 1, 4, 3}}},
                     9,
                     {{kLooseStream, 0, 0, {0xAA}}, {kQuickStream, 2, 0x0403'0201, {0xBB}}}},
   };
@@ -65,21 +69,18 @@ TEST(Frames, FollowTheDocumentedLayout) {
                                        0x20, 0xAC, 2, 9, 4,   5, 'c',  'o',  'd',  'e',  'd'}));
   EXPECT_EQ(written(frames[5]),
             (Bytes{6, 19, 3, 6, 2, 0, 1, 2, 2, 2, 5, 'c', 'o', 'd', 'e', 'd', 4, 0, 1, 'u', 0}));
-  Bytes repair{8, 30, 3, 1, 100, 2, 50, 4, 0, 7, 1, 6, 1, 0, 3, 0xAA};
-  repair.resize(repair.size() + 16);
+  Bytes repair{8, 49, 3, 1, 100, 2, 50, 2, 0, 7, 0, 1, 6, 6, 0xAA};
+  repair.resize(repair.size() + 15);
+  repair.insert(repair.end(), {1, 8, 1, 0xBB});
+  repair.resize(repair.size() + 17);
   EXPECT_EQ(written(frames[7]), repair);
-  Bytes manifest{9, 60, 2, 100, 50, 30, 40, 2, 10, 5, 0, 0, 1, 0, 1, 0, 7, 6, 8, 1, 4, 3, 9, 2, 2, 0xAA};
+  Bytes manifest{9, 57, 2, 100, 2, 0, 50, 30, 40, 2, 10, 5, 2, 7, 6, 8, 1, 4, 3, 9, 2, 2, 0xAA};
   manifest.resize(manifest.size() + 15);
-  manifest.insert(manifest.end(), {6, 1, 2, 3, 4, 0xBB});
+  manifest.insert(manifest.end(), {32, 1, 2, 3, 4, 0xBB});
   manifest.resize(manifest.size() + 15);
   EXPECT_EQ(written(frames[8]), manifest);
-  const Bytes packet = write_packet({.feed_tag = feed_tag(0x1'0000'0003),
-                                     .block = block_id(7, Traffic::kBulk, 0xFF01'0203),
-                                     .shape = {.data = 4, .parity = 2},
-                                     .index = 5,
-                                     .shard = as_bytes("x")});
-  EXPECT_EQ(Bytes(packet.begin() + 4, packet.end()),
-            (Bytes{4, 0, 2, 0, 0, 7, 0, 0, 0, 3, 2, 1, 1, 4, 2, 5, 'x'}));
+  const Bytes packet = write_packet({{Flow::kBulk, 9, 0xFF01'0203}, as_bytes("x"), 5});
+  EXPECT_EQ(Bytes(packet.begin() + 4, packet.end()), (Bytes{4, 5, 7, 9, 3, 2, 1, 255, 'x'}));
 }
 
 TEST(Frames, UnknownKindsAndAddedFieldsAreSkipped) {
@@ -153,7 +154,7 @@ TEST(Frames, ImpossibleValuesAreRefused) {
            RepairFrame{.stream = kStream, .windows = {{{.classes = 0}}}},
            ReportFrame{.stream = kStream, .version = 1, .size = 2},
            ReportFrame{.stream = kStream, .version = 1, .size = 2, .rows = {.bytes = 2}},
-           RepairFrame{.stream = kStream, .packets = {{.row_class = 1}}},
+           RepairFrame{.stream = kStream, .long_sums = {.packets = {{.row_class = 1}}}},
            HistoryFrame{.through = 1, .part = 1}, HistoryFrame{.through = 1, .entries = {{1, 64}}},
            HistoryFrame{.through = 2, .parts = 2}, HistoryFrame{.through = 1, .entries = {{2}}},
            HistoryFrame{.through = 1, .entries = {{0}}}, PageFrame{.first_slot = 1},

@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "format/wire/gfni.h"
+
 // ISA-L takes no const pointers, though it writes only to the outputs.
 namespace kestrel::wire {
 namespace {
@@ -40,12 +42,28 @@ void multiply_rows(ByteView matrix, std::span<const std::uint8_t* const> inputs,
                  const_cast<std::uint8_t**>(inputs.data()), const_cast<std::uint8_t**>(outputs.data()));
 }
 
+void add_multiples_by_tables(ByteView factors, std::span<const std::uint8_t* const> rows,
+                             std::span<std::uint8_t> sum) {
+  if (rows.empty() || sum.empty()) return;
+  const auto add = [&](std::uint8_t factor, const std::uint8_t* row) {
+    std::uint8_t* output = sum.data();
+    ec_encode_data_update(static_cast<int>(sum.size()), 1, 1, 0,
+                          const_cast<std::uint8_t*>(tables()[factor].data()), const_cast<std::uint8_t*>(row),
+                          &output);
+  };
+  if (rows.size() == 1) return add(factors.front(), rows.front());
+  Bytes product(sum.size());
+  multiply_rows(factors, rows, std::array{product.data()}, sum.size());
+  add(1, product.data());
+}
+
+void add_multiples(ByteView factors, std::span<const std::uint8_t* const> rows, std::span<std::uint8_t> sum) {
+  static const AddMultiples kQuickest = gfni_sums().value_or(add_multiples_by_tables);
+  kQuickest(factors, rows, sum);
+}
+
 void add_multiple(std::uint8_t factor, ByteView row, std::span<std::uint8_t> sum) {
-  if (factor == 0 || row.empty()) return;
-  std::uint8_t* output = sum.data();
-  ec_encode_data_update(static_cast<int>(row.size()), 1, 1, 0,
-                        const_cast<std::uint8_t*>(tables()[factor].data()),
-                        const_cast<std::uint8_t*>(row.data()), &output);
+  if (factor != 0) add_multiples({&factor, 1}, std::array{row.data()}, sum.first(row.size()));
 }
 
 Bytes invert_matrix(Bytes matrix, std::size_t size) {

@@ -1,4 +1,4 @@
-// Sums of rows of bytes over GF(256), on which both erasure codes rest.
+// Sums of rows of bytes over GF(256), on which the erasure codes rest.
 #pragma once
 
 #include "base/record/bytes.h"
@@ -14,6 +14,12 @@ void multiply_rows(ByteView matrix, std::span<const std::uint8_t* const> inputs,
 
 /// Adds a multiple of `row` to the start of `sum`.
 void add_multiple(std::uint8_t factor, ByteView row, std::span<std::uint8_t> sum);
+
+/// Adds a multiple of each row to `sum`, in one pass. All are as long as that.
+void add_multiples(ByteView factors, std::span<const std::uint8_t* const> rows, std::span<std::uint8_t> sum);
+/// The same as a processor without GFNI does it.
+void add_multiples_by_tables(ByteView factors, std::span<const std::uint8_t* const> rows,
+                             std::span<std::uint8_t> sum);
 
 /// The inverse of a square matrix that has one.
 Bytes invert_matrix(Bytes matrix, std::size_t size);

@@ -36,6 +36,24 @@ TEST_P(Galois, AddsEveryMultipleOfARow) {
   }
 }
 
+TEST_P(Galois, AddsManyRowsAtOnceOnEveryPath) {
+  for (const auto add : {add_multiples, add_multiples_by_tables}) {
+    for (const std::size_t count : {0, 1, 7, 8, 9, 300}) {
+      const Bytes factors = random_bytes(count);
+      Bytes sum = random_bytes(row_bytes);
+      Bytes expected = sum;
+      std::vector<Bytes> rows(count);
+      std::vector<const std::uint8_t*> inputs;
+      for (Bytes& row : rows) {
+        add_byte_by_byte(factors[inputs.size()], row = random_bytes(row_bytes), expected);
+        inputs.push_back(row.data());
+      }
+      add(factors, inputs, sum);
+      ASSERT_EQ(sum, expected) << count;
+    }
+  }
+}
+
 TEST_P(Galois, MultipliesRowsByAMatrix) {
   constexpr std::size_t kInputs = 11;
   for (std::size_t count = 1; count <= 13; ++count) {

@@ -23,10 +23,17 @@ BulkWindow read_window(Reader& in, std::size_t row_bytes) {
 
 }  // namespace
 
+const BulkWindow* ManifestFrame::window_of(BulkStream stream) const {
+  const auto found = std::ranges::find(streams, stream, &Stream::name);
+  return found == streams.end() ? nullptr : &found->window;
+}
+
 void write_manifest(Writer& out, const ManifestFrame& frame) {
   out.varint(frame.serial);
   out.varint(frame.row_bytes);
-  for (const BulkWindow& window : frame.windows) {
+  out.varint(frame.streams.size());
+  for (const auto& [name, window] : frame.streams) {
+    out.varint(name);
     out.varint(window.next_row);
     out.varint(window.rows);
     out.varint(window.reach);
@@ -37,7 +44,7 @@ void write_manifest(Writer& out, const ManifestFrame& frame) {
   out.varint(frame.first_number);
   out.varint(frame.packets.size());
   for (const ManifestFrame::Packet& packet : frame.packets) {
-    out.varint(std::uint64_t{packet.sum} * kBulkStreamCount + packet.stream);
+    out.varint(std::uint64_t{packet.sum} * kMostBulkStreams + packet.stream);
     if (packet.sum > 0) out.fixed(packet.checks);
     out.raw(packet.digest);
   }
@@ -47,13 +54,17 @@ ManifestFrame read_manifest(Reader& in) {
   ManifestFrame frame{.serial = in.bounded<std::uint32_t>(),
                       .row_bytes = in.bounded<std::uint16_t>(kMaxPacketBytes)};
   if (frame.row_bytes < kLeastStreamRowBytes) throw FormatError("a stream's rows are too short");
-  for (BulkWindow& window : frame.windows) window = read_window(in, frame.row_bytes);
+  for (auto left = in.bounded(kMostBulkStreams); left > 0; --left) {
+    const BulkStream name{in.bounded<std::uint8_t>(kMostBulkStreams - 1)};
+    if (frame.window_of(name) != nullptr) throw FormatError("a manifest has a stream twice");
+    frame.streams.push_back({name, read_window(in, frame.row_bytes)});
+  }
   frame.first_number = in.bounded<std::uint32_t>();
-  frame.packets.resize(in.bounded(std::min(kMostRunPackets, in.remaining())));
+  frame.packets.resize(in.bounded(in.remaining() / sizeof(ShortDigest)));
   for (ManifestFrame::Packet& packet : frame.packets) {
-    const auto role = in.bounded<std::uint32_t>((UINT8_MAX + 1) * kBulkStreamCount - 1);
-    packet.stream = static_cast<BulkStream>(role % kBulkStreamCount);
-    packet.sum = static_cast<std::uint8_t>(role / kBulkStreamCount);
+    const auto role = in.bounded<std::uint32_t>((UINT8_MAX + 1) * kMostBulkStreams - 1);
+    packet.stream = static_cast<BulkStream>(role % kMostBulkStreams);
+    packet.sum = static_cast<std::uint8_t>(role / kMostBulkStreams);
     if (packet.sum > 0) packet.checks = in.fixed<Checksum>();
     std::ranges::copy(in.raw(packet.digest.size()), packet.digest.begin());
   }

@@ -1,4 +1,4 @@
-// One datagram of the air: a header, and one shard of a block, or one row that a block vouches for.
+// One datagram of the air: a header, and then a seal, a row or a sum.
 #pragma once
 
 #include <optional>
@@ -10,75 +10,84 @@ namespace kestrel::wire {
 
 inline constexpr std::uint8_t kAirFormat = 4;
 inline constexpr std::size_t kIpAndUdpHeaderBytes = 28;
-inline constexpr std::size_t kPacketHeaderBytes = 20;
-inline constexpr std::size_t kMaxBlockPackets = 255;
+inline constexpr std::size_t kFormatOffset = 4;
+inline constexpr std::size_t kChannelOffset = 5;
+inline constexpr std::size_t kFlowOffset = 6;
+inline constexpr std::size_t kPacketHeaderBytes = 12;
+/// Servers test their uplinks with packets on this channel. They are no part of the feed.
+inline constexpr std::uint8_t kProbeChannel = 254;
 
 /// What a datagram takes from the rate.
 constexpr std::size_t air_bytes(ByteView datagram) { return kIpAndUdpHeaderBytes + datagram.size(); }
 /// What a packet of this size carries. The size counts IP and UDP headers.
-constexpr std::size_t shard_bytes_in(std::size_t packet_bytes) {
+constexpr std::size_t body_bytes_in(std::size_t packet_bytes) {
   return packet_bytes - kIpAndUdpHeaderBytes - kPacketHeaderBytes;
 }
 
-/// The bulk traffic has all that is neither a report nor the repair of one.
+/// What a packet holds. A sender numbers the packets of each flow by themselves.
+enum class Flow : std::uint8_t {
+  kSeals,  ///< Of the reports.
+  kSealSums,
+  kReportRows,
+  kShortSums,  ///< Over the last moments of the reports.
+  kLongSums,   ///< Over their whole window.
+  kManifests,  ///< The seals of the bulk streams.
+  kManifestSums,
+  kBulk,  ///< All that manifests vouch for.
+};
+
+/// How urgent a flow is. The bulk traffic is all that is neither a report nor the repair of one.
 enum class Traffic : std::uint8_t { kReport, kBulk, kRepair };
 
-/// A block's epoch, its 24-bit number and its traffic, from the low bits up.
-using BlockId = std::uint64_t;
-constexpr BlockId block_id(Epoch epoch, Traffic traffic, std::uint32_t number) {
-  return epoch | (BlockId{number & 0xFF'FFFFU} << 32U) | (static_cast<BlockId>(traffic) << 56U);
-}
-constexpr Epoch epoch_of(BlockId id) { return static_cast<Epoch>(id); }
-constexpr std::uint32_t number_of(BlockId id) { return (id >> 32U) & 0xFF'FFFFU; }
-constexpr Traffic traffic_of(BlockId id) { return static_cast<Traffic>(id >> 56U); }
-
-constexpr std::uint32_t feed_tag(FeedId feed) {
-  return static_cast<std::uint32_t>(feed ^ (feed >> 32U)) & 0xFF'FFFFU;
+constexpr Traffic traffic_of(Flow flow) {
+  return flow < Flow::kLongSums    ? Traffic::kReport
+         : flow == Flow::kLongSums ? Traffic::kRepair
+                                   : Traffic::kBulk;
 }
 
-/// A block's packets, by index: its data, then its parity. A row has neither.
-struct BlockShape {
-  std::uint8_t data = 0;
-  std::uint8_t parity = 0;
+/// It only says which digest to try, so two senders that share one cost a receiver nothing but time.
+struct PacketId {
+  Flow flow = Flow::kSeals;
+  std::uint8_t sender = 0;
+  std::uint32_t number = 0;  ///< It may wrap.
 
-  [[nodiscard]] constexpr std::size_t packets() const { return std::size_t{data} + parity; }
-  bool operator==(const BlockShape&) const = default;
+  [[nodiscard]] constexpr PacketId operator+(std::size_t places) const {
+    return {flow, sender, number + static_cast<std::uint32_t>(places)};
+  }
+  /// It seeds the coefficients of a sum.
+  [[nodiscard]] constexpr std::uint64_t seed() const {
+    return number | (std::uint64_t{sender} << 32U) | (static_cast<std::uint64_t>(flow) << 40U);
+  }
+  auto operator<=>(const PacketId&) const = default;
 };
 
 struct AirPacket {
-  std::uint32_t feed_tag = 0;
-  BlockId block = 0;
-  BlockShape shape;
-  std::uint8_t index = 0;
-  ByteView shard;
+  PacketId id;
+  ByteView body;
   std::uint8_t channel = 0;
 };
 
-enum class PacketFault : std::uint8_t { kDamaged, kEarlierFormat, kLaterFormat, kUnknownTraffic };
+enum class PacketFault : std::uint8_t { kDamaged, kEarlierFormat, kLaterFormat };
 
-inline constexpr std::size_t kFormatOffset = 4;
-inline constexpr std::size_t kChannelOffset = 5;
-inline constexpr std::size_t kTrafficOffset = 16;
+// The next five read a few bytes and check nothing.
 
-/// The channel that a datagram claims, unless it is too short or of another format. This checks nothing.
+/// The channel that a datagram claims, unless it is too short or of another format.
 constexpr std::optional<std::uint8_t> channel_of(ByteView datagram) {
   if (datagram.size() <= kChannelOffset || datagram[kFormatOffset] != kAirFormat) return std::nullopt;
   return datagram[kChannelOffset];
 }
-
-/// Whether it is of the reports or their repair. This reads one byte and checks nothing.
-constexpr bool is_report_packet(ByteView datagram) {
-  return datagram.size() > kTrafficOffset && datagram[kTrafficOffset] % 2 == 0;
+constexpr Traffic traffic_of(ByteView datagram) {
+  return datagram.size() > kFlowOffset ? traffic_of(Flow{datagram[kFlowOffset]}) : Traffic::kBulk;
 }
-
-/// Whether it goes to a group's second port. Repair does not, so that the port's buffer covers a longer
-/// pause.
-constexpr bool is_for_second_port(ByteView datagram) {
-  return datagram.size() > kTrafficOffset && Traffic{datagram[kTrafficOffset]} == Traffic::kReport;
-}
+/// Whether it is of the reports or their repair.
+constexpr bool is_report_packet(ByteView datagram) { return traffic_of(datagram) != Traffic::kBulk; }
+/// Repair does not go to a group's second port, so that the port's buffer covers a longer pause.
+constexpr bool is_for_second_port(ByteView datagram) { return traffic_of(datagram) == Traffic::kReport; }
+/// The packet that a datagram claims to be. A digest that holds makes its checksum needless.
+std::optional<AirPacket> peek_packet(ByteView datagram);
 
 Bytes write_packet(const AirPacket& packet);
-/// The shard points into `datagram`.
+/// The body points into `datagram`.
 std::variant<AirPacket, PacketFault> read_packet(ByteView datagram);
 
 }  // namespace kestrel::wire

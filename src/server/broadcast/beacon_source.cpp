@@ -19,6 +19,8 @@ constexpr double kMostHurriedShare = 0.25;
 constexpr Duration kLongestBeacon = 150ms;
 /// The schema gets this much of a beacon's air, however many groups the rest of it describes.
 constexpr Duration kShortestPart = kLongestBeacon / 2;
+/// With the rest of its block, this fits the seals of the smallest packets.
+constexpr std::size_t kMostSchemaPart = 14'000;
 /// A terminal that has missed more starts of all the servers than this reloads, unless the monitors did too.
 constexpr std::ptrdiff_t kLatestAncestors = 3;
 
@@ -73,7 +75,7 @@ BeaconSource::Pace BeaconSource::pace(double rate) const {
   const Duration interval = std::max(hurried ? kShortestInterval : usual, time_for(other_bytes_, share));
   const Duration longest_part = std::max(kLongestBeacon - time_for(other_bytes_, 1), kShortestPart);
   const double part_bytes = rate * std::min(seconds(interval) * share, seconds(longest_part));
-  return {interval, std::min(static_cast<std::size_t>(part_bytes) + 1, kMaxFrameBytes / 2)};
+  return {interval, std::min(static_cast<std::size_t>(part_bytes) + 1, kMostSchemaPart)};
 }
 
 void BeaconSource::write(wire::BeaconFrame beacon, double rate, Instant now, Bytes& payload) {

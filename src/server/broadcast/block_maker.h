@@ -1,19 +1,27 @@
-// Seals payloads into blocks under the current epoch, with parity sized for the link.
+// Makes one sender's packets: it seals blocks under the current epoch, and protects them as the link needs.
 #pragma once
 
 #include <array>
 
-#include "format/wire/block_encoder.h"
+#include "format/wire/seal.h"
 #include "server/broadcast/air_settings.h"
 
 namespace kestrel::broadcast {
 
-/// The packets of parity that go with a block of reports.
-std::size_t report_parity(std::size_t data_packets, const AirSettings& settings);
+/// A terminal keeps a block's rows while it waits for a copy of their seal, which bounds them.
+inline constexpr std::size_t kMostRowsInBlock = 56;
+/// About what a frame adds to a report. On a slow link that is a good part of a small one.
+inline constexpr std::size_t kFrameHeadingBytes = 20;
 
-struct SealedPackets {
-  std::vector<Bytes> datagrams;
-  std::size_t data_packets = 0;
+/// The fewest sums with which so many packets are lost with at most the chance `residual`, under independent
+/// `loss`.
+std::size_t sums_for(std::size_t packets, double loss, double residual);
+/// The copies or sums that go with so many seals of reports.
+std::size_t spare_seals(std::size_t seals, const AirSettings& settings);
+
+struct SealedBlock {
+  std::vector<Bytes> seals;
+  std::vector<Bytes> spares;  ///< Copies of a lone seal, or sums of several.
 };
 
 class BlockMaker {
@@ -29,50 +37,51 @@ class BlockMaker {
   [[nodiscard]] std::uint32_t schema_version() const { return label_.schema_version; }
   [[nodiscard]] Epoch epoch() const { return label_.epoch; }
   [[nodiscard]] Lineage lineage() const { return label_.lineage; }
-  [[nodiscard]] std::size_t most_seal_bytes() const { return wire::most_seal_bytes(label_.name); }
   [[nodiscard]] std::size_t packet_bytes() const { return packet_bytes_; }
-  [[nodiscard]] std::size_t shard_bytes() const { return wire::shard_bytes_in(packet_bytes_); }
+  [[nodiscard]] std::size_t row_bytes() const { return wire::body_bytes_in(packet_bytes_); }
 
-  /// The payload of a report block that has about `packets`, parity included.
+  /// The bytes of reports in a block that takes about `packets`, with its rows and their short sums.
   [[nodiscard]] std::size_t capacity(double packets) const;
-  /// The share of such a block's air that is payload.
+  /// The share of such a block's air that is reports.
   [[nodiscard]] double efficiency(double packets) const;
-  /// How many sums over the recent rows follow so many rows of reports, in place of parity.
-  [[nodiscard]] std::size_t recent_sums(std::size_t rows) const {
-    return recent_sums_[std::min(rows, recent_sums_.size() - 1)];
-  }
-  /// About what the bulk streams' block for a manifest takes.
-  [[nodiscard]] double manifest_air(std::size_t payload_bytes) const;
+  /// Whether so many bytes, in so many records, are better sent as rows than inside their seals.
+  [[nodiscard]] bool suits_rows(std::size_t bytes, std::size_t records) const;
+  /// How many short sums follow so many rows. Fewer do if the next block's will cover them at once.
+  [[nodiscard]] std::size_t short_sums(std::size_t rows, bool more_follow) const;
 
-  SealedPackets seal(wire::Traffic traffic, ByteView payload, bool with_certificate, bool chained = false);
-  /// A block of reports whose rows follow it.
-  SealedPackets seal_before_rows(ByteView payload, bool with_certificate);
-  [[nodiscard]] Bytes wrap_row(wire::BlockId id, ByteView row) const {
-    return encoder_.encode_row(id, row, label_.channel);
+  /// `vouched_bytes` is what the packets take whose digests it has.
+  SealedBlock seal(ByteView payload, bool with_certificate, bool chained = false,
+                   std::size_t vouched_bytes = 0);
+  /// The payload that fits a manifest, by whether it is the first of its run.
+  [[nodiscard]] std::size_t manifest_room(bool is_first) const;
+  std::vector<Bytes> seal_manifests(std::span<const Bytes> payloads) {
+    return writer_.write_manifests(label_, payloads);
   }
-  /// The id of the next packet that is no block, in the reports' traffic or in repair's.
-  [[nodiscard]] wire::BlockId next_id(wire::Traffic traffic) const {
-    return wire::block_id(label_.epoch, traffic,
-                          traffic == wire::Traffic::kRepair ? report_sums_ : report_rows_);
+  Bytes sum_seals(wire::Flow flow, std::span<const Bytes> seals);
+
+  /// For the flows that are no seals.
+  [[nodiscard]] wire::PacketId next_id(wire::Flow flow) const {
+    return {flow, label_.sender(), numbers_.at(static_cast<std::size_t>(flow))};
   }
-  Bytes wrap_next(wire::Traffic traffic, ByteView row) {
-    Bytes datagram = wrap_row(next_id(traffic), row);
-    ++(traffic == wire::Traffic::kRepair ? report_sums_ : report_rows_);
-    return datagram;
-  }
+  Bytes wrap_next(wire::Flow flow, ByteView body);
 
  private:
-  [[nodiscard]] std::size_t parity_of(wire::Traffic traffic, std::size_t data_packets) const;
-  /// The data packets of the largest report block that has at most so many in all.
-  [[nodiscard]] std::size_t largest_within(double packets) const;
+  [[nodiscard]] std::size_t spares(std::size_t seals, std::size_t seal_bytes,
+                                   std::size_t vouched_bytes) const;
+  /// The air of a block's seals and their spares.
+  [[nodiscard]] std::size_t sealed_air(std::size_t payload_bytes, std::size_t vouched_bytes) const;
+  [[nodiscard]] std::size_t air_in_seals(std::size_t bytes, std::size_t records) const;
+  [[nodiscard]] std::size_t air_in_rows(std::size_t bytes, std::size_t records, bool more_follow) const;
+  /// Of a block that is full, with so many rows' worth.
+  [[nodiscard]] std::size_t full_air(std::size_t rows) const;
 
   wire::BlockLabel label_;
-  wire::BlockEncoder encoder_;
+  wire::SealWriter writer_;
   std::size_t packet_bytes_ = 0;
-  std::array<std::uint8_t, wire::kMaxBlockPackets + 1> report_parity_{};  ///< By the count of data packets.
-  std::array<std::uint8_t, wire::kMaxBlockPackets + 1> recent_sums_{};    ///< By the count of rows.
-  std::uint32_t report_rows_ = 0;
-  std::uint32_t report_sums_ = 0;
+  std::array<std::uint8_t, wire::kMostSealsInBlock + 1> spare_seals_{};  ///< By the count of seals.
+  std::array<std::uint8_t, kMostRowsInBlock + 1> short_sums_{};          ///< By the count of rows.
+  double short_sums_per_row_ = 0;                                        ///< In a long run of blocks.
+  std::array<std::uint32_t, static_cast<std::size_t>(wire::Flow::kBulk) + 1> numbers_{};
 };
 
 }  // namespace kestrel::broadcast

@@ -20,7 +20,7 @@ constexpr double kGust = 1.3;
 constexpr Duration kShortestReportInterval = 25ms;
 constexpr Duration kLongestReportInterval = 100ms;
 constexpr double kPacketsPerReportInterval = 80;
-/// The most of the air that the signatures and parity of reports take, out of what their changes leave.
+/// The most of the air that the seals and short sums of reports take, out of what their changes leave.
 constexpr double kReportOverheadShare = 0.12;
 /// For this long after the signing key may have changed, every block carries its certificate.
 constexpr Duration kCertifyingSpan = 2s;
@@ -41,9 +41,10 @@ static_assert(2 * kMostBacklog + 2 * kLongestHold + 10 * kTakeoverTimeout < kOnA
 /// The share of that backlog which one report may fill.
 constexpr double kLargestReportShare = 0.75;
 static_assert(kLargestReportShare * (1 - kBulkFloor) < 1 - kHighestBulkFloor);
-/// A small cache never makes blocks of reports shorter than this, since parity would take most of their air.
+/// A small cache never makes blocks of reports shorter than this, since their seals would take most of their
+/// air.
 constexpr double kLeastBlockPackets = 8;
-/// Frames of values are at most about three full packets. Past what parity bears, a frame comes only if all
+/// Frames of values are at most about three full packets. Past what the sums bear, a frame comes only if all
 /// of its packets do, so the turns that a read needs grow exponentially with this. Each frame costs about 35
 /// bytes.
 constexpr std::size_t kFrameTarget = 4'400;
@@ -85,7 +86,7 @@ struct Broadcaster::Parts {
   }
   [[nodiscard]] std::size_t backlog_bytes() const { return reports ? reports->backlog_bytes() : 0; }
   /// The least rate at which queued reports leave. They share their air with beacons and repair, and on a
-  /// slow link their blocks are so small that parity and signatures take half of it.
+  /// slow link their blocks are so small that seals take half of it.
   [[nodiscard]] double drain_rate() const {
     const double repair =
         pace.repair[kFirstSection].bytes_per_second + pace.repair[kOtherSection].bytes_per_second;
@@ -127,7 +128,7 @@ struct Broadcaster::Parts {
                       kShortestReportInterval, kLongestReportInterval);
   }
 
-  /// Reports share a block where their signatures and parity would take too much of the air.
+  /// Reports share a block where their seals would take too much of the air.
   [[nodiscard]] Duration block_interval() const {
     const double blocks = report_blocks.per_second();
     if (!reports || blocks <= 0) return report_interval();
@@ -137,7 +138,7 @@ struct Broadcaster::Parts {
   void size_blocks(double bulk_rate) {
     const double report_packets =
         std::min(pacer.packets_per_second() * seconds(kLongestHold), most_block_packets());
-    report_efficiency = maker.efficiency(wire::kMaxBlockPackets);
+    report_efficiency = maker.efficiency(INFINITY);
     held_block_efficiency = maker.efficiency(report_packets);
     wire::BeaconFrame disks;
     schedule.describe(disks);
@@ -158,7 +159,7 @@ struct Broadcaster::Parts {
     // The frame that describes repair is not counted, so there is room for it to spare.
     pace = {pacer.rate() * std::max(share.for_signatures, share.for_repair) * kReportOverheadShare *
                 std::max(1 - change_rate() / payload_rate(), 0.25),
-            report_interval(), maker.capacity(std::min(report_packets, 240.0)), plan_repair(settings, load)};
+            report_interval(), maker.capacity(report_packets), plan_repair(settings, load)};
   }
 
   [[nodiscard]] AirLoad load(double bulk_rate) const {
@@ -351,7 +352,10 @@ void Broadcaster::committed(const Commit& commit, const Changes& changes, const 
   parts.unmetered +=
       before != FeedTime() ? std::max(parts.latest - before, Duration::zero()) : Duration::zero();
 
-  if (std::exchange(parts.set_back, commit.set_back) != commit.set_back) parts.beacons.hasten();
+  // Terminals judge the feed clock by its beacons, so one goes with the first report after a step.
+  if (std::exchange(parts.set_back, commit.set_back) != commit.set_back ||
+      parts.latest - before > kTakeoverTimeout)
+    parts.beacons.hasten();
   const Schema& schema = parts.store.schema();
   if (parts.maker.schema_version() != schema.version) {
     parts.layout = Layout(schema);

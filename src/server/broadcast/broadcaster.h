@@ -6,7 +6,7 @@
 #include "base/record/commit.h"
 #include "base/record/executor.h"
 #include "format/report_codec/forms.h"
-#include "format/wire/block_receiver.h"
+#include "format/wire/block.h"
 #include "format/wire/frames.h"
 #include "server/broadcast/air_plan.h"
 #include "server/broadcast/link_sharing.h"

@@ -15,6 +15,8 @@ namespace {
 constexpr std::pair kWindowSeconds{16.0, 8.0};
 /// Likewise: the code bears this much more loss than is usual.
 constexpr std::pair kLossMargin{0.068, 0.093};
+/// The live code needs no sums, so it bears whatever the manifests do.
+constexpr double kSymbolLossMargin = 0.29;
 /// In a gust of updates, a terminal with room for the market recodes each busy page a few seconds after it
 /// aired.
 constexpr Duration kWindowInGust = std::chrono::seconds(1);
@@ -30,9 +32,8 @@ constexpr double kShareForLentRows = 0.008;
 
 }  // namespace
 
-wire::ByBulkStream<StreamPlan> plan_streams(const AirSettings& settings,
-                                            std::span<const wire::DiskPlan> disks, double room_for_pages,
-                                            bool gusts) {
+BulkPlan plan_streams(const AirSettings& settings, std::span<const wire::DiskPlan> disks,
+                      double room_for_pages, bool gusts) {
   // A terminal has the runs that are on their way besides the window.
   const std::size_t copied = copied_window_bytes(settings.terminal_cache_bytes) * 2 / 3;
   double market = 1;
@@ -64,7 +65,8 @@ wire::ByBulkStream<StreamPlan> plan_streams(const AirSettings& settings,
         std::clamp(static_cast<std::size_t>(kept * kShareOfKeptPages), copied, wire::kMostStreamWindowBytes);
     if (plans[stream].window_bytes > copied) plans[stream].terminal_share = kShareForLentRows;
   }
-  return plans;
+  plans[wire::kHotStream].is_used = plans[wire::kOldStream].is_used = false;
+  return {plans, settings.design_loss + kSymbolLossMargin, settings.terminal_cache_bytes};
 }
 
 std::uint8_t sum_spacing(double loss, std::size_t rows_in_class) {

@@ -14,13 +14,19 @@ struct StreamPlan {
   std::size_t window_bytes = 0;
   double terminal_share = 1;  ///< Of the window's bytes, what a terminal needs besides its pages.
   double loss = 0;            ///< The steady loss that its sums are to bear.
+  bool is_used = true;        ///< Otherwise its frames air in the loose stream.
+};
+
+struct BulkPlan {
+  wire::ByBulkStream<StreamPlan> streams;
+  double symbol_loss = 0;  ///< What the manifests are to bear while the live code airs.
+  std::size_t terminal_cache_bytes = 0;
 };
 
 /// `room_for_pages` is what a terminal with the cache of the settings has. `gusts` says that updates come far
 /// faster than usual.
-wire::ByBulkStream<StreamPlan> plan_streams(const AirSettings& settings,
-                                            std::span<const wire::DiskPlan> disks, double room_for_pages,
-                                            bool gusts = false);
+BulkPlan plan_streams(const AirSettings& settings, std::span<const wire::DiskPlan> disks,
+                      double room_for_pages, bool gusts = false);
 
 /// How many rows go with each sum. A short window needs more sums, since its losses vary more.
 std::uint8_t sum_spacing(double loss, std::size_t rows_in_class);

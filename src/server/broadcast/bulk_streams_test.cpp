@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 constexpr FeedId kFeed = 3;
 constexpr wire::KeySeed kRoot{1};
 
+wire::Flow flow_of(ByteView datagram) { return wire::peek_packet(datagram).value().id.flow; }
+
 /// Numbered pages of many sizes go in, with a model among every few. A receiver keeps the pages as a cache
 /// would, and each frame that it gives out is compared with the one that was sent.
 class Bulk : public testing::Test {
@@ -46,7 +48,7 @@ class Bulk : public testing::Test {
   }
   bool chance(double of) { return std::bernoulli_distribution(of)(random); }
 
-  /// Lets the traffic run dry, and counts the frames from that one on that have not come.
+  /// Lets the streams run dry, and counts the frames from that one on that have not come.
   std::size_t missing(std::size_t first = 0) {
     most_frames = arrivals.size();
     send(5s + from_seconds(200 / rate));
@@ -137,7 +139,7 @@ TEST_F(Bulk, NeitherHoldsALoneFrameForOthersNorLeavesItUnprotected) {
   frame_bytes = 1000;
   bool lost = false;
   send(200ms, [&](const Bytes& packet) {
-    const bool is_row = std::get<wire::AirPacket>(wire::read_packet(packet)).shape.data == 0;
+    const bool is_row = flow_of(packet) == wire::Flow::kBulk;
     if (!is_row || std::exchange(lost, true)) hear(packet);
   });
   EXPECT_EQ(arrivals, std::vector{1});
@@ -204,9 +206,7 @@ TEST_F(Bulk, ABurstCostsNoRowsBesidesThoseThatItTakes) {
   send(13s);
   std::size_t taken = 0;
   for (int burst = 0; burst < 12; ++burst) {
-    send(100ms, [&](const Bytes& packet) {
-      taken += std::get<wire::AirPacket>(wire::read_packet(packet)).shape.data == 0 ? 1 : 0;
-    });
+    send(100ms, [&](const Bytes& packet) { taken += flow_of(packet) == wire::Flow::kBulk ? 1 : 0; });
     send(2500ms + burst * 17ms);
   }
   EXPECT_EQ(missing(), 0);
@@ -305,7 +305,7 @@ TEST_F(Bulk, RunningSumsGiveNoWrongFrameWhateverTheOrderOfPackets) {
   receiver = {kFeed, wire::public_key_of(kRoot), 0, {4'000'000}};
   std::multimap<Instant, Bytes> on_the_way;
   send(15s, [&](const Bytes& packet) {
-    const bool of_manifest = std::get<wire::AirPacket>(wire::read_packet(packet)).shape.data > 0;
+    const bool of_manifest = flow_of(packet) != wire::Flow::kBulk;
     if (!chance(0.02))
       on_the_way.emplace(now + (chance(of_manifest ? 0.5 : 0.01) ? random() % 500 : 0) * 1ms, packet);
     while (!on_the_way.empty() && on_the_way.begin()->first <= now)
@@ -316,18 +316,14 @@ TEST_F(Bulk, RunningSumsGiveNoWrongFrameWhateverTheOrderOfPackets) {
 
 TEST_F(Bulk, AnEarlierManifestThatEndsAfterTheFirstGivesNoWrongFrame) {
   send(13s, 1);
-  std::vector<Bytes> of_first;
-  // The second manifest is heard, then the first, and only then the rows from the second's run on.
-  for (std::size_t manifests = 0; manifests < 2;) {
+  std::vector<Bytes> manifests;
+  // The third manifest is heard, then the first, and only then the rows from the third's on.
+  while (manifests.size() < 3) {
     send(from_seconds(1 / rate), [&](const Bytes& datagram) {
-      const auto packet = std::get<wire::AirPacket>(wire::read_packet(datagram));
-      if (packet.shape.data == 0 || packet.index >= packet.shape.data) return;
-      if (manifests == 0 && packet.index == of_first.size()) of_first.push_back(datagram);
-      if (manifests == 1) hear(datagram);
-      if (packet.index + 1 == packet.shape.data && of_first.size() >= packet.shape.data) ++manifests;
+      if (flow_of(datagram) == wire::Flow::kManifests) manifests.push_back(datagram);
     });
   }
-  for (const Bytes& datagram : of_first) hear(datagram);
+  for (const std::size_t place : {2, 0, 2}) hear(manifests[place]);
   send(20s, 0.02);
   EXPECT_GT(receiver.counters().rows_recovered, 450);
 }
@@ -337,18 +333,18 @@ TEST_F(Bulk, GivesWholeFramesInAnyWeatherWithinItsMemory) {
   send(20s, 0.25);
   EXPECT_LT(missing(), arrivals.size() * 6 / 10);
   EXPECT_LT(most_memory, settings.terminal_cache_bytes / 7);
-  receiver.shrink(0, now);
+  receiver.shrink(0);
   EXPECT_LT(receiver.memory_bytes(), 400'000);
 }
 
 TEST_F(Bulk, GivesUpWhatItHasYetToSolveBeforeABlockOfReports) {
   send(5s);
   send(500ms, 0.2);
-  const Bytes payload(4000);
-  const std::vector<Bytes> parted = maker.seal(wire::Traffic::kReport, payload, true).datagrams;
+  const Bytes payload(3600);
+  const std::vector<Bytes> parted = maker.seal(payload, true).seals;
   hear(parted.front());
-  hear(maker.seal(wire::Traffic::kReport, payload, true).datagrams.front());
-  receiver.shrink(receiver.memory_bytes() - 50'000, now);
+  hear(maker.seal(payload, true).seals.front());
+  receiver.shrink(receiver.memory_bytes() - 50'000);
   const std::uint64_t before = receiver.counters().report_blocks;
   for (const Bytes& packet : std::span(parted).subspan(1, 2)) hear(packet);
   EXPECT_EQ(receiver.counters().report_blocks, before + 1);
@@ -356,7 +352,7 @@ TEST_F(Bulk, GivesUpWhatItHasYetToSolveBeforeABlockOfReports) {
 
 TEST_F(Bulk, KeepsAnUnfinishedBlockOfReportsToTheLastUnlessALaterOneHasCome) {
   send(5s);
-  const auto block = [&] { return maker.seal(wire::Traffic::kReport, Bytes(4000), true).datagrams; };
+  const auto block = [&] { return maker.seal(Bytes(3600), true).seals; };
   const auto finishes = [&](const std::vector<Bytes>& packets) {
     const std::uint64_t before = receiver.counters().report_blocks;
     for (const Bytes& packet : std::span(packets).subspan(1, 2)) hear(packet);
@@ -365,9 +361,9 @@ TEST_F(Bulk, KeepsAnUnfinishedBlockOfReportsToTheLastUnlessALaterOneHasCome) {
   const std::array blocks{block(), block(), block(), block(), block()};
   for (const std::vector<Bytes>& packets : blocks) hear(packets.front());
   ASSERT_TRUE(finishes(blocks[1]));
-  receiver.shrink(0, now);
+  receiver.shrink(0);
   EXPECT_TRUE(finishes(blocks[2]));
-  receiver.drop_new_reports(SIZE_MAX, now);
+  receiver.drop_new_reports();
   EXPECT_FALSE(finishes(blocks[3]));
   EXPECT_TRUE(finishes(blocks[4]));
   EXPECT_FALSE(finishes(blocks[0]));
@@ -376,13 +372,49 @@ TEST_F(Bulk, KeepsAnUnfinishedBlockOfReportsToTheLastUnlessALaterOneHasCome) {
 TEST_F(Bulk, ForgedRowsAndSumsChangeNothing) {
   send(10s, [&](const Bytes& datagram) {
     auto packet = std::get<wire::AirPacket>(wire::read_packet(datagram));
-    Bytes altered(packet.shard.begin(), packet.shard.end());
+    Bytes altered(packet.body.begin(), packet.body.end());
     altered[random() % altered.size()] ^= 1U;
-    packet.shard = altered;
-    if (packet.shape.data == 0) hear(wire::write_packet(packet));
+    packet.body = altered;
+    if (packet.id.flow == wire::Flow::kBulk) hear(wire::write_packet(packet));
     if (!chance(0.02)) hear(datagram);
   });
   EXPECT_EQ(missing(100), 0);
+}
+
+TEST_F(Bulk, AirsEachSymbolInAPacketOfItsOwnThatHeavyLossLeavesVouchedFor) {
+  rate = 3000;
+  Bytes symbol;
+  wire::write_frame(symbol, wire::SymbolFrame{Bytes(maker.row_bytes() - 3)});
+  std::size_t came = 0;
+  std::size_t given = 0;
+  for (int packets = 0; packets < 90'000; ++packets, now += from_seconds(1 / rate)) {
+    if (packets % 1000 == 0) streams.plan(rate, plan_streams(settings, disks, 0), maker);
+    const Bytes packet = streams
+                             .take_packet(
+                                 maker, [&](Bytes& frame) { return !(frame = symbol).empty(); }, now)
+                             .value();
+    if (packets > 2000 && chance(0.3)) continue;
+    came += flow_of(packet) == wire::Flow::kBulk ? 1 : 0;
+    receiver.receive(packet, now, [&](const wire::Block& block) {
+      given += std::ranges::equal(block.payload, symbol) ? 1 : 0;
+    });
+  }
+  EXPECT_GT(given, came * 94 / 100);
+  EXPECT_GT(streams.efficiency(), 0.94);
+}
+
+TEST_F(Bulk, SkipsAStreamThatIsNotWantedAndTakesItUpAgain) {
+  bool wants_keys = false;
+  receiver = {kFeed, wire::public_key_of(kRoot), 0, {.recall = recall, .wants = [&](wire::BulkStream stream) {
+                                                       return wants_keys || stream != wire::kQuickStream;
+                                                     }}};
+  send(2s, 0.01);
+  EXPECT_EQ(missing(), (arrivals.size() + 2) / 3);
+  wants_keys = true;
+  const std::size_t first = arrivals.size();
+  send(2s);
+  EXPECT_EQ(missing(first), 0);
+  EXPECT_EQ(receiver.counters().bulk_bytes_lost, 0);
 }
 
 TEST_F(Bulk, ASlowerLineFillsWhatTheFirstHasLost) {

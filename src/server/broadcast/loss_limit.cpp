@@ -13,7 +13,7 @@ constexpr std::size_t kIdleBlockBytes = 800;
 
 bool is_bearable(const AirSettings& settings) {
   const std::size_t bytes =
-      (1 + report_parity(1, settings)) * std::min(settings.max_packet_bytes, kIdleBlockBytes);
+      (1 + spare_seals(1, settings)) * std::min(settings.max_packet_bytes, kIdleBlockBytes);
   return static_cast<double>(bytes) <= Pacer(settings).rate() * seconds(kLongestHold);
 }
 

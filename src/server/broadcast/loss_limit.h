@@ -6,7 +6,7 @@
 namespace kestrel::broadcast {
 
 /// The settings' own `design_loss` if the link bears it, and otherwise the most whole percent that it does.
-/// Past that, the parity of empty reports alone fills the air, and every write would be refused.
+/// Past that, the seals of empty reports alone fill the air, and every write would be refused.
 double bearable_loss(AirSettings settings);
 
 }  // namespace kestrel::broadcast

@@ -19,9 +19,9 @@ constexpr double kClassesSlack = 1.8;
 /// The share by which a window may shrink in a second. Terminals may be mending a gap that needs all of it.
 constexpr double kFastestShrinking = 0.12;
 
-/// The recent rows are those of this span, but no more than so many.
-constexpr Duration kRecentSpan = std::chrono::milliseconds(200);
-constexpr std::uint64_t kMostRecentRows = 256;
+/// Short sums take the rows of this span, but no more than so many.
+constexpr Duration kShortSpan = std::chrono::milliseconds(200);
+constexpr std::uint64_t kMostShortRows = 256;
 
 }  // namespace
 
@@ -46,7 +46,8 @@ void RepairSource::choose_classes(const RepairPlan& plan) {
   while (best * kClassesSlack < window_.classes && window_.classes > 1) window_.classes /= 2;
 }
 
-std::size_t RepairSource::advance(const RepairPlan& plan, Instant now, wire::StreamOffset kept_from) {
+std::size_t RepairSource::advance(const RepairPlan& plan, Instant now, wire::StreamOffset kept_from,
+                                  std::size_t most) {
   const double step = seconds(std::min(now - std::exchange(credited_, now), kTakeoverTimeout));
   const double due = step * plan.bytes_per_second;
   most_bytes_ =
@@ -64,8 +65,10 @@ std::size_t RepairSource::advance(const RepairPlan& plan, Instant now, wire::Str
   if (window_.first_row * row_bytes >= window_.end) return 0;
 
   choose_classes(plan);
-  credit_ += due / static_cast<double>(row_bytes);
-  const auto count = static_cast<std::size_t>(credit_);
+  const double most_credit =
+      1 + seconds(kTakeoverTimeout) * plan.bytes_per_second / static_cast<double>(row_bytes);
+  credit_ = std::min(credit_ + due / static_cast<double>(row_bytes), most_credit);
+  const std::size_t count = std::min(static_cast<std::size_t>(credit_), most);
   credit_ -= static_cast<double>(count);
   return count;
 }
@@ -74,15 +77,15 @@ wire::RepairWindow RepairSource::window() const {
   return {window_.first_row, std::max(window_.end, window_.first_row * buffer_.row_bytes()), window_.classes};
 }
 
-wire::RepairWindow RepairSource::recent_window(wire::StreamOffset from) const {
-  if (starts_.empty()) return {};
+std::uint64_t RepairSource::short_from(wire::StreamOffset from) const {
+  if (starts_.empty()) return 0;
   const std::size_t row_bytes = buffer_.row_bytes();
   const auto in_span = std::ranges::partition_point(
-      starts_, [&](const auto& start) { return starts_.back().first - start.first > kRecentSpan; });
+      starts_, [&](const auto& start) { return starts_.back().first - start.first > kShortSpan; });
   const std::uint64_t last = window_.end / row_bytes;
   const std::uint64_t first = std::min(
-      from / row_bytes, std::max(in_span->second / row_bytes, last - std::min(last, kMostRecentRows)));
-  return {std::max(first, window_.first_row), window().end};
+      from / row_bytes, std::max(in_span->second / row_bytes, last - std::min(last, kMostShortRows)));
+  return std::max(first, window_.first_row);
 }
 
 }  // namespace kestrel::broadcast

@@ -20,11 +20,13 @@ class RepairSource {
 
   /// Takes the next bytes that have been sent. The first may be at any offset.
   void add(wire::StreamOffset offset, ByteView bytes, Instant committed);
-  /// Slides the window up to them, but never past `kept_from`, and returns how many packets are due.
-  std::size_t advance(const RepairPlan& plan, Instant now, wire::StreamOffset kept_from = UINT64_MAX);
+  /// Slides the window up to them, but never past `kept_from`, and returns how many packets are due. Any past
+  /// `most` stay due for a while.
+  std::size_t advance(const RepairPlan& plan, Instant now, wire::StreamOffset kept_from = UINT64_MAX,
+                      std::size_t most = SIZE_MAX);
   [[nodiscard]] wire::RepairWindow window() const;
-  /// The last few blocks' rows, back to this offset at least, in one class.
-  [[nodiscard]] wire::RepairWindow recent_window(wire::StreamOffset from) const;
+  /// The first row of the short sums, which take the last few blocks, back to this offset at least.
+  [[nodiscard]] std::uint64_t short_from(wire::StreamOffset from) const;
   [[nodiscard]] Bytes sum(const repair::RowSum& rows) const { return repair::sum_rows(buffer_, rows); }
   /// The class of the next packet over the whole window.
   std::uint8_t next_class() { return static_cast<std::uint8_t>(made_++ % window_.classes); }

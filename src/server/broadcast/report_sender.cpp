@@ -3,36 +3,43 @@
 namespace kestrel::broadcast {
 namespace {
 
-/// Within blocks, a report is always cut the same way, whoever sends it.
-constexpr std::size_t kPartBytes = 16 * 1024;
-/// Reports of more rows than this follow their block, so that a lost packet costs one row and not all.
-constexpr std::size_t kMostRowsInBlock = 6;
-/// Rows rely on the sums of later blocks, and on a terminal's keeping those of earlier ones. So where the
-/// window is sized for a cache with no room for this many, reports stay in their blocks, whose parity needs
-/// nothing else.
-constexpr std::size_t kLeastBlocksInWindow = 4;
-/// A section that is less than this share of a row stays in the block even then, and so needs no sums.
-constexpr double kSmallSection = 0.25;
-/// About what a frame adds to a report. On a slow link that is a good part of a small one.
-constexpr std::size_t kFrameHeadingBytes = 20;
-constexpr std::size_t kMostRepairPacketsInBlock = 128;
+/// A record lies in its seal if it is less than the first of these shares of a row, and never if it is over
+/// the second. Between them, the air decides.
+constexpr double kSmallRecord = 0.25;
+constexpr double kLargeRecord = 6;
+/// Seals are of use only together, so a block has about this many at most.
+constexpr std::size_t kMostSealsOfReports = 8;
+/// Where a link's blocks have fewer rows than the first of these, a large report's have the second, since
+/// their seals would take most of the air.
+constexpr std::size_t kLeastEfficientRows = 7;
+constexpr std::size_t kRowsOnSlowLink = 32;
+/// About the most seals that the digests of a block's long sums fill.
+constexpr std::size_t kMostSealsOfSums = 4;
+/// The first spare of a seal goes after so many bytes of its rows, which wait for it in a terminal's memory.
+constexpr std::size_t kBytesBeforeSpare = 24'000;
 /// Terminals seldom take two blocks at once that are further apart, so a chain would only cost air.
 constexpr Duration kLongestChainedInterval = std::chrono::milliseconds(100);
 /// Most of the overhead of a larger block grows with its size, so sharing would delay reports and save
 /// little.
 constexpr std::size_t kPacketsOfAnEfficientBlock = 32;
 
-// Shares of the interval between versions. The data leaves at once, for the sake of freshness. Parity is
-// spread, so that one burst takes little of it, but ends before the next report, which would show a gap.
-constexpr double kParityDelay = 0.12;
-constexpr double kParitySpan = 0.5;
+// Shares of the interval between versions. The data leaves at once, for the sake of freshness. Spare seals
+// are spread, so that one burst takes few of them, but end before the next report, which would show a gap.
+constexpr double kSpareDelay = 0.12;
+constexpr double kSpareSpan = 0.5;
 constexpr double kRepairSpan = 0.7;
+
+std::size_t air_of(std::span<const Bytes> datagrams) {
+  std::size_t bytes = 0;
+  for (const Bytes& datagram : datagrams) bytes += wire::air_bytes(datagram);
+  return bytes;
+}
 
 }  // namespace
 
 ReportSender::ReportSender(ReportJournal& journal, BlockMaker& maker, Version heard, Instant now)
     : journal_(journal), maker_(maker), next_{heard + 1} {
-  journal.choose_streams(maker.epoch(), next_.version, maker.shard_bytes());
+  journal.choose_streams(maker.epoch(), next_.version, maker.row_bytes());
   repair_.assign(kSections.size(), RepairSource(journal.stream().row_bytes, now));
   // The window goes on from where the last sender left it.
   for (const ReportJournal::Entry& entry : journal.entries()) {
@@ -42,9 +49,8 @@ ReportSender::ReportSender(ReportJournal& journal, BlockMaker& maker, Version he
       if (entry.version <= heard && offset >= 0 && recent)
         repair_[section].add(offset, entry.records[section], entry.committed);
     }
-    replayed_through_ = entry.version;
   }
-  block_starts_ = stream_ends();
+  term_starts_ = block_starts_ = stream_ends();
 }
 
 BySection<wire::StreamOffset> ReportSender::stream_ends() const {
@@ -55,57 +61,63 @@ std::size_t ReportSender::unsent_bytes() const {
   return journal_.bytes_from(next_.version) - sealed_of_next_ + queued_bytes_;
 }
 
-std::size_t ReportSender::backlog_bytes() const {
+std::size_t ReportSender::unsealed_versions() const {
   const auto& entries = journal_.entries();
   const Version newest = entries.empty() ? 0 : entries.back().version;
-  const std::size_t versions =
-      std::min<Version>(newest + 1 - std::min(next_.version, newest + 1), entries.size());
-  return unsent_bytes() + versions * kSections.size() * kFrameHeadingBytes;
+  return std::min<Version>(newest + 1 - std::min(next_.version, newest + 1), entries.size());
+}
+
+std::size_t ReportSender::backlog_bytes() const {
+  return unsent_bytes() + unsealed_versions() * kSections.size() * kFrameHeadingBytes;
 }
 
 void ReportSender::write_rows(wire::ReportFrame frame, ByteView record, Draft& draft) {
   frame.rows = {static_cast<std::uint32_t>(std::exchange(frame.bytes, {}).size()),
-                wire::number_of(maker_.next_id(wire::Traffic::kReport))};
+                maker_.next_id(wire::Flow::kReportRows).number};
   Bytes digests;
   for (std::size_t place = 0; place < frame.row_count(); ++place) {
     const ByteView row = record.subspan(frame.row(place).at, frame.row(place).size);
     Writer(digests).raw(wire::short_digest_of(row));
-    draft.rows.push_back(maker_.wrap_next(wire::Traffic::kReport, row));
+    draft.rows.push_back(maker_.wrap_next(wire::Flow::kReportRows, row));
   }
   frame.rows.digests = digests;
   wire::write_frame(draft.payload, frame);
-  draft.bytes_in_rows += frame.rows.bytes;
   draft.row_counts[frame.section] += frame.row_count();
 }
 
-void ReportSender::write_reports(const ReportPace& pace, Draft& draft) {
-  const std::size_t capacity = pace.capacity;
+std::size_t ReportSender::next_part(std::size_t record_bytes, wire::StreamOffset offset,
+                                    const ReportPace& pace, const Draft& draft) const {
   const std::size_t row_bytes = journal_.stream().row_bytes;
-  const std::size_t block_bytes = std::min(unsent_bytes(), capacity);
-  // Rows open a short gap more often than a block does, which is no gain while the next sums could replace it
-  // all.
-  const double repair =
-      pace.repair[kFirstSection].bytes_per_second + pace.repair[kOtherSection].bytes_per_second;
-  const bool is_large = block_bytes > kMostRowsInBlock * row_bytes &&
-                        static_cast<double>(block_bytes) > repair * seconds(pace.interval);
-  for (bool first = true; const ReportJournal::Entry* entry = journal_.from(next_.version); first = false) {
+  const std::size_t rest = record_bytes - next_.at;
+  const std::size_t room = pace.capacity - std::min(pace.capacity, draft.report_bytes);
+  const bool is_first = draft.report_bytes == 0;
+  if (!is_first && draft.payload.size() + (next_.in_rows ? 0 : rest) > kMostSealsOfReports * row_bytes)
+    return 0;
+  if (!next_.in_rows) return is_first || rest <= room ? rest : 0;
+  const bool is_slow = pace.capacity < kLeastEfficientRows * row_bytes && is_first;
+  const std::size_t rows = std::min(is_slow ? kRowsOnSlowLink : (room + row_bytes - 1) / row_bytes,
+                                    kMostRowsInBlock - draft.rows.size());
+  // A part ends where a row does, unless the record ends first.
+  return rows == 0 ? 0 : std::min(rest, rows * row_bytes - (offset + next_.at) % row_bytes);
+}
+
+void ReportSender::write_reports(const ReportPace& pace, Draft& draft) {
+  const std::size_t waiting = std::max<std::size_t>(unsent_bytes(), 1);
+  const std::size_t bytes = std::min(waiting, pace.capacity);
+  const bool suits_rows =
+      maker_.suits_rows(bytes, (kSections.size() * unsealed_versions() * bytes + waiting - 1) / waiting);
+  while (const ReportJournal::Entry* entry = journal_.from(next_.version)) {
     if (entry->version != next_.version) {
       next_ = {entry->version};
       sealed_of_next_ = 0;
     }
     const Bytes& record = entry->records[next_.section];
-    // A report ends as it began, since only the parts in blocks are always cut alike.
-    if (next_.at == 0)
-      next_.in_rows = is_large && next_.version > replayed_through_ &&
-                      pace.repair[next_.section].window_bytes >= kLeastBlocksInWindow * block_bytes &&
-                      static_cast<double>(record.size()) > kSmallSection * static_cast<double>(row_bytes);
-    const std::size_t taken = draft.payload.size() + draft.bytes_in_rows;
-    const std::size_t most = next_.in_rows ? std::clamp(capacity - std::min(capacity, taken), row_bytes,
-                                                        (wire::kMostRowsInPart - 1) * row_bytes)
-                                           : kPartBytes;
-    const ByteView part = ByteView(record).subspan(next_.at, std::min(most, record.size() - next_.at));
-    if (!first && taken + part.size() > capacity) return;
+    const double rows = static_cast<double>(record.size()) / journal_.stream().row_bytes;
+    next_.in_rows = next_.at > 0 || rows > (suits_rows ? kSmallRecord : kLargeRecord);
     const auto offset = static_cast<wire::StreamOffset>(journal_.offset(*entry, next_.section));
+    const ByteView part = ByteView(record).subspan(next_.at, next_part(record.size(), offset, pace, draft));
+    if (part.empty()) return;
+    draft.report_bytes += part.size();
     const wire::ReportFrame frame{journal_.stream(),
                                   next_.section,
                                   next_.version,
@@ -127,37 +139,45 @@ void ReportSender::write_reports(const ReportPace& pace, Draft& draft) {
   }
 }
 
-std::vector<Bytes> ReportSender::write_sums(bool recent, const BySection<std::size_t>& counts, Draft& draft) {
-  const wire::Traffic traffic = recent ? wire::Traffic::kReport : wire::Traffic::kRepair;
-  wire::RepairFrame frame{.stream = journal_.stream(),
-                          .first_number = wire::number_of(maker_.next_id(traffic)),
-                          .recent = recent};
+std::vector<Bytes> ReportSender::make_sums(const wire::RepairFrame& frame, wire::RepairFrame::Sums& sums,
+                                           const BySection<std::size_t>& counts) {
+  sums.first_number = maker_.next_id(sums.flow).number;
   std::vector<Bytes> datagrams;
   for (const Section section : kSections) {
     RepairSource& source = repair_[section];
-    frame.windows[section] = recent ? source.recent_window(draft.recent_from[section]) : source.window();
     for (std::size_t made = 0; made < counts[section]; ++made) {
-      const std::uint8_t row_class = recent ? 0 : source.next_class();
-      const Bytes row = source.sum({frame.windows[section], row_class, maker_.next_id(traffic)});
-      frame.packets.push_back({section, row_class, wire::short_digest_of(row)});
-      datagrams.push_back(maker_.wrap_next(traffic, row));
+      const std::uint8_t row_class = sums.flow == wire::Flow::kLongSums ? source.next_class() : 0;
+      const Bytes row = source.sum({frame.window_of(sums, section), row_class, maker_.next_id(sums.flow)});
+      sums.packets.push_back({section, row_class, wire::short_digest_of(row)});
+      datagrams.push_back(maker_.wrap_next(sums.flow, row));
     }
   }
-  wire::write_frame(draft.payload, frame);
   return datagrams;
 }
 
 void ReportSender::write_repair(Instant now, const ReportPace& pace, Draft& draft) {
-  BySection<std::size_t> recent{};
-  BySection<std::size_t> due{};
+  wire::RepairFrame frame{.stream = journal_.stream()};
+  const std::size_t most_long =
+      kMostSealsOfSums * maker_.row_bytes() / sizeof(wire::ShortDigest) / kSections.size();
+  BySection<std::size_t> short_sums{};
+  BySection<std::size_t> long_sums{};
   for (const Section section : kSections) {
-    recent[section] = maker_.recent_sums(draft.row_counts[section]);
-    const wire::StreamOffset kept_from = draft.row_counts[section] > 0 ? block_starts_[section] : UINT64_MAX;
-    due[section] =
-        std::min(repair_[section].advance(pace.repair[section], now, kept_from), kMostRepairPacketsInBlock);
+    RepairSource& source = repair_[section];
+    const std::size_t rows = draft.row_counts[section];
+    // The last rows of all get one more sum, as if others had followed them.
+    const bool follows_rows = std::exchange(last_row_counts_[section], rows) > 0;
+    short_sums[section] =
+        maker_.short_sums(rows == 0 && follows_rows ? 1 : rows, next_.section == section && next_.at > 0);
+    long_sums[section] =
+        source.advance(pace.repair[section], now, rows > 0 ? block_starts_[section] : UINT64_MAX, most_long);
+    frame.windows[section] = source.window();
+    // A monitor that needs a replay may lack all that came before it.
+    frame.short_from[section] = std::max(source.short_from(draft.short_from[section]),
+                                         term_starts_[section] / frame.stream.row_bytes);
   }
-  if (!draft.rows.empty()) draft.recent_sums = write_sums(true, recent, draft);
-  draft.repair = write_sums(false, due, draft);
+  draft.short_sums = make_sums(frame, frame.short_sums, short_sums);
+  draft.long_sums = make_sums(frame, frame.long_sums, long_sums);
+  wire::write_frame(draft.payload, frame);
 }
 
 void ReportSender::queue(std::span<Bytes> datagrams, bool repair, Instant from, Duration span) {
@@ -168,39 +188,27 @@ void ReportSender::queue(std::span<Bytes> datagrams, bool repair, Instant from, 
 }
 
 void ReportSender::seal_block(Instant now, const ReportPace& pace, const BeaconWriter& beacon) {
-  Draft draft{.recent_from = std::exchange(block_starts_, stream_ends())};
+  Draft draft{.short_from = std::exchange(block_starts_, stream_ends())};
   const bool with_certificate = beacon(draft.payload, sent_);
   before_block_ = next_.version - 1;
-  const std::size_t waiting = unsent_bytes();
   write_reports(pace, draft);
-  const std::size_t reports = waiting - unsent_bytes();
   write_repair(now, pace, draft);
   const bool chained = now - std::exchange(sealed_, now) < kLongestChainedInterval;
-  auto [block, data_packets] =
-      draft.rows.empty() ? maker_.seal(wire::Traffic::kReport, draft.payload, with_certificate, chained)
-                         : maker_.seal_before_rows(draft.payload, with_certificate);
-  std::size_t air = 0;
-  for (const auto* datagrams : {&block, &draft.rows, &draft.recent_sums}) {
-    for (const Bytes& datagram : *datagrams) air += wire::air_bytes(datagram);
-  }
-  const Duration hold =
-      std::min(from_seconds(static_cast<double>(air - reports) / pace.overhead_rate), kLongestHold);
-  hold_until_ = data_packets + draft.rows.size() < kPacketsOfAnEfficientBlock ? now + hold : now;
+  auto [seals, spares] = maker_.seal(draft.payload, with_certificate, chained, air_of(draft.rows));
+  const std::size_t air = air_of(seals) + air_of(spares) + air_of(draft.rows) + air_of(draft.short_sums);
+  const Duration hold = std::min(
+      from_seconds(static_cast<double>(air - draft.report_bytes) / pace.overhead_rate), kLongestHold);
+  hold_until_ = seals.size() + draft.rows.size() < kPacketsOfAnEfficientBlock ? now + hold : now;
 
+  const std::size_t leading_rows = std::min(draft.rows.size(), kBytesBeforeSpare / maker_.row_bytes());
+  const std::size_t early_spares = draft.rows.empty() ? 0 : (spares.size() + 1) / 2;
+  for (const std::span datagrams :
+       {std::span(seals), std::span(draft.rows).first(leading_rows), std::span(spares).first(early_spares),
+        std::span(draft.rows).subspan(leading_rows), std::span(draft.short_sums)})
+    queue(datagrams, false, now, {});
   const auto share = [&](double part) { return from_seconds(seconds(pace.interval) * part); };
-  if (draft.rows.empty()) {
-    queue(std::span(block).first(data_packets), false, now, {});
-    queue(std::span(block).subspan(data_packets), false, now + share(kParityDelay), share(kParitySpan));
-  } else {
-    // Rows are of no use without their block, so most of its parity goes first. The rest outlasts a short
-    // burst.
-    const std::size_t ahead = std::min(data_packets + 1, block.size());
-    queue(std::span(block).first(ahead), false, now, {});
-    queue(draft.rows, false, now, {});
-    queue(std::span(block).subspan(ahead), false, now, {});
-    queue(draft.recent_sums, false, now, {});
-  }
-  queue(draft.repair, true, now + share(kParityDelay), share(kRepairSpan));
+  queue(std::span(spares).subspan(early_spares), false, now + share(kSpareDelay), share(kSpareSpan));
+  queue(draft.long_sums, true, now + share(kSpareDelay), share(kRepairSpan));
 }
 
 std::optional<ReportSender::Packet> ReportSender::take_packet(Instant now, const ReportPace& pace,

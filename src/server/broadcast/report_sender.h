@@ -1,5 +1,5 @@
-// Airs each version's report at once. A small one lies in its signed block, and a large one follows the block
-// in rows. The block vouches for those, and for the sums that repair them.
+// Airs each version's report at once. A small one lies in its seal, and a large one follows the seal
+// in rows. The seal vouches for those, and for the sums that repair them.
 #pragma once
 
 #include <functional>
@@ -17,11 +17,11 @@ inline constexpr Duration kLongestHold = std::chrono::milliseconds(300);
 struct ReportPace {
   double overhead_rate = 1;  ///< Bytes a second. Reports wait for a larger block rather than take more.
   Duration interval{};       ///< Between versions.
-  std::size_t capacity = 0;  ///< The most payload in one block, unless one frame is larger.
+  std::size_t capacity = 0;  ///< The most bytes of reports in one block, but for the parts of a large one.
   BySection<RepairPlan> repair;
 };
 
-/// One sender's term on the report traffic.
+/// One sender's term.
 class ReportSender {
  public:
   struct Packet {
@@ -54,20 +54,25 @@ class ReportSender {
   /// A block that is being made, and the packets that will follow it.
   struct Draft {
     Bytes payload;
-    std::size_t bytes_in_rows = 0;
+    std::size_t report_bytes = 0;
     std::vector<Bytes> rows;
     BySection<std::size_t> row_counts{};
-    BySection<wire::StreamOffset> recent_from{};  ///< Where the reports of the block before it began.
-    std::vector<Bytes> recent_sums;
-    std::vector<Bytes> repair;
+    BySection<wire::StreamOffset> short_from{};  ///< Where the reports of the block before it began.
+    std::vector<Bytes> short_sums;
+    std::vector<Bytes> long_sums;
   };
 
   [[nodiscard]] BySection<wire::StreamOffset> stream_ends() const;
   /// The bytes of reports that are in no block yet, and of the packets that are queued.
   [[nodiscard]] std::size_t unsent_bytes() const;
+  /// The next bytes of a record that the draft has room for.
+  [[nodiscard]] std::size_t next_part(std::size_t record_bytes, wire::StreamOffset offset,
+                                      const ReportPace& pace, const Draft& draft) const;
+  [[nodiscard]] std::size_t unsealed_versions() const;
   void write_reports(const ReportPace& pace, Draft& draft);
   void write_rows(wire::ReportFrame frame, ByteView record, Draft& draft);
-  std::vector<Bytes> write_sums(bool recent, const BySection<std::size_t>& counts, Draft& draft);
+  std::vector<Bytes> make_sums(const wire::RepairFrame& frame, wire::RepairFrame::Sums& sums,
+                               const BySection<std::size_t>& counts);
   void write_repair(Instant now, const ReportPace& pace, Draft& draft);
   void seal_block(Instant now, const ReportPace& pace, const BeaconWriter& beacon);
   void queue(std::span<Bytes> datagrams, bool repair, Instant from, Duration span);
@@ -75,14 +80,13 @@ class ReportSender {
   ReportJournal& journal_;
   BlockMaker& maker_;
   Place next_;
-  std::size_t sealed_of_next_ = 0;  ///< The bytes of that version that are already in blocks.
-  Version sent_ = 0;                ///< The last that this traffic has put in blocks whole, if any.
-  Version before_block_ = 0;        ///< The last of which the newest block holds nothing.
-  /// Reports up to this one may have aired before, and lie in their blocks however large. A monitor that has
-  /// gone past them no longer has what it takes to solve for their rows.
-  Version replayed_through_ = 0;
+  std::size_t sealed_of_next_ = 0;                ///< The bytes of that version that are already in blocks.
+  Version sent_ = 0;                              ///< The last that it has put in blocks whole, if any.
+  Version before_block_ = 0;                      ///< The last of which the newest block holds nothing.
   std::vector<RepairSource> repair_;              ///< By section.
   BySection<wire::StreamOffset> block_starts_{};  ///< Where the last block's reports began.
+  BySection<wire::StreamOffset> term_starts_{};   ///< Likewise, the first block's.
+  BySection<std::size_t> last_row_counts_{};
   std::multimap<Instant, Packet> queued_;
   std::size_t queued_bytes_ = 0;
   Instant sealed_;  ///< The last block.

@@ -1,4 +1,4 @@
-// Decides what the bulk traffic carries next, and shares out the air that reports leave.
+// Decides what the bulk streams carry next, and shares out the air that reports leave.
 #pragma once
 
 #include <numeric>

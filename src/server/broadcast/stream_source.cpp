@@ -73,7 +73,7 @@ void StreamSource::reshape(const StreamPlan& plan, Instant now) {
   }
 }
 
-wire::BulkWindow StreamSource::begin_run(const StreamPlan& plan, Instant now) {
+void StreamSource::begin_run(const StreamPlan& plan, Instant now) {
   // A stream with few rows would otherwise wait long for the sum that mends one.
   if (!runs_.empty() && runs_.back().rows < next_row_ && runs_.back().sums == sums_made_)
     sums_due_ = std::max(sums_due_, 1U);
@@ -82,23 +82,31 @@ wire::BulkWindow StreamSource::begin_run(const StreamPlan& plan, Instant now) {
   while (now - runs_.front().at > plan.window) runs_.pop_front();
   reshape(plan, now);
   while (aired_.size() > window_.reach) aired_.pop_front();
-  window_.next_row = next_row_;
-  window_.rows = static_cast<std::uint32_t>(aired_.size());
   const double made = static_cast<double>(sums_made_ - runs_.front().sums) /
                       static_cast<double>(std::max(next_row_ - runs_.front().rows, kLeastWindowRows));
   window_.sums = static_cast<std::uint32_t>(std::min<double>(
       std::max(made, sums_per_row()) * (window_.reach >> window_.class_bits) + kSumsAfterLastRows,
       wire::kMostSumsInClass));
-  return window_;
+}
+
+wire::BulkWindow StreamSource::window() const {
+  wire::BulkWindow window = window_;
+  window.next_row = next_row_;
+  window.rows = static_cast<std::uint32_t>(std::min<std::size_t>(aired_.size(), window.reach));
+  return window;
 }
 
 StreamSource::Packet StreamSource::make_sum() {
   --sums_due_;
   ++sums_made_;
   Packet packet{Bytes(row_bytes_ + repair::kCheckBytes), ++sums_since_row_};
-  repair::BulkSum(window_, next_row_, packet.sum).each_term(0, [&](std::uint64_t row, std::uint8_t factor) {
-    wire::add_multiple(factor, aired_[aired_.size() - (next_row_ - row)], packet.bytes);
+  Bytes factors;
+  std::vector<const std::uint8_t*> rows;
+  repair::Sum(window(), next_row_, packet.sum).each_term(0, [&](std::uint64_t row, std::uint8_t factor) {
+    factors.push_back(factor);
+    rows.push_back(aired_[aired_.size() - (next_row_ - row)].data());
   });
+  wire::add_multiples(factors, rows, packet.bytes);
   packet.checks = repair::read_check(packet.bytes);
   packet.bytes.resize(row_bytes_);
   return packet;

@@ -25,8 +25,10 @@ class StreamSource {
   /// Has the last rows followed by a few more sums. For when there is air to spare and nothing else to send.
   void protect_last_rows();
 
-  /// Slides the window, and says how it stands for the run that begins.
-  wire::BulkWindow begin_run(const StreamPlan& plan, Instant now);
+  /// Slides the window, and settles the code's shape for the run that begins.
+  void begin_run(const StreamPlan& plan, Instant now);
+  /// How the code stands for the next packet.
+  [[nodiscard]] wire::BulkWindow window() const;
   [[nodiscard]] bool has_packet() const { return sums_due_ > 0 || !whole_rows_.empty(); }
   /// The number of the row in which the last frame ends.
   [[nodiscard]] std::uint64_t last_row() const {

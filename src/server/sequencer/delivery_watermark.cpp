@@ -27,6 +27,18 @@ void ReportTally::receive(Section section, Version version) {
   shed();
 }
 
+bool ReportTally::lacks(Section section, Version version) const {
+  const auto parts = waiting_.find(version);
+  return version > watermark_.heard &&
+         (parts == waiting_.end() || !(parts->second.whole() || parts->second.in_streams[section]));
+}
+
+void ReportTally::forget_halves() {
+  for (auto& [version, parts] : waiting_) {
+    if (!parts.whole()) parts.in_streams = {};
+  }
+}
+
 void ReportTally::shed() {
   if (waiting_.size() > kMostWaitingReports) waiting_.erase(std::prev(waiting_.end()));
 }

@@ -56,12 +56,16 @@ inline DeliveryWatermark read_watermark(Reader& in, bool with_reaired = true) {
 }
 
 /// Joins what this server's monitor hears with what other servers say. A report counts once all of it has
-/// come in blocks, as a replay does, or once the streams that a terminal reads have all of it.
+/// come inside seals, or once the streams that a terminal reads have all of it.
 class ReportTally {
  public:
   void receive(const wire::ReportFrame& frame);
   /// For a section of a report that is whole in its stream, perhaps through repair.
   void receive(Section section, Version version);
+  /// Whether a section of that report has yet to be counted from its stream.
+  [[nodiscard]] bool lacks(Section section, Version version) const;
+  /// Call when the streams start again, since one receiver must have had both sections.
+  void forget_halves();
   void merge(const DeliveryWatermark& other);
 
   [[nodiscard]] const DeliveryWatermark& watermark() const { return watermark_; }

@@ -16,9 +16,24 @@ bool listened_enough(Duration span, const wire::ReceiverCounters& heard) {
   return span >= (awaits_certificate ? sequencer::kMostFirstListen : sequencer::kLeastFirstListen);
 }
 
+bool is_whole_first_section(const wire::ReportFrame& report) {
+  return report.section == kFirstSection && report.bytes.size() == report.size &&
+         report.size >= repair::kLeastRecordBytes;
+}
+
+/// Nothing if this release cannot read the section.
+std::optional<FeedTime> stamp_of(ByteView first_section) {
+  try {
+    return report_codec::SectionReader(kFirstSection, first_section).heading().time;
+  } catch (const FormatError&) {
+    return std::nullopt;
+  }
+}
+
 }  // namespace
 
-Monitor::Monitor(const settings::ServerConfig& config, HighestAir& highest, Listeners listeners, ChannelIndex channel)
+Monitor::Monitor(const settings::ServerConfig& config, HighestAir& highest, Listeners listeners,
+                 ChannelIndex channel)
     : alone_(config.servers.size() == 1),
       highest_(highest),
       listeners_(std::move(listeners)),
@@ -28,7 +43,7 @@ void Monitor::listen_for(Lineage lineage) {
   const std::scoped_lock lock(mutex_);
   if (lineage == lineage_) return;
   lineage_ = lineage;
-  own_epoch_ = 0;
+  own_epoch_ = heard_epoch_ = returned_for_ = 0;
   stamps_.clear();
   forked_.clear();
   reports_ = {};
@@ -57,19 +72,18 @@ Monitor::View Monitor::view() const {
           has_listened_, counters_};
 }
 
-bool Monitor::is_own_bulk(ByteView datagram) const {
-  if (wire::is_report_packet(datagram)) return false;
-  const auto parsed = wire::read_packet(datagram);
-  const auto* packet = std::get_if<wire::AirPacket>(&parsed);
-  const std::scoped_lock lock(mutex_);
-  return packet != nullptr && wire::epoch_of(packet->block) == own_epoch_;
+bool Monitor::is_own_row(ByteView datagram) const {
+  const std::optional<wire::AirPacket> packet = wire::peek_packet(datagram);
+  return packet && packet->id.flow != wire::Flow::kSeals && packet->id.sender == own_sender_;
 }
 
 void Monitor::receive(ByteView datagram, Instant arrival) {
-  if (is_own_bulk(datagram)) return;
-  const std::optional<wire::RowPacket> packet =
-      blocks_.receive(datagram, arrival, [this](const wire::Block& block) { take(block); });
-  if (packet && count(*packet, arrival)) listeners_.on_heard();
+  if (is_own_row(datagram)) return;
+  blocks_.receive(
+      datagram, arrival, [this](const wire::Block& block) { take(block); },
+      [this](const wire::RowPacket& packet, Instant at) {
+        if (count(packet, at)) listeners_.on_heard();
+      });
 }
 
 void Monitor::advance(Instant now) {
@@ -83,6 +97,8 @@ void Monitor::advance(Instant now) {
 
 void Monitor::take(const wire::Block& block) {
   if (!block.from_rows) highest_.raise(peers::rank_of(blocks_.key_serial(), block.label.rank()));
+  if (own_sender_ == block.label.sender()) own_sender_.reset();
+  if (is_own(block.label)) own_sender_ = block.label.sender();
   if (!counts(block.label)) return;
   if (block.label.traffic == wire::Traffic::kReport && count(block)) listeners_.on_heard();
   if (!alone_) pass_on(block);
@@ -97,29 +113,46 @@ void Monitor::pass_on(const wire::Block& block) {
   from_rows_.clear();
 }
 
+bool Monitor::is_own(const wire::BlockLabel& label) const {
+  const std::scoped_lock lock(mutex_);
+  return label.lineage == lineage_ && label.epoch == own_epoch_;
+}
+
 bool Monitor::counts(const wire::BlockLabel& label) const {
   const std::scoped_lock lock(mutex_);
   return vouching_ && label.lineage == lineage_ && label.epoch > own_epoch_ && !forked_.contains(label.epoch);
 }
 
+bool Monitor::count(Section section, const repair::StreamRecord& record) {
+  if (Bytes scratch;
+      section == kFirstSection && tally_.lacks(section, record.version) &&
+      contradicts_log(record.version, reports_.stream(section).body(record, scratch), heard_epoch_))
+    return false;
+  tally_.receive(section, record.version);
+  return true;
+}
+
 void Monitor::count_repaired(Instant now) {
   for (const Section section : kSections) {
     repair::ReportStream& stream = reports_.stream(section);
-    const repair::Patience patience{.for_repair = kOnAirDeadline,
-                                    .out_of_memory = stream.waiting_bytes() > kReplayableBytes};
+    // It stays at a hole that no monitor has heard, so that each try of a replay adds to the last.
     do {
       while (const std::optional<repair::StreamRecord> record = stream.next()) {
-        tally_.receive(section, record->version);
+        if (!count(section, *record)) return;
         stream.advance(*record, now);
       }
-    } while (stream.give_up(patience, now));
+    } while (stream.give_up({.for_repair = kOnAirDeadline,
+                             .replay_pending = tally_.lacks(section, stream.awaited()),
+                             .out_of_memory = stream.waiting_bytes() > kReplayableBytes},
+                            now));
     stream.discard_before(std::min(stream.cursor(), stream.window_start()));
   }
   // Another monitor may have heard what this one lacks.
   for (Version tried = 0; tried <= tally_.watermark().heard;) {
     tried = tally_.watermark().heard + 1;
     for (const Section section : kSections) {
-      if (reports_.stream(section).has_waiting(tried)) tally_.receive(section, tried);
+      const std::optional<repair::StreamRecord> record = reports_.stream(section).waiting(tried);
+      if (record && !count(section, *record)) return;
     }
   }
 }
@@ -127,18 +160,29 @@ void Monitor::count_repaired(Instant now) {
 bool Monitor::count(const wire::RowPacket& packet, Instant arrival) {
   const std::scoped_lock lock(mutex_);
   const Version before = tally_.watermark().heard;
-  const Epoch epoch = wire::epoch_of(packet.id);
-  if (vouching_ && epoch > own_epoch_ && !forked_.contains(epoch) && reports_.take(packet, arrival))
-    count_repaired(arrival);
+  if (vouching_ && heard_epoch_ > own_epoch_ && reports_.take(packet, arrival)) count_repaired(arrival);
   return tally_.watermark().heard > before;
 }
 
-bool Monitor::contradicts_log(const wire::ReportFrame& report) const {
-  const auto logged = stamps_.find(report.version);
-  const bool whole = report.bytes.size() == report.size && report.size >= repair::kLeastRecordBytes;
-  if (logged == stamps_.end() || report.section != kFirstSection || !whole) return false;
-  const report_codec::SectionReader body(kFirstSection, repair::open_record(report.bytes).second);
-  return body.heading().time != logged->second;
+bool Monitor::contradicts_log(Version version, ByteView body, Epoch epoch) {
+  const auto logged = stamps_.find(version);
+  if (logged == stamps_.end() || stamp_of(body).value_or(logged->second) == logged->second) return false;
+  spdlog::error("epoch {} airs a version {} that is not the log's", epoch, version);
+  forked_.insert(epoch);
+  reports_ = {};
+  return true;
+}
+
+void Monitor::return_for(const wire::ReportFrame& report, Epoch epoch) {
+  const auto has_passed = [&](Section section) {
+    return report.version < reports_.stream(section).awaited() && tally_.lacks(section, report.version);
+  };
+  if (report.section != kFirstSection || report.at > 0 || epoch <= returned_for_ ||
+      std::ranges::none_of(kSections, has_passed))
+    return;
+  returned_for_ = epoch;
+  reports_ = {};
+  tally_.forget_halves();
 }
 
 bool Monitor::count(const wire::Block& block) {
@@ -150,11 +194,11 @@ bool Monitor::count(const wire::Block& block) {
       const std::optional<wire::Frame> frame = wire::read_frame(payload);
       if (!frame) continue;
       const auto* report = std::get_if<wire::ReportFrame>(&*frame);
-      if (report != nullptr && contradicts_log(*report)) {
-        spdlog::error("epoch {} airs a version {} that is not the log's", block.label.epoch, report->version);
-        forked_.insert(block.label.epoch);
+      if (report != nullptr && is_whole_first_section(*report) &&
+          contradicts_log(report->version, repair::open_record(report->bytes).second, block.label.epoch))
         break;
-      }
+      if (report != nullptr) return_for(*report, block.label.epoch);
+      heard_epoch_ = std::max(heard_epoch_, block.label.epoch);
       reports_.take(*frame, block);
       if (report == nullptr) continue;
       if (report->version > tally_.newest() + 1) holes_.push_back(block.arrival);

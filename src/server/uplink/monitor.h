@@ -27,7 +27,8 @@ class Monitor {
   };
 
   /// It raises `highest`, which must outlive it, with every block of the feed that it hears.
-  Monitor(const settings::ServerConfig& config, HighestAir& highest, Listeners listeners, ChannelIndex channel = kRestChannel);
+  Monitor(const settings::ServerConfig& config, HighestAir& highest, Listeners listeners,
+          ChannelIndex channel = kRestChannel);
 
   /// These two are for one thread alone. Call the second after the datagrams that had come by `now`, and
   /// several times a second in any case.
@@ -59,17 +60,23 @@ class Monitor {
   [[nodiscard]] View view() const;
 
  private:
-  /// A sender has nothing to learn from its own pages.
-  [[nodiscard]] bool is_own_bulk(ByteView datagram) const;
+  /// A sender has nothing to learn from its own rows.
+  [[nodiscard]] bool is_own_row(ByteView datagram) const;
   void take(const wire::Block& block);
   void pass_on(const wire::Block& block);
+  [[nodiscard]] bool is_own(const wire::BlockLabel& label) const;
   [[nodiscard]] bool counts(const wire::BlockLabel& label) const;
-  [[nodiscard]] bool contradicts_log(const wire::ReportFrame& report) const;
+  /// Says whether the first section of a version is another history's. Nothing more of its epoch then counts.
+  bool contradicts_log(Version version, ByteView body, Epoch epoch);
+  /// Starts the streams again if this begins the replay of an unheard report that they have passed.
+  void return_for(const wire::ReportFrame& report, Epoch epoch);
   /// Says whether more is now heard.
   bool count(const wire::Block& block);
   bool count(const wire::RowPacket& packet, Instant arrival);
   /// Counts the reports that have become whole in order, and lets go of those that repair no longer needs.
   void count_repaired(Instant now);
+  /// Says whether it is of this history.
+  bool count(Section section, const repair::StreamRecord& record);
 
   bool alone_;
   HighestAir& highest_;
@@ -77,12 +84,15 @@ class Monitor {
   Listeners listeners_;
   std::optional<Instant> started_;
   repair::AirReceiver blocks_;
+  std::optional<std::uint8_t> own_sender_;
   wire::BlockLabel rows_label_;
   Bytes from_rows_;  ///< The frames since the last manifest.
 
   mutable std::mutex mutex_;
   Lineage lineage_ = 0;
   Epoch own_epoch_ = 0;
+  Epoch heard_epoch_ = 0;  ///< The latest whose reports the streams have taken.
+  Epoch returned_for_ = 0;
   std::map<Version, FeedTime> stamps_;
   std::set<Epoch> forked_;
   repair::ReportReceiver reports_;

@@ -39,14 +39,14 @@ TEST(Monitor, PassesOnNoRowsThatTheirSenderLeftWithoutSums) {
 
   send(100);
   for (Duration later{}; later < 5s; later += 50ms) monitor.advance(Instant(1h + later));
-  EXPECT_EQ(monitor.view().counters.blocks, 1);
+  EXPECT_EQ(monitor.view().counters.blocks, 2);
   EXPECT_EQ(passed_on, 0);
 
-  send(230);  // Until the checks of these rows have come.
-  EXPECT_GT(passed_on, 230 * model.size());
+  send(100);  // Until the checks of these rows have come.
+  EXPECT_GT(passed_on, 150 * model.size());
 }
 
-/// Reports of twenty rows each, with no repair beyond their recent sums.
+/// Reports of twenty rows each, with no repair beyond their short sums.
 class LargeReports : public testing::Test {
  public:
   LargeReports() {
@@ -66,13 +66,19 @@ class LargeReports : public testing::Test {
     for (const Instant end = now + 25ms; now < end; now += 1ms) {
       while (const auto packet = streams->take_packet(now, {1e9, 25ms, 300'000, {repair, repair}},
                                                       [](Bytes&, Version) { return true; })) {
-        if (lost > 0 && std::get<wire::AirPacket>(wire::read_packet(packet->datagram)).shape.data == 0) {
+        const bool is_row = wire::peek_packet(packet->datagram).value().id.flow >= wire::Flow::kReportRows;
+        if (is_row && loses && loses()) continue;
+        if (lost > 0 && is_row) {
           --lost;
         } else {
           monitor->receive(packet->datagram, now);
         }
       }
     }
+  }
+  void replay() {
+    maker.set_epoch(maker.epoch() + 1);
+    streams.emplace(journal, maker, heard(), now);
   }
   [[nodiscard]] Version heard() const { return monitor->view().watermark.heard; }
 
@@ -85,6 +91,7 @@ class LargeReports : public testing::Test {
   std::optional<broadcast::ReportSender> streams;
   Instant now{1h};
   Version version = 0;
+  std::function<bool()> loses;
 };
 
 TEST_F(LargeReports, AreHeardOnlyOnceEveryRowHasComeOrBeenSolvedFor) {
@@ -102,6 +109,33 @@ TEST_F(LargeReports, CountBehindAHoleThatAnotherMonitorHasHeard) {
   monitor->merge(1, {.heard = 2});
   air();
   EXPECT_EQ(heard(), 4);
+}
+
+TEST_F(LargeReports, AreHeardFromAReplayThatLosesARowThoughTheMonitorBeganPastThem) {
+  air(100);
+  air(100);
+  monitor->listen_for(2);
+  monitor->listen_for(1);
+  for (int later = 0; later < 40; ++later) air();
+  ASSERT_EQ(heard(), 0);
+  replay();
+  air(1);
+  EXPECT_EQ(heard(), version);
+}
+
+TEST_F(LargeReports, AreHeardFromTwoReplaysThatEachBringHalf) {
+  air();
+  air(100);
+  for (int later = 0; later < 80; ++later) air();
+  for (const std::size_t lost_half : {0, 1}) {
+    EXPECT_EQ(heard(), 1);
+    replay();
+    loses = [&, rows = std::size_t{0}]() mutable {
+      return rows++ / 10 == lost_half || (rows > 20 && rows < 500 && lost_half == 0);
+    };
+    air();
+  }
+  EXPECT_EQ(heard(), version);
 }
 
 TEST_F(LargeReports, CountNoMoreOnceTheirSenderHasAiredAVersionThatIsNotTheLogs) {

@@ -133,19 +133,17 @@ TEST(SendQueue, LosesNoAirWhileItHasPacketsAhead) {
 }
 
 TEST(SendQueue, LetsReportsOvertakeAPageButNotForEver) {
-  const auto packet_on = [](wire::Traffic traffic) {
-    return wire::write_packet({.block = wire::block_id(1, traffic, 0), .shard = Bytes(1400)});
-  };
+  const auto packet_on = [](wire::Flow flow) { return wire::write_packet({{flow}, Bytes(1400)}); };
   SendQueue queue;
   queue.configure({});
   queue.lease_until(Instant::max());
   Instant now = ShapedLink::kStart;
   queue.start_afresh(now);
-  queue.add({packet_on(wire::Traffic::kBulk)}, now);
+  queue.add({packet_on(wire::Flow::kBulk)}, now);
   const auto is_page = std::not_fn(wire::is_report_packet);
   for (bool sent = false; !sent && now < ShapedLink::kStart + 1s; queue.sent(now)) {
     // Reports alone would more than fill the link.
-    queue.add({4, packet_on(wire::Traffic::kReport)}, now);
+    queue.add({4, packet_on(wire::Flow::kSeals)}, now);
     sent = std::ranges::any_of(queue.take(now += 1ms), is_page);
   }
   EXPECT_GT(now, ShapedLink::kStart + 50ms);

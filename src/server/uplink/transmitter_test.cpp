@@ -100,7 +100,7 @@ TEST_F(TransmitterTest, DropsWhatItMadeBeforeALongPause) {
   send_in(1);
   step = 1ms;
   send_in(2);
-  EXPECT_EQ(wire::epoch_of(std::get<wire::AirPacket>(wire::read_packet(air.at(0))).block), 2);
+  EXPECT_EQ(wire::peek_packet(air.at(0)).value().id.sender, 2);
 }
 
 TEST_F(TransmitterTest, StartsWithoutABurstAndStopsAtOnce) {

@@ -15,10 +15,7 @@ void run_within_cache(Rig& rig, Duration span) {
 }
 
 void miss_every_page(Rig& rig) {
-  rig.drops = [](ByteView datagram) {
-    return wire::traffic_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block) ==
-           wire::Traffic::kBulk;
-  };
+  rig.drops = [](ByteView datagram) { return wire::traffic_of(datagram) == wire::Traffic::kBulk; };
 }
 
 TEST(CachePolicy, ASmallerCacheThanPlannedKeepsPricesAndGivesUpNames) {

@@ -294,7 +294,7 @@ class FreeRunning : public Freshness {
       Bytes payload;
       wire::write_frame(payload, beacon);
       terminal->observe_wall_clock(now, wall(), std::nullopt);
-      terminal->receive(maker_.seal(wire::Traffic::kBulk, payload, false).datagrams.front(), now);
+      terminal->receive(maker_.seal_manifests({&payload, 1}).front(), now);
       terminal->advance(now);
     }
   }

@@ -1,7 +1,8 @@
 // Gaps in one section or both. The air is signed afresh, so that single frames can be taken out of it.
 #include <gmock/gmock.h>
 
-#include "format/wire/block_encoder.h"
+#include "format/repair/air_receiver.h"
+#include "format/wire/seal.h"
 #include "terminal/core/test_traffic.h"
 
 namespace kestrel::terminal_testing {
@@ -43,25 +44,28 @@ class Gaps : public testing::Test {
 
  private:
   void pass_on(ByteView datagram) {
-    const wire::Received received = receiver_.receive(datagram, rig.now);
-    const auto* row = std::get_if<wire::RowPacket>(&received);
-    if (row != nullptr && (with_repair || !wire::is_report_packet(datagram)))
-      rig.terminal->receive(datagram, rig.now);
-    const auto* block = std::get_if<wire::Block>(&received);
-    if (block == nullptr) return;
+    const wire::Flow flow = wire::peek_packet(datagram).value().id.flow;
+    if (flow == wire::Flow::kBulk) return rig.terminal->receive(datagram, rig.now);
+    receiver_.receive(
+        datagram, rig.now, [this](const wire::Block& block) { pass_on(block); },
+        [&](const wire::RowPacket&, Instant) {
+          if (with_repair) rig.terminal->receive(datagram, rig.now);
+        });
+  }
+
+  void pass_on(const wire::Block& block) {
     Bytes payload;
-    for (Reader in(block->payload); !in.done();) {
+    for (Reader in(block.payload); !in.done();) {
       const wire::Frame frame = wire::read_frame(in).value();
       const auto* report = std::get_if<wire::ReportFrame>(&frame);
       if (report == nullptr || std::pair(report->section, report->version) != lost)
         wire::write_frame(payload, frame);
     }
-    for (const Bytes& packet : encoder_.encode(block->label, payload, 0))
-      rig.terminal->receive(packet, rig.now);
+    for (const Bytes& packet : encoder_.write(block.label, payload)) rig.terminal->receive(packet, rig.now);
   }
 
-  wire::BlockReceiver receiver_{Rig::kFeed, rig.settings.root_key, 0};
-  wire::BlockEncoder encoder_{Rig::kFeed, wire::certify(rig.root, Rig::kFeed, wire::KeySeed{2}, 1), 1500};
+  repair::AirReceiver receiver_{Rig::kFeed, rig.settings.root_key, 0};
+  wire::SealWriter encoder_{Rig::kFeed, wire::certify(rig.root, Rig::kFeed, wire::KeySeed{2}, 1), 1500};
 };
 
 TEST_F(Gaps, InTheOtherSectionHoldBackWholeRecordsButNotPrices) {

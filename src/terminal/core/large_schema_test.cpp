@@ -1,4 +1,5 @@
 // A schema that takes seconds of a slow link.
+#include "format/repair/air_receiver.h"
 #include "server/broadcast/report_sender.h"
 #include "terminal/core/test_rig.h"
 
@@ -37,14 +38,14 @@ class LargeSchema : public testing::Test {
 };
 
 TEST_F(LargeSchema, NeverHoldsReportsBackForLongEnoughToOpenAGap) {
-  wire::BlockReceiver monitor(Rig::kFeed, rig.settings.root_key, 0);
+  repair::AirReceiver monitor(Rig::kFeed, rig.settings.root_key, 0);
   Instant heard = rig.now;
   Duration longest_silence{};
   rig.tap = [&](ByteView datagram) {
-    const wire::Received received = monitor.receive(datagram, rig.now);
-    const auto* block = std::get_if<wire::Block>(&received);
-    if (block != nullptr && block->label.traffic == wire::Traffic::kReport)
-      longest_silence = std::max(longest_silence, rig.now - std::exchange(heard, rig.now));
+    monitor.receive(datagram, rig.now, [&](const wire::Block& block) {
+      if (block.label.traffic == wire::Traffic::kReport)
+        longest_silence = std::max(longest_silence, rig.now - std::exchange(heard, rig.now));
+    });
   };
   rig.run(2s);  // The monitor has to hear a certificate first.
   longest_silence = {};

@@ -79,10 +79,7 @@ class Snapshots : public testing::Test {
 
   /// A fade that is given up.
   void skip_versions(std::optional<double> history_share) {
-    rig.drops = [](ByteView datagram) {
-      return wire::traffic_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block) ==
-             wire::Traffic::kRepair;
-    };
+    rig.drops = [](ByteView datagram) { return wire::traffic_of(datagram) == wire::Traffic::kRepair; };
     rig.broadcaster.change_settings({.rate_bits_per_second = kRate,
                                      .terminal_cache_bytes = kCacheBytes,
                                      .history_share = history_share,
@@ -134,8 +131,7 @@ TEST_F(Snapshots, UndoDifferencesFromTheRingWithNoHistoryOnAir) {
   // A page that was coded before the pin would need no undoing.
   const Instant pages_from = rig.now + 2s;
   rig.drops = [&](ByteView datagram) {
-    const wire::BlockId block = std::get<wire::AirPacket>(wire::read_packet(datagram)).block;
-    return rig.now < pages_from && wire::traffic_of(block) == wire::Traffic::kBulk;
+    return rig.now < pages_from && wire::traffic_of(datagram) == wire::Traffic::kBulk;
   };
   pin_cold();
   rig.run(3s);

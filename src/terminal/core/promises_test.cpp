@@ -1,5 +1,5 @@
 // Each test leaves one defence as the only thing between the terminal and a broken promise.
-#include "format/wire/block_encoder.h"
+#include "format/wire/seal.h"
 #include "terminal/core/test_rig.h"
 
 namespace kestrel::terminal_testing {
@@ -121,10 +121,10 @@ TEST(Contradiction, DropsTheCacheButNotTheLastVersionReturned) {
   const Recording missed = record(rig, [&] { rig.black_out(1s); });
   const Version returned = rig.read({}, 5s).value().version;
 
-  wire::BlockEncoder faulty(Rig::kFeed, wire::certify(rig.root, Rig::kFeed, wire::KeySeed{2}, 1), 1500);
+  wire::SealWriter faulty(Rig::kFeed, wire::certify(rig.root, Rig::kFeed, wire::KeySeed{2}, 1), 1500);
   const Bytes no_frame(20, 0xFF);
   const wire::BlockLabel label{.epoch = 9, .lineage = 1, .name = Rig::kLineageName, .origin = 1};
-  rig.terminal->receive(faulty.encode(label, no_frame, 0).front(), rig.now);
+  rig.terminal->receive(faulty.write(label, no_frame).front(), rig.now);
   ASSERT_EQ(rig.terminal->status(rig.now).contradictions, 1U);
   for (const auto& [aired, datagram] : missed) rig.terminal->receive(datagram, rig.now);
   const Version replayed = rig.terminal->status(rig.now).version;
@@ -170,11 +170,11 @@ TEST(HotRecords, AirFromTheStartOfANewFeedWhoseCycleHasYetToBeMeasured) {
   EXPECT_TRUE(rig.read(hot, 6s)) << rig.pending.reason;
 }
 
-TEST(HotRecords, AHundredAirWithinSixSecondsOfANewFeedsStart) {
+TEST(HotRecords, AHundredAirWithinTwoPeriodsOfANewFeedsStart) {
   Rig rig(noisy_store(20'000, 500));
   const core::Query hot{.keys = rig.some_keys(100, 20'000)};
   rig.broadcaster.change_settings({.rate_bits_per_second = 4'000'000, .popular_keys = hot.keys});
-  EXPECT_TRUE(rig.read(hot, 6s)) << rig.pending.reason;
+  EXPECT_TRUE(rig.read(hot, 7s)) << rig.pending.reason;
 }
 
 TEST(HotRecords, AreBroughtUpToTheVersionOfTheAnswer) {

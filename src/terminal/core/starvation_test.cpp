@@ -217,8 +217,7 @@ class LatePages : public testing::Test {
     rig.drops = [this](ByteView datagram) {
       for (; !delayed_.empty() && delayed_.front().first <= rig.now; delayed_.pop_front())
         rig.terminal->receive(delayed_.front().second, rig.now);
-      const bool is_bulk = wire::traffic_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block) ==
-                           wire::Traffic::kBulk;
+      const bool is_bulk = wire::traffic_of(datagram) == wire::Traffic::kBulk;
       if (is_bulk) delayed_.emplace_back(rig.now + 4s, Bytes(datagram.begin(), datagram.end()));
       return is_bulk;
     };

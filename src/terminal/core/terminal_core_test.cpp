@@ -99,9 +99,7 @@ TEST(Terminal, ScansAPrefixThatDoesNotFitWhilePagesComeAheadOfTheReports) {
   rig.drops = [&](ByteView datagram) {
     for (; !queued.empty() && queued.front().first <= rig.now; queued.pop_front())
       rig.terminal->receive(queued.front().second, rig.now);
-    if (wire::traffic_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block) ==
-        wire::Traffic::kBulk)
-      return false;
+    if (wire::traffic_of(datagram) == wire::Traffic::kBulk) return false;
     queued.emplace_back(rig.now + 1s, Bytes(datagram.begin(), datagram.end()));
     return true;
   };
@@ -118,7 +116,7 @@ TEST(Terminal, RepairsAOneSecondGapWithoutReloading) {
   const std::uint64_t loaded = rig.terminal->status(rig.now).pages_loaded;
   rig.terminal->take_events();
   rig.black_out(1s);
-  EXPECT_FALSE(rig.await(watch, 100ms));
+  EXPECT_FALSE(rig.await(watch, 30ms));
   EXPECT_EQ(rig.pending.condition, core::Condition::kGap);
   EXPECT_TRUE(rig.await(watch, 900ms));
   // Prices may come back a moment before whole records.

@@ -89,7 +89,7 @@ TEST_F(Weather, WholeRecordsArriveAndGoOnBeingAnsweredAtTenTimesTheUsualLoss) {
 }
 
 class HeavyLoss : public Weather, public testing::WithParamInterface<int> {};
-INSTANTIATE_TEST_SUITE_P(Percent, HeavyLoss, testing::Values(12, 16, 20), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Percent, HeavyLoss, testing::Values(14, 16, 20), testing::PrintToStringParamName());
 
 TEST_P(HeavyLoss, RecordsArriveAboutWhenTheTerminalSays) {
   rig.loss = GetParam() / 100.0;
@@ -132,8 +132,9 @@ TEST_F(Weather, PagesLostInAFadeAreSaidToTakeAnotherTurn) {
 
 TEST_F(Weather, ASignalTooWeakForAnyReportIsNamed) {
   rig.loss = 0.9;
-  rig.drops = [](ByteView datagram) {
-    return std::get<wire::AirPacket>(wire::read_packet(datagram)).index > 0;
+  rig.drops = [had = std::set<wire::PacketId>()](ByteView datagram) mutable {
+    const wire::PacketId id = wire::peek_packet(datagram).value().id;
+    return !had.insert(id).second || id.flow == wire::Flow::kSealSums || id.flow == wire::Flow::kManifestSums;
   };
   EXPECT_FALSE(rig.await(open_records(), 10s));
   EXPECT_EQ(rig.pending.condition, core::Condition::kNoSignal);
@@ -148,10 +149,10 @@ TEST_F(Weather, ForgedRepairPacketsCostNeitherTimeNorTheCache) {
   rig.black_out(3s);
   rig.tap = [this](ByteView datagram) {
     auto packet = std::get<wire::AirPacket>(wire::read_packet(datagram));
-    if (wire::traffic_of(packet.block) != wire::Traffic::kRepair) return;
+    if (wire::traffic_of(datagram) != wire::Traffic::kRepair) return;
     for (int copy = 0; copy < 50; ++copy) {
-      const std::string row = noise(rig.random, packet.shard.size());
-      packet.shard = as_bytes(row);
+      const std::string row = noise(rig.random, packet.body.size());
+      packet.body = as_bytes(row);
       rig.terminal->receive(wire::write_packet(packet), rig.now);
     }
   };

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "format/wire/block_seal.h"
+#include "format/wire/seal.h"
 
 namespace kestrel::core {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/record/version_pace.h"
-#include "format/wire/block_receiver.h"
+#include "format/wire/block.h"
 #include "format/wire/frames.h"
 
 namespace kestrel::core {

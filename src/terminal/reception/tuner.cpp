@@ -53,7 +53,8 @@ Tuner::Tuner(ChannelIndex channel, FollowedFeed& feed, std::uint32_t least_key_s
                           FollowedLineage::Standing::kPresent;
                  }},
                 channel),
-      on_block_([this](const wire::Block& block) { take_block(block); }) {}
+      on_block_([this](const wire::Block& block) { take_block(block); }),
+      on_row_(std::bind_front(&Tuner::take_row, this)) {}
 
 LocalCache& Tuner::resume() {
   cache_ = std::make_unique<LocalCache>(*feed_.schema(), reports_, settings_);
@@ -99,9 +100,11 @@ void Tuner::receive(ByteView datagram, Instant arrival) {
   // Repair's packets are of no use before their block, and every report counts while a gap is open.
   const bool may_hold =
       at_report_[kFirstSection] && !reports_.wants_repair() && arrival - reports_.last_news() < kLongestHold;
-  const std::optional<wire::RowPacket> packet = receiver_.receive(datagram, arrival, on_block_, may_hold);
-  if (!packet || !cache_ || !reports_.take(*packet, arrival)) return;
-  guarded(arrival, [&] { apply_reports(arrival); });
+  receiver_.receive(datagram, arrival, on_block_, on_row_, may_hold);
+}
+
+void Tuner::take_row(const wire::RowPacket& packet, Instant arrival) {
+  if (cache_ && reports_.take(packet, arrival)) guarded(arrival, [&] { apply_reports(arrival); });
 }
 
 void Tuner::set_short_of_time(bool is_short) {
@@ -329,9 +332,9 @@ std::optional<std::size_t> Tuner::passed_report_bytes(Instant now) const {
 void Tuner::give_up(Saving saving, std::size_t bytes, Instant now) {
   if (saving == Saving::kArrivingPackets) {
     reports_.shed();
-    receiver_.shrink(receiver_.memory_bytes() - std::min(bytes, receiver_.memory_bytes()), now);
+    receiver_.shrink(receiver_.memory_bytes() - std::min(bytes, receiver_.memory_bytes()));
   } else if (saving == Saving::kNewReports) {
-    receiver_.drop_new_reports(bytes, now);
+    receiver_.drop_new_reports();
   } else if (cache_ && saving == Saving::kPageRepair) {
     if (!cache_->policy().lacks_pages(cache_->layout().all_groups())) receiver_.drop_backlog(bytes);
   } else if (cache_) {

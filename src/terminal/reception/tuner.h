@@ -44,7 +44,7 @@ class Tuner {
 
   /// A report may wait for flush(), so that one signature check does for a whole drain.
   void receive(ByteView datagram, Instant arrival);
-  void flush() { receiver_.flush(on_block_); }
+  void flush() { receiver_.flush(on_block_, on_row_); }
   void set_short_of_time(bool is_short);
   /// Applies the reports up to this version, and from now on holds back later ones, with their pages.
   void set_ceiling(Version ceiling, Instant now);
@@ -119,6 +119,7 @@ class Tuner {
     return {channel_, now, cache_ ? cache_->head().version : 0};
   }
   void take_block(const wire::Block& block);
+  void take_row(const wire::RowPacket& packet, Instant arrival);
   void take_frame(const wire::Frame& frame, const wire::Block& block);
   /// Says whether the cache now has the schema that this is a part of.
   bool take_schema(const wire::SchemaPart& part);
@@ -147,6 +148,7 @@ class Tuner {
   TunerListener& listener_;
   repair::AirReceiver receiver_;
   repair::AirReceiver::OnBlock on_block_;
+  repair::AirReceiver::OnRow on_row_;
   Bytes recalled_;
   wire::BeaconFrame beacon_;
   Duration transit_{};

@@ -12,7 +12,7 @@
 #include "base/record/schema.h"
 #include "base/record/section.h"
 #include "base/record/write_scope.h"
-#include "format/wire/block_receiver.h"
+#include "format/wire/block.h"
 #include "kestrel/answer.h"
 #include "terminal/types/table_values.h"
 

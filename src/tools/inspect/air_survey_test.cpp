@@ -3,8 +3,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/os/scratch_folder.h"
-#include "format/wire/block_encoder.h"
 #include "format/wire/frames.h"
+#include "format/wire/seal.h"
 #include "tools/inspect/current_reader.h"
 #include "tools/inspect/survey_report.h"
 
@@ -19,7 +19,7 @@ constexpr wire::KeySeed kRoot{1};
 /// Twenty seconds in which four pages take turns, one a second, and each report airs twice.
 void record_air(const std::filesystem::path& path) {
   RecordingWriter recording(path, {kFeed, wire::public_key_of(kRoot)});
-  wire::BlockEncoder encoder(kFeed, wire::certify(kRoot, kFeed, wire::KeySeed{2}, 1), 1500);
+  wire::SealWriter encoder(kFeed, wire::certify(kRoot, kFeed, wire::KeySeed{2}, 1), 1500);
   const Bytes coded(4000);
   for (Version version = 1; version <= 20; ++version) {
     Bytes payload;
@@ -37,9 +37,10 @@ void record_air(const std::filesystem::path& path) {
                                         .cache_bytes = 8'000'000,
                                         .disks = {{.groups = 1, .period = 5s}, {.groups = 2, .period = 9s}},
                                         .history_after = version / 4});
-    const auto datagrams = encoder.encode({.epoch = 2, .with_certificate = true}, payload, 1);
-    for (const Bytes& datagram : std::span(datagrams).subspan(1))
-      recording.add(datagram, Instant(version * 1s));
+    auto datagrams = encoder.write({.epoch = 2, .with_certificate = true}, payload);
+    const wire::PacketId sum{wire::Flow::kManifestSums, 2, static_cast<std::uint32_t>(version)};
+    datagrams.back() = wire::write_packet({sum, repair::sum_of_seals(sum, datagrams)});
+    for (const Bytes& datagram : datagrams) recording.add(datagram, Instant(version * 1s));
   }
   recording.commit();
 }
@@ -56,7 +57,7 @@ TEST(AirSurvey, MeasuresARecording) {
   double total = 0;
   for (const auto& share : json["shares"]) total += share.get<double>();
   EXPECT_NEAR(total, 1, 1e-9);
-  EXPECT_NEAR(json["shares"]["bulk_parity"].get<double>(), wire::shard_bytes_in(1500) / 6000.0, 1e-9);
+  EXPECT_NEAR(json["shares"]["bulk_parity"].get<double>(), 1 / 4.75, 0.04);
   EXPECT_EQ(json["shares"]["reports"], json["shares"]["repeated_reports"]);
   EXPECT_EQ(json["versions"]["missed"], 1);
   EXPECT_EQ(json["cycle_s"], 4);

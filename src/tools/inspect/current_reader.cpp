@@ -13,12 +13,13 @@ AirUse use_of(const wire::ReportFrame& frame) {
 }
 AirUse use_of(const wire::RepairFrame& frame) {
   const std::size_t packet = wire::kIpAndUdpHeaderBytes + wire::kPacketHeaderBytes + frame.stream.row_bytes;
-  return {.name = "repair", .bytes_beside = frame.packets.size() * packet};
+  return {.name = "repair", .bytes_beside = frame.long_sums.packets.size() * packet};
 }
 AirUse use_of(const wire::ManifestFrame& /*frame*/) { return {"signatures"}; }
 AirUse use_of(const wire::PageFrame& frame) {
   return {.name = "pages", .fact = PageAired{frame.version, frame.page, {frame.group}}};
 }
+AirUse use_of(const wire::SymbolFrame& /*frame*/) { return {"live_code"}; }
 AirUse use_of(const wire::ModelFrame& /*frame*/) { return {"models"}; }
 AirUse use_of(const wire::WindowFrame& /*frame*/) { return {"windows"}; }
 AirUse use_of(const wire::HistoryFrame& /*frame*/) { return {"history"}; }
@@ -49,21 +50,23 @@ AirUse use_of(const wire::BeaconFrame& frame) {
 
 constexpr std::size_t kHeaderBytes = wire::kIpAndUdpHeaderBytes + wire::kPacketHeaderBytes;
 
-/// What a block takes besides its frames, and what the run does that it may describe.
-void add_framing(const wire::Block& block, const wire::AirPacket& packet, std::vector<AirUse>& uses) {
-  const wire::BlockShape shape = packet.shape;
-  const std::size_t seal = wire::seal_bytes(block.label);
-  const bool reports = block.label.traffic == wire::Traffic::kReport;
-  uses.insert(uses.end(), {{"headers", shape.packets() * kHeaderBytes},
-                           {reports ? "report_parity" : "bulk_parity", shape.parity * packet.shard.size()},
-                           {"signatures", seal},
-                           {"padding", shape.data * packet.shard.size() - seal - block.payload.size()}});
-  const std::optional<wire::ManifestFrame> run = wire::as_manifest(block.payload);
-  if (!run) return;
-  const auto rows =
-      static_cast<std::size_t>(std::ranges::count(run->packets, 0, &wire::ManifestFrame::Packet::sum));
-  uses.push_back({"headers", run->packets.size() * kHeaderBytes + rows * sizeof(wire::FirstFrame)});
-  uses.push_back({"bulk_parity", (run->packets.size() - rows) * run->row_bytes});
+/// What the packets that a manifest describes take besides their frames.
+void add_framing(const wire::ManifestFrame& manifest, std::vector<AirUse>& uses) {
+  std::size_t rows = 0;
+  std::size_t sums = 0;
+  for (const wire::ManifestFrame::Packet& packet : manifest.packets) {
+    if (manifest.window_of(packet.stream) != nullptr) ++(packet.sum > 0 ? sums : rows);
+  }
+  uses.push_back({"headers", manifest.packets.size() * kHeaderBytes + rows * sizeof(wire::FirstFrame)});
+  uses.push_back({"bulk_parity", sums * manifest.row_bytes});
+}
+
+/// The use of a packet that no frame accounts for, if it is one.
+std::optional<std::string_view> use_by_flow(wire::Flow flow) {
+  using enum wire::Flow;
+  if (flow == kSeals || flow == kManifests) return "signatures";
+  if (flow == kSealSums || flow == kShortSums) return "report_parity";
+  return flow == kManifestSums ? std::optional("bulk_parity") : std::nullopt;
 }
 
 AirUse read_use(Reader& payload) {
@@ -79,10 +82,13 @@ AirUse read_use(Reader& payload) {
 
 std::optional<BlockAired> CurrentReader::receive(ByteView datagram, Instant arrival) {
   std::optional<BlockAired> aired;
+  const std::optional<wire::AirPacket> packet = wire::peek_packet(datagram);
+  if (const auto use = packet && packet->channel == 0 ? use_by_flow(packet->id.flow) : std::nullopt)
+    unaccounted_[*use] += static_cast<std::int64_t>(wire::air_bytes(datagram));
   receiver_.receive(datagram, arrival, [&](const wire::Block& block) {
     if (!aired) aired = {block.label.lineage, block.label.epoch};
-    if (!block.from_rows)
-      add_framing(block, std::get<wire::AirPacket>(wire::read_packet(datagram)), aired->uses);
+    if (!block.from_rows) unaccounted_["signatures"] -= std::ssize(block.payload);
+    if (const auto manifest = wire::as_manifest(block.payload)) add_framing(*manifest, aired->uses);
     try {
       for (Reader payload(block.payload); !payload.done();) aired->uses.push_back(read_use(payload));
     } catch (const FormatError&) {
@@ -90,6 +96,9 @@ std::optional<BlockAired> CurrentReader::receive(ByteView datagram, Instant arri
     }
   });
   if (!aired) return std::nullopt;
+  for (auto& [use, bytes] : unaccounted_) {
+    if (bytes > 0) aired->uses.push_back({use, static_cast<std::size_t>(std::exchange(bytes, 0))});
+  }
   for (const AirUse& use : aired->uses) aired->bytes += use.bytes + use.bytes_beside;
   receiver_.expire(arrival);
   return aired;

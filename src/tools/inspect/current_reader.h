@@ -16,6 +16,8 @@ class CurrentReader final : public AirReader {
 
  private:
   repair::AirReceiver receiver_;
+  /// By use, the bytes of seals and their spares that no block has counted yet.
+  std::map<std::string_view, std::int64_t> unaccounted_;
 };
 
 }  // namespace kestrel::inspect

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "format/wire/parity.h"
 #include "tools/inspect/released_frames.h"
+#include "tools/inspect/released_parity.h"
 
 namespace kestrel::inspect::released {
 namespace {
@@ -139,11 +139,11 @@ std::optional<BlockReader::Packet> BlockReader::read_packet(ByteView datagram) {
 }
 
 std::optional<BlockAired> BlockReader::open(const Packet& packet, const Gathered& block) {
-  std::vector<wire::Shard> shards;
+  std::vector<Shard> shards;
   for (const auto& [index, bytes] : block.shards) shards.push_back({index, bytes});
   Bytes joined(shards.size() * packet.shard.size());
-  wire::place_shards(shards, joined);
-  const std::size_t rebuilt = wire::rebuild_shards(shards, joined);
+  place_shards(shards, joined);
+  const std::size_t rebuilt = rebuild_shards(shards, joined);
   std::optional<Seal> seal;
   try {
     seal.emplace(format_, packet, joined);

@@ -48,8 +48,8 @@ void RowReader::take_manifest(Epoch epoch, Reader body, std::vector<AirUse>& use
       ++ends[stream];
     } else {
       uses.insert(uses.end(), {{"headers", kRowHeaderBytes}, {"bulk_parity", row_bytes}});
-      expected.sum =
-          repair::BulkSum(windows[stream], ends[stream], static_cast<std::uint8_t>(role / kStreams));
+      expected.sum = repair::Sum(windows[stream], ends[stream], static_cast<std::uint8_t>(role / kStreams),
+                                 repair::Sum::kShortReach);
       expected.checks = body.fixed<std::uint32_t>();
     }
     std::ranges::copy(body.raw(expected.digest.size()), expected.digest.begin());

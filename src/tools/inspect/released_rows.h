@@ -17,7 +17,7 @@ class RowReader {
   struct Expected {
     std::size_t stream = 0;
     std::uint64_t row = 0;
-    std::optional<repair::BulkSum> sum;
+    std::optional<repair::Sum> sum;
     std::uint32_t checks = 0;
     wire::ShortDigest digest{};
   };

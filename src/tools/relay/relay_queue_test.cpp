@@ -30,7 +30,7 @@ class Relay : public testing::Test {
     return busiest;
   }
 
-  const Bytes packet = wire::write_packet({.shape = {.data = 1}, .shard = Bytes(952)});
+  const Bytes packet = wire::write_packet({.body = Bytes(952)});
   RelayQueue queue{kPacketsPerSecond * wire::air_bytes(packet) * 8};
 };
 

@@ -1,18 +1,16 @@
-#include "format/wire/parity.h"
+#include "tools/inspect/released_parity.h"
 
 #include <algorithm>
 #include <bitset>
-#include <cmath>
 
 #include "format/wire/galois.h"
-#include "format/wire/packet.h"
 
-namespace kestrel::wire {
+namespace kestrel::inspect::released {
 namespace {
 
 /// A Cauchy matrix: every square part of it has an inverse, so any shards will do.
 std::uint8_t coefficient(std::size_t parity_index, std::size_t data_index) {
-  return field_inverse(static_cast<std::uint8_t>(parity_index ^ data_index));
+  return wire::field_inverse(static_cast<std::uint8_t>(parity_index ^ data_index));
 }
 
 template <typename Byte>
@@ -37,34 +35,11 @@ Bytes remainders(std::span<const Shard> shards, ByteView parity_indexes) {
     }
   }
   Bytes sums(parity_indexes.size() * shard_bytes);
-  multiply_rows(matrix, inputs, cut(std::span(sums), shard_bytes), shard_bytes);
+  wire::multiply_rows(matrix, inputs, cut(std::span(sums), shard_bytes), shard_bytes);
   return sums;
 }
 
-/// The chance of losing more than `bearable` of `packets`.
-double chance_of_more(std::size_t bearable, std::size_t packets, double loss) {
-  double chance = 0;
-  double exactly = std::pow(1 - loss, static_cast<double>(packets));
-  for (std::size_t lost = 1; lost <= packets; ++lost) {
-    exactly *= static_cast<double>(packets - lost + 1) / static_cast<double>(lost) * loss / (1 - loss);
-    if (lost > bearable) chance += exactly;
-  }
-  return chance;
-}
-
 }  // namespace
-
-Bytes make_parity(ByteView data, std::size_t shard_bytes, std::size_t count) {
-  if (count == 0) return {};
-  const std::size_t first_index = data.size() / shard_bytes;
-  Bytes matrix;
-  for (std::size_t row = first_index; row < first_index + count; ++row) {
-    for (std::size_t column = 0; column < first_index; ++column) matrix.push_back(coefficient(row, column));
-  }
-  Bytes parity(count * shard_bytes);
-  multiply_rows(matrix, cut(data, shard_bytes), cut(std::span(parity), shard_bytes), shard_bytes);
-  return parity;
-}
 
 void place_shards(std::span<const Shard> shards, std::span<std::uint8_t> data) {
   for (const auto& [index, bytes] : shards) {
@@ -76,7 +51,7 @@ void place_shards(std::span<const Shard> shards, std::span<std::uint8_t> data) {
 /// Inverts only the square of the matrix where the parity in hand meets the missing data.
 std::size_t rebuild_shards(std::span<const Shard> shards, std::span<std::uint8_t> data) {
   const std::size_t shard_bytes = shards.front().bytes.size();
-  std::bitset<kMaxBlockPackets> present;
+  std::bitset<256> present;
   Bytes parity_indexes;
   for (const Shard& shard : shards) {
     present.set(shard.index);
@@ -96,20 +71,9 @@ std::size_t rebuild_shards(std::span<const Shard> shards, std::span<std::uint8_t
     for (const std::size_t column : missing) square.push_back(coefficient(row, column));
   }
   const Bytes sums = remainders(shards, parity_indexes);
-  multiply_rows(invert_matrix(std::move(square), missing.size()), cut(ByteView(sums), shard_bytes), outputs,
-                shard_bytes);
+  wire::multiply_rows(wire::invert_matrix(std::move(square), missing.size()),
+                      cut(ByteView(sums), shard_bytes), outputs, shard_bytes);
   return missing.size();
 }
 
-std::size_t parity_for(std::size_t data_packets, double loss, double residual) {
-  constexpr double kWorstLoss = 0.9;  // Beyond this the chances underflow.
-  loss = std::clamp(loss, 0.0, kWorstLoss);
-  std::size_t parity = 0;
-  while (data_packets + parity < kMaxBlockPackets &&
-         chance_of_more(parity, data_packets + parity, loss) > residual) {
-    ++parity;
-  }
-  return parity;
-}
-
-}  // namespace kestrel::wire
+}  // namespace kestrel::inspect::released

@@ -1,0 +1,71 @@
+#include "format/wire/gfni.h"
+
+#if defined(__x86_64__)
+
+#include <immintrin.h>
+#include <isa-l/erasure_code.h>
+
+#include <array>
+
+namespace kestrel::wire {
+namespace {
+
+/// Multiplying by a factor is a linear map of a byte's bits, whatever the field's polynomial. This is each
+/// factor's matrix, whose byte 7 - b has the bits that make up bit b of the product.
+std::array<std::uint64_t, 256> bit_matrices() {
+  std::array<std::uint64_t, 256> matrices{};
+  for (unsigned factor = 0; factor < matrices.size(); ++factor) {
+    for (unsigned from = 0; from < 8; ++from) {
+      const std::uint64_t product =
+          gf_mul(static_cast<std::uint8_t>(factor), static_cast<std::uint8_t>(1U << from));
+      for (unsigned to = 0; to < 8; ++to) matrices[factor] |= ((product >> to) & 1U) << (8 * (7 - to) + from);
+    }
+  }
+  return matrices;
+}
+
+template <std::size_t kRows>
+[[gnu::target("gfni,avx512bw")]] void add_rows(const std::uint8_t* factors, const std::uint8_t* const* rows,
+                                               std::span<std::uint8_t> sum) {
+  static const std::array<std::uint64_t, 256> kMatrices = bit_matrices();
+  struct Term {
+    __m512i matrix;
+    const std::uint8_t* row;
+  };
+  std::array<Term, kRows> terms{};
+  for (std::size_t row = 0; row < kRows; ++row)
+    terms[row] = {_mm512_set1_epi64(static_cast<std::int64_t>(kMatrices[factors[row]])), rows[row]};
+  for (std::size_t at = 0; at < sum.size(); at += sizeof(__m512i)) {
+    const std::size_t left = sum.size() - at;
+    const __mmask64 within = left >= sizeof(__m512i) ? ~__mmask64{0} : (__mmask64{1} << left) - 1;
+    __m512i total = _mm512_maskz_loadu_epi8(within, &sum[at]);
+#pragma GCC unroll 8
+    for (const Term& term : terms) {
+      const __m512i bytes = _mm512_maskz_loadu_epi8(within, term.row + at);
+      total = _mm512_xor_si512(total, _mm512_gf2p8affine_epi64_epi8(bytes, term.matrix, 0));
+    }
+    _mm512_mask_storeu_epi8(&sum[at], within, total);
+  }
+}
+
+void add_with_gfni(ByteView factors, std::span<const std::uint8_t* const> rows, std::span<std::uint8_t> sum) {
+  constexpr std::size_t kAtOnce = 8;
+  std::size_t row = 0;
+  for (; row + kAtOnce <= rows.size(); row += kAtOnce) add_rows<kAtOnce>(&factors[row], &rows[row], sum);
+  for (; row < rows.size(); ++row) add_rows<1>(&factors[row], &rows[row], sum);
+}
+
+}  // namespace
+
+std::optional<AddMultiples> gfni_sums() {
+  if (!__builtin_cpu_supports("gfni") || !__builtin_cpu_supports("avx512bw")) return std::nullopt;
+  return add_with_gfni;
+}
+
+}  // namespace kestrel::wire
+
+#else
+
+std::optional<kestrel::wire::AddMultiples> kestrel::wire::gfni_sums() { return std::nullopt; }
+
+#endif
