@@ -64,6 +64,13 @@ The target for a watch is 5 µs. It is met only while the reader's caches are wa
 Inlining the whole decoder into one function gained nothing (13.4 µs). What is left is probably cold code and the other core's
 cache lines, but that was not measured.
 
+## A try under faults
+
+Eighteen threads on three attached terminals made every kind of read for 28 s, while the daemon was paused three times and killed three
+times. None of 24,196 answers was mixed, or older than one that had returned before its call began. With a timeout of 0.3 s, the slowest
+call took 0.8 s. Afterwards the daemon held no board. The same try found that a command failed if its user could not enter the default
+state folder, though it needed none.
+
 ## Options that were not built
 
 | Option | Why not |

@@ -4,9 +4,11 @@ import asyncio
 import contextlib
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 import threading
 from decimal import Decimal
 
@@ -160,6 +162,20 @@ def test_a_second_command_attaches_to_the_first_and_outlasts_it(feed, tmp_path):
             before = answers("second")
             wait_until(lambda: answers("second") > before + 2)
             assert "2.25" in programs.kestrel("read", "K0002", "--config", feed.terminal_config).stdout
+
+
+def test_another_user_finds_roots_daemon_and_needs_no_folder(feed, tmp_path):
+    if os.stat("/etc").st_uid != 0:
+        pytest.skip("needs root")
+    tmp_path.chmod(0o700)
+    with Daemon(feed, tmp_path / "daemon"), tempfile.TemporaryDirectory(dir="/tmp") as public:
+        os.chmod(public, 0o755)
+        program, config = (shutil.copy(each, public) for each in (programs.KESTREL, feed.terminal_config))
+        as_nobody = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
+        own = {"XDG_STATE_HOME": os.environ["XDG_STATE_HOME"]}
+        assert (
+            "2.25" in programs.run(*as_nobody, program, "read", "K0002", "--config", config, env=own).stdout
+        )
 
 
 @pytest.fixture(params=["own", "attached"])

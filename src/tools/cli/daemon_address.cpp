@@ -37,7 +37,8 @@ bool lacks_announcement(const config::TerminalConfig& config) {
 
 std::optional<config::HostPort> announced_daemon(const config::TerminalConfig& config) {
   const std::filesystem::path path = address_file(config);
-  if (!is_held(path)) return {};
+  // A user who cannot enter the folder may still attach to the machine's daemon.
+  if (std::error_code unseen; !exists(path, unseen) || !is_held(path)) return {};
   return config::HostPort::parse(as_text(os::read_file(path)));
 }
 
