@@ -41,7 +41,7 @@ std::optional<std::string> Delivery::lacking(Version version, const Tap& tap,
   const auto lost = lost_.find(version);
   if (lost == lost_.end() || has_report(version, tap)) return std::nullopt;
   const Layout layout(chronicle.schema());
-  for (const Command& command : lost->second.commands) {
+  for (const Command command : lost->second.commands) {
     if (command.kind != Command::Kind::kSet || chronicle.row(command.key, version).empty()) continue;
     if (chronicle.channel_of(command.key, version) != channel_) continue;
     const std::optional<RecordId> id = chronicle.id_if_untouched(command.key, version, chronicle.head());

@@ -121,7 +121,7 @@ class RovingScan {
 
   /// The keys that the batch may delist are no longer expected.
   void note(const Batch& batch) {
-    for (const Command& command : batch.commands) {
+    for (const Command command : batch.commands) {
       if (command.kind == Command::Kind::kDelete) lasting_.erase(command.key);
     }
   }

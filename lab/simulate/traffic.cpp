@@ -118,7 +118,7 @@ void Traffic::add_updates(const Chronicle& chronicle, std::size_t count, Batch& 
         command.fields.emplace_back(field, value(schema.fields[field], row[field]));
       }
     }
-    batch.commands.push_back(std::move(command));
+    batch.commands.push_back(command);
   }
 }
 

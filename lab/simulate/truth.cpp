@@ -10,7 +10,7 @@ Chronicle::Chronicle(Schema schema, const std::vector<Row>& rows)
 void Chronicle::commit(const Batch& batch, FeedTime time, std::optional<Time> made) {
   times_.push_back(time);
   made_.push_back(made.value_or(time - kBeginning));
-  for (const Command& command : batch.commands) {
+  for (const Command command : batch.commands) {
     if (command.kind == Command::Kind::kRead) continue;
     Row next;
     if (command.kind == Command::Kind::kSet) {

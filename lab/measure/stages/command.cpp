@@ -22,17 +22,39 @@ struct Options {
   double seconds = 5;
   double interval_ms = 25;
   unsigned helpers = 3;
+  bool serial_time = false;
+};
+
+/// Runs shared tasks in turn, but counts only the longest, as if each had a core. It gives the time that no
+/// number of threads can shorten.
+class SerialClock {
+ public:
+  [[nodiscard]] Instant now() const { return os::local_now() - saved_; }
+
+  void for_each(std::size_t count, const std::function<void(std::size_t)>& task) {
+    const Instant began = now();
+    Duration longest{};
+    for (std::size_t index = 0; index < count; ++index) {
+      const Instant task_began = now();
+      task(index);
+      longest = std::max(longest, now() - task_began);
+    }
+    saved_ += now() - began - longest;
+  }
+
+ private:
+  Duration saved_{};
 };
 
 class Stage {
  public:
-  explicit Stage(const char* name) : name_(name) {}
+  Stage(const char* name, const SerialClock& clock) : name_(name), clock_(clock) {}
 
   void time(const std::function<void()>& work) {
     const std::clock_t processor = std::clock();
-    const Instant began = os::local_now();
+    const Instant began = clock_.now();
     work();
-    spans_.push_back(os::local_now() - began);
+    spans_.push_back(clock_.now() - began);
     processor_seconds_ += static_cast<double>(std::clock() - processor) / CLOCKS_PER_SEC;
   }
 
@@ -44,6 +66,7 @@ class Stage {
 
  private:
   const char* name_;
+  const SerialClock& clock_;
   std::vector<Duration> spans_;
   double processor_seconds_ = 0;
 };
@@ -80,15 +103,18 @@ sequencer::Entry entry_of(sequencer::Proposal& proposal, Version version) {
 
 void run(const Options& options) {
   os::ThreadPool pool("stages", options.helpers);
-  const ForEach for_each = pool.as_for_each();
+  SerialClock clock;
+  const ForEach for_each =
+      options.serial_time ? std::bind_front(&SerialClock::for_each, &clock) : pool.as_for_each();
   uplink::Transmitter transmitter(
       1, {wire::certify(wire::random_seed(), 1, wire::random_seed(), 1)}, [](const auto& /*slow_job*/) {},
       os::local_now);
   engine::StateMachine state(transmitter, for_each);
-  state.install({.store = load(options.folder, for_each)});
+  state.install({.store = load(options.folder, pool.as_for_each())});
   sequencer::Sequencer sequencer(for_each);
   updater::Updater updater(options.folder);
-  std::array stages{Stage("forward"), Stage("propose"), Stage("entry"), Stage("apply"), Stage("decode")};
+  std::array stages{Stage("forward", clock), Stage("propose", clock), Stage("entry", clock),
+                    Stage("apply", clock), Stage("decode", clock)};
   auto& [forwarding, proposing, composing, applying, decoding] = stages;
   const sequencer::Admission admission{
       .room = kMaxReportBytes, .largest = kMaxReportBytes, .budget = SIZE_MAX};
@@ -130,6 +156,8 @@ void add_commands(CLI::App& app) {
       ->check(CLI::Range(0.1, 600'000.0))
       ->capture_default_str();
   command.add_option("--helpers", options->helpers, "Threads beside the first")->capture_default_str();
+  command.add_flag("--serial-time", options->serial_time,
+                   "Use one thread, and count only the longest of each set of shared tasks");
   command.callback([options] { run(*options); });
 }
 

@@ -113,7 +113,7 @@ class OldValues : public testing::Test {
 
   void commit(std::vector<Command> made) {
     store::Planner planner(store);
-    planner.add({.commands = std::move(made)});
+    planner.add({.commands = made});
     auto [changes, previous] = planner.plan();
     report_codec::make_reversible(Layout(store.schema()), forms, changes.edits, previous);
     const Replaced replaced = store.apply(changes);

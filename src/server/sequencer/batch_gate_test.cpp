@@ -32,7 +32,7 @@ struct BatchGateTest : testing::Test {
   /// From a server that still believes that the publisher may write everything.
   static Batch from_vendor(std::vector<Command> commands) {
     return {.publisher = "vendor",
-            .commands = std::move(commands),
+            .commands = commands,
             .credential = publishers::fingerprint_of(kCredential),
             .rights = digest_of({}),
             .publisher_id = kVendor};

@@ -41,7 +41,7 @@ inline store::Store loaded_store(std::size_t records, std::size_t step = 1) {
 
 inline Changes commit(store::Store& store, std::vector<Command> commands) {
   store::Planner planner(store);
-  planner.add({.commands = std::move(commands)});
+  planner.add({.commands = commands});
   Changes changes = planner.plan().changes;
   store.apply(changes);
   return changes;

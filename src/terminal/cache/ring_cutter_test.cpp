@@ -66,7 +66,7 @@ class CutReports : public testing::Test {
 
   void commit(std::vector<Command> commands) {
     store::Planner planner(store);
-    planner.add({.commands = std::move(commands)});
+    planner.add({.commands = commands});
     const Changes changes = planner.plan().changes;
     const Replaced replaced = store.apply(changes);
     const Commit heading{.version = store.version()};

@@ -184,7 +184,7 @@ class Rig {
  private:
   void commit() {
     const Batch batch{.commands = traffic()};
-    for (const Command& command : batch.commands)
+    for (const Command command : batch.commands)
       replaced_[command.key].try_emplace(store.version() + 1, row_at(command.key, store.version()));
     commit_to(store, broadcaster, batch, now, wall(), amend);
     last_commit_ = now;

@@ -176,7 +176,7 @@ class TestFeed : public FeedRecords {
     parser.append(spelled);
     for (resp::Words words = parser.next(); !words.empty(); words = parser.next())
       resp::add_command(work, resp::find_command(words), words, account);
-    for (const Command& command : work.batch.commands) written_.insert(command.key);
+    for (const Command command : work.batch.commands) written_.insert(command.key);
     return work.batch;
   }
 
