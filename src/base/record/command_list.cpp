@@ -1,10 +1,25 @@
 #include "base/record/command_list.h"
 
+#include <algorithm>
+
 #include "base/record/limits.h"
 #include "base/record/schema.h"
 
 namespace kestrel {
 inline namespace record {
+
+namespace {
+
+/// As write_value, into room that has been made beforehand.
+std::uint8_t* put_value(std::uint8_t* out, const Value& value) {
+  if (const auto* number = std::get_if<std::int64_t>(&value))
+    return put_varint(put_varint(out, 1), zigzag(*number));
+  const auto* text = std::get_if<std::string>(&value);
+  return text == nullptr ? put_varint(out, 0)
+                         : std::ranges::copy(as_bytes(*text), put_varint(out, text->size() + 2)).out;
+}
+
+}  // namespace
 
 class CommandList::FieldTally {
  public:
@@ -57,17 +72,18 @@ void CommandList::add_heading(unsigned code, std::size_t key_at, std::size_t key
 void CommandList::push_back(const Command& command) {
   const unsigned code = static_cast<unsigned>(command.kind) + (command.keeps_listing ? kKeepsListing : 0) +
                         (command.may_list ? 0 : kMayNotList);
-  Writer out(bytes_);
-  out.varint(code);
-  out.text(command.key);
-  const std::size_t key_at = bytes_.size() - command.key.size();
-  out.varint(command.fields.size());
   FieldTally fields;
-  for (const auto& [field, value] : command.fields) {
-    out.varint(field);
-    write_value(out, value);
-    fields.add(field, value);
-  }
+  for (const auto& [field, value] : command.fields) fields.add(field, value);
+  // No field takes more than four times its weight.
+  constexpr std::size_t kMostHeadingBytes = 16;
+  const std::size_t begin = bytes_.size();
+  bytes_.resize(begin + kMostHeadingBytes + command.key.size() + fields.weight() +
+                3 * FieldTally::kWeightOfPart * command.fields.size());
+  std::uint8_t* out = put_varint(put_varint(&bytes_[begin], code), command.key.size());
+  const auto key_at = static_cast<std::size_t>(out - bytes_.data());
+  out = put_varint(std::ranges::copy(as_bytes(command.key), out).out, command.fields.size());
+  for (const auto& [field, value] : command.fields) out = put_value(put_varint(out, field), value);
+  bytes_.resize(static_cast<std::size_t>(out - bytes_.data()));
   add_heading(code, key_at, command.key.size(), fields);
 }
 

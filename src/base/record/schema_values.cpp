@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/record/limits.h"
 #include "base/record/schema.h"
@@ -84,6 +85,27 @@ std::optional<std::int64_t> leading_digits(const Numeral& numeral, std::int64_t 
   return static_cast<std::int64_t>(numeral.negative ? 0 - size : size);
 }
 
+/// The usual spelling, in one pass: digits and at most one point, with nothing to round. None for any other.
+std::optional<std::int64_t> unsigned_decimal(std::string_view text, std::size_t scale) {
+  constexpr std::size_t kMostDigits = std::numeric_limits<std::uint64_t>::digits10;
+  if (text.size() > kMostDigits || text == ".") return std::nullopt;
+  std::uint64_t number = 0;
+  std::optional<std::size_t> decimals;
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    if (const auto digit = static_cast<unsigned>(text[at] - '0'); digit < 10) {
+      number = number * 10 + digit;
+    } else if (text[at] != '.' || std::exchange(decimals, text.size() - 1 - at)) {
+      return std::nullopt;
+    }
+  }
+  if (decimals > scale) return std::nullopt;
+  for (std::size_t place = decimals.value_or(0); place < scale; ++place) {
+    if (__builtin_mul_overflow(number, 10U, &number)) return std::nullopt;
+  }
+  if (number > INT64_MAX) return std::nullopt;
+  return static_cast<std::int64_t>(number);
+}
+
 std::string_view wanted_number(FieldType type) {
   if (type == FieldType::kTimestamp) return "a timestamp in integer nanoseconds or ISO 8601";
   return type == FieldType::kInt ? "a whole number" : "a decimal number";
@@ -129,6 +151,7 @@ Value parse_value(const Field& field, std::string_view text) {
   if (text.empty()) return {};
   try {
     if (is_textual(field.type)) return parse_characters(field.type, text);
+    if (const std::optional<std::int64_t> number = unsigned_decimal(text, field.scale)) return *number;
     return parse_number(field, text);
   } catch (const InputError& error) {
     throw InputError(fmt::format("field {}: {}", in_quotes(field.name), error.what()));
