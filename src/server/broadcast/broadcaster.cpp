@@ -267,6 +267,7 @@ struct Broadcaster::Parts {
     std::optional<ReportSender::Packet> packet =
         reports->take_packet(now, pace, [&](Bytes& payload, Version sent) {
           report_blocks.add(1);
+          last_block = now;
           return write_beacon(now, payload, sent) || now < certify_until;
         });
     if (!packet) return std::nullopt;
@@ -305,6 +306,7 @@ struct Broadcaster::Parts {
 
   bool stopped_by_rate = false;  ///< The last poll had more to send.
   Instant last_commit;
+  Instant last_block;
   SendingClock sending;
   FeedTime latest;
   Duration unmetered{};  ///< The feed time whose changes have not been settled.
@@ -443,7 +445,7 @@ AirNeed Broadcaster::need() const {
 Backlog Broadcaster::backlog() const {
   const ReportJournal::Entry* oldest =
       parts_->reports ? parts_->journal.from(parts_->reports->sent() + 1) : nullptr;
-  return {parts_->backlog_bytes(), oldest != nullptr ? oldest->committed : Instant::max()};
+  return {parts_->backlog_bytes(), oldest != nullptr ? oldest->committed : Instant::max(), parts_->last_block};
 }
 
 void Broadcaster::share_link(const LinkShare& share) {

@@ -12,6 +12,8 @@ constexpr double kPagesForReportByte = 0.08;
 /// A channel admits what it can send in this long, since terminals move at the slowest one's pace. One whose reports
 /// have waited this long gets half of the link, whatever the others have admitted since.
 constexpr Duration kLongestChannelQueue = 1s;
+/// A channel that has begun no block for this long goes first, until it has.
+constexpr Duration kLongestWithoutNews = 200ms;
 /// Behind a queue as short as this, it admits a report of any size.
 constexpr Duration kShortChannelQueue = kLongestChannelQueue / 4;
 /// For the reports of all channels together.
@@ -149,6 +151,14 @@ std::optional<ChannelIndex> Multiplex::overdue(Instant now) const {
   return longest;
 }
 
+ChannelSet Multiplex::short_of_news(Instant now) const {
+  ChannelSet urgent;
+  for (const ChannelIndex channel : channels()) {
+    if (now - (*this)[channel].backlog().last_news > kLongestWithoutNews) urgent.add(channel);
+  }
+  return urgent;
+}
+
 double Multiplex::give_out(ChannelIndex channel, bool with_pages, Instant now,
                            std::vector<Bytes>& datagrams) {
   std::optional<Pacer>& cap = members_[channel].cap;
@@ -164,6 +174,7 @@ double Multiplex::give_out(ChannelIndex channel, bool with_pages, Instant now,
 
 void Multiplex::take_turns(ChannelSet sending, Instant now, std::vector<Bytes>& datagrams, Duration lead) {
   const std::optional<ChannelIndex> late = overdue(now);
+  const ChannelSet urgent = short_of_news(now);
   const auto packet_bytes = static_cast<double>(settings_.max_packet_bytes);
   ChannelSet with_reports = sending;
   ChannelSet with_pages = sending;
@@ -171,8 +182,9 @@ void Multiplex::take_turns(ChannelSet sending, Instant now, std::vector<Bytes>& 
     if (with_pages.empty()) pages_owed_ = 0;
     const bool owed = pages_owed_ >= packet_bytes;
     if (!owed && !with_reports.empty()) {
-      favours_overdue_ = !favours_overdue_ && late && with_reports.has(*late);
-      const ChannelIndex channel = favours_overdue_ ? *late : report_turns_.next(with_reports);
+      const ChannelSet first = with_reports.meets(urgent) ? with_reports & urgent : with_reports;
+      favours_overdue_ = !favours_overdue_ && late && first.has(*late);
+      const ChannelIndex channel = favours_overdue_ ? *late : report_turns_.next(first);
       const double bytes = give_out(channel, false, now, datagrams);
       if (bytes == 0) with_reports.remove(channel);
       if (bytes > 0 && !favours_overdue_) report_turns_.take(channel, bytes);

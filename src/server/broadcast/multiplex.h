@@ -91,6 +91,8 @@ class Multiplex {
   void replan(Instant now);
   /// The channel whose reports have waited longest, if they have waited too long.
   [[nodiscard]] std::optional<ChannelIndex> overdue(Instant now) const;
+  /// Those that terminals might soon take for silent, because their last block is still leaving.
+  [[nodiscard]] ChannelSet short_of_news(Instant now) const;
   /// Gives the bytes of air that the channel's next packet takes, or zero if it has none or is at its cap.
   double give_out(ChannelIndex channel, bool with_pages, Instant now, std::vector<Bytes>& datagrams);
   void take_turns(ChannelSet sending, Instant now, std::vector<Bytes>& datagrams, Duration lead);

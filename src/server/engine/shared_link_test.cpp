@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "format/repair/air_receiver.h"
 #include "format/wire/last_second.h"
 #include "server/broadcast/multiplex.h"
 #include "server/sequencer/sequencer.h"
@@ -28,8 +29,10 @@ class SharedLink : public testing::Test {
     std::size_t busiest_second_bytes = 0;
     std::size_t taken = 0;
     std::vector<std::string> refusals;
-    Duration longest_queue{};  ///< From a commit until its report had left.
-    Duration longest_wait{};   ///< From a batch's arrival to its commit.
+    Duration longest_queue{};    ///< From a commit until its report had left.
+    Duration longest_wait{};     ///< From a batch's arrival to its commit.
+    Duration longest_silence{};  ///< Between two blocks of reports.
+    std::optional<Instant> last_news;
   };
 
   void start() {
@@ -44,6 +47,8 @@ class SharedLink : public testing::Test {
     multiplex = std::make_unique<broadcast::Multiplex>(
         1, 1, wire::certify(wire::KeySeed{1}, 1, wire::KeySeed{2}, 1), settings, *stores, at_once);
     for (const ChannelIndex channel : stores->channels()) multiplex->take_over(channel, 1, 0, now);
+    for (const ChannelIndex channel : stores->channels())
+      receivers_.emplace_back(1, wire::public_key_of(wire::KeySeed{1}), 0, repair::ReceiverMemory{}, channel);
     run(2s);
   }
 
@@ -123,6 +128,11 @@ class SharedLink : public testing::Test {
     for (const Bytes& datagram : datagrams) {
       const ChannelIndex channel = wire::channel_of(datagram).value();
       tallies[channel].air_bytes += static_cast<double>(wire::air_bytes(datagram));
+      receivers_[channel].receive(datagram, now, [&, &tally = tallies[channel]](const wire::Block& block) {
+        if (block.label.traffic == wire::Traffic::kReport)
+          tally.longest_silence =
+              std::max(tally.longest_silence, now - std::exchange(tally.last_news, now).value_or(now));
+      });
       last_seconds_[channel].add(now, wire::air_bytes(datagram));
     }
     for (const ChannelIndex channel : stores->channels()) {
@@ -134,6 +144,7 @@ class SharedLink : public testing::Test {
   }
 
   sequencer::Sequencer sequencer_;
+  std::deque<repair::AirReceiver> receivers_;
   std::vector<std::pair<ChannelIndex, Instant>> offers_;
   std::array<wire::LastSecond, kKinds> last_seconds_;
   std::mt19937_64 random_{1};  // NOLINT(cert-msc*): a test must repeat
@@ -144,7 +155,7 @@ TEST_F(SharedLink, PagesGetAirByTheirSizeAndAQuietChannelCostsLittle) {
   run(4s);
   EXPECT_NEAR(share(kShares, 4s), 0.72, 0.04);
   EXPECT_NEAR(share(kOptions, 4s), 0.25, 0.03);
-  EXPECT_LT(share(kBonds, 4s), 0.06);
+  EXPECT_LT(share(kBonds, 4s), 0.05);
 }
 
 TEST_F(SharedLink, AFloodInOneChannelNeitherRefusesNorDelaysNorStarvesAnother) {
@@ -156,7 +167,7 @@ TEST_F(SharedLink, AFloodInOneChannelNeitherRefusesNorDelaysNorStarvesAnother) {
   EXPECT_LT(tallies[kOptions].longest_queue, 1500ms);
   EXPECT_THAT(tallies[kShares].refusals, testing::IsEmpty());
   EXPECT_LE(tallies[kShares].longest_wait, 50ms);
-  EXPECT_LE(tallies[kShares].longest_queue, 150ms);
+  EXPECT_LE(tallies[kShares].longest_queue, 100ms);
   EXPECT_GT(share(kShares, 8s), 0.15) << "its pages go on turning";
 }
 
@@ -165,6 +176,13 @@ TEST_F(SharedLink, TwoFloodsGetEqualAir) {
   run(6s, {kVersionBytes, 4 * kVersionBytes});
   EXPECT_NEAR(share(kShares, 6s), share(kOptions, 6s), 0.15);
   EXPECT_LT(std::max(tallies[kShares].longest_queue, tallies[kOptions].longest_queue), 2s);
+}
+
+TEST_F(SharedLink, NoChannelSeemsSilentOnASlowLinkThatIsFull) {
+  settings.rate_bits_per_second = kRate / 12;
+  start();
+  run(20s, {kVersionBytes / 8, kVersionBytes / 8, kVersionBytes / 8});
+  for (const Tally& tally : tallies) EXPECT_LT(tally.longest_silence, 400ms);
 }
 
 TEST_F(SharedLink, ACapHoldsInEverySecondAndTheOthersGetWhatItLeaves) {
