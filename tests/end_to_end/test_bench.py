@@ -161,6 +161,20 @@ def test_several_publishers_go_on_through_the_loss_of_a_distant_site(workload, t
     assert set(result["worst_group_wait_s"]) == set(result["wait_s"])
 
 
+def test_terminals_of_skewed_channels_keep_every_promise_while_one_falls_silent(workload, tmp_path):
+    divided = shutil.copytree(workload, tmp_path / "divided")
+    keys = sorted(line.split(",")[0] for line in (workload / "records.csv").read_text().splitlines()[1:])
+    channels = [
+        {"name": f"c{number}", "prefixes": [keys[number * len(keys) // 3][:-1]]} for number in range(3)
+    ]
+    (divided / "channels.json").write_text(json.dumps({"channels": channels}))
+    options = ["--skew-ms", 100, "--terminals", 2, "--seconds", 9, "--late-share", 0]
+    code, result = lab("bench", divided, *options, "--faults", 1, "--only", "silence-channel", "--json")
+    assert (code, result["violation_examples"], result["troubles"]) == (0, [], [])
+    assert result["answers_checked"] >= 20 and result["faults"]
+    assert len(result["air"]["channels"]) == 3 and result["terminals"]["gaps"] >= 2
+
+
 def test_the_sink_is_offered_every_update(workload, tmp_path):
     short = shutil.copytree(workload, tmp_path / "short")
     draw = random.Random(2)

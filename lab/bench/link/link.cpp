@@ -15,7 +15,9 @@ constexpr unsigned kDownlinkLosesOneIn = 100;
 os::UdpSender air_sender(std::vector<os::UdpAddress> destinations, std::string interface) {
   return os::UdpSender({.destinations = std::move(destinations),
                         .interface = std::move(interface),
-                        .is_report = wire::is_for_second_port, .channel_of = wire::channel_of, .channel_step = config::kUsualChannelStep});
+                        .is_report = wire::is_for_second_port,
+                        .channel_of = wire::channel_of,
+                        .channel_step = config::kUsualChannelStep});
 }
 
 Link::Link(const workload::LinkProfile& profile, std::vector<Uplink> uplinks, os::UdpSender to_terminals,
@@ -25,16 +27,20 @@ Link::Link(const workload::LinkProfile& profile, std::vector<Uplink> uplinks, os
       uplinks_(std::move(uplinks)),
       to_terminals_(std::move(to_terminals)) {
   for (const ChannelIndex channel : profile.channels.all()) {
-    Carrier& carrier = carriers_.emplace_back(run.tap_log(channel));
-    carrier.terminal_line.emplace(profile.delay_of(ChannelSet::only(channel)), tick, [this](auto packets, auto) {
-      // Each port keeps its order, and gets its packets in as few batches as can be.
-      std::ranges::stable_partition(packets, wire::is_for_second_port);
-      const std::scoped_lock lock(terminals_mutex_);
-      to_terminals_.send(packets);
-    });
-    carrier.tap_line.emplace(Duration::zero(), std::chrono::milliseconds(50), [&tap = carrier.tap](auto packets, auto arrivals) {
-      for (std::size_t index = 0; index < packets.size(); ++index) tap.hear(as_text(packets[index]), arrivals[index]);
-    });
+    Carrier& carrier = carriers_.emplace_back(run.tap_log(channel), channel);
+    carrier.terminal_line.emplace(profile.delay_of(ChannelSet::only(channel)), tick,
+                                  [this](auto packets, auto) {
+                                    // Each port keeps its order, and gets its packets in as few batches as
+                                    // can be.
+                                    std::ranges::stable_partition(packets, wire::is_for_second_port);
+                                    const std::scoped_lock lock(terminals_mutex_);
+                                    to_terminals_.send(packets);
+                                  });
+    carrier.tap_line.emplace(Duration::zero(), std::chrono::milliseconds(50),
+                             [&tap = carrier.tap](auto packets, auto arrivals) {
+                               for (std::size_t index = 0; index < packets.size(); ++index)
+                                 tap.hear(as_text(packets[index]), arrivals[index]);
+                             });
   }
   monitor_line_.emplace(kDownlinkDelay, std::chrono::milliseconds(5),
                         [this](auto packets, auto) { send_to_monitors(packets); });
@@ -53,9 +59,9 @@ Link::~Link() {
   thread_ = {};
   monitor_line_.reset();
   for (Carrier& carrier : carriers_) {
- carrier.terminal_line.reset();
-  carrier.tap_line.reset();
-}
+    carrier.terminal_line.reset();
+    carrier.tap_line.reset();
+  }
   totals_.busiest_second_bytes = limit_.busiest_second_bytes();
   totals_.missed += to_terminals_.counters().failed;
   for (const Uplink& uplink : uplinks_) totals_.missed += uplink.from_servers.counters().kernel_drops;

@@ -44,7 +44,7 @@ class Link {
  private:
   /// Each channel has a tap and a delay of its own.
   struct Carrier {
-    explicit Carrier(const std::filesystem::path& tap_file) : tap(tap_file) {}
+    Carrier(const std::filesystem::path& tap_file, ChannelIndex channel) : tap(tap_file, channel) {}
 
     Tap tap;
     std::optional<DelayLine> terminal_line;

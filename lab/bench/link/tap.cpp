@@ -261,7 +261,7 @@ void Tap::take_packet(std::string_view packet, recording::Time at) {
     kManifestSums,
     kBulk
   };
-  if (header.little_endian(1) != 0) return;
+  if (header.little_endian(1) != channel_) return;
   const std::uint64_t flow = header.little_endian(1);
   const Id id{static_cast<std::uint8_t>(header.little_endian(1)),
               static_cast<std::uint32_t>(header.little_endian(4))};

@@ -10,7 +10,7 @@ namespace kestrel::lab::link {
 
 class Tap {
  public:
-  explicit Tap(const std::filesystem::path& file) : log_(file) {}
+  explicit Tap(const std::filesystem::path& file, std::uint8_t channel = 0) : channel_(channel), log_(file) {}
 
   void hear(std::string_view packet, recording::Time at);
   /// Adds what it has counted to the link's totals, and records them.
@@ -61,6 +61,7 @@ class Tap {
   void read_manifest(std::string_view body, std::uint8_t sender, const recording::BlockAired& block);
   void read_block(recording::BlockAired block, std::uint8_t sender, const std::vector<std::string>& seals);
 
+  std::uint8_t channel_;
   recording::EventWriter log_;
   RepairSolver solver_{log_};
   std::map<Id, OpenBlock> blocks_;           ///< By their first seals.
