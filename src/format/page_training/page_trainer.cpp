@@ -23,6 +23,8 @@ constexpr std::size_t kTrialShare =
 constexpr std::size_t kMaxRelatives = 14;
 
 constexpr std::size_t kLeastColumnBytes = 16;
+/// Unused bytes of a model, which would list about a thousand words.
+constexpr std::size_t kWorthAnotherTraining = 4000;
 constexpr double kNumberAppetite = 2;
 
 /// A model is learned from segments of about this many rows, and then serves for any length.
@@ -192,7 +194,13 @@ page_codec::PageModel train_page_model(const std::vector<Field>& fields,
   for (int attempt = 0; attempt < 4 && !sample.pages.empty() && aim >= kLeastColumnBytes * fields.size();
        ++attempt) {
     page_codec::PageModel model = train_within(fields, sample, budget, aim);
-    if (page_codec::write_page_model(model).size() <= max_bytes) {
+    if (const std::size_t size = page_codec::write_page_model(model).size(); size <= max_bytes) {
+      // Bytes are kept back for later columns, which may not need them. Earlier lists of words were then cut
+      // short.
+      if (size > max_bytes * 2 / 3 && size + kWorthAnotherTraining < max_bytes) {
+        page_codec::PageModel fuller = train_within(fields, sample, budget, aim + (max_bytes - size) * 3 / 2);
+        if (page_codec::write_page_model(fuller).size() <= max_bytes) model = std::move(fuller);
+      }
       model.segment_rows = best_segment_rows(model, offered, budget);
       return model;
     }
