@@ -24,11 +24,12 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [announced-cycle](announced-cycle.md) | Announce only the cycle that was measured. It was up to 6.2 times the real one, and is now within 1.25. | |
 | [starved-reads](starved-reads.md) | Spend idle air on repair, and let range reads and added fields finish. A small feed is back 0.6 s after a 10 s fade, where it took 3 s. | |
 | [late-pages](late-pages.md) | Log the edits of what a read lacks, and follow its pages of keys. Reads now end in a cache that is smaller than the reports behind a page. | |
+| [reversible-reports](reversible-reports.md) | Air differences and masks, which a snapshot can undo. `brief` fell from 52 s to 46, and no snapshot aborted in a burst, where up to half had. | |
 | [old-values-share](old-values-share.md) | Rank the trails of snapshots, and queue only a short burst's old values. Reads that follow keys end with no old values, and half as many snapshots abort in a burst. | |
 | [mechanisms](mechanisms.md) | Switch off ten mechanisms in turn, and delete the loop of old values. Turn prices faster where memory is to spare: from power-on, `market` has them in 6.5 s, where it took 10.6. | |
 | [expected-wait](expected-wait.md) | Forecast a read's wait from one curve for every loss. A forecast of 84 s for a wait of 10 s became 10 s. | |
 | [report-ring](report-ring.md) | Keep reports as they aired, in place of a log for each page. `wide` came to fit, and its wait fell from 11 s to 0.08 s. | Its policy, by flat-disks |
-| [old-versions](old-versions.md) | Air every old value by version. A snapshot of two steps no longer waits 34 s for a mark. | When they air, by flat-disks |
+| [old-versions](old-versions.md) | Air every old value by version. A snapshot of two steps no longer waits 34 s for a mark. | When they air, by flat-disks. Which air, by reversible-reports. |
 | [periods](periods.md) | Search for the periods that minimise one cost. It replaced 0.1.0's constants. | flat-disks |
 | [disks](disks.md) | Let the broadcaster forecast the terminals' caches. This was 0.1.0's schedule. | periods |
 | [disks-compared](disks-compared.md) | Keep several disks and not one. They won first reads by 15 to 20%, and a cold watchlist by 4.8 s to 18. | flat-disks |

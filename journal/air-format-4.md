@@ -131,6 +131,8 @@ Digests of 12 bytes would give the disks a further 17 kB/s. We keep 16, and that
 
 ## Reports
 
+[reversible-reports.md](reversible-reports.md) says what was built of this section.
+
 A record is one version's part of a stream. Its heading gives the version and the stamp as differences from the record
 before, so an empty version takes about seven bytes. A **restart** record gives them whole, and refers to nothing earlier.
 Restarts come about every 250 ms, at the same versions in every stream, and a terminal that starts or skips begins at one.

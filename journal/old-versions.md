@@ -1,5 +1,7 @@
 # How a snapshot gets its old versions
 
+[reversible-reports.md](reversible-reports.md) supersedes the choice to air every old value.
+
 ## The problem
 
 In 0.1.0 old versions finished almost nothing. A pin waited for a mark that came once a minute, so two steps took 34 s at the

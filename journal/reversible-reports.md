@@ -34,7 +34,18 @@ One abort is 1.7%.
 | `wide` in a burst | 1.7 to 2.1 s | 25.5 to 23.4 s | 11.7% to none |
 | `market` in a burst | No wait | 25.1 to 23.1 s | 11.7% to none |
 
-@@WEATHER
+In worse weather, the share of paused snapshots that aborted was this, on four seeds at `--scale 0.1`, on 841b03a9 and 3bb7a8c2:
+
+| | Before | After |
+|---|---|---|
+| `registry`, bursts of 200 ms (three seeds) | 38, 10, 28% | 12, 5, 12% |
+| `wide`, a fade of 0.5 s in a burst | 12, 17, 15, 10% | 0, 10, 0, 12% |
+| `brief`, 5% loss | 3, 7, 2, 0% | **17, 10, 15, 8%** |
+
+The last row is worse. In the seed that we traced, every such snapshot grew older than two cycles, and none lacked an old value. We think that they waited for a lost page's next turn, with a life
+that the shorter cycle has cut and with fewer pages cached. Letting the reports of snapshots past 0.75 of a cycle give way to pages did not help (17, 15, 22%), and was dropped.
+
+The fade in a burst costs `wide` as much as before at p99, which is 18 to 29 s. But its median was 8 and 9 s in two seeds, where it had been nothing, and prices once waited 12 s. Reports are a fifth larger, and so is the gap.
 
 ## The mask
 
@@ -70,7 +81,15 @@ A repeat with every old value airs wherever one did before, and takes a snapshot
 
 ## What is left
 
-A snapshot still aborts once the reports since its version outgrow the cache: on `sealed` after about 20 s, and in the least cache after about a turn.
+A snapshot still aborts once the reports since its version outgrow the cache: 98% of the paused ones do on `sealed`, and in the least cache a step can after about a turn.
 A long burst of text still outgrows `history_share`.
 
-@@REST
+## The further savings
+
+| Step | What it could gain | State |
+|---|---|---|
+| Filling a model | The trainer kept bytes back for later columns that needed none, so `registry`'s model took 51 of its 60 KB. A second training makes it 59 KB, and a record 32.80 bytes from 33.39 in that group, at scale 0.15. That is 1.2 MB at full size. Its training takes twice as long. | Built |
+| Models beyond one frame | 32.25 bytes with 81 KB, and 31.72 with 128 KB and four times the sample: a further 2.2 MB | Not built. A model must then air in parts. |
+| Words in reports | Not measured again. It is the largest saving left on `registry`. | Not built. A list must be committed, checkpointed and aired before reports use it. |
+| Ids once | Coding both sections as one piece bounds it: 18.2 bytes against 20.1 on `brief`, 9.7 against 11.0 on `wide`. By arithmetic that is under 2% of `brief`'s wait. | Not built. It ties each section's cuts and gaps to the other's. |
+| Shared tables | Versions 2 ms apart take 1.4 to 1.5 bytes an update more than at 25 ms, on `brief` and `wide`. Sparser ids account for about 0.9 of that. | Not built. Pieces would no longer stand alone. |

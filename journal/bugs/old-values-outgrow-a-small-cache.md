@@ -17,5 +17,7 @@ So a snapshot needs no pause to meet the fault. Its first step waits a turn for 
 **What was tried.** With no such share the scripted test passes, but the seed still fails: its pins then abort for old versions that did not air within two cycles.
 Old values would also displace pages and arriving packets, which every other read needs. So the share stays.
 
-**Test.** `KnownFault.ASnapshotFinishesThoughItsOldValuesTakeOverAQuarterOfTheCache`, an expected failure. Twice the cache finishes the same snapshot.
-`KnownFault.ASnapshotsSecondStepFinishesThoughItsFirstWaitedATurn` is the seed's own story.
+**Since [reports became reversible](../reversible-reports.md)** they take the old values' place, and may take more of the cache. A pause of half a cycle now finishes. A whole turn's reports still do not fit beside what is arriving.
+
+**Tests.** `KnownFault.ASnapshotFinishesThoughItsOldValuesTakeOverAQuarterOfTheCache` passes.
+`KnownFault.ASnapshotsSecondStepFinishesThoughItsFirstWaitedATurn` is the seed's own story, and an expected failure.
