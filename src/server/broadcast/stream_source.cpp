@@ -81,7 +81,7 @@ void StreamSource::begin_run(const StreamPlan& plan, Instant now) {
   runs_.push_back({now, next_row_, sums_made_});
   while (now - runs_.front().at > plan.window) runs_.pop_front();
   reshape(plan, now);
-  while (aired_.size() > window_.reach) aired_.pop_front();
+  aired_.keep_newest(window_.reach);
   const double made = static_cast<double>(sums_made_ - runs_.front().sums) /
                       static_cast<double>(std::max(next_row_ - runs_.front().rows, kLeastWindowRows));
   window_.sums = static_cast<std::uint32_t>(std::min<double>(
@@ -104,7 +104,7 @@ StreamSource::Packet StreamSource::make_sum() {
   std::vector<const std::uint8_t*> rows;
   repair::Sum(window(), next_row_, packet.sum).each_term(0, [&](std::uint64_t row, std::uint8_t factor) {
     factors.push_back(factor);
-    rows.push_back(aired_[aired_.size() - (next_row_ - row)].data());
+    rows.push_back(aired_.row_of_age(next_row_ - row).data());
   });
   wire::add_multiples(factors, rows, packet.bytes);
   packet.checks = repair::read_check(packet.bytes);
@@ -116,7 +116,7 @@ StreamSource::Packet StreamSource::next() {
   if (sums_due_ > 0) return make_sum();
   Packet packet{std::move(whole_rows_.front())};
   whole_rows_.pop_front();
-  Bytes& whole = aired_.emplace_back(row_bytes_ + repair::kCheckBytes, wire::kPadding);
+  const std::span<std::uint8_t> whole = aired_.add(wire::kPadding);
   std::copy(packet.bytes.begin(), packet.bytes.end(), whole.begin());
   repair::write_check(next_row_++, whole);
   sums_since_row_ = 0;

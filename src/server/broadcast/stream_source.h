@@ -5,6 +5,7 @@
 
 #include "format/repair/sum_code.h"
 #include "server/broadcast/bulk_plan.h"
+#include "server/broadcast/row_window.h"
 
 namespace kestrel::broadcast {
 
@@ -53,7 +54,7 @@ class StreamSource {
   std::size_t row_bytes_;
   Bytes row_;  ///< The one that is being filled.
   std::deque<Bytes> whole_rows_;
-  std::deque<Bytes> aired_;  ///< The rows of the window, with their checks.
+  RowWindow aired_{row_bytes_ + sizeof(wire::Checksum)};  ///< The rows of the window, with their checks.
   std::uint64_t next_row_ = 0;
   std::uint64_t protected_row_ = 0;
   std::deque<RunStart> runs_;  ///< Those of the window's time.

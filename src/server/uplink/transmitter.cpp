@@ -12,6 +12,8 @@ constexpr Duration kLongestSleep = std::chrono::milliseconds(50);
 constexpr Duration kQueuedAhead = std::chrono::milliseconds(30);
 /// Reports may lengthen the queue to this, so that they need not wait for room in it.
 constexpr Duration kMostQueued = std::chrono::milliseconds(45);
+/// No version commits while packets are made, so a fast link's pages are made this much at a time.
+constexpr double kSliceBytes = 200'000;
 
 Transmitter::Room room_of(const broadcast::Multiplex& multiplex) {
   Transmitter::Room room{.reports = multiplex.room()};
@@ -149,13 +151,17 @@ void Transmitter::pass_on_overheard(broadcast::Multiplex& multiplex) {
   }
 }
 
-void Transmitter::poll(broadcast::Multiplex& multiplex, Duration ahead) {
+bool Transmitter::poll(broadcast::Multiplex& multiplex, Duration ahead) {
   const Instant now = clock_();
   std::unique_lock lock(queue_mutex_);
-  multiplex.left_at(queue_.free_at(now, ahead));
+  const Duration slice = from_seconds(kSliceBytes * 8 / static_cast<double>(rate_));
+  const Instant free = queue_.free_at(now, ahead);
+  const Duration put_off = std::max(now - slice - free, Duration::zero());
+  multiplex.left_at(free + put_off);
   lock.unlock();
   std::vector<Bytes> datagrams;
-  multiplex.poll(now, datagrams, kMostQueued - ahead);
+  multiplex.poll(now, datagrams, kMostQueued - ahead + put_off);
+  const bool has_more = put_off > Duration::zero() && datagrams.size() > 1;
   std::tie(report_interval_, slowest_interval_) = multiplex.report_intervals();
   lock.lock();
   const bool was_idle = !queue_.next_take(clock_());
@@ -164,6 +170,7 @@ void Transmitter::poll(broadcast::Multiplex& multiplex, Duration ahead) {
   const bool wake = was_idle && queue_.next_take(now);
   lock.unlock();
   if (wake) sending_wakeup_.notify();
+  return has_more;
 }
 
 void Transmitter::review_gap(const broadcast::Multiplex& multiplex) {
@@ -178,9 +185,10 @@ Duration Transmitter::make_packets() {
   Duration wait = kLongestSleep;
   with_multiplex([&](broadcast::Multiplex& multiplex) {
     pass_on_overheard(multiplex);
-    poll(multiplex, kQueuedAhead);
+    const bool has_more = poll(multiplex, kQueuedAhead);
     review_gap(multiplex);
-    wait = std::clamp(multiplex.next_poll() - clock_(), Duration::zero(), kLongestSleep);
+    wait = std::clamp(multiplex.next_poll() - clock_(), Duration::zero(),
+                      has_more ? Duration::zero() : kLongestSleep);
   });
   return wait;
 }

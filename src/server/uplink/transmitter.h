@@ -76,8 +76,9 @@ class Transmitter {
   [[nodiscard]] Duration slowest_interval() const { return slowest_interval_; }
 
  private:
-  /// Queues pages until `ahead` of air is waiting, and whatever reports are due.
-  void poll(broadcast::Multiplex& multiplex, Duration ahead);
+  /// Queues pages until `ahead` of air is waiting, and whatever reports are due. It does only a slice of
+  /// much work, and then says that there is more.
+  bool poll(broadcast::Multiplex& multiplex, Duration ahead);
   void review_gap(const broadcast::Multiplex& multiplex);
   void pass_on_overheard(broadcast::Multiplex& multiplex);
 
