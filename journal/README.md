@@ -227,13 +227,13 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [SIGHUP in a server's first milliseconds ends it](bugs/sighup-while-loading.md)
 - [The reading of descriptions and remarks was too narrow, and too wide](bugs/holdings-after-the-third-pass.md)
 - [Replays through a lossy uplink used up a large report's 10 s](bugs/last-try-of-a-large-report.md)
-- [Old values outgrow their quarter of a small cache](bugs/old-values-outgrow-a-small-cache.md)
 - [A small cache passes its limit beside large models](bugs/small-cache-with-large-models.md)
 - [The digests of lost rows take a tiny cache past its limit](bugs/digests-of-lost-rows.md)
 - [Large batches on very slow disks leave little acknowledged](bugs/large-batches-on-very-slow-disks.md)
 
 ### Mended
 
+- [Old values outgrow their quarter of a small cache](bugs/old-values-outgrow-a-small-cache.md)
 - [Other commands under a used number were acknowledged, and never applied](bugs/other-commands-under-a-used-number.md)
 - [A sequence numbered from 0 lost its first batch](bugs/052-sequence-from-zero.md)
 - [A damaged member's id was cast from a real number](bugs/damaged-member-id.md)

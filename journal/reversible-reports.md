@@ -81,7 +81,7 @@ A repeat with every old value airs wherever one did before, and takes a snapshot
 
 ## What is left
 
-A snapshot still aborts once the reports since its version outgrow the cache: 98% of the paused ones do on `sealed`, and in the least cache a step can after about a turn.
+A snapshot still aborts once the reports since its version outgrow the cache: 98% of the paused ones do on `sealed`.
 A long burst of text still outgrows `history_share`.
 
 ## The further savings

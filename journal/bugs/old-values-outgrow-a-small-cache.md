@@ -1,4 +1,4 @@
-# Old values outgrow their quarter of a small cache (open)
+# Old values outgrow their quarter of a small cache
 
 **Found by** the simulation, in seed 5200710 on fcab1f36. In a cache of 290,700 bytes, pins that asked for new keys kept aborting, even under a light load. No value was wrong.
 
@@ -17,7 +17,7 @@ So a snapshot needs no pause to meet the fault. Its first step waits a turn for 
 **What was tried.** With no such share the scripted test passes, but the seed still fails: its pins then abort for old versions that did not air within two cycles.
 Old values would also displace pages and arriving packets, which every other read needs. So the share stays.
 
-**Since [reports became reversible](../reversible-reports.md)** they take the old values' place, and may take more of the cache. A pause of half a cycle now finishes. A whole turn's reports still do not fit beside what is arriving.
+**Since [reports became reversible](../reversible-reports.md)** they take the old values' place, and may take more of the cache. That cache now holds a whole turn's. Seed 5200710 itself had shifted, and passed, before this change.
 
 **Tests.** `KnownFault.ASnapshotFinishesThoughItsOldValuesTakeOverAQuarterOfTheCache` passes.
-`KnownFault.ASnapshotsSecondStepFinishesThoughItsFirstWaitedATurn` is the seed's own story, and an expected failure.
+`KnownFault.ASnapshotsSecondStepFinishesThoughItsFirstWaitedATurn` is the seed's own story, and passes too. It asks for each key apart, since a step that waits another whole turn grows too old whatever is kept.

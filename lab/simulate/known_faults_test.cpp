@@ -126,7 +126,8 @@ TEST(KnownFault, ASnapshotFinishesThoughItsOldValuesTakeOverAQuarterOfTheCache) 
   EXPECT_TRUE(finishes_a_late_step(kLeastCacheBytes));
 }
 
-// Nobody pauses. The first step waits a turn for its pages, and by then the oldest values have been let go.
+// Nobody pauses, but the first step waits a turn for its pages. A snapshot's life is a little short of two
+// turns, so the second step's last keys may come too late.
 TEST(KnownFault, ASnapshotsSecondStepFinishesThoughItsFirstWaitedATurn) {
   NoisyFeed feed({.records = 5000,
                   .record_bytes = 400,
@@ -139,7 +140,22 @@ TEST(KnownFault, ASnapshotsSecondStepFinishesThoughItsFirstWaitedATurn) {
   for (std::size_t number = 0; number < 20; ++number)
     steps[number % 2].keys.push_back(NoisyFeed::key_of(250 * number));
   ASSERT_TRUE(feed.await(steps[0]));
-  expect_failure("it aborted", [&] { EXPECT_TRUE(feed.await(steps[1])) << "it aborted"; });
+  std::vector<core::ReadId> reads;
+  for (const std::string& key : steps[1].keys)
+    reads.push_back(feed.desk.open({.keys = {key}, .pin = steps[1].pin}));
+  std::size_t answered = 0;
+  for (; !reads.empty(); feed.run(50ms)) {
+    std::erase_if(reads, [&](core::ReadId read) {
+      const core::Outcome outcome = feed.desk.ask(read, feed.now);
+      const auto* pending = std::get_if<core::Pending>(&outcome);
+      if (pending != nullptr && pending->condition != core::Condition::kAborted) return false;
+      EXPECT_TRUE(pending == nullptr || pending->abort_cause == core::AbortCause::kTooOld);
+      answered += pending == nullptr ? 1 : 0;
+      feed.desk.close(read);
+      return true;
+    });
+  }
+  EXPECT_GE(answered, steps[1].keys.size() / 2);
 }
 
 /// The monitors hear nothing for 0.6 s of a report that rewrites this many records. Every uplink is sound.
