@@ -20,7 +20,10 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 |---|---|---|
 | [job-and-baseline](job-and-baseline.md) | Compress until the market fits the cache. The wait for whole records fell from 414 s to 0.15 s. | |
 | [flat-disks](flat-disks.md) | Air two flat disks, and let the terminal evict what airs next. The wait grows in proportion to what does not fit, where it had a cliff. | When to recode, by recoding |
-| [recoding](recoding.md) | Recode pages whenever that keeps others in the cache. `wide` at 30,000 updates a second fell from 0.56 s to 0.03, and a burst from 2.1 s to 0.6. | |
+| [recoding](recoding.md) | Recode pages whenever that keeps others in the cache. `wide` at 30,000 updates a second fell from 0.56 s to 0.03, and a burst from 2.1 s to 0.6. | When to recode, by ring-cuts |
+| [ring-cuts](ring-cuts.md) | Cut from old reports the chunks whose pages have aired again, and recode only in bursts. A market that only just fits fell from 5 or 6% of a core to 1.4%. | |
+| [price-stall](price-stall.md) | Let prices pass slower calls, and wake on the reports' socket. Their longest wait in an overload fell from 4.75 s to 0.39. | |
+| [first-reads](first-reads.md) | Give keys handles, which halve a read of prices, and evict a desk's own market last. | |
 | [announced-cycle](announced-cycle.md) | Announce only the cycle that was measured. It was up to 6.2 times the real one, and is now within 1.25. | |
 | [starved-reads](starved-reads.md) | Spend idle air on repair, and let range reads and added fields finish. A small feed is back 0.6 s after a 10 s fade, where it took 3 s. | |
 | [late-pages](late-pages.md) | Log the edits of what a read lacks, and follow its pages of keys. Reads now end in a cache that is smaller than the reports behind a page. | |
@@ -67,7 +70,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | Entry | Decision, and what it gained | Superseded by |
 |---|---|---|
 | [terminal-threads](terminal-threads.md) | Drain the socket on a timer, with no callbacks. That halved the processor time. | Its timer, by listening |
-| [listening](listening.md) | Drain on demand, and drop pages when late. It gained little, and 1,000 terminals still do not fit 32 cores. | |
+| [listening](listening.md) | Drain on demand, and drop pages when late. It gained little, and 1,000 terminals still do not fit 32 cores. | Its timer for versions, by price-stall |
 | [untracked-reads](untracked-reads.md) | Answer a one-off read without tracking it. With that day's other changes, 500 whole records went from 20 ms to 7 at the median. | |
 | [read-tails](read-tails.md) | Let a drain of pages give way to a caller. The p99 of one key fell from 8.7 ms to 1.1, and that of 500 records from 12 to 5.5. | |
 | [answer-order](answer-order.md) | Pass every answer through one last check. Overlapping answers keep their order, and none leaves during a gap. | |

@@ -14,10 +14,9 @@ class PlacesOfKeys : public testing::Test {
                  .places;
   }
 
-  /// Each portfolio differs from the last, or else the terminal would track it.
+  /// It waits first, since the terminal would track keys that were read again at once.
   void expect_answer() {
-    keys.pop_back();
-    places.pop_back();
+    rig.run(3s);
     EXPECT_TRUE(rig.read({.keys = keys, .fields = {{"bid"}}, .places = places}, 30s)) << rig.pending.reason;
   }
 
@@ -35,13 +34,14 @@ TEST_F(PlacesOfKeys, AreGivenForEveryListedKey) {
 
 TEST_F(PlacesOfKeys, AreNotTrustedOnceTheKeysHaveMovedOrGone) {
   churn(rig);
-  for (int round = 0; round < 10; ++round, rig.run(2s)) expect_answer();
+  for (int round = 0; round < 10; ++round) expect_answer();
 }
 
 TEST_F(PlacesOfKeys, AreNotTrustedAcrossVersionsThatWereMissed) {
   churn(rig);
-  rig.black_out(2 * kLongestRepairWindow);
+  rig.black_out(20s);
   tick_prices(rig);
+  rig.black_out(2 * kLongestRepairWindow);
   rig.run(30s);
   expect_answer();
 }

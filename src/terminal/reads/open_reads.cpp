@@ -21,10 +21,9 @@ constexpr std::size_t kRegainingDivisor = 8;
 constexpr Duration kLongestCut = std::chrono::minutes(1);
 /// Tracked records as they were at the versions of open snapshots may take this part of the cache.
 constexpr std::size_t kEarlierCopiesDivisor = 32;
-/// Each pinned read searches the rings by itself. Past this many, they rest between drains, though not for so
-/// long that the rings could move on.
-constexpr int kPinnedReadsAtOnce = 4;
-constexpr Duration kLongestPinnedRest = kUsualPageLag / 3;
+/// Each pinned read searches the rings by itself. Past this many they take turns, and rest between.
+constexpr std::size_t kPinnedReadsAtOnce = 4;
+constexpr Duration kPinnedRest = std::chrono::milliseconds(500);
 /// A read may repeat a field, but one record of its answer must stay small.
 constexpr std::size_t kMostFieldsNamed = 4 * kMaxFields;
 /// An answer is made for a moment and is its caller's, so even a small cache allows this much.
@@ -43,6 +42,8 @@ constexpr std::size_t trail_bytes(std::size_t most_bytes) {
 
 bool OpenReads::is_worth_tracking(const Query& query) {
   if (query.watch || query.prefix) return true;
+  // The first read by some handles is no repeat of the one that made them.
+  if (query.wants_places && !query.pin) return false;
   if (!query.pin)
     return query.keys.size() * TrackedKeys::kRecordBytes <= trail_bytes(most_bytes_) &&
            recent_.repeats(query.keys, maintained_ - kSweepInterval, maintained_);
@@ -186,6 +187,7 @@ bool OpenReads::work_untracked(Open& open, const Pin* pin, LocalCache& cache) {
 }
 
 bool OpenReads::work(Open& open, LocalCache& cache) {
+  open.worked = maintained_;
   const std::optional<PinId> pin_id = open.read->query().pin;
   const Pin* pin = pin_id ? pins_.find(*pin_id) : nullptr;
   if (pin_id && (pin == nullptr || pin->aborted)) return false;
@@ -241,7 +243,9 @@ bool OpenReads::work(ReadId id, LocalCache* cache) {
 void OpenReads::reached(Version version, LocalCache& cache) {
   if (!pins_.any_at(version)) return;
   for (const auto& [id, open] : reads_) {
-    while (open.read->query().pin && work(id, &cache)) continue;
+    const Pin* pin = open.read->query().pin ? pins_.find(*open.read->query().pin) : nullptr;
+    if (pin == nullptr || !pin->version || pin->version->version != version) continue;
+    while (work(id, &cache)) continue;
   }
 }
 
@@ -421,6 +425,19 @@ bool OpenReads::free_spare(LocalCache& cache) {
   return cache.tracked().memory_bytes() < before || halve_reserves(cache);
 }
 
+void OpenReads::work_on_pinned_reads(LocalCache& cache, Instant now) {
+  std::vector<Open*> due;
+  for (auto& [id, open] : reads_) {
+    if (open.pinned != nullptr) due.push_back(&open);
+  }
+  if (due.size() > kPinnedReadsAtOnce) {
+    std::ranges::stable_sort(due, {}, &Open::worked);
+    due.resize(kPinnedReadsAtOnce);
+    std::erase_if(due, [&](const Open* open) { return now - open->worked < kPinnedRest; });
+  }
+  for (Open* open : due) work(*open, cache);
+}
+
 void OpenReads::maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Instant now) {
   maintained_ = now;
   name_snapshots(cache);
@@ -432,16 +449,12 @@ void OpenReads::maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Ins
     reserves_weighed_ = now;
     regain_reserves(cache);
   }
-  auto takes_turn = [now, turns = 0](Open& open) mutable {
-    if (++turns > kPinnedReadsAtOnce && now - open.worked < kLongestPinnedRest) return false;
-    open.worked = now;
-    return true;
-  };
+  work_on_pinned_reads(cache, now);
   const bool is_crowded = watched_bytes(cache) > cache.capacity() / 3;
   for (auto& [id, open] : reads_) {
     // A scan of the newest version is redone only when it is asked for its answer, or to free its spare keys.
     const bool freed = is_crowded && open.read->give_up_spare(cache);
-    if (freed || (open.pinned != nullptr ? takes_turn(open) : !open.read->query().prefix)) work(open, cache);
+    if (freed || (open.pinned == nullptr && !open.read->query().prefix)) work(open, cache);
     if (freed) note_cut();
     if (open.read->newly_in_hand(cache)) ++completions_;
     const std::optional<Version> awaited = open.pinned != nullptr ? open.pinned->awaited() : std::nullopt;

@@ -80,7 +80,7 @@ class OpenReads {
     bool noted = false;     ///< The cache has been told which part of the market it reads.
     std::optional<Version> awaited_in_vain;
     Instant awaited_since;
-    Instant worked;  ///< When maintain() last gave the pinned read a turn.
+    Instant worked;  ///< When it last had a turn, to within a drain.
     // Its part of the three totals.
     std::size_t unwatched_keys = 0;
     std::size_t watch_bytes = 0;
@@ -92,6 +92,7 @@ class OpenReads {
   /// Lets a read be untracked for as long as it can, and then puts one that tracks in its place.
   bool work_untracked(Open& open, const Pin* pin, LocalCache& cache);
   bool work(Open& open, LocalCache& cache);
+  void work_on_pinned_reads(LocalCache& cache, Instant now);
   /// Has the cache keep what its tracked records were at the pins' versions.
   void name_snapshots(LocalCache& cache);
   [[nodiscard]] Trails::Room room_for_trails(LocalCache& cache) const;
