@@ -1,7 +1,6 @@
 // The shipped servers under scripted faults. All times here are simulated, and leave out the link's 270 ms.
 #include <gtest/gtest.h>
 
-#include "expected_failure.h"
 #include "lab/simulate/exchange.h"
 
 namespace kestrel::lab::simulate {
@@ -187,29 +186,60 @@ TEST(FailoverSimulation, ABroadcasterWhoseUplinkLosesHalfIsReplacedWithinThreeSe
   });
 }
 
-TEST(FailoverSimulation, ABroadcasterWhoseUplinkLosesTwoFifthsIsReplacedThoughTheMonitorsAreDistant) {
-  for_seeds(2, kDownlink, [](Cluster& cluster) {
-    cluster.sender().uplink_loss = 0.4;
-    EXPECT_LT(cluster.run_until_replaced(), 15s);
-    expect_steady(cluster, 2s);
-  });
+TEST(FailoverSimulation, TheAirLeavesAWetSiteForADryOneWithNoWriteRefused) {
+  for (const double loss : {0.3, 0.6, 1.0}) {
+    for_seeds(2, kDownlink, [&](Cluster& cluster) {
+      const std::uint64_t refusals = cluster.refusals();
+      cluster.sender().uplink_loss = loss;
+      cluster.machines[(cluster.broadcaster() + 1) % cluster.machines.size()].uplink_loss = loss;
+      EXPECT_LT(cluster.run_until(20s, [&] { return cluster.epoch() > 1; }), 1500ms) << loss;
+      expect_steady(cluster, 2s);
+      EXPECT_EQ(cluster.refusals(), refusals) << loss;
+    });
+  }
 }
 
-// Few pages survive this loss, but nearly every report does, so the monitors count too few holes.
-TEST(FailoverSimulation, ABroadcasterWhoseUplinkLosesATwentiethIsReplaced) {
+TEST(FailoverSimulation, ABroadcasterWhoseUplinkLosesAFifthIsReplaced) {
   Cluster cluster({}, 1);
   cluster.run(5s);
-  cluster.sender().uplink_loss = 0.05;
-  cluster.run(30s);
-  expect_failure("it stayed", [&] { EXPECT_GT(cluster.epoch(), 1) << "it stayed"; });
+  cluster.sender().uplink_loss = 0.2;
+  cluster.run(5s);
+  EXPECT_EQ(cluster.epoch(), 2);
 }
 
-TEST(FailoverSimulation, LossThatOutlastsAHandoverCausesNoMoreThanOneAMinute) {
+TEST(FailoverSimulation, LossThatEveryUplinkSharesMovesNothing) {
   for_seeds(1, {}, [](Cluster& cluster) {
     for (Troubles& machine : cluster.machines) machine.uplink_loss = 0.4;
     cluster.run(50s);
-    EXPECT_EQ(cluster.epoch(), 2);
+    EXPECT_EQ(cluster.epoch(), 1);
   });
+}
+
+TEST(FailoverSimulation, NeitherDeafMonitorsNorStandbysInTheRainMoveTheAir) {
+  for (const ClusterSettings& settings : {ClusterSettings(), kDownlink}) {
+    for_seeds(1, settings, [](Cluster& cluster) {
+      cluster.servers.storm(1, cluster.now + 20s);
+      cluster.run(30s);
+      for (Troubles& machine : cluster.machines) machine.uplink_loss = 0.5;
+      cluster.sender().uplink_loss = 0;
+      cluster.servers.storm(0.5, kForEver);
+      cluster.run(30s);
+      EXPECT_EQ(cluster.epoch(), 1);
+    });
+  }
+}
+
+TEST(FailoverSimulation, AServerWhoseUplinkIsDeadIsPassedOver) {
+  for (const bool planned : {false, true}) {
+    for_seeds(1, kDownlink, [&](Cluster& cluster) {
+      cluster.machines[(cluster.broadcaster() + 1) % cluster.machines.size()].uplink_loss = 1;
+      cluster.run(5s);
+      cluster.servers.servers[cluster.broadcaster()]->parts().leaving = planned;
+      if (!planned) cluster.sender().dead_until = kForEver;
+      cluster.run_until_replaced();
+      EXPECT_EQ(cluster.epoch(), 2);
+    });
+  }
 }
 
 TEST(FailoverSimulation, HandoversOnASlowLinkKeepToTheRate) {

@@ -174,7 +174,7 @@ std::size_t handovers_after_a_flicker(std::size_t updates) {
   return feed.exchange.takeovers() - before;
 }
 
-TEST(KnownFault, AFlickerAtTheMonitorsDuringALargeReportCausesNoHandover) {
+TEST(Monitors, AFlickerDuringALargeReportCausesNoHandover) {
   for (const std::size_t updates : {100, 150, 200}) EXPECT_EQ(handovers_after_a_flicker(updates), 0);
 }
 

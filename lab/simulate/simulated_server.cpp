@@ -73,6 +73,7 @@ void SimulatedServer::transmit(const uplink::Transmitter::Send& send) {
   if (now_ < applying_until_) return;
   uplink::Transmitter& transmitter = parts_.transmitter;
   if (wakes(transmitter.making_wakeup(), next_making_)) next_making_ = now_ + transmitter.make_packets();
+  if (std::optional<Bytes> probe = parts_.uplinks.take_probe(clock())) send({*std::move(probe)});
   if (wakes(transmitter.sending_wakeup(), next_send_)) next_send_ = now_ + transmitter.send_packets(send);
 }
 
@@ -180,14 +181,17 @@ void SimulatedServer::keep(checkpoint::Checkpoint checkpoint) {
 }
 
 void SimulatedServer::receive(const std::shared_ptr<const Bytes>& datagram, Time arrival) {
-  if (socket_.size() < kSocketPackets) socket_.emplace_back(arrival, datagram);
+  if (socket_.size() < kSocketPackets) { socket_.emplace_back(arrival, datagram); } else { ++dropped_; }
 }
 
 void SimulatedServer::listen(Time now) {
   now_ = now;
   if (now_ >= troubles().monitor_starved_until && (!socket_.empty() || now_ >= next_listen_)) {
-    for (; !socket_.empty(); socket_.pop_front())
+    for (; !socket_.empty(); socket_.pop_front()) {
+      parts_.uplinks.receive(*socket_.front().second, clock(socket_.front().first));
       parts_.monitor.receive(*socket_.front().second, clock(socket_.front().first));
+    }
+    parts_.uplinks.advance(dropped_, clock());
     parts_.monitor.advance(clock());
     parts_.awaited_report.listened_until(clock());
     next_listen_ = now_ + 50ms;

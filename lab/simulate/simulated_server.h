@@ -100,6 +100,7 @@ class SimulatedServer {
 
   std::deque<std::pair<Time, std::shared_ptr<const Bytes>>> socket_;
   std::vector<std::function<void(SimulatedServer&)>> mailbox_;
+  std::uint64_t dropped_ = 0;  ///< By that socket.
   Time next_making_{};
   Time next_send_{};
   Time next_listen_{};

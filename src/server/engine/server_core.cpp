@@ -20,19 +20,6 @@ double checkpoint_share(const settings::ServerConfig& config) {
   return static_cast<double>(config.servers.end() - own) / static_cast<double>(config.servers.size());
 }
 
-failover::ServerView view_of(const peers::Heartbeat& heartbeat) {
-  return {.name = heartbeat.name,
-          .age = heartbeat.age,
-          .ready = heartbeat.ready,
-          .broadcasting = heartbeat.broadcasting,
-          .disk_full = heartbeat.disk_full,
-          .reach = heartbeat.reach,
-          .commit_time = heartbeat.commit_time,
-          .receptions = heartbeat.receptions,
-          .checkpoint = heartbeat.checkpoint.value_or(0),
-          .monitor_lag = heartbeat.monitor_lag};
-}
-
 /// Channels take turns on the link, so a report leaves once as much of each other has. All count their bytes
 /// together, since the log must keep the whole entry for any of them.
 std::vector<failover::LinkHealth::Report> reports_of(const sequencer::Entry& entry, FeedTime time,
@@ -244,16 +231,12 @@ void ServerCore::review_reairing(sequencer::Watermarks watermarks, Instant now) 
 }
 
 failover::Observation ServerCore::observe(std::span<const peers::Heartbeat> heartbeats) {
-  failover::Observation seen{.self = view_of(heartbeats.back()),
-                             .watermarks = heartbeats.back().watermarks,
-                             .leaving = node_.leaving,
-                             .asked_successor = session_ ? session_->asked_successor() : std::nullopt,
-                             .report_interval = node_.transmitter.report_interval(),
-                             .slowest_interval = node_.transmitter.slowest_interval()};
+  failover::Observation seen = view_servers(node_.config, heartbeats);
+  seen.leaving = node_.leaving;
+  seen.asked_successor = session_ ? session_->asked_successor() : std::nullopt;
+  seen.report_interval = node_.transmitter.report_interval();
+  seen.slowest_interval = node_.transmitter.slowest_interval();
   seen.self.ready = status_.may_send();
-  std::ranges::transform(heartbeats.first(heartbeats.size() - 1), std::back_inserter(seen.peers), view_of);
-  for (failover::ServerView& peer : seen.peers)
-    peer.at_another_site = is_at_another_site(node_.config, peer.name);
   return seen;
 }
 
@@ -466,6 +449,8 @@ void ServerCore::publish_status(Instant now) {
   if (const auto time = clock_.read(now))
     status_.feed_offset = time->time_since_epoch() - now.time_since_epoch();
   status_.set_back = clock_.set_back();
+  status_.asks_for_probes = failover_ && failover_->asks_for_probes();
+  if (status_.asks_for_probes) node_.uplinks.ask(now);
   status_.unheard_for = failover_ ? failover_->unheard_for(now) : ByChannel<Duration>();
   status_.takeover_timeout = failover_ ? failover_->takeover_timeout() : kTakeoverTimeout;
   status_.refusing = session_ ? session_->refusing() : status_.barred;

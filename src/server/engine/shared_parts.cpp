@@ -8,6 +8,19 @@
 namespace kestrel::engine {
 namespace {
 
+failover::ServerView view_of(const peers::Heartbeat& heartbeat) {
+  return {.name = heartbeat.name,
+          .age = heartbeat.age,
+          .ready = heartbeat.ready,
+          .broadcasting = heartbeat.broadcasting,
+          .disk_full = heartbeat.disk_full,
+          .reach = heartbeat.reach,
+          .commit_time = heartbeat.commit_time,
+          .receptions = heartbeat.receptions,
+          .checkpoint = heartbeat.checkpoint.value_or(0),
+          .monitor_lag = heartbeat.monitor_lag, .survey = heartbeat.survey};
+}
+
 uplink::Monitors::Listeners listeners_for(SharedParts& node) {
   const auto on_heard = [&node] {
     // A standby has a monitor of its own, and the next entry tells it whatever that has missed.
@@ -51,6 +64,7 @@ void SharedParts::take_heartbeat(peers::Heartbeat heartbeat, Instant now) {
   if (std::ranges::count(other_servers(config), heartbeat.name) == 0)
     throw InputError("it knows no other server named " + in_quotes(heartbeat.name));
   highest_air.raise(heartbeat.highest_air);
+  if (heartbeat.survey.asks) uplinks.ask(now);
   if (is_at_another_site(config, heartbeat.name))
     sites.applied_elsewhere(heartbeat.lineage, heartbeat.applied);
   learn(heartbeat.lineage, heartbeat.watermarks);
@@ -101,7 +115,7 @@ peers::Heartbeat SharedParts::own_heartbeat(const Gauges& gauges) const {
           .set_back = status.set_back,
           .catching_up = status.role < failover::Role::kStandby && gauges.log_reachable && !gauges.disk_full,
           .log_memory_bytes = gauges.log_reachable ? gauges.log_memory_bytes : 0,
-          .applied = status.role >= failover::Role::kStandby ? sites.applied(air.lineage) : 0};
+          .applied = status.role >= failover::Role::kStandby ? sites.applied(air.lineage) : 0, .survey = uplinks.survey(status.asks_for_probes, gauges.now)};
 }
 
 std::vector<peers::Heartbeat> SharedParts::heartbeats(const Gauges& gauges) const {
@@ -110,6 +124,13 @@ std::vector<peers::Heartbeat> SharedParts::heartbeats(const Gauges& gauges) cons
   std::erase_if(all, [&](const peers::Heartbeat& heartbeat) { return heartbeat.lineage != own.lineage; });
   all.push_back(std::move(own));
   return all;
+}
+
+failover::Observation view_servers(const settings::ServerConfig& config, std::span<const peers::Heartbeat> heartbeats) {
+  failover::Observation seen{.self = view_of(heartbeats.back()), .watermarks = heartbeats.back().watermarks};
+  std::ranges::transform(heartbeats.first(heartbeats.size() - 1), std::back_inserter(seen.peers), view_of);
+  for (failover::ServerView& peer : seen.peers) peer.at_another_site = is_at_another_site(config, peer.name);
+  return seen;
 }
 
 std::size_t holders_of_key(std::span<const peers::Heartbeat> heartbeats, std::uint32_t serial) {

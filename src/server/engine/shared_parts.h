@@ -5,11 +5,13 @@
 #include "server/engine/publisher_access.h"
 #include "server/engine/site_watch.h"
 #include "server/engine/state_machine.h"
+#include "server/failover/failover_types.h"
 #include "server/failover/node_status.h"
 #include "server/ingest/batch_forwarder.h"
 #include "server/ingest/leader_inbox.h"
 #include "server/uplink/awaited_report.h"
 #include "server/uplink/monitors.h"
+#include "server/uplink/uplink_watch.h"
 
 namespace kestrel::engine {
 
@@ -64,9 +66,12 @@ struct SharedParts {
   ingest::BatchForwarder forwarder;
   uplink::HighestAir highest_air;
   uplink::Monitors monitor;
+  uplink::UplinkWatch uplinks{config, transmitter};
   uplink::AwaitedReport awaited_report;
 };
 
+/// What the heartbeats say of the servers. The last is this one's own.
+failover::Observation view_servers(const settings::ServerConfig& config, std::span<const peers::Heartbeat> heartbeats);
 /// How many of those servers hold that signing key, or a later one.
 std::size_t holders_of_key(std::span<const peers::Heartbeat> heartbeats, std::uint32_t serial);
 bool is_at_another_site(const settings::ServerConfig& config, const std::string& server);

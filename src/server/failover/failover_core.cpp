@@ -26,14 +26,6 @@ bool holds_on(const Observation& seen, const std::string& holder) {
   return peer != seen.peers.end() && peer->broadcasting && peer->age < sequencer::kHeartbeatFreshness;
 }
 
-std::uint32_t fewest_holes(std::span<const ServerView> peers, ChannelIndex channel) {
-  std::optional<std::uint32_t> fewest;
-  for (const ServerView& peer : peers) {
-    if (peer.ready) fewest = std::min(fewest.value_or(UINT32_MAX), peer.receptions[channel].recent_holes);
-  }
-  return fewest.value_or(0);
-}
-
 }  // namespace
 
 FailoverCore::FailoverCore(Settings settings, Base base, Version applied, const etcd_log::LogHead& head,
@@ -66,12 +58,12 @@ Effects FailoverCore::step(const Observation& seen, Instant now) {
 
 void FailoverCore::watch_air(const Observation& seen, Instant now) {
   for (const ChannelIndex channel : ChannelSet::first(links_.size())) {
-    auto [newest, own_holes] = seen.self.receptions[channel];
+    Version newest = seen.self.receptions[channel].newest;
     for (const ServerView& peer : seen.peers) newest = std::max(newest, peer.receptions[channel].newest);
     links_[channel].heard(seen.watermarks[channel], newest, now);
-    links_[channel].holes_counted(leadership_ ? fewest_holes(seen.peers, channel) : own_holes, now);
   }
   watermarks_ = seen.watermarks;
+  uplinks_.review(seen, holder_, now);
 }
 
 std::optional<Version> FailoverCore::plan_trim(const Observation& seen, Instant now) {
@@ -114,7 +106,7 @@ std::optional<sequencer::Watermarks> FailoverCore::beyond_replay() const {
 
 Effects FailoverCore::step_as_standby(const Observation& seen, Instant now) {
   if (now - last_step_ > kOverslept && !named_) claim_not_before_ = now + kWaitAfterOversleeping;
-  next_step_ = ready_ ? claim_due(seen) : now + kLongestStep;
+  next_step_ = ready_ && seen.self.survey.has_uplink ? claim_due(seen) : now + kLongestStep;
   if (now < next_step_ || seen.log_has_news) return {};
   if (behind_the_air()) {
     next_step_ = now + kClaimStagger;
@@ -131,7 +123,7 @@ Instant FailoverCore::claim_due(const Observation& seen) const {
   const std::vector<std::string> order = servers_after(settings_.servers, holder_);
   auto turn = std::ranges::find(order, settings_.self) - order.begin();
   const auto fitter = [&](const ServerView& peer) {
-    const bool reaches_more = peer.ready && shortfall(peer) < shortfall(seen.self);
+    const bool reaches_more = peer.may_take_over() && shortfall(seen, peer) < shortfall(seen, seen.self);
     return peer.name != holder_ && (reaches_more || much_slower(seen.self.commit_time, peer));
   };
   if (last_sign_of_life_ < newcomer_until_) turn += std::ssize(order);
@@ -163,7 +155,7 @@ Effects FailoverCore::lead(Instant now) {
   holder_ = settings_.self;
   named_ = false;
   next_step_ = now;
-  leadership_.emplace(settings_, links_, slowdown_, offers_, now);
+  leadership_.emplace(settings_, links_, slowdown_, offers_, uplinks_, now);
   return {.lead = epoch_};
 }
 

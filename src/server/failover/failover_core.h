@@ -41,6 +41,7 @@ class FailoverCore {
   Effects resign();
 
   [[nodiscard]] ByChannel<Duration> unheard_for(Instant now) const;
+  [[nodiscard]] bool asks_for_probes() const { return leadership_ && leadership_->asks_for_probes(); }
   [[nodiscard]] Duration takeover_timeout() const { return lease_of_last_; }
 
  private:
@@ -77,6 +78,7 @@ class FailoverCore {
   std::vector<LinkHealth> links_;  ///< By channel.
   Slowdown slowdown_;
   Offers offers_;
+  UplinkChoice uplinks_;
   TrimPlanner trims_;
   std::optional<Leadership> leadership_;
 };

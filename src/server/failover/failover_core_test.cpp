@@ -96,23 +96,6 @@ TEST_F(FailoverCoreTest, NeitherClaimsNorAppendsWhileALaterVersionHasBeenHeard) 
   EXPECT_TRUE(effects.stand_down && !effects.append);
 }
 
-TEST_F(FailoverCoreTest, KeepsTheAirThoughBothStandbysShareASiteInTheRain) {
-  take_over();
-  // Every monitor hears a report 300 ms later, and the broadcaster's own counts no hole.
-  const auto hands_over_in = [&](Duration span) {
-    for (const Instant end = now + span; now < end;) {
-      if (!next_entry().successor.empty()) return true;
-      commit(1ms);
-      seen.watermarks[0].heard = seen.self.receptions[0].newest = version - std::min<Version>(version, 12);
-    }
-    return false;
-  };
-  ASSERT_FALSE(hands_over_in(20s));
-  for (ServerView& peer : seen.peers) peer.receptions[0].recent_holes = 10;
-  ASSERT_FALSE(hands_over_in(5s));
-  expect_failure("handed over", [&] { EXPECT_FALSE(hands_over_in(20s)) << "it handed over"; });
-}
-
 TEST_F(FailoverCoreTest, TrimsNothingWhileAServerCatchesUp) {
   take_over();
   seen.self.checkpoint = seen.peers[0].checkpoint = version;
@@ -252,6 +235,26 @@ TEST_F(FailoverCoreTest, AnUnheardBroadcasterPassesOverNobodyWhoMightBeHeard) {
   take_over();
   seen.peers[1].reach.failing = {"east"};
   EXPECT_EQ(successor_while_unheard(10s), "c");
+}
+
+TEST_F(FailoverCoreTest, AnUnheardBroadcasterStaysUntilAnotherUplinkIsHeard) {
+  take_over();
+  for (ServerView& peer : seen.peers) peer.survey.asked = true;
+  EXPECT_EQ(successor_while_unheard(1min), "");
+  EXPECT_TRUE(core.asks_for_probes());
+  seen.peers[0].survey.id = 1;
+  seen.self.survey.uplinks = {{.id = 1, .run = 1s}};
+  EXPECT_EQ(successor_while_unheard(3s), "a");
+}
+
+TEST_F(FailoverCoreTest, AServerWithNoUplinkNeverGetsTheAir) {
+  seen.self.survey.has_uplink = false;
+  EXPECT_GE(time_to_claim(), 10s);
+  seen.self.survey.has_uplink = true;
+  take_over();
+  seen.peers[1].survey.has_uplink = false;
+  seen.leaving = true;
+  EXPECT_EQ(next_entry().successor, "a");
 }
 
 TEST_F(FailoverCoreTest, AStrandedBroadcasterGivesTheStandbysTimeToProbe) {

@@ -7,6 +7,7 @@
 
 #include "server/failover/link_health.h"
 #include "server/failover/reach.h"
+#include "server/failover/survey.h"
 
 namespace kestrel::failover {
 
@@ -36,6 +37,9 @@ struct ServerView {
   Version checkpoint = 0;
   Duration monitor_lag{};          ///< As of that heartbeat.
   bool at_another_site = false;
+  Survey survey;
+
+  [[nodiscard]] bool may_take_over() const { return ready && survey.has_uplink; }
 };
 
 struct Observation {

@@ -21,6 +21,13 @@ constexpr Duration kWorthwhileTenure = std::chrono::seconds(60);
 /// A channel that no server gets through is offered to the next this often, while the others are heard.
 constexpr Duration kDeadChannelPatience = std::chrono::seconds(60);
 
+/// What the monitors say of the air is this much older than the link's declared delay, at most.
+constexpr Duration kSurveyLag = std::chrono::milliseconds(800);
+/// Quick probes are asked for until there has been no doubt for this long, and begin within it.
+constexpr Duration kAskingSpan = std::chrono::seconds(1);
+/// Uplinks are ranked by their loss in steps of this, since a few idle probes measure it.
+constexpr Permille kLossStep = 250;
+
 bool goes_unheard(const LinkHealth& link, Instant now) { return link.unheard_for(now) > sequencer::kUnheardLimit; }
 
 /// On a busy machine the monitors' threads, or their heartbeats, may be what is late. Once the heartbeats
@@ -42,7 +49,12 @@ std::vector<std::string> servers_after(std::vector<std::string> servers, const s
 }
 
 bool much_slower(Duration commit_time, const ServerView& other) {
-  return other.ready && commit_time > etcd_log::kSlowCommit && commit_time > 3 * other.commit_time;
+  return other.may_take_over() && commit_time > etcd_log::kSlowCommit && commit_time > 3 * other.commit_time;
+}
+
+std::tuple<bool, std::size_t, int> shortfall(const Observation& seen, const ServerView& server) {
+  const std::optional<Permille> loss = server.survey.may_probe ? probe_loss(seen, server) : server.survey.air_loss;
+  return {server.reach.stranded, server.reach.failing.size(), loss.value_or(0) / kLossStep};
 }
 
 void Offers::review(const Observation& seen, Instant now) {
@@ -69,16 +81,21 @@ Effects Leadership::next_entry(const Observation& seen, Instant now) {
   excuse_stranding(seen, now);
   compare_logs(seen, now);
   offers_.review(seen, now);
+  ask_for_probes(seen, now);
   Effects replays;
-  const bool unheard = judge_channels(seen, now, replays);
-  const ServerView* further = furthest_reaching(seen, now);
-  Effects effects{.append = Append{successor(seen, unheard, further)}};
+  const std::string heard = judge_channels(seen, now, replays);
+  Effects effects{.append = Append{successor(seen)}};
   refuse(seen, now, *effects.append);
-  if (further != nullptr && further->name == effects.append->successor) offers_.made_to(further->name, now);
-  if (unheard) {
-    effects.warning = "no monitor hears this server: handing over";
-  } else if (further != nullptr) {
+  if (!seen.asked_successor.value_or("").empty()) return effects;
+  if (const ServerView* further = furthest_reaching(seen, now)) {
+    offers_.made_to(effects.append->successor = further->name, now);
     effects.warning = "another server reaches a destination that this one cannot: handing over";
+  } else if (const ServerView* better = better_heard(seen, now)) {
+    effects.append->successor = better->name;
+    effects.warning = "the monitors hear another server's uplink better: handing over";
+  } else if (!heard.empty()) {
+    effects.append->successor = heard;
+    effects.warning = "no monitor hears this server: handing over";
   } else if (holds_feed_back_) {
     effects.warning = "this server's log commits far more slowly than another's: handing over";
   } else if (too_busy_to_send_ && !effects.append->successor.empty()) {
@@ -90,23 +107,37 @@ Effects Leadership::next_entry(const Observation& seen, Instant now) {
   return effects;
 }
 
-bool Leadership::judge_channels(const Observation& seen, Instant now, Effects& effects) {
+void Leadership::ask_for_probes(const Observation& seen, Instant now) {
+  const Duration doubtful = sequencer::least_patience(std::max(seen.report_interval, seen.slowest_interval)) / 3;
+  const auto is_late = [&](const LinkHealth& link) { return link.unheard_for(now) > doubtful; };
+  if (uplinks_.air_is_lossy() || (now - unbroken_since_ > doubtful && std::ranges::any_of(links_, is_late))) {
+    last_doubt_ = now;
+    asking_since_ = asking_since_.value_or(now);
+  }
+  if (now - last_doubt_ > kAskingSpan) asking_since_.reset();
+}
+
+std::string Leadership::judge_channels(const Observation& seen, Instant now, Effects& effects) {
+  using enum LinkHealth::Verdict;
+  ChannelSet waiting;
   ChannelSet unheard;
   bool worth_a_try = now - began_ >= kDeadChannelPatience;
   for (const ChannelIndex channel : ChannelSet::first(links_.size())) {
     const LinkHealth::Verdict verdict = links_[channel].judge(std::max(seen.report_interval, seen.slowest_interval), now, unwatched_for(seen));
-    if (verdict == LinkHealth::Verdict::kReplay) effects.send_after[channel] = seen.watermarks[channel].heard;
-    if (verdict != LinkHealth::Verdict::kHandOver) continue;
+    if (verdict == kReplay) effects.send_after[channel] = seen.watermarks[channel].heard;
+    if (verdict < kUnheard) continue;
+    waiting.add(channel);
+    if (verdict == kStuck && uplinks_.air_is_lossy()) continue;
     unheard.add(channel);
     worth_a_try = worth_a_try || links_[channel].fruitless_epochs() + 1 < settings_.servers.size();
   }
-  if (unheard.size() == links_.size() || (!unheard.empty() && worth_a_try)) return true;
-  // Every server has had its turn. This one goes on, and replays once the channel is heard again.
-  for (const ChannelIndex channel : unheard) links_[channel].sending_from(now);
-  return false;
+  for (const ChannelIndex channel : waiting) links_[channel].sending_from(now);
+  const bool must_go = unheard.size() == links_.size() || (!unheard.empty() && worth_a_try);
+  return must_go ? successor_when_unheard(seen, now) : "";
 }
 
 void Leadership::sending_from(Instant now) {
+  unbroken_since_ = now;
   for (LinkHealth& link : links_) link.sending_from(now);
 }
 
@@ -132,7 +163,7 @@ void Leadership::excuse_lapse(Instant now) {
 }
 
 void Leadership::excuse_stranding(const Observation& seen, Instant now) {
-  const auto may_do_better = [](const ServerView& peer) { return peer.ready && !peer.reach.stranded; };
+  const auto may_do_better = [](const ServerView& peer) { return peer.may_take_over() && !peer.reach.stranded; };
   if (!seen.self.reach.stranded || std::ranges::none_of(seen.peers, may_do_better)) last_hopeless_ = now;
   // With no heartbeats, the others may be well and this server cut off from everything.
   const bool cut_off = seen.peers.empty() && settings_.servers.size() > 1;
@@ -163,29 +194,55 @@ void Leadership::refuse(const Observation& seen, Instant now, Append& entry) con
   }
 }
 
-std::string Leadership::successor(const Observation& seen, bool unheard, const ServerView* further) const {
-  if (seen.asked_successor && !seen.asked_successor->empty()) return *seen.asked_successor;
-  if (further != nullptr) return further->name;
-  const bool must = unheard || seen.asked_successor;
-  if (!must && !seen.leaving && !holds_feed_back_ && !too_busy_to_send_) return "";
-  if (const ServerView* next = fittest(seen, unheard)) return next->name;
-  if (!must) return "";
-  // The others may be well and only their heartbeats cut off. A lone server starts a new epoch.
-  const std::vector<std::string> others = servers_after(settings_.servers, settings_.self);
-  return others.empty() ? settings_.self : others.front();
+std::string Leadership::successor_when_unheard(const Observation& seen, Instant now) const {
+  if (seen.peers.empty()) return next_unseen(seen);
+  const bool asked_long_ago = now - asking_since_.value_or(now) >= kAskingSpan;
+  std::string untried;
+  for (const ServerView* peer : in_line(seen)) {
+    if (peer->reach.stranded) continue;
+    if (UplinkChoice::is_heard(seen, *peer)) return peer->name;
+    if (untried.empty() && (!peer->survey.may_probe || (asked_long_ago && !peer->survey.asked))) untried = peer->name;
+  }
+  return untried;
 }
 
-const ServerView* Leadership::fittest(const Observation& seen, bool unheard) const {
-  const auto rank = [&](const ServerView& each) {
-    return unheard ? std::pair(each.reach.stranded, std::size_t{0}) : shortfall(each);
-  };
-  const ServerView* best = nullptr;
+const ServerView* Leadership::better_heard(const Observation& seen, Instant now) const {
+  if (!asking_since_ || now - unbroken_since_ < settings_.link_delay + kSurveyLag) return nullptr;
+  return fittest(seen, [&](const ServerView& peer) {
+    return peer.age < sequencer::kHeartbeatFreshness && !peer.reach.stranded && uplinks_.prefers(seen, peer, now);
+  });
+}
+
+std::string Leadership::successor(const Observation& seen) const {
+  if (seen.asked_successor && !seen.asked_successor->empty()) return *seen.asked_successor;
+  if (!seen.asked_successor && !seen.leaving && !holds_feed_back_ && !too_busy_to_send_) return "";
+  if (const ServerView* next = fittest(seen)) return next->name;
+  return seen.asked_successor ? next_unseen(seen) : "";
+}
+
+std::string Leadership::next_unseen(const Observation& seen) const {
+  for (const std::string& name : servers_after(settings_.servers, settings_.self)) {
+    if (std::ranges::count(seen.peers, name, &ServerView::name) == 0) return name;
+  }
+  return settings_.self;
+}
+
+std::vector<const ServerView*> Leadership::in_line(const Observation& seen) const {
+  std::vector<const ServerView*> line;
   for (const std::string& name : servers_after(settings_.servers, settings_.self)) {
     const auto peer = std::ranges::find(seen.peers, name, &ServerView::name);
-    if (peer == seen.peers.end() || !peer->ready) continue;
-    if (best == nullptr || rank(*peer) < rank(*best) ||
-        (rank(*peer) == rank(*best) && much_slower(best->commit_time, *peer)))
-      best = &*peer;
+    if (peer != seen.peers.end() && peer->may_take_over()) line.push_back(&*peer);
+  }
+  return line;
+}
+
+const ServerView* Leadership::fittest(const Observation& seen, const std::function<bool(const ServerView&)>& suits) const {
+  const ServerView* best = nullptr;
+  for (const ServerView* peer : in_line(seen)) {
+    if (suits && !suits(*peer)) continue;
+    if (best == nullptr || shortfall(seen, *peer) < shortfall(seen, *best) ||
+        (shortfall(seen, *peer) == shortfall(seen, *best) && much_slower(best->commit_time, *peer)))
+      best = peer;
   }
   return best;
 }
@@ -193,9 +250,9 @@ const ServerView* Leadership::fittest(const Observation& seen, bool unheard) con
 const ServerView* Leadership::furthest_reaching(const Observation& seen, Instant now) const {
   const ServerView* best = nullptr;
   for (const ServerView& peer : seen.peers) {
-    const bool further = peer.ready && peer.age < sequencer::kHeartbeatFreshness &&
+    const bool further = peer.may_take_over() && peer.age < sequencer::kHeartbeatFreshness &&
                          peer.reach.exceeds(seen.self.reach) && offers_.may_go_to(peer.name, now);
-    if (further && (best == nullptr || shortfall(peer) < shortfall(*best))) best = &peer;
+    if (further && (best == nullptr || shortfall(seen, peer) < shortfall(seen, *best))) best = &peer;
   }
   return best;
 }
@@ -204,7 +261,7 @@ void Leadership::compare_logs(const Observation& seen, Instant now) {
   const ServerView* next = fittest(seen);
   // Its own probe is the like of the other's. Its entries alone could be slow for being large.
   // Between sites, the distance from etcd's leader may be all that differs.
-  const bool slower = next != nullptr && shortfall(*next) <= shortfall(seen.self) &&
+  const bool slower = next != nullptr && shortfall(seen, *next) <= shortfall(seen, seen.self) &&
                       (seen.slow_disk || !next->at_another_site) &&
                       much_slower(std::min(commit_time_, seen.self.commit_time), *next);
   slower_since_ = slower ? std::optional(slower_since_.value_or(now)) : std::nullopt;

@@ -1,11 +1,13 @@
 // The decisions of one epoch's broadcaster: what to admit, when to replay, and when to hand over to whom.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "server/etcd_log/slow_spell.h"
 #include "server/failover/failover_types.h"
 #include "server/failover/probation.h"
+#include "server/failover/uplink_choice.h"
 
 namespace kestrel::failover {
 
@@ -15,9 +17,7 @@ std::vector<std::string> servers_after(std::vector<std::string> servers, const s
 bool much_slower(Duration commit_time, const ServerView& other);
 
 /// Lower is better.
-inline auto shortfall(const ServerView& server) {
-  return std::pair(server.reach.stranded, server.reach.failing.size());
-}
+std::tuple<bool, std::size_t, int> shortfall(const Observation& seen, const ServerView& server);
 
 /// Tells a log that has just become slow, after a long time without a slow commit, from one that often is.
 class Slowdown {
@@ -53,19 +53,19 @@ class Offers {
 
 class Leadership {
  public:
-  /// The first four must outlive it.
-  Leadership(const Settings& settings, std::vector<LinkHealth>& links, const Slowdown& slowdown,
-             Offers& offers, Instant now)
+  /// The first five must outlive it.
+  Leadership(const Settings& settings, std::vector<LinkHealth>& links, const Slowdown& slowdown, Offers& offers, const UplinkChoice& uplinks, Instant now)
       : settings_(settings),
         links_(links),
         slowdown_(slowdown),
-        offers_(offers),
+        offers_(offers), uplinks_(uplinks),
         began_(now),
         entry_due_(now),
         last_hopeless_(now) {}
 
   [[nodiscard]] Instant entry_due() const { return entry_due_; }
   void hasten(Instant now) { entry_due_ = std::min(entry_due_, now); }
+  [[nodiscard]] bool asks_for_probes() const { return asking_since_.has_value(); }
   /// Call once the entry is due. It is over if the effects name a successor.
   Effects next_entry(const Observation& seen, Instant now);
   void committed(std::size_t entry_bytes, Duration took);
@@ -79,15 +79,24 @@ class Leadership {
   /// A stranded server knows why it is not heard, so it waits for a standby's probes to pass.
   void excuse_stranding(const Observation& seen, Instant now);
   void sending_from(Instant now);
-  /// Orders the replays that are due, and says whether this server must hand over for going unheard.
-  bool judge_channels(const Observation& seen, Instant now, Effects& effects);
+  void ask_for_probes(const Observation& seen, Instant now);
+  /// Orders the replays that are due. Gives the server to which this one must hand over for going unheard.
+  std::string judge_channels(const Observation& seen, Instant now, Effects& effects);
   [[nodiscard]] std::string refusal(const Observation& seen, ChannelIndex channel, Instant now) const;
   void refuse(const Observation& seen, Instant now, Append& entry) const;
-  /// Empty to carry on.
-  [[nodiscard]] std::string successor(const Observation& seen, bool unheard, const ServerView* further) const;
-  /// The next in line of those that are ready, passing over any with a slow log or more failing destinations.
-  /// While the air is `unheard`, every server that is not stranded must get its turn.
-  [[nodiscard]] const ServerView* fittest(const Observation& seen, bool unheard = false) const;
+  /// A server that is heard, or else one of which nothing can be known. Empty if there is none.
+  [[nodiscard]] std::string successor_when_unheard(const Observation& seen, Instant now) const;
+  /// One whose uplink would have delivered more, if any.
+  [[nodiscard]] const ServerView* better_heard(const Observation& seen, Instant now) const;
+  /// For reasons that are not the air's. Empty to carry on.
+  [[nodiscard]] std::string successor(const Observation& seen) const;
+  /// The next in line of those that `suit`, passing over any with a slow log, a lossy uplink or more failing
+  /// destinations.
+  [[nodiscard]] const ServerView* fittest(const Observation& seen, const std::function<bool(const ServerView&)>& suits = nullptr) const;
+  /// Those that could take over, from the one after this server.
+  [[nodiscard]] std::vector<const ServerView*> in_line(const Observation& seen) const;
+  /// The others may be well and only their heartbeats cut off. A lone server starts a new epoch.
+  [[nodiscard]] std::string next_unseen(const Observation& seen) const;
   /// The one that would be heard at more destinations than this server is, if any.
   [[nodiscard]] const ServerView* furthest_reaching(const Observation& seen, Instant now) const;
   void compare_logs(const Observation& seen, Instant now);
@@ -96,10 +105,14 @@ class Leadership {
   std::vector<LinkHealth>& links_;  ///< By channel.
   const Slowdown& slowdown_;
   Offers& offers_;
+  const UplinkChoice& uplinks_;
   Instant began_;
   Instant entry_due_;
   Instant last_hopeless_;  ///< When it was last not stranded, or every other server was too.
   std::optional<Instant> lease_end_;
+  Instant unbroken_since_;  ///< It has sent without a pause.
+  std::optional<Instant> asking_since_;
+  Instant last_doubt_;
   etcd_log::SlowSpell slow_spell_;
   Duration commit_time_{};
   std::optional<Instant> slower_since_;  ///< Than the fittest other server's log, without a break.

@@ -20,20 +20,9 @@ constexpr Duration kMostDelay = 500ms;
 constexpr Duration kReplayWait = 150ms;
 /// Reports share the air with their parity, their repair and the disks.
 constexpr int kAirForEachByte = 3;
-/// Holes may be mended for this long without a break before the sender is blamed for them.
+/// Replays may bring no further report for this long before the sender is blamed. Twice as long still leaves
+/// a successor time before the report's deadline.
 constexpr Duration kMendingPatience = 2s;
-/// A successor needs this much of a report's deadline, to take over and to send a full backlog.
-constexpr Duration kLeftForSuccessor = 4s;
-/// Parity lets through under one report in ten thousand, so this many holes mean a loss that pages do not
-/// survive.
-constexpr std::uint32_t kHolesOfALossyLink = 4;
-/// Distant monitors have weather of their own, so their holes must go on for this long. Nearby ones seem
-/// distant behind the queue of a congested uplink.
-constexpr Duration kLastingLoss = 10s;
-/// If the loss outlasts a handover, it may be the link's or the monitors' own, and the next one waits this
-/// long. The wait doubles with each, until there has been no loss for this long.
-constexpr Duration kLossPatience = 60s;
-constexpr unsigned kMostLossDoublings = 6;
 
 }  // namespace
 
@@ -70,21 +59,7 @@ void LinkHealth::measure_delay(Duration delay, Instant now) {
   delay_ = std::min(*lower_quartile, std::max(link_delay_, kMostDelay));
 }
 
-void LinkHealth::holes_counted(std::uint32_t holes, Instant now) {
-  lossy_ = holes >= kHolesOfALossyLink;
-  holes_since_ = holes > 0 ? std::optional(holes_since_.value_or(now)) : std::nullopt;
-  if (lossy_) last_lossy_ = now;
-  if (last_lossy_ && now - *last_lossy_ > kLossPatience) {
-    loss_doublings_ = 0;
-    loss_borne_until_ = {};
-  }
-}
-
-void LinkHealth::epoch_began() {
-  ++fruitless_epochs_;
-  if (last_lossy_) loss_borne_until_ = *last_lossy_ + kLossPatience * (1U << loss_doublings_);
-  if (lossy_) loss_doublings_ = std::min(loss_doublings_ + 1, kMostLossDoublings);
-}
+void LinkHealth::epoch_began() { ++fruitless_epochs_; }
 
 void LinkHealth::slowed(double factor) {
   for (Kept& report : reports_) report.air_time = from_seconds(seconds(report.air_time) * factor);
@@ -98,31 +73,20 @@ void LinkHealth::sending_from(Instant now) {
 LinkHealth::Verdict LinkHealth::judge(Duration report_interval, Instant now, Duration unwatched) {
   const Duration patience = distant() ? sequencer::kFadePatience : sequencer::least_patience(report_interval);
   if (overdue(newest_, sending_from_, news_, now - unwatched) > backed_off(patience))
-    return Verdict::kHandOver;
-  const bool to_blame = lossy_ && (!distant() || now - holes_since_.value_or(now) >= kLastingLoss);
-  if (to_blame && now >= std::max(loss_borne_until_, sending_from_ + sequencer::kHoleSpan))
-    return Verdict::kHandOver;
+    return Verdict::kUnheard;
 
   const Instant sent = std::max(sending_from_, replayed_at_);
   const bool missed =
       newest_ > heard_ + 1 && overdue(heard_ + 1, sent, progress_, now) > kReplayWait + 2 * report_interval;
   if (!missed) return Verdict::kCarryOn;
-  if (is_last_try(now)) return Verdict::kHandOver;
+  // Distant monitors lose more to their own weather than to any sender.
+  const Duration stuck_for = std::min(now - mending_since_.value_or(now), unheard_for(now));
+  if (stuck_for > backed_off(kMendingPatience * (distant() ? 2 : 1))) return Verdict::kStuck;
   // A replay into a fade would be lost, so it waits for a sign that the monitors hear again.
   if (news_ <= sent + delay_) return Verdict::kCarryOn;
   if (!mending_since_) mending_since_ = now;
-  // Distant monitors lose more to their own weather than to any sender.
-  if (now - *mending_since_ > (distant() ? sequencer::kMostPatience : backed_off(kMendingPatience)))
-    return Verdict::kHandOver;
   replayed_at_ = now;
   return Verdict::kReplay;
-}
-
-bool LinkHealth::is_last_try(Instant now) const {
-  const auto oldest = std::ranges::upper_bound(reports_, heard_, {}, &Report::version);
-  if (oldest == reports_.end() || sending_from_ > oldest->committed) return false;
-  const Duration needed = std::max(2 * kAirForEachByte * oldest->air_time, kLeftForSuccessor);
-  return now + needed > oldest->committed + kOnAirDeadline;
 }
 
 Duration LinkHealth::unheard_for(Instant now) const { return overdue(heard_ + 1, {}, progress_, now); }

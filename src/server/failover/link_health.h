@@ -20,7 +20,8 @@ class LinkHealth {
   enum class Verdict : std::uint8_t {
     kCarryOn,
     kReplay,    ///< The monitors hear this sender, but have missed a report.
-    kHandOver,  ///< They hear nothing, they keep missing reports, or replays do not help.
+    kUnheard,  ///< They hear nothing new.
+    kStuck,  ///< Replays have not brought a report.
   };
 
   /// `link_delay` is the least time from the sender to a monitor, until that has been measured.
@@ -30,16 +31,13 @@ class LinkHealth {
   void committed(const Report& report, bool fresh, Instant now);
   /// `newest` is the newest report of which any monitor has heard a part, even beyond a hole.
   void heard(const sequencer::DeliveryWatermark& watermark, Version newest, Instant now);
-  /// Within kHoleSpan. A standby gives its own monitor's count, and the broadcaster the lowest of the
-  /// standbys'.
-  void holes_counted(std::uint32_t holes, Instant now);
   void epoch_began();
   /// The link's rate has changed, and every report now takes `factor` times as long.
   void slowed(double factor);
   /// This server has begun to send, or has resumed after falling silent.
   void sending_from(Instant now);
 
-  /// For the broadcaster, which must then do as it is told.
+  /// For the broadcaster, which must then replay, hand over or call sending_from().
   /// `unwatched` is for how long no monitor is known to have looked at the air, which is no silence.
   Verdict judge(Duration report_interval, Instant now, Duration unwatched = {});
   /// How many broadcasters have taken over since it was last heard.
@@ -63,9 +61,6 @@ class LinkHealth {
   void measure_delay(Duration delay, Instant now);
   /// By how much the reports up to `last` are late, if none left before `sent` and `news` was the last sign.
   [[nodiscard]] Duration overdue(Version last, Instant sent, Instant news, Instant now) const;
-  /// Whether only this server has sent the oldest unheard report, and a replay that failed would leave no
-  /// time for another server's.
-  [[nodiscard]] bool is_last_try(Instant now) const;
   /// Whether the monitors listen to a downlink, which fades, and not beside the servers. It is assumed at
   /// first.
   [[nodiscard]] bool distant() const;
@@ -82,11 +77,6 @@ class LinkHealth {
   Instant sending_from_;
   Instant replayed_at_;
   std::optional<Instant> mending_since_;  ///< The first replay since the monitors last had no hole.
-  bool lossy_ = false;
-  std::optional<Instant> last_lossy_;
-  std::optional<Instant> holes_since_;  ///< Until a whole kHoleSpan has had none.
-  Instant loss_borne_until_;
-  unsigned loss_doublings_ = 0;
   unsigned fruitless_epochs_ = 0;
 };
 

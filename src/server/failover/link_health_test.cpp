@@ -106,37 +106,28 @@ class LinkHealthTest : public testing::Test {
 
 TEST_F(LinkHealthTest, SilenceBesideTheServersSoonEndsInAHandover) {
   hear_for_a_while(25ms);
-  EXPECT_EQ(wait_for(Verdict::kHandOver, false), 400ms);
+  EXPECT_EQ(wait_for(Verdict::kUnheard, false), 400ms);
 }
 
 TEST_F(LinkHealthTest, MonitorsThatProveDistantAreAllowedAFade) {
   hear_for_a_while(25ms);
   hear_for_a_while(275ms);
-  EXPECT_EQ(wait_for(Verdict::kHandOver, false), sequencer::kFadePatience + 50ms);
+  EXPECT_EQ(wait_for(Verdict::kUnheard, false), sequencer::kFadePatience + 50ms);
 }
 
 TEST_F(LinkHealthTest, AHoleIsReplayedUntilThatProvesUseless) {
   hear_for_a_while(25ms);
   for (int replay = 0; replay < 9; ++replay) EXPECT_EQ(wait_for(Verdict::kReplay, true), 250ms);
-  wait_for(Verdict::kHandOver, true);
-}
-
-TEST_F(LinkHealthTest, TheLastTryThatALargeReportHasTimeForIsAnotherServers) {
-  hear_for_a_while(275ms);
-  link.heard({heard = version, 0}, version, now);
-  link.committed({.version = ++version, .air_time = 1300ms}, true, now);
-  EXPECT_LT(wait_for(Verdict::kHandOver, true), 10s);
-  link.sending_from(now);
-  wait_for(Verdict::kReplay, true);
+  wait_for(Verdict::kStuck, true);
 }
 
 TEST_F(LinkHealthTest, ASmallReportThatReplaysDoNotBringIsLeftToAnotherServerInTime) {
   hear_for_a_while(275ms);
   link.heard({heard = version, 0}, version, now);
   const Instant missed = now;
-  while (now < missed + 5s) wait_for(Verdict::kReplay, true);
+  while (now < missed + 4s) wait_for(Verdict::kReplay, true);
   // A replay of a backlog brings the monitors nothing new for seconds.
-  wait_for(Verdict::kHandOver, false);
+  wait_for(Verdict::kStuck, false);
   EXPECT_LE(now - missed, 6100ms);
   link.sending_from(now);
   wait_for(Verdict::kReplay, true);
@@ -145,7 +136,7 @@ TEST_F(LinkHealthTest, ASmallReportThatReplaysDoNotBringIsLeftToAnotherServerInT
 TEST_F(LinkHealthTest, BacksOffUntilSomebodyIsHeard) {
   const auto patience = [&] {
     link.sending_from(now);
-    return wait_for(Verdict::kHandOver, false) - 25ms;
+    return wait_for(Verdict::kUnheard, false) - 25ms;
   };
   hear_for_a_while(0ms);
   link.epoch_began();

@@ -41,6 +41,7 @@ struct NodeStatus {
   Duration stamp_lead{};                ///< Of the last entry applied.
   ByChannel<Duration> unheard_for{};
   Duration takeover_timeout{};
+  bool asks_for_probes = false;
   std::string refusing;  ///< Why this server is barred, or as the broadcaster commits no batch.
   std::uint64_t takeovers = 0;
   std::uint64_t log_bytes = 0;

@@ -9,17 +9,19 @@ namespace kestrel::failover {
 
 class Probation {
  public:
+  Probation() = default;
+  Probation(Duration first, Duration longest) : wait_(first), longest_(longest) {}
+
   /// Each failure doubles the wait for the next trial.
   void failed(Instant now) {
     until_ = now + wait_;
-    wait_ = std::min(2 * wait_, kLongestWait);
+    wait_ = std::min(2 * wait_, longest_);
   }
   [[nodiscard]] bool lasts(Instant now) const { return now < until_; }
 
  private:
-  static constexpr Duration kLongestWait = std::chrono::seconds(64);
-
   Duration wait_ = std::chrono::seconds(1);
+  Duration longest_ = std::chrono::seconds(64);
   Instant until_;
 };
 

@@ -61,8 +61,8 @@ NodeContext::NodeContext(const settings::ServerConfig& settings, etcd_log::Repli
       log(replicated_log),
       trimmer(log, trimmed),
       checkpoints(config, warnings, for_each),
-      sending(config.air, transmitter, peers, warnings),
-      listening(config.air.monitor, monitor, awaited_report) {}
+      sending(config.air, transmitter, uplinks, peers, warnings),
+      listening(config.air.monitor, monitor, uplinks, awaited_report) {}
 
 engine::Gauges NodeContext::gauges() const {
   engine::Gauges gauges{.reach = sending.status().reach,

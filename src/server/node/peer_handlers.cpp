@@ -13,7 +13,7 @@ namespace {
 /// A server that has only just become ready has yet to say so in a heartbeat, so this waits for a few.
 bool becomes_ready(const NodeContext& node, const std::string& successor) {
   const auto suits = [&](const peers::Heartbeat& heartbeat) {
-    return heartbeat.ready &&
+    return heartbeat.ready && heartbeat.survey.has_uplink &&
            (successor.empty() ? heartbeat.name != node.config.name : heartbeat.name == successor);
   };
   const Instant deadline = os::local_now() + sequencer::kHeartbeatLifetime / 2;

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/os/clock.h"
+#include "server/failover/uplink_choice.h"
 #include "server/sequencer/timing.h"
 
 namespace kestrel::node {
@@ -154,6 +155,17 @@ Json publishing_json(const NodeContext& node, const resp::RespCounters& counters
             {"unknown", count(publishers::Receipt::Status::kUnknown)}}}};
 }
 
+Json uplink_json(NodeContext& node, const failover::NodeStatus& status) {
+  const failover::Observation seen = engine::view_servers(node.config, node.heartbeats(node.gauges()));
+  const bool sends = status.role == failover::Role::kBroadcaster;
+  const std::optional<failover::Permille> loss = sends ? air_loss(seen, node.config.name) : probe_loss(seen, seen.self);
+  const double planned = node.config.air.settings.design_loss * failover::kAllLost;
+  return {{"kind", !seen.self.survey.has_uplink ? "none" : seen.self.survey.may_probe ? "probing" : "silent"},
+          {"loss", loss ? Json(*loss / double{failover::kAllLost}) : Json()},
+          // A few idle probes can only show that an uplink is dead.
+          {"fails", sends ? loss.value_or(0) >= failover::kNotableLoss + planned : loss == failover::kAllLost}};
+}
+
 Json peers_json(const NodeContext& node) {
   Json peers = Json::object();
   for (const std::string& name : engine::other_servers(node.config)) peers[name] = "silent";
@@ -228,6 +240,7 @@ status::Report own_report(NodeContext& node, const std::string& member, const re
           {"publishing", publishing_json(node, counters)},
           {"air", air_json(node)},
           {"channels", channels_json(node, status, heartbeat.watermarks)},
+          {"uplink", uplink_json(node, status)},
           {"monitor", monitors_json(node.monitor)},
           {"warnings", node.warnings.counts()}};
 }

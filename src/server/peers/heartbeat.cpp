@@ -67,6 +67,7 @@ Bytes encode_heartbeat(const Heartbeat& heartbeat) {
   out.varint(heartbeat.catching_up ? 1 : 0);
   out.varint(heartbeat.log_memory_bytes);
   out.varint(heartbeat.applied);
+  failover::write_survey(out, heartbeat.survey);
   return bytes;
 }
 
@@ -93,6 +94,7 @@ Heartbeat decode_heartbeat(ByteView bytes) {
   heartbeat.catching_up = in.bounded(1) == 1;
   heartbeat.log_memory_bytes = in.varint();
   heartbeat.applied = in.varint();
+  heartbeat.survey = failover::read_survey(in);
   return heartbeat;
 }
 

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "server/failover/reach.h"
+#include "server/failover/survey.h"
 #include "server/peers/air_rank.h"
 #include "server/sequencer/delivery_watermark.h"
 
@@ -32,6 +33,7 @@ struct Heartbeat {
   bool catching_up = false;             ///< It reaches the log, and needs the entries after some checkpoint.
   std::uint64_t log_memory_bytes = 0;   ///< Of its member.
   Version applied = 0;                  ///< Its disk holds the log this far. Zero until it has caught up.
+  failover::Survey survey;
   Duration age{};                       ///< Not sent. Peers::live fills it in.
 
   bool operator==(const Heartbeat&) const = default;

@@ -127,9 +127,17 @@ broadcast::AirSettings read_air_settings(const config::SettingsTable& table) {
   return air;
 }
 
+Uplink read_uplink(const config::SettingsTable& table) {
+  const std::string name = table.text("uplink", "probing");
+  if (name == "silent") return Uplink::kSilent;
+  if (name == "none") return Uplink::kNone;
+  if (name != "probing") table.refuse("uplink", R"(wanted "probing", "silent" or "none")");
+  return Uplink::kProbing;
+}
+
 AirConfig read_air(const config::SettingsTable& table) {
   table.allow_only({"group", "interface", "sources", "ttl", "dscp", "encapsulation_overhead", "destinations",
-                    "terminals_on_group", "monitor", "link_delay_ms", "rate_bits_per_s", "max_packet_bytes",
+                    "terminals_on_group", "uplink", "monitor", "link_delay_ms", "rate_bits_per_s", "max_packet_bytes",
                     "terminal_cache_bytes", "design_loss", "history_share", "hot_records", "hot_period_s",
                     "hot_share", "repair_window_s", "repair_share", "first_repair_speed",
                     "other_repair_speed", "channel_step", "caps", "terminals",
@@ -164,6 +172,7 @@ AirConfig read_air(const config::SettingsTable& table) {
   const bool has_other_purpose = air.destinations.empty() || !air.multicast ||
                                  air.monitor.address != air.multicast->address ||
                                  air.monitor.interface != air.multicast->interface;
+  air.uplink = read_uplink(table);
   air.terminals_on_group = table.flag("terminals_on_group", has_other_purpose);
   if (!air.terminals_on_group && air.destinations.empty())
     table.refuse("terminals_on_group",

@@ -27,6 +27,12 @@ struct ServerAddress {
   bool operator==(const ServerAddress&) const = default;
 };
 
+enum class Uplink : std::uint8_t {
+  kProbing,
+  kSilent,  ///< It sends only while its server is the broadcaster.
+  kNone,
+};
+
 struct AirConfig {
   broadcast::AirSettings settings;        ///< `popular_keys` is left for the server to read from its file.
   std::optional<config::Line> multicast;  ///< The group to send to.
@@ -36,6 +42,7 @@ struct AirConfig {
   bool terminals_on_group = true;              ///< Otherwise only the monitors hear `multicast`.
   config::Line monitor;   ///< Where this server listens to the air. By default, `multicast`.
   Duration link_delay{};  ///< The least time from the sender to a monitor.
+  Uplink uplink = Uplink::kProbing;
 
   /// Where terminals hear a channel, as far as these settings say.
   [[nodiscard]] config::Line line_of(ChannelIndex channel) const {

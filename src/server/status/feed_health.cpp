@@ -63,6 +63,19 @@ void check_destinations(const std::vector<Report>& reports, const Report* broadc
         "`terminals_on_group = true` under [air].");
 }
 
+void check_uplinks(const std::vector<Report>& reports, const Report* broadcaster, Problems& problems) {
+  // Otherwise it may be the monitors that fail.
+  if (broadcaster == nullptr || broadcaster->at("on_air") == false) return;
+  for (const Report& report : reports) {
+    if (!report.value("/uplink/fails"_json_pointer, false)) continue;
+    const std::string name = text_at(report, "name");
+    problems.push_back(
+        &report == broadcaster
+            ? fmt::format("Every monitor loses {:.0f}% or more of the air from {}.", 100 * report.value("/uplink/loss"_json_pointer, 0.0), name)
+            : fmt::format("No monitor hears the uplink of {}. If it has none, set `uplink = \"none\"` under [air].", name));
+  }
+}
+
 void check_sites(const std::vector<Report>& reports, Problems& problems) {
   const auto alone =
       std::ranges::find_if(reports, [](const Report& each) { return each.value("only_site_left", false); });
@@ -189,7 +202,7 @@ Problems cautions_of(const std::vector<Report>& reports) {
   return cautions;
 }
 
-Report row_of(const Report& report) { return {{"name", report.at("name")}, {"role", report.at("role")}}; }
+Report row_of(const Report& report) { return {{"name", report.at("name")}, {"role", report.at("role")}, {"site", report.value("site", Report())}, {"uplink", report.value("uplink", Report())}}; }
 
 }  // namespace
 
@@ -222,6 +235,7 @@ Problems feed_problems(const std::vector<Report>& reports) {
   check_each_channel(broadcaster, problems);
   check_refusals(reports, problems);
   check_destinations(reports, broadcaster, problems);
+  check_uplinks(reports, broadcaster, problems);
   check_sites(reports, problems);
   check_feed_time(reports, problems);
   check_loads(broadcaster, problems);

@@ -68,6 +68,7 @@ constexpr auto kMetrics = std::to_array<Metric>({
      "section"},
     {"air_history_versions", "/air/history_versions", "How far back the old values on air reach"},
     {"air_failed_sends_total", "/air/failed_sends", "Datagrams that the kernel refused"},
+    {"uplink_loss_ratio", "/uplink/loss", "What the best of the other monitors loses from this server"},
     {"signing_key_serial", "/air/key_serial", "The signing key in use"},
     {"monitor_events_total", "/monitor", "What this server's monitor has received", "event"},
 });

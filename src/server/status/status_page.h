@@ -84,9 +84,12 @@ function channels(list) {
   return [Object.assign(table("Channels", list.map(row)), {className: "wide"})];
 }
 
-function announceHealth({healthy, problems, cautions, broadcaster}) {
+function announceHealth({healthy, problems, cautions, broadcaster, silent_publishers: silent}) {
   if (!healthy) return announce(["The feed is NOT healthy.", ...problems, ...cautions], "");
   if (cautions.length) return announce(["The feed is on air, but is refusing writes.", ...cautions], "caution");
+  if (silent.length)
+    return announce(["The feed is on air, but some prices may be frozen.",
+                     `These publishers are silent: ${silent.join(", ")}.`], "caution");
   announce([`The feed is healthy, and on air from ${broadcaster}.`], "well");
 }
 
@@ -98,8 +101,11 @@ function announce(lines, style) {
 
 function show(status) {
   const air = status.air;
-  const server = ({name, role}) =>
-      [name === status.name ? `${name} (this one)` : name, words(role ?? "does not answer")];
+  const loss = (uplink) => uplink?.kind === "none" ? "no uplink" :
+      typeof uplink?.loss === "number" ? `uplink loses ${(100 * uplink.loss).toFixed(0)}%` : "";
+  const server = ({name, role, site, uplink}) =>
+      [name + (site ? ` at ${site}` : "") + (name === status.name ? " (this one)" : ""),
+       words(role ?? "does not answer"), loss(uplink)];
   const disk = (plan) => plan.kind === "hot" ? "hot records" :
       `group ${plan.group}, pages ${plan.first_page} to ${plan.end_page - 1}` +
       (plan.cached ? "" : ", not cached");

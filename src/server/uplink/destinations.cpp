@@ -74,17 +74,27 @@ void Destinations::send_to(Destination& destination, std::span<const Bytes> data
   }
 }
 
-void Destinations::send(std::span<const Bytes> datagrams, Instant now) {
+void Destinations::for_each_served(Instant now, const std::function<void(Destination&)>& send) {
   bool towards_terminals = false;
   for (Destination& destination : in_turn()) {
     if (!destination.serves_terminals && !towards_terminals) continue;
+    send(destination);
+    towards_terminals = towards_terminals || !destination.health.loses(now);
+  }
+}
+
+void Destinations::send(std::span<const Bytes> datagrams, Instant now) {
+  for_each_served(now, [&](Destination& destination) {
     const os::SenderCounters& counters = destination.sender.counters();
     const std::uint64_t failed_before = counters.failed;
     send_to(destination, datagrams, now);
     const std::uint64_t refused = counters.failed - failed_before;
     destination.health.carried_air(datagrams.size() - refused, refused, now);
-    towards_terminals = towards_terminals || !destination.health.loses(now);
-  }
+  });
+}
+
+void Destinations::send_probe(const Bytes& probe, Instant now) {
+  for_each_served(now, [&](Destination& destination) { send_to(destination, {&probe, 1}, now); });
 }
 
 void Destinations::take_answers(std::span<const std::string> answering, Instant now) {

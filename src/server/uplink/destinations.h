@@ -29,6 +29,8 @@ class Destinations {
   /// A group that only the monitors hear gets just what went towards some terminal too. So no report counts
   /// as heard, and no batch is acknowledged, while this server knows that terminals get nothing.
   void send(std::span<const Bytes> datagrams, Instant now);
+  /// The same for a probe of the uplink, which is no trial of the air.
+  void send_probe(const Bytes& probe, Instant now);
   /// Every kProbeInterval. `answering` are the destinations that have answered other servers.
   void take_answers(std::span<const std::string> answering, Instant now);
   /// For a server that is not sending, every kProbeInterval. An empty datagram goes to each destination that
@@ -63,6 +65,7 @@ class Destinations {
   /// A host or router sends a server one ICMP error a second, about whichever packet comes first. So the
   /// relay that has gone longest without one comes first, and the group last.
   const Turns& in_turn();
+  void for_each_served(Instant now, const std::function<void(Destination&)>& send);
   void send_to(Destination& destination, std::span<const Bytes> datagrams, Instant now);
 
   Warn warn_;

@@ -16,8 +16,8 @@ constexpr Duration kLeastRound = std::chrono::milliseconds(1);
 
 }  // namespace
 
-ListeningThread::ListeningThread(const config::Line& line, Monitors& monitors, AwaitedReport& awaited)
-    : line_(line), monitors_(monitors), awaited_(awaited) {
+ListeningThread::ListeningThread(const config::Line& line, Monitors& monitors, UplinkWatch& uplinks, AwaitedReport& awaited)
+    : line_(line), monitors_(monitors), uplinks_(uplinks), awaited_(awaited) {
   join_channels();
   if (const auto& warning = sockets_.front().buffer_warning()) spdlog::warn("{}", *warning);
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
@@ -45,10 +45,13 @@ void ListeningThread::run(const std::stop_token& stop) {
     if (monitors_.view().heard_on_all >= awaited_.version()) awaited_.wait(stop, kLongestNap);
     os::wait_for_any(descriptors_, std::chrono::milliseconds(50));
     const Instant woke = os::local_now();
+    std::uint64_t dropped = 0;
     for (os::LineReceiver& socket : sockets_) {
-      socket.drain([&](ByteView datagram, Instant arrival) { monitors_.receive(datagram, arrival); });
+      socket.drain([&](ByteView datagram, Instant arrival) { uplinks_.receive(datagram, arrival); monitors_.receive(datagram, arrival); });
+      dropped += socket.counters().kernel_drops;
       if (!warning) warning = socket.silence_warning();
     }
+    uplinks_.advance(dropped, woke);
     monitors_.advance(woke);
     awaited_.listened_until(woke);
     if (std::exchange(warned, warning) != warning && warning) spdlog::warn("the monitor: {}", *warning);

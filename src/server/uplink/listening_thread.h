@@ -6,13 +6,14 @@
 #include "base/os/line_receiver.h"
 #include "server/uplink/awaited_report.h"
 #include "server/uplink/monitors.h"
+#include "server/uplink/uplink_watch.h"
 
 namespace kestrel::uplink {
 
 class ListeningThread {
  public:
-  /// Both must outlive it.
-  ListeningThread(const config::Line& line, Monitors& monitors, AwaitedReport& awaited);
+  /// The last three must outlive it.
+  ListeningThread(const config::Line& line, Monitors& monitors, UplinkWatch& uplinks, AwaitedReport& awaited);
 
  private:
   /// Joins the groups of the channels that the feed has gained. Throws InputError.
@@ -21,6 +22,7 @@ class ListeningThread {
 
   config::Line line_;
   Monitors& monitors_;
+  UplinkWatch& uplinks_;
   AwaitedReport& awaited_;
   std::deque<os::LineReceiver> sockets_;  ///< By channel. On unicast, one carries them all.
   std::vector<int> descriptors_;

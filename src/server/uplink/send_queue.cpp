@@ -71,6 +71,11 @@ void SendQueue::sent(Instant now) {
   last_second_.add(now, taken_bytes_);
 }
 
+void SendQueue::leave_room(std::size_t bytes, Instant now) {
+  emptied_ = std::max(emptied_, now - burst_) + air_time(bytes);
+  last_second_.add(now, bytes);
+}
+
 std::optional<Instant> SendQueue::next_take(Instant now) const {
   if (waiting_.empty() || now > lease_end_) return std::nullopt;
   return std::max(now + kTick, emptied_ + air_time(wire::air_bytes(waiting_.begin()->second.datagram)));

@@ -36,6 +36,8 @@ class SendQueue {
   std::vector<Bytes> take(Instant now);
   /// Says when the last take had left, so that a sender which was held up does not then send a second burst.
   void sent(Instant now);
+  /// Gives up this much of the link, which others use.
+  void leave_room(std::size_t bytes, Instant now);
 
   /// Nothing, if no packet can leave until one is added or the lease is renewed.
   [[nodiscard]] std::optional<Instant> next_take(Instant now) const;

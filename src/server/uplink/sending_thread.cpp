@@ -16,9 +16,9 @@ AirSetup read_air_setup(const settings::ServerConfig& config) {
   return setup;
 }
 
-SendingThread::SendingThread(const settings::AirConfig& air, Transmitter& transmitter,
+SendingThread::SendingThread(const settings::AirConfig& air, Transmitter& transmitter, UplinkWatch& uplinks,
                              const peers::Peers& peers, peers::FoldedLog& warnings)
-    : transmitter_(transmitter),
+    : transmitter_(transmitter), uplinks_(uplinks),
       peers_(peers),
       destinations_(air, [&warnings](const std::string& warning) { warnings.warn(warning); }),
       carrier_thread_([this](const std::stop_token& stop) { watch_carriers(stop); }),
@@ -42,11 +42,12 @@ void SendingThread::run(const std::stop_token& stop) {
   for (Instant review_due; !stop.stop_requested();) {
     const Duration idle = transmitter_.send_packets(send);
     const Instant now = os::local_now();
+    if (const std::optional<Bytes> probe = uplinks_.take_probe(now)) destinations_.send_probe(*probe, now);
     if (now >= review_due) {
       review(std::exchange(sent, false), now);
       review_due = now + kProbeInterval;
     }
-    transmitter_.sending_wakeup().wait(stop, std::min(idle, review_due - now));
+    transmitter_.sending_wakeup().wait(stop, std::min({idle, review_due - now, uplinks_.next_probe() - now}));
   }
 }
 

@@ -6,7 +6,7 @@
 #include "server/peers/folded_log.h"
 #include "server/peers/heartbeat.h"
 #include "server/uplink/destinations.h"
-#include "server/uplink/transmitter.h"
+#include "server/uplink/uplink_watch.h"
 
 namespace kestrel::uplink {
 
@@ -15,8 +15,8 @@ AirSetup read_air_setup(const settings::ServerConfig& config);
 
 class SendingThread {
  public:
-  /// The last three must outlive it. Throws InputError if the interface cannot be used.
-  SendingThread(const settings::AirConfig& air, Transmitter& transmitter, const peers::Peers& peers,
+  /// The last four must outlive it. Throws InputError if the interface cannot be used.
+  SendingThread(const settings::AirConfig& air, Transmitter& transmitter, UplinkWatch& uplinks, const peers::Peers& peers,
                 peers::FoldedLog& warnings);
 
   /// Safe to call from any thread.
@@ -30,6 +30,7 @@ class SendingThread {
   void review(bool sending, Instant now);
 
   Transmitter& transmitter_;
+  UplinkWatch& uplinks_;
   const peers::Peers& peers_;
   Destinations destinations_;
   mutable std::mutex mutex_;

@@ -193,6 +193,11 @@ Duration Transmitter::make_packets() {
   return wait;
 }
 
+void Transmitter::leave_room(std::size_t bytes) {
+  const std::scoped_lock lock(queue_mutex_);
+  queue_.leave_room(bytes, clock_());
+}
+
 Duration Transmitter::send_packets(const Send& send) {
   std::unique_lock lock(queue_mutex_);
   if (std::vector<Bytes> datagrams = queue_.take(clock_()); !datagrams.empty()) {
