@@ -59,7 +59,8 @@ std::vector<Bytes> ServerCluster::transmit(Time now) {
 void ServerCluster::send(std::size_t sender, std::vector<Bytes> datagrams, Time now,
                          std::vector<Bytes>& air) {
   Troubles& troubles = machines[sender];
-  if (midway_pause_ > 0s && !wire::read_probe(datagrams.front())) troubles.paused_until = now + std::exchange(midway_pause_, {});
+  if (midway_pause_ > 0s && !wire::read_probe(datagrams.front()))
+    troubles.paused_until = now + std::exchange(midway_pause_, {});
   for (Bytes& datagram : datagrams) {
     check_one_sender(datagram, now);
     if (troubles.cut_channels.has(wire::channel_of(datagram).value())) continue;

@@ -181,7 +181,11 @@ void SimulatedServer::keep(checkpoint::Checkpoint checkpoint) {
 }
 
 void SimulatedServer::receive(const std::shared_ptr<const Bytes>& datagram, Time arrival) {
-  if (socket_.size() < kSocketPackets) { socket_.emplace_back(arrival, datagram); } else { ++dropped_; }
+  if (socket_.size() < kSocketPackets) {
+    socket_.emplace_back(arrival, datagram);
+  } else {
+    ++dropped_;
+  }
 }
 
 void SimulatedServer::listen(Time now) {

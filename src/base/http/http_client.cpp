@@ -1,7 +1,7 @@
 #include "base/http/http_client.h"
 
-#include "base/http/asio.h"
 #include "base/http/http_target.h"
+#include "base/http/transport.h"
 
 namespace kestrel::http {
 namespace {
@@ -15,10 +15,11 @@ class BlockingStream {
     buffer_.reserve(kMaxHeadBytes);
   }
 
-  bool connect(const config::HostPort& server) {
-    if (!finish([&](auto done) { stream_.async_connect(resolve(io_, server), done); })) return false;
+  bool connect(const Server& server) {
+    if (!finish([&](auto done) { stream_.async_connect(resolve(io_, server.address), done); })) return false;
     stream_.socket().set_option(Tcp::no_delay(true));
-    return true;
+    return !server.authority ||
+           finish([&](auto done) { stream_.begin_tls_with(server.address.host, *server.authority, done); });
   }
   bool write(http::request<http::string_body>& request) {
     return finish([&](auto done) { http::async_write(stream_, request, done); });
@@ -39,7 +40,7 @@ class BlockingStream {
 
   Patience patience_;
   asio::io_context io_;
-  boost::beast::tcp_stream stream_{io_};
+  Transport stream_{Tcp::socket(io_)};
   boost::beast::flat_buffer buffer_;
 };
 
@@ -57,14 +58,14 @@ http::request<http::string_body> message_of(HttpRequest request, const config::H
 
 }  // namespace
 
-bool fetch_lines(const config::HostPort& server, HttpRequest request, const Patience& patience,
+bool fetch_lines(const Server& server, HttpRequest request, const Patience& patience,
                  const std::function<bool(const std::string&)>& take) {
   BlockingStream stream(patience);
-  http::request<http::string_body> message = message_of(std::move(request), server);
+  http::request<http::string_body> message = message_of(std::move(request), server.address);
   if (!stream.connect(server) || !stream.write(message)) return false;
 
   http::response_parser<http::string_body> parser;
-  parser.body_limit(UINT64_MAX);  // A watch never ends.
+  parser.body_limit(server.most_reply_bytes);
   std::string& untaken = parser.get().body();
   while (!parser.is_done()) {
     std::size_t searched = untaken.size();

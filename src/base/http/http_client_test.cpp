@@ -37,7 +37,7 @@ Fetched fetch_from(
   const HttpServer server({"127.0.0.1", 0}, service_of(std::move(handle)));
   Fetched fetched;
   fetched.whole = fetch_lines(
-      server.address(), std::move(request), [=] { return patience; },
+      {server.address()}, std::move(request), [=] { return patience; },
       [&](const std::string& line) {
         fetched.lines.push_back(line);
         after_line();
@@ -93,7 +93,7 @@ TEST(HttpClient, ASlowReaderDoesNotKeepItsServerFromStopping) {
   std::future<void> stopped;
   int lines = 0;
   fetch_lines(
-      server->address(), {"GET", "/"}, [] { return kLong; },
+      {server->address()}, {"GET", "/"}, [] { return kLong; },
       [&](const std::string&) {
         if (!stopped.valid()) stopped = std::async(std::launch::async, [&] { server.reset(); });
         return stopped.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready &&

@@ -4,10 +4,12 @@
 
 #include <boost/asio/ssl.hpp>
 
+#include "base/http/http_client.h"
+
 namespace kestrel::http {
 
 struct TlsIdentity {
-  asio::ssl::context context{asio::ssl::context::tls_server};
+  asio::ssl::context context{asio::ssl::context::tls};
 };
 
 struct Transport::Tls : asio::ssl::stream<boost::beast::tcp_stream&> {
@@ -27,6 +29,16 @@ std::shared_ptr<TlsIdentity> load_identity(const TlsFiles& files) try {
                                files.key, error.what()));
 }
 
+std::shared_ptr<TlsIdentity> load_authority(const std::string& file) try {
+  auto authority = std::make_shared<TlsIdentity>();
+  SSL_CTX_set_min_proto_version(authority->context.native_handle(), TLS1_2_VERSION);
+  authority->context.load_verify_file(file);
+  authority->context.set_verify_mode(asio::ssl::verify_peer);
+  return authority;
+} catch (const std::runtime_error& error) {
+  throw InputError(fmt::format("cannot use the authority {}: {}", file, error.what()));
+}
+
 Transport::Transport(Tcp::socket socket) : boost::beast::tcp_stream(std::move(socket)) {}
 
 Transport::~Transport() = default;
@@ -34,6 +46,13 @@ Transport::~Transport() = default;
 asio::awaitable<void> Transport::begin_tls(TlsIdentity* identity) {
   tls_ = std::make_unique<Tls>(static_cast<boost::beast::tcp_stream&>(*this), identity->context);
   co_await tls_->async_handshake(asio::ssl::stream_base::server, asio::use_awaitable);
+}
+
+void Transport::begin_tls_with(const std::string& host, TlsIdentity& authority,
+                               std::function<void(boost::system::error_code)> then) {
+  tls_ = std::make_unique<Tls>(static_cast<boost::beast::tcp_stream&>(*this), authority.context);
+  tls_->set_verify_callback(asio::ssl::host_name_verification(host));
+  tls_->async_handshake(asio::ssl::stream_base::client, std::move(then));
 }
 
 void Transport::transfer(const BufferList<asio::mutable_buffer>& into, std::function<Outcome> then) {

@@ -8,7 +8,7 @@
 
 namespace kestrel::http {
 
-/// A server's certificate and key.
+/// A server's certificate and key, or the authority that a client trusts.
 struct TlsIdentity;
 /// Throws InputError.
 std::shared_ptr<TlsIdentity> load_identity(const TlsFiles& files);
@@ -21,6 +21,9 @@ class Transport : public boost::beast::tcp_stream {
 
   /// Throws if the handshake fails. The identity outlives the stream.
   asio::awaitable<void> begin_tls(TlsIdentity* identity);
+  /// The same as a client.
+  void begin_tls_with(const std::string& host, TlsIdentity& authority,
+                      std::function<void(boost::system::error_code)> then);
 
   template <class Buffers, class Token>
   auto async_read_some(const Buffers& buffers, Token&& token) {

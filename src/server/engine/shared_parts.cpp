@@ -18,7 +18,8 @@ failover::ServerView view_of(const peers::Heartbeat& heartbeat) {
           .commit_time = heartbeat.commit_time,
           .receptions = heartbeat.receptions,
           .checkpoint = heartbeat.checkpoint.value_or(0),
-          .monitor_lag = heartbeat.monitor_lag, .survey = heartbeat.survey};
+          .monitor_lag = heartbeat.monitor_lag,
+          .survey = heartbeat.survey};
 }
 
 uplink::Monitors::Listeners listeners_for(SharedParts& node) {
@@ -115,7 +116,8 @@ peers::Heartbeat SharedParts::own_heartbeat(const Gauges& gauges) const {
           .set_back = status.set_back,
           .catching_up = status.role < failover::Role::kStandby && gauges.log_reachable && !gauges.disk_full,
           .log_memory_bytes = gauges.log_reachable ? gauges.log_memory_bytes : 0,
-          .applied = status.role >= failover::Role::kStandby ? sites.applied(air.lineage) : 0, .survey = uplinks.survey(status.asks_for_probes, gauges.now)};
+          .applied = status.role >= failover::Role::kStandby ? sites.applied(air.lineage) : 0,
+          .survey = uplinks.survey(status.asks_for_probes, gauges.now)};
 }
 
 std::vector<peers::Heartbeat> SharedParts::heartbeats(const Gauges& gauges) const {
@@ -126,7 +128,8 @@ std::vector<peers::Heartbeat> SharedParts::heartbeats(const Gauges& gauges) cons
   return all;
 }
 
-failover::Observation view_servers(const settings::ServerConfig& config, std::span<const peers::Heartbeat> heartbeats) {
+failover::Observation view_servers(const settings::ServerConfig& config,
+                                   std::span<const peers::Heartbeat> heartbeats) {
   failover::Observation seen{.self = view_of(heartbeats.back()), .watermarks = heartbeats.back().watermarks};
   std::ranges::transform(heartbeats.first(heartbeats.size() - 1), std::back_inserter(seen.peers), view_of);
   for (failover::ServerView& peer : seen.peers) peer.at_another_site = is_at_another_site(config, peer.name);

@@ -71,7 +71,8 @@ struct SharedParts {
 };
 
 /// What the heartbeats say of the servers. The last is this one's own.
-failover::Observation view_servers(const settings::ServerConfig& config, std::span<const peers::Heartbeat> heartbeats);
+failover::Observation view_servers(const settings::ServerConfig& config,
+                                   std::span<const peers::Heartbeat> heartbeats);
 /// How many of those servers hold that signing key, or a later one.
 std::size_t holders_of_key(std::span<const peers::Heartbeat> heartbeats, std::uint32_t serial);
 bool is_at_another_site(const settings::ServerConfig& config, const std::string& server);

@@ -200,13 +200,15 @@ Effects FailoverCore::applied(const AppliedEntry& entry, Instant now) {
   if (!leadership_ || !leadership_->renew(lease_start_ + kTakeoverTimeout, now)) return {};
   Effects effects;
   for (const ChannelIndex channel : ChannelSet::first(links_.size()))
-    effects.send_after[channel] = std::max(links_[channel].replay_after(watermarks_[channel].heard), base_.version);
+    effects.send_after[channel] =
+        std::max(links_[channel].replay_after(watermarks_[channel].heard), base_.version);
   return effects;
 }
 
 ByChannel<Duration> FailoverCore::unheard_for(Instant now) const {
   ByChannel<Duration> spans{};
-  std::ranges::transform(links_, spans.begin(), [&](const LinkHealth& link) { return link.unheard_for(now); });
+  std::ranges::transform(links_, spans.begin(),
+                         [&](const LinkHealth& link) { return link.unheard_for(now); });
   return spans;
 }
 

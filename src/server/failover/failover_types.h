@@ -35,7 +35,7 @@ struct ServerView {
   Duration commit_time{};  ///< Of a small write through its member, lately.
   ByChannel<sequencer::Reception> receptions;
   Version checkpoint = 0;
-  Duration monitor_lag{};          ///< As of that heartbeat.
+  Duration monitor_lag{};  ///< As of that heartbeat.
   bool at_another_site = false;
   Survey survey;
 
@@ -52,7 +52,7 @@ struct Observation {
   std::optional<std::string> asked_successor;  ///< By the operator. Empty text leaves the choice open.
   double quota_used = 0;
   Duration report_interval{};
-  bool slow_disk = false;  ///< By the syncs of this server's member.
+  bool slow_disk = false;       ///< By the syncs of this server's member.
   Duration slowest_interval{};  ///< Between the reports of any one channel.
 };
 
@@ -81,10 +81,10 @@ struct Append {
 /// To be carried out in this order.
 struct Effects {
   std::string warning;
-  bool stand_down = false;                              ///< Stop sending, and take no more batches.
-  std::optional<Epoch> lead;                            ///< Take batches for this epoch.
+  bool stand_down = false;                       ///< Stop sending, and take no more batches.
+  std::optional<Epoch> lead;                     ///< Take batches for this epoch.
   std::optional<sequencer::Watermarks> give_up;  ///< Merge this into what has been heard.
-  ByChannel<std::optional<Version>> send_after;                    ///< Send, starting with the report after this one.
+  ByChannel<std::optional<Version>> send_after;  ///< Send, starting with the report after this one.
   std::optional<Version> trim;
   std::optional<Claim> claim;
   std::optional<Append> append;

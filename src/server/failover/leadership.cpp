@@ -28,7 +28,9 @@ constexpr Duration kAskingSpan = std::chrono::seconds(1);
 /// Uplinks are ranked by their loss in steps of this, since a few idle probes measure it.
 constexpr Permille kLossStep = 250;
 
-bool goes_unheard(const LinkHealth& link, Instant now) { return link.unheard_for(now) > sequencer::kUnheardLimit; }
+bool goes_unheard(const LinkHealth& link, Instant now) {
+  return link.unheard_for(now) > sequencer::kUnheardLimit;
+}
 
 /// On a busy machine the monitors' threads, or their heartbeats, may be what is late. Once the heartbeats
 /// have stopped for good, this gives nothing.
@@ -53,7 +55,8 @@ bool much_slower(Duration commit_time, const ServerView& other) {
 }
 
 std::tuple<bool, std::size_t, int> shortfall(const Observation& seen, const ServerView& server) {
-  const std::optional<Permille> loss = server.survey.may_probe ? probe_loss(seen, server) : server.survey.air_loss;
+  const std::optional<Permille> loss =
+      server.survey.may_probe ? probe_loss(seen, server) : server.survey.air_loss;
   return {server.reach.stranded, server.reach.failing.size(), loss.value_or(0) / kLossStep};
 }
 
@@ -108,7 +111,8 @@ Effects Leadership::next_entry(const Observation& seen, Instant now) {
 }
 
 void Leadership::ask_for_probes(const Observation& seen, Instant now) {
-  const Duration doubtful = sequencer::least_patience(std::max(seen.report_interval, seen.slowest_interval)) / 3;
+  const Duration doubtful =
+      sequencer::least_patience(std::max(seen.report_interval, seen.slowest_interval)) / 3;
   const auto is_late = [&](const LinkHealth& link) { return link.unheard_for(now) > doubtful; };
   if (uplinks_.air_is_lossy() || (now - unbroken_since_ > doubtful && std::ranges::any_of(links_, is_late))) {
     last_doubt_ = now;
@@ -123,7 +127,8 @@ std::string Leadership::judge_channels(const Observation& seen, Instant now, Eff
   ChannelSet unheard;
   bool worth_a_try = now - began_ >= kDeadChannelPatience;
   for (const ChannelIndex channel : ChannelSet::first(links_.size())) {
-    const LinkHealth::Verdict verdict = links_[channel].judge(std::max(seen.report_interval, seen.slowest_interval), now, unwatched_for(seen));
+    const LinkHealth::Verdict verdict = links_[channel].judge(
+        std::max(seen.report_interval, seen.slowest_interval), now, unwatched_for(seen));
     if (verdict == kReplay) effects.send_after[channel] = seen.watermarks[channel].heard;
     if (verdict < kUnheard) continue;
     waiting.add(channel);
@@ -155,7 +160,9 @@ bool Leadership::renew(Instant lease_end, Instant now) {
 void Leadership::excuse_lapse(Instant now) {
   const bool lapsed = lease_end_ && now > *lease_end_;
   if (!lease_end_ || lapsed) sending_from(now);
-  const bool late = std::ranges::all_of(links_, [&](const LinkHealth& link) { return goes_unheard(link, now) || link.behind_by(now) > kMostBehind; });
+  const bool late = std::ranges::all_of(links_, [&](const LinkHealth& link) {
+    return goes_unheard(link, now) || link.behind_by(now) > kMostBehind;
+  });
   const bool mute = late && lapsed && !waited_for_log_;
   if (late && !mute) return;
   first_late_lapse_ = mute ? std::optional(first_late_lapse_.value_or(now)) : std::nullopt;
@@ -163,12 +170,13 @@ void Leadership::excuse_lapse(Instant now) {
 }
 
 void Leadership::excuse_stranding(const Observation& seen, Instant now) {
-  const auto may_do_better = [](const ServerView& peer) { return peer.may_take_over() && !peer.reach.stranded; };
+  const auto may_do_better = [](const ServerView& peer) {
+    return peer.may_take_over() && !peer.reach.stranded;
+  };
   if (!seen.self.reach.stranded || std::ranges::none_of(seen.peers, may_do_better)) last_hopeless_ = now;
   // With no heartbeats, the others may be well and this server cut off from everything.
   const bool cut_off = seen.peers.empty() && settings_.servers.size() > 1;
-  if (seen.self.reach.stranded && !cut_off && now - last_hopeless_ < kStrandedPatience)
-    sending_from(now);
+  if (seen.self.reach.stranded && !cut_off && now - last_hopeless_ < kStrandedPatience) sending_from(now);
 }
 
 std::string Leadership::refusal(const Observation& seen, ChannelIndex channel, Instant now) const {
@@ -176,13 +184,15 @@ std::string Leadership::refusal(const Observation& seen, ChannelIndex channel, I
   if (unheard && seen.self.reach.stranded)
     return "no monitor hears the air, and no destination that serves terminals can be reached";
   if (unheard) return "no monitor hears the air";
-  if (seen.watermarks[channel].awaits_pages()) return "reports were given up, and not every page has aired again";
+  if (seen.watermarks[channel].awaits_pages())
+    return "reports were given up, and not every page has aired again";
   return "";
 }
 
 void Leadership::refuse(const Observation& seen, Instant now, Append& entry) const {
   const auto reasons = std::span(entry.channel_refusals).first(links_.size());
-  for (const ChannelIndex channel : ChannelSet::first(links_.size())) reasons[channel] = refusal(seen, channel, now);
+  for (const ChannelIndex channel : ChannelSet::first(links_.size()))
+    reasons[channel] = refusal(seen, channel, now);
   const auto full =
       std::ranges::count(seen.peers, true, &ServerView::disk_full) + (seen.self.disk_full ? 1 : 0);
   if (std::ranges::none_of(reasons, &std::string::empty)) {
@@ -201,7 +211,8 @@ std::string Leadership::successor_when_unheard(const Observation& seen, Instant 
   for (const ServerView* peer : in_line(seen)) {
     if (peer->reach.stranded) continue;
     if (UplinkChoice::is_heard(seen, *peer)) return peer->name;
-    if (untried.empty() && (!peer->survey.may_probe || (asked_long_ago && !peer->survey.asked))) untried = peer->name;
+    if (untried.empty() && (!peer->survey.may_probe || (asked_long_ago && !peer->survey.asked)))
+      untried = peer->name;
   }
   return untried;
 }
@@ -209,7 +220,8 @@ std::string Leadership::successor_when_unheard(const Observation& seen, Instant 
 const ServerView* Leadership::better_heard(const Observation& seen, Instant now) const {
   if (!asking_since_ || now - unbroken_since_ < settings_.link_delay + kSurveyLag) return nullptr;
   return fittest(seen, [&](const ServerView& peer) {
-    return peer.age < sequencer::kHeartbeatFreshness && !peer.reach.stranded && uplinks_.prefers(seen, peer, now);
+    return peer.age < sequencer::kHeartbeatFreshness && !peer.reach.stranded &&
+           uplinks_.prefers(seen, peer, now);
   });
 }
 
@@ -236,7 +248,8 @@ std::vector<const ServerView*> Leadership::in_line(const Observation& seen) cons
   return line;
 }
 
-const ServerView* Leadership::fittest(const Observation& seen, const std::function<bool(const ServerView&)>& suits) const {
+const ServerView* Leadership::fittest(const Observation& seen,
+                                      const std::function<bool(const ServerView&)>& suits) const {
   const ServerView* best = nullptr;
   for (const ServerView* peer : in_line(seen)) {
     if (suits && !suits(*peer)) continue;

@@ -54,11 +54,13 @@ class Offers {
 class Leadership {
  public:
   /// The first five must outlive it.
-  Leadership(const Settings& settings, std::vector<LinkHealth>& links, const Slowdown& slowdown, Offers& offers, const UplinkChoice& uplinks, Instant now)
+  Leadership(const Settings& settings, std::vector<LinkHealth>& links, const Slowdown& slowdown,
+             Offers& offers, const UplinkChoice& uplinks, Instant now)
       : settings_(settings),
         links_(links),
         slowdown_(slowdown),
-        offers_(offers), uplinks_(uplinks),
+        offers_(offers),
+        uplinks_(uplinks),
         began_(now),
         entry_due_(now),
         last_hopeless_(now) {}
@@ -92,7 +94,8 @@ class Leadership {
   [[nodiscard]] std::string successor(const Observation& seen) const;
   /// The next in line of those that `suit`, passing over any with a slow log, a lossy uplink or more failing
   /// destinations.
-  [[nodiscard]] const ServerView* fittest(const Observation& seen, const std::function<bool(const ServerView&)>& suits = nullptr) const;
+  [[nodiscard]] const ServerView* fittest(
+      const Observation& seen, const std::function<bool(const ServerView&)>& suits = nullptr) const;
   /// Those that could take over, from the one after this server.
   [[nodiscard]] std::vector<const ServerView*> in_line(const Observation& seen) const;
   /// The others may be well and only their heartbeats cut off. A lone server starts a new epoch.

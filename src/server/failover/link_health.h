@@ -19,9 +19,9 @@ class LinkHealth {
   };
   enum class Verdict : std::uint8_t {
     kCarryOn,
-    kReplay,    ///< The monitors hear this sender, but have missed a report.
+    kReplay,   ///< The monitors hear this sender, but have missed a report.
     kUnheard,  ///< They hear nothing new.
-    kStuck,  ///< Replays have not brought a report.
+    kStuck,    ///< Replays have not brought a report.
   };
 
   /// `link_delay` is the least time from the sender to a monitor, until that has been measured.

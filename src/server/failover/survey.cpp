@@ -42,8 +42,8 @@ Survey read_survey(Reader& in) {
   if (const auto above = in.bounded<Permille>(kAllLost + 1); above > 0) survey.air_loss = above - 1;
   survey.silence = read_milliseconds(in);
   for (auto left = in.bounded(kMostSurveyedUplinks); left > 0; --left) {
-    survey.uplinks.push_back({in.fixed<std::uint32_t>(), in.bounded<Permille>(kAllLost), read_milliseconds(in),
-                              read_milliseconds(in), in.bounded(1) == 1});
+    survey.uplinks.push_back({in.fixed<std::uint32_t>(), in.bounded<Permille>(kAllLost),
+                              read_milliseconds(in), read_milliseconds(in), in.bounded(1) == 1});
   }
   return survey;
 }

@@ -70,7 +70,8 @@ void UplinkChoice::review(const Observation& seen, const std::string& broadcaste
 void UplinkChoice::end_trial(Instant now) {
   if (!std::exchange(trial_end_, std::nullopt)) return;
   if (lossy_since_) {
-    probations_.try_emplace(broadcaster_, kFirstUplinkProbation, kLongestUplinkProbation).first->second.failed(now);
+    probations_.try_emplace(broadcaster_, kFirstUplinkProbation, kLongestUplinkProbation)
+        .first->second.failed(now);
   } else {
     probations_.erase(broadcaster_);
   }
@@ -88,7 +89,8 @@ bool UplinkChoice::prefers(const Observation& seen, const ServerView& peer, Inst
 }
 
 bool UplinkChoice::seems_dry(const Observation& seen, const ServerView& peer, Instant now) const {
-  const bool shares_weather = !peer.at_another_site && std::ranges::any_of(seen.peers, &ServerView::at_another_site);
+  const bool shares_weather =
+      !peer.at_another_site && std::ranges::any_of(seen.peers, &ServerView::at_another_site);
   return !shares_weather && now - lossy_since_.value_or(now) >= kLastingAirLoss && peer.survey.air_loss &&
          *peer.survey.air_loss < air_loss(seen, seen.self.name).value_or(0) + kNotableLoss;
 }

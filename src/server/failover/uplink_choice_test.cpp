@@ -14,14 +14,16 @@ class Uplinks : public testing::Test {
     for (ServerView* server : {&seen.self, &seen.peers.front(), &seen.peers.back()}) {
       server->survey.air_loss = loss;
       server->survey.uplinks.clear();
-      for (const std::uint32_t id : {1, 2, 3}) server->survey.uplinks.push_back({.id = id, .better = others_seem_better});
+      for (const std::uint32_t id : {1, 2, 3})
+        server->survey.uplinks.push_back({.id = id, .better = others_seem_better});
     }
   }
   int handovers_in(Duration span) {
     int handovers = 0;
     for (const Instant end = now + span; now < end; now += 500ms) {
       choice.review(seen, seen.self.name, now);
-      const auto better = std::ranges::find_if(seen.peers, [&](const ServerView& peer) { return choice.prefers(seen, peer, now); });
+      const auto better = std::ranges::find_if(
+          seen.peers, [&](const ServerView& peer) { return choice.prefers(seen, peer, now); });
       if (better == seen.peers.end()) continue;
       ++handovers;
       std::swap(*better, seen.self);

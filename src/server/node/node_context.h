@@ -8,6 +8,7 @@
 #include "server/engine/shared_parts.h"
 #include "server/etcd_log/log_trimmer.h"
 #include "server/node/checkpointer.h"
+#include "server/status/witnesses.h"
 #include "server/uplink/listening_thread.h"
 #include "server/uplink/sending_thread.h"
 
@@ -39,6 +40,7 @@ struct NodeContext : Lender, engine::SharedParts {
   std::atomic<Version> trimmed = 0;  ///< How far this server has trimmed the log.
   etcd_log::LogTrimmer trimmer;
   Checkpointer checkpoints;
+  status::Witnesses witnesses{config.witnesses};
   uplink::SendingThread sending;
   uplink::ListeningThread listening;
 };

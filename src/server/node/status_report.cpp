@@ -158,12 +158,24 @@ Json publishing_json(const NodeContext& node, const resp::RespCounters& counters
 Json uplink_json(NodeContext& node, const failover::NodeStatus& status) {
   const failover::Observation seen = engine::view_servers(node.config, node.heartbeats(node.gauges()));
   const bool sends = status.role == failover::Role::kBroadcaster;
-  const std::optional<failover::Permille> loss = sends ? air_loss(seen, node.config.name) : probe_loss(seen, seen.self);
+  const std::optional<failover::Permille> loss =
+      sends ? air_loss(seen, node.config.name) : probe_loss(seen, seen.self);
   const double planned = node.config.air.settings.design_loss * failover::kAllLost;
-  return {{"kind", !seen.self.survey.has_uplink ? "none" : seen.self.survey.may_probe ? "probing" : "silent"},
-          {"loss", loss ? Json(*loss / double{failover::kAllLost}) : Json()},
-          // A few idle probes can only show that an uplink is dead.
-          {"fails", sends ? loss.value_or(0) >= failover::kNotableLoss + planned : loss == failover::kAllLost}};
+  return {
+      {"kind", !seen.self.survey.has_uplink ? "none"
+               : seen.self.survey.may_probe ? "probing"
+                                            : "silent"},
+      {"loss", loss ? Json(*loss / double{failover::kAllLost}) : Json()},
+      // A few idle probes can only show that an uplink is dead.
+      {"fails", sends ? loss.value_or(0) >= failover::kNotableLoss + planned : loss == failover::kAllLost}};
+}
+
+Json witnesses_json(const NodeContext& node, const failover::NodeStatus& status) {
+  Json troubles = Json::object();
+  const FeedTime now = status.feed_time(os::local_now()).value_or(FeedTime()) + status.stamp_lead;
+  for (const status::Testimony& each : node.witnesses.testimonies())
+    troubles[each.name] = each.trouble(status.lineage, now);
+  return troubles;
 }
 
 Json peers_json(const NodeContext& node) {
@@ -240,6 +252,7 @@ status::Report own_report(NodeContext& node, const std::string& member, const re
           {"publishing", publishing_json(node, counters)},
           {"air", air_json(node)},
           {"channels", channels_json(node, status, heartbeat.watermarks)},
+          {"witnesses", witnesses_json(node, status)},
           {"uplink", uplink_json(node, status)},
           {"monitor", monitors_json(node.monitor)},
           {"warnings", node.warnings.counts()}};

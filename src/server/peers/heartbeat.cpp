@@ -24,7 +24,8 @@ Duration read_span(Reader& in) {
 void write_hearing(Writer& out, const Heartbeat& heartbeat) {
   ChannelSet known;
   for (const ChannelIndex channel : ChannelSet::every()) {
-    if (heartbeat.watermarks[channel].heard > 0 || heartbeat.receptions[channel] != sequencer::Reception()) known.add(channel);
+    if (heartbeat.watermarks[channel].heard > 0 || heartbeat.receptions[channel] != sequencer::Reception())
+      known.add(channel);
   }
   out.varint(known.bits());
   for (const ChannelIndex channel : known) {

@@ -34,7 +34,7 @@ struct Heartbeat {
   std::uint64_t log_memory_bytes = 0;   ///< Of its member.
   Version applied = 0;                  ///< Its disk holds the log this far. Zero until it has caught up.
   failover::Survey survey;
-  Duration age{};                       ///< Not sent. Peers::live fills it in.
+  Duration age{};  ///< Not sent. Peers::live fills it in.
 
   bool operator==(const Heartbeat&) const = default;
 };

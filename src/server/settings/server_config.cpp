@@ -137,9 +137,9 @@ Uplink read_uplink(const config::SettingsTable& table) {
 
 AirConfig read_air(const config::SettingsTable& table) {
   table.allow_only({"group", "interface", "sources", "ttl", "dscp", "encapsulation_overhead", "destinations",
-                    "terminals_on_group", "uplink", "monitor", "link_delay_ms", "rate_bits_per_s", "max_packet_bytes",
-                    "terminal_cache_bytes", "design_loss", "history_share", "hot_records", "hot_period_s",
-                    "hot_share", "repair_window_s", "repair_share", "first_repair_speed",
+                    "terminals_on_group", "uplink", "monitor", "link_delay_ms", "rate_bits_per_s",
+                    "max_packet_bytes", "terminal_cache_bytes", "design_loss", "history_share", "hot_records",
+                    "hot_period_s", "hot_share", "repair_window_s", "repair_share", "first_repair_speed",
                     "other_repair_speed", "channel_step", "caps", "terminals",
                     // The settings files of 0.2.0 may have these two, which have no effect.
                     "first_read_weight", "warm_up_s"});
@@ -180,6 +180,26 @@ AirConfig read_air(const config::SettingsTable& table) {
   return air;
 }
 
+std::vector<Witness> read_witnesses(const config::SettingsTable& root, const AirConfig& air) {
+  constexpr std::size_t kMostWitnesses = 64;
+  std::vector<Witness> witnesses;
+  std::set<std::string> names;
+  for (const config::SettingsTable& table : root.tables("witnesses")) {
+    table.allow_only({"name", "address", "authority", "token_file", "behind"});
+    Witness witness{read_name(table, "name", names), table.address("address")};
+    const bool is_far = !config::is_loopback(witness.address.host);
+    if (is_far || table.has("authority")) witness.authority = table.path("authority");
+    if (is_far || table.has("token_file")) witness.token_file = table.path("token_file");
+    if (table.has("behind")) witness.behind = table.address("behind");
+    if (witness.behind && std::ranges::count(air.destinations, *witness.behind) == 0)
+      table.refuse("behind", "wanted one of the air's `destinations`");
+    witnesses.push_back(std::move(witness));
+  }
+  if (witnesses.size() > kMostWitnesses)
+    root.refuse("witnesses", fmt::format("wanted {} at most", kMostWitnesses));
+  return witnesses;
+}
+
 TlsFiles read_tls(const config::SettingsTable& table) {
   table.allow_only({"authority", "certificate", "key"});
   return {table.path("authority"), table.path("certificate"), table.path("key")};
@@ -208,7 +228,7 @@ ServerConfig read_server_config(const config::SettingsTable& root) {
   root.require_format(config::kSettingsFormat);
   root.allow_only({"format", "name", "listen_host", "feed_id", "root_key", "data_folder", "signing_key_file",
                    "peer_key_file", "popularity_file", "checkpoint_interval_s", "servers", "air",
-                   "publishers", "forgotten_publishers", "tls"});
+                   "publishers", "forgotten_publishers", "witnesses", "tls"});
   ServerConfig config = read_shared_settings(root);
   config.name = root.text("name");
   config.feed = root.feed_id("feed_id");
@@ -217,6 +237,7 @@ ServerConfig read_server_config(const config::SettingsTable& root) {
   config.signing_key_file = root.path("signing_key_file", "signing.key");
   config.peer_key_file = root.path("peer_key_file", "peer.key");
   if (root.has("popularity_file")) config.popularity_file = root.path("popularity_file");
+  config.witnesses = read_witnesses(root, config.air);
   if (root.has("tls")) config.tls = read_tls(root.table("tls"));
   if (std::ranges::count(config.servers, config.name, &ServerAddress::name) == 0) {
     root.refuse("name", fmt::format("wanted the name of one of the [[servers]], found \"{}\"", config.name));

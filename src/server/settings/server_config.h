@@ -57,6 +57,15 @@ struct TlsFiles {
   std::filesystem::path key;
 };
 
+/// A terminal's daemon, which the servers ask whether it can read.
+struct Witness {
+  std::string name;
+  config::HostPort address;
+  std::optional<std::filesystem::path> authority;  ///< These two are present unless it is on loopback.
+  std::optional<std::filesystem::path> token_file;
+  std::optional<config::HostPort> behind;  ///< One of the air's destinations.
+};
+
 struct ServerConfig {
   std::string name;         ///< One of `servers`.
   std::string listen_host;  ///< Its own host, unless the machine knows itself by another address.
@@ -70,6 +79,7 @@ struct ServerConfig {
   std::vector<ServerAddress> servers;                      ///< 1, 3 or 5, in the same order on every server.
   AirConfig air;
   ListedPublishers publishers;
+  std::vector<Witness> witnesses;
   std::optional<TlsFiles> tls;  ///< Always present if any server is off loopback.
 
   [[nodiscard]] const ServerAddress& self() const;

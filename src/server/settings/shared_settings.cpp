@@ -25,6 +25,7 @@ SharedSettings shared_settings_of(const ServerConfig& started, const broadcast::
           {"air.channel_step", to_string(started.air.line_of(kRestChannel).channel_step)},
           {"air.caps", caps.empty() ? "none" : to_string(fmt::join(caps, " "))},
           {"air.terminals", kinds.empty() ? "none" : to_string(fmt::join(kinds, " "))},
+          {"the number of [[witnesses]]", to_string(started.witnesses.size())},
           {"air.terminals_on_group", to_string(started.air.terminals_on_group)},
           {"air.rate_bits_per_s", to_string(air.rate_bits_per_second)},
           {"air.max_packet_bytes", to_string(air.max_packet_bytes)},

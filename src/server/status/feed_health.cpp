@@ -71,8 +71,20 @@ void check_uplinks(const std::vector<Report>& reports, const Report* broadcaster
     const std::string name = text_at(report, "name");
     problems.push_back(
         &report == broadcaster
-            ? fmt::format("Every monitor loses {:.0f}% or more of the air from {}.", 100 * report.value("/uplink/loss"_json_pointer, 0.0), name)
-            : fmt::format("No monitor hears the uplink of {}. If it has none, set `uplink = \"none\"` under [air].", name));
+            ? fmt::format("Every monitor loses {:.0f}% or more of the air from {}.",
+                          100 * report.value("/uplink/loss"_json_pointer, 0.0), name)
+            : fmt::format(
+                  "No monitor hears the uplink of {}. If it has none, set `uplink = \"none\"` under [air].",
+                  name));
+  }
+}
+
+void check_witnesses(const Report* broadcaster, Problems& problems) {
+  const Report troubles =
+      broadcaster != nullptr ? broadcaster->value("witnesses", Report::object()) : Report::object();
+  for (const auto& [name, trouble] : troubles.items()) {
+    const auto words = trouble.get<std::string>();
+    if (!words.empty()) problems.push_back(fmt::format("The witness {} {}.", name, words));
   }
 }
 
@@ -202,7 +214,12 @@ Problems cautions_of(const std::vector<Report>& reports) {
   return cautions;
 }
 
-Report row_of(const Report& report) { return {{"name", report.at("name")}, {"role", report.at("role")}, {"site", report.value("site", Report())}, {"uplink", report.value("uplink", Report())}}; }
+Report row_of(const Report& report) {
+  return {{"name", report.at("name")},
+          {"role", report.at("role")},
+          {"site", report.value("site", Report())},
+          {"uplink", report.value("uplink", Report())}};
+}
 
 }  // namespace
 
@@ -236,6 +253,7 @@ Problems feed_problems(const std::vector<Report>& reports) {
   check_refusals(reports, problems);
   check_destinations(reports, broadcaster, problems);
   check_uplinks(reports, broadcaster, problems);
+  check_witnesses(broadcaster, problems);
   check_sites(reports, problems);
   check_feed_time(reports, problems);
   check_loads(broadcaster, problems);

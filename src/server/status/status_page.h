@@ -118,6 +118,8 @@ function show(status) {
                    ["silent publishers", status.silent_publishers.join(", ") || "none"],
                    ["unfinished loads", status.unfinished_loads.map((load) => load.name).join(", ") || "none"]]),
     table("Servers", [...status.servers.map(server),
+                      ...Object.entries(status.witnesses).map(
+                          ([name, trouble]) => [`witness ${name}`, trouble || "can read"]),
                       ["lineage, epoch", `${status.lineage}, ${status.epoch}`],
                       ["checkpoint", number(status.checkpoint)],
                       ["log quota used", `${(100 * status.log.quota_used).toFixed(1)}%`]]),

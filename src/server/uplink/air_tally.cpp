@@ -39,7 +39,8 @@ PacketCount AirTally::since(Instant from) const { return lately(from, 0); }
 
 PacketCount AirTally::lately(Instant from, double least) const {
   PacketCount sum;
-  for (auto each = buckets_.rbegin(); each != buckets_.rend() && (each->start >= from || sum.sent < least); ++each) {
+  for (auto each = buckets_.rbegin(); each != buckets_.rend() && (each->start >= from || sum.sent < least);
+       ++each) {
     sum.heard += each->count.heard;
     sum.sent += each->count.sent;
   }

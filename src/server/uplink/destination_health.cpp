@@ -18,6 +18,8 @@ constexpr Duration kLastingFailure = 250ms;
 /// A destination fails if more than one datagram in kChokedShare is refused over this span.
 constexpr Duration kTallySpan = 1s;
 constexpr std::uint64_t kChokedShare = 4;
+/// The air reaches a witness, and its word comes back, within this.
+constexpr Duration kUntilWitnessed = 2s;
 /// A handover follows its proof this soon.
 constexpr Duration kHandoverTime = 2s;
 /// Long enough to fill a slow interface's queue.
@@ -65,6 +67,7 @@ void DestinationHealth::probe_left(Instant now) {
 
 void DestinationHealth::carried_air(std::uint64_t taken, std::uint64_t refused, Instant now) {
   air_taken_ += taken;
+  if (now - std::exchange(last_air_, now) > kUntilWitnessed) first_air_ = now;
   tally(taken, refused, now);
   if (const auto passed = std::exchange(probe_passed_, std::nullopt); passed && now - *passed < kHandoverTime)
     trial_began_ = now;
@@ -94,6 +97,10 @@ void DestinationHealth::tally(std::uint64_t taken, std::uint64_t refused, Instan
 bool DestinationHealth::proven(Instant now) const {
   return probe_passed_ && now - *probe_passed_ <= 3 * kProbeInterval && now > doubted_until_ &&
          !probation_.lasts(now) && (!answers_.expected() || answers_.steady(now));
+}
+
+bool DestinationHealth::goes_unwitnessed(Instant now) const {
+  return unwitnessed_ && last_air_ - first_air_ >= kUntilWitnessed && now - last_air_ < kTrialLength;
 }
 
 bool DestinationHealth::rests(Instant now) const {

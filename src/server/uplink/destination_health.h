@@ -27,6 +27,8 @@ class DestinationHealth {
   void await_turn(Instant now);
   /// Probes begin where only a router's ARP may be able to tell that they fail.
   void await_routers(Instant now);
+  /// Whether the witnesses behind it say that they hear nothing.
+  void set_unwitnessed(bool unwitnessed) { unwitnessed_ = unwitnessed; }
   /// As RelayAnswers::review.
   void review(bool others_heard) { answers_.review(others_heard); }
   /// An answer outdates every ICMP error.
@@ -37,10 +39,12 @@ class DestinationHealth {
   void carried_air(std::uint64_t taken, std::uint64_t refused, Instant now);
 
   /// The latest packets are known or likely to be lost.
-  [[nodiscard]] bool loses(Instant now) const { return has_error(now) || goes_unanswered(now); }
+  [[nodiscard]] bool loses(Instant now) const {
+    return has_error(now) || goes_unanswered(now) || unwitnessed_;
+  }
   /// That has lasted, or the kernel keeps refusing too much of the air.
   [[nodiscard]] bool failing(Instant now) const {
-    return has_lasted(now) || now < choked_until_ || goes_unanswered(now);
+    return has_lasted(now) || now < choked_until_ || goes_unanswered(now) || goes_unwitnessed(now);
   }
   /// An ICMP error is current, however briefly.
   [[nodiscard]] bool bounces(Instant now) const { return has_error(now) && error_ != Error::kRefused; }
@@ -52,6 +56,8 @@ class DestinationHealth {
   [[nodiscard]] bool has_error(Instant now) const {
     return last_error_ && now - *last_error_ <= current_for_;
   }
+  /// They would have said so by now, if they heard this server's air.
+  [[nodiscard]] bool goes_unwitnessed(Instant now) const;
   [[nodiscard]] const RelayAnswers& answers() const { return answers_; }
 
  private:
@@ -67,6 +73,9 @@ class DestinationHealth {
 
   RelayAnswers answers_;
   std::uint64_t air_taken_ = 0;
+  Instant first_air_;  ///< Since the last pause.
+  Instant last_air_;
+  bool unwitnessed_ = false;
   Error error_ = Error::kRefused;
   Instant first_error_;
   std::optional<Instant> last_error_;

@@ -97,9 +97,11 @@ void Destinations::send_probe(const Bytes& probe, Instant now) {
   for_each_served(now, [&](Destination& destination) { send_to(destination, {&probe, 1}, now); });
 }
 
-void Destinations::take_answers(std::span<const std::string> answering, Instant now) {
+void Destinations::take_answers(std::span<const std::string> answering,
+                                std::span<const std::string> unwitnessed, Instant now) {
   for (Destination& destination : destinations_) {
     if (destination.parsed.is_multicast()) continue;
+    destination.health.set_unwitnessed(std::ranges::count(unwitnessed, destination.address) > 0);
     destination.health.review(std::ranges::count(answering, destination.address) > 0);
     if (const auto repeated = wire::read_relay_answer(destination.sender.take_reply()))
       destination.health.answered(*repeated, now);
@@ -138,6 +140,7 @@ void Destinations::set_unplugged(std::span<const std::string> interfaces) {
 std::string Destinations::Destination::explain(Instant now) const {
   if (health.has_error(now)) return cause;
   if (health.answers().silent()) return "the relay does not answer";
+  if (health.goes_unwitnessed(now)) return "no witness behind it hears anything";
   return health.answers().lossy(now) ? "the relay repeats under half of what is sent to it" : cause;
 }
 

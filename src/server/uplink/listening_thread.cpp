@@ -16,7 +16,8 @@ constexpr Duration kLeastRound = std::chrono::milliseconds(1);
 
 }  // namespace
 
-ListeningThread::ListeningThread(const config::Line& line, Monitors& monitors, UplinkWatch& uplinks, AwaitedReport& awaited)
+ListeningThread::ListeningThread(const config::Line& line, Monitors& monitors, UplinkWatch& uplinks,
+                                 AwaitedReport& awaited)
     : line_(line), monitors_(monitors), uplinks_(uplinks), awaited_(awaited) {
   join_channels();
   if (const auto& warning = sockets_.front().buffer_warning()) spdlog::warn("{}", *warning);
@@ -47,7 +48,10 @@ void ListeningThread::run(const std::stop_token& stop) {
     const Instant woke = os::local_now();
     std::uint64_t dropped = 0;
     for (os::LineReceiver& socket : sockets_) {
-      socket.drain([&](ByteView datagram, Instant arrival) { uplinks_.receive(datagram, arrival); monitors_.receive(datagram, arrival); });
+      socket.drain([&](ByteView datagram, Instant arrival) {
+        uplinks_.receive(datagram, arrival);
+        monitors_.receive(datagram, arrival);
+      });
       dropped += socket.counters().kernel_drops;
       if (!warning) warning = socket.silence_warning();
     }

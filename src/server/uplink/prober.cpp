@@ -29,7 +29,9 @@ std::optional<wire::Probe> Prober::take(ProbePace pace, bool asked, Instant now)
   const std::int64_t asked_for = (now - asked_since_.value_or(now)) / pace.quick;
   const bool quick = asked && (asked_for < kSlotsInRound || asked_for % kSlotsInRound < kSlotsInRound / 4);
   const auto slot_of = [&](Instant time) { return time.time_since_epoch() / pace.quick; };
-  const auto after = [&](Instant time) { return quick ? Instant((slot_of(time) + 1) * pace.quick) : time + pace.idle; };
+  const auto after = [&](Instant time) {
+    return quick ? Instant((slot_of(time) + 1) * pace.quick) : time + pace.idle;
+  };
   const bool due = !last_ || now >= after(*last_);
   if (due) last_ = now;
   next_ = after(last_.value_or(now));

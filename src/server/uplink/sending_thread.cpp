@@ -17,9 +17,11 @@ AirSetup read_air_setup(const settings::ServerConfig& config) {
 }
 
 SendingThread::SendingThread(const settings::AirConfig& air, Transmitter& transmitter, UplinkWatch& uplinks,
-                             const peers::Peers& peers, peers::FoldedLog& warnings)
-    : transmitter_(transmitter), uplinks_(uplinks),
+                             const peers::Peers& peers, peers::FoldedLog& warnings, Unwitnessed unwitnessed)
+    : transmitter_(transmitter),
+      uplinks_(uplinks),
       peers_(peers),
+      unwitnessed_(std::move(unwitnessed)),
       destinations_(air, [&warnings](const std::string& warning) { warnings.warn(warning); }),
       carrier_thread_([this](const std::stop_token& stop) { watch_carriers(stop); }),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
@@ -65,7 +67,7 @@ void SendingThread::review(bool sending, Instant now) {
   std::vector<std::string> answering;
   for (const peers::Heartbeat& peer : live)
     std::ranges::copy(peer.reach.answering, std::back_inserter(answering));
-  destinations_.take_answers(answering, now);
+  destinations_.take_answers(answering, unwitnessed_(), now);
   if (!sending) {
     const auto broadcaster = std::ranges::find(live, true, &peers::Heartbeat::broadcasting);
     destinations_.probe(broadcaster != live.end() ? broadcaster->reach : failover::Reach(), now);

@@ -15,9 +15,12 @@ AirSetup read_air_setup(const settings::ServerConfig& config);
 
 class SendingThread {
  public:
-  /// The last four must outlive it. Throws InputError if the interface cannot be used.
-  SendingThread(const settings::AirConfig& air, Transmitter& transmitter, UplinkWatch& uplinks, const peers::Peers& peers,
-                peers::FoldedLog& warnings);
+  /// Gives the destinations behind which no witness hears anything.
+  using Unwitnessed = std::function<std::vector<std::string>()>;
+
+  /// What it is given by reference must outlive it. Throws InputError if the interface cannot be used.
+  SendingThread(const settings::AirConfig& air, Transmitter& transmitter, UplinkWatch& uplinks,
+                const peers::Peers& peers, peers::FoldedLog& warnings, Unwitnessed unwitnessed);
 
   /// Safe to call from any thread.
   [[nodiscard]] DestinationsStatus status() const;
@@ -32,6 +35,7 @@ class SendingThread {
   Transmitter& transmitter_;
   UplinkWatch& uplinks_;
   const peers::Peers& peers_;
+  Unwitnessed unwitnessed_;
   Destinations destinations_;
   mutable std::mutex mutex_;
   DestinationsStatus status_;

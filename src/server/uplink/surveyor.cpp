@@ -49,17 +49,22 @@ void Surveyor::receive(ByteView datagram, Instant arrival) {
   if (!packet) return;
   last_air_ = std::max(last_air_, arrival);
   const auto [flow, sender, number] = packet->id;
-  const std::uint32_t whole_flow = (std::uint32_t{packet->channel} << 16U) | (std::uint32_t{sender} << 8U) | static_cast<std::uint32_t>(flow);
+  const std::uint32_t whole_flow = (std::uint32_t{packet->channel} << 16U) | (std::uint32_t{sender} << 8U) |
+                                   static_cast<std::uint32_t>(flow);
   if (!air_.count(whole_flow, number, arrival)) comparable_from_ = arrival;
 }
 
 void Surveyor::take(const wire::Probe& probe, Instant arrival) {
   if (!uplinks_.contains(probe.uplink) && uplinks_.size() == failover::kMostSurveyedUplinks)
-    uplinks_.erase(std::ranges::min_element(uplinks_, {}, [](const auto& each) { return each.second.probes.back().arrival; }));
+    uplinks_.erase(std::ranges::min_element(
+        uplinks_, {}, [](const auto& each) { return each.second.probes.back().arrival; }));
   Uplink& uplink = uplinks_[probe.uplink];
-  const int step = uplink.probes.empty() ? -1 : static_cast<std::int16_t>(probe.number - uplink.probes.back().probe.number);
+  const int step = uplink.probes.empty()
+                       ? -1
+                       : static_cast<std::int16_t>(probe.number - uplink.probes.back().probe.number);
   // Two lines bring two copies, and one may be overtaken. Otherwise a lower number is a new process's.
-  if (!uplink.probes.empty() && step <= 0 && uplink.probes.back().probe.slot - probe.slot < kProbesKept) return;
+  if (!uplink.probes.empty() && step <= 0 && uplink.probes.back().probe.slot - probe.slot < kProbesKept)
+    return;
   if (step <= 0) uplink.probes.clear();
   if (step <= 0 || step > kMostLostInRun + 1) uplink.run_start = arrival;
   if (uplink.first_after_air <= last_air_) uplink.first_after_air = arrival;
@@ -84,7 +89,8 @@ failover::HeardUplink Surveyor::judge(const Uplink& uplink, ProbePace pace, Inst
   const auto& [last, arrival] = uplink.probes.back();
   if (now - arrival > kOverdueProbes * pace.idle) return {last.uplink, failover::kAllLost};
   const std::size_t count = std::min(uplink.probes.size(), kProbesForLoss);
-  const auto sent = static_cast<std::uint16_t>(last.number - uplink.probes[uplink.probes.size() - count].probe.number);
+  const auto sent =
+      static_cast<std::uint16_t>(last.number - uplink.probes[uplink.probes.size() - count].probe.number);
   failover::HeardUplink heard{last.uplink, loss_in({static_cast<double>(count), sent + 1.0})};
   if (now - arrival > std::max<Duration>(kAirLossSpan, 2 * pace.quick)) return heard;
   heard.run = arrival - uplink.run_start;

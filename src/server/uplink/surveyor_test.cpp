@@ -21,7 +21,9 @@ class AMonitor : public testing::Test {
   /// Gives the time until the other uplink seemed better, which is `span` if it never did.
   Duration listen_for(Duration span, Weather weather, bool asked = true) {
     const Instant began = now;
-    const auto passes = [&](double loss) { return std::bernoulli_distribution((1 - loss) * (1 - weather.here))(dice); };
+    const auto passes = [&](double loss) {
+      return std::bernoulli_distribution((1 - loss) * (1 - weather.here))(dice);
+    };
     for (; now < began + span; now += 1ms) {
       // One flow is rare, so it shows a fade long after the others have.
       wire::PacketId& id = now.time_since_epoch() % 400ms == 0ms ? rare : usual;

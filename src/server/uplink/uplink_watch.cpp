@@ -5,7 +5,10 @@
 namespace kestrel::uplink {
 
 UplinkWatch::UplinkWatch(const settings::ServerConfig& config, Transmitter& transmitter)
-    : config_(config), transmitter_(transmitter), id_(wire::uplink_id(config.feed, config.name)), prober_(id_) {}
+    : config_(config),
+      transmitter_(transmitter),
+      id_(wire::uplink_id(config.feed, config.name)),
+      prober_(id_) {}
 
 std::optional<Bytes> UplinkWatch::take_probe(Instant now) {
   const std::optional<wire::Probe> probe = prober_.take(pace(), is_asked(now), now);
@@ -17,7 +20,8 @@ std::optional<Bytes> UplinkWatch::take_probe(Instant now) {
 }
 
 void UplinkWatch::ask(Instant now) {
-  if (asked_until_.exchange(now + sequencer::kHeartbeatFreshness) <= now) transmitter_.sending_wakeup().notify();
+  if (asked_until_.exchange(now + sequencer::kHeartbeatFreshness) <= now)
+    transmitter_.sending_wakeup().notify();
 }
 
 failover::Survey UplinkWatch::survey(bool asks, Instant now) const {

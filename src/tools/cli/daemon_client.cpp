@@ -183,7 +183,7 @@ bool DaemonClient::post(DaemonCall call, const http::Patience& patience,
       .query = std::move(call.query),
       .headers = {{"content-type", call.content_type}, {"kestrel-feed", config::feed_id_text(feed_)}},
       .body = std::move(call.body)};
-  return http::fetch_lines(address_, std::move(request), patience, take);
+  return http::fetch_lines({address_}, std::move(request), patience, take);
 }
 
 }  // namespace kestrel::cli
