@@ -246,6 +246,7 @@ Epoch Exchange::epoch_of(Version version) const {
 void Exchange::listen(const std::vector<Bytes>& air) {
   if (now_ < former_until_) cycles_.interrupted(lineage());
   for (const Bytes& datagram : air) {
+    if (wire::channel_of(datagram) == wire::kProbeChannel) continue;
     Listener& listener = listeners_.at(wire::channel_of(datagram).value());
     listener.tap.hear(datagram, now_, [&](const wire::Block& block) {
       listener.delivery.hear(block, now_);

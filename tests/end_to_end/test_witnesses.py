@@ -24,6 +24,9 @@ token_file = "{folder}/witness.token"
         server.config.write_text(server.config.read_text() + section + behind)
     for server in site.feed.servers:
         server.start(*site.hosts[server.host].wrapper)
+    site.daemon.process.terminate()
+    site.daemon.process.wait()
+    site.daemon = desk.local
     return desk.local
 
 

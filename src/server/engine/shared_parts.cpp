@@ -16,7 +16,7 @@ failover::ServerView view_of(const peers::Heartbeat& heartbeat) {
           .disk_full = heartbeat.disk_full,
           .reach = heartbeat.reach,
           .commit_time = heartbeat.commit_time,
-          .receptions = heartbeat.receptions,
+          .newest_heard = heartbeat.newest_heard,
           .checkpoint = heartbeat.checkpoint.value_or(0),
           .monitor_lag = heartbeat.monitor_lag,
           .survey = heartbeat.survey};
@@ -102,7 +102,7 @@ peers::Heartbeat SharedParts::own_heartbeat(const Gauges& gauges) const {
           .disk_full = gauges.disk_full,
           .reach = gauges.reach,
           .watermarks = air.watermarks,
-          .receptions = air.receptions,
+          .newest_heard = air.newest_heard,
           .monitor_lag = gauges.now - awaited_report.listened_until(),
           .checkpoint = held && held->lineage <= air.lineage ? std::optional(held->version) : std::nullopt,
           .key_serial = transmitter.offered_key_serial(),

@@ -58,8 +58,8 @@ Effects FailoverCore::step(const Observation& seen, Instant now) {
 
 void FailoverCore::watch_air(const Observation& seen, Instant now) {
   for (const ChannelIndex channel : ChannelSet::first(links_.size())) {
-    Version newest = seen.self.receptions[channel].newest;
-    for (const ServerView& peer : seen.peers) newest = std::max(newest, peer.receptions[channel].newest);
+    Version newest = seen.self.newest_heard[channel];
+    for (const ServerView& peer : seen.peers) newest = std::max(newest, peer.newest_heard[channel]);
     links_[channel].heard(seen.watermarks[channel], newest, now);
   }
   watermarks_ = seen.watermarks;

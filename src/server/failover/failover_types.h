@@ -33,7 +33,7 @@ struct ServerView {
   bool disk_full = false;
   Reach reach;
   Duration commit_time{};  ///< Of a small write through its member, lately.
-  ByChannel<sequencer::Reception> receptions;
+  ByChannel<Version> newest_heard{};
   Version checkpoint = 0;
   Duration monitor_lag{};  ///< As of that heartbeat.
   bool at_another_site = false;

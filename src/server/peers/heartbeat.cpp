@@ -24,21 +24,19 @@ Duration read_span(Reader& in) {
 void write_hearing(Writer& out, const Heartbeat& heartbeat) {
   ChannelSet known;
   for (const ChannelIndex channel : ChannelSet::every()) {
-    if (heartbeat.watermarks[channel].heard > 0 || heartbeat.receptions[channel] != sequencer::Reception())
-      known.add(channel);
+    if (heartbeat.watermarks[channel].heard > 0 || heartbeat.newest_heard[channel] > 0) known.add(channel);
   }
   out.varint(known.bits());
   for (const ChannelIndex channel : known) {
     sequencer::write_watermark(out, heartbeat.watermarks[channel]);
-    out.varint(heartbeat.receptions[channel].newest);
-    out.varint(heartbeat.receptions[channel].recent_holes);
+    out.varint(heartbeat.newest_heard[channel]);
   }
 }
 
 void read_hearing(Reader& in, Heartbeat& heartbeat) {
   for (const ChannelIndex channel : ChannelSet::from_bits(in.bounded<std::uint16_t>())) {
     heartbeat.watermarks[channel] = sequencer::read_watermark(in);
-    heartbeat.receptions[channel] = {in.varint(), in.bounded<std::uint32_t>()};
+    heartbeat.newest_heard[channel] = in.varint();
   }
 }
 

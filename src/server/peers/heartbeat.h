@@ -18,7 +18,7 @@ struct Heartbeat {
   bool disk_full = false;
   failover::Reach reach;
   sequencer::Watermarks watermarks;
-  ByChannel<sequencer::Reception> receptions;
+  ByChannel<Version> newest_heard{};
   Duration monitor_lag{};             ///< Since its monitor last looked at the air.
   std::optional<Version> checkpoint;  ///< The newest that this process has written or read back whole.
   std::uint32_t key_serial = 0;       ///< Of the newest signing key that it holds.

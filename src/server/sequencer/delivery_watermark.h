@@ -25,15 +25,6 @@ struct DeliveryWatermark {
   bool operator==(const DeliveryWatermark&) const = default;
 };
 
-/// What one monitor makes of a channel, beyond its watermark.
-struct Reception {
-  Version newest = 0;  ///< The newest report of which it has heard any part, even beyond a hole.
-  /// How often a report has come straight after missing ones, within kHoleSpan. Repair may have closed them.
-  std::uint32_t recent_holes = 0;
-
-  bool operator==(const Reception&) const = default;
-};
-
 using Watermarks = ByChannel<DeliveryWatermark>;
 
 /// The latest version that has been heard on any channel.

@@ -143,7 +143,9 @@ TEST(Heartbeat, TellsACheckpointAtVersionZeroFromNone) {
   heartbeat.synchronised = true;
   heartbeat.set_back = 3s;
   heartbeat.watermarks[0] = heartbeat.watermarks[15] = {79, 78, 77};
-  heartbeat.receptions[3] = {80, 2};
+  heartbeat.newest_heard[3] = 80;
+  heartbeat.survey = {
+      .id = 9, .asks = true, .air_loss = 300, .uplinks = {{8, 10, std::chrono::seconds(1), {}, true}}};
   heartbeat.feed_time = FeedTime(4s);
   EXPECT_EQ(peers::decode_heartbeat(peers::encode_heartbeat(heartbeat)), heartbeat);
 }

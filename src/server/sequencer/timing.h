@@ -45,8 +45,6 @@ constexpr Duration least_patience(Duration report_interval) {
 /// The same where monitors listen to a downlink, which fades.
 inline constexpr Duration kFadePatience = std::chrono::seconds(2);
 inline constexpr Duration kMostPatience = std::chrono::seconds(8);
-/// Monitors count the holes in the air over this span, so that a lossy uplink shows even if repair hides it.
-inline constexpr Duration kHoleSpan = std::chrono::seconds(3);
 /// No batch is committed once the air has gone unheard for this long.
 inline constexpr Duration kUnheardLimit = std::chrono::milliseconds(1200);
 /// An unheard report is given up once it is this old, and has nearly too much after it to be replayed.

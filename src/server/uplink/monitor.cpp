@@ -68,8 +68,7 @@ void Monitor::merge(Lineage lineage, const sequencer::DeliveryWatermark& waterma
 
 Monitor::View Monitor::view() const {
   const std::scoped_lock lock(mutex_);
-  return {lineage_,      tally_.watermark(), tally_.newest(), static_cast<std::uint32_t>(holes_.size()),
-          has_listened_, counters_};
+  return {lineage_, tally_.watermark(), tally_.newest(), has_listened_, counters_};
 }
 
 bool Monitor::is_own_row(ByteView datagram) const {
@@ -90,7 +89,6 @@ void Monitor::advance(Instant now) {
   if (!started_) started_ = now;
   blocks_.expire(now);
   const std::scoped_lock lock(mutex_);
-  while (!holes_.empty() && now - holes_.front() > sequencer::kHoleSpan) holes_.pop_front();
   counters_ = blocks_.counters();
   has_listened_ = has_listened_ || listened_enough(now - *started_, counters_);
 }
@@ -201,7 +199,6 @@ bool Monitor::count(const wire::Block& block) {
       heard_epoch_ = std::max(heard_epoch_, block.label.epoch);
       reports_.take(*frame, block);
       if (report == nullptr) continue;
-      if (report->version > tally_.newest() + 1) holes_.push_back(block.arrival);
       tally_.receive(*report);
     }
     count_repaired(block.arrival);

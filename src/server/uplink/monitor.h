@@ -51,9 +51,6 @@ class Monitor {
     Lineage lineage = 0;
     sequencer::DeliveryWatermark watermark;
     Version newest = 0;
-    /// How often a report has come straight after missing ones, within kHoleSpan. Repair may have closed
-    /// them.
-    std::uint32_t recent_holes = 0;
     bool has_listened = false;  ///< For long enough to have heard another site, if one was sending.
     wire::ReceiverCounters counters;
   };
@@ -97,7 +94,6 @@ class Monitor {
   std::set<Epoch> forked_;
   repair::ReportReceiver reports_;
   sequencer::ReportTally tally_;
-  std::deque<Instant> holes_;
   bool has_listened_ = false;
   wire::ReceiverCounters counters_;
 };

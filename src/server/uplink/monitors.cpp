@@ -52,7 +52,7 @@ Monitors::View Monitors::view() const {
     const Monitor::View one = monitors_[channel].view();
     all.lineage = one.lineage;
     all.watermarks[channel] = one.watermark;
-    all.receptions[channel] = {one.newest, one.recent_holes};
+    all.newest_heard[channel] = one.newest;
     all.heard_on_all = std::min(all.heard_on_all, one.watermark.heard);
     if (channel == kRestChannel) all.has_listened = one.has_listened;
   }

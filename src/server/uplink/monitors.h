@@ -32,12 +32,14 @@ class Monitors {
   struct View {
     Lineage lineage = 0;
     sequencer::Watermarks watermarks;
-    ByChannel<sequencer::Reception> receptions;
+    ByChannel<Version> newest_heard{};
     bool has_listened = false;
     Version heard_on_all = 0;
   };
   [[nodiscard]] View view() const;
-  [[nodiscard]] wire::ReceiverCounters counters(ChannelIndex channel) const { return monitors_[channel].view().counters; }
+  [[nodiscard]] wire::ReceiverCounters counters(ChannelIndex channel) const {
+    return monitors_[channel].view().counters;
+  }
 
  private:
   std::function<void()> on_heard_;

@@ -1,20 +1,18 @@
 #include "server/uplink/prober.h"
 
-#include "base/record/limits.h"
-
 namespace kestrel::uplink {
 namespace {
 
 using namespace std::chrono_literals;
 
-/// Of the link, for the probes of all servers together.
+/// Of the link, for the probes of five servers together.
 constexpr double kMostQuickProbeShare = 0.1;
 constexpr double kMostIdleProbeShare = 0.001;
 /// Loss may last for hours. So after a first round, quick probes fill only a quarter of each.
 constexpr std::int64_t kSlotsInRound = 512;
 
 Duration interval_for(double share, std::uint64_t rate_bits_per_second) {
-  constexpr double kBitsOfAll = 8.0 * kMostServers * (wire::kProbeBytes + wire::kIpAndUdpHeaderBytes);
+  constexpr double kBitsOfAll = 8.0 * 5 * (wire::kProbeBytes + wire::kIpAndUdpHeaderBytes);
   return from_seconds(kBitsOfAll / share / static_cast<double>(rate_bits_per_second));
 }
 
