@@ -10,7 +10,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 
 | Entry | Decision |
 |---|---|
-| [channels](channels.md) | Make each channel a small feed that shares the log and the versions, and move a terminal's channels together. |
+| [channels](channels.md) | Make each channel a small feed that shares the log, the versions and the link, and split a running feed with no cursor in the log. |
 | [tuners](tuners.md) | Hold quick channels under a ceiling, cut each read by channel, and tell a busy channel from a late carrier. |
 | [air-format-4](air-format-4.md) | Air streams of rows under one-packet seals, make reports reversible, and take nonces from a random salt. |
 

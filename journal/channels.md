@@ -1,106 +1,84 @@
-# Channels: the design
+# Channels: the servers
 
-This is a design, and none of it is built yet. Figures are arithmetic unless they say otherwise.
-[Format 4](air-format-4.md) has the bytes.
+[The terminal's side](tuners.md) has its own entry. Figures are single runs, on a shared machine unless they are in simulated time.
 
 ## The problem
 
-A feed is all or nothing. With 20 million records a terminal of 64 MB must hear 400 Mbit/s, and waits 14 s for prices.
+A feed was all or nothing. With 20 million records a terminal of 64 MB had to hear 400 Mbit/s, and waited 14 s for prices.
 Exchanges split their feeds, but promise no one moment across the parts. We want the split and the promise.
 
 ## The choice: a channel is a small feed that shares its versions
 
-Each channel has its own `Store`, `Broadcaster`, monitor's tally, `Tuner` and `LocalCache`, and so its own page numbers,
-record ids, models, streams and repair. They share the log, the versions and their stamps, the schema, the lineage and
-the signing key.
+Each channel has its own `Store`, `Broadcaster`, `Monitor` and `LinkHealth`, and so its own page numbers, record ids, models and
+repair. They share the log, the versions with their headings, the schema, the lineage and the signing key.
 
 | Option | Verdict |
 |---|---|
-| One store, with forced page bounds at each prefix | Ids of one channel would be scattered among the others', so a terminal's page table and id gaps would pay for channels that it does not hear. Merges need a rule at every bound. |
-| More sections | `Section` is in 54 files, and sections depend on each other. |
+| One store, with forced page bounds at each prefix | Ids of one channel would be scattered among the others', so a terminal would pay for channels that it does not hear. Merges need a rule at every bound. |
+| More sections | `Section` was in 54 files, and sections depend on each other. |
 | A root channel that signs every channel's digest | A dish with one tuner could not prove its version. |
-| **One store for each channel** | Chosen. Each store owns the whole key space, and is given only the keys that route to it. No page can straddle two, and no code below the router changes. |
+| **One store for each channel** | Chosen, and the only one built. Each owns the whole key space, and is given the keys that route to it. No page can straddle two. |
 
-**Routing** is by the longest prefix. Channel 0 takes the rest. The table is part of the schema, which airs on every
-channel, and each route has the versions for which it holds. A page of keys proves a key absent only in the channel to which the
-key routes at the answer's version. A key that routes elsewhere is `not_heard` or `not_entitled`. A range is cut by the
-table into runs, each of one channel, so a scan needs no merge, and can list the runs that it leaves out.
+Routes are dated by the schema's version, which every heading already bears. Channel 0's part of an entry or a checkpoint lies
+where a feed of one channel has it, so such a feed keeps its bytes and older data needs no migration. A lone channel also keeps its
+own pacer. Addresses follow from one rule and one step, and not from a list, so that a channel can be added with no change to any file.
 
-## The servers
+## Acknowledgements
 
-| Today | With channels |
+Each outcome in the log has the channels of the keys that its batch names. The first design kept those in the receipt, which
+would have changed the retry table. But a repeat's digest shows that it names the same keys, and one without a digest waits for
+all channels. A load's batches wait for all too, since they change the shared heading. A batch with no key waits for any one.
+
+No probe can say whether another server would be heard on one channel. A handover at every verdict would come each 8 s for as
+long as a carrier is down. So each server has one turn, and then the next is tried once a minute.
+
+## Sharing the link
+
+Giving each `Broadcaster` a rate of its own was the simplest design, and was not built. A small channel would act as a slow link, hold its
+reports for 300 ms, and so slow every terminal that hears it. Instead each believes that it has the whole link for reports, and the
+`Multiplex` deals out packets by fair queueing. Four times a second it tells each what to plan with: repair by its share of the changes,
+pages by its share of the market, and signatures equally. Its cache is its part of the smallest kind of terminal that hears it.
+
+The first two rows are from `shared_link_test.cpp`, in simulated time.
+
+| What went wrong | Change | Gain by itself |
+|---|---|---|
+| A channel admitted anything while under 1 s of raw bytes were queued. | Past 250 ms it admits only what fits in 1 s, with an allowance for parity and repair. | The longest queue in a flood fell from 2.2 s to under 1.5 s, and under a cap from 3.4 s to under 2 s. |
+| On a full link of 1.3 Mbit/s, three floods kept each other's blocks so long that terminals heard no news. | A channel with no block for 200 ms goes first. | The longest silence fell from 458 to 355 ms. Counting stale moments in random simulations showed no gain (83 and 87), because their faults drown it. |
+| Sixteen channels trained their models at once, on the threads that code pages. | Training has its own threads. | On `consolidated` at a tenth, no cycle had ended after 144 s. It then took 50 s. Moving only the lasting models still left 20 s without pages. |
+
+Beside a flood of twice the link, a channel with a tenth of it was refused nothing, and its reports left within 78 ms.
+A channel of one record takes 4.3% of 16 Mbit/s, among three.
+
+## `consolidated` at a tenth
+
+Three servers, five terminals and the bench shared four cores for 110 s of reads, with 100 ms of skew: 2 million records in 16 channels on 40 Mbit/s.
+No promise was broken and nothing was refused, but it was slow.
+
+| Figure | Measured |
 |---|---|
-| `Commit::changes` | The entry holds one heading and a list of (channel, changes). Each `Broadcaster` is given a `Commit` with its own changes, and only the silent publishers and loads that can touch it. |
-| One bookmark, one watermark | One of each for every channel. A batch notes the channels of the keys that it names, changed or not, as 16 bits that its receipt keeps. It is acknowledged once each of those has been heard through its version. Reports are given up by channel, and one that was holds back no checkpoint. |
-| `report_room()` | One for each channel. A batch needs room in all that it touches, and one that waits holds up only its own connection. |
-| One pacer | One for the link, and one for each channel that has a cap. Reports go first, in deficit round robin among the channels, so that a burst in one takes only what the others leave. Then comes repair. The disks share the rest so that all channels have the same cycle, as far as the caps allow. |
-| One verdict on the link | A channel that goes unheard refuses only the batches that touch it. It causes a handover by the rule for [failing destinations](failing-destinations.md): only to a server that would be heard on more. |
+| Acknowledgements: median, p99 | 0.31 s, 2.1 s. The publisher fell 5.6 s behind. |
+| The worst group's new prices | 5.8 s at the median of three reads, and 6.7 s at worst |
+| Its new whole records | 58 s at the median, and one read never ended. Its cache is 6.4 MB, beside 1.4 MB/s of reports on all channels. |
+| The air | Reports 27%, parity 18%, repair 11%, pages 35% |
 
-A batch is planned in each channel that it touches, and undone in all if it fails in one. Lanes are runs of one channel's
-pages, and use the same undo, so a channel is simply the coarsest lane.
+Small channels are dear. A block of reports costs a few packets of spares and sums whatever its size, so by arithmetic sixteen blocks for each version would take half
+of this link. Each channel gathers versions instead, for up to 300 ms. Before format 4, `plan` gave this market a cycle of 42 s in 16 channels and 32 s in one.
+At full size each channel has ten times the air for the same fixed cost. That has not been measured: at 400 Mbit/s four cores were the limit.
 
-**Splitting a live channel** needs no special entry, and no report larger than usual:
+## Splitting a live feed
 
-1. The schema gains the channel as *filling*. Its keys still route to the old one.
-2. The broadcaster copies them in key order as ordinary listings, at the pace of background sorting or what the air has
-   spare. Every listing, edit and removal at or below the cursor goes to both, and after the copy every one does.
-   Events go only where the key routes. The cursor is in the log.
-3. When the copy is whole and has aired for a cycle, a further version of the schema switches the route.
-4. The old copies, which no read can reach any more, are removed in the background.
+1. A schema adds the channel with routes that are *filling*.
+2. The planner runs each write in both stores, unless the old one has the key and the new one does not yet. The same command on the same record gives the same
+   result, so a copy never differs. The broadcaster copies what is lacking, within a fifth of the link and only while publishers have room.
+3. When a pass has found nothing lacking, and every page has then aired while the channel was heard, the next schema dates the routes.
+4. The old copies are removed at a quarter of that pace, since each airs as an old value.
 
-A terminal that hears both is warm in the new channel before the switch. A pin from before it keeps the old route, and
-aborts if the old copy's values are gone. A channel for keys that do not exist yet passes through the steps at once.
+The first design logged a cursor. It needs none: the cursor passes a key only when the committed store shows it done, so a successor starts from the
+first key and skips 32 pages a version. Deriving the copies' changes from the old channel's report was the other option. It would have escaped admission.
 
-## The terminal
+## Left open
 
-The clock, the followed lineage, the floor, the schema and the memory limit move out of `Tuner`, into one object above
-the tuners. `LocalCache` stays as it is.
-
-**The common version.** Each tuner says up to which version it has whole reports. The terminal's version V is the least
-of those over the channels whose keys and prices have no gap, and it never goes down. Each tuner applies reports up to V,
-and holds the later ones in its ring, where they already are. V also holds old pages, as a pin does: today a newer page
-replaces the usable one, and at 100 ms of skew nearly every read would meet such a page. The two take about 5 MB at 100 ms
-and 400 Mbit/s.
-
-| Case | What happens |
-|---|---|
-| A channel's keys and prices have a gap. | It is left out of the least at once, and reads that touch it are stale. |
-| Only its other groups have one. | V goes on, and only reads of those groups are stale. Gaps are counted for each channel and section, and an answer carries the set that it touched to the final check. |
-| Its gap closes. | It counts again. If it is below V, the others stay at V until it arrives there. It must first be within 600 ms of V, so that a channel which is catching up stops nobody. |
-| A channel is late without a gap, as in a burst. | All move at its pace, and admission keeps each channel's queue under 1 s. A carrier can be later than that, so a channel is left behind, as for a gap, once it trails the quickest by 1.5 s or memory runs short. |
-| The broadcaster dies between two channels' reports of one version. | V stays at the version before. The successor replays each channel from that channel's own watermark. |
-| A new lineage | The reach is the highest over all channels. So either every cache is inherited, or none. |
-
-A read takes V once, and asks each channel that it touches for its records at V. It answers only if every section that
-it touches is at V with no gap, which is the whole proof of P2. Its age limit follows the longest cycle among those channels,
-and for a pin among all that are heard, or a small channel would end every snapshot that needs a large one.
-An alternative was to apply reports eagerly and take quick channels back to V for each read. That costs every read a
-rewind, and watches a second copy, to save nothing.
-
-**Memory.** A read's wait is that of its worst channel. So the one limit is shared such that the missing pages of every
-channel take equally long to air, after the keys and prices of all.
-
-**Addresses.** `create` writes out a group for each channel, stepping the address's third byte, with the same two ports. On unicast,
-all channels come to one port. The channel's number is in each packet's clear header, so a terminal or a relay drops the
-others unread. Each channel has its own two sockets, so that a burst in one cannot fill the others' buffers.
-
-## The order of work
-
-Each step lands with every test passing, and the first four leave the air and the log as they are.
-
-1. Rename `wire::Channel` and the bulk lanes to *streams*.
-2. Lift the clock, lineage, floor, schema and memory limit above `Tuner`, and give it a ceiling.
-3. Put a list of one store behind a router in `CommittedState`, and a list of one `Broadcaster` behind a shared pacer.
-4. Make the watermark, the bookmark and the room lists of one.
-5. Add the schema's table, the entry's list and the checkpoint's. A feed of 0.4.0 opens as channel 0.
-6. Reads across channels, the simulation's checks and the planted bugs. Then splitting.
-
-After step 4, work on the air, the engine and the terminal's cache meets only inside one channel's parts.
-
-## Open risks
-
-- A terminal of 64 MB on the busy class gets about 3 MB/s of reports on prices, and 9 MB/s in the burst. Cuts keep the ring at
-  half a turn of the quick disk, which is 15 MB at a turn of 10 s and does not fit in the burst. It must then fold reports
-  into fixed-width prices as they come. Nobody has measured that.
-- Sixteen equal channels make reports a third larger than one does (14.1 bytes an update against 10.6, measured on
-  `market` at 20,000 updates a second, but 1.4% at a million), because each carries its own code tables. Format 4 shares tables between versions for this reason.
+- A split cannot be cancelled, and prefixes can move only to a new channel.
+- A publisher's batches keep their order, so one that writes to a full channel and a free one waits for both.
+- A channel's pages get air by their size, whoever hears them. Small terminals would gain if their channels turned faster.

@@ -1,4 +1,4 @@
-"""Runs three servers, a synthetic market and three terminals, and values a portfolio across channels, live."""
+"""Runs three servers, a synthetic market and three terminals, and values a portfolio across channels."""
 
 import argparse
 import contextlib

@@ -32,12 +32,14 @@ ChannelTable read_channel_list(Json json) {
   std::vector<Json> listed = list_at(json, "channels");
   std::ranges::stable_partition(listed, [](Json channel) {
     const std::vector<Json> prefixes = list_at(channel, "prefixes");
-    return prefixes.empty() || std::ranges::any_of(prefixes, [](Json prefix) { return std::string_view(prefix).empty(); });
+    return prefixes.empty() ||
+           std::ranges::any_of(prefixes, [](Json prefix) { return std::string_view(prefix).empty(); });
   });
   ChannelTable table;
   for (const Json channel : listed) {
     for (const std::string_view prefix : list_at(channel, "prefixes")) {
-      if (!prefix.empty()) table.routes.push_back({std::string(prefix), static_cast<ChannelIndex>(table.names.size())});
+      if (!prefix.empty())
+        table.routes.push_back({std::string(prefix), static_cast<ChannelIndex>(table.names.size())});
     }
     table.names.emplace_back(std::string_view(channel["name"]));
   }
@@ -45,7 +47,8 @@ ChannelTable read_channel_list(Json json) {
   return table;
 }
 
-std::vector<TerminalGroup> read_groups(Json json, const ChannelTable& channels, std::size_t usual_cache_bytes) {
+std::vector<TerminalGroup> read_groups(Json json, const ChannelTable& channels,
+                                       std::size_t usual_cache_bytes) {
   std::vector<TerminalGroup> groups;
   for (const Json entry : list_at(json, "terminals")) {
     TerminalGroup& group =
@@ -104,7 +107,10 @@ LinkProfile read_link_profile(const std::filesystem::path& workload) {
     }
   });
   if (const auto file = workload / "channels.json"; exists(file))
-    read_json(file, [&link](Json json) { link.channels = read_channel_list(json); link.groups = read_groups(json, link.channels, link.terminal_cache_bytes); });
+    read_json(file, [&link](Json json) {
+      link.channels = read_channel_list(json);
+      link.groups = read_groups(json, link.channels, link.terminal_cache_bytes);
+    });
   if (link.groups.empty()) link.groups = {{.cache_bytes = link.terminal_cache_bytes}};
   return link;
 }

@@ -48,7 +48,7 @@ struct LinkProfile {
   std::vector<Fade> fades;
   /// They take consecutive shares of the positions. The last has any terminals that are left over.
   std::vector<TerminalGroup> groups;
-  ChannelTable channels;  ///< The first also takes the keys that no prefix claims.
+  ChannelTable channels;        ///< The first also takes the keys that no prefix claims.
   ByChannel<Duration> skews{};  ///< What a run adds to `delay`.
 
   [[nodiscard]] double position_of(std::size_t terminal) const {

@@ -57,7 +57,9 @@ class AirRecord {
   [[nodiscard]] const CycleMeter& meter() const { return meter_; }
   [[nodiscard]] Duration cycle() const { return cycle_; }
   [[nodiscard]] Duration announced_cycle() const { return announced_cycle_; }
-  [[nodiscard]] std::uint64_t bytes() const { return std::reduce(totals_.bytes_by_use.begin(), totals_.bytes_by_use.end()); }
+  [[nodiscard]] std::uint64_t bytes() const {
+    return std::reduce(totals_.bytes_by_use.begin(), totals_.bytes_by_use.end());
+  }
   void describe(Result& result) const;
 
  private:

@@ -4,7 +4,8 @@
 
 namespace kestrel::lab::check {
 
-ChannelAirs::ChannelAirs(const recording::RunFolder& run, const ChannelTable& channels, recording::Time start, Findings& findings)
+ChannelAirs::ChannelAirs(const recording::RunFolder& run, const ChannelTable& channels, recording::Time start,
+                         Findings& findings)
     : channels_(channels), airs_(channels.count()) {
   for_each_number(airs_.size(), [&](std::size_t channel) {
     airs_[channel] = std::make_unique<AirRecord>(run.tap_log(channel), start, findings);
@@ -60,7 +61,8 @@ void ChannelAirs::describe(Result& result) const {
       all[figure] = std::max(all[figure], own["air"][figure]);
     all["cycle_seen_whole"] = std::min(all["cycle_seen_whole"], own["air"]["cycle_seen_whole"]);
     if (channel != kRestChannel)
-      all["unreadable"] = all["unreadable"].get<std::uint64_t>() + own["air"]["unreadable"].get<std::uint64_t>();
+      all["unreadable"] =
+          all["unreadable"].get<std::uint64_t>() + own["air"]["unreadable"].get<std::uint64_t>();
     for (const auto& [use, of_own] : own["air"]["shares"].items()) shares[use] += part * of_own.get<double>();
   }
   all["shares"] = shares;

@@ -9,7 +9,8 @@ namespace kestrel::lab::check {
 /// Its calls are AirRecord's, for the feed as a whole.
 class ChannelAirs {
  public:
-  ChannelAirs(const recording::RunFolder& run, const ChannelTable& channels, recording::Time start, Findings& findings);
+  ChannelAirs(const recording::RunFolder& run, const ChannelTable& channels, recording::Time start,
+              Findings& findings);
 
   const AirRecord& operator[](ChannelIndex channel) const { return *airs_[channel]; }
 

@@ -59,7 +59,8 @@ void judge_terminals(const recording::RunFolder& run, const Evidence& evidence, 
   for (std::size_t first = 0; first < numbers.size();) {
     std::vector<std::unique_ptr<TerminalRecord>> terminals(std::min(allowed_cores(), numbers.size() - first));
     for_each_number(terminals.size(), [&](std::size_t index) {
-      terminals[index] = std::make_unique<TerminalRecord>(run, numbers[first + index], evidence.run.to, evidence.link);
+      terminals[index] =
+          std::make_unique<TerminalRecord>(run, numbers[first + index], evidence.run.to, evidence.link);
       judge_terminal(*terminals[index], evidence, findings);
     });
     for (const auto& terminal : terminals) take(*terminal);

@@ -796,12 +796,14 @@ TEST_F(CheckTest, TakesEachKindOfWaitFromItsWorstGroup) {
 class ChannelsCheckTest : public CheckTest {
  protected:
   ChannelsCheckTest() {
-    write("channels.json", R"({"channels": [{"name": "a", "prefixes": ["A"]}, {"name": "b", "prefixes": ["B"]},
+    write("channels.json",
+          R"({"channels": [{"name": "a", "prefixes": ["A"]}, {"name": "b", "prefixes": ["B"]},
                                             {"name": "c", "prefixes": ["C"]}]})");
     for (const std::size_t channel : {1, 2}) {
       recording::EventWriter log(recording::RunFolder{folder.path()}.tap_log(channel));
       for (recording::Event event : tap) {
-        if (auto* packet = std::get_if<recording::PacketAired>(&event)) packet->packet += channel * kOfChannel;
+        if (auto* packet = std::get_if<recording::PacketAired>(&event))
+          packet->packet += channel * kOfChannel;
         log.write(event);
       }
     }
@@ -811,11 +813,13 @@ class ChannelsCheckTest : public CheckTest {
 };
 
 TEST_F(ChannelsCheckTest, AGapBearsOnlyOnTheReadsThatTouchItsChannel) {
-  terminal.insert(terminal.end(), {recording::GapOpened{at(45), at(45), 2}, recording::SilenceBegan{at(45), 2}});
+  terminal.insert(terminal.end(),
+                  {recording::GapOpened{at(45), at(45), 2}, recording::SilenceBegan{at(45), 2}});
   answer_prices(48.5, 48);
   terminal.emplace_back(recording::GapClosed{at(49), true, 2});
   EXPECT_EQ(check()["violations"], 0);
-  terminal.insert(terminal.end(), {recording::GapOpened{at(50), at(50), 1}, recording::GapClosed{at(50.1), true, 0}});
+  terminal.insert(terminal.end(),
+                  {recording::GapOpened{at(50), at(50), 1}, recording::GapClosed{at(50.1), true, 0}});
   answer_prices(50.5, 49);
   terminal.emplace_back(recording::GapClosed{at(51), true, 1});
   expect_only("P5");

@@ -88,7 +88,8 @@ void PublishingRecord::judge_airing(Findings& findings) {
   recording::Time first;
   recording::Time aired;
   for (const Receipt& receipt : receipts_) {
-    if (std::exchange(version, receipt.version) != receipt.version) std::tie(first, aired) = air_.aired(receipt.version);
+    if (std::exchange(version, receipt.version) != receipt.version)
+      std::tie(first, aired) = air_.aired(receipt.version);
     if (aired <= receipt.acknowledged + kOnAirWithin && first >= receipt.sent) {
       time_to_air_.add(aired - receipt.sent);
       continue;

@@ -28,7 +28,10 @@ Moment highest(Moment one, Moment other) {
 class Judge {
  public:
   Judge(const TerminalRecord& terminal, ChannelIndex channel, const Evidence& evidence, Findings& findings)
-      : terminal_(terminal), channel_(channel), air_(evidence.air[channel]), delay_(evidence.link.delay_of(ChannelSet::only(channel))),
+      : terminal_(terminal),
+        channel_(channel),
+        air_(evidence.air[channel]),
+        delay_(evidence.link.delay_of(ChannelSet::only(channel))),
         evidence_(evidence),
         findings_(findings),
         losses_(air_.losses(terminal.dropped)) {}
@@ -67,8 +70,7 @@ class Judge {
   void age(const recording::Answered& answer) {
     if (*terminal_.portfolios.at(answer.ask.portfolio).channels.begin() != channel_) return;
     const recording::Time committed = evidence_.publishing.committed_by(answer.version);
-    if (!air_.is_of_lineage(answer.version, answer.lineage, answer.at) ||
-        committed > answer.at + 1s) {
+    if (!air_.is_of_lineage(answer.version, answer.lineage, answer.at) || committed > answer.at + 1s) {
       broke(Promise::kOneVersion, answer, "no such version had aired");
       return;
     }
@@ -114,7 +116,9 @@ class Judge {
       const auto& [step, after_gap, prices_only] = life.steps[index];
       if (after_gap) continue;
       const std::uint64_t before = life.steps[index - 1].readable.version;
-      if (terminal_.heard.size() > 1 && (prices_only || first == life.answers.end() || first->version > before)) continue;
+      if (terminal_.heard.size() > 1 &&
+          (prices_only || first == life.answers.end() || first->version > before))
+        continue;
       std::optional<std::uint64_t> missed = missed_in(0, before, step);
       if (!missed && !prices_only && first_whole != life.answers.end() && first_whole->version <= before)
         missed = missed_in(1, before, step);
@@ -144,8 +148,8 @@ class Judge {
       const auto in_time = [&](recording::Time heard) {
         return heard <= step.at - delay_ && heard - slack <= later_heard;
       };
-      if (!in_time(direct.whole) && !in_time(air_.repairable(
-                                        version, section, std::max<std::uint64_t>(lost_bytes, 1), losses_)))
+      if (!in_time(direct.whole) &&
+          !in_time(air_.repairable(version, section, std::max<std::uint64_t>(lost_bytes, 1), losses_)))
         return version;
       // One that began in an earlier block ended in a later one than the reports before it.
       const bool in_one_block = direct.vouchers && direct.vouchers->first == direct.vouchers->second;
@@ -155,7 +159,9 @@ class Judge {
     return std::nullopt;
   }
 
-  [[nodiscard]] bool touches(const recording::Answered& answer) const { return terminal_.portfolios.at(answer.ask.portfolio).channels.has(channel_); }
+  [[nodiscard]] bool touches(const recording::Answered& answer) const {
+    return terminal_.portfolios.at(answer.ask.portfolio).channels.has(channel_);
+  }
 
   [[nodiscard]] bool is_of_prices(const recording::Answered& answer) const {
     return terminal_.portfolios.at(answer.ask.portfolio).shape.prices;
@@ -200,7 +206,8 @@ void judge_terminal(const TerminalRecord& terminal, const Evidence& evidence, Fi
   for (const ChannelIndex channel : terminal.heard) {
     Judge judge(terminal, channel, evidence, findings);
     if (channel == *terminal.heard.begin()) judge.order();
-    const std::vector<Life> own = terminal.heard.size() > 1 ? terminal.lives_on(channel) : std::vector<Life>();
+    const std::vector<Life> own =
+        terminal.heard.size() > 1 ? terminal.lives_on(channel) : std::vector<Life>();
     for (const Life& life : terminal.heard.size() > 1 ? own : terminal.lives) {
       judge.unnoticed_gaps(life);
       for (const recording::Answered& answer : life.answers) {

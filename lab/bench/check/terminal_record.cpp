@@ -22,7 +22,7 @@ struct LogReader {
   }
 
   void operator()(const recording::Started& started) {
- with_gaps = {};
+    with_gaps = {};
     // A process that was stopped is known to have lived only until its last report.
     if (!record->lives.empty()) life().on.to = std::max(life().on.from, life().usage.at);
     record->deafness.note(started.at, false);
@@ -41,24 +41,24 @@ struct LogReader {
     life().steps.push_back({readable, std::exchange(after_gap, false), in_gap()});
   }
   void operator()(const recording::GapOpened& gap) {
- if (!channels.has(gap.channel)) return;
- with_gaps.add(gap.channel);
+    if (!channels.has(gap.channel)) return;
+    with_gaps.add(gap.channel);
     after_gap = true;
     if (!in_gap()) life().gaps.push_back({{gap.at}, gap.told});
     std::vector<Spell>& whole = life().gaps.back().prices_whole;
     if (!whole.empty()) whole.back().to = std::min(whole.back().to, gap.told);
   }
   void operator()(const recording::PricesResumed& resumed) {
- if (!channels.has(resumed.channel)) return;
+    if (!channels.has(resumed.channel)) return;
     after_gap = true;
     if (in_gap()) life().gaps.back().prices_whole.push_back({resumed.at});
   }
   void operator()(const recording::GapClosed& gap) {
- if (!channels.has(gap.channel)) return;
+    if (!channels.has(gap.channel)) return;
     after_gap = true;
- with_gaps.remove(gap.channel);
- all_repaired = all_repaired && gap.repaired;
- if (!with_gaps.empty()) return;
+    with_gaps.remove(gap.channel);
+    all_repaired = all_repaired && gap.repaired;
+    if (!with_gaps.empty()) return;
     if (!in_gap()) life().gaps.push_back({{gap.at}, gap.at});
     life().gaps.back().open.to = life().gaps.back().open_until = gap.at;
     life().gaps.back().repaired = std::exchange(all_repaired, true);
@@ -67,12 +67,16 @@ struct LogReader {
     if (in_gap()) life().gaps.back().open_until = still.at;
   }
   void operator()(const recording::EventsLost& /*lost*/) {
- with_gaps = {};
+    with_gaps = {};
     after_gap = true;
     if (in_gap()) life().gaps.back().open.to = life().gaps.back().told;
   }
-  void operator()(const recording::SilenceBegan& silence) const { if (silence.channel == *channels.begin()) life().silences.push_back({silence.at}); }
-  void operator()(const recording::SilenceEnded& silence) const { if (silence.channel == *channels.begin()) life().silences.back().to = silence.at; }
+  void operator()(const recording::SilenceBegan& silence) const {
+    if (silence.channel == *channels.begin()) life().silences.push_back({silence.at});
+  }
+  void operator()(const recording::SilenceEnded& silence) const {
+    if (silence.channel == *channels.begin()) life().silences.back().to = silence.at;
+  }
   void operator()(const recording::DeafnessChanged& change) const {
     record->deafness.note(change.at, change.deaf);
   }
@@ -104,9 +108,10 @@ PlannedPortfolio planned(recording::Portfolio portfolio, const KeyRouter& router
   return {std::move(portfolio), std::move(keys), channels};
 }
 
-TerminalRecord::TerminalRecord(const recording::RunFolder& run, std::size_t terminal, recording::Time end, const workload::LinkProfile& link)
+TerminalRecord::TerminalRecord(const recording::RunFolder& run, std::size_t terminal, recording::Time end,
+                               const workload::LinkProfile& link)
     : number(terminal), heard(link.heard_by(terminal)), log_(run.terminal(terminal, "log")), end_(end) {
- const KeyRouter router(link.channels);
+  const KeyRouter router(link.channels);
   recording::read_events(
       run.terminal(terminal, "plan"),
       [&](recording::Portfolio& portfolio) { portfolios.push_back(planned(std::move(portfolio), router)); },

@@ -58,7 +58,8 @@ PlannedPortfolio planned(recording::Portfolio portfolio, const KeyRouter& router
 
 struct TerminalRecord {
   /// `end` is when the run ended.
-  TerminalRecord(const recording::RunFolder& run, std::size_t terminal, recording::Time end, const workload::LinkProfile& link = {});
+  TerminalRecord(const recording::RunFolder& run, std::size_t terminal, recording::Time end,
+                 const workload::LinkProfile& link = {});
 
   /// Its lives, with the gaps and silences of that channel alone.
   [[nodiscard]] std::vector<Life> lives_on(ChannelIndex channel) const;

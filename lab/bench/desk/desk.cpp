@@ -38,7 +38,8 @@ std::filesystem::path terminal_file_of(const DeskSettings& settings) {
   std::filesystem::path file = settings.run.terminal(settings.terminal, "toml");
   std::ofstream out(file);
   out << "channels = [";
-  for (const ChannelIndex channel : link.heard_by(settings.terminal)) out << '"' << link.channels.name(channel) << "\", ";
+  for (const ChannelIndex channel : link.heard_by(settings.terminal))
+    out << '"' << link.channels.name(channel) << "\", ";
   out << "]\n" << std::ifstream(settings.terminal_file).rdbuf();
   return file;
 }

@@ -19,7 +19,8 @@ WeatherSource::WeatherSource(std::unique_ptr<PacketSource> sockets, const worklo
       counts_(counts),
       stopwatch_(lab_time) {
   for (const ChannelIndex channel : heard_)
-    carriers_[channel] = std::make_unique<Carrier>(Carrier{{{link, terminal, 2U * channel}}, {{link, terminal, 2U * channel + 1}}});
+    carriers_[channel] = std::make_unique<Carrier>(
+        Carrier{{{link, terminal, 2U * channel}}, {{link, terminal, 2U * channel + 1}}});
 }
 
 ChannelIndex WeatherSource::channel_of(const Packet& packet) const {

@@ -16,7 +16,9 @@ struct RunFolder {
 
   [[nodiscard]] std::filesystem::path run_log() const { return path / "run.log"; }
   [[nodiscard]] std::filesystem::path publisher_log() const { return path / "publisher.log"; }
-  [[nodiscard]] std::filesystem::path tap_log(std::size_t channel = 0) const { return path / (channel == 0 ? "tap.log" : "tap-" + std::to_string(channel) + ".log"); }
+  [[nodiscard]] std::filesystem::path tap_log(std::size_t channel = 0) const {
+    return path / (channel == 0 ? "tap.log" : "tap-" + std::to_string(channel) + ".log");
+  }
   /// `extension` is "plan", "log", "state", or "done", which appears when the plan's last read has ended.
   [[nodiscard]] std::filesystem::path terminal(std::size_t number, std::string_view extension) const;
   /// Those that have a plan, in order.

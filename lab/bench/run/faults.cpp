@@ -199,7 +199,8 @@ void Faults::silence_channel() {
   const Duration span = draw_span(1, 5);
   const auto channel = static_cast<ChannelIndex>(draw(stage_.channels().count()));
   stage_.record(recording::FaultMade{
-      recording::now(), fmt::format("channel {} silent for {:.1f} s", stage_.channels().name(channel), seconds(span))});
+      recording::now(),
+      fmt::format("channel {} silent for {:.1f} s", stage_.channels().name(channel), seconds(span))});
   stage_.link().mute(ChannelSet::only(channel));
   stage_.pass(span);
   stage_.link().mute({});

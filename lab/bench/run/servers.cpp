@@ -27,7 +27,8 @@ void point_terminals_at_downlink(const std::filesystem::path& file, Duration del
 }
 
 /// Gives the file.
-std::filesystem::path write_schema_with_channels(const std::filesystem::path& workload, const ChannelTable& table, std::filesystem::path file) {
+std::filesystem::path write_schema_with_channels(const std::filesystem::path& workload,
+                                                 const ChannelTable& table, std::filesystem::path file) {
   auto schema = nlohmann::ordered_json::parse(std::ifstream(workload / "schema.json"));
   nlohmann::ordered_json& channels = schema["channels"] = nullptr;
   for (const std::string& name : table.names) channels.push_back({{"name", name}});
@@ -73,13 +74,18 @@ Servers::Servers(const std::filesystem::path& workload, const workload::LinkProf
   if (link.channels.count() > 1) {
     schema = write_schema_with_channels(workload, link.channels, folder_.parent_path() / "schema.json");
     for (const workload::TerminalGroup& group : link.groups)
-      option("--terminal", fmt::format("{}={}", fmt::join(group.channels.empty() ? link.channels.names : group.channels, ","), group.cache_bytes));
+      option(
+          "--terminal",
+          fmt::format("{}={}", fmt::join(group.channels.empty() ? link.channels.names : group.channels, ","),
+                      group.cache_bytes));
   }
   create(schema, options, saved);
-  point_terminals_at_downlink(terminal_file(), link.delay + std::ranges::min(std::span(link.skews).first(link.channels.count())));
+  point_terminals_at_downlink(
+      terminal_file(), link.delay + std::ranges::min(std::span(link.skews).first(link.channels.count())));
 }
 
-void Servers::create(const std::filesystem::path& schema, const CommandLine& options, const std::filesystem::path& saved) {
+void Servers::create(const std::filesystem::path& schema, const CommandLine& options,
+                     const std::filesystem::path& saved) {
   const std::filesystem::path log = folder_.parent_path() / "create.out";
   const std::string wanted = fmt::format("{}", fmt::join(options, " "));
   if (!saved.empty() && exists(saved / "options")) {

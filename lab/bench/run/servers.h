@@ -49,7 +49,8 @@ class Servers {
 
  private:
   [[nodiscard]] std::filesystem::path bundle(std::size_t server) const;
-  void create(const std::filesystem::path& schema, const CommandLine& options, const std::filesystem::path& saved);
+  void create(const std::filesystem::path& schema, const CommandLine& options,
+              const std::filesystem::path& saved);
 
   const Network& network_;
   std::filesystem::path folder_;

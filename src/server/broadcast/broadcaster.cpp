@@ -445,7 +445,8 @@ AirNeed Broadcaster::need() const {
 Backlog Broadcaster::backlog() const {
   const ReportJournal::Entry* oldest =
       parts_->reports ? parts_->journal.from(parts_->reports->sent() + 1) : nullptr;
-  return {parts_->backlog_bytes(), oldest != nullptr ? oldest->committed : Instant::max(), parts_->last_block};
+  return {parts_->backlog_bytes(), oldest != nullptr ? oldest->committed : Instant::max(),
+          parts_->last_block};
 }
 
 void Broadcaster::share_link(const LinkShare& share) {

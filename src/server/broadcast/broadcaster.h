@@ -42,7 +42,7 @@ struct AirStatus {
 struct Backlog {
   std::size_t bytes = 0;
   Instant since = Instant::max();  ///< When the oldest was committed.
-  Instant last_news;  ///< When it last began a block of reports.
+  Instant last_news;               ///< When it last began a block of reports.
 };
 
 /// It airs one channel. Every server runs one and feeds it every commit, so that a standby can take over at

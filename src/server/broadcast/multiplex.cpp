@@ -9,8 +9,8 @@ constexpr Duration kSharingInterval = 250ms;
 /// Beyond each channel's own floor, the disks of all keep this much for each byte of reports. So a quiet
 /// channel goes on turning while another fills the link.
 constexpr double kPagesForReportByte = 0.08;
-/// A channel admits what it can send in this long, since terminals move at the slowest one's pace. One whose reports
-/// have waited this long gets half of the link, whatever the others have admitted since.
+/// A channel admits what it can send in this long, since terminals move at the slowest one's pace. One whose
+/// reports have waited this long gets half of the link, whatever the others have admitted since.
 constexpr Duration kLongestChannelQueue = 1s;
 /// A channel that has begun no block for this long goes first, until it has.
 constexpr Duration kLongestWithoutNews = 200ms;
@@ -259,9 +259,11 @@ LinkRoom Multiplex::room() const {
     double ahead = 0;
     for (const ChannelIndex other : channels()) ahead += std::min(queued[other], queued[channel]);
     const std::optional<Pacer>& cap = members_[channel].cap;
-    const double wait = std::max(ahead / pacer_.rate(), cap ? queued[channel] / cap->rate() : 0) / kReportsPartOfFullLink;
+    const double wait =
+        std::max(ahead / pacer_.rate(), cap ? queued[channel] / cap->rate() : 0) / kReportsPartOfFullLink;
     double left = std::max(free, reserve / static_cast<double>(members_.size()) - queued[channel]);
-    if (wait > seconds(kShortChannelQueue)) left = std::min(left, queued[channel] * (seconds(kLongestChannelQueue) / wait - 1));
+    if (wait > seconds(kShortChannelQueue))
+      left = std::min(left, queued[channel] * (seconds(kLongestChannelQueue) / wait - 1));
     ReportRoom& own = all.channels[channel];
     own.largest = std::min((*this)[channel].largest_report(), largest);
     own.room = std::min({(*this)[channel].report_room(), bytes(left), own.largest});

@@ -10,8 +10,8 @@
 namespace kestrel::resp {
 namespace {
 
-/// With the id and the channel above them, cursors stay below 2^53 up to 13 million records in a channel: some
-/// clients hold them as doubles.
+/// With the id and the channel above them, cursors stay below 2^53 up to 13 million records in a channel:
+/// some clients hold them as doubles.
 constexpr unsigned kStampBits = 25;
 constexpr std::uint64_t kStamps = std::uint64_t{1} << kStampBits;
 constexpr std::size_t kRememberedCursors = 16'384;
@@ -29,7 +29,8 @@ auto keys_within(const store::Page& page, const KeyRange& range) {
   std::vector<std::pair<std::string_view, std::size_t>> keys;
   keys.reserve(column.size());
   for (std::size_t slot = 0; slot < column.size(); ++slot) {
-    if (column.present[slot] != 0 && range.contains(column.text(slot))) keys.emplace_back(column.text(slot), slot);
+    if (column.present[slot] != 0 && range.contains(column.text(slot)))
+      keys.emplace_back(column.text(slot), slot);
   }
   if (!std::ranges::is_sorted(keys)) std::ranges::sort(keys);
   return keys;

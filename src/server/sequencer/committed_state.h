@@ -8,9 +8,10 @@ namespace kestrel::sequencer {
 
 class CommittedState {
  public:
-  /// Is given an entry's decoded changes by channel, and must call `write` once. Only that call changes the store and
-  /// the loads, so this is the place to lock readers out, and to tell the broadcaster.
-  using AroundWrite = std::function<void(std::span<const Changes> changes, const std::function<std::vector<Replaced>()>& write)>;
+  /// Is given an entry's decoded changes by channel, and must call `write` once. Only that call changes the
+  /// store and the loads, so this is the place to lock readers out, and to tell the broadcaster.
+  using AroundWrite = std::function<void(std::span<const Changes> changes,
+                                         const std::function<std::vector<Replaced>()>& write)>;
 
   /// Throws FormatError if the checkpoint's server state cannot be read.
   explicit CommittedState(checkpoint::Checkpoint checkpoint, ForEach for_each = nullptr);
@@ -21,8 +22,7 @@ class CommittedState {
   /// Moves to the next version. Throws FormatError if the entry does not fit, and must then not be used
   /// again.
   /// `decoded` saves decoding the entry's changes, if that has been done already.
-  void apply(const Entry& entry, const AroundWrite& around = nullptr,
-             std::vector<Changes> decoded = {});
+  void apply(const Entry& entry, const AroundWrite& around = nullptr, std::vector<Changes> decoded = {});
   /// Goes on as a lineage that has inherited this state.
   void continue_as(Lineage lineage) { checkpoint_.lineage = lineage; }
   /// Cheap, since it shares the store's pages.

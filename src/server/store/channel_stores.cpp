@@ -44,7 +44,8 @@ void ChannelStores::follow_routes() {
 
 std::size_t ChannelStores::record_count() const {
   std::size_t count = 0;
-  for (const ChannelIndex channel : channels()) count += stores_[channel].record_count() - spare_copies_[channel];
+  for (const ChannelIndex channel : channels())
+    count += stores_[channel].record_count() - spare_copies_[channel];
   return count;
 }
 
@@ -64,7 +65,8 @@ std::optional<ChannelIndex> ChannelStores::mirror_of(std::string_view key) const
 Replaced ChannelStores::apply(ChannelIndex channel, const Changes& changes, const ForEach& for_each,
                               PastVersion* past) {
   Store& store = stores_[channel];
-  Replaced replaced = past != nullptr ? past->apply(store, changes, for_each) : store.apply(changes, for_each);
+  Replaced replaced =
+      past != nullptr ? past->apply(store, changes, for_each) : store.apply(changes, for_each);
   const auto is_spare = [&](const Row& row) {
     return router_.channel_of(std::get<std::string>(row[kKeyField])) != channel;
   };

@@ -8,9 +8,9 @@
 
 namespace kestrel::store {
 
-/// Each store owns the whole key space, and is given the keys that route to it. While a channel is being split
-/// off, a key may also have a spare copy: first in the channel that is filling, and then in the one that it has
-/// left. No read sees a spare copy.
+/// Each store owns the whole key space, and is given the keys that route to it. While a channel is being
+/// split off, a key may also have a spare copy: first in the channel that is filling, and then in the one
+/// that it has left. No read sees a spare copy.
 ///
 /// Like a Store it is cheap to copy, and its const calls may run together. Its stores never move.
 class ChannelStores {
@@ -38,7 +38,8 @@ class ChannelStores {
   /// yet to be copied needs none.
   [[nodiscard]] std::optional<ChannelIndex> mirror_of(std::string_view key) const;
 
-  /// Store::apply. Call it for every channel, on one thread or on several. `past` follows that store, if given.
+  /// Store::apply. Call it for every channel, on one thread or on several. `past` follows that store, if
+  /// given.
   Replaced apply(ChannelIndex channel, const Changes& changes, const ForEach& for_each = nullptr,
                  PastVersion* past = nullptr);
   /// Takes a later version of the schema. A new channel starts empty. Throws FormatError if it has fewer.

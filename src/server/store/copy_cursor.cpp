@@ -43,7 +43,8 @@ CopyWork CopyCursor::next(const ChannelStores& stores, std::size_t bytes) {
       if (!page.holds(slot) || !stretch.left.contains(page.key(slot))) continue;
       if (!work.removes && stores[work.channel].find(page.key(slot))) continue;
       work.keys.emplace_back(page.key(slot));
-      for (const Value& value : page.row(slot)) taken += plain_bytes(value) * (work.removes ? kWeightOfRemoval : 1);
+      for (const Value& value : page.row(slot))
+        taken += plain_bytes(value) * (work.removes ? kWeightOfRemoval : 1);
       if (taken >= bytes || work.keys.size() * page.columns.size() >= kMostValuesTaken) return work;
     }
     from = page.range.upper;
