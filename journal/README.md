@@ -92,7 +92,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [runs](runs.md) | Let only the log create a run of numbered batches, and evict without a walk. A flood of names had stopped the feed for 25 s. | |
 | [admission](admission.md) | Admit batches by the bytes that really air. That ended five ways for legal input to stop the feed or starve a publisher. | |
 | [front-door](front-door.md) | Keep many batches in flight on a connection: 134,000 plain writes a second, where waiting for each gives 40. | |
-| [closed-connections](closed-connections.md) | A batch overwrites another connection's write only if its own connection was open after that was sent. | |
+| [closed-connections](closed-connections.md) | A batch overwrites another connection's write only if its own connection was open after that was sent. | In part, by [lanes](lanes.md) |
 | [takeover](takeover.md) | Make sending a lease of 300 ms. Failover takes about 0.6 s and keeps the cycle's place. | Its bookmark, by flat-disks |
 | [replicated-log](replicated-log.md) | Keep the log in etcd, and resend every 70 ms. Losing its leader costs 0.3 s, and not etcd's timeout of 5 s. | |
 | [disk-rule](disk-rule.md) | Trust no disk at any start, so that a rolled-back disk cannot lose acknowledged writes. | |
@@ -108,7 +108,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [store-speed](store-speed.md) | Prefetch in a flat directory. An update takes 2.9 µs, where it took 6.9. | |
 | [growth](growth.md) | Share each step of a large version among threads. The feed carries 200,000 updates a second, where it carried 142,000. | |
 | [server-speed](server-speed.md) | Overlap only what needs no planned state, and hold no large report back. The engine now keeps up until the link is about full. | |
-| [server-peak](server-peak.md) | Checkpoint without copying the store, and keep versions 25 ms apart. At ten times the rate an update is readable in about 0.1 s at p99, through a checkpoint too. | |
+| [server-peak](server-peak.md) | Checkpoint without copying the store, and keep versions 25 ms apart. At ten times the rate an update is readable in about 0.1 s at p99, through a checkpoint too. | In part, by [lanes](lanes.md) |
 | [server-core](server-core.md) | Move the server's decisions into a core without I/O, so that one simulation runs from a batch to an answer. | |
 
 ## Operating
@@ -152,6 +152,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [workloads](workloads.md) | Freeze workloads that do not happen to fit, so that no design learns one market's shape. | |
 | [grid](grid.md) | Measure 66 cells in simulated time. It showed that 0.2.0 waited over 20 s in a burst. | |
 | [large-bench](large-bench.md) | Make updates a function of the seed, and model only what was read. The lab offers 3 million updates a second, and the feed takes 104,000 to 142,000. | |
+| [lanes](lanes.md) | Share a version among lanes, forward plain writes in trains, and commit on demand. A version of 25,000 updates has 10 to 14 ms of serial work, and a write is readable in 10 to 12 ms. | |
 
 ## Bugs
 
