@@ -199,6 +199,7 @@ TEST_F(Snapshots, SeeNoLaterListingOrRemovalInAWarmCache) {
 }
 
 TEST_F(Snapshots, SeeNoLaterListingOrRemovalFromLaterPages) {
+  rig.loss = 0;  // No sum mends a frame so soon after power-on, and its repeat takes seconds.
   pin_cold();
   reshape();
   rig.run(3s);
