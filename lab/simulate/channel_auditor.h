@@ -52,7 +52,8 @@ class ChannelAuditor {
   Tally& tally_;
   Tap tap_;
   SureHearing sure_;
-  std::set<std::pair<Lineage, wire::PacketId>> had_;  ///< The blocks that it has admitted or been sure to get.
+  std::set<std::pair<Lineage, wire::PacketId>>
+      had_;           ///< The blocks that it has admitted or been sure to get.
   Duration cycle_{};  ///< The longest of those that may be the last that the terminal heard announced.
   Position heard_;    ///< The latest lineage, and its newest report, that the terminal is known to have had.
   Time heard_again_{};

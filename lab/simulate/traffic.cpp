@@ -16,7 +16,7 @@ std::uint64_t scramble(std::uint64_t number) {
 
 }  // namespace
 
-Traffic::Traffic(Dice dice, std::size_t records, bool bulky)
+Traffic::Traffic(Dice dice, std::size_t records, bool bulky, bool keeps_lengths)
     : dice_(dice),
       records_(records),
       key_space_(2 * records + 300),
@@ -25,6 +25,7 @@ Traffic::Traffic(Dice dice, std::size_t records, bool bulky)
       longest_text_(dice_.count(2, std::clamp<std::size_t>(150'000 / (records + 1), 8, kLongestRecordText))),
       rewrite_share_(dice_.pick({0.0, 0.02, 0.02, 1.0})),
       churn_share_(dice_.maybe(0.001, 0.3)),
+      keeps_lengths_(keeps_lengths),
       first_schema_{.fields = {{.name = "key"}}, .groups = {{kKeyField}}} {
   for (std::size_t left = dice_.count(1, 6); left > 0; --left) {
     Schema wider = extended(first_schema_);
@@ -192,7 +193,12 @@ Command Traffic::whole_record(const Schema& schema, std::string key) {
 Value Traffic::value(const Field& field, const Value& before) {
   const Style style = styles_.at(field.name);
   if (dice_.chance(style == Style::kSparse ? 0.8 : 0.01)) return {};
-  return is_textual(field.type) ? Value(text(field, style)) : Value(number(style, before));
+  if (!is_textual(field.type)) return number(style, before);
+  std::string content = text(field, style);
+  const auto* old = std::get_if<std::string>(&before);
+  if (keeps_lengths_ && style != Style::kFewChoices && old != nullptr && dice_.chance(0.95))
+    content.resize(old->size(), 'a');
+  return content;
 }
 
 std::int64_t Traffic::number(Style style, const Value& before) {

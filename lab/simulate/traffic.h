@@ -10,7 +10,8 @@ namespace kestrel::lab::simulate {
 class Traffic {
  public:
   /// Bulky records have a long field of noise, and each update rewrites them.
-  Traffic(Dice dice, std::size_t records, bool bulky = false);
+  /// With `keeps_lengths`, most changes to a text leave it as long as it was.
+  Traffic(Dice dice, std::size_t records, bool bulky = false, bool keeps_lengths = false);
 
   [[nodiscard]] const Schema& first_schema() const { return first_schema_; }
   /// In order of key.
@@ -58,6 +59,7 @@ class Traffic {
   std::size_t longest_text_;
   double rewrite_share_;
   double churn_share_;
+  bool keeps_lengths_;
   std::map<std::string, Style> styles_;  ///< By field name.
   Schema first_schema_;
   std::size_t record_bytes_ = 0;

@@ -45,6 +45,8 @@ AirRecord::AirRecord(const std::filesystem::path& tap_log, recording::Time start
       [&](const recording::SumAired& sum) { revalidation_.add(sum); },
       [&](const recording::PageAired& page) { meter_.aired(page, carrier.at); },
       [&](const recording::PageOpenedOrClosed& change) { meter_.told(change); },
+      [&](const recording::TableAired& table) { meter_.aired(table); },
+      [&](const recording::SymbolAired& symbol) { meter_.aired(symbol, carrier.at); },
       [&](const recording::RowsAired& rows) { meter_.aired(rows, carrier.at); },
       [&](const recording::BeaconAired& beacon) {
         announced_cycle_ = std::max(announced_cycle_, beacon.cycle);

@@ -43,6 +43,7 @@ CycleMeter::AirTime CycleMeter::air_time(recording::Time at) const {
 }
 
 void CycleMeter::aired(const recording::PageAired& frame, recording::Time at) {
+  live_groups_.reset(frame.group);
   if (closed_.contains(frame.page)) return;
   if (frame.has_range) retire_pages_within(frame);
   Group& counted = group(frame.group);
@@ -77,6 +78,17 @@ void CycleMeter::note_turn(AirTime began, AirTime ended) {
 }
 
 void CycleMeter::aired(const recording::RowsAired& frame, recording::Time at) {
+  // Records that have spilled from the live code air several times in each of its turns.
+  if (!live_groups_.test(frame.group)) note_rows(frame, at);
+}
+
+void CycleMeter::aired(const recording::SymbolAired& frame, recording::Time at) {
+  for (std::uint32_t number = 0; number < live_groups_.size(); ++number) {
+    if (live_groups_[number]) note_rows({number, {frame.table + frame.index}}, at);
+  }
+}
+
+void CycleMeter::note_rows(const recording::RowsAired& frame, recording::Time at) {
   if (frame.ids.empty() || is_deposed()) return;
   Group& rows = group(frame.group);
   const AirTime now = air_time(at);

@@ -25,6 +25,9 @@ class CycleMeter {
   void packet_aired(recording::Time at);
   void aired(const recording::PageAired& frame, recording::Time at);
   void aired(const recording::RowsAired& frame, recording::Time at);
+  void aired(const recording::TableAired& frame) { live_groups_ = frame.groups; }
+  /// The live code's symbols air in a fixed order, so they are timed as a group's records are.
+  void aired(const recording::SymbolAired& frame, recording::Time at);
   /// Call for each part of a report. A sender that goes back to replay reports goes back in its rows too.
   void reported(std::uint64_t version);
   /// Call when the order in which records air may have been upset in some other way.
@@ -95,6 +98,7 @@ class CycleMeter {
   [[nodiscard]] Duration real_cycle(AirTime from, AirTime to, AirTime oldest) const;
   /// When a page that has never aired counts as having begun to wait.
   [[nodiscard]] AirTime first_wait_began(std::size_t group) const;
+  void note_rows(const recording::RowsAired& frame, recording::Time at);
   void note_turn(AirTime began, AirTime ended);
   Group& group(std::size_t number);
   void retire_pages_within(const recording::PageAired& frame);
@@ -106,6 +110,7 @@ class CycleMeter {
   std::uint32_t epoch_ = 0;                         ///< Of the last block.
   std::map<std::uint32_t, recording::Time> terms_;  ///< When each epoch was last the newest on air.
   std::uint64_t last_report_ = 0;
+  std::bitset<64> live_groups_;
   std::set<std::uint32_t> closed_;
   std::vector<Group> groups_;
   std::map<std::uint32_t, std::vector<Airings>> pages_;

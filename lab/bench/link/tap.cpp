@@ -172,6 +172,13 @@ std::string read_rows(Cursor body, std::vector<recording::Event>& events) {
   return "group_" + std::to_string(rows.group);
 }
 
+void read_symbol(Cursor body, std::vector<recording::Event>& events) {
+  const auto table = static_cast<std::uint32_t>(body.little_endian(4));
+  body.varint();
+  if (body.little_endian(2) == 0)
+    events.emplace_back(recording::SymbolAired{table, static_cast<std::uint32_t>(body.little_endian(1))});
+}
+
 void read_repair(Cursor body, std::vector<recording::Event>& events) {
   // Three numbers name the streams, and three give each one's window.
   for (int number = 0; number < 9; ++number) body.varint();
@@ -189,7 +196,7 @@ void read_repair(Cursor body, std::vector<recording::Event>& events) {
 
 /// Gives the frame's use of the air.
 std::string read_frame(std::uint64_t kind, Cursor body, std::vector<recording::Event>& events) {
-  enum : std::uint8_t { kPage = 2, kRows, kModel, kWindow, kHistory, kBeacon, kRepair, kSymbol = 10 };
+  enum : std::uint8_t { kPage = 2, kRows, kModel, kWindow, kHistory, kBeacon, kRepair, kSymbol = 10, kTable };
   switch (kind) {
     case kReport:
       read_report(body, events);
@@ -215,7 +222,11 @@ std::string read_frame(std::uint64_t kind, Cursor body, std::vector<recording::E
     case kManifest:
       return "manifests";
     case kSymbol:
+      read_symbol(body, events);
       return "live_code";
+    case kTable:
+      events.emplace_back(recording::TableAired{body.varint()});
+      return "models";
     default:
       return "other";
   }

@@ -289,6 +289,14 @@ struct RowsAired {
   std::uint32_t group = 0;
   std::vector<std::uint32_t> ids;  ///< Ascending.
 };
+struct TableAired {
+  std::uint64_t groups = 0;
+};
+/// One of the live code's first stripe, which stands for all.
+struct SymbolAired {
+  std::uint32_t table = 0;
+  std::uint32_t index = 0;
+};
 struct BeaconAired {
   Duration cycle{};
 };
@@ -310,6 +318,6 @@ using Event =
                  SilenceBegan, SilenceEnded, Usage, BatchEnded, ReadBack, PacketAired, BlockAired,
                  ReportAired, PageAired, BeaconAired, AirTotals, ServersBack, RowsAired, StillInGap,
                  ProbeBegan, PricesResumed, RepairAired, RepairAnnounced, ReportRepaired, DeafnessChanged,
-                 ValuesAired, SumAired, PageOpenedOrClosed, PublisherStopped>;
+                 ValuesAired, SumAired, PageOpenedOrClosed, PublisherStopped, TableAired, SymbolAired>;
 
 }  // namespace kestrel::lab::recording

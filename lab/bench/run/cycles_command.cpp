@@ -56,6 +56,8 @@ void print_cycles(const std::filesystem::path& capture, const std::set<std::uint
       },
       [&](const recording::PageAired& page) { current->meter->aired(page, current->ended); },
       [&](const recording::PageOpenedOrClosed& change) { current->meter->told(change); },
+      [&](const recording::TableAired& table) { current->meter->aired(table); },
+      [&](const recording::SymbolAired& symbol) { current->meter->aired(symbol, current->ended); },
       [&](const recording::RowsAired& rows) { current->meter->aired(rows, current->ended); });
   for (const auto& [number, lineage] : lineages) {
     for (recording::Time at = lineage.began; at <= lineage.ended; at += 1s) {

@@ -20,7 +20,8 @@ constexpr std::array kMarkets = {Market{"market", "market", 64, 49.1, 10.6, 10, 
                                  Market{"wide-60mb", "wide", 60, 54.5, 9.8, 10, 150},
                                  Market{"registry", "registry", 64, 75, 14.8, 10, 200},
                                  Market{"brief", "brief", 64, 190.2, 18.5, 10, 400},
-                                 Market{"sealed", "sealed", 64, 350.5, 89.2, 2, 400}};
+                                 Market{"sealed", "sealed", 64, 350.5, 89.2, 2, 400},
+                                 Market{"vault", "vault", 64, 236, 24, 5, 400}};
 
 constexpr std::array kTraffics = {Traffic{"steady"}, Traffic{"heavy", 1.5}, Traffic{"burst", 1, true}};
 
@@ -30,6 +31,8 @@ constexpr std::array kSkies = {Sky{"clear"},
                                Sky{"bursts-200ms", Weather::kLongBursts, 0.01, "steady"},
                                Sky{"loss-5", Weather::kClear, 0.05, "steady"},
                                Sky{"loss-7", Weather::kClear, 0.07, "steady"},
+                               Sky{"loss-10", Weather::kClear, 0.1, "steady"},
+                               Sky{"loss-20", Weather::kClear, 0.2, "steady"},
                                Sky{"storm", Weather::kStorm, 0.01, "steady", kLargestCrowd, 400},
                                Sky{"fade-250ms", Weather::kQuarterSecondFade, 0.01, "burst"},
                                Sky{"fade-500ms", Weather::kHalfSecondFade, 0.01, "burst"}};

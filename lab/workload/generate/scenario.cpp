@@ -58,6 +58,7 @@ const std::map<std::string, Scenario>& scenarios() {
         .hot_watch_share = 0.5,
         .weather = Weather::kMostlyBursts,
         .tail_seconds = 400}},
+      {"vault", {.dataset = Dataset::kVault, .hot_watch_share = 0.5, .tail_seconds = 600}},
       {"sealed", {.dataset = Dataset::kSealed, .hot_watch_share = 0.5, .tail_seconds = 600}},
       {"consolidated",
        {.dataset = Dataset::kConsolidated,

@@ -7,7 +7,16 @@
 
 namespace kestrel::lab::generate {
 
-enum class Dataset : std::uint8_t { kMarket, kHostile, kWide, kRegistry, kBrief, kSealed, kConsolidated };
+enum class Dataset : std::uint8_t {
+  kMarket,
+  kHostile,
+  kWide,
+  kRegistry,
+  kBrief,
+  kSealed,
+  kVault,
+  kConsolidated
+};
 enum class Weather : std::uint8_t {
   kClear,
   kBurstyLoss,

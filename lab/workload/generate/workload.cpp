@@ -8,6 +8,7 @@
 #include "lab/workload/generate/reads.h"
 #include "lab/workload/generate/registry.h"
 #include "lab/workload/generate/sealed.h"
+#include "lab/workload/generate/vault.h"
 #include "lab/workload/generate/wide.h"
 
 namespace kestrel::lab::generate {
@@ -23,6 +24,8 @@ std::unique_ptr<Source> source_of(const Scenario& scenario) {
       return registry_source(scenario);
     case Dataset::kBrief:
       return brief_source(scenario);
+    case Dataset::kVault:
+      return vault_source(scenario);
     case Dataset::kSealed:
       return sealed_source(scenario);
     default:

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 #include <functional>
+#include <span>
 #include <tuple>
 
 #include "base/record/basics.h"
@@ -72,28 +74,50 @@ unsigned Alphabet::width_of(std::size_t letters) const {
   return static_cast<unsigned>(std::bit_width(values - 1));
 }
 
+bool Alphabet::spells(std::string_view text) const {
+  return size_ == kAllLetters ||
+         std::ranges::all_of(text, [&](char letter) { return letters_[ranks_[code_of(letter)]] == letter; });
+}
+
 std::size_t Alphabet::packed_bits(std::size_t length) const {
   return length / limb_letters_ * limb_bits_ + width_of(length % limb_letters_);
 }
 
-std::string Alphabet::pack(std::string_view text) const {
-  if (size_ == kAllLetters) return std::string(text);
-  std::string packed;
+bool Alphabet::try_pack(std::string_view text, std::string& packed) const {
+  // No text packs to more than its length, and the last word is written whole.
+  packed.assign(text);
+  if (size_ == kAllLetters) return true;
   std::uint64_t pending = 0;
+  packed.append(sizeof pending, 0);
+  char* out = packed.data();
   unsigned bits = 0;
-  for (std::size_t at = 0; at < text.size(); at += limb_letters_) {
-    const std::string_view some = text.substr(at, limb_letters_);
+  unsigned strange = 0;
+  const std::uint64_t base = size_;
+  const auto add_limb = [&](const char* first, std::size_t count, unsigned width) {
     std::uint64_t limb = 0;
-    for (const char letter : some) {
+    for (const char letter : std::span(first, count)) {
       const std::uint8_t rank = ranks_[code_of(letter)];
-      if (letters_[rank] != letter) throw FormatError("a mask meets a letter outside its alphabet");
-      limb = limb * size_ + rank;
+      strange |= code_of(letters_[rank]) ^ code_of(letter);
+      limb = limb * base + rank;
     }
     pending |= limb << bits;
-    bits += some.size() == limb_letters_ ? limb_bits_ : width_of(some.size());
-    for (; bits >= 8; bits -= 8, pending >>= 8U) packed += static_cast<char>(pending);
-  }
-  if (bits > 0) packed += static_cast<char>(pending);
+    std::memcpy(out, &pending, sizeof pending);
+    bits += width;
+    out += bits / 8;
+    pending >>= bits / 8 * 8;
+    bits %= 8;
+  };
+  for (const auto [count, width] = std::pair(limb_letters_, limb_bits_); text.size() >= count;
+       text.remove_prefix(count))
+    add_limb(text.data(), count, width);
+  add_limb(text.data(), text.size(), width_of(text.size()));
+  packed.erase(out - packed.data() + (bits + 7) / 8);
+  return strange == 0;
+}
+
+std::string Alphabet::pack(std::string_view text) const {
+  thread_local std::string packed;
+  if (!try_pack(text, packed)) throw FormatError("a mask meets a letter outside its alphabet");
   return packed;
 }
 

@@ -27,10 +27,14 @@ class Alphabet {
   /// What every mask in this alphabet begins with: a byte that counts the letters, and then the letters. An
   /// alphabet of them all lists none.
   [[nodiscard]] std::string heading() const;
+  /// Whether it has all of a text's letters.
+  [[nodiscard]] bool spells(std::string_view text) const;
   [[nodiscard]] std::size_t packed_bits(std::size_t length) const;
 
   /// The lowest bit comes first. Throws FormatError for a letter that it lacks.
   [[nodiscard]] std::string pack(std::string_view text) const;
+  /// The same into a string whose storage is reused, but it returns false for such a letter.
+  bool try_pack(std::string_view text, std::string& packed) const;
   /// `text` has its length already. Throws FormatError if no text packs to those bits.
   void unpack(std::string_view packed, std::string& text) const;
   /// The heading, and then the XOR of two texts of one length, as they pack.

@@ -52,10 +52,8 @@ class FormChooser {
   }
 
   void mask_texts() {
-    for (const FieldEdits& field : fields_) {
-      // Texts that keep their length only by chance are not worth a column of their own.
-      if (2 * field.places.size() <= field.count) continue;
-      const std::optional<Alphabet> alphabet = alphabet_that_pays(field.places);
+    for (FieldIndex index = 0; FieldEdits & field : fields_) {
+      const std::optional<Alphabet> alphabet = choose_masks(index++, field);
       if (!alphabet) continue;
       for (const std::uint32_t place : field.places) {
         edits_[place].value = alphabet->mask(text_in(edits_[place].value), text_in(previous_[place]));
@@ -84,6 +82,19 @@ class FormChooser {
   }
 
  private:
+  /// Leaves the places that are to be masked, if any are.
+  std::optional<Alphabet> choose_masks(FieldIndex index, FieldEdits& field) const {
+    if (const auto asked = forms_.alphabets.find(index); asked != forms_.alphabets.end()) {
+      std::erase_if(field.places, [&](std::uint32_t place) {
+        return !asked->second.spells(text_in(edits_[place].value)) ||
+               !asked->second.spells(text_in(previous_[place]));
+      });
+      return asked->second;
+    }
+    // Texts that keep their length only by chance are not worth a column of their own.
+    return 2 * field.places.size() > field.count ? alphabet_that_pays(field.places) : std::nullopt;
+  }
+
   [[nodiscard]] bool is_free(std::size_t place) const {
     return (forms_.whole & only(layout_.group_of(edits_[place].field))) == 0;
   }

@@ -18,6 +18,14 @@ class IdFilter {
   explicit IdFilter(std::size_t count = 0)
       : words_(std::bit_ceil(std::clamp(count * kWordsPerId, kFewestWords, kMostWords))) {}
 
+  /// One that passes every id.
+  static IdFilter of_all() {
+    IdFilter filter;
+    std::ranges::fill(filter.words_, UINT64_MAX);
+    std::swap(filter.lowest_, filter.highest_);
+    return filter;
+  }
+
   void add(RecordId id) {
     words_[id / 64 & (words_.size() - 1)] |= std::uint64_t{1} << id % 64;
     lowest_ = std::min(lowest_, id);

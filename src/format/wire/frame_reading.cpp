@@ -100,6 +100,8 @@ Frame read_repair(Reader& in) {
 
 Frame read_symbol(Reader& in) { return SymbolFrame{in.rest()}; }
 
+Frame read_table(Reader& in) { return TableFrame{in.rest()}; }
+
 Frame read_manifest_frame(Reader& in) { return read_manifest(in); }
 
 Frame read_page(Reader& in) {
@@ -214,8 +216,9 @@ Frame read_beacon(Reader& in) {
 }
 
 /// A frame's kind on air is one more than its place here, and in Frame.
-constexpr std::array kReaders{read_report,  read_page,   read_rows,   read_model,          read_window,
-                              read_history, read_beacon, read_repair, read_manifest_frame, read_symbol};
+constexpr std::array kReaders{read_report,         read_page,    read_rows,   read_model,
+                              read_window,         read_history, read_beacon, read_repair,
+                              read_manifest_frame, read_symbol,  read_table};
 static_assert(kReaders.size() == std::variant_size_v<Frame>);
 
 template <typename Kind>

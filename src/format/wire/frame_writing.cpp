@@ -58,6 +58,8 @@ void put(Writer& out, const RepairFrame& frame) {
 
 void put(Writer& out, const SymbolFrame& frame) { out.raw(frame.bytes); }
 
+void put(Writer& out, const TableFrame& frame) { out.raw(frame.bytes); }
+
 void put(Writer& out, const ManifestFrame& frame) { write_manifest(out, frame); }
 
 void put_heading(Writer& out, const PageFrame& frame) {

@@ -179,7 +179,7 @@ struct HistoryFrame {
 /// How some groups air, or the hot records. The keys and the first group each have one to themselves. Pages
 /// air in the order of their numbers.
 struct DiskPlan {
-  enum class Kind : std::uint8_t { kPages, kHotRecords, kRows };
+  enum class Kind : std::uint8_t { kPages, kHotRecords, kRows, kLive };
   Kind kind = Kind::kPages;
   GroupSet groups = 0;
   std::uint64_t bytes = 0;  ///< Of all their pages.
@@ -213,6 +213,11 @@ struct BeaconFrame {
   std::vector<Ancestor> ancestors;  ///< The latest few of its lineage's.
 
   [[nodiscard]] PageNumber open_pages() const { return page_count - closed_pages; }
+  [[nodiscard]] GroupSet live_groups() const {
+    GroupSet groups = 0;
+    for (const DiskPlan& disk : disks) groups |= disk.kind == DiskPlan::Kind::kLive ? disk.groups : 0;
+    return groups;
+  }
 };
 
 /// One symbol of the live code. Its frame must fit the body of one packet.
@@ -220,8 +225,13 @@ struct SymbolFrame {
   ByteView bytes;
 };
 
+/// The layout of the live code's table.
+struct TableFrame {
+  ByteView bytes;
+};
+
 using Frame = std::variant<ReportFrame, PageFrame, RowsFrame, ModelFrame, WindowFrame, HistoryFrame,
-                           BeaconFrame, RepairFrame, ManifestFrame, SymbolFrame>;
+                           BeaconFrame, RepairFrame, ManifestFrame, SymbolFrame, TableFrame>;
 
 /// Appends the frame's kind, length and body.
 void write_frame(Bytes& payload, const Frame& frame);

@@ -20,7 +20,8 @@ struct Bookmark {
   static Bookmark read(ByteView bytes);
   [[nodiscard]] Bytes write() const;
 
-  std::array<Turn, 2> turns;  ///< Of the quick disk and the flat disk.
+  std::array<Turn, 3> turns;  ///< Of the quick disk, the flat disk and the live code, whose pages are steps.
+  std::uint32_t table = 0;    ///< The name of the live code's.
   Version old_values = 0;     ///< Those of the versions up to this one have aired.
   Duration row_wait{};        ///< The longest that a record which airs as a row has waited on air.
 };

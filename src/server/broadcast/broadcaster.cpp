@@ -508,8 +508,10 @@ std::size_t Broadcaster::report_room() const {
 }
 
 report_codec::Forms Broadcaster::report_forms() const {
+  report_codec::Forms forms = parts_->schedule.report_forms();
   // Updates come before snapshots, and a longer queue would turn some away.
-  return {.shortest = parts_->backlog() > kMostBacklog / 2, .whole = parts_->schedule.wanted_whole()};
+  forms.shortest = parts_->backlog() > kMostBacklog / 2;
+  return forms;
 }
 
 void Broadcaster::change_settings(AirSettings settings) {

@@ -16,7 +16,7 @@ class Disks : public testing::Test {
  public:
   Disks() {
     models.maintain(now, true, {}, 10'000, 1'000'000);
-    disks.take_stock(1s, 1'000'000);
+    disks.take_stock(1s, {.terminal_cache_bytes = 1'000'000}, false);
     disks.start({}, now);
   }
 
@@ -60,13 +60,13 @@ TEST_F(Disks, OneThatHadNextToNoAirWaitsNoLongerThanATurnForIt) {
 }
 
 TEST_F(Disks, AGroupThatGoesOverToRowsLeavesNoSlicesOnItsDisk) {
-  disks.follow({.disk_air = {10, 10, 10}, .periods = {1s, 1s, 10'000s}});
+  disks.follow({.disk_air = {10, 10, 10, 10}, .periods = {1s, 1s, 1s, 10'000s}});
   for (int works = 0; slices_in(kFirstGroup, 1) == 0; ++works) ASSERT_LT(works, 1000);
   disks.committed(
       Layout(store.schema()),
       commit(store,
              {{Command::Kind::kSet, numbered_key(1), {{kBid, std::int64_t{7}}, {kAsk, std::int64_t{8}}}}}));
-  disks.take_stock(1s, 1);
+  disks.take_stock(1s, {.terminal_cache_bytes = 1}, false);
   EXPECT_EQ(slices_in(kFirstGroup, 1000), 0);
 }
 

@@ -49,6 +49,8 @@ std::vector<Bytes> write_slices(const std::map<GroupIndex, GroupCoder>& coders, 
 /// Records of live pages, by ascending id, with those pages.
 struct RowChoice {
   RowChoice(const store::Store& store, std::vector<RecordId> chosen);
+  /// None yet.
+  explicit RowChoice(Version at) : version(at) {}
 
   Version version;
   std::vector<RecordId> ids;

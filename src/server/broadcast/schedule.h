@@ -3,6 +3,7 @@
 
 #include <numeric>
 
+#include "format/report_codec/forms.h"
 #include "server/broadcast/history.h"
 #include "server/broadcast/hot_disk.h"
 #include "server/broadcast/page_disks.h"
@@ -49,7 +50,7 @@ class Schedule {
   /// Fills in the cycle, the disks and how far back old values will air.
   void describe(wire::BeaconFrame& beacon) const;
   [[nodiscard]] bool airs_all_old_values() const { return plan_.history.groups == ~GroupSet{0}; }
-  [[nodiscard]] GroupSet wanted_whole() const { return disks_.wanted_whole(); }
+  [[nodiscard]] report_codec::Forms report_forms() const;
   [[nodiscard]] const Outlook& outlook() const { return plan_.outlook; }
   /// What it takes to air every page once. It is zero until the pages have been sized up.
   [[nodiscard]] double market_bytes() const {
@@ -98,6 +99,7 @@ class Schedule {
   double free_air_ = 1;
 
   std::size_t window_cursor_ = 0;
+  live_code::TableName announced_table_ = 0;
 };
 
 }  // namespace kestrel::broadcast

@@ -118,6 +118,11 @@ Version CachePolicy::oldest_hold(Section section, Version from) const {
   return oldest;
 }
 
+void CachePolicy::hold_for_symbols(Section section, Version version) {
+  symbols_from_.fill(kNever);
+  symbols_from_[section] = version;
+}
+
 Version CachePolicy::spare_through(Section section, Keep keep) const {
   const ReportRing& ring = rings_[section];
   if (keep == Keep::kNothing) return ring.head();
@@ -125,7 +130,7 @@ Version CachePolicy::spare_through(Section section, Keep keep) const {
   const Version through = ring.head() - std::min(ring.head(), lag);
   if (keep == Keep::kForPagesInFlight) return through;
   if (keep == Keep::kForSnapshots) return std::min(through, oldest_hold(section));
-  return std::min({through, oldest_hold(section), ring.last_before_window()});
+  return std::min({through, oldest_hold(section), symbols_from_[section], ring.last_before_window()});
 }
 
 bool CachePolicy::has_old_values(Section section, Version since) const {
@@ -235,6 +240,16 @@ void CachePolicy::drop_spare_old_values() {
   old_values_.drop_through(holds_.empty() ? rings_[kFirstSection].head() : std::ranges::min(holds_));
 }
 
+void CachePolicy::renew_solved_pages() {
+  for (const Section section : kSections) {
+    const GroupSet groups = disks_.live_groups() & groups_of(section) & layout_.all_groups();
+    const Version target = std::min(rings_[section].head(), oldest_page_hold(section));
+    const Version before = target - std::min(target, disks_.versions_in(disks_.cycle() / 2));
+    if (groups != 0 && before > rings_[section].start() && recoder_.has_room())
+      recoder_.start(groups, before, target);
+  }
+}
+
 void CachePolicy::tidy(std::size_t bytes, Instant now) {
   budget_ = bytes;
   const bool recoded = recoder_.collect();
@@ -248,6 +263,7 @@ void CachePolicy::tidy(std::size_t bytes, Instant now) {
       std::min(rings_[kFirstSection].tail(), holds_.empty() ? kNever : std::ranges::min(holds_)));
   if (recoding_.shortfall(recoding_room(), layout_.all_groups()) > 0) drop_spare_old_values();
   if (recoder_.has_room() && !short_of_time_) recoding_.start(recoder_, recoding_room());
+  if (!short_of_time_) renew_solved_pages();
   if (now - models_swept_ < kModelSweepInterval) return;
   models_swept_ = now;
   pages_.forget_unused_models();
@@ -318,6 +334,11 @@ void CachePolicy::give_up(Saving saving, std::size_t bytes, Instant now) {
       return;
     case Saving::kHoles:
       return close_holes(now);
+    case Saving::kUnairedPages:
+      return evict(disks_.live_groups(), OwnMarket::Claim::kNone, now);
+    case Saving::kSymbols:
+      for (const Section section : kSections) trim(section);
+      return;
     case Saving::kOtherPages:
       return evict(groups_of(kOtherSection) & ~with_prices_, now);
     case Saving::kFirstGroupPages:

@@ -41,6 +41,7 @@ void LocalCache::extend(Schema later) {
 void LocalCache::hear(const wire::BeaconFrame& beacon) {
   page_count_ = std::max(page_count_, beacon.page_count);
   disks_.hear(beacon);
+  if (disks_.live_groups() == 0) tracked_.live().clear();
 }
 
 void LocalCache::apply(Section section, const repair::StreamRecord& record,
@@ -136,6 +137,10 @@ bool LocalCache::take(const wire::RowsFrame& frame) {
   return tracked_.take(frame);
 }
 
+void LocalCache::take(const wire::SymbolFrame& frame) {
+  tracked_.live().take(live_code::read_symbol(frame.bytes));
+}
+
 void LocalCache::take(const wire::WindowFrame& frame) {
   if (frame.group >= layout_.group_count()) return;
   tracked_.items().revalidate(frame);
@@ -179,7 +184,7 @@ std::size_t LocalCache::tracked_bytes(std::size_t unwatched) const {
 
 std::size_t LocalCache::memory_bytes(std::size_t unwatched) const {
   return reader_.memory_bytes() + followed_.memory_bytes() + key_places_.memory_bytes() +
-         tracked_bytes(unwatched) + policy_.memory_bytes();
+         tracked_bytes(unwatched) + live().memory_bytes() + policy_.memory_bytes();
 }
 
 void LocalCache::tidy(std::size_t bytes, std::size_t unwatched, Instant now) {
@@ -196,10 +201,36 @@ void LocalCache::tidy(std::size_t bytes, std::size_t unwatched, Instant now) {
     const std::size_t allowance = tight ? 0 : watch_allowance(policy_.share());
     keys.shed((allowance - std::min(allowance, watched)) / key_bytes);
   }
-  policy_.tidy(bytes - std::min(bytes, memory_bytes(unwatched) - policy_.memory_bytes()), now);
+  solved_.work(policy_.share() / 3 * 2, now);
+  hold_for_symbols();
+  const std::size_t others = memory_bytes(unwatched) - policy_.memory_bytes();
+  policy_.tidy(bytes - std::min(bytes, others), now);
+}
+
+void LocalCache::hold_for_symbols() {
+  policy_.hold_for_symbols(live().section(disks_.live_groups()), live().oldest());
+}
+
+void LocalCache::give_up_symbols(Saving saving, std::size_t bytes, Instant now) {
+  // Of the cache: what is evicted at once, since each eviction visits every strand, and what strands may take
+  // ahead of pages.
+  constexpr std::size_t kEvictedDivisor = 256;
+  constexpr std::size_t kStrandsDivisor = 4;
+  LiveTable& table = tracked_.live();
+  const auto held = [&] { return table.memory_bytes() + policy_.memory_bytes(); };
+  const std::size_t most = held() - std::min(held(), bytes);
+  while (held() > most && table.evict(policy_.share() / kEvictedDivisor)) {
+    tracked_.catch_up();
+    hold_for_symbols();
+    policy_.give_up(Saving::kSymbols, 0, now);
+  }
+  if (held() <= most) return;
+  table.shrink_strands(std::max(table.strand_bytes() - std::min(table.strand_bytes(), held() - most),
+                                saving == Saving::kSymbols ? policy_.share() / kStrandsDivisor : 0));
 }
 
 void LocalCache::give_up(Saving saving, std::size_t bytes, Instant now) {
+  if (saving == Saving::kSymbols || saving == Saving::kStrands) return give_up_symbols(saving, bytes, now);
   if (saving != Saving::kRecentRecords) return policy_.give_up(saving, bytes, now);
   tracked_.keys().shed(0);
   pages_.forget_unused_models();

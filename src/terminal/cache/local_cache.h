@@ -6,6 +6,7 @@
 #include "terminal/cache/field_counts.h"
 #include "terminal/cache/followed_pages.h"
 #include "terminal/cache/key_places.h"
+#include "terminal/cache/solved_pages.h"
 #include "terminal/cache/tracked_records.h"
 #include "terminal/types/terminal_types.h"
 
@@ -54,6 +55,8 @@ class LocalCache {
   void take(const wire::HistoryFrame& frame) {
     old_values_.take(frame, std::max(rings_[kFirstSection].tail(), rings_[kOtherSection].tail()));
   }
+  void take(const wire::TableFrame& frame) { tracked_.live().take(frame); }
+  void take(const wire::SymbolFrame& frame);
   /// Returns whether the model is new. Throws NewerFormat too, having changed nothing.
   bool take(const wire::ModelFrame& frame);
 
@@ -85,6 +88,7 @@ class LocalCache {
   [[nodiscard]] std::size_t memory_bytes(std::size_t unwatched) const;
 
   [[nodiscard]] TrackedRecords& tracked() { return tracked_; }
+  [[nodiscard]] const LiveTable& live() const { return tracked_.live(); }
   [[nodiscard]] FollowedPages& followed() { return followed_; }
   [[nodiscard]] KeyPlaces& key_places() { return key_places_; }
   [[nodiscard]] const KeyPlaces& key_places() const { return key_places_; }
@@ -106,6 +110,8 @@ class LocalCache {
   [[nodiscard]] std::size_t bytes_per_key() const;
 
  private:
+  void hold_for_symbols();
+  void give_up_symbols(Saving saving, std::size_t bytes, Instant now);
   [[nodiscard]] bool scan_needs(const KeyRange& range) const;
   /// Follows a page of keys that a scan waits for, or that comes too late for the ring with a key that is
   /// wanted.
@@ -127,6 +133,7 @@ class LocalCache {
   FollowedPages followed_{rings_[kFirstSection]};
   TrackedRecords tracked_{layout_, reader_, lookup_, rings_};
   KeyPlaces key_places_;
+  SolvedPages solved_{layout_, reader_, pages_, policy_.own_market(), tracked_.live()};
   std::size_t keyless_items_ = 0;
   std::set<PageNumber> scanned_pages_;
   std::vector<std::string> scan_needs_;

@@ -53,6 +53,10 @@ class TrackedItems {
   /// Those that are lacking in one group, among the ids from `first` up to `end`.
   [[nodiscard]] std::vector<ItemPlace> lacking(GroupIndex group, RecordId first, RecordId end) const;
   [[nodiscard]] const std::set<RecordId>& lacking_ids() const { return lacking_; }
+  /// Whether a held item lacks any of these groups.
+  [[nodiscard]] bool lacks(RecordId id, GroupSet groups) const {
+    return (items_.at(id).lacking() & groups) != 0;
+  }
 
   /// Keeps the copies that fill a lack. One that is older than the ring starts a log of its item's edits, by
   /// which the next can be brought forward.

@@ -11,6 +11,7 @@ constexpr std::size_t kRetriedAtOnce = 256;
 }  // namespace
 
 void TrackedRecords::fetch(std::vector<ItemPlace> places) {
+  live_.hurry();
   std::ranges::sort(places);
   places.erase(std::unique(places.begin(), places.end()), places.end());
   std::vector<ItemCopy> copies = lookup_.copy_items(places);
@@ -62,6 +63,7 @@ void TrackedRecords::retry_some() {
 void TrackedRecords::catch_up() {
   retry_some();
   catch_up_keys();
+  live_.supply();
   if (!items_.catch_up()) retry();
 }
 

@@ -91,6 +91,8 @@ Pending describe_wait(const Read& read, const LocalCache& cache, const wire::Bea
   } else if (!airings.empty()) {
     expected = *airings.rbegin() + pace.turns_left(loss.scattered) - pace.turns_left(0);
   }
+  if (!all_hot && !shortfall.keys_unknown)
+    expected = cache.live().turns_until(shortfall.sample).value_or(expected);
   pending.expected_wait = from_seconds(seconds(period) * expected);
   if (between_skips && *between_skips < period) {
     pending.condition = Condition::kWeakSignal;

@@ -1,0 +1,1 @@
+kestrel_part(live_code LINKS kestrel_wire)

@@ -1,0 +1,180 @@
+#include "format/live_code/strand.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "format/wire/galois.h"
+
+namespace kestrel::live_code {
+namespace {
+
+/// Memory grows by this many shares at a time, since doubling would waste a third of it.
+constexpr std::size_t kSharesAtOnce = 4;
+
+/// Gives an equation for each of the first `wanted` unknowns, with that unknown alone. It is empty if the
+/// unknown is not determined.
+std::vector<Bytes> eliminate(std::vector<Bytes> equations, std::size_t wanted, std::size_t unknowns) {
+  std::vector<Bytes> solved(wanted);
+  for (std::size_t unknown = unknowns; unknown-- > 0;) {
+    const auto found = std::ranges::find_if(equations, [&](const Bytes& each) { return each[unknown] != 0; });
+    if (found == equations.end()) continue;
+    Bytes pivot(found->size());
+    wire::add_multiple(wire::field_inverse((*found)[unknown]), *found, pivot);
+    equations.erase(found);
+    for (std::vector<Bytes>* others : {&equations, &solved}) {
+      for (Bytes& other : *others) {
+        if (!other.empty() && other[unknown] != 0) wire::add_multiple(other[unknown], pivot, other);
+      }
+    }
+    if (unknown < wanted) solved[unknown] = std::move(pivot);
+  }
+  for (const Bytes& spare : equations) {
+    if (std::ranges::max(spare) != 0) throw FormatError("the live code's symbols contradict the reports");
+  }
+  for (Bytes& equation : solved) {
+    if (!equation.empty() &&
+        std::cmp_not_equal(std::ranges::count(std::span(equation).first(wanted), 0) + 1, wanted))
+      equation.clear();
+  }
+  return solved;
+}
+
+}  // namespace
+
+std::size_t Strand::place_of(SymbolIndex symbol) const {
+  return std::ranges::find_if(shares_, [&](Share share) { return share.symbol == symbol; }) - shares_.begin();
+}
+
+void Strand::add(SymbolIndex symbol, Version version, ByteView share) {
+  if (held_[symbol]) {
+    if (shares_[place_of(symbol)].version >= version) return;
+    drop(SymbolSet().set(symbol));
+  }
+  if (shares_.size() == shares_.capacity()) {
+    shares_.reserve(shares_.size() + kSharesAtOnce);
+    bytes_.reserve(shares_.capacity() * record_bytes_);
+  }
+  held_.set(symbol);
+  shares_.push_back({version, symbol});
+  bytes_.insert(bytes_.end(), share.begin(), share.end());
+}
+
+void Strand::drop(SymbolSet symbols) {
+  std::size_t kept = 0;
+  for (std::size_t place = 0; place < shares_.size(); ++place) {
+    if (symbols[shares_[place].symbol]) continue;
+    if (kept != place) std::ranges::copy(bytes_at(place), bytes_at(kept).begin());
+    shares_[kept++] = shares_[place];
+  }
+  shares_.resize(kept);
+  bytes_.resize(kept * record_bytes_);
+  held_ &= ~symbols;
+  for (UnknownChange& change : unknowns_) change.lacked_by &= held_;
+  std::erase_if(unknowns_, [](const UnknownChange& change) { return change.lacked_by.none(); });
+}
+
+void Strand::drop_before(Version version) {
+  SymbolSet early;
+  for (const Share share : shares_) {
+    if (share.version < version) early.set(share.symbol);
+  }
+  if (early.any()) drop(early);
+}
+
+void Strand::patch(SymbolIndex row, Version version, ByteView change) {
+  for (std::size_t place = 0; place < shares_.size(); ++place) {
+    if (shares_[place].version >= version) continue;
+    const std::uint8_t factor = shape_.coefficient(shares_[place].symbol, row);
+    if (factor != 0) wire::add_multiple(factor, change, bytes_at(place));
+  }
+}
+
+void Strand::patch_unknown(SymbolIndex row, Version version) {
+  UnknownChange change{row};
+  for (const Share share : shares_) {
+    if (share.version < version && shape_.coefficient(share.symbol, row) != 0)
+      change.lacked_by.set(share.symbol);
+  }
+  // Changes that the same shares lack add up to one unknown.
+  if (change.lacked_by.none() || std::ranges::count(unknowns_, change) != 0) return;
+  unknowns_.push_back(change);
+  if (unknowns_.size() > shape_.parity) drop(unknowns_.front().lacked_by);
+}
+
+void Strand::reach(Version version) {
+  for (Share& share : shares_) share.version = std::max<Version>(share.version, version);
+}
+
+Version Strand::oldest() const {
+  Version oldest = UINT64_MAX;
+  for (const Share share : shares_) oldest = std::min<Version>(oldest, share.version);
+  return oldest;
+}
+
+std::optional<Strand::Record> Strand::record(SymbolIndex row) const {
+  const auto is_lacked = [&](const UnknownChange& change) { return change.lacked_by[row]; };
+  if (!held_[row] || std::ranges::any_of(unknowns_, is_lacked)) return std::nullopt;
+  const std::size_t place = place_of(row);
+  return Record{shares_[place].version, ByteView(bytes_).subspan(place * record_bytes_, record_bytes_)};
+}
+
+bool Strand::is_whole() const {
+  SymbolSet known = held_;
+  for (const UnknownChange& change : unknowns_) known &= ~change.lacked_by;
+  return (~known << (kMostSymbols - shape_.rows)).none();
+}
+
+std::vector<Bytes> Strand::equations(std::span<const SymbolIndex> missing) {
+  const auto is_known = [&](SymbolIndex symbol) {
+    return symbol < shape_.rows && !std::ranges::binary_search(missing, symbol);
+  };
+  std::vector<SymbolIndex> known;
+  std::vector<const std::uint8_t*> known_bytes;
+  for (std::size_t place = 0; place < shares_.size(); ++place) {
+    if (!is_known(shares_[place].symbol)) continue;
+    known.push_back(shares_[place].symbol);
+    known_bytes.push_back(bytes_at(place).data());
+  }
+  std::vector<Bytes> equations;
+  Bytes factors(known.size());
+  for (std::size_t place = 0; place < shares_.size(); ++place) {
+    const SymbolIndex symbol = shares_[place].symbol;
+    if (is_known(symbol)) continue;
+    const auto factor_of = [&](SymbolIndex row) { return shape_.coefficient(symbol, row); };
+    Bytes& equation = equations.emplace_back();
+    std::ranges::transform(missing, std::back_inserter(equation), factor_of);
+    for (const auto& [row, lacked_by] : unknowns_) equation.push_back(lacked_by[symbol] ? factor_of(row) : 0);
+    Writer(equation).raw(bytes_at(place));
+    std::ranges::transform(known, factors.begin(), factor_of);
+    if (!known.empty()) wire::add_multiples(factors, known_bytes, std::span(equation).last(record_bytes_));
+  }
+  return equations;
+}
+
+bool Strand::solve() {
+  const Version version = oldest();
+  if (shares_.size() < shape_.rows ||
+      std::ranges::any_of(shares_, [&](Share share) { return share.version != version; }))
+    return false;
+  std::vector<SymbolIndex> missing;
+  for (std::size_t row = 0; row < shape_.rows; ++row) {
+    if (!record(static_cast<SymbolIndex>(row))) missing.push_back(static_cast<SymbolIndex>(row));
+  }
+  const std::vector<Bytes> solved =
+      eliminate(equations(missing), missing.size(), missing.size() + unknowns_.size());
+  const bool has_all = std::ranges::none_of(solved, &Bytes::empty);
+  SymbolSet spent = has_all ? ~SymbolSet() << shape_.rows : SymbolSet();
+  for (std::size_t place = 0; place < missing.size(); ++place) spent[missing[place]] = !solved[place].empty();
+  drop(spent);
+  for (std::size_t place = 0; place < missing.size(); ++place) {
+    if (spent[missing[place]]) add(missing[place], version, ByteView(solved[place]).last(record_bytes_));
+  }
+  return has_all;
+}
+
+std::size_t Strand::memory_bytes() const {
+  return sizeof(*this) + shares_.capacity() * sizeof(Share) + bytes_.capacity() +
+         unknowns_.capacity() * sizeof(UnknownChange);
+}
+
+}  // namespace kestrel::live_code

@@ -1,0 +1,177 @@
+// A market of noise that is far beyond the cache, and airs in the live code.
+#include "terminal/core/test_rig.h"
+
+namespace kestrel::terminal_testing {
+namespace {
+
+GroupSet live_groups_of(const Rig& rig) {
+  return wire::BeaconFrame{.disks = rig.broadcaster.status().disks}.live_groups();
+}
+
+class LiveCode : public testing::Test {
+ protected:
+  static constexpr std::size_t kRecords = 60'000;
+  static constexpr std::size_t kBytes = 100;
+
+  LiveCode() {
+    rig.traffic = [this] {
+      std::vector<Command> commands = also();
+      for (std::string& key : rig.some_keys(updates, kRecords))
+        commands.push_back(set_name(std::move(key), noise(rig.random, kBytes)));
+      return commands;
+    };
+    use_packets_of(1500);
+    rig.run(20s);
+  }
+
+  void use_packets_of(std::size_t bytes) {
+    rig.broadcaster.change_settings({.rate_bits_per_second = 4'000'000,
+                                     .max_packet_bytes = bytes,
+                                     .terminal_cache_bytes = 2'000'000,
+                                     .live_code = broadcast::LiveCodeUse::kAlways});
+  }
+  [[nodiscard]] double planned_wait() const { return seconds(rig.broadcaster.status().outlook.record_wait); }
+  core::Query portfolio() { return {.keys = rig.some_keys(40, kRecords)}; }
+
+  /// In seconds. `meanwhile` is called a third of the way through.
+  double wait_for(
+      const core::Query& query, const std::function<void()>& meanwhile = [] {}) {
+    const Instant start = rig.now;
+    const core::ReadId read = rig.terminal->open(query);
+    if (!rig.await(read, from_seconds(planned_wait() / 3))) {
+      meanwhile();
+      EXPECT_TRUE(rig.await(read, 120s)) << rig.pending.reason;
+    }
+    rig.terminal->close(read);
+    return seconds(rig.now - start);
+  }
+
+  Rig rig{noisy_store(kRecords, kBytes), 2'000'000};
+  std::size_t updates = 6;
+  std::function<std::vector<Command>()> also = [] { return std::vector<Command>(); };
+};
+
+TEST_F(LiveCode, AReadWaitsAsPlannedAndLossCostsLittleMoreThanItsShare) {
+  ASSERT_EQ(live_groups_of(rig) & only(kNames), only(kNames));
+  const double clear = wait_for(portfolio());
+  EXPECT_NEAR(clear, planned_wait(), planned_wait() / 4);
+  rig.loss = 0.1;
+  EXPECT_LT(wait_for(portfolio()), clear * 1.5);
+}
+
+TEST_F(LiveCode, AWaitingReadIsToldHowLongItHasLeft) {
+  Instant expected;
+  const double wait = wait_for(portfolio(), [&] { expected = rig.now + rig.pending.expected_wait; });
+  EXPECT_NEAR(seconds(rig.now - expected), 0, wait / 5);
+}
+
+TEST_F(LiveCode, ARepairedGapCostsOnlyItsOwnTime) {
+  EXPECT_LT(wait_for(portfolio(), [&] { rig.black_out(300ms); }), planned_wait() * 1.3);
+}
+
+TEST_F(LiveCode, NothingFromBeforeAnAbandonedGapIsSolvedWith) {
+  updates = 30;
+  for (int read = 0; read < 3; ++read) wait_for(portfolio(), [&] { rig.black_out(25s); });
+}
+
+TEST_F(LiveCode, ListingsRemovalsMovesAndValuesThatDoNotFitAreAnsweredRightly) {
+  core::Query query = portfolio();
+  for (std::size_t place = 0; place < 10; ++place) query.keys.push_back(query.keys[place] + "+7");
+  also = [&] {
+    const std::vector<std::string> keys = rig.some_keys(2, kRecords);
+    return std::vector{delete_key(keys[0]), set_name(keys[1], noise(rig.random, kBytes + 1))};
+  };
+  for (std::size_t place = 0; place < 10; ++place) {
+    std::vector commands{delete_key(query.keys[10 + place]), set_name(query.keys[20 + place], "short")};
+    for (int number = 0; number < 60; ++number)
+      commands.push_back(
+          set_name(fmt::format("{}+{}", query.keys[place], number), noise(rig.random, kBytes)));
+    rig.commit_now(commands);
+  }
+  rig.run(5s);
+  ASSERT_NE(live_groups_of(rig), 0U);
+  EXPECT_LT(wait_for(query), planned_wait() * 1.5);
+}
+
+TEST_F(LiveCode, OtherRecordsChangesThatAreNoMasksCostOnlyAFewSymbols) {
+  const double wait = wait_for(portfolio(), [&] {
+    std::vector<Command> commands;
+    for (std::string& key : rig.some_keys(800, kRecords)) commands.push_back(delete_key(std::move(key)));
+    rig.commit_now(commands);
+  });
+  EXPECT_LT(wait, planned_wait() * 1.3);
+}
+
+TEST_F(LiveCode, AReadGoesOnThroughATakeoverAndANewField) {
+  const double wait = wait_for(portfolio(), [&] {
+    rig.broadcaster.take_over(2, rig.store.version() - 2, rig.now);
+    rig.add_field("volume");
+  });
+  EXPECT_LT(wait, planned_wait() * 1.4);
+}
+
+TEST_F(LiveCode, ASnapshotIsTakenBackFromSolvedRecords) {
+  core::Query query = portfolio();
+  query.pin = rig.pin();
+  ASSERT_TRUE(rig.read({.keys = {numbered_key(1)}, .fields = {{"bid"}}, .pin = query.pin}, 5s));
+  const Version pinned = rig.store.version();
+  for (const std::string& key : query.keys) rig.commit_now({set_name(key, noise(rig.random, kBytes))});
+  const std::optional<core::CoreAnswer> answer = rig.read(query, 60s);
+  ASSERT_TRUE(answer) << rig.pending.reason;
+  EXPECT_LE(answer->version, pinned);
+}
+
+TEST_F(LiveCode, AScanAndAReadTooLargeForItsStrandsBothEnd) {
+  EXPECT_TRUE(rig.read({.prefix = "K0001", .limit = 1000}, from_seconds(planned_wait() * 1.5)));
+  EXPECT_TRUE(rig.read({.keys = rig.some_keys(2000, kRecords)}, 100s)) << rig.pending.reason;
+}
+
+TEST_F(LiveCode, AKeptPrefixIsAnsweredAtOnceForManyTurns) {
+  rig.settings.keep = {"K00001"};
+  rig.power_on();
+  rig.commit_now({set_name(numbered_key(1500), "it has spilled")});
+  core::Query query;
+  for (int turn = 0; turn < 4; ++turn) {
+    rig.run(40s);
+    query.keys.clear();
+    for (std::size_t number = 1001 + turn; number < 2000; number += 10)
+      query.keys.push_back(numbered_key(number));
+    EXPECT_TRUE(rig.read(query, 100ms)) << turn;
+  }
+  EXPECT_TRUE(rig.read({.keys = {numbered_key(1500)}}, 20s));
+}
+
+TEST_F(LiveCode, SmallerPacketsBringANewTable) {
+  wait_for(portfolio(), [&] { use_packets_of(1200); });
+  EXPECT_NE(live_groups_of(rig), 0U);
+}
+
+TEST(LiveCodeChoice, TakesNoiseFarBeyondTheCacheUntilItsChangesAreNoLongerMasks) {
+  Rig rig(noisy_store(250'000, 18), 2'000'000);
+  rig.run(5s);
+  EXPECT_EQ(live_groups_of(rig), only(kNames));
+  rig.traffic = [&] {
+    std::vector<Command> commands;
+    for (std::string& key : rig.some_keys(600, 1000))
+      commands.push_back(set_name(std::move(key), noise(rig.random, 1 + rig.random() % 18)));
+    return commands;
+  };
+  rig.run_until([&] { return live_groups_of(rig) == 0; }, 1s);
+  EXPECT_TRUE(rig.read({.keys = rig.some_keys(40, 250'000)}, 60s));
+}
+
+TEST(LiveCodeChoice, LeavesAsPagesWhatIsNearTheCacheOrCompressesOrIsTooWideToSolveFor) {
+  Rig near(noisy_store(150'000, 18), 2'000'000);
+  Rig wide(noisy_store(60'000, 100), 2'000'000);
+  store::StoreBuilder builder(quote_schema());
+  for (std::size_t number = 0; number < 350'000; ++number)
+    builder.add({numbered_key(number), 1, Value(), noise(near.random, 8 + near.random() % 11)});
+  Rig uneven(builder.finish(), 2'000'000);
+  for (Rig* rig : {&near, &wide, &uneven}) {
+    rig->run(15s);
+    EXPECT_EQ(live_groups_of(*rig), 0U);
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::terminal_testing
