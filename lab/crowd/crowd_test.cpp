@@ -20,7 +20,7 @@ TEST_P(Crowd, AgreesWithFullTerminalsThroughShortAndLongFades) {
       .terminals = 40,
       .terminal_cache_bytes = simulate::Story::kCacheBytes,
       .loss = {{.loss_good = 0.01}},
-      .fades = {{12s, 400ms, 0, 0.25}, {12s, 5s, 0.25, 0.25}, {12s, 25s, 0.5, 0.25}}};
+      .fades = {{12s, 700ms, 0, 0.25}, {12s, 5s, 0.25, 0.25}, {12s, 25s, 0.5, 0.25}}};
   const auto figures = run_crowd(air, {.link = link,
                                        .portfolios = {story.query.keys},
                                        .warm_up = 10s,
