@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "server/ingest/leader_inbox.h"
 #include "server/ingest/recent_receipts.h"
 #include "server/sequencer/admission_queue.h"
 #include "server/sequencer/timing.h"
@@ -361,6 +362,14 @@ TEST(RecentReceipts, MeasuresThePaceAndSinceWhenItHasBeenSteady) {
   EXPECT_EQ(recent.pace().steady_since, Instant::max());
   run(1, 100);
   EXPECT_EQ(recent.pace().steady_since, now - std::chrono::seconds(1));
+}
+
+TEST(LeaderInbox, AddsUpTheRealGapsOfTheVersionsThatARequestMissed) {
+  LeaderInbox inbox;
+  for (Version version = 1; version <= 1000; ++version) inbox.began(version, version <= 900 ? 25ms : 2ms);
+  EXPECT_EQ(inbox.time_since(1000), 0ms);
+  EXPECT_EQ(inbox.time_since(898), 250ms);
+  EXPECT_GT(inbox.time_since(1), kOnAirDeadline - 25ms);
 }
 
 }  // namespace

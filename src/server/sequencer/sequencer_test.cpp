@@ -497,5 +497,15 @@ TEST_F(SequencerTest, LanesOnSeveralThreadsMakeOneVersionAndABadBatchFailsInAll)
   EXPECT_EQ(quiet.lane_count(kRestChannel), 1);
 }
 
+TEST(VersionBudget, FollowsTheMachineWithinItsBounds) {
+  VersionBudget budget;
+  for (int version = 0; version < 20; ++version) budget.note(budget.weight(), kLongestVersion / 3);
+  EXPECT_EQ(budget.weight(), kMostVersionBudget);
+  budget.note(100, 1s);
+  EXPECT_EQ(budget.weight(), kMostVersionBudget) << "a light version shows nothing";
+  for (int version = 0; version < 20; ++version) budget.note(budget.weight(), 3 * kLongestVersion);
+  EXPECT_EQ(budget.weight(), kLeastVersionBudget);
+}
+
 }  // namespace
 }  // namespace kestrel::sequencer
