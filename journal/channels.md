@@ -62,6 +62,8 @@ No promise was broken and nothing was refused, but it was slow.
 | Its new whole records | 58 s at the median, and one read never ended. Its cache is 6.4 MB, beside 1.4 MB/s of reports on all channels. |
 | The air | Reports 27%, parity 18%, repair 11%, pages 35% |
 
+At a twenty-fifth of the size, a run with twelve faults (killed, paused and cut-off broadcasters, and silent channels) broke no promise in 65 answers.
+
 Small channels are dear. A block of reports costs a few packets of spares and sums whatever its size, so by arithmetic sixteen blocks for each version would take half
 of this link. Each channel gathers versions instead, for up to 300 ms. Before format 4, `plan` gave this market a cycle of 42 s in 16 channels and 32 s in one.
 At full size each channel has ten times the air for the same fixed cost. That has not been measured: at 400 Mbit/s four cores were the limit.

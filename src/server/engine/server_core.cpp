@@ -250,7 +250,8 @@ void ServerCore::carry_out(const failover::Effects& effects) {
     session_.emplace(node_, *effects.lead, clock_, logged_writes_);
   }
   if (effects.give_up) node_.learn(node_.state_machine.lineage(), *effects.give_up);
-  if (effects.send_after != decltype(effects.send_after)()) session_.value().send_after(effects.send_after);
+  if (std::ranges::any_of(effects.send_after, [](const auto& after) { return after.has_value(); }))
+    session_.value().send_after(effects.send_after);
   if (effects.trim) effects_.trim = effects.trim;
 }
 
