@@ -101,10 +101,7 @@ TEST(BadWeather, AReadEndsThoughTheMonitorsOfASlowLinkFadeEverySecond) {
 }
 
 // Each handover takes the disks back to where the monitors last heard them.
-TEST(BadWeather, AReadEndsThoughTheMonitorsAreDeaf) {
-  expect_failure("has not ended",
-                 [] { EXPECT_TRUE(read_ends_though_monitors_fade(2s)) << "it has not ended"; });
-}
+TEST(BadWeather, AReadEndsThoughTheMonitorsAreDeaf) { EXPECT_TRUE(read_ends_though_monitors_fade(2s)); }
 
 // Repair's window is sized for the planned cache. This one cannot hold it, so light loss is past repair.
 TEST(BadWeather, AReadEndsInACacheFarBelowThePlanOnAFullLink) {

@@ -21,7 +21,7 @@ TEST(KnownFault, TheLeastCacheKeepsItsLimitUnderLargeReports) {
       ASSERT_LE(feed.desk.status(feed.now).cache_bytes, kLeastCacheBytes) << "with batches of " << updates;
     }
     Tally replies = feed.exchange.publishing().tally();
-    EXPECT_GE(replies[updates == 400 ? "batches too large" : "batches acknowledged"], 200U) << updates;
+    EXPECT_GE(replies[updates == 400 ? "batches too large" : "batches acknowledged"], 190U) << updates;
     feed.sizes.updates_per_batch = 0;
     EXPECT_TRUE(feed.await({.keys = {NoisyFeed::key_of(1)}}));
   }

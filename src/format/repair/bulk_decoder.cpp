@@ -15,9 +15,8 @@ constexpr std::uint64_t kLeastGraceRows = 256;
 /// A row counts as lost once about this many of its class have followed it, until it is solved for after all.
 constexpr std::uint32_t kRowsForRepair = 200;
 /// Having a long sum's rows again costs many times what a running sum does. So this few losses in each class
-/// are left to the short sums, until so many rows of each have followed.
-constexpr std::size_t kFewLosses = 3;
-constexpr std::uint64_t kRowsForShortSums = 120;
+/// are left to the short sums, for as long as those reach them.
+constexpr std::size_t kFewLosses = 4;
 /// A few rows that the cache has let go are solved for again. A sum with more would cost more than it gave.
 constexpr std::size_t kMostGoneRows = 4;
 /// Copies for a slow stream's extra sums only make mending quicker, so they get this part of the room for
@@ -126,7 +125,7 @@ void BulkDecoder::start_running(std::uint64_t from, const Room& room) {
            (sum.is_short() || (runs_long && scramble(sum.end(), 0) % (all_long + 1) < room.running_long));
   };
   const std::uint32_t reach =
-      runs_long ? window_.reach : std::min(window_.reach, Sum::kShortReach << window_.class_bits);
+      runs_long ? window_.reach : std::min(window_.reach, Sum::short_reach(window_) << window_.class_bits);
   for (std::uint64_t end = (from / window_.spacing + 1) * window_.spacing; end < rows_.end() + reach;
        end += window_.spacing) {
     const Sum sum(window_, end, 1);
@@ -173,7 +172,7 @@ bool BulkDecoder::can_wait() const {
   if (short_of_time_ && of_pages_ && !copies_window_) return true;
   // In a slow stream the work is little and the wait would be long.
   return !copies_window_ && window_.class_bits > 0 && running_.memory_bytes() > 0 &&
-         before(arrived_, first_missing_) < kRowsForShortSums << window_.class_bits &&
+         before(arrived_, first_missing_) < Sum::short_reach(window_) << window_.class_bits &&
          rows_.missing(first_missing_, arrived_ + 1) <= kFewLosses << window_.class_bits;
 }
 

@@ -5,22 +5,24 @@
 namespace kestrel::broadcast {
 namespace {
 
-// A burst is mended if it is shorter than about a fifteenth of the window. But after power-on or a long fade,
+// A burst is mended if it is shorter than about a sixth of the window. But after power-on or a long fade,
 // steady loss takes time and memory to catch up with, in proportion to the window. A lost page costs a whole
-// turn, and air costs only the part of the turn that a read waits for. So the more of the market a cache
-// holds, the more sums there are. They can then be shorter, which suits a cache that has little memory to
-// spare.
+// turn, so the longest turns get the most sums. Where the market fits, more would slow prices from power-on.
+// Sums can then be shorter too, which suits a cache that has little memory to spare.
 
 /// For a market that is far beyond the cache, and for one that fits.
 constexpr std::pair kWindowSeconds{16.0, 8.0};
 /// Likewise: the code bears this much more loss than is usual.
-constexpr std::pair kLossMargin{0.068, 0.093};
+constexpr std::pair kLossMargin{0.168, 0.135};
+/// Rows take so long to turn that their reads cannot spare the air, and terminals must add up all their sums.
+constexpr double kRowsLossMargin = 0.078;
 /// The live code needs no sums, so it bears whatever the manifests do.
 constexpr double kSymbolLossMargin = 0.29;
 /// In a gust of updates, a terminal with room for the market recodes each busy page a few seconds after it
 /// aired.
 constexpr Duration kWindowInGust = std::chrono::seconds(1);
-/// The sums exceed the losses in a window by this many standard deviations.
+/// However short their window, the sums exceed this part of that loss by so many standard deviations.
+constexpr double kSurePartOfLoss = 0.45;
 constexpr double kDeviations = 1.2;
 /// A sum is of use while its pages have neither aired again nor been evicted. A terminal that is solving for
 /// rows, or has reads open, keeps fewer than the plan says.
@@ -49,11 +51,13 @@ BulkPlan plan_streams(const AirSettings& settings, std::span<const wire::DiskPla
       bytes[wire::stream_of(static_cast<GroupIndex>(std::countr_zero(disk.groups)))] +=
           static_cast<double>(disk.bytes);
     // A terminal caches no rows, so it has room for many sums of them.
-    if (disk.kind == wire::DiskPlan::Kind::kRows)
-      loose = most_running_bytes(settings.terminal_cache_bytes) * 2 / 3;
+    if (disk.kind != wire::DiskPlan::Kind::kRows) continue;
+    loose = most_running_bytes(settings.terminal_cache_bytes) * 2 / 3;
+    plans[wire::kLooseStream].loss = settings.design_loss + kRowsLossMargin;
   }
   // Terminals keep the loose stream's sums running, in place of its rows.
-  const std::uint8_t spacing = sum_spacing(loss, loose / settings.max_packet_bytes * 8 + 1);
+  const std::uint8_t spacing =
+      sum_spacing(plans[wire::kLooseStream].loss, loose / settings.max_packet_bytes * 8 + 1);
   plans[wire::kLooseStream].window_bytes = std::min(loose * spacing, wire::kMostStreamWindowBytes);
   plans[wire::kLooseStream].terminal_share = 1.0 / spacing;
   for (const wire::BulkStream stream : {wire::kQuickStream, wire::kFlatStream}) {
@@ -70,8 +74,10 @@ BulkPlan plan_streams(const AirSettings& settings, std::span<const wire::DiskPla
 }
 
 std::uint8_t sum_spacing(double loss, std::size_t rows_in_class) {
+  const double sure = loss * kSurePartOfLoss;
   const double share =
-      std::min(loss + kDeviations * std::sqrt(loss / static_cast<double>(rows_in_class)), kMostSumsShare);
+      std::min(std::max(loss, sure + kDeviations * std::sqrt(sure / static_cast<double>(rows_in_class))),
+               kMostSumsShare);
   return static_cast<std::uint8_t>((1 - share) / share);
 }
 

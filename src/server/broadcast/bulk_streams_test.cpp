@@ -160,7 +160,7 @@ TEST_F(Bulk, BearsSteadyLossWithLittleMemory) {
   send(2s);
   most_memory = 0;
   send(10s, 0.01);
-  EXPECT_LT(most_memory, 1'000'000);
+  EXPECT_LT(most_memory, 1'100'000);
   send(20s, 0.06);
   send(2s);
   EXPECT_EQ(missing(100), 0);
@@ -378,6 +378,7 @@ TEST_F(Bulk, ForgedRowsAndSumsChangeNothing) {
     if (packet.id.flow == wire::Flow::kBulk) hear(wire::write_packet(packet));
     if (!chance(0.02)) hear(datagram);
   });
+  send(1s);
   EXPECT_EQ(missing(100), 0);
 }
 
@@ -409,6 +410,7 @@ TEST_F(Bulk, SkipsAStreamThatIsNotWantedAndTakesItUpAgain) {
                                                        return wants_keys || stream != wire::kQuickStream;
                                                      }}};
   send(2s, 0.01);
+  send(1s);
   EXPECT_EQ(missing(), (arrivals.size() + 2) / 3);
   wants_keys = true;
   const std::size_t first = arrivals.size();

@@ -19,6 +19,10 @@ constexpr double kHalvingWaitSeconds = 5;
 // repair outruns what bursts of loss take, and mends a few blocks together before they leave the window.
 constexpr double kLeastSpeed = 0.2;
 constexpr double kLeastBlocksMended = 3;
+/// With the short sums, this speed keeps up with 30% loss. Repair has it as far as this share of the air that
+/// reports leave will pay for.
+constexpr double kStormSpeed = 0.5;
+constexpr double kShareForStormSpeed = 0.05;
 /// Prices wait for nothing but repair, so their section keeps this speed, within this share of the link.
 constexpr double kLeastFirstSpeed = 0.8;
 constexpr double kShareForLeastFirstSpeed = 0.025;
@@ -150,16 +154,18 @@ BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad&
   const double for_bursts = total(load.reports) * burst_speed;
   BySection<double> air{};
   BySection<double> least{};
+  const double left = load.link - total(load.reports);
+  const double storm_speed = std::min(kStormSpeed, left * kShareForStormSpeed / (total(load.reports) + 1));
   for (const Section section : kSections) {
     const double reports = load.reports[section];
     air[section] = std::max(reports * speeds[section], load.link * kQuietShare);
     least[section] = std::min(
-        air[section], std::max(reports * std::max(kLeastSpeed, burst_speed), load.link * kLeastShare));
+        air[section],
+        std::max(reports * std::max({kLeastSpeed, burst_speed, storm_speed}), load.link * kLeastShare));
   }
   const double for_prices = std::min({air[kFirstSection], load.reports[kFirstSection] * kLeastFirstSpeed,
                                       load.link * kShareForLeastFirstSpeed});
   least[kFirstSection] = std::max(least[kFirstSection], for_prices);
-  const double left = load.link - total(load.reports);
   const double most =
       std::min(load.link * settings.repair_share,
                std::max(left * kShareOfTheRest, std::min(for_bursts, left * kShareOfTheRestForBursts)));

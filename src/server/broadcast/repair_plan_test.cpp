@@ -70,7 +70,16 @@ TEST(RepairPlan, KeepsPricesQuickHoweverLongWholeRecordsWait) {
   const BySection<double> reports{7e4, 3.3e5};
   const auto plans = plan_repair({}, {kLink, reports, 300s, 25ms, reports});
   EXPECT_GT(plans[kFirstSection].bytes_per_second, reports[kFirstSection] * 0.75);
-  EXPECT_LT(plans[kOtherSection].bytes_per_second, reports[kOtherSection] * 0.25);
+  EXPECT_LT(plans[kOtherSection].bytes_per_second, reports[kOtherSection] * 0.55);
+}
+
+TEST(RepairPlan, KeepsUpWithAStormAsFarAsTheAirThatReportsLeaveWillPay) {
+  const auto speed_at = [](double rate) {
+    const BySection<double> reports{rate / 10, rate};
+    return plan_repair({}, {kLink, reports, 300s, 25ms, reports})[kOtherSection].bytes_per_second / rate;
+  };
+  EXPECT_NEAR(speed_at(3e5), 0.5, 0.02);
+  EXPECT_NEAR(speed_at(2e6), 0.2, 0.02);
 }
 
 TEST(RepairPlan, TakesMoreOnlyFromAirThatThePagesLeaveIdleOrWherePinsAreShortLived) {

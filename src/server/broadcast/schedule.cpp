@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kWindowPeriod = 2s;
 constexpr PageNumber kPagesInWindow = 4096;
+/// Of the most that models may take.
+constexpr double kCheapModelsShare = 0.1;
 /// How much air is being coded at any time.
 constexpr Duration kCodingLead = 60ms;
 /// A use that is further behind than this does not try to catch up.
@@ -43,6 +45,7 @@ void Schedule::start(const Bookmark& bookmark, Instant now) {
 
 void Schedule::interrupted(Instant since) {
   coding_.clear();
+  hot_.interrupted();
   frames_.clear();
   disks_.retract_since(since - 2 * kCodingLead);
   history_.resume_after(history_.aired_by(since - 2 * kCodingLead));
@@ -94,7 +97,7 @@ void Schedule::replan(Instant now, const AirSettings& settings, AirLoad load, bo
   // The measured cycle is still short in a new feed's first turn.
   const Duration expected = announced_cycle(std::ranges::max(plan_.periods));
   model_period_ = std::min(settings.hot_period, expected / 5);
-  hot_.replan(now, settings, plan_.hot, market_bytes(), expected);
+  hot_.replan(now, settings, plan_.hot, market_bytes(), load.disk_bytes[kQuickDisk], expected);
 }
 
 void Schedule::ready(Use use, Bytes frame) {
@@ -173,6 +176,10 @@ Duration Schedule::write_models() {
     ready(kModels, std::move(frame));
   }
   return std::max(model_period_, from_seconds(bytes / plan_.models));
+  // Hot prices are of no use without their models, which air as often if that costs little.
+  const Duration wanted = std::max(hot_.price_period().value_or(model_period_),
+                                   from_seconds(bytes / (plan_.models * kCheapModelsShare)));
+  return std::max(std::min(model_period_, wanted), from_seconds(bytes / plan_.models));
 }
 
 Duration Schedule::write_hot_records(std::size_t target_bytes) {

@@ -37,7 +37,11 @@ Monitor::Monitor(const settings::ServerConfig& config, HighestAir& highest, List
     : alone_(config.servers.size() == 1),
       highest_(highest),
       listeners_(std::move(listeners)),
-      blocks_(config.feed, config.root_key, highest.get().key_serial, {}, channel) {}
+      blocks_(config.feed, config.root_key, highest.get().key_serial,
+              {.has_room_for_all = [] { return true; }}, channel) {
+  // A standby only learns the sizes of pages, so the usual loss is all that is worth mending.
+  blocks_.set_short_of_time(true);
+}
 
 void Monitor::listen_for(Lineage lineage) {
   const std::scoped_lock lock(mutex_);

@@ -32,7 +32,7 @@ TEST_F(ExpectedWait, IsAboutRightInClearSky) {
 }
 
 TEST_F(ExpectedWait, AllowsForLossAndNamesIt) {
-  rig.loss = 0.15;
+  rig.loss = 0.22;
   rig.run(120s);
   // One unlucky page can double a wait.
   std::array<double, 7> shares{};
@@ -71,7 +71,7 @@ TEST_F(ExpectedWait, DoesNotTakeTuningInForLoss) {
 }
 
 TEST_F(ExpectedWait, KnowsOfLossSoonAfterPowerOn) {
-  rig.loss = 0.15;
+  rig.loss = 0.22;
   rig.run(120s);
   const double settled = rig.status().page_loss;
   // Ten seconds have few blocks, so one start's figure is rough.

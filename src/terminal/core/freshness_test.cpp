@@ -255,7 +255,7 @@ TEST_P(Freshness, NoHistoryOfTheFeedClockGivesARewindWithACurrentFolder) {
     }
     set_feed_error({});
     lag = {};
-    ASSERT_EQ(run(12s), core::Condition::kLive) << "seed " << seed;
+    ASSERT_EQ(run(12s), core::Condition::kLive) << "seed " << seed << ": " << terminal->status(now).reason;
     ASSERT_LT(terminal->status(now).age, 2200ms) << "seed " << seed;
   }
 }

@@ -292,7 +292,7 @@ TEST_F(Snapshots, OneThatNamesATimeTakesItsRecordsAsRepairPassesThatVersion) {
 TEST(Pins, LetOldPagesGoWhenTheLastIsReleased) {
   Rig roomy(loaded_store(kRecords), 8'000'000);
   tick_prices(roomy, 200);
-  roomy.run(20s);
+  roomy.run(60s);
   const std::size_t usual = roomy.status().cache_bytes;
   roomy.terminal->unpin(roomy.pin());
   roomy.run(60s);
@@ -314,7 +314,7 @@ TEST(Pins, ThatOverlapWithoutEndAreAllAnsweredFromHeldPages) {
 
 TEST(Pins, OfAWholeScanWaitForPagesThatTheFirstTurnDidNotBring) {
   Rig rig(noisy_store(kRecords, 60));
-  rig.loss = 0.2;
+  rig.loss = 0.35;
   const core::PinId pin = rig.pin({.with_first_answer = true});
   const core::ReadId first = rig.terminal->open({.prefix = "", .limit = 1, .pin = pin, .piece = true});
   ASSERT_FALSE(rig.await(first, 8s));

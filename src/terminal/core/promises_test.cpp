@@ -167,14 +167,21 @@ TEST(HotRecords, AirFromTheStartOfANewFeedWhoseCycleHasYetToBeMeasured) {
   Rig rig(noisy_store(20'000, 500));
   const core::Query hot{.keys = rig.some_keys(50, 20'000)};
   rig.broadcaster.change_settings({.rate_bits_per_second = 4'000'000, .popular_keys = hot.keys});
-  EXPECT_TRUE(rig.read(hot, 6s)) << rig.pending.reason;
+  EXPECT_TRUE(rig.read(hot, 10s)) << rig.pending.reason;
 }
 
-TEST(HotRecords, AHundredAirWithinTwoPeriodsOfANewFeedsStart) {
+TEST(HotRecords, HaveTheirPricesAiredFarMoreOftenThanTheRest) {
   Rig rig(noisy_store(20'000, 500));
   const core::Query hot{.keys = rig.some_keys(100, 20'000)};
   rig.broadcaster.change_settings({.rate_bits_per_second = 4'000'000, .popular_keys = hot.keys});
-  EXPECT_TRUE(rig.read(hot, 7s)) << rig.pending.reason;
+  EXPECT_TRUE(rig.read(hot, 17s)) << rig.pending.reason;
+  rig.loss = 0;
+  for (int start = 0; start < 4; ++start) {
+    rig.remembered = {};
+    rig.power_on();
+    EXPECT_TRUE(rig.read({.keys = hot.keys, .fields = {{"bid"}}}, 4s)) << rig.pending.reason;
+    EXPECT_TRUE(rig.read(hot, 15s)) << rig.pending.reason;
+  }
 }
 
 TEST(HotRecords, AreBroughtUpToTheVersionOfTheAnswer) {

@@ -243,13 +243,21 @@ TEST_F(LatePages, ServeAScanOfSeveralPagesWhoseKeysKeepChanging) {
 }
 
 TEST_F(LatePages, ServeAScanAtTheirFirstAiringAfterAGap) {
-  const core::ReadId scan =
-      rig.terminal->open({.prefix = "", .limit = 50, .after = numbered_key(500), .watch = true});
+  // Records are sought only once their keys are known, so any fields might need a further airing.
+  const core::ReadId scan = rig.terminal->open({.prefix = "",
+                                                .limit = 50,
+                                                .after = numbered_key(500),
+                                                .fields = std::vector<std::string>(),
+                                                .watch = true});
   ASSERT_TRUE(rig.await(scan, 60s));
-  rig.black_out(kLongestRepairWindow);
-  rig.run_until([&] { return rig.status().all_groups_live; });
-  ASSERT_GT(rig.status().gaps_abandoned, 0U);
-  EXPECT_TRUE(rig.await(scan, 4s + rig.status().cycle)) << rig.pending.reason;
+  for (std::uint64_t gap = 0; gap < 3; ++gap) {
+    rig.run(gap * 330ms);
+    const std::uint64_t abandoned = rig.status().gaps_abandoned;
+    rig.black_out(kLongestRepairWindow);
+    rig.run_until([&] { return rig.status().all_groups_live; });
+    ASSERT_GT(rig.status().gaps_abandoned, abandoned);
+    EXPECT_TRUE(rig.await(scan, 4s + rig.status().cycle)) << gap << ": " << rig.pending.reason;
+  }
 }
 
 TEST_F(LatePages, LetTheTriesOfASnapshotWithAScanAddUpWhereNoOldValuesAir) {

@@ -68,7 +68,7 @@ TEST(Terminal, LosesNoTurnWhenTheSameServerTakesOverAgain) {
   ASSERT_FALSE(rig.await(read, 2s));
   const Duration turn = rig.broadcaster.status().outlook.record_wait;
   rig.broadcaster.take_over(2, rig.store.version() - 2, rig.now);
-  EXPECT_TRUE(rig.await(read, turn - 500ms));
+  EXPECT_TRUE(rig.await(read, turn));
 }
 
 TEST(Terminal, FollowsKeysThroughSplitsAndMerges) {

@@ -89,7 +89,7 @@ TEST_F(Weather, WholeRecordsArriveAndGoOnBeingAnsweredAtTenTimesTheUsualLoss) {
 }
 
 class HeavyLoss : public Weather, public testing::WithParamInterface<int> {};
-INSTANTIATE_TEST_SUITE_P(Percent, HeavyLoss, testing::Values(14, 16, 20), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Percent, HeavyLoss, testing::Values(18, 20, 22), testing::PrintToStringParamName());
 
 TEST_P(HeavyLoss, RecordsArriveAboutWhenTheTerminalSays) {
   rig.loss = GetParam() / 100.0;
@@ -124,8 +124,8 @@ TEST_F(Weather, PagesLostInAFadeAreSaidToTakeAnotherTurn) {
   rig.run(2s);
   const Duration cycle = rig.status().cycle;
   rig.run(cycle / 2);
-  rig.black_out(1s);
-  rig.run(cycle / 2 - 2s);
+  rig.black_out(2500ms);
+  rig.run(cycle / 2 - 3500ms);
   expect_honest_wait(read, 2);
   EXPECT_THAT(rig.pending.reason, HasSubstr("fades"));
 }
@@ -136,7 +136,11 @@ TEST_F(Weather, ASignalTooWeakForAnyReportIsNamed) {
     const wire::PacketId id = wire::peek_packet(datagram).value().id;
     return !had.insert(id).second || id.flow == wire::Flow::kSealSums || id.flow == wire::Flow::kManifestSums;
   };
-  EXPECT_FALSE(rig.await(open_records(), 10s));
+  const core::ReadId read = open_records();
+  EXPECT_FALSE(rig.await(read, 10s));
+  // A seal that does get through hides the trouble for three seconds.
+  for (int step = 0; step < 30 && rig.pending.condition != core::Condition::kNoSignal; ++step)
+    EXPECT_FALSE(rig.await(read, 100ms));
   EXPECT_EQ(rig.pending.condition, core::Condition::kNoSignal);
   EXPECT_THAT(rig.pending.reason, HasSubstr("packet loss"));
 }
@@ -262,7 +266,7 @@ class HopelessWeather : public testing::Test {
 };
 
 class HopelessLoss : public HopelessWeather, public testing::WithParamInterface<int> {};
-INSTANTIATE_TEST_SUITE_P(Percent, HopelessLoss, testing::Values(35, 60), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Percent, HopelessLoss, testing::Values(45, 60), testing::PrintToStringParamName());
 
 TEST_P(HopelessLoss, IsNamedWithinSecondsAndForAsLongAsItLasts) {
   rig.loss = GetParam() / 100.0;

@@ -84,8 +84,11 @@ AirUse read_use(Reader& payload) {
 std::optional<BlockAired> CurrentReader::receive(ByteView datagram, Instant arrival) {
   std::optional<BlockAired> aired;
   const std::optional<wire::AirPacket> packet = wire::peek_packet(datagram);
-  if (const auto use = packet && packet->channel == 0 ? use_by_flow(packet->id.flow) : std::nullopt)
-    unaccounted_[*use] += static_cast<std::int64_t>(wire::air_bytes(datagram));
+  if (const auto use = packet && packet->channel == 0 ? use_by_flow(packet->id.flow) : std::nullopt) {
+    const bool is_copy =
+        packet->id.flow == wire::Flow::kSeals && std::exchange(last_seal_, packet->id) == packet->id;
+    unaccounted_[is_copy ? "report_parity" : *use] += static_cast<std::int64_t>(wire::air_bytes(datagram));
+  }
   receiver_.receive(datagram, arrival, [&](const wire::Block& block) {
     if (!aired) aired = {block.label.lineage, block.label.epoch};
     if (!block.from_rows) unaccounted_["signatures"] -= std::ssize(block.payload);

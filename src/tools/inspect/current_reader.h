@@ -18,6 +18,7 @@ class CurrentReader final : public AirReader {
   repair::AirReceiver receiver_;
   /// By use, the bytes of seals and their spares that no block has counted yet.
   std::map<std::string_view, std::int64_t> unaccounted_;
+  std::optional<wire::PacketId> last_seal_;
 };
 
 }  // namespace kestrel::inspect
