@@ -45,10 +45,11 @@ void LiveTable::adopt_layout() {
 
 void LiveTable::take(const live_code::Symbol& symbol) {
   queue_.take(symbol);
+  if (ahead_for_ > 0) --ahead_for_;
   if (table_ && table_->name() != queue_.table()) {
     table_.reset();
     strands_.clear();
-    whole_stripes_.clear();
+    page_stripes_.clear();
     take_stock();
   }
   adopt_layout();
@@ -57,7 +58,7 @@ void LiveTable::take(const live_code::Symbol& symbol) {
 void LiveTable::clear() {
   table_.reset();
   queue_ = {};
-  whole_stripes_.clear();
+  page_stripes_.clear();
   strands_.clear();
   take_stock();
 }
@@ -126,11 +127,28 @@ void LiveTable::stage_known(std::vector<Wanted>& wanted) {
   items_.stage(std::move(copies));
 }
 
+void LiveTable::read_ahead(std::span<const Wanted> wanted) {
+  if (wanted.size() <= table_->records_in_stripe() / 2) return;
+  const std::uint32_t first = wanted.front().place.strand / table_->records_in_row();
+  const std::uint32_t last = wanted.back().place.strand / table_->records_in_row();
+  if (4 * wanted.size() < std::size_t{last - first} * table_->records_in_stripe()) return;
+  const std::size_t stripes = memory_bytes() / 2 / (table_->row_bytes() * table_->shape().rows);
+  stripes_ahead_ = {last, last + stripes};
+  ahead_for_ = std::size_t{table_->stripes()} * table_->shape().symbols();
+}
+
+std::set<std::uint32_t> LiveTable::whole_stripes() const {
+  std::set<std::uint32_t> stripes = page_stripes_;
+  const std::uint32_t end = ahead_for_ > 0 ? std::min(stripes_ahead_.second, table_->stripes()) : 0;
+  for (std::uint32_t stripe = stripes_ahead_.first; stripe < end; ++stripe) stripes.insert(stripe);
+  return stripes;
+}
+
 void LiveTable::keep_strands(std::span<const Wanted> wanted) {
   std::vector<bool> is_wanted(std::size_t{table_->stripes()} * table_->records_in_row());
   std::vector<std::uint32_t> numbers;
   for (const Wanted& item : wanted) numbers.push_back(item.place.strand);
-  for (const std::uint32_t stripe : whole_stripes_) {
+  for (const std::uint32_t stripe : whole_stripes()) {
     for (std::uint32_t place = 0; place < table_->records_in_row(); ++place)
       numbers.push_back(stripe * table_->records_in_row() + place);
   }
@@ -200,6 +218,7 @@ void LiveTable::look() {
     const auto place = items_.lacks(id, table_->groups()) ? table_->place_of(id) : std::nullopt;
     if (place) wanted.push_back({*place, id});
   }
+  if (reads_ahead_) read_ahead(wanted);
   keep_strands(wanted);
   stage_known(wanted);
 
@@ -208,7 +227,7 @@ void LiveTable::look() {
     const auto found = strands_.find(item.place.strand);
     if (found != strands_.end() && is_ready(*found)) ready.push_back(&*found);
   }
-  for (const std::uint32_t stripe : whole_stripes_) {
+  for (const std::uint32_t stripe : whole_stripes()) {
     const auto end = strands_.lower_bound((stripe + 1) * table_->records_in_row());
     for (auto entry = strands_.lower_bound(stripe * table_->records_in_row()); entry != end; ++entry) {
       if (is_ready(*entry)) ready.push_back(&*entry);
@@ -229,10 +248,10 @@ void LiveTable::supply() {
 }
 
 void LiveTable::want_pages(std::span<const PageNumber> pages) {
-  whole_stripes_.clear();
+  page_stripes_.clear();
   for (const PageNumber page : pages) {
     const auto [first, end] = table_->stripes_of(page);
-    for (std::uint32_t stripe = first; stripe < end; ++stripe) whole_stripes_.insert(stripe);
+    for (std::uint32_t stripe = first; stripe < end; ++stripe) page_stripes_.insert(stripe);
   }
 }
 

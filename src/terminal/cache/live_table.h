@@ -32,6 +32,10 @@ class LiveTable {
   void supply();
   void hurry() { looked_at_.reset(); }
 
+  /// While this is set, a run of wanted neighbours has the stripes that follow it solved too. Otherwise each
+  /// piece of a snapshot's scan would wait as long as the first.
+  void set_reading_ahead(bool reads_ahead) { reads_ahead_ = reads_ahead; }
+
   /// Nothing until it has the layout that the latest symbols name.
   [[nodiscard]] const std::optional<live_code::Table>& table() const { return table_; }
   /// Has all of these pages' records solved for too. This and the next need a table.
@@ -88,6 +92,9 @@ class LiveTable {
   void keep_strands(std::span<const Wanted> wanted);
   /// Gives some strands their shares up to a version that the ring has, and brings them to it.
   void advance(std::span<Strands::value_type* const> strands, Version through);
+  void read_ahead(std::span<const Wanted> wanted);
+  /// Those of the pages that are wanted, and those that it reads ahead.
+  [[nodiscard]] std::set<std::uint32_t> whole_stripes() const;
   /// Whether it has enough symbols, and more than at its last try.
   bool is_ready(Strands::value_type& entry);
   void look();
@@ -100,7 +107,10 @@ class LiveTable {
   std::optional<live_code::Table> offered_;
   SymbolQueue queue_;
   Strands strands_;
-  std::set<std::uint32_t> whole_stripes_;  ///< Those of the pages that are wanted.
+  std::set<std::uint32_t> page_stripes_;
+  bool reads_ahead_ = false;
+  std::pair<std::uint32_t, std::uint32_t> stripes_ahead_;
+  std::size_t ahead_for_ = 0;  ///< They are kept for this many more symbols.
   std::size_t most_strands_ = SIZE_MAX;
   std::size_t strand_bytes_ = 0;
   Version shares_from_ = UINT64_MAX;

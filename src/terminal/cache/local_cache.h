@@ -69,11 +69,11 @@ class LocalCache {
 
   /// Tracks an item that no key leads to, for a pinned read. Like an unwatched key's, it is not counted.
   const TrackedItem& hold_item(ItemPlace place) {
-    ++keyless_items_;
+    tracked_.live().set_reading_ahead(++keyless_items_ > 0);
     return tracked_.items().hold(place.id, only(place.group));
   }
   void release_item(ItemPlace place) {
-    --keyless_items_;
+    tracked_.live().set_reading_ahead(--keyless_items_ > 0);
     tracked_.items().release(place.id);
   }
 

@@ -126,6 +126,17 @@ TEST_F(LiveCode, AScanAndAReadTooLargeForItsStrandsBothEnd) {
   EXPECT_TRUE(rig.read({.keys = rig.some_keys(2000, kRecords)}, 100s)) << rig.pending.reason;
 }
 
+TEST_F(LiveCode, TheNextPiecesOfASnapshotsScanAreSolvedBesideTheFirst) {
+  core::Query query{.prefix = "K", .limit = 1000};
+  query.pin = rig.pin();
+  const Instant start = rig.now;
+  for (std::size_t first = 10'000; first < 14'000; first += query.limit) {
+    query.after = numbered_key(first);
+    ASSERT_TRUE(rig.read(query, 60s)) << rig.pending.reason;
+  }
+  EXPECT_LT(seconds(rig.now - start), planned_wait() * 1.6);
+}
+
 TEST_F(LiveCode, AKeptPrefixIsAnsweredAtOnceForManyTurns) {
   rig.settings.keep = {"K00001"};
   rig.power_on();
