@@ -1,5 +1,6 @@
 #include "server/broadcast/table_choice.h"
 
+#include <algorithm>
 #include <numeric>
 
 #include "format/wire/packet.h"
@@ -60,6 +61,16 @@ double packed_bytes(const live_code::Table& table) {
 
 bool is_mask(const Edit& edit) { return edit.relative && std::holds_alternative<std::string>(edit.value); }
 
+/// A rare text that is much longer than the rest had better spill than widen every record.
+void drop_rare_long_texts(std::vector<live_code::SampledValue>& sample) {
+  constexpr std::ptrdiff_t kRarity = 500;
+  if (!sample.front().column->textual) return;
+  const auto length = [](live_code::SampledValue value) { return value.column->text(value.row).size(); };
+  const auto usual = sample.begin() + std::ssize(sample) / kRarity;
+  std::ranges::nth_element(sample, usual, std::greater(), length);
+  std::erase_if(sample, [&, most = length(*usual) * 17 / 16](auto value) { return length(value) > most; });
+}
+
 std::vector<std::uint16_t> slots_in_use(const store::Store& store) {
   std::vector<std::uint16_t> slots(store.page_count());
   for (PageNumber number = 0; number < slots.size(); ++number) {
@@ -98,6 +109,7 @@ std::vector<live_code::Cell> TableChoice::fit_cells(GroupIndex group, double byt
       if (page != nullptr && page->holds(slot_of(id)))
         sample.push_back({page->columns[field].get(), slot_of(id)});
     }
+    drop_rare_long_texts(sample);
     cells.push_back(live_code::fit_cell(field, sample));
   }
   return cells;

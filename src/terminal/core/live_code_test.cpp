@@ -159,6 +159,10 @@ TEST_F(LiveCode, SmallerPacketsBringANewTable) {
 
 TEST(LiveCodeChoice, TakesNoiseFarBeyondTheCacheUntilItsChangesAreNoLongerMasks) {
   Rig rig(noisy_store(250'000, 18), 2'000'000);
+  std::vector<Command> odd;
+  for (std::string& key : rig.some_keys(100, 250'000))
+    odd.push_back(set_name(std::move(key), noise(rig.random, 60)));
+  rig.commit_now(odd);
   rig.run(5s);
   EXPECT_EQ(live_groups_of(rig), only(kNames));
   rig.traffic = [&] {
