@@ -34,10 +34,11 @@ std::optional<Pending> VersionFloor::hindrance(const Commit& head) const {
   return std::nullopt;
 }
 
-std::optional<Remembered> VersionFloor::to_remember(const Commit& head, Instant now, FeedTime wall) const {
+std::optional<Remembered> VersionFloor::to_remember(const Commit& head, Instant now, FeedTime wall) {
   // Until the old floor is passed nothing is answered, and saving would only push it further off.
   if (!feed_.clock().agreed() || !past_start(head, kFloorHeadStart)) return std::nullopt;
   if (floor_covers(head.time + kFloorLead / 2, head.version + lead_ / 2)) return std::nullopt;
+  offered_ = now;
   Remembered remembered{.lineage = lineage(),
                         .floor = head.time + kFloorLead,
                         .floor_version = head.version + lead_,
@@ -50,11 +51,13 @@ std::optional<Remembered> VersionFloor::to_remember(const Commit& head, Instant 
 void VersionFloor::saved(const Remembered& remembered) {
   const Version head = remembered.floor_version - lead_;
   const Version versions = head - std::exchange(saved_at_, head);
-  const double span =
+  // Stamps may stall, and versions may arrive in a rush, so the longer span counts. A restart may have to
+  // wait out the whole lead.
+  const double stamped =
       seconds(remembered.floor.time_since_epoch()) - seconds(on_disk_.floor.time_since_epoch());
+  const double span = std::max(stamped, seconds(offered_ - std::exchange(saved_offer_, offered_)));
   const double gap = span / static_cast<double>(std::max<Version>(versions, 1));
-  // Stamps that are closer than versions can be have stalled, and a restart then waits out the whole lead.
-  const bool is_pace = gap >= seconds(kLeastVersionGap) / 2;
+  const bool is_pace = versions != head && gap >= seconds(kLeastVersionGap) / 2;
   lead_ = std::max(is_pace ? static_cast<Version>(seconds(kFloorLead) / gap) : 0, kLeastLead);
   on_disk_ = remembered;
 }

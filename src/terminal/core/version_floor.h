@@ -23,7 +23,7 @@ class VersionFloor {
   [[nodiscard]] Version returned() const { return returned_.first == lineage() ? returned_.second : 0; }
 
   /// What to save, if it is time to. The signing key's serial is left to the caller.
-  [[nodiscard]] std::optional<Remembered> to_remember(const Commit& head, Instant now, FeedTime wall) const;
+  [[nodiscard]] std::optional<Remembered> to_remember(const Commit& head, Instant now, FeedTime wall);
   void saved(const Remembered& remembered);
 
  private:
@@ -36,6 +36,8 @@ class VersionFloor {
   Remembered at_start_;
   Remembered on_disk_;
   Version saved_at_ = 0;       ///< The head for which that was saved.
+  Instant offered_;            ///< When to_remember last gave something.
+  Instant saved_offer_;        ///< The same for what was saved.
   Version lead_ = kLeastLead;  ///< It follows the pace of versions.
   std::pair<Lineage, Version> returned_{};
 };
