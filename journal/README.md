@@ -12,7 +12,6 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 |---|---|
 | [channels](channels.md) | Make each channel a small feed that shares the log, the versions and the link, and split a running feed with no cursor in the log. |
 | [tuners](tuners.md) | Hold quick channels under a ceiling, cut each read by channel, and tell a busy channel from a late carrier. |
-| [air-format-4](air-format-4.md) | Air streams of rows under one-packet seals, make reports reversible, and take nonces from a random salt. |
 
 ## The schedule and the cache
 
@@ -61,7 +60,8 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [report-rows](report-rows.md) | Send a large report as rows of its repair code, and size windows for a fade. With the pages' new code, `sealed` ends in 163 s at 7% loss, where it never did, and a fade inside a burst costs `market` 1.9 s, not 24. | |
 | [report-blocks](report-blocks.md) | Make one log entry one report, finished before the next begins. That ended 0.85 gaps a second. | Its second chance, by repair, and large blocks, by report-rows |
 | [bulk-blocks](bulk-blocks.md) | Salvage frames from damaged blocks, so that reads still end at 10% loss. | page-code |
-| [blocks-and-signatures](blocks-and-signatures.md) | Sign blocks and not packets. Receiving takes 0.8% of a core, where signatures alone would take 20%. | |
+| [air-format-4](air-format-4.md) | Air rows behind one-packet seals, with one kind of sum, and twice as many. `brief` in bursts of 200 ms went from 129 s to 54. | |
+| [blocks-and-signatures](blocks-and-signatures.md) | Sign blocks and not packets. Receiving takes 0.8% of a core, where signatures alone would take 20%. | Its parity, by air-format-4 |
 | [pacing](pacing.md) | Queue 1 ms of packets. A modulator's queue of 16 KB loses almost none, where it lost 39%. | Its short queue, by sending-ahead |
 | [sending-ahead](sending-ahead.md) | Make packets 30 ms ahead, and let reports overtake them. A busy machine sends 39.7 Mbit/s, where it sent 35.9. | |
 

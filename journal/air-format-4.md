@@ -1,7 +1,7 @@
-# The air's format 4: the design
+# The air's format 4
 
-This is a design, and none of it is built yet. It may change until 0.5.0 is released, and
-[the format's page](../docs/formats/air.md) will then have the bytes. Figures are arithmetic unless they say otherwise.
+[The format's page](../docs/formats/air.md) has the bytes. This entry says what was built, where that departs from the
+first design, and which places are kept for what is not built. Figures are arithmetic unless they say otherwise.
 
 ## The problem
 
@@ -14,26 +14,77 @@ Each new format stops 300,000 terminals until they are upgraded, so everything t
 | A terminal at 1% of a core | It hashes every page of every turn, and checks a signature for each manifest. | Streams, seals |
 | [Channels](channels.md) | One set of streams | Packets |
 | Encryption | The cipher's byte covers only blocks, and packet numbers wrap. | Nonces |
-| Every trade | Nothing | Streams |
-| Versions 2 ms apart | Each version has its own code tables, and some limits count versions as time. | Reports |
+| Every trade | Nothing | Not built |
+| Versions 2 ms apart | Some limits count versions as time. | Limits |
 
 ## Packets
 
-| Offset | Type | Field |
-|---|---|---|
-| 0 | `u32` | CRC-32C of the rest |
-| 4 | `u8` | Format: 4 |
-| 5 | `u8` | Channel |
-| 6 | `u8` | Four times the stream, plus 0 for a row, 1 for a short sum and 2 for a long one. Stream 0 holds the seals. |
-| 7 | `u8` | The sender's tag: random at first, and then one more than the last that it heard on the channel |
-| 8 | `u32` | Number, counted for each value of bytes 5 to 7. It may wrap. |
+The header has 12 bytes, from 20: a checksum, the format, the channel, a flow, the sender's tag and a 32-bit number. The
+checksum stays because relays of 0.4.0 pass a later format only with it, and terminals of 0.4.0 need it to say
+`unknown_format`. A terminal does not compute it for a bulk packet whose digest holds.
 
-That is 12 bytes, from 20. The checksum stays because relays of 0.4.0 pass a later format only with it, and terminals of
-0.4.0 need it to say `unknown_format`, on which their upgrade depends. A terminal need not compute it where a digest follows.
-Everything needed to drop a packet unread is in the header. The header only says which digest to try, so a clash costs
-time, and nothing is taken for a duplicate until its digest has held. A second copy of a seal is the same datagram.
+The design had a stream in each header, with a counter for each. A manifest would then give up to nine first numbers. All
+bulk packets share one counter instead, and the manifest says which to drop unread. The tag follows from the epoch and the
+lineage's name, so a sender needs to have overheard nothing.
+
+## Seals
+
+A seal is one packet, and the only thing that is signed. Reed-Solomon blocks are gone, with the search among rival shards
+that a forged packet called for. Forged packets now cost no block whose own packets all come, which was a known issue.
+
+| The design | As built | Why |
+|---|---|---|
+| A seal has all that it needs. | Frames may be cut over up to 64 chained seals, with sums over them. | A beacon need not fit 576 bytes. On a slow link, six small records would take 4,300 bytes as rows, and 3,400 in seals. |
+| Each seal repeats the digests of the one before. | The same datagram goes twice, and a third time if it vouches for 16 times its size. | It needs no format. At 30% loss the third copy takes 20 kB/s on `brief`, and saves 40 of repair. |
+| A seal has a mark for each stream, and there are restart records. | Each record keeps its frame, and its heading. | It would save 1 to 3 kB/s, and gaps, news and every checker rest on those frames. |
+| Manifests are a stream that the reports' seals vouch for. | Each manifest is a seal that names the next of its run. | A lost report seal would take pages with it. A run of six needs one check, and the pages need nothing from the second port. |
+
+Manifests air in pairs, and each pair is followed by a sum over the last second's. Nothing vouches for a sum of seals, so a
+forger can spoil their recovery, but what a sum gives is checked as any seal is. A terminal holds a drain's report seals
+with their rows, checks the newest, and follows the chain back.
+
+## Streams and sums
+
+There is one kind of sum, with one formula and one kernel, which uses GFNI where there is one and ISA-L's dot product
+elsewhere. Long sums of reports are now thinned with age, as those of pages were. There are still two decoders, because a
+terminal keeps reports whole and lends pages to its cache.
+
+Long sums alone would mend the usual loss of a warm terminal, and save about 100 kB/s. But one that has just started lacks
+their window for up to 17 s, so each block of rows has short sums too, enough by themselves.
+
+Replays go in rows like any report. A monitor stays at a hole that nobody has heard, so the tries of a replay add up. If it
+has passed an unheard report, it starts its streams again when that is replayed. The checkers of the simulation and the
+bench had to count the same way: they now also run a receiver that starts with each epoch, and the simulation one that waits.
+
+## Shares for real weather
+
+These are single runs of the grid at full size, with two terminals and 60 reads in 60 s, so about the worst read. They are
+seconds for 500 new whole records, without the live code. The first column is from earlier runs of 0.4.0. Both others
+include [reversible reports](reversible-reports.md), and the format was not timed without those.
+
+| | 0.4.0 | Format 4 | And the shares |
+|---|---|---|---|
+| `brief`, clear sky | 53 | 45.3 | 52.5 |
+| `brief`, bursts of 200 ms | 129 | 104 | 53.5 |
+| `brief`, prices from power-on | 14 | 12.2 | 13.9 |
+| `brief`, a whole hot watchlist from power-on | 6 | 6.2 | 13.3 |
+| `registry`, clear sky | 10.0 | 8.6 | 10.0 |
+| `registry`, bursts of 200 ms | 53 | 56.6 | 15.6 |
+| `wide` from power-on: prices, records | 15, 23 | 13.5, 20.6 | 14.7, 21.8 |
+
+The shares are three changes, which were timed only together:
+
+- Sums take a fifth of the pages' air far beyond the cache, and a sixth elsewhere. A quarter near the cache lost: `registry`
+  took 12.0 s in bursts but 12.2 s in clear sky, and `wide`'s prices took 16.7 s from power-on.
+- Repair keeps half the reports' rate, as far as a twentieth of the free air pays for it. With the short sums that should bear
+  30% loss on `brief`, which has not been measured.
+- Hot prices take a third of the hot disk's air. Whole hot records take a quarter, or what it takes to air them in 13 s.
+
+Each row stays in five running sums, since short sums now reach 20 spacings and not 200 rows.
 
 ## Nonces that never repeat
+
+This is not built. A seal keeps its upper four flags for it.
 
 On an encrypted feed, a packet's body is XORed with XChaCha20 after all coding. Its nonce is the digest of its plain body
 and the header's bytes 4 to 11. A terminal has that digest, from inside an encrypted seal or manifest, before it may use
@@ -51,199 +102,27 @@ restore would give a counter's value out twice. A restore airs no data until it 
 | Encrypting frames before the sums | A report cannot patch a sum of ciphertext. |
 | A random nonce and a tag in each packet | 2.7% of the air |
 
-## Streams
+## Limits
 
-A **stream** is frames end to end, cut into rows of one packet. There is one kind of **sum**: a random linear combination
-of the rows of one class in a window of one stream, thinned with age if the window is long. Parity for a fresh report is
-a sum with a short window, and repair is a sum with a long one. Blocks, their Reed-Solomon parity and recent sums go.
+A repair window follows the cache up to 160 MB, where it stopped at 16 MiB. Packet numbers have 32 bits. A run of manifests
+and the memory for packets that wait both grow with the link or the cache. There is still one window for one size of cache.
 
-- Rows are fixed cuts of the stream. A packet may carry a part of one, named by its offset and length, and bytes past a
-  window's end count as zeros.
-- A stream keeps format 3's id, with its row size, and its rule: a sender that has not checked its own bytes against
-  those that it overheard begins a new stream. Another build or packet size may code one log differently.
-- A fade takes rows together with their digests. So every sum's entry also has the sum of its rows' 32-bit checks, as for
-  pages today, and a solved row is used only if the two agree. A terminal cuts nothing inside a window that it uses.
+## Not built
 
-| Stream | Holds | Vouched for by | Skipped by |
-|---|---|---|---|
-| 1 | Reports: headings, keys and prices | Seals | Nobody |
-| 2 | Reports: the other groups | Seals | A terminal for prices alone. Skipping is a gap in that stream. |
-| 3 | Events | Seals | One with no reader of events |
-| 4 | Manifests, and the schema | Seals | Nobody |
-| 5 | Notices: models, words, layouts, windows, the disks' plan | Manifests | Nobody |
-| 6, 7 | Pages of the quick disk and the flat disk | Manifests | |
-| 8 | Still pages: those whose bytes and model are as at their last airing | Manifests | One that holds every page, none of them with a change older than a turn |
-| 9 | Hot records | Manifests | One that holds every page |
-| 10 | The live code | Manifests | One that keeps none of it and has no read open |
-| 11 | Old reports again | Manifests | One with no snapshot |
-| 12, 13 | Seats' keys, and files | Manifests | One that has them |
-
-Streams 12 and 13 are on channel 255, which is never encrypted and airs on each carrier. Its address is in the terminal's
-file, and a relay always passes it.
-
-The schema says which groups report in stream 1. A price field or the mark of dropped keys that is added later can then join
-them, where format 3 leaves it with the other groups.
-
-Unknown streams and frames are skipped. Seals, and the rows and short sums of streams 1 to 3, go to a group's
-second port. Long sums would shorten the pause that its buffer covers from 12 s to 5. Each stream's manifest entries are a
-frame of their own, so skipping a stream also skips its digests.
-
-Streams 1 to 3 follow from the log, so a successor can go on with equal bytes at equal offsets, and repair spans a
-takeover. Manifests depend on the sender. That is why they are a stream of their own, and not inside the reports'.
-
-## Seals
-
-A **seal** is exactly one packet, and the only thing that is signed. The signature covers the text `kestrel seal 4`, the
-feed's id, the header's bytes 4 to 11 and the body, so no seal passes for another channel's. Its clear label has the feed's
-tag, the lineage with its name and origin, the epoch, the reach, the keys' serial and name, and the digest of the seal
-before it from this sender. Now and then it also has the certificate and the link's rate, which relays follow. Then come frames:
-
-- for each of streams 1 to 3, its id, the last version that has been sent whole, where that ends, and where the last
-  restart record begins. Only a rise in those, or a further part of the next report, is news, so P5's gap and silence mean
-  what they do today;
-- the digests of the next packets of streams 1 to 4, with each row's place and each sum's window and check;
-- a stream's last few bytes, where a packet of their own would cost more;
-- the last two kinds again for the seal before, so that one lost seal costs nothing;
-- the beacon: the cycle, the clock and its set-back, the schema's version, the ancestors, whether a replay is pending,
-  and which old values will not air again. Counts, the planned cache and the least cache are notices.
-
-Seals go just ahead of their packets, and are chained, so a terminal checks one signature for each channel in each drain. It
-acts on nothing in a seal before that check. A large report takes many seals, at about 40 packets each, or 10 on a link of
-small packets. The planner chooses how many earlier seals each repeats, and whether it is sent twice.
-
-Seals, beacons and restart records are paced by shares of the link, as beacons are today. At 64 kbit/s a seal for each
-version would take half of the air, so one gathers the versions of up to 300 ms. `create` refuses more channels than the
-link can seal.
-
-Checking rows only after solving would save the digests, but one forged row would spoil every solution that it entered.
-
-| Air, kB/s on `brief` | Format 3, measured | Format 4 |
-|---|---|---|
-| Packet and row headers | 73 | 47 |
-| Signatures, reports' digests and beacons | 22 | 27 with one copy, 54 with two |
-| Manifests and their protection | 115 | 70 |
-| Parity and repair of reports | 249 | 185 |
-| Old values | 419 | About 0 |
-
-A quiet channel sends a seal of about 200 bytes for each version, twice. That is 16 kB/s at 25 ms, or 0.5% of 400 Mbit/s for
-16 channels. Where versions are closer, it may gather the stamps of several into one seal, as far as the plan allows.
-Digests of 12 bytes would give the disks a further 17 kB/s. We keep 16, and that in reserve.
-
-## Reports
-
-[reversible-reports.md](reversible-reports.md) says what was built of this section.
-
-A record is one version's part of a stream. Its heading gives the version and the stamp as differences from the record
-before, so an empty version takes about seven bytes. A **restart** record gives them whole, and refers to nothing earlier.
-Restarts come about every 250 ms, at the same versions in every stream, and a terminal that starts or skips begins at one.
-Records that are not empty keep their checksum. A restart record also names, by hash, each list of words and each layout that
-its run uses, and a symbol names its layout. A name that a terminal lacks makes that group suspect, and never misread.
-
-**Reports are the old versions.** Each column of a piece has one of three forms.
-
-| Form | Airs | Undone by | Used for |
-|---|---|---|---|
-| Difference | New less old, in the column's grid or alphabet | Subtracting | Numbers, and texts of one length, in groups that air as pages |
-| Mask | Old XOR new, of the cell as the live code packs it | The same XOR | Groups in the live code |
-| Whole | The new value | The old value, from the piece's last part | Other texts, listings, removals, fields that gain or lose a value, and groups that air as rows |
-
-One form for all was the first idea. But an XOR of prices loses their grid and the likeness of bid and ask, and a
-difference cannot patch a sum over GF(256). A code over a prime field would take differences, but could not use ISA-L,
-and needs carries between limbs. The live code takes only groups that hardly compress, and there a mask costs what the
-value does. So the form follows the group.
-
-The last part of a piece holds the old values of its whole cells, with no ids. Old keys are always there. The rest count
-against `history_share`, and when that is spent they are left out and a flag says so. **A rewind over such a cell aborts,**
-unless stream 11 has brought the part since.
-
-Stream 11 keeps three things that [today's old values](old-versions.md) give and differences do not. Within the share, it airs
-first the parts that a burst left out. Next come whole pieces again after a fixed lag, which bridge a gap that was not
-repaired and serve a cache that cannot hold half a cycle of reports. The planner gives that nothing where the main number needs
-the air and the least cache can hold them.
-
-| Saving | How |
+| What | Its place |
 |---|---|
-| Ids once | A piece of stream 2 gives a bit for each id of stream 1's piece, and then only its further ids. A terminal keeps the ids until both pieces are cut. A hole that is given up in stream 1 then voids stream 2 there, so this must earn its place in a storm. |
-| Shared tables | A piece may use the code tables of an earlier piece since the last restart. They stay until the next restart has left the ring. |
-| Words | Texts outside the first group may use the pages' lists of words. A terminal that lacks the list keeps the bytes, and needs it only to read that group. |
-| Cuts | Rows stay in id order, in chunks of 32 that decode alone, with each chunk's first id and length in the clear. |
+| Still pages, which a warm terminal skips | A further bulk stream. A receiver can already drop any stream unread. A terminal must first be able to tell from windows that such a page is current. |
+| Skipping hot records and old values | Streams 3 and 4. Together they are now about 3% of the packets on `brief`. |
+| Events | A third section of reports, in flows of its own. An event spells out its key, since an id means nothing without the page of keys. |
+| Seats' keys, and files | Bulk streams on channel 255, which is never encrypted and airs on each carrier. |
+| Code tables that versions share | A flag in a record's body would mark where a terminal may begin. |
+| A flat ring for a stream's arriving rows | None is needed on air. Rows are still kept in a map with spare nodes. |
 
-**Whatever a report's bytes depend on is in the log.** Admission counts those bytes, and every server must make the same.
-So a list of words, the forms, the live code's layout, and the choice to leave out old values are committed, and each comes
-into force at a stated version. A list does so only after it has aired for a turn. Models stay the sender's own.
+[Reversible reports](reversible-reports.md) and the live code have entries of their own.
 
-**The schema dates its parts.** Each field, name, scale, route and group's stream has the versions from and until which it
-holds, and stays for 160 s after that. A terminal keeps only the newest schema, and can still read a pin under an earlier
-one. That replaces the beacon's counts of fields. A page's frame gives its schema's version.
+## What failed
 
-An event is a piece of stream 3: its key spelled out, its place in the version, and whole values. An id would mean nothing
-to a terminal that lacks the page of keys. Records follow each other without a gap in versions, so a reader knows exactly
-which versions it lost. The watermark covers this stream, and a schema with no events has none.
-
-## The live code
-
-A group may air as **tables** in place of pages. A table packs each record at a fixed width, several to a row, and deals
-the rows into stripes with Cauchy parity. One packet is one symbol, with its table, stripe, index and version. A report's
-mask patches any symbol that a terminal holds, so all symbols of a stripe are of use, whatever their turn.
-
-- A table's layout is a notice: the packing of each cell, the stripes' shape, and the run of slots that it holds of each
-  page. Ids are not dense, since pages are loaded to 208 of 256 slots, so a table laid out by id would waste a fifth.
-- A value that does not fit its packing, and a record in a slot that no table holds, **spill** to ordinary pages of that
-  group. One code of each cell says so. A removal masks the record to zeros, which mean no value.
-- When enough has spilled, those records get a further table, and the others go on undisturbed. Only holes of over 5% cause
-  a new layout of an old table, which costs open reads one more turn. Past 3% of spilled bytes that no table can take, the group
-  goes back to pages.
-- Every symbol has a digest in a manifest, and every mask is in a sealed report. A solved value is a linear function of
-  those, so it rests on checked signatures as any other does.
-- A symbol is true of its version whoever sent it, so a takeover needs only the bookmark. The size of a packet is then
-  committed too, since the layout fixes the row's width.
-
-## No limit counts versions as time, or suits one link
-
-Stamps cannot stand in for time either: after a clock is set back they creep by a nanosecond a version, perhaps for years.
-**Elapsed time** below is the sum of the rises in the feed clock's reading, each taken as 0 to 1 s.
-
-| Today | In format 4 |
-|---|---|
-| The floor runs 4 s or 400 versions ahead. | It keeps both, and takes the versions from the recent rate. Any lead is safe. |
-| Lineages take a version for at least 25 ms. | 2 ms, which becomes the format's least gap |
-| `kReplayableVersions`, `kMostStamps`, `kQuietVersions`, `versions_in`, the lease's 64 entries | Elapsed time, or shares of the link |
-| The beacon's report interval | The longest time between two pieces of news, from which silence follows |
-| A repair window of at most 16 MiB, for one size of cache | Sums of several windows side by side. A terminal uses those that it can hold. |
-| 255 packets a block, 1,024 a part, numbers of 24 bits | None, none, and 32 bits |
-
-## The upgrade
-
-The servers stop together, as for every new format of the log, and come back on format 4. A report that 0.4.0 logged and
-no monitor heard is aired with whole values, and its old values flagged as left out. The floor's file keeps its format, so
-either program can follow the other. A relay of 0.4.0 passes one group, but puts nearly all reports on the first port,
-which costs its terminals only their cover for a pause.
-
-## The order of work
-
-1. Packets, seals and one kind of sum, with today's records and frames inside. `inspect` keeps its reader of format 3.
-2. Restart records, reversible forms and the last part, together with the terminal's cuts. Delete history frames.
-3. Ids once, shared tables and words, each measured by itself.
-4. Still pages and skipping.
-5. The live code, against pages with more sums.
-
-Streams 3, 12 and 13 and the cipher need no change to any of these.
-
-## Open risks
-
-- Format 3 replays in blocks because a monitor that has gone past a hole cannot solve for its rows. A monitor must now stay at its
-  hole until the watermark passes it.
-- At 30% loss, one copy of each seal with one repeat loses 9% of the digests, and repair would need a speed of 0.57. Two copies
-  lose 0.8%, if they do not share a burst. Sums over the seals themselves are untried.
-- The live code's 39 s was measured on 3,780 kB/s, with no air for its symbols' headings and no memory for reads. This
-  design leaves about 60 kB/s less, and the realistic figure was already 41 to 45 s. So 6 to 14% must still be found.
-- The sender needs either the packed table, which is 186 MB on `brief`, or 93 MB of parity that each update patches 48 times. A
-  whole server is to take 0.9 GB.
-- A group that flips between pages and tables would cost a turn each time, so the planner needs a wide margin.
-
-## What a review changed
-
-A model that had not written the first draft compared it with the code, and found 28 faults in it and in the channels'
-design. The draft had dropped streams' ids, the checks of solved rows, the news on which P5 rests and the queue of old values.
-It let a seal pass on another channel, hid the lineage from a server without the key, and took stamps for time. Its seals
-were budgeted at 30 kB/s. All are mended above, on paper, and nobody has reviewed the mends.
+- A step of the feed clock gave answers an age of zero until the next beacon. A shift in the beacons' phase showed it, and a
+  beacon now goes with the first report after a step.
+- A seal goes twice where a small block went three times. At 10% loss a quiet feed misses 1% of its seals, not 0.1%.
+- The rows lost just before a fast stream runs dry may stay lost, since their sums never come. That was so before too.

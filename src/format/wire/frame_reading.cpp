@@ -245,10 +245,7 @@ std::optional<ManifestFrame> as_manifest(ByteView frames) { return first_as<Mani
 
 BulkStream stream_for(ByteView frame) {
   if (const std::optional<PageFrame> page = as_page(frame)) return stream_of(page->group);
-  if (begins_with<SymbolFrame>(frame)) return kLiveStream;
-  if (begins_with<HistoryFrame>(frame)) return kOldStream;
-  const std::optional<RowsFrame> rows = first_as<RowsFrame>(frame);
-  return rows && !rows->parts.empty() && rows->parts.front().group == kKeyGroup ? kHotStream : kLooseStream;
+  return begins_with<SymbolFrame>(frame) ? kLiveStream : kLooseStream;
 }
 
 std::optional<Frame> read_frame(Reader& payload) {

@@ -69,7 +69,6 @@ BulkPlan plan_streams(const AirSettings& settings, std::span<const wire::DiskPla
         std::clamp(static_cast<std::size_t>(kept * kShareOfKeptPages), copied, wire::kMostStreamWindowBytes);
     if (plans[stream].window_bytes > copied) plans[stream].terminal_share = kShareForLentRows;
   }
-  plans[wire::kHotStream].is_used = plans[wire::kOldStream].is_used = false;
   return {plans, settings.design_loss + kSymbolLossMargin, settings.terminal_cache_bytes};
 }
 

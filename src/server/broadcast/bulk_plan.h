@@ -14,7 +14,6 @@ struct StreamPlan {
   std::size_t window_bytes = 0;
   double terminal_share = 1;  ///< Of the window's bytes, what a terminal needs besides its pages.
   double loss = 0;            ///< The steady loss that its sums are to bear.
-  bool is_used = true;        ///< Otherwise its frames air in the loose stream.
 };
 
 struct BulkPlan {

@@ -79,8 +79,7 @@ bool BulkStreams::take_from_streams(BlockMaker& maker, Instant now) {
 
 void BulkStreams::add(Bytes frame, const BlockMaker& maker) {
   if (streams_.empty()) streams_.assign(wire::kBulkStreamCount, StreamSource(maker.row_bytes()));
-  const wire::BulkStream own = wire::stream_for(frame);
-  const wire::BulkStream stream = plan_.streams[own].is_used ? own : wire::kLooseStream;
+  const wire::BulkStream stream = wire::stream_for(frame);
   const auto bytes = static_cast<double>(frame.size());
   for (double& recent : recent_bytes_) recent *= 1 - bytes / kStreamMemoryBytes;
   recent_bytes_[stream] += bytes;
