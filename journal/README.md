@@ -10,6 +10,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 
 | Entry | Decision |
 |---|---|
+| [servers-in-the-log](servers-in-the-log.md) | Change the list of servers by one name at a time, and put each change on every disk before it takes effect. |
 | [channels](channels.md) | Make each channel a small feed that shares the log, the versions and the link, and split a running feed with no cursor in the log. |
 | [tuners](tuners.md) | Hold quick channels under a ceiling, cut each read by channel, and tell a busy channel from a late carrier. |
 
@@ -101,6 +102,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [sites-and-silent-voters](sites-and-silent-voters.md) | Acknowledge what two sites hold, judge a disk by its own syncs, and remove silent voters, so that a restart after a loss needs no operator. | |
 | [impossible-promises](impossible-promises.md) | Prove that no program can mend three known issues, and state them as limits. | |
 | [feed-time](feed-time.md) | Keep a clock that can go back, under a stamp that cannot. A feed recovers from wrong clocks by itself. | |
+| [two-sites](two-sites.md) | Let the smaller of two sites go on with a shorter list of servers, which no disk keeps. | |
 | [keys-and-sites](keys-and-sites.md) | Remember the highest key and lineage, so that a server which terminals would ignore refuses writes. | |
 | [lone-server-forks](lone-server-forks.md) | Begin a lineage at each start of a lone server, so that an old disk never mixes two histories. | |
 | [generation-lineages](generation-lineages.md) | Begin a lineage at each start without a running quorum, so that old disks never mix two histories. | |

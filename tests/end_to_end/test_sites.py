@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import json
 import os
+import re
 import shutil
 import subprocess
 import time
@@ -108,6 +109,25 @@ def test_the_last_site_goes_on_and_says_so(make_sites):
     sites.heal(far)
     sites.feed.wait_until_healthy()
     writer.check(far)
+
+
+def test_a_survivor_warns_of_the_writes_that_a_site_took_while_cut_off(make_sites):
+    sites = make_sites("2,1", "20")
+    first, second, far = sites.servers
+    writer = Publisher([first])
+    writer.advance()
+    shared = writer.replies[-1][0][0]
+    sites.cut_off(far)
+    writer.advance()
+    writer.stop()
+    first.kill()
+    second.kill()
+    said = kestrel("survive", far.config, "--confirm-off", "s1,s2").stdout
+    assert "Later updates may be lost" in said
+    assert shared <= int(re.search(r"up to version (\d+)", said)[1]) < writer.replies[-1][0][0]
+    later = Publisher([far], "later")
+    later.advance()
+    later.check(far)
 
 
 def test_distance_does_not_pass_for_a_slow_disk(make_sites):

@@ -49,17 +49,6 @@ std::optional<std::size_t> goes_before(const MemberStatuses& statuses, std::size
   return std::nullopt;
 }
 
-/// The first of equals.
-std::optional<std::size_t> best_log(const MemberStatuses& statuses) {
-  std::optional<std::size_t> best;
-  for (std::size_t server = 0; server < statuses.size(); ++server) {
-    if (!statuses[server]) continue;
-    const auto& position = statuses[server]->position;
-    if (position && (!best || position->rank() > statuses[*best]->position->rank())) best = server;
-  }
-  return best;
-}
-
 /// The one that holds the best log, unless another's disk is fitter: it takes writes, has room for two
 /// write-ahead files and a copy of that log, and is not slow.
 std::size_t seeder_of(const MemberStatuses& statuses, std::size_t best) {
@@ -193,6 +182,31 @@ bool can_spare_the_silent(const MemberStatuses& statuses, const MemberStatus& be
 }
 
 }  // namespace
+
+std::optional<std::size_t> best_log(const MemberStatuses& statuses) {
+  std::optional<std::size_t> best;
+  for (std::size_t server = 0; server < statuses.size(); ++server) {
+    if (!statuses[server]) continue;
+    const auto& position = statuses[server]->position;
+    if (position && (!best || position->rank() > statuses[*best]->position->rank())) best = server;
+  }
+  return best;
+}
+
+Loss loss_without_the_silent(const MemberStatuses& statuses, ServerSet site) {
+  const std::optional<std::size_t> holder = best_log(statuses);
+  if (!holder) return Loss::kAny;
+  const MemberStatus& best = *statuses[*holder];
+  const ServerSet silent = those(statuses, is_silent);
+  const ServerSet unread =
+      (silent & site) | lost_logs(statuses, *best.position) | those(statuses, has_damaged_log);
+  const ServerSet later =
+      checkpointed_beyond(statuses, *best.position) | heard_beyond(statuses, *best.position);
+  if (unread.any() || later.any() || last_promised(statuses) > best.position->generation) return Loss::kAny;
+  // One that runs with its own site alone numbers the voters by that shorter list.
+  const ServerSet others = best.servers.size() == statuses.size() ? silent : ServerSet();
+  return were_a_quorum(others, best.voters) ? Loss::kIfAlone : Loss::kNone;
+}
 
 std::optional<std::size_t> best_disk(const MemberStatuses& statuses) {
   const std::optional<std::size_t> best = best_log(statuses);

@@ -26,6 +26,18 @@ struct Decision {
 /// runs a member, has yet to read its disk or has a damaged log, or if none has a log.
 std::optional<std::size_t> best_disk(const MemberStatuses& statuses);
 
+/// The first of equals.
+std::optional<std::size_t> best_log(const MemberStatuses& statuses);
+
+/// Which acknowledged updates the best log of those that answer may lack.
+enum class Loss : std::uint8_t {
+  kNone,     ///< The others could commit nothing without them.
+  kIfAlone,  ///< Only what the other site acknowledged after it had given up waiting for this one.
+  kAny,      ///< A log of this site is missing, or there are traces of a later one.
+};
+/// Those that answer have read their disks, and are all of `site`. It takes their disks for current ones.
+Loss loss_without_the_silent(const MemberStatuses& statuses, ServerSet site);
+
 class DiskRule {
  public:
   /// Writes fail everywhere for this long before members are stopped for a new seed.

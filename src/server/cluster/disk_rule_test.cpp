@@ -50,6 +50,30 @@ Decision in_the_end(const MemberStatuses& statuses, std::size_t self = 0) {
   return rule.decide(statuses, kMuchLater);
 }
 
+TEST(DiskRule, ASurvivorIsSureOfEveryUpdateOnlyIfTheOtherSiteWasNoQuorum) {
+  const auto loss = [](MemberStatus survivor) {
+    survivor.servers = {"a", "b", "c"};
+    return loss_without_the_silent({kSilent, kSilent, survivor}, 0b100);
+  };
+  EXPECT_EQ(loss(among(0b101)), Loss::kNone);
+  EXPECT_EQ(loss(among(0b111)), Loss::kIfAlone);
+  EXPECT_EQ(loss(among(0b101, 0b100)), Loss::kIfAlone);
+  EXPECT_EQ(loss(among({})), Loss::kIfAlone);
+  EXPECT_EQ(loss(emptied()), Loss::kAny);
+  MemberStatus outrun = among(0b101);
+  outrun.promise.generation = 2;
+  EXPECT_EQ(loss(outrun), Loss::kAny);
+  outrun = among(0b101);
+  outrun.traces.heard = {1, 9};
+  EXPECT_EQ(loss(outrun), Loss::kAny);
+}
+
+TEST(DiskRule, AnUpdateThatTwoSitesHeldMayHaveBeenOnASurvivorsMissingLog) {
+  for (const auto& other : MemberStatuses{kSilent, emptied()})
+    EXPECT_EQ(loss_without_the_silent({kSilent, kSilent, kSilent, among(0b11111), other}, 0b11000),
+              Loss::kAny);
+}
+
 TEST(DiskRule, NobodyStopsAMemberThatCanWrite) {
   EXPECT_EQ(in_the_end({writing(), emptied(), holding(9, 9, 9)}).action, kWait);
 }

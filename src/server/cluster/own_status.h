@@ -54,6 +54,15 @@ class OwnStatus {
   /// Whether that has happened since the last call.
   bool take_doubt() { return copy_doubted_.exchange(false); }
 
+  /// Has the member stop, and no other start before the server does. Says whether that has happened, and the
+  /// disk has been read.
+  bool ask_to_stand_down() {
+    must_stand_down_ = true;
+    return stood_down_;
+  }
+  [[nodiscard]] bool must_stand_down() const { return must_stand_down_; }
+  void stood_down() { stood_down_ = true; }
+
   /// Holds for half a minute, or until that server is heard or this one writes.
   void excuse(std::size_t server, Instant now);
   /// Fills in this supervisor's status, and those of the excused.
@@ -66,6 +75,8 @@ class OwnStatus {
   MemberStatus status_;
   Generation voted_in_ = 0;  ///< By its last member. Zero once it has begun to start another.
   std::atomic<bool> copy_doubted_ = false;
+  std::atomic<bool> must_stand_down_ = false;
+  std::atomic<bool> stood_down_ = false;
   std::atomic<Instant> step_due_ = Instant::max();
   std::map<std::size_t, Instant> excused_until_;
   std::shared_ptr<etcd_log::EtcdClient> voter_;

@@ -17,16 +17,16 @@ bool RestoreStaging::stage(Checkpointed state, const std::function<bool(os::Atom
   return true;
 }
 
-bool RestoreStaging::order(Checkpointed state) {
+bool RestoreStaging::order(Checkpointed state, std::vector<std::string> left_out) {
   const std::scoped_lock lock(mutex_);
   if (staged_ != state) return false;
-  ordered_ = true;
+  ordered_ = {state, std::move(left_out)};
   return true;
 }
 
-std::optional<Checkpointed> RestoreStaging::ordered() const {
+std::optional<RestoreOrder> RestoreStaging::ordered() const {
   const std::scoped_lock lock(mutex_);
-  return ordered_ ? staged_ : std::nullopt;
+  return ordered_;
 }
 
 }  // namespace kestrel::cluster

@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "base/os/file.h"
-#include "server/cluster/member_status.h"
+#include "server/cluster/restore_order.h"
 
 namespace kestrel::cluster {
 
@@ -18,15 +18,15 @@ class RestoreStaging {
   /// while another is coming or has been ordered, and throws std::system_error if the disk fails.
   bool stage(Checkpointed state, const std::function<bool(os::AtomicFile&)>& fill);
   /// Refuses unless that very checkpoint is staged.
-  bool order(Checkpointed state);
-  [[nodiscard]] std::optional<Checkpointed> ordered() const;
+  bool order(Checkpointed state, std::vector<std::string> left_out = {});
+  [[nodiscard]] std::optional<RestoreOrder> ordered() const;
 
  private:
   std::filesystem::path file_;
   std::mutex filling_;
   mutable std::mutex mutex_;
   std::optional<Checkpointed> staged_;
-  bool ordered_ = false;
+  std::optional<RestoreOrder> ordered_;
 };
 
 }  // namespace kestrel::cluster

@@ -26,7 +26,7 @@ TEST(RestoreStaging, TakesAnOrderOnlyForTheLastCheckpointThatCameWhole) {
 
   EXPECT_TRUE(staging.order({9, 5}));
   EXPECT_FALSE(stage(10, "too late", true));
-  EXPECT_EQ(staging.ordered(), (Checkpointed{9, 5}));
+  EXPECT_EQ(staging.ordered().value().state, (Checkpointed{9, 5}));
   EXPECT_EQ(as_text(os::read_file(scratch.path() / "staged")), "third");
 }
 

@@ -32,7 +32,8 @@ Roster::Roster(ClusterSettings settings)
 Roster::~Roster() = default;
 
 bool Roster::has_quorum() const {
-  return calls_->members && count_voters(*calls_->members) >= majority_of(rows_.size());
+  return calls_->members &&
+         count_voters(*calls_->members) >= majority_of(rows_[calls_->sponsor].status->servers.size());
 }
 
 MemberStatuses Roster::statuses() const {

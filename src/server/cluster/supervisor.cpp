@@ -57,7 +57,7 @@ class Supervisor::Parts {
 
   etcd_log::ReplicatedLog& log() { return log_; }
   [[nodiscard]] std::string describe() const { return status_.get().description; }
-  [[nodiscard]] std::optional<Checkpointed> ordered_restore() const { return staging_.ordered(); }
+  [[nodiscard]] std::optional<RestoreOrder> ordered_restore() const { return staging_.ordered(); }
 
  private:
   void run(const std::stop_token& stop) {
@@ -85,7 +85,15 @@ class Supervisor::Parts {
     stop_member();
   }
 
+  void stand_down() {
+    if (member_) stop_member();
+    if (status_.get().phase == Phase::kStopped) survey();
+    status_.describe("stopped for `kestrel survive` or `kestrel reunite`: if that has failed, run it again");
+    status_.stood_down();
+  }
+
   void act() {
+    if (status_.must_stand_down()) return stand_down();
     // A member that can write has nothing to learn from the others.
     MemberStatuses statuses =
         status_.get().writes ? MemberStatuses(settings_.members.size()) : links_.ask_all(kAskTimeout, true);
@@ -356,6 +364,6 @@ etcd_log::ReplicatedLog& Supervisor::log() { return parts_->log(); }
 
 std::string Supervisor::describe() const { return parts_->describe(); }
 
-std::optional<Checkpointed> Supervisor::ordered_restore() const { return parts_->ordered_restore(); }
+std::optional<RestoreOrder> Supervisor::ordered_restore() const { return parts_->ordered_restore(); }
 
 }  // namespace kestrel::cluster

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "server/cluster/cluster_settings.h"
+#include "server/cluster/restore_order.h"
 #include "server/etcd_log/replicated_log.h"
 
 namespace kestrel::cluster {
@@ -26,7 +27,7 @@ class Supervisor {
 
   /// The state in the staging file, once a restore has ordered this server to go on from it. The owner must
   /// then stop the server, give its disk that checkpoint with a permit, and start it again.
-  [[nodiscard]] std::optional<Checkpointed> ordered_restore() const;
+  [[nodiscard]] std::optional<RestoreOrder> ordered_restore() const;
 
  private:
   class Parts;

@@ -111,8 +111,13 @@ class Service final : public supervision::Supervision::Service {
   Status OrderRestore(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
     return answer(*request, [&] {
       return request->lineage() > status_.get().lineage &&
-             staging_.order({request->lineage(), request->version()});
+             staging_.order({request->lineage(), request->version()},
+                            {request->left_out().begin(), request->left_out().end()});
     });
+  }
+
+  Status StandDown(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
+    return answer(*request, [&] { return status_.ask_to_stand_down(); });
   }
 
   Status ListMembers(ServerContext* /*context*/, const Request* request,

@@ -235,8 +235,15 @@ bool SupervisorLinks::stage_restore(std::size_t server, Checkpointed state,
   throw std::runtime_error(status.error_message());
 }
 
-bool SupervisorLinks::order_restore(std::size_t server, Checkpointed state) {
+bool SupervisorLinks::stand_down(std::size_t server) {
+  return etcd_log::call(*links_[server].stub, &Stub::StandDown, links_[server].envelope, kChangeTimeout)
+      .has_value();
+}
+
+bool SupervisorLinks::order_restore(std::size_t server, Checkpointed state,
+                                    const std::vector<std::string>& left_out) {
   supervision::Request request = links_[server].envelope;
+  request.mutable_left_out()->Assign(left_out.begin(), left_out.end());
   request.set_lineage(state.lineage);
   request.set_version(state.version);
   return etcd_log::call(*links_[server].stub, &Stub::OrderRestore, request, kChangeTimeout).has_value();

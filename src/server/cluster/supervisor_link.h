@@ -45,7 +45,8 @@ class SupervisorLinks {
   std::optional<Lineage> recall_lineage(std::size_t server);
   /// False if another restore is under way there. Throws std::runtime_error, with the reason, if it fails.
   bool stage_restore(std::size_t server, Checkpointed state, const std::filesystem::path& file);
-  bool order_restore(std::size_t server, Checkpointed state);
+  bool order_restore(std::size_t server, Checkpointed state, const std::vector<std::string>& left_out);
+  bool stand_down(std::size_t server);
 
   std::optional<etcd::MemberListResponse> list_members(std::size_t server);
   /// How far the running log has come, without its term and index.

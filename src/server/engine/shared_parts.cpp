@@ -41,8 +41,8 @@ SharedParts::SharedParts(const settings::ServerConfig& settings, Host host)
       for_each(std::move(host.for_each)),
       heavy_plans(std::move(host.heavy_plans)),
       heartbeat_wakeups(config.servers.size()),
-      sites(
-          std::ranges::any_of(server_names(config), std::bind_front(is_at_another_site, std::cref(config)))),
+      sites(std::ranges::any_of(server_names(config), std::bind_front(is_at_another_site, std::cref(config))),
+            config.only_site_left),
       access(config),
       transmitter(config.feed, std::move(host.air), std::move(host.slow_jobs), std::move(host.clock)),
       state_machine(transmitter, for_each),

@@ -41,7 +41,7 @@ Version SiteWatch::safe(Lineage lineage) const {
 
 bool SiteWatch::is_alone() const {
   const std::scoped_lock lock(mutex_);
-  return has_other_sites_ && unfollowed_for_ >= kPatience;
+  return survives_ || (has_other_sites_ && unfollowed_for_ >= kPatience);
 }
 
 }  // namespace kestrel::engine

@@ -14,7 +14,9 @@ class SiteWatch {
   /// The other sites count as down once this server has applied versions for this long, and they none.
   static constexpr Duration kPatience = std::chrono::seconds(1);
 
-  explicit SiteWatch(bool has_other_sites) : has_other_sites_(has_other_sites) {}
+  /// `survives` if the other site has been left out of the servers.
+  explicit SiteWatch(bool has_other_sites, bool survives = false)
+      : has_other_sites_(has_other_sites), survives_(survives) {}
 
   void applied_here(Lineage lineage, Version version, Instant now);
   /// By a server of another site that has caught up.
@@ -29,6 +31,7 @@ class SiteWatch {
 
  private:
   const bool has_other_sites_;
+  const bool survives_;
   mutable std::mutex mutex_;
   Lineage lineage_ = 0;
   Version here_ = 0;

@@ -138,7 +138,7 @@ std::vector<std::string> Server::reload(const settings::ServerConfig& config) {
   return settings::changed_settings(parts_->fixed_settings, fixed_settings);
 }
 
-std::optional<cluster::Checkpointed> Server::ordered_restore() const {
+std::optional<cluster::RestoreOrder> Server::ordered_restore() const {
   return parts_->supervisor.ordered_restore();
 }
 

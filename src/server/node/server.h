@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "server/cluster/member_status.h"
+#include "server/cluster/restore_order.h"
 #include "server/settings/server_config.h"
 
 namespace kestrel::node {
@@ -21,7 +21,7 @@ class Server {
   /// of the other settings that differ from those in use. Throws InputError, and then changes nothing.
   [[nodiscard]] std::vector<std::string> reload(const settings::ServerConfig& config);
   /// The staged checkpoint, once a restore wants this server to start again from it.
-  [[nodiscard]] std::optional<cluster::Checkpointed> ordered_restore() const;
+  [[nodiscard]] std::optional<cluster::RestoreOrder> ordered_restore() const;
   /// Hands over the air and answers the batches that it has taken, so that it can stop without a gap.
   void leave();
 

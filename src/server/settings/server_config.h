@@ -77,6 +77,7 @@ struct ServerConfig {
   std::optional<std::filesystem::path> popularity_file;
   Duration checkpoint_interval = std::chrono::minutes(1);  ///< Sooner when publishers write a great deal.
   std::vector<ServerAddress> servers;                      ///< 1, 3 or 5, in the same order on every server.
+  bool only_site_left = false;  ///< `kestrel survive` has cut `servers` down to this site. No file says so.
   AirConfig air;
   ListedPublishers publishers;
   std::vector<Witness> witnesses;

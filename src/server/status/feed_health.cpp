@@ -124,7 +124,8 @@ void check_loads(const Report* broadcaster, Problems& problems) {
 /// Some servers answer, and none was started with this one in its settings.
 bool awaits_restart(const Report& added, const std::vector<Report>& reports) {
   const auto lists_it = [&](const Report& report) {
-    return answers(report) && report.at("peers").contains(text_at(added, "name"));
+    return answers(report) &&
+           (report.at("peers").contains(text_at(added, "name")) || report.value("only_site_left", false));
   };
   return !answers(added) && std::ranges::any_of(reports, answers) && std::ranges::none_of(reports, lists_it);
 }

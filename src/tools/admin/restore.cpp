@@ -5,6 +5,7 @@
 
 #include "base/os/clock.h"
 #include "base/os/scratch_folder.h"
+#include "server/cluster/disk_rule.h"
 #include "server/cluster/new_lineage.h"
 #include "server/peers/part_settings.h"
 #include "server/sequencer/server_state.h"
@@ -86,7 +87,7 @@ Restoration::Restoration(settings::ServerConfig config, const std::vector<std::s
 bool Restoration::is_stopped_here() const { return answering_.size() + off_.count() < statuses_.size(); }
 
 bool Restoration::majority_answers() const {
-  return answering_.size() >= cluster::majority_of(statuses_.size());
+  return answering_.size() >= cluster::majority_of(statuses_.size() - left_out_.size());
 }
 
 std::string Restoration::names_of(cluster::ServerSet servers) const {
@@ -95,6 +96,51 @@ std::string Restoration::names_of(cluster::ServerSet servers) const {
     if (servers[server]) names.push_back(config_.servers[server].name);
   }
   return fmt::format("{}", fmt::join(names, ","));
+}
+
+bool Restoration::can_commit() {
+  // A member takes a moment to find that its quorum is gone.
+  for (const std::size_t server : answering_)
+    statuses_[server]->writes = statuses_[server]->writes && links_.value().read_head(server);
+  return std::ranges::any_of(answering_, [&](std::size_t server) { return statuses_[server]->writes; });
+}
+
+checkpoint::Checkpoint Restoration::stop_and_salvage() {
+  for (const std::size_t server : answering_) links_.value().stand_down(server);
+  for (const std::size_t server : answering_) {
+    const auto has_read_its_disk = [&] {
+      if (!links_->stand_down(server)) return false;
+      statuses_[server] = links_->ask(server);
+      return statuses_[server] && statuses_[server]->phase == cluster::Phase::kSurveyed;
+    };
+    if (!holds_before_restart_is_late(has_read_its_disk))
+      throw std::runtime_error(config_.servers[server].name + " has not read its disk. Run this again");
+  }
+  const cluster::LogFolder folder(config_.log_folder(), cluster::LogFolder::Unlocked());
+  std::optional<cluster::StoredLog> log = folder.best_log(cluster::LogFolder::Accept::kDamagedToo);
+  const std::optional<std::size_t> holder = cluster::best_log(statuses_);
+  const cluster::LogPosition best = holder ? *statuses_[*holder]->position : cluster::LogPosition();
+  if (holder && (!log || !log->damage.empty() || log->position.rank() < best.rank()))
+    log = links_->read_log(*holder, {});
+  Salvage found = replay(config_, log);
+  for (const std::string& problem : found.problems) spdlog::warn("{}", problem);
+  const cluster::Checkpointed reached{found.state.lineage, found.state.store.version()};
+  for (const std::size_t server : answering_) {
+    if (statuses_[server]->traces.checkpointed > reached ||
+        (server == holder && cluster::Checkpointed{best.branch, best.head} > reached)) {
+      throw InputError(
+          fmt::format("{} holds more than version {}, which is as far as this server's checkpoints lead. "
+                      "Run this on another server",
+                      config_.servers[server].name, reached.version));
+    }
+  }
+  return std::move(found.state);
+}
+
+void Restoration::leave_out_the_silent() {
+  for (std::size_t server = 0; server < statuses_.size(); ++server) {
+    if (off_[server]) left_out_.push_back(config_.servers[server].name);
+  }
 }
 
 std::string Restoration::describe() {
@@ -172,7 +218,7 @@ Lineage Restoration::begin(checkpoint::Checkpoint state, const peers::AirRank& h
   }
   cluster::ServerSet missed;
   for (const std::size_t server : answering_)
-    missed[server] = !links_.value().order_restore(server, {state.lineage, state.store.version()});
+    missed[server] = !links_.value().order_restore(server, {state.lineage, state.store.version()}, left_out_);
   if (missed.any()) {
     throw std::runtime_error(fmt::format(
         "{} did not confirm the restore, though others may have begun it. Run this again", names_of(missed)));
@@ -211,12 +257,12 @@ void Restoration::await_quorum(Lineage lineage) {
     const auto has_begun = [&](std::size_t server) { return now[server] && now[server]->lineage == lineage; };
     if (!std::ranges::all_of(answering_, has_begun)) return false;
     for (std::size_t absent = 0; absent < now.size(); ++absent) {
-      if (statuses_[absent] || now[absent]) continue;
+      if (statuses_[absent] || now[absent] || !left_out_.empty()) continue;
       for (const std::size_t server : answering_) links_->excuse(server, absent);
     }
     const auto writers =
         std::ranges::count_if(answering_, [&](std::size_t server) { return now[server]->writes; });
-    return std::cmp_greater_equal(writers, cluster::majority_of(now.size()));
+    return std::cmp_greater_equal(writers, cluster::majority_of(now.size() - left_out_.size()));
   });
   if (!opened) {
     throw std::runtime_error(
@@ -246,7 +292,8 @@ std::string Restoration::finish(Lineage lineage) {
   std::string lines =
       on_air ? "The feed goes on from there." : "The feed is not on air yet: see `kestrel status`.";
   lines += " Each server keeps what it gave up in data/discarded.\n";
-  if (answering_.size() < statuses_.size()) lines += "A stopped server does the same when you start it.\n";
+  if (answering_.size() + left_out_.size() < statuses_.size())
+    lines += "A stopped server does the same when you start it.\n";
   return lines;
 }
 

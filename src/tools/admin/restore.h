@@ -15,6 +15,16 @@ class Restoration {
   /// kept from starting. Throws InputError if another is silent and not among `confirmed_off`.
   Restoration(settings::ServerConfig config, const std::vector<std::string>& confirmed_off);
 
+  /// As the servers last answered.
+  [[nodiscard]] const cluster::MemberStatuses& statuses() const { return statuses_; }
+  /// Whether any server can commit just now.
+  [[nodiscard]] bool can_commit();
+  /// Stops the log on every server that answers, until that server starts again. Gives the newest state that
+  /// their disks hold. Throws InputError if that takes another server's checkpoint.
+  [[nodiscard]] checkpoint::Checkpoint stop_and_salvage();
+  /// The servers that answer will go on as if there were no others, for as long as their processes run.
+  void leave_out_the_silent();
+
   /// A line for each server, which says what it will give up.
   [[nodiscard]] std::string describe();
   /// What the running feed holds, or else this server's disk, if either can be read.
@@ -39,6 +49,7 @@ class Restoration {
   std::optional<cluster::SupervisorLinks> links_;  ///< Empty while the bundle has no certificates.
   cluster::MemberStatuses statuses_;
   std::vector<std::size_t> answering_;
+  std::vector<std::string> left_out_;
   cluster::ServerSet off_;                      ///< Without this server.
   std::optional<cluster::LogFolder> own_disk_;  ///< If this server is stopped, and has a log folder.
 };

@@ -54,15 +54,22 @@ struct Serve {
     const StopSignal stop;
     // A restore starts the server again with the settings in use, whatever the file says by then.
     settings::ServerConfig config = settings::load_server_config(file);
+    const std::vector<settings::ServerAddress> listed = config.servers;
     while (!stop.has_come()) {
-      const std::optional<cluster::Checkpointed> restored = serve(config, stop, hangup);
-      if (restored) admin::start_staged_lineage(config, *restored);
+      const std::optional<cluster::RestoreOrder> restored = serve(config, stop, hangup);
+      if (!restored) continue;
+      admin::start_staged_lineage(config, restored->state);
+      config.servers = listed;
+      std::erase_if(config.servers, [&](const settings::ServerAddress& server) {
+        return server.name != config.name && std::ranges::count(restored->left_out, server.name) > 0;
+      });
+      config.only_site_left = !restored->left_out.empty();
     }
     return 0;
   }
 
   /// Returns when it is told to stop, or with the checkpoint from which a restore has it start again.
-  [[nodiscard]] std::optional<cluster::Checkpointed> serve(settings::ServerConfig& config,
+  [[nodiscard]] std::optional<cluster::RestoreOrder> serve(settings::ServerConfig& config,
                                                            const StopSignal& stop,
                                                            const sigset_t& hangup) const {
     admin::claim_data_folder(config);
@@ -70,9 +77,9 @@ struct Serve {
     node::Server running(config);
     while (!stop.has_come()) {
       running.check();
-      if (const std::optional<cluster::Checkpointed> restored = running.ordered_restore()) {
-        spdlog::warn("restored to version {} as lineage {}: starting again", restored->version,
-                     restored->lineage);
+      if (const std::optional<cluster::RestoreOrder> restored = running.ordered_restore()) {
+        spdlog::warn("restored to version {} as lineage {}: starting again", restored->state.version,
+                     restored->state.lineage);
         return restored;
       }
       const timespec wait{.tv_sec = 0, .tv_nsec = 20'000'000};

@@ -1,0 +1,15 @@
+// What a restore tells a running server to start again from.
+#pragma once
+
+#include "server/cluster/member_status.h"
+
+namespace kestrel::cluster {
+
+struct RestoreOrder {
+  Checkpointed state;
+  /// The servers that the feed goes on without. No disk keeps this, since an old copy of that disk would then
+  /// start a log of its own.
+  std::vector<std::string> left_out;
+};
+
+}  // namespace kestrel::cluster

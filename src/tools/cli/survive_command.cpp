@@ -1,0 +1,149 @@
+// `kestrel survive` has the smaller of two sites go on alone, and `kestrel reunite` takes the other back.
+#include <fmt/chrono.h>
+#include <fmt/core.h>
+
+#include <set>
+
+#include "server/cluster/disk_rule.h"
+#include "tools/admin/data_folder.h"
+#include "tools/admin/restore.h"
+#include "tools/cli/lineage_flags.h"
+#include "tools/cli/subcommand.h"
+
+namespace kestrel::cli {
+namespace {
+
+cluster::ServerSet own_site_of(const settings::ServerConfig& config) {
+  cluster::ServerSet site;
+  for (std::size_t server = 0; server < config.servers.size(); ++server)
+    site[server] = config.servers[server].site == config.self().site;
+  return site;
+}
+
+const cluster::MemberStatus& own_status_in(const cluster::MemberStatuses& statuses,
+                                           const settings::ServerConfig& config) {
+  const auto& own = statuses[&config.self() - config.servers.data()];
+  if (!own) throw InputError(config.name + " does not answer. Start it, and run this again");
+  return *own;
+}
+
+std::string verdict_on_loss(const cluster::MemberStatuses& statuses, cluster::ServerSet site) {
+  const cluster::Loss loss = cluster::loss_without_the_silent(statuses, site);
+  if (loss == cluster::Loss::kAny)
+    return "Later updates may be lost, even if acknowledged: a log of this site is missing, damaged or out "
+           "of date.\n";
+  std::string lines =
+      loss == cluster::Loss::kNone
+          ? "No acknowledged update is lost, since the other site could commit nothing without this one.\n"
+          : "Later updates may be lost, but only if the other site acknowledged them alone. It does that "
+            "once it has run for 1 s without this one, and nothing here can show whether it did.\n";
+  if (std::ranges::any_of(statuses, [](const auto& each) { return each && !each->unbroken; })) {
+    lines +=
+        "A server here has restarted. So this holds only if its disk is no old copy, and the others were not "
+        "told to go on without it.\n";
+  }
+  return lines;
+}
+
+/// Both commands begin a new lineage from the best log of the servers that answer.
+struct SiteCommand {
+  std::filesystem::path file;
+  LineageFlags flags;
+
+  void declare(CLI::App& app) {
+    app.add_option("config,--config", file, "The server.toml of the surviving server on this machine")
+        ->required();
+    flags.declare(app);
+  }
+
+  /// Wrong flags are refused first, while nothing has been stopped.
+  [[nodiscard]] checkpoint::Checkpoint stop_log(const settings::ServerConfig& config,
+                                                admin::Restoration& restoration) const {
+    admin::check_data_folder(config);
+    std::ignore = flags.heard(config, file);
+    if (auto present = restoration.present_state()) flags.settle_credentials(config, *present);
+    checkpoint::Checkpoint state = restoration.stop_and_salvage();
+    const std::time_t time = std::chrono::floor<std::chrono::seconds>(state.time).time_since_epoch().count();
+    fmt::print("Site {} holds every update up to version {}, committed at {:%F %T} UTC.\n",
+               config.self().site, state.store.version(), fmt::gmtime(time));
+    return state;
+  }
+
+  void go_on(const settings::ServerConfig& config, admin::Restoration& restoration,
+             checkpoint::Checkpoint state) const {
+    const std::string publishers = flags.settle_credentials(config, state);
+    const Lineage lineage = restoration.begin(std::move(state), flags.heard(config, file));
+    fmt::print("The new lineage is {}. Publishers must open new runs.\n{}", lineage, publishers);
+    fmt::print("{}", restoration.finish(lineage));
+  }
+};
+
+struct Survive : SiteCommand {
+  [[nodiscard]] int run() const {
+    const settings::ServerConfig config = settings::load_server_config(file);
+    std::set<std::string> sites;
+    for (const settings::ServerAddress& server : config.servers) sites.insert(server.site);
+    const cluster::ServerSet site = own_site_of(config);
+    if (sites.size() != 2 || site.count() >= cluster::majority_of(config.servers.size())) {
+      throw InputError(
+          "this is only for the smaller of two sites. A majority of the servers goes on by itself, or after "
+          "`kestrel replace`");
+    }
+    admin::Restoration restoration(config, flags.confirmed_off());
+    own_status_in(restoration.statuses(), config);
+    for (std::size_t server = 0; server < config.servers.size(); ++server) {
+      if (!site[server] && restoration.statuses()[server])
+        throw InputError(config.servers[server].name + " is running, so its site is not lost");
+    }
+    if (restoration.can_commit()) throw InputError("this site's log has a quorum, so it goes on already");
+    checkpoint::Checkpoint state = stop_log(config, restoration);
+    fmt::print("{}", verdict_on_loss(restoration.statuses(), site));
+    restoration.leave_out_the_silent();
+    go_on(config, restoration, std::move(state));
+    fmt::print(
+        "Run this again if a server here restarts. Before the others start, move their `data` folders away. "
+        "Then run `kestrel reunite` here.\n");
+    return 0;
+  }
+};
+
+struct Reunite : SiteCommand {
+  [[nodiscard]] int run() const {
+    const settings::ServerConfig config = settings::load_server_config(file);
+    admin::Restoration restoration(config, flags.confirmed_off());
+    const cluster::MemberStatuses& statuses = restoration.statuses();
+    const cluster::MemberStatus& own = own_status_in(statuses, config);
+    const Lineage origin = own.lineage;
+    const cluster::ServerSet site = own_site_of(config);
+    // After a restart, only its log's voters show that it went on alone.
+    const bool voted_alone =
+        own.voters.latest.any() && (own.voters.latest & ~site).none() && origin != cluster::kFirstLineage;
+    if (site.count() >= cluster::majority_of(statuses.size()) ||
+        (own.servers.size() == statuses.size() && !voted_alone && !own.restored))
+      throw InputError("run this at the site where `kestrel survive` was run");
+    for (std::size_t server = 0; server < statuses.size(); ++server) {
+      const std::string& name = config.servers[server].name;
+      if (!statuses[server]) throw InputError(name + " must run too, if only with an empty disk");
+      if (!site[server] && statuses[server]->lineage >= origin)
+        throw InputError(name + " holds this history or a later one, so there is nothing to reunite");
+    }
+    checkpoint::Checkpoint state = stop_log(config, restoration);
+    const std::optional<std::size_t> holder = cluster::best_log(statuses);
+    if (!holder || statuses[*holder]->position->lineage != origin)
+      throw InputError("this site has no sound log, so updates may be lost: see `kestrel recover`");
+    for (std::size_t server = 0; server < statuses.size(); ++server) {
+      if (const auto& log = statuses[server]->position; log && !site[server]) {
+        fmt::print("{} gives up its own history, which ends at version {}.\n", config.servers[server].name,
+                   log->head);
+      }
+    }
+    go_on(config, restoration, std::move(state));
+    return 0;
+  }
+};
+
+const Subcommand<Survive> kSurvive("survive", "Go on at the smaller of two sites, as a new lineage");
+const Subcommand<Reunite> kReunite("reunite", "Take the other site back after `survive`, as a new lineage");
+
+}  // namespace
+}  // namespace kestrel::cli

@@ -1,0 +1,123 @@
+"""The smaller of two sites goes on alone, and later takes the other back."""
+
+import shutil
+import time
+
+import pytest
+import redis
+
+from harness import kestrel, wait_until
+from publisher_rig import TWO_PUBLISHERS, credential
+from server_rig import Publisher, members
+
+
+@pytest.fixture
+def two_sites(quiet_disk, make_feed):
+    def make(sites, *options):
+        feed = make_feed("--sites", ",".join(sites), *options, servers=len(sites), place=quiet_disk)
+        feed.wait_until_healthy()
+        return feed, feed.servers[: sites.count("A")], feed.servers[sites.count("A") :]
+
+    return make
+
+
+def survive(survivor, lost, *words, **options):
+    return kestrel(
+        "survive", survivor.config, "--confirm-off", ",".join(s.name for s in lost), *words, **options
+    )
+
+
+def write_until(event, servers, name):
+    writer = Publisher(servers, name)
+    writer.advance()
+    event()
+    writer.stop()
+    return writer
+
+
+def kill(servers):
+    for server in servers:
+        server.kill()
+
+
+def start(servers):
+    for server in servers:
+        server.start()
+    wait_until(lambda: all(server.status() for server in servers), "their start")
+
+
+def assert_holds(server, *writers):
+    for writer in writers:
+        sequences = range(1, len(writer.replies) + 1)
+        reads = server.redis().pipeline(transaction=False)
+        for sequence in sequences:
+            reads.hget(writer.key(sequence), "volume")
+        assert reads.execute() == [str(sequence) for sequence in sequences]
+
+
+@pytest.mark.parametrize("sites", ["AAB", "AAABB"])
+def test_no_acknowledged_write_is_lost_on_the_way_to_one_site_and_back(two_sites, sites):
+    feed, lost, left = two_sites(sites)
+    assert "is running" in survive(left[-1], lost, check=False).stderr
+    assert "smaller of two" in survive(lost[0], left, check=False).stderr
+    assert "where `kestrel survive` was run" in kestrel("reunite", left[0].config, check=False).stderr
+    before = write_until(lambda: kill(lost), lost, "before")
+    assert "--confirm-off s1,s2" in survive(left[-1], lost[:1], check=False).stderr
+    assert "only if the other site acknowledged them alone" in survive(left[-1], lost).stdout
+    status = kestrel("status", left[0].config, check=False)
+    assert status.returncode != 0 and "Only site B holds" in status.stdout
+    assert "goes on already" in survive(left[-1], lost, check=False).stderr
+
+    def reunite():
+        shutil.rmtree(lost[0].data)
+        start(lost)
+        assert "s2 gives up its own history" in kestrel("reunite", left[0].config).stdout
+
+    alone = write_until(reunite, left, "alone")
+    feed.wait_until_healthy()
+    assert_holds(lost[0], before, alone)
+
+
+def test_a_survivor_that_restarts_waits_for_the_operator(two_sites):
+    feed, lost, (survivor,) = two_sites("AAB")
+    lost[1].kill()
+    wait_until(lambda: members(survivor)["members"][1]["seat"] == "none", "its removal")
+    before = write_until(lost[0].kill, lost[:1], "before")
+    said = survive(survivor, lost).stdout
+    assert "No acknowledged update is lost" in said and "restarted" not in said
+    alone = write_until(survivor.kill, [survivor], "alone")
+    start([survivor])
+    time.sleep(2)
+    assert "waiting for s1, s2 to answer" in kestrel("members", survivor.config, check=False).stdout
+    said = survive(survivor, lost).stdout
+    assert "No acknowledged update is lost" in said and "only if its disk is no old copy" in said
+    assert_holds(survivor, before, alone)
+    assert alone.key(1) in kestrel("read", "--config", feed.terminal_config, alone.key(1)).stdout
+    survivor.kill()
+    start(feed.servers)
+    wait_until(lambda: "two histories" in kestrel("members", survivor.config, check=False).stdout, "the wait")
+    kestrel("reunite", survivor.config)
+    feed.wait_until_healthy()
+    assert_holds(lost[0], before, alone)
+
+
+def test_a_survivor_keeps_only_the_publishers_that_are_named(two_sites):
+    feed, lost, (survivor,) = two_sites("AAB", "--tls", *TWO_PUBLISHERS)
+    kill(lost)
+    assert "--publishers gone,kept" in survive(survivor, lost, check=False).stderr
+    assert "kestrel survive" not in kestrel("members", survivor.config, check=False).stdout
+    survive(survivor, lost, "--publishers", "kept")
+    tls = {"ssl": True, "ssl_ca_certs": feed.folder / "authority.pem"}
+    assert survivor.redis(username="kept", password=credential(feed, "kept"), **tls).ping()
+    with pytest.raises(redis.RedisError, match="WRONGPASS|invalid username-password"):
+        survivor.redis(username="gone", password=credential(feed, "gone"), **tls).ping()
+
+
+def test_a_reunion_does_not_pass_over_the_loss_of_the_survivors_log(two_sites):
+    _, lost, (survivor,) = two_sites("AAB")
+    kill(lost)
+    survive(survivor, lost)
+    start(lost)
+    for database in (survivor.data / "log").glob("**/snap/db"):
+        database.unlink()
+    assert "no sound log" in kestrel("reunite", survivor.config, check=False).stderr
