@@ -24,7 +24,10 @@ def bids(daemon):
 
 
 def offered_version(server):
-    return int(re.search(r"loss-after (\d+)", kestrel("recover", server.config, check=False).stdout)[1])
+    said = kestrel("recover", server.config, check=False)
+    offer = re.search(r"loss-after (\d+)", said.stdout)
+    assert offer, said.stderr
+    return int(offer[1])
 
 
 def recover(feed, server):
@@ -223,3 +226,19 @@ def test_a_copy_of_a_whole_server_revives_no_credential(make_feed, tmp_path, ver
     kestrel(*command, "--publishers", "kept")
     feed.start()
     assert (admits(feed, server, "kept"), admits(feed, server, "gone")) == (True, False)
+
+
+def test_a_recovery_names_the_best_of_two_better_logs(make_feed):
+    feed = make_feed(servers=5)
+    feed.wait_until_healthy()
+    worst, better, best, *_ = feed.servers
+    writer = Publisher([best])
+    for server in (worst, better):
+        server.kill()
+        writer.advance()
+    writer.stop()
+    feed.kill()
+    for server in (better, best):
+        server.start()
+    wait_until(lambda: all("to answer" in log_of(each) for each in (better, best)), "their disks")
+    assert "s3 holds a better log" in kestrel("recover", worst.config, check=False).stderr

@@ -25,6 +25,7 @@ bool holds_more(const cluster::LogPosition& other, const admin::Salvage& found) 
 /// Recovery discards every other log, so it must not pass over a better one, or over a later checkpoint.
 void check_others(const settings::ServerConfig& config, const cluster::Roster& roster,
                   const admin::Salvage& found) {
+  std::optional<std::pair<std::string, cluster::LogPosition>> better;
   for (const auto& [name, seat, status] : roster.rows()) {
     if (name == config.name) continue;
     const cluster::Checkpointed other = status ? status->traces.checkpointed : cluster::Checkpointed();
@@ -50,9 +51,12 @@ void check_others(const settings::ServerConfig& config, const cluster::Roster& r
     if (!status || !status->position) {
       fmt::print("{} {}.\n", name, status ? "has no log" : "has not said what it holds, which may be more");
     } else if (holds_more(*status->position, found)) {
-      throw InputError(fmt::format("{} holds a better log, up to version {}. Recover there", name,
-                                   status->position->head));
+      if (!better || status->position->rank() > better->second.rank()) better = {name, *status->position};
     }
+  }
+  if (better) {
+    throw InputError(fmt::format("{} holds a better log, up to version {}. Recover there", better->first,
+                                 better->second.head));
   }
 }
 
