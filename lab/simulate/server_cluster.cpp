@@ -45,6 +45,7 @@ std::vector<Bytes> ServerCluster::transmit(Time now) {
   start_and_stop(now);
   log.step(now);
   epochs_begun_.resize(log.head().epoch + 1, now);
+  epochs_held_.at(broadcaster()) = log.head().epoch;
   std::vector<Bytes> air;
   const std::size_t first = dice_.below(servers.size());
   for (std::size_t turn = 0; turn < servers.size(); ++turn) {
@@ -62,7 +63,7 @@ void ServerCluster::send(std::size_t sender, std::vector<Bytes> datagrams, Time 
   if (midway_pause_ > 0s && !wire::read_probe(datagrams.front()))
     troubles.paused_until = now + std::exchange(midway_pause_, {});
   for (Bytes& datagram : datagrams) {
-    check_one_sender(datagram, now);
+    check_one_sender(sender, datagram, now);
     if (troubles.cut_channels.has(wire::channel_of(datagram).value())) continue;
     if (now < troubles.cut_from_air_until) {
       to_monitors_.push_back(
@@ -156,12 +157,13 @@ void ServerCluster::heal() {
   midway_pause_ = {};
 }
 
-void ServerCluster::check_one_sender(const Bytes& datagram, Time now) {
+void ServerCluster::check_one_sender(std::size_t sender, const Bytes& datagram, Time now) {
   const std::optional<wire::AirPacket> packet = wire::peek_packet(datagram);
   if (!packet || packet->channel == wire::kProbeChannel) return;
   if (packet->id.flow == wire::Flow::kSeals || packet->id.flow == wire::Flow::kManifests)
     epochs_by_tag_[packet->id.sender] = wire::read_seal(kFeed, *packet).value().label.epoch;
-  const Epoch epoch = epochs_by_tag_[packet->id.sender];
+  // Its first seals may have grown too old in the queue.
+  const Epoch epoch = epochs_by_tag_.try_emplace(packet->id.sender, epochs_held_.at(sender)).first->second;
   // Its lease had ended by then, and its queue drops what is older than this.
   require(epoch + 1 >= epochs_begun_.size() || now - epochs_begun_[epoch + 1] <= kTakeoverTimeout,
           "epoch {} sends long after the next one was claimed", epoch);

@@ -65,7 +65,7 @@ class ServerCluster : public ServerRoom {
 
   void start_and_stop(Time now);
   void send(std::size_t sender, std::vector<Bytes> datagrams, Time now, std::vector<Bytes>& air);
-  void check_one_sender(const Bytes& datagram, Time now);
+  void check_one_sender(std::size_t sender, const Bytes& datagram, Time now);
   void check_trimming() const;
 
   Dice dice_;
@@ -77,7 +77,8 @@ class ServerCluster : public ServerRoom {
   Time storm_until_{};
   Version first_version_;  ///< Of the present lineage.
   std::vector<Time> epochs_begun_;
-  std::array<Epoch, 256> epochs_by_tag_{};
+  std::array<Epoch, kMostServers> epochs_held_{};  ///< The latest, by server.
+  std::map<std::uint8_t, Epoch> epochs_by_tag_;
   Epoch epoch_on_air_ = 0;
   std::size_t stale_bytes_ = 0;  ///< Of earlier epochs, since that one came on the air.
 };

@@ -17,6 +17,7 @@ from harness import kestrel, wait_until
 
 SO_TIMESTAMPNS = 35
 UPLINK_HOST = "127.0.0.9"
+PROBE_CHANNEL = b"\xfe"
 
 
 def edit_settings(server, pattern, replacement):
@@ -62,7 +63,7 @@ class Uplink(threading.Thread):
     def __init__(self, feed):
         super().__init__(daemon=True)
         self.cut = set()
-        self.packets = []  # (the kernel's time of arrival, the server's name, bytes with headers)
+        self.packets = []  # (the kernel's time of arrival, the server unless it probes, bytes with headers)
         self._stopping = threading.Event()
         self._inputs = {}
         group = tomllib.loads(feed.servers[0].config.read_text())["air"]["group"]
@@ -88,7 +89,8 @@ class Uplink(threading.Thread):
             for source in select.select(list(self._inputs), [], [], 0.1)[0]:
                 packet, notes, _, _ = source.recvmsg(10_000, 64)
                 whole, nanoseconds = struct.unpack("qq", notes[0][2])
-                self.packets.append((whole + nanoseconds / 1e9, self._inputs[source], len(packet) + 28))
+                sender = None if packet[5:6] == PROBE_CHANNEL else self._inputs[source]
+                self.packets.append((whole + nanoseconds / 1e9, sender, len(packet) + 28))
                 if self._inputs[source] not in self.cut:
                     self._output.sendto(packet, self._group)
 

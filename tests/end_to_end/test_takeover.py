@@ -134,7 +134,7 @@ def test_a_broadcaster_cut_from_the_log_alone_falls_silent(cluster, uplink, publ
     try:
         wait_for_successor(cluster, old)
         publisher.advance()
-        senders = [name for _, name, _ in sorted(uplink.packets)]
+        senders = [name for _, name, _ in sorted(uplink.packets) if name]
         assert old.name not in senders[-50:]
     finally:
         os.kill(member, signal.SIGCONT)

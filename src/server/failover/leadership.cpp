@@ -206,21 +206,29 @@ void Leadership::refuse(const Observation& seen, Instant now, Append& entry) con
 
 std::string Leadership::successor_when_unheard(const Observation& seen, Instant now) const {
   if (seen.peers.empty()) return next_unseen(seen);
-  const bool asked_long_ago = now - asking_since_.value_or(now) >= kAskingSpan;
-  std::string untried;
+  const auto is_heard = [&](const ServerView& peer) {
+    return is_candidate(seen, peer, now) && UplinkChoice::is_heard(seen, peer);
+  };
+  if (const ServerView* heard = fittest(seen, is_heard)) return heard->name;
   for (const ServerView* peer : in_line(seen)) {
     if (peer->reach.stranded) continue;
-    if (UplinkChoice::is_heard(seen, *peer)) return peer->name;
-    if (untried.empty() && (!peer->survey.may_probe || (asked_long_ago && !peer->survey.asked)))
-      untried = peer->name;
+    if (!peer->survey.may_probe || (asked_long_ago(now) && !peer->survey.asked)) return peer->name;
   }
-  return untried;
+  return "";
+}
+
+bool Leadership::asked_long_ago(Instant now) const {
+  return now - asking_since_.value_or(now) >= kAskingSpan;
+}
+
+bool Leadership::is_candidate(const Observation& seen, const ServerView& peer, Instant now) const {
+  return !peer.reach.stranded && (asked_long_ago(now) || !much_slower(peer.commit_time, seen.self));
 }
 
 const ServerView* Leadership::better_heard(const Observation& seen, Instant now) const {
   if (!asking_since_ || now - unbroken_since_ < settings_.link_delay + kSurveyLag) return nullptr;
   return fittest(seen, [&](const ServerView& peer) {
-    return peer.age < sequencer::kHeartbeatFreshness && !peer.reach.stranded &&
+    return peer.age < sequencer::kHeartbeatFreshness && is_candidate(seen, peer, now) &&
            uplinks_.prefers(seen, peer, now);
   });
 }

@@ -86,6 +86,9 @@ class Leadership {
   std::string judge_channels(const Observation& seen, Instant now, Effects& effects);
   [[nodiscard]] std::string refusal(const Observation& seen, ChannelIndex channel, Instant now) const;
   void refuse(const Observation& seen, Instant now, Append& entry) const;
+  [[nodiscard]] bool asked_long_ago(Instant now) const;
+  /// One with a slow log waits until the others' probes have had their time.
+  [[nodiscard]] bool is_candidate(const Observation& seen, const ServerView& peer, Instant now) const;
   /// A server that is heard, or else one of which nothing can be known. Empty if there is none.
   [[nodiscard]] std::string successor_when_unheard(const Observation& seen, Instant now) const;
   /// One whose uplink would have delivered more, if any.
