@@ -1,4 +1,4 @@
-"""A terminal answers from one version across its channels, and says nothing of those that it does not hear."""
+"""A terminal answers from one version across its channels, and says nothing of those it does not hear."""
 
 import collections
 import contextlib
@@ -11,7 +11,7 @@ import tomllib
 import kestrel as library
 import pytest
 
-from harness import DEADLINE_S, SCHEMA, kestrel, wait_until
+from harness import SCHEMA, kestrel, wait_until
 from lines import carrying_air
 from terminal_daemon import Daemon, next_update
 
