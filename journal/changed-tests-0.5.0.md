@@ -53,3 +53,60 @@ Three are new. Two of `DiskRule` are known issues. `AddedMark.IsReadAsSoonAsTheP
 The second, third and fourth rows of the first table were put back as they had been. The first keeps its wait, since no sound rule
 was found for the fault, which now has an expected failure on real processes and a line in the changelog. The 53 totals are
 stated in the manual's limits, and the mark's delay has its row. Nobody has read these changes a second time.
+
+## A second review: channels, format 4 and the choice of uplink
+
+A model reviewer who wrote none of the changes read the diff of every test, checker and planted bug that existed at 845ba54b, up to
+bfb52000. Only `failover_test` was built and run. Figures marked "measured" come from it. Other figures are the authors', or come from reading.
+No check of a value, of P2 or of P3's order became looser. Several checks of time did, and so did those of P1, P4 and P5 named below.
+
+### Checkers
+
+| Change | Verdict | Owed |
+|---|---|---|
+| The simulation's P5: an answer is no older than what every channel has had, or than what its own had 5 s before. | As strict for one channel. **Looser than needed for several.** One silent channel freezes the first bound, and the 5 s then hold whether or not anything queues. A pin's start has only the frozen bound. Announced gaps, the 601 ms of silence and reloads are still judged on each channel. | Leave channels in a gap out of the first bound. Add an `Audit` test that trips the rule of 5 s, since none does. |
+| The bench's P5 is judged by channel. | As strict for one channel. Looser for several: it seeks no unnoticed gap while only prices have resumed, or before a channel's first answer. A read that follows links is judged only on its first keys' channels. | Judge the channels of the keys that an answer really has, and the first section while only prices have resumed. |
+| The simulation's P4 takes the longest cycle of any channel. | **Looser without need.** An answer from a quick channel may be as old as a slow one allows, and in the final check even one that the terminal does not hear. The product, and the bench for plain reads, go by the channels that were read. | Use `read_by` in `check_age` and `check_ages`. |
+| P1 counts a report as aired if a receiver that starts with each sender has it. The simulation also asks one that waits for replays. | **Looser.** The patient receiver is fair. The fresh one is not the terminal that P1 names, so a report that running terminals cannot use after a takeover would pass. | Count the reports that only the fresh one gets, and show that running terminals answer within 10 s in those runs. |
+| The bench and the crowd take every manifest as mended. | Looser. The bench accepts a revalidation that a terminal could not have verified, and the crowd's waits are hopeful in heavy loss. | Model the manifests' sums. |
+| An acknowledgement awaits only its batch's channels. Symbols count as a reload. Rows that are cut differently are compared by checksum. Probes are no second sender. | Looser with need: each follows its design. | |
+| Two seeds in five have channels, with more air and cache, and one in five has the live code. | Wider, but old seeds no longer replay their old runs, and fewer seeds have the tightest links. | |
+
+### Tests
+
+| Change | Verdict | Owed |
+|---|---|---|
+| `LinkHealthTest.TheLastTry...` went with its rule. | **P1 lost a test.** In its scene the verdict now comes at 8.8 s (measured), and the report needs 1.3 s of air, so no successor is in time. Probes should move the air sooner, but only if the monitors lose a tenth. | Its bound of 10 s is back, as `ALargeReportThatReplaysDoNotBring...`. Still owed is a simulation of a large report on a slow, lossy uplink, with and without probes. |
+| The rest of `link_health_test` | As strict: the same bounds under new names, and a small report is given up sooner. | |
+| `LossyLink.HandoversThatDoNotHelpGrowRare` moved to `Uplinks`. | Looser. It skips the half hour that the old one checked. There are 9 handovers in 90 s and 12 in that half hour (measured), against 2 and at most 4. The scene now needs misleading probes. Shared loss moves nothing, which is stricter. | Bound the first half hour, also for uplinks that may not probe. |
+| `LossThatReturnsAfterACalm...` moved there too. | **Looser.** No handover precedes the calm, so there is no back-off to forget. In the old scene the handover takes 15 s (measured), where 1 s was demanded. | End probations after a calm, or state the wait. |
+| `LossyLink.BehindALongQueue...` went. | **Lost.** Its cause is gone, but no test that replaced it delays the air and drops large packets while probes pass. | That scene in `FailoverSimulation` |
+| The other two of `LossyLink`, `KeepsTheAirThough...`, `...LosesTwoFifths...` | Stricter, in `FailoverSimulation` and `AMonitor` | |
+| `MuteBroadcaster.LargeReports...`: a mean of eight under 3.2 s, for one under 3 s | **Looser.** Eight phases are fairer, but none is bounded, and the worst rose from 3.18 to about 3.5 s. The bug gave 3.7 s at one phase, and nobody has seen the new test catch it. | Plant that bug, and bound each phase. |
+| `Snapshots.SeeNoLaterListing...FromLaterPages` has no loss, for 1%. | **Looser without need.** The checks of values and routes stay. But the workload changed because a lost frame now delays a cold snapshot, and a longer wait would have kept the loss. | Run it at 1% too, and see its planted bug caught again. |
+| `LatePages.ServeAScan...` asks for keys alone, through three gaps. | **Narrower.** The old bound held at 2 of 6 phases, so it was wrong. But the test no longer checks any value of a scan from late pages after a gap. | A second watch of whole records, allowed one more airing |
+| `Crowd.Agrees...ShortAndLongFades`: 700 ms for 400 | Accepted: the test was wrong. Long fades open their gaps after 600 ms, so 30 at once needed slow repair. All its fades now pass 600 ms, and its sibling, with 300 ms, demands only rough agreement. | A further group with a fade of 400 ms at another time |
+| `OneDestination.FailsWithoutABreak...`: recovery 6.5 s after the last error, for 4 s | As strict on failing, and looser with need on recovery: a destination that never answers now rests for 2.5 s. | Tell users, as below. |
+| `Lineage.*` commit every 2 ms, for 25. | As strict on order, where the fastest feed is the worst case. `...HasHalfAMillionNumbers...` now tests the best case: an idle feed has 40,000. Names still keep P2. | Test the idle figure too. |
+| `blocks_test` became `seals_test` and `block_maker_test`. | As strict on signatures, keys, damage and memory, and stricter on several forgeries. Mending may need one more packet, and the certificate's seal comes first, both with need. **Looser without need:** 100 and 300 trials for 300 and 1,000, and four blocks are no longer shuffled together. | The old counts, and the shuffle |
+| `ForgedPacketsCostFewChecks...` went. `ABlockAfterAGapIsGivenAtOnce...` now flushes first. | Looser with need. Each seal has its own signature, so nothing bounds the checks that forgeries cost. The manual promises no such bound. | |
+| Losses were raised past the stronger code. | Needed, but nothing holds the gain. `HeavyLoss` and `HopelessLoss` now leave out 23 to 44%. | A plain test that a read ends at 15%, and a case at 35% |
+| `HotRecords.*`: 10 and 17 s, for 6 | Looser, because the product is slower there. Prices have 4 s, but only with no loss. | |
+| `LosesNoTurn...` has 0.5 s more, `TheLeastCache...` needs 190 batches for 200, `BearsSteadyLoss...` may take 1.1 MB for 1.0, and `ASignalTooWeak...` 3 s more. | **Looser, to fit the results.** Each is small. The last lets a weak signal go unnamed for 3 s at a time. | Trace the first three, and give the last an expected failure. |
+| `LetOldPagesGo...` and two of `DrainPace` warm up longer. `ForgedRowsAndSums...` ends in a clear sky. `FollowedKeys`, `OldValues`, `WithNoTimeToSpare...`, `RepairsAOneSecondGap...` and the restores' tests follow their designs. | Accepted | |
+| `AReadEndsThoughTheMonitorsAreDeaf` became plain. | Stricter, but its author did not trace why it passes, and the known issue still names deaf monitors. | Try other phases. |
+
+Of 379 planted bugs, 71 were pointed at new code. Four went: two with their mechanisms, and two have successors. The five
+changed ones whose tests are in `failover_test` were planted, and each was caught. The others were only read.
+
+### Where the manual promises less than 0.4.0, and the changelog is silent
+
+| Page | What is less |
+|---|---|
+| promises.md, terminals.md | A channel that is ahead "has missed a version once they reach it", and answers wait up to 5 s for the slowest channel. "On air" still says that a terminal which loses nothing can answer with an acknowledged update. "A cycle" does not say whose. |
+| install.md | After a router's refusal or a failed ARP, a destination that never answers gets no air for 2.5 s, and counts as failing for 6 s. The page does not say so either. |
+| apis.md | A program now attaches by default. Its `transact` is then ordered only against its own overlapping calls. Its snapshots abort when the daemon restarts, another program's read can spoil a pin of a past time, and it has quotas. |
+| concepts.md, known-issues.md | A snapshot aborts once the reports since its version outgrow the cache. The changelog says only that they displace pages. |
+| concepts.md | Whole hot records air every 3.5 to 13 s, for 3.5. The changelog says "less often". The schedule is no longer said to be independent of the terminals' caches. |
+| publishing.md | The broadcaster remembers "the last 500,000 writes", for 400,000 different ones. That is a shorter time where keys repeat. |
+| architecture.md | A large missed report no longer causes a handover in time for a successor. |

@@ -121,6 +121,19 @@ TEST_F(LinkHealthTest, AHoleIsReplayedUntilThatProvesUseless) {
   wait_for(Verdict::kStuck, true);
 }
 
+TEST_F(LinkHealthTest, ALargeReportThatReplaysDoNotBringIsLeftToAnotherServer) {
+  hear_for_a_while(275ms);
+  link.heard({heard = version, 0}, version, now);
+  link.committed({.version = ++version, .air_time = 1300ms}, true, now);
+  const Instant missed = now;
+  while (commit() != Verdict::kStuck) {
+    ASSERT_LT(now - missed, 10s);
+    link.heard({heard, 0}, version, now);
+  }
+  link.sending_from(now);
+  wait_for(Verdict::kReplay, true);
+}
+
 TEST_F(LinkHealthTest, ASmallReportThatReplaysDoNotBringIsLeftToAnotherServerInTime) {
   hear_for_a_while(275ms);
   link.heard({heard = version, 0}, version, now);
