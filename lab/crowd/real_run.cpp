@@ -55,7 +55,9 @@ Stretch RealRun::watched() const {
 LostPackets RealRun::find_packets(const std::vector<workload::Digest>& digests) const {
   std::set<std::uint32_t> lost;
   for (const workload::Digest digest : digests) {
-    if (const auto found = places_.find(digest); found != places_.end()) lost.insert(found->second);
+    // A spare of a lone seal is an exact copy, so each drop stands for one more of them.
+    auto [copy, end] = places_.equal_range(digest);
+    while (copy != end && !lost.insert(copy->second).second) ++copy;
   }
   return {lost.begin(), lost.end()};
 }

@@ -47,7 +47,7 @@ class RealRun {
   check::PublishingRecord publishing_;
   check::Evidence evidence_;
   recording::Time origin_;  ///< Of the recording's first packet.
-  absl::flat_hash_map<workload::Digest, std::uint32_t> places_;
+  std::multimap<workload::Digest, std::uint32_t> places_;
 };
 
 }  // namespace kestrel::lab::crowd
