@@ -11,12 +11,12 @@ import time
 from collections.abc import Callable, Iterator
 from multiprocessing.process import BaseProcess
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 from audit.desk import run_desk
 from audit.plan import LINK_PORT, MONITOR_PORT, REPORT_PORT_OFFSET, Plan
 from audit.record import Fault, Recorder, Trouble
-from audit.servers import Servers
+from audit.servers import Servers, holds_within
 
 CUTS = {
     "isolate": (True, True, True),
@@ -156,9 +156,9 @@ class Desks:
         self._recorder.add(Fault(kind, [], victim, started, time.time()))
 
     def _signal(self, victim: int, number: signal.Signals) -> None:
-        process = self.processes[victim]
-        assert process.pid is not None
-        os.killpg(process.pid, number)
+        pid = cast(int, self.processes[victim].pid)
+        holds_within(60, lambda: os.getpgid(pid) == pid)  # A desk makes its group once Python has started.
+        os.killpg(pid, number)
 
     def _stop(self, kind: str, victim: int) -> None:
         process, state = self.processes[victim], self._plan.state(victim)

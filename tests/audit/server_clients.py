@@ -129,7 +129,7 @@ def doze(plan: Plan) -> None:
     """Writes for a while and is silent for a while, in turn. It ends silent, so every run has that case."""
     recorder, session = Recorder(plan.record), Session(0, plan, 1.5, SLEEPER)
     alive_until = 0.0
-    while not alive_until or not plan.reached("quiet"):  # A short branch may be over before this has started.
+    while not alive_until or not plan.reached("quiet"):  # A short branch may end before this starts.
         for _ in range(6):
             alive_until = max(alive_until, write_plainly(recorder, session, SLEEPER, "S~sleeper").arrived_by)
             time.sleep(0.4)

@@ -2,25 +2,34 @@
 import contextlib
 import json
 import subprocess
+import time
 import urllib.request
 from http.client import HTTPException
+from typing import Any
 
 from audit.feed import Feed
 from audit.plan import HOST, NO_TRADE, PATIENCE_S, daemon_port
 from audit.resp import Session, insist
-from audit.servers import OWN_PORTS, status_port
+from audit.servers import OWN_PORTS, holds_within, status_port
 from audit.values import AWKWARD
 
 
 def page_through_a_long_prefix(feed: Feed) -> None:
     keys = sorted((f"Q~={AWKWARD[n % len(AWKWARD)]}{n}" for n in range(2837)), key=str.encode)
     insist(Session(0, feed.branch, PATIENCE_S), [["HSET", key, "bid", 1] for key in keys])
+    listed_by = time.time_ns()
     feed.await_answers("a long prefix was listed")
     command = [feed.plan.kestrel, "read", f"--config={feed.plan.terminal_file(1)}", "--json", "--fields=bid"]
     command += [f"--daemon={HOST}:{daemon_port(1)}", "--prefix=Q~="]
+
+    def read(*options: str) -> Any:
+        return json.loads(subprocess.run([*command, *options], capture_output=True, check=True).stdout)
+
+    # A late link may still bring answers from before the listing.
+    holds_within(10, lambda: int(read()["time_ns"]) > listed_by)
     for first in range(0, len(keys), 1000):
         after = [f"--after={keys[first - 1]}"] if first else []
-        part = json.loads(subprocess.run(command + after, capture_output=True, check=True).stdout)
+        part = read(*after)
         found = [part["more"], [record["key"] for record in part["records"]]]
         feed.expect(f"a prefix from key {first}", found, [first < 2000, keys[first : first + 1000]])
 
