@@ -1,6 +1,7 @@
 #include "terminal/cache/live_table.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace kestrel::core {
@@ -102,27 +103,28 @@ void LiveTable::drop_before_tail() {
 }
 
 void LiveTable::stage_known(std::vector<Wanted>& wanted) {
-  const auto record_at = [&](live_code::Table::Place place) -> std::optional<live_code::Strand::Record> {
-    for (const SymbolQueue::Held& symbol : queued_for(place.strand)) {
-      if (symbol.index == place.row) return {{symbol.version, share_of(symbol, place.strand)}};
-    }
-    const auto found = strands_.find(place.strand);
-    return found != strands_.end() ? found->second.strand.record(place.row) : std::nullopt;
-  };
   std::vector<ItemCopy> copies;
-  std::erase_if(wanted, [&](const Wanted& item) {
-    const std::optional<live_code::Strand::Record> record = record_at(item.place);
-    if (!record) return false;
-    std::optional<std::vector<Value>> values = table_->packing().unpack(record->packed);
-    // It has spilled, and will come as a row.
-    if (!values) return true;
+  const auto try_copy = [&](RecordId id, Version version, ByteView packed) {
+    std::optional<std::vector<Value>> values = table_->packing().unpack(packed);
+    // It had spilled. It will come as a row only if it still does not fit, so the search goes on.
+    if (!values) return false;
     auto next = std::make_move_iterator(values->begin());
     for (GroupSet groups = table_->groups(); groups != 0;) {
       const GroupIndex group = take_lowest(groups);
       const auto first = std::exchange(next, next + std::ssize(layout_.fields(group)));
-      copies.push_back({item.id, group, record->version, {first, next}});
+      copies.push_back({id, group, version, {first, next}});
     }
     return true;
+  };
+  std::erase_if(wanted, [&](const Wanted& item) {
+    const auto [strand, row] = item.place;
+    // A large cache holds many turns, and the latest needs the fewest reports.
+    for (const SymbolQueue::Held& symbol : queued_for(strand) | std::views::reverse) {
+      if (symbol.index == row && try_copy(item.id, symbol.version, share_of(symbol, strand))) return true;
+    }
+    const auto found = strands_.find(strand);
+    const auto record = found != strands_.end() ? found->second.strand.record(row) : std::nullopt;
+    return record && try_copy(item.id, record->version, record->packed);
   });
   items_.stage(std::move(copies));
 }

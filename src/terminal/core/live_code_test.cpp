@@ -93,6 +93,17 @@ TEST_F(LiveCode, ListingsRemovalsMovesAndValuesThatDoNotFitAreAnsweredRightly) {
   EXPECT_LT(wait_for(query), planned_wait() * 1.5);
 }
 
+TEST_F(LiveCode, ARecordThatOnceSpilledIsReadFromACacheThatHoldsManyTurns) {
+  rig.settings.cache_bytes = 200'000'000;
+  rig.power_on();
+  const std::string key = numbered_key(30'000);
+  for (const std::size_t bytes : {kBytes + 50, kBytes}) {
+    rig.commit_now({set_name(key, noise(rig.random, bytes))});
+    rig.run(from_seconds(planned_wait() * 2));
+  }
+  EXPECT_TRUE(rig.read({.keys = {key}}, from_seconds(planned_wait() * 2))) << rig.pending.reason;
+}
+
 TEST_F(LiveCode, OtherRecordsChangesThatAreNoMasksCostOnlyAFewSymbols) {
   const double wait = wait_for(portfolio(), [&] {
     std::vector<Command> commands;
