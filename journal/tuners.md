@@ -51,3 +51,25 @@ was lost beyond the noise.
 | Power-on, prices and records, in s | 8.7 and 36.9 | 8.7 and 36.9 |
 
 The shares of memory have not been measured at the consolidated feed's size.
+
+## An independent try
+
+A model tester spent 30 minutes on channels, reversible reports, cuts, format 4, lanes and the live code together, on real
+processes on an overloaded machine. Two publishers kept a model of every version, with extreme numbers, texts of equal and
+changing length, cleared fields, listings, removals, and large and failing batches. Four daemons with caches from 300 KB to
+64 MB were read by reads, watches, scans and paused snapshots, and in four runs by handles. Two of them had loss, fades, skew,
+duplicates and reordering on single channels.
+
+The 23 runs had 5.0 million writes, 110 kills or pauses of the broadcaster, 232 restarts or pauses of terminals, 33 splits and
+three upgrades from 845ba54b. All 57,428 answers, with 6.8 million records, matched the model, and 1,602 of them had been taken
+back to a snapshot's version. With one version in 50 left out of the model, the checker failed as it should. Restores and
+restarts during a split, a lone server's old disk behind a dark channel, 16 channels and `SCAN` through splits held too.
+
+Nothing was changed. These remain:
+
+- A terminal finds its channels by their places in `feed_channels`. After a rebuild that reorders them, or a restore from before
+  a split and then another split, it hears a channel of another name and gives no warning. Its own keys are rightly `not_heard`.
+- A split of 1,100 records on a full link of 600 kbit/s took 59 s. With fades at the monitor and a lone server that kept
+  being restarted, it had not ended after 135 s, when the run did.
+- The planner was never seen to choose the live code, so five runs used a build that forces it. In one, with prices in the code and
+  caches of 400 KB, three reads of 40 records had not ended after a minute of clear sky. A later build, unforced, took 2.3 s.
