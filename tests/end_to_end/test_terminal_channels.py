@@ -160,3 +160,15 @@ def test_a_file_whose_channels_cannot_be_heard_is_refused(feed, tmp_path, top, e
     assert tomllib.loads(feed.terminal_config.read_text())["feed_channels"] == ["rest", "bonds", "options"]
     refusal = kestrel("read", "--config", file_with(feed, tmp_path, top, end), SHARE, check=False)
     assert refusal.returncode == 1 and re.search(complaint, refusal.stderr)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="names are resolved by the file's order alone")
+def test_a_terminal_says_that_its_file_has_the_channels_in_another_order(feed, tmp_path):
+    file = file_with(feed, tmp_path, 'channels = ["options"]')
+    file.write_text(file.read_text().replace('"bonds", "options"', '"options", "bonds"'))
+    with Daemon(feed, tmp_path / "state", file) as daemon:
+        wait_until(lambda: daemon.call("/v1/status")[1]["state"] == "live")
+        heard = {
+            each["name"] for each in daemon.call("/v1/status")[1]["channels"] if each["state"] != "not_heard"
+        }
+        assert heard == {"options"} or "feed_channels" in str(daemon.call("/v1/status")[1]["warnings"])
