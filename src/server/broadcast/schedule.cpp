@@ -175,7 +175,6 @@ Duration Schedule::write_models() {
     bytes += static_cast<double>(frame.size());
     ready(kModels, std::move(frame));
   }
-  return std::max(model_period_, from_seconds(bytes / plan_.models));
   // Hot prices are of no use without their models, which air as often if that costs little.
   const Duration wanted = std::max(hot_.price_period().value_or(model_period_),
                                    from_seconds(bytes / (plan_.models * kCheapModelsShare)));
