@@ -45,8 +45,8 @@ class EditLog {
     return true;
   }
 
-  [[nodiscard]] std::size_t memory_bytes() const {
-    std::size_t bytes = sizeof(*this) + differences_.size() * sizeof(Entry<std::int64_t>);
+  [[nodiscard]] std::size_t edit_bytes() const {
+    std::size_t bytes = differences_.size() * sizeof(Entry<std::int64_t>);
     for (const Entry<Value>& entry : values_) {
       const auto* text = std::get_if<std::string>(&entry.value);
       bytes += sizeof(entry) + (text != nullptr ? text->size() : 0);

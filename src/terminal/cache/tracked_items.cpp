@@ -63,7 +63,9 @@ void TrackedItems::changed(Items::iterator item) {
   ++generation_;
   for (auto log = logs_.lower_bound({item->first, 0}); log != logs_.end() && log->first.first == item->first;
        ++log) {
-    if ((item->second.valid & only(log->first.second)) != 0) log->second.clear();
+    if ((item->second.valid & only(log->first.second)) == 0) continue;
+    logged_bytes_ -= log->second.edit_bytes();
+    log->second.clear();
   }
   if (item->second.lacking() != 0) {
     lacking_.insert(item->first);
@@ -88,7 +90,7 @@ void TrackedItems::release(RecordId id) {
   value_bytes_ -= item->second.values.memory_bytes();
   items_.erase(item);
   lacking_.erase(id);
-  logs_.erase(logs_.lower_bound({id, 0}), logs_.lower_bound({id + 1, 0}));
+  erase_logs(id, ~GroupSet{0});
   if (items_.size() * 5 / 4 < filtered_) rebuild_filter();
   if (items_.size() * 4 < items_.bucket_count()) items_.rehash(0);
 }
@@ -101,8 +103,8 @@ void TrackedItems::narrow(RecordId id, GroupSet groups) {
   for (GroupSet spare = tracked.wanted & ~groups; spare != 0;) {
     const GroupIndex group = take_lowest(spare);
     for (const FieldIndex field : layout_.fields(group)) row_[field] = Value();
-    logs_.erase({id, group});
   }
+  erase_logs(id, tracked.wanted & ~groups);
   store(tracked);
   for (GroupSet* set : {&tracked.wanted, &tracked.valid, &tracked.staged, &tracked.suspect}) *set &= groups;
   changed(item);
@@ -132,8 +134,18 @@ bool TrackedItems::roll_by_log(ItemCopy& copy) {
 void TrackedItems::log(Version version, const Edit& edit) {
   const GroupIndex group = layout_.group_of(edit.field);
   const auto log = logs_.find({edit.id, group});
-  if (log != logs_.end() && (items_.at(edit.id).valid & only(group)) == 0)
-    log->second.add(version, layout_.place_of(edit.field), edit);
+  if (log == logs_.end() || (items_.at(edit.id).valid & only(group)) != 0) return;
+  logged_bytes_ -= log->second.edit_bytes();
+  log->second.add(version, layout_.place_of(edit.field), edit);
+  logged_bytes_ += log->second.edit_bytes();
+}
+
+void TrackedItems::erase_logs(RecordId id, GroupSet groups) {
+  for (auto log = logs_.lower_bound({id, 0}); log != logs_.end() && log->first.first == id;) {
+    const bool goes = (groups & only(log->first.second)) != 0;
+    if (goes) logged_bytes_ -= log->second.edit_bytes();
+    log = goes ? logs_.erase(log) : std::next(log);
+  }
 }
 
 void TrackedItems::stage(std::vector<ItemCopy> copies) {
@@ -314,9 +326,9 @@ std::size_t TrackedItems::memory_bytes() const {
   constexpr std::size_t kLackBytes = 48;
   const std::size_t copy_bytes =
       staged_.empty() ? 0 : sizeof(ItemCopy) + staged_.back().values.size() * sizeof(Value);
-  const std::size_t log_bytes = logs_.empty() ? 0 : kLackBytes + logs_.begin()->second.memory_bytes();
-  return logs_.size() * log_bytes + items_.size() * kItemBytes + value_bytes_ + lacking_.size() * kLackBytes +
-         filter_.memory_bytes() + earlier_bytes_ + staged_.size() * copy_bytes;
+  return logs_.size() * (kLackBytes + sizeof(EditLog)) + logged_bytes_ + items_.size() * kItemBytes +
+         value_bytes_ + lacking_.size() * kLackBytes + filter_.memory_bytes() + earlier_bytes_ +
+         staged_.size() * copy_bytes;
 }
 
 }  // namespace kestrel::core

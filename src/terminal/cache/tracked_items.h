@@ -117,6 +117,7 @@ class TrackedItems {
   /// Brings a copy from before the ring's tail to its head, if the item's log can.
   bool roll_by_log(ItemCopy& copy);
   void log(Version version, const Edit& edit);
+  void erase_logs(RecordId id, GroupSet groups);
   void rebuild_filter();
 
   const Layout& layout_;
@@ -125,6 +126,7 @@ class TrackedItems {
   std::set<RecordId> lacking_;
   std::vector<ItemCopy> staged_;
   std::map<std::pair<RecordId, GroupIndex>, EditLog> logs_;
+  std::size_t logged_bytes_ = 0;  ///< Of the edits in all of those.
   IdFilter filter_;
   std::size_t filtered_ = 0;  ///< The ids that it has been given, which include some that have gone.
   GroupSet groups_ = 0;

@@ -8,17 +8,21 @@
 namespace kestrel::core {
 namespace {
 
-// Reports are applied only to wanted groups, so a group that is valid but not wanted would go stale unseen.
-TEST(TrackedItems, ACopyThatOutlivesItsReadDoesNotMakeAnUnwantedGroupValid) {
-  const auto schema = std::make_shared<const Schema>(store_testing::quote_schema());
-  const Layout layout(*schema);
+class TrackedItemsTest : public testing::Test {
+ public:
+  const std::shared_ptr<const Schema> schema = std::make_shared<const Schema>(store_testing::quote_schema());
+  const Layout layout{*schema};
   repair::ReportReceiver reports;
   BySection<ReportRing> rings{ReportRing(kFirstSection, reports.stream(kFirstSection), schema, one_by_one),
                               ReportRing(kOtherSection, reports.stream(kOtherSection), schema, one_by_one)};
+  TrackedItems items{layout, rings};
+};
+
+// Reports are applied only to wanted groups, so a group that is valid but not wanted would go stale unseen.
+TEST_F(TrackedItemsTest, ACopyThatOutlivesItsReadDoesNotMakeAnUnwantedGroupValid) {
   constexpr RecordId kId = 7;
   constexpr GroupIndex kPrices = 1;
   constexpr GroupIndex kOther = 2;
-  TrackedItems items(layout, rings);
 
   // During a gap a page is ahead of the ring, and its copy waits for the repair.
   items.hold(kId, only(kPrices) | only(kOther));
@@ -36,13 +40,7 @@ TEST(TrackedItems, ACopyThatOutlivesItsReadDoesNotMakeAnUnwantedGroupValid) {
   EXPECT_EQ(item.lacking(), only(kPrices) | only(kOther));
 }
 
-TEST(TrackedItems, ALogBringsNoCopyAcrossAGap) {
-  const auto schema = std::make_shared<const Schema>(store_testing::quote_schema());
-  const Layout layout(*schema);
-  repair::ReportReceiver reports;
-  BySection<ReportRing> rings{ReportRing(kFirstSection, reports.stream(kFirstSection), schema, one_by_one),
-                              ReportRing(kOtherSection, reports.stream(kOtherSection), schema, one_by_one)};
-  TrackedItems items(layout, rings);
+TEST_F(TrackedItemsTest, ALogBringsNoCopyAcrossAGap) {
   const auto takes_copy_at = [&](Version version) {
     items.stage({{7, kFirstGroup, version, std::vector<Value>(layout.fields(kFirstGroup).size())}});
     return items.staged() > 0;
@@ -59,6 +57,26 @@ TEST(TrackedItems, ALogBringsNoCopyAcrossAGap) {
   pass_version();
   EXPECT_FALSE(takes_copy_at(29));
   EXPECT_TRUE(takes_copy_at(30));
+}
+
+TEST_F(TrackedItemsTest, EachLogIsCountedAtItsOwnSize) {
+  constexpr GroupIndex kOther = 2;
+  constexpr std::size_t kText = 10'000;
+  rings[kOtherSection].push({});
+  rings[kOtherSection].pop();
+  for (RecordId id = 0; id < 10; ++id) {
+    items.hold(id, only(kOther));
+    items.stage({{id, kOther, 0, std::vector<Value>(layout.fields(kOther).size())}});
+  }
+  const auto texts = [&] { return items.memory_bytes() / kText; };
+  for (std::size_t logged = 0; const RecordId id : {5, 0}) {
+    Changes changes;
+    changes.edits.push_back({.id = id, .field = layout.fields(kOther)[0], .value = std::string(kText, 'x')});
+    items.apply(kOtherSection, changes);
+    EXPECT_EQ(texts(), ++logged);
+  }
+  items.release(5);
+  EXPECT_EQ(texts(), 1U);
 }
 
 }  // namespace
