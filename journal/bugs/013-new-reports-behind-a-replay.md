@@ -9,6 +9,9 @@ Nothing is acknowledged meanwhile, so no saved update is late.
 The test still failed. After 10.2 s the air held every report up to version 4,485 of 5,651, and it had caught up 3 s later. The test's own listener lacks the old reports too,
 so it must wait for the whole replay, which the extra copies only slow down. The change was undone.
 
+**It once seemed gone.** Since deaf monitors cause no handovers, the replay begins only after the storm, and the one report that the test awaited slipped out before it.
+Publishers still waited 14 to 15 s. The test now awaits a report from a second later.
+
 **What might work.** A run of empty reports could air as one frame, which needs a new format of the air.
 
 **Test.** `LongBlackout.NewReportsAirWithinTenSecondsOfAStormAtTheMonitors` is a strict expected failure.

@@ -100,7 +100,7 @@ TEST(BadWeather, AReadEndsThoughTheMonitorsOfASlowLinkFadeEverySecond) {
                  [] { EXPECT_TRUE(read_ends_though_monitors_fade(300ms)) << "it has not ended"; });
 }
 
-// Each handover takes the disks back to where the monitors last heard them.
+// A handover would take the disks back. None is made while the monitors hear no server's probes.
 TEST(BadWeather, AReadEndsThoughTheMonitorsAreDeaf) { EXPECT_TRUE(read_ends_though_monitors_fade(2s)); }
 
 // Repair's window is sized for the planned cache. This one cannot hold it, so light loss is past repair.

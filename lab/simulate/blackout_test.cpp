@@ -157,7 +157,8 @@ TEST(LongBlackout, NewReportsAirWithinTenSecondsOfAStormAtTheMonitors) {
     Blackout feed;
     feed.run(10s);
     feed.exchange.cluster().storm(1, feed.now + 9min);
-    feed.run(9min);
+    // The replay begins only once the monitors hear again, so the first few reports pass before it.
+    feed.run(9min + 1s);
     const Version newest = feed.exchange.chronicle().head() + 1;
     feed.run(10s + 200ms);
     EXPECT_GE(feed.exchange.aired(), newest) << "a new report waits behind the replay";

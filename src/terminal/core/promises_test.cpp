@@ -157,8 +157,13 @@ TEST(PinnedSnapshot, AllowsForACycleThatIsAnnouncedAQuarterTooLong) {
   ASSERT_GT(rig.status().cycle, 3 * kMinCycle);
   const core::ReadId read = rig.terminal->open({.keys = kFirstKey.keys, .pin = rig.pin()});
   double oldest_in_cycles = 0;
-  for (; const auto answer = rig.await(read, 0s); rig.run(100ms))
-    oldest_in_cycles = std::max(oldest_in_cycles, seconds(answer->age) / seconds(rig.status().cycle));
+  // Chance loss may hold an answer back for a moment, so only the abort ends its life.
+  for (const Instant end = rig.now + 5min; rig.pending.condition != core::Condition::kAborted;
+       rig.run(100ms)) {
+    ASSERT_LT(rig.now, end);
+    if (const auto answer = rig.await(read, 0s))
+      oldest_in_cycles = std::max(oldest_in_cycles, seconds(answer->age) / seconds(rig.status().cycle));
+  }
   EXPECT_LE(oldest_in_cycles * 1.25, 2);
   EXPECT_GT(oldest_in_cycles, 1.25);
 }
