@@ -241,6 +241,9 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Mended
 
+- [A late sender took more batches than it could air](bugs/late-sender-takes-too-much.md)
+- [One log of edits stood for all in the count of memory](bugs/one-log-counted-for-all.md)
+- [Large packets took a snapshot's few reports](bugs/large-packets-end-snapshots.md)
 - [Old values outgrow their quarter of a small cache](bugs/old-values-outgrow-a-small-cache.md)
 - [Other commands under a used number were acknowledged, and never applied](bugs/other-commands-under-a-used-number.md)
 - [A sequence numbered from 0 lost its first batch](bugs/052-sequence-from-zero.md)

@@ -21,10 +21,41 @@ TEST(KnownFault, TheLeastCacheKeepsItsLimitUnderLargeReports) {
       ASSERT_LE(feed.desk.status(feed.now).cache_bytes, kLeastCacheBytes) << "with batches of " << updates;
     }
     Tally replies = feed.exchange.publishing().tally();
-    EXPECT_GE(replies[updates == 400 ? "batches too large" : "batches acknowledged"], 190U) << updates;
+    EXPECT_GE(replies[updates == 400 ? "batches too large" : "batches acknowledged"], 200U) << updates;
     feed.sizes.updates_per_batch = 0;
     EXPECT_TRUE(feed.await({.keys = {NoisyFeed::key_of(1)}}));
   }
+}
+
+// The story's steps are longer than a burst of this link, so its sender reaches only half of the rate.
+TEST(KnownFault, ALateSenderTakesNoMoreBatchesThanItCanAirInTime) {
+  NoisyFeed feed(
+      {.records = 7000, .record_bytes = 400, .updates_per_batch = 140, .bits_per_second = 40'000'000});
+  feed.run(25s);
+  Tally replies = feed.exchange.publishing().tally();
+  EXPECT_EQ(replies["batches of unknown outcome"], 0U);
+  EXPECT_GE(replies["batches acknowledged"], 300U);
+}
+
+TEST(KnownFault, LargePacketsDoNotTakeTheFewReportsOfASnapshotFromASmallCache) {
+  NoisyFeed feed({.records = 60'000,
+                  .record_bytes = 20,
+                  .updates_per_batch = 2,
+                  .bits_per_second = 4'000'000,
+                  .cache_bytes = 230'000,
+                  .planned_cache_bytes = 800'000});
+  feed.exchange.change_packet_bytes(9000);
+  feed.loses = [&] { return feed.dice.chance(0.01); };
+  feed.run(20s);
+  int aborts = 0;
+  for (int snapshot = 0; snapshot < 20; ++snapshot) {
+    core::Query query{.pin = feed.desk.pin({}, feed.now)};
+    while (query.keys.size() < 20)
+      query.keys.push_back(NoisyFeed::key_of(feed.dice.below(feed.sizes.records)));
+    aborts += feed.await(query) ? 0 : 1;
+    feed.desk.core().unpin(query.pin.value());
+  }
+  EXPECT_EQ(aborts, 0);
 }
 
 TEST(KnownFault, ACacheBelowTheFeedsPlanPassesAReportThatItCannotHoldAndSaysSo) {

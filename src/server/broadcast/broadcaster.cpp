@@ -38,7 +38,9 @@ constexpr double kHighestBulkFloor = 0.25;
 /// a new broadcaster that replays them all.
 constexpr Duration kMostBacklog = 3s;
 static_assert(2 * kMostBacklog + 2 * kLongestHold + 10 * kTakeoverTimeout < kOnAirDeadline);
-/// The share of that backlog which one report may fill.
+/// The most by which a late sender's backlog is taken to be slower than the link's.
+constexpr double kMostSlowness = 4;
+/// The share of the backlog which one report may fill.
 constexpr double kLargestReportShare = 0.75;
 static_assert(kLargestReportShare * (1 - kBulkFloor) < 1 - kHighestBulkFloor);
 /// A small cache never makes blocks of reports shorter than this, since their seals would take most of their
@@ -87,16 +89,25 @@ struct Broadcaster::Parts {
   [[nodiscard]] std::size_t backlog_bytes() const { return reports ? reports->backlog_bytes() : 0; }
   /// The least rate at which queued reports leave. They share their air with beacons and repair, and on a
   /// slow link their blocks are so small that seals take half of it.
-  [[nodiscard]] double drain_rate() const {
+  [[nodiscard]] double drain_rate(double link_rate) const {
     const double repair =
         pace.repair[kFirstSection].bytes_per_second + pace.repair[kOtherSection].bytes_per_second;
-    const double air = (pacer.rate() * (1 - bulk_floor()) - repair) * held_block_efficiency;
+    const double air = (link_rate * (1 - bulk_floor()) - repair) * held_block_efficiency;
     return air * (1 - beacons.share(beacon_rate()) * share.for_signatures);
   }
   [[nodiscard]] Duration air_time(std::size_t bytes) const {
-    return from_seconds(static_cast<double>(bytes) / drain_rate());
+    return from_seconds(static_cast<double>(bytes) / drain_rate(pacer.rate()));
   }
   [[nodiscard]] Duration backlog() const { return air_time(backlog_bytes()); }
+  /// A sender that is short of processor time has less air.
+  [[nodiscard]] double reached_rate() const {
+    return pacer.rate() - std::min(unused_air.per_second(), pacer.rate() / 2);
+  }
+  /// How many times longer such a sender takes over its backlog.
+  [[nodiscard]] double slowness() const {
+    const double full = drain_rate(pacer.rate());
+    return full / std::max(drain_rate(reached_rate()), full / kMostSlowness);
+  }
 
   /// A terminal holds a report whole until its last part comes, and each block of it beside that.
   [[nodiscard]] std::size_t most_report_bytes() const {
@@ -193,11 +204,10 @@ struct Broadcaster::Parts {
                                     ? report_air.per_second()
                                     : (change_rate() + repair) / report_efficiency + pace.overhead_rate / 2;
     if (!reports) report_air.assume(reports_take);
-    // A sender that is short of processor time has less air, and must not announce periods that it cannot
-    // keep.
-    const double reached = pacer.rate() - std::min(unused_air.per_second(), pacer.rate() / 2);
-    const double bulk_rate =
-        shares_link() ? share.page_rate : std::max(reached - reports_take, pacer.rate() * bulk_floor());
+    // It must not announce periods that it cannot keep.
+    const double bulk_rate = shares_link()
+                                 ? share.page_rate
+                                 : std::max(reached_rate() - reports_take, pacer.rate() * bulk_floor());
     size_blocks(bulk_rate);
     bulk_transit = from_seconds(static_cast<double>(2 * bulk.bytes_in_flight()) / bulk_rate) + kMendingTime;
     on_air.set_queued_for(std::max(bulk_transit, backlog()));
@@ -502,7 +512,7 @@ std::size_t Broadcaster::report_room() const {
   // A report is of no use to terminals until they have its schema.
   if (parts_->beacons.schema_delay(parts_->beacon_rate()) > kMostBacklog) return 0;
   // A report that is large enough to matter has a large block to itself.
-  const double left = seconds(kMostBacklog - std::min(kMostBacklog, parts_->backlog()));
+  const double left = std::max(seconds(kMostBacklog) - seconds(parts_->backlog()) * parts_->slowness(), 0.0);
   return std::min(largest_report(),
                   static_cast<std::size_t>(parts_->payload_rate() * (1 - parts_->bulk_floor()) * left));
 }

@@ -32,6 +32,8 @@ constexpr double kOldPagesShare = 1.0 / 16;
 /// of prices that would all fit, and the second ahead of keys.
 constexpr double kHoldShareOverPrices = 1.0 / 2;
 constexpr double kHoldShareOverKeys = 1.0 / 3;
+/// In each section, ahead even of arriving packets. Letting so few go would end snapshots and free little.
+constexpr double kHoldShareOverPackets = 1.0 / 16;
 constexpr double kOldValuesShare = 1.0 / 4;
 /// Each section's repair window, in a cache that is less than the second share of what the feed expects.
 constexpr double kWindowShare = 1.0 / 6;
@@ -279,13 +281,15 @@ void CachePolicy::give_up_old_pages(Section section) {
   trim(section);
 }
 
+std::size_t CachePolicy::held_bytes(Section section) const {
+  return rings_[section].bytes_between(oldest_hold(section), rings_[section].head());
+}
+
 void CachePolicy::give_up_holds(double share) {
-  const auto held = [&](Section section) {
-    return rings_[section].bytes_between(oldest_hold(section), rings_[section].head());
-  };
-  while (is_over() && held(kFirstSection) + held(kOtherSection) > share_of(share_, share)) {
+  while (is_over() && held_bytes(kFirstSection) + held_bytes(kOtherSection) > share_of(share_, share)) {
     // A snapshot that reads only prices can finish without the other section.
-    const bool is_first = held(kOtherSection) == 0 || oldest_hold(kFirstSection) < oldest_hold(kOtherSection);
+    const bool is_first =
+        held_bytes(kOtherSection) == 0 || oldest_hold(kFirstSection) < oldest_hold(kOtherSection);
     const Section section = is_first ? kFirstSection : kOtherSection;
     holds_from_[section] = oldest_hold(section) + 1;
     trim(section);
@@ -355,8 +359,10 @@ void CachePolicy::give_up(Saving saving, std::size_t bytes, Instant now) {
         if (is_over()) rings_[section].release_bytes(true);
         shorten(section, Keep::kForSnapshots, 0);
       }
-      for (const Section section : {kOtherSection, kFirstSection})
-        shorten(section, Keep::kForPagesInFlight, 0);
+      for (const Section section : {kOtherSection, kFirstSection}) {
+        if (held_bytes(section) > share_of(share_, kHoldShareOverPackets))
+          shorten(section, Keep::kForPagesInFlight, 0);
+      }
       return;
     case Saving::kLatestReports:
       // Where the models alone pass the bound, a shorter ring would only starve the reads.

@@ -82,6 +82,8 @@ class CachePolicy {
   [[nodiscard]] bool has_lately_evicted(Instant now) const;
 
  private:
+  /// What the reports since the oldest snapshot take.
+  [[nodiscard]] std::size_t held_bytes(Section section) const;
   /// What a ring is to keep besides the reports that cached pages need. Each includes those after it.
   enum class Keep : std::uint8_t { kForSnapshotsAndRepair, kForSnapshots, kForPagesInFlight, kNothing };
 
