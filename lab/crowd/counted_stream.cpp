@@ -53,9 +53,26 @@ void CountedStream::take_equation(std::uint8_t row_class) {
   for (Hole& hole : std::span(holes_).subspan(hole_from(from) - holes_.begin())) {
     if (class_of(hole) == row_class && !std::exchange(hole.in_system, true)) ++system.unknowns;
   }
-  if (system.unknowns == 0 || ++system.equations < system.unknowns) return;
+  if (system.unknowns == 0) return;
+  ++system.equations;
+  solve_if_determined(row_class);
+}
+
+void CountedStream::take_short_sum(std::uint64_t first_row) {
+  const auto first = hole_from(first_row * row_bytes_);
+  if (first == holes_.end()) return;
+  const Hole hole = *first;
+  holes_.erase(first);
+  if (!hole.in_system) return;
+  --systems_[class_of(hole)].unknowns;
+  solve_if_determined(class_of(hole));
+}
+
+void CountedStream::solve_if_determined(std::size_t row_class) {
+  System& system = systems_[row_class];
+  if (system.equations < system.unknowns) return;
   std::erase_if(holes_, [&](const Hole& hole) { return hole.in_system && class_of(hole) == row_class; });
-  system = {.seen = window_.end};
+  system = {.seen = system.seen};
 }
 
 wire::StreamOffset CountedStream::first_missing(wire::StreamOffset from) const {

@@ -14,6 +14,8 @@ class CountedStream {
   void take_window(const wire::RepairWindow& window);
   /// A repair packet over the last window.
   void take_equation(std::uint8_t row_class);
+  /// A sum of the rows from this one on. It stands for the first of them that is missing.
+  void take_short_sum(std::uint64_t first_row);
 
   /// The first byte from this one on that has not come.
   [[nodiscard]] wire::StreamOffset first_missing(wire::StreamOffset from) const;
@@ -41,6 +43,7 @@ class CountedStream {
   }
   void miss_up_to(wire::StreamOffset end);
   void forget(std::size_t row_class);
+  void solve_if_determined(std::size_t row_class);
 
   std::size_t row_bytes_;
   wire::StreamOffset end_;

@@ -32,10 +32,11 @@ class CountingListener {
       const std::vector<wire::Frame>& frames = air_.map.blocks[block.number].frames;
       if (at == kNever || frames.empty()) continue;
       note_silence(at);
-      take_reports(frames, block, at);
+      BySection<int> sums = short_sums(frames, block);
+      take_reports(frames, block, sums, at);
       apply_reports(at);
       if (const auto* repair = std::get_if<wire::RepairFrame>(&frames.back()))
-        take_repair(*repair, block.announced.back(), at);
+        take_repair(*repair, sums, block.announced.back(), at);
     }
     note_silence(air_.map.arrivals.back());
     return std::move(hearing_);
@@ -76,8 +77,8 @@ class CountingListener {
 
   [[nodiscard]] bool is_lost(std::uint32_t place) const { return place == kNeverAired || lost_[place] != 0; }
 
-  /// How many of a block's short sums came. Each stands for one of its lost rows, and for none of earlier
-  /// blocks.
+  /// How many of a block's short sums came. Each stands for one of its lost rows, or else for one of the
+  /// blocks just before it.
   [[nodiscard]] BySection<int> short_sums(std::span<const wire::Frame> frames,
                                           const CountedAir::Block& block) const {
     BySection<int> sums{};
@@ -87,9 +88,9 @@ class CountingListener {
     return sums;
   }
 
-  void take_reports(std::span<const wire::Frame> frames, const CountedAir::Block& block, Duration at) {
+  void take_reports(std::span<const wire::Frame> frames, const CountedAir::Block& block, BySection<int>& sums,
+                    Duration at) {
     const Version before = latest_sent_;
-    BySection<int> sums = short_sums(frames, block);
     bool waits = false;
     for (std::size_t index = 0; index < frames.size(); ++index) {
       if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frames[index])) {
@@ -123,9 +124,15 @@ class CountingListener {
     return whole;
   }
 
-  void take_repair(const wire::RepairFrame& frame, std::span<const std::uint32_t> places, Duration at) {
-    for (const Section section : kSections) sections_[section].stream.take_window(frame.windows[section]);
+  void take_repair(const wire::RepairFrame& frame, const BySection<int>& spare_sums,
+                   std::span<const std::uint32_t> places, Duration at) {
+    for (const Section section : kSections) {
+      CountedStream& stream = sections_[section].stream;
+      stream.take_window(frame.windows[section]);
+      for (int sum = 0; sum < spare_sums[section]; ++sum) stream.take_short_sum(frame.short_from[section]);
+    }
     if (sections_[kOtherSection].taken == latest_sent_ && !lacks_rows_) return;
+    apply_reports(at);
     for (std::size_t number = 0; number < places.size(); ++number) {
       if (is_lost(places[number])) continue;
       sections_[frame.long_sums.packets[number].section].stream.take_equation(

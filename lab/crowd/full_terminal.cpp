@@ -36,6 +36,7 @@ Experience run_full_terminal(const RecordedAir& air, const AirMap& map, std::siz
   TimedRead records{{.keys = *ask.keys}};
   core::CoreStatus warm;
   auto next_lost = lost.begin();
+  std::size_t place = 0;
   Duration next_tick{};
   for (const auto& [at, datagram] : air.packets) {
     for (; next_tick <= at; next_tick += kTick) {
@@ -46,7 +47,9 @@ Experience run_full_terminal(const RecordedAir& air, const AirMap& map, std::siz
       prices.pursue(core, ask.at, next_tick);
       records.pursue(core, ask.at, next_tick);
     }
-    if (next_lost != lost.end() && map.digests[*next_lost] == workload::digest_text(as_text(datagram))) {
+    // The copies of a seal have one digest, so only their places tell them apart.
+    if (place < map.digests.size() && map.digests[place] == workload::digest_text(as_text(datagram))) ++place;
+    if (next_lost != lost.end() && *next_lost < place) {
       ++next_lost;
     } else {
       core.receive(datagram, Instant(at));
