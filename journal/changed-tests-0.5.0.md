@@ -99,7 +99,7 @@ No check of a value, of P2 or of P3's order became looser. Several checks of tim
 Of 379 planted bugs, 71 were pointed at new code. Four went: two with their mechanisms, and two have successors. The five
 changed ones whose tests are in `failover_test` were planted, and each was caught. The others were only read.
 
-### Where the manual promises less than 0.4.0, and the changelog is silent
+### Where the manual promised less than 0.4.0, and the changelog was silent
 
 | Page | What is less |
 |---|---|
@@ -110,3 +110,19 @@ changed ones whose tests are in `failover_test` were planted, and each was caugh
 | concepts.md | Whole hot records air every 3.5 to 13 s, for 3.5. The changelog says "less often". The schedule is no longer said to be independent of the terminals' caches. |
 | publishing.md | The broadcaster remembers "the last 500,000 writes", for 400,000 different ones. That is a shorter time where keys repeat. |
 | architecture.md | A large missed report no longer causes a handover in time for a successor. |
+
+56848fd8 then stated most of these. The changelog still lacks the 5 s that "on air" now allows among channels, the large missed report,
+the 2.5 s without air, an attached program's quotas, and the schedule's dependence on the cache. The promises still do not say whose cycle P4 means.
+
+### What landed during the review, up to e327ea5b
+
+These were only read.
+
+| Change | Verdict |
+|---|---|
+| The audit awaits a desk's process group, and its sleeper always writes. | As strict, or stricter |
+| The audit waits up to 10 s for a listing before it pages through it. | Accepted: it demanded more than P1 does. The pages must still be exact. |
+| `PinnedSnapshot.AllowsForACycle...` goes on until the abort. | Stricter on the greatest age, with the same bounds. It now allows a pause before that. |
+| `LongBlackout.NewReportsAir...` takes its report 1 s later. | Accepted: it is an expected failure, and the first few reports no longer show the fault. |
+| The crowd's model tells a seal's copies apart, and uses short sums. | As strict: the model changed, and no bound did. |
+| `TheLeastCache...` needs 200 batches again. The deaf monitors' test has its cause, and has left the known issue. | Two of the debts above are paid. |
