@@ -71,6 +71,6 @@ of reports, and did not trace it.
 ## Limits
 
 - Numbers air as differences, which patch nothing, so a group whose numbers tick stays in pages.
-- A scan reads ahead by about half of the cache for each wait. A longer one under a snapshot is slower than with pages, and may outlive it.
+- A scan reads ahead by about a quarter of the cache for each wait. A longer one under a snapshot is slower than with pages, and may outlive it.
 - A read of so many scattered keys that their strands do not fit waits for their own rows, which takes a turn for each time that one is lost.
 - The bounds in `table_choice.cpp` come from arithmetic. Markets near them were not measured.

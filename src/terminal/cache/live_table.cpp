@@ -12,6 +12,16 @@ constexpr Version kVersionsBetweenLooks = 4;
 /// For more strands, a filter of their records takes longer to make than it saves on so few reports.
 constexpr std::size_t kFilteredStrandsForEachVersion = 8;
 constexpr std::size_t kStrandNodeBytes = 80;
+/// Fewer wanted neighbours are not taken for a piece of a scan.
+constexpr std::size_t kLeastRunOfScan = 512;
+
+std::size_t bytes_of_kept_row(const ItemCopy& copy) {
+  std::size_t bytes = kStrandNodeBytes + sizeof copy + std::span(copy.values).size_bytes();
+  for (const Value& value : copy.values) {
+    if (const auto* text = std::get_if<std::string>(&value)) bytes += text->size();
+  }
+  return bytes;
+}
 
 /// Each stripe's symbols air in order, one in each round.
 std::uint32_t rounds_between(std::uint32_t symbol, std::uint32_t later, live_code::StripeShape shape) {
@@ -50,6 +60,7 @@ void LiveTable::take(const live_code::Symbol& symbol) {
   if (table_ && table_->name() != queue_.table()) {
     table_.reset();
     strands_.clear();
+    rows_.clear();
     page_stripes_.clear();
     take_stock();
   }
@@ -61,6 +72,7 @@ void LiveTable::clear() {
   queue_ = {};
   page_stripes_.clear();
   strands_.clear();
+  rows_.clear();
   take_stock();
 }
 
@@ -86,8 +98,13 @@ live_code::SymbolSet LiveTable::symbols_for(std::uint32_t strand, Version throug
 }
 
 void LiveTable::take_stock() {
-  strand_bytes_ = 0;
+  row_bytes_ = 0;
   shares_from_ = UINT64_MAX;
+  for (const auto& [item, copy] : rows_) {
+    row_bytes_ += bytes_of_kept_row(copy);
+    shares_from_ = std::min(shares_from_, copy.version);
+  }
+  strand_bytes_ = row_bytes_;
   for (const auto& [number, solving] : strands_) {
     strand_bytes_ += kStrandNodeBytes + solving.strand.memory_bytes();
     shares_from_ = std::min(shares_from_, solving.strand.oldest());
@@ -99,6 +116,7 @@ void LiveTable::drop_before_tail() {
   queue_.drop_before(tail);
   if (shares_from_ >= tail) return;
   for (auto& [number, solving] : strands_) solving.strand.drop_before(tail);
+  std::erase_if(rows_, [&](const auto& row) { return row.second.version < tail; });
   take_stock();
 }
 
@@ -129,11 +147,52 @@ void LiveTable::stage_known(std::vector<Wanted>& wanted) {
   items_.stage(std::move(copies));
 }
 
+bool LiveTable::wants_row(ItemPlace item) const {
+  if (!table_ || ahead_for_ == 0 || (table_->groups() & only(item.group)) == 0 ||
+      row_bytes_ > memory_bytes() / 4 || rows_.contains(item))
+    return false;
+  // A page that is newer than the table may lie anywhere among the keys.
+  const auto [first, end] = table_->stripes_of(page_of(item.id));
+  return first == end || (end > stripes_ahead_.first && first < stripes_ahead_.second);
+}
+
+void LiveTable::keep_row(ItemCopy copy) {
+  row_bytes_ += bytes_of_kept_row(copy);
+  strand_bytes_ += bytes_of_kept_row(copy);
+  shares_from_ = std::min(shares_from_, copy.version);
+  const ItemPlace item{copy.group, copy.id};
+  rows_.emplace(item, std::move(copy));
+}
+
+void LiveTable::stage_rows() {
+  if (ahead_for_ == 0) rows_.clear();
+  std::vector<ItemCopy> copies;
+  for (auto row = rows_.begin(); row != rows_.end();) {
+    const auto [group, id] = row->first;
+    const auto here = row++;
+    if (items_.lacking_ids().contains(id) && items_.lacks(id, only(group)))
+      copies.push_back(std::move(rows_.extract(here).mapped()));
+  }
+  items_.stage(std::move(copies));
+}
+
+void LiveTable::advance_rows(Version through) {
+  std::vector<ItemCopy> copies;
+  for (const auto& [item, copy] : rows_) {
+    if (copy.version <= through && copy.version < ring().head()) copies.push_back(copy);
+  }
+  if (copies.empty()) return;
+  roll_forward(layout_, ring(), copies, ring().head());
+  for (ItemCopy& copy : copies) std::swap(rows_.at({copy.group, copy.id}), copy);
+}
+
 void LiveTable::read_ahead(std::span<const Wanted> wanted) {
-  if (wanted.size() <= table_->records_in_stripe() / 2) return;
-  const std::uint32_t first = wanted.front().place.strand / table_->records_in_row();
-  const std::uint32_t last = wanted.back().place.strand / table_->records_in_row();
-  if (4 * wanted.size() < std::size_t{last - first} * table_->records_in_stripe()) return;
+  if (wanted.size() < kLeastRunOfScan) return;
+  // Only the middle half is judged, since a page that has been split off lies far from its neighbours.
+  const std::span middle = wanted.subspan(wanted.size() / 4, wanted.size() / 2);
+  const std::uint32_t position = table_->position_of(middle.back().place);
+  if (position - table_->position_of(middle.front().place) > 4 * middle.size()) return;
+  const std::uint32_t last = position / table_->records_in_stripe();
   const std::size_t stripes = memory_bytes() / 2 / (table_->row_bytes() * table_->shape().rows);
   stripes_ahead_ = {last, last + stripes};
   ahead_for_ = std::size_t{table_->stripes()} * table_->shape().symbols();
@@ -215,6 +274,7 @@ void LiveTable::look() {
   const Version head = ring().head();
   looked_at_ = head;
   drop_before_tail();
+  stage_rows();
   std::vector<Wanted> wanted;
   for (const RecordId id : items_.lacking_ids()) {
     const auto place = items_.lacks(id, table_->groups()) ? table_->place_of(id) : std::nullopt;
@@ -287,6 +347,7 @@ bool LiveTable::evict(std::size_t bytes) {
     std::vector<Strands::value_type*> all;
     for (Strands::value_type& strand : strands_) all.push_back(&strand);
     advance(all, std::min(through, ring().head()));
+    advance_rows(through);
     take_stock();
   }
   queue_.drop_before(through + 1);
@@ -300,6 +361,7 @@ void LiveTable::shrink_strands(std::size_t bytes) {
   std::ranges::sort(order);
   for (auto next = order.begin(); next != order.end() && strand_bytes_ > bytes; ++next)
     strand_bytes_ -= kStrandNodeBytes + strands_.extract(next->second).mapped().strand.memory_bytes();
+  if (strand_bytes_ > bytes) rows_.clear();
   most_strands_ = strands_.size();
   take_stock();
 }

@@ -35,6 +35,9 @@ class LiveTable {
   /// While this is set, a run of wanted neighbours has the stripes that follow it solved too. Otherwise each
   /// piece of a snapshot's scan would wait as long as the first.
   void set_reading_ahead(bool reads_ahead) { reads_ahead_ = reads_ahead; }
+  /// Whether it reads ahead for an item that airs in a frame of rows, which no symbol may be able to give.
+  [[nodiscard]] bool wants_row(ItemPlace item) const;
+  void keep_row(ItemCopy copy);
 
   /// Nothing until it has the layout that the latest symbols name.
   [[nodiscard]] const std::optional<live_code::Table>& table() const { return table_; }
@@ -92,6 +95,8 @@ class LiveTable {
   void keep_strands(std::span<const Wanted> wanted);
   /// Gives some strands their shares up to a version that the ring has, and brings them to it.
   void advance(std::span<Strands::value_type* const> strands, Version through);
+  void stage_rows();
+  void advance_rows(Version through);
   void read_ahead(std::span<const Wanted> wanted);
   /// Those of the pages that are wanted, and those that it reads ahead.
   [[nodiscard]] std::set<std::uint32_t> whole_stripes() const;
@@ -110,7 +115,9 @@ class LiveTable {
   std::set<std::uint32_t> page_stripes_;
   bool reads_ahead_ = false;
   std::pair<std::uint32_t, std::uint32_t> stripes_ahead_;
-  std::size_t ahead_for_ = 0;  ///< They are kept for this many more symbols.
+  std::size_t ahead_for_ = 0;           ///< They are kept for this many more symbols.
+  std::map<ItemPlace, ItemCopy> rows_;  ///< Those read ahead. They count as the strands' shares do.
+  std::size_t row_bytes_ = 0;
   std::size_t most_strands_ = SIZE_MAX;
   std::size_t strand_bytes_ = 0;
   Version shares_from_ = UINT64_MAX;

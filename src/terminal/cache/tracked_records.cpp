@@ -86,7 +86,32 @@ PageImage TrackedRecords::image_of(const wire::RowsFrame::Part& part) {
   return {part.group, reader_.number_of(part.group, part.model), 0, part.coded};
 }
 
+std::vector<ItemCopy> TrackedRecords::copy_rows(const wire::RowsFrame& frame,
+                                                const wire::RowsFrame::Part& part,
+                                                const std::function<bool(RecordId)>& wants) {
+  std::vector<std::size_t> rows;
+  for (std::size_t row = 0; row < frame.ids.size(); ++row) {
+    if (wants(frame.ids[row])) rows.push_back(row);
+  }
+  std::vector<ItemCopy> copies;
+  if (rows.empty()) return copies;
+  for (std::vector<Value>& values : reader_.items_at(image_of(part), rows))
+    copies.push_back({frame.ids[rows[copies.size()]], part.group, frame.version, std::move(values)});
+  return copies;
+}
+
+void TrackedRecords::read_ahead(const wire::RowsFrame& frame) {
+  for (const wire::RowsFrame::Part& part : frame.parts) {
+    if (part.group >= layout_.group_count() || !reader_.knows(image_of(part).model)) continue;
+    for (ItemCopy& copy : copy_rows(frame, part, [&](RecordId id) {
+           return live_.wants_row({part.group, id});
+         }))
+      live_.keep_row(std::move(copy));
+  }
+}
+
 bool TrackedRecords::take(const wire::RowsFrame& frame) {
+  if (live_.table()) read_ahead(frame);
   const auto is_lacking = [&](RecordId id) { return items_.lacking_ids().contains(id); };
   const bool may_name_keys =
       keys_.any_unknown() && !frame.parts.empty() && frame.parts.front().group == kKeyGroup;
@@ -107,15 +132,8 @@ bool TrackedRecords::take(const wire::RowsFrame& frame) {
     catch_up_keys();
   }
   for (const wire::RowsFrame::Part& part : frame.parts) {
-    std::vector<std::size_t> rows;
-    for (std::size_t row = 0; row < frame.ids.size(); ++row) {
-      if (!items_.lacking(part.group, frame.ids[row], frame.ids[row] + 1).empty()) rows.push_back(row);
-    }
-    if (rows.empty()) continue;
-    std::vector<ItemCopy> copies;
-    for (std::vector<Value>& values : reader_.items_at(image_of(part), rows))
-      copies.push_back({frame.ids[rows[copies.size()]], part.group, frame.version, std::move(values)});
-    items_.stage(std::move(copies));
+    items_.stage(
+        copy_rows(frame, part, [&](RecordId id) { return !items_.lacking(part.group, id, id + 1).empty(); }));
   }
   return true;
 }

@@ -52,6 +52,9 @@ class TrackedRecords {
   void catch_up_keys(std::vector<ItemPlace> lacking = {});
   void retry_some();
   [[nodiscard]] PageImage image_of(const wire::RowsFrame::Part& part);
+  std::vector<ItemCopy> copy_rows(const wire::RowsFrame& frame, const wire::RowsFrame::Part& part,
+                                  const std::function<bool(RecordId)>& wants);
+  void read_ahead(const wire::RowsFrame& frame);
 
   const Layout& layout_;
   PageReader& reader_;

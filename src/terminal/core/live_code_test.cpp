@@ -1,4 +1,5 @@
 // A market of noise that is far beyond the cache, and airs in the live code.
+#include "expected_failure.h"
 #include "terminal/core/test_rig.h"
 
 namespace kestrel::terminal_testing {
@@ -6,6 +7,11 @@ namespace {
 
 GroupSet live_groups_of(const Rig& rig) {
   return wire::BeaconFrame{.disks = rig.broadcaster.status().disks}.live_groups();
+}
+
+void use_live_code(Rig& rig, broadcast::LiveCodeUse use) {
+  rig.broadcaster.change_settings(
+      {.rate_bits_per_second = 4'000'000, .terminal_cache_bytes = 2'000'000, .live_code = use});
 }
 
 class LiveCode : public testing::Test {
@@ -168,8 +174,60 @@ TEST_F(LiveCode, SmallerPacketsBringANewTable) {
   EXPECT_NE(live_groups_of(rig), 0U);
 }
 
+/// Its stripes are far longer than a piece, and every piece has records that have spilled and keep changing.
+class LiveCodeScan : public testing::Test {
+ protected:
+  LiveCodeScan() {
+    use_live_code(rig, broadcast::LiveCodeUse::kAlways);
+    rig.run(5s);
+    rig.traffic = [this] { return std::vector{spill(rig.random() % 250)}; };
+    std::vector<Command> commands;
+    for (std::size_t piece = 0; piece < 250; ++piece) commands.push_back(spill(piece));
+    rig.commit_now(commands);
+    rig.run(30s);
+  }
+
+  Command spill(std::size_t piece) { return set_name(numbered_key(piece * 1000 + 7), noise(rig.random, 30)); }
+
+  bool scans(std::size_t records) {
+    EXPECT_EQ(live_groups_of(rig), only(kNames));
+    core::Query query{.prefix = "K", .limit = 1000};
+    query.pin = rig.pin();
+    for (std::size_t first = 0; first < records; first += query.limit) {
+      query.after = numbered_key(first);
+      if (!rig.read(query, 60s)) return false;
+      rig.run(100ms);
+    }
+    return true;
+  }
+
+  Rig rig{noisy_store(250'000, 18), 2'000'000};
+};
+
+TEST_F(LiveCodeScan, OfAThirdOfTheCacheEnds) { EXPECT_TRUE(scans(40'000)) << rig.pending.reason; }
+
+TEST_F(LiveCodeScan, OfMoreEndsInACacheThatHoldsATurn) {
+  rig.settings.cache_bytes = 60'000'000;
+  rig.power_on();
+  rig.run(30s);
+  EXPECT_TRUE(scans(60'000)) << rig.pending.reason;
+}
+
+TEST_F(LiveCodeScan, KeepsNoSpilledRecordAcrossAnAbandonedGap) {
+  ASSERT_TRUE(scans(1000));
+  rig.black_out(25s);
+  rig.run(4s);
+  EXPECT_TRUE(rig.read({.prefix = "K", .limit = 4000, .after = numbered_key(2000)}, 60s))
+      << rig.pending.reason;
+}
+
+TEST_F(LiveCodeScan, OfAsMuchAsTheCacheEnds) {
+  expect_failure("two cycles", [&] { EXPECT_TRUE(scans(110'000)) << rig.pending.reason; });
+}
+
 TEST(LiveCodeChoice, TakesNoiseFarBeyondTheCacheUntilItsChangesAreNoLongerMasks) {
   Rig rig(noisy_store(250'000, 18), 2'000'000);
+  use_live_code(rig, broadcast::LiveCodeUse::kByData);
   std::vector<Command> odd;
   for (std::string& key : rig.some_keys(100, 250'000))
     odd.push_back(set_name(std::move(key), noise(rig.random, 60)));
@@ -194,6 +252,7 @@ TEST(LiveCodeChoice, LeavesAsPagesWhatIsNearTheCacheOrCompressesOrIsTooWideToSol
     builder.add({numbered_key(number), 1, Value(), noise(near.random, 8 + near.random() % 11)});
   Rig uneven(builder.finish(), 2'000'000);
   for (Rig* rig : {&near, &wide, &uneven}) {
+    use_live_code(*rig, broadcast::LiveCodeUse::kByData);
     rig->run(15s);
     EXPECT_EQ(live_groups_of(*rig), 0U);
   }
