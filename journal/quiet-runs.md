@@ -1,0 +1,62 @@
+# The redesigns on a quiet machine
+
+Most designs since 0.4.0 were measured in simulated time, or on busy cores. These runs play them together, at full size and on real processes.
+Each pair of commits took turns three times, alone on 32 cores of an AMD EPYC virtual machine with 128 GiB. Every run is here, in order.
+
+## `consolidated`, with channels up to 100 ms apart
+
+The baseline is bcbc214f, since 0.4.0 [cannot play this workload](large-bench.md). It generated the folder for both commits.
+
+    build/kestrel-lab generate consolidated --out /tmp/W --seconds 85 --tail-seconds 15 --terminals 15
+    build/kestrel-lab bench /tmp/W --terminals 15 --skew-ms 100 --feed $PWD/feed --json
+
+Each feed was saved beforehand by the second command with `--seconds 1`. That took 443 s at bcbc214f and 138 s at fcbff7d4, once each.
+Those times are `create` with the bench's preparation and a copy of the feed, and the first shared the machine with the other's build and `create`.
+
+| | bcbc214f | fcbff7d4 |
+|---|---|---|
+| **Violations** | 0, 0, 0 | **2, 2, 2** |
+| Answers checked | 311, 316, 355 | 407, 447, 500 |
+| Thousands of updates taken a second | 156, 168, 176 | 439, 527, 473 |
+| `behind_s` | 102, 91, 93 | 80, 67, 66 |
+| Millions of updates never sent | 100, 97, 97 | 69, 59, 65 |
+| Refused, % | 6.2, 1.7, 0 | 0.66, 0, 0 |
+| Given up, % | 5.6, 1.7, 0 | 0.66, 0, 0 |
+| Acknowledgement, p99, s | 22.5, 22.2, 24.8 | 12.3, 8.7, 8.2 |
+| Send to readable, median, s | 14.2, 14.4, 12.9 | 4.7, 4.4, 5.1 |
+| Send to readable, p99, s | 22.6, 20.9, 25.2 | 10.0, 8.8, 8.2 |
+| Answer age, p99, s | 20.3, 18.9, 19.6 | 6.7, 5.9, 7.0 |
+| Standing portfolios, slowest of 33, ms | 15, 19, 18 | 167, 28, 183 |
+| New prices, median of 18, ms | 923, 55, 18 | 18, 19, 18 |
+| New prices, slowest, s | 1.64, 1.43, 1.40 | 0.17, 0.42, 0.28 |
+| New whole records, median of 14, s | 13.4, 11.0, 10.8 | 23.4, unanswered, 25.1 |
+| New whole records, slowest, s | 16.7, 17.1, 17.0 | Unanswered in each run |
+| The same with 640 MB, slowest of 2, s | 0.035, 0.054, 0.065 | 0.12, 2.7, 2.3 |
+| The real cycle, s | 31, 26, 26 | Not seen whole, 68, 79 |
+| The air's busiest second, Mbit/s | 400, 400, 400 | 313, 359, 330 |
+| Takeovers | 0, 1, 1 | 0, 0, 0 |
+| A terminal's cores, the busiest group with 64 MB | 0.22, 0.22, 0.23 | 0.68, 0.60, 0.68 |
+| The same, the least busy group | 0.21, 0.22, 0.22 | 0.18, 0.23, 0.19 |
+| The same, with 640 MB | 0.21, 0.21, 0.22 | 1.01, 1.14, 1.08 |
+| A terminal's memory with 64 MB, MB | 96, 94, 97 | 101, 102, 101 |
+| The same with 640 MB | 624, 624, 635 | 758, 762, 779 |
+| A server's memory, GB | 8.8, 8.9, 8.9 | 9.4, 9.4, 9.5 |
+| `servers.cpu_share` | 4.2, 4.4, 4.5 | 9.7, 10.0, 9.7 |
+| Start-up, s | 12.1, 8.2, 8.0 | 9.9, 9.7, 10.4 |
+| The bench's own cores | 0.61, 0.63, 0.64 | 1.27, 1.43, 1.35 |
+
+With so few reads, the slowest is also the worst group's p99. An unanswered read was still open when the run ended, about 25 to 50 s after it was due.
+
+**The feed takes 2.8 times as many updates, and misses the target of a million by half.** The burst fell due at 80 s, but the publishers of both commits were too far behind to reach it.
+**Whole records got slower.** The two commits carried different loads, so their waits and processor times do not compare like with like.
+The baseline airs one channel, which every terminal heard with a skew of 81 ms. The 16 channels of fcbff7d4 had skews of 12 to 97 ms.
+Its runs kept 23 of the 32 cores busy on average, against 11, and each noted that the bench's link lost packets for want of time. We did not measure how much of the waits that explains.
+Every run was healthy, and no terminal's socket dropped a packet.
+
+Each run of fcbff7d4 broke P2 twice, at the same terminals and with the same counts. The first run said:
+
+    P2 at 14.093 s: terminal 1 answered portfolio 0 from version 141 with 100 records of 100, and at least 92 are wrong (at positions 0, 1, 2, 3, 4)
+    P2 at 15.364 s: terminal 3 answered portfolio 0 from version 158 with 100 records of 100, and at least 88 are wrong (at positions 0, 1, 2, 3, 4)
+
+The code suggests a fault of the bench, which these runs do not confirm. At that commit it draws its power-on watchlist of 100 keys from all the channels,
+and a terminal answers `not_heard` for keys outside its own.
