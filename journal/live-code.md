@@ -74,3 +74,17 @@ of reports, and did not trace it.
 - A scan reads ahead by about a quarter of the cache for each wait. A longer one under a snapshot is slower than with pages, and may outlive it.
 - A read of so many scattered keys that their strands do not fit waits for their own rows, which takes a turn for each time that one is lost.
 - The bounds in `table_choice.cpp` come from arithmetic. Markets near them were not measured.
+
+## An independent try
+
+A model tester made 12 runs on real processes, with 228,000 records of 23 bytes, a planned cache of 2.6 MB, and four terminals of 0.3 to 64 MB.
+The planner chose the live code at the start of each. It stayed throughout four, and the others went to pages once odd values had widened the cells
+or all servers had restarted. The runs had spills, cleared fields, listings and removals in bulk, new fields, new channels, takeovers, loss, fades and
+restarted terminals. None of 3,958,281 records in answers to reads, watches, scans and paused snapshots differed from the model. That count includes the time in pages.
+
+| What broke | What was done |
+|---|---|
+| A record that had spilled and fitted again was not read for as long as a large cache held its old row. | Fixed. The search goes on past a spilled copy. |
+| A snapshot's scan never read ahead if its pieces were under half a stripe, as those of narrow records are. It aborted after 7,000 to 10,000 records. | It now reads ahead from 512 neighbours, and aborts after 28,000. The pages of 845ba54b reached 154,000 in one run, so this is a known issue. |
+| Each piece waited a quarter of a turn for its spilled records. With 64 MB a full export aborted after 32,000 records. | Spilled records are read ahead too. The export ended in 24 s, where pages took 1 s. Each is one run. |
+| With 0.3 or 0.6 MB, in clear sky, four reads of 340 keys all still lacked 9 to 15 records after 60 s, which is over four turns. | Open, with no test. We suspect spilled records, but two tries with the core's rig did not show it. Pages were not compared. |
