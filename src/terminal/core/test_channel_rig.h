@@ -82,15 +82,9 @@ class ChannelRig {
 
   /// Waits for an answer, and checks every value against the model.
   std::optional<core::CoreAnswer> await(core::ReadId read, Duration most = 20s) {
-    for (const Instant end = now + most;; run(5ms)) {
-      core::Outcome outcome = terminal->answer(read, now);
-      if (auto* answer = std::get_if<core::CoreAnswer>(&outcome)) {
-        check(*answer);
-        return std::move(*answer);
-      }
-      pending = std::get<core::Pending>(outcome);
-      if (now >= end || pending.condition >= core::Condition::kAborted) return std::nullopt;
-    }
+    std::optional<core::CoreAnswer> answer = run_until_answered(*this, read, most, 5ms);
+    if (answer) check(*answer);
+    return answer;
   }
 
   std::optional<core::CoreAnswer> read(const core::Query& query, Duration most = 20s) {

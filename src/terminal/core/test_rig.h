@@ -56,6 +56,17 @@ inline void commit_to(store::Store& store, broadcast::Broadcaster& broadcaster, 
   broadcaster.committed(commit, changes, store.apply(changes), now);
 }
 
+/// Runs a rig a step at a time. Gives nothing if the time runs out, or if the read can never be answered.
+std::optional<core::CoreAnswer> run_until_answered(auto& rig, core::ReadId read, Duration most,
+                                                   Duration step) {
+  for (const Instant end = rig.now + most;; rig.run(step)) {
+    core::Outcome outcome = rig.terminal->answer(read, rig.now);
+    if (auto* answer = std::get_if<core::CoreAnswer>(&outcome)) return std::move(*answer);
+    rig.pending = std::get<core::Pending>(outcome);
+    if (rig.now >= end || rig.pending.condition >= core::Condition::kAborted) return std::nullopt;
+  }
+}
+
 class Rig {
  public:
   static constexpr FeedId kFeed = 7;
@@ -107,15 +118,9 @@ class Rig {
 
   /// Waits for an answer, and checks every value against the model.
   std::optional<core::CoreAnswer> await(core::ReadId read, Duration most) {
-    for (const Instant end = now + most;; run(20ms)) {
-      core::Outcome outcome = terminal->answer(read, now);
-      if (auto* answer = std::get_if<core::CoreAnswer>(&outcome)) {
-        check(*answer);
-        return std::move(*answer);
-      }
-      pending = std::get<core::Pending>(outcome);
-      if (now >= end || pending.condition >= core::Condition::kAborted) return std::nullopt;
-    }
+    std::optional<core::CoreAnswer> answer = run_until_answered(*this, read, most, 20ms);
+    if (answer) check(*answer);
+    return answer;
   }
 
   std::optional<core::CoreAnswer> read(const core::Query& query, Duration most) {
