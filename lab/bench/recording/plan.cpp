@@ -92,11 +92,16 @@ Plans start_plans(const RunFolder& run, const workload::LinkProfile& link, const
 
 void add_watchlists(Plans& plans, const std::filesystem::path& workload, const workload::LinkProfile& link) {
   const auto hottest = hottest_keys(workload, link);
+  const KeyRouter router(link.channels);
   const workload::Layout layout(workload);
   std::mt19937_64 random(link.seed);
   for (auto& [terminal, plan] : plans) {
-    if (hottest.empty() || !plan.awaits_first_read()) continue;
-    plan.add(watchlist_among(hottest, layout, random), plan.power_on(), Purpose::kPowerOnWatchlist);
+    if (!plan.awaits_first_read()) continue;
+    const ChannelSet channels = link.heard_by(terminal);
+    std::vector<std::string> heard = hottest;
+    std::erase_if(heard, [&](const std::string& key) { return !channels.has(router.channel_of(key)); });
+    if (heard.empty()) continue;
+    plan.add(watchlist_among(heard, layout, random), plan.power_on(), Purpose::kPowerOnWatchlist);
   }
 }
 
