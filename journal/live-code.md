@@ -21,7 +21,7 @@ records waited 52 s in clear sky, 129 s or more in bursts of 200 ms, and hardly 
 ## What it gains
 
 Each figure is the worst of about five reads, in one run of the grid with `--seconds 40 --reads 14 --terminals 1 --snapshots 0
---slowdown 0`. The pages had `--only-pages`. Both had a draft of the shares for real weather, with 18% of sums and quicker repair.
+--slowdown 0`. The live code needs `--live-code`. Both had a draft of the shares for real weather, with 18% of sums and quicker repair.
 
 | Seconds | Clear | Bursts of 200 ms | 10% loss | 20% loss | From power-on: prices, records |
 |---|---|---|---|---|---|
@@ -88,3 +88,8 @@ restarted terminals. None of 3,958,281 records in answers to reads, watches, sca
 | A snapshot's scan never read ahead if its pieces were under half a stripe, as those of narrow records are. It aborted after 7,000 to 10,000 records. | It now reads ahead from 512 neighbours, and aborts after 28,000. The pages of 845ba54b reached 154,000 in one run, so this is a known issue. |
 | Each piece waited a quarter of a turn for its spilled records. With 64 MB a full export aborted after 32,000 records. | Spilled records are read ahead too. The export ended in 24 s, where pages took 1 s. Each is one run. |
 | With 0.3 or 0.6 MB, in clear sky, four reads of 340 keys all still lacked 9 to 15 records after 60 s, which is over four turns. | Open, with no test. We suspect spilled records, but two tries with the core's rig did not show it. Pages were not compared. |
+
+## Why it is off by default
+
+Scans and exports that end with pages abort in the live code, and that is too much to pay for a tenth of the wait. `live_code = true` turns it on.
+It can become the default once those scans end, and small caches' reads too.

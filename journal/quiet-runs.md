@@ -58,5 +58,6 @@ Each run of fcbff7d4 broke P2 twice, at the same terminals and with the same cou
     P2 at 14.093 s: terminal 1 answered portfolio 0 from version 141 with 100 records of 100, and at least 92 are wrong (at positions 0, 1, 2, 3, 4)
     P2 at 15.364 s: terminal 3 answered portfolio 0 from version 158 with 100 records of 100, and at least 88 are wrong (at positions 0, 1, 2, 3, 4)
 
-The code suggests a fault of the bench, which these runs do not confirm. At that commit it draws its power-on watchlist of 100 keys from all the channels,
-and a terminal answers `not_heard` for keys outside its own.
+That was a fault of the bench. At that commit it drew its power-on watchlist of 100 keys from all the channels,
+and a terminal answers `not_heard` for keys outside its own. At a fiftieth of the size the same two terminals broke P2 in the same way, and none did once
+the watchlist came from their own channels. The full size was not run again.

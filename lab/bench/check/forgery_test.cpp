@@ -158,5 +158,23 @@ TEST(Forgery, OfOneRecordByOneUpdateIsCaughtAmongRightAnswers) {
   fmt::print("Judged in {:.1f} s: {}\n", seconds(recording::now() - began), result.dump());
 }
 
+TEST(Plans, AskATerminalOnlyForTheChannelsThatItHears) {
+  const os::ScratchFolder scratch;
+  const std::filesystem::path folder = forgery_workload(scratch.path());
+  const recording::RunFolder run{scratch.path()};
+  recording::write_plans(folder, run, {.terminals = 100, .late_share = 1});
+  const workload::LinkProfile link = workload::read_link_profile(folder);
+  const KeyRouter router(link.channels);
+  std::size_t keys = 0;
+  for (const std::size_t terminal : run.terminals()) {
+    recording::read_events(run.terminal(terminal, "plan"), [&](const recording::Portfolio& portfolio) {
+      keys += portfolio.keys.size();
+      for (const std::string& key : portfolio.keys)
+        ASSERT_TRUE(link.heard_by(terminal).has(router.channel_of(key))) << key;
+    });
+  }
+  EXPECT_GT(keys, 0U);
+}
+
 }  // namespace
 }  // namespace kestrel::lab::check
