@@ -61,3 +61,47 @@ Each run of fcbff7d4 broke P2 twice, at the same terminals and with the same cou
 That was a fault of the bench. At that commit it drew its power-on watchlist of 100 keys from all the channels,
 and a terminal answers `not_heard` for keys outside its own. At a fiftieth of the size the same two terminals broke P2 in the same way, and none did once
 the watchlist came from their own channels. The full size was not run again.
+
+## 0.4.0 against 0d21a3ee, on a disturbed host
+
+0.4.0 (04a0652c) generated the folders. The live code was off. Four benches ran side by side, on cores 0-10, 11-18, 19-25 and 26-31 in this order.
+
+    build/kestrel-lab generate brief --out /tmp/brief --terminals 120 --seconds 78 --tail-seconds 60
+    build/kestrel-lab generate brief --out /tmp/lossy --loss 0.1 --terminals 40 --seconds 73 --tail-seconds 65
+    build/kestrel-lab generate registry --out /tmp/registry --terminals 50 --seconds 85 --tail-seconds 20
+    build/kestrel-lab generate wide --out /tmp/wide --terminals 50 --seconds 110 --tail-seconds 15
+    taskset -c CORES timeout --foreground -k 20 175 build/kestrel-lab bench /tmp/NAME --json
+
+**These runs establish no gain.** The virtual machine's cores waited 850, 825, 390, 311, 146 and 2 s for their host, in the order of the runs, which favours the later commit of each pair.
+All 24 benches were healthy, broke no promise and refused nothing. "Open" means unanswered when the updates ran out: the tails were too short to measure those waits.
+
+| | 04a0652c | 0d21a3ee |
+|---|---|---|
+| **`brief`:** answers checked | 5,798, 6,526, 6,764 | 6,786, 6,667, 6,945 |
+| All 399 reads, p99, s | Open, 62.1, 62.9 | Open, 54.4, 52.2 |
+| 111 of new whole records, median, s | 61.9, 53.6, 52.2 | 59.5, 53.9, 52.0 |
+| Their p99, s | Open, open, open | Open, 54.4, 52.5 |
+| 91 of new prices, slowest, ms | 280, 98, 31 | 1,370, 34, 19 |
+| 197 standing portfolios, p99, s | 20.2, 14.6, 10.7 | Open, 11.1, 10.2 |
+| Age, median; p99, ms | 126, 106, 88; 892, 767, 311 | 129, 87, 77; 2,820, 311, 273 |
+| A terminal's % of a core, with the lab's part | 4.2, 4.5, 4.0 | 4.1, 3.9, 3.6 |
+| **`brief` at 10% loss:** answers checked | 7,911, 9,959, 11,688 | 8,523, 13,733, 16,029 |
+| 22 of new whole records, median; slowest, s | All open | Open, open, 52.7; open, open, 56.5 |
+| 26 of new prices, slowest, s | 5.97, 3.74, 0.095 | 15.4, 0.11, 0.030 |
+| 54 standing portfolios, slowest, s | Open, open, open | Open, 64, 15.5 |
+| Age, median; p99, ms | 153, 98, 64; 1,280, 1,130, 722 | 274, 113, 51; 3,710, 680, 299 |
+| A terminal's % of a core | 8.3, 9.0, 9.6 | 9.8, 11.1, 11.1 |
+| **`registry`:** answers checked | 1,017, 1,072, 1,095 | 1,197, 1,236, 1,359 |
+| 103 of new whole records, median, s | 23.9, 18.1, 13.0 | 21.5, 20.8, 13.2 |
+| Their p99 | Open, open, open | Open, open, open |
+| 123 standing portfolios, p99, ms | 62, 53, 20 | 4,090, 89, 43 |
+| Age, median; p99, ms | 157, 81, 44; 4,640, 392, 213 | 112, 71, 58; 2,330, 344, 169 |
+| A terminal's % of a core | 4.8, 5.3, 5.1 | 5.8, 6.4, 6.7 |
+| **`wide`:** answers checked | 1,638, 1,226, 1,295 | 1,655, 1,687, 1,708 |
+| 121 of new whole records, p99, s | 22.1, 0.62, 0.058 | 0.50, 0.26, 0.073 |
+| 109 of new prices, p99, ms | 743, 142, 21 | 552, 134, 16 |
+| Age, median; p99, ms | 218, 176, 134; 3,330, 687, 491 | 215, 147, 126; 1,000, 406, 294 |
+| A terminal's % of a core | 3.7, 3.6, 2.6 | 3.1, 2.8, 2.6 |
+
+The time limit's signal reached seven of 0.4.0's benches, but each had played its whole length. The first `registry` of 0d21a3ee had a takeover, and the second `wide` of 0.4.0 dropped 42 datagrams at terminals.
+Even in the last run, which the host left alone, some reads of `registry` waited over 20 s. They were asked only 60 to 85 s after power-on, and we did not find out whether that is why.
