@@ -80,8 +80,10 @@ void Link::carry_waiting_packets() {
       const recording::Time at = recording::run_time(arrival.time_since_epoch());
       const ChannelIndex channel = wire::channel_of(packet).value_or(kRestChannel);
       if ((unheard_ >> sender & 1U) != 0 || muted_.load().has(channel) || !admit(packet, at)) return;
-      last_sender_ = sender;
-      last_carried_ = at;
+      if (channel != wire::kProbeChannel) {
+        last_sender_ = sender;
+        last_carried_ = at;
+      }
       const Bytes& copy = carried.emplace_back(packet.begin(), packet.end());
       Carrier& carrier = carriers_[channel < carriers_.size() ? channel : kRestChannel];
       if (!carrier.tap_line->push(copy, at) || !carrier.terminal_line->push(copy, at)) ++totals_.missed;

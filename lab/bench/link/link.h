@@ -37,7 +37,7 @@ class Link {
   void mute(ChannelSet channels) { muted_ = channels; }
   /// Distant monitors hear the air 270 ms late, and all lose the same 1% of it.
   void move_monitors(bool distant) { distant_monitors_ = distant; }
-  /// The uplink whose packet was carried last, and when.
+  /// The uplink whose packet was carried last, and when. Probes do not count, since standbys send them too.
   [[nodiscard]] std::size_t last_sender() const { return last_sender_; }
   [[nodiscard]] recording::Time last_carried() const { return last_carried_; }
 

@@ -1,3 +1,5 @@
+#include "lab/bench/link/link.h"
+
 #include <gmock/gmock.h>
 
 #include "base/os/scratch_folder.h"
@@ -5,6 +7,7 @@
 #include "format/repair/window_code.h"
 #include "format/report_codec/section_codec.h"
 #include "format/wire/frames.h"
+#include "format/wire/probe.h"
 #include "format/wire/seal.h"
 #include "lab/bench/link/rate_limit.h"
 #include "lab/bench/link/tap.h"
@@ -37,6 +40,32 @@ TEST(RateLimit, DropsTheExcessAndStillSeesIt) {
 TEST(RateLimit, DropsABurstThatOutrunsItsQueue) {
   RateLimit limit(8'000'000, 1000);
   EXPECT_EQ(admitted(limit, 500, 0ms), 101);
+}
+
+TEST(BenchLink, DoesNotTakeAStandbyThatProbesForTheBroadcaster) {
+  const os::ListenSettings any_port{{.host = INADDR_LOOPBACK}};
+  os::UdpReceiver terminal(any_port);
+  const os::UdpReceiver monitors(any_port);
+  std::vector<Uplink> uplinks;
+  std::vector<os::UdpSender> servers;
+  for (int server = 0; server < 3; ++server) {
+    uplinks.push_back(
+        {os::LineReceiver(any_port, wire::is_for_second_port), air_sender({monitors.address()}, "")});
+    servers.push_back(air_sender({uplinks.back().from_servers.address()}, ""));
+  }
+  const os::ScratchFolder folder;
+  const Link link({.rate_bits_per_second = 1'000'000, .max_packet_bytes = 1500}, std::move(uplinks),
+                  air_sender({terminal.address()}, ""), 1ms, {folder.path()});
+  const auto carry = [&](std::size_t server, const Bytes& packet) {
+    ASSERT_TRUE(servers[server].send(std::span(&packet, 1)));
+    while (terminal.drain([](ByteView, Instant) {}) == 0) terminal.wait(100ms);
+  };
+
+  carry(2, wire::write_probe({}));
+  EXPECT_EQ(link.last_carried(), recording::Time());
+  carry(1, wire::write_packet({{wire::Flow::kLongSums, 4, 1}, Bytes(500)}));
+  carry(2, wire::write_probe({}));
+  EXPECT_EQ(link.last_sender(), 1);
 }
 
 // The tap follows the written format, and the encoder is the product's, so this holds one against the other.
