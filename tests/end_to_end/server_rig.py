@@ -100,8 +100,11 @@ class Uplink(threading.Thread):
         for each in (*self._inputs, self._output):
             each.close()
 
+    def packets_by_arrival(self):
+        return sorted(self.packets, key=lambda packet: packet[0])
+
     def busiest_second_bits(self):
-        packets, first, held, most = sorted(self.packets), 0, 0, 0
+        packets, first, held, most = self.packets_by_arrival(), 0, 0, 0
         for arrival, _, size in packets:
             held += size
             while packets[first][0] <= arrival - 1:

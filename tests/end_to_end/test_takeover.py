@@ -136,7 +136,7 @@ def test_a_broadcaster_cut_from_the_log_alone_falls_silent(cluster, uplink, publ
         publisher.advance()
         since = len(uplink.packets)
         wait_until(lambda: sum(bool(name) for _, name, _ in uplink.packets[since:]) >= 50, "further air")
-        senders = [name for _, name, _ in sorted(uplink.packets) if name]
+        senders = [name for _, name, _ in uplink.packets_by_arrival() if name]
         assert old.name not in senders[-50:]
     finally:
         os.kill(member, signal.SIGCONT)
