@@ -165,6 +165,11 @@ Bytes write_section(Section section, const Commit& commit, ByteView pieces) {
   return body;
 }
 
+BySection<Bytes> write_sections(const Commit& commit, const auto& pieces) {
+  return {write_section(kFirstSection, commit, pieces[kFirstSection]),
+          write_section(kOtherSection, commit, pieces[kOtherSection])};
+}
+
 }  // namespace
 
 Bytes encode_report(const Schema& schema, const Changes& changes, std::span<const Value> previous,
@@ -200,13 +205,16 @@ void decode_report(const Schema& schema, ByteView report, Changes& changes, cons
 
 BySection<Bytes> encode_sections(const Schema& schema, const Layout& layout, const Commit& commit,
                                  const Changes& changes, const Replaced& replaced, const ForEach& for_each) {
-  const auto bodies = [&](const auto& pieces) -> BySection<Bytes> {
-    return {write_section(kFirstSection, commit, pieces[kFirstSection]),
-            write_section(kOtherSection, commit, pieces[kOtherSection])};
-  };
-  const std::optional<LoggedReport> logged = read_logged(commit.changes);
-  if (logged && logged->coding == kCoding) return bodies(logged->pieces);
-  return bodies(encode_pieces(schema, layout, changes, replaced.edited, for_each, {}));
+  std::optional<BySection<Bytes>> copied = commit.changes.empty() ? std::nullopt : copy_sections(commit);
+  if (copied) return *std::move(copied);
+  return write_sections(commit, encode_pieces(schema, layout, changes, replaced.edited, for_each, {}));
+}
+
+std::optional<BySection<Bytes>> copy_sections(const Commit& commit) {
+  const std::optional<LoggedReport> logged =
+      commit.changes.empty() ? LoggedReport{kCoding} : read_logged(commit.changes);
+  if (!logged || logged->coding != kCoding) return std::nullopt;
+  return write_sections(commit, logged->pieces);
 }
 
 Bytes cut_section(const Schema& schema, Section section, ByteView body, const PieceChunkTest& needs) {

@@ -25,6 +25,9 @@ BySection<Bytes> encode_sections(const Schema& schema, const Layout& layout, con
                                  const Changes& changes, const Replaced& replaced,
                                  const ForEach& for_each = nullptr);
 
+/// The same from the commit alone, unless its changes would have to be coded afresh.
+std::optional<BySection<Bytes>> copy_sections(const Commit& commit);
+
 /// Changes that decode by themselves, and apply after those of the piece before.
 struct Piece {
   RecordId first = 0;  ///< It names no record outside these two.

@@ -1,5 +1,6 @@
 #include "server/broadcast/broadcaster.h"
 
+#include "format/repair/stream_record.h"
 #include "format/report_codec/section_codec.h"
 #include "server/broadcast/beacon_source.h"
 #include "server/broadcast/bulk_streams.h"
@@ -55,10 +56,16 @@ constexpr Duration kMendingTime = 300ms;
 
 }  // namespace
 
+BySection<std::size_t> Report::sizes() const {
+  return {sections[kFirstSection].size() + repair::kLeastRecordBytes,
+          sections[kOtherSection].size() + repair::kLeastRecordBytes};
+}
+
 struct Broadcaster::Parts {
   Parts(FeedId feed, Lineage lineage, const wire::SigningKey& signing_key, AirSettings air,
-        const store::Store& records, const Executor& executor)
-      : store(records),
+        const store::Store& records, const Executor& executor, Threading threads)
+      : threading(std::move(threads)),
+        store(records),
         key(signing_key),
         settings(std::move(air)),
         pacer(settings),
@@ -212,6 +219,14 @@ struct Broadcaster::Parts {
     bulk_transit = from_seconds(static_cast<double>(2 * bulk.bytes_in_flight()) / bulk_rate) + kMendingTime;
     on_air.set_queued_for(std::max(bulk_transit, backlog()));
     schedule.replan(now, settings, load(bulk_rate), reports.has_value());
+    describe();
+  }
+
+  void describe() {
+    described = {.page_count = store.page_count(),
+                 .record_count = store.record_count(),
+                 .closed_pages = store.closed_pages()};
+    schedule.describe(described);
   }
 
   [[nodiscard]] const ReportJournal::Entry* first_unheard() const {
@@ -259,16 +274,14 @@ struct Broadcaster::Parts {
 
   bool write_beacon(Instant now, Bytes& payload, Version sent) {
     if (!beacons.due(now)) return false;
-    wire::BeaconFrame beacon{.version = sent,
-                             .report_interval = report_interval(),
-                             .replay_pending = replay_pending(now),
-                             .page_count = store.page_count(),
-                             .record_count = store.record_count(),
-                             .cache_bytes = settings.terminal_cache_bytes,
-                             .latest = latest,
-                             .set_back = set_back,
-                             .closed_pages = store.closed_pages()};
-    schedule.describe(beacon);
+    threading.with_store([this] { describe(); });
+    wire::BeaconFrame beacon = described;
+    beacon.version = sent;
+    beacon.report_interval = report_interval();
+    beacon.replay_pending = replay_pending(now);
+    beacon.cache_bytes = settings.terminal_cache_bytes;
+    beacon.latest = latest;
+    beacon.set_back = set_back;
     beacons.write(std::move(beacon), beacon_rate(), now, payload);
     return true;
   }
@@ -289,17 +302,32 @@ struct Broadcaster::Parts {
     return std::move(packet->datagram);
   }
 
+  std::optional<Bytes> take_bulk_packet(Instant now) {
+    const auto next_frame = [&](Bytes& frame) {
+      bool given = false;
+      threading.with_store([&] { given = schedule.next_frame(now, kFrameTarget, frame); });
+      return given;
+    };
+    std::optional<Bytes> packet = has_store ? bulk.take_packet(maker, next_frame, now) : bulk.take_sealed();
+    if (bulk.has_sent_page()) {
+      threading.with_store([this] {
+        while (const auto page = bulk.take_sent_page()) schedule.sent(page->first, page->second);
+      });
+    }
+    return packet;
+  }
+
   std::optional<Bytes> take_packet(Instant now, bool with_pages) {
     const bool owed = bulk_owed >= static_cast<double>(settings.max_packet_bytes);
     if (std::optional<Bytes> packet = owed ? std::nullopt : take_report_packet(now)) return packet;
     if (!owed && !with_pages) return std::nullopt;
     bulk_owed = std::max(0.0, bulk_owed - static_cast<double>(settings.max_packet_bytes));
-    std::optional<Bytes> packet = bulk.take_packet(
-        maker, [&](Bytes& frame) { return schedule.next_frame(now, kFrameTarget, frame); }, now);
-    while (const auto page = bulk.take_sent_page()) schedule.sent(page->first, page->second);
+    std::optional<Bytes> packet = take_bulk_packet(now);
     return !packet && owed ? take_report_packet(now) : packet;
   }
 
+  Threading threading;
+  bool has_store = true;  ///< When the poll began.
   const store::Store& store;
   Layout layout;
   wire::SigningKey key;
@@ -313,6 +341,7 @@ struct Broadcaster::Parts {
   BulkStreams bulk;
   OnAirClock on_air;
   Schedule schedule;
+  wire::BeaconFrame described;  ///< What the store and the schedule last gave for a beacon.
 
   bool stopped_by_rate = false;  ///< The last poll had more to send.
   Instant last_commit;
@@ -345,8 +374,9 @@ struct Broadcaster::Parts {
 };
 
 Broadcaster::Broadcaster(FeedId feed, Lineage lineage, const wire::SigningKey& key, AirSettings settings,
-                         const store::Store& store, const Executor& executor)
-    : parts_(std::make_unique<Parts>(feed, lineage, key, std::move(settings), store, executor)) {}
+                         const store::Store& store, const Executor& executor, Threading threading)
+    : parts_(std::make_unique<Parts>(feed, lineage, key, std::move(settings), store, executor,
+                                     std::move(threading))) {}
 
 Broadcaster::~Broadcaster() = default;
 
@@ -358,32 +388,42 @@ void Broadcaster::continue_as(const Descent& descent) {
 void Broadcaster::committed(const Commit& commit, const Changes& changes, const Replaced& replaced,
                             Instant now, const ForEach& for_each) {
   Parts& parts = *parts_;
-  parts.last_commit = now;
-  parts.maker.set_reach(commit.version);
-  const FeedTime before = std::exchange(parts.latest, commit.reading());
-  parts.unmetered +=
-      before != FeedTime() ? std::max(parts.latest - before, Duration::zero()) : Duration::zero();
-
-  // Terminals judge the feed clock by its beacons, so one goes with the first report after a step.
-  if (std::exchange(parts.set_back, commit.set_back) != commit.set_back ||
-      parts.latest - before > kTakeoverTimeout)
-    parts.beacons.hasten();
   const Schema& schema = parts.store.schema();
   if (parts.maker.schema_version() != schema.version) {
     parts.layout = Layout(schema);
     parts.maker.set_schema_version(schema.version);
     parts.beacons.change_schema(schema);
   }
-  const BySection<std::size_t> sizes = parts.journal.add(
-      commit.version,
-      report_codec::encode_sections(schema, parts.layout, commit, changes, replaced, for_each), now);
+  const Report report(
+      commit, report_codec::encode_sections(schema, parts.layout, commit, changes, replaced, for_each));
+  announce(report, now);
+  applied(changes, replaced, report.sizes(), now, for_each);
+}
+
+void Broadcaster::announce(const Report& report, Instant now) {
+  Parts& parts = *parts_;
+  parts.last_commit = now;
+  parts.maker.set_reach(report.version);
+  const FeedTime before = std::exchange(parts.latest, report.reading);
+  parts.unmetered +=
+      before != FeedTime() ? std::max(parts.latest - before, Duration::zero()) : Duration::zero();
+
+  // Terminals judge the feed clock by its beacons, so one goes with the first report after a step.
+  if (std::exchange(parts.set_back, report.set_back) != report.set_back ||
+      parts.latest - before > kTakeoverTimeout)
+    parts.beacons.hasten();
+  const BySection<std::size_t> sizes = parts.journal.add(report.version, report.sections, now);
   for (const Section section : kSections) {
     parts.latest_changes[section].add(sizes[section]);
     parts.recent_changes[section].add(sizes[section]);
     parts.steady_changes[section].add(sizes[section]);
     parts.lasting_changes[section].add(sizes[section]);
   }
-  parts.schedule.committed(parts.layout, changes, replaced, sizes, now, for_each);
+}
+
+void Broadcaster::applied(const Changes& changes, const Replaced& replaced,
+                          const BySection<std::size_t>& report_sizes, Instant now, const ForEach& for_each) {
+  parts_->schedule.committed(parts_->layout, changes, replaced, report_sizes, now, for_each);
 }
 
 void Broadcaster::overheard(const wire::Block& block) {
@@ -405,8 +445,13 @@ void Broadcaster::overheard(const wire::Block& block) {
   }
 }
 
-Bytes Broadcaster::bookmark() const {
-  return parts_->reports ? parts_->schedule.bookmark(parts_->unsure_from()).write() : Bytes();
+Progress Broadcaster::progress() const {
+  if (!parts_->reports) return {};
+  return {parts_->unsure_from(), parts_->backlog() > kMostBacklog / 2};
+}
+
+Bytes Broadcaster::bookmark(const Progress& sent) const {
+  return sent.unsure_from ? parts_->schedule.bookmark(*sent.unsure_from).write() : Bytes();
 }
 
 void Broadcaster::keep_bookmark(ByteView bookmark) {
@@ -434,11 +479,14 @@ void Broadcaster::stand_down() {
 
 bool Broadcaster::attend(Instant now) {
   Parts& parts = *parts_;
-  if (now - parts.planned >= kReplanInterval) parts.replan(now);
-  if (!parts.reports || now > lease_end()) return false;
-  parts.count_time_on_air(now);
-  parts.sending.tick(now, parts.report_interval() + from_seconds(1 / parts.pacer.packets_per_second()));
-  return true;
+  const bool is_silent = !parts.reports || now > lease_end();
+  parts.has_store = parts.threading.with_store([&] {
+    if (now - parts.planned >= kReplanInterval) parts.replan(now);
+    if (is_silent) return;
+    parts.count_time_on_air(now);
+    parts.sending.tick(now, parts.report_interval() + from_seconds(1 / parts.pacer.packets_per_second()));
+  });
+  return !is_silent;
 }
 
 std::optional<Bytes> Broadcaster::take_packet(Instant now, bool with_pages) {
@@ -517,10 +565,10 @@ std::size_t Broadcaster::report_room() const {
                   static_cast<std::size_t>(parts_->payload_rate() * (1 - parts_->bulk_floor()) * left));
 }
 
-report_codec::Forms Broadcaster::report_forms() const {
+report_codec::Forms Broadcaster::report_forms(const Progress& sent) const {
   report_codec::Forms forms = parts_->schedule.report_forms();
   // Updates come before snapshots, and a longer queue would turn some away.
-  forms.shortest = parts_->backlog() > kMostBacklog / 2;
+  forms.shortest = sent.behind;
   return forms;
 }
 

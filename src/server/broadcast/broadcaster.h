@@ -10,6 +10,7 @@
 #include "format/wire/frames.h"
 #include "server/broadcast/air_plan.h"
 #include "server/broadcast/link_sharing.h"
+#include "server/broadcast/threading.h"
 #include "server/store/store.h"
 
 namespace kestrel::broadcast {
@@ -45,13 +46,38 @@ struct Backlog {
   Instant last_news;               ///< When it last began a block of reports.
 };
 
+/// One channel's part of a version, as it airs.
+struct Report {
+  Report(const Commit& commit, BySection<Bytes> bodies)
+      : version(commit.version),
+        reading(commit.reading()),
+        set_back(commit.set_back),
+        sections(std::move(bodies)) {}
+
+  /// About what each section takes in its stream.
+  [[nodiscard]] BySection<std::size_t> sizes() const;
+
+  Version version;
+  FeedTime reading;
+  SetBack set_back;
+  BySection<Bytes> sections;
+};
+
+/// How far a sender has got.
+struct Progress {
+  std::optional<Instant> unsure_from;  ///< Frames given since then may not have arrived. A standby has none.
+  bool behind = false;                 ///< Its reports are queueing.
+};
+
 /// It airs one channel. Every server runs one and feeds it every commit, so that a standby can take over at
-/// once. Calls must not overlap each other or a change to the store.
+/// once. Calls must not overlap each other or a change to the store, with one exception. While
+/// Threading::with_store refuses, another thread may change the store and make the calls "on the store's
+/// side".
 class Broadcaster {
  public:
   /// `store` must outlive the broadcaster. Make a new one when the store is replaced from a checkpoint.
   Broadcaster(FeedId feed, Lineage lineage, const wire::SigningKey& key, AirSettings settings,
-              const store::Store& store, const Executor& executor);
+              const store::Store& store, const Executor& executor, Threading threading = {});
   ~Broadcaster();
 
   /// Goes on as a lineage that is the store's, or has inherited it. Call it on a standby only.
@@ -60,13 +86,21 @@ class Broadcaster {
   /// Call straight after each Store::apply, during replay too.
   void committed(const Commit& commit, const Changes& changes, const Replaced& replaced, Instant now,
                  const ForEach& for_each = nullptr);
+  /// These two do the same, so that a report can air while its version is being applied. That version must
+  /// follow a call of committed(), and keep the schema. The second is on the store's side.
+  void announce(const Report& report, Instant now);
+  void applied(const Changes& changes, const Replaced& replaced, const BySection<std::size_t>& report_sizes,
+               Instant now, const ForEach& for_each);
 
   /// Call on a standby with each block that its monitor hears. It learns the sender's models and streams, and
   /// the sizes of pages, so that a takeover disturbs neither repair nor the plan.
   void overheard(const wire::Block& block);
 
   /// The sender's place in the schedule, to be committed with the next version. It is empty on a standby.
-  [[nodiscard]] Bytes bookmark() const;
+  [[nodiscard]] Bytes bookmark() const { return bookmark(progress()); }
+  [[nodiscard]] Progress progress() const;
+  /// This and the next are on the store's side.
+  [[nodiscard]] Bytes bookmark(const Progress& sent) const;
   /// Call after committed() with that version's bookmark. It tells a successor which pages are next.
   void keep_bookmark(ByteView bookmark);
 
@@ -105,7 +139,9 @@ class Broadcaster {
   /// The most that the next commit may have without risk to the on-air deadline or the disks' share.
   [[nodiscard]] std::size_t report_room() const;
   /// What the next version's changes are to be coded with.
-  [[nodiscard]] report_codec::Forms report_forms() const;
+  [[nodiscard]] report_codec::Forms report_forms() const { return report_forms(progress()); }
+  /// The same, on the store's side.
+  [[nodiscard]] report_codec::Forms report_forms(const Progress& sent) const;
 
   void change_settings(AirSettings settings);
   void change_key(const wire::SigningKey& key);

@@ -130,16 +130,24 @@ std::optional<Bytes> BulkStreams::take_packet(BlockMaker& maker, const FrameSour
     if (!make_packet(maker, source, now)) break;
   }
   if (sealed_.empty() && waiting_since_ && now - *waiting_since_ >= kLongestFill) flush(maker, now);
+  return take_sealed();
+}
+
+std::optional<Bytes> BulkStreams::take_sealed() {
   if (sealed_.empty()) return std::nullopt;
   Bytes datagram = std::move(sealed_.front().second);
   sealed_.pop_front();
   return datagram;
 }
 
+bool BulkStreams::has_sent_page() const {
+  return !unsent_pages_.empty() &&
+         unsent_pages_.front().first < (sealed_.empty() ? run_.sealed() : sealed_.front().first);
+}
+
 std::optional<std::pair<GroupIndex, PageNumber>> BulkStreams::take_sent_page() {
-  if (unsent_pages_.empty()) return std::nullopt;
-  const auto [packet, page] = unsent_pages_.front();
-  if (packet >= (sealed_.empty() ? run_.sealed() : sealed_.front().first)) return std::nullopt;
+  if (!has_sent_page()) return std::nullopt;
+  const Page page = unsent_pages_.front().second;
   unsent_pages_.pop_front();
   return page;
 }

@@ -24,6 +24,9 @@ class BulkStreams {
   [[nodiscard]] std::size_t terminal_bytes() const;
 
   std::optional<Bytes> take_packet(BlockMaker& maker, const FrameSource& source, Instant now);
+  /// The same while the source cannot be asked. It gives only what has been made already.
+  std::optional<Bytes> take_sealed();
+  [[nodiscard]] bool has_sent_page() const;
   /// The next page, in one group, whose last frame has now been sent. On a slow link that is long after the
   /// source gave it.
   std::optional<std::pair<GroupIndex, PageNumber>> take_sent_page();

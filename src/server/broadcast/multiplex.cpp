@@ -18,6 +18,7 @@ constexpr Duration kLongestWithoutNews = 200ms;
 constexpr Duration kShortChannelQueue = kLongestChannelQueue / 4;
 /// For the reports of all channels together.
 constexpr Duration kLongestLinkQueue = 3s;
+constexpr double kMostLinkSlowness = 8;
 /// About what parity, repair and the disks' floor leave.
 constexpr double kReportsPartOfFullLink = 0.7;
 /// Of that, this much is kept for the channels that have queued little.
@@ -68,13 +69,14 @@ void Multiplex::Turns::take(ChannelIndex channel, double cost) {
 }
 
 Multiplex::Multiplex(FeedId feed, Lineage lineage, const wire::SigningKey& key, AirSettings settings,
-                     const store::ChannelStores& stores, Executor executor)
+                     const store::ChannelStores& stores, Executor executor, Threading threading)
     : feed_(feed),
       descent_{.rank = {.lineage = lineage}},
       key_(key),
       settings_(std::move(settings)),
       stores_(stores),
       executor_(std::move(executor)),
+      threading_(std::move(threading)),
       pacer_(settings_) {
   while (members_.size() < table().count()) add_member(stores_.version());
 }
@@ -82,9 +84,9 @@ Multiplex::Multiplex(FeedId feed, Lineage lineage, const wire::SigningKey& key, 
 void Multiplex::add_member(Version base) {
   const auto channel = static_cast<ChannelIndex>(members_.size());
   const AirSettings own = channel_settings(settings_, table(), channel);
-  members_.push_back(
-      {std::make_unique<Broadcaster>(feed_, descent_.rank.lineage, key_, own, stores_[channel], executor_),
-       base, cap_for(own)});
+  members_.push_back({std::make_unique<Broadcaster>(feed_, descent_.rank.lineage, key_, own, stores_[channel],
+                                                    executor_, threading_),
+                      base, cap_for(own)});
   planned_.reset();
 }
 
@@ -204,7 +206,7 @@ void Multiplex::take_turns(ChannelSet sending, Instant now, std::vector<Bytes>& 
 
 void Multiplex::poll(Instant now, std::vector<Bytes>& datagrams, Duration lead) {
   if (lone()) return (*this)[kRestChannel].poll(now, datagrams, lead);
-  if (!planned_ || now - *planned_ >= kSharingInterval) replan(now);
+  if (!planned_ || now - *planned_ >= kSharingInterval) threading_.with_store([&] { replan(now); });
   const double spilled = std::min(pacer_.refill(now), pacer_.rate() * seconds(kTakeoverTimeout));
   ChannelSet sending;
   for (const ChannelIndex channel : channels()) {
@@ -240,17 +242,23 @@ std::pair<Duration, Duration> Multiplex::report_intervals() const {
 }
 
 LinkRoom Multiplex::room() const {
-  ByChannel<report_codec::Forms> forms;
-  for (const ChannelIndex channel : channels()) forms[channel] = (*this)[channel].report_forms();
-  if (lone())
-    return {{(*this)[kRestChannel].report_room(), (*this)[kRestChannel].largest_report()}, {}, forms};
+  LinkRoom all = free_room();
+  for (const ChannelIndex channel : channels()) all.forms[channel] = (*this)[channel].report_forms();
+  return all;
+}
+
+LinkRoom Multiplex::free_room() const {
+  if (lone()) return {{(*this)[kRestChannel].report_room(), (*this)[kRestChannel].largest_report()}};
+  // A sender that is short of processor time takes longer over what it has queued.
+  const double slowness =
+      pacer_.rate() / std::max(pacer_.rate() - unused_air_.per_second(), pacer_.rate() / kMostLinkSlowness);
   const auto bytes = [](double amount) { return static_cast<std::size_t>(std::max(amount, 0.0)); };
   const double most = pacer_.rate() * seconds(kLongestLinkQueue) * kReportsPartOfFullLink;
   const double reserve = most * kReservedPartOfQueue;
   ByChannel<double> queued{};
   double free = most - reserve;
   for (const ChannelIndex channel : channels())
-    free -= queued[channel] = static_cast<double>((*this)[channel].backlog().bytes);
+    free -= queued[channel] = static_cast<double>((*this)[channel].backlog().bytes) * slowness;
 
   const std::size_t largest = std::min(bytes(most * kLargestPartOfQueue), kMaxReportBytes);
   LinkRoom all{{std::min(bytes(std::max(free, 0.0) + reserve), largest), largest}};
@@ -263,12 +271,11 @@ LinkRoom Multiplex::room() const {
         std::max(ahead / pacer_.rate(), cap ? queued[channel] / cap->rate() : 0) / kReportsPartOfFullLink;
     double left = std::max(free, reserve / static_cast<double>(members_.size()) - queued[channel]);
     if (wait > seconds(kShortChannelQueue))
-      left = std::min(left, queued[channel] * (seconds(kLongestChannelQueue) / wait - 1));
+      left = std::min(left, queued[channel] / slowness * (seconds(kLongestChannelQueue) / wait - 1));
     ReportRoom& own = all.channels[channel];
     own.largest = std::min((*this)[channel].largest_report(), largest);
     own.room = std::min({(*this)[channel].report_room(), bytes(left), own.largest});
   }
-  all.forms = forms;
   return all;
 }
 

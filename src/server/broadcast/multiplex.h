@@ -23,13 +23,12 @@ struct LinkRoom {
 /// Reports go first, and busy channels get equal air for them, so a burst in one takes only what the others
 /// leave. The disks share the rest as share_link says. A lone channel has the link to itself.
 ///
-/// Calls must not overlap each other or a change to the stores. Those that a Broadcaster has too go to every
-/// one.
+/// Calls may overlap only as a Broadcaster's may. Those that a Broadcaster has too go to every one.
 class Multiplex {
  public:
   /// `stores` must outlive it.
   Multiplex(FeedId feed, Lineage lineage, const wire::SigningKey& key, AirSettings settings,
-            const store::ChannelStores& stores, Executor executor);
+            const store::ChannelStores& stores, Executor executor, Threading threading = {});
 
   [[nodiscard]] ChannelSet channels() const { return ChannelSet::first(members_.size()); }
   [[nodiscard]] const store::ChannelStores& stores() const { return stores_; }
@@ -60,6 +59,8 @@ class Multiplex {
   /// The shortest and the longest that any channel wants.
   [[nodiscard]] std::pair<Duration, Duration> report_intervals() const;
   [[nodiscard]] LinkRoom room() const;
+  /// The same without the forms, and so without reading the schedule.
+  [[nodiscard]] LinkRoom free_room() const;
 
   void change_settings(AirSettings settings);
   void change_key(const wire::SigningKey& key);
@@ -103,6 +104,7 @@ class Multiplex {
   AirSettings settings_;
   const store::ChannelStores& stores_;
   Executor executor_;
+  Threading threading_;
   std::vector<Member> members_;
   std::optional<Epoch> epoch_;  ///< While it is the sender.
 

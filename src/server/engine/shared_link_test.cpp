@@ -86,6 +86,7 @@ class SharedLink : public testing::Test {
   std::unique_ptr<broadcast::Multiplex> multiplex;
   std::array<Tally, kKinds> tallies;
   Instant now{1h};
+  int polls_for_each_made = 1;
 
  private:
   static std::string key(ChannelIndex channel, std::size_t number) {
@@ -124,7 +125,8 @@ class SharedLink : public testing::Test {
 
   void poll(Duration step) {
     std::vector<Bytes> datagrams;
-    multiplex->poll(now += step, datagrams);
+    now += step;
+    if (++polls_ % polls_for_each_made == 0) multiplex->poll(now, datagrams);
     for (const Bytes& datagram : datagrams) {
       const ChannelIndex channel = wire::channel_of(datagram).value();
       tallies[channel].air_bytes += static_cast<double>(wire::air_bytes(datagram));
@@ -143,6 +145,7 @@ class SharedLink : public testing::Test {
     }
   }
 
+  int polls_ = 0;
   sequencer::Sequencer sequencer_;
   std::deque<repair::AirReceiver> receivers_;
   std::vector<std::pair<ChannelIndex, Instant>> offers_;
@@ -175,6 +178,14 @@ TEST_F(SharedLink, TwoFloodsGetEqualAir) {
   start();
   run(6s, {kVersionBytes, 4 * kVersionBytes});
   EXPECT_NEAR(share(kShares, 6s), share(kOptions, 6s), 0.15);
+  EXPECT_LT(std::max(tallies[kShares].longest_queue, tallies[kOptions].longest_queue), 2s);
+}
+
+TEST_F(SharedLink, AStarvedSenderAdmitsNoMoreThanItCanAir) {
+  polls_for_each_made = 24;  // It reaches a fifth of the rate.
+  start();
+  run(10s, {kVersionBytes, kVersionBytes});
+  EXPECT_GT(tallies[kShares].taken, 10);
   EXPECT_LT(std::max(tallies[kShares].longest_queue, tallies[kOptions].longest_queue), 2s);
 }
 

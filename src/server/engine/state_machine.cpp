@@ -1,7 +1,6 @@
 #include "server/engine/state_machine.h"
 
 #include "base/record/assert.h"
-#include "server/store/sharing.h"
 
 namespace kestrel::engine {
 
@@ -30,20 +29,18 @@ void StateMachine::continue_as(const Descent& descent) {
 
 void StateMachine::apply(const sequencer::Entry& entry, Instant alive_at, std::vector<Changes> decoded) {
   KESTREL_ASSERT(entry.lineage == lineage());
+  uplink::Transmitter::Committed version{.alive_at = alive_at};
+  for (const ChannelIndex channel : ChannelSet::first(entry.channels.size())) {
+    version.commits.push_back(entry.commit_of(channel));
+    version.bookmarks.emplace_back(entry.channels[channel].bookmark);
+  }
+  if (!entry.schema) transmitter_.announce(version);
   state_->apply(
       entry,
       [&](std::span<const Changes> changes, const auto& write) {
-        std::vector<Replaced> replaced;  // Freed outside the locks.
-        const std::scoped_lock lock(store_mutex_);
-        transmitter_.commit(entry.change_bytes(), [&](broadcast::Multiplex& multiplex) {
-          replaced = write();
-          // A version that adds a channel tells them in order.
-          const std::size_t updates = entry.schema ? 0 : entry.change_bytes() / store::kUsualBytesInUpdate;
-          store::share_channels(for_each_, updates, store().channels(), [&](ChannelIndex channel) {
-            multiplex.committed(channel, entry.commit_of(channel), changes[channel], replaced[channel],
-                                alive_at, for_each_);
-            multiplex[channel].keep_bookmark(entry.channels[channel].bookmark);
-          });
+        transmitter_.apply(version, changes, [&] {
+          const std::scoped_lock lock(store_mutex_);
+          return write();
         });
       },
       std::move(decoded));

@@ -57,7 +57,7 @@ void settle_batches(ingest::BatchForwarder& forwarder, const std::stop_token& st
 void make_packets(uplink::Transmitter& transmitter, const std::stop_token& stop) {
   constexpr int kNiceness = -10;
   pthread_setname_np(pthread_self(), "kestrel-packets");
-  // Versions wait while this thread has the Broadcaster. An unprivileged server may be refused, and runs on.
+  // Every report waits for this thread. An unprivileged server may be refused, and runs on.
   setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), kNiceness);
   while (!stop.stop_requested()) transmitter.making_wakeup().wait(stop, transmitter.make_packets());
 }

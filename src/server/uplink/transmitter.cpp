@@ -2,86 +2,172 @@
 
 #include <spdlog/spdlog.h>
 
+#include "format/report_codec/section_codec.h"
+
 namespace kestrel::uplink {
 namespace {
 
 constexpr std::size_t kMostOverheardBlocks = 512;
-constexpr std::size_t kLargestSmallReport = std::size_t{32} << 10U;
+/// Past this, the thread that commits waits for the maker of packets.
+constexpr std::size_t kMostVersionsInTray = 64;
 constexpr Duration kLongestSleep = std::chrono::milliseconds(50);
+/// A maker of packets that found the store in use tries again after this, unless it is woken first.
+constexpr Duration kWaitForStore = std::chrono::milliseconds(2);
 /// The air that is kept queued. None is lost unless the making of packets is held up for longer.
 constexpr Duration kQueuedAhead = std::chrono::milliseconds(30);
 /// Reports may lengthen the queue to this, so that they need not wait for room in it.
 constexpr Duration kMostQueued = std::chrono::milliseconds(45);
-/// No version commits while packets are made, so a fast link's pages are made this much at a time.
+/// No report airs while pages are made into packets, so a fast link's pages are made this much at a time.
 constexpr double kSliceBytes = 200'000;
 
-Transmitter::Room room_of(const broadcast::Multiplex& multiplex) {
-  Transmitter::Room room{.reports = multiplex.room()};
-  for (const ChannelIndex channel : multiplex.channels())
-    room.bookmarks[channel] = multiplex[channel].bookmark();
-  return room;
-}
-
-void tell_heard(broadcast::Multiplex& multiplex, const ByChannel<Version>& heard) {
-  for (const ChannelIndex channel : multiplex.channels()) multiplex[channel].heard(heard[channel]);
+void take_from(broadcast::ReportRoom& room, const broadcast::Report& report) {
+  for (const std::size_t bytes : report.sizes()) room.room -= std::min(room.room, bytes);
 }
 
 }  // namespace
 
-Transmitter::Transmitter(FeedId feed, AirSetup setup, Executor slow_jobs, std::function<Instant()> clock)
-    : feed_(feed), slow_jobs_(std::move(slow_jobs)), clock_(std::move(clock)), key_(setup.key) {
+Transmitter::Transmitter(FeedId feed, AirSetup setup, Executor slow_jobs, std::function<Instant()> clock,
+                         ForEach for_each)
+    : feed_(feed),
+      slow_jobs_(std::move(slow_jobs)),
+      clock_(std::move(clock)),
+      for_each_(for_each ? std::move(for_each) : one_by_one),
+      key_(setup.key) {
   reload(std::move(setup));
 }
 
 void Transmitter::attach(Lineage lineage, const store::ChannelStores& stores) {
+  detach();
   const std::scoped_lock lock(mutex_, key_mutex_);
-  multiplex_ = std::make_unique<broadcast::Multiplex>(feed_, lineage, key_, settings_, stores, slow_jobs_);
+  multiplex_ = std::make_unique<broadcast::Multiplex>(
+      feed_, lineage, key_, settings_, stores, slow_jobs_,
+      broadcast::Threading{std::bind_front(&Transmitter::with_store, this), for_each_});
+  exchange_news(*multiplex_);
 }
 
 void Transmitter::detach() {
   const std::scoped_lock lock(mutex_);
   multiplex_.reset();
-  room_after_large_report_.reset();
-  heard_meanwhile_.reset();
+  schema_version_.reset();
+  const std::scoped_lock tray(tray_mutex_);
+  tray_ = {};
 }
 
 void Transmitter::with_multiplex(const std::function<void(broadcast::Multiplex&)>& action) {
   std::unique_lock turn(turnstile_);
-  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock lock(mutex_, store_mutex_);
   turn.unlock();
-  if (multiplex_) action(*multiplex_);
+  if (!multiplex_) return;
+  exchange_news(*multiplex_);
+  action(*multiplex_);
+  exchange_news(*multiplex_);
 }
 
-void Transmitter::commit(std::size_t report_bytes, const std::function<void(broadcast::Multiplex&)>& action) {
-  room_after_large_report_.reset();
-  with_multiplex([&](broadcast::Multiplex& multiplex) {
-    if (heard_meanwhile_) tell_heard(multiplex, *std::exchange(heard_meanwhile_, std::nullopt));
-    action(multiplex);
-    for (const ChannelIndex channel : multiplex.channels()) caps_[channel] = multiplex.cap(channel);
-    if (report_bytes > kLargestSmallReport) {
-      room_after_large_report_ = room_of(multiplex);
-    } else {
-      poll(multiplex, {});
-    }
-  });
-  // Its polls then keep step with the versions, so that each report's parity follows as soon.
+bool Transmitter::with_store(const std::function<void()>& use) {
+  std::unique_lock lock(store_mutex_, std::defer_lock);
+  if (store_wanted_ || !lock.try_lock()) {
+    store_missed_ = true;
+    return false;
+  }
+  // No page may be of a version that the Multiplex has yet to hear of.
+  if (const std::scoped_lock tray(tray_mutex_); !tray_.versions.empty()) return false;
+  use();
+  return true;
+}
+
+void Transmitter::exchange_news(broadcast::Multiplex& multiplex) {
+  const std::scoped_lock lock(tray_mutex_);
+  for (const ChannelIndex channel : multiplex.channels()) {
+    if (tray_.heard) multiplex[channel].heard((*tray_.heard)[channel]);
+    for (const auto& [alive_at, reports] : tray_.versions)
+      multiplex[channel].announce(reports[channel], alive_at);
+    tray_.progress[channel] = multiplex[channel].progress();
+    caps_[channel] = multiplex.cap(channel);
+  }
+  tray_.heard.reset();
+  tray_.versions.clear();
+  tray_.room = multiplex.free_room();
+}
+
+void Transmitter::announce(const Committed& version) {
+  announced_sizes_.clear();
+  if (version.commits.front().schema_version != schema_version_ ||
+      version.commits.size() != multiplex_->channels().size())
+    return;
+  std::vector<broadcast::Report> reports;
+  for (const Commit& commit : version.commits) {
+    std::optional<BySection<Bytes>> sections = report_codec::copy_sections(commit);
+    if (!sections) return;
+    reports.emplace_back(commit, *std::move(sections));
+  }
+  {
+    const std::scoped_lock lock(tray_mutex_);
+    if (tray_.versions.size() >= kMostVersionsInTray) return;
+    std::ranges::transform(reports, std::back_inserter(announced_sizes_), &broadcast::Report::sizes);
+    tray_.versions.emplace_back(version.alive_at, std::move(reports));
+  }
   making_wakeup_.notify();
 }
 
-Transmitter::Room Transmitter::room_for_entry(const ByChannel<Version>& heard) {
-  std::optional<Room> room = std::exchange(room_after_large_report_, std::nullopt);
-  const auto ask = [&](broadcast::Multiplex& multiplex) {
-    tell_heard(multiplex, heard);
-    room = room_of(multiplex);
+std::unique_lock<std::mutex> Transmitter::claim_store() {
+  store_wanted_ = true;
+  std::unique_lock lock(store_mutex_);
+  store_wanted_ = false;
+  return lock;
+}
+
+void Transmitter::apply(const Committed& version, std::span<const Changes> changes,
+                        const std::function<std::vector<Replaced>()>& write) {
+  const std::vector<BySection<std::size_t>> sizes = std::exchange(announced_sizes_, {});
+  std::vector<Replaced> replaced;  // Freed outside the locks.
+  const auto write_and_tell = [&](broadcast::Multiplex& multiplex) {
+    replaced = write();
+    std::size_t edits = 0;
+    for (const Changes& each : changes) edits += each.edits.size();
+    // A version that adds a channel tells them in order.
+    if (changes.size() > multiplex.channels().size()) edits = 0;
+    share_out(for_each_, edits / kUsualEditsInRecord, changes.size(), [&](std::size_t index) {
+      const auto channel = static_cast<ChannelIndex>(index);
+      if (sizes.empty()) {
+        multiplex.committed(channel, version.commits[index], changes[index], replaced[index],
+                            version.alive_at, for_each_);
+      } else {
+        multiplex[channel].applied(changes[index], replaced[index], sizes[index], version.alive_at,
+                                   for_each_);
+      }
+      multiplex[channel].keep_bookmark(version.bookmarks[index]);
+    });
+    schema_version_ = multiplex.stores().schema().version;
   };
-  if (!room) {
-    with_multiplex(ask);
-  } else if (const std::unique_lock lock(mutex_, std::try_to_lock); lock && multiplex_) {
-    ask(*multiplex_);
+  if (sizes.empty()) {
+    with_multiplex(write_and_tell);
   } else {
-    heard_meanwhile_ = heard;
+    const std::unique_lock lock = claim_store();
+    write_and_tell(*multiplex_);
   }
-  return std::move(room).value_or(Room());
+  if (sizes.empty() || store_missed_) making_wakeup_.notify();
+}
+
+Transmitter::Room Transmitter::room_for_entry(const ByChannel<Version>& heard) {
+  Room room;
+  if (!multiplex_) return room;
+  std::unique_lock tray(tray_mutex_);
+  tray_.heard = heard;
+  room.reports = tray_.room;
+  for (const auto& [alive_at, reports] : tray_.versions) {
+    for (const ChannelIndex channel : multiplex_->channels()) {
+      take_from(room.reports.link, reports[channel]);
+      take_from(room.reports.channels[channel], reports[channel]);
+    }
+  }
+  const ByChannel<broadcast::Progress> progress = tray_.progress;
+  tray.unlock();
+  const std::unique_lock lock = claim_store();
+  for (const ChannelIndex channel : multiplex_->channels()) {
+    room.bookmarks[channel] = (*multiplex_)[channel].bookmark(progress[channel]);
+    room.reports.forms[channel] = (*multiplex_)[channel].report_forms(progress[channel]);
+  }
+  return room;
 }
 
 void Transmitter::take_over(Epoch epoch, const ByChannel<std::optional<Version>>& heard) {
@@ -107,12 +193,14 @@ void Transmitter::stand_down() {
 }
 
 void Transmitter::reload(AirSetup setup) {
-  const std::scoped_lock lock(mutex_, key_mutex_, queue_mutex_);
+  const std::scoped_lock lock(mutex_, store_mutex_, key_mutex_, queue_mutex_);
   offered_key_ = setup.key;
   settings_ = std::move(setup.settings);
   queue_.configure(settings_);
   rate_ = settings_.rate_bits_per_second;
-  if (multiplex_) multiplex_->change_settings(settings_);
+  if (!multiplex_) return;
+  multiplex_->change_settings(settings_);
+  exchange_news(*multiplex_);
 }
 
 wire::SigningKey Transmitter::offered_key() const {
@@ -182,15 +270,20 @@ void Transmitter::review_gap(const broadcast::Multiplex& multiplex) {
 }
 
 Duration Transmitter::make_packets() {
-  Duration wait = kLongestSleep;
-  with_multiplex([&](broadcast::Multiplex& multiplex) {
-    pass_on_overheard(multiplex);
-    const bool has_more = poll(multiplex, kQueuedAhead);
-    review_gap(multiplex);
-    wait = std::clamp(multiplex.next_poll() - clock_(), Duration::zero(),
-                      has_more ? Duration::zero() : kLongestSleep);
-  });
-  return wait;
+  std::unique_lock turn(turnstile_);
+  const std::scoped_lock lock(mutex_);
+  turn.unlock();
+  if (!multiplex_) return kLongestSleep;
+  broadcast::Multiplex& multiplex = *multiplex_;
+  store_missed_ = false;
+  exchange_news(multiplex);
+  with_store([&] { pass_on_overheard(multiplex); });
+  const bool has_more = poll(multiplex, kQueuedAhead);
+  with_store([&] { review_gap(multiplex); });
+  exchange_news(multiplex);
+  if (has_more) return {};
+  return std::clamp(multiplex.next_poll() - clock_(), store_missed_ ? kWaitForStore : Duration(),
+                    kLongestSleep);
 }
 
 void Transmitter::leave_room(std::size_t bytes) {

@@ -1,5 +1,9 @@
 // Shares the Multiplex between the thread that commits and the one that makes packets, and queues the
 // packets for a third, which sends them. It owns no socket or thread.
+//
+// The first two hardly wait for each other. The thread that commits leaves each report in a tray, and then
+// applies it to the store. The maker of packets airs it meanwhile, and leaves word of its progress in the
+// tray. It locks the store only to plan and to pick pages, and skips both while a version is being applied.
 #pragma once
 
 #include "base/os/waits.h"
@@ -20,8 +24,9 @@ class Transmitter {
  public:
   using Send = std::function<void(std::vector<Bytes>)>;
 
-  /// `slow_jobs` codes pages and trains models.
-  Transmitter(FeedId feed, AirSetup setup, Executor slow_jobs, std::function<Instant()> clock);
+  /// `slow_jobs` codes pages and trains models. `for_each` shares the work of a large version or a fast link.
+  Transmitter(FeedId feed, AirSetup setup, Executor slow_jobs, std::function<Instant()> clock,
+              ForEach for_each = nullptr);
 
   /// Fills the queue, and gives the time until it should be called again.
   Duration make_packets();
@@ -40,16 +45,25 @@ class Transmitter {
 
   /// Runs `action` while nothing else uses the Multiplex. Does nothing while none is attached.
   void with_multiplex(const std::function<void(broadcast::Multiplex&)>& action);
-  /// The same for applying a version. A small report is queued at once. A large one is left to
-  /// make_packets(), since its sums take milliseconds in which the caller can plan the next version.
-  void commit(std::size_t report_bytes, const std::function<void(broadcast::Multiplex&)>& action);
+
+  /// A version in the log, by channel.
+  struct Committed {
+    std::vector<Commit> commits;
+    std::vector<ByteView> bookmarks;
+    Instant alive_at;  ///< The lease runs from then.
+  };
+  /// Airs a version's reports at once, if they do not depend on its being applied. Call apply() next.
+  void announce(const Committed& version);
+  /// `write` moves the stores to that version.
+  void apply(const Committed& version, std::span<const Changes> changes,
+             const std::function<std::vector<Replaced>()>& write);
   /// What the next entry needs to know of the air.
   struct Room {
     ByChannel<Bytes> bookmarks;
     broadcast::LinkRoom reports;
   };
-  /// For the thread that commits. It passes on what has been `heard`, and does not wait for the sums of a
-  /// large report: it then gives the room as that report left it.
+  /// For the thread that commits. It passes on what has been `heard`, and does not wait for packets to be
+  /// made.
   Room room_for_entry(const ByChannel<Version>& heard);
   /// As the Multiplex's. A sender stops at once and its successor starts without a burst, so that the two
   /// together keep to the rate.
@@ -71,7 +85,7 @@ class Transmitter {
   /// How soon a version may follow another, if batches are waiting.
   [[nodiscard]] Duration least_gap() const { return std::min<Duration>(least_gap_, report_interval_); }
   [[nodiscard]] std::uint64_t rate_bits_per_second() const { return rate_; }
-  /// The most bits a second that one channel may have, as of the last version. For the thread that commits.
+  /// The most bits a second that one channel may have.
   [[nodiscard]] std::uint64_t cap(ChannelIndex channel) const { return caps_[channel]; }
   [[nodiscard]] Duration report_interval() const { return report_interval_; }
   /// A channel with a low cap gathers its reports for longer.
@@ -81,12 +95,20 @@ class Transmitter {
   /// Queues pages until `ahead` of air is waiting, and whatever reports are due. It does only a slice of
   /// much work, and then says that there is more.
   bool poll(broadcast::Multiplex& multiplex, Duration ahead);
+  /// Gives the Multiplex what is in the tray, and leaves word of its progress there.
+  void exchange_news(broadcast::Multiplex& multiplex);
+  /// As Threading::with_store.
+  bool with_store(const std::function<void()>& use);
+  /// For the thread that commits, which goes first.
+  std::unique_lock<std::mutex> claim_store();
   void review_gap(const broadcast::Multiplex& multiplex);
   void pass_on_overheard(broadcast::Multiplex& multiplex);
 
   FeedId feed_;
   Executor slow_jobs_;
   std::function<Instant()> clock_;
+  ForEach for_each_;
+  ByChannel<std::atomic<std::uint64_t>> caps_{};
   std::atomic<Duration> least_gap_ = kTakeoverTimeout;
   std::atomic<std::uint64_t> rate_ = 0;
   std::atomic<Duration> report_interval_{};
@@ -97,17 +119,30 @@ class Transmitter {
   wire::SigningKey offered_key_;
 
   /// Held while waiting for `mutex_`. Without it, a maker of packets that is behind would take that again at
-  /// once, and keep versions from committing.
+  /// once, and keep the others out.
   std::mutex turnstile_;
   std::mutex mutex_;
   broadcast::AirSettings settings_;
   VersionGap version_gap_;
   std::unique_ptr<broadcast::Multiplex> multiplex_;
 
+  /// Guards the stores, and the Multiplex's side of them. It may be taken while `mutex_` is held.
+  std::mutex store_mutex_;
+  std::atomic<bool> store_wanted_ = false;  ///< The thread that commits is waiting for it.
+  std::atomic<bool> store_missed_ = false;  ///< The maker of packets has found it taken.
+
   /// These belong to the thread that commits.
-  ByChannel<std::uint64_t> caps_{};
-  std::optional<Room> room_after_large_report_;
-  std::optional<ByChannel<Version>> heard_meanwhile_;
+  std::optional<std::uint32_t> schema_version_;          ///< The last that the Multiplex has been given.
+  std::vector<BySection<std::size_t>> announced_sizes_;  ///< By channel, until that version is applied.
+
+  struct Tray {
+    std::vector<std::pair<Instant, std::vector<broadcast::Report>>> versions;
+    std::optional<ByChannel<Version>> heard;
+    broadcast::LinkRoom room;  ///< Before those versions.
+    ByChannel<broadcast::Progress> progress;
+  };
+  std::mutex tray_mutex_;
+  Tray tray_;
 
   std::mutex queue_mutex_;
   SendQueue queue_;

@@ -53,10 +53,13 @@ class TransmitterTest : public testing::Test {
     return bits / seconds(span) / static_cast<double>(transmitter.rate_bits_per_second());
   }
 
-  void commit_nothing(std::size_t stated_bytes = 0) {
-    transmitter.commit(stated_bytes, [&](broadcast::Multiplex& multiplex) {
-      const Replaced replaced = store.apply(0, {});
-      multiplex[0].committed({.version = store.version()}, {}, replaced, time);
+  /// Another thread runs `meanwhile` in the midst of applying.
+  void commit_nothing(const std::function<void()>& meanwhile = [] {}) {
+    const Transmitter::Committed version{{{.version = store.version() + 1}}, {{}}, time};
+    transmitter.announce(version);
+    transmitter.apply(version, std::array<Changes, 1>(), [&] {
+      std::jthread(meanwhile).join();
+      return std::vector{store.apply(0, {})};
     });
   }
 
@@ -86,12 +89,17 @@ class TransmitterTest : public testing::Test {
 
   Instant time{1h};
   Duration step = 1ms;
+  std::function<void()> on_reading_clock;  ///< Another thread runs it, once.
   std::vector<Bytes> air;
   store::ChannelStores store = store_testing::loaded_store(10);
   Transmitter transmitter{1,
                           {wire::certify(wire::KeySeed{1}, 1, wire::KeySeed{2}, 1)},
                           [](const std::function<void()>& job) { job(); },
-                          [this] { return time += step; }};
+                          [this] {
+                            if (on_reading_clock)
+                              std::jthread(std::exchange(on_reading_clock, nullptr)).join();
+                            return time += step;
+                          }};
 };
 
 TEST_F(TransmitterTest, DropsWhatItMadeBeforeALongPause) {
@@ -126,7 +134,7 @@ TEST_F(TransmitterTest, StartsWithoutABurstAndStopsAtOnce) {
 TEST_F(TransmitterTest, GoesOnSendingDuringASlowCommit) {
   air_pages_until(50ms);
   double share = 0;
-  transmitter.commit(0, [&](broadcast::Multiplex&) { std::jthread([&] { share = send_for(25ms); }).join(); });
+  commit_nothing([&] { share = send_for(25ms); });
   EXPECT_GT(share, 0.98);
 }
 
@@ -142,35 +150,43 @@ TEST_F(TransmitterTest, WakesForItsNextPacketAfterASlowTurn) {
 TEST_F(TransmitterTest, SendsAReportAheadOfThePagesThatAreQueued) {
   air_pages_until(50ms);
   commit_nothing();
+  transmitter.make_packets();
   send_for(SendQueue::kTick);
   EXPECT_TRUE(wire::is_report_packet(air.at(0)));
 }
 
-TEST_F(TransmitterTest, LeavesALargeReportToTheMakerOfPackets) {
+TEST_F(TransmitterTest, AirsAReportWhileItsVersionIsBeingApplied) {
   air_pages_until(50ms);
-  commit_nothing(1'000'000);
-  send_for(2ms);
-  EXPECT_FALSE(std::ranges::any_of(air, wire::is_for_second_port));
-  transmitter.make_packets();
-  send_for(SendQueue::kTick);
+  transmitter.making_wakeup().take();
+  commit_nothing([&] {
+    EXPECT_TRUE(transmitter.making_wakeup().take());
+    EXPECT_GT(transmitter.make_packets(), 0ms);
+    send_for(SendQueue::kTick);
+  });
   EXPECT_TRUE(wire::is_for_second_port(air.at(0)));
 }
 
-TEST_F(TransmitterTest, GivesTheRoomAfterALargeReportWhileTheBroadcasterIsInUse) {
+TEST_F(TransmitterTest, CommitsWhilePacketsAreBeingMadeAndCountsTheReportsThatWait) {
   air_pages_until(50ms);
-  commit_nothing(1'000'000);
+  const Transmitter::Room before = transmitter.room_for_entry({});
   transmitter.with_multiplex([&](const broadcast::Multiplex& multiplex) {
-    Transmitter::Room room;
-    std::jthread([&] { room = transmitter.room_for_entry({}); }).join();
-    EXPECT_EQ(room.reports.link.room, multiplex[0].report_room());
-    EXPECT_EQ(room.bookmarks[0], multiplex[0].bookmark());
+    EXPECT_EQ(before.reports.link.room, multiplex[0].report_room());
+    EXPECT_EQ(before.bookmarks[0], multiplex[0].bookmark());
   });
+  Transmitter::Room after = before;
+  on_reading_clock = [&] {
+    commit_nothing();
+    after = transmitter.room_for_entry({});
+  };
+  transmitter.make_packets();
+  EXPECT_LT(after.reports.link.room, before.reports.link.room);
 }
 
 TEST_F(TransmitterTest, HoldsItsQueueOnceItsLeaseHasEnded) {
   air_pages_until(kTakeoverTimeout);
   EXPECT_EQ(send_for(20ms), 0);
   commit_nothing();
+  transmitter.make_packets();
   EXPECT_GT(send_for(20ms), 0.98);
 }
 
