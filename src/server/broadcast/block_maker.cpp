@@ -25,6 +25,9 @@ constexpr double kRowsAllowance = 1.15;
 /// About what the frame of the sums takes besides their digests.
 constexpr std::size_t kRepairHeadingBytes = 24;
 
+/// Up to this rate, one thread makes the packets in about a quarter of its time.
+constexpr std::uint64_t kBitsForOneMaker = 200'000'000;
+
 /// The chance of losing more than `bearable` of `packets`.
 double chance_of_more(std::size_t bearable, std::size_t packets, double loss) {
   double chance = 0;
@@ -52,14 +55,17 @@ std::size_t spare_seals(std::size_t seals, const AirSettings& settings) {
   return sums_for(seals, settings.design_loss, kSealResidual * slowness);
 }
 
-BlockMaker::BlockMaker(FeedId feed, Lineage lineage, const wire::SigningKey& key, const AirSettings& settings)
+BlockMaker::BlockMaker(FeedId feed, Lineage lineage, const wire::SigningKey& key, const AirSettings& settings,
+                       ForEach for_each)
     : label_{.traffic = wire::Traffic::kReport, .lineage = lineage, .chained = true},
-      writer_(feed, key, settings.max_packet_bytes) {
+      writer_(feed, key, settings.max_packet_bytes),
+      for_each_(std::move(for_each)) {
   configure(key, settings);
 }
 
 void BlockMaker::configure(const wire::SigningKey& key, const AirSettings& settings) {
   label_.channel = settings.channel;
+  is_fast_ = settings.rate_bits_per_second > kBitsForOneMaker;
   writer_.change_key(key);
   writer_.change_packet_bytes(settings.max_packet_bytes);
   packet_bytes_ = settings.max_packet_bytes;
@@ -158,10 +164,14 @@ Bytes BlockMaker::sum_seals(wire::Flow flow, std::span<const Bytes> seals) {
   return wrap_next(flow, repair::sum_of_seals(next_id(flow), seals));
 }
 
-Bytes BlockMaker::wrap_next(wire::Flow flow, ByteView body) {
-  Bytes datagram = wire::write_packet({next_id(flow), body, label_.channel});
+wire::PacketId BlockMaker::take_id(wire::Flow flow) {
+  const wire::PacketId id = next_id(flow);
   ++numbers_.at(static_cast<std::size_t>(flow));
-  return datagram;
+  return id;
+}
+
+void BlockMaker::share_work(std::size_t count, const std::function<void(std::size_t)>& task) const {
+  is_fast_ ? for_each_(count, task) : one_by_one(count, task);
 }
 
 }  // namespace kestrel::broadcast

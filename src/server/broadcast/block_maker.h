@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "base/record/for_each.h"
 #include "format/wire/seal.h"
 #include "server/broadcast/air_settings.h"
 
@@ -26,7 +27,8 @@ struct SealedBlock {
 
 class BlockMaker {
  public:
-  BlockMaker(FeedId feed, Lineage lineage, const wire::SigningKey& key, const AirSettings& settings);
+  BlockMaker(FeedId feed, Lineage lineage, const wire::SigningKey& key, const AirSettings& settings,
+             ForEach for_each = one_by_one);
 
   /// Takes effect from the next block.
   void configure(const wire::SigningKey& key, const AirSettings& settings);
@@ -63,7 +65,14 @@ class BlockMaker {
   [[nodiscard]] wire::PacketId next_id(wire::Flow flow) const {
     return {flow, label_.sender(), numbers_.at(static_cast<std::size_t>(flow))};
   }
-  Bytes wrap_next(wire::Flow flow, ByteView body);
+  wire::PacketId take_id(wire::Flow flow);
+  [[nodiscard]] Bytes wrap(wire::PacketId id, ByteView body) const {
+    return wire::write_packet({id, body, label_.channel});
+  }
+  Bytes wrap_next(wire::Flow flow, ByteView body) { return wrap(take_id(flow), body); }
+
+  /// Runs tasks that make packets: on several threads, if the link is fast enough to need them.
+  void share_work(std::size_t count, const std::function<void(std::size_t)>& task) const;
 
  private:
   [[nodiscard]] std::size_t spares(std::size_t seals, std::size_t seal_bytes,
@@ -77,6 +86,8 @@ class BlockMaker {
 
   wire::BlockLabel label_;
   wire::SealWriter writer_;
+  ForEach for_each_;
+  bool is_fast_ = false;
   std::size_t packet_bytes_ = 0;
   std::array<std::uint8_t, wire::kMostSealsInBlock + 1> spare_seals_{};  ///< By the count of seals.
   std::array<std::uint8_t, kMostRowsInBlock + 1> short_sums_{};          ///< By the count of rows.

@@ -64,16 +64,16 @@ bool BulkStreams::take_from_streams(BlockMaker& maker, Instant now) {
     streams_[each].begin_run(plan_.streams[each], now);
   waiting_since_ = waiting_since_.value_or(now);
   if (stream == wire::kLiveStream) {
-    run_.add({stream}, symbols_.front(), std::nullopt, maker);
+    run_.add(stream, {std::move(symbols_.front())}, std::nullopt, maker);
     symbols_.pop_front();
     return true;
   }
   const wire::BulkWindow window = source->window();
-  const StreamSource::Packet packet = source->next();
+  BulkPacket packet = source->next();
   for (auto& pages = pages_in_streams_[stream]; !pages.empty() && pages.front().first < source->next_row();
        pages.pop_front())
     unsent_pages_.emplace_back(run_.made(), pages.front().second);
-  run_.add({stream, packet.sum, packet.checks}, packet.bytes, window, maker);
+  run_.add(stream, std::move(packet), window, maker);
   return true;
 }
 

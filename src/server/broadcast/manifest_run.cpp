@@ -3,6 +3,9 @@
 #include <cmath>
 #include <utility>
 
+#include "format/repair/sum_code.h"
+#include "format/wire/galois.h"
+
 namespace kestrel::broadcast {
 namespace {
 
@@ -60,7 +63,7 @@ void ManifestRun::make_room(wire::BulkStream stream) {
   if (room_ < heading + wire::manifest_entry_bytes(true)) end_manifest();
 }
 
-void ManifestRun::add(wire::ManifestFrame::Packet entry, ByteView body,
+void ManifestRun::add(wire::BulkStream stream, BulkPacket packet,
                       const std::optional<wire::BulkWindow>& window, BlockMaker& maker) {
   if (manifest_.packets.empty()) {
     manifest_ = {.serial = serial_,
@@ -68,21 +71,38 @@ void ManifestRun::add(wire::ManifestFrame::Packet entry, ByteView body,
                  .first_number = maker.next_id(wire::Flow::kBulk).number};
     room_ = maker.manifest_room(ended_.empty()) - wire::kManifestHeadingBytes;
   }
-  if (window && manifest_.window_of(entry.stream) == nullptr) {
-    manifest_.streams.push_back({entry.stream, *window});
+  if (window && manifest_.window_of(stream) == nullptr) {
+    manifest_.streams.push_back({stream, *window});
     room_ -= wire::kManifestStreamBytes;
   }
-  entry.digest = wire::short_digest_of(body);
-  manifest_.packets.push_back(entry);
-  room_ -= wire::manifest_entry_bytes(entry.sum > 0);
-  packets_.push_back(maker.wrap_next(wire::Flow::kBulk, body));
+  manifest_.packets.push_back({stream, packet.sum});
+  room_ -= wire::manifest_entry_bytes(packet.sum > 0);
+  packets_.emplace_back(maker.take_id(wire::Flow::kBulk), std::move(packet));
   ++made_;
 }
 
 void ManifestRun::end_manifest() {
   if (manifest_.packets.empty()) return;
-  wire::write_frame(ended_.emplace_back(), std::exchange(manifest_, {}));
+  ended_.push_back(std::exchange(manifest_, {}));
   ends_.push_back(packets_.size());
+}
+
+Bytes ManifestRun::finish_manifest(std::size_t index, const BlockMaker& maker) {
+  wire::ManifestFrame& manifest = ended_[index];
+  for (std::size_t at = ends_[index] - manifest.packets.size();
+       wire::ManifestFrame::Packet & entry : manifest.packets) {
+    auto& [id, packet] = packets_[at++];
+    if (packet.sum > 0) {
+      wire::add_multiples(packet.factors, packet.rows, packet.bytes);
+      entry.checks = repair::read_check(packet.bytes);
+      packet.bytes.resize(packet.bytes.size() - repair::kCheckBytes);
+    }
+    entry.digest = wire::short_digest_of(packet.bytes);
+    packet = {maker.wrap(id, packet.bytes)};
+  }
+  Bytes frame;
+  wire::write_frame(frame, manifest);
+  return frame;
 }
 
 void ManifestRun::air_manifests(std::span<const Bytes> manifests, std::int64_t place, BlockMaker& maker,
@@ -99,14 +119,17 @@ void ManifestRun::air_manifests(std::span<const Bytes> manifests, std::int64_t p
 
 void ManifestRun::seal(BlockMaker& maker, Sealed& out) {
   end_manifest();
-  const std::vector<Bytes> manifests = maker.seal_manifests(std::exchange(ended_, {}));
+  std::vector<Bytes> frames(ended_.size());
+  maker.share_work(frames.size(), [&](std::size_t index) { frames[index] = finish_manifest(index, maker); });
+  ended_.clear();
+  const std::vector<Bytes> manifests = maker.seal_manifests(frames);
   std::int64_t place = sealed();
   std::size_t packet = 0;
   for (std::size_t first = 0; first < manifests.size(); first += kManifestsAtOnce) {
     const std::size_t count = std::min(kManifestsAtOnce, manifests.size() - first);
     air_manifests(std::span(manifests).subspan(first, count), place, maker, out);
     for (; packet < ends_[first + count - 1]; ++packet)
-      out.emplace_back(place++, std::move(packets_[packet]));
+      out.emplace_back(place++, std::move(packets_[packet].second.bytes));
   }
   if (ends_with_sum_) out.emplace_back(place, maker.sum_seals(wire::Flow::kManifestSums, recent_));
   ends_.clear();

@@ -5,6 +5,7 @@
 
 #include "format/wire/frames.h"
 #include "server/broadcast/block_maker.h"
+#include "server/broadcast/bulk_packet.h"
 
 namespace kestrel::broadcast {
 
@@ -25,7 +26,7 @@ class ManifestRun {
   /// Call before add(). It ends the manifest if that has no room for a packet of the stream.
   void make_room(wire::BulkStream stream);
   /// `window` is how the stream stood just before the packet, if it has sums.
-  void add(wire::ManifestFrame::Packet entry, ByteView body, const std::optional<wire::BulkWindow>& window,
+  void add(wire::BulkStream stream, BulkPacket packet, const std::optional<wire::BulkWindow>& window,
            BlockMaker& maker);
   [[nodiscard]] bool empty() const { return packets_.empty(); }
   [[nodiscard]] bool is_full() const {
@@ -41,6 +42,8 @@ class ManifestRun {
 
  private:
   void end_manifest();
+  /// Makes the datagrams of one that has ended, and gives its frame. It touches nothing of the others.
+  Bytes finish_manifest(std::size_t index, const BlockMaker& maker);
   /// Manifests air in pairs, with their sums straight after, so that the usual loss holds up no row.
   void air_manifests(std::span<const Bytes> manifests, std::int64_t place, BlockMaker& maker, Sealed& out);
 
@@ -56,9 +59,9 @@ class ManifestRun {
   std::int64_t made_ = 0;
   wire::ManifestFrame manifest_;
   std::size_t room_ = 0;  ///< What is left of that one.
-  std::vector<Bytes> ended_;
+  std::vector<wire::ManifestFrame> ended_;
   std::vector<std::size_t> ends_;  ///< Where the packets of each of those end.
-  std::vector<Bytes> packets_;
+  std::vector<std::pair<wire::PacketId, BulkPacket>> packets_;
   std::vector<Bytes> recent_;  ///< The datagrams of the latest manifests.
   double sums_owed_ = 0;
 };

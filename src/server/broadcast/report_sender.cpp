@@ -22,6 +22,8 @@ constexpr Duration kLongestChainedInterval = std::chrono::milliseconds(100);
 /// Most of the overhead of a larger block grows with its size, so sharing would delay reports and save
 /// little.
 constexpr std::size_t kPacketsOfAnEfficientBlock = 32;
+/// Fewer are made before another thread would have woken.
+constexpr std::size_t kSumsInTask = 24;
 
 // Shares of the interval between versions. The data leaves at once, for the sake of freshness. Spare seals
 // are spread, so that one burst takes few of them, but end before the next report, which would show a gap.
@@ -142,16 +144,23 @@ void ReportSender::write_reports(const ReportPace& pace, Draft& draft) {
 std::vector<Bytes> ReportSender::make_sums(const wire::RepairFrame& frame, wire::RepairFrame::Sums& sums,
                                            const BySection<std::size_t>& counts) {
   sums.first_number = maker_.next_id(sums.flow).number;
-  std::vector<Bytes> datagrams;
+  std::vector<repair::RowSum> wanted;
   for (const Section section : kSections) {
-    RepairSource& source = repair_[section];
     for (std::size_t made = 0; made < counts[section]; ++made) {
-      const std::uint8_t row_class = sums.flow == wire::Flow::kLongSums ? source.next_class() : 0;
-      const Bytes row = source.sum({frame.window_of(sums, section), row_class, maker_.next_id(sums.flow)});
-      sums.packets.push_back({section, row_class, wire::short_digest_of(row)});
-      datagrams.push_back(maker_.wrap_next(sums.flow, row));
+      const std::uint8_t row_class = sums.flow == wire::Flow::kLongSums ? repair_[section].next_class() : 0;
+      wanted.push_back({frame.window_of(sums, section), row_class, maker_.take_id(sums.flow)});
+      sums.packets.push_back({section, row_class});
     }
   }
+  std::vector<Bytes> datagrams(wanted.size());
+  const std::size_t tasks = wanted.size() / kSumsInTask + 1;
+  maker_.share_work(tasks, [&](std::size_t task) {
+    for (std::size_t at = task; at < wanted.size(); at += tasks) {
+      const Bytes row = repair_[sums.packets[at].section].sum(wanted[at]);
+      sums.packets[at].digest = wire::short_digest_of(row);
+      datagrams[at] = maker_.wrap(wanted[at].packet, row);
+    }
+  });
   return datagrams;
 }
 

@@ -1,7 +1,5 @@
 #include "server/broadcast/stream_source.h"
 
-#include "format/wire/galois.h"
-
 namespace kestrel::broadcast {
 namespace {
 
@@ -16,6 +14,7 @@ constexpr double kStepOfRate = 1.8;
 constexpr double kLeastChangeOfLoss = 0.004;
 /// A new stream's rate is not known until it has aired for this part of the window.
 constexpr int kWarmUpDivisor = 6;
+constexpr std::size_t kUsualTerms = 256;
 constexpr std::uint32_t kSumsAfterLastRows = 3;
 static_assert((kSumsAfterLastRows << wire::kMostClassBits) + 2 <= UINT8_MAX,
               "a byte counts the sums after one row");
@@ -96,25 +95,22 @@ wire::BulkWindow StreamSource::window() const {
   return window;
 }
 
-StreamSource::Packet StreamSource::make_sum() {
+BulkPacket StreamSource::make_sum() {
   --sums_due_;
   ++sums_made_;
-  Packet packet{Bytes(row_bytes_ + repair::kCheckBytes), ++sums_since_row_};
-  Bytes factors;
-  std::vector<const std::uint8_t*> rows;
+  BulkPacket packet{Bytes(row_bytes_ + repair::kCheckBytes), ++sums_since_row_};
+  packet.factors.reserve(kUsualTerms);
+  packet.rows.reserve(kUsualTerms);
   repair::Sum(window(), next_row_, packet.sum).each_term(0, [&](std::uint64_t row, std::uint8_t factor) {
-    factors.push_back(factor);
-    rows.push_back(aired_.row_of_age(next_row_ - row).data());
+    packet.factors.push_back(factor);
+    packet.rows.push_back(aired_.row_of_age(next_row_ - row).data());
   });
-  wire::add_multiples(factors, rows, packet.bytes);
-  packet.checks = repair::read_check(packet.bytes);
-  packet.bytes.resize(row_bytes_);
   return packet;
 }
 
-StreamSource::Packet StreamSource::next() {
+BulkPacket StreamSource::next() {
   if (sums_due_ > 0) return make_sum();
-  Packet packet{std::move(whole_rows_.front())};
+  BulkPacket packet{std::move(whole_rows_.front())};
   whole_rows_.pop_front();
   const std::span<std::uint8_t> whole = aired_.add(wire::kPadding);
   std::copy(packet.bytes.begin(), packet.bytes.end(), whole.begin());

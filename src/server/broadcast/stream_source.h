@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "format/repair/sum_code.h"
+#include "server/broadcast/bulk_packet.h"
 #include "server/broadcast/bulk_plan.h"
 #include "server/broadcast/row_window.h"
 
@@ -11,12 +12,6 @@ namespace kestrel::broadcast {
 
 class StreamSource {
  public:
-  struct Packet {
-    Bytes bytes;
-    std::uint8_t sum = 0;  ///< This and the next are as in a manifest.
-    wire::Checksum checks = 0;
-  };
-
   explicit StreamSource(std::size_t row_bytes) : row_bytes_(row_bytes) {}
 
   /// Says whether it has begun a row.
@@ -38,7 +33,7 @@ class StreamSource {
   /// The number of the next row to be given out.
   [[nodiscard]] std::uint64_t next_row() const { return next_row_; }
   [[nodiscard]] double sums_per_row() const { return 1.0 / window_.spacing; }
-  Packet next();
+  BulkPacket next();
 
  private:
   struct RunStart {
@@ -49,7 +44,7 @@ class StreamSource {
 
   /// Changes the code's shape if it no longer suits the stream.
   void reshape(const StreamPlan& plan, Instant now);
-  Packet make_sum();
+  BulkPacket make_sum();
 
   std::size_t row_bytes_;
   Bytes row_;  ///< The one that is being filled.
