@@ -46,9 +46,11 @@ struct Training {
   std::size_t page_count = 0;
 
   [[nodiscard]] GroupModel tried(GroupIndex group, GroupModel model) const {
-    std::size_t bytes = 0;
+    std::vector<page_codec::PageToCode> pages;
     for (const store::PagePointer& page : trial)
-      bytes += model.codec.encode(columns_of(*page, schema.groups[group]), page->keys()).size();
+      pages.push_back({columns_of(*page, schema.groups[group]), page->keys()});
+    std::size_t bytes = 0;
+    for (const Bytes& coded : model.codec.encode_all(pages)) bytes += coded.size();
     model.bytes_per_page =
         static_cast<double>(bytes) / static_cast<double>(std::max<std::size_t>(1, trial.size()));
     return model;
@@ -113,6 +115,9 @@ GroupSet Models::due(Instant now, bool sending, std::span<const double> bytes) {
   results_.resize(store_.schema().groups.size());
   const std::size_t records = store_.record_count();
   const bool lacking = models_.size() < results_.size();
+  // All channels together then train for no more of the time than a lone one does.
+  const Instant rested =
+      training_began_ + (rested_ - training_began_) * static_cast<int>(store_.schema().channels.count());
   GroupSet groups = 0;
   for (std::size_t group = 0; group < results_.size(); ++group) {
     Results& results = results_[group];
@@ -122,7 +127,7 @@ GroupSet Models::due(Instant now, bool sending, std::span<const double> bytes) {
     const bool changing = record_bytes > results.least_record_bytes * kMostDrift ||
                           records > 2 * results.records + kSlotsPerPage;
     const bool outdated = changing || now - results.trained > results.patience;
-    const bool improvable = sending && !lacking && (results.rough || (outdated && now >= rested_));
+    const bool improvable = sending && !lacking && (results.rough || (outdated && now >= rested));
     if (group < models_.size() && !improvable) continue;
     groups |= only(group);
     const Duration patience =
@@ -165,6 +170,8 @@ void Models::adopt(const wire::ModelFrame& frame) {
     return;
   GroupModel adopted(frame.group,
                      page_codec::PageCodec::parse(store_.schema().fields_of(frame.group), frame.model));
+  // A takeover is the worst time to learn again what the last sender had.
+  if (adopted.bytes.size() > models_[frame.group].bytes.size() * 5 / 4) results_[frame.group].rough = false;
   adopted.bytes_per_page = models_[frame.group].bytes_per_page;
   adopted.least_bytes_per_page = models_[frame.group].least_bytes_per_page;
   models_[frame.group] = std::move(adopted);

@@ -37,6 +37,19 @@ TEST(Models, AreRoughAtFirstAndImprovedAsSoonAsTheServerSends) {
   EXPECT_FALSE(models.maintain(now, true, {}, kModelBytes, kCacheBytes));
 }
 
+TEST(Models, AreNotLearnedAgainByASuccessorThatHasAdoptedLastingOnes) {
+  const store::Store store = listed_names();
+  const Instant now(std::chrono::hours(1));
+  Models sender(store, at_once);
+  Models standby(store, at_once);
+  for (int round = 0; round < 2; ++round) sender.maintain(now, true, {}, kModelBytes, 1);
+  standby.maintain(now, false, {}, kModelBytes, 1);
+  standby.adopt({kNames, sender.of(kNames).bytes});
+  // With room to spare, any training would bring shorter segments.
+  standby.maintain(now, true, {}, kModelBytes, kCacheBytes);
+  EXPECT_EQ(standby.of(kNames).id, sender.of(kNames).id);
+}
+
 TEST(Models, HaveShorterSegmentsOnlyWhileTheCacheHasRoomToSpare) {
   const store::Store store = listed_names();
   Models models(store, [](const auto& job) { job(); });
