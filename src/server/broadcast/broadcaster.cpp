@@ -495,9 +495,10 @@ std::optional<Bytes> Broadcaster::take_packet(Instant now, bool with_pages) {
 
 AirNeed Broadcaster::need() const {
   const Parts& parts = *parts_;
-  const double changes =
-      std::max(parts.change_rate(), parts.lasting_rate(kFirstSection) + parts.lasting_rate(kOtherSection));
-  return {changes, parts.report_air.per_second(), parts.schedule.market_bytes()};
+  const double lasting = parts.lasting_rate(kFirstSection) + parts.lasting_rate(kOtherSection);
+  return {
+      std::max(parts.change_rate(), lasting), parts.report_air.per_second(), parts.schedule.market_bytes(),
+      parts.lasting_changes[kFirstSection].per_second() + parts.lasting_changes[kOtherSection].per_second()};
 }
 
 Backlog Broadcaster::backlog() const {

@@ -13,6 +13,9 @@ using Amounts = ByChannel<double>;
 constexpr double kEqualPart = 0.05;
 /// However busy the reports are, the disks plan with this much of a link or a cap.
 constexpr double kLeastPagesPart = 0.045;
+/// A terminal that keeps its whole market still waits a cycle from power-on. So no channel turns more than
+/// three times as slowly as another.
+constexpr double kLeastUrgency = 1.0 / 3;
 
 double sum_of(const Amounts& amounts, ChannelSet channels) {
   double sum = 0;
@@ -45,6 +48,25 @@ Amounts divide_within(double amount, const Amounts& weights, const Amounts& limi
     }
   }
   return given;
+}
+
+/// A first read waits for the part of a cycle that its terminal cannot keep. So the kinds of terminal wait
+/// alike if each channel turns as fast as that part is large, in the kind that keeps least.
+Amounts urgencies(const AirSettings& link, const ChannelTable& table, std::span<const AirNeed> needs,
+                  double cycle) {
+  Amounts urgency{};
+  for (const TerminalKind& kind : terminal_kinds(link, table)) {
+    const ChannelSet heard = channels_of(kind, table);
+    double market = 1;
+    auto room = static_cast<double>(kind.cache_bytes);
+    for (const ChannelIndex channel : heard) {
+      market += needs[channel].market_bytes;
+      room -= needs[channel].lasting_changes * cycle;
+    }
+    for (const ChannelIndex channel : heard)
+      urgency[channel] = std::max(urgency[channel], std::clamp(1 - room / market, kLeastUrgency, 1.0));
+  }
+  return urgency;
 }
 
 /// A cache holds a channel's pages and the reports of the last `kept` seconds.
@@ -100,7 +122,6 @@ std::vector<TerminalKind> terminal_kinds(const AirSettings& link, const ChannelT
 std::vector<LinkShare> share_link(const AirSettings& link, const ChannelTable& table, double rate,
                                   std::span<const AirNeed> needs) {
   const ChannelSet channels = table.all();
-  const Amounts by_market = parts_by(&AirNeed::market_bytes, needs, channels);
   const Amounts by_changes = parts_by(&AirNeed::changes, needs, channels);
   Amounts of_link{};
   Amounts limits{};
@@ -114,8 +135,11 @@ std::vector<LinkShare> share_link(const AirSettings& link, const ChannelTable& t
     free -= std::min(needs[channel].reports, most);
     market_bytes += needs[channel].market_bytes;
   }
-  const Amounts page_rates =
-      divide_within(std::max(free, rate * kLeastPagesPart), by_market, limits, channels);
+  const double kept = std::max(market_bytes / rate, seconds(link.repair_window));
+  const Amounts urgency = urgencies(link, table, needs, kept);
+  const auto claim = [&](const AirNeed& need) { return need.market_bytes * urgency[&need - needs.data()]; };
+  const Amounts page_rates = divide_within(std::max(free, rate * kLeastPagesPart),
+                                           parts_by(claim, needs, channels), limits, channels);
   std::vector<LinkShare> shares;
   for (const ChannelIndex channel : channels) {
     const auto of_own_rate = [&](double part) { return std::min(part / of_link[channel], 1.0); };
@@ -125,7 +149,7 @@ std::vector<LinkShare> share_link(const AirSettings& link, const ChannelTable& t
                       .page_rate = page_rates[channel],
                       .turn_bytes = market_bytes * std::min(by_changes[channel], of_link[channel])});
   }
-  share_caches(link, table, needs, std::max(market_bytes / rate, seconds(link.repair_window)), shares);
+  share_caches(link, table, needs, kept, shares);
   return shares;
 }
 

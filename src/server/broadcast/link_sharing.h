@@ -8,9 +8,10 @@ namespace kestrel::broadcast {
 
 /// What one channel has to air.
 struct AirNeed {
-  double changes = 0;       ///< The rate of its reports' own bytes.
-  double reports = 0;       ///< The same with their signatures, parity and repair.
-  double market_bytes = 0;  ///< Every record once.
+  double changes = 0;          ///< The rate of its reports' own bytes.
+  double reports = 0;          ///< The same with their signatures, parity and repair.
+  double market_bytes = 0;     ///< Every record once.
+  double lasting_changes = 0;  ///< The first again, but for passing bursts.
 };
 
 /// What one channel of several plans with. Its reports may still take the whole link for a moment.
@@ -34,8 +35,8 @@ AirSettings channel_settings(AirSettings link, const ChannelTable& table, Channe
 std::vector<TerminalKind> terminal_kinds(const AirSettings& link, const ChannelTable& table);
 ChannelSet channels_of(const TerminalKind& kind, const ChannelTable& table);
 
-/// The disks share what the reports leave of `rate`, so that all channels have one cycle as far as caps
-/// allow.
+/// The disks share what the reports leave of `rate`. As far as caps allow, the channels of one kind of
+/// terminal have one cycle, which is shorter for a kind that can keep less of them.
 std::vector<LinkShare> share_link(const AirSettings& link, const ChannelTable& table, double rate,
                                   std::span<const AirNeed> needs);
 

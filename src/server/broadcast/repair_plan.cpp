@@ -45,6 +45,7 @@ constexpr double kKeptShareOfLink = 0.87;
 /// That is what it takes to mend a burst of loss at the least speeds.
 constexpr double kLeastWindowSeconds = 2;
 constexpr double kMostOfLeastWindow = 4e6;
+constexpr double kLeastWindowOfFastLink = 0.4;  ///< In seconds of the link, where that is more.
 /// Of the ring, the rest is for the equations.
 constexpr double kWindowsShareOfRing = 0.9;
 /// What any terminal needs besides, for models and what is arriving. It drops a window that leaves no room
@@ -81,10 +82,11 @@ Duration lasting_wait(const RepairLoad& load) {
 /// For both windows together, outside gusts.
 double usual_window_bytes(const AirSettings& settings, const RepairLoad& load) {
   const std::size_t cache = settings.terminal_cache_bytes;
+  const double most_of_least = std::max(kMostOfLeastWindow, load.link * kLeastWindowOfFastLink);
   const double kept =
       std::min(static_cast<double>(cache) / (load.link * kKeptShareOfLink), seconds(settings.repair_window));
   const double ring = std::max(lasting_wait(load) > settings.repair_window ? total(load.lasting) * kept : 0,
-                               std::min(total(load.lasting) * kLeastWindowSeconds, kMostOfLeastWindow));
+                               std::min(total(load.lasting) * kLeastWindowSeconds, most_of_least));
   const double most = std::min(kWindowsShareOfRing * static_cast<double>(most_ring_bytes(cache)),
                                static_cast<double>(most_ring_bytes(cache - std::min(cache, kWorkingBytes))));
   return std::max(static_cast<double>(most_repair_window_bytes(cache)), std::min(ring, most));
