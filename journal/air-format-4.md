@@ -84,7 +84,7 @@ Each row stays in five running sums, since short sums now reach 20 spacings and 
 
 ## Nonces that never repeat
 
-This is not built. A seal keeps its upper four flags for it.
+This was not built. [The cipher that was](entitlements.md) costs ten bytes a packet, and leaves seals and sums alone.
 
 On an encrypted feed, a packet's body is XORed with XChaCha20 after all coding. Its nonce is the digest of its plain body
 and the header's bytes 4 to 11. A terminal has that digest, from inside an encrypted seal or manifest, before it may use

@@ -8,21 +8,21 @@ go stale when a key changes, and a terminal that was off for six days must start
 
 Encryption is a layer around finished packets, so coding, sums, signatures and repair know nothing of it. Integrity still comes from the signatures inside.
 
-The checksum and the body are enciphered with AES-128-CTR under the channel's key. The rest of the header stays clear, with a flag in its flow. Nine bytes are added: the
-low byte of the key's name, and 8 bytes of SipHash-2-4 of the whole plain packet, under a key that only the servers have. The counter block is those
+The body is enciphered with AES-128-CTR under the channel's key. The header stays clear, with a flag in its flow. Ten bytes are added: two
+of the key's name, and 8 bytes of SipHash-2-4 of the whole plain packet, under a key that only the servers have. The counter block is those
 8 bytes, the header's flow, sender and 32-bit number, and a 16-bit count of blocks. Two packets share a keystream only if they have one key, one header and one hash.
 Headers repeat only when a sender's tag recurs or a machine is reverted, and different bytes then collide once in 2^64. Nothing has to be remembered.
 
 ## Keys
 
-All secrets have 16 bytes, and each derivation is keyed BLAKE2b with its own label. The log holds a random **master**, from which the seats' keys follow, and a random **seed**.
+All secrets have 16 bytes, and each derivation is keyed BLAKE2b with its own label. The log holds a **master**, which follows from the root key and gives the seats' keys, and a random **seed**.
 
 - A **week** has a secret, from which each channel's weekly secret follows. The log holds this week's and the next's.
 - A **key change** has a secret S, and belongs to a week. A channel's key is the hash of S and that channel's weekly secret.
-- A new secret of either kind is the next step of the seed: a hash of the seed, the entry's lineage, version and stamp, and the table of seats. So it is a function of the log, and two forks draw different ones.
+- A new secret of either kind is the next step of the seed: a hash of the seed, the entry's lineage, version and stamp, and the random secret that each change brings. So it is a function of the log, and two forks draw different ones.
 - Seats are numbers below 2^24 that the operator chooses, and are the leaves of one tree. A restore therefore cannot give a number out twice. A seat's file has the 25 keys of its
   path, its 300 labels for subset differences (Naor, Naor and Lotspiech, 2001), and the two weeks' secrets of the channels that it has when the file is written.
-- A **package** is a set of channels. It has one secret for each week, and another for each key change.
+- A **package** is a set of channels. It has one secret for each week, and another for each key change. Both follow from the week's own secret, which never airs.
 - A seat that loses any channel is **barred** through the next week, since it may hold both weeks' secrets. That includes a seat that is left out of the file, or whose end date passes.
 
 Key frames are clear, signed seals with a certificate. They air in four carousels:
@@ -34,22 +34,48 @@ Key frames are clear, signed seals with a certificate. They air in four carousel
 | Weekly | This week's secret of each seat's package, under the fewest whole subtrees whose seats all have that package. A frame names its range of seats, so a seat that is not there knows that it has nothing. |
 | Recent | The same for the newest 2,000 grants, and for every package its channels' secrets for this week and the next |
 
-Wraps are AES-128-CTR too. A frame's counter block is a keyed hash of all its plain contents, and no key wraps twice in a frame.
+Wraps are AES-128-CTR too. Each counter block is a hash of the secret's position and of the frame's salt, which is a keyed hash of all its plain contents.
 
-A coming key is drawn whenever a seat is barred, and when a week is seven days old. It comes into use once the log shows that the air has been heard for 20 s since, and for four turns of its carousel. That too is a function of the log,
-so a takeover neither restarts the count nor skips it. At most three keys are coming, and a further change waits. When a key of the next week comes into use, that week becomes this one, and a new next is drawn.
+A coming key is drawn whenever a seat is barred, and when a week has been on air for seven days, but at most once in 7 s. It comes into use once the log shows that the air has been heard for 20 s since, and for three turns of its carousel. That too is a function of the log,
+so a takeover neither restarts the count nor skips it. At most three keys are coming. When a key of the next week comes into use, that week becomes this one, and a new next is drawn.
 
-A terminal keeps its last few keys and weeks in its state folder. It tries each key whose name has the packet's byte, and the checksum tells the right one.
+A terminal keeps its last few keys and weeks in its state folder. They are ordered as the log is, so a replayed frame displaces none.
 It takes its package from the signed frame with the highest lineage and revision, and calls the other channels `not_entitled` at once.
 Servers read a rival's lineage from the clear key frames, as they did from any seal.
 
-A restore or rebuild demands the current file of seats, and draws a new seed, new weeks and a new key. A seat that was granted and cut off after the backup is in neither the backup nor the file, and would
+A rebuild starts with no seats. A restore or recovery demands the current file of seats, and draws a new seed, new weeks and a new key. A seat that was granted and cut off after the backup is in neither the backup nor the file, and would
 otherwise still hold a good weekly secret. An existing feed first gets its master, so that files can be issued, and a later command draws its first coming key.
+
+## What was rejected
+
+| Option | Why not |
+|---|---|
+| XChaCha20 | At 1.1 GB/s the brief's air would take 0.5% of a core. `openssl speed` gave 7.8 GB/s for AES-128-CTR on 1,400 bytes. |
+| Nonces from the digests in manifests, which cost no air | A row could be deciphered only once its seal had come, so the cipher would reach into every receiver. |
+| Whole subtrees for the common secret | 1,400 scattered cut-offs need about 9,700 wraps, and subset differences about 1,800. That is the difference between two turns of notice and ten. |
+| Subset differences alone, with no weeks | A channel that half of the seats buy needs about 87,000 wraps, and every cut-off would air for ever. |
+| A broadcaster that decides when keys change | A successor would have to begin the notice again, or trust one that never aired. |
+
+## A review on paper
+
+A model reviewer who did not write the scheme read it before any of it was built, and had 14 findings.
+
+| Finding | What was done |
+|---|---|
+| Four gaps in the text: the source of packages' secrets, one counter for several wraps, a key of the old week after one of the new, and a re-granted seat that waits | As above, each with a test |
+| Cut-offs a second apart could take 40 s. | They share a key. |
+| A jump of the clock would roll the weeks, and end seats for good. | Weeks count time on air, and a seat returns if the date does. |
+| An enciphered checksum would look like damage to a relay. | It stays clear. |
+| Replayed frames could evict keys. | Keys are ordered by the log. |
+| A recovery may forget cut-offs, and a backup may be from before the encryption. | Both demand the list. `survive` does not, since it would strand every terminal for minutes when nothing was lost. |
+| A restore strands paying seats for a turn of all seats, and mass cut-offs miss the deadline. | Stated. The rate of 50 kB/s allows no better. |
+| A fade can hide a whole notice. | Stated. Packets are not held for a late key, and key frames have repeats but no sums. |
+| A number that is given out again, a week's recordings, and a terminal that is never on for a whole turn | Stated |
 
 ## What it does not stop
 
 - A paying seat can pass on its file, its keys or the data.
 - A barred seat that gets S from any seat that is not barred, even one that never paid, can read its old channels until its weekly secrets end, in 7 to 14 days.
-- A new seat can read a recording of its channels back to the last change of key.
+- A new seat can read a recording of its channels back to the week's start.
 - Sizes, times, and each seat's number and package are in the clear. The schema and the heading of each version are on every channel.
 - Whoever has a server's disk or a backup has the master.

@@ -30,9 +30,11 @@ enum class Cause : std::uint8_t {
   kGap,
   kTooOld,
   kClockSkew,
-  kOldLineage,  ///< Only a history that a restore has replaced is on air.
-  kWeakSignal,  ///< So much is lost that a read cannot be expected to end until the signal improves.
-  kNoTerminal,  ///< The terminal to which this one is attached has ended, or does not answer.
+  kOldLineage,   ///< Only a history that a restore has replaced is on air.
+  kWeakSignal,   ///< So much is lost that a read cannot be expected to end until the signal improves.
+  kNoTerminal,   ///< The terminal to which this one is attached has ended, or does not answer.
+  kNotEntitled,  ///< The feed is encrypted, and the terminal has no seat for the channel.
+  kAwaitingKey,  ///< It has one, whose key has yet to come on the air.
 };
 
 /// Why a snapshot can no longer be read.

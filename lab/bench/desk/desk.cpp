@@ -31,12 +31,14 @@ recording::Event recorded(const TerminalEvent& event) {
   }
 }
 
-/// The feed's file, or a copy of it that names the terminal's channels.
+/// The feed's file, or a copy of it that names the terminal's channels and its seat.
 std::filesystem::path terminal_file_of(const DeskSettings& settings) {
   const workload::LinkProfile link = workload::read_link_profile(settings.workload);
-  if (link.heard_by(settings.terminal) == link.channels.all()) return settings.terminal_file;
+  const std::filesystem::path seat = settings.run.terminal(settings.terminal, "seat");
+  if (link.heard_by(settings.terminal) == link.channels.all() && !exists(seat)) return settings.terminal_file;
   std::filesystem::path file = settings.run.terminal(settings.terminal, "toml");
   std::ofstream out(file);
+  if (exists(seat)) out << "seat = " << seat.filename() << "\n";
   out << "channels = [";
   for (const ChannelIndex channel : link.heard_by(settings.terminal))
     out << '"' << link.channels.name(channel) << "\", ";

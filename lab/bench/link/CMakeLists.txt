@@ -1,1 +1,1 @@
-kestrel_part(link LINKS kestrel_config kestrel_recording kestrel_repair kestrel_report_codec PACKAGES libisal TEST_LINKS kestrel_broadcast)
+kestrel_part(link LINKS kestrel_cipher kestrel_config kestrel_recording kestrel_repair kestrel_report_codec PACKAGES libisal TEST_LINKS kestrel_broadcast)

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/config/address.h"
+#include "base/record/keys_channel.h"
 
 namespace kestrel::lab::link {
 namespace {
@@ -68,6 +69,14 @@ Link::~Link() {
   for (Carrier& carrier : carriers_) carrier.tap.finish(std::exchange(totals_, {}));
 }
 
+void Link::take_seat(const config::TerminalConfig& terminal) {
+  for (Carrier& carrier : carriers_) carrier.tap.take_seat(terminal);
+}
+
+bool Link::deciphers() const {
+  return std::ranges::all_of(carriers_, [](const Carrier& carrier) { return carrier.tap.deciphers(); });
+}
+
 void Link::cut(unsigned unheard, unsigned deaf) {
   unheard_ = unheard;
   deaf_ = deaf;
@@ -87,6 +96,9 @@ void Link::carry_waiting_packets() {
       const Bytes& copy = carried.emplace_back(packet.begin(), packet.end());
       Carrier& carrier = carriers_[channel < carriers_.size() ? channel : kRestChannel];
       if (!carrier.tap_line->push(copy, at) || !carrier.terminal_line->push(copy, at)) ++totals_.missed;
+      for (std::size_t other = 1; channel == kKeysChannel && other < carriers_.size(); ++other) {
+        if (!carriers_[other].tap_line->push(copy, at)) ++totals_.missed;
+      }
     });
   }
   if (!distant_monitors_) return send_to_monitors(carried);

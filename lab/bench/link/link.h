@@ -33,6 +33,9 @@ class Link {
 
   /// Each is a set of uplinks, one bit for each: those whose packets are lost, and those that hear nothing.
   void cut(unsigned unheard, unsigned deaf);
+  /// As for a Tap, on every channel.
+  void take_seat(const config::TerminalConfig& terminal);
+  [[nodiscard]] bool deciphers() const;
   /// These channels reach nobody.
   void mute(ChannelSet channels) { muted_ = channels; }
   /// Distant monitors hear the air 270 ms late, and all lose the same 1% of it.

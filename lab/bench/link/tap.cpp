@@ -238,8 +238,19 @@ bool revalidates(const std::string& use) {
 
 }  // namespace
 
+void Tap::take_seat(const config::TerminalConfig& terminal) {
+  const std::scoped_lock lock(keyring_mutex_);
+  keyring_ = {terminal.feed, terminal.root_key, terminal.read_seat()};
+}
+
 void Tap::hear(std::string_view packet, recording::Time at) {
   all_bytes_ += packet.size() + kIpAndUdpBytes;
+  const std::scoped_lock lock(keyring_mutex_);
+  const std::optional<ByteView> plain = keyring_.open(as_bytes(packet));
+  if (wire::is_seal_of_keys(as_bytes(packet))) frame_bytes_["seats"] += packet.size() + kIpAndUdpBytes;
+  if (!plain) return;
+  if (plain->size() < packet.size()) deciphers_ = true;
+  as_aired_ = std::exchange(packet, as_text(*plain));
   try {
     sweep(at);
     take_packet(packet, at);
@@ -310,7 +321,7 @@ void Tap::take_seal(std::string_view packet, Id id, bool is_sum, recording::Time
   OpenBlock& block = entry->second;
   if (is_new) block.number = block_count_++;
   block.last_heard = at;
-  log_.write(recording::PacketAired{workload::digest_text(packet), block.number});
+  log_.write(recording::PacketAired{workload::digest_text(as_aired_), block.number});
   if (is_sum || block.read) parity_bytes_ += packet.size() + kIpAndUdpBytes;
   if (block.read || (!block.mixtures.empty() && block.mixtures.begin()->first.size() != factors.size()))
     return;
@@ -327,7 +338,7 @@ void Tap::take_seal(std::string_view packet, Id id, bool is_sum, recording::Time
 
 void Tap::take_repair(std::string_view packet, Id id, bool is_short, recording::Time at) {
   frame_bytes_[is_short ? "parity" : "repair"] += packet.size() + kIpAndUdpBytes;
-  log_.write(recording::PacketAired{workload::digest_text(packet), block_count_});
+  log_.write(recording::PacketAired{workload::digest_text(as_aired_), block_count_});
   log_.write(recording::RepairAired{block_count_++, at,
                                     static_cast<std::uint32_t>(packet.size() - kPacketHeader),
                                     epochs_[id.first], id.second, is_short});
@@ -340,7 +351,7 @@ void Tap::take_report_row(std::string_view packet, Id id, recording::Time at) {
   row.bytes = packet.substr(kPacketHeader);
   row.packet.block = block_count_++;
   row.packet.at = at;
-  log_.write(recording::PacketAired{workload::digest_text(packet), row.packet.block});
+  log_.write(recording::PacketAired{workload::digest_text(as_aired_), row.packet.block});
   record_if_known(id);
   solver_.take_packet({wire::Flow::kReportRows, id.first, id.second}, packet.substr(kPacketHeader), at);
 }
@@ -388,7 +399,7 @@ void Tap::take_row(std::string_view packet, Id id, recording::Time at) {
   // One whose manifest is late may be a sum, and the run stands in for that manifest.
   const recording::VouchedPacket vouched{block_count_++, announced ? announced.mapped().voucher : run_->block,
                                          at};
-  log_.write(recording::PacketAired{workload::digest_text(packet), vouched.block});
+  log_.write(recording::PacketAired{workload::digest_text(as_aired_), vouched.block});
   if (announced && announced.mapped().is_frame) {
     Cursor frame(packet.substr(kPacketHeader));
     const std::uint64_t kind = frame.little_endian(1);

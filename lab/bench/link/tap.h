@@ -1,9 +1,13 @@
-// Records what is on air. It is written from docs/formats/air.md, and only its RepairSolver shares code with
-// the product.
+// Records what is on air. It is written from docs/formats/air.md, and only its RepairSolver and its Keyring
+// share code with the product.
 #pragma once
 
+#include <atomic>
 #include <map>
+#include <mutex>
 
+#include "base/config/terminal_config.h"
+#include "format/cipher/keyring.h"
 #include "lab/bench/link/repair_solver.h"
 
 namespace kestrel::lab::link {
@@ -13,6 +17,9 @@ class Tap {
   explicit Tap(const std::filesystem::path& file, std::uint8_t channel = 0) : channel_(channel), log_(file) {}
 
   void hear(std::string_view packet, recording::Time at);
+  /// Any thread may call these two. It records no enciphered packet until its seat has the key.
+  void take_seat(const config::TerminalConfig& terminal);
+  [[nodiscard]] bool deciphers() const { return deciphers_; }
   /// Adds what it has counted to the link's totals, and records them.
   void finish(recording::AirTotals totals);
 
@@ -62,6 +69,10 @@ class Tap {
   void read_block(recording::BlockAired block, std::uint8_t sender, const std::vector<std::string>& seals);
 
   std::uint8_t channel_;
+  std::mutex keyring_mutex_;
+  cipher::Keyring keyring_{0, {}, {}};
+  std::atomic<bool> deciphers_ = false;
+  std::string_view as_aired_;  ///< The packet in hand, as terminals lose it.
   recording::EventWriter log_;
   RepairSolver solver_{log_};
   std::map<Id, OpenBlock> blocks_;           ///< By their first seals.

@@ -159,7 +159,8 @@ check::Result run_bench(BenchSettings settings) {
                             ? settings.publishers
                             : std::max(publisher::publishers_needed(*updates), sites.count()),
           .skews = skews,
-          .saved_feed = settings.saved_feed},
+          .saved_feed = settings.saved_feed,
+          .encrypted = settings.encrypted},
       *updates, run);
   const check::Result measured = record_run(settings, *stage, asking);
   const recording::Time start = stage->start();

@@ -14,6 +14,7 @@ struct BenchSettings {
   std::vector<double> round_trips_ms;
   std::size_t publishers = 0;  ///< Zero means as many as the workload and the sites need.
   double most_skew_ms = 0;
+  bool encrypted = false;
   std::size_t terminals_per_core = 20;  ///< The most that are played at 40 Mbit/s.
   std::optional<double> history_share;  ///< Nothing leaves the servers their default.
   std::optional<std::uint64_t> fault_seed;

@@ -25,6 +25,8 @@ void add_bench(CLI::App& app) {
   add_publishers(command, settings->publishers);
   command.add_option("--skew-ms", settings->most_skew_ms, "Each channel has a further delay of up to this")
       ->check(CLI::Range(0.0, 2000.0));
+  command.add_flag("--encrypted", settings->encrypted,
+                   "The feed has 300,000 seats, of which 1,400 are cut off");
   command.add_option("--per-core", settings->terminals_per_core, "The most terminals to a core at 40 Mbit/s")
       ->check(CLI::Range(1, 1000));
   command.add_option("--history-share", settings->history_share, "The share of the air for old versions")

@@ -45,7 +45,8 @@ os::UdpSender multicast_to(const char* group) {
 }  // namespace
 
 Servers::Servers(const std::filesystem::path& workload, const workload::LinkProfile& link,
-                 const Network& network, std::filesystem::path folder, const std::filesystem::path& saved)
+                 const Network& network, std::filesystem::path folder, const std::filesystem::path& saved,
+                 bool encrypted)
     : network_(network), folder_(std::move(folder)), processes_(network.size()) {
   std::vector<std::string> hosts;
   std::vector<std::string> sites;
@@ -60,6 +61,7 @@ Servers::Servers(const std::filesystem::path& workload, const workload::LinkProf
   option("--records", (workload / "records.csv").string());
   if (exists(workload / "popularity.csv")) option("--popularity", (workload / "popularity.csv").string());
   option("--date-format", "nanoseconds");
+  if (encrypted) options.emplace_back("--encrypted");
   option("--servers", size());
   option("--hosts", fmt::format("{}", fmt::join(hosts, ",")));
   if (network.sites().count() > 1) option("--sites", fmt::join(sites, ","));

@@ -15,7 +15,7 @@ class Servers {
   /// Creates the feed in `folder`, and starts nothing. `saved` is empty, or a folder that keeps a copy of the
   /// new feed, which later runs start from.
   Servers(const std::filesystem::path& workload, const workload::LinkProfile& link, const Network& network,
-          std::filesystem::path folder, const std::filesystem::path& saved);
+          std::filesystem::path folder, const std::filesystem::path& saved, bool encrypted);
 
   [[nodiscard]] std::size_t size() const { return processes_.size(); }
   /// For publishers.
@@ -23,6 +23,7 @@ class Servers {
   /// Of those that have not been killed.
   [[nodiscard]] std::map<std::size_t, os::UdpAddress> addresses() const;
   [[nodiscard]] std::filesystem::path terminal_file() const { return folder_ / "terminal.toml"; }
+  [[nodiscard]] std::filesystem::path settings_file() const { return bundle(0) / "server.toml"; }
   [[nodiscard]] std::filesystem::path data_folder(std::size_t server) const {
     return bundle(server) / "data";
   }

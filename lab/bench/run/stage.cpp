@@ -5,6 +5,7 @@
 #include "base/os/stop_signal.h"
 #include "lab/bench/publisher/read_back.h"
 #include "lab/bench/recording/process_usage.h"
+#include "lab/bench/run/seating.h"
 
 namespace kestrel::lab::bench {
 namespace {
@@ -35,7 +36,8 @@ Stage::Stage(StageSettings settings, const workload::Updates& updates, const rec
       run_log_(run.run_log()),
       publisher_log_(run.publisher_log()),
       network_(settings_.sites, settings_.separate_hosts, run.path / "network.out"),
-      servers_(settings_.workload, profile_, network_, run.path / "feed", settings_.saved_feed),
+      servers_(settings_.workload, profile_, network_, run.path / "feed", settings_.saved_feed,
+               settings_.encrypted),
       link_(profile_, servers_.open_uplinks(), Servers::open_downlink(),
             downlink_tick(run.terminals().size()), run) {
   if (settings_.history_share) servers_.set_history_share(*settings_.history_share);
@@ -48,6 +50,12 @@ Stage::Stage(StageSettings settings, const workload::Updates& updates, const rec
     pass(50ms);
   }
   start_up_time_ = recording::now() - began;
+  if (!settings_.encrypted) return;
+  seat_terminals(servers_, profile_, run_);
+  link_.take_seat(config::load_terminal_config(servers_.terminal_file()));
+  for (const recording::Time seated = recording::now(); !link_.deciphers(); pass(50ms)) {
+    if (recording::now() - seated > kLongestRecovery) throw InputError("the tap's seat got no key");
+  }
 }
 
 recording::Time Stage::begin() {

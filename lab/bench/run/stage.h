@@ -19,6 +19,7 @@ struct StageSettings {
   std::size_t publishers = 1;
   std::vector<Duration> skews;  ///< Added to the link's delay, by channel.
   std::filesystem::path saved_feed;
+  bool encrypted = false;
 };
 
 class Stage {

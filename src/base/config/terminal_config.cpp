@@ -78,7 +78,7 @@ TerminalConfig load_terminal_config(const std::filesystem::path& file) {
   const auto table = SettingsTable::load(file);
   table.require_format(kSettingsFormat);
   table.allow_only({"format", "feed_id", "root_key", "lines", "cache_bytes", "keep", "link_delay_ms",
-                    "clock_bound_ms", "state_folder", "feed_channels", "channels"});
+                    "clock_bound_ms", "state_folder", "feed_channels", "channels", "seat"});
   TerminalConfig config;
   config.feed = table.feed_id("feed_id");
   table.hex("root_key", config.root_key);
@@ -89,7 +89,28 @@ TerminalConfig load_terminal_config(const std::filesystem::path& file) {
   config.clock_bound = table.milliseconds("clock_bound_ms", std::chrono::seconds(60), config.clock_bound);
   config.state_folder = table.path("state_folder", default_state_folder(config.feed, file));
   config.names_state_folder = table.has("state_folder");
+  const std::filesystem::path seat_file = table.path("seat", std::string(kSeatFileName));
+  if (table.has("seat") || exists(seat_file)) config.seat_file = seat_file;
   return config;
+}
+
+Bytes TerminalConfig::read_seat() const {
+  if (seat_file.empty()) return {};
+  const auto table = SettingsTable::load(seat_file);
+  table.require_format(kSettingsFormat);
+  table.allow_only({"format", "feed_id", "keys"});
+  if (table.feed_id("feed_id") != feed)
+    table.refuse("feed_id", "it is a seat of another feed than " + feed_id_text(feed));
+  Bytes keys(std::max<std::size_t>(table.text("keys").size() / 2, 1));
+  table.hex("keys", keys);
+  return keys;
+}
+
+std::string seat_file_text(FeedId feed, std::uint32_t seat, ByteView keys) {
+  return fmt::format(
+      "# The secret keys of seat {}. Put this file beside terminal.toml.\nformat = {}\nfeed_id = "
+      "\"{}\"\nkeys = \"{}\"\n",
+      seat, kSettingsFormat, feed_id_text(feed), to_hex(as_text(keys)));
 }
 
 }  // namespace kestrel::config

@@ -11,6 +11,8 @@
 namespace kestrel::config {
 
 inline constexpr std::size_t kLeastCacheBytes = 256'000;
+/// Beside the terminal's file, unless that names another.
+inline constexpr std::string_view kSeatFileName = "seat.key";
 
 struct TerminalLine : Line {
   ChannelSet channels = ChannelSet::every();  ///< Those that it carries.
@@ -29,9 +31,15 @@ struct TerminalConfig {
   /// The file's `state_folder`, or else kestrel/<feed id> under $XDG_STATE_HOME or ~/.local/state.
   std::filesystem::path state_folder;
   bool names_state_folder = false;
+  std::filesystem::path seat_file;  ///< Empty if it has none.
+
+  /// That file's secret part, or nothing. A program that only attaches to a terminal need not be able to read
+  /// it. Throws InputError.
+  [[nodiscard]] Bytes read_seat() const;
 };
 
 /// Relative paths in the file are taken from its folder. Throws InputError.
 TerminalConfig load_terminal_config(const std::filesystem::path& file);
+std::string seat_file_text(FeedId feed, std::uint32_t seat, ByteView keys);
 
 }  // namespace kestrel::config

@@ -11,6 +11,7 @@
 
 #include "base/os/channel_group.h"
 #include "base/os/clock.h"
+#include "base/record/keys_channel.h"
 
 namespace kestrel::os {
 namespace {
@@ -156,7 +157,7 @@ bool UdpSender::holds_packets() const {
 std::pair<std::uint8_t, bool> UdpSender::way_of(ByteView datagram) const {
   const std::uint8_t channel =
       channel_of_ != nullptr ? channel_of_(datagram).value_or(kRestChannel) : kRestChannel;
-  return {channel < kMaxChannels ? channel : kRestChannel, is_report_ != nullptr && is_report_(datagram)};
+  return {channel <= kKeysChannel ? channel : kRestChannel, is_report_ != nullptr && is_report_(datagram)};
 }
 
 UdpAddress UdpSender::address_for(const Line& line, ByteView datagram) const {

@@ -104,6 +104,8 @@ void AirReceiver::take(const wire::AirPacket& packet, Instant arrival, const OnB
       return;
     case Flow::kBulk:
       return bulk_.keep({packet.id, packet.body}, arrival);
+    case Flow::kKeys:
+      return;
   }
   while (const std::optional<SealFlow::Solved> solved = flow.take_solved()) {
     if (!take_seal(flow, {solved->id, solved->body, channel_}, arrival, on_block)) return flow.forget_sums();

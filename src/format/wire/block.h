@@ -49,7 +49,7 @@ struct ReceiverCounters {
   std::uint64_t damaged = 0;  ///< Truncated, or with a bad checksum.
   std::uint64_t other_feed = 0;
   std::uint64_t other_channel = 0;
-  std::uint64_t unknown_format = 0;  ///< Packets of another format, and seals under a cipher.
+  std::uint64_t unknown_format = 0;  ///< Packets of another format, and seals of a later release.
   std::uint64_t earlier_format = 0;  ///< Of those, the packets of an earlier release.
   std::uint64_t bad_signature = 0;   ///< Seals, including those under an unknown or retired key.
   std::uint64_t before_key = 0;      ///< Seals that came before their key's certificate.

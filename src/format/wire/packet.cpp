@@ -16,9 +16,13 @@ Bytes write_packet(const AirPacket& packet) {
   out.fixed(packet.id.sender);
   out.fixed(packet.id.number);
   out.raw(packet.body);
-  const Checksum checksum = checksum_of(ByteView(datagram).subspan(sizeof(Checksum)));
-  std::memcpy(datagram.data(), &checksum, sizeof checksum);
+  set_checksum(datagram);
   return datagram;
+}
+
+void set_checksum(std::span<std::uint8_t> datagram) {
+  const Checksum checksum = checksum_of(datagram.subspan(sizeof(Checksum)));
+  std::memcpy(datagram.data(), &checksum, sizeof checksum);
 }
 
 std::optional<AirPacket> peek_packet(ByteView datagram) {

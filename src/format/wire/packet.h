@@ -16,6 +16,9 @@ inline constexpr std::size_t kFlowOffset = 6;
 inline constexpr std::size_t kPacketHeaderBytes = 12;
 /// Servers test their uplinks with packets on this channel. They are no part of the feed.
 inline constexpr std::uint8_t kProbeChannel = 254;
+/// In the flow's byte of a packet whose body is enciphered. Such a packet is this much longer.
+inline constexpr std::uint8_t kEncipheredFlag = 0x80;
+inline constexpr std::size_t kCipherBytes = 10;
 
 /// What a datagram takes from the rate.
 constexpr std::size_t air_bytes(ByteView datagram) { return kIpAndUdpHeaderBytes + datagram.size(); }
@@ -34,6 +37,7 @@ enum class Flow : std::uint8_t {
   kManifests,  ///< The seals of the bulk streams.
   kManifestSums,
   kBulk,  ///< All that manifests vouch for.
+  kKeys,  ///< Seals that bring seats their keys. They are never enciphered.
 };
 
 /// How urgent a flow is. The bulk traffic is all that is neither a report nor the repair of one.
@@ -69,7 +73,7 @@ struct AirPacket {
 
 enum class PacketFault : std::uint8_t { kDamaged, kEarlierFormat, kLaterFormat };
 
-// The next five read a few bytes and check nothing.
+// The next seven read a few bytes and check nothing.
 
 /// The channel that a datagram claims, unless it is too short or of another format.
 constexpr std::optional<std::uint8_t> channel_of(ByteView datagram) {
@@ -77,7 +81,17 @@ constexpr std::optional<std::uint8_t> channel_of(ByteView datagram) {
   return datagram[kChannelOffset];
 }
 constexpr Traffic traffic_of(ByteView datagram) {
-  return datagram.size() > kFlowOffset ? traffic_of(Flow{datagram[kFlowOffset]}) : Traffic::kBulk;
+  return datagram.size() > kFlowOffset
+             ? traffic_of(static_cast<Flow>(datagram[kFlowOffset] % kEncipheredFlag))
+             : Traffic::kBulk;
+}
+constexpr bool is_enciphered(ByteView datagram) {
+  return datagram.size() > kPacketHeaderBytes + kCipherBytes && datagram[kFlowOffset] >= kEncipheredFlag &&
+         channel_of(datagram).has_value();
+}
+constexpr bool is_seal_of_keys(ByteView datagram) {
+  return datagram.size() > kFlowOffset && Flow{datagram[kFlowOffset]} == Flow::kKeys &&
+         channel_of(datagram).has_value();
 }
 /// Whether it is of the reports or their repair.
 constexpr bool is_report_packet(ByteView datagram) { return traffic_of(datagram) != Traffic::kBulk; }
@@ -87,6 +101,8 @@ constexpr bool is_for_second_port(ByteView datagram) { return traffic_of(datagra
 std::optional<AirPacket> peek_packet(ByteView datagram);
 
 Bytes write_packet(const AirPacket& packet);
+/// Makes the checksum that of the bytes after it.
+void set_checksum(std::span<std::uint8_t> datagram);
 /// The body points into `datagram`.
 std::variant<AirPacket, PacketFault> read_packet(ByteView datagram);
 

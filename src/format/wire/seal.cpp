@@ -91,7 +91,7 @@ void SealWriter::change_key(const SigningKey& key) {
 }
 
 void SealWriter::change_packet_bytes(std::size_t max_packet_bytes) {
-  if (max_packet_bytes < kMinPacketBytes || max_packet_bytes > kMaxPacketBytes) {
+  if (max_packet_bytes + kCipherBytes < kMinPacketBytes || max_packet_bytes > kMaxPacketBytes) {
     throw InputError(fmt::format("the packet size must be from {} to {} bytes, not {}", kMinPacketBytes,
                                  kMaxPacketBytes, max_packet_bytes));
   }
@@ -167,6 +167,11 @@ std::vector<Bytes> SealWriter::write(BlockLabel label, ByteView payload) {
   }
   if (of_reports) last_seal_ = seal.link;
   return datagrams;
+}
+
+Bytes SealWriter::write_keys(const BlockLabel& label, std::uint32_t number, ByteView payload) const {
+  Seal seal{.label = label, .payload = payload};
+  return sign(seal, {Flow::kKeys, label.sender(), number});
 }
 
 std::vector<Bytes> SealWriter::write_manifests(BlockLabel label, std::span<const Bytes> payloads) {

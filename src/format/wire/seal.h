@@ -17,7 +17,7 @@ struct Seal {
   BlockLabel label;
   std::uint32_t feed_tag = 0;
   std::uint32_t key_serial = 0;
-  bool is_plain = true;     ///< Otherwise it is under a cipher, or has some other feature of a later release.
+  bool is_plain = true;     ///< Otherwise it has some feature of a later release.
   PublicKey key{};          ///< Only with a certificate.
   Signature certificate{};  ///< Likewise.
   ShortDigest link{};       ///< Only if it is chained. The signature thus vouches for that seal too.
@@ -54,6 +54,8 @@ class SealWriter {
   std::vector<Bytes> write(BlockLabel label, ByteView payload);
   /// A seal for each manifest. The first has the certificate, and each vouches for the next.
   std::vector<Bytes> write_manifests(BlockLabel label, std::span<const Bytes> payloads);
+  /// One seal of Flow::kKeys, which its caller numbers.
+  [[nodiscard]] Bytes write_keys(const BlockLabel& label, std::uint32_t number, ByteView payload) const;
 
  private:
   /// All that comes before the payload.

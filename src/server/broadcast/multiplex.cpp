@@ -83,11 +83,17 @@ Multiplex::Multiplex(FeedId feed, Lineage lineage, const wire::SigningKey& key, 
 
 void Multiplex::add_member(Version base) {
   const auto channel = static_cast<ChannelIndex>(members_.size());
-  const AirSettings own = channel_settings(settings_, table(), channel);
+  const AirSettings own = settings_of(channel);
   members_.push_back({std::make_unique<Broadcaster>(feed_, descent_.rank.lineage, key_, own, stores_[channel],
                                                     executor_, threading_),
                       base, cap_for(own)});
   planned_.reset();
+}
+
+AirSettings Multiplex::settings_of(ChannelIndex channel) const {
+  AirSettings own = channel_settings(settings_, table(), channel);
+  if (cipher_) own.max_packet_bytes -= wire::kCipherBytes;
+  return own;
 }
 
 std::optional<Pacer> Multiplex::cap_for(AirSettings own) const {
@@ -167,7 +173,7 @@ double Multiplex::give_out(ChannelIndex channel, bool with_pages, Instant now,
   std::optional<Bytes> packet =
       cap && !cap->allows_packet() ? std::nullopt : (*this)[channel].take_packet(now, with_pages);
   if (!packet) return 0;
-  const std::size_t bytes = wire::air_bytes(*packet);
+  const std::size_t bytes = wire::air_bytes(*packet) + (cipher_ ? wire::kCipherBytes : 0);
   pacer_.spend(bytes);
   if (cap) cap->spend(bytes);
   datagrams.push_back(std::move(*packet));
@@ -204,7 +210,7 @@ void Multiplex::take_turns(ChannelSet sending, Instant now, std::vector<Bytes>& 
   }
 }
 
-void Multiplex::poll(Instant now, std::vector<Bytes>& datagrams, Duration lead) {
+void Multiplex::poll_channels(Instant now, std::vector<Bytes>& datagrams, Duration lead) {
   if (lone()) return (*this)[kRestChannel].poll(now, datagrams, lead);
   if (!planned_ || now - *planned_ >= kSharingInterval) threading_.with_store([&] { replan(now); });
   const double spilled = std::min(pacer_.refill(now), pacer_.rate() * seconds(kTakeoverTimeout));
@@ -282,9 +288,10 @@ LinkRoom Multiplex::free_room() const {
 void Multiplex::change_settings(AirSettings settings) {
   settings_ = std::move(settings);
   pacer_.change(settings_);
+  if (cipher_) cipher_->configure(key_, settings_.max_packet_bytes);
   planned_.reset();
   for (const ChannelIndex channel : channels()) {
-    const AirSettings own = channel_settings(settings_, table(), channel);
+    const AirSettings own = settings_of(channel);
     members_[channel].cap = cap_for(own);
     (*this)[channel].change_settings(own);
   }
@@ -292,6 +299,7 @@ void Multiplex::change_settings(AirSettings settings) {
 
 void Multiplex::change_key(const wire::SigningKey& key) {
   key_ = key;
+  if (cipher_) cipher_->configure(key_, settings_.max_packet_bytes);
   for (Member& member : members_) member.broadcaster->change_key(key);
 }
 

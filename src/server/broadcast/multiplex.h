@@ -4,6 +4,7 @@
 #include "server/broadcast/broadcaster.h"
 #include "server/broadcast/meter.h"
 #include "server/broadcast/pacer.h"
+#include "server/seats/air_cipher.h"
 #include "server/store/channel_stores.h"
 
 namespace kestrel::broadcast {
@@ -64,6 +65,8 @@ class Multiplex {
 
   void change_settings(AirSettings settings);
   void change_key(const wire::SigningKey& key);
+  /// Call with each revision of the feed's seats, if it has any. Polls then give their keys, and encipher.
+  void follow_seats(const seats::SeatState& state);
   /// Of some channels together: their sizes add up, and their waits are the longest.
   [[nodiscard]] AirStatus status(ChannelSet together) const;
 
@@ -89,6 +92,10 @@ class Multiplex {
   [[nodiscard]] const ChannelTable& table() const { return stores_.schema().channels; }
   void add_member(Version base);
   [[nodiscard]] std::optional<Pacer> cap_for(AirSettings own) const;
+  [[nodiscard]] AirSettings settings_of(ChannelIndex channel) const;
+  /// A channel with a cap is taken for a carrier of its own, and the others share one.
+  void add_keys(Instant now, std::vector<Bytes>& datagrams);
+  void poll_channels(Instant now, std::vector<Bytes>& datagrams, Duration lead);
   void replan(Instant now);
   /// The channel whose reports have waited longest, if they have waited too long.
   [[nodiscard]] std::optional<ChannelIndex> overdue(Instant now) const;
@@ -107,6 +114,7 @@ class Multiplex {
   Threading threading_;
   std::vector<Member> members_;
   std::optional<Epoch> epoch_;  ///< While it is the sender.
+  std::optional<seats::AirCipher> cipher_;
 
   Pacer pacer_;
   Turns report_turns_;

@@ -82,6 +82,7 @@ void LeaderSession::begin(const failover::Append& order, std::span<const peers::
   entry.commit.version = state_machine.version() + 1;
 
   entry.successor = order.successor;
+  entry.seat_change = std::exchange(work_.seat_change, {});
   const sequencer::FeedClock::Review& timing = draft.timing = clock_.review(
       clocks_in_touch(heartbeats, now), state_machine.controls().clocks, state_machine.time_floor(), now);
   refusing_ = timing.doubt.empty() ? order.refusal : timing.doubt;

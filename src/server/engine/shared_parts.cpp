@@ -46,7 +46,8 @@ SharedParts::SharedParts(const settings::ServerConfig& settings, Host host)
       access(config),
       transmitter(config.feed, std::move(host.air), std::move(host.slow_jobs), std::move(host.clock),
                   for_each),
-      state_machine(transmitter, for_each),
+      state_machine(transmitter, for_each,
+                    [this](const seats::SeatState& seats) { monitor.set_keys(seats.channel_keys()); }),
       forwarder(host.origin),
       highest_air(host.highest_air, std::move(host.write_highest_air)),
       monitor(config, highest_air, listeners_for(*this)) {}

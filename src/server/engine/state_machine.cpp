@@ -20,6 +20,7 @@ void StateMachine::install(checkpoint::Checkpoint checkpoint) {
   base_ = version();
   publish_schema();
   transmitter_.attach(lineage(), store());
+  publish_seats();
 }
 
 void StateMachine::continue_as(const Descent& descent) {
@@ -45,6 +46,7 @@ void StateMachine::apply(const sequencer::Entry& entry, Instant alive_at, std::v
       },
       std::move(decoded));
   if (entry.schema) publish_schema();
+  if (state().server_state().seats.revision != seats_.revision) publish_seats();
 }
 
 void StateMachine::read(const std::function<void(const store::ChannelStores*)>& reader) const {
@@ -55,6 +57,21 @@ void StateMachine::read(const std::function<void(const store::ChannelStores*)>& 
 std::shared_ptr<const Schema> StateMachine::schema() const {
   const std::scoped_lock lock(schema_mutex_);
   return schema_;
+}
+
+seats::SeatState StateMachine::seats() const {
+  const std::scoped_lock lock(schema_mutex_);
+  return seats_;
+}
+
+void StateMachine::publish_seats() {
+  {
+    const std::scoped_lock lock(schema_mutex_);
+    seats_ = state().server_state().seats;
+  }
+  if (!seats_.exists()) return;
+  if (on_seats_) on_seats_(seats_);
+  transmitter_.with_multiplex([&](broadcast::Multiplex& multiplex) { multiplex.follow_seats(seats_); });
 }
 
 void StateMachine::publish_schema() {

@@ -9,11 +9,13 @@
 
 namespace kestrel::engine {
 
-/// One thread changes it and may use all of it. Other threads may call read() and schema() alone.
+/// One thread changes it and may use all of it. Other threads may call read(), schema() and seats() alone.
 class StateMachine {
  public:
-  StateMachine(uplink::Transmitter& transmitter, ForEach for_each)
-      : transmitter_(transmitter), for_each_(std::move(for_each)) {}
+  /// `on_seats` is told of each revision of the seats, as the transmitter is.
+  StateMachine(uplink::Transmitter& transmitter, ForEach for_each,
+               std::function<void(const seats::SeatState&)> on_seats = nullptr)
+      : transmitter_(transmitter), for_each_(std::move(for_each)), on_seats_(std::move(on_seats)) {}
   ~StateMachine() { clear(); }
   StateMachine(const StateMachine&) = delete;
   StateMachine& operator=(const StateMachine&) = delete;
@@ -53,6 +55,7 @@ class StateMachine {
   /// Gives null if nothing is loaded.
   void read(const std::function<void(const store::ChannelStores*)>& reader) const;
   [[nodiscard]] std::shared_ptr<const Schema> schema() const;
+  [[nodiscard]] seats::SeatState seats() const;
 
  private:
   [[nodiscard]] const sequencer::CommittedState& state() const {
@@ -60,15 +63,18 @@ class StateMachine {
     return *state_;
   }
   void publish_schema();
+  void publish_seats();
 
   uplink::Transmitter& transmitter_;
   ForEach for_each_;
+  std::function<void(const seats::SeatState&)> on_seats_;
   mutable std::shared_mutex store_mutex_;
   std::unique_ptr<sequencer::CommittedState> state_;
   Version base_ = 0;
 
   mutable std::mutex schema_mutex_;
   std::shared_ptr<const Schema> schema_;
+  seats::SeatState seats_;  ///< Under the same mutex.
 };
 
 }  // namespace kestrel::engine

@@ -21,6 +21,7 @@ class LeaderInbox {
     std::optional<std::string> successor;             ///< Empty text leaves the choice to the broadcaster.
     std::optional<Schema> schema;
     std::vector<publishers::PublisherTable> publishers;  ///< Each is to follow the revision before its own.
+    Bytes seat_change;  ///< The last that was offered. The authors of any others try again.
 
     [[nodiscard]] bool has_requests(bool even_without_batches) const {
       return std::ranges::any_of(requests, [&](const sequencer::ForwardRequest& request) {
@@ -87,12 +88,19 @@ class LeaderInbox {
     return epoch_ != 0;
   }
 
+  bool propose_seats(ByteView change) {
+    const std::scoped_lock lock(mutex_);
+    if (epoch_ != 0) work_.seat_change.assign(change.begin(), change.end());
+    return epoch_ != 0;
+  }
+
   /// Adds what has been left since the last call to `work`.
   void move_into(Work& work) {
     const std::scoped_lock lock(mutex_);
     for (sequencer::ForwardRequest& request : work_.requests) work.requests.push_back(std::move(request));
     if (work_.successor) work.successor = work_.successor;
     if (work_.schema) work.schema = work_.schema;
+    if (!work_.seat_change.empty()) work.seat_change = std::move(work_.seat_change);
     for (publishers::PublisherTable& table : work_.publishers) work.publishers.push_back(std::move(table));
     work_ = {};
   }

@@ -110,6 +110,21 @@ Bytes change_publishers(NodeContext& node, Reader arguments) {
   return {objection.begin(), objection.end()};
 }
 
+Bytes present_seats(const NodeContext& node, bool with_rows) {
+  if (!node.catch_up()) throw InputError("it is not caught up");
+  seats::SeatState state = node.state_machine.seats();
+  if (!with_rows) state.table = nullptr;
+  Bytes bytes;
+  Writer out(bytes);
+  seats::write_seat_state(out, state);
+  return bytes;
+}
+
+void change_seats(NodeContext& node, ByteView change) {
+  seats::decode_seat_change(change);  // Nothing may commit that a server could not apply.
+  if (!node.leader_inbox.propose_seats(change)) throw InputError("it is not the broadcaster");
+}
+
 }  // namespace
 
 peers::PeerServer::Handlers peer_handlers_of(NodeContext& node, std::function<std::string()> status) {
@@ -141,6 +156,11 @@ peers::PeerServer::Handlers peer_handlers_of(NodeContext& node, std::function<st
         return present_publishers(node);
       case peers::PeerRequest::kChangePublishers:
         return change_publishers(node, Reader(arguments));
+      case peers::PeerRequest::kSeats:
+        return present_seats(node, arguments.empty());
+      case peers::PeerRequest::kChangeSeats:
+        change_seats(node, arguments);
+        return {};
     }
     throw InputError("this release does not know that request");
   };

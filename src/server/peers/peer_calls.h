@@ -19,6 +19,8 @@ enum class PeerRequest : std::uint8_t {
   kCheckpointNow,     ///< Answers once it holds a checkpoint with all that was committed before the call.
   kPublishers,        ///< As all that was committed before the call leaves them.
   kChangePublishers,  ///< Answers with nothing, or with why that change cannot be made.
+  kSeats,  ///< As all that was committed before the call leaves them. With any argument, without their rows.
+  kChangeSeats,
 };
 
 /// A PeerError ends with this if the server does not know this release's calls.

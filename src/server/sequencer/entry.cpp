@@ -16,6 +16,7 @@ constexpr std::uint64_t kOtherChannels = 64;
 constexpr std::uint64_t kHasSilentPublishers = 1;
 constexpr std::uint64_t kHasFootprints = 2;
 constexpr std::uint64_t kHasFurtherChannels = 4;
+constexpr std::uint64_t kHasSeatChange = 8;
 /// Refusals come in long runs with one reason. A longer receipt is always spelled, so no entry unpacks
 /// hugely.
 constexpr std::size_t kLongestSameReceipt = 256;
@@ -184,10 +185,11 @@ Bytes encode_entry(const Entry& entry) {
   loads::write_load_changes(out, entry.loads);
   const auto further = std::span(entry.channels).subspan(1);
   out.varint((entry.silent_publishers ? kHasSilentPublishers : 0) | (entry.footprints ? kHasFootprints : 0) |
-             (further.empty() ? 0 : kHasFurtherChannels));
+             (further.empty() ? 0 : kHasFurtherChannels) | (entry.seat_change.empty() ? 0 : kHasSeatChange));
   if (entry.silent_publishers) write_names(out, *entry.silent_publishers);
   if (entry.footprints) write_footprints(out, *entry.footprints);
   if (!further.empty()) write_further_channels(out, further);
+  if (!entry.seat_change.empty()) out.sized(entry.seat_change);
   return bytes;
 }
 
@@ -219,10 +221,12 @@ Entry decode_entry(ByteView bytes) {
   }
   if (format >= 3) {
     entry.loads = loads::read_load_changes(in);
-    const std::uint64_t flags = in.bounded(kHasSilentPublishers | kHasFootprints | kHasFurtherChannels);
+    const std::uint64_t flags =
+        in.bounded(kHasSilentPublishers | kHasFootprints | kHasFurtherChannels | kHasSeatChange);
     if ((flags & kHasSilentPublishers) != 0) entry.silent_publishers = read_names(in);
     if ((flags & kHasFootprints) != 0) entry.footprints = read_footprints(in);
     if ((flags & kHasFurtherChannels) != 0) read_further_channels(in, entry.channels);
+    if ((flags & kHasSeatChange) != 0) entry.seat_change = read_sized_bytes(in);
   }
   if (!in.done()) throw FormatError("a log entry has bytes after its end");
   return entry;

@@ -62,6 +62,7 @@ struct Entry {
   std::optional<std::vector<std::string>> silent_publishers;
   /// What its batches wrote, for the next broadcaster. Older entries do not say.
   std::optional<std::vector<Footprint>> footprints;
+  Bytes seat_change;  ///< From encode_seat_change, or empty.
 
   /// The version as one channel airs it.
   [[nodiscard]] Commit commit_of(ChannelIndex channel) const;

@@ -8,6 +8,7 @@ void ServerState::apply(const Entry& entry) {
   if (!entry.commit.silent_part) silent_publishers = entry.commit.silent_publishers;
   if (entry.silent_publishers) silent_publishers = *entry.silent_publishers;
   if (entry.controls) controls = *entry.controls;
+  seats.apply(entry.lineage, entry.commit, entry.seat_change, furthest_heard(entry.watermarks()));
   for (const Outcome& outcome : entry.outcomes) {
     if (outcome.remember) retries.remember(*outcome.remember, outcome.receipt);
   }
@@ -34,6 +35,7 @@ Bytes encode_server_state(const ServerState& state) {
   out.varint(state.starts_lineage ? 1 : 0);
   write_controls(out, state.controls);
   state.silence.write(out);
+  if (state.seats.exists()) seats::write_seat_state(out, state.seats);
   return bytes;
 }
 
@@ -49,6 +51,7 @@ ServerState decode_server_state(ByteView bytes) {
   state.controls = read_controls(in);
   if (format >= 5) state.silence = publishers::Silence::read(in);
   if (format < 5) state.silence.inherit(state.controls.publishers);  // A restore may narrow the rights.
+  if (format >= 5 && !in.done()) state.seats = seats::read_seat_state(in);
   return state;
 }
 

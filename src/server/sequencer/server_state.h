@@ -1,6 +1,7 @@
 // The committed state that is not in the store. docs/formats/log.md describes its bytes in a checkpoint.
 #pragma once
 
+#include "server/seats/seat_state.h"
 #include "server/sequencer/retry_table.h"
 
 namespace kestrel::sequencer {
@@ -11,6 +12,7 @@ struct ServerState {
   Controls controls;
   bool starts_lineage = true;  ///< No entry of this lineage has been applied yet.
   publishers::Silence silence;
+  seats::SeatState seats;
 
   void apply(const Entry& entry);
   /// What `silence` becomes by that entry, which need not name the silent publishers yet.

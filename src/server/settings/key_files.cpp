@@ -52,19 +52,21 @@ std::string signing_key_text(const wire::SigningKey& key) {
 RootKey read_root_key(const std::filesystem::path& file) {
   const auto table = config::SettingsTable::load(file);
   table.require_format(kKeyFileFormat);
-  table.allow_only({"format", "feed_id", "last_serial", "root_seed"});
+  table.allow_only({"format", "feed_id", "last_serial", "root_seed", "has_seats"});
   RootKey key;
   key.feed = table.feed_id("feed_id");
   key.last_serial = static_cast<std::uint32_t>(table.integer("last_serial", 1, UINT32_MAX - 1));
   table.hex("root_seed", key.seed);
+  key.has_seats = table.flag("has_seats", false);
   return key;
 }
 
 std::string root_key_text(const RootKey& key) {
   return fmt::format(
       "# The feed's secret root key. Keep it offline: no server needs it.\n"
-      "format = {}\nfeed_id = \"{}\"\nlast_serial = {}\nroot_seed = \"{}\"\n",
-      kKeyFileFormat, config::feed_id_text(key.feed), key.last_serial, to_hex(as_text(key.seed)));
+      "format = {}\nfeed_id = \"{}\"\nlast_serial = {}\nroot_seed = \"{}\"\n{}",
+      kKeyFileFormat, config::feed_id_text(key.feed), key.last_serial, to_hex(as_text(key.seed)),
+      key.has_seats ? "has_seats = true\n" : "");
 }
 
 }  // namespace kestrel::settings

@@ -13,6 +13,7 @@ struct RootKey {
   FeedId feed = 0;
   wire::KeySeed seed{};
   std::uint32_t last_serial = 1;  ///< Of the newest signing key that it has certified.
+  bool has_seats = false;         ///< A rebuild is then encrypted.
 };
 
 /// Refuses one that the feed's root has not certified, whose serial would retire the true key.

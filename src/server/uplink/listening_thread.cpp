@@ -4,6 +4,7 @@
 
 #include "base/config/listen_settings.h"
 #include "base/os/clock.h"
+#include "base/record/keys_channel.h"
 
 namespace kestrel::uplink {
 namespace {
@@ -25,12 +26,16 @@ ListeningThread::ListeningThread(const config::Line& line, Monitors& monitors, U
 }
 
 void ListeningThread::join_channels() {
-  const std::size_t wanted = config::is_multicast(line_.address.host) ? monitors_.channels().size() : 1;
-  while (sockets_.size() < wanted) {
-    const config::Line line = config::channel_line(line_, static_cast<ChannelIndex>(sockets_.size()));
-    sockets_.emplace_back(config::listen_settings(line), wire::is_for_second_port);
+  const auto join = [&](ChannelIndex channel) {
+    sockets_.emplace_back(config::listen_settings(config::channel_line(line_, channel)),
+                          wire::is_for_second_port);
     std::ranges::copy(sockets_.back().descriptors(), std::back_inserter(descriptors_));
-  }
+  };
+  const std::size_t wanted = config::is_multicast(line_.address.host) ? monitors_.channels().size() : 1;
+  for (; joined_ < wanted; ++joined_) join(joined_);
+  if (wanted == 1 || keys_socket_) return;
+  join(kKeysChannel);
+  keys_socket_ = sockets_.size() - 1;
 }
 
 void ListeningThread::run(const std::stop_token& stop) {
@@ -53,7 +58,8 @@ void ListeningThread::run(const std::stop_token& stop) {
         monitors_.receive(datagram, arrival);
       });
       dropped += socket.counters().kernel_drops;
-      if (!warning) warning = socket.silence_warning();
+      const bool may_be_silent = keys_socket_ && &socket == &sockets_[*keys_socket_];
+      if (!warning && !may_be_silent) warning = socket.silence_warning();
     }
     uplinks_.advance(dropped, woke);
     monitors_.advance(woke);

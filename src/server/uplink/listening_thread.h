@@ -25,6 +25,8 @@ class ListeningThread {
   UplinkWatch& uplinks_;
   AwaitedReport& awaited_;
   std::deque<os::LineReceiver> sockets_;  ///< By channel. On unicast, one carries them all.
+  ChannelIndex joined_ = 0;
+  std::optional<std::size_t> keys_socket_;
   std::vector<int> descriptors_;
   std::jthread thread_;
 };

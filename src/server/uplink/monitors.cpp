@@ -3,7 +3,7 @@
 namespace kestrel::uplink {
 
 Monitors::Monitors(const settings::ServerConfig& config, HighestAir& highest, const Listeners& listeners)
-    : on_heard_(listeners.on_heard) {
+    : on_heard_(listeners.on_heard), cipher_(config, highest) {
   const auto on_heard = [this] {
     heard_more_ = channels().size() > 1;
     if (!heard_more_) on_heard_();
@@ -14,7 +14,8 @@ Monitors::Monitors(const settings::ServerConfig& config, HighestAir& highest, co
 
 void Monitors::receive(ByteView datagram, Instant arrival) {
   const ChannelIndex channel = wire::channel_of(datagram).value_or(kRestChannel);
-  if (channels().has(channel)) monitors_[channel].receive(datagram, arrival);
+  const std::optional<ByteView> plain = cipher_.open(datagram);
+  if (plain && channels().has(channel)) monitors_[channel].receive(*plain, arrival);
 }
 
 void Monitors::advance(Instant now) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/uplink/monitor.h"
+#include "server/uplink/monitor_cipher.h"
 
 namespace kestrel::uplink {
 
@@ -18,6 +19,7 @@ class Monitors {
   /// Packets of any others are dropped.
   [[nodiscard]] ChannelSet channels() const { return channels_; }
   void set_channels(ChannelSet channels) { channels_ = channels; }
+  void set_keys(std::span<const cipher::ChannelKey> keys) { cipher_.set_keys(keys); }
 
   /// These two are for one thread alone.
   void receive(ByteView datagram, Instant arrival);
@@ -43,6 +45,7 @@ class Monitors {
 
  private:
   std::function<void()> on_heard_;
+  MonitorCipher cipher_;
   bool heard_more_ = false;
   std::atomic<ChannelSet> channels_ = ChannelSet::only(kRestChannel);
   mutable std::mutex lineage_mutex_;  ///< Keeps a view from mixing two lineages.

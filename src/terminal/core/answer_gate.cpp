@@ -50,7 +50,8 @@ std::optional<Pending> AnswerGate::reception_trouble(const Touched& touched, Ins
     const HeardChannel& channel = *channels_.find(index);
     const bool all_groups = touched.sections[kOtherSection].has(index);
     if (clock_.heard() && channel.is_at(version, all_groups, now)) continue;
-    Pending trouble = channel.reception_trouble(all_groups, now);
+    Pending trouble =
+        channels_.seat().trouble(index, now).value_or(channel.reception_trouble(all_groups, now));
     const std::shared_ptr<const Schema>& schema = channels_.feed().schema();
     if (schema && index < schema->channels.names.size())
       trouble.reason = fmt::format("channel {}: {}", schema->channels.name(index), trouble.reason);

@@ -7,10 +7,12 @@ Pending condition_of(ChannelSet channels, const AnswerGate& gate, Instant now) {
   return gate.hindrance({{channels}}, now).value_or(Pending{Condition::kLive, "live"});
 }
 
-/// Those that reads can touch. A channel that is still being filled says nothing of the terminal's health.
+/// Those that reads can touch. A channel that is still being filled, or that the seat lacks, says nothing of
+/// the terminal's health.
 ChannelSet channels_in_use(const HeardChannels& channels) {
   if (channels.heard().size() == 1 || !channels.feed().schema()) return channels.heard();
-  const ChannelSet routed = channels.router_at(channels.head())->channels_of({}) & channels.heard();
+  const ChannelSet routed =
+      channels.router_at(channels.head())->channels_of({}) & (channels.heard() - channels.seat().unpaid());
   return routed.empty() ? channels.heard() : routed;
 }
 

@@ -12,7 +12,9 @@ constexpr std::size_t kHeldReportsDivisor = 4;
 
 HeardChannels::HeardChannels(const CoreSettings& settings, const Remembered& remembered, Instant now,
                              FeedTime wall)
-    : feed_(settings, remembered, now, wall, *this), key_serial_(remembered.key_serial) {
+    : feed_(settings, remembered, now, wall, *this),
+      seat_(settings, remembered.key_serial),
+      key_serial_(remembered.key_serial) {
   KESTREL_ASSERT(!settings.channels.empty());
   add(settings.channels);
 }
@@ -70,7 +72,10 @@ Duration HeardChannels::longest_cycle(ChannelSet channels) const {
 
 void HeardChannels::receive(ByteView datagram, Instant arrival) {
   if (const std::optional<ChannelIndex> index = wire::channel_of(datagram)) {
-    if (HeardChannel* channel = find(*index)) channel->tuner().receive(datagram, arrival);
+    HeardChannel* channel = find(*index);
+    if (channel == nullptr && !wire::is_seal_of_keys(datagram)) return;
+    const std::optional<ByteView> plain = seat_.open(datagram, arrival);
+    if (plain && channel != nullptr) channel->tuner().receive(*plain, arrival);
     return;
   }
   // It is damaged or of another format, and any channel may need that to explain its silence.
@@ -84,6 +89,11 @@ void HeardChannels::move_on(Instant now) {
 }
 
 void HeardChannels::flush(Instant now) {
+  const ChannelSet unpaid = seat_.unpaid() & heard_;
+  for (const ChannelIndex index : unpaid - std::exchange(dropped_, unpaid)) {
+    by_index_[index]->tuner().flush();
+    by_index_[index]->reset();
+  }
   for (HeardChannel& channel : channels_) channel.tuner().flush();
   move_on(now);
   for (Tuner* tuner : tuners_) tuner->check_gap(now);
@@ -98,6 +108,7 @@ void HeardChannels::retire_keys(Instant now) {
   // A late channel still has reports on their way that were signed before the change.
   if (!key_changed_ || now - *key_changed_ <= CommonVersion::kMostSkew) return;
   key_changed_.reset();
+  seat_.retire_keys_below(key_serial_);
   for (Tuner* tuner : tuners_) tuner->retire_keys_below(key_serial_);
 }
 

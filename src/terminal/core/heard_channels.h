@@ -5,6 +5,7 @@
 
 #include "terminal/core/heard_channel.h"
 #include "terminal/reception/common_version.h"
+#include "terminal/reception/seat_watch.h"
 
 namespace kestrel::core {
 
@@ -40,6 +41,7 @@ class HeardChannels final : FeedListener {
   [[nodiscard]] FollowedFeed& feed() { return feed_; }
   [[nodiscard]] const FollowedFeed& feed() const { return feed_; }
   [[nodiscard]] Pins& pins() { return pins_; }
+  [[nodiscard]] const SeatWatch& seat() const { return seat_; }
 
   /// A datagram of a channel that is not heard is dropped unread.
   void receive(ByteView datagram, Instant arrival);
@@ -65,6 +67,8 @@ class HeardChannels final : FeedListener {
   void retire_keys(Instant now);
 
   FollowedFeed feed_;
+  SeatWatch seat_;
+  ChannelSet dropped_;  ///< Those that the seat lacks, and whose caches have gone.
   Pins pins_;
   ReadsMemory reads_memory_;
   std::uint32_t key_serial_;  ///< The highest that any channel has heard.

@@ -14,13 +14,13 @@ std::shared_ptr<const KeyRouter> SpanningRead::present_router() const {
 }
 
 ChannelSet SpanningRead::presently_barred() const {
-  if (query_.channels.empty()) return {};
+  if (query_.channels.empty()) return channels_.seat().unpaid();
   ChannelSet barred = ChannelSet::every();
   const std::shared_ptr<const Schema> schema = channels_.schema();
   for (const ChannelIndex index : ChannelSet::first(schema ? schema->channels.count() : 0)) {
     if (std::ranges::count(query_.channels, schema->channels.name(index)) > 0) barred.remove(index);
   }
-  return barred;
+  return barred | channels_.seat().unpaid();
 }
 
 void SpanningRead::cut_keys() {

@@ -1,6 +1,7 @@
 // A broadcaster for each of several channels, and a terminal that hears each over a carrier of its own.
 #pragma once
 
+#include "server/seats/air_cipher.h"
 #include "terminal/core/test_rig.h"
 
 namespace kestrel::terminal_testing {
@@ -125,14 +126,15 @@ class ChannelRig {
       .feed = Rig::kFeed, .root_key = wire::public_key_of(root), .cache_bytes = 4'000'000};
   std::unique_ptr<core::TerminalCore> terminal;
   std::array<Carrier, 3> carriers;
+  std::optional<seats::AirCipher> cipher;
   bool commits = true;
   core::Pending pending;
 
- private:
   [[nodiscard]] wire::SigningKey signing_key(std::uint32_t serial) const {
     return wire::certify(root, Rig::kFeed, wire::KeySeed{2, static_cast<std::uint8_t>(serial)}, serial);
   }
 
+ private:
   void tick() {
     std::vector<Command> commands;
     for (const char letter : kLetters) {
@@ -153,6 +155,8 @@ class ChannelRig {
     Carrier& carrier = carriers[channel];
     std::vector<Bytes> datagrams;
     broadcasters_[channel].poll(now, datagrams);
+    if (cipher) cipher->encipher(datagrams);
+    if (cipher) cipher->add_keys({.epoch = epoch_, .lineage = 1}, {channel, 2'000'000}, now, datagrams);
     for (Bytes& datagram : datagrams) {
       if (!std::bernoulli_distribution(carrier.loss)(random_))
         carrier.in_flight.emplace(now + carrier.delay, std::move(datagram));
@@ -172,6 +176,7 @@ class ChannelRig {
     ASSERT_EQ(status().contradictions, 0U);
     for (std::size_t at = 0; at < answer.table.rows(); ++at) {
       if (answer.table.status(at) == KeyStatus::kNotHeard) continue;
+      if (cipher && answer.table.status(at) == KeyStatus::kNotEntitled) continue;
       const std::string name(answer.table.key(at));
       const Row row = row_at(name, answer.version);
       ASSERT_EQ(!row.empty(), answer.table.present(at)) << name;

@@ -1,1 +1,1 @@
-kestrel_part(reception LINKS kestrel_cache)
+kestrel_part(reception LINKS kestrel_cipher kestrel_cache)

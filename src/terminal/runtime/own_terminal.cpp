@@ -80,6 +80,7 @@ class OwnTerminal::Running {
                                             const TerminalOptions& options) {
     state_.channels = config.channels;
     auto sockets = std::make_unique<SocketSource>(config.lines, state_.channels, state_.silence);
+    if (!config.seat_file.empty()) sockets->join_keys();
     buffer_warning_ = sockets->buffer_warning();
     if (!options.wrap_source) return sockets;
     std::unique_ptr<PacketSource> source = options.wrap_source(std::move(sockets));
@@ -100,7 +101,10 @@ class OwnTerminal::Running {
         .channels = config.channels,
         .hears_all = config.hears_all,
         .on_more_channels = [&state = state_](ChannelSet all) { state.channels = all; },
-        .keep = config.keep};
+        .keep = config.keep,
+        .seat = config.read_seat(),
+        .on_learnt = [this](Bytes learnt) { floor_persister_.offer_learnt(std::move(learnt)); },
+        .learnt = folder_.load_learnt()};
     core::Remembered remembered = folder_.load_floor();
     if (trusts_clock) remembered.clock_correction = {};
     const auto cold = [&] {

@@ -24,9 +24,21 @@ void FloorPersister::offer(const core::Remembered& remembered) {
   offered_.notify_one();
 }
 
+void FloorPersister::offer_learnt(Bytes learnt) {
+  const std::lock_guard lock(mutex_);
+  learnt_ = std::move(learnt);
+  offered_.notify_one();
+}
+
 void FloorPersister::run(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  while (offered_.wait(lock, stop, [this] { return floor_.has_value(); })) {
+  while (offered_.wait(lock, stop, [this] { return floor_.has_value() || !learnt_.empty(); })) {
+    if (const Bytes learnt = std::exchange(learnt_, {}); !learnt.empty()) {
+      lock.unlock();
+      folder_.save_learnt(learnt);
+      lock.lock();
+      continue;
+    }
     const core::Remembered floor = floor_.value_or(core::Remembered{});
     lock.unlock();
     if (folder_.save_floor(floor)) {

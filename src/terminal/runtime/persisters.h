@@ -13,6 +13,8 @@ class FloorPersister {
 
   /// Never blocks. Ignored while an earlier floor is being saved: the core asks again.
   void offer(const core::Remembered& remembered);
+  /// The same thread saves what the seat has learnt. This never blocks either, and the latest counts.
+  void offer_learnt(Bytes learnt);
 
  private:
   void run(const std::stop_token& stop);
@@ -22,6 +24,7 @@ class FloorPersister {
   std::mutex mutex_;
   std::condition_variable_any offered_;
   std::optional<core::Remembered> floor_;
+  Bytes learnt_;
   std::jthread thread_;
 };
 

@@ -64,11 +64,11 @@ std::string_view name_of(Readiness readiness) {
 }
 
 std::string_view name_of(Cause cause) {
-  constexpr std::array kNames = {"none",          "tuning_in",   "collecting",  "saving_floor",
-                                 "awaiting_mark", "contended",   "no_signal",   "unknown_format",
-                                 "wrong_key",     "other_feed",  "gap",         "too_old",
-                                 "clock_skew",    "old_lineage", "weak_signal", "no_terminal"};
-  static_assert(kNames.size() == static_cast<std::size_t>(Cause::kNoTerminal) + 1);
+  constexpr std::array kNames = {
+      "none",       "tuning_in",      "collecting",  "saving_floor", "awaiting_mark", "contended",
+      "no_signal",  "unknown_format", "wrong_key",   "other_feed",   "gap",           "too_old",
+      "clock_skew", "old_lineage",    "weak_signal", "no_terminal",  "not_entitled",  "awaiting_key"};
+  static_assert(kNames.size() == static_cast<std::size_t>(Cause::kAwaitingKey) + 1);
   return kNames.at(static_cast<std::size_t>(cause));
 }
 

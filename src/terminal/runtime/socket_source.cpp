@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/config/listen_settings.h"
+#include "base/record/keys_channel.h"
 #include "format/wire/packet.h"
 #include "terminal/runtime/translate.h"
 
@@ -28,6 +29,15 @@ void SocketSource::join(ChannelIndex channel) {
          carriers.back()});
   }
   if (carriers.size() == 2) pairs_[channel].lines = {carriers[0], carriers[1]};
+}
+
+void SocketSource::join_keys() {
+  for (std::size_t number = 0; number < lines_.size(); ++number) {
+    if (!config::is_multicast(lines_[number].address.host)) continue;
+    const config::Line keys = config::channel_line(lines_[number], kKeysChannel);
+    joins_.push_back(
+        {{config::listen_settings(keys), wire::is_for_second_port}, static_cast<std::uint8_t>(number), true});
+  }
 }
 
 void SocketSource::join_added_channels() {
@@ -77,7 +87,8 @@ void SocketSource::drain_each(
       take({datagram, to_boot_time(arrival), join.line}, sink);
     });
     const std::optional<std::string> warning = join.sockets.silence_warning();
-    if (warning && std::ranges::count(warnings, *warning) == 0) warnings.push_back(*warning);
+    if (warning && !join.may_be_silent && std::ranges::count(warnings, *warning) == 0)
+      warnings.push_back(*warning);
   }
   for (auto& [channel, pair] : pairs_) pair.aligner.release(pair.before(sink));
   silence_.set(std::move(warnings));

@@ -20,6 +20,9 @@ class SocketSource final : public PacketSource {
   SocketSource(std::vector<config::TerminalLine> lines, const std::atomic<ChannelSet>& wanted,
                SilenceWarnings& silence);
 
+  /// Also joins each multicast line's group of shared keys. Throws InputError.
+  void join_keys();
+
   void drain(const PacketSink& sink) override { drain_each(&os::LineReceiver::drain, sink); }
   void drain_until(const PacketSink& sink, const std::function<bool()>& stop) override;
   void drain_reports(const PacketSink& sink) override;
@@ -35,6 +38,7 @@ class SocketSource final : public PacketSource {
   struct Join {
     os::LineReceiver sockets;
     std::uint8_t line = 0;
+    bool may_be_silent = false;
   };
 
   /// A channel that two lines carry.

@@ -10,6 +10,7 @@ namespace {
 
 constexpr os::FileFormat kFloorFormat{"version floor", 2};
 constexpr os::FileFormat kCacheFormat{"saved cache", 1};
+constexpr os::FileFormat kLearntFormat{"learnt keys", 1};
 
 Bytes encode(const core::Remembered& remembered) {
   Bytes bytes;
@@ -69,7 +70,8 @@ bool is_at(const os::Descriptor& opened, const std::filesystem::path& path) {
 StateFolder::StateFolder(const std::filesystem::path& folder, FeedId feed)
     : folder_(absolute(folder)),
       floor_file_(folder_ / fmt::format("{:016x}.floor", feed)),
-      cache_file_(folder_ / fmt::format("{:016x}.cache", feed)) {
+      cache_file_(folder_ / fmt::format("{:016x}.cache", feed)),
+      learnt_file_(folder_ / fmt::format("{:016x}.keys", feed)) {
   occupy();
 }
 
@@ -97,6 +99,21 @@ bool StateFolder::save_floor(const core::Remembered& remembered) {
   return attempt("answers are held back until the floor can be saved", [&] {
     occupy();
     os::write_checked_file(floor_file_, kFloorFormat, encode(remembered));
+  });
+}
+
+Bytes StateFolder::load_learnt() {
+  Bytes learnt;
+  attempt("started without the seat's saved keys", [&] {
+    if (exists(learnt_file_)) learnt = os::read_checked_file(learnt_file_, kLearntFormat);
+  });
+  return learnt;
+}
+
+void StateFolder::save_learnt(ByteView learnt) {
+  attempt("the seat's keys were not saved", [&] {
+    occupy();
+    os::write_checked_file(learnt_file_, kLearntFormat, learnt, os::kPrivateFile);
   });
 }
 

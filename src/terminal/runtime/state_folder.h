@@ -1,5 +1,5 @@
-// What a terminal keeps on disk: its version floor and its saved cache. docs/formats/files.md has the
-// formats.
+// What a terminal keeps on disk: its version floor, its saved cache and its seat's changing keys.
+// docs/formats/files.md has the formats.
 #pragma once
 
 #include <map>
@@ -22,6 +22,10 @@ class StateFolder {
   /// Whether it is safely on disk.
   bool save_floor(const core::Remembered& remembered);
 
+  /// What the seat has learnt from the air.
+  Bytes load_learnt();
+  void save_learnt(ByteView learnt);
+
   /// False if the file was damaged. The core then holds a part of it, and has to be thrown away.
   bool restore_cache(core::TerminalCore& core);
   /// `fill` writes the pieces. Only after it returns does this wait for the disk.
@@ -41,6 +45,7 @@ class StateFolder {
   os::Descriptor lock_;
   std::filesystem::path floor_file_;
   std::filesystem::path cache_file_;
+  std::filesystem::path learnt_file_;
   mutable std::mutex mutex_;
   std::map<std::string, std::string> warnings_;
 };

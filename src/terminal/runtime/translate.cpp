@@ -57,6 +57,10 @@ std::pair<Readiness, Cause> classify(const core::Pending& pending) {
       return {Readiness::kStale, Cause::kOldLineage};
     case core::Condition::kWeakSignal:
       return {Readiness::kStale, Cause::kWeakSignal};
+    case core::Condition::kNotEntitled:
+      return {Readiness::kStale, Cause::kNotEntitled};
+    case core::Condition::kAwaitingKey:
+      return {Readiness::kStale, Cause::kAwaitingKey};
     case core::Condition::kAborted:
       static_assert(static_cast<AbortCause>(core::AbortCause::kNewLineage) == AbortCause::kNewLineage);
       throw Aborted(pending.reason, static_cast<AbortCause>(pending.abort_cause));

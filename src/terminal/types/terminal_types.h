@@ -31,6 +31,9 @@ struct CoreSettings {
   bool hears_all = true;  ///< It also hears every other that the feed has or gains.
   std::function<void(ChannelSet)> on_more_channels;  ///< If set, it is then told all that are heard.
   std::vector<std::string> keep;                     ///< The records under these prefixes are evicted last.
+  Bytes seat;                                        ///< The secret part of its seat's file, if it has one.
+  std::function<void(Bytes)> on_learnt;  ///< If set, it is given what the seat has learnt, when that changes.
+  Bytes learnt;                          ///< The last of those, from before this start.
 };
 
 /// What must survive a restart.
@@ -121,7 +124,7 @@ struct CoreAnswer {
   std::vector<KeyRun>
       left_out;  ///< The runs of a prefix that are not heard. With `more`, up to its last key.
   Touched touched;
-  ChannelSet barred;  ///< The channels that the query does not allow.
+  ChannelSet barred;  ///< The channels that the query or the seat does not allow.
 };
 
 enum class Condition : std::uint8_t {
@@ -141,6 +144,8 @@ enum class Condition : std::uint8_t {
   kClockSkew,   ///< The wall clock and the feed disagree by more than two cycles, or the bound exceeds them.
   kOldLineage,  ///< Only a lineage below the terminal's is on air.
   kWeakSignal,  ///< So much is lost that a read cannot be expected to end until the signal improves.
+  kNotEntitled,
+  kAwaitingKey,
   // Final for this read.
   kAborted,  ///< The pin's version is too old or was missed, its old values have left the air, or the lineage
              ///< changed.

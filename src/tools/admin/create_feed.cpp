@@ -11,6 +11,7 @@
 #include "server/sequencer/server_state.h"
 #include "server/settings/key_files.h"
 #include "server/settings/peer_key.h"
+#include "tools/admin/seat_changes.h"
 #include "tools/admin/settings_text.h"
 #include "tools/admin/unfinished_start.h"
 
@@ -27,7 +28,7 @@ class FeedWriter {
     if (feed_.predecessor) {
       succeed(*feed_.predecessor);
     } else {
-      root_ = {Reader(wire::random_seed()).fixed<FeedId>(), wire::random_seed()};
+      root_ = {Reader(wire::random_seed()).fixed<FeedId>(), wire::random_seed(), 1, feed_.encrypted};
       signing_key_ = wire::certify(root_.seed, root_.feed, wire::random_seed(), root_.last_serial);
     }
     feed_.settings.feed = root_.feed;
@@ -36,6 +37,12 @@ class FeedWriter {
       silence_.recall(publisher.id(), publisher.conduct);
     if (feed_.predecessor) silence_.doubt_all(controls_.publishers);
     feed_.settings.root_key = wire::public_key_of(root_.seed);
+    if (root_.has_seats) {
+      seats::SeatChange first = new_seat_change(feed_.settings);
+      first.master = seats_master(root_);
+      first.encrypts = true;
+      seats_ = seats::first_seat_state(first, os::wall_now());
+    }
     if (feed_.tls && !authority_)
       authority_ = cluster::make_authority("Kestrel Feed " + config::feed_id_text(root_.feed));
   }
@@ -65,7 +72,8 @@ class FeedWriter {
       authority_ = read_authority(predecessor.root_file.parent_path());
     lineage_ = cluster::lineage_after(predecessor.above_lineage, os::wall_now());
     signing_key_ = next_signing_key(predecessor.root_file, predecessor.above_serial);
-    root_ = settings::read_root_key(predecessor.root_file);
+    root_ = change_root_key(predecessor.root_file,
+                            [&](settings::RootKey& key) { key.has_seats |= feed_.encrypted; });
     controls_.key_serial = signing_key_.serial;
   }
 
@@ -92,7 +100,8 @@ class FeedWriter {
     os::write_file(config.signing_key_file, as_bytes(settings::signing_key_text(signing_key_)),
                    os::kPrivateFile);
     if (!config.tls) settings::write_peer_key(config.peer_key_file, peer_key_);
-    const Bytes server_state = sequencer::encode_server_state({.controls = controls_, .silence = silence_});
+    const Bytes server_state =
+        sequencer::encode_server_state({.controls = controls_, .silence = silence_, .seats = seats_});
     start_lineage(config, {root_.feed, lineage_, {}, feed_.store, server_state, feed_.loads});
   }
 
@@ -103,6 +112,7 @@ class FeedWriter {
   Lineage lineage_ = cluster::kFirstLineage;
   sequencer::Controls controls_;
   publishers::Silence silence_;
+  seats::SeatState seats_;
   wire::KeySeed peer_key_ = wire::random_seed();
   std::optional<cluster::CertifiedKey> authority_;
 };
@@ -148,14 +158,21 @@ FeedId create_feed(const fs::path& folder, NewFeed feed) {
   }
 }
 
-wire::SigningKey next_signing_key(const fs::path& root_file, std::uint32_t above) {
+settings::RootKey change_root_key(const fs::path& root_file,
+                                  const std::function<void(settings::RootKey&)>& change) {
   // Replacing a link would leave a copy of the secret in its place, and the old serial in the real file.
   const fs::path real_file = fs::weakly_canonical(fs::absolute(root_file));
   // Two at once would give out one serial twice, and could put each other's half-written file in its place.
   const os::Descriptor lock = os::lock_folder(real_file.parent_path());
   settings::RootKey root = settings::read_root_key(root_file);
-  root.last_serial = std::max(root.last_serial, above) + 1;
+  change(root);
   os::write_file(real_file, as_bytes(settings::root_key_text(root)), os::kPrivateFile);
+  return root;
+}
+
+wire::SigningKey next_signing_key(const fs::path& root_file, std::uint32_t above) {
+  const settings::RootKey root = change_root_key(
+      root_file, [&](settings::RootKey& key) { key.last_serial = std::max(key.last_serial, above) + 1; });
   return wire::certify(root.seed, root.feed, wire::random_seed(), root.last_serial);
 }
 

@@ -4,7 +4,7 @@
 #include "server/checkpoint/checkpoint.h"
 #include "server/cluster/certificates.h"
 #include "server/loads/load_state.h"
-#include "server/settings/server_config.h"
+#include "server/settings/key_files.h"
 
 namespace kestrel::admin {
 
@@ -23,6 +23,7 @@ struct NewFeed {
   bool tls = false;
   std::optional<Predecessor> predecessor;
   loads::LoadState loads;
+  bool encrypted = false;
 };
 
 /// Throws InputError unless the folder is missing or empty.
@@ -40,6 +41,9 @@ bool has_authority_beside(const std::filesystem::path& root_file);
 settings::TlsFiles write_certificates(const std::filesystem::path& folder,
                                       const cluster::CertifiedKey& authority, const std::string& host);
 
+/// Rewrites the file with what `change` makes of its key, and gives that.
+settings::RootKey change_root_key(const std::filesystem::path& root_file,
+                                  const std::function<void(settings::RootKey&)>& change);
 /// Certifies the next signing key, with a serial above `above` too. `root_file` records that serial before
 /// the key exists, so that no two keys share one.
 wire::SigningKey next_signing_key(const std::filesystem::path& root_file, std::uint32_t above);

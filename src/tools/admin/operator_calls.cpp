@@ -5,6 +5,7 @@
 #include "base/os/clock.h"
 #include "server/peers/peer_calls.h"
 #include "server/status/server_reports.h"
+#include "tools/admin/seat_changes.h"
 
 namespace kestrel::admin {
 namespace {
@@ -112,6 +113,12 @@ void wait_for_logins(const settings::ServerConfig& config) {
   }
 }
 
+seats::SeatState seats_of(PeerClient& server, bool with_rows) {
+  const Bytes bytes = server.ask(PeerRequest::kSeats, Bytes(with_rows ? 0 : 1), kChangeTimeout);
+  Reader in(bytes);
+  return seats::read_seat_state(in);
+}
+
 }  // namespace
 
 std::string hand_over(const settings::ServerConfig& config, const std::string& successor) {
@@ -167,6 +174,34 @@ void change_publishers(const settings::ServerConfig& config,
     }
   });
   wait_for_logins(config);
+}
+
+seats::SeatState live_seats(const settings::ServerConfig& config) {
+  return call_broadcaster(config, [](PeerClient& server) { return seats_of(server, true); });
+}
+
+seats::SeatState change_seats(const settings::ServerConfig& config,
+                              const std::function<void(const seats::SeatState&, seats::SeatChange&)>& fill) {
+  return call_broadcaster(config, [&](PeerClient& broadcaster) {
+    for (seats::SeatState present = seats_of(broadcaster, true);;) {
+      seats::SeatChange change = new_seat_change(config);
+      change.number = present.changes + 1;
+      fill(present, change);
+      broadcaster.ask(PeerRequest::kChangeSeats, seats::encode_seat_change(change), kChangeTimeout);
+      if (!comes_true([&] { return seats_of(broadcaster, false).changes >= change.number; },
+                      3 * kCallTimeout))
+        throw PeerError("the change has not committed yet: run the command again");
+      present = seats_of(broadcaster, true);
+      if (present.last_change == cipher::name_of(change.seed)) return present;
+    }
+  });
+}
+
+void await_seats(const settings::ServerConfig& config, const seats::SeatState& state) {
+  const std::uint64_t wanted = state.keys_used + state.coming.size() + (state.owes_key ? 1 : 0);
+  while (call_broadcaster(config, [](PeerClient& server) { return seats_of(server, false); }).keys_used <
+         wanted)
+    os::sleep_until(os::local_now() + std::chrono::milliseconds(250));
 }
 
 }  // namespace kestrel::admin

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/record/schema.h"
+#include "server/seats/seat_state.h"
 #include "server/settings/server_config.h"
 
 namespace kestrel::admin {
@@ -27,5 +28,14 @@ publishers::PublisherTable live_publishers(const settings::ServerConfig& config)
 /// first or another server takes over, `change` is called again, perhaps with a table that already has it.
 void change_publishers(const settings::ServerConfig& config,
                        const std::function<void(publishers::PublisherTable&)>& change);
+
+seats::SeatState live_seats(const settings::ServerConfig& config);
+
+/// Commits the change that `fill` makes for the live seats, and gives them as it leaves them. It is called
+/// again if another change comes first or another server takes over, perhaps with seats that already have it.
+seats::SeatState change_seats(const settings::ServerConfig& config,
+                              const std::function<void(const seats::SeatState&, seats::SeatChange&)>& fill);
+/// Returns once every cut-off of that state is in force, unless the servers stop answering.
+void await_seats(const settings::ServerConfig& config, const seats::SeatState& state);
 
 }  // namespace kestrel::admin

@@ -7,6 +7,7 @@
 
 #include "base/config/settings_table.h"
 #include "base/os/channel_group.h"
+#include "base/record/keys_channel.h"
 #include "base/record/text.h"
 #include "format/wire/packet.h"
 
@@ -42,6 +43,7 @@ ChannelSockets::ChannelSockets(os::ListenSettings line, std::uint32_t step, Chan
     : line_(std::move(line)), step_(step), finds_channels_(channels == ChannelSet::every()) {
   for (const ChannelIndex channel : finds_channels_ ? ChannelSet::only(kRestChannel) : channels)
     join(channel);
+  join(kKeysChannel);
   if (const auto& warning = first().buffer_warning()) spdlog::warn("{}", *warning);
 }
 
@@ -60,11 +62,11 @@ void ChannelSockets::drain(const os::UdpReceiver::Handler& handler) {
   for (auto& joined : receivers_) {
     joined.second.drain([&, channel = joined.first](ByteView datagram, Instant arrival) {
       const bool is_own = wire::channel_of(datagram) == channel;
-      if (is_own) heard.add(channel);
+      if (is_own && channel < kMaxChannels) heard.add(channel);
       if (is_own || channel == kRestChannel) handler(datagram, arrival);
     });
   }
-  const auto next = static_cast<ChannelIndex>(receivers_.size());
+  const auto next = static_cast<ChannelIndex>(receivers_.size() - receivers_.count(kKeysChannel));
   if (finds_channels_ && next < kMaxChannels && heard.has(next - 1)) join(next);
 }
 

@@ -18,7 +18,7 @@ ChannelSet chosen_channels(const std::vector<std::string>& wanted,
 class ChannelSockets {
  public:
   /// `line` is channel 0's. Asked for every channel, it joins each one's group once it has heard the one
-  /// before, and so finds how many the feed has. Throws InputError.
+  /// before, and so finds how many the feed has. It always joins the group of shared keys. Throws InputError.
   ChannelSockets(os::ListenSettings line, std::uint32_t step, ChannelSet channels);
 
   void join(ChannelIndex channel);

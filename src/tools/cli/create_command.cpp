@@ -22,6 +22,7 @@ struct Create {
   std::string settings_file;
   bool print_settings = false;
   bool tls = false;
+  bool encrypted = false;
   admin::Predecessor predecessor;
   admin::FeedOptions options;
   MarketFlags market_flags;
@@ -36,6 +37,7 @@ struct Create {
     app.add_option("--popularity", popularity_file, "A CSV file of keys and weights")
         ->check(CLI::ExistingFile);
     app.add_flag("--tls", tls, "Use TLS on loopback too. Off loopback it is always used");
+    app.add_flag("--encrypted", encrypted, "Encrypt the air, so that only terminals with a seat can read it");
     auto* file = app.add_option("--config", settings_file, "A settings file, in place of the options below");
     file->check(CLI::ExistingFile);
     app.add_flag("--print-config", print_settings, "Print a commented settings file to start from, and stop")
@@ -112,9 +114,11 @@ struct Create {
     admin::NewFeed feed{text, settings, initial_store(settings.air.settings, loads), std::nullopt,
                         tls || !settings.on_loopback()};
     feed.loads = std::move(loads);
+    feed.encrypted = encrypted;
     if (!popularity_file.empty()) feed.popularity_file = popularity_file;
     if (!predecessor.root_file.empty()) {
       feed.predecessor = predecessor;
+      feed.encrypted = encrypted || settings::read_root_key(predecessor.root_file).has_seats;
       feed.tls = feed.tls || admin::has_authority_beside(predecessor.root_file);
     }
     const std::size_t records = feed.store.record_count();
@@ -152,6 +156,8 @@ struct Create {
       fmt::print("Channel {} has {} records, at {}\n", channels.name(channel),
                  feed.store[channel].record_count(), feed.settings.air.line_of(channel).address.to_string());
     }
+    if (feed.encrypted)
+      fmt::print("The air is encrypted. No terminal reads it until `kestrel seats apply` lists its seat\n");
     if (feed.predecessor) fmt::print("Stop the old servers first. These retire their signing key\n");
     if (!feed.settings.air.multicast) {
       fmt::print("Writes are refused until the air comes back to {}, as through `kestrel relay`\n",

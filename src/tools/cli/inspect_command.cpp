@@ -7,6 +7,7 @@
 #include "base/config/terminal_config.h"
 #include "base/os/clock.h"
 #include "base/os/stop_signal.h"
+#include "base/record/keys_channel.h"
 #include "tools/cli/channel_sockets.h"
 #include "tools/cli/subcommand.h"
 #include "tools/inspect/current_reader.h"
@@ -53,6 +54,7 @@ struct InspectOptions {
   std::filesystem::path config_file;
   std::filesystem::path from;
   std::filesystem::path record;
+  std::filesystem::path seat_file;
   std::vector<std::string> channels;
   std::size_t line = 1;
   double length = 0;
@@ -70,6 +72,7 @@ struct InspectOptions {
         ->check(CLI::PositiveNumber)
         ->needs(live);
     app.add_option("--record", record, "Also save the air in this file")->needs(live);
+    app.add_option("--seat", seat_file, "A seat's file, for a recording of encrypted air")->excludes(live);
     app.add_option("--channels", channels,
                    "Measure only these, with commas between. A recording has only their numbers")
         ->delimiter(',');
@@ -89,7 +92,7 @@ struct InspectOptions {
     Surveys surveys;
     for (const ChannelIndex channel : chosen) {
       receiver.join(channel);
-      surveys.emplace(channel, std::make_unique<inspect::CurrentReader>(source, channel));
+      surveys.emplace(channel, std::make_unique<inspect::CurrentReader>(source, channel, config.read_seat()));
     }
     std::optional<inspect::RecordingWriter> recording;
     if (!record.empty()) recording.emplace(record, source);
@@ -99,6 +102,9 @@ struct InspectOptions {
   }
 
   [[nodiscard]] Surveys survey_recorded() const {
+    const Bytes seat =
+        config::TerminalConfig{.feed = inspect::RecordingReader(from).source().feed, .seat_file = seat_file}
+            .read_seat();
     ChannelSet chosen = chosen_channels(channels, {});
     if (chosen.empty()) {
       inspect::RecordingReader(from).play([&](ByteView datagram, Instant /*arrival*/) {
@@ -109,11 +115,13 @@ struct InspectOptions {
     }
     Surveys surveys;
     for (const ChannelIndex channel : chosen) {
-      inspect::AirSurvey survey = inspect::survey_recording(from, channel);
+      inspect::AirSurvey survey = inspect::survey_recording(from, channel, seat);
       // Stray packets may claim any channel.
       if (survey.reception().blocks > 0 || !channels.empty()) surveys.emplace(channel, std::move(survey));
     }
-    if (surveys.empty()) surveys.emplace(kRestChannel, inspect::survey_recording(from));
+    if (surveys.empty())
+      surveys.emplace(kRestChannel,
+                      inspect::survey_recording(from, chosen.empty() ? kRestChannel : *chosen.begin(), seat));
     return surveys;
   }
 
@@ -134,9 +142,11 @@ struct InspectOptions {
       });
       for (const auto& [arrival, datagram] : heard) {
         latest = arrival;
-        const auto survey = surveys.find(wire::channel_of(datagram).value_or(surveys.begin()->first));
-        if (survey == surveys.end()) continue;
-        survey->second.add(datagram, arrival);
+        const ChannelIndex own = wire::channel_of(datagram).value_or(surveys.begin()->first);
+        if (own != kKeysChannel && !surveys.contains(own)) continue;
+        for (auto& [channel, survey] : surveys) {
+          if (own == channel || own == kKeysChannel) survey.add(datagram, arrival);
+        }
         if (recording) recording->add(datagram, arrival);
       }
     }

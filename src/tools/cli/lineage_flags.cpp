@@ -29,6 +29,10 @@ void LineageFlags::declare(CLI::App& app) {
       ->allow_extra_args(false);
 }
 
+void LineageFlags::declare_seats(CLI::App& app) {
+  app.add_option("--seats", seat_list_, "The current list of seats, if the feed has any");
+}
+
 std::string LineageFlags::settle_credentials(const settings::ServerConfig& config,
                                              checkpoint::Checkpoint& state) const {
   const admin::SettledPublishers settled = admin::settle_credentials(config, state, publishers_);

@@ -24,7 +24,12 @@ class LineageFlags {
   /// lines that say who is left and who is not. Throws InputError if they had to be named.
   std::string settle_credentials(const settings::ServerConfig& config, checkpoint::Checkpoint& state) const;
 
+  /// For the commands that may lose changes.
+  void declare_seats(CLI::App& app);
+  [[nodiscard]] const std::filesystem::path& seat_list() const { return seat_list_; }
+
  private:
+  std::filesystem::path seat_list_;
   std::optional<std::vector<std::string>> publishers_;
   std::filesystem::path root_file_;
   peers::AirRank heard_;

@@ -8,6 +8,7 @@
 #include "tools/admin/data_folder.h"
 #include "tools/admin/restore.h"
 #include "tools/admin/salvage.h"
+#include "tools/admin/seat_changes.h"
 #include "tools/cli/lineage_flags.h"
 #include "tools/cli/subcommand.h"
 
@@ -84,6 +85,7 @@ struct Recover {
     app.add_option("--accept-loss-after", accepted,
                    "Go ahead, from the version that a run without this names");
     flags.declare(app);
+    flags.declare_seats(app);
   }
 
   [[nodiscard]] int run() const {
@@ -106,8 +108,9 @@ struct Recover {
     }
     admin::Restoration restoration(config, flags.confirmed_off());
     const std::string publishers = flags.settle_credentials(config, found.state);
+    const std::string seats = admin::restore_seats(config, flags.seat_list(), nullptr, found.state);
     const Lineage lineage = restoration.begin(std::move(found.state), flags.heard(config, file));
-    fmt::print("Recovered as lineage {}.\n{}", lineage, publishers);
+    fmt::print("Recovered as lineage {}.\n{}{}", lineage, publishers, seats);
     fmt::print("{}", restoration.finish(lineage));
     return 0;
   }

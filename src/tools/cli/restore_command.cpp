@@ -5,6 +5,7 @@
 #include "tools/admin/data_folder.h"
 #include "tools/admin/restore.h"
 #include "tools/admin/restored_credentials.h"
+#include "tools/admin/seat_changes.h"
 #include "tools/cli/lineage_flags.h"
 #include "tools/cli/subcommand.h"
 
@@ -22,6 +23,7 @@ struct Restore {
     app.add_option("--config", config_file, "The server.toml of the server on this machine")->required();
     app.add_option("backup", backup_file, "A file that `kestrel backup` wrote")->required();
     flags.declare(app);
+    flags.declare_seats(app);
     app.add_flag("--rehearsal", rehearsal, "Restore another feed's backup, under this feed's id and keys");
     app.add_flag("--dry-run", dry_run, "Say what each server would give up, and change nothing");
     app.footer("It acts at once on every server that runs. All updates after the backup are discarded.");
@@ -40,8 +42,12 @@ struct Restore {
           "its `last_serial` as --key-serial");
     }
     admin::Restoration restoration(config, flags.confirmed_off());
-    if (const auto present = restoration.present_state()) admin::keep_revocations(*present, backup);
-    const std::string accepted = rehearsal ? "" : flags.settle_credentials(config, backup);
+    std::optional<checkpoint::Checkpoint> present = restoration.present_state();
+    if (present) admin::keep_revocations(*present, backup);
+    std::string accepted =
+        admin::restore_seats(config, flags.seat_list(), present ? &*present : nullptr, backup);
+    present.reset();
+    if (!rehearsal) accepted += flags.settle_credentials(config, backup);
     const std::string held =
         fmt::format("{} records at version {}", backup.store.record_count(), backup.store.version());
     fmt::print("{}", restoration.describe());

@@ -83,12 +83,15 @@ struct Reception {
   std::uint64_t blocks_repaired = 0;
   std::uint64_t blocks_lost = 0;
   std::uint64_t bad_signatures = 0;  ///< Not those that only came before their key's certificate.
+  std::uint64_t enciphered = 0;      ///< Packets whose key it lacked. They are not among the others.
 };
 
 class AirReader {
  public:
   virtual ~AirReader() = default;
 
+  /// For a seal of keys that is no part of this channel.
+  virtual void take_shared_keys(ByteView /*datagram*/) {}
   /// Gives the block that this datagram completes.
   virtual std::optional<BlockAired> receive(ByteView datagram, Instant arrival) = 0;
   [[nodiscard]] virtual Reception reception() const = 0;

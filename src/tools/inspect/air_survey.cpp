@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/record/keys_channel.h"
 #include "format/wire/packet.h"
 #include "tools/inspect/current_reader.h"
 #include "tools/inspect/released_reader.h"
@@ -11,25 +12,27 @@ namespace {
 
 constexpr std::size_t kRecentParts = 20'000;
 
-AirSurvey survey_as(std::uint8_t format, const std::filesystem::path& file, std::uint8_t channel) {
+AirSurvey survey_as(std::uint8_t format, const std::filesystem::path& file, std::uint8_t channel,
+                    ByteView seat) {
   RecordingReader recording(file);
-  std::unique_ptr<AirReader> reader = std::make_unique<CurrentReader>(recording.source(), channel);
+  std::unique_ptr<AirReader> reader = std::make_unique<CurrentReader>(recording.source(), channel, seat);
   if (format != wire::kAirFormat)
     reader = std::make_unique<released::BlockReader>(recording.source(), format);
   AirSurvey survey(std::move(reader));
   recording.play([&](ByteView datagram, Instant arrival) {
-    if (wire::channel_of(datagram).value_or(channel) == channel) survey.add(datagram, arrival);
+    const std::uint8_t own = wire::channel_of(datagram).value_or(channel);
+    if (own == channel || own == kKeysChannel) survey.add(datagram, arrival);
   });
   return survey;
 }
 
 }  // namespace
 
-AirSurvey survey_recording(const std::filesystem::path& file, std::uint8_t channel) {
+AirSurvey survey_recording(const std::filesystem::path& file, std::uint8_t channel, ByteView seat) {
   std::optional<AirSurvey> best;
   for (std::uint8_t format = wire::kAirFormat; format > 0 && (!best || best->reception().unknown_format > 0);
        --format) {
-    AirSurvey survey = survey_as(format, file, channel);
+    AirSurvey survey = survey_as(format, file, channel, seat);
     if (!best || survey.reception().unknown_format < best->reception().unknown_format)
       best.emplace(std::move(survey));
   }
@@ -37,6 +40,7 @@ AirSurvey survey_recording(const std::filesystem::path& file, std::uint8_t chann
 }
 
 void AirSurvey::add(ByteView datagram, Instant arrival) {
+  if (wire::channel_of(datagram) == kKeysChannel) return reader_->take_shared_keys(datagram);
   count_rate(wire::air_bytes(datagram), arrival);
   if (const std::optional<BlockAired> block = reader_->receive(datagram, arrival))
     count_block(*block, arrival);

@@ -49,6 +49,6 @@ class AirSurvey {
 
 /// A recording holds whatever was on the line, so its format is the one that has more of the feed's blocks.
 /// Throws FormatError.
-AirSurvey survey_recording(const std::filesystem::path& file, std::uint8_t channel = 0);
+AirSurvey survey_recording(const std::filesystem::path& file, std::uint8_t channel = 0, ByteView seat = {});
 
 }  // namespace kestrel::inspect

@@ -82,6 +82,16 @@ AirUse read_use(Reader& payload) {
 }  // namespace
 
 std::optional<BlockAired> CurrentReader::receive(ByteView datagram, Instant arrival) {
+  const std::optional<ByteView> plain = keyring_.open(datagram);
+  if (wire::is_seal_of_keys(datagram)) {
+    unaccounted_["seats"] += static_cast<std::int64_t>(wire::air_bytes(datagram));
+  } else if (!plain) {
+    ++enciphered_;
+  } else if (plain->size() < datagram.size()) {
+    unaccounted_["cipher"] += wire::kCipherBytes;
+  }
+  if (!plain) return std::nullopt;
+  datagram = *plain;
   std::optional<BlockAired> aired;
   const std::optional<wire::AirPacket> packet = wire::peek_packet(datagram);
   if (const auto use = packet && packet->channel == 0 ? use_by_flow(packet->id.flow) : std::nullopt) {
@@ -117,7 +127,8 @@ Reception CurrentReader::reception() const {
           .blocks = counters.blocks,
           .blocks_repaired = counters.blocks_repaired,
           .blocks_lost = counters.blocks_lost,
-          .bad_signatures = counters.bad_signature};
+          .bad_signatures = counters.bad_signature,
+          .enciphered = enciphered_};
 }
 
 }  // namespace kestrel::inspect

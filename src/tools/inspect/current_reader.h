@@ -1,6 +1,7 @@
 // Reads the air that this release sends, with the receiver that terminals use.
 #pragma once
 
+#include "format/cipher/keyring.h"
 #include "format/repair/air_receiver.h"
 #include "tools/inspect/air_reader.h"
 
@@ -8,13 +9,17 @@ namespace kestrel::inspect {
 
 class CurrentReader final : public AirReader {
  public:
-  explicit CurrentReader(const AirSource& source, std::uint8_t channel = 0)
-      : receiver_(source.feed, source.root_key, 0, {}, channel) {}
+  explicit CurrentReader(const AirSource& source, std::uint8_t channel = 0, ByteView seat = {})
+      : keyring_(source.feed, source.root_key, seat),
+        receiver_(source.feed, source.root_key, 0, {}, channel) {}
 
   std::optional<BlockAired> receive(ByteView datagram, Instant arrival) override;
+  void take_shared_keys(ByteView datagram) override { keyring_.open(datagram); }
   [[nodiscard]] Reception reception() const override;
 
  private:
+  cipher::Keyring keyring_;
+  std::uint64_t enciphered_ = 0;
   repair::AirReceiver receiver_;
   /// By use, the bytes of seals and their spares that no block has counted yet.
   std::map<std::string_view, std::int64_t> unaccounted_;

@@ -158,6 +158,7 @@ std::string survey_as_text(const AirSurvey& survey) {
 }
 
 std::string explain_silence(const Reception& counters) {
+  if (counters.enciphered > 0) return "the air is encrypted, and no seat has given its key";
   if (counters.packets == 0) return "no packets arrived: check the group, the interface and the sender";
   if (counters.bad_signatures > 0) return "the air is not signed under this feed's root key";
   if (counters.unknown_format > 0) return "the air has a format that this release does not know";

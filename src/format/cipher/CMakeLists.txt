@@ -1,0 +1,1 @@
+kestrel_part(cipher LINKS kestrel_wire PACKAGES libsodium libcrypto)

@@ -1,0 +1,1 @@
+kestrel_part(seats LINKS kestrel_cipher)

@@ -1,0 +1,54 @@
+// Shares one carrier's air for keys among the carousels. It owns no socket or clock.
+#pragma once
+
+#include <map>
+
+#include "server/seats/carousel.h"
+
+namespace kestrel::seats {
+
+/// All the carousels of one revision.
+struct KeyPlan {
+  struct Part {
+    cipher::Name name = 0;  ///< The same in the next revision, so that a stream keeps its place.
+    Carousel carousel;
+    double share = 0;
+    Duration least_turn{};  ///< A short carousel then rests, and leaves its share to the others.
+  };
+
+  /// It walks the table several times.
+  explicit KeyPlan(const SeatState& state);
+
+  std::vector<Part> parts;
+  double rate = 0;  ///< In bytes a second.
+};
+
+/// About how long it takes to air every seat's package once, while no key is coming.
+Duration turn_of_all_seats(const SeatState& state);
+
+class KeyStream {
+ public:
+  /// `start`, from 0 to 1, is where it begins each carousel. Senders that follow each other quickly must not
+  /// all begin at one place.
+  explicit KeyStream(double start = 0) : start_(start) {}
+
+  /// The packet that `seal` makes of the next frame, if one is due. A frame has at most `room` bytes, and the
+  /// stream at most `most_rate` bytes a second.
+  std::optional<Bytes> take(const KeyPlan& plan, std::size_t room, double most_rate, Instant now,
+                            const std::function<Bytes(ByteView)>& seal);
+
+ private:
+  struct Place {
+    std::size_t next = 0;
+    double served = 0;  ///< Its bytes over its share. The least goes next.
+    Instant turn_began;
+    Instant rests_until;
+  };
+
+  double start_;
+  std::map<cipher::Name, Place> places_;
+  double clock_ = 0;  ///< What the last one had been served. None saves turns up.
+  Instant due_;
+};
+
+}  // namespace kestrel::seats

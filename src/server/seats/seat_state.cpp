@@ -1,0 +1,185 @@
+#include "server/seats/seat_state.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "format/cipher/keyring.h"
+
+namespace kestrel::seats {
+namespace {
+
+/// A longer time between two heard versions is an outage.
+constexpr Duration kLongestHeardGap = std::chrono::milliseconds(500);
+/// However many seats are barred, a key's carousel turns about this often before the key is used.
+constexpr double kLeastTurns = 3;
+constexpr double kAirBytesOfBarredSeat = 50;
+
+/// Applies one entry.
+class SeatStep {
+ public:
+  SeatStep(SeatState& state, Lineage lineage, const Commit& commit)
+      : state_(state), lineage_(lineage), commit_(commit) {}
+
+  void take(const SeatChange& change) {
+    if (change.number != state_.changes + 1 || (!state_.exists() && !change.master)) return;
+    state_.seed = cipher::derive(state_.seed, "change", 0, change.seed);
+    if (!state_.exists()) {
+      state_.master = change.master.value();
+      state_.week = {1, draw()};
+      state_.next_week = {2, draw()};
+    }
+    state_.changes = change.number;
+    state_.last_change = cipher::name_of(change.seed);
+    state_.key_rate = change.key_rate;
+    revise_rows(change.grants);
+    if (change.encrypts && !state_.is_encrypting()) state_.owes_key = true;
+  }
+
+  void pass_time(Version heard) {
+    if (day() != state_.today) revise_rows({});
+    if (heard != state_.heard) {
+      const Duration span = std::clamp(commit_.reading() - state_.heard_at, Duration(), kLongestHeardGap);
+      state_.heard = heard;
+      state_.heard_at = commit_.reading();
+      state_.week_age += span;
+      for (ComingKey& key : state_.coming) {
+        key.aired += span;
+        key.air_owed -= std::min(key.air_owed, span / std::ssize(state_.coming));
+      }
+    }
+    if (!state_.coming.empty() && state_.coming.front().is_due()) use_first_coming();
+    const bool week_is_over = state_.week_age >= kWeek;
+    if (week_is_over && state_.current && state_.coming.empty()) state_.owes_key = true;
+    if (state_.owes_key && state_.coming.size() < kMostComingKeys &&
+        (state_.coming.empty() || state_.coming.back().aired >= kLeastKeyGap))
+      announce(week_is_over ? state_.next_week : state_.week);
+  }
+
+  void use_first_coming() {
+    const AirKey key = state_.coming.front().key;
+    state_.coming.erase(state_.coming.begin());
+    state_.previous = std::exchange(state_.current, key);
+    ++state_.keys_used;
+    ++state_.revision;
+    if (key.week == state_.week) return;
+    state_.week = key.week;
+    state_.next_week = {key.week.number + 1, draw()};
+    state_.week_age = {};
+  }
+
+ private:
+  [[nodiscard]] Day day() const {
+    return static_cast<Day>(commit_.reading().time_since_epoch() / std::chrono::days(1));
+  }
+
+  /// Two histories that fork from one state draw different secrets.
+  Secret draw() {
+    Bytes entry;
+    Writer(entry).fixed(commit_.version);
+    Writer(entry).fixed(commit_.time.time_since_epoch().count());
+    state_.seed = cipher::derive(state_.seed, "seed", lineage_, entry);
+    return cipher::derive(state_.seed, "draw");
+  }
+
+  void revise(SeatRow& row, const Grant& grant) {
+    const ChannelSet before = row.grant.package_on(state_.today);
+    const ChannelSet after = grant.package_on(day());
+    row.grant = grant;
+    if (!before.covers(after)) row.gained_at = state_.revision;
+    if (after.covers(before)) return;
+    row.barred_through = state_.next_week.number;
+    state_.owes_key = state_.is_encrypting();
+  }
+
+  /// Takes the table to this entry's day too.
+  void revise_rows(std::span<const Grant> grants) {
+    ++state_.revision;
+    std::span<const SeatRow> old = state_.rows();
+    std::vector<SeatRow> rows;
+    rows.reserve(old.size() + grants.size());
+    while (!old.empty() || !grants.empty()) {
+      const Seat seat = std::min(old.empty() ? UINT32_MAX : old.front().grant.seat,
+                                 grants.empty() ? UINT32_MAX : grants.front().seat);
+      const bool is_known = !old.empty() && old.front().grant.seat == seat;
+      const bool is_granted = !grants.empty() && grants.front().seat == seat;
+      SeatRow& row = rows.emplace_back(is_known ? old.front() : SeatRow());
+      revise(row, is_granted ? grants.front() : old.front().grant);
+      old = old.subspan(is_known ? 1 : 0);
+      grants = grants.subspan(is_granted ? 1 : 0);
+    }
+    state_.table = std::make_shared<const std::vector<SeatRow>>(std::move(rows));
+    state_.today = day();
+  }
+
+  [[nodiscard]] bool is_tag_taken(const AirKey& key) const {
+    return std::ranges::any_of(state_.channel_keys(), [tag = cipher::tag_of(key.name())](const auto& other) {
+      return cipher::tag_of(other.name) == tag;
+    });
+  }
+
+  void announce(const Week& week) {
+    AirKey key{week, draw()};
+    while (is_tag_taken(key)) key.common = draw();
+    const auto barred = std::ranges::count_if(
+        state_.rows(), [&](const SeatRow& row) { return row.barred_through >= week.number; });
+    const double turn =
+        static_cast<double>(barred) * kAirBytesOfBarredSeat / (state_.key_rate * kComingShare);
+    state_.coming.push_back({.key = key, .air_owed = from_seconds(kLeastTurns * turn)});
+    state_.owes_key = false;
+    ++state_.revision;
+  }
+
+  SeatState& state_;
+  Lineage lineage_;
+  const Commit& commit_;
+};
+
+}  // namespace
+
+void SeatState::apply(Lineage lineage, const Commit& commit, ByteView change, Version furthest_heard) {
+  SeatStep step(*this, lineage, commit);
+  if (!change.empty()) step.take(decode_seat_change(change));
+  if (exists()) step.pass_time(furthest_heard);
+}
+
+SeatState first_seat_state(SeatChange change, FeedTime now) {
+  SeatState state;
+  const Commit commit{.time = now};
+  SeatStep step(state, 0, commit);
+  change.number = 1;
+  step.take(change);
+  step.pass_time(0);
+  if (change.encrypts) step.use_first_coming();
+  return state;
+}
+
+ChannelSet SeatState::package_of(Seat seat) const {
+  const std::span<const SeatRow> all = rows();
+  const auto row =
+      std::ranges::lower_bound(all, seat, {}, [](const SeatRow& each) { return each.grant.seat; });
+  return row != all.end() && row->grant.seat == seat ? row->grant.package_on(today) : ChannelSet();
+}
+
+std::vector<cipher::ChannelKey> SeatState::channel_keys() const {
+  std::vector<cipher::ChannelKey> keys;
+  const auto add = [&](const AirKey& key) {
+    const cipher::Name name = key.name();
+    for (const ChannelIndex channel : ChannelSet::every())
+      keys.push_back({name, channel, key.of_channel(channel)});
+  };
+  if (previous) add(*previous);
+  for (const ComingKey& each : coming) add(each.key);
+  if (current) add(*current);
+  return keys;
+}
+
+Bytes SeatState::issue(Seat seat) const {
+  cipher::LearntSecrets first{.package = package_of(seat)};
+  for (const ChannelIndex channel : first.package) {
+    for (const Week& each : {week, next_week})
+      first.weeks[each.name()].slots[channel] = each.of_channel(channel);
+  }
+  return cipher::write_seat({master, seat}, first);
+}
+
+}  // namespace kestrel::seats

@@ -1,0 +1,84 @@
+// The committed seats and keys. They are a function of the log, so every server has the same.
+#pragma once
+
+#include "base/record/commit.h"
+#include "format/cipher/packet_cipher.h"
+#include "server/seats/key_schedule.h"
+#include "server/seats/seat_change.h"
+
+namespace kestrel::seats {
+
+/// These three count only the time in which the air is heard, so no outage or jump of a clock hurries them.
+inline constexpr Duration kWeek = std::chrono::weeks(1);
+inline constexpr Duration kKeyNotice = std::chrono::seconds(20);
+/// Cut-offs that follow each other more closely share a key.
+inline constexpr Duration kLeastKeyGap = std::chrono::seconds(7);
+inline constexpr std::size_t kMostComingKeys = 3;
+/// Of the keys' air, for all the coming keys together.
+inline constexpr double kComingShare = 0.5;
+
+struct SeatRow {
+  Grant grant;
+  /// It has lost a channel whose secrets it may hold up to this week, so it gets no common secret until then.
+  std::uint32_t barred_through = 0;
+  std::uint64_t gained_at = 0;  ///< The revision at which it last gained a channel.
+
+  bool operator==(const SeatRow&) const = default;
+};
+
+struct ComingKey {
+  AirKey key;
+  Duration aired{};
+  Duration air_owed{};  ///< Until its carousel has turned often enough, if it were the only one coming.
+
+  [[nodiscard]] bool is_due() const { return aired >= kKeyNotice && air_owed == Duration(); }
+};
+
+/// It is cheap to copy.
+struct SeatState {
+  std::uint64_t changes = 0;     ///< While there is none the feed has no seats, and the rest means nothing.
+  cipher::Name last_change = 0;  ///< The name of its seed.
+  std::uint64_t revision = 0;    ///< Rises whenever anything changes but the times.
+  Secret master{};
+  Secret seed{};
+  std::uint32_t key_rate = kMostKeyRate;
+  /// In the order of their seats. One that is cut off stays, so that the operator sees that its number is
+  /// taken.
+  std::shared_ptr<const std::vector<SeatRow>> table;
+  Day today = 0;
+  Week week;
+  Week next_week;
+  std::optional<AirKey> previous;  ///< Its packets may still be on their way to the monitors.
+  std::optional<AirKey> current;   ///< Without one, the air is clear.
+  std::vector<ComingKey> coming;
+  bool owes_key = false;
+  std::uint64_t keys_used = 0;  ///< With the current one.
+
+  Duration week_age{};
+  Version heard = 0;
+  FeedTime heard_at;
+
+  /// Call for every entry, with its change if it has one, and the furthest version that it knows was heard.
+  /// Throws FormatError.
+  void apply(Lineage lineage, const Commit& commit, ByteView change, Version furthest_heard);
+
+  [[nodiscard]] bool exists() const { return changes > 0; }
+  [[nodiscard]] bool is_encrypting() const { return current || !is_settled(); }
+  /// Whether every cut-off so far is in force.
+  [[nodiscard]] bool is_settled() const { return coming.empty() && !owes_key; }
+  [[nodiscard]] std::span<const SeatRow> rows() const { return table ? *table : std::span<const SeatRow>(); }
+  [[nodiscard]] ChannelSet package_of(Seat seat) const;
+  /// Of the previous, current and coming keys.
+  [[nodiscard]] std::vector<cipher::ChannelKey> channel_keys() const;
+  /// The secret part of its file, with the weekly secrets of the channels that it has now.
+  [[nodiscard]] Bytes issue(Seat seat) const;
+};
+
+/// For a new history: a first change, whose key is in use from the start if it encrypts.
+SeatState first_seat_state(SeatChange change, FeedTime now);
+
+void write_seat_state(Writer& out, const SeatState& state);
+/// Throws FormatError.
+SeatState read_seat_state(Reader& in);
+
+}  // namespace kestrel::seats

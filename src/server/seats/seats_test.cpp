@@ -1,0 +1,297 @@
+// The committed seats, their air and their terminals' keyrings together, in simulated time.
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "format/cipher/keyring.h"
+#include "format/wire/last_second.h"
+#include "server/seats/air_cipher.h"
+
+namespace kestrel::seats {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr ChannelSet kNone;
+constexpr ChannelSet kCheap = ChannelSet::first(1);
+constexpr ChannelSet kBoth = ChannelSet::first(2);
+
+class Seats : public testing::Test {
+ protected:
+  static constexpr FeedId kFeed = 5;
+  static constexpr wire::KeySeed kRoot{1};
+
+  struct Dish {
+    Bytes file;
+    cipher::Keyring keyring{kFeed, wire::public_key_of(kRoot), file};
+    double loss = 0.01;
+    Bytes saved;
+  };
+
+  Seats() { take_over(); }
+
+  /// By a server that has loaded a checkpoint.
+  void take_over() {
+    Bytes bytes;
+    Writer out(bytes);
+    write_seat_state(out, state_);
+    Reader in(bytes);
+    state_ = read_seat_state(in);
+    sender_ = std::make_unique<AirCipher>(
+        kFeed, wire::certify(signing_root_, kFeed, wire::KeySeed{2, signing_root_[0]}, 1), packet_bytes_);
+    sender_->follow(state_);
+  }
+
+  void commit(ByteView change = {}) {
+    const std::uint64_t before = state_.revision;
+    ++commit_.version;
+    if (on_air_) heard_ = commit_.version;
+    state_.apply(lineage_, commit_, change, heard_);
+    if (state_.revision != before) sender_->follow(state_);
+  }
+
+  void grant(std::vector<Grant> grants) {
+    commit(encode_seat_change({.number = state_.changes + 1, .grants = std::move(grants)}));
+  }
+
+  Dish& install(Seat seat) { return dishes_.insert_or_assign(seat, Dish{state_.issue(seat)}).first->second; }
+
+  void step() {
+    constexpr Duration kStep = 25ms;
+    now_ += kStep;
+    commit_.time += kStep;
+    commit();
+    std::vector<Bytes> datagrams;
+    if (on_air_) sender_->add_keys({.lineage = lineage_}, {0, 40'000'000}, now_, datagrams);
+    for (const Bytes& datagram : datagrams) {
+      EXPECT_LE(wire::air_bytes(datagram), packet_bytes_);
+      last_second_.add(now_, wire::air_bytes(datagram));
+      EXPECT_LE(last_second_.bytes(now_), 50'000U);
+      recording_.push_back(datagram);
+      for (auto& [seat, dish] : dishes_) {
+        if (!std::bernoulli_distribution(dish.loss)(random_)) dish.keyring.open(datagram);
+        if (std::optional<Bytes> news = dish.keyring.take_news()) dish.saved = *news;
+      }
+    }
+  }
+
+  /// All the while, those seats must read just those channels.
+  void run(Duration span, const std::map<Seat, ChannelSet>& steady = {}) {
+    for (const Instant end = now_ + span; now_ < end; step()) {
+      for (const auto& [seat, channels] : steady) ASSERT_EQ(reads(seat).bits(), channels.bits()) << seat;
+    }
+  }
+
+  /// As if nothing had changed, and no dish had listened, meanwhile.
+  void skip(Duration span) {
+    commit_.time += span;
+    state_.week_age += span;
+  }
+
+  ChannelSet reads(const std::function<std::optional<ByteView>(ByteView)>& open) {
+    ChannelSet channels;
+    for (const ChannelIndex channel : kBoth) {
+      const Bytes plain = wire::write_packet({{}, Bytes(20), channel});
+      Bytes datagram = plain;
+      sender_->encipher({&datagram, 1});
+      if (std::ranges::equal(open(datagram).value_or(ByteView()), plain)) channels.add(channel);
+    }
+    return channels;
+  }
+  ChannelSet reads(Seat seat) {
+    return reads([&](ByteView datagram) { return dishes_.at(seat).keyring.open(datagram); });
+  }
+
+  /// With every secret that it has learnt, whatever it has been told of its package.
+  ChannelSet could_read(Seat seat) {
+    Reader in(ByteView(dishes_.at(seat).saved).subspan(sizeof(cipher::Name)));
+    cipher::LearntSecrets learnt = cipher::LearntSecrets::read(in);
+    learnt.package = ChannelSet::every();
+    cipher::PacketCipher cipher(learnt.channel_keys());
+    return reads([&](ByteView datagram) { return cipher.decipher(datagram); });
+  }
+
+  Instant now_{1000s};
+  Commit commit_{.time = FeedTime(480'000h)};
+  SeatState state_ = first_seat_state({.master = Secret{3}, .encrypts = true}, commit_.time);
+  Lineage lineage_ = 1;
+  wire::KeySeed signing_root_ = kRoot;
+  std::size_t packet_bytes_ = 1500;
+  bool on_air_ = true;
+  Version heard_ = 0;
+  std::unique_ptr<AirCipher> sender_;
+  std::map<Seat, Dish> dishes_;
+  std::vector<Bytes> recording_;
+  wire::LastSecond last_second_;
+  std::mt19937 random_{1};  // NOLINT(cert-*): tests must repeat
+};
+
+TEST_F(Seats, ReadTheirOwnChannelsAlone) {
+  packet_bytes_ = 576;
+  take_over();
+  for (const Seat seat : {1U, 2U, 3U, cipher::kLastSeat}) install(seat);
+  grant({{1, kCheap}, {2, kBoth}, {cipher::kLastSeat, ChannelSet::every()}});
+  run(5s);
+  run(1s, {{1, kCheap}, {2, kBoth}, {3, kNone}, {cipher::kLastSeat, kBoth}});
+  EXPECT_EQ(could_read(1), kCheap);
+  EXPECT_EQ(could_read(3), kNone);
+}
+
+TEST_F(Seats, LoseOneChannelOrAllWithinThirtySecondsThroughATakeover) {
+  grant({{1, kBoth}, {2, kBoth}, {3, kBoth}});
+  for (const Seat seat : {1, 2, 3}) install(seat);
+  run(3s);
+  grant({{1, kNone}, {2, kCheap}});
+  run(15s, {{3, kBoth}});
+  take_over();
+  run(10s, {{2, kCheap}, {3, kBoth}});
+  EXPECT_EQ(could_read(1), kNone);
+  EXPECT_EQ(could_read(2), kCheap);
+
+  grant({{1, kBoth}});
+  run(3s);
+  EXPECT_EQ(reads(1), kBoth);
+}
+
+TEST_F(Seats, ThatAreCutOffEverySecondEachGoWithinThirty) {
+  constexpr Seat kCutOffs = 30;
+  for (Seat seat = 1; seat <= kCutOffs + 1; ++seat) {
+    grant({{seat, kBoth}});
+    if (seat % 3 == 1) install(seat);
+  }
+  run(3s);
+  for (Seat second = 1; second < kCutOffs + 29; ++second) {
+    if (second <= kCutOffs) grant({{second, kNone}});
+    run(1s, {{kCutOffs + 1, kBoth}});
+    if (dishes_.contains(second - 28)) {
+      EXPECT_EQ(could_read(second - 28), kNone) << second;
+    }
+  }
+}
+
+TEST_F(Seats, StayCutOffWhenTheirBarEnds) {
+  grant({{1, kBoth}, {2, kBoth}, {3, kBoth}});
+  for (const Seat seat : {1, 2, 3}) install(seat);
+  skip(kWeek);
+  run(3s);  // The next week's key is already coming.
+  grant({{1, kNone}, {2, kCheap}});
+  run(2s);
+  for (std::uint32_t week = 2; week < 5; ++week, skip(kWeek)) {
+    run(27s, {{2, kCheap}, {3, kBoth}});
+    EXPECT_EQ(state_.week.number, week);
+    EXPECT_EQ(could_read(1), kNone);
+    EXPECT_EQ(could_read(2), kCheap);
+  }
+  EXPECT_EQ(Carousel::of_key(state_, state_.current.value()).size(), 1U);
+}
+
+TEST_F(Seats, EndWithTheirLastDayAndReturnIfTheClockWasWrong) {
+  grant({{1, kBoth, state_.today + 1}});
+  install(1);
+  skip(47h);
+  run(25s);
+  EXPECT_EQ(reads(1), kBoth);
+  commit_.time += 1000h;
+  run(25s);
+  EXPECT_EQ(could_read(1), kNone);
+  EXPECT_EQ(state_.week.number, 1U);
+  commit_.time -= 1000h;
+  run(3s);
+  EXPECT_EQ(reads(1), kBoth);
+}
+
+TEST_F(Seats, LoseNoNoticeToAnOutage) {
+  grant({{1, kBoth}, {2, kBoth}});
+  install(2);
+  run(2s);
+  on_air_ = false;
+  grant({{1, kNone}});
+  run(40s, {{2, kBoth}});
+  on_air_ = true;
+  run(22s, {{2, kBoth}});
+  EXPECT_TRUE(state_.is_settled());
+}
+
+TEST_F(Seats, OfAWholeVendorKeepEveryDeadline) {
+  std::vector<Grant> grants;
+  for (Seat seat = 1; seat <= 300'000; ++seat) grants.push_back({seat * 3, seat % 2 == 0 ? kBoth : kCheap});
+  grant(grants);
+  constexpr Seat kPaying = 600;
+  constexpr Seat kSleeper = 450'000;
+  std::vector<Grant> cut_off;
+  std::ranges::sample(grants, std::back_inserter(cut_off), 1400, random_);
+  for (Grant& each : cut_off) each.channels = kNone;
+  for (const Seat seat : {kPaying, kSleeper, cut_off[700].seat}) install(seat);
+  run(2s);
+  dishes_.at(kPaying).loss = 0.2;
+  dishes_.at(kSleeper).loss = 1;
+  grant(cut_off);
+  run(25s, {{kPaying, kBoth}});
+  EXPECT_EQ(could_read(cut_off[700].seat), kNone);
+
+  install(7);
+  grant({{7, kCheap}});
+  run(8s);
+  EXPECT_EQ(reads(7), kCheap);
+
+  skip(kWeek);
+  run(22s, {{kPaying, kBoth}, {7, kCheap}});
+  EXPECT_EQ(reads(kSleeper), kNone);
+  dishes_.at(kSleeper).loss = 0;
+  run(3s);
+  EXPECT_EQ(reads(kSleeper), kBoth);
+}
+
+TEST_F(Seats, RecallAfterARestartWhatTheirFileIsTooOldFor) {
+  Dish& dish = install(1);
+  grant({{1, kBoth}});
+  run(3s);
+  dish.keyring = {kFeed, wire::public_key_of(kRoot), dish.file};
+  EXPECT_EQ(reads(1), kNone);
+  dish.keyring.recall(dish.saved);
+  EXPECT_EQ(reads(1), kBoth);
+  install(2).keyring.recall(dish.saved);
+  EXPECT_EQ(reads(2), kNone);
+}
+
+TEST_F(Seats, ThatAreGrantedInAMassGetTheirKeysInTheForecastTime) {
+  std::vector<Grant> grants;
+  for (Seat seat = 1; seat <= 10'000; ++seat) grants.push_back({seat * 3, kBoth});
+  for (Seat seat = 3; seat <= 30'000; seat += 3000) install(seat).loss = 0;
+  grant(grants);
+  run(turn_of_all_seats(state_) * 5 / 4);
+  for (const auto& [seat, dish] : dishes_) EXPECT_EQ(reads(seat), kBoth) << seat;
+}
+
+TEST_F(Seats, TakeNoNoticeOfReplayedOrForgedFrames) {
+  Dish& dish = install(1);
+  run(2s);
+  grant({{1, kBoth}});
+  run(3s);
+  for (const Bytes& datagram : recording_) {
+    dish.keyring.open(datagram);
+    ASSERT_EQ(reads(1), kBoth);
+  }
+  signing_root_ = {9};
+  take_over();
+  grant({{1, kNone}});
+  run(3s, {{1, kBoth}});
+}
+
+TEST_F(Seats, OfTwoForksGetDifferentKeys) {
+  grant({{1, kBoth}, {2, kBoth}});
+  SeatState fork = state_;
+  grant({{1, kNone}});
+  fork.apply(lineage_ + 1, commit_, encode_seat_change({.number = state_.changes, .grants = {{2, kNone}}}),
+             heard_);
+  EXPECT_NE(fork.coming.at(0).key.common, state_.coming.at(0).key.common);
+}
+
+TEST_F(Seats, IgnoreAChangeThatWasMadeFromOlderOnes) {
+  grant({{1, kCheap}});
+  commit(encode_seat_change({.number = state_.changes, .grants = {{1, kBoth}}}));
+  EXPECT_EQ(state_.package_of(1), kCheap);
+}
+
+}  // namespace
+}  // namespace kestrel::seats
