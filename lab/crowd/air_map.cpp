@@ -62,7 +62,7 @@ class Mapper {
     } else if (wire::is_report_packet(datagram)) {
       file_report_packet(*packet);
     } else {
-      map_.packets.push_back({.is_bulk = true});
+      file_manifest_or_sum(*packet);
     }
     map_.arrivals.push_back(at);
     map_.digests.push_back(workload::digest_text(as_text(datagram)));
@@ -83,7 +83,23 @@ class Mapper {
     std::uint64_t row = 0;
     wire::ManifestFrame::Packet packet;
     wire::BulkWindow window;
+    std::uint32_t manifest = 0;
   };
+
+  void file_manifest_or_sum(const wire::AirPacket& packet) {
+    const auto place = static_cast<std::uint32_t>(map_.packets.size());
+    map_.packets.push_back({.is_bulk = true});
+    if (packet.id.flow == wire::Flow::kManifests) {
+      map_.manifests.add(place);
+      manifest_places_[packet.id] = place;
+      return;
+    }
+    Reader in(packet.body);
+    const wire::PacketId id{wire::Flow::kManifests, packet.id.sender, in.fixed<std::uint32_t>()};
+    const auto first = manifest_places_.lower_bound(id);
+    const auto end = manifest_places_.lower_bound({id.flow, id.sender, id.number + in.fixed<std::uint8_t>()});
+    if (first != end) map_.manifests.add_sum(place, first->second, std::prev(end)->second);
+  }
 
   void file_report_packet(const wire::AirPacket& packet) {
     AirMap::Block block{packet.id};
@@ -107,9 +123,9 @@ class Mapper {
   bool file_row(wire::PacketId id) {
     const auto node = announced_.extract(id);
     if (node.empty()) return false;
-    const auto& [stream, row, packet, window] = node.mapped();
+    const auto& [stream, row, packet, window, manifest] = node.mapped();
     const auto place = static_cast<std::uint32_t>(map_.packets.size());
-    map_.packets.push_back({.is_bulk = true});
+    map_.packets.push_back({.is_bulk = true, .manifest = manifest});
     if (packet.sum > 0) {
       map_.streams[stream].sums.push_back({place, repair::Sum(window, row, packet.sum), window.sums});
     } else {
@@ -131,7 +147,7 @@ class Mapper {
       const wire::BulkWindow* window = manifest.window_of(packet.stream);
       if (window == nullptr || packet.stream >= wire::kBulkStreamCount) continue;
       announced_[id] = {first_stream->second + packet.stream, window->next_row + rows[packet.stream], packet,
-                        *window};
+                        *window, static_cast<std::uint32_t>(map_.packets.size() - 1)};
       if (packet.sum == 0) ++rows[packet.stream];
     }
   }
@@ -171,6 +187,7 @@ class Mapper {
   Duration warm_up_;
   repair::AirReceiver receiver_;
   std::map<wire::PacketId, Announced> announced_;
+  std::map<wire::PacketId, std::uint32_t> manifest_places_;
   std::map<std::pair<Epoch, std::uint32_t>, std::uint32_t>
       streams_;  ///< The first of each sender's, by its serial.
   std::size_t row_bytes_ = 1;

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "format/repair/air_receiver.h"
+#include "lab/bench/check/manifests.h"
 #include "lab/workload/digest.h"
 #include "tools/inspect/recording.h"
 
@@ -27,7 +28,8 @@ struct AirMap {
 
   struct Packet {
     std::uint32_t block = 0;
-    bool is_bulk = false;  ///< It then has no block.
+    bool is_bulk = false;                 ///< It then has no block.
+    std::uint32_t manifest = UINT32_MAX;  ///< The place of the one that vouches for it, if any.
   };
   /// One of the bulk streams, under one sender.
   struct BulkStream {
@@ -72,6 +74,7 @@ struct AirMap {
       digests;  ///< Of each packet, as the bench's terminals name those that they drop.
   std::deque<Block> blocks;
   std::vector<BulkStream> streams;
+  check::Manifests manifests;                              ///< By their places.
   std::map<wire::PacketId, std::uint32_t> places;          ///< In `blocks`.
   std::vector<std::vector<std::vector<Chance>>> chances;   ///< By group and page, in order of time.
   std::vector<std::pair<Duration, Version>> newest_aired;  ///< Each time that it rose.

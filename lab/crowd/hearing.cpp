@@ -10,7 +10,7 @@ void set_open(std::vector<Gap>& gaps, bool open, Duration now) {
 }
 
 /// Runs the shipped solver on one stream's coefficients, without their bytes. It takes the cache to hold
-/// every page, and every manifest to be mended.
+/// every page.
 class StreamModel {
  public:
   /// It sets the time of each row that it solves for.
@@ -67,6 +67,11 @@ void Hearing::mend_rows(const AirMap& air, const LostPackets& lost) {
   if (std::ranges::all_of(skips, &std::vector<Skip>::empty)) return;
   std::vector<bool> unusable(air.packets.size());
   for (const std::uint32_t place : lost) unusable[place] = true;
+  const auto never_had =
+      air.manifests.never_had([&](std::uint32_t place) -> bool { return unusable[place]; });
+  for (std::size_t place = 0; place < unusable.size() && !never_had.empty(); ++place) {
+    if (std::ranges::binary_search(never_had, air.packets[place].manifest)) unusable[place] = true;
+  }
   for (const AirMap::BulkStream& stream : air.streams) {
     std::map<std::uint64_t, Duration>& rows = lost_rows.emplace_back();
     for (const auto& [row, place] : stream.rows) {

@@ -6,10 +6,6 @@ namespace kestrel::lab::simulate {
 
 void AiredReports::hear(const wire::Block& block, Time now) {
   if (block.label.lineage < lineage_ || block.label.traffic != wire::Traffic::kReport) return;
-  if (const std::pair sender(block.label.lineage, block.label.epoch); sender > sender_) {
-    sender_ = sender;
-    terminals_[kFresh] = {};
-  }
   for (Terminal& terminal : terminals_) {
     for (Reader payload(block.payload); !payload.done();) {
       if (const auto frame = wire::read_frame(payload)) terminal.receiver.take(*frame, block);

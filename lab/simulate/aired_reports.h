@@ -19,8 +19,8 @@ class AiredReports {
   [[nodiscard]] bool has_repaired(Version version) const;
 
  private:
-  /// One that does not wait for replays, one that does, and one that is switched on as each begins.
-  enum Kind : std::uint8_t { kImpatient, kPatient, kFresh, kKinds };
+  /// One that does not wait for replays, and one that does. Both have listened all along.
+  enum Kind : std::uint8_t { kImpatient, kPatient, kKinds };
   struct Terminal {
     repair::ReportReceiver receiver;
     BySection<std::set<Version>> sections;  ///< Those that wait for the other.
@@ -29,7 +29,6 @@ class AiredReports {
   void read_streams(Terminal& terminal, Time now);
 
   Lineage lineage_;
-  std::pair<Lineage, Epoch> sender_;
   std::array<Terminal, kKinds> terminals_;
   std::set<Version> whole_;
 };

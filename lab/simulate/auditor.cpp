@@ -121,9 +121,15 @@ void Auditor::told(const core::CoreEvent& event) {
           "the cache was dropped without a new lineage");
 }
 
-Position Auditor::heard_on_all() const {
+Position Auditor::due(Time now) const {
+  ChannelSet unbroken;
+  for (const ChannelIndex channel : heard_) {
+    if (channels_[channel].is_unbroken(now)) unbroken.add(channel);
+  }
   Position least = greatest(&ChannelAuditor::heard);
-  for (const ChannelIndex channel : heard_) least = std::min(least, channels_[channel].heard());
+  for (const ChannelIndex channel : unbroken.empty() ? heard_ : unbroken)
+    least = std::min(least, channels_[channel].heard());
+  for (const ChannelIndex channel : unbroken) least = std::max(least, channels_[channel].heard_long_ago(now));
   return least;
 }
 
@@ -136,13 +142,14 @@ ChannelSet Auditor::read_by(const core::CoreAnswer& answer) const {
 }
 
 void Auditor::check_gap(const core::CoreAnswer& answer, Time now) const {
-  require(Position(answer.lineage, answer.version) >= heard_on_all(),
-          "P5: an answer at version {} after report {} was heard", answer.version, heard_on_all().second);
+  const Position least = due(now);
+  require(Position(answer.lineage, answer.version) >= least,
+          "P5: an answer at version {} after report {} was heard", answer.version, least.second);
   for (const ChannelIndex channel : read_by(answer)) channels_[channel].check_gap(answer, now);
 }
 
-void Auditor::pinned(core::PinId pin, const core::PinStart& start) {
-  pins_[pin] = {start, floor_, heard_on_all()};
+void Auditor::pinned(core::PinId pin, const core::PinStart& start, Time now) {
+  pins_[pin] = {start, floor_, due(now)};
 }
 
 void Auditor::check(const core::Query& query, const core::CoreAnswer& answer, Time now) {
@@ -157,8 +164,7 @@ void Auditor::check(const core::Query& query, const core::CoreAnswer& answer, Ti
   if (query.pin) check_pin(pins_.at(*query.pin), answer, found->second, now);
   require(query.pin || position >= floor_, "P3: version {} after version {}", answer.version, floor_.second);
   floor_ = std::max(floor_, position);
-  check_age(answer, now);
-  answer_times_[position] = now;
+  check_age(answer, query.pin ? heard_ : read_by(answer), now);
   require(answer.lineage >= greatest(&ChannelAuditor::heard).first,
           "P3: an answer from lineage {} after a later one was heard", answer.lineage);
   if (!query.pin) {
@@ -214,9 +220,11 @@ void Auditor::check_pin(Pin& pin, const core::CoreAnswer& answer, const Chronicl
   pin.taken = position;
 }
 
-void Auditor::check_age(const core::CoreAnswer& answer, Time now) const {
+void Auditor::check_age(const core::CoreAnswer& answer, ChannelSet channels, Time now) {
+  answer_times_[{answer.lineage, answer.version, channels.bits()}] = now;
   const Duration age = now - truth_.at(answer.lineage).made(answer.version);
-  const Duration cycle = greatest(&ChannelAuditor::cycle);
+  Duration cycle{};
+  for (const ChannelIndex channel : channels) cycle = std::max(cycle, channels_[channel].cycle());
   // The real cycle may be a fifth shorter than the one that the terminal has heard.
   require(age <= std::clamp<Duration>(2 * (cycle - cycle / 5), 2 * kMinCycle, kMaxSnapshotAge),
           "P4: an answer {:.3f} s old (said to be {:.3f}), with a cycle of {:.3f} s", seconds(age),

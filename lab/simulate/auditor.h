@@ -27,7 +27,7 @@ class Auditor {
   void showed(const wire::Block& block);
   void advance(Time now);
   void told(const core::CoreEvent& event);
-  void pinned(core::PinId pin, const core::PinStart& start);
+  void pinned(core::PinId pin, const core::PinStart& start, Time now);
 
   void check(const core::Query& query, const core::CoreAnswer& answer, Time now);
   void check_memory(std::size_t bytes) const;
@@ -46,10 +46,10 @@ class Auditor {
   };
 
   void check_pin(Pin& pin, const core::CoreAnswer& answer, const Chronicle& chronicle, Time now) const;
-  void check_age(const core::CoreAnswer& answer, Time now) const;
+  void check_age(const core::CoreAnswer& answer, ChannelSet channels, Time now);
   void check_gap(const core::CoreAnswer& answer, Time now) const;
-  /// The newest report that every channel has had.
-  [[nodiscard]] Position heard_on_all() const;
+  /// The newest report that every channel without a gap has had, or that one of them had 5 s ago.
+  [[nodiscard]] Position due(Time now) const;
   /// Those from which an answer has keys, or that it says it rests on.
   [[nodiscard]] ChannelSet read_by(const core::CoreAnswer& answer) const;
   template <typename Measure>

@@ -125,14 +125,17 @@ void ChannelAuditor::check_gap(const core::CoreAnswer& answer, Time now) const {
     require(!gap_open_[section_of(layout.group_of(field))],
             "P5: field {} is served during a gap in its group", field);
   require(!gap_open_[kFirstSection], "P5: an answer during a gap that the terminal announced");
-  if (!heard_by_.empty() && now - heard_by_.front().first > kLongestWaitForOthers) {
-    require(Position(answer.lineage, answer.version) >= heard_by_.front().second,
-            "P5: an answer at version {} over 5 s after report {} was heard", answer.version,
-            heard_by_.front().second.second);
-  }
-  const Duration silence = now - std::max(tap_.last_news(), heard_again_);
-  require(silence <= kLongestUnnoticedSilence, "P5: an answer after {:.3f} s of silence from the reports",
-          seconds(silence));
+  require(silence(now) <= kLongestUnnoticedSilence,
+          "P5: an answer after {:.3f} s of silence from the reports", seconds(silence(now)));
+}
+
+Position ChannelAuditor::heard_long_ago(Time now) const {
+  const bool any = !heard_by_.empty() && now - heard_by_.front().first > kLongestWaitForOthers;
+  return any ? heard_by_.front().second : Position();
+}
+
+bool ChannelAuditor::is_unbroken(Time now) const {
+  return tap_.lineage() != 0 && !gap_open_[kFirstSection] && silence(now) <= kLongestUnnoticedSilence;
 }
 
 }  // namespace kestrel::lab::simulate

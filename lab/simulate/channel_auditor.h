@@ -33,6 +33,10 @@ class ChannelAuditor {
 
   [[nodiscard]] const Tap& tap() const { return tap_; }
   [[nodiscard]] Position heard() const { return heard_; }
+  /// What it had 5 s ago. No other channel may hold that back any longer.
+  [[nodiscard]] Position heard_long_ago(Time now) const;
+  /// Whether it is tuned in, is not silent, and has no gap in its first section.
+  [[nodiscard]] bool is_unbroken(Time now) const;
   [[nodiscard]] Duration cycle() const { return cycle_; }
   [[nodiscard]] bool has_gap() const { return gap_open_[kOtherSection]; }
   /// What a terminal holds for it however small its cache, if it must hold `more` too.
@@ -44,6 +48,7 @@ class ChannelAuditor {
     std::size_t memory_bytes = 0;  ///< Of the largest that its group has had.
   };
 
+  [[nodiscard]] Duration silence(Time now) const { return now - std::max(tap_.last_news(), heard_again_); }
   void weigh(const wire::ModelFrame& frame, const Schema& schema);
   void count_repair(Version through);
 

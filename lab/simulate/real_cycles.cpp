@@ -66,12 +66,12 @@ void RealCycles::committed(Carrier carrier, const Schema& schema, const Changes&
 }
 
 void RealCycles::check_ages(const AnswerTimes& answers, const Truth& truth) const {
-  for (const auto& [position, answered] : answers) {
-    const auto [lineage, version] = position;
+  for (const auto& [source, answered] : answers) {
+    const auto [lineage, version, channels] = source;
     const Time made = truth.at(lineage).made(version);
     Duration allowed{};
     for (const auto& [carrier, meter] : meters_) {
-      if (carrier.first == lineage)
+      if (carrier.first == lineage && ChannelSet::from_bits(channels).has(carrier.second))
         allowed = std::max(allowed, meter.oldest_allowed(recording::Time(made), recording::Time(answered)));
     }
     require(answered - made <= allowed,

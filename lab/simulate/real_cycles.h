@@ -10,8 +10,8 @@
 
 namespace kestrel::lab::simulate {
 
-/// When each version of each lineage last gave an answer.
-using AnswerTimes = std::map<std::pair<Lineage, Version>, Time>;
+/// When each version of each lineage last gave an answer, by the bits of the channels whose cycles count.
+using AnswerTimes = std::map<std::tuple<Lineage, Version, std::uint16_t>, Time>;
 
 class RealCycles {
  public:
@@ -27,7 +27,6 @@ class RealCycles {
   void interrupted(Lineage lineage);
 
   // These throw Violation.
-  /// An answer may be as old as the channel with the longest cycle allows.
   void check_ages(const AnswerTimes& answers, const Truth& truth) const;
   void check_announcements() const;
 

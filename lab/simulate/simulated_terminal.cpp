@@ -63,7 +63,8 @@ void SimulatedTerminal::close(core::ReadId read) {
 
 core::PinId SimulatedTerminal::pin(const core::PinStart& start, Time now) {
   const core::PinId id = core_->pin(start, local(now));
-  auditor_.pinned(id, start);
+  pass_on_events();
+  auditor_.pinned(id, start, now);
   return id;
 }
 

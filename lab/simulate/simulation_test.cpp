@@ -100,8 +100,8 @@ TEST_F(Audit, CatchesAnAnswerThatOnlyTheAnnouncedCycleAllows) {
     cycles.hear({.label = {.lineage = 1}, .payload = payload}, now);
   }
   const Time made = truth.at(1).made(3);
-  EXPECT_NO_THROW(cycles.check_ages({{{1, 3}, made + 12s}}, truth));
-  EXPECT_THROW(cycles.check_ages({{{1, 3}, made + 13s}}, truth), Violation);
+  EXPECT_NO_THROW(cycles.check_ages({{{1, 3, 1}, made + 12s}}, truth));
+  EXPECT_THROW(cycles.check_ages({{{1, 3, 1}, made + 13s}}, truth), Violation);
   EXPECT_THROW(cycles.check_announcements(), Violation);
 }
 
@@ -117,6 +117,96 @@ TEST_F(Audit, TakesNoTerminalsWordThatABlockNeverCame) {
   }
   auditor.received(encoder.write({.lineage = 1, .with_certificate = true}, payload).front(), 300ms, false);
   expect_caught(answer_at(2), 300ms, "after report 3");
+}
+
+/// It hears two channels, and every key is on the first.
+class ChannelsAudit : public Audit {
+ public:
+  static core::CoreSettings settings() {
+    core::CoreSettings settings = desk_settings(1'000'000, {});
+    settings.channels = ChannelSet::first(2);
+    return settings;
+  }
+
+  /// A beacon that names a later version each time, so that the channel is not silent, and a report.
+  void hear(ChannelIndex channel, Version version, Time now, Duration cycle = 5s) {
+    Bytes payload;
+    wire::write_frame(payload, wire::BeaconFrame{.version = ++named, .cycle = cycle});
+    for (const Section section : kSections)
+      wire::write_frame(payload,
+                        wire::ReportFrame{{.row_bytes = 1000}, section, version, 0, 1, 0, as_bytes("x")});
+    both.received(
+        encoder.write({.lineage = 1, .with_certificate = true, .channel = channel}, payload).front(), now);
+    both.advance(now);
+  }
+
+  /// What is wrong with an answer at that version, if anything.
+  std::string verdict(std::int64_t version, Time now) {
+    core::CoreAnswer answer = answer_at(version);
+    answer.age = now;
+    try {
+      both.check(query, answer, now);
+    } catch (const Violation& violation) {
+      return violation.what();
+    }
+    return "";
+  }
+
+  void pin(Time now) {
+    query.pin = 1;
+    both.pinned(1, {}, now);
+  }
+
+  Version named = 100;
+  Auditor both{truth, settings()};
+};
+
+TEST_F(ChannelsAudit, WaitsForALateChannelOnlyUntilItFallsSilent) {
+  hear(1, 1, 300ms);
+  hear(0, 3, 800ms);
+  EXPECT_EQ(verdict(1, 800ms), "");
+  EXPECT_THAT(verdict(1, 1s), HasSubstr("P5: an answer at version 1 after report 3"));
+  pin(1s);
+  EXPECT_THAT(verdict(1, 1s), HasSubstr("P5: version 1 was pinned after report 3"));
+}
+
+TEST_F(ChannelsAudit, WaitsForNoChannelThatHasAGap) {
+  hear(1, 1, 300ms);
+  hear(0, 3, 300ms);
+  both.told({.kind = core::CoreEvent::Kind::kGapOpened, .channel = 1});
+  EXPECT_THAT(verdict(1, 300ms), HasSubstr("after report 3"));
+}
+
+TEST_F(ChannelsAudit, WaitsForALateChannelForFiveSecondsAtMost) {
+  for (Time now = 300ms; now <= 5300ms; now += 500ms) {
+    hear(1, 1, now);
+    hear(0, 3, now);
+    EXPECT_EQ(verdict(1, now), "");
+  }
+  both.advance(5400ms);
+  EXPECT_THAT(verdict(1, 5400ms), HasSubstr("after report 3"));
+}
+
+TEST_F(ChannelsAudit, LetsASlowChannelAgeOnlyASnapshot) {
+  hear(1, 3, 11s, 60s);
+  hear(0, 3, 11s);
+  EXPECT_THAT(verdict(3, 11s), HasSubstr("with a cycle of 5"));
+  pin(11s);
+  EXPECT_THAT(verdict(3, 11s), testing::Not(HasSubstr("with a cycle")));
+}
+
+TEST_F(ChannelsAudit, GoesByTheRealCyclesOfAnAnswersOwnChannels) {
+  RealCycles cycles;
+  for (Time now{}; now < 70s; now += 250ms) {
+    for (const auto& [channel, cycle] : {std::pair<ChannelIndex, Duration>(0, 6s), {1, 30s}}) {
+      Bytes payload;
+      if (now % cycle == 0s) wire::write_frame(payload, wire::PageFrame{});
+      cycles.hear({.label = {.lineage = 1, .channel = channel}, .payload = payload}, now);
+    }
+  }
+  const Time late = truth.at(1).made(3) + 13s;
+  EXPECT_NO_THROW(cycles.check_ages({{{1, 3, 0b11}, late}}, truth));
+  EXPECT_THROW(cycles.check_ages({{{1, 3, 0b01}, late}}, truth), Violation);
 }
 
 /// Its cache cannot hold the blocks that are arriving.

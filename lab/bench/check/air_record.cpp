@@ -43,6 +43,8 @@ AirRecord::AirRecord(const std::filesystem::path& tap_log, recording::Time start
       },
       [&](const recording::ValuesAired& frame) { revalidation_.add(frame); },
       [&](const recording::SumAired& sum) { revalidation_.add(sum); },
+      [&](const recording::ManifestAired& manifest) { manifests_.add(manifest.block); },
+      [&](const recording::ManifestSumAired& sum) { manifests_.add_sum(sum.block, sum.first, sum.last); },
       [&](const recording::PageAired& page) { meter_.aired(page, carrier.at); },
       [&](const recording::PageOpenedOrClosed& change) { meter_.told(change); },
       [&](const recording::TableAired& table) { meter_.aired(table); },
@@ -50,6 +52,7 @@ AirRecord::AirRecord(const std::filesystem::path& tap_log, recording::Time start
       [&](const recording::RowsAired& rows) { meter_.aired(rows, carrier.at); },
       [&](const recording::BeaconAired& beacon) {
         announced_cycle_ = std::max(announced_cycle_, beacon.cycle);
+        beacons_.push_back(carrier.block);
         meter_.announced(beacon.cycle, carrier.at);
       },
       [&](const recording::AirTotals& totals) { totals_ = totals; });
@@ -150,6 +153,9 @@ Losses AirRecord::losses(const std::vector<workload::Digest>& dropped) const {
     if (packet == packets_.end() || ++drops[digest] != packet->second.airings) continue;
     ++losses[packet->second.block];
   }
+  const auto never_had = manifests_.never_had([&](std::uint32_t block) { return losses.contains(block); });
+  for (const std::uint32_t manifest : manifests_.all()) losses.erase(manifest);
+  for (const std::uint32_t manifest : never_had) losses[manifest] = 1;
   return losses;
 }
 
@@ -200,6 +206,18 @@ recording::Time AirRecord::repairable(std::uint64_t version, std::uint32_t secti
     if (heard >= bytes) return repair->at;
   }
   return recording::Time::max();
+}
+
+std::uint64_t AirRecord::tuned_in_at(recording::Time from, const Losses& losses) const {
+  const auto beacon = std::ranges::find_if(beacons_, [&](std::uint32_t number) {
+    const Block& block = blocks_.at(number);
+    return block.aired.at > from && keeps(block, block.aired.packets_needed, losses);
+  });
+  if (beacon == beacons_.end()) return UINT64_MAX;
+  const auto first = std::find_if(
+      std::ranges::upper_bound(newest_, blocks_[*beacon].aired.at, {}, &Sighting::at), newest_.end(),
+      [&](const Sighting& each) { return reception(each.version, 0, losses).lost_bytes == 0; });
+  return first == newest_.end() ? UINT64_MAX : first->version;
 }
 
 bool AirRecord::could_revalidate(recording::Time from, recording::Time to, const Losses& losses) const {

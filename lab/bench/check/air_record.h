@@ -8,6 +8,7 @@
 
 #include "lab/bench/check/cycle_meter.h"
 #include "lab/bench/check/findings.h"
+#include "lab/bench/check/manifests.h"
 #include "lab/bench/check/revalidation.h"
 #include "lab/bench/recording/event_log.h"
 
@@ -37,7 +38,8 @@ class AirRecord {
   /// The first version that neither aired before `time` nor, by its stamp, was waiting to.
   [[nodiscard]] std::uint64_t first_made_after(recording::Time time) const;
 
-  /// `dropped` holds a packet once for each time that it was dropped.
+  /// `dropped` holds a packet once for each time that it was dropped. A manifest that sums bring back is not
+  /// lost.
   [[nodiscard]] Losses losses(const std::vector<workload::Digest>& dropped) const;
   /// What a terminal with these losses could have had of one section of a version.
   struct Reception {
@@ -51,6 +53,9 @@ class AirRecord {
   /// frames that vouch for them. Or Time::max().
   [[nodiscard]] recording::Time repairable(std::uint64_t version, std::uint32_t section, std::uint64_t bytes,
                                            const Losses& losses) const;
+  /// The first version whose first section it had whole after a beacon that aired after `from`, or
+  /// UINT64_MAX.
+  [[nodiscard]] std::uint64_t tuned_in_at(recording::Time from, const Losses& losses) const;
   /// Whether it could rebuild anything in this span that can clear a suspect item.
   [[nodiscard]] bool could_revalidate(recording::Time from, recording::Time to, const Losses& losses) const;
 
@@ -113,6 +118,8 @@ class AirRecord {
   std::vector<Sighting> newest_;  ///< Each version that was the highest so far.
   std::uint32_t epoch_ = 0;
   std::uint64_t takeovers_ = 0;
+  Manifests manifests_;
+  std::vector<std::uint32_t> beacons_;  ///< Their blocks.
   Revalidation revalidation_;
   CycleMeter meter_;
   CycleMeter::Announcement worst_announcement_;

@@ -548,6 +548,23 @@ TEST_F(RevalidationTest, NeedsTheBlockThatVouchesForTheRows) {
   expect_only("P5");
 }
 
+TEST_F(RevalidationTest, NeedsASumForEachManifestThatWasLost) {
+  air_page(47);
+  tap.insert(tap.end(), {recording::ManifestAired{45}, recording::ManifestAired{46}});
+  const auto air_manifest_sum = [&](std::uint32_t place) {
+    tap.emplace_back(recording::ManifestSumAired{air_packet(place, 47).block, 45, 46});
+  };
+  drop(46);
+  air_manifest_sum(3);
+  EXPECT_EQ(check()["violations"], 0);
+  drop(45);
+  expect_only("P5");
+  air_manifest_sum(4);
+  EXPECT_EQ(check()["violations"], 0);
+  drop(kRows + 3);
+  expect_only("P5");
+}
+
 TEST_F(RevalidationTest, NeedsALaterSumForEachRowThatWasLost) {
   air_sum(3, 46.9);
   air_page(47);
@@ -835,6 +852,24 @@ TEST_F(ChannelsCheckTest, FindsAVersionThatOneChannelMissedWithoutAGap) {
   answer_prices(39.5, 39);
   pass_over_41({kOfChannel + 41});
   expect_only("P5");
+}
+
+TEST_F(ChannelsCheckTest, FindsAVersionThatPricesMissedWhileOnlyTheyHadResumed) {
+  answer_prices(35.5, 35);
+  terminal.insert(terminal.end(), {recording::GapOpened{at(36), at(36), 1}, recording::Readable{at(39), 39}});
+  pass_over_41({kOfChannel + 41});
+  EXPECT_EQ(check()["violations"], 0);
+  terminal.insert(terminal.end() - 4, recording::PricesResumed{at(37), 1});
+  expect_only("P5");
+}
+
+TEST_F(ChannelsCheckTest, FindsAVersionThatAChannelMissedBeforeItsFirstAnswer) {
+  terminal.emplace_back(recording::Readable{at(30), 30});
+  pass_over_41({41});
+  announce(35, 10s);
+  expect_only("P5");
+  terminal.emplace_back(recording::PacketsDropped{{35}});
+  EXPECT_EQ(check()["violations"], 0) << "without a beacon it had not tuned in";
 }
 
 TEST_F(ChannelsCheckTest, FindsAnAnswerThatMixesItsChannelsVersions) {

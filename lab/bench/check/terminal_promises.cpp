@@ -11,6 +11,8 @@ constexpr Duration kLongestSilence = 2s;
 constexpr Duration kOneDrain = 250ms;
 /// Blocks are spread over time, and may be completed this long after the tap could read them.
 constexpr Duration kLongestBlock = 4s;
+/// A terminal joins the other channels' groups once one has given it the schema.
+constexpr Duration kTimeToJoin = 1s;
 
 /// A run's lineages continue one history, so neither number may ever fall.
 struct Moment {
@@ -109,16 +111,12 @@ class Judge {
       return answer.step == recording::Step::kWhole && !is_of_prices(answer) && touches(answer);
     });
     // Among several, a channel takes no part in the terminal's version before it is tuned in, or in a gap.
-    const auto first = std::ranges::find_if(life.answers, [this](const recording::Answered& answer) {
-      return answer.step == recording::Step::kWhole && touches(answer);
-    });
+    const std::uint64_t tuned_in = tuned_in_at(life);
     for (std::size_t index = 1; index < life.steps.size(); ++index) {
-      const auto& [step, after_gap, prices_only] = life.steps[index];
+      const auto& [step, after_gap, prices_only, lacks_prices] = life.steps[index];
       if (after_gap) continue;
       const std::uint64_t before = life.steps[index - 1].readable.version;
-      if (terminal_.heard.size() > 1 &&
-          (prices_only || first == life.answers.end() || first->version > before))
-        continue;
+      if (terminal_.heard.size() > 1 && (lacks_prices || tuned_in > before)) continue;
       std::optional<std::uint64_t> missed = missed_in(0, before, step);
       if (!missed && !prices_only && first_whole != life.answers.end() && first_whole->version <= before)
         missed = missed_in(1, before, step);
@@ -130,6 +128,18 @@ class Judge {
   }
 
  private:
+  /// A version by which the channel had been tuned in: it gave an answer, or it had had all that this takes.
+  [[nodiscard]] std::uint64_t tuned_in_at(const Life& life) const {
+    if (life.steps.empty()) return UINT64_MAX;
+    const auto first = std::ranges::find_if(life.answers, [this](const recording::Answered& answer) {
+      return answer.step == recording::Step::kWhole && touches(answer);
+    });
+    const std::uint64_t answered = first == life.answers.end() ? UINT64_MAX : first->version;
+    // The bench does not know which packets the kernel dropped.
+    if (life.usage.kernel_drops > 0) return answered;
+    return std::min(answered, air_.tuned_in_at(life.steps.front().readable.at + kTimeToJoin, losses_));
+  }
+
   /// A version after `before` of which a section came too late for this step, or too long after a later one.
   [[nodiscard]] std::optional<std::uint64_t> missed_in(std::uint32_t section, std::uint64_t before,
                                                        const recording::Readable& step) const {

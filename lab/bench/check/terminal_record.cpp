@@ -20,6 +20,11 @@ struct LogReader {
   [[nodiscard]] bool in_gap() const {
     return !life().gaps.empty() && life().gaps.back().open.to == recording::Time::max();
   }
+  /// For an open gap.
+  [[nodiscard]] bool has_prices() const {
+    const std::vector<Spell>& whole = life().gaps.back().prices_whole;
+    return !whole.empty() && whole.back().to == recording::Time::max();
+  }
 
   void operator()(const recording::Started& started) {
     with_gaps = {};
@@ -38,7 +43,7 @@ struct LogReader {
     life().probes.push_back({probe.kind, {probe.at}, probe.awaited});
   }
   void operator()(const recording::Readable& readable) {
-    life().steps.push_back({readable, std::exchange(after_gap, false), in_gap()});
+    life().steps.push_back({readable, std::exchange(after_gap, false), in_gap(), in_gap() && !has_prices()});
   }
   void operator()(const recording::GapOpened& gap) {
     if (!channels.has(gap.channel)) return;

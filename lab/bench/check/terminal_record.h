@@ -33,8 +33,9 @@ struct Probe {
 struct Life {
   struct Step {
     recording::Readable readable;
-    bool after_gap = false;    ///< Since the step before.
-    bool prices_only = false;  ///< A gap was open for the other groups.
+    bool after_gap = false;     ///< Since the step before.
+    bool prices_only = false;   ///< A gap was open for the other groups.
+    bool lacks_prices = false;  ///< And for the first.
   };
   Spell on;
   std::vector<Step> steps;

@@ -266,6 +266,7 @@ void Tap::sweep(recording::Time at) {
   if (at < next_sweep_) return;
   next_sweep_ = at + std::chrono::seconds(1);
   std::erase_if(blocks_, [at](const auto& entry) { return at - entry.second.last_heard > kBlockLife; });
+  std::erase_if(manifests_, [at](const auto& entry) { return at - entry.second.at > kBlockLife; });
   std::erase_if(report_rows_, [at](const auto& entry) { return at - entry.second.packet.at > kBlockLife; });
 }
 
@@ -291,10 +292,31 @@ void Tap::take_packet(std::string_view packet, recording::Time at) {
   if (flow == kReportRows) return take_report_row(packet, id, at);
   if (flow <= kLongSums) return take_repair(packet, id, flow == kShortSums, at);
   if (flow == kBulk) return take_row(packet, id, at);
-  if (flow == kManifestSums) parity_bytes_ += packet.size() + kIpAndUdpBytes;
-  // Any of the next second's sums may give a terminal a manifest, so none of its packets is needed.
-  if (flow == kManifests)
-    read_block({.block = block_count_++, .at = at}, id.first, {std::string(packet.substr(kPacketHeader))});
+  if (flow == kManifests) return take_manifest(packet, id, at);
+  if (flow == kManifestSums) take_manifest_sum(packet, id.first);
+}
+
+void Tap::take_manifest(std::string_view packet, Id id, recording::Time at) {
+  const recording::BlockAired block{.block = block_count_++, .at = at, .packets_needed = 1};
+  manifests_[id] = block;
+  log_.write(recording::PacketAired{workload::digest_text(packet), block.block});
+  log_.write(recording::ManifestAired{block.block});
+  read_block(block, id.first, {std::string(packet.substr(kPacketHeader))});
+}
+
+void Tap::take_manifest_sum(std::string_view packet, std::uint8_t sender) {
+  parity_bytes_ += packet.size() + kIpAndUdpBytes;
+  Cursor in(packet.substr(kPacketHeader));
+  const auto number = static_cast<std::uint32_t>(in.little_endian(4));
+  const auto count = static_cast<std::uint32_t>(in.little_endian(1));
+  std::vector<std::uint32_t> blocks;
+  for (std::uint32_t place = 0; place < count; ++place) {
+    if (const auto found = manifests_.find({sender, number + place}); found != manifests_.end())
+      blocks.push_back(found->second.block);
+  }
+  if (blocks.empty()) return;
+  log_.write(recording::PacketAired{workload::digest_text(packet), block_count_});
+  log_.write(recording::ManifestSumAired{block_count_++, blocks.front(), blocks.back()});
 }
 
 void Tap::take_seal(std::string_view packet, Id id, bool is_sum, recording::Time at) {

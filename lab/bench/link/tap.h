@@ -56,6 +56,8 @@ class Tap {
   void sweep(recording::Time at);
   void take_packet(std::string_view packet, recording::Time at);
   void take_seal(std::string_view packet, Id id, bool is_sum, recording::Time at);
+  void take_manifest(std::string_view packet, Id id, recording::Time at);
+  void take_manifest_sum(std::string_view packet, std::uint8_t sender);
   void take_repair(std::string_view packet, Id id, bool is_short, recording::Time at);
   void take_report_row(std::string_view packet, Id id, recording::Time at);
   /// Announces the rows that follow a report's frame, if it has no bytes of its own.
@@ -77,6 +79,7 @@ class Tap {
   RepairSolver solver_{log_};
   std::map<Id, OpenBlock> blocks_;           ///< By their first seals.
   std::array<std::uint32_t, 256> epochs_{};  ///< By the sender's tag.
+  std::map<Id, recording::BlockAired> manifests_;
   std::map<Id, Announced> announced_;
   std::map<Id, ReportRow> report_rows_;
   std::map<std::string, BulkStream> streams_;

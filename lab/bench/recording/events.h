@@ -235,6 +235,16 @@ struct ValuesAired {
 struct SumAired {
   VouchedPacket packet;
 };
+/// The block is one manifest.
+struct ManifestAired {
+  std::uint32_t block = 0;
+};
+/// A packet that is no block: one equation over the manifests from block `first` to block `last`.
+struct ManifestSumAired {
+  std::uint32_t block = 0;
+  std::uint32_t first = 0;
+  std::uint32_t last = 0;
+};
 /// A packet that is no block: one equation over the reports before it.
 struct RepairAired {
   std::uint32_t block = 0;
@@ -318,6 +328,7 @@ using Event =
                  SilenceBegan, SilenceEnded, Usage, BatchEnded, ReadBack, PacketAired, BlockAired,
                  ReportAired, PageAired, BeaconAired, AirTotals, ServersBack, RowsAired, StillInGap,
                  ProbeBegan, PricesResumed, RepairAired, RepairAnnounced, ReportRepaired, DeafnessChanged,
-                 ValuesAired, SumAired, PageOpenedOrClosed, PublisherStopped, TableAired, SymbolAired>;
+                 ValuesAired, SumAired, PageOpenedOrClosed, PublisherStopped, TableAired, SymbolAired,
+                 ManifestAired, ManifestSumAired>;
 
 }  // namespace kestrel::lab::recording
