@@ -69,7 +69,7 @@ struct Broadcaster::Parts {
         key(signing_key),
         settings(std::move(air)),
         pacer(settings),
-        maker(feed, lineage, key, settings),
+        maker(feed, lineage, key, settings, threading.for_each),
         schedule(store, on_air, executor) {
     maker.set_reach(store.version());
     size_blocks(pacer.rate());

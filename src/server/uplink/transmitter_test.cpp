@@ -90,6 +90,7 @@ class TransmitterTest : public testing::Test {
   Instant time{1h};
   Duration step = 1ms;
   std::function<void()> on_reading_clock;  ///< Another thread runs it, once.
+  std::size_t shared_tasks = 0;            ///< The most at once.
   std::vector<Bytes> air;
   store::ChannelStores store = store_testing::loaded_store(10);
   Transmitter transmitter{1,
@@ -99,6 +100,11 @@ class TransmitterTest : public testing::Test {
                             if (on_reading_clock)
                               std::jthread(std::exchange(on_reading_clock, nullptr)).join();
                             return time += step;
+                          },
+                          [this](std::size_t count, const auto& task) {
+                            shared_tasks = std::max(shared_tasks, count);
+                            for (std::vector<std::jthread> threads; threads.size() < count;)
+                              threads.emplace_back(task, threads.size());
                           }};
 };
 
@@ -180,6 +186,15 @@ TEST_F(TransmitterTest, CommitsWhilePacketsAreBeingMadeAndCountsTheReportsThatWa
   };
   transmitter.make_packets();
   EXPECT_LT(after.reports.link.room, before.reports.link.room);
+}
+
+TEST_F(TransmitterTest, SharesTheMakingOfPacketsOnlyOnAFastLink) {
+  air_pages_until(200ms);
+  EXPECT_EQ(shared_tasks, 0);
+  transmitter.reload({transmitter.key(), {.rate_bits_per_second = 1'000'000'000}});
+  commit_nothing();
+  for (int turn = 0; turn < 20; ++turn, send_for(1ms)) transmitter.make_packets();
+  EXPECT_GT(shared_tasks, 1);
 }
 
 TEST_F(TransmitterTest, HoldsItsQueueOnceItsLeaseHasEnded) {
