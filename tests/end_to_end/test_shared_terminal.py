@@ -110,7 +110,8 @@ def test_ten_programs_in_four_languages_share_one_cache_through_restarts(feed, t
             daemon.__enter__()
             all_move_on(watchers)
         assert daemon.call("/v1/status")[1]["readings"]["attached_programs"] == 10
-        assert not (tmp_path / "state").exists(), "a program ran a terminal of its own"
+        left = [file.suffix for file in (tmp_path / "state").glob("*/*/*")]
+        assert left == [".claim"], "a program ran a terminal of its own"
 
         watchers[0].process.send_signal(signal.SIGSTOP)
         all_move_on(watchers[1:])
@@ -127,6 +128,26 @@ def test_ten_programs_in_four_languages_share_one_cache_through_restarts(feed, t
                 volume = volume_at.setdefault(version, cells[0].split("=")[1])
                 assert cells == [f"{key}={volume}" for key in TICKING]
         assert len(set(volume_at.values())) > 10
+
+
+@pytest.mark.parametrize("on_default_folder", [True, False])
+def test_a_program_that_starts_during_a_restart_gives_way_to_the_daemon(feed, tmp_path, on_default_folder):
+    with contextlib.ExitStack() as stack:
+        daemon = stack.enter_context(Daemon(feed, "" if on_default_folder else tmp_path / "daemon"))
+        watchers = [stack.enter_context(Watcher(WATCHERS["C"], feed, tmp_path / "early.log"))]
+        all_move_on(watchers)
+        daemon.process.kill()
+        daemon.process.wait()
+        watchers.append(stack.enter_context(Watcher(WATCHERS["C++"], feed, tmp_path / "late.log")))
+        all_move_on(watchers)
+        daemon.__enter__()
+        wait_until(
+            lambda: daemon.call("/v1/status")[1]["readings"]["attached_programs"] == 2, "both programs"
+        )
+        all_move_on(watchers)
+        for watcher in watchers:
+            versions = [int(line.split()[0]) for line in watcher.lines()]
+            assert versions == sorted(versions)
 
 
 def test_a_paused_daemon_makes_its_programs_stale(feed, tmp_path):

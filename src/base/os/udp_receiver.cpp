@@ -76,9 +76,11 @@ void bind_to(const Descriptor& socket, UdpAddress local) {
   // Binding the group itself, and only our own memberships, keeps out other groups on the same port.
   set_option(socket, IPPROTO_IP, IP_MULTICAST_ALL, kOff, "multicast filter");
   if (bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0) return;
-  const std::string cause = std::generic_category().message(errno);
-  throw InputError(fmt::format("cannot listen on {}: {}. This machine's interfaces are: {}", local.text(),
-                               cause, list_interfaces()));
+  const std::error_code cause(errno, std::generic_category());
+  const std::string reason = fmt::format("cannot listen on {}: {}. This machine's interfaces are: {}",
+                                         local.text(), cause.message(), list_interfaces());
+  if (cause == std::errc::address_in_use) throw PortTaken(reason);
+  throw InputError(reason);
 }
 
 template <typename Content>

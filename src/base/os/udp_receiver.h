@@ -17,6 +17,12 @@ struct ListenSettings {
   std::vector<std::string> sources;  ///< For multicast: the only senders to hear. Empty hears any.
 };
 
+/// Another socket has a unicast port.
+class PortTaken : public InputError {
+ public:
+  using InputError::InputError;
+};
+
 struct SocketCounters {
   std::uint64_t datagrams = 0;
   std::uint64_t kernel_drops = 0;  ///< For want of buffer. The kernel may count a batch of datagrams as one.

@@ -7,7 +7,7 @@ namespace kestrel::sharing {
 namespace {
 
 constexpr Duration kLongestWelcome = 1s;
-/// A daemon has this long to come back, before its guests start a terminal in their own folder.
+/// A daemon has this long to come back, before its guests start a stand-in.
 constexpr Duration kDaemonsLeave = 30s;
 /// An answer that has waited for this program for longer is asked for again, since others have moved on.
 constexpr Duration kLongestTransit = 1s;
@@ -17,7 +17,7 @@ constexpr int kMostFetches = 3;
 }  // namespace
 
 bool Attachment::find_host() {
-  for (const Door& door : doors_()) {
+  for (const Door& door : hosts_.doors()) {
     const Instant now = os::local_now();
     if (std::optional<Connection> connection = door.knock()) {
       knock_ = Knock{door, std::move(*connection), now};
@@ -33,10 +33,7 @@ runtime::Attempt<std::shared_ptr<Link>> Attachment::link() {
   if (link_ && !link_->is_lost()) return link_;
   if (const std::shared_ptr<Link> lost = std::exchange(link_, nullptr)) {
     lost->close();
-    // A daemon could not start again if a guest had taken its folder.
-    takes_over_at_ = !lost->is_to_daemon()       ? Instant()
-                     : lost->is_through_folder() ? Instant::max()
-                                                 : os::local_now() + kDaemonsLeave;
+    takes_over_at_ = lost->is_to_daemon() ? os::local_now() + kDaemonsLeave : Instant();
   }
   if (!knock_ && !find_host()) consider_taking_over();
   if (!knock_) return no_terminal("no terminal of this feed runs on this machine");
@@ -44,20 +41,42 @@ runtime::Attempt<std::shared_ptr<Link>> Attachment::link() {
     return no_terminal("the machine's terminal does not answer");
   Knock knock = *std::exchange(knock_, std::nullopt);
   try {
-    return link_ = std::make_shared<Link>(std::move(knock.door), std::move(knock.connection), knock.at);
+    link_ = std::make_shared<Link>(std::move(knock.door), std::move(knock.connection), knock.at);
+    if (link_->is_to_daemon()) hosts_.on_daemon_found();
+    return link_;
   } catch (const Broken&) {
     return no_terminal("the machine's terminal is ending, or has too many connections");
   }
 }
 
 void Attachment::consider_taking_over() try {
-  if (!take_over_ || own_ || os::local_now() < takes_over_at_) return;
-  own_ = take_over_();
+  if (!hosts_.run_stand_in || stand_in_ || os::local_now() < takes_over_at_ || hosts_.has_daemon()) return;
+  start_stand_in();
   find_host();
 } catch (const FolderTaken&) {
   return;  // Another guest was quicker.
 } catch (const std::runtime_error& error) {
   throw Refused(error.what());
+}
+
+bool Attachment::stand_in() {
+  const std::lock_guard lock(mutex_);
+  start_stand_in();
+  if (!find_host()) stand_in_.reset();
+  return stand_in_ != nullptr;
+}
+
+void Attachment::start_stand_in() {
+  stand_in_ = hosts_.run_stand_in();
+  if (!lookout_.joinable()) lookout_ = std::jthread(std::bind_front(&Attachment::give_way_to_daemons, this));
+}
+
+void Attachment::give_way_to_daemons(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "kestrel-lookout");
+  for (; !stop.stop_requested(); os::pause(stop, kHeartbeat)) {
+    const std::lock_guard lock(mutex_);
+    if (stand_in_ && hosts_.has_daemon()) stand_in_.reset();
+  }
 }
 
 void Attachment::close() {
@@ -66,7 +85,8 @@ void Attachment::close() {
   const std::lock_guard lock(mutex_);
   if (link_) link_->close();
   knock_.reset();
-  own_.reset();
+  stand_in_.reset();
+  lookout_.request_stop();
 }
 
 void Attachment::throw_if_closed() const {

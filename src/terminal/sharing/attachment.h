@@ -17,20 +17,28 @@ struct AnswerForm {
   bool pinned = false;
 };
 
+/// Where a program's hosts come from.
+struct Hosts {
+  /// They are tried in order, and may change, as when the packaged service starts.
+  std::function<std::vector<Door>()> doors;
+  /// Gives a terminal of this process's own behind the first door, or throws FolderTaken. Without it, the
+  /// program only ever waits for a host.
+  std::function<std::shared_ptr<Terminal::Inner>()> run_stand_in;
+  /// Whether a daemon that these doors lead to is running or starting.
+  std::function<bool()> has_daemon = [] { return false; };
+  std::function<void()> on_daemon_found = [] {};
+};
+
 /// Any thread may call it.
 class Attachment {
  public:
-  /// Gives a terminal of this process's own behind the first door, or throws FolderTaken.
-  using TakeOver = std::function<std::shared_ptr<Terminal::Inner>()>;
-
-  /// They may change, as when the packaged service starts.
-  using Doors = std::function<std::vector<Door>()>;
-
-  /// It tries the doors in order. Without `take_over`, it only ever waits for a host.
-  Attachment(Doors doors, TakeOver take_over) : doors_(std::move(doors)), take_over_(std::move(take_over)) {}
+  explicit Attachment(Hosts hosts) : hosts_(std::move(hosts)) {}
 
   /// Whether somebody listens at a door. Call it before anything else.
   bool find_host();
+  /// The same, after starting a stand-in. That is a terminal in this process which ends when a daemon comes.
+  /// Throws FolderTaken.
+  bool stand_in();
   /// Looks for another host if the last one has gone. Throws Cancelled once it is closed.
   runtime::Attempt<std::shared_ptr<Link>> link();
   void close();
@@ -57,15 +65,17 @@ class Attachment {
   };
 
   void consider_taking_over();
+  void start_stand_in();
+  void give_way_to_daemons(const std::stop_token& stop);
 
-  Doors doors_;
-  TakeOver take_over_;
+  Hosts hosts_;
   std::atomic<bool> closed_ = false;
   std::mutex mutex_;  ///< Guards the rest.
   std::optional<Knock> knock_;
   std::shared_ptr<Link> link_;
   Instant takes_over_at_;
-  std::shared_ptr<Terminal::Inner> own_;
+  std::shared_ptr<Terminal::Inner> stand_in_;
+  std::jthread lookout_;  ///< Starts with the first stand-in.
 };
 
 }  // namespace kestrel::sharing

@@ -6,6 +6,8 @@
 
 #include <list>
 
+#include "base/os/udp_receiver.h"
+#include "terminal/sharing/daemon_claim.h"
 #include "terminal/sharing/doors.h"
 #include "terminal/sharing/guest_service.h"
 
@@ -13,9 +15,12 @@ namespace kestrel::sharing {
 namespace {
 
 constexpr Duration kBetweenMendings = 1s;
+/// A stand-in saves its cache before it lets go of the folder.
+constexpr Duration kLongestGivingWay = 10s;
 
 /// What a host has before its terminal starts and after that ends, so that guests wait for it meanwhile.
 struct Grounds {
+  std::optional<os::Descriptor> claim;
   std::shared_ptr<runtime::StateFolder> folder;
   std::unique_ptr<OpenDoors> doors;
   os::Descriptor bulletin_file;
@@ -115,7 +120,8 @@ class Doorman {
 
 class HostingTerminal final : public runtime::OwnTerminal {
  public:
-  HostingTerminal(const config::TerminalConfig& config, const TerminalOptions& options, Grounds grounds)
+  /// It takes the grounds only once its terminal has started.
+  HostingTerminal(const config::TerminalConfig& config, const TerminalOptions& options, Grounds& grounds)
       : OwnTerminal(config, options, grounds.folder,
                     {grounds.bulletin, &grounds.bulletin->head<Bulletin>().editions}),
         grounds_(std::move(grounds)),
@@ -131,6 +137,7 @@ class HostingTerminal final : public runtime::OwnTerminal {
     OwnTerminal::close();
     grounds_.doors.reset();
     grounds_.folder.reset();
+    grounds_.claim.reset();
   }
 
   TerminalStatus status() override {
@@ -151,16 +158,33 @@ std::shared_ptr<runtime::StateFolder> take_folder(const config::TerminalConfig& 
   throw FolderTaken(error.what());
 }
 
+/// Calls `take` again while it throws Taken, until the deadline.
+template <class Taken>
+auto take_by(Instant deadline, const auto& take) {
+  for (;; std::this_thread::sleep_for(kHeartbeat / 2)) {
+    try {
+      return take();
+    } catch (const Taken&) {
+      if (os::local_now() >= deadline) throw;
+    }
+  }
+}
+
 }  // namespace
 
 std::shared_ptr<Terminal::Inner> run_terminal(const config::TerminalConfig& config,
                                               const TerminalOptions& options) {
-  std::shared_ptr<runtime::StateFolder> folder = take_folder(config);
   if (options.sharing == Sharing::kPrivate)
-    return std::make_shared<runtime::OwnTerminal>(config, options, std::move(folder),
+    return std::make_shared<runtime::OwnTerminal>(config, options, take_folder(config),
                                                   std::make_shared<runtime::Editions>());
-  auto doors = std::make_unique<OpenDoors>(config, options.sharing == Sharing::kMachine);
-  return std::make_shared<HostingTerminal>(config, options, Grounds{std::move(folder), std::move(doors)});
+  const bool is_daemon = options.sharing == Sharing::kMachine;
+  Grounds grounds{.claim = is_daemon ? claim_for_daemon(config) : std::nullopt};
+  // A stand-in may have the folder or a unicast line. It leaves once it sees the claim or the doors.
+  const Instant deadline = os::local_now() + (grounds.claim ? kLongestGivingWay : 0s);
+  grounds.folder = take_by<FolderTaken>(deadline, [&] { return take_folder(config); });
+  grounds.doors = std::make_unique<OpenDoors>(config, is_daemon);
+  return take_by<os::PortTaken>(deadline,
+                                [&] { return std::make_shared<HostingTerminal>(config, options, grounds); });
 }
 
 }  // namespace kestrel::sharing

@@ -18,7 +18,6 @@ class Link {
 
   [[nodiscard]] const Bulletin& bulletin() const { return bulletin_->head<const Bulletin>(); }
   [[nodiscard]] bool is_to_daemon() const { return welcome_.is_daemon; }
-  [[nodiscard]] bool is_through_folder() const { return !door_.folder.empty(); }
   /// Whether the session has ended, with all its watches and snapshots.
   [[nodiscard]] bool is_lost() const { return anchor_.await(0s); }
   void close();

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "terminal/sharing/attached_terminal.h"
+#include "terminal/sharing/daemon_claim.h"
 #include "terminal/sharing/host.h"
 
 namespace kestrel {
@@ -11,20 +12,35 @@ namespace {
 /// A host takes its folder a moment before it listens there, and lets it go a moment after.
 constexpr Duration kLongestWithoutDoor = 1s;
 
-std::shared_ptr<Terminal::Inner> attach_or_run(const config::TerminalConfig& config,
-                                               const TerminalOptions& options) {
-  const auto doors = [config, names_folder = config.names_state_folder || options.state_folder] {
-    std::vector<Door> all = names_folder ? std::vector<Door>() : trusted_daemon_doors(config);
+Hosts hosts_for(const config::TerminalConfig& config, const TerminalOptions& options) {
+  const auto daemon_doors = [config, names_folder = config.names_state_folder || options.state_folder] {
+    return names_folder ? std::vector<Door>() : trusted_daemon_doors(config);
+  };
+  Hosts hosts;
+  hosts.doors = [config, daemon_doors] {
+    std::vector<Door> all = daemon_doors();
     all.insert(all.begin(), folder_door(config));
     return all;
   };
-  if (options.sharing == Sharing::kAttached)
-    return attach_terminal(std::make_shared<Attachment>(doors, nullptr));
-  const auto run = [config, options] { return run_terminal(config, options); };
-  const auto attachment = std::make_shared<Attachment>(doors, run);
-  for (const Instant begun = os::local_now(); !attachment->find_host(); std::this_thread::sleep_for(10ms)) {
+  hosts.has_daemon = [config, daemon_doors] {
+    return is_claimed_by_daemon(config) ||
+           std::ranges::any_of(daemon_doors(), [](const Door& door) { return door.knock().has_value(); });
+  };
+  hosts.on_daemon_found = [config] { expect_daemon(config); };
+  if (options.sharing == Sharing::kAutomatic)
+    hosts.run_stand_in = [config, options] { return run_terminal(config, options); };
+  return hosts;
+}
+
+std::shared_ptr<Terminal::Inner> attach_or_run(const config::TerminalConfig& config,
+                                               const TerminalOptions& options) {
+  const auto attachment = std::make_shared<Attachment>(hosts_for(config, options));
+  if (options.sharing == Sharing::kAttached) return attach_terminal(attachment);
+  for (const Instant begun = os::local_now(); !attachment->find_host() && !is_claimed_by_daemon(config);
+       std::this_thread::sleep_for(10ms)) {
     try {
-      return run();
+      if (is_daemon_expected(config) && attachment->stand_in()) break;
+      return run_terminal(config, options);
     } catch (const FolderTaken&) {
       if (os::local_now() - begun > kLongestWithoutDoor) throw;
     }

@@ -113,7 +113,7 @@ TEST_F(Guests, NoWatchGoesBackBehindAnotherProgramsAnswer) {
 }
 
 TEST_F(Guests, AGapRevokesWhatIsOnItsWayAndSoDoesAge) {
-  Attachment attachment([&] { return std::vector{folder_door(config_of(feed))}; }, nullptr);
+  Attachment attachment({.doors = [&] { return std::vector{folder_door(config_of(feed))}; }});
   wait_until([&] { return attachment.link().index() == 0; });
   const std::shared_ptr<Link> link = std::get<0>(attachment.link());
   const Warranted first = std::get<0>(link->call(ReadCall{}, kPatience));
@@ -224,6 +224,30 @@ TEST(Daemon, GuestsAreStaleWhileItRestartsAndThenGoOn) {
   EXPECT_GT(after.stamp.version, before);
   expect_bids_at(after, after.stamp.version);
   EXPECT_THROW(std::ignore = snapshot.read(moving_bids(), kPatience), Aborted);
+}
+
+TEST(Daemon, AProgramThatStartsWhileItIsAwayGivesTheFolderBack) {
+  TestFeed feed;
+  std::optional<Terminal> daemon(std::in_place, feed.file(), as_daemon(feed));
+  daemon.reset();
+  Terminal program(feed.file());
+  const Watch watch = program.watch(moving_bids());
+  wait_until([&] { return program.status().progress.cause != Cause::kNoTerminal; });
+  daemon.emplace(feed.file(), as_daemon(feed));
+  const Answer answer = watch.read(kPatience);  // Only the daemon hears the feed.
+  expect_bids_at(answer, answer.stamp.version);
+  EXPECT_THROW(Terminal(feed.file(), as_daemon(feed)), Refused);
+}
+
+TEST(Daemon, WaitsForAUnicastLineThatIsAboutToBeFreed) {
+  TestFeed feed;
+  std::optional<Terminal> program(std::in_place, feed.file());
+  const std::jthread giving_way([&](const std::stop_token& stop) {
+    while (!daemon_door(config_of(feed), geteuid()).knock() && !stop.stop_requested()) os::pause(stop, 10ms);
+    os::pause(stop, 200ms);
+    program.reset();
+  });
+  EXPECT_NO_THROW(Terminal(feed.file(), as_daemon(feed, "daemon")));
 }
 
 TEST(Daemon, AProgramMayInsistOnAttachingOrOnBeingAlone) {
