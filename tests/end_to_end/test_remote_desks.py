@@ -147,6 +147,13 @@ def test_every_call_needs_a_token_which_may_come_in_three_ways(site):
     assert "also called" in kestrel("token", "add", "everything", "--tokens", site.tokens, check=False).stderr
 
 
+def test_a_token_that_is_removed_through_a_link_to_the_file_ends_too(site, tmp_path):
+    secret, link = site.add_token("linked"), tmp_path / "link.toml"
+    link.symlink_to(site.tokens)
+    kestrel("token", "remove", "linked", "--tokens", link)
+    wait_until(lambda: site.call("/v1/status", secret=secret)[0] == 401, "the token's end")
+
+
 def test_it_listens_off_loopback_only_with_both_tls_and_tokens(site):
     tokens, open_address = ["--tokens", site.tokens], f"{HOST}:{PORT + 1}"
     for options in (

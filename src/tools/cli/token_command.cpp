@@ -46,6 +46,7 @@ struct ChangeTokens {
                    token.channels.empty() ? "all channels" : "");
       return 0;
     }
+    file = std::filesystem::weakly_canonical(file);  // A daemon may be reading what a link leads to.
     // Otherwise one command could put back a token that another has just removed.
     const os::Descriptor turn(
         open((file + ".lock").c_str(), O_CREAT | O_WRONLY | O_CLOEXEC, os::kPrivateFile),
