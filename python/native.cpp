@@ -80,6 +80,28 @@ class ScanPlace {
   Scan scan_;  ///< The GIL guards it.
 };
 
+class WatchHandle {
+ public:
+  WatchHandle(Terminal& terminal, const Request& request, bool changes)
+      : watch_(without_gil(
+            [&] { return terminal.watch(request, changes ? Delivery::kChanges : Delivery::kWhole); })),
+        changes_(changes) {}
+
+  py::object read(const Wait& wait) {
+    return to_python(without_gil([&] { return watch_.read(wait); }), &known_);
+  }
+  py::object next(const Wait& wait) {
+    return to_python(without_gil([&] { return watch_.next(wait); }), changes_ ? nullptr : &known_);
+  }
+  void start_over() const { watch_.start_over(); }
+  [[nodiscard]] int descriptor() const { return watch_.descriptor(); }
+
+ private:
+  Watch watch_;
+  bool changes_;
+  KnownRows known_;  ///< The GIL guards it.
+};
+
 template <class Reader>
 ScanPlace scan_all(Reader& reader, const Request& request) {
   return ScanPlace(without_gil([&] { return reader.scan_all(request); }));
@@ -210,11 +232,11 @@ void define(py::module_& module) {
   py::class_<Snapshot>(module, "Snapshot")
       .def("read", blocking<Snapshot, Request, Wait>(&Snapshot::read))
       .def("scan_all", &scan_all<Snapshot>);
-  py::class_<Watch>(module, "Watch")
-      .def("read", blocking<Watch, Wait>(&Watch::read))
-      .def("next", blocking<Watch, Wait>(&Watch::next))
-      .def("start_over", &Watch::start_over)
-      .def("descriptor", &Watch::descriptor);
+  py::class_<WatchHandle>(module, "Watch")
+      .def("read", &WatchHandle::read)
+      .def("next", &WatchHandle::next)
+      .def("start_over", &WatchHandle::start_over)
+      .def("descriptor", &WatchHandle::descriptor);
   py::class_<PortfolioValuer>(module, "Portfolio")
       .def(py::init(&open_portfolio), py::keep_alive<1, 2>())
       .def("value", blocking<PortfolioValuer, Wait>(&PortfolioValuer::value));
@@ -224,11 +246,8 @@ void define(py::module_& module) {
       .def("scan_all", &scan_all<Terminal>)
       .def("resolve", blocking<Terminal, Names, Wait>(&Terminal::resolve))
       .def("transact", &transact)
-      .def("watch",
-           [](Terminal& terminal, const Request& request, bool changes) {
-             return without_gil(
-                 [&] { return terminal.watch(request, changes ? Delivery::kChanges : Delivery::kWhole); });
-           })
+      .def("watch", [](Terminal& terminal, const Request& request,
+                       bool changes) { return WatchHandle(terminal, request, changes); })
       .def("pin", &pin)
       .def("with_snapshot", &with_snapshot)
       .def("fields", blocking<Terminal, Wait>(&Terminal::feed))

@@ -14,6 +14,9 @@ py::object lenient_text(std::string_view text) {
 }
 
 py::object imported(const char* module, const char* name) {
+  // An import takes as long as all the rest of a small answer, even if the module is loaded.
+  if (PyObject* loaded = PyDict_GetItemString(PyImport_GetModuleDict(), module))
+    return py::handle(loaded).attr(name);
   return made_by(PyImport_ImportModule, module).attr(name);
 }
 
@@ -55,6 +58,42 @@ py::object to_python(const Cell& cell, Decimals& decimals) {
   return py::none();
 }
 
+class RowMaker {
+ public:
+  explicit RowMaker(const Answer& answer) : answer_(answer), decimals_(answer.table.rows()) {
+    for (const FieldInfo& field : answer.fields) names_.push_back(lenient_text(field.name));
+  }
+
+  KnownRows::Row make(std::size_t row) {
+    const RecordTable& table = answer_.table;
+    py::object values = table.present(row) ? made_by(PyDict_New) : py::object(py::none());
+    for (std::size_t column = 0; table.present(row) && column < table.columns(); ++column)
+      values[names_[column]] = to_python(answer_.cell(row, column), decimals_);
+    return {lenient_text(table.key(row)), std::move(values)};
+  }
+
+ private:
+  const Answer& answer_;
+  Decimals decimals_;
+  std::vector<py::object> names_;
+};
+
+KnownRows brought_up_to(const Answer& answer, RowMaker& maker, KnownRows known) {
+  const RecordTable& table = answer.table;
+  const std::size_t comparable = known.fields == answer.fields ? known.table.rows() : 0;
+  known.rows.resize(table.rows());
+  for (std::size_t row = 0; row < table.rows(); ++row) {
+    if (row >= comparable || !table.same_row(row, known.table, row)) known.rows[row] = maker.make(row);
+  }
+  known.fields = answer.fields;
+  known.table = table;
+  return known;
+}
+
+KnownRows::Row copy_of(const KnownRows::Row& row) {
+  return {row.key, row.values.is_none() ? row.values : made_by(PyDict_Copy, row.values.ptr())};
+}
+
 py::list to_python(const std::vector<FieldInfo>& fields) {
   const py::object field_class = class_named("Field");
   py::list list = new_list();
@@ -93,25 +132,23 @@ py::object to_python(const Stamp& stamp) {
               seconds(stamp.age), to_python(stamp.silent_publishers), stamp.unfinished_load);
 }
 
-py::object to_python(const Answer& answer) {
+py::object to_python(const Answer& answer, KnownRows* known) {
   const RecordTable& table = answer.table;
-  Decimals decimals(table.rows());
-  std::vector<py::object> names;
-  names.reserve(answer.fields.size());
-  for (const FieldInfo& field : answer.fields) names.push_back(lenient_text(field.name));
+  RowMaker maker(answer);
+  // They are taken out meanwhile, since making any object may let another thread read the same watch.
+  std::optional<KnownRows> kept;
+  if (known != nullptr) kept = brought_up_to(answer, maker, std::exchange(*known, {}));
   const py::object records = made_by(PyDict_New);
   const py::object unknown = made_by(PyDict_New);
   for (std::size_t row = 0; row < table.rows(); ++row) {
+    const auto [key, values] = kept ? copy_of(kept->rows[row]) : maker.make(row);
     if (table.status(row) > KeyStatus::kPresent) {
-      unknown[lenient_text(table.key(row))] = name_of(table.status(row));
-      continue;
+      unknown[key] = name_of(table.status(row));
+    } else {
+      records[key] = values;
     }
-    const py::object values = table.present(row) ? made_by(PyDict_New) : py::object(py::none());
-    for (std::size_t column = 0; table.present(row) && column < table.columns(); ++column) {
-      values[names[column]] = to_python(answer.cell(row, column), decimals);
-    }
-    records[lenient_text(table.key(row))] = values;
   }
+  if (kept) *known = std::move(*kept);
   py::list left_out = new_list();
   for (const Omission& each : answer.left_out) {
     left_out.append(call(class_named("Omission"), each.channel, lenient_text(each.start),
@@ -140,10 +177,10 @@ py::object to_python(const Progress& progress) {
               lenient_text(progress.reason), progress.records_held, progress.records_wanted, expected);
 }
 
-py::object to_python(const std::optional<WatchUpdate>& update) {
+py::object to_python(const std::optional<WatchUpdate>& update, KnownRows* known) {
   if (!update) return py::none();
   return call(class_named("Update"), to_python(update->progress),
-              update->answer ? to_python(*update->answer) : py::none(), update->changes_only);
+              update->answer ? to_python(*update->answer, known) : py::none(), update->changes_only);
 }
 
 py::list to_python(const FeedInfo& feed) { return to_python(feed.fields); }

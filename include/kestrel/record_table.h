@@ -75,6 +75,7 @@ class RecordTable {
 
   /// The two blocks, which are all that another process needs besides the shape.
   [[nodiscard]] std::span<const std::int64_t> words() const { return words_; }
+  [[nodiscard]] std::span<std::int64_t> words() { return words_; }
   [[nodiscard]] std::string_view characters() const { return characters_; }
   [[nodiscard]] static constexpr std::size_t words_for(std::size_t rows, std::size_t columns) {
     return rows * (columns + 1) + (rows * (columns + 1) + 7) / 8;

@@ -88,6 +88,20 @@ enum class Delivery : std::uint8_t {
   kChanges,
 };
 
+/// Holds the answer of Watch::read_into, so that the next call can leave alone what has not changed. For one
+/// thread at a time.
+class AnswerBuffer {
+ public:
+  AnswerBuffer() = default;
+  AnswerBuffer(const AnswerBuffer&) = delete;
+  AnswerBuffer& operator=(const AnswerBuffer&) = delete;
+
+ private:
+  friend class Watch;
+  Answer answer_;
+  std::uint64_t edition_ = 0;  ///< Of the shared memory that the answer is a copy of, or zero.
+};
+
 /// A standing request, whose records are kept in hand until the last copy is destroyed. Nothing is queued,
 /// so a slow caller skips ahead. It may be used from many threads.
 class Watch {
@@ -97,9 +111,8 @@ class Watch {
 
   /// The answer at the newest version, whether or not it has been given before.
   [[nodiscard]] Answer read(const Wait& wait) const;
-  /// The same, into an answer whose memory it may use again. That is quicker for an attached, flat watch. If
-  /// it throws, the answer is left empty.
-  void read_into(Answer& answer, const Wait& wait) const;
+  /// The same, but far quicker for an attached, flat watch. The answer lasts until the buffer is next used.
+  [[nodiscard]] const Answer& read_into(AnswerBuffer& buffer, const Wait& wait) const;
   /// Waits for news since the last next(): a later version, progress, going stale or recovering.
   /// Gives nothing at the deadline.
   [[nodiscard]] std::optional<WatchUpdate> next(const Wait& wait) const;

@@ -205,6 +205,55 @@ def either_way(request, feed, tmp_path):
         yield feed.terminal_config
 
 
+FORKING = """
+import os, socket, sys, kestrel
+
+terminal = kestrel.Terminal(sys.argv[1])
+snapshot = terminal.pin(2**62)
+terminal.read(["K0001"], timeout=120)
+to_child, to_parent = socket.socketpair()
+if os.fork() == 0:
+    for call in (terminal.status, lambda: terminal.read(["K0002"]), lambda: snapshot.read([], timeout=0)):
+        try:
+            call()
+        except kestrel.Error as error:
+            print(error, flush=True)
+    terminal.close()
+    del call, snapshot, terminal
+    to_child.close()
+    to_parent.send(b".")
+    to_parent.recv(1)  # Until the parent has ended.
+    os._exit(0)
+to_parent.close()
+to_child.recv(1)
+print(dict(terminal.read(["K0003"], ["volume"], timeout=120)))
+terminal.close()
+"""
+
+
+def test_a_forked_child_is_refused_and_leaves_its_parent_the_terminal(either_way):
+    own = os.environ | {"PYTHONPATH": str(BUILD / "python")}
+    lines = programs.run(sys.executable, "-c", FORKING, either_way, env=own).stdout.splitlines()
+    refusal = "a terminal does not survive fork: open another in this process"
+    assert lines == 3 * [refusal] + ["{'K0003': {'volume': 300}}"]
+
+
+def test_a_python_watch_gives_new_records_whatever_was_done_to_earlier_ones(either_way, feed):
+    feed.redis().hset("K0701", "volume", 1)
+    with kestrel.Terminal(either_way) as terminal, terminal.watch(
+        ["K0700", "K0701", "no"], ["volume"]
+    ) as watch:
+
+        def shows(volume):
+            answer = watch.read(timeout=DEADLINE_S)
+            assert (answer["K0700"].pop("volume"), answer["no"]) == (70000, None)
+            return answer["K0701"] == volume
+
+        wait_until(lambda: shows({"volume": 1}))
+        feed.redis().hset("K0701", "volume", 2)
+        wait_until(lambda: shows({"volume": 2}))
+
+
 async def make_every_call(terminal, feed):
     handles = await terminal.resolve(["K0002", "nothing"])
     assert dict(await terminal.read(handles, ["bid"])) == {"K0002": {"bid": 2}, "nothing": None}

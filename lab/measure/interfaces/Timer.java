@@ -43,10 +43,10 @@ public final class Timer {
     try (Terminal terminal = new Terminal(Path.of(arguments[0]), null, Terminal.Sharing.ATTACHED)) {
       time("Java", reads, draw, request -> terminal.read(request, patience));
       try (Watch watch = terminal.watch(draw.get(), false)) {
-        time("Java, watched", reads, draw, request -> watch.read(patience));
+        time("Watched: Java", reads, draw, request -> watch.read(patience));
       } catch (KestrelException failure) {
         if (failure.kind() != KestrelException.Kind.REFUSED) throw failure;
-        System.out.println("Java, watched\trefused");
+        System.out.println("Watched: Java\trefused");
       }
     }
   }

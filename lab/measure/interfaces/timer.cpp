@@ -13,6 +13,7 @@
 #include <algorithm>
 #include <fstream>
 #include <iostream>
+#include <numeric>
 #include <random>
 #include <thread>
 
@@ -103,6 +104,11 @@ class Stores {
   MDB_dbi table_ = 0;
 };
 
+struct Way {
+  std::string line;               ///< Its name, to which the times are added.
+  std::function<Read()> prepare;  ///< This is not timed.
+};
+
 struct Stopwatch {
   Keys market;
   std::size_t count;
@@ -115,22 +121,26 @@ struct Stopwatch {
     return keys;
   }
 
-  /// `prepare` is not timed. Reads are about `pause` apart, so that they meet new versions and cold caches.
-  void time(const char* name, const std::function<Read()>& prepare,
-            std::chrono::microseconds pause = 20ms) try {
-    std::cout << name;
-    for (int left = reads; left > 0; --left) {
-      const Read read = prepare();
-      std::this_thread::sleep_for(pause / 2 + pause * (dice() % 1000) / 1000);
-      const auto begun = std::chrono::steady_clock::now();
-      const std::size_t found = read();
-      const auto taken = std::chrono::steady_clock::now() - begun;
-      insist(found + 1 + count / 50 >= count, "too few keys were found");  // The market deletes a few.
-      std::cout << '\t' << taken / 1.0us;
+  /// Reads are about `pause` apart, so that they meet new versions and cold caches.
+  double once(const Read& read, std::chrono::microseconds pause) {
+    std::this_thread::sleep_for(pause / 2 + pause * (dice() % 1000) / 1000);
+    const auto begun = std::chrono::steady_clock::now();
+    const std::size_t found = read();
+    const auto taken = std::chrono::steady_clock::now() - begun;
+    insist(found + 1 + count / 50 >= count, "too few keys were found");  // The market deletes a few.
+    return taken / 1.0us;
+  }
+
+  /// The ways take turns, so that other work on the machine slows them alike.
+  void time(std::vector<Way> ways, std::chrono::microseconds pause = 20ms) {
+    try {
+      for (int left = reads; left > 0; --left) {
+        for (Way& way : ways) way.line += '\t' + std::to_string(once(way.prepare(), pause));
+      }
+    } catch (const kestrel::Refused&) {
+      for (Way& way : ways) way.line += "\trefused";
     }
-    std::cout << std::endl;
-  } catch (const kestrel::Refused&) {
-    std::cout << "\trefused" << std::endl;
+    for (const Way& way : ways) std::cout << way.line << std::endl;
   }
 };
 
@@ -139,63 +149,124 @@ std::size_t present_in(const kestrel::Answer& answer) {
          std::ranges::count(answer.records, true, &kestrel::Record::present);
 }
 
-void time_library(Stopwatch& stopwatch, const char* file) {
-  const kestrel::TerminalOptions attached{.sharing = kestrel::Sharing::kAttached};
-  kestrel::Terminal terminal(file, attached);
-  const auto reading = [&](kestrel::Request request) -> Read {
-    return
-        [&terminal, request = std::move(request)] { return present_in(terminal.read(request, kPatience)); };
-  };
-  const auto flat = [&] {
-    return kestrel::Request{.keys = stopwatch.draw(), .fields = kFields, .flat = true};
-  };
-  stopwatch.time("C++, records", [&] { return reading({stopwatch.draw(), kFields}); });
-  stopwatch.time("C++, flat", [&] { return reading(flat()); });
-  stopwatch.time("C++, flat, by handles", [&] {
+class CppReader {
+ public:
+  explicit CppReader(const char* file) : terminal_(file, {.sharing = kestrel::Sharing::kAttached}) {}
+
+  Read by_names(Keys keys, bool flat) {
+    return reading({.keys = std::move(keys), .fields = kFields, .flat = flat});
+  }
+  Read by_handles(Keys keys) {
     return reading(
-        {.fields = kFields, .handles = terminal.resolve(stopwatch.draw(), kPatience), .flat = true});
-  });
-  stopwatch.time("C++, attaching and reading", [&] {
-    return [&, request = flat()] {
-      return present_in(kestrel::Terminal(file, attached).read(request, kPatience));
+        {.fields = kFields, .handles = terminal_.resolve(std::move(keys), kPatience), .flat = true});
+  }
+
+  /// The answer's numbers are not brought into the processor's cache unless they are used, as a sum does.
+  Read watched(const Keys& keys, bool sums) {
+    if (!watch_) {
+      watch_ = terminal_.watch({.keys = keys, .fields = kFields, .flat = true});
+      std::ignore = watch_->read(kPatience);
+    }
+    return [this, sums] {
+      const kestrel::Answer& answer = watch_->read_into(buffer_, kPatience);
+      const std::span lasts = answer.table.numbers(2);
+      if (sums) sum_ = std::reduce(lasts.begin(), lasts.end());
+      return present_in(answer);
     };
-  });
-  std::optional<kestrel::Watch> watch;
-  const auto watching = [&] {
-    if (!watch) std::ignore = watch.emplace(terminal.watch(flat())).read(kPatience);
-    return [&] { return present_in(watch->read(kPatience)); };
-  };
-  stopwatch.time("C++, flat, watched", watching);
-  kestrel::Answer reused;
-  const auto reusing = [&] {
-    watching();
-    return [&] {
-      watch->read_into(reused, kPatience);
-      return present_in(reused);
+  }
+  Read watched_anew(const Keys& keys) {
+    watched(keys, false);
+    return [this] { return present_in(watch_->read(kPatience)); };
+  }
+
+ private:
+  Read reading(kestrel::Request request) {
+    return [this, request = std::move(request)] { return present_in(terminal_.read(request, kPatience)); };
+  }
+
+  kestrel::Terminal terminal_;
+  std::optional<kestrel::Watch> watch_;
+  kestrel::AnswerBuffer buffer_;
+  volatile std::int64_t sum_ = 0;
+};
+
+class CReader {
+ public:
+  explicit CReader(const char* file) { check(kestrel_open(file, nullptr, KESTREL_ATTACHED, &terminal_)); }
+  ~CReader() {
+    kestrel_watch_free(watch_);
+    kestrel_request_free(request_);
+    kestrel_terminal_free(terminal_);
+  }
+
+  Read by_names(const Keys& keys) {
+    ask_for(keys);
+    return reading(std::bind_front(kestrel_read, terminal_, request_));
+  }
+  Read watched(const Keys& keys) {
+    if (watch_ == nullptr) {
+      ask_for(keys);
+      check(kestrel_watch_new(terminal_, request_, 0, &watch_));
+      watched(keys)();
+    }
+    return reading(std::bind_front(kestrel_watch_read, watch_));
+  }
+
+ private:
+  static void check(kestrel_code code) {
+    if (code == KESTREL_REFUSED) throw kestrel::Refused(kestrel_reason());
+    if (code != KESTREL_OK) throw std::runtime_error(kestrel_reason());
+  }
+  static Read reading(auto call) {
+    return [call] {
+      kestrel_answer* answer = nullptr;
+      check(call(kPatience / 1ms, &answer));
+      const auto present =
+          std::count(answer->statuses, answer->statuses + answer->row_count, KESTREL_PRESENT);
+      kestrel_answer_free(answer);
+      return present;
     };
+  }
+  void ask_for(const Keys& keys) {
+    kestrel_request_free(request_);
+    kestrel_request_new(&request_);
+    for (const std::string& key : keys) kestrel_request_add_key(request_, key.c_str());
+    for (const std::string& field : kFields) kestrel_request_add_field(request_, field.c_str());
+  }
+
+  kestrel_terminal* terminal_ = nullptr;
+  kestrel_request* request_ = nullptr;
+  kestrel_watch* watch_ = nullptr;
+};
+
+void time_new_keys(Stopwatch& stopwatch, const char* file, Stores& stores) {
+  CReader c(file);
+  CppReader cpp(file);
+  const auto attaching = [&] {
+    return [file, keys = stopwatch.draw()] { return CppReader(file).by_names(keys, true)(); };
   };
-  stopwatch.time("C++, flat, watched, read_into", reusing);
-  stopwatch.time("The same with no pause", reusing, 0us);
+  stores.from_lmdb(stopwatch.market);  // This maps its pages into the process.
+  stopwatch.time({{"LMDB", [&] { return std::bind_front(&Stores::from_lmdb, &stores, stopwatch.draw()); }},
+                  {"Redis", [&] { return std::bind_front(&Stores::from_redis, &stores, stopwatch.draw()); }},
+                  {"C", [&] { return c.by_names(stopwatch.draw()); }},
+                  {"C++, flat", [&] { return cpp.by_names(stopwatch.draw(), true); }},
+                  {"C++, flat, by handles", [&] { return cpp.by_handles(stopwatch.draw()); }},
+                  {"C++, records", [&] { return cpp.by_names(stopwatch.draw(), false); }},
+                  {"C++, attaching and reading", attaching}});
 }
 
-void time_c(Stopwatch& stopwatch, const char* file) {
-  kestrel_terminal* terminal = nullptr;
-  kestrel_request* request = nullptr;
-  insist(kestrel_open(file, nullptr, KESTREL_ATTACHED, &terminal) == KESTREL_OK, "attaching");
-  stopwatch.time("C", [&] {
-    kestrel_request_free(request);
-    kestrel_request_new(&request);
-    for (const std::string& key : stopwatch.draw()) kestrel_request_add_key(request, key.c_str());
-    for (const std::string& field : kFields) kestrel_request_add_field(request, field.c_str());
-    return [&] {
-      kestrel_answer* answer = nullptr;
-      insist(kestrel_read(terminal, request, kPatience / 1ms, &answer) == KESTREL_OK, "reading");
-      const std::shared_ptr<kestrel_answer> freed(answer, kestrel_answer_free);
-      return std::count(answer->statuses, answer->statuses + answer->row_count, KESTREL_PRESENT);
-    };
-  });
-  kestrel_request_free(request);
-  kestrel_terminal_free(terminal);
+/// One way at a time, since each would otherwise find the work done by the one before.
+void time_watches(Stopwatch& stopwatch, const char* file) {
+  const Keys keys = stopwatch.draw();
+  {
+    CReader c(file);
+    stopwatch.time({{"Watched: C", [&] { return c.watched(keys); }}});
+  }
+  CppReader cpp(file);
+  stopwatch.time({{"Watched: C++, read_into", [&] { return cpp.watched(keys, false); }}});
+  stopwatch.time({{"Watched: the same and a sum", [&] { return cpp.watched(keys, true); }}});
+  stopwatch.time({{"Watched: the same with no pause", [&] { return cpp.watched(keys, true); }}}, 0us);
+  stopwatch.time({{"Watched: C++, read", [&] { return cpp.watched_anew(keys); }}});
 }
 
 }  // namespace
@@ -210,14 +281,6 @@ int main(int count, char** arguments) {
     return 0;
   }
   for (std::string row; std::getline(rows, row);) stopwatch.market.push_back(row.substr(0, row.find('\t')));
-  time_c(stopwatch, arguments[1]);
-  time_library(stopwatch, arguments[1]);
-  stopwatch.time("Redis", [&] { return std::bind_front(&Stores::from_redis, &stores, stopwatch.draw()); });
-  // This is what the machine allows a watch, after the same pause.
-  const std::vector<std::int64_t> words(kestrel::RecordTable::words_for(stopwatch.count, kFields.size() + 2),
-                                        1);
-  std::vector<std::int64_t> copy = words;
-  stopwatch.time("A bare copy of as many bytes", [&] { return [&] { return (copy = words).size(); }; });
-  stores.from_lmdb(stopwatch.market);  // This maps its pages into the process.
-  stopwatch.time("LMDB", [&] { return std::bind_front(&Stores::from_lmdb, &stores, stopwatch.draw()); });
+  time_new_keys(stopwatch, arguments[1], stores);
+  time_watches(stopwatch, arguments[1]);
 }

@@ -71,9 +71,9 @@ def time_in_python(config: Path, market: list[str], count: int, reads: int) -> I
         try:
             with terminal.watch(random.sample(market, count), FIELDS) as watch:
                 watch.read()
-                yield "Python, watched", timed(lambda _: watch.read())
+                yield "Watched: Python", timed(lambda _: watch.read())
         except kestrel.Refused:
-            yield "Python, watched", []
+            yield "Watched: Python", []
 
 
 def measure(config: Path, folder: Path, sizes: list[int], most_reads: int) -> None:
@@ -98,7 +98,7 @@ def measure(config: Path, folder: Path, sizes: list[int], most_reads: int) -> No
             ranks = [sorted(times)[int(share * len(times))] for share in (0.5, 0.99) if times]
             cells[name].append(" / ".join(f"{each:,.{int(each < 100)}f}" for each in ranks) or "refused")
     table_head("Keys", *(f"{count:,}" for count in sizes))
-    for name, row in cells.items():
+    for name, row in sorted(cells.items(), key=lambda item: item[0].startswith("Watched")):
         table_row(name, *row)
 
 

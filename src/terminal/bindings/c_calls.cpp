@@ -18,6 +18,7 @@ struct kestrel_request {
 };
 struct kestrel_watch {
   kestrel::Watch held;
+  std::shared_ptr<kestrel::bindings::SpareAnswer> spare = std::make_shared<kestrel::bindings::SpareAnswer>();
 };
 struct kestrel_snapshot {
   kestrel::Snapshot held;
@@ -225,7 +226,12 @@ kestrel_code kestrel_watch_new(kestrel_terminal* terminal, const kestrel_request
 }
 
 kestrel_code kestrel_watch_read(kestrel_watch* watch, int64_t timeout_ms, kestrel_answer** answer) {
-  return giving(answer, [&] { return new CAnswer(held(watch).read(wait_of(timeout_ms))); });
+  return giving(answer, [&] {
+    std::unique_ptr<CAnswer> reused = given(watch)->spare->exchange(nullptr);
+    if (!reused) reused = std::make_unique<CAnswer>(watch->spare);
+    reused->show(watch->held.read_into(reused->buffer, wait_of(timeout_ms)));
+    return reused.release();
+  });
 }
 
 kestrel_code kestrel_watch_next(kestrel_watch* watch, int64_t timeout_ms, kestrel_answer** answer) {

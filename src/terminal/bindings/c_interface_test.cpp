@@ -86,6 +86,27 @@ TEST_F(CInterface, PollsAWatchUntilItIsStale) {
   kestrel_watch_free(watch);
 }
 
+TEST_F(CInterface, AWatchsAnswerStaysAsItIsUntilItIsFreed) {
+  kestrel_request_add_key(request, moving.c_str());
+  kestrel_watch* watch = nullptr;
+  ASSERT_EQ(kestrel_watch_new(terminal, request, 0, &watch), KESTREL_OK);
+  const auto read_past = [&](std::uint64_t version) {
+    wait_until([&] {
+      EXPECT_EQ(kestrel_watch_read(watch, kLong, next_answer()), KESTREL_OK);
+      expect_first_bid_at_its_version();
+      return answer->stamp->version > version;
+    });
+    return answer->stamp->version;
+  };
+  const std::uint64_t version = read_past(read_past(0));
+  kestrel_answer* kept = std::exchange(answer, nullptr);
+  read_past(read_past(version));
+  kestrel_watch_free(watch);
+  *next_answer() = kept;
+  EXPECT_EQ(answer->stamp->version, version);
+  expect_first_bid_at_its_version();
+}
+
 TEST_F(CInterface, RunsAFunctionAgainWhenItsSnapshotAborts) {
   kestrel_request_set_prefix(request, "", 1);
   int runs = 0;

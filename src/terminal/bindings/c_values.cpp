@@ -10,7 +10,7 @@ static_assert(static_cast<int>(FieldInfo::Type::kDecimal) == KESTREL_DECIMAL &&
               static_cast<int>(FieldInfo::Type::kText) == KESTREL_TEXT &&
               static_cast<int>(FieldInfo::Type::kBytes) == KESTREL_BYTES);
 
-const Answer& behind(const kestrel_answer* answer) { return static_cast<const CAnswer*>(answer)->answer; }
+const Answer& behind(const kestrel_answer* answer) { return *static_cast<const CAnswer*>(answer)->shown; }
 
 bool has_cell(const kestrel_answer* answer, std::size_t row, std::size_t column) {
   return row < answer->row_count && column < answer->column_count;
@@ -23,35 +23,52 @@ const char* with_length(std::string_view text, std::size_t* length) {
 
 }  // namespace
 
-CStamp::CStamp(const Stamp& stamp)
-    : kestrel_stamp{stamp.lineage,        stamp.version,         stamp.time.time_since_epoch().count(),
-                    stamp.age.count(),    stamp.max_age.count(), nullptr,
-                    stamp.unfinished_load} {
-  for (const std::string& name : stamp.silent_publishers) names.push_back(name.c_str());
-  names.push_back(nullptr);
-  silent_publishers = names.data();
+const kestrel_stamp* CStamp::show(const Stamp& stamp) {
+  names_.clear();
+  for (const std::string& name : stamp.silent_publishers) names_.push_back(name.c_str());
+  names_.push_back(nullptr);
+  shown_ = {stamp.lineage,        stamp.version,         stamp.time.time_since_epoch().count(),
+            stamp.age.count(),    stamp.max_age.count(), names_.data(),
+            stamp.unfinished_load};
+  return &shown_;
 }
 
-CAnswer::CAnswer(Answer flat, bool has_only_changes) : kestrel_answer{}, answer(std::move(flat)) {
-  const RecordTable& table = answer.table;
-  for (std::size_t column = 0; const FieldInfo& field : answer.fields) {
+SpareAnswer::~SpareAnswer() { exchange(nullptr); }
+
+std::unique_ptr<CAnswer> SpareAnswer::exchange(std::unique_ptr<CAnswer> answer) {
+  return std::unique_ptr<CAnswer>(kept_.exchange(answer.release()));
+}
+
+CAnswer::CAnswer(Answer flat, bool has_only_changes) : kestrel_answer{}, own(std::move(flat)) {
+  show(own, has_only_changes);
+}
+
+void CAnswer::show(const Answer& flat, bool has_only_changes) {
+  const RecordTable& table = flat.table;
+  const auto column_at = [&](std::size_t column) -> kestrel_column {
+    const FieldInfo& field = flat.fields[column];
     const bool has_numbers = field.type < FieldInfo::Type::kText;
-    own_columns.add({field.name.c_str(), table.kinds(column).data(),
-                     has_numbers ? table.numbers(column).data() : nullptr,
-                     static_cast<std::int32_t>(field.type), field.scale});
-    ++column;
-  }
-  for (const Omission& omission : answer.left_out)
-    omissions.add({omission.channel.c_str(), omission.start.c_str(), omission.end.c_str(),
-                   static_cast<std::int32_t>(omission.status)});
-  kestrel_answer::operator=({&own_stamp, table.rows(), answer.fields.size(), table.statuses().data(),
-                             own_columns.get(), omissions.get(), answer.more, has_only_changes});
+    return {field.name.c_str(), table.kinds(column).data(),
+            has_numbers ? table.numbers(column).data() : nullptr, static_cast<std::int32_t>(field.type),
+            field.scale};
+  };
+  const auto omission_at = [&](std::size_t index) -> kestrel_omission {
+    const Omission& omission = flat.left_out[index];
+    return {omission.channel.c_str(), omission.start.c_str(), omission.end.c_str(),
+            static_cast<std::int32_t>(omission.status)};
+  };
+  shown = &flat;
+  kestrel_answer::operator=({own_stamp.show(flat.stamp), table.rows(), flat.fields.size(),
+                             table.statuses().data(), own_columns.fill(flat.fields.size(), column_at),
+                             omissions.fill(flat.left_out.size(), omission_at), flat.more, has_only_changes});
 }
 
 CValuation::CValuation(PortfolioValue made) : kestrel_valuation{}, value(std::move(made)) {
-  for (const PortfolioValue::Total& total : value.totals)
-    own_totals.add({total.currency.c_str(), total.value.c_str()});
-  kestrel_valuation::operator=({&own_stamp, own_totals.get(), value.json.c_str(), value.partial});
+  const auto total_at = [&](std::size_t index) {
+    return kestrel_total{value.totals[index].currency.c_str(), value.totals[index].value.c_str()};
+  };
+  kestrel_valuation::operator=({own_stamp.show(value.stamp), own_totals.fill(value.totals.size(), total_at),
+                                value.json.c_str(), value.partial});
 }
 
 extern "C" {
@@ -72,7 +89,10 @@ size_t kestrel_answer_spell(const kestrel_answer* answer, size_t row, size_t col
   return text.size();
 }
 
-void kestrel_answer_free(kestrel_answer* answer) { delete static_cast<CAnswer*>(answer); }
+void kestrel_answer_free(kestrel_answer* answer) {
+  std::unique_ptr<CAnswer> freed(static_cast<CAnswer*>(answer));
+  if (const auto home = freed ? freed->home.lock() : nullptr) home->exchange(std::move(freed));
+}
 
 void kestrel_valuation_free(kestrel_valuation* valuation) { delete static_cast<CValuation*>(valuation); }
 

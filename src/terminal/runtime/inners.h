@@ -4,6 +4,7 @@
 
 #include "terminal/runtime/doorbell.h"
 #include "terminal/runtime/enclosing_wait.h"
+#include "terminal/runtime/owning_process.h"
 #include "terminal/runtime/watch_news.h"
 #include "terminal/types/terminal_types.h"
 
@@ -15,8 +16,8 @@ struct Watch::Inner {
   static Inner& of(const Watch& watch) { return *watch.inner_; }
 
   virtual Answer read(const Wait& wait) = 0;
-  /// Whether it could give the answer at once, in the memory of an earlier one.
-  virtual bool copy_into(Answer& /*answer*/) { return false; }
+  /// Brings an earlier answer up to date, if it can at once. The two are an AnswerBuffer's.
+  virtual bool copy_into(Answer& /*answer*/, std::uint64_t& /*edition*/) { return false; }
   virtual std::optional<WatchUpdate> next(const Wait& wait) = 0;
   virtual runtime::Doorbell& doorbell() = 0;
   /// Whether the cache had no room for it. A read would tell too, but its answer would put every earlier
@@ -60,6 +61,7 @@ struct Terminal::Inner {
   void with_snapshot(const std::function<void(const Snapshot&)>& function, const Wait& wait);
 
   std::filesystem::path file;  ///< The terminal file, as an absolute path.
+  runtime::OwningProcess process;
 };
 
 }  // namespace kestrel

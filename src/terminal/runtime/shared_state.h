@@ -5,6 +5,7 @@
 #include "terminal/runtime/editions.h"
 #include "terminal/runtime/intake.h"
 #include "terminal/runtime/local_drops.h"
+#include "terminal/runtime/owning_process.h"
 #include "terminal/runtime/precedence.h"
 #include "terminal/runtime/silence_warnings.h"
 
@@ -24,7 +25,11 @@ struct SharedState {
   std::shared_ptr<Editions> editions;
   Precedence precedence;
   AnswerOrder order{&editions->floor};
-  SharedCore core{[this] { intake.take_reports(); }};
+  OwningProcess process;
+  SharedCore core{[this] {
+    process.refuse_others();
+    intake.take_reports();
+  }};
   Notifier notifier{&editions->revocations};
   SilenceWarnings silence;
   std::atomic<ChannelSet> channels;  ///< Those that the core hears, and the sockets must join.

@@ -21,6 +21,14 @@ void await_next_try(runtime::Notifier& notifier, Snapshot::Inner& aborted, Wait:
   });
 }
 
+/// For a forked child, where the terminal's end would shut the parent's connections and write to its folder.
+void keep_for_ever(std::shared_ptr<Terminal::Inner> inherited) {
+  static std::mutex mutex;
+  static auto* const kKept = new std::vector<std::shared_ptr<Terminal::Inner>>();
+  const std::lock_guard lock(mutex);
+  kKept->push_back(std::move(inherited));
+}
+
 }  // namespace
 
 void Terminal::Inner::with_snapshot(const std::function<void(const Snapshot&)>& function, const Wait& wait) {
@@ -38,9 +46,17 @@ void Terminal::Inner::with_snapshot(const std::function<void(const Snapshot&)>& 
   }
 }
 
-Terminal::~Terminal() { inner_->close(); }
+Terminal::~Terminal() {
+  if (inner_->process.is_this_one()) {
+    inner_->close();
+  } else {
+    keep_for_ever(std::move(inner_));
+  }
+}
 
-void Terminal::close() { inner_->close(); }
+void Terminal::close() {
+  if (inner_->process.is_this_one()) inner_->close();
+}
 
 Answer Terminal::read(const Request& request, const Wait& wait) {
   return inner_->read(runtime::to_query(request), wait);
@@ -82,10 +98,11 @@ EventStream Terminal::events() { return EventStream(inner_->events()); }
 
 Answer Watch::read(const Wait& wait) const { return inner_->read(wait); }
 
-void Watch::read_into(Answer& answer, const Wait& wait) const {
-  if (!wait.stop.stop_requested() && inner_->copy_into(answer)) return;
-  answer = {};
-  answer = inner_->read(wait);
+const Answer& Watch::read_into(AnswerBuffer& buffer, const Wait& wait) const {
+  if (!wait.stop.stop_requested() && inner_->copy_into(buffer.answer_, buffer.edition_))
+    return buffer.answer_;
+  buffer.edition_ = 0;
+  return buffer.answer_ = inner_->read(wait);
 }
 
 std::optional<WatchUpdate> Watch::next(const Wait& wait) const {

@@ -1,6 +1,7 @@
 #include "terminal/sharing/attached_watch.h"
 
 #include "terminal/runtime/translate.h"
+#include "terminal/sharing/board_layout.h"
 
 namespace kestrel::sharing {
 namespace {
@@ -26,13 +27,16 @@ class AttachedWatch final : public Watch::Inner {
     });
   }
 
-  bool copy_into(Answer& answer) override {
+  bool copy_into(Answer& answer, std::uint64_t& edition) override {
     const std::lock_guard lock(mutex_);
+    if (!board_ || attachment_->is_closed()) return false;
+    const Link& link = *hosted_->link;
     Warrant warrant;
-    answer.records.clear();
-    return board_ && !attachment_->is_closed() &&
-           read_board(*board_, hosted_->link->bulletin(), warrant, answer) &&
-           !attachment_->let_go({.flat = news.flat()}, *hosted_->link, warrant, answer);
+    const std::uint64_t copied =
+        read_board(*board_, link.bulletin(), std::exchange(edition, 0), warrant, answer);
+    if (copied == 0 || attachment_->let_go({.flat = news.flat()}, link, warrant, answer)) return false;
+    if (news.flat()) edition = copied;  // Otherwise records have taken the table's place.
+    return true;
   }
 
   std::optional<WatchUpdate> next(const Wait& wait) override {
@@ -65,7 +69,8 @@ class AttachedWatch final : public Watch::Inner {
   }
 
   runtime::Attempt<Fetched> fetch() {
-    if (Warranted copy; board_ && read_board(*board_, hosted_->link->bulletin(), copy.warrant, copy.answer))
+    if (Warranted copy;
+        board_ && read_board(*board_, hosted_->link->bulletin(), 0, copy.warrant, copy.answer) != 0)
       return Fetched{std::move(copy), hosted_->link.get()};
     if (std::optional<Progress> setback = open()) return std::move(*setback);
     os::Descriptor made;

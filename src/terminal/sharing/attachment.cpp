@@ -28,6 +28,7 @@ bool Attachment::find_host() {
 }
 
 runtime::Attempt<std::shared_ptr<Link>> Attachment::link() {
+  process_.refuse_others();
   const std::lock_guard lock(mutex_);
   throw_if_closed();
   if (link_ && !link_->is_lost()) return link_;

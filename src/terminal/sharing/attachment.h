@@ -68,6 +68,7 @@ class Attachment {
   void start_stand_in();
   void give_way_to_daemons(const std::stop_token& stop);
 
+  runtime::OwningProcess process_;
   Hosts hosts_;
   std::atomic<bool> closed_ = false;
   std::mutex mutex_;  ///< Guards the rest.

@@ -8,15 +8,6 @@ constexpr Duration kWantedFor = 10s;
 constexpr Duration kShortestRefresh = 1ms;
 constexpr Duration kLongestRefresh = kBoardLife / 2;
 
-Bytes for_board(const Warranted& given) {
-  const RecordTable& table = given.answer.table;
-  Bytes bytes;
-  bytes.reserve(board_bytes_for(table.words().size_bytes() + table.characters().size()));
-  Writer out(bytes);
-  put(out, given);
-  return bytes;
-}
-
 }  // namespace
 
 HostedWatch::HostedWatch(runtime::SharedState& state, core::Query query, Duration refresh,
@@ -48,14 +39,15 @@ runtime::Attempt<LookCall::Result> HostedWatch::look(std::uint64_t guests_board,
   wanted_until_ = os::local_now() + kWantedFor;
   runtime::Attempt<Warranted> attempt = take();
   if (auto* progress = std::get_if<Progress>(&attempt)) return std::move(*progress);
-  const Bytes bytes = for_board(std::get<Warranted>(attempt));
-  if (!board_ || guests_board != serial_ || !write_board(*board_, bytes)) {
+  const auto& given = std::get<Warranted>(attempt);
+  if (!board_ || guests_board != serial_ || !write_board(*board_, given)) {
     board_.reset();
     room_ = nullptr;
     ++serial_;
     try {
-      room_ = take_room_(board_bytes_for(bytes.size()));
-      if (room_) write_board(board_.emplace(board_bytes_for(bytes.size()), made), bytes);
+      const std::size_t bytes = board_bytes_for(given.answer);
+      room_ = take_room_(bytes);
+      if (room_) write_board(board_.emplace(bytes, made), given);
     } catch (const std::system_error&) {
       room_ = nullptr;
     }
@@ -66,14 +58,14 @@ runtime::Attempt<LookCall::Result> HostedWatch::look(std::uint64_t guests_board,
 void HostedWatch::refresh() {
   const std::lock_guard lock(mutex_);
   if (!board_) return;
-  Bytes bytes;
   try {
     const runtime::Attempt<Warranted> attempt = take();
-    if (const auto* given = std::get_if<Warranted>(&attempt)) bytes = for_board(*given);
+    const auto* given = std::get_if<Warranted>(&attempt);
+    if (given != nullptr && write_board(*board_, *given)) return;
   } catch (const std::exception&) {  // The guest finds the board empty, calls, and is told.
     wanted_until_ = Instant();
   }
-  write_board(*board_, bytes);
+  empty_board(*board_);
 }
 
 void BoardKeeper::keep(const std::shared_ptr<HostedWatch>& watch) {

@@ -5,7 +5,7 @@
 
 #include "terminal/runtime/open_read.h"
 #include "terminal/sharing/allowance.h"
-#include "terminal/sharing/shared_memory.h"
+#include "terminal/sharing/board_layout.h"
 
 namespace kestrel::sharing {
 

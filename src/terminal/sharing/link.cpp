@@ -129,6 +129,7 @@ void Link::release_later(const std::vector<ObjectId>& objects) {
 
 // The anchor frees it soon. The next call names it too, so that the host has let go before it serves that.
 void Link::release(ObjectId object) try {
+  if (!process_.is_this_one()) return;
   release_later({object});
   if (bulletin().is_silent(os::local_now())) return;
   const std::lock_guard lock(mutex_);

@@ -1,6 +1,7 @@
 // A guest's session with one run of one host.
 #pragma once
 
+#include "terminal/runtime/owning_process.h"
 #include "terminal/runtime/waiter.h"
 #include "terminal/sharing/doors.h"
 #include "terminal/sharing/shared_memory.h"
@@ -27,6 +28,7 @@ class Link {
   template <class Call>
   runtime::Attempt<typename Call::Result> call(const Call& asked, const Wait& wait,
                                                os::Descriptor* passed = nullptr) {
+    process_.refuse_others();
     const std::vector<ObjectId> released = take_released();
     const auto now = Wait::Clock::now();
     const Duration timeout = std::max(wait.deadline, now) - now;
@@ -53,6 +55,7 @@ class Link {
   std::vector<ObjectId> take_released();
   void release_later(const std::vector<ObjectId>& objects);
 
+  runtime::OwningProcess process_;
   Door door_;
   std::uint64_t secret_ = random_secret();
   Connection anchor_;  ///< It carries no call, and keeps the session while other connections come and go.

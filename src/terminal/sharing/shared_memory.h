@@ -39,13 +39,4 @@ struct Bulletin {
   void await_round(std::uint32_t seen, Duration most) const;
 };
 
-/// A board holds the last answer of one watch, as bytes.
-std::size_t board_bytes_for(std::size_t answer_bytes);
-/// Empties the board if the answer does not fit, and says whether it did fit. For one thread at a time.
-bool write_board(const Mapping& board, ByteView answer);
-/// False if the board is empty or being written, or if a later version has left the terminal, a gap has
-/// come, or kBoardLife has passed since its answer was given.
-/// The copy is then of no use.
-bool read_board(const Mapping& board, const Bulletin& bulletin, Warrant& warrant, Answer& copy);
-
 }  // namespace kestrel::sharing

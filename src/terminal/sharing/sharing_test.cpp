@@ -1,5 +1,7 @@
 #include <sys/mman.h>
 
+#include <random>
+
 #include "terminal/runtime/test_feed.h"
 #include "terminal/sharing/attachment.h"
 #include "terminal/sharing/guest_service.h"
@@ -29,27 +31,33 @@ Connection joined(const TestFeed& feed) {
 }
 
 struct BoardTest : testing::Test {
+  static Answer answer_of(std::int64_t number) {
+    Answer answer{.table = {1000, 1}};
+    for (std::size_t row = 0; row < 1000; ++row) answer.table.set_number(row, 0, number);
+    return answer;
+  }
+  bool post_on(const Mapping& board, Answer answer, Duration ago = kLasting) const {
+    answer.stamp.given = BootClock::now() - ago;
+    return write_board(board, {{bulletin.editions.floor, bulletin.editions.revocations}, std::move(answer)});
+  }
   void post(Duration ago = {}, std::int64_t number = 1) {
-    Warranted given{{bulletin.editions.floor, bulletin.editions.revocations}};
-    given.answer.stamp.given = BootClock::now() - ago;
-    given.answer.table = {1000, 1};
-    for (std::size_t row = 0; row < 1000; ++row) given.answer.table.set_number(row, 0, number);
-    Bytes bytes;
-    Writer out(bytes);
-    put(out, given);
-    ASSERT_TRUE(write_board(written, bytes));
+    ASSERT_TRUE(post_on(written, answer_of(number), ago));
   }
-  [[nodiscard]] std::optional<Warranted> read() const {
-    Warranted copy;
-    return read_board(mapped, bulletin, copy.warrant, copy.answer) ? std::optional(std::move(copy))
-                                                                   : std::nullopt;
+  /// Brings `copy` up to date.
+  bool read(const Mapping& board) {
+    Warrant warrant;
+    held = read_board(board, bulletin, held, warrant, copy);
+    return held != 0;
   }
+  bool read() { return read(mapped); }
 
   static constexpr Duration kLasting = -1h;
   Bulletin bulletin;
   os::Descriptor file;
-  Mapping written{board_bytes_for(20'000), file};
+  Mapping written{board_bytes_for(answer_of(0)), file};
   Mapping mapped{file};
+  Answer copy;
+  std::uint64_t held = 0;
 };
 
 TEST_F(BoardTest, LapsesAtALaterVersionAtAGapAndWithTime) {
@@ -69,10 +77,51 @@ TEST_F(BoardTest, NeverGivesAMixOfTwoWrites) {
     for (std::int64_t number = 0; !stop.stop_requested(); ++number) post(kLasting, number);
   });
   for (int copies = 0; copies < 100'000;) {
-    const std::optional<Warranted> copy = read();
-    if (!copy) continue;
+    if (copies % 2 == 0) held = 0;
+    if (!read()) continue;
     ++copies;
-    ASSERT_EQ(copy->answer.table.numbers(0).front(), copy->answer.table.numbers(0).back());
+    ASSERT_EQ(copy.table.numbers(0).front(), copy.table.numbers(0).back());
+  }
+}
+
+TEST_F(BoardTest, ACopyFollowsEveryKindOfChangeThoughItSkipsEditions) {
+  std::mt19937 dice(1);  // NOLINT(cert-msc*): a test must repeat
+  Answer answer = answer_of(0);
+  const auto row = [&] { return dice() % answer.table.rows(); };
+  const std::vector<std::function<void()>> rare_changes = {
+      [&] {
+        answer.table = {1 + dice() % 500, 1 + dice() % 2};
+      },
+      [&] { answer.table.set_key(row(), std::to_string(dice())); },
+      [&] {
+        (answer.table = {1, 1}).set_text(0, 0, std::to_string(dice() % 10));
+      },
+      [&] { answer.stamp.silent_publishers.assign(dice() % 2, "prices"); },
+      [&] { answer.left_out.resize(dice() % 2); },
+      [&] { ++answer.stamp.lineage; },
+      [&] { empty_board(written); },
+      [&] {
+        EXPECT_FALSE(post_on(written, {.table = {9000, 1}}) || read());
+      }};
+  for (int edition = 1; edition < 5000; ++edition) {
+    answer.stamp.version = edition;
+    answer.table.set_number(row(), 0, edition);
+    if (dice() % 4 == 0) rare_changes[dice() % rare_changes.size()]();
+    ASSERT_TRUE(post_on(written, answer));
+    if (dice() % 2 == 0) continue;
+    ASSERT_TRUE(read());
+    answer.stamp.given = copy.stamp.given;
+    ASSERT_TRUE(make_frame(0, 0, copy) == make_frame(0, 0, answer)) << edition;
+  }
+}
+
+TEST_F(BoardTest, ACopyOfAnotherBoardIsReplacedWhole) {
+  os::Descriptor other_file;
+  const Mapping other(written.bytes().size(), other_file);
+  ASSERT_TRUE(post_on(written, answer_of(1)) && post_on(other, answer_of(2)));
+  for (const int number : {1, 2, 1}) {
+    ASSERT_TRUE(read(number == 1 ? mapped : other));
+    EXPECT_EQ(copy.table, answer_of(number).table);
   }
 }
 

@@ -44,11 +44,21 @@ void read_flat_by_handles(Terminal& terminal, TestFeed&) {
   EXPECT_EQ(answer.table.key(1), numbered_key(300));
   EXPECT_EQ(answer.table.number(1, 0), answer.stamp.version);
   const Watch watch = terminal.watch(request);
-  for (int round = 0; round < 5; ++round) {
-    Answer reused{.stamp = {.silent_publishers = {"old"}}, .records = {{"old"}}, .left_out = {{"old"}}};
-    watch.read_into(reused, kPatience);
-    EXPECT_EQ(reused.table.numbers(0)[1], reused.stamp.version);
-    EXPECT_EQ(reused.stamp.silent_publishers.size() + reused.records.size() + reused.left_out.size(), 0U);
+  const Watch of_records = terminal.watch(moving_bids());
+  AnswerBuffer buffer;
+  for (std::uint64_t round = 1; round <= 3; ++round) {
+    wait_until([&] {
+      const Answer& reused = watch.read_into(buffer, kPatience);
+      EXPECT_EQ(reused.table.numbers(0)[1], reused.stamp.version);
+      EXPECT_EQ(reused.table.key(1), numbered_key(300));
+      EXPECT_TRUE(reused.records.empty());
+      return reused.stamp.version > answer.stamp.version + 3 * round;
+    });
+    for (int repeat = 0; repeat < 3; ++repeat) {
+      const Answer& reused = of_records.read_into(buffer, kPatience);
+      EXPECT_EQ(reused.records.size(), moving_bids().keys.size());
+      expect_bids_at(reused, reused.stamp.version);
+    }
   }
 }
 
@@ -164,13 +174,13 @@ void fail_and_cancel(Terminal& terminal, TestFeed&) {
 
 void close_under_a_call(Terminal& terminal, TestFeed&) {
   const Watch watch = terminal.watch(moving_bids());
-  Answer answer = watch.read(kPatience);
+  AnswerBuffer buffer;
+  std::ignore = watch.read_into(buffer, kPatience);
   const Snapshot later = terminal.pin(os::wall_now() + 1h);
   auto waiting = std::async(std::launch::async, [&] { return later.read(moving_bids(), kPatience); });
   std::this_thread::sleep_for(20ms);
   terminal.close();
-  EXPECT_THROW(watch.read_into(answer, kPatience), Cancelled);
-  EXPECT_TRUE(answer.records.empty());
+  EXPECT_THROW(std::ignore = watch.read_into(buffer, kPatience), Cancelled);
   EXPECT_THROW(waiting.get(), Cancelled);
 }
 
