@@ -39,6 +39,11 @@ target_include_directories(kestrel_c_library PUBLIC $<BUILD_INTERFACE:${PROJECT_
 set_target_properties(kestrel_c_library PROPERTIES
   OUTPUT_NAME kestrel-c EXPORT_NAME c LINK_DEPENDS ${c_exports} SOVERSION 1)
 
+# A watch's read runs through the functions that are marked hot. Keeping them together spares it misses of the TLB.
+foreach(library kestrel_library kestrel_c_library)
+  target_link_options(${library} PRIVATE -Wl,-z,keep-text-section-prefix)
+endforeach()
+
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/kestrel)
 # The pkg-config file finds the prefix from its own place, so that an installed tree can be moved.
 file(RELATIVE_PATH way_to_prefix /prefix/${CMAKE_INSTALL_LIBDIR}/pkgconfig /prefix)

@@ -22,7 +22,7 @@ std::optional<Duration> synchronised_error() {
 
 }  // namespace
 
-Instant local_now() { return Instant(read_clock(CLOCK_BOOTTIME)); }
+[[gnu::hot]] Instant local_now() { return Instant(read_clock(CLOCK_BOOTTIME)); }
 
 FeedTime wall_now() { return FeedTime(read_clock(CLOCK_REALTIME)); }
 

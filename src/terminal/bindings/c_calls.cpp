@@ -45,7 +45,7 @@ kestrel_code fail(kestrel_code code, std::string_view reason, std::string_view c
 }
 
 /// Call it while an exception is being handled.
-kestrel_code code_of_exception() {
+[[gnu::noinline]] kestrel_code code_of_exception() {
   try {
     throw;
   } catch (const Unavailable& unavailable) {
@@ -225,7 +225,8 @@ kestrel_code kestrel_watch_new(kestrel_terminal* terminal, const kestrel_request
   return giving(watch, [&] { return new kestrel_watch{held(terminal)->watch(held(request), delivery)}; });
 }
 
-kestrel_code kestrel_watch_read(kestrel_watch* watch, int64_t timeout_ms, kestrel_answer** answer) {
+[[gnu::hot, gnu::flatten]] kestrel_code kestrel_watch_read(kestrel_watch* watch, int64_t timeout_ms,
+                                                           kestrel_answer** answer) {
   return giving(answer, [&] {
     std::unique_ptr<CAnswer> reused = given(watch)->spare->exchange(nullptr);
     if (!reused) reused = std::make_unique<CAnswer>(watch->spare);

@@ -23,7 +23,7 @@ const char* with_length(std::string_view text, std::size_t* length) {
 
 }  // namespace
 
-const kestrel_stamp* CStamp::show(const Stamp& stamp) {
+[[gnu::hot]] const kestrel_stamp* CStamp::show(const Stamp& stamp) {
   names_.clear();
   for (const std::string& name : stamp.silent_publishers) names_.push_back(name.c_str());
   names_.push_back(nullptr);
@@ -35,7 +35,7 @@ const kestrel_stamp* CStamp::show(const Stamp& stamp) {
 
 SpareAnswer::~SpareAnswer() { exchange(nullptr); }
 
-std::unique_ptr<CAnswer> SpareAnswer::exchange(std::unique_ptr<CAnswer> answer) {
+[[gnu::hot]] std::unique_ptr<CAnswer> SpareAnswer::exchange(std::unique_ptr<CAnswer> answer) {
   return std::unique_ptr<CAnswer>(kept_.exchange(answer.release()));
 }
 
@@ -43,7 +43,7 @@ CAnswer::CAnswer(Answer flat, bool has_only_changes) : kestrel_answer{}, own(std
   show(own, has_only_changes);
 }
 
-void CAnswer::show(const Answer& flat, bool has_only_changes) {
+[[gnu::hot]] void CAnswer::show(const Answer& flat, bool has_only_changes) {
   const RecordTable& table = flat.table;
   const auto column_at = [&](std::size_t column) -> kestrel_column {
     const FieldInfo& field = flat.fields[column];
@@ -89,7 +89,7 @@ size_t kestrel_answer_spell(const kestrel_answer* answer, size_t row, size_t col
   return text.size();
 }
 
-void kestrel_answer_free(kestrel_answer* answer) {
+[[gnu::hot]] void kestrel_answer_free(kestrel_answer* answer) {
   std::unique_ptr<CAnswer> freed(static_cast<CAnswer*>(answer));
   if (const auto home = freed ? freed->home.lock() : nullptr) home->exchange(std::move(freed));
 }

@@ -98,7 +98,7 @@ EventStream Terminal::events() { return EventStream(inner_->events()); }
 
 Answer Watch::read(const Wait& wait) const { return inner_->read(wait); }
 
-const Answer& Watch::read_into(AnswerBuffer& buffer, const Wait& wait) const {
+[[gnu::hot]] const Answer& Watch::read_into(AnswerBuffer& buffer, const Wait& wait) const {
   if (!wait.stop.stop_requested() && inner_->copy_into(buffer.answer_, buffer.edition_))
     return buffer.answer_;
   buffer.edition_ = 0;

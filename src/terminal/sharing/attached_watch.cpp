@@ -6,6 +6,9 @@
 namespace kestrel::sharing {
 namespace {
 
+/// Of the processor's cache. They hold a board's head, and the editions of a few hundred records.
+constexpr std::size_t kFirstLines = 8;
+
 class AttachedWatch final : public Watch::Inner {
  public:
   AttachedWatch(std::shared_ptr<Attachment> attachment, const Request& request, Delivery delivery)
@@ -27,14 +30,18 @@ class AttachedWatch final : public Watch::Inner {
     });
   }
 
-  bool copy_into(Answer& answer, std::uint64_t& edition) override {
+  [[gnu::hot, gnu::flatten]] bool copy_into(Answer& answer, std::uint64_t& edition) override {
     const std::lock_guard lock(mutex_);
-    if (!board_ || attachment_->is_closed()) return false;
-    const Link& link = *hosted_->link;
+    if (!board_) return false;
+    // After a pause, nearly all of a read's time goes to missed caches. These misses then overlap.
+    for (std::size_t line = 0; line < kFirstLines; ++line) __builtin_prefetch(&board_->bytes()[64 * line]);
+    __builtin_prefetch(bulletin_);
+    __builtin_prefetch(&attachment_->order);
+    __builtin_prefetch(&answer);
+    if (attachment_->is_closed()) return false;
     Warrant warrant;
-    const std::uint64_t copied =
-        read_board(*board_, link.bulletin(), std::exchange(edition, 0), warrant, answer);
-    if (copied == 0 || attachment_->let_go({.flat = news.flat()}, link, warrant, answer)) return false;
+    const std::uint64_t copied = read_board(*board_, *bulletin_, std::exchange(edition, 0), warrant, answer);
+    if (copied == 0 || attachment_->let_go({.flat = news.flat()}, *bulletin_, warrant, answer)) return false;
     if (news.flat()) edition = copied;  // Otherwise records have taken the table's place.
     return true;
   }
@@ -69,8 +76,7 @@ class AttachedWatch final : public Watch::Inner {
   }
 
   runtime::Attempt<Fetched> fetch() {
-    if (Warranted copy;
-        board_ && read_board(*board_, hosted_->link->bulletin(), 0, copy.warrant, copy.answer) != 0)
+    if (Warranted copy; board_ && read_board(*board_, *bulletin_, 0, copy.warrant, copy.answer) != 0)
       return Fetched{std::move(copy), hosted_->link.get()};
     if (std::optional<Progress> setback = open()) return std::move(*setback);
     os::Descriptor made;
@@ -94,15 +100,17 @@ class AttachedWatch final : public Watch::Inner {
     if (auto* progress = std::get_if<Progress>(&reply)) return std::move(*progress);
     refused_ = std::get<bool>(reply);
     hosted_ = std::move(object);
+    bulletin_ = &hosted_->link->bulletin();
     return std::nullopt;
   }
 
   std::shared_ptr<Attachment> attachment_;
   std::atomic<bool> refused_ = false;
-  std::mutex mutex_;  ///< Guards the next four.
-  WatchCall call_;
-  std::unique_ptr<HostedObject> hosted_;
+  std::mutex mutex_;  ///< Guards the next five.
   std::optional<Mapping> board_;
+  const Bulletin* bulletin_ = nullptr;  ///< That of `hosted_`.
+  std::unique_ptr<HostedObject> hosted_;
+  WatchCall call_;
   std::uint64_t serial_ = 0;
   runtime::Doorbell doorbell_;
 };

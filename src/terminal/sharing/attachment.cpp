@@ -104,7 +104,7 @@ runtime::Attempt<Answer> Attachment::give(AnswerForm form,
     if (auto* progress = std::get_if<Progress>(&attempt)) return std::move(*progress);
     auto& fetched = std::get<Fetched>(attempt);
     const std::optional<Progress> setback =
-        let_go(form, *fetched.link, fetched.given.warrant, fetched.given.answer);
+        let_go(form, fetched.link->bulletin(), fetched.given.warrant, fetched.given.answer);
     if (!setback) return std::move(fetched.given.answer);
     if (fetches == kMostFetches) return *setback;
     if (setback->cause != Cause::kContended || reservation) continue;
@@ -113,8 +113,8 @@ runtime::Attempt<Answer> Attachment::give(AnswerForm form,
   }
 }
 
-std::optional<Progress> Attachment::let_go(AnswerForm form, const Link& link, Warrant warrant,
-                                           Answer& answer) {
+[[gnu::hot]] std::optional<Progress> Attachment::let_go(AnswerForm form, const Bulletin& bulletin,
+                                                        Warrant warrant, Answer& answer) {
   Stamp& stamp = answer.stamp;
   const Duration longest = kLongestTransit + kTransitPerWord * std::ssize(answer.table.words());
   runtime::AnswerOrder::Lock lock = order.lock();
@@ -125,11 +125,11 @@ std::optional<Progress> Attachment::let_go(AnswerForm form, const Link& link, Wa
   }
   if (!form.pinned && !order.allows(stamp)) return runtime::contended();
   if (!form.flat) runtime::make_records(answer);
-  const Duration transit = BootClock::now() - stamp.given;
+  const Duration transit = runtime::to_boot_time(os::local_now()) - stamp.given;
   stamp.age += transit;
   if (stamp.age > stamp.max_age || transit > longest)
     return Progress{Readiness::kStale, Cause::kTooOld, "the answer grew too old on its way to this program"};
-  if (warrant.revocations != link.bulletin().editions.revocations)
+  if (warrant.revocations != bulletin.editions.revocations)
     return Progress{Readiness::kStale, Cause::kGap,
                     "a gap came while the answer was on its way to this program"};
   order.admit(stamp);

@@ -49,7 +49,7 @@ class Attachment {
   /// another.
   runtime::Attempt<Answer> give(AnswerForm form, const std::function<runtime::Attempt<Fetched>()>& fetch);
   /// One try at that. Gives why the answer may not go.
-  std::optional<Progress> let_go(AnswerForm form, const Link& link, Warrant warrant, Answer& answer);
+  std::optional<Progress> let_go(AnswerForm form, const Bulletin& bulletin, Warrant warrant, Answer& answer);
   /// Holds back other threads' answers, so that work of this length is not overtaken again.
   void reserve_for(Duration taken);
   void release();

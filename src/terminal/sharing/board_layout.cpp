@@ -2,6 +2,9 @@
 // characters, and then the description, which is the rest of the answer in the socket's encoding.
 #include "terminal/sharing/board_layout.h"
 
+#include "base/os/clock.h"
+#include "terminal/runtime/translate.h"
+
 namespace kestrel::sharing {
 namespace {
 
@@ -157,8 +160,8 @@ void empty_board(const Mapping& board) {
   make_edition(board, [](BoardHead& head, std::uint64_t) { head.has_answer = false; });
 }
 
-std::uint64_t read_board(const Mapping& board, const Bulletin& bulletin, std::uint64_t held, Warrant& warrant,
-                         Answer& copy) try {
+[[gnu::hot, gnu::flatten]] std::uint64_t read_board(const Mapping& board, const Bulletin& bulletin,
+                                                    std::uint64_t held, Warrant& warrant, Answer& copy) try {
   const auto& head = board.head<const BoardHead>();
   const std::uint64_t edition = head.edition;
   if (edition % 2 != 0 || !head.has_answer) return 0;
@@ -175,7 +178,7 @@ std::uint64_t read_board(const Mapping& board, const Bulletin& bulletin, std::ui
   moving_members(copy.stamp) = moving_members(head.stamp);
   fence(std::memory_order_acquire);
   if (head.edition != edition) return 0;
-  if (BootClock::now() - copy.stamp.given > kBoardLife) return 0;
+  if (runtime::to_boot_time(os::local_now()) - copy.stamp.given > kBoardLife) return 0;
   return edition;
 } catch (const FormatError&) {
   return 0;
