@@ -1,6 +1,7 @@
 // A terminal: it listens to one feed, never transmits, and answers each read from one committed version.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <memory>
 #include <stop_token>
@@ -28,7 +29,13 @@ struct Wait {
   std::function<void(const Progress&)> on_progress;
 
  private:
-  static Clock::time_point after(std::chrono::duration<double> timeout);
+  static Clock::time_point after(std::chrono::duration<double> timeout) {
+    constexpr std::chrono::duration<double> kLongest = std::chrono::years(100);
+    const Clock::time_point now = Clock::now();
+    return timeout.count() > 0
+               ? now + std::chrono::duration_cast<Clock::duration>(std::min(timeout, kLongest))
+               : now;
+  }
 };
 
 /// The reads of one function transaction. All come from one version. Good only inside that function.

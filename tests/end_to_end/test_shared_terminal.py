@@ -228,10 +228,11 @@ to_parent.close()
 to_child.recv(1)
 print(dict(terminal.read(["K0003"], ["volume"], timeout=120)))
 terminal.close()
+kestrel.Terminal(sys.argv[1], sharing="private").close()
 """
 
 
-def test_a_forked_child_is_refused_and_leaves_its_parent_the_terminal(either_way):
+def test_a_forked_child_is_refused_and_leaves_its_parent_the_terminal_and_the_folder(either_way):
     own = os.environ | {"PYTHONPATH": str(BUILD / "python")}
     lines = programs.run(sys.executable, "-c", FORKING, either_way, env=own).stdout.splitlines()
     refusal = "a terminal does not survive fork: open another in this process"

@@ -89,7 +89,7 @@ def measure(config: Path, folder: Path, sizes: list[int], most_reads: int) -> No
             pass
     cells = defaultdict(list)
     for count in sizes:
-        reads = max(10, min(most_reads, 1_000_000 // count))
+        reads = max(5, most_reads * 500 // max(count, 500))
         for name, times in (
             *timings_of(timer, config, prices, folder, count, reads),
             *timings_of(*java, config, prices, count, reads),
@@ -107,9 +107,13 @@ def main() -> None:
     parser.add_argument("--scale", type=float, default=1)
     parser.add_argument("--keys", type=int, nargs="+", default=[1, 500, 50_000])
     parser.add_argument("--reads", type=int, default=300, help="For each cell. Large reads get fewer")
+    parser.add_argument("--seconds", type=int, default=700, help="Of updates, which must outlast the reads")
     options = parser.parse_args()
     enter_network_namespace()
-    with tempfile.TemporaryDirectory() as name, playing_market(Path(name), options.scale, 700) as config:
+    with (
+        tempfile.TemporaryDirectory() as name,
+        playing_market(Path(name), options.scale, options.seconds) as config,
+    ):
         folder = Path(name)
         os.environ["XDG_STATE_HOME"] = name
         redis = ["redis-server", "--port", 0, "--unixsocket", folder / "redis", "--save", "", "--dir", folder]

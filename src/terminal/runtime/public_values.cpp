@@ -13,11 +13,6 @@ inline namespace v1 {
 
 BootTime BootClock::now() { return runtime::to_boot_time(os::local_now()); }
 
-Wait::Clock::time_point Wait::after(std::chrono::duration<double> timeout) {
-  constexpr double kCentury = 100 * 365 * 86400.0;
-  return Clock::now() + from_seconds(timeout.count() > 0 ? std::min(timeout.count(), kCentury) : 0);
-}
-
 std::string to_text(const Cell& cell) {
   if (const auto* decimal = std::get_if<Decimal>(&cell)) {
     return format_value({.type = FieldType::kDecimal, .scale = decimal->scale}, decimal->digits);

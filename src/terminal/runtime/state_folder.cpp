@@ -1,6 +1,7 @@
 #include "terminal/runtime/state_folder.h"
 
 #include <fmt/format.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include "base/record/commit.h"
@@ -74,6 +75,9 @@ StateFolder::StateFolder(const std::filesystem::path& folder, FeedId feed)
       learnt_file_(folder_ / fmt::format("{:016x}.keys", feed)) {
   occupy();
 }
+
+// Closing would leave the lock with any child that the program has forked.
+StateFolder::~StateFolder() { flock(lock_.get(), LOCK_UN); }
 
 void StateFolder::occupy() {
   const std::lock_guard guard(occupying_);

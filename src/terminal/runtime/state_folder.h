@@ -17,6 +17,7 @@ class StateFolder {
  public:
   /// Throws if the folder cannot be made, or another terminal has it.
   StateFolder(const std::filesystem::path& folder, FeedId feed);
+  ~StateFolder();
 
   core::Remembered load_floor();
   /// Whether it is safely on disk.
