@@ -302,6 +302,10 @@ struct Broadcaster::Parts {
     return std::move(packet->datagram);
   }
 
+  void note_sent_pages() {
+    while (const auto page = bulk.take_sent_page()) schedule.sent(page->first, page->second);
+  }
+
   std::optional<Bytes> take_bulk_packet(Instant now) {
     const auto next_frame = [&](Bytes& frame) {
       bool given = false;
@@ -309,11 +313,7 @@ struct Broadcaster::Parts {
       return given;
     };
     std::optional<Bytes> packet = has_store ? bulk.take_packet(maker, next_frame, now) : bulk.take_sealed();
-    if (bulk.has_sent_page()) {
-      threading.with_store([this] {
-        while (const auto page = bulk.take_sent_page()) schedule.sent(page->first, page->second);
-      });
-    }
+    if (bulk.has_sent_page()) threading.with_store([this] { note_sent_pages(); });
     return packet;
   }
 
@@ -481,6 +481,7 @@ bool Broadcaster::attend(Instant now) {
   Parts& parts = *parts_;
   const bool is_silent = !parts.reports || now > lease_end();
   parts.has_store = parts.threading.with_store([&] {
+    parts.note_sent_pages();
     if (now - parts.planned >= kReplanInterval) parts.replan(now);
     if (is_silent) return;
     parts.count_time_on_air(now);
