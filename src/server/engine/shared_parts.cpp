@@ -50,7 +50,7 @@ SharedParts::SharedParts(const settings::ServerConfig& settings, Host host)
                     [this](const seats::SeatState& seats) { monitor.set_keys(seats.channel_keys()); }),
       forwarder(host.origin),
       highest_air(host.highest_air, std::move(host.write_highest_air)),
-      monitor(config, highest_air, listeners_for(*this)) {}
+      monitor(config, highest_air, listeners_for(*this), for_each) {}
 
 void SharedParts::submit(std::uint64_t stream, Batch batch, ingest::InflightBatches::Done done, Instant now,
                          const publishers::ClosedTest& closed) {

@@ -2,9 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "format/report_codec/section_codec.h"
 #include "server/broadcast/bulk_streams.h"
 #include "server/broadcast/report_sender.h"
+#include "server/uplink/monitors.h"
 
 namespace kestrel::uplink {
 namespace {
@@ -44,6 +47,38 @@ TEST(Monitor, PassesOnNoRowsThatTheirSenderLeftWithoutSums) {
 
   send(100);  // Until the checks of these rows have come.
   EXPECT_GT(passed_on, 150 * model.size());
+}
+
+TEST(Monitors, HearLargeReportsOfSeveralChannelsOnSeveralThreads) {
+  const wire::KeySeed root{1};
+  settings::ServerConfig config{.feed = 1, .root_key = wire::public_key_of(root)};
+  config.servers.resize(3);
+  HighestAir highest({}, [](peers::AirRank) { return true; });
+  int told = 0;
+  Monitors monitors(config, highest, {[&] { ++told; }, [](const wire::Block&) {}},
+                    [](std::size_t count, const auto& task) {
+                      for (std::vector<std::jthread> threads; threads.size() < count;)
+                        threads.emplace_back(task, threads.size());
+                    });
+  monitors.set_channels(ChannelSet::first(3));
+  monitors.listen_for(1);
+  monitors.vouch(true);
+
+  const Instant now(1h);
+  for (const ChannelIndex channel : monitors.channels()) {
+    broadcast::BlockMaker maker(1, 1, wire::certify(root, 1, wire::KeySeed{2}, 1), {.channel = channel});
+    maker.set_epoch(1);
+    broadcast::ReportJournal journal;
+    broadcast::ReportSender sender(journal, maker, 0, now);
+    journal.add(1, {Bytes(10), Bytes(300'000, channel)}, now);
+    while (const auto packet =
+               sender.take_packet(now, {1e9, 25ms, 300'000}, [](Bytes&, Version) { return true; }))
+      monitors.receive(packet->datagram, now);
+  }
+  EXPECT_EQ(monitors.view().heard_on_all, 0);
+  monitors.advance(now);
+  EXPECT_EQ(monitors.view().heard_on_all, 1);
+  EXPECT_EQ(told, 1);
 }
 
 /// Reports of twenty rows each, with no repair beyond their short sums.

@@ -1,12 +1,21 @@
 #include "server/uplink/monitors.h"
 
 namespace kestrel::uplink {
+namespace {
 
-Monitors::Monitors(const settings::ServerConfig& config, HighestAir& highest, const Listeners& listeners)
-    : on_heard_(listeners.on_heard), cipher_(config, highest) {
+/// One thread is through so many in under half a millisecond.
+constexpr std::size_t kMostDatagramsUnshared = 128;
+
+}  // namespace
+
+Monitors::Monitors(const settings::ServerConfig& config, HighestAir& highest, const Listeners& listeners,
+                   ForEach for_each)
+    : on_heard_(listeners.on_heard),
+      for_each_(for_each ? std::move(for_each) : one_by_one),
+      cipher_(config, highest) {
   const auto on_heard = [this] {
-    heard_more_ = channels().size() > 1;
-    if (!heard_more_) on_heard_();
+    if (channels().size() == 1) return on_heard_();
+    heard_more_ = true;
   };
   for (const ChannelIndex channel : ChannelSet::every())
     monitors_.emplace_back(config, highest, Monitor::Listeners{on_heard, listeners.on_block}, channel);
@@ -15,12 +24,21 @@ Monitors::Monitors(const settings::ServerConfig& config, HighestAir& highest, co
 void Monitors::receive(ByteView datagram, Instant arrival) {
   const ChannelIndex channel = wire::channel_of(datagram).value_or(kRestChannel);
   const std::optional<ByteView> plain = cipher_.open(datagram);
-  if (plain && channels().has(channel)) monitors_[channel].receive(*plain, arrival);
+  if (!plain || !channels().has(channel)) return;
+  if (channels().size() == 1 || ++received_ <= kMostDatagramsUnshared)
+    return monitors_[channel].receive(*plain, arrival);
+  held_[channel].emplace_back(Bytes(plain->begin(), plain->end()), arrival);
 }
 
 void Monitors::advance(Instant now) {
+  if (std::exchange(received_, 0) > kMostDatagramsUnshared) {
+    for_each_(monitors_.size(), [this](std::size_t channel) {
+      for (const auto& [datagram, arrival] : std::exchange(held_[channel], {}))
+        monitors_[channel].receive(datagram, arrival);
+    });
+  }
   for (const ChannelIndex channel : channels()) monitors_[channel].advance(now);
-  if (std::exchange(heard_more_, false)) on_heard_();
+  if (heard_more_.exchange(false)) on_heard_();
 }
 
 void Monitors::vouch(bool allowed) {

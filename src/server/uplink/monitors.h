@@ -1,6 +1,7 @@
 // One Monitor for each of the feed's channels. It owns no socket, thread or clock.
 #pragma once
 
+#include "base/record/for_each.h"
 #include "server/uplink/monitor.h"
 #include "server/uplink/monitor_cipher.h"
 
@@ -14,14 +15,16 @@ class Monitors {
     std::function<void(const wire::Block&)> on_block;
   };
 
-  Monitors(const settings::ServerConfig& config, HighestAir& highest, const Listeners& listeners);
+  Monitors(const settings::ServerConfig& config, HighestAir& highest, const Listeners& listeners,
+           ForEach for_each = nullptr);
 
   /// Packets of any others are dropped.
   [[nodiscard]] ChannelSet channels() const { return channels_; }
   void set_channels(ChannelSet channels) { channels_ = channels; }
   void set_keys(std::span<const cipher::ChannelKey> keys) { cipher_.set_keys(keys); }
 
-  /// These two are for one thread alone.
+  /// These two are for one thread alone. If many datagrams of several channels come at once, the later ones
+  /// wait for advance(), which shares them among threads.
   void receive(ByteView datagram, Instant arrival);
   void advance(Instant now);
 
@@ -45,8 +48,11 @@ class Monitors {
 
  private:
   std::function<void()> on_heard_;
+  ForEach for_each_;
   MonitorCipher cipher_;
-  bool heard_more_ = false;
+  std::size_t received_ = 0;  ///< Since advance().
+  ByChannel<std::vector<std::pair<Bytes, Instant>>> held_;
+  std::atomic<bool> heard_more_ = false;
   std::atomic<ChannelSet> channels_ = ChannelSet::only(kRestChannel);
   mutable std::mutex lineage_mutex_;  ///< Keeps a view from mixing two lineages.
   std::deque<Monitor> monitors_;      ///< For every channel that the feed may gain, too.
