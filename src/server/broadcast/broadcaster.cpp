@@ -57,8 +57,8 @@ constexpr Duration kMendingTime = 300ms;
 }  // namespace
 
 BySection<std::size_t> Report::sizes() const {
-  return {sections[kFirstSection].size() + repair::kLeastRecordBytes,
-          sections[kOtherSection].size() + repair::kLeastRecordBytes};
+  const std::size_t framing = repair::make_record(version, {}).size();
+  return {sections[kFirstSection].size() + framing, sections[kOtherSection].size() + framing};
 }
 
 struct Broadcaster::Parts {
