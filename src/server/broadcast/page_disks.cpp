@@ -95,12 +95,10 @@ ByDisk<double> PageDisks::take_stock(Duration elapsed, const AirSettings& settin
   if (!swept_disks_.empty() && swept_disks_ != disks_by_group()) begin_sweep();
   for (const Disk disk : {kQuickDisk, kFlatDisk}) {
     std::erase_if(turning_[disk].slices, [&](const auto& slice) { return disk_of(slice.first) != disk; });
+    // No turn is under way until the first page has left, which on a slow channel is seconds after its model.
+    turning_[disk].meter.forget(std::nullopt, clock_.at_most());
     // A server that has just started has no sizes until it has models, and the last sender's waits go on.
-    if (group_bytes_.empty()) {
-      turning_[disk].meter.forget(std::nullopt, clock_.at_most());
-    } else if (disk_bytes_[disk] <= 0) {
-      turning_[disk].meter.start({}, clock_.at_most());
-    }
+    if (!group_bytes_.empty() && disk_bytes_[disk] <= 0) turning_[disk].meter.start({}, clock_.at_most());
   }
   return disk_bytes_;
 }

@@ -59,6 +59,12 @@ TEST_F(Disks, OneThatHadNextToNoAirWaitsNoLongerThanATurnForIt) {
   EXPECT_GT(slices_in(kNames, 100), 10);
 }
 
+TEST_F(Disks, CountNoWaitBeforeTheFirstPageHasLeft) {
+  for (int second = 0; second < 10; ++second) clock.tick(now += 1s, 1s);
+  disks.take_stock(1s, {.terminal_cache_bytes = 1'000'000}, true);
+  EXPECT_EQ(disks.cycle(), 0s);
+}
+
 TEST_F(Disks, AGroupThatGoesOverToRowsLeavesNoSlicesOnItsDisk) {
   disks.follow({.disk_air = {10, 10, 10, 10}, .periods = {1s, 1s, 1s, 10'000s}});
   for (int works = 0; slices_in(kFirstGroup, 1) == 0; ++works) ASSERT_LT(works, 1000);
