@@ -244,9 +244,10 @@ void Tap::take_seat(const config::TerminalConfig& terminal) {
 }
 
 void Tap::hear(std::string_view packet, recording::Time at) {
-  all_bytes_ += packet.size() + kIpAndUdpBytes;
   const std::scoped_lock lock(keyring_mutex_);
   const std::optional<ByteView> plain = keyring_.open(as_bytes(packet));
+  if (channel_ != kRestChannel && wire::channel_of(as_bytes(packet)) == kKeysChannel) return;
+  all_bytes_ += packet.size() + kIpAndUdpBytes;
   if (wire::is_seal_of_keys(as_bytes(packet))) frame_bytes_["seats"] += packet.size() + kIpAndUdpBytes;
   if (!plain) return;
   if (plain->size() < packet.size()) deciphers_ = true;

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "base/config/terminal_config.h"
+#include "base/record/keys_channel.h"
 #include "format/cipher/keyring.h"
 #include "lab/bench/link/repair_solver.h"
 
