@@ -50,7 +50,7 @@ export function showTotals(valuation) {
   });
   element("totals").classList.toggle("partial", partial);
   element("totals").classList.toggle("unconfirmed", reading === "unconfirmed");
-  const rates = new Map(conversions.map(({ from, rate }) => [from, rate]));
+  const rates = new Map(conversions.map(({ from, rate, method }) => [from, method ? `${rate} (${method})` : rate]));
   const parts = subtotals
     .filter(({ currency }) => rates.get(currency) !== null)
     .map(({ value, currency }) => money(value, currency) + (rates.has(currency) ? ` at ${rates.get(currency)}` : ""));

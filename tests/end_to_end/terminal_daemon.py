@@ -6,6 +6,7 @@ import json
 import socket
 import subprocess
 import time
+import tomllib
 
 from harness import DEADLINE_S, wait_until
 from rig import programs
@@ -67,3 +68,19 @@ def next_update(lines, wanted):
     return next(
         update for line in until_deadline(lines) if line.strip() and wanted(update := json.loads(line))
     )
+
+
+def behind_a_relay(feed, file):
+    """Writes the file of a terminal that hears the feed only while the command that this gives is running."""
+    group, local = tomllib.loads(feed.terminal_config.read_text())["lines"][0]["address"], "239.254.1.1:9000"
+    file.write_text(feed.terminal_config.read_text().replace(group, local))
+    return [
+        programs.KESTREL,
+        "relay",
+        "--listen",
+        group,
+        "--listen-interface=lo",
+        "--to",
+        local,
+        "--interface=lo",
+    ]

@@ -11,7 +11,7 @@ import tomllib
 from air_decoder import Seat, packets_of
 from harness import KESTREL, kestrel, wait_until
 from rig.programs import running
-from terminal_daemon import Daemon
+from terminal_daemon import Daemon, behind_a_relay
 
 CHANNELS = ("--channel", "options=K02", "--channel", "futures=K03", "--cap", "futures=400000")
 ONE_OF_EACH = ["K0001", "K0200", "K0300"]
@@ -115,12 +115,8 @@ def test_a_running_feed_is_encrypted_behind_a_relay_with_no_key(make_feed, tmp_p
     seats(feed, "prepare", "--root", feed.folder / "root.key")
     assert "seats apply" in seats(feed, "encrypt", check=False).stderr
     install(feed, tmp_path, 5)
-    group, local = tomllib.loads(feed.terminal_config.read_text())["lines"][0]["address"], "239.254.1.1:9000"
-    (config := tmp_path / "5/terminal.toml").write_text(
-        feed.terminal_config.read_text().replace(group, local)
-    )
-    relay = ["--listen", group, "--listen-interface", "lo", "--to", local, "--interface", "lo"]
-    with running(KESTREL, "relay", *relay), Daemon(feed, tmp_path / "state", config) as daemon:
+    relay = behind_a_relay(feed, config := tmp_path / "5/terminal.toml")
+    with running(*relay), Daemon(feed, tmp_path / "state", config) as daemon:
         await_reading(daemon, [100, 20000, 30000])
         seats(feed, "apply", write_list(tmp_path, {5: "options"}))
         seats(feed, "encrypt")

@@ -218,6 +218,8 @@ def test_a_converted_total_shows_its_parts_and_stays_selected(make_feed, browser
         page.find("#totals span").click()
         feed.redis().hset("B", "last", "2")
         wait_until(lambda: page.run("return String(getSelection())") == "40.00")
+        feed.redis().pipeline().delete("EURUSD").hset("USDEUR", "last", "0.5").execute()
+        assert "58.00" in page.wait_for("24.00 EUR at 2 (1 / USDEUR)")
 
 
 def test_a_busy_terminal_is_tried_again(browser, feed, tmp_path):

@@ -176,6 +176,7 @@ std::string to_json(const valuation::Valuation& valuation, bool with_review) {
     json["conversions"].push_back({{"from", or_null(conversion.from)},
                                    {"to", conversion.to},
                                    {"rate", or_null(conversion.rate)},
+                                   {"method", or_null(conversion.method)},
                                    {"problem", or_null(conversion.problem)}});
   }
   add_reading(json, valuation, with_review);

@@ -61,6 +61,17 @@ Amount& Amount::operator*=(const Amount& other) {
   return *this;
 }
 
+Amount Amount::divided_by(const Amount& divisor, unsigned significant_digits) const {
+  // These leave the quotient at least one digit more than is kept.
+  const auto places = static_cast<unsigned>(significant_digits + divisor.digits_.str().size() + 1);
+  Amount quotient = *this;
+  quotient.digits_ = digits_ * power_of_ten(places + divisor.scale_) / divisor.digits_;
+  quotient.scale_ += places;
+  const Digits unit = power_of_ten(static_cast<unsigned>(quotient.digits_.str().size()) - significant_digits);
+  quotient.digits_ = (quotient.digits_ + unit / 2) / unit * unit;
+  return quotient;
+}
+
 Amount Amount::operator-() const {
   Amount negated = *this;
   negated.digits_ = -digits_;

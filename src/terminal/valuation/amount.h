@@ -22,6 +22,8 @@ class Amount {
 
   Amount& operator+=(const Amount& other);
   Amount& operator*=(const Amount& other);
+  /// Both must be positive. It is rounded half away from zero.
+  [[nodiscard]] Amount divided_by(const Amount& divisor, unsigned significant_digits) const;
   Amount operator-() const;
   /// By value: 1.0 equals 1.
   bool operator==(const Amount& other) const;

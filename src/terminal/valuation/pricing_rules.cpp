@@ -4,9 +4,11 @@
 
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/record/drop_mark.h"
 #include "base/record/text.h"
+#include "terminal/valuation/cells.h"
 
 namespace kestrel::valuation {
 namespace {
@@ -37,13 +39,32 @@ Json as_list(const Json& value) { return value.is_array() ? value : Json::array(
 
 /// A misspelt or newer rule, if passed over, would give a wrong total.
 void refuse_unknown_rules(const Json& json) {
-  constexpr std::array kKnown = {"price", "no_value",         "currency",           "multiplier",
-                                 "name",  "default_currency", "default_multiplier", "rate_key"};
+  constexpr std::array kKnown = {"price",          "no_value",         "currency",           "multiplier",
+                                 "name",           "default_currency", "default_multiplier", "rate_key",
+                                 "cross_currency", "minor_units"};
   for (const auto& rule : json.items()) {
     if (std::ranges::find(kKnown, rule.key()) != kKnown.end()) continue;
     throw UnusableRules(fmt::format("the feed's valuation rule {} is not one of: {}", in_quotes(rule.key()),
                                     fmt::join(kKnown, ", ")));
   }
+}
+
+std::vector<MinorUnit> to_minor_units(const Json& json) {
+  std::vector<MinorUnit> units;
+  std::multiset<std::string> minor;
+  for (const auto& [name, worth] : json.get<std::map<std::string, std::pair<std::string, Json>>>()) {
+    units.push_back({name, worth.first, to_amount(worth.second)});
+    minor.insert(currency_code(name));
+  }
+  for (const MinorUnit& unit : units) {
+    if (unit.in_major.approximate() > 1 && minor.count(currency_code(unit.name)) == 1 &&
+        !minor.contains(currency_code(unit.major)))
+      continue;
+    throw UnusableRules(fmt::format(
+        R"(the feed's minor_units must give {} once, with its major unit and how many make one, as in ["GBP", 100])",
+        in_quotes(unit.name)));
+  }
+  return units;
 }
 
 PricingRules parse(const std::string& text) {
@@ -60,6 +81,8 @@ PricingRules parse(const std::string& text) {
     rules.default_currency = json.value("default_currency", "");
     if (json.contains("default_multiplier")) rules.default_multiplier = to_amount(json["default_multiplier"]);
     rules.rate_key = json.value("rate_key", "");
+    rules.cross_currency = json.value("cross_currency", "");
+    rules.minor_units = to_minor_units(json.value("minor_units", Json::object()));
   } catch (const Json::exception& error) {
     throw UnusableRules(fmt::format("the feed's valuation rules cannot be read: {}", error.what()));
   }

@@ -1,4 +1,4 @@
-// Which fields give an instrument's value. docs/terminals.md describes the JSON.
+// Which fields give an instrument's value. docs/holdings.md describes the JSON.
 #pragma once
 
 #include "base/record/basics.h"
@@ -10,6 +10,12 @@ namespace kestrel::valuation {
 class UnusableRules : public InputError {
  public:
   using InputError::InputError;
+};
+
+struct MinorUnit {
+  std::string name;
+  std::string major;
+  Amount in_major;  ///< How many make one.
 };
 
 struct PricingRules {
@@ -24,6 +30,8 @@ struct PricingRules {
   std::string default_currency;
   std::optional<Amount> default_multiplier;
   std::string rate_key;  ///< With {from} and {to} for the currencies.
+  std::string cross_currency;
+  std::vector<MinorUnit> minor_units;
 
   /// What to read of each instrument. The name is not among them, since it tends to air slowly.
   [[nodiscard]] std::vector<std::string> fields() const;

@@ -106,31 +106,22 @@ std::vector<Total> largest_first(const Totals& totals, const std::string& wanted
   return list;
 }
 
-/// Looks for the rate among `rates`, the records that follow the instruments.
-Conversion find_conversion(const std::string& from, const std::string& to, const PricingRules& rules,
-                           const Pricer& pricer, std::span<const Record> rates) {
-  Conversion conversion{from, to};
-  if (from.empty()) {
-    conversion.problem = "the feed does not say which currency these prices are in";
-  } else if (rules.rate_key.empty()) {
-    conversion.problem = "the feed's schema has no rate_key to say which records are exchange rates";
+/// `rates` are the records that follow the instruments.
+PairQuote quote_pair(const std::string& key, const Pricer& pricer, std::span<const Record> rates) {
+  const auto found = std::ranges::find(rates, key, &Record::key);
+  PairQuote pair{found != rates.end()};
+  Position quote;
+  if (pair.was_read) pricer.describe(*found, quote);
+  if (pair.was_read && !found->present && found->status != KeyStatus::kAbsent) {
+    pair.problem = in_quotes(key) + " is " + why_missing(*found);
+  } else if (!quote.price || !quote.price->positive()) {
+    pair.problem = "the feed has no price for " + in_quotes(key);
+  } else if (!quote.dropped_on.empty()) {
+    pair.problem = fmt::format("{} was dropped from the feed on {}", in_quotes(key), quote.dropped_on);
   } else {
-    const std::string key = rules.rate_key_for(from, to);
-    const auto found = std::ranges::find(rates, key, &Record::key);
-    Position quote;
-    if (found != rates.end()) pricer.describe(*found, quote);
-    if (found != rates.end() && !found->present && found->status != KeyStatus::kAbsent) {
-      conversion.problem = in_quotes(key) + " is " + why_missing(*found);
-    } else if (!quote.price || !quote.price->positive()) {
-      conversion.problem = "the feed has no price for " + in_quotes(key);
-    } else if (!quote.dropped_on.empty()) {
-      conversion.problem =
-          fmt::format("{} was dropped from the feed on {}", in_quotes(key), quote.dropped_on);
-    } else {
-      conversion.rate = quote.price;
-    }
+    pair.price = quote.price;
   }
-  return conversion;
+  return pair;
 }
 
 Totals convert(const Totals& totals, const std::string& currency,
@@ -190,7 +181,9 @@ Valuation value_portfolio(std::shared_ptr<const Portfolio> portfolio, const Pric
     }
   }
   const auto conversion_from = [&](const std::string& from) {
-    return find_conversion(from, currency, rules, pricer, {record, answer.records.end()});
+    return find_conversion(from, currency, rules, [&](const std::string& key) {
+      return quote_pair(key, pricer, {record, answer.records.end()});
+    });
   };
   valuation.subtotals = largest_first(totals, currency);
   if (!currency.empty()) totals = convert(totals, currency, conversion_from, valuation.conversions);

@@ -3,9 +3,9 @@
 
 #include <memory>
 
+#include "terminal/valuation/conversion.h"
 #include "terminal/valuation/market.h"
 #include "terminal/valuation/portfolio.h"
-#include "terminal/valuation/pricing_rules.h"
 
 namespace kestrel::valuation {
 
@@ -25,13 +25,6 @@ struct Total {
   std::string currency;  ///< Empty if the feed names none.
   Amount value;
   std::size_t positions = 0;
-};
-
-struct Conversion {
-  std::string from;
-  std::string to;
-  std::optional<Amount> rate;  ///< Without one, `from` is totalled apart.
-  std::string problem;         ///< Why there is no rate.
 };
 
 struct Valuation {

@@ -203,14 +203,14 @@ std::optional<Valuation> Valuer::complete(const Answer& answer) {
 bool Valuer::ask_for_rates(const Valuation& valuation) {
   if (rules_.rate_key.empty() || valuation.conversions.size() > kMaxRates) return false;
   const std::size_t asked = request_.keys.size();
+  // Rates follow the instruments, and a pair may also be held as an instrument.
+  const auto instruments =
+      std::ranges::count(portfolio_->holdings, Holding::Kind::kInstrument, &Holding::kind);
   for (const Conversion& conversion : valuation.conversions) {
-    if (conversion.rate || conversion.from.empty()) continue;
-    std::string key = rules_.rate_key_for(conversion.from, conversion.to);
-    // Rates follow the instruments, and a pair may also be held as an instrument.
-    const auto rates = request_.keys.begin() +
-                       std::ranges::count(portfolio_->holdings, Holding::Kind::kInstrument, &Holding::kind);
-    if (std::find(rates, request_.keys.end(), key) == request_.keys.end())
-      request_.keys.push_back(std::move(key));
+    for (const std::string& key : conversion.wanted_keys) {
+      if (std::find(request_.keys.begin() + instruments, request_.keys.end(), key) == request_.keys.end())
+        request_.keys.push_back(key);
+    }
   }
   if (request_.keys.size() == asked) return false;
   start_watches();

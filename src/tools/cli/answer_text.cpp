@@ -112,6 +112,7 @@ std::string cautions(const valuation::Valuation& valuation) {
                                              : fmt::format("No rate from {} to {}: totalled apart, since {}",
                                                            in_quotes(conversion.from), conversion.to,
                                                            conversion.problem));
+    if (!conversion.method.empty()) text += " (" + printable(conversion.method) + ")";
   }
   if (!valuation.portfolio->skipped_lines.empty())
     text += fmt::format("\nSkipped: line {}", fmt::join(valuation.portfolio->skipped_lines, ", "));

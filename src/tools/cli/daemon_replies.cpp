@@ -209,7 +209,8 @@ valuation::Valuation valuation_from_json(const std::string& text) {
   }
   for (const Element conversion : JsonList(json["conversions"])) {
     valuation.conversions.push_back({text_in(conversion["from"]), text_in(conversion["to"]),
-                                     amount_in(conversion["rate"]), text_in(conversion["problem"])});
+                                     amount_in(conversion["rate"]), text_in(conversion["problem"]),
+                                     text_in(conversion["method"])});
   }
   for (const Element position : JsonList(json["positions"]))
     valuation.positions.push_back(
