@@ -10,13 +10,19 @@ inline namespace record {
 
 namespace {
 
-/// As write_value, into room that has been made beforehand.
-std::uint8_t* put_value(std::uint8_t* out, const Value& value) {
-  if (const auto* number = std::get_if<std::int64_t>(&value))
-    return put_varint(put_varint(out, 1), zigzag(*number));
+/// Needs room for a whole word after a number's size.
+std::uint8_t* put_packed_value(std::uint8_t* out, const Value& value) {
+  if (const auto* number = std::get_if<std::int64_t>(&value)) {
+    const std::uint64_t word = zigzag(*number);
+    const auto size = static_cast<std::uint8_t>((std::bit_width(word | 1U) + 7) / 8);
+    *out++ = size;
+    std::memcpy(out, &word, sizeof word);
+    return out + size;
+  }
   const auto* text = std::get_if<std::string>(&value);
-  return text == nullptr ? put_varint(out, 0)
-                         : std::ranges::copy(as_bytes(*text), put_varint(out, text->size() + 2)).out;
+  return text == nullptr
+             ? put_varint(out, 0)
+             : std::ranges::copy(as_bytes(*text), put_varint(out, text->size() + kPackedText)).out;
 }
 
 }  // namespace
@@ -25,12 +31,11 @@ class CommandList::FieldTally {
  public:
   static constexpr std::size_t kWeightOfPart = 4;
 
-  void add(FieldIndex field, const Value& value) {
-    const auto* text = std::get_if<std::string>(&value);
-    weight_ += kWeightOfPart + (text == nullptr ? 0 : text->size());
+  void add(FieldIndex field, ValueView value) {
+    weight_ += kWeightOfPart + value.text().size();
     if (field == kKeyField) return;
     named_ |= FieldMask{1} << (field % 64U);
-    gives_value_ = gives_value_ || has_value(value);
+    gives_value_ = gives_value_ || value.has_value();
   }
 
   [[nodiscard]] std::size_t weight() const { return weight_; }
@@ -47,8 +52,9 @@ class CommandList::FieldTally {
 
 CommandView::operator Command() const {
   Command command{kind, std::string(key), {}, keeps_listing, may_list};
-  for_each_field(
-      [&](FieldIndex field, Value&& value) { command.fields.emplace_back(field, std::move(value)); });
+  for_each_field([&](FieldIndex field, ValueView value) {
+    value.copy_to(command.fields.emplace_back(field, Value()).second);
+  });
   return command;
 }
 
@@ -63,8 +69,8 @@ CommandList::CommandList(const std::vector<Command>& commands) {
 void CommandList::add_heading(unsigned code, std::size_t key_at, std::size_t key_size,
                               const FieldTally& fields) {
   const auto kind = static_cast<Command::Kind>(code % kKeepsListing);
-  headings_.push_back({fields.written_by(kind), static_cast<std::uint32_t>(key_at),
-                       static_cast<std::uint32_t>(key_size), code});
+  headings_.push_back({fields.written_by(kind), quick_hash(as_text(bytes_).substr(key_at, key_size)),
+                       static_cast<std::uint32_t>(key_at), static_cast<std::uint32_t>(key_size), code});
   reads_ += kind == Command::Kind::kRead ? 1 : 0;
   weight_ += FieldTally::kWeightOfPart + key_size + fields.weight();
 }
@@ -73,7 +79,7 @@ void CommandList::push_back(const Command& command) {
   const unsigned code = static_cast<unsigned>(command.kind) + (command.keeps_listing ? kKeepsListing : 0) +
                         (command.may_list ? 0 : kMayNotList);
   FieldTally fields;
-  for (const auto& [field, value] : command.fields) fields.add(field, value);
+  for (const auto& [field, value] : command.fields) fields.add(field, ValueView::of(value));
   // No field takes more than four times its weight.
   constexpr std::size_t kMostHeadingBytes = 16;
   const std::size_t begin = bytes_.size();
@@ -82,7 +88,7 @@ void CommandList::push_back(const Command& command) {
   std::uint8_t* out = put_varint(put_varint(&bytes_[begin], code), command.key.size());
   const auto key_at = static_cast<std::size_t>(out - bytes_.data());
   out = put_varint(std::ranges::copy(as_bytes(command.key), out).out, command.fields.size());
-  for (const auto& [field, value] : command.fields) out = put_value(put_varint(out, field), value);
+  for (const auto& [field, value] : command.fields) out = put_packed_value(put_varint(out, field), value);
   bytes_.resize(static_cast<std::size_t>(out - bytes_.data()));
   add_heading(code, key_at, command.key.size(), fields);
 }
@@ -97,7 +103,7 @@ CommandList CommandList::read(Reader& in) {
     FieldTally fields;
     for (std::uint64_t left = rest.varint(); left > 0; --left) {
       const auto field = rest.bounded<FieldIndex>(kMaxFields - 1);
-      fields.add(field, read_value(rest));
+      fields.add(field, read_packed_value(rest));
     }
     list.add_heading(code, static_cast<std::size_t>(key.data() - bytes.data()), key.size(), fields);
   }

@@ -4,7 +4,7 @@
 #include <initializer_list>
 #include <utility>
 
-#include "base/record/value.h"
+#include "base/record/value_view.h"
 
 namespace kestrel {
 inline namespace record {
@@ -27,6 +27,25 @@ struct Command {
 using FieldMask = std::uint64_t;
 inline constexpr FieldMask kWholeRecord = ~FieldMask{0};
 
+/// For tables in memory. Another build may give another.
+inline std::uint64_t quick_hash(std::string_view key) { return std::hash<std::string_view>{}(key); }
+
+/// A packed value starts with 0 for none, with the count of a number's bytes, or with this plus a text's.
+inline constexpr std::uint64_t kPackedText = sizeof(std::uint64_t) + 1;
+
+inline ValueView read_packed_value(Reader& in) {
+  const std::uint64_t size = in.varint();
+  if (size == 0) return {};
+  if (size >= kPackedText) return ValueView(as_text(in.raw(size - kPackedText)));
+  std::uint64_t word = 0;
+  if (in.remaining() >= sizeof word) [[likely]] {
+    std::memcpy(&word, in.raw(size).data(), sizeof word);
+  } else {
+    std::memcpy(&word, in.raw(size).data(), size);
+  }
+  return ValueView(unzigzag(word & UINT64_MAX >> 8 * (sizeof word - size)));
+}
+
 /// A Command within a CommandList. It is good until the list changes.
 struct CommandView {
   Command::Kind kind = Command::Kind::kSet;
@@ -36,15 +55,16 @@ struct CommandView {
   /// A write that gives no field a value may list or delist its key, so it counts as the whole record. A read
   /// has none.
   FieldMask written = 0;
-  ByteView packed_fields;  ///< It may go on past them.
+  ByteView packed_fields;      ///< It may go on past them.
+  std::uint64_t key_hash = 0;  ///< From quick_hash.
 
   [[nodiscard]] std::size_t field_count() const { return Reader(packed_fields).varint(); }
-  /// Calls `visit(FieldIndex, Value&&)` for each, in order.
+  /// Calls `visit(FieldIndex, ValueView)` for each, in order.
   void for_each_field(const auto& visit) const {
     Reader in(packed_fields);
     for (std::uint64_t left = in.varint(); left > 0; --left) {
       const auto field = static_cast<FieldIndex>(in.varint());
-      visit(field, read_value(in));
+      visit(field, read_packed_value(in));
     }
   }
   operator Command() const;  // NOLINT(google-explicit-constructor): it is the same command
@@ -99,7 +119,8 @@ class CommandList {
             (heading.code & kMayNotList) == 0,
             as_text(rest.first(heading.key_size)),
             heading.written,
-            rest.subspan(heading.key_size)};
+            rest.subspan(heading.key_size),
+            heading.key_hash};
   }
   [[nodiscard]] CommandView front() const { return (*this)[0]; }
   [[nodiscard]] CommandView back() const { return (*this)[size() - 1]; }
@@ -127,6 +148,7 @@ class CommandList {
 
   struct Heading {
     FieldMask written;
+    std::uint64_t key_hash;
     std::uint32_t key_at;
     std::uint32_t key_size : 24;
     std::uint32_t code : 8;

@@ -20,6 +20,8 @@ constexpr std::size_t kPromptCopies = 10;
 constexpr int kCommitsInFlight = 3;
 /// Every copy of a larger request costs the disks as much as the first, so none is prompt.
 constexpr std::size_t kMostPromptBytes = std::size_t{128} * 1024;
+/// Enough to keep etcd's network, disk and database busy at once.
+constexpr std::size_t kMostSentTogether = 8;
 
 /// Goes through the folder's descriptor, because a socket's path is limited to 107 bytes.
 std::shared_ptr<grpc::Channel> connect(const os::Descriptor& folder) {
@@ -30,7 +32,7 @@ std::shared_ptr<grpc::Channel> connect(const os::Descriptor& folder) {
                                    grpc::InsecureChannelCredentials(), arguments);
 }
 
-/// Copies of one request, all in flight at once.
+/// Requests that are in flight at once. They are usually copies of one.
 class Race {
  public:
   Race() = default;
@@ -55,12 +57,16 @@ class Race {
     while (!all_ended() && queue_.AsyncNext(&tag, &ok, deadline) == grpc::CompletionQueue::GOT_EVENT) {
       Copy& copy = *static_cast<Copy*>(tag);
       ++ended_;
+      copy.succeeded = copy.status.ok() && copy.response.succeeded();
       if (copy.status.ok()) return std::move(copy.response);
     }
     return std::nullopt;
   }
 
   [[nodiscard]] std::size_t sent() const { return copies_.size(); }
+  [[nodiscard]] bool has_succeeded(std::size_t copy) const {
+    return copy < sent() && copies_[copy].succeeded;
+  }
   [[nodiscard]] bool all_ended() const { return ended_ == copies_.size(); }
 
  private:
@@ -69,6 +75,7 @@ class Race {
     std::unique_ptr<grpc::ClientAsyncResponseReader<etcd::TxnResponse>> call;
     etcd::TxnResponse response;
     grpc::Status status;
+    bool succeeded = false;
   };
 
   grpc::CompletionQueue queue_;
@@ -108,6 +115,22 @@ std::optional<etcd::TxnResponse> EtcdClient::commit(const etcd::TxnRequest& requ
     if (race.all_ended()) break;
   }
   return std::nullopt;
+}
+
+std::size_t EtcdClient::commit_together(std::size_t count,
+                                        const std::function<etcd::TxnRequest(std::size_t)>& request,
+                                        Duration timeout) {
+  const Duration patience = kCommitsInFlight * std::max<Duration>(kResendInterval, usual_commit_);
+  Race race;
+  std::size_t done = 0;
+  while (done < count) {
+    while (race.sent() < std::min(count, done + kMostSentTogether))
+      race.send(pairs_, request(race.sent()), timeout + patience);
+    const std::optional<etcd::TxnResponse> response = race.await(patience);
+    if (!response || !response->succeeded()) break;
+    while (race.has_succeeded(done)) ++done;
+  }
+  return done;
 }
 
 bool EtcdClient::probe(Duration timeout) {

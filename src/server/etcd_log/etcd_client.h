@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <functional>
 #include <optional>
 
 #include "base/os/descriptor.h"
@@ -26,6 +27,10 @@ class EtcdClient {
   /// A leader that dies swallows what was forwarded to it, so the request is sent again and again until one
   /// copy is answered. It must be safe to repeat. Adds the number of copies to `copies`.
   std::optional<etcd::TxnResponse> commit(const etcd::TxnRequest& request, Duration timeout, int& copies);
+  /// Sends `request(index)` once for each index below `count`, several at a time, until one fails or the
+  /// answers stop. Gives how many from the first are known to have succeeded.
+  std::size_t commit_together(std::size_t count, const std::function<etcd::TxnRequest(std::size_t)>& request,
+                              Duration timeout);
   /// Says whether a write that changes nothing commits.
   bool probe(Duration timeout);
   /// Makes so many such writes at once, and waits for them.

@@ -63,16 +63,31 @@ std::optional<EtcdLog::Outcome> EtcdLog::commit(const EtcdTransaction& transacti
 
 LogResult EtcdLog::append(Epoch epoch, Version version, ByteView entry, Duration timeout) {
   const EntryLabel label = EntryLabel::describe(epoch, entry);
-  for (std::size_t piece = 0; piece <= label.pieces; ++piece) {
+  const auto with_piece = [&](std::size_t piece) {
     EtcdTransaction transaction = while_at(epoch, version - 1);
     transaction.read_if_refused({entry_key(version)});
     if (piece < label.pieces) {
       const ByteView bytes = entry.subspan(piece * kPieceBytes, kPieceBytes);
-      transaction.put(label.piece_key(version, piece), std::string(as_text(bytes))).put(kPulseKey, "");
+      transaction.put(label.piece_key(version, piece), std::string(as_text(bytes)));
+    }
+    if (piece + 1 < label.pieces) {
+      transaction.put(kPulseKey, "");
     } else {
       transaction.put(entry_key(version), label.value(entry));
       put_checked(transaction, kHeadKey, spell_number(version));
     }
+    return transaction;
+  };
+  // Only the last piece moves the head, so the others may commit in any order, and more than once.
+  const std::size_t last = std::max<std::size_t>(label.pieces, 1) - 1;
+  std::size_t piece = 0;
+  if (const std::shared_ptr<EtcdClient> member = last > 1 ? slot_.await({}) : nullptr) {
+    piece = member->commit_together(
+        last, [&](std::size_t index) { return with_piece(index).request(); }, timeout);
+    for (std::size_t done = 0; done < piece; ++done) thinner_.wrote(kPieceBytes);
+  }
+  for (; piece <= last; ++piece) {
+    const EtcdTransaction transaction = with_piece(piece);
     const std::optional<Outcome> outcome = commit(transaction, os::local_now() + timeout);
     if (!outcome) return LogResult::kUnknown;
     if (!outcome->succeeded) return judge_append(*outcome, version, label);

@@ -13,7 +13,7 @@
 
 namespace kestrel::etcd_log {
 
-/// An entry takes one commit for each piece of this size.
+/// An entry takes one write for each whole piece of this size.
 inline constexpr std::size_t kPieceBytes = std::size_t{256} * 1024;
 
 /// Who may append, and the last entry appended.

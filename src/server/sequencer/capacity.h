@@ -13,7 +13,7 @@ inline constexpr Duration kLongestVersion = kTakeoverTimeout / 4;
 /// Any machine does the first weight in that time. The second bounds a version whose batches are far slower
 /// than those before them. A single batch may be heavier.
 inline constexpr std::size_t kLeastVersionBudget = std::size_t{512} << 10U;
-inline constexpr std::size_t kMostVersionBudget = 12 * kLeastVersionBudget;
+inline constexpr std::size_t kMostVersionBudget = 24 * kLeastVersionBudget;
 /// In values, as store::Effort counts them. They fit in kLongestVersion.
 inline constexpr std::size_t kMostEffortInVersion = 250'000;
 /// This bounds a server's memory for one version, and the time that all spend applying it.
@@ -31,7 +31,7 @@ inline constexpr std::size_t kMostOverdueInVersion = 65'536;
 inline constexpr std::size_t kMostUnansweredBatches = 250'000;
 inline constexpr std::size_t kMostUncommittedWeight = std::size_t{64} << 20U;
 /// A server forwards one request at a time, so even a distant one must fill a version with a few.
-inline constexpr std::size_t kMostWeightInRequest = kMostVersionBudget / 2;
+inline constexpr std::size_t kMostWeightInRequest = kMostVersionBudget / 4;
 
 /// Learns the weight of batches that a version can take in kLongestVersion.
 class VersionBudget {

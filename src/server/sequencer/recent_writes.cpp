@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace kestrel::sequencer {
+namespace {
+
+std::uint64_t key_of(std::uint64_t publisher_hash, const CommandView& command) {
+  return command.key_hash + 2 * publisher_hash;
+}
+
+}  // namespace
 
 bool RecentWrites::Sending::may_follow(OriginId origin, const Moment& since) const {
   if (connection.first == origin) return received > since.at_origin;
@@ -46,11 +53,11 @@ void RecentWrites::chosen(const Waiting& batch) {
 
   newest_.resize(kBuckets);
   writes_.reserve(kWrites);
-  const KeyHasher hash_of(written.publisher);
+  const std::uint64_t publisher = quick_hash(written.publisher);
   for (const CommandView command : written.commands) {
     if (command.kind == Command::Kind::kRead) continue;
     if (writes_.size() < kWrites) writes_.emplace_back();
-    const std::uint64_t key = hash_of(command.key);
+    const std::uint64_t key = key_of(publisher, command);
     at(next_) = {key, command.written, &noted, std::exchange(newest_[key % kBuckets], next_)};
     ++next_;
   }
@@ -116,9 +123,9 @@ bool RecentWrites::any_write_of(std::uint64_t key, Place first, const auto& is_r
 bool RecentWrites::written_after(const Waiting& batch, const Moment& since, Stage least) {
   const Place first = first_after(batch.submission.origin, since);
   if (first == next_) return false;
-  const KeyHasher hash_of(batch.submission.batch->publisher);
+  const std::uint64_t publisher = quick_hash(batch.submission.batch->publisher);
   return std::ranges::any_of(batch.submission.batch->commands, [&](const auto& command) {
-    return any_write_of(hash_of(command.key), first, [&](const Write& write) {
+    return any_write_of(key_of(publisher, command), first, [&](const Write& write) {
       return write.batch->stage >= least && write.batch->sending.rivals(batch, since) &&
              (write.fields & command.written) != 0;
     });

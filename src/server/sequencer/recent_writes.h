@@ -4,7 +4,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "server/sequencer/admission_queue.h"
-#include "server/sequencer/footprint.h"
 
 namespace kestrel::sequencer {
 

@@ -11,7 +11,7 @@ namespace kestrel::store {
 class Directory {
  public:
   using Pages = std::span<const std::shared_ptr<Page>>;
-  static constexpr std::size_t kKeysSoughtTogether = 16;
+  static constexpr std::size_t kKeysSoughtTogether = 32;
   using Found = std::array<PageNumber, kKeysSoughtTogether>;
 
   /// Drops the pages in `leaving`, which is sorted, and then places those in `arriving`.
@@ -28,7 +28,7 @@ class Directory {
   [[nodiscard]] bool meets_neighbours(Pages pages, std::size_t position) const;
 
  private:
-  struct Entry {
+  struct [[gnu::packed]] Entry {
     __uint128_t prefix = 0;
     PageNumber page = 0;
   };

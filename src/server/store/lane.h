@@ -3,7 +3,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
 #include <map>
 
 #include "server/store/pending_changes.h"
@@ -17,9 +16,10 @@ class Lane {
  public:
   Lane(const Store& store, Effort& effort) : store_(&store), effort_(&effort) {}
 
-  /// Runs commands in order, and sets their results. Gives the one that broke a rule, if one did, and why.
+  /// Runs each record's commands in order, and sets their results. Gives the first that broke a rule, if one
+  /// did, and why.
   using Failure = std::pair<const LocatedCommand*, std::string>;
-  std::optional<Failure> run(std::span<const LocatedCommand* const> commands);
+  std::optional<Failure> run(std::span<const LocatedCommand* const> given);
   /// Takes back the last run, whole or failed.
   void undo();
 
@@ -38,21 +38,27 @@ class Lane {
     std::size_t saved_in_run = 0;
   };
 
+  using Stored = std::pair<RecordId, Entry*>;
+
+  /// Null unless it is among `ascending_`.
+  [[nodiscard]] Entry* find_ascending(RecordId id) const;
   Entry& entry_for(const LocatedCommand& command);
+  void run_one(const LocatedCommand& command);
 
   const Store* store_;
   Effort* effort_;
   std::pmr::monotonic_buffer_resource memory_;  ///< Small blocks from a large heap would each miss the cache.
-  std::pmr::deque<Entry> stored_entries_{&memory_};
-  absl::flat_hash_map<RecordId, Entry*> stored_;
+  /// The entries of stored records lie in `memory_` with all that they own, so they are never destroyed.
+  std::vector<Stored> ascending_;
+  absl::flat_hash_map<RecordId, Entry*> out_of_order_;  ///< Those that a later run has added, until sort().
   std::map<std::string, Entry> unstored_;
   std::size_t run_count_ = 0;
   std::vector<std::pair<Entry*, PendingChanges>> before_run_;
   std::vector<Entry*> new_in_run_;
 
-  std::vector<std::pair<RecordId, const PendingChanges*>> edited_;
+  bool has_delisted_ = false;
   std::vector<RecordId> delisted_;
-  std::size_t written_fields_ = 0;
+  std::size_t written_fields_ = 0;  ///< Of stored records, counting the runs that were undone.
 };
 
 }  // namespace kestrel::store

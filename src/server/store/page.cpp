@@ -9,9 +9,8 @@ namespace kestrel::store {
 std::size_t Page::record_count() const { return kSlotsPerPage - std::ranges::count(key_tags, 0); }
 
 std::optional<std::size_t> Page::find(std::string_view wanted) const {
-  const std::string_view tags = as_text(key_tags);
-  const auto tag = static_cast<char>(key_tag(wanted));
-  for (auto slot = tags.find(tag); slot != std::string_view::npos; slot = tags.find(tag, slot + 1)) {
+  const std::uint8_t tag = key_tag(wanted);
+  for (std::size_t slot = next_tagged(tag); slot < kSlotsPerPage; slot = next_tagged(tag, slot + 1)) {
     if (key(slot) == wanted) return slot;
   }
   return std::nullopt;
@@ -26,9 +25,7 @@ Row Page::row(std::size_t slot) const {
   return values;
 }
 
-std::uint8_t key_tag(std::string_view key) {
-  return static_cast<std::uint8_t>(1 + std::hash<std::string_view>{}(key) % UINT8_MAX);
-}
+std::uint8_t key_tag(std::string_view key) { return key_tag(quick_hash(key)); }
 
 const std::shared_ptr<const Column>& blank_column(bool textual, std::size_t rows) {
   static const auto kBlanks = [] {

@@ -30,13 +30,18 @@ struct Page {
   [[nodiscard]] const Column* keys() const { return columns[kKeyField].get(); }
   [[nodiscard]] std::string_view key(std::size_t slot) const { return columns[kKeyField]->text(slot); }
   [[nodiscard]] std::optional<std::size_t> find(std::string_view key) const;
+  /// The first slot from `from` on that has the tag, or kSlotsPerPage.
+  [[nodiscard]] std::size_t next_tagged(std::uint8_t tag, std::size_t from = 0) const {
+    return std::min<std::size_t>(as_text(key_tags).find(static_cast<char>(tag), from), kSlotsPerPage);
+  }
   /// Empty if the slot is.
   [[nodiscard]] Row row(std::size_t slot) const;
 };
 
 using PagePointer = std::shared_ptr<const Page>;
 
-/// Never 0.
+/// From the key's quick_hash. Never 0.
+inline std::uint8_t key_tag(std::uint64_t hash) { return static_cast<std::uint8_t>(1 + hash % UINT8_MAX); }
 std::uint8_t key_tag(std::string_view key);
 
 /// Whether a field's column holds strings. The key's does, whatever its declared type.

@@ -1,6 +1,7 @@
 #include "server/store/page_writes.h"
 
 #include "base/record/assert.h"
+#include "base/record/value_view.h"
 
 namespace kestrel::store {
 namespace {
@@ -44,6 +45,20 @@ void set_value(Page& page, std::size_t slot, std::size_t field, const Value& val
     reserve_characters(column.characters, column.characters.size() - column.text(slot).size() + text->size());
   }
   column.set(slot, value);
+}
+
+void apply_edit(Page& page, const Edit& edit, Value& replaced) {
+  const std::size_t slot = slot_of(edit.id);
+  const ValueView stored = ValueView::in(*page.columns[edit.field], slot);
+  stored.copy_to(replaced);
+  if (const auto* given = std::get_if<std::int64_t>(&edit.value); given != nullptr && stored.is_number()) {
+    std::int64_t& number = unshare(page.columns[edit.field]).numbers[slot];
+    number = wrapping_add(edit.relative ? number : 0, *given);
+    return;
+  }
+  Value next = replaced;
+  edit.apply_to(next);
+  set_value(page, slot, edit.field, next);
 }
 
 void fill_slot(Page& page, std::size_t slot, const Row& row) {

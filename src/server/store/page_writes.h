@@ -6,6 +6,8 @@
 
 namespace kestrel::store {
 
+/// Sets the empty `replaced` to the value that was there. Throws FormatError if the edit does not fit it.
+void apply_edit(Page& page, const Edit& edit, Value& replaced);
 void fill_slot(Page& page, std::size_t slot, const Row& row);
 void empty_slot(Page& page, std::size_t slot);
 void set_value(Page& page, std::size_t slot, std::size_t field, const Value& value);

@@ -39,16 +39,15 @@ std::uint32_t PendingChanges::set(const Schema& schema, const CommandView& comma
   std::uint32_t gained = 0;
   listed_ = true;
   written_.reserve(command.field_count());
-  command.for_each_field([&](FieldIndex field, const Value& value) {
+  command.for_each_field([&](FieldIndex field, ValueView value) {
     check_value_type(schema, field, value);
     if (field == kKeyField) {
-      if (value != Value(std::string(command.key)))
-        throw InputError("the key field cannot differ from the key");
+      if (value != ValueView(command.key)) throw InputError("the key field cannot differ from the key");
       return;
     }
     ValueView& target = written(field, effort);
-    gained += has_value(value) && !target.has_value() ? 1 : 0;
-    grew = grew || plain_bytes(value) > target.plain_bytes();
+    gained += value.has_value() && !target.has_value() ? 1 : 0;
+    grew = grew || value.plain_bytes() > target.plain_bytes();
     target = keep(value);
   });
   if (grew) check_record_size(command.key.size() + extent().bytes);
@@ -57,7 +56,7 @@ std::uint32_t PendingChanges::set(const Schema& schema, const CommandView& comma
 
 std::uint32_t PendingChanges::clear(const Schema& schema, const CommandView& command, Effort& effort) {
   std::uint32_t cleared = 0;
-  command.for_each_field([&](FieldIndex field, const Value& /*unused*/) {
+  command.for_each_field([&](FieldIndex field, ValueView /*unused*/) {
     check_value_type(schema, field, {});
     if (field == kKeyField) throw InputError("the key field cannot be cleared. Delete the key instead");
     cleared += std::exchange(written(field, effort), {}).has_value() ? 1 : 0;
@@ -99,15 +98,18 @@ ValueView& PendingChanges::written(FieldIndex field, Effort& effort) {
   }
   const ValueView stored = page_ == nullptr ? ValueView() : ValueView::in(*page_->columns[field], slot_);
   effort.spend(stored.text().size() / Effort::kTextBytesInValue);
-  return written_.insert(place, {field, stored, stored})->latest;
+  // It is filled in place, since copying what has just been stored in parts stalls the processor.
+  Written& added = place == written_.end() ? written_.emplace_back() : *written_.emplace(place);
+  added.field = field;
+  added.stored = stored;
+  return added.latest = stored;
 }
 
-ValueView PendingChanges::keep(const Value& value) {
-  if (const auto* number = std::get_if<std::int64_t>(&value)) return ValueView(*number);
-  const auto* text = std::get_if<std::string>(&value);
-  if (text == nullptr) return {};
-  char* copy = written_.get_allocator().allocate_object<char>(text->size());
-  return ValueView(std::string_view(copy, text->copy(copy, text->size())));
+ValueView PendingChanges::keep(ValueView value) {
+  if (!value.is_text()) return value;
+  const std::string_view text = value.text();
+  char* copy = written_.get_allocator().allocate_object<char>(text.size());
+  return ValueView(std::string_view(copy, text.copy(copy, text.size())));
 }
 
 Row PendingChanges::row(const Schema& schema, std::string_view key) const {

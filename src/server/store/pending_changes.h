@@ -6,7 +6,6 @@
 #include "base/record/batch.h"
 #include "server/store/effort.h"
 #include "server/store/page.h"
-#include "server/store/value_view.h"
 
 namespace kestrel::store {
 
@@ -53,7 +52,7 @@ class PendingChanges {
   /// The field's present value, to be overwritten.
   ValueView& written(FieldIndex field, Effort& effort);
   /// Copies any text to its memory.
-  ValueView keep(const Value& value);
+  ValueView keep(ValueView value);
 
   const Page* page_ = nullptr;
   std::size_t slot_ = 0;

@@ -150,10 +150,7 @@ Planner::Planner(const ChannelStores& stores, ForEach for_each, std::size_t most
   for (const ChannelIndex channel : stores.channels()) parts_->stores.emplace_back(stores[channel]);
 }
 
-Planner::~Planner() {
-  share_out(parts_->for_each, parts_->commands_run, parts_->lanes.size(),
-            [&](std::size_t lane) { parts_->lanes[lane].second->reset(); });
-}
+Planner::~Planner() = default;
 
 void Planner::expect(std::span<const Batch* const> batches) {
   Parts& parts = *parts_;
@@ -179,10 +176,11 @@ std::vector<CommandResult> Planner::add(const Batch& batch) {
 
 std::vector<std::vector<CommandResult>> Planner::add_together(std::span<const Batch* const> batches) {
   expect(batches);
-  std::vector<std::vector<CommandResult>> results;
-  results.reserve(batches.size());
   std::size_t count = 0;
-  for (const Batch* batch : batches) count += results.emplace_back(batch->commands.size()).size();
+  for (const Batch* batch : batches) count += batch->commands.size();
+  std::vector<std::vector<CommandResult>> results(batches.size());
+  share_out(parts_->for_each, count, batches.size(),
+            [&](std::size_t batch) { results[batch].resize(batches[batch]->commands.size()); });
   std::vector<std::array<std::size_t, 3>> starts;
   for_every(kCommandsSortedTogether, batches, [&](auto... start) { starts.push_back({start...}); });
 
@@ -241,15 +239,12 @@ std::size_t Planner::lane_count(ChannelIndex channel) const { return parts_->sto
 void Planner::plan_lanes(std::size_t largest_report, ChannelIndex channel,
                          const std::function<void(std::size_t, Plan)>& take) const {
   StorePlan& owner = parts_->stores[channel];
-  const auto in_lanes = [&](const std::function<void(std::size_t)>& task) {
-    share_out(parts_->for_each, parts_->commands_run, owner.lanes.size(), task);
-  };
-  in_lanes([&](std::size_t lane) {
-    if (owner.lanes[lane]) owner.lanes[lane]->sort();
-  });
+  for (const std::unique_ptr<Lane>& lane : owner.lanes) {
+    if (lane) lane->sort();
+  }
   Changes placed = parts_->place(owner, largest_report);
   const std::vector<RecordId> removals = placed.removals;
-  in_lanes([&](std::size_t index) {
+  share_out(parts_->for_each, parts_->commands_run, owner.lanes.size(), [&](std::size_t index) {
     Plan plan{index == 0 ? std::move(placed) : Changes()};
     if (const std::unique_ptr<Lane>& lane = owner.lanes[index])
       lane->write_edits(removals, plan.changes.edits, plan.previous);

@@ -7,19 +7,20 @@
 
 namespace kestrel::store {
 
-inline constexpr std::size_t kCommandsFetchedTogether = 16;
-
 /// A command on its way through the planner.
 struct LocatedCommand {
   CommandView command;
   CommandResult* result = nullptr;  ///< It starts empty. Null if nobody wants it.
   PageNumber page = 0;              ///< The one whose range holds its key.
   std::uint32_t place = 0;          ///< Among the commands that are planned together.
+  RecordId id = kUnstored;
+
+  static constexpr RecordId kUnstored = UINT32_MAX;
 };
 
-/// Sets each command's page.
+/// Sets each command's page, and its id if the store has its key.
 void locate_commands(const Store& store, std::span<LocatedCommand> commands);
-/// Fetches the keys and fields that the first kCommandsFetchedTogether commands name.
+/// Call before each located command, with the commands from that one on.
 void prefetch_commands(const Store& store, std::span<const LocatedCommand* const> commands);
 /// Call before each edit, with the edits from that one on.
 void prefetch_edits(const Store& store, std::span<const Edit> edits);

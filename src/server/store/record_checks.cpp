@@ -3,16 +3,13 @@
 #include <fmt/core.h>
 
 #include "base/record/limits.h"
-#include "server/store/page.h"
 
 namespace kestrel::store {
 
-void check_value_type(const Schema& schema, std::size_t field, const Value& value) {
+void refuse_value_type(const Schema& schema, std::size_t field) {
   if (field >= schema.fields.size())
     throw InputError(fmt::format("the schema has no field number {}", field));
-  if (has_value(value) && std::holds_alternative<std::string>(value) != holds_text(schema, field)) {
-    throw InputError(fmt::format("a value does not match the type of field '{}'", schema.fields[field].name));
-  }
+  throw InputError(fmt::format("a value does not match the type of field '{}'", schema.fields[field].name));
 }
 
 void check_record_size(std::size_t bytes) {

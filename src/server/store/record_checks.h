@@ -1,7 +1,8 @@
 // What every record must satisfy before it enters a store. Each check throws InputError.
 #pragma once
 
-#include "base/record/schema.h"
+#include "base/record/value_view.h"
+#include "server/store/page.h"
 
 namespace kestrel::store {
 
@@ -11,7 +12,11 @@ inline std::size_t plain_bytes(const Value& value) {
   return has_value(value) ? sizeof(std::int64_t) : 0;
 }
 
-void check_value_type(const Schema& schema, std::size_t field, const Value& value);
+[[noreturn]] void refuse_value_type(const Schema& schema, std::size_t field);
+inline void check_value_type(const Schema& schema, std::size_t field, ValueView value) {
+  if (field >= schema.fields.size() || (value.has_value() && value.is_number() == holds_text(schema, field)))
+    refuse_value_type(schema, field);
+}
 void check_record_size(std::size_t bytes);
 void check_record_size(const Row& row);
 

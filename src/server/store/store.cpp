@@ -100,7 +100,7 @@ void Store::edit_all(std::span<const Edit> edits, std::span<Value> replaced, con
   share_edits(for_each, edits, [&](std::size_t begin, std::size_t end) {
     for (std::size_t at = begin; at < end; ++at) {
       prefetch_edits(*this, edits.subspan(at, end - at));
-      replaced[at] = edit(edits[at]);
+      edit(edits[at], replaced[at]);
     }
   });
 }
@@ -192,18 +192,14 @@ void Store::list(const Listing& listing) {
   ++record_count_;
 }
 
-Value Store::edit(const Edit& edit) {
+void Store::edit(const Edit& edit, Value& replaced) {
   Page& page = writable_page(page_of(edit.id));
   const std::size_t slot = slot_of(edit.id);
   require(page.holds(slot), "an edit names an empty slot");
   require(edit.field != kKeyField && edit.field < page.columns.size(),
           "an edit names no field that can change");
-  Value previous = page.columns[edit.field]->get(slot);
-  Value next = previous;
-  edit.apply_to(next);
-  set_value(page, slot, edit.field, next);
+  apply_edit(page, edit, replaced);
   page.changed_at[group_by_field_[edit.field]] = version_;
-  return previous;
 }
 
 }  // namespace kestrel::store

@@ -65,7 +65,7 @@ class Store {
   Row remove(RecordId id);
   void list(const Listing& listing);
   void edit_all(std::span<const Edit> edits, std::span<Value> replaced, const ForEach& for_each);
-  Value edit(const Edit& edit);
+  void edit(const Edit& edit, Value& replaced);
 
   std::shared_ptr<const Schema> schema_;
   std::vector<GroupIndex> group_by_field_;

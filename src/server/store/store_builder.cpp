@@ -8,7 +8,8 @@ namespace kestrel::store {
 
 void StoreBuilder::add(const Row& row) {
   if (row.empty() || !has_value(row[kKeyField])) throw InputError("a record has no key");
-  for (std::size_t field = 0; field < row.size(); ++field) check_value_type(schema_, field, row[field]);
+  for (std::size_t field = 0; field < row.size(); ++field)
+    check_value_type(schema_, field, ValueView::of(row[field]));
   const auto& key = std::get<std::string>(row[kKeyField]);
   check_key(key);
   check_record_size(row);

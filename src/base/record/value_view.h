@@ -3,7 +3,8 @@
 
 #include "base/record/column.h"
 
-namespace kestrel::store {
+namespace kestrel {
+inline namespace record {
 
 /// It is under half the size of a Value, and needs no destructor.
 class ValueView {
@@ -12,12 +13,20 @@ class ValueView {
   explicit ValueView(std::int64_t number) : text_(&kNumberMark), number_(number) {}
   explicit ValueView(std::string_view text)
       : text_(text.empty() ? "" : text.data()), number_(std::ssize(text)) {}
+  static ValueView of(const Value& value) {
+    if (const auto* number = std::get_if<std::int64_t>(&value)) return ValueView(*number);
+    const auto* text = std::get_if<std::string>(&value);
+    return text == nullptr ? ValueView() : ValueView(*text);
+  }
   static ValueView in(const Column& column, std::size_t row) {
-    if (column.present[row] == 0) return {};
+    // Only a zero needs the flag, which would be another miss of the cache.
+    if ((column.textual || column.numbers[row] == 0) && column.present[row] == 0) return {};
     return column.textual ? ValueView(column.text(row)) : ValueView(column.numbers[row]);
   }
 
   [[nodiscard]] bool has_value() const { return text_ != nullptr; }
+  [[nodiscard]] bool is_number() const { return text_ == &kNumberMark; }
+  [[nodiscard]] bool is_text() const { return has_value() && !is_number(); }
   /// Empty unless it is text.
   [[nodiscard]] std::string_view text() const {
     return {text_, is_number() ? 0 : static_cast<std::size_t>(number_)};
@@ -35,17 +44,16 @@ class ValueView {
   }
 
   bool operator==(const ValueView& other) const {
-    return number_ == other.number_ && is_number() == other.is_number() && has_value() == other.has_value() &&
-           text() == other.text();
+    return number_ == other.number_ &&
+           (text_ == other.text_ || (is_text() && other.is_text() && text() == other.text()));
   }
 
  private:
   static constexpr char kNumberMark = '#';
 
-  [[nodiscard]] bool is_number() const { return text_ == &kNumberMark; }
-
   const char* text_ = nullptr;
   std::int64_t number_ = 0;  ///< Or the size of the text.
 };
 
-}  // namespace kestrel::store
+}  // namespace record
+}  // namespace kestrel
