@@ -107,6 +107,14 @@ bool differ_in_unit(std::string_view one, std::string_view other) {
 }
 
 bool same_header(std::string_view one, std::string_view other) {
+  // Every row of a file is compared with its header, and nearly all differ in their first letters.
+  const auto is_letter_or_digit = [](char it) {
+    return is_capital(it) || is_small(it) || (it >= '0' && it <= '9');
+  };
+  for (std::size_t at = 0; at < std::min(one.size(), other.size()); ++at) {
+    if (!is_letter_or_digit(one[at]) || !is_letter_or_digit(other[at])) break;
+    if ((one[at] | ' ') != (other[at] | ' ')) return false;
+  }
   return folded_name(one) == folded_name(other) && !differ_in_unit(one, other);
 }
 
@@ -120,7 +128,8 @@ std::string folded_name(std::string_view name) {
     const auto byte = static_cast<unsigned char>(character);
     const bool is_no_break_space = folded.ends_with('\xC2') && byte == 0xA0;
     if (is_no_break_space) folded.pop_back();
-    if (is_no_break_space || std::string_view(" _-\t\r\n").find(character) != std::string::npos) {
+    if (is_no_break_space || character == '_' ||
+        (byte <= '-' && std::string_view(" -\t\r\n").find(character) != std::string::npos)) {
       if (!folded.ends_with(' ')) folded += ' ';
       continue;
     }

@@ -15,7 +15,6 @@ namespace {
 constexpr std::size_t kSampleBytes = 64 * std::size_t{1024};
 constexpr std::size_t kCellGrowthBytes = 64 * std::size_t{1024};
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-constexpr std::string_view kNoBreakSpace = "\xC2\xA0";
 
 /// Cuts text into lines that end in LF, CRLF or CR.
 class Lines {
@@ -105,7 +104,8 @@ class RowReader::Parser {
 
   const TableRow* next() {
     for (row_.after_blank = false; read_row(); row_.after_blank = true) {
-      std::ranges::transform(row_.cells, row_.cells.begin(), without_formula);
+      if (row_.text.find('"') != std::string::npos)
+        std::ranges::transform(row_.cells, row_.cells.begin(), without_formula);
       const auto blank = [](std::string_view cell) { return trimmed(cell).empty(); };
       if (row_.misquoted || !std::all_of(row_.cells.begin(), row_.cells.end(), blank)) return &row_;
     }
@@ -147,11 +147,19 @@ class RowReader::Parser {
   }
 
   void split(std::string_view line) {
-    for (std::size_t end = line.find(separator_); end != std::string::npos; end = line.find(separator_)) {
-      row_.cells.push_back(line.substr(0, end));
-      line.remove_prefix(end + 1);
+    // Cells are short and of every length, so a branch or a call for each would cost more than this.
+    ends_.resize(std::max(ends_.size(), line.size() + 1));
+    std::size_t count = 0;
+#pragma GCC unroll 4
+    for (std::size_t at = 0; at < line.size(); ++at) {
+      ends_[count] = at;
+      count += line[at] == separator_ ? 1 : 0;
     }
-    row_.cells.push_back(line);
+    ends_[count] = line.size();
+    row_.text = line;
+    row_.cells.resize(count + 1);
+    for (std::size_t cell = 0, start = 0; cell <= count; start = ends_[cell++] + 1)
+      row_.cells[cell] = {line.data() + start, ends_[cell] - start};
   }
 
   /// Turns each cell such as ="000001" into an ordinary quoted one.
@@ -177,6 +185,7 @@ class RowReader::Parser {
       csv_free(&csv_);
       start_parser();
     }
+    row_.text = characters_;
     std::size_t start = 0;
     for (const std::size_t end : ends_) {
       row_.cells.push_back(std::string_view(characters_).substr(start, end - start));
@@ -231,15 +240,19 @@ std::string_view StoredRow::cell(std::optional<std::size_t> column) const {
   return column && *column < cells.size() ? trimmed(cells[*column]) : std::string_view();
 }
 
-std::string_view trimmed(std::string_view text) {
-  const auto is_space = [](char character) { return character == ' ' || character == '\t'; };
-  while (!text.empty() && (is_space(text.front()) || text.starts_with(kNoBreakSpace))) {
-    text.remove_prefix(is_space(text.front()) ? 1 : kNoBreakSpace.size());
+void keep_cells(TableRow& row, std::vector<char>& text) {
+  const std::size_t start = text.size();
+  const std::string_view whole = row.text;
+  text.insert(text.end(), whole.begin(), whole.end());
+  if (whole.empty()) {
+    for (const std::string_view cell : row.cells) text.insert(text.end(), cell.begin(), cell.end());
   }
-  while (!text.empty() && (is_space(text.back()) || text.ends_with(kNoBreakSpace))) {
-    text.remove_suffix(is_space(text.back()) ? 1 : kNoBreakSpace.size());
+  row.text = std::string_view(text.data(), text.size()).substr(start);
+  for (std::size_t at = 0; std::string_view & cell : row.cells) {
+    if (!whole.empty()) at = static_cast<std::size_t>(cell.data() - whole.data());
+    cell = row.text.substr(at, cell.size());
+    at += cell.size();
   }
-  return text;
 }
 
 }  // namespace kestrel::csv

@@ -17,7 +17,11 @@ struct TableRow {
       cells;                 ///< Without their quotes, and otherwise as written. Not checked as UTF-8.
   bool misquoted = false;    ///< Its quotes break RFC 4180, so its cells are not to be trusted.
   bool after_blank = false;  ///< A row with nothing in it came just before.
+  std::string_view text;     ///< Holds every cell, if they lie together.
 };
+
+/// Appends the row's characters to `text`, and points its cells there. They are good until that grows.
+void keep_cells(TableRow& row, std::vector<char>& text);
 
 /// A row that outlives its reader's next call.
 struct StoredRow {
@@ -56,7 +60,18 @@ class RowReader {
 };
 
 /// Without the spaces, tabs and no-break spaces at either end.
-std::string_view trimmed(std::string_view text);
+inline std::string_view trimmed(std::string_view text) {
+  constexpr std::string_view kNoBreakSpace = "\xC2\xA0";
+  const auto is_space = [](char character) { return character == ' ' || character == '\t'; };
+  const auto is_plain = [](char character) { return static_cast<signed char>(character) > ' '; };
+  if (text.empty() || (is_plain(text.front()) && is_plain(text.back()))) [[likely]]
+    return text;
+  while (!text.empty() && (is_space(text.front()) || text.starts_with(kNoBreakSpace)))
+    text.remove_prefix(is_space(text.front()) ? 1 : kNoBreakSpace.size());
+  while (!text.empty() && (is_space(text.back()) || text.ends_with(kNoBreakSpace)))
+    text.remove_suffix(is_space(text.back()) ? 1 : kNoBreakSpace.size());
+  return text;
+}
 inline bool is_filled(std::string_view cell) { return !trimmed(cell).empty(); }
 
 }  // namespace kestrel::csv

@@ -28,17 +28,22 @@ using Members = std::vector<std::uint32_t>;
 
 double weighted_log(double count) { return count == 0 ? 0 : count * std::log2(count); }
 
-/// Entry n is (n + 1) log (n + 1) - n log n.
-const std::array<float, kSearchedExamples>& log_steps() {
-  static const auto kSteps = [] {
-    std::array<float, kSearchedExamples> steps{};
-    for (std::size_t count = 0; count < steps.size(); ++count) {
-      const auto before = static_cast<double>(count);
-      steps[count] = static_cast<float>(weighted_log(before + 1) - weighted_log(before));
-    }
-    return steps;
+/// The search counts in whole parts of a bit, so that one word can hold two sums.
+constexpr std::int32_t kPartsOfBit = 2048;
+/// More than n log n ever grows by in a step. It keeps those sums from falling.
+constexpr std::int32_t kMostStepParts = 14 * kPartsOfBit;
+constexpr std::int32_t kNewSymbolParts = 2 * kPartsOfBit;
+static_assert(kSearchedExamples * (UINT8_MAX * kPartsOfBit + kMostStepParts + kNewSymbolParts) < INT32_MAX);
+
+/// Entry n is n log n, in those parts.
+const std::array<std::int32_t, kSearchedExamples + 1>& weighted_logs() {
+  static const auto kLogs = [] {
+    std::array<std::int32_t, kSearchedExamples + 1> logs{};
+    for (std::size_t count = 0; count < logs.size(); ++count)
+      logs[count] = static_cast<std::int32_t>(weighted_log(static_cast<double>(count)) * kPartsOfBit);
+    return logs;
   }();
-  return kSteps;
+  return kLogs;
 }
 
 /// Some examples, under the choice that suits them best.
@@ -74,37 +79,95 @@ Fit fit(const page_codec::Examples& examples, const Members& members) {
 struct Question {
   std::size_t trait = 0;  ///< An index into the examples' offsets.
   std::uint8_t threshold = 0;
-  float bits = INFINITY;
+  std::int32_t parts = INT32_MAX;  ///< Its two sides take this, less what is the same for every question.
 };
 
-/// Finds the best question about a few examples, by sweeping each trait from both ends.
+/// What the examples below a cut take, and those above it.
+using SideParts = std::array<std::int32_t, 2>;
+
+/// A few examples under one choice. What one adds to a side depends only on how many of its symbol are there
+/// already, so a single pass in any order prices both sides of every cut.
+class ChoiceSweep {
+ public:
+  explicit ChoiceSweep(std::vector<page_codec::Examples::Spelled> spellings)
+      : spellings_(std::move(spellings)) {
+    const auto& logs = weighted_logs();
+    const auto added = [&](std::size_t before) -> std::uint64_t {
+      return kMostStepParts - logs[before + 1] + logs[before] + (before == 0 ? kNewSymbolParts : 0);
+    };
+    std::array<page_codec::Symbol, page_codec::kAlphabetSize> numbers{};
+    for (auto& [symbol, bit_count] : spellings_) {
+      if (numbers[symbol] == 0) {
+        numbers[symbol] = static_cast<page_codec::Symbol>(starts_.size());
+        starts_.push_back(0);
+      }
+      symbol = numbers[symbol];
+      ++starts_[symbol];
+    }
+    steps_.reserve(spellings_.size());
+    for (std::uint32_t& start : starts_) {
+      const std::size_t count = std::exchange(start, static_cast<std::uint32_t>(steps_.size()));
+      for (std::size_t below = 0; below < count; ++below)
+        steps_.push_back(added(below) | added(count - 1 - below) << 32U);
+    }
+  }
+
+  /// Lowers each cut's `least` where this choice is better. `sums` is as long as `order`.
+  void sweep(std::span<const std::uint16_t> order, std::span<const std::size_t> cuts,
+             std::span<std::uint64_t> sums, std::span<SideParts> least) const {
+    constexpr std::uint64_t kBitOnBothSides = kPartsOfBit | std::uint64_t{kPartsOfBit} << 32U;
+    std::array<std::uint32_t, page_codec::kAlphabetSize + 1> next;  // NOLINT(*-member-init): set where read
+    std::ranges::copy(starts_, next.begin());
+    std::uint64_t sum = 0;
+    for (std::size_t at = 0; at < order.size(); ++at) {
+      const auto [symbol, bit_count] = spellings_[order[at]];
+      sums[at] = sum += steps_[next[symbol]++] + bit_count * kBitOnBothSides;
+    }
+    for (std::size_t cut = 0; cut < cuts.size(); ++cut) {
+      const std::uint64_t below = sums[cuts[cut] - 1];
+      least[cut][0] = std::min(least[cut][0], static_cast<std::int32_t>(below));
+      least[cut][1] = std::min(least[cut][1], static_cast<std::int32_t>((sum - below) >> 32U));
+    }
+  }
+
+ private:
+  std::vector<page_codec::Examples::Spelled> spellings_;  ///< With their symbols numbered afresh, from 1.
+  std::vector<std::uint32_t> starts_{0};                  ///< Of each symbol's steps.
+  std::vector<std::uint64_t> steps_;  ///< The lower side's in the low half, and the upper's in the high.
+};
+
+/// Finds the best question about a few examples, by sweeping each trait.
 class QuestionSearch {
  public:
   QuestionSearch(const page_codec::Examples& examples, const Members& members)
       : size_(std::min(members.size(), kSearchedExamples)),
         traits_(examples.offsets.size(), std::vector<std::uint8_t>(size_)),
-        spellings_(examples.choices, std::vector<page_codec::Examples::Spelled>(size_)),
         order_(size_) {
+    std::vector spellings(examples.choices, std::vector<page_codec::Examples::Spelled>(size_));
     for (std::size_t at = 0; at < size_; ++at) {
       const std::size_t member = members[at * members.size() / size_];
       std::size_t trait = member * traits_.size();
       for (auto& values : traits_) values[at] = examples.traits[trait++][0];
-      std::size_t spelling = member * spellings_.size();
-      for (auto& values : spellings_) values[at] = examples.spellings[spelling++];
+      std::size_t spelling = member * spellings.size();
+      for (auto& values : spellings) values[at] = examples.spellings[spelling++];
     }
+    choices_.reserve(spellings.size());
+    for (auto& values : spellings) choices_.emplace_back(std::move(values));
   }
 
   Question best() {
+    const auto& logs = weighted_logs();
     Question best;
+    std::vector<std::uint64_t> sums(size_);
+    std::vector<SideParts> least;
     for (std::size_t trait = 0; trait < traits_.size(); ++trait) {
       if (!sort_by(traits_[trait])) continue;
-      const std::vector<float> below = sweep(order_.begin(), ends_);
-      std::vector<std::size_t> ends_from_top;
-      for (const std::size_t end : std::views::reverse(ends_)) ends_from_top.push_back(size_ - end);
-      const std::vector<float> above = sweep(order_.rbegin(), ends_from_top);
+      least.assign(ends_.size(), {INT32_MAX, INT32_MAX});
+      for (const ChoiceSweep& choice : choices_) choice.sweep(order_, ends_, sums, least);
       for (std::size_t cut = 0; cut < ends_.size(); ++cut) {
-        const float bits = below[cut] + above[ends_.size() - 1 - cut];
-        if (bits < best.bits) best = {trait, traits_[trait][order_[ends_[cut] - 1]], bits};
+        const std::int32_t parts =
+            least[cut][0] + logs[ends_[cut]] + least[cut][1] + logs[size_ - ends_[cut]];
+        if (parts < best.parts) best = {trait, traits_[trait][order_[ends_[cut] - 1]], parts};
       }
     }
     return best;
@@ -126,29 +189,9 @@ class QuestionSearch {
     return true;
   }
 
-  /// The bits of the examples from `order` up to each of `ends`, under their best choice.
-  template <typename Iterator>
-  [[nodiscard]] std::vector<float> sweep(Iterator order, const std::vector<std::size_t>& ends) const {
-    const auto& steps = log_steps();
-    std::vector<float> least(ends.size(), INFINITY);
-    for (const auto& spellings : spellings_) {
-      std::array<std::uint16_t, page_codec::kAlphabetSize> counts{};
-      float bits = 0;
-      for (std::size_t cut = 0, at = 0; cut < ends.size(); ++cut) {
-        for (; at < ends[cut]; ++at) {
-          const auto [symbol, bit_count] = spellings[order[static_cast<std::ptrdiff_t>(at)]];
-          const std::uint16_t count = counts[symbol]++;
-          bits += steps[at] - steps[count] + static_cast<float>(bit_count + (count == 0 ? 2 : 0));
-        }
-        least[cut] = std::min(least[cut], bits);
-      }
-    }
-    return least;
-  }
-
   std::size_t size_;
   std::vector<std::vector<std::uint8_t>> traits_;
-  std::vector<std::vector<page_codec::Examples::Spelled>> spellings_;
+  std::vector<ChoiceSweep> choices_;
   std::vector<std::uint16_t> order_;
   std::vector<std::size_t> ends_;
 };
@@ -166,7 +209,7 @@ struct Bud {
 void plan_split(const page_codec::Examples& examples, const Members& members, Bud& bud) {
   if (bud.whole.bits < 2 * kBitsPerLeaf) return;
   bud.question = QuestionSearch(examples, members).best();
-  if (std::isinf(bud.question.bits)) return;
+  if (bud.question.parts == INT32_MAX) return;
   for (const std::uint32_t member : members) {
     const std::uint8_t trait = examples.traits[member * examples.offsets.size() + bud.question.trait][0];
     bud.sides[trait > bud.question.threshold ? 1 : 0].push_back(member);

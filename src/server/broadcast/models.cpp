@@ -135,7 +135,8 @@ GroupSet Models::due(Instant now, bool sending, std::span<const double> bytes) {
     results = {.records = records,
                .trained = now,
                .patience = std::min(patience, kLongestBetweenTrainings),
-               .rough = lacking && store_.page_count() >= kRoughSamplePages};
+               .rough = lacking && store_.page_count() >= kRoughSamplePages,
+               .follows_rough = results.rough};
   }
   return groups;
 }
@@ -157,7 +158,8 @@ bool Models::maintain(Instant now, bool sending, std::span<const double> bytes, 
   std::vector<GroupModel> trained = std::exchange(training_, std::nullopt)->take();
   rested_ = now + 2s + 2 * (now - training_began_);
   for (std::size_t group = 0; group < models_.size(); ++group) {
-    if (trained[group].id != models_[group].id && trained[group].saving > kUpheavalSaving)
+    if (trained[group].id != models_[group].id && trained[group].saving > kUpheavalSaving &&
+        !results_[group].follows_rough)
       results_[group].patience = kShortestBetweenTrainings;
   }
   const bool changed = !std::ranges::equal(trained, models_, {}, &GroupModel::id, &GroupModel::id);

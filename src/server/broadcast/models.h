@@ -48,8 +48,9 @@ class Models {
     double least_record_bytes = 0;
     std::size_t records = 0;  ///< At that training.
     Instant trained;
-    Duration patience{};  ///< How long after that it is trained again, whatever it costs.
-    bool rough = false;   ///< It was learned from a few pages, to be soon on air.
+    Duration patience{};         ///< How long after that it is trained again, whatever it costs.
+    bool rough = false;          ///< It was learned from a few pages, to be soon on air.
+    bool follows_rough = false;  ///< What it saves then says nothing of the data.
   };
 
   GroupSet due(Instant now, bool sending, std::span<const double> bytes);

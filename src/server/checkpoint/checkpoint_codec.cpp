@@ -176,9 +176,14 @@ Checkpoint decode_checkpoint(const std::function<std::optional<ByteView>()>& nex
     const Bytes piece = expanded(compressed);
     return piece.empty() ? nullptr : read_page(Reader(piece), schema, version);
   };
-  std::deque<store::Store> stores;
-  for (const std::size_t count : page_counts)
-    stores.emplace_back(schema, version, read_pages(count, stored, decode, for_each));
+  std::vector<std::vector<std::shared_ptr<store::Page>>> pages;
+  pages.reserve(page_counts.size());
+  for (const std::size_t count : page_counts) pages.push_back(read_pages(count, stored, decode, for_each));
+  std::deque<store::Store> stores(pages.size(), store::Store(schema));
+  share_out(for_each, std::ranges::max(page_counts) * kLoadedSlotsPerPage, pages.size(),
+            [&](std::size_t channel) {
+              stores[channel] = {schema, version, std::move(pages[channel])};
+            });
   if (next()) throw FormatError("the checkpoint goes on past its last page");
   return {feed,
           lineage,

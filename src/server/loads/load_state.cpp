@@ -1,5 +1,7 @@
 #include "server/loads/load_state.h"
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
+
 #include "base/record/drop_mark.h"
 
 namespace kestrel::loads {
@@ -80,7 +82,10 @@ void LoadState::enter_first_records(std::size_t count, const std::function<Row(s
       entries[at] = {key_hash(std::get<std::string>(row.front())), membership.id()};
     }
   });
-  std::ranges::sort(entries);  // Each then joins the end of its bucket.
+  // Each then joins the end of its bucket.
+  boost::sort::pdqsort_branchless(entries.begin(), entries.end(), [](const auto& left, const auto& right) {
+    return left.first < right.first;
+  });
   LedgerChange change{{0}, {0}};
   for (const auto& entry : entries) {
     std::tie(change.key_hashes[0], change.listers[0]) = entry;

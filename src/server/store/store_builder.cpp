@@ -89,7 +89,12 @@ ChannelStores build_stores(const Schema& schema, std::size_t count,
   constexpr std::size_t kRowsInShare = 64 * kLoadedSlotsPerPage;
   const KeyRouter router(schema.channels);
   std::vector<std::vector<std::size_t>> places(schema.channels.count());
-  for (std::size_t at = 0; at < count; ++at) places[router.channel_of(key_at(at))].push_back(at);
+  std::vector<ChannelIndex> channels(count);
+  share_out(for_each, count, count / kRowsInShare + 1, [&](std::size_t share) {
+    for (std::size_t at = share * kRowsInShare; at < std::min((share + 1) * kRowsInShare, count); ++at)
+      channels[at] = router.channel_of(key_at(at));
+  });
+  for (std::size_t at = 0; at < count; ++at) places[channels[at]].push_back(at);
   std::deque<Store> stores(places.size(), Store(schema));
   share_out(for_each, count, places.size(), [&](std::size_t channel) {
     const std::vector<std::size_t>& own = places[channel];

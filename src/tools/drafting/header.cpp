@@ -24,8 +24,9 @@ std::size_t count_filled(const Cells& cells) {
 
 template <typename Cells>
 bool has_only_names(const Cells& cells) {
-  return std::ranges::all_of(
-      cells, [](std::string_view cell) { return csv::trimmed(cell).empty() || is_name(cell); });
+  // A record tends to start with names, and to end with numbers.
+  return std::all_of(cells.rbegin(), cells.rend(),
+                     [](std::string_view cell) { return csv::trimmed(cell).empty() || is_name(cell); });
 }
 
 /// The rows after this one, up to the next blank row.

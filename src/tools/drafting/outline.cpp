@@ -12,6 +12,7 @@
 #include "base/record/text.h"
 #include "tools/drafting/header.h"
 #include "tools/drafting/remarks.h"
+#include "tools/importer/row_lots.h"
 
 namespace kestrel::drafting {
 namespace {
@@ -90,10 +91,14 @@ class Outliner {
       if (&row == sample.data() && start.header && judge.is_units(row)) {
         declare_between(row);
       } else {
-        take(row.view(), judge, body);
+        take_all(std::array{row.view()}, judge, body);
       }
     }
-    while (const csv::TableRow* row = rows_.next()) take(*row, judge, body);
+    importer::read_in_lots([&] { return rows_.next(); },
+                           [&](std::span<const csv::TableRow> rows) {
+                             take_all(rows, judge, body);
+                             return true;
+                           });
     split_tail(judge);
     for (const StoredRow& row : std::span(top_).first(start.header.value_or(start.first_row)))
       outline_.source.above.push_back(declare(row, &importer::Source::above));
@@ -152,31 +157,35 @@ class Outliner {
     return key == names.end() ? 0 : static_cast<std::size_t>(key - names.begin());
   }
 
-  void take(const csv::TableRow& row, const RemarkJudge& judge, TableBody& body) {
-    const RowKind kind = body.classify(row);
-    if (kind == RowKind::kRepeatedHeader) return;
-    if (kind == RowKind::kOtherHeader && !other_table_) other_table_ = row.line;
-    StoredRow stored;
-    if (tail_.size() == std::max(kMostLinesAround, options_.footer_rows.value_or(0))) stored = settle_first();
-    // Assigning reuses the memory of a settled row.
-    stored.cells.resize(row.cells.size());
-    std::ranges::copy(row.cells, stored.cells.begin());
-    tail_.push_back({row.line, std::move(stored.cells), row.misquoted, row.after_blank});
-    if (judge.is_title(row)) titles_.push_back(row.line);
+  void take_all(std::span<const csv::TableRow> rows, const RemarkJudge& judge, TableBody& body) {
+    std::vector<const csv::TableRow*> taken;
+    for (const csv::TableRow& row : rows) {
+      const RowKind kind = body.classify(row);
+      if (kind == RowKind::kRepeatedHeader) continue;
+      if (kind == RowKind::kOtherHeader && !other_table_) other_table_ = row.line;
+      if (judge.is_title(row)) titles_.push_back(row.line);
+      taken.push_back(&row);
+    }
+    const std::size_t kept = std::max(kMostLinesAround, options_.footer_rows.value_or(0));
+    while (!tail_.empty() && tail_.size() + taken.size() > kept) settle_first();
+    for (std::size_t left = taken.size(); const csv::TableRow* row : taken)
+      left-- > kept ? settle(*row) : tail_.push_back(StoredRow::copy_of(*row));
   }
 
-  /// The first row of the tail is a record, or stands among them.
-  StoredRow settle_first() {
-    StoredRow row = std::move(tail_.front());
+  void settle_first() {
+    settle(tail_.front().view());
     tail_.pop_front();
+  }
+
+  /// The row is a record, or stands among them.
+  void settle(const csv::TableRow& row) {
     if (row.line == other_table_ && !options_.footer_rows) refuse_other_table();
     if (!titles_.empty() && titles_.front() == row.line) {
       titles_.pop_front();
-      declare_between(row);
+      declare_between(StoredRow::copy_of(row));
     } else {
       ++records_;
     }
-    return row;
   }
 
   [[noreturn]] void refuse_other_table() const {

@@ -10,6 +10,25 @@ namespace {
 
 constexpr std::size_t kBlockBytes = 1 << 14;
 constexpr std::size_t kUsualFields = 40;
+constexpr std::size_t kSortedAlone = 100'000;
+
+/// As std::inplace_merge by key, for the `first` entries and the rest.
+template <typename Entry>
+void merge_on_all_cores(std::span<Entry> entries, std::size_t first) {
+  const auto middle = entries.subspan(first).begin();
+  if (first == 0 || middle == entries.end() || middle[-1].key() <= middle->key()) return;
+  if (std::min(first, entries.size() - first) <= kSortedAlone) {
+    std::ranges::inplace_merge(entries, middle, {}, &Entry::key);
+    return;
+  }
+  const auto pivot = entries.subspan(first / 2).begin();
+  const auto below = std::ranges::lower_bound(middle, entries.end(), pivot->key(), {}, &Entry::key);
+  const auto cut = std::rotate(pivot, middle, below);
+  on_all_cores()(2, [&](std::size_t half) {
+    half == 0 ? merge_on_all_cores<Entry>({entries.begin(), cut}, first / 2)
+              : merge_on_all_cores<Entry>({cut, entries.end()}, first - first / 2);
+  });
+}
 
 }  // namespace
 
@@ -45,15 +64,14 @@ void RecordSet::append(const RecordSet& later) {
 }
 
 void RecordSet::sort() {
-  constexpr std::size_t kSortedAlone = 100'000;
   const std::function<void(std::span<Entry>)> sort_part = [&](std::span<Entry> part) {
     if (part.size() <= kSortedAlone) {
-      std::ranges::stable_sort(part, {}, &Entry::key);
+      if (!std::ranges::is_sorted(part, {}, &Entry::key)) std::ranges::stable_sort(part, {}, &Entry::key);
       return;
     }
     const std::array halves{part.first(part.size() / 2), part.subspan(part.size() / 2)};
     on_all_cores()(halves.size(), [&](std::size_t half) { sort_part(halves.at(half)); });
-    std::ranges::inplace_merge(part, halves[1].begin(), {}, &Entry::key);
+    merge_on_all_cores(part, halves[0].size());
   };
   sort_part(entries_);
 }

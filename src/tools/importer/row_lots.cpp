@@ -33,15 +33,10 @@ class RowLot {
 
   void add(const csv::TableRow& row) {
     if (count_ == rows_.size()) rows_.emplace_back();
-    csv::TableRow& copy = rows_[count_++] = row;
-    for (std::string_view& cell : copy.cells) {
-      const char* start = text_.data() + text_.size();
-      text_ += cell;
-      cell = {start, cell.size()};
-    }
+    csv::keep_cells(rows_[count_++] = row, text_);
   }
 
-  std::string text_;
+  std::vector<char> text_;
   std::vector<csv::TableRow> rows_;
   std::size_t count_ = 0;
 };
