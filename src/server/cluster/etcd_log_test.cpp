@@ -54,6 +54,28 @@ TEST_F(OneMember, ARepeatMeetsItsOwnSuccess) {
   EXPECT_EQ(log().take_over(1, 2, "b", kTestPatience), kRefused) << "that was an earlier process";
 }
 
+TEST_F(OneMember, PiecesThatGoTogetherCommitOnlyAtTheirPlace) {
+  const Bytes large = test_entry(2, 12 * etcd_log::kPieceBytes + 1);
+  cluster().append(0, 1, 1);
+  ASSERT_EQ(log().take_over(1, 1, "b", kTestPatience), kCommitted);
+  EXPECT_EQ(append(1, 2, large), kRefused);
+  EXPECT_EQ(append(2, 2, large), kCommitted);
+  EXPECT_EQ(append(2, 2, large), kCommitted);
+  Recorder recorder(log(), 0);
+  ASSERT_TRUE(recorder.reaches(2));
+  EXPECT_TRUE(recorder.heard().entries.at(2) == large);
+}
+
+TEST_F(OneMember, WritesThatGoTogetherCountOnlyUpToTheFirstThatFails) {
+  etcd_log::EtcdClient member(cluster().member_folder(0));
+  const auto request = [](std::size_t index) {
+    etcd_log::EtcdTransaction write;
+    if (index == 2) write.require_absent(etcd_log::kHeadKey);
+    return write.put(etcd_log::kMarkerKey, "").request();
+  };
+  EXPECT_LE(member.commit_together(20, request, kTestPatience), 2);
+}
+
 TEST_F(OneMember, SmallWritesArePutAmongLargeOnes) {
   etcd_log::EtcdClient member(cluster().member_folder(0));
   const auto has_filler = [&] {

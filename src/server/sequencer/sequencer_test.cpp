@@ -497,6 +497,35 @@ TEST_F(SequencerTest, LanesOnSeveralThreadsMakeOneVersionAndABadBatchFailsInAll)
   EXPECT_EQ(quiet.lane_count(kRestChannel), 1);
 }
 
+TEST_F(SequencerTest, ABatchIsRejectedForItsFirstFaultWhateverTheOrderOfItsKeys) {
+  const Ticket ticket = submit({.commands = {set_bid(numbered_key(3), -1),
+                                             {.key = numbered_key(2), .fields = {{kAsk, "text"}}},
+                                             {.key = numbered_key(1), .fields = {{kBid, "text"}}},
+                                             {.key = numbered_key(4), .fields = {{kName, 1}}}}});
+  EXPECT_EQ(commit(), 0);
+  EXPECT_THAT(receipts.at(ticket).reason, HasSubstr("'ask'"));
+}
+
+TEST_F(SequencerTest, RightsThatShrinkUnderATrainRefuseOnlyTheWritesThatTheyForbid) {
+  constexpr PublisherId kId = 5;
+  const publishers::CredentialHash credential = publishers::hash_of(0, "secret");
+  admission.publishers = {1, {{kId, {"vendor", {credential}}}}};
+  admission.publishers.named("vendor").rights = {{"US:"}};
+  last_ticket = 3;  // Its writes have the tickets before its own.
+  submit({.publisher = "vendor",
+          .commands = {set_bid("US:A", 1), set_bid("DE:A", 2), set_bid("US:A", 3)},
+          .credential = publishers::fingerprint_of(credential),
+          .rights = publishers::digest_of({}),
+          .publisher_id = kId,
+          .is_train = true});
+  commit();
+  EXPECT_EQ(receipts.at(1).status, Status::kAcknowledged);
+  EXPECT_EQ(receipts.at(2).code, "NOPERM");
+  EXPECT_EQ(receipts.at(3).status, Status::kAcknowledged);
+  EXPECT_EQ(store.row(store.find("US:A").value()).at(kBid), Value(3));
+  EXPECT_FALSE(store.find("DE:A"));
+}
+
 TEST(VersionBudget, FollowsTheMachineWithinItsBounds) {
   VersionBudget budget;
   for (int version = 0; version < 20; ++version) budget.note(budget.weight(), kLongestVersion / 3);
