@@ -85,12 +85,25 @@ std::optional<std::int64_t> leading_digits(const Numeral& numeral, std::int64_t 
   return static_cast<std::int64_t>(numeral.negative ? 0 - size : size);
 }
 
+/// The number that the first eight characters spell, if all are digits. It joins them in pairs, three times.
+std::optional<std::uint64_t> eight_digits(std::string_view text) {
+  constexpr std::uint64_t kEachByte = UINT64_MAX / UINT8_MAX;
+  if (text.size() < sizeof kEachByte) return std::nullopt;
+  std::uint64_t word = Reader(as_bytes(text)).fixed<std::uint64_t>() ^ '0' * kEachByte;
+  if (((word | (word + 6 * kEachByte)) & 0xF0 * kEachByte) != 0) return std::nullopt;
+  word = (word * 10 + (word >> 8U)) & 0x00FF'00FF'00FF'00FFU;
+  word = (word * 100 + (word >> 16U)) & 0x0000'FFFF'0000'FFFFU;
+  return (word * 10'000 + (word >> 32U)) & UINT32_MAX;
+}
+
 /// The usual spelling, in one pass: digits and at most one point, with nothing to round. None for any other.
 std::optional<std::int64_t> unsigned_decimal(std::string_view text, std::size_t scale) {
   constexpr std::size_t kMostDigits = std::numeric_limits<std::uint64_t>::digits10;
   if (text.size() > kMostDigits || text == ".") return std::nullopt;
   std::uint64_t number = 0;
   std::optional<std::size_t> decimals;
+  for (std::optional<std::uint64_t> eight; (eight = eight_digits(text)); text.remove_prefix(sizeof number))
+    number = number * 100'000'000 + *eight;
   for (std::size_t at = 0; at < text.size(); ++at) {
     if (const auto digit = static_cast<unsigned>(text[at] - '0'); digit < 10) {
       number = number * 10 + digit;

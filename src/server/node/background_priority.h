@@ -1,15 +1,23 @@
-// For the threads of a server that no update waits for.
+// How a server's threads share processors that are short.
 #pragma once
 
+#include <sys/resource.h>
 #include <unistd.h>
 
 namespace kestrel::node {
 
-/// Where processors are short, the calling thread then gets a third of what the server's others do. Further
-/// calls change nothing.
+/// Counts from the process's niceness, whichever thread started the caller. An unprivileged server may be
+/// refused a lower one, and runs on.
+inline int set_thread_niceness(int added) {
+  const int base = getpriority(PRIO_PROCESS, static_cast<id_t>(getpid()));
+  return setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), base + added);
+}
+
+/// For a thread that no update waits for. It then gets a third of what the server's others do. Further calls
+/// change nothing.
 inline void give_way_to_updates() {
   constexpr int kAddedNiceness = 5;
-  [[maybe_unused]] thread_local const int niceness = nice(kAddedNiceness);
+  [[maybe_unused]] thread_local const int result = set_thread_niceness(kAddedNiceness);
 }
 
 }  // namespace kestrel::node

@@ -15,6 +15,7 @@ void Engine::check() const {
 
 void Engine::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "kestrel-engine");
+  node_.put_versions_first();
   stop_ = stop;
   try {
     for (; !stop.stop_requested(); wait_for_step())

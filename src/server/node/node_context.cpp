@@ -10,11 +10,13 @@
 namespace kestrel::node {
 namespace {
 
+constexpr unsigned kFewestThreads = 4;
+
 /// The link bounds both the updates and the pages that there are to code.
 unsigned threads_for(const settings::ServerConfig& settings) {
   constexpr std::uint64_t kBitsForThread = 25'000'000;
-  return static_cast<unsigned>(
-      std::clamp<std::uint64_t>(settings.air.settings.rate_bits_per_second / kBitsForThread, 4, 16));
+  return static_cast<unsigned>(std::clamp<std::uint64_t>(
+      settings.air.settings.rate_bits_per_second / kBitsForThread, kFewestThreads, 16));
 }
 
 sequencer::OriginId random_origin() {
@@ -64,6 +66,13 @@ NodeContext::NodeContext(const settings::ServerConfig& settings, etcd_log::Repli
       sending(config.air, transmitter, uplinks, peers, warnings,
               [this] { return status::unwitnessed_destinations(witnesses.testimonies()); }),
       listening(config.air.monitor, monitor, uplinks, awaited_report) {}
+
+void NodeContext::put_versions_first() const {
+  constexpr int kAddedNiceness = -5;
+  if (threads_for(config) == kFewestThreads) return;
+  set_thread_niceness(kAddedNiceness);
+  for_each(2, [](std::size_t /*task*/) {});  // The helpers start now, and inherit that.
+}
 
 engine::Gauges NodeContext::gauges() const {
   engine::Gauges gauges{.reach = sending.status().reach,

@@ -32,6 +32,9 @@ struct NodeContext : Lender, engine::SharedParts {
   /// be used.
   NodeContext(const settings::ServerConfig& settings, etcd_log::ReplicatedLog& replicated_log);
 
+  /// For the engine's thread. Each stage of a version waits for the last of its threads, so where a fast link
+  /// has many, none should queue for a processor.
+  void put_versions_first() const;
   [[nodiscard]] engine::Gauges gauges() const;
   /// Blocks briefly. Says whether the state machine now holds everything that was committed before the call.
   [[nodiscard]] bool catch_up() const;

@@ -1,5 +1,6 @@
 #include "server/resp/command_digest.h"
 
+#define XXH_INLINE_ALL  // A call costs more than the hash of a short word.
 #include <xxhash.h>
 
 #include <algorithm>
@@ -34,10 +35,16 @@ void CommandDigest::add_word(std::string_view word) {
 }
 
 void CommandDigest::add_by_field(Words pairs) {
+  // Of two values for one field the later counts, so those keep their order.
+  const auto is_before = [&](std::size_t one, std::size_t other) {
+    const std::string_view left = pairs[one];
+    const std::string_view right = pairs[other];
+    if (!left.empty() && !right.empty() && left[0] != right[0]) return as_bytes(left)[0] < as_bytes(right)[0];
+    return std::pair(left, one) < std::pair(right, other);
+  };
   order_.clear();
   for (std::size_t at = 0; at < pairs.size(); at += 2) order_.push_back(at);
-  // Of two values for one field the later counts, so those keep their order.
-  std::ranges::sort(order_, {}, [&](std::size_t at) { return std::pair(pairs[at], at); });
+  std::ranges::sort(order_, is_before);
   for (const std::size_t at : order_) {
     add_word(pairs[at]);
     add_word(pairs[at + 1]);

@@ -38,6 +38,18 @@ std::optional<std::size_t> read_length(std::string_view text, std::size_t& at, c
   return length;
 }
 
+/// The same for a bulk string's line with one or two digits. None for anything else.
+std::optional<std::size_t> read_short_length(std::string_view text, std::size_t& at) {
+  if (text.size() - at < std::string_view("$12\r\n").size()) return std::nullopt;
+  const auto first = static_cast<std::size_t>(text[at + 1] - '0');
+  const auto second = static_cast<std::size_t>(text[at + 2] - '0');
+  const std::size_t more = second < 10 ? 1 : 0;
+  if (text[at] != '$' || first >= 10 || text[at + 2 + more] != '\r' || text[at + 3 + more] != '\n')
+    return std::nullopt;
+  at += 4 + more;
+  return first + more * (9 * first + second);
+}
+
 }  // namespace
 
 void RequestParser::append(std::string_view bytes) {
@@ -85,7 +97,8 @@ bool RequestParser::read_array(std::size_t most_bytes) {
   }
   while (places_.size() < announced_) {
     std::size_t at = scanned_;
-    const std::optional<std::size_t> size = read_length(text, at, '$');
+    std::optional<std::size_t> size = read_short_length(text, at);
+    if (!size) size = read_length(text, at, '$');
     if (!size) return false;
     const std::size_t end = at + *size + 2;
     if (end > most_bytes) refuse_size(most_bytes);

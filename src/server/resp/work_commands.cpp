@@ -62,7 +62,12 @@ bool has_iso_time(const Schema& schema, const Command& command, Words pairs) {
   const auto is_time = [&](const auto& field) {
     return schema.fields[field.first].type == FieldType::kTimestamp;
   };
-  return std::ranges::any_of(command.fields, is_time) && std::ranges::any_of(pairs, starts_with_iso_date);
+  if (pairs.size() != 2 * command.fields.size())
+    return std::ranges::any_of(command.fields, is_time) && std::ranges::any_of(pairs, starts_with_iso_date);
+  for (std::size_t at = 0; at < command.fields.size(); ++at) {
+    if (is_time(command.fields[at]) && starts_with_iso_date(pairs[2 * at + 1])) return true;
+  }
+  return false;
 }
 
 /// About what a command, or a field, takes in a CommandList beside its text.

@@ -32,7 +32,7 @@ void CommittedState::apply(const Entry& entry, const AroundWrite& around, std::v
     throw FormatError("a log entry has other channels than its schema");
   const std::size_t updates = entry.change_bytes() / store::kUsualBytesInUpdate;
   if (decoded.size() == entry.channels.size()) {
-    changes_ = std::move(decoded);
+    changes_.swap(decoded);
   } else {
     changes_.resize(entry.channels.size());
     store::share_channels(for_each_, updates, schema.channels.all(), [&](ChannelIndex channel) {
@@ -45,7 +45,13 @@ void CommittedState::apply(const Entry& entry, const AroundWrite& around, std::v
       store.extend_schema(*entry.schema);
     }
     std::vector<Replaced> replaced(store.channels().size());
-    store::share_channels(for_each_, updates, store.channels(), [&](ChannelIndex channel) {
+    // The last version's changes are freed meanwhile.
+    share_out(for_each_, updates, replaced.size() + decoded.size(), [&](std::size_t task) {
+      if (task >= replaced.size()) {
+        decoded[task - replaced.size()] = {};
+        return;
+      }
+      const auto channel = static_cast<ChannelIndex>(task);
       replaced[channel] = store.apply(channel, changes_[channel], for_each_, snapshot_[channel].lock().get());
     });
     checkpoint_.loads.apply(entry.loads);
