@@ -14,6 +14,7 @@
 #include "tools/admin/seat_changes.h"
 #include "tools/admin/settings_text.h"
 #include "tools/admin/unfinished_start.h"
+#include "tools/importer/row_lots.h"
 
 namespace kestrel::admin {
 namespace {
@@ -58,7 +59,8 @@ class FeedWriter {
       os::write_file(folder_ / (publisher.name + ".credential"), as_bytes(publisher.credential + "\n"),
                      os::kPrivateFile);
     }
-    for (const settings::ServerAddress& server : feed_.settings.servers) write_bundle(server);
+    share_out(importer::on_all_cores(), feed_.store.record_count(), feed_.settings.servers.size(),
+              [this](std::size_t server) { write_bundle(feed_.settings.servers[server]); });
     os::write_file(folder_ / "terminal.toml",
                    as_bytes(terminal_settings_text(feed_.settings, feed_.store.schema().channels)));
     return root_.feed;

@@ -1,6 +1,8 @@
 // `kestrel create`: makes a new feed's keys, bundles and first checkpoint.
 #include <fmt/core.h>
 
+#include <future>
+
 #include "base/config/settings_table.h"
 #include "base/os/file.h"
 #include "server/uplink/popularity.h"
@@ -90,8 +92,10 @@ struct Create {
                                                    loads::LoadState& loads) const {
     const Market market = market_flags.read(air);
     const ProgressBar bar("Building the pages");
-    loads = market.build_loads();
-    return market.build_store();
+    std::future<void> ledger = std::async(std::launch::async, [&] { loads = market.build_loads(); });
+    store::ChannelStores store = market.build_store();
+    ledger.get();
+    return store;
   }
 
   [[nodiscard]] int run() const {
@@ -124,14 +128,19 @@ struct Create {
     const std::size_t records = feed.store.record_count();
     const sizing::Traffic updates = traffic.read(feed.store.schema());
     const std::string outlook =
-        records > 0 ? sizing::in_two_lines(with_progress(
-                          "Rehearsing the air",
-                          [&] { return sizing::forecast(feed.store, settings.air.settings, updates); }))
+        records > 0 ? sizing::in_two_lines(with_progress("Rehearsing the air",
+                                                         [&] {
+                                                           return sizing::forecast(
+                                                               feed.store, settings.air.settings, updates,
+                                                               sizing::Detail::kTwoLines);
+                                                         }))
                     : "";
     const FeedId id = with_progress("Writing the bundles", [&] { return admin::create_feed(folder, feed); });
     fmt::print("Created feed {} with {} records in {}\n", config::feed_id_text(id), records, folder);
     fmt::print("{}", outlook);
     describe_files(feed);
+    // The process ends without destroying this, which saves seconds.
+    static const store::ChannelStores kKept = std::move(feed.store);
     return 0;
   }
 

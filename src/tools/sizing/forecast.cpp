@@ -39,7 +39,8 @@ class Rehearsal {
         rate_(traffic.updates_per_second),
         updates_(traffic, store_),
         multiplex_(kFeed, 1, wire::certify(wire::random_seed(), kFeed, wire::random_seed(), 1), settings,
-                   store_, [this](std::function<void()> job) { jobs_.push_back(std::move(job)); }) {
+                   store_, [this](std::function<void()> job) { jobs_.push_back(std::move(job)); },
+                   {.for_each = importer::on_all_cores()}) {
     for (const ChannelIndex channel : store_.channels())
       multiplex_.take_over(channel, 1, store_.version(), now());
   }
@@ -155,7 +156,8 @@ broadcast::Outlook outlook_of(Rehearsal& rehearsal, broadcast::AirSettings setti
 
 }  // namespace
 
-Forecast forecast(store::ChannelStores store, broadcast::AirSettings settings, const Traffic& traffic) {
+Forecast forecast(store::ChannelStores store, broadcast::AirSettings settings, const Traffic& traffic,
+                  Detail detail) {
   const std::size_t records = store.record_count();
   const ChannelSet channels = store.channels();
   for (const ChannelIndex channel : traffic.updates_per_second > 0 ? channels : ChannelSet()) {
@@ -180,9 +182,10 @@ Forecast forecast(store::ChannelStores store, broadcast::AirSettings settings, c
   }
   for (const broadcast::TerminalKind& kind : settings.terminal_kinds)
     all.terminals.push_back({kind.channels, kind.cache_bytes, outlook_of(rehearsal, settings, kind)});
+  if (detail == Detail::kTwoLines && !all.terminals.empty()) return all;
   all.outlook = outlook_of(rehearsal, settings, {.cache_bytes = settings.terminal_cache_bytes});
   settings.terminal_kinds.clear();
-  all.cache_to_fit = cache_to_fit(rehearsal, settings);
+  if (detail == Detail::kFull) all.cache_to_fit = cache_to_fit(rehearsal, settings);
   return all;
 }
 

@@ -40,7 +40,11 @@ struct Forecast {
   std::vector<TerminalForecast> terminals;  ///< For each kind that the settings declare.
 };
 
+/// What the forecast is to be worded as. The advice of a full one takes many more seconds of rehearsal.
+enum class Detail : std::uint8_t { kFull, kTwoLines };
+
 /// `store` must have a record. Throws InputError if an update of the sample cannot be applied.
-Forecast forecast(store::ChannelStores store, broadcast::AirSettings settings, const Traffic& traffic);
+Forecast forecast(store::ChannelStores store, broadcast::AirSettings settings, const Traffic& traffic,
+                  Detail detail = Detail::kFull);
 
 }  // namespace kestrel::sizing
