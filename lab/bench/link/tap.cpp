@@ -196,7 +196,18 @@ void read_repair(Cursor body, std::vector<recording::Event>& events) {
 
 /// Gives the frame's use of the air.
 std::string read_frame(std::uint64_t kind, Cursor body, std::vector<recording::Event>& events) {
-  enum : std::uint8_t { kPage = 2, kRows, kModel, kWindow, kHistory, kBeacon, kRepair, kSymbol = 10, kTable };
+  enum : std::uint8_t {
+    kPage = 2,
+    kRows,
+    kModel,
+    kWindow,
+    kHistory,
+    kBeacon,
+    kRepair,
+    kSymbol = 10,
+    kTable,
+    kWords
+  };
   switch (kind) {
     case kReport:
       read_report(body, events);
@@ -206,6 +217,7 @@ std::string read_frame(std::uint64_t kind, Cursor body, std::vector<recording::E
     case kRows:
       return read_rows(body, events);
     case kModel:
+    case kWords:
       return "models";
     case kWindow:
       return "windows";

@@ -110,7 +110,8 @@ std::vector<FieldIndex> left_out(std::size_t field_count, const Groups& wanted) 
 }  // namespace
 
 Groups group_fields(const std::vector<Field>& fields, const Groups& wanted,
-                    const std::vector<FieldIndex>& valued, std::span<const Row> sample, Followers followers) {
+                    const std::vector<FieldIndex>& valued, std::span<const Row> sample,
+                    const Crowding& crowding) {
   Groups groups = {{kKeyField}};
   groups.insert(groups.end(), wanted.begin(), wanted.end());
   const auto add = [&groups](std::vector<FieldIndex> group) {
@@ -122,7 +123,7 @@ Groups group_fields(const std::vector<Field>& fields, const Groups& wanted,
     add(take(ticking, [&](FieldIndex field) { return std::ranges::count(valued, field) != 0; }));
   }
   // Without room for two more groups, everything left shares one.
-  const std::vector<FieldIndex> descriptive = take(ticking, [&](FieldIndex field) {
+  std::vector<FieldIndex> descriptive = take(ticking, [&](FieldIndex field) {
     return groups.size() + 2 <= kMaxGroups &&
            (is_textual(fields[field].type) || is_descriptive(field, fields[field].type, sample));
   });
@@ -130,12 +131,14 @@ Groups group_fields(const std::vector<Field>& fields, const Groups& wanted,
     const auto is_price = [&](FieldIndex field) { return fields[field].type == FieldType::kDecimal; };
     add(take(ticking, is_price, kMaxDefaultPrices));
   }
-  if (followers == Followers::kInFirstGroup && groups.size() > kFirstGroup) {
+  if (crowding.followers && groups.size() > kFirstGroup) {
     std::vector<FieldIndex>& first = groups[kFirstGroup];
     std::ranges::copy(take(ticking, [&](FieldIndex field) { return follows(field, first, sample); }),
                       std::back_inserter(first));
     std::ranges::sort(first);
   }
+  if (groups.size() == kFirstGroup)
+    add(take(descriptive, [&](FieldIndex field) { return std::ranges::count(crowding.links, field) != 0; }));
   add(ticking);
   add(descriptive);
   return groups;

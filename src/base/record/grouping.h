@@ -13,7 +13,7 @@ using Groups = std::vector<std::vector<FieldIndex>>;
 /// `valued` are the fields that a valuation reads. `sample` comes from grouping_sample, or is empty.
 Groups group_fields(const std::vector<Field>& fields, const Groups& wanted,
                     const std::vector<FieldIndex>& valued, std::span<const Row> sample,
-                    Followers followers = Followers::kApart);
+                    const Crowding& crowding = {});
 
 /// Short runs of neighbours from all over `records`, which are in key order and offer size() and row(index).
 template <typename Records>

@@ -7,6 +7,7 @@
 
 #include "base/record/limits.h"
 #include "base/record/text.h"
+#include "base/record/word_list.h"
 
 namespace kestrel {
 inline namespace record {
@@ -15,6 +16,7 @@ namespace {
 constexpr std::uint64_t kPlainFormat = 1;
 constexpr std::uint64_t kFormatWithImport = 2;
 constexpr std::uint64_t kFormatWithChannels = 3;
+constexpr std::uint64_t kFormatWithWords = 4;
 /// A new feed's rules may be longer than kMaxValuationBytes. Fields and groups take less than one frame.
 constexpr std::size_t kMaxFirstValuationBytes = kMaxSchemaBytes - 2 * kMaxFrameBytes;
 constexpr std::size_t kMaxImportBytes = kMaxFrameBytes / 4;
@@ -57,7 +59,48 @@ Field read_field(Reader& in) {
   return field;
 }
 
+void check_words(const Schema& schema) {
+  for (std::size_t index = 0; const GroupIndex group : schema.group_by_field()) {
+    const Field& field = schema.fields[index++];
+    if (field.words.exist && (group <= kFirstGroup || !is_textual(field.type)))
+      throw InputError("only text outside the first group can have a list of words");
+  }
+}
+
+enum WordsState : std::uint8_t { kNoWords, kWordsApart, kWordsFollow };
+
+void write_words(Writer& out, const FieldWords& words) {
+  out.varint(words.list ? kWordsFollow : words.exist ? kWordsApart : kNoWords);
+  if (!words.list) return;
+  words.list->words.write(out);
+  words.list->write_codes(out);
+}
+
+FieldWords read_words(Reader& in) {
+  const auto state = in.bounded<std::uint8_t>(kWordsFollow);
+  if (state != kWordsFollow) return {state == kWordsApart};
+  WordList list{.words = Lexicon(in, WordList::kMostWords)};
+  list.read_codes(in);
+  return {true, std::make_shared<const WordList>(std::move(list))};
+}
+
 }  // namespace
+
+const WordList& FieldWords::known() const {
+  if (!list) throw FormatError("a field's list of words is not known");
+  return *list;
+}
+
+bool Schema::lacks_words() const {
+  return std::ranges::any_of(fields,
+                             [](const Field& field) { return field.words.exist && !field.words.list; });
+}
+
+std::size_t Schema::words_bytes() const {
+  std::size_t bytes = 0;
+  for (const Field& field : fields) bytes += field.words.list ? field.words.list->memory_bytes() : 0;
+  return bytes;
+}
 
 std::optional<FieldIndex> Schema::find(std::string_view name) const {
   for (std::size_t index = 0; index < fields.size(); ++index) {
@@ -96,6 +139,7 @@ void check_fields(const std::vector<Field>& fields) {
 void check_schema(const Schema& schema) {
   check_fields(schema.fields);
   check_groups(schema);
+  check_words(schema);
   check_channels(schema.channels);
   if (schema.import.size() > kMaxImportBytes)
     throw InputError(fmt::format("the options for reading files take more than {} bytes", kMaxImportBytes));
@@ -106,6 +150,7 @@ void check_schema(const Schema& schema) {
 void write_schema(Writer& out, const Schema& schema) {
   std::uint64_t format = schema.import.empty() ? kPlainFormat : kFormatWithImport;
   if (!schema.channels.names.empty()) format = kFormatWithChannels;
+  if (std::ranges::any_of(schema.fields, &FieldWords::exist, &Field::words)) format = kFormatWithWords;
   out.varint(format);
   out.varint(schema.version);
   out.varint(schema.fields.size());
@@ -124,11 +169,13 @@ void write_schema(Writer& out, const Schema& schema) {
   out.text(schema.valuation);
   if (format >= kFormatWithImport) out.text(schema.import);
   if (format >= kFormatWithChannels) write_channels(out, schema.channels);
+  if (format < kFormatWithWords) return;
+  for (const Field& field : schema.fields) write_words(out, field.words);
 }
 
 Schema read_schema(Reader& in) {
   const std::uint64_t format = in.varint();
-  if (format < kPlainFormat || format > kFormatWithChannels)
+  if (format < kPlainFormat || format > kFormatWithWords)
     throw FormatError("the schema is in an unknown format");
   Schema schema;
   schema.version = in.bounded<std::uint32_t>();
@@ -142,6 +189,9 @@ Schema read_schema(Reader& in) {
   schema.valuation = in.text();
   if (format >= kFormatWithImport) schema.import = in.text();
   if (format >= kFormatWithChannels) schema.channels = read_channels(in);
+  if (format >= kFormatWithWords) {
+    for (Field& field : schema.fields) field.words = read_words(in);
+  }
   try {
     check_schema(schema);
   } catch (const InputError& error) {

@@ -1,6 +1,7 @@
 // The feed's typed fields, and the groups in which they air.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -18,12 +19,26 @@ constexpr bool is_textual(FieldType type) { return type == FieldType::kText || t
 /// As a schema.json spells it.
 std::string_view type_name(FieldType type);
 
+struct WordList;
+
+/// A text field outside the first group may have a list of words, which never changes. The lists air apart
+/// from the schema, so a terminal may know that one exists and not yet have it.
+struct FieldWords {
+  bool exist = false;
+  std::shared_ptr<const WordList> list;
+
+  /// Throws FormatError if the list has not come.
+  [[nodiscard]] const WordList& known() const;
+  bool operator==(const FieldWords& other) const { return exist == other.exist; }
+};
+
 struct Field {
   std::string name;
   FieldType type = FieldType::kText;
   std::uint8_t scale = 0;   ///< A decimal's digits after the point.
   bool rounds = false;      ///< Excess digits are rounded rather than refused.
   std::uint32_t width = 0;  ///< The size in a plain fixed-width record. It limits nothing.
+  FieldWords words;
 
   bool operator==(const Field&) const = default;
 };
@@ -46,6 +61,9 @@ struct Schema {
   [[nodiscard]] std::vector<Field> fields_of(GroupIndex group) const;
   /// The group of each field.
   [[nodiscard]] std::vector<GroupIndex> group_by_field() const;
+  [[nodiscard]] bool lacks_words() const;
+  /// The memory that its fields' words take.
+  [[nodiscard]] std::size_t words_bytes() const;
 
   bool operator==(const Schema&) const = default;
 };
@@ -55,14 +73,20 @@ void check_fields(const std::vector<Field>& fields);
 void check_schema(const Schema& schema);
 void check_key(std::string_view key);
 
-/// Where the numbers go that stay near one of the first group's, as a day's high does near the last price.
-/// Beside it they take fewer bytes, but slow the first group.
-enum class Followers : std::uint8_t { kApart, kInFirstGroup };
+/// What joins the first group, which terminals keep longest, in a market that crowds their cache.
+struct Crowding {
+  /// The numbers that stay near one of the first group's, as a day's high does near the last price. Beside it
+  /// they take fewer bytes, but slow the first group.
+  bool followers = false;
+  /// Fields that hold other records' keys. They are the first group of a feed that has no prices, so that a
+  /// read which follows them waits for the air only once.
+  std::vector<FieldIndex> links;
+};
 
 /// Reads a schema.json, and groups the fields that it leaves out, by `sample` too if that is given
 /// (see grouping_sample). Throws InputError.
 Schema schema_from_json(std::string_view json, std::span<const Row> sample = {},
-                        Followers followers = Followers::kApart);
+                        const Crowding& crowding = {});
 std::string schema_to_json(const Schema& schema);
 
 /// The binary form used on air, in the log and on disk. Reading throws FormatError.

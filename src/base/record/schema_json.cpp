@@ -207,7 +207,7 @@ Json parse_schema_object(std::string_view text) {
 
 std::string_view type_name(FieldType type) { return kTypeNames.at(static_cast<std::size_t>(type)); }
 
-Schema schema_from_json(std::string_view json, std::span<const Row> sample, Followers followers) {
+Schema schema_from_json(std::string_view json, std::span<const Row> sample, const Crowding& crowding) {
   const Json object = parse_schema_object(json);
   Schema schema;
   if (const Json version = member(object, "version"); !version.is_null()) {
@@ -218,7 +218,7 @@ Schema schema_from_json(std::string_view json, std::span<const Row> sample, Foll
   schema.import = object_text(object, "import");
   schema.channels = channels_from(member(object, "channels"));
   schema.groups = group_fields(schema.fields, wanted_groups(member(object, "groups"), schema),
-                               valued_fields(member(object, "valuation"), schema), sample, followers);
+                               valued_fields(member(object, "valuation"), schema), sample, crowding);
   check_schema(schema);
   return schema;
 }

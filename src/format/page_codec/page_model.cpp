@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::uint64_t kFormatVersion = 4;
 
+enum WordSource : std::uint8_t { kNoWords, kOwnWords, kFieldWords };
+
 std::span<const ContextTree> trees_of(const NumberModel& model) { return {&model.tree, 1}; }
 std::span<const ContextTree> trees_of(const TextModel& model) { return model.trees; }
 
@@ -71,7 +73,7 @@ Bytes write_page_model(const PageModel& model) {
   for (const ColumnModel& column : model.columns) {
     const auto* texts = std::get_if<TextModel>(&column);
     if (texts == nullptr) continue;
-    out.varint(texts->words.size() != 0 ? 1 : 0);
+    out.varint(texts->field_words ? kFieldWords : texts->words.size() != 0 ? kOwnWords : kNoWords);
     if (texts->words.size() != 0) lists.push_back(&texts->words);
   }
   write_word_lists(out, lists);
@@ -91,7 +93,12 @@ PageModel read_page_model(const std::vector<Field>& fields, ByteView bytes) {
   std::vector<Lexicon*> lists;
   for (ColumnModel& column : model.columns) {
     auto* texts = std::get_if<TextModel>(&column);
-    if (texts != nullptr && read_up_to(in, true)) lists.push_back(&texts->words);
+    if (texts == nullptr) continue;
+    const WordSource source = read_up_to(in, kFieldWords);
+    if (source == kOwnWords) lists.push_back(&texts->words);
+    if (source != kFieldWords) continue;
+    texts->field_words = fields[texts->column].words.list;
+    if (!texts->field_words) throw FormatError("the page model needs words that its field lacks");
   }
   read_word_lists(in, lists);
   if (!in.done() || (!model.columns.empty() && model.columns.size() != fields.size())) {

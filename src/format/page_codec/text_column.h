@@ -1,6 +1,7 @@
 // The text that has been coded so far in one column, for a segment in each lane.
 #pragma once
 
+#include "base/record/lexicon.h"
 #include "base/record/limits.h"
 #include "base/record/prefetch.h"
 #include "base/record/value.h"
@@ -9,7 +10,7 @@
 namespace kestrel::page_codec {
 
 /// Room around a text, which lets short copies move a fixed number of bytes.
-inline constexpr std::size_t kTextSlack = 32;
+inline constexpr std::size_t kTextSlack = Lexicon::kSlack;
 
 /// May read and write up to kTextSlack bytes too many.
 inline void copy_loosely(const char* from, std::size_t count, char* to) {

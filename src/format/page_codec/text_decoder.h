@@ -268,8 +268,8 @@ class TextDecoder : TextCursor<Engine::kWidth> {
       require(word_class < kWordClasses);
       const std::size_t index =
           kWordClassList[word_class].first + in.bits(kWordClassList[word_class].bit_count, lane);
-      require(index < model_.words.size());
-      const std::string_view word = model_.words[index];
+      require(index < model_.listed().size());
+      const std::string_view word = model_.listed()[index];
       const bool spaced =
           both(both(prose, texts_.ends[lane] != texts_.begins[lane]),
                implies_space(*(texts_.characters(lane) + texts_.ends[lane] - 1), word.front()));

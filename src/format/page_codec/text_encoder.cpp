@@ -151,16 +151,16 @@ bool TextEncoder::is_suffix(std::size_t at) const {
 }
 
 TextEncoder::Part TextEncoder::find_word(std::size_t at) const {
-  if (model_.words.size() == 0) return {};
+  if (model_.listed().size() == 0) return {};
   const auto [begin, choices] = word_choices(text_, at, model_.prose);
   for (const std::string_view choice : choices) {
-    const auto word = choice.empty() ? std::nullopt : model_.words.find(choice);
+    const auto word = choice.empty() ? std::nullopt : model_.listed().find(choice);
     if (!word) continue;
     // The space is better spelled by itself if a piece can follow it.
     if (begin != at && find_piece(begin).size + 1 >= std::max<std::size_t>(choice.size(), 2)) break;
     return {part::kWord, begin - at + choice.size(), *word};
   }
-  const auto space = begin != at ? model_.words.find(" ") : std::nullopt;
+  const auto space = begin != at ? model_.listed().find(" ") : std::nullopt;
   return space && find_piece(begin).size != 0 ? Part{part::kWord, 1, *space} : Part();
 }
 

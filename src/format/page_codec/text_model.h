@@ -5,7 +5,6 @@
 
 #include "format/page_codec/check_digit.h"
 #include "format/page_codec/known_cells.h"
-#include "format/page_codec/lexicon.h"
 #include "format/page_codec/text_piece.h"
 #include "format/page_codec/words.h"
 
@@ -101,7 +100,8 @@ struct TextModel {
   Lexicon wholes;
   bool prose = false;  ///< Spaces before words are implied.
 
-  Lexicon words;  ///< Written apart from the rest, with those of other columns.
+  Lexicon words;                                ///< Written apart from the rest, with those of other columns.
+  std::shared_ptr<const WordList> field_words;  ///< If it has these, it has none of its own.
   std::vector<Piece> pieces;
   std::array<ContextTree, kRoles> trees;
 
@@ -110,6 +110,7 @@ struct TextModel {
   std::bitset<kRoles> positions_asked = UINT8_MAX;
   std::bitset<kRoles> letters_asked = UINT8_MAX;
 
+  [[nodiscard]] const Lexicon& listed() const { return field_words ? field_words->words : words; }
   [[nodiscard]] std::size_t heap_bytes() const;
 };
 

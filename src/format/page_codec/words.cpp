@@ -46,20 +46,6 @@ void read_next_word(SymbolReader<PortableEngine<1>>& in, std::span<const Context
 
 }  // namespace
 
-WordChoices word_choices(std::string_view text, std::size_t at, bool prose) {
-  if (at >= text.size()) return {at};
-  const char before = at == 0 || !prose ? '\0' : text[at - 1];
-  if (implies_space(before, text[at])) return {at};
-  if (text[at] == ' ' && at + 1 < text.size() && implies_space(before, text[at + 1])) ++at;
-  const std::string_view rest = text.substr(at, kLongestWord + 1);
-  const std::string_view spaced = rest.substr(0, rest.find(' ', 1));
-  const std::string_view token = spaced.substr(0, bits::next_boundary(spaced, 0));
-  const auto between = [](std::string_view word, std::string_view shorter) {
-    return word.size() > shorter.size() && word.size() <= kLongestWord ? word : std::string_view();
-  };
-  return {at, {between(at == 0 ? rest : "", spaced), between(spaced, token), between(token, "")}};
-}
-
 Lexicon list_words(std::vector<std::string> words) {
   for (std::size_t begin = kLoneWords, end = 0; begin < words.size(); begin = end) {
     end = std::min(words.size(), begin + (std::size_t{1} << spell_word(begin).bit_count));
@@ -116,6 +102,22 @@ void read_word_lists(Reader& in, std::span<Lexicon* const> lists) {
     for (auto& [word_class, word] : listed[list]) words.push_back(std::move(word));
     *lists[list] = Lexicon(words);
   }
+}
+
+Bytes write_field_words(const WordList& list) {
+  Bytes bytes;
+  Writer out(bytes);
+  list.write_codes(out);
+  write_word_lists(out, std::array{&list.words});
+  return bytes;
+}
+
+WordList read_field_words(ByteView bytes) {
+  Reader in(bytes);
+  WordList list;
+  list.read_codes(in);
+  read_word_lists(in, std::array{&list.words});
+  return list;
 }
 
 }  // namespace kestrel::page_codec

@@ -1,14 +1,17 @@
-// How the words of a column's list are found in text, numbered on air and written in a model.
+// How the words of a column's list are numbered on air and written in a model.
 #pragma once
 
-#include "format/bits/text_tokens.h"
-#include "format/page_codec/lexicon.h"
+#include "base/record/word_list.h"
+#include "format/bits/word_choices.h"
 #include "format/page_codec/symbol_stream.h"
 
 namespace kestrel::page_codec {
 
-inline constexpr std::size_t kMaxWords = 16'384;
-inline constexpr std::size_t kLongestWord = 64;
+using bits::implies_space;
+using bits::kLongestWord;
+using bits::word_choices;
+
+inline constexpr std::size_t kMaxWords = WordList::kMostWords;
 
 /// The commonest words have a class each. Then each doubling of the list has 4 classes, and plain bits tell
 /// a word from the others of its class.
@@ -37,30 +40,6 @@ inline constexpr auto kWordClassList = [] {
   return classes;
 }();
 
-/// In a column of prose, a space goes without saying between these two characters if a listed word begins
-/// with the second. `before` is zero at the start of a text.
-inline bool implies_space(char before, char after) {
-  static constexpr auto kSides = [] {
-    std::array<std::uint8_t, 256> sides{};  // 2: a space follows it. 3: and also comes before it.
-    for (std::size_t code = 0; code < sides.size(); ++code) {
-      const auto character = static_cast<char>(code);
-      const bool closes = std::string_view(".,;:!?)&%").find(character) != std::string_view::npos;
-      sides[code] = bits::is_letter(character) || bits::is_digit(character) ? 3 : closes ? 2 : 0;
-    }
-    return sides;
-  }();
-  return (kSides[static_cast<std::uint8_t>(before)] >> 1U & kSides[static_cast<std::uint8_t>(after)]) != 0;
-}
-
-/// What could be listed as a word at some place in a text.
-struct WordChoices {
-  std::size_t begin = 0;  ///< Past any implied space.
-  /// All the text if this is its start, then all up to the next space, then one token. Each is empty or
-  /// shorter than the one before.
-  std::array<std::string_view, 3> longest_first;
-};
-WordChoices word_choices(std::string_view text, std::size_t at, bool prose);
-
 /// Takes words in falling order of frequency, and puts each class in the order that a model keeps.
 Lexicon list_words(std::vector<std::string> words);
 
@@ -68,5 +47,10 @@ Lexicon list_words(std::vector<std::string> words);
 void write_word_lists(Writer& out, std::span<const Lexicon* const> lists);
 /// Throws FormatError.
 void read_word_lists(Reader& in, std::span<Lexicon* const> lists);
+
+/// A field's words as they air. They must be in the order that list_words() gives.
+Bytes write_field_words(const WordList& list);
+/// Throws FormatError.
+WordList read_field_words(ByteView bytes);
 
 }  // namespace kestrel::page_codec

@@ -13,15 +13,15 @@ constexpr std::size_t kCloselyRead = 1500;  ///< Cells, for the searches that tr
 using Counts = std::unordered_map<std::string_view, double>;
 
 /// The most frequent strings that fit in `bytes`, counting their entries in the tables too.
-page_codec::Lexicon lexicon_of(const Counts& counts, std::size_t most, double least, std::size_t bytes) {
+Lexicon lexicon_of(const Counts& counts, std::size_t most, double least, std::size_t bytes) {
   std::vector<std::string> words;
   for (const std::string_view word : best_scored(counts, most, least)) {
     const std::size_t cost = word.size() + 8;
-    if (cost > bytes || word.size() > page_codec::Lexicon::kMaxWordBytes) continue;
+    if (cost > bytes || word.size() > Lexicon::kMaxWordBytes) continue;
     bytes -= cost;
     words.emplace_back(word);
   }
-  return page_codec::Lexicon(words);
+  return Lexicon(words);
 }
 
 /// Where `piece` stands in `text`, at the start of a token or straight after something already explained.
@@ -84,7 +84,7 @@ bool TextSurvey::is_noise() const {
   return bits > 7.85 * total;
 }
 
-page_codec::Lexicon TextSurvey::wholes() const {
+Lexicon TextSurvey::wholes() const {
   Counts counts;
   for (const TextCell& cell : cells_) ++counts[cell.text];
   const double least = counts.size() <= page_codec::opening::kMaxWholes ? 2 : 4;

@@ -21,7 +21,7 @@ class TextSurvey {
   [[nodiscard]] page_codec::CheckRule check_rule() const { return check_rule_; }
   /// Whether the bytes are so evenly spread that modelling them would only cost time.
   [[nodiscard]] bool is_noise() const;
-  [[nodiscard]] page_codec::Lexicon wholes() const;
+  [[nodiscard]] Lexicon wholes() const;
   [[nodiscard]] bool is_prose() const;
   [[nodiscard]] std::span<const TextCell> cells() const { return cells_; }
   [[nodiscard]] std::vector<page_codec::Piece> pieces() const;

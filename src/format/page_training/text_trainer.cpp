@@ -10,6 +10,8 @@ namespace {
 /// A spelling that is slower or larger must save more than noise. One that is dropped need not.
 constexpr double kToAdd = 0.99;
 constexpr double kToDrop = 1.001;
+/// A model's own words are tried on the pages that they were found in, which flatters them.
+constexpr double kToLeaveFieldWords = 0.93;
 /// Beyond this, a byte of the model saves more as part of a word than of a tree.
 constexpr std::size_t kTreeBytesBesideWords = 3000;
 
@@ -47,10 +49,23 @@ page_codec::TextModel train_text(const Training& training, std::span<const page_
     }
   }
   const std::size_t word_bytes = training.bytes - std::min(training.bytes * 3 / 10, kTreeBytesBesideWords);
-  for (page_codec::Lexicon& words : word_lists(survey.cells(), first.prose, word_bytes, trained)) {
-    contest.vary([&](page_codec::TextModel& model) { model.words = std::move(words); }, kToAdd);
+  if (const std::shared_ptr<const WordList>& list = training.fields[training.column].words.list) {
+    contest.vary([&](page_codec::TextModel& model) {
+      model.field_words = list;
+      model.prose = true;
+    });
   }
-  if (!contest.best().pieces.empty() && contest.best().words.size() != 0)
+  // The field's list never changes, so a model takes its own once the texts have drifted from that.
+  for (Lexicon& words : word_lists(survey.cells(), first.prose, word_bytes, trained)) {
+    contest.vary(
+        [&](page_codec::TextModel& model) {
+          model.words = std::move(words);
+          model.field_words = nullptr;
+          model.prose = first.prose;
+        },
+        contest.best().field_words ? kToLeaveFieldWords : kToAdd);
+  }
+  if (!contest.best().pieces.empty() && contest.best().listed().size() != 0)
     contest.vary([](page_codec::TextModel& model) { model.pieces.clear(); }, 1 / kToAdd);
   if (first.wholes.size() != 0) contest.vary([](page_codec::TextModel& model) { model.wholes = {}; }, kToAdd);
   for (const unsigned bytes : {8, 5}) {

@@ -66,8 +66,7 @@ double bytes_of_word(std::string_view word, std::span<const page_codec::ColumnMo
 }
 
 /// The words that save the most for their bytes.
-page_codec::Lexicon best_words(const Tally& words, double bytes,
-                               std::span<const page_codec::ColumnModel> trained) {
+Lexicon best_words(const Tally& words, double bytes, std::span<const page_codec::ColumnModel> trained) {
   std::unordered_map<std::string_view, double> worths;
   for (const auto& [word, seen] : words)
     worths[word] = (seen.count - 1) * static_cast<double>(word.size()) / bytes_of_word(word, trained);
@@ -87,8 +86,8 @@ page_codec::Lexicon best_words(const Tally& words, double bytes,
 
 }  // namespace
 
-std::vector<page_codec::Lexicon> word_lists(std::span<const TextCell> cells, bool prose, std::size_t bytes,
-                                            std::span<const page_codec::ColumnModel> trained) {
+std::vector<Lexicon> word_lists(std::span<const TextCell> cells, bool prose, std::size_t bytes,
+                                std::span<const page_codec::ColumnModel> trained) {
   Tally words = tally_words(cells, prose);
   double total = 0;
   for (const auto& [word, seen] : words) total += seen.count;
@@ -97,17 +96,16 @@ std::vector<page_codec::Lexicon> word_lists(std::span<const TextCell> cells, boo
     return kBitsPerLetter * static_cast<double>(entry.first.size() + 1) <
            std::log2(total / (entry.second.count - 1));
   });
-  std::vector<page_codec::Lexicon> lists = {best_words(words, static_cast<double>(bytes), trained)};
+  std::vector<Lexicon> lists = {best_words(words, static_cast<double>(bytes), trained)};
   // Digits can repeat by chance, so the words that have none are tried first.
   if (std::erase_if(words,
                     [](const auto& entry) { return std::ranges::any_of(entry.first, bits::is_digit); }) != 0)
     lists.insert(lists.begin(), best_words(words, static_cast<double>(bytes), trained));
-  std::erase_if(lists, [](const page_codec::Lexicon& list) { return list.size() == 0; });
+  std::erase_if(lists, [](const Lexicon& list) { return list.size() == 0; });
   return lists;
 }
 
-std::size_t bytes_of_words(const page_codec::Lexicon& words,
-                           std::span<const page_codec::ColumnModel> trained) {
+std::size_t bytes_of_words(const Lexicon& words, std::span<const page_codec::ColumnModel> trained) {
   double bytes = 0;
   for (std::size_t word = 0; word < words.size(); ++word) bytes += bytes_of_word(words[word], trained);
   return static_cast<std::size_t>(bytes);

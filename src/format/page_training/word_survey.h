@@ -7,11 +7,10 @@
 namespace kestrel::page_training {
 
 /// The lists worth trying, each within about `bytes`. Words that `trained` columns list already take fewer.
-std::vector<page_codec::Lexicon> word_lists(std::span<const TextCell> cells, bool prose, std::size_t bytes,
-                                            std::span<const page_codec::ColumnModel> trained);
+std::vector<Lexicon> word_lists(std::span<const TextCell> cells, bool prose, std::size_t bytes,
+                                std::span<const page_codec::ColumnModel> trained);
 
 /// About what a list adds to the model.
-std::size_t bytes_of_words(const page_codec::Lexicon& words,
-                           std::span<const page_codec::ColumnModel> trained);
+std::size_t bytes_of_words(const Lexicon& words, std::span<const page_codec::ColumnModel> trained);
 
 }  // namespace kestrel::page_training

@@ -6,7 +6,6 @@
 namespace kestrel::report_codec {
 namespace {
 
-constexpr std::size_t kSampledTexts = 16;
 /// An old value that airs apart names its record again.
 constexpr double kBitsToNameACell = 20;
 /// Spelling has a code for the letters, which makes use of their frequencies. A mask cannot.
@@ -23,18 +22,6 @@ struct FieldEdits {
 };
 
 const std::string& text_in(const Value& value) { return std::get<std::string>(value); }
-
-/// The share of their letters that a column of these texts would have to spell.
-double share_spelled(std::span<const std::string_view> texts) {
-  std::size_t all = 0;
-  std::size_t spelled = 0;
-  for (auto text = texts.begin(); text != texts.end(); ++text) {
-    all += text->size();
-    if (std::find(texts.begin(), text, *text) != text) continue;
-    spelled += text->size() - (text == texts.begin() ? 0 : shared_ends(*text, text[-1]).size());
-  }
-  return static_cast<double>(spelled) / static_cast<double>(all);
-}
 
 class FormChooser {
  public:

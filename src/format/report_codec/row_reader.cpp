@@ -8,6 +8,7 @@
 #include "format/report_codec/mask_column.h"
 #include "format/report_codec/row_format.h"
 #include "format/report_codec/text_column.h"
+#include "format/report_codec/word_column.h"
 
 namespace kestrel::report_codec {
 namespace {
@@ -38,7 +39,7 @@ class RowReader {
     anchors_.resize(1 + count);
     for (std::size_t field = 0; columns_.size() < count;) {
       field += in.bounded(schema.fields.size() - 1 - field, 1);
-      read_column(in, static_cast<FieldIndex>(field), is_textual(schema.fields[field].type));
+      read_column(in, static_cast<FieldIndex>(field), schema.fields[field]);
     }
     masks_.resize((count - 1) / kColumnsPerMask + 1);
     for (Codes& codes : masks_) {
@@ -80,15 +81,21 @@ class RowReader {
     bool relative = false;
     TextColumnReader* texts = nullptr;
     const MaskColumnReader* text_masks = nullptr;
+    const WordList* words = nullptr;
     Codes codes;
   };
 
-  void read_column(BitReader& in, FieldIndex field, bool textual) {
-    Column& column = columns_.emplace_back(Column{field});
+  void read_column(BitReader& in, FieldIndex index, const Field& field) {
+    const bool textual = is_textual(field.type);
+    Column& column = columns_.emplace_back(Column{index});
     if (in.flag()) return;
     if (textual && has_text_masks_ && in.flag()) {
       column.relative = true;
       column.text_masks = &text_masks_.emplace_back(in, memory_);
+      return;
+    }
+    if (field.words.exist && in.flag()) {
+      column.words = &field.words.known();
       return;
     }
     if (textual) {
@@ -160,24 +167,28 @@ class RowReader {
           const std::int64_t number = latest[1 + place] =
               wrapping_add(latest[code.base], code.numbers.get(in));
           if (Wanted) cell->value.emplace<std::int64_t>(number);
-        } else if (column.texts != nullptr) {
+        } else {
           rows_ = in;
-          const std::string_view text = column.texts->get(rows_, allowance_);
-          in = rows_;
-          if (Wanted) cell->value.emplace<std::string>(text);
-        } else if (column.text_masks != nullptr) {
-          rows_ = in;
-          if constexpr (Wanted) {
-            cell->value = column.text_masks->get(rows_);
-          } else {
-            column.text_masks->skip(rows_);
-          }
+          Wanted ? read_text(column, cell->value) : skip_text(column);
           in = rows_;
         }
       }
     }
     allowance_.spend(masks + count);
     rows_ = in;
+  }
+
+  /// A column of cleared cells has nothing to read.
+  void read_text(const Column& column, Value& value) {
+    if (column.texts != nullptr) value.emplace<std::string>(column.texts->get(rows_, allowance_));
+    if (column.text_masks != nullptr) value = column.text_masks->get(rows_);
+    if (column.words != nullptr) value = read_words(*column.words, rows_, allowance_);
+  }
+
+  void skip_text(const Column& column) {
+    if (column.texts != nullptr) column.texts->get(rows_, allowance_);
+    if (column.text_masks != nullptr) column.text_masks->skip(rows_);
+    if (column.words != nullptr) skip_words(*column.words, rows_);
   }
 
   static Edit& add_cell(std::vector<Edit>& cells, RecordId id, const Column& column, bool is_first) {

@@ -3,6 +3,7 @@
 #include "format/report_codec/chunk_cutter.h"
 #include "format/report_codec/id_list.h"
 #include "format/report_codec/mask_column.h"
+#include "format/report_codec/word_column.h"
 
 namespace kestrel::report_codec {
 namespace {
@@ -43,6 +44,12 @@ void RowWriter::code_texts(Column& column) const {
   const bool masked = column.kind == Kind::kDifference;
   if (has_text_masks_) column.code.bits(masked ? 1 : 0, 1);
   if (masked) return write_mask_column(column.texts, column.code, column.cells);
+  if (const FieldWords& words = schema_.fields[column.field].words; words.exist) {
+    const std::optional<std::size_t> spent = write_word_column(words.known(), column.texts, column.cells);
+    column.code.bits(spent ? 1 : 0, 1);
+    column.text_cells = spent.value_or(0);
+    if (spent) return;
+  }
   column.text_cells = write_text_column(column.texts, column.numbers.records(), shape_.records_in_chunk,
                                         column.code, column.cells);
 }

@@ -126,4 +126,16 @@ std::vector<std::string> read_texts(bits::BitReader& in, std::size_t count, Allo
   return texts;
 }
 
+double share_spelled(std::span<const std::string_view> texts) {
+  texts = texts.first(std::min(texts.size(), kSampledTexts));
+  std::size_t all = 0;
+  std::size_t spelled = 0;
+  for (auto text = texts.begin(); text != texts.end(); ++text) {
+    all += text->size();
+    if (std::find(texts.begin(), text, *text) != text) continue;
+    spelled += text->size() - (text == texts.begin() ? 0 : shared_ends(*text, text[-1]).size());
+  }
+  return static_cast<double>(spelled) / static_cast<double>(std::max<std::size_t>(all, 1));
+}
+
 }  // namespace kestrel::report_codec

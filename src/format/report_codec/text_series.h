@@ -27,4 +27,8 @@ void write_texts(bits::BitWriter& out, std::span<const std::string_view> texts);
 /// Spends a cell for each kTextBytesPerCell of each text. Throws FormatError.
 std::vector<std::string> read_texts(bits::BitReader& in, std::size_t count, Allowance& allowance);
 
+inline constexpr std::size_t kSampledTexts = 16;
+/// The share of their letters that a column of these texts would have to spell, judged by the first so many.
+double share_spelled(std::span<const std::string_view> texts);
+
 }  // namespace kestrel::report_codec

@@ -196,6 +196,10 @@ std::vector<FieldCount> read_field_counts(Reader& in, std::uint32_t schema_versi
   return counts;
 }
 
+Frame read_words(Reader& in) {
+  return WordsFrame{in.bounded<FieldIndex>(kMaxFields - 1), read_schema_part(Reader(in.sized()))};
+}
+
 Frame read_beacon(Reader& in) {
   BeaconFrame frame{.version = in.varint(), .schema = read_schema_part(Reader(in.sized()))};
   frame.cycle = read_duration(in);
@@ -218,7 +222,7 @@ Frame read_beacon(Reader& in) {
 /// A frame's kind on air is one more than its place here, and in Frame.
 constexpr std::array kReaders{read_report,         read_page,    read_rows,   read_model,
                               read_window,         read_history, read_beacon, read_repair,
-                              read_manifest_frame, read_symbol,  read_table};
+                              read_manifest_frame, read_symbol,  read_table,  read_words};
 static_assert(kReaders.size() == std::variant_size_v<Frame>);
 
 template <typename Kind>

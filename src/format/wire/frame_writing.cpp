@@ -60,6 +60,21 @@ void put(Writer& out, const SymbolFrame& frame) { out.raw(frame.bytes); }
 
 void put(Writer& out, const TableFrame& frame) { out.raw(frame.bytes); }
 
+void put(Writer& out, const SchemaPart& part) {
+  Bytes schema;
+  Writer schema_out(schema);
+  schema_out.varint(part.version);
+  schema_out.varint(part.size);
+  schema_out.varint(part.at);
+  schema_out.raw(part.bytes);
+  out.sized(schema);
+}
+
+void put(Writer& out, const WordsFrame& frame) {
+  out.varint(frame.field);
+  put(out, frame.part);
+}
+
 void put(Writer& out, const ManifestFrame& frame) { write_manifest(out, frame); }
 
 void put_heading(Writer& out, const PageFrame& frame) {
@@ -134,13 +149,7 @@ void put(Writer& out, const DiskPlan& disk) {
 
 void put(Writer& out, const BeaconFrame& frame) {
   out.varint(frame.version);
-  Bytes schema;
-  Writer schema_out(schema);
-  schema_out.varint(frame.schema.version);
-  schema_out.varint(frame.schema.size);
-  schema_out.varint(frame.schema.at);
-  schema_out.raw(frame.schema.bytes);
-  out.sized(schema);
+  put(out, frame.schema);
   put(out, frame.cycle);
   put(out, frame.report_interval);
   out.varint(frame.replay_pending ? 1 : 0);

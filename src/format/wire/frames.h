@@ -230,8 +230,14 @@ struct TableFrame {
   ByteView bytes;
 };
 
+/// Some of a field's list of words, which its schema only says that it has.
+struct WordsFrame {
+  FieldIndex field = 0;
+  SchemaPart part;  ///< Its version is the model_id of the whole list, as if of group 0.
+};
+
 using Frame = std::variant<ReportFrame, PageFrame, RowsFrame, ModelFrame, WindowFrame, HistoryFrame,
-                           BeaconFrame, RepairFrame, ManifestFrame, SymbolFrame, TableFrame>;
+                           BeaconFrame, RepairFrame, ManifestFrame, SymbolFrame, TableFrame, WordsFrame>;
 
 /// Appends the frame's kind, length and body.
 void write_frame(Bytes& payload, const Frame& frame);

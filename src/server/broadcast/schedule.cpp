@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "server/broadcast/bulk_streams.h"
+#include "server/broadcast/words_frames.h"
 
 namespace kestrel::broadcast {
 namespace {
@@ -64,6 +65,7 @@ bool Schedule::swept(Instant unsure_from, Instant now) {
 void Schedule::replan(Instant now, const AirSettings& settings, AirLoad load, bool sending) {
   const Duration elapsed = now - std::exchange(planned_, now);
   for (Account& use : uses_) use.meter.settle(elapsed);
+  if (words_frames_.empty()) words_frames_ = frames_of_words(store_.schema());
   // The size of a model depends on the link alone.
   if (models_.maintain(now, sending, disks_.group_bytes(), plan_air(settings, load).most_model_bytes,
                        settings.terminal_cache_bytes))
@@ -88,6 +90,7 @@ void Schedule::replan(Instant now, const AirSettings& settings, AirLoad load, bo
   for (std::size_t group = 0; group < models_.count(); ++group)
     load.terminal_overhead +=
         static_cast<double>(models_.of(static_cast<GroupIndex>(group)).codec.memory_bytes());
+  load.terminal_overhead += static_cast<double>(store_.schema().words_bytes());
   plan_ = plan_air(settings, load);
 
   free_air_ = load.free;
@@ -162,6 +165,10 @@ Duration Schedule::serve(Use use, Instant now, std::size_t target_bytes) {
 
 Duration Schedule::write_models() {
   double bytes = 0;
+  for (const Bytes& frame : words_frames_) {
+    bytes += static_cast<double>(frame.size());
+    ready(kModels, frame);
+  }
   for (std::size_t index = 0; index < models_.count(); ++index) {
     const auto group = static_cast<GroupIndex>(index);
     Bytes frame;

@@ -91,6 +91,7 @@ class Schedule {
   std::array<Account, kUseCount> uses_;
   std::deque<Queued> coding_;
   std::deque<Bytes> frames_;
+  std::vector<Bytes> words_frames_;
   Instant planned_;
 
   AirPlan plan_;

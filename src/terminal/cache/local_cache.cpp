@@ -13,6 +13,7 @@ LocalCache::LocalCache(Schema schema, repair::ReportReceiver& reports, const Cor
       pages_(layout_, reader_, rings_, cache_bytes_),
       policy_(layout_, reader_, pages_, rings_, old_values_, disks_, settings),
       lookup_(reader_, pages_, rings_) {
+  reader_.count_words(*schema_);
   policy_.keep_with_prices(added_mark_group(*schema_));
 }
 
@@ -25,6 +26,7 @@ void LocalCache::extend(Schema later) {
   }
   schema_ = std::make_shared<const Schema>(std::move(later));
   field_counts_.note(*schema_);
+  reader_.count_words(*schema_);
   policy_.keep_with_prices(added_mark_group(*schema_));
   const GroupSet old_groups = std::exchange(layout_, Layout(*schema_)).all_groups();
   // No report in the later schema has been applied, so at the last one the new groups had no values.

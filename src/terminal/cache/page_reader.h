@@ -44,6 +44,8 @@ class PageReader {
   [[nodiscard]] wire::ModelId id_of(ModelNumber model) const { return models_[model].id; }
   /// Returns whether the model is new. Throws FormatError, or NewerFormat.
   bool learn(const Schema& schema, const wire::ModelFrame& frame);
+  /// Counts the fields' words among the models' memory.
+  void count_words(const Schema& schema) { words_bytes_ = schema.words_bytes(); }
   [[nodiscard]] bool knows(ModelNumber model) const { return models_[model].codec.has_value(); }
   /// Whether a group has had a model that has been replaced.
   [[nodiscard]] bool has_old_models() const;
@@ -52,7 +54,7 @@ class PageReader {
   void each_model(const std::function<void(const wire::ModelFrame&)>& visit) const;
   [[nodiscard]] std::size_t field_count(GroupIndex group) const { return layout_.fields(group).size(); }
   [[nodiscard]] std::size_t model_count() const { return models_.size(); }
-  [[nodiscard]] std::size_t memory_bytes() const { return memory_bytes_; }
+  [[nodiscard]] std::size_t memory_bytes() const { return memory_bytes_ + words_bytes_; }
 
   // These may run on several threads at once, and throw FormatError. Columns are good until the same thread's
   // next call.
@@ -87,6 +89,7 @@ class PageReader {
   const Layout& layout_;
   std::vector<Model> models_;
   std::size_t memory_bytes_ = 0;
+  std::size_t words_bytes_ = 0;
 };
 
 }  // namespace kestrel::core

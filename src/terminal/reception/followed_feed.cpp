@@ -1,5 +1,7 @@
 #include "terminal/reception/followed_feed.h"
 
+#include "format/page_codec/words.h"
+
 namespace kestrel::core {
 
 FollowedFeed::FollowedFeed(CoreSettings settings, const Remembered& remembered, Instant now, FeedTime wall,
@@ -33,9 +35,28 @@ void FollowedFeed::take_ancestors(const std::vector<Ancestor>& ancestors, Instan
 
 void FollowedFeed::take_schema(Schema schema) {
   if (schema_ && schema.version <= schema_->version) return;
+  for (std::size_t field = 0; schema_ && field < std::min(schema.fields.size(), schema_->fields.size());
+       ++field) {
+    FieldWords& words = schema.fields[field].words;
+    if (words.exist && !words.list) words.list = schema_->fields[field].words.list;
+  }
   schema_ = std::make_shared<const Schema>(std::move(schema));
   routers_.clear();
   listener_.on_schema(*schema_);
+}
+
+bool FollowedFeed::take_words(const wire::WordsFrame& frame,
+                              std::map<FieldIndex, wire::PartCollector>& parts) {
+  if (!schema_ || frame.field >= schema_->fields.size()) return false;
+  if (const FieldWords& words = schema_->fields[frame.field].words; !words.exist || words.list) return false;
+  const std::optional<Bytes> whole = parts[frame.field].take(frame.part);
+  if (!whole) return false;
+  Schema schema = *schema_;
+  schema.fields[frame.field].words.list =
+      std::make_shared<const WordList>(page_codec::read_field_words(*whole));
+  schema_ = std::make_shared<const Schema>(std::move(schema));
+  listener_.on_schema(*schema_);
+  return true;
 }
 
 std::shared_ptr<const KeyRouter> FollowedFeed::router(std::uint32_t schema_version) const {

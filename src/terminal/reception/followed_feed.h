@@ -34,6 +34,9 @@ class FollowedFeed {
   void take_ancestors(const std::vector<Ancestor>& ancestors, Instant now);
   /// Ignores one that is not later than its own. Throws FormatError.
   void take_schema(Schema schema);
+  /// Adds to `parts` if the schema lacks these words, and returns whether that completes them. Throws
+  /// FormatError.
+  bool take_words(const wire::WordsFrame& frame, std::map<FieldIndex, wire::PartCollector>& parts);
   /// Drops everything, for when what is held turns out not to be consistent.
   void start_again(Instant now);
 

@@ -75,6 +75,7 @@ void Tuner::reset() {
   if (ceiling_ != kNever) ceiling_ = 0;
   beacon_ = {};
   next_schema_ = {};
+  words_parts_ = {};
   silent_publishers_ = {};
   reports_ = {};
   drop_deferred();
@@ -164,6 +165,9 @@ void Tuner::take_frame(const wire::Frame& frame, const wire::Block& block) {
   if (!cache_ || beacon_.schema.version == 0 || feed_.lineage().cache_in_doubt()) return;
   reports_.take(frame, block);
   if (const auto* model = std::get_if<wire::ModelFrame>(&frame)) take_model(*model, block.arrival);
+  if (const auto* words = std::get_if<wire::WordsFrame>(&frame);
+      words != nullptr && feed_.take_words(*words, words_parts_))
+    take_deferred();
   if (const auto* window = std::get_if<wire::WindowFrame>(&frame)) cache_->take(*window);
   if (const auto* table = std::get_if<wire::TableFrame>(&frame)) cache_->take(*table);
   if (const auto* symbol = std::get_if<wire::SymbolFrame>(&frame)) cache_->take(*symbol);
@@ -195,15 +199,22 @@ void Tuner::set_ceiling(Version ceiling, Instant now) {
 }
 
 void Tuner::take_model(const wire::ModelFrame& model, Instant arrival) {
+  if (model.group > kFirstGroup && cache_->schema()->lacks_words()) return deferred_.push(model, 0, arrival);
   try {
     if (!cache_->take(model)) return;
   } catch (const NewerFormat&) {
     newer_coding_ = arrival;
     return;
   }
+  take_deferred();
+}
+
+void Tuner::take_deferred() {
   for (WaitingFrames frames = std::exchange(deferred_, {}); !frames.empty();) {
     const WaitingFrames::Waiting deferred = frames.pop();
-    take_values(deferred.frame(), deferred.arrival);
+    const wire::Frame frame = deferred.frame();
+    if (const auto* model = std::get_if<wire::ModelFrame>(&frame)) take_model(*model, deferred.arrival);
+    take_values(frame, deferred.arrival);
   }
 }
 
@@ -227,6 +238,7 @@ bool Tuner::apply_next(Section section, Instant now) {
     held_ = record->version;
     return false;
   }
+  if (section == kOtherSection && !begun_[section] && cache_->schema()->lacks_words()) return false;
   const bool skips = record->version != cache_->ring(section).head() + 1;
   try {
     std::optional<Commit> heading;
@@ -355,8 +367,10 @@ void Tuner::skip_until_it_fits(Instant now, const ReadLoad& reads) {
 }
 
 std::size_t Tuner::reception_bytes() const {
-  return receiver_.memory_bytes() + reports_.own_bytes() + deferred_.memory_bytes() + early_.memory_bytes() +
-         next_schema_.memory_bytes();
+  std::size_t words = 0;
+  for (const auto& [field, parts] : words_parts_) words += parts.memory_bytes();
+  return words + receiver_.memory_bytes() + reports_.own_bytes() + deferred_.memory_bytes() +
+         early_.memory_bytes() + next_schema_.memory_bytes();
 }
 
 std::size_t Tuner::held_bytes() const { return held_ ? waiting_bytes(reports_) : 0; }

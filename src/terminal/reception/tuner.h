@@ -125,6 +125,7 @@ class Tuner {
   bool take_schema(const wire::SchemaPart& part);
   void take_beacon(const wire::BeaconFrame& beacon, Instant arrival);
   void take_model(const wire::ModelFrame& model, Instant arrival);
+  void take_deferred();
   /// Says whether it has put a page or rows aside, since the cache would lose what it can still read by them.
   bool puts_off(const wire::Frame& frame, Instant arrival);
   void take_values(const wire::Frame& frame, Instant arrival);
@@ -153,6 +154,7 @@ class Tuner {
   wire::BeaconFrame beacon_;
   Duration transit_{};
   wire::SchemaCollector next_schema_;
+  std::map<FieldIndex, wire::PartCollector> words_parts_;
   wire::SilentListReader silent_publishers_;
   repair::ReportReceiver reports_;
   std::unique_ptr<LocalCache> cache_;

@@ -83,7 +83,7 @@ Schema revised_schema(const Schema& live, std::string_view json) {
   if (file.contains("fields")) whole.erase("groups");
   whole.update(file);
   const Schema given = schema_from_json(whole.dump());
-  require_same_layout(live, given, file.value("groups", Json()).size());
+  require_same_layout(schema_from_json(schema_to_json(live)), given, file.value("groups", Json()).size());
   require_same_channels(live.channels, given.channels);
 
   Schema revised = live;

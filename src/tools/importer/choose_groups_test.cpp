@@ -50,5 +50,31 @@ TEST(ChooseGroups, AFieldThatTheSchemaPlacesStaysThere) {
   EXPECT_EQ(groups_with(R"([["last"], ["high"]])", 7), (Groups{{0}, {3}, {2}, {1}}));
 }
 
+Schema register_schema(std::size_t cache_bytes) {
+  constexpr std::size_t kCompanies = 100'000;
+  std::mt19937_64 random(1);  // NOLINT(cert-*): tests must repeat
+  RecordSet records;
+  for (std::size_t number = 0; number < kCompanies; ++number) {
+    records.add({fmt::format("K{:06}", number), static_cast<std::int64_t>(random()),
+                 fmt::format("K{:06}", random() % kCompanies),
+                 random() % 2 == 0 ? "Retail of boots" : "Repair of clocks"},
+                number);
+  }
+  return schema_for_records(R"({"key": "id", "fields": [{"name": "id", "type": "text"},
+      {"name": "size", "type": "int"}, {"name": "owner", "type": "text"}, {"name": "story", "type": "text"}]})",
+                            records, cache_bytes);
+}
+
+TEST(ChooseGroups, ACrowdedFeedWithoutPricesPutsItsLinksFirstAndListsItsWords) {
+  const Schema schema = register_schema(1'200'000);
+  EXPECT_EQ(schema.groups, (Groups{{0}, {2}, {1}, {3}}));
+  EXPECT_TRUE(schema.fields[3].words.list);
+}
+
+TEST(ChooseGroups, LinksNeverDisplacePrices) {
+  const std::vector<Field> fields = {{"id"}, {"bid", FieldType::kDecimal}, {"owner"}, {"story"}};
+  EXPECT_EQ(group_fields(fields, {}, {}, {}, {.links = {2}}), (Groups{{0}, {1}, {2, 3}}));
+}
+
 }  // namespace
 }  // namespace kestrel::importer

@@ -22,6 +22,7 @@ AirUse use_of(const wire::PageFrame& frame) {
 AirUse use_of(const wire::SymbolFrame& /*frame*/) { return {"live_code"}; }
 AirUse use_of(const wire::TableFrame& /*frame*/) { return {"live_code"}; }
 AirUse use_of(const wire::ModelFrame& /*frame*/) { return {"models"}; }
+AirUse use_of(const wire::WordsFrame& /*frame*/) { return {"models"}; }
 AirUse use_of(const wire::WindowFrame& /*frame*/) { return {"windows"}; }
 AirUse use_of(const wire::HistoryFrame& /*frame*/) { return {"history"}; }
 

@@ -7,11 +7,13 @@
 
 #include "base/record/bytes.h"
 
-namespace kestrel::page_codec {
+namespace kestrel {
+inline namespace record {
 
 class Lexicon {
  public:
   static constexpr std::size_t kMaxWordBytes = 255;
+  static constexpr std::size_t kSlack = 32;
 
   Lexicon() = default;
   explicit Lexicon(const std::vector<std::string>& words);
@@ -20,7 +22,7 @@ class Lexicon {
   void write(Writer& out) const;
 
   [[nodiscard]] std::size_t size() const { return starts_.size() - 1; }
-  /// kTextSlack more bytes can be read after it.
+  /// kSlack more bytes can be read after it.
   [[nodiscard]] std::string_view operator[](std::size_t index) const {
     return {characters_.data() + starts_[index], starts_[index + 1] - starts_[index]};
   }
@@ -36,4 +38,5 @@ class Lexicon {
   std::vector<std::uint16_t> table_;  ///< Open addressing. Each entry is an index plus one, or zero.
 };
 
-}  // namespace kestrel::page_codec
+}  // namespace record
+}  // namespace kestrel

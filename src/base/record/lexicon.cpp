@@ -1,9 +1,18 @@
-#include "format/page_codec/lexicon.h"
+#include "base/record/lexicon.h"
 
-#include "format/page_codec/list_io.h"
-#include "format/page_codec/text_column.h"
+#include <bit>
 
-namespace kestrel::page_codec {
+namespace kestrel {
+inline namespace record {
+namespace {
+
+std::vector<std::string> read_plain_words(Reader& in, std::size_t most) {
+  std::vector<std::string> words(in.bounded(most));
+  for (std::string& word : words) word = as_text(in.raw(in.bounded(Lexicon::kMaxWordBytes)));
+  return words;
+}
+
+}  // namespace
 
 Lexicon::Lexicon(const std::vector<std::string>& words) : table_(std::bit_ceil(2 * words.size())) {
   starts_.reserve(words.size() + 1);
@@ -12,13 +21,11 @@ Lexicon::Lexicon(const std::vector<std::string>& words) : table_(std::bit_ceil(2
     starts_.push_back(static_cast<std::uint32_t>(characters_.size()));
     table_[place_of(word)] = static_cast<std::uint16_t>(size());
   }
-  if (!words.empty()) characters_.append(kTextSlack, '\0');
+  if (!words.empty()) characters_.append(kSlack, '\0');
   characters_.shrink_to_fit();
 }
 
-Lexicon::Lexicon(Reader& in, std::size_t most_words)
-    : Lexicon(read_list(in, most_words,
-                        [&] { return std::string(as_text(in.raw(in.bounded(kMaxWordBytes)))); })) {}
+Lexicon::Lexicon(Reader& in, std::size_t most_words) : Lexicon(read_plain_words(in, most_words)) {}
 
 void Lexicon::write(Writer& out) const {
   out.varint(size());
@@ -43,4 +50,5 @@ std::size_t Lexicon::place_of(std::string_view word) const {
   }
 }
 
-}  // namespace kestrel::page_codec
+}  // namespace record
+}  // namespace kestrel
