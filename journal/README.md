@@ -6,11 +6,12 @@ did. An entry describes the code as it was then, and its figures hold for the co
 
 Start with [the job and the baseline](job-and-baseline.md), and then [the flat disks](flat-disks.md).
 
-## Designs that are not built yet
+## Format 4, channels and seats
 
 | Entry | Decision |
 |---|---|
 | [servers-in-the-log](servers-in-the-log.md) | Change the list of servers by one name at a time, and put each change on every disk before it takes effect. |
+| [entitlements](entitlements.md) | Encipher finished packets, under keys that need both a weekly secret and one that leaves out recent cut-offs. |
 | [channels](channels.md) | Make each channel a small feed that shares the log, the versions and the link, and split a running feed with no cursor in the log. |
 | [tuners](tuners.md) | Hold quick channels under a ceiling, cut each read by channel, and tell a busy channel from a late carrier. |
 
