@@ -72,6 +72,18 @@ TEST(Forecast, GoesOnChangingRecordsOnceAShortSampleHasRunOut) {
   EXPECT_FALSE(expected.overloaded);
 }
 
+TEST(Forecast, MakesUpUpdatesForAMarketWithNoNumbers) {
+  Schema schema = quote_schema();
+  std::swap(schema.groups[kFirstGroup], schema.groups[kNames]);
+  store::StoreBuilder builder(schema);
+  std::mt19937_64 random(3);  // NOLINT(cert-*): tests must repeat
+  for (std::size_t number = 0; number < 5000; ++number)
+    builder.add({numbered_key(number), Value(), Value(), noise(random, kNameBytes)});
+  EXPECT_GT(
+      forecast(builder.finish(), {.rate_bits_per_second = kRate}, {kUpdatesPerSecond}).change_bits_per_second,
+      0.9 * 8 * kUpdatesPerSecond * kNameBytes);
+}
+
 TEST(Forecast, RefusesASampleThatIsShorterThanAVersion) {
   EXPECT_THROW(forecast_for(4'000'000, renamings(100'000)), InputError);
 }

@@ -33,11 +33,16 @@ Batch UpdateSource::take(std::size_t count) {
   return batch;
 }
 
-Command UpdateSource::made_up() {
+Row UpdateSource::drawn() {
   Row row;
   while (row.empty()) row = drawn_row(store_, random_());
+  row.resize(store_.schema().fields.size());
+  return row;
+}
+
+Command UpdateSource::made_up() {
+  const Row row = drawn();
   const Schema& schema = store_.schema();
-  row.resize(schema.fields.size());
   Command command{.key = std::get<std::string>(row[kKeyField])};
   if (schema.groups.size() <= kFirstGroup) return command;
   std::uniform_int_distribution<std::int64_t> step(-kLargestStep, kLargestStep);
@@ -46,6 +51,10 @@ Command UpdateSource::made_up() {
     if (const auto* number = std::get_if<std::int64_t>(&row[field]))
       command.fields.emplace_back(field, wrapping_add(*number, step(random_)));
   }
+  if (!command.fields.empty()) return command;
+  const std::vector<FieldIndex>& fields = schema.groups[kFirstGroup];
+  const FieldIndex field = fields[random_() % fields.size()];
+  if (std::holds_alternative<std::string>(row[field])) command.fields.emplace_back(field, drawn()[field]);
   return command;
 }
 

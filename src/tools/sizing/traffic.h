@@ -18,7 +18,7 @@ struct Traffic {
 
 /// Alternates between playing a sample and undoing it, since playing it twice in a row would change
 /// nothing. Without a sample, each update moves the numbers in the first group of a record that is drawn at
-/// random.
+/// random. If there are none, one of its texts there becomes another record's.
 class UpdateSource {
  public:
   /// Both outlive it.
@@ -30,6 +30,7 @@ class UpdateSource {
   Batch take(std::size_t count);
 
  private:
+  Row drawn();
   Command made_up();
   Command sampled();
 
