@@ -35,6 +35,8 @@ constexpr double kMostPartialRepeatShare = 0.01;
 constexpr double kQuickDiskWeight = 0.8;
 /// Beside the live code, every first read of whole records waits for most of a period.
 constexpr double kQuickDiskWeightBesideLiveCode = 0.45;
+/// If that has the prices too, the keys need only come before a new terminal's cache has filled with symbols.
+constexpr double kWeightOfKeysAlone = 0.18;
 /// No first read waits for either disk if the market fits with this share of the cache to spare. Prices are
 /// then worth more, since a valuation is the main job.
 constexpr double kAmpleHeadroom = 0.125;
@@ -181,7 +183,9 @@ AirPlan plan_air(const AirSettings& settings, const AirLoad& load) {
     turn_disks(std::max(load.free - others, load.free / 8), load.disk_bytes, quick_weight, plan);
     plan.outlook = outlook_for(settings, load, plan);
   };
-  turn(load.disk_bytes[kLiveDisk] > 0 ? kQuickDiskWeightBesideLiveCode : kQuickDiskWeight);
+  const double beside_live_code =
+      load.live_section == kFirstSection ? kWeightOfKeysAlone : kQuickDiskWeightBesideLiveCode;
+  turn(load.disk_bytes[kLiveDisk] > 0 ? beside_live_code : kQuickDiskWeight);
   const double spare =
       plan.outlook.headroom / (kAmpleHeadroom * static_cast<double>(settings.terminal_cache_bytes));
   if (spare > 0)

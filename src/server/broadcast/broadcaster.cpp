@@ -165,7 +165,8 @@ struct Broadcaster::Parts {
     RepairLoad load{.link = payload_rate() * share.for_repair,
                     .first_read_wait = schedule.outlook().record_wait,
                     .interval = block_interval(),
-                    .market_bytes = shares_link() ? share.turn_bytes : schedule.market_bytes()};
+                    .market_bytes = shares_link() ? share.turn_bytes : schedule.market_bytes(),
+                    .has_live_code = disks.live_groups() != 0};
     for (const Section section : kSections) {
       load.reports[section] =
           std::max(recent_changes[section].per_second(), steady_changes[section].per_second());

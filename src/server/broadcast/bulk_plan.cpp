@@ -16,6 +16,8 @@ constexpr std::pair kWindowSeconds{16.0, 8.0};
 constexpr std::pair kLossMargin{0.168, 0.135};
 /// Rows take so long to turn that their reads cannot spare the air, and terminals must add up all their sums.
 constexpr double kRowsLossMargin = 0.078;
+/// Beside the live code, terminals keep every page, and every first read waits for the air that sums take.
+constexpr double kLossMarginBesideLiveCode = 0.11;
 /// The live code needs no sums, so it bears whatever the manifests do.
 constexpr double kSymbolLossMargin = 0.29;
 /// In a gust of updates, a terminal with room for the market recodes each busy page a few seconds after it
@@ -41,7 +43,11 @@ BulkPlan plan_streams(const AirSettings& settings, std::span<const wire::DiskPla
   double market = 1;
   for (const wire::DiskPlan& disk : disks) market += static_cast<double>(disk.bytes);
   const double fit = std::pow(std::min(room_for_pages / market, 1.0), 2);
-  const double loss = settings.design_loss + std::lerp(kLossMargin.first, kLossMargin.second, fit);
+  const bool has_live_code =
+      std::ranges::count(disks, wire::DiskPlan::Kind::kLive, &wire::DiskPlan::kind) > 0;
+  const double loss =
+      settings.design_loss +
+      (has_live_code ? kLossMarginBesideLiveCode : std::lerp(kLossMargin.first, kLossMargin.second, fit));
   wire::ByBulkStream<StreamPlan> plans;
   plans.fill({from_seconds(std::lerp(kWindowSeconds.first, kWindowSeconds.second, fit)), copied, 1, loss});
   std::size_t loose = copied;

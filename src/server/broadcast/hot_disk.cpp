@@ -7,9 +7,11 @@ using namespace std::chrono_literals;
 
 constexpr Duration kChoiceInterval = 30s;
 constexpr std::size_t kMostRowsInFrame = 128;
-/// Prices take up to this share of the hot disk's air, and air no more often than this.
+/// Prices take up to this share of the hot disk's air, and air no more often than this. Beyond the cache,
+/// every first read waits for the air that they take.
 constexpr double kPricesShare = 1.0 / 3;
 constexpr Duration kShortestPricePeriod = 1s;
+constexpr Duration kShortestPricePeriodBeyondCache = 2s;
 /// Whole records take only this share, unless they would then take over so many of the periods of the
 /// settings.
 constexpr double kUsualWholeShare = 0.25;
@@ -49,7 +51,9 @@ void HotDisk::replan(Instant now, const AirSettings& settings, double air, doubl
   const Duration usual =
       airs_prices ? std::min(time_for(whole_, air * kUsualWholeShare), longest) : Duration();
   const Duration period = std::max({settings.hot_period, usual, time_for(whole_, whole_air)});
-  const Duration price_period = std::max(kShortestPricePeriod, time_for(prices_, air * kPricesShare));
+  const bool fits = market_bytes < static_cast<double>(settings.terminal_cache_bytes);
+  const Duration price_period = std::max(fits ? kShortestPricePeriod : kShortestPricePeriodBeyondCache,
+                                         time_for(prices_, air * kPricesShare));
   const bool airs = modelled && !hot_.ids().empty() && period * 3 / 2 < cycle;
   whole_.period = airs ? std::optional(period) : std::nullopt;
   prices_.period =

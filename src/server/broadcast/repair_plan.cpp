@@ -48,6 +48,9 @@ constexpr double kMostOfLeastWindow = 4e6;
 constexpr double kLeastWindowOfFastLink = 0.4;  ///< In seconds of the link, where that is more.
 /// Of the ring, the rest is for the equations.
 constexpr double kWindowsShareOfRing = 0.9;
+/// Beside the live code, a window that reaches further back than the symbols takes their memory. And after a
+/// gap in heavy loss, about two windows of reports wait in the ring until repair has caught up.
+constexpr double kWindowsShareOfRingBesideLiveCode = 0.5;
 /// What any terminal needs besides, for models and what is arriving. It drops a window that leaves no room
 /// for that, and can then mend nothing.
 constexpr std::size_t kWorkingBytes = 100'000;
@@ -84,10 +87,12 @@ double usual_window_bytes(const AirSettings& settings, const RepairLoad& load) {
   const std::size_t cache = settings.terminal_cache_bytes;
   const double most_of_least = std::max(kMostOfLeastWindow, load.link * kLeastWindowOfFastLink);
   const double kept =
-      std::min(static_cast<double>(cache) / (load.link * kKeptShareOfLink), seconds(settings.repair_window));
+      std::min(static_cast<double>(cache) / (load.link * (load.has_live_code ? 1 : kKeptShareOfLink)),
+               seconds(settings.repair_window));
   const double ring = std::max(lasting_wait(load) > settings.repair_window ? total(load.lasting) * kept : 0,
                                std::min(total(load.lasting) * kLeastWindowSeconds, most_of_least));
-  const double most = std::min(kWindowsShareOfRing * static_cast<double>(most_ring_bytes(cache)),
+  const double share = load.has_live_code ? kWindowsShareOfRingBesideLiveCode : kWindowsShareOfRing;
+  const double most = std::min(share * static_cast<double>(most_ring_bytes(cache)),
                                static_cast<double>(most_ring_bytes(cache - std::min(cache, kWorkingBytes))));
   return std::max(static_cast<double>(most_repair_window_bytes(cache)), std::min(ring, most));
 }
