@@ -192,17 +192,27 @@ std::optional<std::vector<Value>> Packing::unpack(ByteView record) const {
   return values;
 }
 
-Packing::Effect Packing::effect_of(const Edit& edit, Bytes& change) const {
+std::size_t Packing::place_of(FieldIndex field) const {
+  return std::ranges::find(cells_, field, &Cell::field) - cells_.begin();
+}
+
+Packing::Effect Packing::effect_of(const Edit& edit) const {
   if (edit.field == kEveryField) return Effect::kUnknown;
-  const auto cell = std::ranges::find(cells_, edit.field, &Cell::field);
-  if (cell == cells_.end()) return Effect::kNone;
-  const auto place = static_cast<std::size_t>(cell - cells_.begin());
+  const std::size_t place = place_of(edit.field);
+  if (place == cells_.size()) return Effect::kNone;
   const auto* mask = std::get_if<std::string>(&edit.value);
   if (!edit.relative || mask == nullptr || !mask->starts_with(headings_[place])) return Effect::kUnknown;
-  change.assign(record_bytes_, 0);
-  flip_letters(change, letters_at_[place], std::string_view(*mask).substr(headings_[place].size()),
-               cell->letter_bits);
   return Effect::kKnown;
+}
+
+Packing::Effect Packing::effect_of(const Edit& edit, Bytes& change) const {
+  const Effect effect = effect_of(edit);
+  if (effect != Effect::kKnown) return effect;
+  const std::size_t place = place_of(edit.field);
+  const std::string_view mask = std::get<std::string>(edit.value);
+  change.assign(record_bytes_, 0);
+  flip_letters(change, letters_at_[place], mask.substr(headings_[place].size()), cells_[place].letter_bits);
+  return effect;
 }
 
 }  // namespace kestrel::live_code

@@ -56,10 +56,15 @@ class Packing {
     kKnown,    ///< The packed record is XORed with the change.
     kUnknown,  ///< It depends on the value that the edit meets.
   };
-  /// What an edit does to a packed record. If that is known, it replaces `change`.
+  /// What an edit does to a packed record.
+  [[nodiscard]] Effect effect_of(const Edit& edit) const;
+  /// If that is known, it replaces `change`.
   Effect effect_of(const Edit& edit, Bytes& change) const;
 
  private:
+  /// The count of cells if the field has none.
+  [[nodiscard]] std::size_t place_of(FieldIndex field) const;
+
   std::vector<Cell> cells_;
   std::vector<std::size_t> letters_at_;  ///< By cell, in bits.
   std::vector<std::string> headings_;    ///< Of the masks in each cell's alphabet.

@@ -42,31 +42,38 @@ std::vector<Bytes> eliminate(std::vector<Bytes> equations, std::size_t wanted, s
 }  // namespace
 
 std::size_t Strand::place_of(SymbolIndex symbol) const {
-  return std::ranges::find_if(shares_, [&](Share share) { return share.symbol == symbol; }) - shares_.begin();
+  return std::ranges::find(symbols_, symbol) - symbols_.begin();
 }
 
 void Strand::add(SymbolIndex symbol, Version version, ByteView share) {
   if (held_[symbol]) {
-    if (shares_[place_of(symbol)].version >= version) return;
+    if (version_at(place_of(symbol)) >= version) return;
     drop(SymbolSet().set(symbol));
   }
-  if (shares_.size() == shares_.capacity()) {
-    shares_.reserve(shares_.size() + kSharesAtOnce);
-    bytes_.reserve(shares_.capacity() * record_bytes_);
+  if (symbols_.size() == symbols_.capacity()) {
+    symbols_.reserve(symbols_.size() + kSharesAtOnce);
+    bytes_.reserve(symbols_.capacity() * record_bytes_);
   }
   held_.set(symbol);
-  shares_.push_back({version, symbol});
+  oldest_ = std::min(oldest_, version);
+  symbols_.push_back(symbol);
+  versions_.push_back(version);
   bytes_.insert(bytes_.end(), share.begin(), share.end());
 }
 
 void Strand::drop(SymbolSet symbols) {
   std::size_t kept = 0;
-  for (std::size_t place = 0; place < shares_.size(); ++place) {
-    if (symbols[shares_[place].symbol]) continue;
+  std::vector<Version> versions;
+  oldest_ = UINT64_MAX;
+  for (std::size_t place = 0; place < symbols_.size(); ++place) {
+    if (symbols[symbols_[place]]) continue;
     if (kept != place) std::ranges::copy(bytes_at(place), bytes_at(kept).begin());
-    shares_[kept++] = shares_[place];
+    oldest_ = std::min(oldest_, version_at(place));
+    if (place >= levelled()) versions.push_back(version_at(place));
+    symbols_[kept++] = symbols_[place];
   }
-  shares_.resize(kept);
+  symbols_.resize(kept);
+  versions_ = std::move(versions);
   bytes_.resize(kept * record_bytes_);
   held_ &= ~symbols;
   for (UnknownChange& change : unknowns_) change.lacked_by &= held_;
@@ -75,25 +82,25 @@ void Strand::drop(SymbolSet symbols) {
 
 void Strand::drop_before(Version version) {
   SymbolSet early;
-  for (const Share share : shares_) {
-    if (share.version < version) early.set(share.symbol);
+  for (std::size_t place = 0; place < symbols_.size(); ++place) {
+    if (version_at(place) < version) early.set(symbols_[place]);
   }
   if (early.any()) drop(early);
 }
 
 void Strand::patch(SymbolIndex row, Version version, ByteView change) {
-  for (std::size_t place = 0; place < shares_.size(); ++place) {
-    if (shares_[place].version >= version) continue;
-    const std::uint8_t factor = shape_.coefficient(shares_[place].symbol, row);
+  for (std::size_t place = 0; place < symbols_.size(); ++place) {
+    if (version_at(place) >= version) continue;
+    const std::uint8_t factor = shape_.coefficient(symbols_[place], row);
     if (factor != 0) wire::add_multiple(factor, change, bytes_at(place));
   }
 }
 
 void Strand::patch_unknown(SymbolIndex row, Version version) {
   UnknownChange change{row};
-  for (const Share share : shares_) {
-    if (share.version < version && shape_.coefficient(share.symbol, row) != 0)
-      change.lacked_by.set(share.symbol);
+  for (std::size_t place = 0; place < symbols_.size(); ++place) {
+    if (version_at(place) < version && shape_.coefficient(symbols_[place], row) != 0)
+      change.lacked_by.set(symbols_[place]);
   }
   // Changes that the same shares lack add up to one unknown.
   if (change.lacked_by.none() || std::ranges::count(unknowns_, change) != 0) return;
@@ -102,23 +109,23 @@ void Strand::patch_unknown(SymbolIndex row, Version version) {
 }
 
 void Strand::reach(Version version) {
-  for (Share& share : shares_) share.version = std::max<Version>(share.version, version);
-}
-
-Version Strand::oldest() const {
-  Version oldest = UINT64_MAX;
-  for (const Share share : shares_) oldest = std::min<Version>(oldest, share.version);
-  return oldest;
+  level_ = levelled() > 0 ? std::max(level_, version) : version;
+  for (Version& own : versions_) own = std::max(own, version);
+  versions_.erase(versions_.begin(),
+                  std::ranges::find_if(versions_, [&](Version own) { return own != level_; }));
+  if (versions_.empty()) versions_.shrink_to_fit();
+  oldest_ = std::max(oldest_, version);
 }
 
 std::optional<Strand::Record> Strand::record(SymbolIndex row) const {
   const auto is_lacked = [&](const UnknownChange& change) { return change.lacked_by[row]; };
   if (!held_[row] || std::ranges::any_of(unknowns_, is_lacked)) return std::nullopt;
   const std::size_t place = place_of(row);
-  return Record{shares_[place].version, ByteView(bytes_).subspan(place * record_bytes_, record_bytes_)};
+  return Record{version_at(place), ByteView(bytes_).subspan(place * record_bytes_, record_bytes_)};
 }
 
 bool Strand::is_whole() const {
+  if (symbols_.size() < shape_.rows) return false;
   SymbolSet known = held_;
   for (const UnknownChange& change : unknowns_) known &= ~change.lacked_by;
   return (~known << (kMostSymbols - shape_.rows)).none();
@@ -130,15 +137,15 @@ std::vector<Bytes> Strand::equations(std::span<const SymbolIndex> missing) {
   };
   std::vector<SymbolIndex> known;
   std::vector<const std::uint8_t*> known_bytes;
-  for (std::size_t place = 0; place < shares_.size(); ++place) {
-    if (!is_known(shares_[place].symbol)) continue;
-    known.push_back(shares_[place].symbol);
+  for (std::size_t place = 0; place < symbols_.size(); ++place) {
+    if (!is_known(symbols_[place])) continue;
+    known.push_back(symbols_[place]);
     known_bytes.push_back(bytes_at(place).data());
   }
   std::vector<Bytes> equations;
   Bytes factors(known.size());
-  for (std::size_t place = 0; place < shares_.size(); ++place) {
-    const SymbolIndex symbol = shares_[place].symbol;
+  for (std::size_t place = 0; place < symbols_.size(); ++place) {
+    const SymbolIndex symbol = symbols_[place];
     if (is_known(symbol)) continue;
     const auto factor_of = [&](SymbolIndex row) { return shape_.coefficient(symbol, row); };
     Bytes& equation = equations.emplace_back();
@@ -153,9 +160,10 @@ std::vector<Bytes> Strand::equations(std::span<const SymbolIndex> missing) {
 
 bool Strand::solve() {
   const Version version = oldest();
-  if (shares_.size() < shape_.rows ||
-      std::ranges::any_of(shares_, [&](Share share) { return share.version != version; }))
-    return false;
+  if (symbols_.size() < shape_.rows) return false;
+  for (std::size_t place = 0; place < symbols_.size(); ++place) {
+    if (version_at(place) != version) return false;
+  }
   std::vector<SymbolIndex> missing;
   for (std::size_t row = 0; row < shape_.rows; ++row) {
     if (!record(static_cast<SymbolIndex>(row))) missing.push_back(static_cast<SymbolIndex>(row));
@@ -169,11 +177,13 @@ bool Strand::solve() {
   for (std::size_t place = 0; place < missing.size(); ++place) {
     if (spent[missing[place]]) add(missing[place], version, ByteView(solved[place]).last(record_bytes_));
   }
+  symbols_.shrink_to_fit();
+  bytes_.shrink_to_fit();
   return has_all;
 }
 
 std::size_t Strand::memory_bytes() const {
-  return sizeof(*this) + shares_.capacity() * sizeof(Share) + bytes_.capacity() +
+  return sizeof(*this) + symbols_.capacity() + versions_.capacity() * sizeof(Version) + bytes_.capacity() +
          unknowns_.capacity() * sizeof(UnknownChange);
 }
 

@@ -26,7 +26,7 @@ class Strand {
   void reach(Version version);
 
   /// UINT64_MAX if it has no share.
-  [[nodiscard]] Version oldest() const;
+  [[nodiscard]] Version oldest() const { return oldest_; }
   [[nodiscard]] const SymbolSet& held() const { return held_; }
   /// This many shares almost always give each record that has aired in some way since its last unknown
   /// change.
@@ -47,10 +47,6 @@ class Strand {
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
-  struct Share {
-    Version version : 56 = 0;
-    Version symbol : 8 = 0;
-  };
   struct UnknownChange {
     SymbolIndex row = 0;
     SymbolSet lacked_by;
@@ -58,6 +54,10 @@ class Strand {
   };
 
   [[nodiscard]] std::size_t place_of(SymbolIndex symbol) const;
+  [[nodiscard]] std::size_t levelled() const { return symbols_.size() - versions_.size(); }
+  [[nodiscard]] Version version_at(std::size_t place) const {
+    return place < levelled() ? level_ : versions_[place - levelled()];
+  }
   [[nodiscard]] std::span<std::uint8_t> bytes_at(std::size_t place) {
     return std::span(bytes_).subspan(place * record_bytes_, record_bytes_);
   }
@@ -69,7 +69,11 @@ class Strand {
   StripeShape shape_;
   std::size_t record_bytes_;
   SymbolSet held_;
-  std::vector<Share> shares_;
+  Version oldest_ = UINT64_MAX;
+  std::vector<SymbolIndex> symbols_;  ///< In the order of their shares' bytes.
+  /// The versions of the last few shares. The others have all been brought to `level_`.
+  std::vector<Version> versions_;
+  Version level_ = 0;
   Bytes bytes_;
   std::vector<UnknownChange> unknowns_;
 };

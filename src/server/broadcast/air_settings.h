@@ -54,10 +54,7 @@ struct AirSettings {
   std::map<std::string, std::uint64_t, std::less<>> channel_caps;  ///< In bits a second, by name.
   std::vector<TerminalKind> terminal_kinds;
 
-  /// Far beyond the cache, it makes first reads a tenth quicker, and lets them end at 20% loss. It is off
-  /// since large scans then abort. Turn it on for a lossy link whose desks do not scan: see
-  /// journal/live-code.md.
-  LiveCodeUse live_code = LiveCodeUse::kNever;
+  LiveCodeUse live_code = LiveCodeUse::kByData;
 
   std::uint8_t channel = 0;  ///< The number that every packet bears, under the signature.
 };

@@ -68,6 +68,28 @@ std::size_t LiveDisk::spilled_records() const {
   return std::reduce(spills_by_page_.begin(), spills_by_page_.end(), std::size_t{0});
 }
 
+bool LiveDisk::fits(RecordId id) const {
+  const store::Page* page = store_.peek(page_of(id));
+  const live_code::Packing& packing = table_->packing();
+  Bytes record(packing.record_bytes());
+  return page == nullptr || packing.pack(columns_of(*page, packing), slot_of(id), record);
+}
+
+void LiveDisk::committed(const Changes& changes) {
+  const auto is_no_mask = [this](const Edit& edit) {
+    return table_->packing().effect_of(edit) == live_code::Packing::Effect::kUnknown;
+  };
+  for (std::span<const Edit> edits = changes.edits; !edits.empty();) {
+    const RecordId id = edits.front().id;
+    if (std::ranges::none_of(take_record(edits), is_no_mask) || !table_->place_of(id)) continue;
+    if (fits(id)) {
+      misfits_.erase(id);
+    } else {
+      misfits_.insert(id);
+    }
+  }
+}
+
 void LiveDisk::note(const wire::RowsFrame& frame) {
   if (frame.parts.empty() || (table_->groups() & only(frame.parts.front().group)) == 0) return;
   for (const RecordId id : frame.ids) {
@@ -82,23 +104,22 @@ std::uint32_t LiveDisk::steps_in(double bytes) const {
 std::shared_ptr<ParityBatch> LiveDisk::parity_for(std::uint32_t stripe, live_code::SymbolIndex symbol,
                                                   double air, Instant now) {
   HeldParity& held = parity_[stripe];
-  if (!held.batch || !held.batch->has(symbol) || now - held.begun > kParityLife + kParityLife / 4) {
+  if (!held.batch || !held.batch->has(symbol) || now - held.begun.value() > kParityLife + kParityLife / 4) {
     const double rounds = seconds(kParityLife) * air / (table_->stripes() * symbol_bytes());
     // However quick the turn, a terminal with a small cache holds only a little of it.
     const auto count = static_cast<std::size_t>(1 + std::min(rounds, table_->shape().rows / 16.0));
-    held = {std::make_shared<ParityBatch>(store_, table_, stripe, symbol, count), now};
+    held.batch = std::make_shared<ParityBatch>(store_, table_, stripe, symbol, count);
+    if (!std::exchange(held.begun, now)) first_batches_.push_back(held.batch);
   }
   return held.batch->has(symbol + 1) ? held.batch : std::exchange(held.batch, nullptr);
 }
 
 void LiveDisk::add_spills(PageNumber number, std::vector<RecordId>& ids) {
   const store::Page* page = store_.peek(number);
-  const live_code::Packing& packing = table_->packing();
   const std::size_t before = ids.size();
   for (auto id = misfits_.lower_bound(record_id(number, 0));
        id != misfits_.end() && page_of(*id) == number;) {
-    Bytes record(packing.record_bytes());
-    if (page == nullptr || packing.pack(columns_of(*page, packing), slot_of(*id), record)) {
+    if (fits(*id)) {
       id = misfits_.erase(id);
     } else {
       ids.push_back(*id++);
@@ -144,6 +165,9 @@ FrameWork LiveDisk::take(std::uint32_t first, std::uint32_t count, double air, s
       symbols.push_back({{table_->name(), batch->version(), stripe, index}, batch});
     }
   }
+  // Once nothing else holds a batch, its work is over.
+  for (; !first_batches_.empty() && first_batches_.front().use_count() == 1; first_batches_.pop_front())
+    std::ranges::copy(first_batches_.front()->spilled(), std::inserter(misfits_, misfits_.end()));
   std::vector<TableRows::Spill> spills;
   for (const RecordId id : spills_among(first, first + count))
     spills.push_back({id, store_.page(page_of(id))});

@@ -1,6 +1,7 @@
 // The disk of the live code: its symbols in their order, and the records that its table cannot hold.
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "server/broadcast/frame_work.h"
@@ -27,6 +28,8 @@ class LiveDisk {
   /// As of their last airing.
   [[nodiscard]] std::size_t spilled_records() const;
 
+  /// Call once the store has the changes.
+  void committed(const Changes& changes);
   /// Call with the rows that this disk gave, or that another server's did.
   void note(const wire::RowsFrame& frame);
 
@@ -38,10 +41,11 @@ class LiveDisk {
  private:
   struct HeldParity {
     std::shared_ptr<ParityBatch> batch;
-    Instant begun;
+    std::optional<Instant> begun;
   };
 
   [[nodiscard]] double symbol_bytes() const;
+  [[nodiscard]] bool fits(RecordId id) const;
   std::shared_ptr<ParityBatch> parity_for(std::uint32_t stripe, live_code::SymbolIndex symbol, double air,
                                           Instant now);
   /// The spilled records that are due with some steps, in order.
@@ -52,6 +56,8 @@ class LiveDisk {
   const Models& models_;
   TablePointer table_;
   std::vector<HeldParity> parity_;  ///< By stripe.
+  /// These show what had spilled from the start, which terminals may solve for before its row has aired.
+  std::deque<std::shared_ptr<ParityBatch>> first_batches_;
   std::set<RecordId> misfits_;
   std::vector<std::uint16_t> spills_by_page_;
   std::uint32_t next_step_ = 0;

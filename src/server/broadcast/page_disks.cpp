@@ -21,6 +21,7 @@ constexpr std::array kTurningDisks{kQuickDisk, kFlatDisk, kLiveDisk};
 void PageDisks::committed(const Layout& layout, const Changes& changes) {
   rows_.committed(layout, changes);
   table_choice_.committed(layout, changes);
+  if (live_) live_->committed(changes);
   for (const RangeChange& change : changes.range_changes) {
     if (change.kind == RangeChange::Kind::kResized) continue;
     // The closed pages after it are now timed by another page, which the disk may just have passed.

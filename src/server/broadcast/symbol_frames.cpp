@@ -48,11 +48,21 @@ ParityBatch::ParityBatch(const store::Store& store, const TablePointer& table, s
       count_(std::min<std::size_t>(count, shape_.symbols() - first)),
       rows_(std::in_place, store, table, stripe * shape_.rows, shape_.rows) {}
 
-ByteView ParityBatch::bytes_of(live_code::SymbolIndex symbol) {
+void ParityBatch::make() {
   std::call_once(made_, [this] {
     std::vector<TableRows::Spill> spills;
     parity_ = live_code::make_parity(shape_, std::exchange(rows_, {}).value().pack(spills), first_, count_);
+    std::ranges::transform(spills, std::back_inserter(spilled_), &TableRows::Spill::id);
   });
+}
+
+const std::vector<RecordId>& ParityBatch::spilled() {
+  make();
+  return spilled_;
+}
+
+ByteView ParityBatch::bytes_of(live_code::SymbolIndex symbol) {
+  make();
   return parity_[symbol - first_];
 }
 

@@ -49,10 +49,13 @@ class ParityBatch {
 
   [[nodiscard]] Version version() const { return version_; }
   [[nodiscard]] bool has(std::size_t symbol) const { return symbol >= first_ && symbol < first_ + count_; }
-  /// Any thread may call it.
+  // Any thread may call these.
   ByteView bytes_of(live_code::SymbolIndex symbol);
+  const std::vector<RecordId>& spilled();
 
  private:
+  void make();
+
   Version version_;
   live_code::StripeShape shape_;
   live_code::SymbolIndex first_;
@@ -60,6 +63,7 @@ class ParityBatch {
   std::once_flag made_;
   std::optional<TableRows> rows_;  ///< Until then.
   std::vector<Bytes> parity_;
+  std::vector<RecordId> spilled_;
 };
 
 }  // namespace kestrel::broadcast

@@ -10,8 +10,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Longer stripes even out loss better, and cost a read more memory.
-constexpr live_code::StripeShape kStripeShape{96, 48};
+/// Longer stripes even out loss better, and cost a read more memory. They are as long as keeps a read within
+/// this share of the cache.
+constexpr double kUsualReadInCaches = 1.0 / 32;
+constexpr double kLeastStripeRows = 96;
+constexpr double kMostStripeRows = 170;
 
 struct TableBounds {
   double packed_share = 0;     ///< The most that a group may take packed, for each byte of its pages.
@@ -28,9 +31,8 @@ constexpr TableBounds kToStay{1.3, 0.1, 1.5, 0.75, 1.0 / 5};
 constexpr double kMostSpilledShare = 0.015;
 constexpr double kMostTableGrowth = 1.08;
 
-/// At its peak, a read holds about this many records' widths for each of a portfolio's keys.
-constexpr double kSharesForEachKey = kStripeShape.rows / 4.0;
-constexpr double kKeysOfPortfolio = 500;
+/// At its peak, the read of a portfolio of 500 keys holds about a quarter of each key's strand.
+constexpr double kStrandsOfRead = 500 / 4.0;
 
 constexpr Duration kUnmaskedMemory = 120s;
 constexpr Duration kReviewInterval = 10s;
@@ -152,12 +154,13 @@ TablePointer TableChoice::lay_out(const AirSettings& settings, const Market& mar
   const live_code::Packing packing(std::move(cells));
   const std::size_t records_in_row = room_for_row(settings) / packing.record_bytes();
   if (!is_worth_it(groups) || records_in_row == 0) return nullptr;
-  const double read_bytes =
-      kKeysOfPortfolio * kSharesForEachKey * static_cast<double>(packing.record_bytes());
-  if (!forced &&
-      read_bytes > bounds_for(groups).read_in_caches * static_cast<double>(settings.terminal_cache_bytes))
-    return nullptr;
-  auto table = std::make_shared<const live_code::Table>(groups, packing, slots, records_in_row, kStripeShape);
+  const double read_for_each_row = kStrandsOfRead * static_cast<double>(packing.record_bytes()) /
+                                   static_cast<double>(settings.terminal_cache_bytes);
+  if (!forced && kLeastStripeRows * read_for_each_row > bounds_for(groups).read_in_caches) return nullptr;
+  const auto rows = static_cast<std::uint32_t>(
+      std::clamp(kUsualReadInCaches / read_for_each_row, kLeastStripeRows, kMostStripeRows));
+  auto table = std::make_shared<const live_code::Table>(groups, packing, slots, records_in_row,
+                                                        live_code::StripeShape{rows, rows / 2});
   return table->bytes().size() <= kMaxCodedPageBytes && table->stripes() <= live_code::kMostStripes ? table
                                                                                                     : nullptr;
 }

@@ -137,11 +137,10 @@ Uplink read_uplink(const config::SettingsTable& table) {
 
 AirConfig read_air(const config::SettingsTable& table) {
   table.allow_only({"group", "interface", "sources", "ttl", "dscp", "encapsulation_overhead", "destinations",
-                    "terminals_on_group", "uplink", "live_code", "monitor", "link_delay_ms",
-                    "rate_bits_per_s", "max_packet_bytes", "terminal_cache_bytes", "design_loss",
-                    "history_share", "hot_records", "hot_period_s", "hot_share", "repair_window_s",
-                    "repair_share", "first_repair_speed", "other_repair_speed", "channel_step", "caps",
-                    "terminals",
+                    "terminals_on_group", "uplink", "monitor", "link_delay_ms", "rate_bits_per_s",
+                    "max_packet_bytes", "terminal_cache_bytes", "design_loss", "history_share", "hot_records",
+                    "hot_period_s", "hot_share", "repair_window_s", "repair_share", "first_repair_speed",
+                    "other_repair_speed", "channel_step", "caps", "terminals",
                     // The settings files of 0.2.0 may have these two, which have no effect.
                     "first_read_weight", "warm_up_s"});
   AirConfig air;
@@ -174,7 +173,6 @@ AirConfig read_air(const config::SettingsTable& table) {
                                  air.monitor.address != air.multicast->address ||
                                  air.monitor.interface != air.multicast->interface;
   air.uplink = read_uplink(table);
-  if (table.flag("live_code", false)) air.settings.live_code = broadcast::LiveCodeUse::kByData;
   air.terminals_on_group = table.flag("terminals_on_group", has_other_purpose);
   if (!air.terminals_on_group && air.destinations.empty())
     table.refuse("terminals_on_group",

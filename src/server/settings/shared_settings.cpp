@@ -33,7 +33,6 @@ SharedSettings shared_settings_of(const ServerConfig& started, const broadcast::
           {"air.terminal_cache_bytes", to_string(air.terminal_cache_bytes)},
           {"air.design_loss", to_string(air.design_loss)},
           {"air.history_share", air.history_share ? to_string(*air.history_share) : "none"},
-          {"air.live_code", to_string(air.live_code != broadcast::LiveCodeUse::kNever)},
           {"air.hot_records", to_string(air.hot_records)},
           {"air.hot_period_s", to_string(seconds(air.hot_period))},
           {"air.hot_share", to_string(air.hot_share)},

@@ -342,7 +342,10 @@ void CachePolicy::give_up(Saving saving, std::size_t bytes, Instant now) {
       return evict(disks_.live_groups(), OwnMarket::Claim::kNone, now);
     case Saving::kSymbols:
       for (const Section section : kSections) trim(section);
+      if ((disks_.live_groups() & only(kFirstGroup)) != 0) give_up_holds(kHoldShareOverKeys);
       return;
+    case Saving::kStrands:
+      return give_up_holds(kHoldShareOverPrices);
     case Saving::kOtherPages:
       return evict(groups_of(kOtherSection) & ~with_prices_, now);
     case Saving::kFirstGroupPages:

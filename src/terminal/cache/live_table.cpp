@@ -12,8 +12,10 @@ constexpr Version kVersionsBetweenLooks = 4;
 /// For more strands, a filter of their records takes longer to make than it saves on so few reports.
 constexpr std::size_t kFilteredStrandsForEachVersion = 8;
 constexpr std::size_t kStrandNodeBytes = 80;
-/// Fewer wanted neighbours are not taken for a piece of a scan.
-constexpr std::size_t kLeastRunOfScan = 512;
+/// Solving holds up reception, so each look does only so many strands that no read waits for.
+constexpr std::size_t kSpareStrandsAtOnce = 48;
+/// Patching visits every share, so it waits until it would free this part of what the strands take.
+constexpr std::size_t kPatchingDivisor = 32;
 
 std::size_t bytes_of_kept_row(const ItemCopy& copy) {
   std::size_t bytes = kStrandNodeBytes + sizeof copy + std::span(copy.values).size_bytes();
@@ -34,9 +36,14 @@ double share_lost(const SymbolQueue& queue, live_code::StripeShape shape) {
   double aired = 1;
   double heard = 1;
   for (std::size_t stripe = 0; stripe < kSampledStripes; ++stripe) {
-    const std::span held = queue.of_stripe(stripe);
-    for (std::size_t next = 1; next < held.size(); ++next, ++heard)
-      aired += std::max(rounds_between(held[next - 1].index, held[next].index, shape), 1U);
+    std::optional<live_code::SymbolIndex> later;
+    queue.search(stripe, [&](const live_code::Symbol& symbol) {
+      if (const auto next = std::exchange(later, symbol.index)) {
+        aired += std::max(rounds_between(symbol.index, *next, shape), 1U);
+        ++heard;
+      }
+      return false;
+    });
   }
   return 1 - heard / aired;
 }
@@ -54,47 +61,44 @@ void LiveTable::adopt_layout() {
     table_ = std::exchange(offered_, {});
 }
 
-void LiveTable::take(const live_code::Symbol& symbol) {
-  queue_.take(symbol);
-  if (ahead_for_ > 0) --ahead_for_;
-  if (table_ && table_->name() != queue_.table()) {
-    table_.reset();
-    strands_.clear();
-    rows_.clear();
-    page_stripes_.clear();
-    take_stock();
-  }
-  adopt_layout();
-}
-
-void LiveTable::clear() {
+void LiveTable::forget_table() {
   table_.reset();
-  queue_ = {};
   page_stripes_.clear();
+  ahead_ = {};
   strands_.clear();
   rows_.clear();
   take_stock();
 }
 
-std::span<const SymbolQueue::Held> LiveTable::queued_for(std::uint32_t strand) const {
-  return queue_.of_stripe(strand / table_->records_in_row());
+void LiveTable::take(const live_code::Symbol& symbol) {
+  queue_.take(symbol);
+  ++symbols_since_look_;
+  ahead_.count_symbol();
+  if (table_ && table_->name() != queue_.table()) forget_table();
+  adopt_layout();
 }
 
-ByteView LiveTable::share_of(const SymbolQueue::Held& symbol, std::uint32_t strand) const {
+void LiveTable::clear() {
+  queue_ = {};
+  forget_table();
+}
+
+std::ranges::subrange<LiveTable::Strands::iterator> LiveTable::strands_of(std::uint32_t stripe) {
+  return {strands_.lower_bound(stripe * table_->records_in_row()),
+          strands_.lower_bound((stripe + 1) * table_->records_in_row())};
+}
+
+ByteView LiveTable::share_of(const live_code::Symbol& symbol, std::uint32_t strand) const {
   if (symbol.bytes.size() != table_->row_bytes() || symbol.index >= table_->shape().symbols())
     throw FormatError("a symbol does not fit its table");
   const std::size_t width = table_->packing().record_bytes();
-  return ByteView(symbol.bytes).subspan(strand % table_->records_in_row() * width, width);
+  return symbol.bytes.subspan(strand % table_->records_in_row() * width, width);
 }
 
-live_code::SymbolSet LiveTable::symbols_for(std::uint32_t strand, Version through) const {
+live_code::SymbolSet LiveTable::symbols_for(std::uint32_t strand) const {
   const auto found = strands_.find(strand);
-  live_code::SymbolSet symbols =
-      found != strands_.end() ? found->second.strand.held() : live_code::SymbolSet();
-  for (const SymbolQueue::Held& symbol : queued_for(strand)) {
-    if (symbol.version <= through) symbols.set(symbol.index);
-  }
-  return symbols;
+  return queue_.may_have(stripe_of(strand)) |
+         (found != strands_.end() ? found->second.strand.held() : live_code::SymbolSet());
 }
 
 void LiveTable::take_stock() {
@@ -135,11 +139,12 @@ void LiveTable::stage_known(std::vector<Wanted>& wanted) {
     return true;
   };
   std::erase_if(wanted, [&](const Wanted& item) {
-    const auto [strand, row] = item.place;
-    // A large cache holds many turns, and the latest needs the fewest reports.
-    for (const SymbolQueue::Held& symbol : queued_for(strand) | std::views::reverse) {
-      if (symbol.index == row && try_copy(item.id, symbol.version, share_of(symbol, strand))) return true;
-    }
+    const std::uint32_t strand = item.place.strand;
+    const live_code::SymbolIndex row = item.place.row;
+    const auto gives_it = [&](const live_code::Symbol& symbol) {
+      return symbol.index == row && try_copy(item.id, symbol.version, share_of(symbol, strand));
+    };
+    if (queue_.may_have(stripe_of(strand))[row] && queue_.search(stripe_of(strand), gives_it)) return true;
     const auto found = strands_.find(strand);
     const auto record = found != strands_.end() ? found->second.strand.record(row) : std::nullopt;
     return record && try_copy(item.id, record->version, record->packed);
@@ -148,12 +153,12 @@ void LiveTable::stage_known(std::vector<Wanted>& wanted) {
 }
 
 bool LiveTable::wants_row(ItemPlace item) const {
-  if (!table_ || ahead_for_ == 0 || (table_->groups() & only(item.group)) == 0 ||
+  if (!table_ || ahead_.stripes().empty() || (table_->groups() & only(item.group)) == 0 ||
       row_bytes_ > memory_bytes() / 4 || rows_.contains(item))
     return false;
   // A page that is newer than the table may lie anywhere among the keys.
   const auto [first, end] = table_->stripes_of(page_of(item.id));
-  return first == end || (end > stripes_ahead_.first && first < stripes_ahead_.second);
+  return first == end || ahead_.stripes().lower_bound(first) != ahead_.stripes().lower_bound(end);
 }
 
 void LiveTable::keep_row(ItemCopy copy) {
@@ -165,7 +170,7 @@ void LiveTable::keep_row(ItemCopy copy) {
 }
 
 void LiveTable::stage_rows() {
-  if (ahead_for_ == 0) rows_.clear();
+  if (ahead_.stripes().empty()) rows_.clear();
   std::vector<ItemCopy> copies;
   for (auto row = rows_.begin(); row != rows_.end();) {
     const auto [group, id] = row->first;
@@ -186,55 +191,39 @@ void LiveTable::advance_rows(Version through) {
   for (ItemCopy& copy : copies) std::swap(rows_.at({copy.group, copy.id}), copy);
 }
 
-void LiveTable::read_ahead(std::span<const Wanted> wanted) {
-  if (wanted.size() < kLeastRunOfScan) return;
-  // Only the middle half is judged, since a page that has been split off lies far from its neighbours.
-  const std::span middle = wanted.subspan(wanted.size() / 4, wanted.size() / 2);
-  const std::uint32_t position = table_->position_of(middle.back().place);
-  if (position - table_->position_of(middle.front().place) > 4 * middle.size()) return;
-  const std::uint32_t last = position / table_->records_in_stripe();
-  const std::size_t stripes = memory_bytes() / 2 / (table_->row_bytes() * table_->shape().rows);
-  stripes_ahead_ = {last, last + stripes};
-  ahead_for_ = std::size_t{table_->stripes()} * table_->shape().symbols();
-}
-
-std::set<std::uint32_t> LiveTable::whole_stripes() const {
-  std::set<std::uint32_t> stripes = page_stripes_;
-  const std::uint32_t end = ahead_for_ > 0 ? std::min(stripes_ahead_.second, table_->stripes()) : 0;
-  for (std::uint32_t stripe = stripes_ahead_.first; stripe < end; ++stripe) stripes.insert(stripe);
-  return stripes;
+void LiveTable::read_ahead(const KeyRange& range, std::size_t records, const PageCache& pages) {
+  ahead_.follow(range, records, pages, table_.value());
 }
 
 void LiveTable::keep_strands(std::span<const Wanted> wanted) {
   std::vector<bool> is_wanted(std::size_t{table_->stripes()} * table_->records_in_row());
   std::vector<std::uint32_t> numbers;
   for (const Wanted& item : wanted) numbers.push_back(item.place.strand);
-  for (const std::uint32_t stripe : whole_stripes()) {
+  const auto add_stripe = [&](std::uint32_t stripe) {
     for (std::uint32_t place = 0; place < table_->records_in_row(); ++place)
       numbers.push_back(stripe * table_->records_in_row() + place);
-  }
+  };
+  std::ranges::for_each(page_stripes_, add_stripe);
+  std::ranges::for_each(ahead_.stripes(), add_stripe);
   for (const std::uint32_t number : numbers) is_wanted[number] = true;
   std::erase_if(strands_, [&](const auto& strand) { return !is_wanted[strand.first]; });
-  for (const auto& [number, solving] : strands_) is_wanted[number] = false;
-  if (queue_.memory_bytes() >= strand_bytes_) most_strands_ = SIZE_MAX;
-  for (const std::uint32_t number : numbers) {
-    if (is_wanted[number] && strands_.size() < most_strands_)
-      strands_.try_emplace(number, Solving{{table_->shape(), table_->packing().record_bytes()}});
+  for (auto& [number, solving] : strands_) solving.is_awaited = is_wanted[number] = false;
+  if (queue_.memory_bytes() >= strand_bytes_ / 8) most_strands_ = most_awaited_ = SIZE_MAX;
+  for (std::size_t place = 0; const std::uint32_t number : numbers) {
+    const bool is_awaited = place++ < wanted.size();
+    if (is_wanted[number] ? strands_.size() >= (is_awaited ? most_awaited_ : most_strands_) : !is_awaited)
+      continue;
+    strands_.try_emplace(number, table_->shape(), table_->packing().record_bytes())
+        .first->second.is_awaited |= is_awaited;
   }
 }
 
 void LiveTable::advance(std::span<Strands::value_type* const> strands, Version through) {
   Version after = through;
   std::vector<bool> is_chosen(std::size_t{table_->stripes()} * table_->records_in_row());
-  for (Strands::value_type* chosen : strands) {
-    auto& [number, solving] = *chosen;
-    const bool is_whole = solving.strand.is_whole();
-    for (const SymbolQueue::Held& symbol : queued_for(number)) {
-      if (symbol.version > through || is_whole) break;
-      solving.strand.add(symbol.index, symbol.version, share_of(symbol, number));
-    }
-    after = std::min(after, solving.strand.oldest());
-    is_chosen[number] = true;
+  for (const Strands::value_type* chosen : strands) {
+    after = std::min(after, chosen->second.strand.oldest());
+    is_chosen[chosen->first] = true;
   }
   if (after == through) return;
 
@@ -263,16 +252,59 @@ void LiveTable::advance(std::span<Strands::value_type* const> strands, Version t
 }
 
 bool LiveTable::is_ready(Strands::value_type& entry) {
-  auto& [strand, tried_with] = entry.second;
-  if (strand.held().count() + queued_for(entry.first).size() < strand.needed() || strand.is_whole())
+  auto& [strand, is_awaited, tried_with] = entry.second;
+  if ((strand.held() | queue_.may_have(stripe_of(entry.first))).count() < strand.needed() ||
+      strand.is_whole())
     return false;
-  const std::size_t symbols = symbols_for(entry.first, ring().head()).count();
+  live_code::SymbolSet usable = strand.held();
+  queue_.search(stripe_of(entry.first), [&](const live_code::Symbol& symbol) {
+    if (symbol.version <= ring().head()) usable.set(symbol.index);
+    return false;
+  });
+  const std::size_t symbols = usable.count();
   return symbols >= strand.needed() && std::exchange(tried_with, symbols) != symbols;
 }
 
+std::vector<LiveTable::Strands::value_type*> LiveTable::ready_strands(std::span<const Wanted> wanted) {
+  std::vector<Strands::value_type*> ready;
+  for (const Wanted& item : wanted) {
+    const auto found = strands_.find(item.place.strand);
+    if (found != strands_.end() && is_ready(*found)) ready.push_back(&*found);
+  }
+  const std::size_t most = ready.size() + kSpareStrandsAtOnce;
+  for (const std::uint32_t stripe : page_stripes_) {
+    for (Strands::value_type& entry : strands_of(stripe)) {
+      if (ready.size() < most && is_ready(entry)) ready.push_back(&entry);
+    }
+  }
+  // Solving these any sooner would hold their records twice, here and in the queue.
+  for (const std::uint32_t stripe : ahead_.stripes()) {
+    for (Strands::value_type& entry : strands_of(stripe)) {
+      const live_code::Strand& strand = entry.second.strand;
+      if (ready.size() < most && strand.held().count() >= strand.needed() && is_ready(entry))
+        ready.push_back(&entry);
+    }
+  }
+  return ready;
+}
+
+void LiveTable::solve(std::span<Strands::value_type* const> strands) {
+  for (Strands::value_type* chosen : strands) {
+    queue_.search(stripe_of(chosen->first), [&](const live_code::Symbol& symbol) {
+      if (symbol.version <= ring().head())
+        chosen->second.strand.add(symbol.index, symbol.version, share_of(symbol, chosen->first));
+      return false;
+    });
+  }
+  advance(strands, ring().head());
+  for (Strands::value_type* chosen : strands) {
+    if (chosen->second.strand.solve()) chosen->second.tried_with = 0;
+  }
+}
+
 void LiveTable::look() {
-  const Version head = ring().head();
-  looked_at_ = head;
+  looked_at_ = ring().head();
+  symbols_since_look_ = 0;
   drop_before_tail();
   stage_rows();
   std::vector<Wanted> wanted;
@@ -280,26 +312,10 @@ void LiveTable::look() {
     const auto place = items_.lacks(id, table_->groups()) ? table_->place_of(id) : std::nullopt;
     if (place) wanted.push_back({*place, id});
   }
-  if (reads_ahead_) read_ahead(wanted);
   keep_strands(wanted);
   stage_known(wanted);
-
-  std::vector<Strands::value_type*> ready;
-  for (const Wanted& item : wanted) {
-    const auto found = strands_.find(item.place.strand);
-    if (found != strands_.end() && is_ready(*found)) ready.push_back(&*found);
-  }
-  for (const std::uint32_t stripe : whole_stripes()) {
-    const auto end = strands_.lower_bound((stripe + 1) * table_->records_in_row());
-    for (auto entry = strands_.lower_bound(stripe * table_->records_in_row()); entry != end; ++entry) {
-      if (is_ready(*entry)) ready.push_back(&*entry);
-    }
-  }
-  if (!ready.empty()) {
-    advance(ready, head);
-    for (Strands::value_type* chosen : ready) {
-      if (chosen->second.strand.solve()) chosen->second.tried_with = 0;
-    }
+  if (const std::vector<Strands::value_type*> ready = ready_strands(wanted); !ready.empty()) {
+    solve(ready);
     stage_known(wanted);
   }
   take_stock();
@@ -338,29 +354,64 @@ std::optional<LiveTable::PackedPage> LiveTable::solved_page(PageNumber page) {
   return packed;
 }
 
+void LiveTable::retire_symbol() {
+  const live_code::Symbol symbol = queue_.front();
+  if (!strands_.empty()) {
+    for (auto& [number, solving] : strands_of(symbol.stripe)) {
+      if (solving.strand.is_whole()) continue;
+      strand_bytes_ -= solving.strand.memory_bytes();
+      solving.strand.add(symbol.index, symbol.version, share_of(symbol, number));
+      strand_bytes_ += solving.strand.memory_bytes();
+      shares_from_ = std::min(shares_from_, symbol.version);
+      ++unpatched_shares_;
+    }
+  }
+  queue_.pop();
+}
+
 bool LiveTable::evict(std::size_t bytes) {
-  if (queue_.empty() && (!table_ || shares_from_ >= ring().head())) return false;
-  const Version through = queue_.empty() ? ring().head() : queue_.version_after(bytes);
+  const bool had_symbols = !queue_.empty();
+  std::size_t count = bytes / (queue_.symbol_bytes() + 1) + 1;
   if (table_) {
     // A symbol that no look has met may be the row of an item that has no strand.
-    !looked_at_ || queue_.memory_bytes() < strand_bytes_ + 8 * bytes ? look() : drop_before_tail();
-    std::vector<Strands::value_type*> all;
-    for (Strands::value_type& strand : strands_) all.push_back(&strand);
-    advance(all, std::min(through, ring().head()));
-    advance_rows(through);
-    take_stock();
+    const bool takes_unmet = symbols_since_look_ > 0 && count + symbols_since_look_ > queue_.size();
+    !looked_at_ || takes_unmet ? look() : drop_before_tail();
   }
-  queue_.drop_before(through + 1);
+  for (; count > 0 && !queue_.empty(); --count) retire_symbol();
+  if (!table_) return had_symbols;
+
+  const Version through = std::min(queue_.oldest(), ring().head());
+  if (shares_from_ >= through) return had_symbols;
+  const std::size_t gain = ring().bytes_between(shares_from_, through) + unpatched_shares_ * sizeof(Version);
+  if (gain < strand_bytes_ / kPatchingDivisor) return had_symbols;
+  unpatched_shares_ = 0;
+  std::vector<Strands::value_type*> all;
+  for (Strands::value_type& strand : strands_) all.push_back(&strand);
+  advance(all, through);
+  advance_rows(through);
+  take_stock();
   return true;
 }
 
 void LiveTable::shrink_strands(std::size_t bytes) {
+  for (std::size_t left = strand_bytes_; left > bytes && !ahead_.stripes().empty();) {
+    for (const auto& [number, solving] : strands_of(ahead_.shorten().value()))
+      left -= kStrandNodeBytes + solving.strand.memory_bytes();
+    // That keeps the strands which reads wait for.
+    if (left <= bytes || ahead_.stripes().empty()) {
+      look();
+      left = strand_bytes_;
+    }
+  }
   if (strand_bytes_ <= bytes) return;
   std::vector<std::pair<std::size_t, std::uint32_t>> order;
-  for (const auto& [number, solving] : strands_) order.emplace_back(solving.strand.held().count(), number);
+  for (const auto& [number, solving] : strands_)
+    order.emplace_back(solving.is_awaited ? 1 + solving.strand.held().count() : 0, number);
   std::ranges::sort(order);
-  for (auto next = order.begin(); next != order.end() && strand_bytes_ > bytes; ++next)
+  for (auto next = order.begin(); next != order.end() && strand_bytes_ > bytes; ++next) {
     strand_bytes_ -= kStrandNodeBytes + strands_.extract(next->second).mapped().strand.memory_bytes();
+    if (next->first > 0) most_awaited_ = strands_.size();
+  }
   if (strand_bytes_ > bytes) rows_.clear();
   most_strands_ = strands_.size();
   take_stock();
@@ -374,10 +425,12 @@ std::optional<double> LiveTable::turns_until(std::span<const ItemPlace> items) c
   for (const auto [group, id] : items) {
     const std::optional<live_code::Table::Place> place = table_->place_of(id);
     if (!place || (table_->groups() & only(group)) == 0) return std::nullopt;
-    const auto held = static_cast<double>(symbols_for(place->strand, UINT64_MAX).count());
+    const auto held = static_cast<double>(symbols_for(place->strand).count());
     double rounds = std::max(shape.rows - held, 1.0) / (1 - loss);
-    if (const std::span queued = queued_for(place->strand); !queued.empty())
-      rounds = std::min<double>(rounds, rounds_between(queued.back().index, place->row, shape));
+    queue_.search(stripe_of(place->strand), [&](const live_code::Symbol& latest) {
+      rounds = std::min<double>(rounds, rounds_between(latest.index, place->row, shape));
+      return true;
+    });
     longest = std::max(longest, rounds);
   }
   return longest / shape.symbols();

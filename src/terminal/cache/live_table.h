@@ -3,10 +3,12 @@
 
 #include <map>
 #include <optional>
+#include <ranges>
 #include <set>
 
 #include "format/live_code/strand.h"
 #include "format/live_code/table.h"
+#include "terminal/cache/read_ahead.h"
 #include "terminal/cache/symbol_queue.h"
 #include "terminal/cache/tracked_items.h"
 
@@ -32,9 +34,8 @@ class LiveTable {
   void supply();
   void hurry() { looked_at_.reset(); }
 
-  /// While this is set, a run of wanted neighbours has the stripes that follow it solved too. Otherwise each
-  /// piece of a snapshot's scan would wait as long as the first.
-  void set_reading_ahead(bool reads_ahead) { reads_ahead_ = reads_ahead; }
+  /// Collects the first `records` records of a scan's range too, as far as memory allows. It needs a table.
+  void read_ahead(const KeyRange& range, std::size_t records, const PageCache& pages);
   /// Whether it reads ahead for an item that airs in a frame of rows, which no symbol may be able to give.
   [[nodiscard]] bool wants_row(ItemPlace item) const;
   void keep_row(ItemCopy copy);
@@ -58,7 +59,8 @@ class LiveTable {
   /// Lets about so many bytes of the oldest symbols go, once the strands have their shares. Returns false if
   /// neither a symbol nor a report is left to free. The items must catch up before the ring is trimmed.
   bool evict(std::size_t bytes);
-  /// Drops strands, those with the fewest shares first, until they take at most so many bytes.
+  /// Drops strands until they take at most so many bytes: those read ahead, those of pages, and then those
+  /// with the fewest shares.
   void shrink_strands(std::size_t bytes);
 
   /// The share of a turn in which some items are expected. Nothing unless the table holds them all.
@@ -74,7 +76,10 @@ class LiveTable {
     RecordId id = 0;
   };
   struct Solving {
+    Solving(live_code::StripeShape shape, std::size_t record_bytes) : strand(shape, record_bytes) {}
+
     live_code::Strand strand;
+    bool is_awaited = false;     ///< By a read.
     std::size_t tried_with = 0;  ///< The symbols that it had when they last failed to suffice.
   };
   using Strands = std::map<std::uint32_t, Solving>;
@@ -83,26 +88,32 @@ class LiveTable {
   void adopt_layout();
   [[nodiscard]] const ReportRing& ring() const { return rings_[table_.value().section()]; }
   /// The strand's bytes of a symbol.
-  [[nodiscard]] ByteView share_of(const SymbolQueue::Held& symbol, std::uint32_t strand) const;
-  [[nodiscard]] std::span<const SymbolQueue::Held> queued_for(std::uint32_t strand) const;
-  /// Those that a strand has or could take, up to a version.
-  [[nodiscard]] live_code::SymbolSet symbols_for(std::uint32_t strand, Version through) const;
+  [[nodiscard]] ByteView share_of(const live_code::Symbol& symbol, std::uint32_t strand) const;
+  [[nodiscard]] std::uint32_t stripe_of(std::uint32_t strand) const {
+    return strand / table_.value().records_in_row();
+  }
+  [[nodiscard]] std::ranges::subrange<Strands::iterator> strands_of(std::uint32_t stripe);
+  /// Those that a strand has or could take.
+  [[nodiscard]] live_code::SymbolSet symbols_for(std::uint32_t strand) const;
 
   void drop_before_tail();
   /// Stages the items whose packed records are at hand, and removes them from `wanted`.
   void stage_known(std::vector<Wanted>& wanted);
   /// Has a strand for each of these and for the whole stripes, as far as memory allows, and no other.
   void keep_strands(std::span<const Wanted> wanted);
-  /// Gives some strands their shares up to a version that the ring has, and brings them to it.
+  /// Brings some strands' earlier shares to a version that the ring has.
   void advance(std::span<Strands::value_type* const> strands, Version through);
   void stage_rows();
   void advance_rows(Version through);
-  void read_ahead(std::span<const Wanted> wanted);
-  /// Those of the pages that are wanted, and those that it reads ahead.
-  [[nodiscard]] std::set<std::uint32_t> whole_stripes() const;
   /// Whether it has enough symbols, and more than at its last try.
   bool is_ready(Strands::value_type& entry);
+  /// The wanted strands that are ready, and a few of the others.
+  std::vector<Strands::value_type*> ready_strands(std::span<const Wanted> wanted);
+  void solve(std::span<Strands::value_type* const> strands);
   void look();
+  /// Gives the strands their shares of the queue's first symbol, and lets it go.
+  void retire_symbol();
+  void forget_table();
   void take_stock();
 
   const Layout& layout_;
@@ -113,15 +124,17 @@ class LiveTable {
   SymbolQueue queue_;
   Strands strands_;
   std::set<std::uint32_t> page_stripes_;
-  bool reads_ahead_ = false;
-  std::pair<std::uint32_t, std::uint32_t> stripes_ahead_;
-  std::size_t ahead_for_ = 0;           ///< They are kept for this many more symbols.
+  ReadAhead ahead_;
   std::map<ItemPlace, ItemCopy> rows_;  ///< Those read ahead. They count as the strands' shares do.
   std::size_t row_bytes_ = 0;
+  // While memory is short, no strand is added to so many. The second is for those that a read waits for.
   std::size_t most_strands_ = SIZE_MAX;
+  std::size_t most_awaited_ = SIZE_MAX;
   std::size_t strand_bytes_ = 0;
   Version shares_from_ = UINT64_MAX;
+  std::size_t unpatched_shares_ = 0;  ///< Each keeps a version of its own.
   std::optional<Version> looked_at_;
+  std::size_t symbols_since_look_ = 0;
 };
 
 }  // namespace kestrel::core

@@ -209,26 +209,47 @@ void LocalCache::tidy(std::size_t bytes, std::size_t unwatched, Instant now) {
   policy_.tidy(bytes - std::min(bytes, others), now);
 }
 
+bool LocalCache::read_ahead(const Query& query, const KeyRange& range, GroupSet groups) {
+  // The memory is taken from other reads, so a read that may well be the only one gets little.
+  constexpr std::size_t kPiecesAfterFirst = 8;
+  constexpr std::size_t kPiecesInScan = 256;
+  const std::optional<live_code::Table>& table = live().table();
+  if (!table || (table->groups() & groups) == 0 || query.watch) return false;
+  const std::size_t pieces = query.piece || !query.after.empty() ? kPiecesInScan : kPiecesAfterFirst;
+  const std::size_t fitting = policy_.share() / table->packing().record_bytes();
+  tracked_.live().read_ahead(range, std::min(pieces * query.limit, fitting), pages_);
+  return true;
+}
+
 void LocalCache::hold_for_symbols() {
   policy_.hold_for_symbols(live().section(disks_.live_groups()), live().oldest());
 }
 
 void LocalCache::give_up_symbols(Saving saving, std::size_t bytes, Instant now) {
-  // Of the cache: what is evicted at once, since each eviction visits every strand, and what strands may take
-  // ahead of pages.
-  constexpr std::size_t kEvictedDivisor = 256;
-  constexpr std::size_t kStrandsDivisor = 4;
+  // Of the cache: what is evicted at once, and what strands may take ahead of pages and of snapshots.
+  constexpr std::size_t kEvictedDivisor = 512;
+  constexpr std::size_t kOverPagesDivisor = 4;
+  constexpr std::size_t kOverSnapshotsDivisor = 8;
   LiveTable& table = tracked_.live();
+  if (table.memory_bytes() == 0) return;
   const auto held = [&] { return table.memory_bytes() + policy_.memory_bytes(); };
   const std::size_t most = held() - std::min(held(), bytes);
-  while (held() > most && table.evict(policy_.share() / kEvictedDivisor)) {
+  const auto excess = [&] { return held() - std::min(held(), most); };
+  const auto shrink_strands = [&](std::size_t least) {
+    table.shrink_strands(std::max(table.strand_bytes() - std::min(table.strand_bytes(), excess()), least));
+  };
+  if (saving == Saving::kStrands) {
+    shrink_strands(policy_.share() / kOverSnapshotsDivisor);
+    policy_.give_up(saving, excess(), now);
+    return shrink_strands(0);
+  }
+  policy_.give_up(saving, bytes, now);
+  while (excess() > 0 && table.evict(policy_.share() / kEvictedDivisor)) {
     tracked_.catch_up();
     hold_for_symbols();
-    policy_.give_up(Saving::kSymbols, 0, now);
+    policy_.give_up(saving, 0, now);
   }
-  if (held() <= most) return;
-  table.shrink_strands(std::max(table.strand_bytes() - std::min(table.strand_bytes(), held() - most),
-                                saving == Saving::kSymbols ? policy_.share() / kStrandsDivisor : 0));
+  shrink_strands(policy_.share() / kOverPagesDivisor);
 }
 
 void LocalCache::give_up(Saving saving, std::size_t bytes, Instant now) {

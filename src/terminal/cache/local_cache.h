@@ -67,13 +67,17 @@ class LocalCache {
   /// Keeps these pages of keys while other pages can go, and follows any that airs with one of `needed`.
   void protect(std::set<PageNumber> pages, std::vector<std::string> needed);
 
+  /// Call as a read of a prefix begins. It has the live code collect what the next pieces will need,
+  /// and returns whether that has any of `groups`.
+  bool read_ahead(const Query& query, const KeyRange& range, GroupSet groups);
+
   /// Tracks an item that no key leads to, for a pinned read. Like an unwatched key's, it is not counted.
   const TrackedItem& hold_item(ItemPlace place) {
-    tracked_.live().set_reading_ahead(++keyless_items_ > 0);
+    ++keyless_items_;
     return tracked_.items().hold(place.id, only(place.group));
   }
   void release_item(ItemPlace place) {
-    tracked_.live().set_reading_ahead(--keyless_items_ > 0);
+    --keyless_items_;
     tracked_.items().release(place.id);
   }
 

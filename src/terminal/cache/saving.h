@@ -23,7 +23,8 @@ enum class Saving : std::uint8_t {
   kSymbols,
   /// Pages of the groups after the first. Of every kind of page, those that air soonest go first.
   kOtherPages,
-  /// The rest of what reads have taken from symbols. They then wait for their records' own rows.
+  /// The reports of a long snapshot, and the rest of what reads have taken from symbols. They then wait for
+  /// their records' own rows.
   kStrands,
   kFirstGroupPages,
   /// The oldest reports of a long first ring. Few of them touch the keys, so most pages of keys survive.

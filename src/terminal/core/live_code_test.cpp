@@ -1,5 +1,4 @@
 // A market of noise that is far beyond the cache, and airs in the live code.
-#include "expected_failure.h"
 #include "terminal/core/test_rig.h"
 
 namespace kestrel::terminal_testing {
@@ -7,11 +6,6 @@ namespace {
 
 GroupSet live_groups_of(const Rig& rig) {
   return wire::BeaconFrame{.disks = rig.broadcaster.status().disks}.live_groups();
-}
-
-void use_live_code(Rig& rig, broadcast::LiveCodeUse use) {
-  rig.broadcaster.change_settings(
-      {.rate_bits_per_second = 4'000'000, .terminal_cache_bytes = 2'000'000, .live_code = use});
 }
 
 class LiveCode : public testing::Test {
@@ -110,6 +104,32 @@ TEST_F(LiveCode, ARecordThatOnceSpilledIsReadFromACacheThatHoldsManyTurns) {
   EXPECT_TRUE(rig.read({.keys = {key}}, from_seconds(planned_wait() * 2))) << rig.pending.reason;
 }
 
+TEST_F(LiveCode, RecordsThatHaveJustSpilledDoNotWaitForTheirRows) {
+  const core::Query query = portfolio();
+  std::vector<Command> commands;
+  for (const std::string& key : query.keys) commands.push_back(set_name(key, noise(rig.random, kBytes + 1)));
+  rig.commit_now(commands);
+  rig.power_on();
+  EXPECT_LT(wait_for(query), planned_wait());
+}
+
+TEST_F(LiveCode, AReadEndsInACacheFarBelowThePlan) {
+  rig.settings.cache_bytes = 300'000;
+  rig.loss = 0.01;
+  rig.power_on();
+  const core::Query query{.keys = rig.some_keys(340, kRecords)};
+  for (std::size_t place = 0; place < 15; ++place)
+    rig.commit_now({set_name(query.keys[place], noise(rig.random, 1 + 350 * place))});
+  EXPECT_TRUE(rig.read(query, 120s)) << rig.pending.reason;
+}
+
+TEST_F(LiveCode, ASnapshotsReportsDoNotTakeWhatAReadHasCollected) {
+  updates = 150;
+  rig.run(20s);
+  ASSERT_TRUE(rig.read({.keys = {numbered_key(1)}, .fields = {{"bid"}}, .pin = rig.pin()}, 5s));
+  EXPECT_LT(wait_for({.keys = rig.some_keys(25, kRecords)}), planned_wait() * 1.15);
+}
+
 TEST_F(LiveCode, OtherRecordsChangesThatAreNoMasksCostOnlyAFewSymbols) {
   const double wait = wait_for(portfolio(), [&] {
     std::vector<Command> commands;
@@ -154,6 +174,21 @@ TEST_F(LiveCode, TheNextPiecesOfASnapshotsScanAreSolvedBesideTheFirst) {
   EXPECT_LT(seconds(rig.now - start), planned_wait() * 1.6);
 }
 
+TEST_F(LiveCode, TwoPrefixesThatArePagedThroughTogetherWaitOnlyOnce) {
+  const Instant start = rig.now;
+  const auto page_of_prefix = [](std::size_t first, std::size_t page) {
+    return core::Query{
+        .prefix = numbered_key(first).substr(0, 6), .limit = 100, .after = numbered_key(first + 100 * page)};
+  };
+  const core::ReadId other = rig.terminal->open(page_of_prefix(31'000, 0));
+  for (std::size_t page = 0; page < 10; ++page) {
+    for (const std::size_t first : {2000, 31'000})
+      ASSERT_TRUE(rig.read(page_of_prefix(first, page), 60s)) << rig.pending.reason;
+  }
+  rig.terminal->close(other);
+  EXPECT_LT(seconds(rig.now - start), planned_wait() * 1.3);
+}
+
 TEST_F(LiveCode, AKeptPrefixIsAnsweredAtOnceForManyTurns) {
   rig.settings.keep = {"K00001"};
   rig.power_on();
@@ -178,7 +213,9 @@ TEST_F(LiveCode, SmallerPacketsBringANewTable) {
 class LiveCodeScan : public testing::Test {
  protected:
   LiveCodeScan() {
-    use_live_code(rig, broadcast::LiveCodeUse::kAlways);
+    rig.broadcaster.change_settings({.rate_bits_per_second = 4'000'000,
+                                     .terminal_cache_bytes = 2'000'000,
+                                     .live_code = broadcast::LiveCodeUse::kAlways});
     rig.run(5s);
     rig.traffic = [this] { return std::vector{spill(rig.random() % 250)}; };
     std::vector<Command> commands;
@@ -204,8 +241,6 @@ class LiveCodeScan : public testing::Test {
   Rig rig{noisy_store(250'000, 18), 2'000'000};
 };
 
-TEST_F(LiveCodeScan, OfAThirdOfTheCacheEnds) { EXPECT_TRUE(scans(40'000)) << rig.pending.reason; }
-
 TEST_F(LiveCodeScan, OfMoreEndsInACacheThatHoldsATurn) {
   rig.settings.cache_bytes = 60'000'000;
   rig.power_on();
@@ -221,13 +256,10 @@ TEST_F(LiveCodeScan, KeepsNoSpilledRecordAcrossAnAbandonedGap) {
       << rig.pending.reason;
 }
 
-TEST_F(LiveCodeScan, OfAsMuchAsTheCacheEnds) {
-  expect_failure("two cycles", [&] { EXPECT_TRUE(scans(110'000)) << rig.pending.reason; });
-}
+TEST_F(LiveCodeScan, OfAsMuchAsTheCacheEnds) { EXPECT_TRUE(scans(110'000)) << rig.pending.reason; }
 
 TEST(LiveCodeChoice, TakesNoiseFarBeyondTheCacheUntilItsChangesAreNoLongerMasks) {
   Rig rig(noisy_store(250'000, 18), 2'000'000);
-  use_live_code(rig, broadcast::LiveCodeUse::kByData);
   std::vector<Command> odd;
   for (std::string& key : rig.some_keys(100, 250'000))
     odd.push_back(set_name(std::move(key), noise(rig.random, 60)));
@@ -252,7 +284,6 @@ TEST(LiveCodeChoice, LeavesAsPagesWhatIsNearTheCacheOrCompressesOrIsTooWideToSol
     builder.add({numbered_key(number), 1, Value(), noise(near.random, 8 + near.random() % 11)});
   Rig uneven(builder.finish(), 2'000'000);
   for (Rig* rig : {&near, &wide, &uneven}) {
-    use_live_code(*rig, broadcast::LiveCodeUse::kByData);
     rig->run(15s);
     EXPECT_EQ(live_groups_of(*rig), 0U);
   }
