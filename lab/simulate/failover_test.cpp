@@ -53,6 +53,11 @@ class Cluster {
   Troubles& sender() { return exchange.senders_troubles(); }
   Duration between(Duration least, Duration most) { return least + dice.up_to(most - least); }
   void heal() { servers.heal(); }
+  std::string noise(std::size_t bytes) {
+    std::string note(bytes, ' ');
+    for (char& letter : note) letter = static_cast<char>('!' + dice.below(90));
+    return note;
+  }
 
   Dice dice;
   Time now{};
@@ -67,27 +72,29 @@ class Cluster {
  private:
   Batch next_batch() {
     std::vector<Command> commands{{.key = "A", .fields = {{1, now / 1ms}}}};
-    std::string note(note_bytes, ' ');
-    for (char& letter : note) letter = static_cast<char>('!' + dice.below(90));
-    if (note_bytes > 0) commands.front().fields.emplace_back(2, std::move(note));
+    if (note_bytes > 0) commands.front().fields.emplace_back(2, noise(note_bytes));
     commands.resize(1 + reads_in_batch, {Command::Kind::kRead, "A"});
     return {.commands = commands};
   }
 };
 
-/// Runs `story` on settled clusters of three and five. With even seeds the broadcaster also leads the log.
+/// Runs `story` on a settled cluster: of three below `seeds`, and otherwise of five. With even seeds the
+/// broadcaster also leads the log.
 template <typename Story>
-void for_seeds(std::uint64_t seeds, ClusterSettings settings, const Story& story) {
-  for (std::uint64_t seed = 0; seed < 2 * seeds; ++seed) {
-    SCOPED_TRACE("seed " + std::to_string(seed));
-    settings.servers = seed < seeds ? 3 : 5;
-    settings.checkpoint_interval = 5s;
-    Cluster cluster(settings, seed);
-    cluster.run(cluster.between(4s, 5s));
-    ASSERT_EQ(cluster.epoch(), 1);
-    cluster.log.move_leader(cluster.broadcaster() + seed % 2);
-    ASSERT_NO_THROW(story(cluster));
-  }
+void for_seed(std::uint64_t seed, std::uint64_t seeds, ClusterSettings settings, const Story& story) {
+  SCOPED_TRACE("seed " + std::to_string(seed));
+  settings.servers = seed < seeds ? 3 : 5;
+  settings.checkpoint_interval = 5s;
+  Cluster cluster(settings, seed);
+  cluster.run(cluster.between(4s, 5s));
+  ASSERT_EQ(cluster.epoch(), 1);
+  cluster.log.move_leader(cluster.broadcaster() + seed % 2);
+  ASSERT_NO_THROW(story(cluster));
+}
+
+template <typename Story>
+void for_seeds(std::uint64_t seeds, const ClusterSettings& settings, const Story& story) {
+  for (std::uint64_t seed = 0; seed < 2 * seeds; ++seed) for_seed(seed, seeds, settings, story);
 }
 
 void expect_steady(Cluster& cluster, Duration longest_wait) {
@@ -118,19 +125,22 @@ TEST(FailoverSimulation, ALostBroadcasterIsReplacedWithinASecond) {
   });
 }
 
-TEST(FailoverSimulation, ABroadcasterWithASlowDiskIsReplacedWithinThreeSeconds) {
-  for (const Duration commit_time : {60ms, 120ms, 200ms, 280ms, 360ms, 480ms, 700ms, 3000ms}) {
-    SCOPED_TRACE(seconds(commit_time));
-    for_seeds(2, {}, [&](Cluster& cluster) {
-      const std::size_t sick = cluster.broadcaster();
-      // A leader that is this slow misses its heartbeats, and is voted out.
-      if (commit_time > 400ms) cluster.log.move_leader(sick + 1);
-      cluster.machines[sick].disk = commit_time;
-      EXPECT_LT(cluster.run_until_replaced() + kLinkDelay, 3s);
-      EXPECT_NE(cluster.broadcaster(), sick);
-      expect_steady(cluster, 100ms);
-    });
-  }
+class BroadcasterWithASlowDisk : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Milliseconds, BroadcasterWithASlowDisk,
+                         testing::Values(60, 120, 200, 280, 360, 480, 700, 3000),
+                         testing::PrintToStringParamName());
+
+TEST_P(BroadcasterWithASlowDisk, IsReplacedWithinThreeSeconds) {
+  const Duration commit_time = GetParam() * 1ms;
+  for_seeds(2, {}, [&](Cluster& cluster) {
+    const std::size_t sick = cluster.broadcaster();
+    // A leader that is this slow misses its heartbeats, and is voted out.
+    if (commit_time > 400ms) cluster.log.move_leader(sick + 1);
+    cluster.machines[sick].disk = commit_time;
+    EXPECT_LT(cluster.run_until_replaced() + kLinkDelay, 3s);
+    EXPECT_NE(cluster.broadcaster(), sick);
+    expect_steady(cluster, 100ms);
+  });
 }
 
 TEST(FailoverSimulation, ACommitThatIsAnsweredAfterATakeoverLetsNothingBeSent) {
@@ -205,6 +215,50 @@ TEST(FailoverSimulation, ABroadcasterWhoseUplinkLosesAFifthIsReplaced) {
   cluster.sender().uplink_loss = 0.2;
   cluster.run(5s);
   EXPECT_EQ(cluster.epoch(), 2);
+}
+
+// A congested uplink delays what it does not drop, so nearby monitors seem distant.
+TEST(FailoverSimulation, TheAirLeavesALongQueueThatLetsProbesThrough) {
+  for (const bool may_probe : {true, false}) {
+    for_seeds(1, {.may_probe = may_probe}, [&](Cluster& cluster) {
+      cluster.sender().queue_delay = 200ms;
+      cluster.run(1s);
+      cluster.sender().queue_delay = 400ms;
+      cluster.run(3s);
+      ASSERT_EQ(cluster.epoch(), 1);
+      cluster.sender().queue_loss = 0.25;
+      EXPECT_LT(cluster.run_until_replaced(), 3s) << may_probe;
+      cluster.run(2s);
+      expect_steady(cluster, 100ms);
+      EXPECT_EQ(cluster.epoch(), 2);
+    });
+  }
+}
+
+/// Commits a report that takes 1.3 s of a slow link, while the broadcaster's uplink loses that share of all
+/// but its probes, for `spell` in every two seconds. The exchange throws if it is not on air within 10 s.
+void air_a_large_report(bool may_probe, double loss, Duration spell) {
+  Cluster cluster({.monitor_delay = kLinkDelay, .may_probe = may_probe}, 0,
+                  {.rate_bits_per_second = 400'000, .repair_share = 0.03});
+  cluster.run(cluster.between(6s, 8s));
+  Batch large;
+  for (int record = 0; record < 36; ++record)
+    large.commands.push_back({.key = fmt::format("L{}", record), .fields = {{2, cluster.noise(1800)}}});
+  cluster.exchange.publishing().publish(std::move(large), cluster.now);
+  const auto took = cluster.run_until(11s, [&, &uplink = cluster.sender()] {
+    uplink.queue_loss = cluster.now % 2s < spell ? loss : 0;
+    return !cluster.exchange.chronicle().row("L0", cluster.exchange.aired()).empty();
+  });
+  EXPECT_LT(took, 11s);
+  cluster.run(5s);
+  EXPECT_LE(cluster.epoch(), 2) << "the air left a sound uplink";
+}
+
+TEST(FailoverSimulation, ALargeReportLeavesASlowAndLossyUplinkInTime) {
+  for (const bool may_probe : {true, false}) {
+    for (const auto& [loss, spell] : {std::pair{0.15, 2000ms}, {0.4, 2000ms}, {0.8, 2000ms}, {1, 300ms}})
+      EXPECT_NO_THROW(air_a_large_report(may_probe, loss, spell)) << may_probe << ", " << loss;
+  }
 }
 
 TEST(FailoverSimulation, LossThatEveryUplinkSharesMovesNothing) {
@@ -391,9 +445,12 @@ void make_random_fault(Cluster& cluster) {
   faults[cluster.dice.below(faults.size())]();
 }
 
-TEST(FailoverSimulation, IsSafeUnderOverlappingFaultsAndThenMakesProgress) {
+class OverlappingFaults : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, OverlappingFaults, testing::Range(0, 20));
+
+TEST_P(OverlappingFaults, LeaveTheFeedSafeAndItThenMakesProgress) {
   for (const ClusterSettings& settings : {ClusterSettings(), kDownlink}) {
-    for_seeds(10, settings, [](Cluster& cluster) {
+    for_seed(GetParam(), 10, settings, [](Cluster& cluster) {
       for (int fault = 0; fault < 40; ++fault) {
         make_random_fault(cluster);
         cluster.run(cluster.between(10ms, 2500ms));

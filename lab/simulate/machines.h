@@ -20,8 +20,10 @@ struct Troubles {
   Time monitor_starved_until{};  ///< Its monitor's thread gets no turn.
   std::array<Time, kMostServers> unheard_by_until{};  ///< What it sends to that machine is lost.
   double uplink_loss = 0;                             ///< Of its packets, for every listener.
-  Duration disk = 2ms;                                ///< What it adds to a commit.
-  Duration work{};                                    ///< To apply an entry.
+  double queue_loss = 0;                              ///< The same, but probes slip through.
+  Duration queue_delay{};  ///< Before the monitors hear the air, while it is the broadcaster.
+  Duration disk = 2ms;     ///< What it adds to a commit.
+  Duration work{};         ///< To apply an entry.
   Duration wall_error{};
   ChannelSet cut_channels;  ///< What it sends on these reaches nobody.
 

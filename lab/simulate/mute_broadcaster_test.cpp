@@ -110,7 +110,8 @@ Duration handover_amid_large_reports(Duration before_cut) {
                   .record_bytes = 1900,
                   .updates_per_batch = 20,
                   .bits_per_second = 1'000'000,
-                  .cache_bytes = 8'000'000});
+                  .cache_bytes = 8'000'000,
+                  .may_probe = false});
   feed.run(before_cut);
   feed.exchange.senders_troubles().cut_from_air_until = kForEver;
   const Time cut = feed.now;
@@ -119,11 +120,16 @@ Duration handover_amid_large_reports(Duration before_cut) {
   return feed.now - cut;
 }
 
-// One handover takes 2.6 to 3.5 s, by where in a report the cut falls.
+// Probes would move the air first. Without them, one handover takes 2.6 to 3.9 s, by where in a report the
+// cut falls.
 TEST(MuteBroadcaster, LargeReportsThatWereHeardLongAgoDoNotPutOffItsHandover) {
   constexpr int kCuts = 8;
   Duration all{};
-  for (int cut = 0; cut < kCuts; ++cut) all += handover_amid_large_reports(20s + cut * 130ms);
+  for (int cut = 0; cut < kCuts; ++cut) {
+    const Duration took = handover_amid_large_reports(20s + cut * 130ms);
+    EXPECT_LT(seconds(took), 4) << cut;
+    all += took;
+  }
   EXPECT_LT(seconds(all) / kCuts, 3.2);
 }
 

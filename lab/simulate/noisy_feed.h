@@ -16,6 +16,7 @@ struct FeedSizes {
   std::size_t cache_bytes = kLeastCacheBytes;
   std::size_t planned_cache_bytes = cache_bytes;
   Duration monitor_delay{};
+  bool may_probe = true;
 };
 
 /// Records that cannot be compressed, and an audited terminal.
@@ -64,7 +65,7 @@ class NoisyFeed {
        .groups = {{kKeyField}, {1}}},
       rows(),
       [this](const Chronicle&) { return next_batch(); },
-      {.monitor_delay = sizes.monitor_delay}};
+      {.monitor_delay = sizes.monitor_delay, .may_probe = sizes.may_probe}};
   SimulatedTerminal desk{dice.fork(), exchange.truth(), desk_settings(sizes.cache_bytes, {}), {}, {}};
 
  private:

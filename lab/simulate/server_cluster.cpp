@@ -21,6 +21,7 @@ ServerCluster::ServerCluster(Dice dice, const ClusterSettings& settings, const b
                                 .root_key = wire::public_key_of(kRootSeed),
                                 .checkpoint_interval = settings.checkpoint_interval,
                                 .air = {.settings = air}};
+  if (!settings.may_probe) config.air.uplink = settings::Uplink::kSilent;
   for (std::size_t index = 0; index < settings.servers; ++index)
     config.servers.push_back({server_name(index)});
   for (std::size_t index = 0; index < settings.servers; ++index) {
@@ -70,7 +71,8 @@ void ServerCluster::send(std::size_t sender, std::vector<Bytes> datagrams, Time 
           {now + settings_.monitor_delay, sender, std::make_shared<Bytes>(std::move(datagram))});
     } else if (now < troubles.paused_until) {
       held_.emplace(troubles.paused_until, std::move(datagram));
-    } else if (!dice_.chance(troubles.uplink_loss)) {
+    } else if (!dice_.chance(
+                   std::max(troubles.uplink_loss, wire::read_probe(datagram) ? 0 : troubles.queue_loss))) {
       air.push_back(std::move(datagram));
     }
   }
@@ -84,8 +86,9 @@ std::vector<Bytes> ServerCluster::release_held(Time now) {
 }
 
 void ServerCluster::listen(const std::vector<Bytes>& air, Time now) {
+  const Time arrival = now + settings_.monitor_delay + machines[broadcaster()].queue_delay;
   for (const Bytes& datagram : air)
-    to_monitors_.push_back({now + settings_.monitor_delay, std::nullopt, std::make_shared<Bytes>(datagram)});
+    to_monitors_.push_back({arrival, std::nullopt, std::make_shared<Bytes>(datagram)});
   const double loss = now < storm_until_ ? storm_loss_ : settings_.monitor_loss;
   for (; !to_monitors_.empty() && to_monitors_.front().arrival <= now; to_monitors_.pop_front()) {
     const InFlight& packet = to_monitors_.front();
@@ -105,8 +108,8 @@ std::size_t ServerCluster::troubled_servers(Time now) const {
     const Troubles& troubles = machines[index];
     if (!log.serves(index) ||
         now < std::max(troubles.cut_from_air_until, std::ranges::max(troubles.unheard_by_until)) ||
-        troubles.uplink_loss > 0 || !troubles.cut_channels.empty() || troubles.disk > Troubles().disk ||
-        troubles.work > 1ms)
+        troubles.uplink_loss > 0 || troubles.queue_loss > 0 || !troubles.cut_channels.empty() ||
+        troubles.disk > Troubles().disk || troubles.work > 1ms)
       ++count;
   }
   return count;

@@ -10,6 +10,7 @@ struct ClusterSettings {
   Duration checkpoint_interval = 12s;
   Duration monitor_delay{};  ///< The servers are not told of it.
   double monitor_loss = 0;   ///< At each, in clear weather.
+  bool may_probe = true;
 };
 
 /// Its steps throw Violation if two servers send at once, or the log is trimmed past a majority's

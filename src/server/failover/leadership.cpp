@@ -130,8 +130,8 @@ std::string Leadership::judge_channels(const Observation& seen, Instant now, Eff
     const LinkHealth::Verdict verdict = links_[channel].judge(
         std::max(seen.report_interval, seen.slowest_interval), now, unwatched_for(seen));
     if (verdict == kReplay) effects.send_after[channel] = seen.watermarks[channel].heard;
-    if (verdict < kUnheard) continue;
-    waiting.add(channel);
+    if (verdict < kLastTry) continue;
+    if (verdict != kLastTry) waiting.add(channel);
     if (verdict == kStuck && uplinks_.air_is_lossy()) continue;
     unheard.add(channel);
     worth_a_try = worth_a_try || links_[channel].fruitless_epochs() + 1 < settings_.servers.size();

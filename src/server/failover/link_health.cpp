@@ -23,11 +23,15 @@ constexpr int kAirForEachByte = 3;
 /// Replays may bring no further report for this long before the sender is blamed. Twice as long still leaves
 /// a successor time before the report's deadline.
 constexpr Duration kMendingPatience = 2s;
+/// The replays of a report that takes longer than this outlast that patience by too much.
+constexpr Duration kLargeAirTime = 300ms;
+/// From a verdict until the successor sends, if its probes are still to be heard.
+constexpr Duration kTimeToHandOver = 1s;
 
 }  // namespace
 
 void LinkHealth::committed(const Report& report, bool fresh, Instant now) {
-  reports_.push_back({report, now, fresh});
+  reports_.push_back({report, now, fresh, epochs_});
   if (reports_.size() > kMostReports) reports_.pop_front();
 }
 
@@ -59,7 +63,10 @@ void LinkHealth::measure_delay(Duration delay, Instant now) {
   delay_ = std::min(*lower_quartile, std::max(link_delay_, kMostDelay));
 }
 
-void LinkHealth::epoch_began() { ++fruitless_epochs_; }
+void LinkHealth::epoch_began() {
+  ++epochs_;
+  ++fruitless_epochs_;
+}
 
 void LinkHealth::slowed(double factor) {
   for (Kept& report : reports_) report.air_time = from_seconds(seconds(report.air_time) * factor);
@@ -75,10 +82,10 @@ LinkHealth::Verdict LinkHealth::judge(Duration report_interval, Instant now, Dur
   if (overdue(newest_, sending_from_, news_, now - unwatched) > backed_off(patience))
     return Verdict::kUnheard;
 
+  if (newest_ <= heard_ + 1) return Verdict::kCarryOn;
   const Instant sent = std::max(sending_from_, replayed_at_);
-  const bool missed =
-      newest_ > heard_ + 1 && overdue(heard_ + 1, sent, progress_, now) > kReplayWait + 2 * report_interval;
-  if (!missed) return Verdict::kCarryOn;
+  const bool missed = overdue(heard_ + 1, sent, progress_, now) > kReplayWait + 2 * report_interval;
+  if (!missed) return is_last_try(now) ? Verdict::kLastTry : Verdict::kCarryOn;
   // Distant monitors lose more to their own weather than to any sender.
   const Duration stuck_for = std::min(now - mending_since_.value_or(now), unheard_for(now));
   if (stuck_for > backed_off(kMendingPatience * (distant() ? 2 : 1))) return Verdict::kStuck;
@@ -87,6 +94,14 @@ LinkHealth::Verdict LinkHealth::judge(Duration report_interval, Instant now, Dur
   if (!mending_since_) mending_since_ = now;
   replayed_at_ = now;
   return Verdict::kReplay;
+}
+
+bool LinkHealth::is_last_try(Instant now) const {
+  const auto oldest = std::ranges::upper_bound(reports_, heard_, {}, &Report::version);
+  if (oldest == reports_.end() || oldest->air_time <= kLargeAirTime || oldest->epochs != epochs_)
+    return false;
+  const Duration left = oldest->committed + kOnAirDeadline - now;
+  return left > oldest->air_time && left <= kTimeToHandOver + 2 * oldest->air_time;
 }
 
 Duration LinkHealth::unheard_for(Instant now) const { return overdue(heard_ + 1, {}, progress_, now); }

@@ -20,6 +20,7 @@ class LinkHealth {
   enum class Verdict : std::uint8_t {
     kCarryOn,
     kReplay,   ///< The monitors hear this sender, but have missed a report.
+    kLastTry,  ///< A large report has time for one more airing, which is better left to another server.
     kUnheard,  ///< They hear nothing new.
     kStuck,    ///< Replays have not brought a report.
   };
@@ -37,8 +38,9 @@ class LinkHealth {
   /// This server has begun to send, or has resumed after falling silent.
   void sending_from(Instant now);
 
-  /// For the broadcaster, which must then replay, hand over or call sending_from().
-  /// `unwatched` is for how long no monitor is known to have looked at the air, which is no silence.
+  /// For the broadcaster, which must then replay, hand over or call sending_from(). It may pass over
+  /// kLastTry. `unwatched` is for how long no monitor is known to have looked at the air, which is no
+  /// silence.
   Verdict judge(Duration report_interval, Instant now, Duration unwatched = {});
   /// How many broadcasters have taken over since it was last heard.
   [[nodiscard]] unsigned fruitless_epochs() const { return fruitless_epochs_; }
@@ -55,12 +57,15 @@ class LinkHealth {
   struct Kept : Report {
     Instant committed;
     bool fresh = false;
+    unsigned epochs = 0;  ///< That had begun by then.
   };
   static constexpr std::size_t kMostReports = 2 * kReplayableVersions;
 
   void measure_delay(Duration delay, Instant now);
   /// By how much the reports up to `last` are late, if none left before `sent` and `news` was the last sign.
   [[nodiscard]] Duration overdue(Version last, Instant sent, Instant news, Instant now) const;
+  /// Whether the oldest unheard report is large, has had no other sender, and is near its deadline.
+  [[nodiscard]] bool is_last_try(Instant now) const;
   /// Whether the monitors listen to a downlink, which fades, and not beside the servers. It is assumed at
   /// first.
   [[nodiscard]] bool distant() const;
@@ -77,6 +82,7 @@ class LinkHealth {
   Instant sending_from_;
   Instant replayed_at_;
   std::optional<Instant> mending_since_;  ///< The first replay since the monitors last had no hole.
+  unsigned epochs_ = 0;
   unsigned fruitless_epochs_ = 0;
 };
 

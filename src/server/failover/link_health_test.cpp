@@ -121,17 +121,22 @@ TEST_F(LinkHealthTest, AHoleIsReplayedUntilThatProvesUseless) {
   wait_for(Verdict::kStuck, true);
 }
 
-TEST_F(LinkHealthTest, ALargeReportThatReplaysDoNotBringIsLeftToAnotherServer) {
-  hear_for_a_while(275ms);
-  link.heard({heard = version, 0}, version, now);
-  link.committed({.version = ++version, .air_time = 1300ms}, true, now);
-  const Instant missed = now;
-  while (commit() != Verdict::kStuck) {
-    ASSERT_LT(now - missed, 10s);
-    link.heard({heard, 0}, version, now);
+TEST_F(LinkHealthTest, ALargeReportThatReplaysDoNotBringIsLeftToAnotherServerInTime) {
+  for (const Duration air_time : {250ms, 350ms, 500ms, 700ms, 900ms, 1300ms, 2000ms}) {
+    SCOPED_TRACE(seconds(air_time));
+    hear_for_a_while(275ms);
+    link.heard({heard = version, 0}, version, now);
+    link.committed({.version = ++version, .air_time = air_time}, true, now);
+    const Instant missed = now;
+    while (commit() <= Verdict::kReplay) {
+      ASSERT_LT(seconds(now - missed + 1s + air_time * 4 / 3), seconds(kOnAirDeadline))
+          << "a successor would be late";
+      link.heard({heard, 0}, version, now);
+    }
+    link.epoch_began();
+    link.sending_from(now);
+    wait_for(Verdict::kReplay, true);
   }
-  link.sending_from(now);
-  wait_for(Verdict::kReplay, true);
 }
 
 TEST_F(LinkHealthTest, ASmallReportThatReplaysDoNotBringIsLeftToAnotherServerInTime) {

@@ -10,6 +10,8 @@ using namespace std::chrono_literals;
 constexpr Duration kUplinkTrial = 3s;
 constexpr Duration kFirstUplinkProbation = 20s;
 constexpr Duration kLongestUplinkProbation = 30min;
+/// Loss that comes after this long without any has another cause, so every uplink gets a new trial.
+constexpr Duration kForgivingCalm = 1min;
 /// By the end of such a run, a monitor that has only just begun to hear again has said that it hears the air.
 constexpr Duration kConvincingRun = 3 * sequencer::kHeartbeatInterval;
 /// With no probes to compare, a loss must last this long.
@@ -65,6 +67,8 @@ void UplinkChoice::review(const Observation& seen, const std::string& broadcaste
   const bool lossy = air_loss(seen, broadcaster) >= kNotableLoss;
   lossy_since_ = lossy ? std::optional(lossy_since_.value_or(now)) : std::nullopt;
   if (trial_end_ && now >= *trial_end_) end_trial(now);
+  if (lossy) last_loss_ = now;
+  if (now - last_loss_ >= kForgivingCalm) probations_.clear();
 }
 
 void UplinkChoice::end_trial(Instant now) {

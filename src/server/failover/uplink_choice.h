@@ -34,6 +34,7 @@ class UplinkChoice {
 
   std::string broadcaster_;
   std::optional<Instant> lossy_since_;
+  Instant last_loss_;
   /// Probes may pass where the air does not. So one that takes over a lossy air is on trial.
   std::optional<Instant> trial_end_;
   std::map<std::string, Probation> probations_;

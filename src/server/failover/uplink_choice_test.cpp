@@ -30,6 +30,12 @@ class Uplinks : public testing::Test {
     }
     return handovers;
   }
+  void expect_ever_fewer_handovers() {
+    EXPECT_EQ(handovers_in(15s), 3) << "the third server's uplink may be the only good one";
+    EXPECT_LE(handovers_in(75s), 6);
+    EXPECT_LE(handovers_in(30min), 12);
+    EXPECT_LE(handovers_in(30min), 4);
+  }
 
   Instant now{1h};
   Observation seen{.self = {.name = "a", .survey = {.id = 1}},
@@ -40,14 +46,21 @@ class Uplinks : public testing::Test {
 
 TEST_F(Uplinks, HandoversThatDoNotHelpGrowRare) {
   hear(300, true);
-  EXPECT_EQ(handovers_in(15s), 3) << "the third server's uplink may be the only good one";
-  handovers_in(30min);
-  EXPECT_LE(handovers_in(30min), 4);
+  expect_ever_fewer_handovers();
+}
+
+TEST_F(Uplinks, SoDoThoseAmongUplinksThatMayNotProbe) {
+  hear(300, false);
+  for (ServerView* server : {&seen.self, &seen.peers.front(), &seen.peers.back()})
+    server->survey.may_probe = false;
+  expect_ever_fewer_handovers();
 }
 
 TEST_F(Uplinks, LossThatReturnsAfterACalmIsActedOnAtOnce) {
   hear(300, false);
   EXPECT_EQ(handovers_in(20min), 0);
+  hear(300, true);
+  handovers_in(20min);
   hear(10, true);
   EXPECT_EQ(handovers_in(1min), 0);
   hear(300, true);

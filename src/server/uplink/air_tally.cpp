@@ -35,11 +35,12 @@ bool AirTally::count(std::uint32_t flow, std::uint32_t number, Instant arrival) 
   return goes_on;
 }
 
-PacketCount AirTally::since(Instant from) const { return lately(from, 0); }
+PacketCount AirTally::since(Instant from) const { return lately(from, 0, from); }
 
-PacketCount AirTally::lately(Instant from, double least) const {
+PacketCount AirTally::lately(Instant from, double least, Instant earliest) const {
   PacketCount sum;
-  for (auto each = buckets_.rbegin(); each != buckets_.rend() && (each->start >= from || sum.sent < least);
+  for (auto each = buckets_.rbegin();
+       each != buckets_.rend() && each->start >= earliest && (each->start >= from || sum.sent < least);
        ++each) {
     sum.heard += each->count.heard;
     sum.sent += each->count.sent;

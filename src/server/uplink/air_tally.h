@@ -24,8 +24,8 @@ class AirTally {
   /// What followed the packets that came since `from`. So a fade before then never counts, however late a
   /// flow's next packet shows it.
   [[nodiscard]] PacketCount since(Instant from) const;
-  /// The same, but reaching further back if it takes that to find `least` sent.
-  [[nodiscard]] PacketCount lately(Instant from, double least) const;
+  /// The same, but reaching further back if it takes that to find `least` sent, as far as `earliest`.
+  [[nodiscard]] PacketCount lately(Instant from, double least, Instant earliest) const;
 
  private:
   static constexpr std::int32_t kMostOvertaken = 256;

@@ -51,6 +51,7 @@ void Surveyor::receive(ByteView datagram, Instant arrival) {
   const auto [flow, sender, number] = packet->id;
   const std::uint32_t whole_flow = (std::uint32_t{packet->channel} << 16U) | (std::uint32_t{sender} << 8U) |
                                    static_cast<std::uint32_t>(flow);
+  if (std::exchange(sender_, sender) != sender) sender_since_ = arrival;
   if (!air_.count(whole_flow, number, arrival)) comparable_from_ = arrival;
 }
 
@@ -107,8 +108,10 @@ void Surveyor::advance(ProbePace pace, std::uint64_t dropped_here, Instant now) 
   next_survey_ = now + kBetweenSurveys;
   failover::Survey survey{.silence = now - std::max(last_air_, *started_),
                           .complete = now - *started_ > kOverdueProbes * pace.idle};
-  const PacketCount air = air_.lately(now - kAirLossSpan, kPacketsForAirLoss);
-  if (air.sent > 0 && survey.silence < 1s) survey.air_loss = loss_in(air);
+  // On a slow link so many packets take seconds. A new sender is not blamed for those before it.
+  const PacketCount air = air_.lately(now - kAirLossSpan, kPacketsForAirLoss, sender_since_);
+  const double unsent = std::max(kPacketsForAirLoss - air.sent, 0.0);
+  if (sender_ && survey.silence < 1s) survey.air_loss = loss_in({air.heard + unsent, air.sent + unsent});
   for (const auto& [id, uplink] : uplinks_) survey.uplinks.push_back(judge(uplink, pace, now));
   const std::scoped_lock lock(mutex_);
   survey_ = std::move(survey);

@@ -36,6 +36,8 @@ class Surveyor {
   [[nodiscard]] failover::HeardUplink judge(const Uplink& uplink, ProbePace pace, Instant now) const;
 
   AirTally air_;
+  std::optional<std::uint8_t> sender_;  ///< The tag on the latest packet of the air.
+  Instant sender_since_;
   Instant last_air_;
   Instant comparable_from_;  ///< Since then, the air has had one sender and this machine has dropped nothing.
   std::uint64_t dropped_here_ = 0;
