@@ -1,1 +1,1 @@
-kestrel_part(simulate LINKS kestrel_check kestrel_generate kestrel_engine kestrel_core TEST_SHARDS 8)
+kestrel_part(simulate LINKS kestrel_check kestrel_generate kestrel_engine kestrel_core TEST_SHARDS 32)

@@ -1,1 +1,1 @@
-kestrel_part(core LINKS kestrel_reception kestrel_reads TEST_LINKS kestrel_broadcast TEST_SHARDS 16)
+kestrel_part(core LINKS kestrel_reception kestrel_reads TEST_LINKS kestrel_broadcast TEST_SHARDS 48)
