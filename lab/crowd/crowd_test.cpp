@@ -20,7 +20,8 @@ TEST_P(Crowd, AgreesWithFullTerminalsThroughShortAndLongFades) {
       .terminals = 40,
       .terminal_cache_bytes = simulate::Story::kCacheBytes,
       .loss = {{.loss_good = 0.01}},
-      .fades = {{12s, 700ms, 0, 0.25}, {12s, 5s, 0.25, 0.25}, {12s, 25s, 0.5, 0.25}}};
+      .fades = {
+          {12s, 700ms, 0, 0.25}, {12s, 5s, 0.25, 0.25}, {12s, 25s, 0.5, 0.25}, {20s, 400ms, 0.75, 0.25}}};
   const auto figures = run_crowd(air, {.link = link,
                                        .portfolios = {story.query.keys},
                                        .warm_up = 10s,
@@ -32,7 +33,7 @@ TEST_P(Crowd, AgreesWithFullTerminalsThroughShortAndLongFades) {
 
   EXPECT_EQ(figures["unnoticed"], 0);
   EXPECT_EQ(figures["terminals_decoding"], GetParam());
-  EXPECT_GE(figures["gaps"], 30);
+  EXPECT_GE(figures["gaps"], 40);
   EXPECT_EQ(figures["gaps_abandoned"], 10);
   EXPECT_EQ(figures["terminals_in_a_gap"]["most"], 30);
   EXPECT_GT(figures["terminals_that_cannot_answer"]["mean"], figures["terminals_in_a_gap"]["mean"]);

@@ -21,7 +21,10 @@ Publishing::Publishing(Dice dice, ServerCluster& cluster, std::size_t connection
 }
 
 void Publishing::publish(Batch batch, Time now) {
-  const std::size_t index = dice_.below(connections_.size());
+  publish_on(dice_.below(connections_.size()), std::move(batch), now);
+}
+
+void Publishing::publish_on(std::size_t index, Batch batch, Time now) {
   Connection& connection = connections_[index];
   if (!cluster_.servers[connection.server] || !cluster_.machines[connection.server].runs(now)) {
     start_afresh({index, connection.server, connection.stream}, "the server does not answer");

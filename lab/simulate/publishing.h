@@ -22,6 +22,7 @@ class Publishing {
   void log_in(Batch identity) { identity_ = std::move(identity); }
   /// Sends it on any connection.
   void publish(Batch batch, Time now);
+  void publish_on(std::size_t index, Batch batch, Time now);
   /// Each connection that numbers its batches goes back, and sends acknowledged numbers again.
   void rewind();
   /// Notes connections that a dead server has dropped, and replies that are overdue.

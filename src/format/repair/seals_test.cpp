@@ -167,13 +167,15 @@ TEST_F(Seals, DoNotPassForAnotherChannels) {
 
 TEST_F(Seals, LoseAtMostOneBlockToAForgedPacket) {
   hear(writer.write(kLabel, {}));
-  for (int trial = 0; trial < 100; ++trial) {
+  for (int trial = 0; trial < 600; ++trial) {
+    // Either each block lacks a packet, or all four are shuffled together.
     Air air;
     for (int block = 0; block < 4; ++block) {
       Air packets = with_sums(writer.write(kLabel, noise(6000)), 2);
       std::ranges::shuffle(packets, random);
-      air.insert(air.end(), packets.begin() + 1, packets.end());
+      air.insert(air.end(), packets.begin() + trial % 2, packets.end());
     }
+    if (trial % 2 == 0) std::ranges::shuffle(air, random);
     const Bytes forged = forge(air[random() % air.size()], [&](AirPacket& packet, Bytes& body) {
       if (random() % 2 == 0) packet.id.number ^= 1U << (random() % 32);
       if (random() % 2 == 0) body = noise(1 + random() % 2000);
@@ -186,7 +188,7 @@ TEST_F(Seals, LoseAtMostOneBlockToAForgedPacket) {
 }
 
 TEST_F(Seals, ThatAllComeGiveTheirBlockWhateverIsForged) {
-  for (int trial = 0; trial < 300; ++trial) {
+  for (int trial = 0; trial < 1000; ++trial) {
     const Bytes payload = noise(random() % 9000);
     Air air = with_sums(writer.write(kLabel, payload), random() % 7);
     if (trial % 2 == 1) std::ranges::shuffle(air, random);

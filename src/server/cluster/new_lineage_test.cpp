@@ -75,14 +75,22 @@ TEST(Lineage, OfAGenerationDiffersBetweenCopiesOfADiskWhenTheClockIsBehind) {
   EXPECT_GT(chosen.size(), 5);
 }
 
-TEST(Lineage, OfAFeedThatWasNeverRestoredHasHalfAMillionNumbersToDrawFromAfterTenSeconds) {
+/// About how many numbers a start under a slow clock draws from, after so many versions of a new feed.
+Lineage numbers_drawn_from(Version versions) {
   etcd_log::LogState log = log_of(1);
-  run_generation(log, FeedTime(500'000h), 10s);
+  branch(log, lineage_of_next_generation(log, {}, FeedTime(500'000h)));
+  log.head.version += versions;
   Lineage highest = 0;
   for (int start = 0; start < 100; ++start)
     highest = std::max(highest, lineage_of_next_generation(log, {}, FeedTime(5s)));
-  EXPECT_GT(highest, log.head.lineage + 400'000);
+  return highest - log.head.lineage;
 }
+
+TEST(Lineage, OfAFeedThatWasNeverRestoredHasHalfAMillionNumbersToDrawFromAfterTenSeconds) {
+  EXPECT_GT(numbers_drawn_from(most_versions_in(10s)), 400'000);
+}
+
+TEST(Lineage, OfSuchAFeedHasFortyThousandIfItWasIdle) { EXPECT_GT(numbers_drawn_from(10s / 25ms), 32'000); }
 
 TEST(Lineage, OfACopyFromAfterAFastClockWasSetIsAboveThoseThatItHasForgotten) {
   for (const Lineage site : {kFirstLineage, lineage_after(1, FeedTime(500'024h))}) {

@@ -211,6 +211,16 @@ TEST_F(Snapshots, SeeNoLaterListingOrRemovalFromLaterPages) {
   EXPECT_EQ(route_of(old_and_new_keys(), 15s), Route::kHistory) << rig.pending.reason;
 }
 
+TEST_F(Snapshots, SeeNoLaterListingOrRemovalFromLaterPagesUnderLoss) {
+  pin_cold();
+  reshape();
+  rig.run(3s);
+  const core::Query scan{
+      .prefix = "K00019", .limit = 350, .after = numbered_key(kFirst + 5), .fields = {{"bid"}}};
+  for (const core::Query& query : {scan, old_and_new_keys()})
+    EXPECT_EQ(route_of(query, 15s), Route::kHistory) << rig.pending.reason;
+}
+
 TEST_F(Snapshots, NeedOldKeysOnlyWhereKeysHaveComeOrGone) {
   stop_history();
   // Wherever the disk stands, no page may come that was coded before the pin.

@@ -250,6 +250,9 @@ TEST_F(LatePages, ServeAScanAtTheirFirstAiringAfterAGap) {
                                                 .fields = std::vector<std::string>(),
                                                 .watch = true});
   ASSERT_TRUE(rig.await(scan, 60s));
+  const core::ReadId records =
+      rig.terminal->open({.prefix = "", .limit = 50, .after = numbered_key(500), .watch = true});
+  ASSERT_TRUE(rig.await(records, 60s));
   for (std::uint64_t gap = 0; gap < 3; ++gap) {
     rig.run(gap * 330ms);
     const std::uint64_t abandoned = rig.status().gaps_abandoned;
@@ -257,6 +260,7 @@ TEST_F(LatePages, ServeAScanAtTheirFirstAiringAfterAGap) {
     rig.run_until([&] { return rig.status().all_groups_live; });
     ASSERT_GT(rig.status().gaps_abandoned, abandoned);
     EXPECT_TRUE(rig.await(scan, 4s + rig.status().cycle)) << gap << ": " << rig.pending.reason;
+    EXPECT_TRUE(rig.await(records, rig.status().cycle)) << gap << ": " << rig.pending.reason;
   }
 }
 

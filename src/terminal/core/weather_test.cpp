@@ -88,6 +88,11 @@ TEST_F(Weather, WholeRecordsArriveAndGoOnBeingAnsweredAtTenTimesTheUsualLoss) {
   EXPECT_EQ(rig.status().gaps_abandoned, 0U);
 }
 
+TEST_F(Weather, WholeRecordsArriveWithinTwentySecondsAtFifteenPercentLoss) {
+  rig.loss = 0.15;
+  EXPECT_TRUE(rig.await(open_records(), 20s)) << rig.pending.reason;
+}
+
 class HeavyLoss : public Weather, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(Percent, HeavyLoss, testing::Values(18, 20, 22), testing::PrintToStringParamName());
 
@@ -130,12 +135,26 @@ TEST_F(Weather, PagesLostInAFadeAreSaidToTakeAnotherTurn) {
   EXPECT_THAT(rig.pending.reason, HasSubstr("fades"));
 }
 
-TEST_F(Weather, ASignalTooWeakForAnyReportIsNamed) {
+void lose_nearly_every_seal(Rig& rig) {
   rig.loss = 0.9;
   rig.drops = [had = std::set<wire::PacketId>()](ByteView datagram) mutable {
     const wire::PacketId id = wire::peek_packet(datagram).value().id;
     return !had.insert(id).second || id.flow == wire::Flow::kSealSums || id.flow == wire::Flow::kManifestSums;
   };
+}
+
+TEST_F(Weather, ASignalTooWeakForAnyReportIsNamedWithoutABreak) {
+  lose_nearly_every_seal(rig);
+  const core::ReadId read = open_records();
+  ASSERT_FALSE(rig.await(read, 10s));
+  expect_failure("packet loss", [&] {
+    for (int step = 0; step < 600 && !rig.await(read, 100ms); ++step)
+      ASSERT_THAT(rig.pending.reason, HasSubstr("packet loss"));
+  });
+}
+
+TEST_F(Weather, ASignalTooWeakForAnyReportIsNamed) {
+  lose_nearly_every_seal(rig);
   const core::ReadId read = open_records();
   EXPECT_FALSE(rig.await(read, 10s));
   // A seal that does get through hides the trouble for three seconds.
@@ -264,6 +283,16 @@ class HopelessWeather : public testing::Test {
 
   Rig rig{noisy_store(kMarket, 200), 6'400'000};
 };
+
+TEST_F(HopelessWeather, AReadAtThirtyFivePercentLossEndsOrSaysThatItCannot) {
+  rig.loss = 0.35;
+  rig.run(8s);
+  const core::ReadId read = open_records();
+  expect_failure("named too seldom", [&] {
+    EXPECT_TRUE(share_called_weak(read, 40s) > 0.9 || rig.await(read, 3 * rig.status().cycle))
+        << "named too seldom";
+  });
+}
 
 class HopelessLoss : public HopelessWeather, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(Percent, HopelessLoss, testing::Values(45, 60), testing::PrintToStringParamName());
