@@ -221,7 +221,9 @@ bool SimulatedServer::ask(std::size_t to, std::function<void(SimulatedServer&)> 
 void SimulatedServer::send_heartbeats() {
   std::optional<peers::Heartbeat> heartbeat;
   for (std::size_t to = 0; to < room_.servers.size(); ++to) {
-    if (to == index_ || !wakes(parts_.heartbeat_wakeups[to], next_heartbeat_.at(to))) continue;
+    if (to == index_ ||
+        !wakes(parts_.peers.wakeup_for(parts_.config.servers[to].name), next_heartbeat_.at(to)))
+      continue;
     next_heartbeat_.at(to) = now_ + sequencer::kHeartbeatInterval;
     if (!heartbeat) heartbeat = peers::decode_heartbeat(encode_heartbeat(parts_.own_heartbeat(gauges())));
     ask(to, [sent = *heartbeat](SimulatedServer& peer) { peer.parts_.take_heartbeat(sent, peer.clock()); });

@@ -1,75 +1,38 @@
 """Servers at several sites, joined by the lab's delaying router."""
 
 import contextlib
-import ctypes
-import json
-import os
 import re
 import shutil
-import subprocess
 import time
 
 import pytest
 
-from harness import KESTREL_LAB, kestrel, wait_until
-from rig.network import CLONE_NEWNET
+from harness import kestrel, wait_until
+from rig.sites import joined_sites
 from server_rig import Publisher, members
 from test_real_disks_and_links import etcd_leader, slow_disk
 
 
-def enter(namespace):
-    assert ctypes.CDLL(None).setns(namespace, CLONE_NEWNET) == 0
-
-
-class Sites:
-    """A running feed whose server s1 is the router's first host, and so on."""
-
-    def __init__(self, router, hosts, feed):
-        self.router, self.feed, self.servers = router, feed, feed.servers
-        self.namespaces = {server: host["namespace"] for server, host in zip(feed.servers, hosts)}
-
-    def start(self, *servers):
-        for server in servers:
-            server.start("nsenter", f"--net={self.namespaces[server]}")
-
-    def order(self, verb, these, those):
-        for one, other in ((self.servers.index(a), self.servers.index(b)) for a in these for b in those):
-            for line in (f"{verb} {one} {other}", f"{verb} {other} {one}"):
-                print(line, file=self.router.stdin, flush=True)
-                assert self.router.stdout.readline() == "done\n"
-
-    def cut_off(self, *servers):
-        self.order("block", servers, set(self.servers) - set(servers))
-
-    def heal(self, *servers):
-        self.order("pass", servers, set(self.servers) - set(servers))
-
-    def seats(self, asked):
-        return [member["seat"] for member in members(asked)["members"]]
+def seats(asked):
+    return [member["seat"] for member in members(asked)["members"]]
 
 
 @pytest.fixture
 def make_sites(quiet_disk, make_feed):
+    """Gives the sites, with a running `feed` and its `servers`."""
+
     def make(counts, round_trips):
-        command = [KESTREL_LAB, "sites", "--sites", counts, "--round-trips", round_trips]
-        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-        router = stack.enter_context(subprocess.Popen(command, **pipes))
-        network = json.loads(router.stdout.readline())
-        with open(network["namespace"]) as hub:
-            enter(hub.fileno())
-        hosts = network["hosts"]
-        options = ["--hosts", ",".join(host["address"] for host in hosts), "--interface", "cable"]
-        options += ["--sites", ",".join("ABC"[host["site"]] for host in hosts)]
-        sites = Sites(router, hosts, make_feed(*options, servers=len(hosts), start=False, place=quiet_disk))
+        sites = stack.enter_context(joined_sites(counts, round_trips))
+        sites.feed = make_feed(
+            *sites.create_options(), servers=len(sites.site_of), start=False, place=quiet_disk
+        )
+        sites.servers = sites.feed.servers
         stack.callback(sites.feed.kill)
         sites.start(*sites.servers)
         sites.feed.wait_until_healthy()
         return sites
 
     with contextlib.ExitStack() as stack:
-        home = os.open("/proc/thread-self/ns/net", os.O_RDONLY)
-        stack.callback(os.close, home)
-        stack.callback(enter, home)
         yield make
 
 
@@ -158,7 +121,7 @@ def test_a_lost_site_and_then_a_restart_on_an_empty_disk_need_no_operator(make_s
     writer = Publisher([steady])
     writer.advance()
     sites.cut_off(*lost)
-    wait_until(lambda: sites.seats(steady)[:2] == ["none", "none"], "their removal")
+    wait_until(lambda: seats(steady)[:2] == ["none", "none"], "their removal")
     restarted.kill()
     shutil.rmtree(restarted.data)
     writer.advance()
@@ -173,6 +136,6 @@ def test_a_server_that_only_the_leader_cannot_hear_keeps_its_vote(make_sites):
     sites = make_sites("1,1,1", "2,2,2")
     leader = etcd_leader(sites.feed)
     unheard, witness = (server for server in sites.servers if server is not leader)
-    sites.order("block", [leader], [unheard])
+    sites.order("block", [leader.host, unheard.host], [leader.host, unheard.host])
     time.sleep(7)
-    assert sites.seats(witness) == ["voter"] * 3
+    assert seats(witness) == ["voter"] * 3

@@ -13,13 +13,6 @@
 
 namespace kestrel::cluster {
 
-struct MemberAddress {
-  std::string name;
-  std::string host;
-  std::uint16_t member_port = 0;      ///< etcd's peer traffic. Its client API is on a socket in the folder.
-  std::uint16_t supervisor_port = 0;  ///< The other supervisors, and the operator's commands.
-};
-
 struct StoredCheckpoint {
   Checkpointed state;
   std::filesystem::path path;
@@ -27,12 +20,16 @@ struct StoredCheckpoint {
 
 struct ClusterSettings {
   FeedId feed = 0;
-  std::vector<MemberAddress> members;    ///< One, three or five, in the same order on every server.
-  std::size_t self = 0;                  ///< This server's place among them.
-  std::string listen_host;               ///< Empty listens on this server's own host.
-  std::filesystem::path folder;          ///< For the log alone.
-  std::filesystem::path discard_folder;  ///< For what a restore discards.
-  std::filesystem::path staging_file;    ///< For the checkpoint that a restore sends.
+  std::vector<config::ServerAddress> members;  ///< In the same order on every server.
+  std::uint64_t revision = 0;                  ///< Of that list.
+  std::size_t self = 0;                        ///< This server's place among them.
+  std::string listen_host;                     ///< Empty listens on this server's own host.
+  std::filesystem::path folder;                ///< For the log alone.
+  std::filesystem::path discard_folder;        ///< For what a restore discards.
+  std::filesystem::path staging_file;          ///< For the checkpoint that a restore sends.
+  std::filesystem::path list_file;  ///< For later lists of servers. Without it, the list never changes.
+  /// Is told each later list that has this server.
+  std::function<void(const config::ServerList&)> list_changed = [](const config::ServerList& /*list*/) {};
   PeerCertificates certificates;
   /// What the server has heard on the air. A log without this has no terminals, and keeps its lineage through
   /// every generation.
@@ -41,12 +38,8 @@ struct ClusterSettings {
   std::function<std::vector<StoredCheckpoint>()> checkpoints = [] { return std::vector<StoredCheckpoint>(); };
   /// The feed clock's reading in an entry, which can go back where stamps cannot. Throws FormatError.
   std::function<FeedTime(ByteView)> read_clock = [](ByteView /*entry*/) { return FeedTime(); };
-};
 
-inline std::vector<std::string> names_of(const ClusterSettings& settings) {
-  std::vector<std::string> names;
-  for (const MemberAddress& member : settings.members) names.push_back(member.name);
-  return names;
-}
+  [[nodiscard]] config::ServerList list() const { return {revision, members}; }
+};
 
 }  // namespace kestrel::cluster

@@ -27,7 +27,9 @@ bool is_clogged(const Heard& status) { return status && status->clogged; }
 bool holds_on(const Heard& status) { return status && status->holds_on; }
 bool is_cramped(const Heard& status) { return status && status->room < kRoomToStart; }
 bool is_slow(const Heard& status) { return status && status->disk == Disk::kSlow; }
-bool is_unwritable(const Heard& status) { return status && status->disk == Disk::kUnwritable; }
+bool is_unwritable(const Heard& status) {
+  return status && (status->disk == Disk::kUnwritable || !status->list_stored);
+}
 bool keeps_promises(const Heard& status) { return status && !status->excused && !is_unwritable(status); }
 bool is_busy(const Heard& status) { return status && status->phase != Phase::kSurveyed; }
 
@@ -50,12 +52,17 @@ std::optional<std::size_t> goes_before(const MemberStatuses& statuses, std::size
 }
 
 /// The one that holds the best log, unless another's disk is fitter: it takes writes, has room for two
-/// write-ahead files and a copy of that log, and is not slow.
+/// write-ahead files and a copy of that log, and is not slow. One that the log has removed goes last, since
+/// a seed under the later list would not wait for it to stop.
 std::size_t seeder_of(const MemberStatuses& statuses, std::size_t best) {
   const std::uint64_t needed = 2 * (kRoomToStart + statuses[best]->position->bytes);
+  const config::ServerList& list = statuses[best]->list;
+  const config::ServerList& logged = statuses[best]->logged_list;
   const auto fitness = [&](const Heard& each) {
+    const bool stays =
+        logged.revision <= list.revision || logged.holds(list.servers.at(&each - statuses.data()));
     const bool has_room = keeps_promises(each) && each->room >= needed;
-    return std::tuple(keeps_promises(each), has_room, has_room && !is_slow(each));
+    return std::tuple(keeps_promises(each), stays, has_room, has_room && !is_slow(each));
   };
   const auto fittest = std::ranges::max_element(statuses, {}, fitness);
   return fitness(statuses[best]) == fitness(*fittest) ? best : fittest - statuses.begin();
@@ -77,10 +84,16 @@ bool were_a_quorum(ServerSet servers, const Voters& voters) {
 }
 
 /// The first commit that the best log lacks would have been made by a quorum of that log's voters. A later
-/// generation would have needed a majority of all servers.
+/// generation would have needed a majority of all servers, and four may have been three then.
 bool may_have_held_more(ServerSet lost, const Voters& voters, std::size_t servers) {
-  return lost.count() + voters.unlisted > 1 &&
-         (lost.count() >= majority_of(servers) || were_a_quorum(lost, voters));
+  return lost.count() + voters.unlisted > 1 && (2 * lost.count() >= servers || were_a_quorum(lost, voters));
+}
+
+/// A server that has just been added or removed is not asked, and one of those that are may have an old disk.
+bool needs_unlisted_voters(const MemberStatus& best) {
+  const Voters& voters = best.voters;
+  return std::max(best.list.revision, best.logged_list.revision) > 0 && voters.unlisted > 0 &&
+         voters.unlisted + 2 > std::min(voters.latest.count(), voters.earlier.count());
 }
 
 /// Only committed versions are checkpointed, so the best log is an old one. But beside a sound log, a later
@@ -144,8 +157,10 @@ bool all_answer(const Voters& voters, const MemberStatuses& statuses) {
          (voters.latest & those(statuses, is_silent)).none();
 }
 
+/// Four servers may have been three, of whom the silent one and an old disk could hide a later generation.
 bool all_but_one_of_many_answer(const Voters& voters, const MemberStatuses& statuses) {
-  return voters.unlisted == 0 && those(statuses, is_silent).count() == 1 &&
+  return statuses.size() > kVotersToSpareAVoter && voters.unlisted == 0 &&
+         those(statuses, is_silent).count() == 1 &&
          std::min(voters.latest.count(), voters.earlier.count()) >= kVotersToSpareAVoter;
 }
 
@@ -204,7 +219,7 @@ Loss loss_without_the_silent(const MemberStatuses& statuses, ServerSet site) {
       checkpointed_beyond(statuses, *best.position) | heard_beyond(statuses, *best.position);
   if (unread.any() || later.any() || last_promised(statuses) > best.position->generation) return Loss::kAny;
   // One that runs with its own site alone numbers the voters by that shorter list.
-  const ServerSet others = best.servers.size() == statuses.size() ? silent : ServerSet();
+  const ServerSet others = best.list.servers.size() == statuses.size() ? silent : ServerSet();
   return were_a_quorum(others, best.voters) ? Loss::kIfAlone : Loss::kNone;
 }
 
@@ -323,6 +338,12 @@ Decision DiskRule::decide_seeding(const MemberStatuses& statuses) const {
             fmt::format("the best log ends at version {}, and a checkpoint holds later updates: "
                         "run `kestrel recover` on {}",
                         position.head, names_of(later, " or "))};
+  }
+  if (needs_unlisted_voters(*statuses[*best])) {
+    return {Action::kWait,
+            fmt::format("a server that was just added or removed may hold later updates: start the "
+                        "added one, or run `kestrel recover` on {}",
+                        names_[*best])};
   }
   const ServerSet lost = lost_logs(statuses, position);
   if (may_have_held_more(lost, statuses[*best]->voters, statuses.size())) {

@@ -52,7 +52,7 @@ Decision in_the_end(const MemberStatuses& statuses, std::size_t self = 0) {
 
 TEST(DiskRule, ASurvivorIsSureOfEveryUpdateOnlyIfTheOtherSiteWasNoQuorum) {
   const auto loss = [](MemberStatus survivor) {
-    survivor.servers = {"a", "b", "c"};
+    survivor.list.servers.resize(3);
     return loss_without_the_silent({kSilent, kSilent, survivor}, 0b100);
   };
   EXPECT_EQ(loss(among(0b101)), Loss::kNone);
@@ -239,6 +239,41 @@ TEST(DiskRule, VotersThatTheSettingsNoLongerNameCountAsLost) {
        {MemberStatuses{with_unlisted(0b1, 4)}, MemberStatuses{of_three, of_three, of_three},
         MemberStatuses{of_five, of_five, emptied()}})
     EXPECT_THAT(at_once(statuses).reason, HasSubstr("put them back"));
+}
+
+TEST(DiskRule, ASeedWaitsForAnAddedServerThatWasAQuorumWithAnyOneOther) {
+  const auto with_added = [](ServerSet listed) {
+    MemberStatus status = among(listed);
+    status.voters.unlisted = 1;
+    status.list = {0, {{"a"}, {"b"}, {"c"}}};
+    status.logged_list = {1, {{"a"}, {"b"}, {"c"}, {"d"}}};
+    return at_once(MemberStatuses(3, status));
+  };
+  EXPECT_EQ(with_added(0b111).action, kSeed);
+  EXPECT_THAT(with_added(0b011).reason, HasSubstr("just added or removed"));
+}
+
+TEST(DiskRule, AServerThatTheBestLogHasRemovedLeavesTheSeedToAnother) {
+  MemberStatus status = among(0b1111);
+  status.list = {1, {{"a"}, {"b"}, {"c"}, {"d"}}};
+  status.logged_list = {2, {{"b"}, {"c"}, {"d"}}};
+  EXPECT_EQ(at_once(MemberStatuses(4, status), 0).action, kWait);
+  EXPECT_EQ(at_once(MemberStatuses(4, status), 1).action, kSeed);
+}
+
+TEST(DiskRule, FourServersSpareNoVoterAndOnlyOneLog) {
+  const MemberStatus voter = among(0b1111);
+  EXPECT_EQ(at_once({voter, voter, voter, kSilent}).action, kWait);
+  EXPECT_EQ(at_once({voter, voter, voter, emptied()}).action, kSeed);
+  EXPECT_EQ(at_once({voter, voter, emptied(), emptied()}).action, kWait);
+  EXPECT_EQ(at_once({among(0b111), among(0b111), among(0b111), kSilent}).action, kSeed);
+}
+
+TEST(DiskRule, AServerThatHasNotStoredItsListNeitherJoinsNorCountsForAPromise) {
+  MemberStatus unstored = among(0b111);
+  unstored.list_stored = false;
+  EXPECT_EQ(at_once({unstored, writing(), following()}).action, kWait);
+  EXPECT_EQ(at_once({among(0b111), unstored, unstored}).action, kWait);
 }
 
 TEST(DiskRule, AFailingMemberStopsOnlyAfterUnbrokenTrouble) {

@@ -33,14 +33,15 @@ void write_certificates(const std::filesystem::path& folder, const PeerCertifica
 }
 
 std::vector<std::string> command_line(const ClusterSettings& settings, const EtcdLaunch& launch) {
-  const MemberAddress& self = settings.members[settings.self];
+  const config::ServerAddress& self = settings.members[settings.self];
   return {
       launch.program.path, "--name=" + self.name, "--data-dir=" + launch.folder.string(),
       fmt::format("--listen-client-urls=unix://{}", etcd_log::kEtcdSocketName),
       fmt::format("--advertise-client-urls=unix://{}", etcd_log::kEtcdSocketName),
       "--enable-grpc-gateway=false",
-      "--listen-peer-urls=https://" + listen_address(settings, self.member_port), "--peer-client-cert-auth",
-      "--peer-trusted-ca-file=authority.pem", "--peer-cert-file=own.pem", "--peer-key-file=own.pem",
+      "--listen-peer-urls=https://" + listen_address(settings, self.etcd_peer_port),
+      "--peer-client-cert-auth", "--peer-trusted-ca-file=authority.pem", "--peer-cert-file=own.pem",
+      "--peer-key-file=own.pem",
       // The authority is the feed's own. A peer may call from an address that it does not listen on.
       "--experimental-peer-skip-client-san-verification", "--initial-advertise-peer-urls=" + launch.own_urls,
       "--initial-cluster=" + launch.members,
@@ -163,8 +164,8 @@ EtcdProgram find_etcd() {
 }
 
 std::string peer_url(const ClusterSettings& settings, std::size_t server) {
-  const MemberAddress& member = settings.members[server];
-  return fmt::format("https://{}:{}", member.host, member.member_port);
+  const config::ServerAddress& member = settings.members[server];
+  return fmt::format("https://{}:{}", member.host, member.etcd_peer_port);
 }
 
 std::vector<std::string> spell_for_joining(const std::string& url,

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/os/clock.h"
+#include "server/cluster/logged_servers.h"
 #include "server/cluster/new_lineage.h"
 #include "server/etcd_log/member_reads.h"
 
@@ -55,6 +56,17 @@ const etcd::Member* find_member(const etcd::MemberListResponse& members, const C
                                 std::size_t server) {
   for (const etcd::Member& member : members.members()) {
     if (belongs_to(member, settings, server)) return &member;
+  }
+  return nullptr;
+}
+
+const etcd::Member* find_stray(const etcd::MemberListResponse& members, const ClusterSettings& settings) {
+  if (settings.revision == 0) return nullptr;  // Settings may spell an address differently on each server.
+  for (const etcd::Member& member : members.members()) {
+    bool listed = false;
+    for (std::size_t server = 0; server < settings.members.size(); ++server)
+      listed = listed || std::ranges::count(member.peer_urls(), peer_url(settings, server)) > 0;
+    if (!listed) return &member;
   }
   return nullptr;
 }
@@ -145,6 +157,7 @@ void MemberStarter::copy_log(RunningMember& member, StoredLog log, Generation ge
   };
   etcd_log::KeyValues& pairs = log.pairs;
   etcd_log::write_state(log.state, pairs);
+  carry_servers(settings_.list(), pairs);
   while (!pairs.empty()) {
     etcd_log::EtcdTransaction batch;
     for (auto& [key, value] : take_batch(pairs)) batch.put(key, std::move(value));

@@ -68,6 +68,8 @@ bool belongs_to(const etcd::Member& member, const ClusterSettings& settings, std
 /// Null if that server has none.
 const etcd::Member* find_member(const etcd::MemberListResponse& members, const ClusterSettings& settings,
                                 std::size_t server);
+/// One whose server has been removed or has moved, or else null.
+const etcd::Member* find_stray(const etcd::MemberListResponse& members, const ClusterSettings& settings);
 std::size_t count_voters(const etcd::MemberListResponse& members);
 /// A disk learns that a removal is committed only along with the next entry, so this writes one.
 bool remove_and_settle(etcd_log::EtcdClient& leader, etcd_log::MemberId member);

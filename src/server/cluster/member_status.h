@@ -7,6 +7,7 @@
 #include <tuple>
 #include <vector>
 
+#include "base/config/server_list.h"
 #include "base/record/lineage.h"
 
 namespace kestrel::cluster {
@@ -39,15 +40,15 @@ struct Checkpointed {
   auto operator<=>(const Checkpointed&) const = default;
 };
 
-/// By each server's place in the settings.
-using ServerSet = std::bitset<5>;
+/// By each server's place in the list.
+using ServerSet = std::bitset<config::kMostServers>;
 
 /// Empty if unknown.
 struct Voters {
   ServerSet latest;
   ServerSet earlier;           ///< Before the last change, unless that is known to have taken effect.
   bool pending = false;        ///< That change is not known to be committed.
-  std::uint32_t unlisted = 0;  ///< How many more there are, whom the settings no longer name.
+  std::uint32_t unlisted = 0;  ///< How many more there are, whom the list no longer names.
 };
 
 /// What a disk holds besides its best log, and which can show that the best of all logs must not go on.
@@ -106,10 +107,13 @@ struct MemberStatus {
   Lineage reached = 0;    ///< The origin of the last restore that gave this very disk its permit.
   /// Once surveyed: this very process voted with the log at `position`, so that is no old copy.
   bool unbroken = false;
-  std::vector<std::string> servers;  ///< The names in its settings, in their order.
+  config::ServerList list;         ///< The latest that it knows. It numbers `voters`.
+  bool list_stored = true;         ///< It will start again with that list.
+  config::ServerList logged_list;  ///< Once surveyed: the one in its log, which may not be committed.
+  Version trimmed = 0;             ///< While it writes: its log has the entries after this one.
 };
 
-/// By each server's place in the settings. Empty where a supervisor did not answer.
+/// By each server's place in the list. Empty where a supervisor did not answer.
 using MemberStatuses = std::vector<std::optional<MemberStatus>>;
 
 /// Only `kestrel recover` on that server can tell how far such a log goes.

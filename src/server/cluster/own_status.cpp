@@ -46,7 +46,10 @@ void OwnStatus::stopped() {
   }
   const std::scoped_lock lock(mutex_);
   voter_ = nullptr;
-  status_ = {.stop = etcd_log::unique_number(), .description = status_.description};
+  status_ = {.stop = etcd_log::unique_number(),
+             .description = status_.description,
+             .list = status_.list,
+             .list_stored = status_.list_stored};
   status_.lineage = origin;
   status_.reached = reached;
   status_.restored = permit && permit->position.generation == 0 && permit->position.lineage == origin &&
@@ -55,7 +58,7 @@ void OwnStatus::stopped() {
 }
 
 void OwnStatus::surveyed(const std::optional<LogPosition>& position, const Voters& voters,
-                         const Traces& traces, Lineage origin) {
+                         const Traces& traces, Lineage origin, const config::ServerList& logged_list) {
   const std::scoped_lock lock(mutex_);
   status_.restored = status_.restored && origin <= status_.lineage;
   status_.lineage = std::max(status_.lineage, origin);
@@ -63,6 +66,7 @@ void OwnStatus::surveyed(const std::optional<LogPosition>& position, const Voter
   status_.position = position;
   status_.unbroken = voted_in_ != 0 && position && position->generation == voted_in_;
   status_.traces = traces;
+  status_.logged_list = logged_list;
   status_.voters = voters;
 }
 
@@ -151,9 +155,42 @@ void OwnStatus::note_damage(bool damaged) {
   status_.damaged = damaged;
 }
 
-void OwnStatus::excuse(std::size_t server, Instant now) {
+void OwnStatus::note_trimmed(Version trimmed) {
   const std::scoped_lock lock(mutex_);
-  excused_until_[server] = now + std::chrono::seconds(30);
+  status_.trimmed = trimmed;
+}
+
+void OwnStatus::set_list(config::ServerList list, bool stored) {
+  const std::scoped_lock lock(mutex_);
+  status_.list = std::move(list);
+  status_.list_stored = stored;
+  status_.voters = {};
+  excused_until_.clear();
+  if (status_.phase != Phase::kSurveyed) return;
+  status_.phase = Phase::kStopped;
+  status_.stop = etcd_log::unique_number();
+}
+
+void OwnStatus::stored_list() {
+  const std::scoped_lock lock(mutex_);
+  status_.list_stored = true;
+}
+
+void OwnStatus::hear_of(const config::ServerList& list) {
+  const std::scoped_lock lock(mutex_);
+  if (list.revision > heard_list_.revision) heard_list_ = list;
+}
+
+config::ServerList OwnStatus::heard_list() const {
+  const std::scoped_lock lock(mutex_);
+  return heard_list_;
+}
+
+bool OwnStatus::excuse(std::string_view name, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  const std::optional<std::size_t> server = status_.list.place_of(name);
+  if (server) excused_until_[*server] = now + std::chrono::seconds(30);
+  return server.has_value();
 }
 
 void OwnStatus::complete(MemberStatuses& statuses, std::size_t self, Instant now) {
@@ -161,7 +198,7 @@ void OwnStatus::complete(MemberStatuses& statuses, std::size_t self, Instant now
   const std::scoped_lock lock(mutex_);
   std::erase_if(excused_until_,
                 [&](const auto& excuse) { return statuses[excuse.first] || now > excuse.second; });
-  if (excused_until_.size() >= majority_of(statuses.size())) return;
+  if (2 * excused_until_.size() >= statuses.size()) return;
   for (const auto& [server, until] : excused_until_) {
     statuses[server] = {.phase = Phase::kSurveyed, .excused = true};
   }

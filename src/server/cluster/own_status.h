@@ -26,7 +26,7 @@ class OwnStatus {
   void stopped();
   /// `origin` is the highest of its logs, damaged ones included.
   void surveyed(const std::optional<LogPosition>& position, const Voters& voters = {},
-                const Traces& traces = {}, Lineage origin = 0);
+                const Traces& traces = {}, Lineage origin = 0, const config::ServerList& logged_list = {});
   /// Reads the disk again. Gives nothing unless it is surveyed.
   [[nodiscard]] std::optional<StoredLog> surveyed_log() const;
   void note_room(std::uint64_t bytes);
@@ -46,6 +46,7 @@ class OwnStatus {
   void voting(std::shared_ptr<etcd_log::EtcdClient> member, const etcd_log::LogState& log,
               std::uint32_t etcd_minor);
   void wrote(bool follows, const Voters& voters = {});
+  void note_trimmed(Version trimmed);
   void failed_to_write(const Voters& voters);
   void hold_on(bool holds_on);
   void note_damage(bool damaged);
@@ -63,8 +64,25 @@ class OwnStatus {
   [[nodiscard]] bool must_stand_down() const { return must_stand_down_; }
   void stood_down() { stood_down_ = true; }
 
-  /// Holds for half a minute, or until that server is heard or this one writes.
-  void excuse(std::size_t server, Instant now);
+  /// Takes back all that it has said by the numbers of the list before, so no seed under that gets its
+  /// promise.
+  void set_list(config::ServerList list, bool stored);
+  void stored_list();
+  /// Another supervisor has that list.
+  void hear_of(const config::ServerList& list);
+  /// The latest of those.
+  [[nodiscard]] config::ServerList heard_list() const;
+
+  /// Has the server hand over its work. Says whether it has.
+  bool ask_to_leave() {
+    must_leave_ = true;
+    return has_left_;
+  }
+  [[nodiscard]] bool must_leave() const { return must_leave_; }
+  void left() { has_left_ = true; }
+
+  /// Holds for half a minute, or until that server is heard or this one writes. False for an unknown name.
+  bool excuse(std::string_view name, Instant now);
   /// Fills in this supervisor's status, and those of the excused.
   void complete(MemberStatuses& statuses, std::size_t self, Instant now);
 
@@ -77,6 +95,9 @@ class OwnStatus {
   std::atomic<bool> copy_doubted_ = false;
   std::atomic<bool> must_stand_down_ = false;
   std::atomic<bool> stood_down_ = false;
+  std::atomic<bool> must_leave_ = false;
+  std::atomic<bool> has_left_ = false;
+  config::ServerList heard_list_;
   std::atomic<Instant> step_due_ = Instant::max();
   std::map<std::size_t, Instant> excused_until_;
   std::shared_ptr<etcd_log::EtcdClient> voter_;

@@ -8,9 +8,9 @@
 namespace kestrel::cluster {
 namespace {
 
-os::Descriptor take_port(const MemberAddress& member) {
+os::Descriptor take_port(const config::ServerAddress& member) {
   const sockaddr_in address =
-      os::UdpAddress::parse(fmt::format("{}:{}", member.host, member.member_port)).to_socket_address();
+      os::UdpAddress::parse(fmt::format("{}:{}", member.host, member.etcd_peer_port)).to_socket_address();
   os::Descriptor taken(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "cannot open a socket");
   os::set_option(taken, SOL_SOCKET, SO_REUSEADDR, 1, "reuse of addresses");
   EXPECT_EQ(bind(taken.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);

@@ -12,7 +12,13 @@ void RollCall::take(etcd_log::EtcdClient& leader) {
     return leader.members(kMembershipTimeout).value_or(etcd::MemberListResponse());
   };
   const etcd::MemberListResponse members = voters_now();
-  if (count_voters(members) <= majority_of(settings_.members.size())) return forget();
+  if (const etcd::Member* stray = find_stray(members, settings_))
+    return remove_stray(leader, members, *stray);
+  if (count_voters(members) <= majority_of(settings_.members.size())) {
+    // The call carries the list, for a server whose own addresses for the others are all out of date.
+    if (settings_.revision > 0) links_.ask_all();
+    return forget();
+  }
   const Instant began = os::local_now();
   const MemberStatuses statuses = links_.ask_all(kAskTimeout, rule_.has_suspects());
   const std::optional<std::size_t> chosen =
@@ -23,6 +29,16 @@ void RollCall::take(etcd_log::EtcdClient& leader) {
   if (!leader.probe(kMembershipTimeout) || count_voters(voters_now()) != count_voters(members)) return;
   if (!remove_and_settle(leader, find_member(members, settings_, *chosen)->id())) return;
   spdlog::warn("log: {} no longer votes, and will join again when it can", settings_.members[*chosen].name);
+}
+
+void RollCall::remove_stray(etcd_log::EtcdClient& leader, const etcd::MemberListResponse& members,
+                            const etcd::Member& stray) {
+  forget();
+  const auto is_clogged = [](const std::optional<MemberStatus>& each) { return each && each->clogged; };
+  if (std::ranges::any_of(links_.ask_all(kAskTimeout, true), is_clogged)) return;
+  // One voter must never be left to commit alone.
+  if (stray.is_learner() || count_voters(members) > majority_of(settings_.members.size()))
+    remove_and_settle(leader, stray.id());
 }
 
 bool RollCall::is_heard_by_another(std::size_t silent, const MemberStatuses& statuses) {

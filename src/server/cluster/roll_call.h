@@ -1,4 +1,4 @@
-// The leader's regular look at the other supervisors, which takes silent servers off the voters.
+// The leader's regular look at the other supervisors, which takes silent and former servers off the voters.
 #pragma once
 
 #include "server/cluster/silent_voters.h"
@@ -16,6 +16,8 @@ class RollCall {
   void forget() { rule_ = {}; }
 
  private:
+  void remove_stray(etcd_log::EtcdClient& leader, const etcd::MemberListResponse& members,
+                    const etcd::Member& stray);
   bool is_heard_by_another(std::size_t silent, const MemberStatuses& statuses);
 
   const ClusterSettings& settings_;

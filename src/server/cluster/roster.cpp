@@ -33,7 +33,7 @@ Roster::~Roster() = default;
 
 bool Roster::has_quorum() const {
   return calls_->members &&
-         count_voters(*calls_->members) >= majority_of(rows_[calls_->sponsor].status->servers.size());
+         count_voters(*calls_->members) >= majority_of(rows_[calls_->sponsor].status->list.servers.size());
 }
 
 MemberStatuses Roster::statuses() const {

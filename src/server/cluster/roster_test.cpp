@@ -23,7 +23,7 @@ class SlowSupervisor final : public supervision::Supervision::Service {
 TEST(Roster, DoesNotTakeASlowServerForOneThatIsOff) {
   const TestCluster cluster(3);
   const ClusterSettings settings = cluster.settings(0);
-  const MemberAddress& address = settings.members.back();
+  const config::ServerAddress& address = settings.members.back();
   SlowSupervisor slow;
   grpc::ServerBuilder builder;
   builder.AddListeningPort(fmt::format("{}:{}", address.host, address.supervisor_port),
@@ -48,7 +48,8 @@ TEST(Excuse, EndsWithTheOutage) {
     status.complete(statuses, 0, Instant());
     return statuses.back().has_value();
   };
-  status.excuse(2, Instant());
+  status.set_list({0, {{"a"}, {"b"}, {"c"}}}, true);
+  status.excuse("c", Instant());
   EXPECT_TRUE(third_is_excused());
   status.wrote(false);
   status.failed_to_write({});

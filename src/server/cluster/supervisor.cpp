@@ -9,6 +9,8 @@
 #include "base/os/waits.h"
 #include "server/cluster/discards.h"
 #include "server/cluster/disk_rule.h"
+#include "server/cluster/list_keeper.h"
+#include "server/cluster/logged_servers.h"
 #include "server/cluster/member_start.h"
 #include "server/cluster/roll_call.h"
 #include "server/cluster/supervisor_endpoint.h"
@@ -47,9 +49,10 @@ class Supervisor::Parts {
         keeper_(folder_),
         status_(folder_, keeper_),
         links_(settings_),
+        list_(settings_, links_, status_),
         staging_(settings_.staging_file),
-        endpoint_(settings_, status_, staging_, links_),
-        rule_(names_of(settings_), settings_.self),
+        endpoint_(settings_, status_, staging_, std::bind_front(&ListKeeper::hears, &list_)),
+        rule_(settings_.list().names(), settings_.self),
         roll_call_(settings_, links_),
         log_(slot_),
         starter_(settings_, folder_, links_, status_, stopping_.get_token()),
@@ -58,11 +61,13 @@ class Supervisor::Parts {
   etcd_log::ReplicatedLog& log() { return log_; }
   [[nodiscard]] std::string describe() const { return status_.get().description; }
   [[nodiscard]] std::optional<RestoreOrder> ordered_restore() const { return staging_.ordered(); }
+  OwnStatus& status() { return status_; }
+  [[nodiscard]] bool is_displaced() const { return list_.is_displaced(); }
 
  private:
   void run(const std::stop_token& stop) {
     const std::stop_callback end_start(stop, [this] { stopping_.request_stop(); });
-    while (!stop.stop_requested()) {
+    while (!stop.stop_requested() && !list_.is_displaced()) {
       Duration rest = kPauseAfterFailure;
       status_.begin_step();
       try {
@@ -94,9 +99,11 @@ class Supervisor::Parts {
 
   void act() {
     if (status_.must_stand_down()) return stand_down();
+    list_.store();
     // A member that can write has nothing to learn from the others.
     MemberStatuses statuses =
         status_.get().writes ? MemberStatuses(settings_.members.size()) : links_.ask_all(kAskTimeout, true);
+    if (follow_list(statuses)) return;
     status_.complete(statuses, settings_.self, os::local_now());
     const std::string dispute = silence_other_lists(statuses);
     const Decision decision = rule_.decide(statuses, os::local_now());
@@ -118,15 +125,30 @@ class Supervisor::Parts {
     }
   }
 
+  /// Says whether the list has changed. A log that has not opened may yet be given up with its last entries,
+  /// so its list counts for nothing. Whichever another supervisor has comes from one that had.
+  bool follow_list(const MemberStatuses& statuses) {
+    for (const std::optional<MemberStatus>& other : statuses) {
+      if (other) status_.hear_of(other->list);
+    }
+    const bool reads_log = open_ && status_.get().writes;
+    if (!list_.follow(reads_log ? read_logged_servers(*member_->client) : status_.heard_list())) return false;
+    rule_ = DiskRule(settings_.list().names(), settings_.self);
+    roll_call_.forget();
+    return true;
+  }
+
   /// Servers whose lists differ count different majorities, so they must share no log. Gives words to add
   /// for the operator.
   std::string silence_other_lists(MemberStatuses& statuses) const {
     std::string dispute;
     for (std::size_t server = 0; server < statuses.size(); ++server) {
       const std::optional<MemberStatus>& other = statuses[server];
-      if (server == settings_.self || !other || other->excused || other->servers == names_of(settings_))
-        continue;
+      if (server == settings_.self || !other || other->excused) continue;
+      const bool will_follow = other->list.revision != settings_.revision && !settings_.list_file.empty();
+      if (!will_follow && other->list.names() == settings_.list().names()) continue;
       statuses[server].reset();
+      if (will_follow) continue;
       dispute =
           fmt::format(". {} runs with other [[servers]]: make the lists the same, and restart every server",
                       settings_.members[server].name);
@@ -182,7 +204,8 @@ class Supervisor::Parts {
                           std::tie(best->position.lineage, best->position.generation);
     }));
     if (!best) return status_.surveyed({}, {}, traces, origin);
-    status_.surveyed(best->position, voters_of(best->members, settings_), traces, origin);
+    status_.surveyed(best->position, voters_of(best->members, settings_), traces, origin,
+                     servers_in(best->pairs));
   }
 
   void adopt(std::unique_ptr<RunningMember> member) {
@@ -202,7 +225,7 @@ class Supervisor::Parts {
       roll_call_.forget();
       return status_.failed_to_write(voters());
     }
-    etcd_log::read_sound_state(*member_->client);
+    if (const auto state = etcd_log::read_sound_state(*member_->client)) status_.note_trimmed(state->trimmed);
     scrub();
     const auto status = member_->client->status(kProbeTimeout);
     const bool leads = status && status->leader() == status->header().member_id();
@@ -324,11 +347,12 @@ class Supervisor::Parts {
     return false;
   }
 
-  const ClusterSettings settings_;
+  ClusterSettings settings_;  ///< For this thread alone, since its list changes.
   LogFolder folder_;
   PromiseKeeper keeper_;
   OwnStatus status_;
   SupervisorLinks links_;
+  ListKeeper list_;
   RestoreStaging staging_;
   SupervisorEndpoint endpoint_;
   DiskRule rule_;
@@ -365,5 +389,11 @@ etcd_log::ReplicatedLog& Supervisor::log() { return parts_->log(); }
 std::string Supervisor::describe() const { return parts_->describe(); }
 
 std::optional<RestoreOrder> Supervisor::ordered_restore() const { return parts_->ordered_restore(); }
+
+bool Supervisor::must_leave() const { return parts_->status().must_leave(); }
+
+void Supervisor::note_left() { parts_->status().left(); }
+
+bool Supervisor::is_displaced() const { return parts_->is_displaced(); }
 
 }  // namespace kestrel::cluster

@@ -29,6 +29,12 @@ class Supervisor {
   /// then stop the server, give its disk that checkpoint with a permit, and start it again.
   [[nodiscard]] std::optional<RestoreOrder> ordered_restore() const;
 
+  /// A command is about to move or remove this server. The owner must hand over its work, and then say so.
+  [[nodiscard]] bool must_leave() const;
+  void note_left();
+  /// The list no longer has this server at this address, so the member has stopped for good.
+  [[nodiscard]] bool is_displaced() const;
+
  private:
   class Parts;
   std::unique_ptr<Parts> parts_;

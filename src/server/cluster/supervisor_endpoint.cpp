@@ -3,6 +3,7 @@
 #include "base/os/clock.h"
 #include "server/cluster/clogged_links.h"
 #include "server/cluster/etcd_process.h"
+#include "server/cluster/logged_servers.h"
 #include "server/cluster/member_start.h"
 #include "server/cluster/supervisor_link.h"
 #include "server/etcd_log/member_reads.h"
@@ -22,18 +23,19 @@ constexpr int kMostRequestBytes = kRestorePartBytes + 4096;
 
 class Service final : public supervision::Supervision::Service {
  public:
-  Service(const ClusterSettings& settings, OwnStatus& status, RestoreStaging& staging, SupervisorLinks& links)
+  Service(const ClusterSettings& settings, OwnStatus& status, RestoreStaging& staging,
+          SupervisorEndpoint::Hears hears)
       : settings_(settings),
         self_(settings.members[settings.self]),
         status_(status),
         staging_(staging),
-        links_(links) {}
+        hears_(std::move(hears)) {}
 
   Status Ask(ServerContext* /*context*/, const Request* request, supervision::MemberStatus* reply) override {
     return answer(*request, [&] {
+      status_.hear_of(config::decode_server_list(request->list()));
       MemberStatus status = status_.get();
-      status.clogged = request->about_links() && status.writes && has_clogged_link(self_.member_port);
-      status.servers = names_of(settings_);
+      status.clogged = request->about_links() && status.writes && has_clogged_link(self_.etcd_peer_port);
       *reply = write_status(status);
       return !status_.hangs();
     });
@@ -65,18 +67,15 @@ class Service final : public supervision::Supervision::Service {
   }
 
   Status Excuse(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
-    return answer(*request, [&] {
-      if (request->absent() >= settings_.members.size()) return false;
-      status_.excuse(request->absent(), os::local_now());
-      return true;
-    });
+    return answer(*request, [&] { return status_.excuse(request->absent(), os::local_now()); });
   }
 
   Status Hear(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
-    return answer(*request, [&] {
-      return request->absent() < settings_.members.size() &&
-             links_.ask(request->absent(), kRelayedAskTimeout);
-    });
+    return answer(*request, [&] { return hears_(request->absent(), kRelayedAskTimeout); });
+  }
+
+  Status Leave(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
+    return answer(*request, [&] { return status_.ask_to_leave(); });
   }
 
   Status RecallLineage(ServerContext* /*context*/, const Request* request,
@@ -141,6 +140,12 @@ class Service final : public supervision::Supervision::Service {
                       .branch = head.lineage},
                      *reply);
       return true;
+    });
+  }
+
+  Status ChangeServers(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
+    return forward(*request, [&](etcd_log::EtcdClient& member) {
+      return commit_servers(member, config::decode_server_list(request->list()), kMembershipTimeout);
     });
   }
 
@@ -222,11 +227,11 @@ class Service final : public supervision::Supervision::Service {
     });
   }
 
-  const ClusterSettings& settings_;
-  const MemberAddress& self_;
+  const ClusterSettings settings_;  ///< As of the start, so not for its list of servers.
+  const config::ServerAddress self_;
   OwnStatus& status_;
   RestoreStaging& staging_;
-  SupervisorLinks& links_;
+  SupervisorEndpoint::Hears hears_;
   std::mutex fates_mutex_;
   std::map<etcd_log::MemberId, Fate> fates_;
 };
@@ -234,8 +239,8 @@ class Service final : public supervision::Supervision::Service {
 }  // namespace
 
 SupervisorEndpoint::SupervisorEndpoint(const ClusterSettings& settings, OwnStatus& status,
-                                       RestoreStaging& staging, SupervisorLinks& links)
-    : service_(std::make_unique<Service>(settings, status, staging, links)) {
+                                       RestoreStaging& staging, SupervisorEndpoint::Hears hears)
+    : service_(std::make_unique<Service>(settings, status, staging, std::move(hears))) {
   grpc::ServerBuilder builder;
   builder.SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(kMostThreads));
   builder.SetMaxReceiveMessageSize(kMostRequestBytes);

@@ -11,9 +11,12 @@ namespace kestrel::cluster {
 
 class SupervisorEndpoint {
  public:
+  /// Whether the server of that name answers this one.
+  using Hears = std::function<bool(const std::string& name, Duration timeout)>;
+
   /// Throws InputError if it cannot listen.
   SupervisorEndpoint(const ClusterSettings& settings, OwnStatus& status, RestoreStaging& staging,
-                     SupervisorLinks& links);
+                     Hears hears);
 
  private:
   std::unique_ptr<grpc::Service> service_;

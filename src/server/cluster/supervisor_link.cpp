@@ -41,7 +41,14 @@ std::optional<MemberStatus> read_status(const supervision::MemberStatus& message
       .damaged = message.damaged(),
       .clock = FeedTime(Duration(message.clock_ns())),
       .disk = static_cast<Disk>(std::min(message.disk(), static_cast<std::uint32_t>(Disk::kUnwritable)))};
-  status.servers.assign(message.servers().begin(), message.servers().end());
+  try {
+    status.list = config::decode_server_list(message.list());
+    status.logged_list = config::decode_server_list(message.logged_list());
+  } catch (const FormatError&) {
+    return std::nullopt;
+  }
+  status.list_stored = message.list_stored();
+  status.trimmed = message.trimmed();
   status.branch = message.branch();
   status.unbroken = message.unbroken();
   status.reached = message.reached();
@@ -86,7 +93,10 @@ supervision::MemberStatus write_status(const MemberStatus& status) {
   message.set_damaged(status.damaged);
   message.set_disk(static_cast<std::uint32_t>(status.disk));
   message.set_clock_ns(status.clock.time_since_epoch().count());
-  message.mutable_servers()->Assign(status.servers.begin(), status.servers.end());
+  message.set_list(config::encode_server_list(status.list));
+  message.set_logged_list(config::encode_server_list(status.logged_list));
+  message.set_list_stored(status.list_stored);
+  message.set_trimmed(status.trimmed);
   message.set_branch(status.branch);
   message.set_unbroken(status.unbroken);
   message.set_reached(status.reached);
@@ -109,13 +119,23 @@ std::shared_ptr<grpc::ServerCredentials> server_credentials(const ClusterSetting
   return grpc::SslServerCredentials(options);
 }
 
-SupervisorLinks::SupervisorLinks(const ClusterSettings& settings) : searches_(settings.members.size()) {
+SupervisorLinks::SupervisorLinks(const ClusterSettings& settings) { connect(settings); }
+
+void SupervisorLinks::announce(const ClusterSettings& settings) {
+  searches_.clear();  // Waits for them.
+  links_.clear();
+  connect(settings);
+  announced_ = config::encode_server_list(settings.list());
+}
+
+void SupervisorLinks::connect(const ClusterSettings& settings) {
+  searches_.resize(settings.members.size());
   // Pings replace a connection that a partition has left waiting for TCP's next retransmission.
   grpc::ChannelArguments arguments = etcd_log::direct_channel_arguments();
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepAliveMilliseconds);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepAliveMilliseconds);
   const auto credentials = client_credentials(settings);
-  for (const MemberAddress& member : settings.members) {
+  for (const config::ServerAddress& member : settings.members) {
     Link& link = links_.emplace_back();
     link.envelope.set_feed(settings.feed);
     link.envelope.set_addressee(member.name);
@@ -165,6 +185,7 @@ MemberStatuses SupervisorLinks::ask_all(Duration timeout, bool about_links) {
 std::optional<MemberStatus> SupervisorLinks::ask(std::size_t server, Duration timeout, bool about_links) {
   supervision::Request request = links_[server].envelope;
   request.set_about_links(about_links);
+  request.set_list(announced_);
   const auto message = etcd_log::call(*links_[server].stub, &Stub::Ask, request, timeout);
   if (!message) etcd_log::reconnect_now(*links_[server].channel);
   return message ? read_status(*message) : std::nullopt;
@@ -198,13 +219,13 @@ std::optional<StoredLog> SupervisorLinks::read_log(std::size_t server, const std
 
 bool SupervisorLinks::excuse(std::size_t server, std::size_t absent) {
   supervision::Request request = links_[server].envelope;
-  request.set_absent(absent);
+  request.set_absent(links_[absent].envelope.addressee());
   return etcd_log::call(*links_[server].stub, &Stub::Excuse, request, kChangeTimeout).has_value();
 }
 
 bool SupervisorLinks::hears(std::size_t server, std::size_t absent) {
   supervision::Request request = links_[server].envelope;
-  request.set_absent(absent);
+  request.set_absent(links_[absent].envelope.addressee());
   return etcd_log::call(*links_[server].stub, &Stub::Hear, request, kAskTimeout).has_value();
 }
 
@@ -238,6 +259,16 @@ bool SupervisorLinks::stage_restore(std::size_t server, Checkpointed state,
 bool SupervisorLinks::stand_down(std::size_t server) {
   return etcd_log::call(*links_[server].stub, &Stub::StandDown, links_[server].envelope, kChangeTimeout)
       .has_value();
+}
+
+bool SupervisorLinks::ask_to_leave(std::size_t server) {
+  return etcd_log::call(*links_[server].stub, &Stub::Leave, links_[server].envelope, kAskTimeout).has_value();
+}
+
+bool SupervisorLinks::change_servers(std::size_t server, const config::ServerList& next) {
+  supervision::Request request = links_[server].envelope;
+  request.set_list(config::encode_server_list(next));
+  return etcd_log::call(*links_[server].stub, &Stub::ChangeServers, request, kChangeTimeout).has_value();
 }
 
 bool SupervisorLinks::order_restore(std::size_t server, Checkpointed state,

@@ -30,6 +30,10 @@ class SupervisorLinks {
   SupervisorLinks(const SupervisorLinks&) = delete;
   SupervisorLinks& operator=(const SupervisorLinks&) = delete;
 
+  /// For a supervisor, while it makes no call: links to these servers, and tells the list to each that it
+  /// asks.
+  void announce(const ClusterSettings& settings);
+
   /// Asks all at once. One that was silent last time is called in the background, and counts as silent until
   /// such a call is answered. For one thread at a time.
   MemberStatuses ask_all(Duration timeout = kAskTimeout, bool about_links = false);
@@ -47,6 +51,8 @@ class SupervisorLinks {
   bool stage_restore(std::size_t server, Checkpointed state, const std::filesystem::path& file);
   bool order_restore(std::size_t server, Checkpointed state, const std::vector<std::string>& left_out);
   bool stand_down(std::size_t server);
+  bool ask_to_leave(std::size_t server);
+  bool change_servers(std::size_t server, const config::ServerList& next);
 
   std::optional<etcd::MemberListResponse> list_members(std::size_t server);
   /// How far the running log has come, without its term and index.
@@ -58,6 +64,7 @@ class SupervisorLinks {
   bool promote_member(std::size_t server, etcd_log::MemberId member);
 
  private:
+  void connect(const ClusterSettings& settings);
   [[nodiscard]] bool is_known_silent(std::size_t server);
   void search_for(std::size_t server);
 
@@ -69,6 +76,7 @@ class SupervisorLinks {
   };
 
   std::vector<Link> links_;
+  std::string announced_;
   std::vector<std::future<bool>> searches_;  ///< For each server whose last call timed out.
 };
 

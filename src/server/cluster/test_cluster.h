@@ -93,8 +93,10 @@ class TestCluster {
     base_.certificates = certify_by_secret(as_bytes("a test's secret"), host);
     for (std::size_t server = 0; server < servers; ++server) {
       const auto port = static_cast<std::uint16_t>(17000 + 2 * server);
-      base_.members.push_back({std::string(1, static_cast<char>('a' + server)), host, port,
-                               static_cast<std::uint16_t>(port + 1)});
+      base_.members.push_back({.name = std::string(1, static_cast<char>('a' + server)),
+                               .host = host,
+                               .etcd_peer_port = port,
+                               .supervisor_port = static_cast<std::uint16_t>(port + 1)});
     }
   }
 

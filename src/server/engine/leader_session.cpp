@@ -190,7 +190,8 @@ sequencer::Controls LeaderSession::wanted_controls(std::span<const peers::Heartb
   controls.key_serial = std::max(controls.key_serial, node_.transmitter.key_serial());
   // A later key retires every server that lacks it, so one that still has a choice waits until all hold it.
   const std::uint32_t offered = node_.transmitter.offered_key_serial();
-  if (offered > controls.key_serial && holders_of_key(heartbeats, offered) == node_.config.servers.size())
+  if (offered > controls.key_serial &&
+      holders_of_key(heartbeats, offered) == node_.config.current_servers().size())
     controls.key_serial = offered;
   return controls;
 }

@@ -9,8 +9,7 @@
 
 namespace kestrel::engine {
 
-PublisherAccess::PublisherAccess(const settings::ServerConfig& config)
-    : feed_(config.feed), servers_(config.servers.size()) {
+PublisherAccess::PublisherAccess(const settings::ServerConfig& config) : feed_(config.feed), config_(config) {
   reload(config);
 }
 
@@ -70,7 +69,7 @@ std::string PublisherAccess::enter_first(publishers::PublisherTable& table,
         other.name);
   }
   if (table.is_open() && listed_.sections.empty()) return {};
-  if (others.size() < servers_ / 2)
+  if (others.size() < config_.current_servers().size() / 2)
     return "too few servers are in touch to agree on the feed's first publishers";
   table = with_first_publishers(std::move(table), listed_, feed_);
   return {};

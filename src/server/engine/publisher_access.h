@@ -45,7 +45,7 @@ class PublisherAccess {
   void announce() const;
 
   FeedId feed_;
-  std::size_t servers_;
+  const settings::ServerConfig& config_;
   mutable std::mutex mutex_;
   settings::ListedPublishers listed_;
   std::uint64_t listed_digest_ = 0;

@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kRetryPause = std::chrono::milliseconds(50);
 
 failover::Settings failover_settings(const settings::ServerConfig& config) {
-  return {server_names(config), config.name, config.air.link_delay, config.checkpoint_interval};
+  return {config.list().names(), config.name, config.air.link_delay, config.checkpoint_interval};
 }
 
 double checkpoint_share(const settings::ServerConfig& config) {
@@ -202,6 +202,9 @@ void ServerCore::decide(const Gauges& gauges, bool log_has_news) {
   if (const std::uint64_t rate = node_.transmitter.rate_bits_per_second(); rate != rate_)
     failover_.value().link_slowed(static_cast<double>(std::exchange(rate_, rate)) /
                                   static_cast<double>(rate));
+  std::vector<std::string> servers = node_.config.list().names();
+  clock_.set_servers(servers.size());
+  failover_.value().set_servers(std::move(servers));
   failover::Observation seen = observe(heartbeats);
   seen.log_has_news = log_has_news;
   // One with an empty disk has no lineage yet, so it is not among the heartbeats.
@@ -271,7 +274,8 @@ void ServerCore::review_rank(std::span<const peers::Heartbeat> heartbeats, Insta
   follow_key(current);
   const std::uint32_t key = node_.transmitter.key_serial();
   // Sending under a later key retires the current one, and those left must still make a majority.
-  status_.holding_back = key > current && holders_of_key(heartbeats, key) <= node_.config.servers.size() / 2;
+  status_.holding_back =
+      key > current && holders_of_key(heartbeats, key) <= node_.config.current_servers().size() / 2;
   std::string barred = peers::why_ignored(key, committed, heard);
   if (peers::supersedes(heard, committed) &&
       std::ranges::count(node_.peers.live(now), heard.lineage, &peers::Heartbeat::lineage) > 0)
@@ -379,7 +383,7 @@ void ServerCore::claim(const failover::Claim& order, std::span<const peers::Hear
     return std::ranges::count(heartbeats, server, &peers::Heartbeat::name) == 0 &&
            now - node_.peers.last_heard(server).value_or(now) < sequencer::FeedClock::kStartWait;
   };
-  const std::size_t servers = node_.config.servers.size();
+  const std::size_t servers = node_.config.current_servers().size();
   const bool complete =
       heartbeats.size() > servers / 2 && std::ranges::none_of(other_servers(node_.config), is_awaited);
   if (clock_.may_lead(complete ? servers : heartbeats.size(), node_.state_machine.controls().clocks, now)) {

@@ -25,10 +25,7 @@ failover::ServerView view_of(const peers::Heartbeat& heartbeat) {
 uplink::Monitors::Listeners listeners_for(SharedParts& node) {
   const auto on_heard = [&node] {
     // A standby has a monitor of its own, and the next entry tells it whatever that has missed.
-    const std::string broadcaster = node.node_status.get().broadcaster;
-    for (std::size_t index = 0; index < node.config.servers.size(); ++index) {
-      if (node.config.servers[index].name == broadcaster) node.heartbeat_wakeups[index].notify();
-    }
+    node.peers.wakeup_for(node.node_status.get().broadcaster).notify();
     node.release_receipts();
   };
   return {on_heard, [&node](const wire::Block& block) { node.transmitter.overhear(block); }};
@@ -40,9 +37,9 @@ SharedParts::SharedParts(const settings::ServerConfig& settings, Host host)
     : config(settings),
       for_each(std::move(host.for_each)),
       heavy_plans(std::move(host.heavy_plans)),
-      heartbeat_wakeups(config.servers.size()),
-      sites(std::ranges::any_of(server_names(config), std::bind_front(is_at_another_site, std::cref(config))),
-            config.only_site_left),
+      sites(
+          std::ranges::any_of(config.list().names(), std::bind_front(is_at_another_site, std::cref(config))),
+          config.only_site_left),
       access(config),
       transmitter(config.feed, std::move(host.air), std::move(host.slow_jobs), std::move(host.clock),
                   for_each),
@@ -88,10 +85,12 @@ void SharedParts::release_receipts() {
 }
 
 void SharedParts::note_applied(Lineage lineage, Version version, Instant now) {
+  std::vector<settings::ServerAddress> elsewhere = config.current_servers();
+  std::erase_if(elsewhere,
+                [&](const settings::ServerAddress& each) { return each.site == config.self().site; });
+  sites.note_other_sites(!elsewhere.empty());
   sites.applied_here(lineage, version, now);
-  for (std::size_t index = 0; index < config.servers.size(); ++index) {
-    if (config.servers[index].site != config.self().site) heartbeat_wakeups[index].notify();
-  }
+  for (const settings::ServerAddress& server : elsewhere) peers.wakeup_for(server.name).notify();
 }
 
 peers::Heartbeat SharedParts::own_heartbeat(const Gauges& gauges) const {
@@ -125,6 +124,8 @@ peers::Heartbeat SharedParts::own_heartbeat(const Gauges& gauges) const {
 std::vector<peers::Heartbeat> SharedParts::heartbeats(const Gauges& gauges) const {
   peers::Heartbeat own = own_heartbeat(gauges);
   std::vector<peers::Heartbeat> all = peers.live(gauges.now);
+  const config::ServerList list = config.list();
+  std::erase_if(all, [&](const peers::Heartbeat& heartbeat) { return !list.place_of(heartbeat.name); });
   std::erase_if(all, [&](const peers::Heartbeat& heartbeat) { return heartbeat.lineage != own.lineage; });
   all.push_back(std::move(own));
   return all;
@@ -144,18 +145,12 @@ std::size_t holders_of_key(std::span<const peers::Heartbeat> heartbeats, std::ui
 }
 
 bool is_at_another_site(const settings::ServerConfig& config, const std::string& server) {
-  return std::ranges::find(config.servers, server, &settings::ServerAddress::name)->site !=
-         config.self().site;
-}
-
-std::vector<std::string> server_names(const settings::ServerConfig& config) {
-  std::vector<std::string> names;
-  for (const settings::ServerAddress& server : config.servers) names.push_back(server.name);
-  return names;
+  const auto address = config::find_server(config.current_servers(), server);
+  return address && address->site != config.self().site;
 }
 
 std::vector<std::string> other_servers(const settings::ServerConfig& config) {
-  return failover::servers_after(server_names(config), config.name);
+  return failover::servers_after(config.list().names(), config.name);
 }
 
 }  // namespace kestrel::engine

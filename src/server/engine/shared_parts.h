@@ -57,7 +57,6 @@ struct SharedParts {
   std::atomic<bool> leaving = false;  ///< Set it to hand over if another server is ready, and lead no more.
   std::atomic<bool> checkpoint_wanted = false;  ///< Set it to have one written at the next entry.
   peers::Peers peers;
-  std::vector<os::Wakeup> heartbeat_wakeups;  ///< By server, for when there is news for it.
   SiteWatch sites;
   PublisherAccess access;
   ingest::LeaderInbox leader_inbox;
@@ -75,8 +74,8 @@ failover::Observation view_servers(const settings::ServerConfig& config,
                                    std::span<const peers::Heartbeat> heartbeats);
 /// How many of those servers hold that signing key, or a later one.
 std::size_t holders_of_key(std::span<const peers::Heartbeat> heartbeats, std::uint32_t serial);
+/// False for one that has been removed.
 bool is_at_another_site(const settings::ServerConfig& config, const std::string& server);
-std::vector<std::string> server_names(const settings::ServerConfig& config);
 /// The other servers' names, starting with the one after this server in the settings and wrapping round.
 std::vector<std::string> other_servers(const settings::ServerConfig& config);
 

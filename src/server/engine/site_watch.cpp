@@ -17,7 +17,7 @@ void SiteWatch::applied_here(Lineage lineage, Version version, Instant now) {
   here_ = version;
   // A stall of the whole feed says nothing about the other sites.
   unfollowed_for_ += std::min(now - std::exchange(applied_at_, now), sequencer::kHeartbeatInterval);
-  if (elsewhere_ >= here_) unfollowed_for_ = {};
+  if (elsewhere_ >= here_ || !has_other_sites_) unfollowed_for_ = {};
 }
 
 void SiteWatch::applied_elsewhere(Lineage lineage, Version version) {

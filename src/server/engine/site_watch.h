@@ -2,6 +2,7 @@
 // site.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "base/record/basics.h"
@@ -18,6 +19,7 @@ class SiteWatch {
   explicit SiteWatch(bool has_other_sites, bool survives = false)
       : has_other_sites_(has_other_sites), survives_(survives) {}
 
+  void note_other_sites(bool any) { has_other_sites_ = any; }
   void applied_here(Lineage lineage, Version version, Instant now);
   /// By a server of another site that has caught up.
   void applied_elsewhere(Lineage lineage, Version version);
@@ -30,7 +32,7 @@ class SiteWatch {
   [[nodiscard]] bool is_alone() const;
 
  private:
-  const bool has_other_sites_;
+  std::atomic<bool> has_other_sites_;
   const bool survives_;
   mutable std::mutex mutex_;
   Lineage lineage_ = 0;

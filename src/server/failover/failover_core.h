@@ -20,6 +20,7 @@ class FailoverCore {
   /// Call by next_step(), and after any news from the log.
   Effects step(const Observation& seen, Instant now);
   [[nodiscard]] Instant next_step() const { return next_step_; }
+  void set_servers(std::vector<std::string> servers) { settings_.servers = std::move(servers); }
   /// A broadcaster's next entry is due at once.
   void hasten(Instant now) {
     if (leadership_) leadership_->hasten(now);

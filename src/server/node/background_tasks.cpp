@@ -20,18 +20,17 @@ Duration timeout_for(ByteView request) {
   return std::chrono::milliseconds(200) + std::chrono::nanoseconds(200) * request.size();
 }
 
-void forward_batches(NodeContext& node, std::map<std::string, peers::PeerClient>& peers,
-                     const std::stop_token& stop) {
+void forward_batches(NodeContext& node, peers::PeerClients& peers, const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "kestrel-forward");
   Duration gathering{};
   const auto deliver = [&](const sequencer::ForwardRequest& request, const std::string& broadcaster) {
     gathering = request.submissions.empty() ? Duration() : kGatherTime;
     if (broadcaster == node.config.name) return node.leader_inbox.offer(request, os::local_now());
-    const auto peer = peers.find(broadcaster);
-    if (peer == peers.end()) return false;
+    peers::PeerClient* const peer = peers.find(broadcaster);
+    if (peer == nullptr) return false;
     try {
       const Bytes bytes = sequencer::encode_forward_request(request);
-      return peer->second.ask(peers::PeerRequest::kForward, bytes, timeout_for(bytes)) == Bytes{1};
+      return peer->ask(peers::PeerRequest::kForward, bytes, timeout_for(bytes)) == Bytes{1};
     } catch (const peers::PeerError& error) {
       node.warnings.warn(std::string("cannot forward batches: ") + error.what());
       return false;
@@ -83,9 +82,10 @@ void keep_store_in_huge_pages(const NodeContext& node, const std::stop_token& st
   }
 }
 
-void send_heartbeats(NodeContext& node, peers::PeerClient& peer, os::Wakeup& news,
+void send_heartbeats(NodeContext& node, const std::string& name, peers::PeerClient& peer,
                      const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "kestrel-beat");
+  os::Wakeup& news = node.peers.wakeup_for(name);
   for (; !stop.stop_requested(); news.wait(stop, sequencer::kHeartbeatInterval)) {
     try {
       peer.ask(peers::PeerRequest::kHeartbeat, peers::encode_heartbeat(node.own_heartbeat(node.gauges())),
@@ -98,20 +98,10 @@ void send_heartbeats(NodeContext& node, peers::PeerClient& peer, os::Wakeup& new
 
 }  // namespace
 
-BackgroundTasks::BackgroundTasks(NodeContext& node) {
-  const settings::ServerConfig& config = node.config;
-  std::map<std::string, peers::PeerClient> forwarding_to;
-  for (std::size_t index = 0; index < config.servers.size(); ++index) {
-    if (config.servers[index].name == config.name) continue;
-    forwarding_to.try_emplace(config.servers[index].name, config, config.servers[index]);
-    threads_.emplace_back([&node, index, peer = peers::PeerClient(config, config.servers[index])](
-                              const std::stop_token& stop) mutable {
-      send_heartbeats(node, peer, node.heartbeat_wakeups[index], stop);
-    });
-  }
-  threads_.emplace_back([&node, peers = std::move(forwarding_to)](const std::stop_token& stop) mutable {
-    forward_batches(node, peers, stop);
-  });
+BackgroundTasks::BackgroundTasks(NodeContext& node)
+    : heartbeats_(node.config, std::bind_front(send_heartbeats, std::ref(node))) {
+  threads_.emplace_back([&node, peers = peers::PeerClients(node.config)](
+                            const std::stop_token& stop) mutable { forward_batches(node, peers, stop); });
   threads_.emplace_back([&node](const std::stop_token& stop) { make_packets(node.transmitter, stop); });
   threads_.emplace_back([&node](const std::stop_token& stop) { keep_store_in_huge_pages(node, stop); });
   threads_.emplace_back([&node](const std::stop_token& stop) { settle_batches(node.forwarder, stop); });

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "server/node/node_context.h"
+#include "server/peers/peer_threads.h"
 
 namespace kestrel::node {
 
@@ -12,6 +13,7 @@ class BackgroundTasks {
   explicit BackgroundTasks(NodeContext& node);
 
  private:
+  peers::PeerThreads heartbeats_;
   std::vector<std::jthread> threads_;
 };
 

@@ -38,8 +38,9 @@ bool Checkpointer::fetch(engine::StateMachine& state_machine, std::span<const st
     try {
       keep_only_held();
       spdlog::info("fetching a checkpoint from {}", name);
-      peers::PeerClient client(config_,
-                               *std::ranges::find(config_.servers, name, &settings::ServerAddress::name));
+      const auto server = config::find_server(config_.current_servers(), name);
+      if (!server) continue;
+      peers::PeerClient client(config_, *server);
       if (install(state_machine, client.fetch_checkpoint(config_.checkpoint_folder(), stop))) return true;
     } catch (const std::runtime_error& error) {
       warnings_.warn(std::string("cannot fetch a checkpoint: ") + error.what());

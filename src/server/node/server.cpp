@@ -26,6 +26,8 @@ namespace {
 constexpr Duration kLongestHandover = std::chrono::seconds(3);
 /// For replies to leave. A publisher that keeps sending is refused meanwhile, so its buffers never empty.
 constexpr Duration kLongestFlush = std::chrono::seconds(1);
+/// For the command that asked this server to leave, which may have been interrupted.
+constexpr Duration kLongestChange = std::chrono::seconds(20);
 
 void wait_for(Duration most, const std::function<bool()>& done) {
   for (const Instant deadline = os::local_now() + most; !done() && os::local_now() < deadline;)
@@ -43,6 +45,8 @@ cluster::ClusterSettings supervisor_settings(const settings::ServerConfig& confi
     const peers::AirRank heard = uplink::read_highest_air(config);
     return HeardLineages{heard.lineage, heard.latest};
   };
+  if (!config.only_site_left) settings.list_file = config.server_list_file();
+  settings.list_changed = [&config](const config::ServerList& list) { config.directory->set(list); };
   settings.discard_folder = config.data_folder / "discarded";
   settings.staging_file = checkpoint::staged_path(config.checkpoint_folder());
   settings.checkpoints = [&config] {
@@ -55,18 +59,17 @@ cluster::ClusterSettings supervisor_settings(const settings::ServerConfig& confi
   return settings;
 }
 
+settings::ServerConfig with_directory(settings::ServerConfig config) {
+  config.directory = std::make_shared<config::ServerDirectory>(config.list());
+  return config;
+}
+
 }  // namespace
 
 struct Server::Parts {
-  explicit Parts(settings::ServerConfig settings) : config(std::move(settings)) {
+  explicit Parts(settings::ServerConfig settings) : config(with_directory(std::move(settings))) {
     settings::save_peer_key(config);
     fixed_settings = settings::fixed_settings_of(config);
-  }
-
-  [[nodiscard]] std::shared_ptr<const settings::SharedSettings> shared_with(
-      const settings::ServerConfig& last_read) const {
-    return std::make_shared<settings::SharedSettings>(
-        settings::shared_settings_of(config, last_read.air.settings));
   }
 
   resp::RespSettings resp_settings() {
@@ -84,7 +87,7 @@ struct Server::Parts {
   status::Report report() {
     status::Report own = own_report(node, supervisor.describe(), resp_server.counters());
     own["latent_faults"] = latent_faults.list();
-    own["shared_settings"] = *shared_settings.load();
+    own["shared_settings"] = settings::shared_settings_of(config, *air_settings.load());
     return own;
   }
 
@@ -101,7 +104,9 @@ struct Server::Parts {
 
   settings::ServerConfig config;
   settings::FixedSettings fixed_settings;
-  std::atomic<std::shared_ptr<const settings::SharedSettings>> shared_settings{shared_with(config)};
+  /// As they were last read.
+  std::atomic<std::shared_ptr<const broadcast::AirSettings>> air_settings{
+      std::make_shared<broadcast::AirSettings>(config.air.settings)};
   peers::FoldedLog resp_log;  ///< Apart from the warnings in the status, which anybody may read.
   os::Descriptor folder_lock = claim_folder(config.data_folder);
   cluster::Supervisor supervisor{supervisor_settings(config)};
@@ -134,12 +139,23 @@ std::vector<std::string> Server::reload(const settings::ServerConfig& config) {
   NodeContext& node = parts_->node;
   node.transmitter.reload(uplink::read_air_setup(config));
   node.access.reload(config);
-  parts_->shared_settings = parts_->shared_with(config);
+  parts_->air_settings = std::make_shared<broadcast::AirSettings>(config.air.settings);
   return settings::changed_settings(parts_->fixed_settings, fixed_settings);
 }
 
 std::optional<cluster::RestoreOrder> Server::ordered_restore() const {
   return parts_->supervisor.ordered_restore();
+}
+
+bool Server::is_unwanted() const {
+  return parts_->supervisor.must_leave() || parts_->supervisor.is_displaced();
+}
+
+bool Server::await_displacement(const std::function<bool()>& stopped) {
+  cluster::Supervisor& supervisor = parts_->supervisor;
+  supervisor.note_left();
+  wait_for(kLongestChange, [&] { return supervisor.is_displaced() || stopped(); });
+  return supervisor.is_displaced();
 }
 
 void Server::leave() {

@@ -1,6 +1,7 @@
 // One whole server: its member of the log, its state machine, the air, and the ports on which it answers.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "server/cluster/restore_order.h"
@@ -24,6 +25,10 @@ class Server {
   [[nodiscard]] std::optional<cluster::RestoreOrder> ordered_restore() const;
   /// Hands over the air and answers the batches that it has taken, so that it can stop without a gap.
   void leave();
+  /// It is being moved or removed, so call leave().
+  [[nodiscard]] bool is_unwanted() const;
+  /// Call after leave(). Says whether the log has moved or removed this server.
+  bool await_displacement(const std::function<bool()>& stopped);
 
  private:
   struct Parts;

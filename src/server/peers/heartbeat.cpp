@@ -109,6 +109,11 @@ std::optional<Instant> Peers::last_heard(const std::string& server) const {
   return found == latest_.end() ? std::nullopt : std::optional(found->second.second);
 }
 
+os::Wakeup& Peers::wakeup_for(const std::string& server) {
+  const std::scoped_lock lock(mutex_);
+  return wakeups_[server];
+}
+
 std::vector<Heartbeat> Peers::live(Instant now) const {
   const std::scoped_lock lock(mutex_);
   std::vector<Heartbeat> heartbeats;

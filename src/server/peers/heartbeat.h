@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/os/waits.h"
 #include "server/failover/reach.h"
 #include "server/failover/survey.h"
 #include "server/peers/air_rank.h"
@@ -50,10 +51,13 @@ class Peers {
   /// Those that are recent, with their clocks moved on to `now`.
   [[nodiscard]] std::vector<Heartbeat> live(Instant now) const;
   [[nodiscard]] std::optional<Instant> last_heard(const std::string& server) const;
+  /// For when there is news for that server. It lasts as long as this object.
+  os::Wakeup& wakeup_for(const std::string& server);
 
  private:
   mutable std::mutex mutex_;
   std::map<std::string, std::pair<Heartbeat, Instant>> latest_;
+  std::map<std::string, os::Wakeup> wakeups_;
 };
 
 }  // namespace kestrel::peers

@@ -17,14 +17,13 @@ cluster::PeerCertificates certificates_of(const settings::ServerConfig& config) 
 }  // namespace
 
 cluster::ClusterSettings cluster_settings_of(const settings::ServerConfig& config) {
-  cluster::ClusterSettings settings{
-      .feed = config.feed, .listen_host = config.listen_host, .folder = config.log_folder()};
-  for (const settings::ServerAddress& server : config.servers) {
-    if (server.name == config.name) settings.self = settings.members.size();
-    settings.members.push_back({server.name, server.host, server.etcd_peer_port, server.supervisor_port});
-  }
-  settings.certificates = certificates_of(config);
-  return settings;
+  return {.feed = config.feed,
+          .members = config.servers,
+          .revision = config.servers_revision,
+          .self = static_cast<std::size_t>(&config.self() - config.servers.data()),
+          .listen_host = config.listen_host,
+          .folder = config.log_folder(),
+          .certificates = certificates_of(config)};
 }
 
 resp::RespSettings resp_settings_of(const settings::ServerConfig& config) {

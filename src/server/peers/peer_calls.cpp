@@ -81,16 +81,15 @@ class Conversation {
 
 class PeerClient::Connection {
  public:
-  Connection(const settings::ServerConfig& config, const settings::ServerAddress& peer)
-      : feed(config.feed), name_(peer.name) {
+  Connection(FeedId own_feed, const PeerCredentials& credentials, const settings::ServerAddress& peer)
+      : feed(own_feed), name_(peer.name) {
     grpc::ChannelArguments arguments = etcd_log::direct_channel_arguments();
     // After a partition, a new connection is far quicker than TCP's backed-off retransmissions.
     arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveMilliseconds);
     arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveMilliseconds);
     arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
     const std::string target = config::HostPort{peer.host, peer.peer_port}.to_string();
-    channel_ = grpc::CreateCustomChannel(target, cluster::client_credentials(cluster_settings_of(config)),
-                                         arguments);
+    channel_ = grpc::CreateCustomChannel(target, credentials, arguments);
     stub = Peer::NewStub(channel_);
   }
 
@@ -117,8 +116,14 @@ class PeerClient::Connection {
   Instant reconnected_;
 };
 
+PeerCredentials credentials_of(const settings::ServerConfig& config) {
+  return cluster::client_credentials(cluster_settings_of(config));
+}
+
+PeerClient::PeerClient(FeedId feed, const PeerCredentials& credentials, const settings::ServerAddress& peer)
+    : connection_(std::make_unique<Connection>(feed, credentials, peer)) {}
 PeerClient::PeerClient(const settings::ServerConfig& config, const settings::ServerAddress& peer)
-    : connection_(std::make_unique<Connection>(config, peer)) {}
+    : PeerClient(config.feed, credentials_of(config), peer) {}
 PeerClient::~PeerClient() = default;
 PeerClient::PeerClient(PeerClient&& other) noexcept = default;
 

@@ -7,6 +7,10 @@
 #include "server/checkpoint/checkpoint.h"
 #include "server/settings/server_config.h"
 
+namespace grpc {
+class ChannelCredentials;
+}  // namespace grpc
+
 namespace kestrel::peers {
 
 enum class PeerRequest : std::uint8_t {
@@ -33,9 +37,14 @@ class PeerError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+using PeerCredentials = std::shared_ptr<grpc::ChannelCredentials>;
+/// Reads the server's TLS files.
+PeerCredentials credentials_of(const settings::ServerConfig& config);
+
 /// One thread at a time may use it.
 class PeerClient {
  public:
+  PeerClient(FeedId feed, const PeerCredentials& credentials, const settings::ServerAddress& peer);
   PeerClient(const settings::ServerConfig& config, const settings::ServerAddress& peer);
   ~PeerClient();
   PeerClient(PeerClient&& other) noexcept;

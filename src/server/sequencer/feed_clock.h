@@ -45,6 +45,7 @@ class FeedClock {
   };
 
   explicit FeedClock(std::size_t servers) : servers_(servers) {}
+  void set_servers(std::size_t servers) { servers_ = servers; }
 
   /// Takes another server's commit, which must be known to be recent.
   void observe(const Commit& commit, Instant arrival);

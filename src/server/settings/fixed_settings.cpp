@@ -41,6 +41,7 @@ FixedSettings fixed_settings_of(const ServerConfig& config) {
   };
   for (const config::HostPort& relay : air.destinations)
     settings["air.destinations"] += relay.to_string() + " ";
+  if (config.servers_revision > 0) return settings;  // The log has the servers.
   for (const ServerAddress& it : config.servers) {
     settings["servers"] += fmt::format("{} {} {} {} {} {} {} {}\n", it.name, it.site, it.host, it.resp_port,
                                        it.status_port, it.peer_port, it.etcd_peer_port, it.supervisor_port);
@@ -51,7 +52,7 @@ FixedSettings fixed_settings_of(const ServerConfig& config) {
 std::vector<std::string> changed_settings(const FixedSettings& before, const FixedSettings& after) {
   std::vector<std::string> names;
   for (const auto& [name, value] : before) {
-    if (after.at(name) != value) names.push_back(name);
+    if (after.contains(name) && after.at(name) != value) names.push_back(name);
   }
   return names;
 }

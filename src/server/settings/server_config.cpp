@@ -29,17 +29,11 @@ std::string read_host(const config::SettingsTable& table) {
 
 /// The ports follow `port` in order, unless each is named.
 void read_ports(const config::SettingsTable& table, ServerAddress& server, std::set<std::string>& taken) {
-  const std::array<std::pair<const char*, std::uint16_t*>, 5> ports{{
-      {"port", &server.resp_port},
-      {"status_port", &server.status_port},
-      {"peer_port", &server.peer_port},
-      {"etcd_peer_port", &server.etcd_peer_port},
-      {"supervisor_port", &server.supervisor_port},
-  }};
+  const auto& ports = config::kServerPorts;
   std::int64_t following = table.integer("port", 1, UINT16_MAX - ports.size());
   for (const auto& [key, port] : ports) {
-    *port = static_cast<std::uint16_t>(table.integer(key, 1, UINT16_MAX, following++));
-    const std::string address = config::HostPort{server.host, *port}.to_string();
+    server.*port = static_cast<std::uint16_t>(table.integer(key, 1, UINT16_MAX, following++));
+    const std::string address = config::HostPort{server.host, server.*port}.to_string();
     if (!taken.insert(address).second) {
       table.refuse(key, fmt::format("{} is used twice. A server takes {} ports, counted from `port`", address,
                                     ports.size()));
@@ -47,7 +41,7 @@ void read_ports(const config::SettingsTable& table, ServerAddress& server, std::
   }
 }
 
-std::vector<ServerAddress> read_servers(const config::SettingsTable& root) {
+std::vector<ServerAddress> read_servers(const config::SettingsTable& root, bool changed) {
   std::vector<ServerAddress> servers;
   std::set<std::string> names;
   std::set<std::string> addresses;
@@ -60,7 +54,9 @@ std::vector<ServerAddress> read_servers(const config::SettingsTable& root) {
     if (servers.back().site.empty() != servers.front().site.empty())
       table.refuse("site", "wanted a site for every server or for none");
   }
-  if (servers.size() != 1 && servers.size() != 3 && servers.size() != 5) {
+  // Four bear no more failures than three, so a feed has them only between two changes.
+  if (servers.size() != 1 && servers.size() != 3 && servers.size() != 5 &&
+      !(changed && servers.size() == 4)) {
     root.refuse("servers", fmt::format("wanted 1, 3 or 5 [[servers]] sections, found {}", servers.size()));
   }
   return servers;
@@ -218,7 +214,8 @@ ServerConfig read_shared_settings(const config::SettingsTable& root) {
   if (root.has("checkpoint_interval_s")) {
     config.checkpoint_interval = std::chrono::seconds(root.integer("checkpoint_interval_s", 1, 3600));
   }
-  config.servers = read_servers(root);
+  config.servers_revision = root.integer("servers_revision", 0, INT32_MAX, 0);
+  config.servers = read_servers(root, config.servers_revision > 0);
   config.air = read_air(root.table("air"));
   config.publishers = read_listed_publishers(root);
   return config;
@@ -227,8 +224,8 @@ ServerConfig read_shared_settings(const config::SettingsTable& root) {
 ServerConfig read_server_config(const config::SettingsTable& root) {
   root.require_format(config::kSettingsFormat);
   root.allow_only({"format", "name", "listen_host", "feed_id", "root_key", "data_folder", "signing_key_file",
-                   "peer_key_file", "popularity_file", "checkpoint_interval_s", "servers", "air",
-                   "publishers", "forgotten_publishers", "witnesses", "tls"});
+                   "peer_key_file", "popularity_file", "checkpoint_interval_s", "servers", "servers_revision",
+                   "air", "publishers", "forgotten_publishers", "witnesses", "tls"});
   ServerConfig config = read_shared_settings(root);
   config.name = root.text("name");
   config.feed = root.feed_id("feed_id");
@@ -259,14 +256,33 @@ bool ServerConfig::on_loopback() const {
          std::ranges::all_of(servers, config::is_loopback, &ServerAddress::host);
 }
 
+config::ServerList ServerConfig::list() const {
+  return directory ? directory->get() : config::ServerList{servers_revision, servers};
+}
+
+void ServerConfig::follow_stored_list() {
+  config::ServerList stored = config::read_server_list(server_list_file());
+  if (stored.revision == 0 || stored.revision < servers_revision) return;
+  displaced = !stored.holds(self());
+  if (displaced) return;
+  servers_revision = stored.revision;
+  servers = std::move(stored.servers);
+}
+
 ServerConfig load_server_config(const std::filesystem::path& file) {
-  return read_server_config(config::SettingsTable::load(file));
+  ServerConfig config = read_server_config(config::SettingsTable::load(file));
+  config.follow_stored_list();
+  return config;
+}
+
+ServerConfig parse_server_config(std::string_view text, const std::filesystem::path& file) {
+  return read_server_config(config::SettingsTable::parse(text, file));
 }
 
 ServerConfig parse_feed_settings(std::string_view text, const std::filesystem::path& file) {
   const auto root = config::SettingsTable::parse(text, file);
-  root.allow_only(
-      {"checkpoint_interval_s", "servers", "air", "publishers", "forgotten_publishers", "revoked"});
+  root.allow_only({"checkpoint_interval_s", "servers", "servers_revision", "air", "publishers",
+                   "forgotten_publishers", "revoked"});
   ServerConfig config = read_shared_settings(root);
   config.listen_host = config.servers.front().host;
   require_packets_within_rate(root.table("air"), config.air.settings);

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "base/config/address.h"
+#include "base/config/server_list.h"
 #include "base/record/channel_table.h"
 #include "format/wire/keys.h"
 #include "server/broadcast/air_settings.h"
@@ -13,19 +15,7 @@
 
 namespace kestrel::settings {
 
-/// One of the feed's servers.
-struct ServerAddress {
-  std::string name;
-  std::string host = "127.0.0.1";
-  std::uint16_t resp_port = 0;
-  std::uint16_t status_port = 0;  ///< HTTP.
-  std::uint16_t peer_port = 0;    ///< Between `kestrel serve` processes.
-  std::uint16_t etcd_peer_port = 0;
-  std::uint16_t supervisor_port = 0;  ///< Between the supervisors of the etcd members.
-  std::string site;                   ///< A place that can be lost whole. Empty for all, or for none.
-
-  bool operator==(const ServerAddress&) const = default;
-};
+using config::ServerAddress;
 
 enum class Uplink : std::uint8_t {
   kProbing,
@@ -76,7 +66,10 @@ struct ServerConfig {
   std::filesystem::path peer_key_file;  ///< Used only without `tls`.
   std::optional<std::filesystem::path> popularity_file;
   Duration checkpoint_interval = std::chrono::minutes(1);  ///< Sooner when publishers write a great deal.
-  std::vector<ServerAddress> servers;                      ///< 1, 3 or 5, in the same order on every server.
+  std::vector<ServerAddress> servers;  ///< In the same order on every server, as of its start.
+  std::uint64_t servers_revision = 0;
+  bool displaced = false;  ///< Its data folder has a later list, which has no such server at this address.
+  std::shared_ptr<config::ServerDirectory> directory;  ///< Only a running server has one.
   bool only_site_left = false;  ///< `kestrel survive` has cut `servers` down to this site. No file says so.
   AirConfig air;
   ListedPublishers publishers;
@@ -85,14 +78,22 @@ struct ServerConfig {
 
   [[nodiscard]] const ServerAddress& self() const;
   [[nodiscard]] bool on_loopback() const;
+  /// These two follow the changes that a running server has heard of.
+  [[nodiscard]] config::ServerList list() const;
+  [[nodiscard]] std::vector<ServerAddress> current_servers() const { return list().servers; }
+  /// Takes the list in the data folder, unless its own is later.
+  void follow_stored_list();
 
   [[nodiscard]] std::filesystem::path checkpoint_folder() const { return data_folder / "checkpoints"; }
   [[nodiscard]] std::filesystem::path kept_key_file() const { return data_folder / "kept-signing.key"; }
+  [[nodiscard]] std::filesystem::path server_list_file() const { return data_folder / "servers"; }
   [[nodiscard]] std::filesystem::path log_folder() const { return data_folder / "log"; }
 };
 
 /// Relative paths in the file are taken from its folder, and come back absolute. Throws InputError.
 ServerConfig load_server_config(const std::filesystem::path& file);
+/// The same for a file that is yet to be written.
+ServerConfig parse_server_config(std::string_view text, const std::filesystem::path& file);
 /// Reads what all of a feed's servers share: `servers`, `air` and `publishers`. `file` is for messages.
 ServerConfig parse_feed_settings(std::string_view text, const std::filesystem::path& file);
 

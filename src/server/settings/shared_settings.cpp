@@ -8,7 +8,7 @@ SharedSettings shared_settings_of(const ServerConfig& started, const broadcast::
   using fmt::to_string;
   std::vector<std::string> servers;
   std::vector<std::string> sites;
-  for (const ServerAddress& server : started.servers) {
+  for (const ServerAddress& server : started.current_servers()) {
     servers.push_back(server.name);
     if (!server.site.empty()) sites.push_back(server.site);
   }

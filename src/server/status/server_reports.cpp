@@ -24,9 +24,14 @@ Report ask(peers::PeerClient& server, const std::string& name) {
 }  // namespace
 
 std::vector<Report> gather_reports(const settings::ServerConfig& config) {
+  return gather_reports(config, config.servers);
+}
+
+std::vector<Report> gather_reports(const settings::ServerConfig& config,
+                                   const std::vector<settings::ServerAddress>& servers) {
   std::vector<std::future<Report>> calls;
-  calls.reserve(config.servers.size());
-  for (const settings::ServerAddress& server : config.servers) {
+  calls.reserve(servers.size());
+  for (const settings::ServerAddress& server : servers) {
     calls.push_back(std::async(std::launch::async, [&] {
       peers::PeerClient client(config, server);
       return ask(client, server.name);
@@ -38,31 +43,28 @@ std::vector<Report> gather_reports(const settings::ServerConfig& config) {
   return reports;
 }
 
-PeerReports::PeerReports(const settings::ServerConfig& config) : config_(config) {
-  for (const settings::ServerAddress& server : config.servers)
-    latest_.push_back(missing_report(server.name, "it has not answered yet"));
-  for (std::size_t server = 0; server < config.servers.size(); ++server) {
-    if (config.servers[server].name == config.name) continue;
-    threads_.emplace_back([this, server, client = peers::PeerClient(config, config.servers[server])](
-                              const std::stop_token& stop) mutable {
-      do {
-        Report report = ask(client, config_.servers[server].name);
-        const std::scoped_lock lock(mutex_);
-        latest_[server] = std::move(report);
-      } while (!os::stopped_during(kPollInterval, stop));
-    });
-  }
-}
+PeerReports::PeerReports(const settings::ServerConfig& config)
+    : config_(config), threads_(config, std::bind_front(&PeerReports::keep_asking, this)) {}
 
-PeerReports::~PeerReports() {
-  for (std::jthread& thread : threads_) thread.request_stop();
+void PeerReports::keep_asking(const std::string& name, peers::PeerClient& peer, const std::stop_token& stop) {
+  do {
+    Report report = ask(peer, name);
+    const std::scoped_lock lock(mutex_);
+    latest_[name] = std::move(report);
+  } while (!os::stopped_during(kPollInterval, stop));
+  const std::scoped_lock lock(mutex_);
+  latest_.erase(name);
 }
 
 std::vector<Report> PeerReports::with(const Report& own) const {
   const std::scoped_lock lock(mutex_);
-  std::vector<Report> reports = latest_;
-  for (Report& report : reports) {
-    if (report.at("name") == config_.name) report = own;
+  std::vector<Report> reports;
+  for (const std::string& name : config_.list().names()) {
+    if (const auto found = latest_.find(name); found != latest_.end()) {
+      reports.push_back(found->second);
+    } else {
+      reports.push_back(name == config_.name ? own : missing_report(name, "it has not answered yet"));
+    }
   }
   return reports;
 }

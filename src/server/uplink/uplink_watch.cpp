@@ -14,7 +14,7 @@ std::optional<Bytes> UplinkWatch::take_probe(Instant now) {
   const std::optional<wire::Probe> probe = prober_.take(pace(), is_asked(now), now);
   if (!probe || config_.servers.size() == 1) return std::nullopt;
   Bytes datagram = wire::write_probe(*probe);
-  transmitter_.leave_room(config_.servers.size() * wire::air_bytes(datagram));
+  transmitter_.leave_room(config_.current_servers().size() * wire::air_bytes(datagram));
   if (config_.air.uplink != settings::Uplink::kProbing) return std::nullopt;
   return datagram;
 }

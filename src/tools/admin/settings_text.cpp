@@ -110,6 +110,34 @@ std::string toml_text(std::string_view text) {
   return quoted + '"';
 }
 
+bool is_header(const std::string& line) {
+  static const std::regex kHeader(R"(^\s*\[)");
+  return std::regex_search(line, kHeader);
+}
+
+std::string without_sections(const std::string& settings, const std::regex& header) {
+  std::string text;
+  std::istringstream lines(settings);
+  bool in_section = false;
+  for (std::string line; std::getline(lines, line);) {
+    if (is_header(line)) in_section = std::regex_search(line, header);
+    if (!in_section) text += line + '\n';
+  }
+  return text;
+}
+
+/// Leaves out the ports that follow the first as usual.
+std::string server_section(const settings::ServerAddress& server) {
+  std::string text = fmt::format("[[servers]]\nname = {}\nhost = {}\nport = {}\n", toml_text(server.name),
+                                 toml_text(server.host), server.resp_port);
+  int usual = server.resp_port;
+  for (const auto& [key, port] : config::kServerPorts) {
+    if (server.*port != usual++) text += fmt::format("{} = {}\n", key, server.*port);
+  }
+  if (!server.site.empty()) text += fmt::format("site = {}\n", toml_text(server.site));
+  return text + "\n";
+}
+
 std::string servers_text(const FeedOptions& options) {
   std::vector<std::string> hosts = options.hosts;
   if (hosts.empty())
@@ -211,16 +239,36 @@ std::string section_text(PublisherId id, const publishers::Publisher& publisher)
 
 std::string random_credential() { return to_hex(as_text(wire::random_seed())); }
 
-std::string without_publishers(const std::string& feed_settings) {
-  static const std::regex kHeader(R"(^\s*\[)");
-  static const std::regex kPublishersHeader(R"(^\s*(\[\[\s*publishers\s*\]\]|\[\s*revoked\s*\]))");
+std::string server_list_text(const config::ServerList& list) {
+  std::string text = fmt::format(
+      "# The log has the servers. These are for finding it: see `kestrel server list`.\nservers_revision = "
+      "{}\n\n",
+      list.revision);
+  for (const settings::ServerAddress& server : list.servers) text += server_section(server);
+  return text;
+}
+
+std::string shared_part_with(const std::string& server_settings, const config::ServerList& list) {
+  static const std::regex kOwnSection(R"(^\s*(\[\[\s*servers\s*\]\]|\[\s*tls\s*\]))");
+  static const std::regex kOwnLine(
+      R"(^(\xEF\xBB\xBF)?\s*(#|$|(format|name|listen_host|feed_id|root_key|data_folder|signing_key_file|peer_key_file|)"
+      R"(popularity_file|servers_revision|tls)\s*[.=]))");
   std::string text;
-  std::istringstream lines(feed_settings);
-  bool in_section = false;
+  std::istringstream lines(without_sections(server_settings, kOwnSection));
+  bool in_heading = true;
   for (std::string line; std::getline(lines, line);) {
-    if (std::regex_search(line, kHeader)) in_section = std::regex_search(line, kPublishersHeader);
-    if (!in_section) text += line + '\n';
+    if (in_heading && is_header(line)) {
+      in_heading = false;
+      text += server_list_text(list);
+    }
+    if (!in_heading || !std::regex_search(line, kOwnLine)) text += line + '\n';
   }
+  return text;
+}
+
+std::string without_publishers(const std::string& feed_settings) {
+  static const std::regex kPublishersHeader(R"(^\s*(\[\[\s*publishers\s*\]\]|\[\s*revoked\s*\]))");
+  std::string text = without_sections(feed_settings, kPublishersHeader);
   if (const std::size_t at = text.find(kPublishersComment); at != std::string::npos)
     text.replace(at, kPublishersComment.size(),
                  "# The log has the publishers: see `kestrel publisher list`.\n");

@@ -23,6 +23,10 @@ struct FeedOptions {
 std::string feed_settings_text(const FeedOptions& options);
 /// A server's own settings, to be followed by the feed's.
 std::string server_heading_text(const settings::ServerConfig& config);
+/// `servers_revision` and the [[servers]].
+std::string server_list_text(const config::ServerList& list);
+/// What a server's settings share with the others', with that list in place of its own.
+std::string shared_part_with(const std::string& server_settings, const config::ServerList& list);
 /// Leaves out the [[publishers]] and [revoked], which the feed's first checkpoint holds.
 std::string without_publishers(const std::string& feed_settings);
 /// The sections that give a rebuilt feed the same publishers. They hold no secret.

@@ -73,7 +73,7 @@ struct Local {
     for (pid_t process = 0; (process = waitpid(-1, &status, WNOHANG)) > 0;) {
       const std::string name = running.extract(process).mapped();
       if (stopping) continue;
-      if (WIFEXITED(status) && WEXITSTATUS(status) != 0) {
+      if (WIFEXITED(status) && WEXITSTATUS(status) != 0 && WEXITSTATUS(status) != kDisplacedStatus) {
         spdlog::error("{} failed, so the others will be stopped", name);
         failed = true;
         stop();

@@ -43,7 +43,7 @@ struct Serve {
     app.add_option("config,--config", file, "The server.toml in this server's bundle")->required();
     app.footer(
         "SIGTERM hands over the air and stops. SIGHUP rereads the air's settings and the "
-        "signing key.");
+        "signing key. The exit status is 3 once the server has been moved or removed.");
   }
 
   [[nodiscard]] int run() const {
@@ -54,28 +54,39 @@ struct Serve {
     const StopSignal stop;
     // A restore starts the server again with the settings in use, whatever the file says by then.
     settings::ServerConfig config = settings::load_server_config(file);
-    const std::vector<settings::ServerAddress> listed = config.servers;
-    while (!stop.has_come()) {
+    config::ServerList listed = config.list();
+    while (!stop.has_come() && !config.displaced) {
       const std::optional<cluster::RestoreOrder> restored = serve(config, stop, hangup);
+      if (!config.only_site_left && !config.displaced) {
+        config.follow_stored_list();
+        listed = config.list();
+      }
       if (!restored) continue;
       admin::start_staged_lineage(config, restored->state);
-      config.servers = listed;
+      config.servers = listed.servers;
       std::erase_if(config.servers, [&](const settings::ServerAddress& server) {
         return server.name != config.name && std::ranges::count(restored->left_out, server.name) > 0;
       });
       config.only_site_left = !restored->left_out.empty();
+      // The survivors' list is none that the log has committed.
+      config.servers_revision = config.only_site_left ? 0 : listed.revision;
     }
-    return 0;
+    if (!config.displaced) return 0;
+    spdlog::warn(
+        "the feed no longer has {} at the address and site in these settings: see `kestrel server list`",
+        config.name);
+    return kDisplacedStatus;
   }
 
-  /// Returns when it is told to stop, or with the checkpoint from which a restore has it start again.
+  /// Returns when it is told to stop or to leave, or with the checkpoint from which a restore has it start
+  /// again.
   [[nodiscard]] std::optional<cluster::RestoreOrder> serve(settings::ServerConfig& config,
                                                            const StopSignal& stop,
                                                            const sigset_t& hangup) const {
     admin::claim_data_folder(config);
     admin::prepare_disk(config);
     node::Server running(config);
-    while (!stop.has_come()) {
+    while (!stop.has_come() && !running.is_unwanted()) {
       running.check();
       if (const std::optional<cluster::RestoreOrder> restored = running.ordered_restore()) {
         spdlog::warn("restored to version {} as lineage {}: starting again", restored->state.version,
@@ -87,6 +98,7 @@ struct Serve {
     }
     spdlog::info("stopping");
     running.leave();
+    config.displaced = running.await_displacement([&] { return stop.has_come(); });
     return std::nullopt;
   }
 

@@ -7,6 +7,9 @@
 
 namespace kestrel::cli {
 
+/// Of a server that has been moved or removed, and must not be started again.
+inline constexpr int kDisplacedStatus = 3;
+
 /// One object at namespace scope adds one subcommand:
 ///
 ///     struct Greet {

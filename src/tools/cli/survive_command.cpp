@@ -119,7 +119,7 @@ struct Reunite : SiteCommand {
     const bool voted_alone =
         own.voters.latest.any() && (own.voters.latest & ~site).none() && origin != cluster::kFirstLineage;
     if (site.count() >= cluster::majority_of(statuses.size()) ||
-        (own.servers.size() == statuses.size() && !voted_alone && !own.restored))
+        (own.list.servers.size() == statuses.size() && !voted_alone && !own.restored))
       throw InputError("run this at the site where `kestrel survive` was run");
     for (std::size_t server = 0; server < statuses.size(); ++server) {
       const std::string& name = config.servers[server].name;

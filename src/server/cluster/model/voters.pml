@@ -7,7 +7,9 @@
  * an earlier moment. A server that has suffered none of that may have run without a break.
  *
  * A story has STEPS entries or seeds, and a last seed. It begins with all SERVERS voting, or with REPLACED a
- * bare majority.
+ * bare majority. With CHANGES, so many servers are added or removed on the way. A server hears of a new list
+ * only when it must, so each seed, join and opening may go by any list that is not known there
+ * to be out of date.
  *
  * Checked: a seed holds the acknowledged write, takes a new number and leaves no quorum running, and it is
  * never refused while all five vote and three keep their disks.
@@ -26,9 +28,18 @@
  * These change the rule by which a seed does without one silent voter:
  *   VOTER_OF_THREE   three voters are enough
  *   VOTER_OF_NEW_FOUR  the fourth may just have been promoted
+ *   VOTER_OF_FOUR_SERVERS  the list may have only four servers
  *   VOTER_TWO_SILENT two may be silent
  *   VOTER_AND_LOSS   logs may be missing too
  *   VOTER_PROMISED   a later generation may have been promised
+ * These change the rules for lists:
+ *   LIST_UNSTORED    a change does not wait until a majority have stored the last one
+ *   LIST_UNPROMISED  a server may promise or join under a list that it has not stored
+ *   LIST_IGNORED     a seed counts a server that has a later list
+ *   LIST_HALF_LOST   it does without two logs of four
+ *   LIST_ANY_SEEDER  a server may seed although the log has removed it
+ *   LIST_FORGETS     a seed leaves out the voters that its list lacks
+ *   LIST_TRUSTS      it does without such voters, though they and one old disk were a quorum
  */
 
 #ifndef SERVERS
@@ -38,18 +49,32 @@
 #define STEPS 3
 #endif
 
+#ifndef CHANGES
+#define CHANGES 0
+#endif
+
+#if CHANGES == 0
+#define MACHINES SERVERS
+#elif SERVERS + CHANGES == 4
+#define MACHINES 4
+#else
+#define MACHINES 5
+#endif
 #if SERVERS == 3
 #define ALL 7
-#define MINORITY 1
+#elif SERVERS == 4
+#define ALL 15
 #else
 #define ALL 31
-#define MINORITY 2
 #endif
+#define LIST names[revision]
+#define MINORITY (COUNT(LIST) / 2)          /* The most that are no majority. */
+#define DISPENSABLE ((COUNT(LIST) - 1) / 2) /* The most that leave one. */
 #define BIT(server) (1 << (server))
 #define HAS(set, server) (((set) >> (server)) & 1)
 #define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
 #define IS_QUORUM(set, all) (2 * COUNT((set) & (all)) > COUNT(all))
-#define EACH for (each : 0 .. SERVERS - 1)
+#define EACH for (each : 0 .. MACHINES - 1)
 
 /* An empty disk is generation 0. `earlier` are the voters before the last change, if the log cannot show that
  * it has taken effect. That change is `pending` if the log cannot show that it is committed. */
@@ -64,10 +89,12 @@ byte missed;          /* Servers that were emptied, and that have not joined sin
 byte steps;
 byte unbroken = ALL;  /* Servers that may have run ever since they voted in their log's generation. */
 byte twins = ALL - 3; /* Servers that have been treated exactly as the one before them. */
+byte names[CHANGES + 1] = ALL; /* By revision. */
+byte latest, kept[5], copied_revision;
 
 /* Scratch, and zero between steps. */
-byte each, one, reached, silent, absent, lost, best, last;
-#define CLEAR each = 0; one = 0; reached = 0; silent = 0; absent = 0; lost = 0; best = 0; last = 0
+byte each, one, reached, silent, absent, lost, best, last, revision;
+#define CLEAR revision = 0; each = 0; one = 0; reached = 0; silent = 0; absent = 0; lost = 0; best = 0; last = 0
 
 inline copy(from, to) {
   to.generation = from.generation; to.index = from.index; to.voters = from.voters; to.earlier = from.earlier;
@@ -78,7 +105,7 @@ inline erase(log) { log.generation = 0; log.index = 0; log.voters = 0; log.earli
 
 #define OFFER(server, set, among, most) \
   if \
-  :: server < SERVERS && HAS(among, server) && COUNT(set) < most && (!HAS(twins, server) || HAS(set << 1, server)) -> \
+  :: server < MACHINES && HAS(among, server) && COUNT(set) < most && (!HAS(twins, server) || HAS(set << 1, server)) -> \
      set = set | BIT(server) \
   :: skip \
   fi
@@ -124,9 +151,35 @@ inline remove() {
   append(last, last)
 }
 
+#ifdef LIST_UNPROMISED
+#define KEEP(server) skip
+#else
+#define KEEP(server) kept[server] = revision
+#endif
+
+inline choose_list() { do :: revision < latest -> revision++ :: break od }
+#define KNOWS_BETTER(server) ((kept[server] > revision) << server)
+#define KNOW_BETTER (KNOWS_BETTER(0) | KNOWS_BETTER(1) | KNOWS_BETTER(2) | KNOWS_BETTER(3) | KNOWS_BETTER(4))
+
+/* `reached` are the steady servers. */
+inline change() {
+  choose_one(31);
+  last = names[latest] ^ one; best = COUNT(last | one) / 2 + 1;
+  choose(reached, leader.voters & names[latest] & last, best);
+  d_step {
+    if :: COUNT(last) < 3 || COUNT(reached) < best -> steps = STEPS + 1 :: else fi;
+#ifndef LIST_UNSTORED
+    EACH { if :: HAS(reached, each) -> kept[each] = latest :: else fi }
+#endif
+    latest++; names[latest] = last
+  }
+}
+
 inline join() {
-  choose_one(~leader.voters);
-  EACH { if :: HAS(one, each) -> copy(leader, disk[each]) :: else fi }
+  choose_list();
+  last = (leader.voters & ~KNOW_BETTER -> LIST & ~KNOW_BETTER & ~leader.voters : 0);
+  choose_one(last);
+  EACH { if :: HAS(one, each) -> copy(leader, disk[each]); KEEP(each) :: else fi }
   leader.earlier = leader.voters; leader.voters = leader.voters | one; leader.pending = 1;
   append(leader.voters, leader.earlier);
   missed = missed & ~one;
@@ -146,7 +199,19 @@ inline join() {
 #elif defined(ANY_TWO)
 #define TWO_HELD_MORE false
 #else
-#define TWO_HELD_MORE (IS_QUORUM(lost, disk[best].voters) || IS_QUORUM(lost, EARLIER))
+#define TWO_HELD_MORE \
+  (IS_QUORUM(lost | UNLISTED, disk[best].voters | UNLISTED) || IS_QUORUM(lost | UNLISTED, EARLIER | UNLISTED))
+#endif
+#if CHANGES == 0 || defined(LIST_FORGETS)
+#define UNLISTED 0
+#else
+#define UNLISTED ((disk[best].voters | disk[best].earlier) & ~LIST)
+#endif
+#ifdef LIST_TRUSTS
+#define UNLISTED_HELD_MORE false
+#else
+#define UNLISTED_HELD_MORE (UNLISTED != 0 && \
+  (COUNT(UNLISTED) + 2 > COUNT(disk[best].voters & LIST) || COUNT(UNLISTED) + 2 > COUNT(disk[best].earlier & LIST)))
 #endif
 #ifdef SPARE_FOR_FEW
 #define ENOUGH_VOTERS true
@@ -167,7 +232,7 @@ inline join() {
 #define ONE_IS_CURRENT true
 #else
 #define IS_CURRENT(server) (HAS(unbroken & disk[best].voters, server) && disk[server].generation == disk[best].generation)
-#define ONE_IS_CURRENT (SERVERS > 3 || COUNT(disk[best].voters) > 2 || IS_CURRENT(0) || IS_CURRENT(1) || IS_CURRENT(2))
+#define ONE_IS_CURRENT (COUNT(disk[best].voters) > 2 || IS_CURRENT(0) || IS_CURRENT(1) || IS_CURRENT(2))
 #endif
 #define ALL_VOTERS_ANSWER \
   (SETTLED && ENOUGH_VOTERS && ONE_IS_CURRENT && (disk[best].voters & silent) == 0 && NONE_LATER && COUNT(lost) <= 1)
@@ -176,8 +241,10 @@ inline join() {
 #define FOUR_VOTE (COUNT(disk[best].voters) >= 3 && COUNT(disk[best].earlier) >= 3)
 #elif defined(VOTER_OF_NEW_FOUR)
 #define FOUR_VOTE (COUNT(disk[best].voters) >= 4)
-#else
+#elif defined(VOTER_OF_FOUR_SERVERS)
 #define FOUR_VOTE (COUNT(disk[best].voters) >= 4 && COUNT(disk[best].earlier) >= 4)
+#else
+#define FOUR_VOTE (COUNT(LIST) == 5 && COUNT(disk[best].voters) >= 4 && COUNT(disk[best].earlier) >= 4)
 #endif
 #if defined(VOTER_TWO_SILENT)
 #define ONE_IS_MISSING (lost == 0)
@@ -199,7 +266,13 @@ inline join() {
 #else
 #define TWO_HAVE_RUN_ON false
 #endif
-#define CAN_SPARE (ALL_VOTERS_ANSWER || ONE_VOTER_IS_SPARE || TWO_HAVE_RUN_ON)
+#define CAN_SPARE (UNLISTED == 0 && (ALL_VOTERS_ANSWER || ONE_VOTER_IS_SPARE || TWO_HAVE_RUN_ON))
+
+#ifdef LIST_HALF_LOST
+#define MOST_LOST MINORITY
+#else
+#define MOST_LOST DISPENSABLE
+#endif
 
 #ifdef REMOVE_TO_ONE
 #define FEWEST_VOTERS 1
@@ -209,15 +282,17 @@ inline join() {
 
 /* Leaves the excused in `absent`. */
 inline strike() {
-  choose(silent, ALL, MINORITY);
+  choose_list();
+  choose(silent, LIST, DISPENSABLE);
   if
-  :: !rolled_back && silent == 0 -> choose(absent, ALL, MINORITY); unbroken = unbroken & ~absent
+  :: !rolled_back && silent == 0 -> choose(absent, LIST, DISPENSABLE); unbroken = unbroken & ~absent
   :: !rolled_back ->
-     choose(lost, ~silent, MINORITY);
+     choose(lost, LIST & ~silent, MINORITY);
      missed = missed | lost; unbroken = unbroken & ~lost;
-     d_step { EACH { if :: HAS(lost, each) -> erase(disk[each]); promised[each] = 0 :: else fi }; skip }
+     d_step { EACH { if :: HAS(lost, each) -> erase(disk[each]); promised[each] = 0; kept[each] = 0 :: else fi }; skip }
   :: !rolled_back && copied_promise != 0 && missed == 0 ->
-     copy(copied, disk[0]); promised[0] = copied_promise; rolled_back = 1; unbroken = unbroken & ~1
+     copy(copied, disk[0]); promised[0] = copied_promise; kept[0] = copied_revision;
+     rolled_back = 1; unbroken = unbroken & ~1
   :: rolled_back
   fi
 }
@@ -226,7 +301,7 @@ inline survey() {
   lost = absent; best = 5;
   EACH {
     if
-    :: HAS(silent | absent, each)
+    :: HAS(silent | absent | ~LIST, each)
     :: else ->
        if :: promised[each] > last -> last = promised[each] :: else fi;
        if
@@ -242,7 +317,7 @@ inline survey() {
 inline choose_equal() {
   EACH {
     if
-    :: each > best && !HAS(silent | absent | twins, each) && RANK(disk[each]) == RANK(disk[best]) -> best = each
+    :: each > best && !HAS(silent | absent | ~LIST | twins, each) && RANK(disk[each]) == RANK(disk[best]) -> best = each
     :: skip
     fi
   }
@@ -252,13 +327,18 @@ inline seed() {
   if :: disk[best].generation > last -> last = disk[best].generation :: else fi;
   assert(disk[best].written || !acknowledged);
   assert(last >= leader.generation);
-  assert(ended || !IS_QUORUM(silent, leader.voters));
-  EACH { if :: !HAS(silent | absent, each) -> promised[each] = last + 1 :: else fi }
+  assert(ended || !IS_QUORUM(silent | ~LIST, leader.voters));
+  EACH { if :: !HAS(silent | absent | ~LIST, each) -> promised[each] = last + 1; KEEP(each) :: else fi }
+  leader.written = disk[best].written;
+#ifndef LIST_ANY_SEEDER
+  /* The best log has the latest list, as it has any write. Another server copies it if that lacks its holder. */
+  EACH { if :: !HAS(names[latest], best) && HAS(LIST & ~silent & ~absent, each) -> best = each :: else fi }
+#endif
   twins = twins & ~(BIT(best) | BIT(best + 1));
   leader.generation = last + 1; leader.index = 0; leader.voters = BIT(best); leader.earlier = BIT(best);
-  leader.written = disk[best].written; leader.pending = 0;
+  leader.pending = 0;
   copy(leader, disk[best]);
-  opened = 0; ended = 0; unbroken = (unbroken & silent) | BIT(best)
+  opened = 0; ended = 0; unbroken = (unbroken & (silent | ~LIST)) | BIT(best)
 }
 
 /* Every story that is over becomes the same state. */
@@ -266,14 +346,15 @@ inline finish() {
   d_step {
     if
     :: steps > STEPS ->
-       EACH { erase(disk[each]); promised[each] = 0 }
+       EACH { erase(disk[each]); promised[each] = 0; kept[each] = 0 }
+       for (each : 0 .. CHANGES) { names[each] = ALL }
        erase(leader); erase(copied);
        copied_promise = 0; opened = 0; ended = 0; acknowledged = 0; rolled_back = 0; missed = 0; twins = 0;
-       unbroken = 0
+       unbroken = 0; latest = 0; copied_revision = 0
     :: else
     fi;
     /* Only two voters of three servers ask, so for five it would merely multiply the states. */
-    unbroken = (SERVERS == 3 -> unbroken : 0);
+    unbroken = (SERVERS - CHANGES <= 3 -> unbroken : 0);
     CLEAR
   }
 }
@@ -281,17 +362,21 @@ inline finish() {
 inline restart() {
   strike();
   d_step { survey() };
+#ifndef LIST_IGNORED
+  if :: KNOW_BETTER & LIST & ~silent & ~absent -> best = 5 :: else fi;
+#endif
   if
-  :: best == 5 || COUNT(lost) > MINORITY || (silent != 0 && !CAN_SPARE) -> steps = STEPS + 1
+  :: best == 5 || COUNT(lost) > MOST_LOST || (silent != 0 && !CAN_SPARE) || UNLISTED_HELD_MORE -> steps = STEPS + 1
   :: else ->
      if
-     :: COUNT(lost) == 2 && TWO_HELD_MORE -> assert(disk[best].voters != ALL); steps = STEPS + 1
+     :: COUNT(lost | UNLISTED) >= 2 && TWO_HELD_MORE -> assert(CHANGES > 0 || disk[best].voters != ALL); steps = STEPS + 1
      :: else -> if :: steps <= STEPS -> choose_equal() :: else fi; skip; d_step { seed() }
      fi
   fi
 }
 
 active proctype cluster() {
+  d_step { EACH { if :: each >= SERVERS -> erase(disk[each]); promised[each] = 0 :: else fi }; each = 0 }
 #ifdef REPLACED
   d_step {
     leader.index = 1; leader.voters = BIT(MINORITY + 1) - 1; leader.earlier = leader.voters;
@@ -302,10 +387,12 @@ active proctype cluster() {
 #endif
 end:
   do
-  :: d_step { steps < STEPS && copied_promise == 0 -> copy(disk[0], copied); copied_promise = promised[0] }
+  :: d_step { steps < STEPS && copied_promise == 0 -> copy(disk[0], copied); copied_promise = promised[0];
+              copied_revision = kept[0] }
+  :: atomic { steps <= STEPS && latest < CHANGES && !ended && opened -> change(); finish() }
   :: atomic { steps < STEPS && !ended && opened && !leader.written -> steps++; write(); finish() }
   :: atomic { steps < STEPS && !ended && COUNT(leader.voters) > FEWEST_VOTERS -> steps++; remove(); finish() }
-  :: atomic { steps < STEPS && !ended && leader.voters != ALL -> steps++; join(); finish() }
+  :: atomic { steps < STEPS && !ended && (CHANGES > 0 || leader.voters != ALL) -> steps++; join(); finish() }
   :: atomic { !ended && leader.pending -> settle(); append(leader.voters, leader.voters); finish() }
   :: atomic { steps <= STEPS -> steps++; restart(); finish() }
   od

@@ -1,0 +1,183 @@
+#!/usr/bin/python3
+"""Strikes a small feed at three sites with random faults, and checks every acknowledged write.
+
+A story has three to eight faults, and at most one old or empty disk. The script then notes whether a majority
+goes on by itself, mends everything, and demands a healthy feed with no command. Exits with 1 if it does not come,
+or if any server lacks a write.
+"""
+
+import argparse
+import json
+import random
+import shutil
+import signal
+import sys
+import time
+from collections import Counter
+from pathlib import Path
+
+from site_feed import SiteFeed, memory_folder, site_feed
+
+from rig.feed import Server
+from rig.programs import Failure, kestrel, run, wait_until
+
+SCHEMA = {"key": "key", "fields": [{"name": "key", "type": "text"}, {"name": "volume", "type": "int"}]}
+# Up to just beyond the time in which a silent server is taken off the voters.
+PAUSES_S = (0, 0.05, 0.2, 0.5, 1, 2, 3.5, 5)
+MAJORITY_PATIENCE_S = 15
+
+
+class Faults:
+    def __init__(self, feed: SiteFeed, dice: random.Random) -> None:
+        self.feed, self.sites, self.dice = feed, feed.sites, dice
+        self.paused: set[Server] = set()
+        self.disk_struck = False
+        self.kinds = [
+            self.kill,
+            self.restart,
+            self.restart,
+            self.stop,
+            self.pause,
+            self.cut_off,
+            self.cut_one_way,
+        ]
+        self.kinds += [self.lose_site, self.restart_site, self.restart_all, self.empty_disk, self.old_disk]
+        self.kinds += [self.old_disk]
+
+    def strike(self) -> str:
+        kind, server = self.dice.choice(self.kinds), self.dice.choice(self.feed.servers)
+        if kind in (self.empty_disk, self.old_disk):
+            kind, self.disk_struck = self.restart if self.disk_struck else kind, True
+        print(time.strftime("%T"), kind.__name__, server.name, file=sys.stderr, flush=True)
+        kind(server)
+        return kind.__name__
+
+    def kill(self, *servers: Server) -> None:
+        for server in servers:
+            server.kill()
+        self.paused -= set(servers)
+
+    def restart(self, *servers: Server) -> None:
+        self.kill(*servers)
+        self.sites.start(*servers)
+
+    def stop(self, server: Server) -> None:
+        if server.process:
+            server.process.terminate()
+
+    def pause(self, server: Server) -> None:
+        if server.running():
+            server.signal(signal.SIGSTOP)
+            self.paused.add(server)
+
+    def cut_off(self, server: Server) -> None:
+        self.sites.cut_off(server)
+
+    def cut_one_way(self, server: Server) -> None:
+        self.sites.order("block", [server.host], [self.dice.choice(self.feed.servers).host])
+
+    def lose_site(self, server: Server) -> None:
+        self.sites.cut_off(*self.feed.site_of(server))
+        self.kill(*self.feed.site_of(server))
+
+    def restart_site(self, server: Server) -> None:
+        self.restart(*self.feed.site_of(server))
+
+    def restart_all(self, _: Server) -> None:
+        self.restart(*self.feed.servers)
+
+    def empty_disk(self, server: Server) -> None:
+        self.kill(server)
+        wait_until(lambda: run("rm", "-rf", server.data, check=False).returncode == 0, "its member to end")
+
+    def old_disk(self, server: Server) -> None:
+        self.empty_disk(server)
+        if (server.bundle / "copy").exists():
+            run("cp", "-a", "--sparse=always", server.bundle / "copy", server.data)
+        self.sites.start(server)
+
+    def copy_disk(self, server: Server) -> None:
+        shutil.rmtree(server.bundle / "copy", ignore_errors=True)
+        server.signal(signal.SIGSTOP)
+        run("cp", "-a", "--sparse=always", server.data, server.bundle / "copy", check=False)
+        server.signal(signal.SIGCONT)
+
+    def mend_all_but(self, off: list[Server]) -> None:
+        self.kill(*off)
+        self.sites.order("pass", self.sites.site_of, self.sites.site_of)
+        while self.paused:
+            self.paused.pop().signal(signal.SIGCONT)
+
+    def start_all_but(self, off: list[Server]) -> None:
+        self.sites.start(*(each for each in self.feed.servers if each not in off and not each.running()))
+
+
+def majority_goes_on(feed: SiteFeed, faults: Faults) -> bool:
+    """Of the servers that the story has left stopped, a minority stay so."""
+    off = [server for server in feed.servers if not server.running()][: (len(feed.servers) - 1) // 2]
+    faults.mend_all_but(off)
+    began = time.monotonic()
+
+    def goes_on() -> bool:
+        faults.start_all_but(off)
+        return feed.acknowledges_since(began + 0.5)
+
+    try:
+        return not off or wait_until(goes_on, deadline_s=MAJORITY_PATIENCE_S)
+    except Failure:
+        asked = next(server for server in feed.servers if server not in off)
+        print(kestrel("members", asked.config, check=False).stdout, file=sys.stderr, flush=True)
+        return False
+
+
+def tell_story(feed: SiteFeed, dice: random.Random, counts: Counter[str]) -> None:
+    faults, first = Faults(feed, dice), len(feed.acknowledged)
+    for server in feed.servers:
+        if not (server.bundle / "copy").exists() or dice.random() < 0.2:
+            faults.copy_disk(server)
+    for _ in range(dice.randint(3, 8)):
+        counts.update(["faults", faults.strike()])
+        time.sleep(dice.choice(PAUSES_S))
+    counts["waits for a minority"] += not majority_goes_on(feed, faults)
+
+    def is_healthy() -> bool:
+        faults.start_all_but([])
+        time.sleep(0.3)
+        return all(server.status().get("healthy") for server in feed.servers) and feed.feed.healthy()
+
+    began = time.monotonic()
+    wait_until(is_healthy, "a healthy feed")
+    print(time.strftime("%T"), f"healthy after {time.monotonic() - began:.1f} s", file=sys.stderr, flush=True)
+    if lost := sum(feed.lost_at(server, first) for server in feed.servers):
+        raise Failure(f"the servers lack {lost} acknowledged writes")
+    counts["stories"] += 1
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("out", type=Path, help="a folder for the servers' logs")
+    parser.add_argument("--faults", type=int, default=1000)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--sites", default="2,2,1")
+    parser.add_argument("--round-trips", default="8,20,25")
+    arguments = parser.parse_args()
+    arguments.out.mkdir(parents=True, exist_ok=True)
+    dice = random.Random(arguments.seed)
+    counts: Counter[str] = Counter()
+    with memory_folder() as folder:
+        (folder / "schema.json").write_text(json.dumps(SCHEMA))
+        options = [f"--schema={folder / 'schema.json'}", "--rate=1000000"]
+        with site_feed(folder, arguments.sites, arguments.round_trips, 10, *options) as feed:
+            try:
+                while counts["faults"] < arguments.faults:
+                    tell_story(feed, dice, counts)
+                counts["lost"] = feed.lost_at(feed.servers[0])
+            finally:
+                print(json.dumps({**counts, "acknowledged": len(feed.acknowledged)}))
+                for log in folder.glob("*.log"):
+                    shutil.copy(log, arguments.out)
+    return 1 if counts["lost"] else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,52 @@
+#include "server/cluster/list_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+namespace kestrel::cluster {
+
+ListKeeper::ListKeeper(ClusterSettings& settings, SupervisorLinks& links, OwnStatus& status)
+    : settings_(settings), links_(links), status_(status) {
+  status_.set_list(settings_.list(), settings_.revision == 0 ||
+                                         config::read_server_list(settings_.list_file) == settings_.list());
+  if (settings_.revision > 0) links_.announce(settings_);
+}
+
+bool ListKeeper::follow(const config::ServerList& list) {
+  if (list.revision <= settings_.revision || settings_.list_file.empty()) return false;
+  spdlog::info("log: the servers are {}, as of revision {}", fmt::join(list.names(), ", "), list.revision);
+  status_.set_list(list, false);
+  store();
+  const config::ServerAddress self = settings_.members[settings_.self];
+  if (!list.holds(self)) {
+    displaced_ = true;
+    return true;
+  }
+  settings_.list_changed(list);
+  const std::scoped_lock lock(changing_);
+  settings_.revision = list.revision;
+  settings_.members = list.servers;
+  settings_.self = list.place_of(self.name).value();
+  links_.announce(settings_);
+  return true;
+}
+
+void ListKeeper::store() {
+  const MemberStatus own = status_.get();
+  // The others may need the log on a disk that takes no writes.
+  if (own.list_stored || own.disk == Disk::kUnwritable) return;
+  try {
+    config::write_server_list(settings_.list_file, own.list);
+    status_.stored_list();
+    warned_ = false;
+  } catch (const std::system_error& error) {
+    if (!std::exchange(warned_, true)) spdlog::warn("log: {}", error.what());
+  }
+}
+
+bool ListKeeper::hears(const std::string& name, Duration timeout) {
+  const std::shared_lock lock(changing_);
+  const std::optional<std::size_t> server = settings_.list().place_of(name);
+  return server && links_.ask(*server, timeout);
+}
+
+}  // namespace kestrel::cluster

@@ -1,0 +1,63 @@
+#include "tools/admin/new_bundle.h"
+
+#include "base/os/file.h"
+#include "server/settings/peer_key.h"
+#include "tools/admin/create_feed.h"
+#include "tools/admin/settings_text.h"
+
+namespace kestrel::admin {
+
+NewBundle::NewBundle(const std::filesystem::path& model_file, std::filesystem::path folder, std::string name,
+                     const std::vector<settings::ServerAddress>& servers,
+                     std::filesystem::path authority_folder)
+    : folder_(std::move(folder)),
+      model_text_(as_text(os::read_file(model_file))),
+      config_(settings::load_server_config(model_file)) {
+  const std::filesystem::path model = absolute(model_file).lexically_normal().parent_path();
+  files_["signing.key"] = os::read_file(config_.signing_key_file);
+  if (config_.popularity_file) {
+    files_["popularity.csv"] = os::read_file(*config_.popularity_file);
+    config_.popularity_file = "popularity.csv";
+  }
+  for (const settings::Witness& witness : config_.witnesses) {
+    for (const std::optional<std::filesystem::path>& file : {witness.authority, witness.token_file}) {
+      if (file && *relative(*file, model).begin() != "..")
+        files_[relative(*file, model)] = os::read_file(*file);
+    }
+  }
+  if (config_.tls) {
+    if (authority_folder.empty()) authority_folder = model.parent_path();
+    if (!exists(authority_folder / "authority.key"))
+      throw InputError("the server needs a certificate. Name the folder with authority.key as --authority");
+    authority_ = read_authority(authority_folder);
+    if (as_text(os::read_file(config_.tls->authority)).find(authority_->certificate) ==
+        std::string_view::npos)
+      throw InputError(authority_folder.string() + " holds another authority than the servers'");
+    config_.tls = {"tls/authority.pem", "tls/server.pem", "tls/server.key"};
+  }
+  config_.name = std::move(name);
+  std::ignore = settings::parse_server_config(settings_text({1, servers}), folder_ / "server.toml");
+  check_unused(folder_);
+  os::make_folder(folder_);
+  permissions(folder_, std::filesystem::perms::owner_all);
+}
+
+std::string NewBundle::settings_text(const config::ServerList& list) const {
+  return server_heading_text(config_) + shared_part_with(model_text_, list);
+}
+
+void NewBundle::write(const config::ServerList& list) const {
+  for (const auto& [file, bytes] : files_) {
+    os::make_folder((folder_ / file).parent_path());
+    os::write_file(folder_ / file, bytes, os::kPrivateFile);
+  }
+  if (authority_) {
+    write_certificates(folder_ / "tls", *authority_,
+                       config::find_server(list.servers, config_.name).value().host);
+  } else {
+    settings::write_peer_key(folder_ / "peer.key", settings::read_peer_key(config_));
+  }
+  os::write_file(folder_ / "server.toml", as_bytes(settings_text(list)), os::kPrivateFile);
+}
+
+}  // namespace kestrel::admin

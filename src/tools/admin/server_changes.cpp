@@ -1,0 +1,155 @@
+#include "tools/admin/server_changes.h"
+
+#include <fmt/format.h>
+
+#include "base/os/clock.h"
+#include "server/cluster/logged_servers.h"
+#include "server/cluster/member_start.h"
+#include "server/peers/part_settings.h"
+#include "server/status/server_reports.h"
+
+namespace kestrel::admin {
+namespace {
+
+constexpr Duration kStepPatience = std::chrono::seconds(30);
+
+bool holds_within(Duration patience, const std::function<bool()>& condition) {
+  for (const Instant deadline = os::local_now() + patience; !condition();) {
+    if (os::local_now() > deadline) return false;
+    os::sleep_until(os::local_now() + std::chrono::milliseconds(50));
+  }
+  return true;
+}
+
+/// The log alone is not enough: the server that goes may hold the only checkpoint that it continues from.
+bool holds_records(const status::Report& report, const cluster::MemberStatus& member) {
+  return report.at("ready") == true && !report.at("checkpoint").is_null() &&
+         report.at("checkpoint").get<Version>() >= member.trimmed;
+}
+
+}  // namespace
+
+ServerChange::ServerChange(settings::ServerConfig config)
+    : config_(std::move(config)),
+      list_(std::ranges::max(
+          config::read_server_list(config_.server_list_file()), config_.list(), {},
+          [](const config::ServerList& each) { return std::pair(each.revision, !each.servers.empty()); })) {
+  for (std::optional<config::ServerList> asked; asked != list_;) {
+    asked = list_;
+    const cluster::MemberStatuses statuses =
+        cluster::SupervisorLinks(cluster_of(list_)).ask_all(cluster::kSilenceTimeout);
+    if (std::ranges::none_of(statuses, &std::optional<cluster::MemberStatus>::has_value))
+      throw InputError(fmt::format("none of {} answers", fmt::join(list_.names(), ", ")));
+    for (const std::optional<cluster::MemberStatus>& status : statuses) {
+      if (status && status->list.revision > list_.revision) list_ = status->list;
+    }
+  }
+}
+
+cluster::ClusterSettings ServerChange::cluster_of(const config::ServerList& list) const {
+  cluster::ClusterSettings settings = peers::cluster_settings_of(config_);
+  settings.members = list.servers;
+  settings.revision = list.revision;
+  return settings;
+}
+
+bool ServerChange::answers(const std::string& name) const {
+  return cluster::SupervisorLinks(cluster_of(list_))
+      .ask(list_.place_of(name).value(), cluster::kSilenceTimeout)
+      .has_value();
+}
+
+std::string ServerChange::obstacle_to(const config::ServerList& next) const {
+  const cluster::MemberStatuses statuses =
+      cluster::SupervisorLinks(cluster_of(list_)).ask_all(cluster::kSilenceTimeout);
+  const std::vector<status::Report> reports = status::gather_reports(config_, list_.servers);
+  cluster::ServerSet steady = cluster::steady_servers(list_, next, statuses);
+  std::string troubles;
+  std::size_t answering = 0;
+  for (std::size_t server = 0; server < statuses.size(); ++server) {
+    const std::optional<cluster::MemberStatus>& status = statuses[server];
+    if (!next.holds(list_.servers[server])) continue;
+    answering += status ? 1 : 0;
+    steady[server] = status && steady[server] && holds_records(reports[server], *status);
+    if (steady[server]) continue;
+    std::string trouble = "does not answer";
+    if (status)
+      trouble = status->list == list_ ? "is not ready" : "has other [[servers]] than these settings";
+    troubles += fmt::format(", {} {}", list_.servers[server].name, trouble);
+  }
+  const std::size_t needed = cluster::steady_servers_needed(list_, next);
+  if (steady.count() >= needed) return {};
+  std::string obstacle =
+      fmt::format("this needs {} other servers that vote and are ready, but{}. Nothing has been changed",
+                  needed, troubles.substr(1));
+  if (answering < needed) throw InputError(obstacle);
+  return obstacle;
+}
+
+void ServerChange::relieve(std::size_t server) const {
+  cluster::SupervisorLinks links(cluster_of(list_));
+  // One that stops answering has left too.
+  if (!holds_within(kStepPatience, [&] { return links.ask_to_leave(server) || !links.ask(server); }))
+    throw InputError(list_.servers[server].name +
+                     " has not handed over its work. Stop it, and run this again");
+}
+
+void ServerChange::check_size(const std::vector<settings::ServerAddress>& servers) const {
+  const auto [fewer, more] = std::minmax({servers.size(), list_.servers.size()});
+  if (fewer >= config::kFewestServers && more <= config::kMostServers) return;
+  throw InputError(
+      fmt::format("a feed must have {} to {} servers before and after a change, and this one has {}",
+                  config::kFewestServers, config::kMostServers, list_.servers.size()));
+}
+
+void ServerChange::commit(std::vector<settings::ServerAddress> servers) {
+  check_size(servers);
+  if (servers == list_.servers) return await_effect();
+  const config::ServerList next{list_.revision + 1, std::move(servers)};
+  // A server that has only just joined, or heard of the last change, needs a moment.
+  std::string obstacle;
+  const auto is_clear = [&] {
+    obstacle = obstacle_to(next);
+    return obstacle.empty();
+  };
+  if (!holds_within(kStepPatience, is_clear)) throw InputError(obstacle);
+  for (std::size_t server = 0; server < list_.servers.size(); ++server) {
+    if (!next.holds(list_.servers[server])) relieve(server);
+  }
+  cluster::SupervisorLinks links(cluster_of(list_));
+  const auto commits = [&] {
+    const cluster::MemberStatuses statuses = links.ask_all();
+    for (std::size_t server = 0; server < statuses.size(); ++server) {
+      const std::optional<cluster::MemberStatus>& status = statuses[server];
+      if (!status) continue;
+      if (status->list == next || (status->writes && links.change_servers(server, next))) return true;
+      if (status->list.revision >= next.revision)
+        throw std::runtime_error("the servers have changed meanwhile: see `kestrel server list`");
+    }
+    return false;
+  };
+  if (!holds_within(kStepPatience, commits))
+    throw std::runtime_error("the log has not confirmed the change. Run this again");
+  list_ = next;
+  await_effect();
+}
+
+void ServerChange::await_effect() const {
+  const cluster::ClusterSettings settings = cluster_of(list_);
+  cluster::SupervisorLinks links(settings);
+  const auto has_taken_effect = [&] {
+    const cluster::MemberStatuses statuses = links.ask_all();
+    const auto writes = [](const std::optional<cluster::MemberStatus>& each) { return each && each->writes; };
+    const auto lags = [&](const std::optional<cluster::MemberStatus>& each) {
+      return each && each->writes && each->list.revision < list_.revision;
+    };
+    const auto writer = std::ranges::find_if(statuses, writes);
+    if (writer == statuses.end() || std::ranges::any_of(statuses, lags)) return false;
+    const auto members = links.list_members(writer - statuses.begin());
+    return members && cluster::find_stray(*members, settings) == nullptr;
+  };
+  if (!holds_within(kStepPatience, has_taken_effect))
+    throw std::runtime_error("the change is committed, but has yet to take effect. Run this again");
+}
+
+}  // namespace kestrel::admin

@@ -1,0 +1,36 @@
+// Changes the servers of a running feed, one at a time.
+#pragma once
+
+#include "server/cluster/cluster_settings.h"
+#include "server/settings/server_config.h"
+
+namespace kestrel::admin {
+
+class ServerChange {
+ public:
+  /// Follows the servers that these settings name to the latest list. Throws InputError if none answers.
+  explicit ServerChange(settings::ServerConfig config);
+
+  [[nodiscard]] const config::ServerList& list() const { return list_; }
+
+  /// Commits those servers, who differ from the list's in one. If that one gives up an address, it first
+  /// hands over its work. It returns once only the new list's servers vote, and all that answer have stored
+  /// it. Throws InputError if nothing has been changed, and std::runtime_error if that is unknown.
+  void commit(std::vector<settings::ServerAddress> servers);
+  /// Throws InputError if commit() would refuse so many or so few.
+  void check_size(const std::vector<settings::ServerAddress>& servers) const;
+  [[nodiscard]] bool answers(const std::string& name) const;
+
+ private:
+  [[nodiscard]] cluster::ClusterSettings cluster_of(const config::ServerList& list) const;
+  /// Empty if enough servers are steady, and could go on without the one that changes. Throws InputError if
+  /// too few even answer.
+  [[nodiscard]] std::string obstacle_to(const config::ServerList& next) const;
+  void relieve(std::size_t server) const;
+  void await_effect() const;
+
+  settings::ServerConfig config_;
+  config::ServerList list_;
+};
+
+}  // namespace kestrel::admin
