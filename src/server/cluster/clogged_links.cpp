@@ -5,9 +5,11 @@
 #include <linux/sock_diag.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/syscall.h>
 
 #include <array>
 #include <cstring>
+#include <filesystem>
 #include <vector>
 
 #include "base/os/descriptor.h"
@@ -64,6 +66,32 @@ bool lists_clogged_link(std::uint8_t family, std::uint16_t port) {
 bool has_clogged_link(std::uint16_t member_port) {
   // Go listens on every IPv4 address through an IPv6 socket.
   return lists_clogged_link(AF_INET, member_port) || lists_clogged_link(AF_INET6, member_port);
+}
+
+bool limit_clogs(pid_t member, std::uint16_t member_port, Duration patience) {
+  const auto opened = static_cast<int>(syscall(SYS_pidfd_open, member, 0));
+  if (opened < 0) return false;
+  const os::Descriptor process(opened, "cannot reach the member");
+  bool limited = false;
+  std::error_code gone;
+  for (std::filesystem::directory_iterator file("/proc/" + std::to_string(member) + "/fd", gone);
+       file != std::filesystem::directory_iterator(); file.increment(gone)) {
+    // Closing a copy of any other file could release a lock on it.
+    if (!file->is_socket(gone)) continue;
+    const auto copy =
+        static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), std::stoi(file->path().filename()), 0));
+    if (copy < 0) continue;
+    const os::Descriptor socket(copy, "cannot reach the member's socket");
+    sockaddr_in address{};  // An IPv6 address has its port in the same place.
+    socklen_t size = sizeof address;
+    if (getsockname(copy, reinterpret_cast<sockaddr*>(&address), &size) != 0 ||
+        ntohs(address.sin_port) != member_port)
+      continue;
+    const auto milliseconds = static_cast<int>(patience / std::chrono::milliseconds(1));
+    limited =
+        setsockopt(copy, IPPROTO_TCP, TCP_USER_TIMEOUT, &milliseconds, sizeof milliseconds) == 0 || limited;
+  }
+  return limited;
 }
 
 }  // namespace kestrel::cluster

@@ -3,12 +3,21 @@
 // meanwhile.
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstdint>
+
+#include "base/record/basics.h"
 
 namespace kestrel::cluster {
 
 /// Whether a connection that was accepted on that port has a send buffer that is full, or nearly so. One that
 /// merely goes unanswered holds up no write. False if the kernel does not say.
 bool has_clogged_link(std::uint16_t member_port);
+
+/// Has the kernel drop that child's connections on that port, present and future, once what they carry has
+/// gone unanswered for `patience`. Says whether the system let it reach the child's sockets. Otherwise they
+/// last for etcd's own 5 s after they have filled.
+bool limit_clogs(pid_t member, std::uint16_t member_port, Duration patience);
 
 }  // namespace kestrel::cluster

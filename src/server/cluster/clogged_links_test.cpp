@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include <vector>
 
@@ -51,6 +52,20 @@ TEST_F(CloggedLinks, AreFullOnTheMembersPort) {
   EXPECT_FALSE(has_clogged_link(port_));
   EXPECT_TRUE(fills());
   EXPECT_FALSE(has_clogged_link(1));
+}
+
+TEST_F(CloggedLinks, AreLimitedOnTheMembersPortAlone) {
+  if (!limit_clogs(getpid(), port_, std::chrono::seconds(2)))
+    GTEST_SKIP() << "the system forbids pidfd_getfd";
+  const auto limit_of = [](const os::Descriptor& socket) {
+    int milliseconds = -1;
+    socklen_t size = sizeof milliseconds;
+    getsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &milliseconds, &size);
+    return milliseconds;
+  };
+  EXPECT_EQ(limit_of(listener_), 2000);
+  EXPECT_EQ(limit_of(accepted_), 2000);
+  EXPECT_EQ(limit_of(caller_), 0);
 }
 
 TEST_F(CloggedLinks, StayCloggedWhenThePeerHasClosedItsEnd) {

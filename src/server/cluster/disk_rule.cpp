@@ -208,6 +208,14 @@ std::optional<std::size_t> best_log(const MemberStatuses& statuses) {
   return best;
 }
 
+bool has_lost_quorum_for_good(const MemberStatuses& statuses, std::size_t self) {
+  const Voters& voters = statuses[self]->voters;
+  const ServerSet running =
+      those(statuses, [](const Heard& each) { return !each || each->phase >= Phase::kStarting; });
+  return statuses[self]->phase == Phase::kVoting && those(statuses, can_write).none() &&
+         !were_a_quorum(running, voters);
+}
+
 Loss loss_without_the_silent(const MemberStatuses& statuses, ServerSet site) {
   const std::optional<std::size_t> holder = best_log(statuses);
   if (!holder) return Loss::kAny;

@@ -276,6 +276,14 @@ TEST(DiskRule, AServerThatHasNotStoredItsListNeitherJoinsNorCountsForAPromise) {
   EXPECT_EQ(at_once({among(0b111), unstored, unstored}).action, kWait);
 }
 
+TEST(DiskRule, AQuorumIsLostForGoodOnlyByVotersThatSayTheyHaveStopped) {
+  MemberStatus own = failing();
+  own.voters = {0b111, 0b111};
+  EXPECT_TRUE(has_lost_quorum_for_good({own, stopped(), emptied()}, 0));
+  EXPECT_FALSE(has_lost_quorum_for_good({own, stopped(), kSilent}, 0));
+  EXPECT_FALSE(has_lost_quorum_for_good({failing(), stopped(), stopped()}, 0));
+}
+
 TEST(DiskRule, AFailingMemberStopsOnlyAfterUnbrokenTrouble) {
   for (const MemberStatuses& trouble :
        {MemberStatuses{failing(), stopped(), failing()}, MemberStatuses{failing(), writing(), kSilent}}) {

@@ -123,10 +123,28 @@ std::string first_line_of_version(const std::filesystem::path& program) {
 }  // namespace
 
 EtcdProcess::EtcdProcess(const ClusterSettings& settings, const LogFolder& home, const EtcdLaunch& launch)
-    : output_(open((home.path() / "etcd.log").c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600),
+    : command_(command_line(settings, launch)),
+      folder_(launch.folder),
+      lock_(home.lock()),
+      output_(open((home.path() / "etcd.log").c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600),
               "cannot open etcd.log in " + home.path().string()) {
   write_certificates(launch.folder, settings.certificates);
-  id_ = spawn(command_line(settings, launch), launch.folder, output_, home.lock());
+  id_ = spawn(command_, folder_, output_, lock_);
+}
+
+bool EtcdProcess::has_taken_snapshot() const {
+  bool noted = false;
+  std::error_code absent;
+  for (const auto& file : std::filesystem::directory_iterator(folder_ / "member" / "snap", absent)) {
+    if (file.path().string().ends_with(".snap.db")) return false;
+    noted = noted || file.path().extension() == ".snap";
+  }
+  return noted;
+}
+
+void EtcdProcess::restart() {
+  end();
+  id_ = spawn(command_, folder_, output_, lock_);
 }
 
 std::uint64_t EtcdProcess::memory_bytes() const {
@@ -137,10 +155,12 @@ std::uint64_t EtcdProcess::memory_bytes() const {
   return (resident - std::min(resident, of_files)) * static_cast<std::uint64_t>(getpagesize());
 }
 
-EtcdProcess::~EtcdProcess() {
+EtcdProcess::~EtcdProcess() { end(); }
+
+void EtcdProcess::end() {
   if (id_ == 0) return;
   kill(id_, SIGKILL);
-  await_end(id_);
+  await_end(std::exchange(id_, 0));
 }
 
 bool EtcdProcess::is_running() {

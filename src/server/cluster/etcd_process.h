@@ -34,8 +34,18 @@ class EtcdProcess {
   bool is_running();
   /// Leaves out its database's pages, which the system can drop. Zero if the system does not say.
   [[nodiscard]] std::uint64_t memory_bytes() const;
+  [[nodiscard]] pid_t id() const { return id_; }
+  /// Whether it has been sent a snapshot, and has put that in the place of its database.
+  [[nodiscard]] bool has_taken_snapshot() const;
+  /// Kills it and starts it again in its folder. Only for a learner, since a voter's disk is never trusted.
+  void restart();
 
  private:
+  void end();
+
+  std::vector<std::string> command_;
+  std::filesystem::path folder_;
+  const os::Descriptor& lock_;
   os::Descriptor output_;
   pid_t id_ = 0;
 };

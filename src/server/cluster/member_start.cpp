@@ -20,6 +20,7 @@ constexpr Duration kProgressPatience = std::chrono::seconds(90);
 constexpr Duration kSponsorPatience = std::chrono::seconds(1);
 constexpr Duration kPromotionPatience = std::chrono::seconds(15);
 constexpr Duration kLearnerPatience = std::chrono::seconds(5);
+constexpr Duration kAnnouncementPatience = std::chrono::milliseconds(300);
 constexpr Duration kRestAfterFailedSeed = std::chrono::seconds(10);
 
 void require(bool done, std::string_view failure) {
@@ -43,6 +44,17 @@ std::optional<FeedTime> last_reading(const StoredLog& log, const ClusterSettings
   } catch (const FormatError&) {
     return std::nullopt;
   }
+}
+
+/// etcd answers no call until it has applied its own announcement. If that came within a snapshot, it waits
+/// over 5 s to make another, but it makes one at every start.
+void hasten_announcement(RunningMember& learner) {
+  if (learner.announced || !learner.process.has_taken_snapshot()) return;
+  const Instant now = os::local_now();
+  learner.took_snapshot_at = learner.took_snapshot_at.value_or(now);
+  if (now - *learner.took_snapshot_at < kAnnouncementPatience) return;
+  learner.announced = true;
+  learner.process.restart();
 }
 
 }  // namespace
@@ -259,10 +271,12 @@ void MemberStarter::await(RunningMember& member, std::string_view goal, std::opt
     require(!stop_.stop_requested(), failure + "the server is stopping");
     require(member.process.is_running(), failure + "it ended, see " + (folder_.path() / "etcd.log").string());
     if (const auto status = member.client->status(kStatusTimeout)) {
+      member.announced = true;
       if (done(*status)) return;
       if (std::exchange(applied, status->applied_index()) != status->applied_index())
         progressed = os::local_now();
     }
+    if (sponsor) hasten_announcement(member);
     const std::optional<MemberStatus> heard = sponsor ? links_.ask(*sponsor) : std::nullopt;
     if (!sponsor || (heard && heard->writes)) sponsored = os::local_now();
     require(os::local_now() - sponsored < patience_with(heard, promoting),

@@ -23,6 +23,8 @@ struct RunningMember {
   EtcdProcess process;
   std::shared_ptr<etcd_log::EtcdClient> client;
   SyncMeter syncs;
+  bool announced = false;  ///< It has answered, or has been started again for that.
+  std::optional<Instant> took_snapshot_at;
 };
 
 /// Both ways throw std::runtime_error, with the member dead, if a step fails. The old log is untouched.

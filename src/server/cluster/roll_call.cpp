@@ -7,7 +7,7 @@
 
 namespace kestrel::cluster {
 
-void RollCall::take(etcd_log::EtcdClient& leader) {
+void RollCall::take(etcd_log::EtcdClient& leader, Instant began) {
   const auto voters_now = [&] {
     return leader.members(kMembershipTimeout).value_or(etcd::MemberListResponse());
   };
@@ -19,16 +19,19 @@ void RollCall::take(etcd_log::EtcdClient& leader) {
     if (settings_.revision > 0) links_.ask_all();
     return forget();
   }
-  const Instant began = os::local_now();
   const MemberStatuses statuses = links_.ask_all(kAskTimeout, rule_.has_suspects());
-  const std::optional<std::size_t> chosen =
-      rule_.choose(statuses, voters_of({members}, settings_).latest, began);
-  if (!chosen) return;
-  if (!statuses[*chosen] && is_heard_by_another(*chosen, statuses)) return rule_.pardon(*chosen);
-  // The choice counted on these very voters, and a joiner may have changed them since.
-  if (!leader.probe(kMembershipTimeout) || count_voters(voters_now()) != count_voters(members)) return;
-  if (!remove_and_settle(leader, find_member(members, settings_, *chosen)->id())) return;
-  spdlog::warn("log: {} no longer votes, and will join again when it can", settings_.members[*chosen].name);
+  ServerSet voters = voters_of({members}, settings_).latest;
+  std::optional<ServerSet> heard;
+  // A site's servers fall silent together, and the feed cannot bear a restart until all of them are removed.
+  while (const std::optional<std::size_t> chosen = rule_.choose(statuses, voters, began)) {
+    if (!heard) heard = heard_by_others(voters, statuses);
+    if ((*heard)[*chosen]) return rule_.pardon(*chosen);
+    // The choice counted on these very voters, and a joiner may have changed them since.
+    if (!leader.probe(kMembershipTimeout) || count_voters(voters_now()) != voters.count()) return;
+    if (!remove_and_settle(leader, find_member(members, settings_, *chosen)->id())) return;
+    spdlog::warn("log: {} no longer votes, and will join again when it can", settings_.members[*chosen].name);
+    voters.reset(*chosen);
+  }
 }
 
 void RollCall::remove_stray(etcd_log::EtcdClient& leader, const etcd::MemberListResponse& members,
@@ -41,13 +44,19 @@ void RollCall::remove_stray(etcd_log::EtcdClient& leader, const etcd::MemberList
     remove_and_settle(leader, stray.id());
 }
 
-bool RollCall::is_heard_by_another(std::size_t silent, const MemberStatuses& statuses) {
-  std::vector<std::future<bool>> answers;
-  for (std::size_t server = 0; server < statuses.size(); ++server) {
-    if (server != settings_.self && statuses[server])
-      answers.push_back(std::async(std::launch::async, [=, this] { return links_.hears(server, silent); }));
+ServerSet RollCall::heard_by_others(ServerSet voters, const MemberStatuses& statuses) {
+  std::vector<std::pair<std::size_t, std::future<bool>>> answers;
+  for (std::size_t silent = 0; silent < statuses.size(); ++silent) {
+    if (!voters[silent] || statuses[silent]) continue;
+    for (std::size_t server = 0; server < statuses.size(); ++server) {
+      if (server == settings_.self || !statuses[server]) continue;
+      answers.emplace_back(
+          silent, std::async(std::launch::async, [=, this] { return links_.hears(server, silent); }));
+    }
   }
-  return std::ranges::any_of(answers, &std::future<bool>::get);
+  ServerSet heard;
+  for (auto& [silent, answer] : answers) heard[silent] = answer.get() || heard[silent];
+  return heard;
 }
 
 }  // namespace kestrel::cluster

@@ -10,15 +10,16 @@ class RollCall {
  public:
   RollCall(const ClusterSettings& settings, SupervisorLinks& links) : settings_(settings), links_(links) {}
 
-  /// Call often while `leader` leads an open log.
-  void take(etcd_log::EtcdClient& leader);
+  /// Call often while `leader` leads an open log. Silence counts from `began`, when its last write did.
+  void take(etcd_log::EtcdClient& leader, Instant began);
   /// Call when it does not, since a server may come and go unseen meanwhile.
   void forget() { rule_ = {}; }
 
  private:
   void remove_stray(etcd_log::EtcdClient& leader, const etcd::MemberListResponse& members,
                     const etcd::Member& stray);
-  bool is_heard_by_another(std::size_t silent, const MemberStatuses& statuses);
+  /// Of the voters that are silent here.
+  ServerSet heard_by_others(ServerSet voters, const MemberStatuses& statuses);
 
   const ClusterSettings& settings_;
   SupervisorLinks& links_;

@@ -7,6 +7,7 @@
 
 #include "base/os/clock.h"
 #include "base/os/waits.h"
+#include "server/cluster/clogged_links.h"
 #include "server/cluster/discards.h"
 #include "server/cluster/disk_rule.h"
 #include "server/cluster/list_keeper.h"
@@ -108,6 +109,7 @@ class Supervisor::Parts {
     const std::string dispute = silence_other_lists(statuses);
     const Decision decision = rule_.decide(statuses, os::local_now());
     status_.hold_on(decision.holds_on);
+    quorum_gone_ = has_lost_quorum_for_good(statuses, settings_.self);
     const bool gathering = statuses[settings_.self]->writes && !open_;
     status_.describe(gathering ? "waiting for a majority to join" : decision.reason + dispute);
     switch (decision.action) {
@@ -210,6 +212,12 @@ class Supervisor::Parts {
 
   void adopt(std::unique_ptr<RunningMember> member) {
     member_ = std::move(member);
+    // Its links to a silent voter must be gone by the time that is to be removed.
+    if (!limit_clogs(member_->process.id(), settings_.members[settings_.self].etcd_peer_port,
+                     SilentVoters::kPatience * 2 / 3))
+      spdlog::warn(
+          "log: the system keeps this server from its member's sockets, so a silent server will keep its "
+          "vote for longer");
     member_->client->expect_commits_to_take(keeper_.sync_time());
     const std::optional<etcd_log::LogState> state = etcd_log::read_sound_state(*member_->client);
     if (!state) throw std::runtime_error("the new member does not answer");
@@ -221,6 +229,7 @@ class Supervisor::Parts {
   void check_member() {
     if (!member_->process.is_running()) throw std::runtime_error("the member has ended");
     if (slot_.holds_damage()) throw std::runtime_error("the member's database is damaged");
+    const Instant began = os::local_now();
     if (!probe()) {
       roll_call_.forget();
       return status_.failed_to_write(voters());
@@ -234,7 +243,7 @@ class Supervisor::Parts {
     log_.note_memory(member_->process.memory_bytes());
     if (!open_) open_if_replicated();
     if (leads && open_) {
-      roll_call_.take(*member_->client);
+      roll_call_.take(*member_->client, began);
     } else {
       roll_call_.forget();
     }
@@ -272,7 +281,7 @@ class Supervisor::Parts {
   /// Says whether a write commits, and notes how long it took.
   bool probe() {
     const Instant began = os::local_now();
-    const bool wrote = member_->client->probe(kProbeTimeout);
+    const bool wrote = member_->client->probe(quorum_gone_ ? kBusyInterval : kProbeTimeout);
     const Duration took = wrote ? os::local_now() - began : kProbeTimeout;
     std::shift_right(probes_.begin(), probes_.end(), 1);
     probes_.front() = took;
@@ -363,9 +372,10 @@ class Supervisor::Parts {
   std::unique_ptr<RunningMember> member_;
   etcd_log::LogHead head_;  ///< Of the member's log, when it began to vote.
   MemberStarter starter_;
-  bool seeding_ = false;  ///< The member began as a seeder.
-  bool open_ = false;     ///< The server has been given the member.
-  bool unread_ = false;   ///< The disk failed its survey, and is reported as empty.
+  bool seeding_ = false;      ///< The member began as a seeder.
+  bool open_ = false;         ///< The server has been given the member.
+  bool quorum_gone_ = false;  ///< So no probe is worth waiting for.
+  bool unread_ = false;       ///< The disk failed its survey, and is reported as empty.
   std::array<Duration, 4>
       probes_{};  ///< Newest first. On a starved machine, one or two may be quick by luck.
   Version next_scrubbed_ = 0;
