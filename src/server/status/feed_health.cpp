@@ -121,8 +121,8 @@ void check_loads(const Report* broadcaster, Problems& problems) {
   }
 }
 
-/// Some servers answer, and none was started with this one in its settings.
-bool awaits_restart(const Report& added, const std::vector<Report>& reports) {
+/// Some servers answer, and none has this one in its list.
+bool is_unknown_to_all(const Report& added, const std::vector<Report>& reports) {
   const auto lists_it = [&](const Report& report) {
     return answers(report) &&
            (report.at("peers").contains(text_at(added, "name")) || report.value("only_site_left", false));
@@ -259,8 +259,8 @@ Problems feed_problems(const std::vector<Report>& reports) {
   check_feed_time(reports, problems);
   check_loads(broadcaster, problems);
   for (const Report& report : reports) {
-    const std::string trouble = awaits_restart(report, reports)
-                                    ? "is in these settings, but the servers have yet to restart with it"
+    const std::string trouble = is_unknown_to_all(report, reports)
+                                    ? "is in these settings, but the servers run without it"
                                     : trouble_of(report, broadcaster);
     if (!trouble.empty()) problems.push_back(fmt::format("{} {}.", text_at(report, "name"), trouble));
     for (const std::string& fault : report.value("latent_faults", Problems()))

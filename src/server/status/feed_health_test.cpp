@@ -62,8 +62,7 @@ TEST_F(FeedHealth, SaysThatServersWhichAreBeingAddedAwaitARestart) {
     }
   }
   reports_.push_back(missing_report("s4", "no answer"));
-  EXPECT_THAT(problems(),
-              ElementsAre("s4 is in these settings, but the servers have yet to restart with it."));
+  EXPECT_THAT(problems(), ElementsAre("s4 is in these settings, but the servers run without it."));
   reports_[0]["peers"]["s4"] = "silent";
   EXPECT_THAT(problems(), ElementsAre("s4 does not answer."));
 }

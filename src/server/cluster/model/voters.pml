@@ -7,7 +7,8 @@
  * an earlier moment. A server that has suffered none of that may have run without a break.
  *
  * A story has STEPS entries or seeds, and a last seed. It begins with all SERVERS voting, or with REPLACED a
- * bare majority. With CHANGES, so many servers are added or removed on the way. A server hears of a new list
+ * bare majority. With CHANGES, so many servers are added or removed on the way, and with SHRINKING only
+ * removed. A server hears of a new list
  * only when it must, so each seed, join and opening may go by any list that is not known there
  * to be out of date.
  *
@@ -163,9 +164,16 @@ inline choose_list() { do :: revision < latest -> revision++ :: break od }
 
 /* `reached` are the steady servers. */
 inline change() {
-  choose_one(31);
+#ifdef SHRINKING
+  choose_one(names[latest]);
+#else
+  choose_one(BIT(MACHINES) - 1);
+#endif
   last = names[latest] ^ one; best = COUNT(last | one) / 2 + 1;
-  choose(reached, leader.voters & names[latest] & last, best);
+  if
+  :: latest == 0 -> reached = leader.voters & names[0] & last
+  :: else -> choose(reached, leader.voters & names[latest] & last, best)
+  fi;
   d_step {
     if :: COUNT(last) < 3 || COUNT(reached) < best -> steps = STEPS + 1 :: else fi;
 #ifndef LIST_UNSTORED
