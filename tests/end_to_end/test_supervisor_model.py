@@ -34,6 +34,9 @@ def search(folder, model, *macros):
         "voters.pml SERVERS=3 STEPS=4 REPLACED",
         "voters.pml STEPS=2",
         "voters.pml STEPS=3 REPLACED",
+        "voters.pml SERVERS=3 STEPS=2 CHANGES=1",
+        "voters.pml SERVERS=4 STEPS=2 CHANGES=1 SHRINKING",
+        "voters.pml STEPS=1 CHANGES=2 SHRINKING",
     ],
 )
 def test_no_story_loses_a_write_or_gets_stuck(tmp_path, model):
@@ -77,6 +80,12 @@ def test_each_part_of_the_rule_is_needed(tmp_path, flaw, failures):
         ("VOTER_TWO_SILENT STEPS=2", "leader.generation"),
         ("VOTER_AND_LOSS STEPS=2", "leader.generation"),
         ("VOTER_PROMISED STEPS=3", "leader."),
+        ("VOTER_OF_FOUR_SERVERS SERVERS=4 STEPS=1 CHANGES=1 SHRINKING", "leader.generation"),
+        ("LIST_UNPROMISED SERVERS=3 STEPS=3 CHANGES=1", "leader."),
+        ("LIST_IGNORED SERVERS=3 STEPS=3 CHANGES=1", "leader."),
+        ("LIST_ANY_SEEDER SERVERS=4 STEPS=1 CHANGES=1 SHRINKING", "leader."),
+        ("LIST_FORGETS SERVERS=4 STEPS=2 CHANGES=1 SHRINKING", "acknowledged"),
+        ("LIST_TRUSTS SERVERS=4 STEPS=2 CHANGES=1 SHRINKING", "acknowledged"),
     ],
 )
 def test_each_part_of_the_rule_for_missing_servers_is_needed(tmp_path, macros, failure):

@@ -2,8 +2,8 @@
 """Strikes a small feed at three sites with random faults, and checks every acknowledged write.
 
 A story has three to eight faults, and at most one old or empty disk. The script then notes whether a majority
-goes on by itself, mends everything, and demands a healthy feed with no command. Exits with 1 if it does not come,
-or if any server lacks a write.
+goes on by itself, mends everything, and demands a healthy feed with no command. Exits with 1 if that does not
+come, or if any server lacks a write.
 """
 
 import argparse
@@ -14,6 +14,7 @@ import signal
 import sys
 import time
 from collections import Counter
+from collections.abc import Callable
 from pathlib import Path
 
 from site_feed import SiteFeed, memory_folder, site_feed
@@ -32,17 +33,9 @@ class Faults:
         self.feed, self.sites, self.dice = feed, feed.sites, dice
         self.paused: set[Server] = set()
         self.disk_struck = False
-        self.kinds = [
-            self.kill,
-            self.restart,
-            self.restart,
-            self.stop,
-            self.pause,
-            self.cut_off,
-            self.cut_one_way,
-        ]
-        self.kinds += [self.lose_site, self.restart_site, self.restart_all, self.empty_disk, self.old_disk]
-        self.kinds += [self.old_disk]
+        self.kinds: list[Callable[[Server], None]] = [self.kill, self.restart, self.restart, self.stop]
+        self.kinds += [self.pause, self.cut_off, self.cut_one_way, self.lose_site, self.restart_site]
+        self.kinds += [self.restart_all, self.empty_disk, self.old_disk, self.old_disk]
 
     def strike(self) -> str:
         kind, server = self.dice.choice(self.kinds), self.dice.choice(self.feed.servers)

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Plays `market` on servers at three sites, and prints the longest gap in acknowledgements after each event.
 
-Each event strikes the broadcaster, then etcd's leader, then another server, and so on in turn. The second figure
-is the time from the repair to a healthy feed. Exits with 1 if an acknowledged write is missing at the end.
+Each event strikes the broadcaster, then etcd's leader, then another server, and so on in turn. The second
+figure is the time from the repair to a healthy feed. Exits with 1 if an acknowledged write is missing.
 """
 
 import argparse

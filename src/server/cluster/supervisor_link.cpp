@@ -147,9 +147,8 @@ void SupervisorLinks::connect(const ClusterSettings& settings) {
 
 void SupervisorLinks::search_for(std::size_t server) {
   searches_[server] = std::async(std::launch::async, [this, server] {
-    const Instant began = os::local_now();
-    // A call that is refused costs no time either.
-    return ask(server) || os::local_now() - began < kAskTimeout / 2;
+    // A quick failure is no sign of life: it also comes when the connection to a dark machine is given up.
+    return ask(server).has_value();
   });
 }
 
