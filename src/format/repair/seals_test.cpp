@@ -112,7 +112,7 @@ TEST_F(Seals, FitTheLinkWithTheirSumsAndKeepTheLabel) {
     }
     EXPECT_EQ(last_label, label);
   }
-  EXPECT_THROW(writer.change_packet_bytes(575), InputError);
+  EXPECT_THROW(writer.change_packet_bytes(575 - wire::kCipherBytes), InputError);
 }
 
 TEST_F(Seals, CountEveryFlippedBitAndTruncationAsDamage) {
