@@ -19,6 +19,12 @@ unsigned threads_for(const settings::ServerConfig& settings) {
       settings.air.settings.rate_bits_per_second / kBitsForThread, kFewestThreads, 16));
 }
 
+/// The first call decides its size.
+boost::asio::thread_pool& lasting_pool(unsigned threads) {
+  static boost::asio::thread_pool pool(threads);
+  return pool;
+}
+
 sequencer::OriginId random_origin() {
   std::random_device source;
   return std::uniform_int_distribution<sequencer::OriginId>(1)(source);
@@ -29,7 +35,7 @@ sequencer::OriginId random_origin() {
 Lender::Lender(const settings::ServerConfig& settings)
     : pool("kestrel-pool", threads_for(settings) - 1),
       slow_jobs(threads_for(settings)),
-      long_jobs(threads_for(settings) / 2),
+      long_jobs(lasting_pool(threads_for(settings) / 2)),
       planner(1) {}
 
 engine::Host Lender::host(const settings::ServerConfig& settings) {

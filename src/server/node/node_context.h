@@ -23,7 +23,9 @@ struct Lender {
   os::ThreadPool pool;  ///< Shares the work of a large version, or of loading a checkpoint.
   os::Wakeup plan_made;
   boost::asio::thread_pool slow_jobs;
-  boost::asio::thread_pool long_jobs;
+  /// The process's own. On a busy machine such a job can take a minute, which no stop or restore may wait
+  /// for.
+  boost::asio::thread_pool& long_jobs;
   boost::asio::thread_pool planner;
 };
 
