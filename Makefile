@@ -19,6 +19,8 @@ sanitized_pytest = KESTREL_PROGRAM=$(CURDIR)/build/sanitize/kestrel $(pytest) $(
 # These keep the most threads busy, so `make races` runs them.
 THREADED := everything_at_once publisher_access server_restarts takeover terminal_http two_lines
 ADDRESS := address,undefined
+# Undefined behaviour traps, and this prints the stack.
+export ASAN_OPTIONS ?= handle_sigill=1
 FUZZER := $(ADDRESS),fuzzer-no-link
 CONFIGURE := cmake -S . -G Ninja --log-level=WARNING
 NINJA := ninja -j$(JOBS) -k 0

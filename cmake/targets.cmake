@@ -32,6 +32,12 @@ if(KESTREL_SANITIZE)
   add_compile_options(-g1 -fsanitize=${KESTREL_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${KESTREL_SANITIZE})
 endif()
+# A trap gives only the stack. Turn this on to learn the check and its values, for two fifths more time
+# (journal/ci-stages.md).
+option(KESTREL_EXPLAIN_UNDEFINED "Have UndefinedBehaviorSanitizer say what it found" OFF)
+if(KESTREL_SANITIZE MATCHES "undefined" AND NOT KESTREL_EXPLAIN_UNDEFINED)
+  add_compile_options(-fsanitize-trap=undefined -fno-sanitize-trap=vptr,function)
+endif()
 
 include(${CMAKE_CURRENT_LIST_DIR}/layers.cmake)
 

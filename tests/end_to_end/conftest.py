@@ -96,6 +96,7 @@ def sanitizer_reports(tmp_path_factory):
     folder = tmp_path_factory.mktemp("sanitizers")
     # Otherwise the allocator reads the clock, and libfaketime's clock allocates.
     os.environ["ASAN_OPTIONS"] = f"log_path={folder}/report:allocator_release_to_os_interval_ms=-1"
+    os.environ["ASAN_OPTIONS"] += ":handle_sigill=1"  # Undefined behaviour traps.
     os.environ["UBSAN_OPTIONS"] = f"log_path={folder}/report:print_stacktrace=1"
     os.environ["TSAN_OPTIONS"] = f"log_path={folder}/report:{os.environ.get('TSAN_OPTIONS', '')}"
     yield folder
