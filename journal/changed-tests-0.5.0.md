@@ -126,3 +126,46 @@ These were only read.
 | `LongBlackout.NewReportsAir...` takes its report 1 s later. | Accepted: it is an expected failure, and the first few reports no longer show the fault. |
 | The crowd's model tells a seal's copies apart, and uses short sums. | As strict: the model changed, and no bound did. |
 | `TheLeastCache...` needs 200 batches again. The deaf monitors' test has its cause, and has left the known issue. | Two of the debts above are paid. |
+
+## The second review's debts
+
+A model that wrote none of the reviewed changes paid these. Nobody has reviewed its own changes.
+
+### Checkers
+
+| Debt | What was done |
+|---|---|
+| The simulation's P5 | A channel that is silent or has a gap is left out of the first bound. Both bounds now hold a pin's start too. `ChannelsAudit` trips each. |
+| The simulation's P4 | A plain answer goes by the channels that it reads, in both checks. A snapshot goes by those that its terminal hears, as in the product: otherwise a small channel would end a snapshot that needs a large one. The promises now say so. |
+| P1's fresh receiver | It is deleted, so no report counts that running terminals cannot use. None of 149 scripted tests and 90 seeds needed it. |
+| The bench's P5 | It judges the first section while only prices have resumed. It also judges a channel before its first answer, once the terminal has had its beacon and a report, unless the kernel dropped packets. A read that follows links needed nothing: the bench always makes it a snapshot, which P5 exempts. |
+| Manifests | The bench and the crowd lose one unless there were as many sums as unknowns. The model counts, and ignores the time that mending takes. |
+
+The stricter checks found no fault in those runs.
+
+### Tests
+
+| Debt | What was done |
+|---|---|
+| A large report on a slow, lossy uplink | **The scene broke P1**, and [two faults were mended](bugs/last-try-of-a-large-report.md#with-probes). |
+| Handovers that do not help | The first 15 s, the next 75 s and the half hour after are bounded at 3, 6 and 12, with and without probes. That is today's behaviour, and still more than 0.4.0's 2 and 4. |
+| Loss after a calm | Probations now end after a calm minute, and the test has a back-off to forget again. |
+| A long queue that lets probes through | It is in `FailoverSimulation`. The air moves within 3 s, with and without probes. |
+| `MuteBroadcaster.LargeReports...` | Probes had cut its handovers to 0.9 to 1.5 s, so it no longer reached its rule. It now runs without them, in 2.6 to 3.85 s, and each phase has 4 s. The planted bug gives up to 4.7 s, and a mean of 3.4. |
+| Later pages at 1% loss | A second test, with 15 s for each read. Both catch the planted bug. |
+| `LatePages`, the crowd's fade of 400 ms, an idle feed's lineages, a read at 15% loss | Added as asked, and all pass. |
+| The seals' counts and shuffle | They are back. A block that lacks a packet can be lost if it is also shuffled among three others, which neither the old test nor the new one demands. |
+| A case at 35% loss | **The read had not ended after ten cycles, and its signal was called weak only 55% of the time.** That is a known issue, and now has this expected failure too. |
+| `ASignalTooWeak...` | The 3 s have an expected failure and a known issue. |
+| `LosesNoTurn...` | Traced. A takeover costs a waiting read 0.7 s, with or without loss, in each of 12 tries. No turn is lost. The test takes 2.88 s, where its old bound was 2.80. |
+| `BearsSteadyLoss...` | Only read. 3c458213 about doubled the pages' sums, and lets four losses wait for short sums where it had let three. |
+| One connection starves on a full link. | Traced, and not mended. Fair order takes the lighter batch first, and a batch is refused after 1 s and loses its place. Beside five connections with batches of 8 KB on 400 kbit/s, one of 10 KB took 9.8 s, and one of 25 KB never passed. It has an expected failure. |
+
+### From e327ea5b to 726ce950
+
+| Change | Verdict |
+|---|---|
+| The two rigs share one loop. | As strict: the same steps and checks |
+| `LiveCodeChoice` asks for the choice by data. | As strict, and needed while the default was off |
+| `test_a_broadcaster_cut_from_the_log_alone...` waits for 50 further packets. | Accepted: the test was wrong, since its last 50 could come from before the takeover. |
+| `LiveCodeScan`, `Plans.AskATerminalOnly...` | New. The one expected failure has its known issue. |

@@ -26,7 +26,7 @@ probing, followed by quick probes, favoured every standby. A gap in a flow's num
 showed a fade after it had ended. And a monitor compares nothing across a drop in its own socket.
 
 Two verdicts on the broadcaster remain, for packets that arrive and bring nothing: no new report, and a hole that replays do not close. Each now
-needs a successor whose probes are heard. The count of holes, its back-off and the "last try" are deleted.
+needs a successor whose probes are heard. The count of holes and its back-off are deleted. So was the "last try", which [had to come back](bugs/last-try-of-a-large-report.md#with-probes).
 
 ## Results
 

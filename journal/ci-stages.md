@@ -82,3 +82,27 @@ That is [the known limit on old values](bugs/008-aborts-in-waves.md), and no ans
 On 32 cores, with GCC's objects already in ccache, 4d186878 passed in 1,027 s and 23,200 processor seconds. For its first minutes other
 work shared the machine. The longest chain was the sanitized program (236 s), the rest of that build (230 s) and its unit tests (560 s,
 5,300 processor seconds), so those tests are where the next minutes are. An earlier run, at a load of up to 320, took 1,984 s and failed in seven stages.
+
+## Tests that failed by chance
+
+| Test | Cause | Fix |
+|---|---|---|
+| The bench's run had no takeover, or no gap. | The bench took the sender of the last packet for the broadcaster, and now and then that was a standby's probe. It then killed the standby. The failed run left no log, but the scripted fade always gives a gap. | Probes do not count. |
+| The uplink's packets could not be sorted. | A probe has no sender, so a tie in time could not be broken. | They are sorted by time alone. |
+| In three of five audits on one core, a server answered SIGTERM with status 1. | A fault of the product. Its stop waited for a model's training, which has the lowest priority, until the 20 s ran out. | Training has threads that outlast the server. |
+
+On that one shared core, the audit's tour also failed once, with a terminal that was still collecting after 35 s. That was not traced. The other 66 tests of real time passed.
+
+## From 19 minutes
+
+726ce950 took 1,142 s and 27,500 processor seconds, which would fill 32 cores for 860 s. For its last 137 s only the sanitized unit tests ran.
+No single spot is hot in them. In a sample of `core_test`, coding and training pages took 40%, and AddressSanitizer's own calls 24%.
+
+| Option | Measured, in single runs | Kept |
+|---|---|---|
+| Undefined behaviour traps, where it called a handler. | `page_training_test` fell from 82 to 59 processor seconds, and its build from 119 to 108. The checks are the same, and four planted faults each left a report. | Yes |
+| 92 shards for 30, and the two longest tests cut into 28 | The longest took 62 s in the plain build. | Yes |
+| Shorter stacks for each allocation | 84 s, for 82 | No |
+| Remember the signatures that have been checked. | libsodium is 48% of a plain `FailoverSimulation`, but the sanitizers do not slow it. | Not built |
+
+No whole run has been timed since.
