@@ -91,8 +91,8 @@ state folder, though it needed none.
 ## An independent try
 
 A model tester ran ten programs in C, C++, Java and Python against three servers, at 1% loss. They read, watched, pinned and transacted on 500
-keys that every batch set alike. In four runs there were 89 faults: kills, stops and pauses of the daemon, fades, killed broadcasters, and paused
-and new programs. None of 108,200 answers was mixed, or older than one that any program had before its call began. None came more than
+keys that every batch set alike. In five runs there were 103 faults: kills, stops and pauses of the daemon, fades, killed broadcasters, and paused
+and new programs. None of 124,167 answers was mixed, or older than one that any program had before its call began. None came more than
 110 ms into a pause of the daemon.
 
 Forty clients in another network namespace each watched 500 keys over TLS, through a pause, a fade and two restarts, while one stopped reading for 30 s.

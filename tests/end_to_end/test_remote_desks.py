@@ -96,13 +96,14 @@ def set_volumes(feed, volume):
 
 
 def follow(site, machine, secret, seen):
-    """Watches from the other machine until the volume is -1, and gives the last line."""
+    """Watches from the other machine until the volume is -1, and gives the last line.
+
+    Each batch changes every key, so each line is whole. None comes in between, to pile up for a slow machine.
+    """
     with open(machine.wrapper[1].removeprefix("--net=")) as namespace:
         assert ctypes.CDLL(None).setns(namespace.fileno(), CLONE_NEWNET) == 0
     asked = time.monotonic_ns()
-    with site.open(
-        "/v1/watch?interval_ms=200", json.dumps({"keys": KEYS, "fields": ["volume"]}), secret
-    ) as lines:
+    with site.open("/v1/watch?changes=1", json.dumps({"keys": KEYS, "fields": ["volume"]}), secret) as lines:
         for line in filter(bytes.strip, until_deadline(lines)):
             if (update := json.loads(line))["state"] != "live":
                 continue
@@ -121,7 +122,7 @@ def test_forty_clients_on_another_machine_watch_and_a_removed_tokens_stream_ends
     set_volumes(site.feed, 0)
     with contextlib.closing(Machine("192.0.2.1")) as machine, ThreadPoolExecutor(40) as pool:
         desks = [pool.submit(follow, site, machine, *each) for each in zip(secrets, seen)]
-        for volume in range(1, 8):
+        for volume in range(1, 16):
             set_volumes(site.feed, volume)
             wait_until(
                 lambda: all(desk.done() or (own and own[-1][1] == volume) for desk, own in zip(desks, seen))
