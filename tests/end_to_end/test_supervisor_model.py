@@ -81,6 +81,8 @@ def test_each_part_of_the_rule_is_needed(tmp_path, flaw, failures):
         ("VOTER_AND_LOSS STEPS=2", "leader.generation"),
         ("VOTER_PROMISED STEPS=3", "leader."),
         ("VOTER_OF_FOUR_SERVERS SERVERS=4 STEPS=1 CHANGES=1 SHRINKING", "leader.generation"),
+        ("LIST_UNSTORED STEPS=2 CHANGES=2 SHRINKING", "leader.generation"),
+        ("LIST_HALF_LOST STEPS=2 CHANGES=1 SHRINKING", "leader.generation"),
         ("LIST_UNPROMISED SERVERS=3 STEPS=3 CHANGES=1", "leader."),
         ("LIST_IGNORED SERVERS=3 STEPS=3 CHANGES=1", "leader."),
         ("LIST_ANY_SEEDER SERVERS=4 STEPS=1 CHANGES=1 SHRINKING", "leader."),

@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """Strikes a small feed at three sites with random faults, and checks every acknowledged write.
 
-A story has three to eight faults, and at most one old or empty disk. The script then notes whether a majority
-goes on by itself, mends everything, and demands a healthy feed with no command. Exits with 1 if that does not
-come, or if any server lacks a write.
+A story has three to eight faults, at most one old or empty disk, and sometimes a change of the servers. The
+script then notes whether a majority goes on by itself, mends everything, and demands a healthy feed with no
+recovery or confirmation. Exits with 1 if that does not come, or if any server lacks a write.
 """
 
 import argparse
@@ -11,16 +11,18 @@ import json
 import random
 import shutil
 import signal
+import subprocess
 import sys
 import time
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
+from runs import Result
 from site_feed import SiteFeed, memory_folder, site_feed
 
 from rig.feed import Server
-from rig.programs import Failure, kestrel, run, wait_until
+from rig.programs import KESTREL, Failure, kestrel, run, wait_until
 
 SCHEMA = {"key": "key", "fields": [{"name": "key", "type": "text"}, {"name": "volume", "type": "int"}]}
 # Up to just beyond the time in which a silent server is taken off the voters.
@@ -105,7 +107,22 @@ class Faults:
         self.sites.start(*(each for each in self.feed.servers if each not in off and not each.running()))
 
 
-def majority_goes_on(feed: SiteFeed, faults: Faults) -> bool:
+def cause_of_wait(members: list[Result]) -> str:
+    """No rule could go on if the silent voters and one that has restarted were a quorum."""
+    if any(member["writes"] for member in members):
+        return "waits with a seed under way"
+    best = max(
+        members, key=lambda each: (bool(each["voters"]), each["unbroken"], each["version_on_disk"] or 0)
+    )
+    voters = [member for member in members if member["name"] in best["voters"]]
+    silent = sum(not voter["reachable"] for voter in voters)
+    restarted = any(voter["reachable"] and not voter["unbroken"] for voter in voters)
+    if 2 * len(voters) < len(members):
+        return "waits with a seed under way"
+    return "waits as it must" if silent and 2 * (silent + restarted) > len(voters) else "waits otherwise"
+
+
+def fate_of_majority(feed: SiteFeed, faults: Faults) -> str:
     """Of the servers that the story has left stopped, a minority stay so."""
     off = [server for server in feed.servers if not server.running()][: (len(feed.servers) - 1) // 2]
     faults.mend_all_but(off)
@@ -116,10 +133,41 @@ def majority_goes_on(feed: SiteFeed, faults: Faults) -> bool:
         return feed.acknowledges_since(began + 0.5)
 
     try:
-        return not off or wait_until(goes_on, deadline_s=MAJORITY_PATIENCE_S)
+        wait_until(lambda: not off or goes_on(), deadline_s=MAJORITY_PATIENCE_S)
+        return "goes on without a minority" if off else "leaves none off"
     except Failure:
         asked = next(server for server in feed.servers if server not in off)
-        print(kestrel("members", asked.config, check=False).stdout, file=sys.stderr, flush=True)
+        members = json.loads(kestrel("members", asked.config, "--json", check=False).stdout)["members"]
+        print(cause_of_wait(members), json.dumps(members), file=sys.stderr, flush=True)
+        return cause_of_wait(members)
+
+
+class Change:
+    """Moves a server, or removes and adds it. The faults strike while the first command runs."""
+
+    def __init__(self, feed: SiteFeed, dice: random.Random) -> None:
+        self.feed, self.server = feed, dice.choice(feed.servers)
+        self.removes = len(feed.servers) > 3 and dice.random() < 0.5
+        self.removal = ["server", "remove", self.server.name, f"--config={feed.servers[0].config}"]
+        self.placing, self.bundle = feed.placing("add" if self.removes else "move", self.server)
+        print(time.strftime("%T"), *(self.removal if self.removes else self.placing)[1:3], file=sys.stderr)
+        self.command = subprocess.Popen(
+            [KESTREL, *(self.removal if self.removes else self.placing)], stdout=sys.stderr
+        )
+        time.sleep(dice.random())
+
+    def is_done(self) -> bool:
+        """Repeats the commands, as their messages tell an operator to."""
+        if self.command.poll() is None:
+            return False
+        if self.removes:
+            self.removes = "no server called" not in kestrel(*self.removal, check=False).stderr
+        elif not (self.bundle / "server.toml").exists():
+            kestrel(*self.placing, check=False)
+        else:
+            self.server.kill()
+            self.feed.succeed(self.server, self.bundle)
+            return True
         return False
 
 
@@ -128,14 +176,22 @@ def tell_story(feed: SiteFeed, dice: random.Random, counts: Counter[str]) -> Non
     for server in feed.servers:
         if not (server.bundle / "copy").exists() or dice.random() < 0.2:
             faults.copy_disk(server)
+    changes = [Change(feed, dice)] if dice.random() < 0.3 else []
+    counts["changes"] += len(changes)
     for _ in range(dice.randint(3, 8)):
         counts.update(["faults", faults.strike()])
         time.sleep(dice.choice(PAUSES_S))
-    counts["waits for a minority"] += not majority_goes_on(feed, faults)
+    if changes:
+        faults.mend_all_but([])
+    else:
+        counts[fate_of_majority(feed, faults)] += 1
 
     def is_healthy() -> bool:
         faults.start_all_but([])
         time.sleep(0.3)
+        if changes:
+            changes[:] = [change for change in changes if not change.is_done()]
+            return False
         return all(server.status().get("healthy") for server in feed.servers) and feed.feed.healthy()
 
     began = time.monotonic()

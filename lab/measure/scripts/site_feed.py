@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import select
+import shutil
 import socket
 import tempfile
 import threading
@@ -15,7 +16,7 @@ import runs  # noqa: F401
 
 from rig.feed import Feed, Server
 from rig.network import become_root, enter_mount_namespace
-from rig.programs import run
+from rig.programs import run, wait_until
 from rig.sites import Sites, joined_sites
 
 
@@ -27,6 +28,7 @@ class SiteFeed:
         self.acknowledged: list[tuple[float, int]] = []
         self.ended = threading.Event()
         self._pause = 1 / writes_per_s
+        self._ports = itertools.count(8000, 10)
         self._numbers = itertools.count()
 
     def write_at(self, server: Server) -> None:
@@ -74,6 +76,28 @@ class SiteFeed:
     def site_of(self, server: Server) -> list[Server]:
         site = self.sites.site_of
         return [other for other in self.servers if site[other.host] == site[server.host]]
+
+    def placing(self, action: str, old: Server) -> tuple[list[str], Path]:
+        """The command that gives the server a new port on its host, and the bundle that it writes."""
+        port = next(self._ports)
+        bundle = self.feed.folder.with_name(str(port)) / old.name
+        where = [f"--host={old.host}", f"--port={port}", f"--site={self.sites.site_of[old.host]}"]
+        return [
+            "server",
+            action,
+            old.name,
+            *where,
+            f"--config={self.servers[0].config}",
+            f"--out={bundle}",
+        ], bundle
+
+    def succeed(self, old: Server, bundle: Path) -> None:
+        wait_until(lambda: not old.running(), "the old process to end")
+        for disk in (old.data, old.bundle / "copy"):
+            shutil.rmtree(disk, ignore_errors=True)
+        self.servers.remove(old)
+        self.servers.append(Server(bundle))
+        self.write_at(self.servers[-1])
 
     def mend(self) -> None:
         """Heals every cut, starts what has stopped, and waits until the feed is healthy."""

@@ -6,7 +6,6 @@ figure is the time from the repair to a healthy feed. Exits with 1 if an acknowl
 """
 
 import argparse
-import itertools
 import json
 import shutil
 import sys
@@ -19,8 +18,6 @@ from site_feed import SiteFeed, memory_folder, site_feed
 from rig.feed import Server
 from rig.programs import KESTREL_LAB, kestrel, running, wait_until
 from rig.workload import air_options, record_options
-
-NEW_PORTS = itertools.count(8000, 10)
 
 
 def no_fault(feed: SiteFeed, server: Server) -> None:
@@ -73,16 +70,9 @@ def restart(feed: SiteFeed, server: Server) -> None:
 
 
 def place(feed: SiteFeed, action: str, old: Server) -> None:
-    """Gives the server a new port on its host, and a new bundle."""
-    feed.servers.remove(old)
-    port = next(NEW_PORTS)
-    bundle = feed.feed.folder.with_name(str(port)) / old.name
-    where = [f"--host={old.host}", f"--port={port}", f"--site={feed.sites.site_of[old.host]}"]
-    kestrel("server", action, old.name, *where, f"--config={feed.servers[0].config}", f"--out={bundle}")
-    wait_until(lambda: not old.running(), "the old process to end")
-    shutil.rmtree(old.data)
-    feed.servers.append(Server(bundle))
-    feed.write_at(feed.servers[-1])
+    command, bundle = feed.placing(action, old)
+    kestrel(*command)
+    feed.succeed(old, bundle)
 
 
 def move(feed: SiteFeed, server: Server) -> None:

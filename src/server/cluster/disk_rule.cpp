@@ -208,12 +208,9 @@ std::optional<std::size_t> best_log(const MemberStatuses& statuses) {
   return best;
 }
 
-bool has_lost_quorum_for_good(const MemberStatuses& statuses, std::size_t self) {
-  const Voters& voters = statuses[self]->voters;
-  const ServerSet running =
-      those(statuses, [](const Heard& each) { return !each || each->phase >= Phase::kStarting; });
-  return statuses[self]->phase == Phase::kVoting && those(statuses, can_write).none() &&
-         !were_a_quorum(running, voters);
+bool has_lost_quorum_for_good(const Voters& voters, const MemberStatuses& statuses) {
+  const auto may_run = [](const Heard& each) { return !each || each->phase >= Phase::kStarting; };
+  return !were_a_quorum(those(statuses, may_run), voters);
 }
 
 Loss loss_without_the_silent(const MemberStatuses& statuses, ServerSet site) {
@@ -287,7 +284,8 @@ Decision DiskRule::decide_voting(const MemberStatuses& statuses, Instant now) {
 /// A member that stopped while another runs on could neither seed nor rejoin, and may have been half of a
 /// quorum.
 Decision DiskRule::decide_outage(const MemberStatuses& statuses, Instant now) {
-  const bool hopeless = endure(Trouble::kOutage, now) >= kOutagePatience;
+  const bool hopeless = endure(Trouble::kOutage, now) >= kOutagePatience ||
+                        has_lost_quorum_for_good(statuses[self_]->voters, statuses);
   const ServerSet holding = those(statuses, holds_on).reset(self_);
   if (hopeless && holding.any()) return wait_for(holding, "hear every server");
   return {hopeless ? Action::kStop : Action::kWait, "no quorum: no member can write"};

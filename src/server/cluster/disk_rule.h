@@ -29,8 +29,8 @@ std::optional<std::size_t> best_disk(const MemberStatuses& statuses);
 /// The first of equals.
 std::optional<std::size_t> best_log(const MemberStatuses& statuses);
 
-/// Whether so many of that member's voters have stopped that it can never write again.
-bool has_lost_quorum_for_good(const MemberStatuses& statuses, std::size_t self);
+/// Whether so many of those voters have stopped their members that the rest can never write again.
+bool has_lost_quorum_for_good(const Voters& voters, const MemberStatuses& statuses);
 
 /// Which acknowledged updates the best log of those that answer may lack.
 enum class Loss : std::uint8_t {

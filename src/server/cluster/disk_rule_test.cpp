@@ -279,9 +279,10 @@ TEST(DiskRule, AServerThatHasNotStoredItsListNeitherJoinsNorCountsForAPromise) {
 TEST(DiskRule, AQuorumIsLostForGoodOnlyByVotersThatSayTheyHaveStopped) {
   MemberStatus own = failing();
   own.voters = {0b111, 0b111};
-  EXPECT_TRUE(has_lost_quorum_for_good({own, stopped(), emptied()}, 0));
-  EXPECT_FALSE(has_lost_quorum_for_good({own, stopped(), kSilent}, 0));
-  EXPECT_FALSE(has_lost_quorum_for_good({failing(), stopped(), stopped()}, 0));
+  EXPECT_EQ(at_once({own, stopped(), emptied()}).action, kStop);
+  EXPECT_EQ(at_once({own, stopped(), failing()}).action, kWait);
+  EXPECT_FALSE(has_lost_quorum_for_good(own.voters, {own, stopped(), kSilent}));
+  EXPECT_FALSE(has_lost_quorum_for_good({}, {failing(), stopped(), stopped()}));
 }
 
 TEST(DiskRule, AFailingMemberStopsOnlyAfterUnbrokenTrouble) {

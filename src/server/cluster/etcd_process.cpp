@@ -144,6 +144,7 @@ bool EtcdProcess::has_taken_snapshot() const {
 
 void EtcdProcess::restart() {
   end();
+  remove(folder_ / etcd_log::kEtcdSocketName);
   id_ = spawn(command_, folder_, output_, lock_);
 }
 

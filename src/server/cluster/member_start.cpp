@@ -47,14 +47,15 @@ std::optional<FeedTime> last_reading(const StoredLog& log, const ClusterSettings
 }
 
 /// etcd answers no call until it has applied its own announcement. If that came within a snapshot, it waits
-/// over 5 s to make another, but it makes one at every start.
-void hasten_announcement(RunningMember& learner) {
-  if (learner.announced || !learner.process.has_taken_snapshot()) return;
+/// over 5 s to make another, but it makes one at every start. Says whether it has started the learner again.
+bool hasten_announcement(RunningMember& learner) {
+  if (learner.announced || !learner.process.has_taken_snapshot()) return false;
   const Instant now = os::local_now();
   learner.took_snapshot_at = learner.took_snapshot_at.value_or(now);
-  if (now - *learner.took_snapshot_at < kAnnouncementPatience) return;
+  if (now - *learner.took_snapshot_at < kAnnouncementPatience) return false;
   learner.announced = true;
   learner.process.restart();
+  return true;
 }
 
 }  // namespace
@@ -272,11 +273,12 @@ void MemberStarter::await(RunningMember& member, std::string_view goal, std::opt
     require(member.process.is_running(), failure + "it ended, see " + (folder_.path() / "etcd.log").string());
     if (const auto status = member.client->status(kStatusTimeout)) {
       member.announced = true;
+      restart_in_doubt_ = false;
       if (done(*status)) return;
       if (std::exchange(applied, status->applied_index()) != status->applied_index())
         progressed = os::local_now();
     }
-    if (sponsor) hasten_announcement(member);
+    if (sponsor && !restart_in_doubt_) restart_in_doubt_ = hasten_announcement(member);
     const std::optional<MemberStatus> heard = sponsor ? links_.ask(*sponsor) : std::nullopt;
     if (!sponsor || (heard && heard->writes)) sponsored = os::local_now();
     require(os::local_now() - sponsored < patience_with(heard, promoting),

@@ -63,6 +63,7 @@ class MemberStarter {
   etcd_log::MemberId silent_learner_ = 0;
   Instant silent_since_;
   std::optional<Instant> seed_failed_at_;
+  bool restart_in_doubt_ = false;  ///< No member has answered since a learner was started again.
 };
 
 /// By its name, or by its address if it never started.

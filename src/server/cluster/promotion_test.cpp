@@ -26,6 +26,24 @@ TEST(Seeding, PassesToAnotherServerIfTheMemberOfTheBestLogCannotRun) {
   EXPECT_TRUE(cluster.serves(1));
 }
 
+TEST(EtcdProcess, AnswersAgainAfterARestartFromASnapshot) {
+  const TestCluster cluster(1);
+  const ClusterSettings settings = cluster.settings(0);
+  LogFolder folder(settings.folder);
+  const std::string url = peer_url(settings, 0);
+  RunningMember member(settings, folder, {find_etcd(), folder.make_member_folder(), "a=" + url, url, true});
+  const auto writes = [&] { return member.client->status(kAskTimeout) && member.client->probe(kAskTimeout); };
+  ASSERT_TRUE(eventually(writes));
+  EXPECT_FALSE(member.process.has_taken_snapshot());
+  ASSERT_TRUE(eventually([&] {
+    member.client->write_fillers(200, kTestPatience);
+    return member.process.has_taken_snapshot();
+  }));
+  member.process.restart();
+  EXPECT_TRUE(eventually([&] { return !member.process.is_running() || writes(); }));
+  EXPECT_TRUE(member.process.is_running());
+}
+
 /// Server 0 has seeded and votes alone. Server 1 has been enrolled and is off, and so is server 2.
 class AbandonedLearner : public testing::Test {
  protected:

@@ -109,7 +109,7 @@ class Supervisor::Parts {
     const std::string dispute = silence_other_lists(statuses);
     const Decision decision = rule_.decide(statuses, os::local_now());
     status_.hold_on(decision.holds_on);
-    quorum_gone_ = has_lost_quorum_for_good(statuses, settings_.self);
+    quorum_gone_ = has_lost_quorum_for_good(statuses[settings_.self]->voters, statuses);
     const bool gathering = statuses[settings_.self]->writes && !open_;
     status_.describe(gathering ? "waiting for a majority to join" : decision.reason + dispute);
     switch (decision.action) {
@@ -280,9 +280,18 @@ class Supervisor::Parts {
 
   /// Says whether a write commits, and notes how long it took.
   bool probe() {
-    const Instant began = os::local_now();
-    const bool wrote = member_->client->probe(quorum_gone_ ? kBusyInterval : kProbeTimeout);
-    const Duration took = wrote ? os::local_now() - began : kProbeTimeout;
+    if (quorum_gone_) return false;
+    probing_ = std::async(std::launch::async, [client = member_->client] {
+      const Instant began = os::local_now();
+      return client->probe(kProbeTimeout) ? std::optional(os::local_now() - began) : std::nullopt;
+    });
+    while (probing_.wait_for(kCalmInterval) != std::future_status::ready) {
+      const MemberStatuses statuses = links_.ask_all();
+      if (has_lost_quorum_for_good(voters(), statuses)) return false;
+    }
+    const std::optional<Duration> timed = probing_.get();
+    const bool wrote = timed.has_value();
+    const Duration took = timed.value_or(kProbeTimeout);
     std::shift_right(probes_.begin(), probes_.end(), 1);
     probes_.front() = took;
     log_.note_commit_time(std::ranges::max(probes_));
@@ -378,6 +387,7 @@ class Supervisor::Parts {
   bool unread_ = false;       ///< The disk failed its survey, and is reported as empty.
   std::array<Duration, 4>
       probes_{};  ///< Newest first. On a starved machine, one or two may be quick by luck.
+  std::future<std::optional<Duration>> probing_;
   Version next_scrubbed_ = 0;
   Instant scrub_not_before_;
   etcd_log::SlowSpell slow_spell_;

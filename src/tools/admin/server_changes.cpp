@@ -104,7 +104,7 @@ void ServerChange::check_size(const std::vector<settings::ServerAddress>& server
 
 void ServerChange::commit(std::vector<settings::ServerAddress> servers) {
   check_size(servers);
-  if (servers == list_.servers) return await_effect();
+  if (servers == list_.servers) return;
   const config::ServerList next{list_.revision + 1, std::move(servers)};
   // A server that has only just joined, or heard of the last change, needs a moment.
   std::string obstacle;
@@ -131,7 +131,6 @@ void ServerChange::commit(std::vector<settings::ServerAddress> servers) {
   if (!holds_within(kStepPatience, commits))
     throw std::runtime_error("the log has not confirmed the change. Run this again");
   list_ = next;
-  await_effect();
 }
 
 void ServerChange::await_effect() const {
@@ -149,7 +148,7 @@ void ServerChange::await_effect() const {
     return members && cluster::find_stray(*members, settings) == nullptr;
   };
   if (!holds_within(kStepPatience, has_taken_effect))
-    throw std::runtime_error("the change is committed, but has yet to take effect. Run this again");
+    throw std::runtime_error("the change is committed, but has yet to take effect: see `kestrel members`");
 }
 
 }  // namespace kestrel::admin

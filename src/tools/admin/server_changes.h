@@ -14,9 +14,11 @@ class ServerChange {
   [[nodiscard]] const config::ServerList& list() const { return list_; }
 
   /// Commits those servers, who differ from the list's in one. If that one gives up an address, it first
-  /// hands over its work. It returns once only the new list's servers vote, and all that answer have stored
-  /// it. Throws InputError if nothing has been changed, and std::runtime_error if that is unknown.
+  /// hands over its work. Throws InputError if nothing has been changed, and std::runtime_error if that is
+  /// unknown.
   void commit(std::vector<settings::ServerAddress> servers);
+  /// Returns once only the list's servers vote, and all of those have heard of it.
+  void await_effect() const;
   /// Throws InputError if commit() would refuse so many or so few.
   void check_size(const std::vector<settings::ServerAddress>& servers) const;
   [[nodiscard]] bool answers(const std::string& name) const;
@@ -27,7 +29,6 @@ class ServerChange {
   /// too few even answer.
   [[nodiscard]] std::string obstacle_to(const config::ServerList& next) const;
   void relieve(std::size_t server) const;
-  void await_effect() const;
 
   settings::ServerConfig config_;
   config::ServerList list_;

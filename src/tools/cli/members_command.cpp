@@ -17,6 +17,10 @@ using Json = nlohmann::ordered_json;
 Json row_as_json(const cluster::Roster::Row& row) {
   const cluster::MemberStatus status =
       row.status.value_or(cluster::MemberStatus{.description = "does not answer"});
+  Json voters = Json::array();
+  for (std::size_t server = 0; server < status.list.servers.size(); ++server) {
+    if (status.voters.latest[server]) voters.push_back(status.list.servers[server].name);
+  }
   return {{"name", row.name},
           {"reachable", row.status.has_value()},
           {"seat", row.seat},
@@ -25,6 +29,8 @@ Json row_as_json(const cluster::Roster::Row& row) {
           {"etcd", status.etcd_minor != 0 ? Json(fmt::format("3.{}", status.etcd_minor)) : Json()},
           {"version_on_disk", status.position ? Json(status.position->head) : Json()},
           {"damaged_log", cluster::has_damaged_log(row.status)},
+          {"voters", voters},
+          {"unbroken", status.unbroken || status.phase == cluster::Phase::kVoting},
           {"state", status.description}};
 }
 

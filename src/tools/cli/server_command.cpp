@@ -92,7 +92,8 @@ struct ServerCommand {
     change.check_size(servers);
     const admin::NewBundle files(file, bundle, name, servers, authority);
     change.commit(std::move(servers));
-    files.write(change.list());
+    files.write(change.list());  // At once, since the others may need this server for a seed.
+    change.await_effect();
     fmt::print("{} is at {}. Copy {} there and start it. The feed is not healthy until it votes.\n", name,
                config::HostPort{server.host, server.resp_port}.to_string(), bundle.string());
   }
@@ -102,6 +103,7 @@ struct ServerCommand {
     if (std::erase_if(servers, [&](const settings::ServerAddress& each) { return each.name == name; }) == 0)
       throw InputError("the feed has no server called " + name);
     change.commit(std::move(servers));
+    change.await_effect();
     fmt::print("{} is removed. The servers are {}.\n", name, fmt::join(change.list().names(), ", "));
   }
 };
