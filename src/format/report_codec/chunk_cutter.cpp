@@ -9,15 +9,6 @@ namespace {
 /// More than the texts of any piece take of an Allowance, with their dictionaries.
 constexpr std::size_t kMostTextCells = 40'000;
 
-void copy_bits(ByteView bytes, std::size_t first, std::size_t end, bits::BitWriter& out) {
-  bits::BitReader in(bytes);
-  in.skip(first);
-  for (; end - first >= bits::kBitsAtOnce; first += bits::kBitsAtOnce)
-    out.bits(in.bits(bits::kBitsAtOnce), bits::kBitsAtOnce);
-  const auto rest = static_cast<unsigned>(end - first);
-  out.bits(in.bits(rest), rest);
-}
-
 }  // namespace
 
 std::span<const RecordId> chunk_of(std::span<const RecordId> ids, std::size_t chunk) {
@@ -39,22 +30,26 @@ Bytes join_chunks(ByteView bytes, std::span<const RecordId> ids, const ChunkBoun
   const auto end_of = [&](std::size_t chunk) {
     return chunk + 1 < bounds.starts.size() ? bounds.starts[chunk + 1] : bytes.size() * 8;
   };
-  std::vector<RecordId> kept_ids;
-  kept_ids.reserve(kept.size() * kEditsInChunk);
+  std::vector<IdRun> runs;
+  std::size_t count = 0;
   std::vector<std::size_t> lengths;
+  lengths.reserve(kept.size());
   for (const std::size_t chunk : kept) {
-    const std::span some = chunk_of(ids, chunk);
-    kept_ids.insert(kept_ids.end(), some.begin(), some.end());
+    const std::size_t first = chunk * kEditsInChunk;
+    if (runs.empty() || runs.back().end != first) runs.push_back({first, first});
+    runs.back().end += chunk_of(ids, chunk).size();
+    count += chunk_of(ids, chunk).size();
     if (chunk != kept.back()) lengths.push_back(end_of(chunk) - bounds.starts[chunk]);
   }
   bits::BitWriter out;
-  write_ids(out, kept_ids);
+  copy_ids(out, bits::BitReader(bytes), ids, runs);
   copy_bits(bytes, bounds.codes_start, bounds.codes_end, out);
   write_chunk_lengths(out, lengths);
-  for (const std::size_t chunk : kept) copy_bits(bytes, bounds.starts[chunk], end_of(chunk), out);
+  for (const auto [first, end] : runs)
+    copy_bits(bytes, bounds.starts[first / kEditsInChunk], end_of((end - 1) / kEditsInChunk), out);
 
   // The chunks that stay may be those whose cells take no bits, and a reader must still accept them.
-  const std::size_t least = Allowance::bytes_for(kept_ids.size() * bounds.most_cells_in_row + kMostTextCells);
+  const std::size_t least = Allowance::bytes_for(count * bounds.most_cells_in_row + kMostTextCells);
   Bytes joined(out.bytes().begin(), out.bytes().end());
   joined.resize(std::max(joined.size(), std::min(least, bytes.size())));
   return joined;

@@ -28,6 +28,14 @@ struct GapCode {
   unsigned close_width = 0;
   unsigned close_rank = 0;  ///< An index into kCloseRanks.
 
+  static GapCode read(bits::BitReader& in) {
+    GapCode code{static_cast<unsigned>(in.up_to(kIdBits)), in.flag()};
+    if (!code.has_close) return code;
+    code.close_width = static_cast<unsigned>(in.up_to(kIdBits));
+    code.close_rank = static_cast<unsigned>(in.bits(2));
+    return code;
+  }
+
   [[nodiscard]] unsigned rank_of(std::uint32_t gap) const {
     if (has_close && gap >> close_width == 0) return kCloseRanks[close_rank];
     const std::uint32_t steps = gap >> width;
@@ -50,6 +58,42 @@ struct GapCode {
     }
   }
 };
+
+/// What stands before the two streams of a list's gaps.
+struct GapHeading {
+  GapCode code;
+  std::size_t bins = 0;
+  std::size_t rank_bits = 0;
+  std::size_t place_bits = 0;
+
+  static GapHeading read(bits::BitReader& in, std::size_t gaps) {
+    GapHeading heading{GapCode::read(in), 1 + in.bounded(kMostRanks - 1, 2)};
+    heading.rank_bits = gaps + in.bounded(in.bits_left(), bits::width_of(gaps));
+    heading.place_bits = in.bounded(in.bits_left(), bits::width_of(gaps * heading.code.width));
+    return heading;
+  }
+
+  void write(bits::BitWriter& out, std::size_t gaps) const {
+    out.up_to(code.width, kIdBits);
+    out.bits(code.has_close ? 1 : 0, 1);
+    if (code.has_close) {
+      out.up_to(code.close_width, kIdBits);
+      out.bits(code.close_rank, 2);
+    }
+    out.golomb(bins - 1, 2);
+    out.golomb(rank_bits - gaps, bits::width_of(gaps));
+    out.golomb(place_bits, bits::width_of(gaps * code.width));
+  }
+};
+
+/// Writes a list's count and its first id. Returns whether gaps must follow.
+bool begin_ids(bits::BitWriter& out, std::size_t count, RecordId first, RecordId last) {
+  out.golomb(count - 1, 1);
+  out.golomb(first, 12);
+  const bool consecutive = last - first == count - 1;
+  if (count > 1) out.bits(consecutive ? 1 : 0, 1);
+  return !consecutive;
+}
 
 /// Weighs the codes by how many gaps there are of each width, and by their mean.
 class GapSurvey {
@@ -108,13 +152,9 @@ class GapReader {
  public:
   /// Leaves `in` after the list.
   GapReader(bits::BitReader& in, std::size_t gaps, std::pmr::memory_resource& memory) {
-    GapCode code{static_cast<unsigned>(in.up_to(kIdBits)), in.flag()};
-    if (code.has_close) {
-      code.close_width = static_cast<unsigned>(in.up_to(kIdBits));
-      code.close_rank = static_cast<unsigned>(in.bits(2));
-    }
+    const auto [code, bin_count, rank_bits, place_bits] = GapHeading::read(in, gaps);
     std::array<GapBin, kMostRanks> bins;  // NOLINT(*-member-init): only those that are filled are read
-    const std::span used = std::span(bins).first(1 + in.bounded(kMostRanks - 1, 2));
+    const std::span used = std::span(bins).first(bin_count);
     code.fill(used);
     steps_.fill(kIdLimit);
     for (std::size_t rank = 0; const GapBin& bin : used) {
@@ -122,8 +162,6 @@ class GapReader {
       masks_[rank] = bin.mask;
       widths_[rank++] = bin.width;
     }
-    const std::size_t rank_bits = gaps + in.bounded(in.bits_left(), bits::width_of(gaps));
-    const std::size_t place_bits = in.bounded(in.bits_left(), bits::width_of(gaps * code.width));
     const std::size_t start = in.position();
     in.skip(rank_bits + place_bits);
     // Loads of a whole word must not pass the end of the bytes, and a damaged list is found out only after a
@@ -189,6 +227,62 @@ class GapReader {
   std::size_t places_end_;
 };
 
+/// Makes a list of gaps from stretches of one that has been read without fault, and from new gaps between
+/// them.
+class GapCopier {
+ public:
+  GapCopier(bits::BitReader in, std::size_t gaps)
+      : heading_(GapHeading::read(in, gaps)), in_(in), place_at_(in.position() + heading_.rank_bits) {
+    heading_.code.fill(std::span(bins_).first(heading_.bins));
+  }
+
+  void add(std::uint32_t gap) {
+    const unsigned rank = heading_.code.rank_of(gap);
+    if (rank >= heading_.bins) heading_.code.fill(std::span(bins_).first(heading_.bins = rank + 1));
+    ranks_.unary(rank);
+    places_.bits(gap - bins_[rank].lowest, bins_[rank].width);
+  }
+
+  /// Adds the gaps from `first` up to `end`, which come after any that it has copied.
+  void copy(std::size_t first, std::size_t end) {
+    pass_to(first);
+    const std::size_t rank_at = in_.position();
+    const std::size_t place_at = place_at_;
+    pass_to(end);
+    copy_bits(in_.bytes(), rank_at, in_.position(), ranks_);
+    copy_bits(in_.bytes(), place_at, place_at_, places_);
+  }
+
+  void finish(bits::BitWriter& out, std::size_t gaps) const {
+    GapHeading{heading_.code, heading_.bins, ranks_.bit_count(), places_.bit_count()}.write(out, gaps);
+    out.append(ranks_);
+    out.append(places_);
+  }
+
+ private:
+  void pass_to(std::size_t gap) {
+    std::size_t at = place_at_;
+    for (std::size_t left = gap - std::exchange(passed_, gap); left > 0;) {
+      std::size_t taken = 0;
+      for (std::uint64_t marks = in_.preview(bits::kBitsAtOnce); marks != 0 && left > 0;
+           marks &= marks - 1, --left) {
+        const std::size_t mark = std::countr_zero(marks);
+        at += bins_[mark - std::exchange(taken, mark + 1)].width;
+      }
+      in_.skip(taken);
+    }
+    place_at_ = at;
+  }
+
+  GapHeading heading_;
+  bits::BitReader in_;  ///< At the rank of the gap `passed_`.
+  std::size_t place_at_;
+  std::size_t passed_ = 0;
+  std::array<GapBin, kMostRanks> bins_{};
+  bits::BitWriter ranks_;
+  bits::BitWriter places_;
+};
+
 /// Reads the ids after the first, as far as `last`, and returns how many there then are.
 template <typename Passes, typename Visit>
 [[gnu::noinline]] std::size_t read_rest(GapReader&& gaps, std::span<RecordId> ids, RecordId last,
@@ -207,12 +301,7 @@ template <typename Passes, typename Visit>
 void write_ids(bits::BitWriter& out, std::span<const RecordId> ids) {
   if (ids.back() >= kIdLimit || std::ranges::adjacent_find(ids, std::greater_equal()) != ids.end())
     throw FormatError("ids are out of order or out of range");
-  out.golomb(ids.size() - 1, 1);
-  out.golomb(ids.front(), 12);
-  if (ids.size() == 1) return;
-  const bool consecutive = ids.back() - ids.front() == ids.size() - 1;
-  out.bits(consecutive ? 1 : 0, 1);
-  if (consecutive) return;
+  if (!begin_ids(out, ids.size(), ids.front(), ids.back())) return;
 
   std::vector<std::uint32_t> gaps(ids.size() - 1);
   for (std::size_t at = 0; at < gaps.size(); ++at) gaps[at] = ids[at + 1] - ids[at] - 1;
@@ -228,17 +317,39 @@ void write_ids(bits::BitWriter& out, std::span<const RecordId> ids) {
     ranks.unary(rank);
     places.bits(gap - bins[rank].lowest, bins[rank].width);
   }
-  out.up_to(code.width, kIdBits);
-  out.bits(code.has_close ? 1 : 0, 1);
-  if (code.has_close) {
-    out.up_to(code.close_width, kIdBits);
-    out.bits(code.close_rank, 2);
-  }
-  out.golomb(highest_rank, 2);
-  out.golomb(ranks.bit_count() - gaps.size(), bits::width_of(gaps.size()));
-  out.golomb(places.bit_count(), bits::width_of(gaps.size() * code.width));
+  GapHeading{code, bins.size(), ranks.bit_count(), places.bit_count()}.write(out, gaps.size());
   out.append(ranks);
   out.append(places);
+}
+
+void copy_bits(ByteView bytes, std::size_t first, std::size_t end, bits::BitWriter& out) {
+  bits::BitReader in(bytes);
+  in.skip(first);
+  for (; end - first >= bits::kBitsAtOnce; first += bits::kBitsAtOnce)
+    out.bits(in.bits(bits::kBitsAtOnce), bits::kBitsAtOnce);
+  const auto rest = static_cast<unsigned>(end - first);
+  out.bits(in.bits(rest), rest);
+}
+
+void copy_ids(bits::BitWriter& out, bits::BitReader in, std::span<const RecordId> ids,
+              std::span<const IdRun> runs) {
+  in.golomb(1);
+  in.golomb(12);
+  if (ids.size() == 1 || in.flag()) {
+    // Consecutive ids have no code to keep.
+    std::vector<RecordId> kept;
+    for (const auto [first, end] : runs) kept.insert(kept.end(), ids.data() + first, ids.data() + end);
+    return write_ids(out, kept);
+  }
+  std::size_t count = 0;
+  for (const auto [first, end] : runs) count += end - first;
+  if (!begin_ids(out, count, ids[runs.front().first], ids[runs.back().end - 1])) return;
+  GapCopier copier(in, ids.size() - 1);
+  for (const IdRun& run : runs) {
+    if (&run != runs.data()) copier.add(ids[run.first] - ids[(&run - 1)->end - 1] - 1);
+    copier.copy(run.first, run.end - 1);
+  }
+  copier.finish(out, count - 1);
 }
 
 IdList read_ids(bits::BitReader& in, const RecordFilter& filter, Allowance& allowance,

@@ -19,6 +19,20 @@ inline constexpr std::uint64_t kIdLimit = kMaxPages * kSlotsPerPage;
 /// There is at least one id. The reader spends a cell of its Allowance on each. Throws FormatError.
 void write_ids(bits::BitWriter& out, std::span<const RecordId> ids);
 
+/// Some neighbours in a list: the places from `first` up to `end`.
+struct IdRun {
+  std::size_t first = 0;
+  std::size_t end = 0;
+};
+
+/// Writes a list with only some runs of the one that `in` begins with, which has been read as `ids`. There is
+/// at least one run, and they ascend. It keeps the list's code, so the gaps within a run are copied as bits.
+void copy_ids(bits::BitWriter& out, bits::BitReader in, std::span<const RecordId> ids,
+              std::span<const IdRun> runs);
+
+/// Appends the bits from `first` up to `end`. Throws FormatError.
+void copy_bits(ByteView bytes, std::size_t first, std::size_t end, bits::BitWriter& out);
+
 struct IdList {
   std::size_t count = 0;
   std::span<const RecordId> ids;          ///< From the first, to the last that was picked or further.

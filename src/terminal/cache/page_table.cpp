@@ -69,7 +69,24 @@ void PageTable::remove_overlapping(PageNumber page, std::size_t first_slot, std:
   shelf.erase(first, first + std::ssize(gone));
 }
 
+bool PageTable::put_in_place(PageNumber page, const CachedPage& cached, PageArena& arena) {
+  CachedPage* old = find(record_id(page, cached.first_slot));
+  if (old == nullptr || old->first_slot != cached.first_slot || old->last_slot != cached.last_slot ||
+      old->suspect || cached.suspect)
+    return false;
+  arena.remove(old->location, old->size);
+  page_bytes_ = page_bytes_ + cached.size - old->size;
+  *old = cached;
+  Version oldest = kNever;
+  for (const CachedPage& each : shelves_[shelf_of(page)])
+    oldest = std::min<Version>(oldest, each.suspect ? kNever : each.version);
+  oldest_[shelf_of(page)] = oldest;
+  return true;
+}
+
 void PageTable::put(PageNumber page, CachedPage cached, PageArena& arena) {
+  cached.place = page % kPagesOnShelf;
+  if (put_in_place(page, cached, arena)) return;
   if (shelf_of(page) >= shelves_.size()) {
     shelves_.reserve(shelf_of(page) / 64 * 64 + 64);
     shelves_.resize(shelf_of(page) + 1);
@@ -78,7 +95,6 @@ void PageTable::put(PageNumber page, CachedPage cached, PageArena& arena) {
   Shelf& shelf = shelves_[shelf_of(page)];
   count_out(shelf);
   remove_overlapping(page, cached.first_slot, cached.end_slot(), arena);
-  cached.place = page % kPagesOnShelf;
   shelf.reserve((shelf.size() / kPagesOnShelf + 1) * kPagesOnShelf);
   shelf.insert(std::ranges::partition_point(shelf,
                                             [&](const CachedPage& other) {

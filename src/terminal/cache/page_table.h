@@ -73,7 +73,9 @@ class PageTable {
   using Shelf = std::vector<CachedPage>;  ///< By place, then slot.
 
   static std::size_t shelf_of(PageNumber page) { return page / kPagesOnShelf; }
-  /// Every change to a shelf happens between these two.
+  /// Does what put() does if the page replaces one with the same slots, as nearly every airing does.
+  bool put_in_place(PageNumber page, const CachedPage& cached, PageArena& arena);
+  /// Every other change to a shelf happens between these two.
   void count_out(const Shelf& shelf);
   void count_in(std::size_t index);
   void remove_overlapping(PageNumber page, std::size_t first_slot, std::size_t end_slot, PageArena& arena);
