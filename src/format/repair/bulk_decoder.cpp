@@ -182,12 +182,8 @@ bool BulkDecoder::is_usable(const Sum& sum) const {
 }
 
 bool BulkDecoder::wants(const Sum& sum) {
-  while (first_missing_ < rows_.end() && rows_.state(first_missing_) != State::kMissing) ++first_missing_;
-  if (!is_usable(sum) || sum.end() > rows_.end() || first_missing_ >= sum.end()) return false;
-  bool lacks_any = false;
-  sum.each_term(first_missing_,
-                [&](std::uint64_t row, std::uint8_t) { lacks_any |= rows_.state(row) == State::kMissing; });
-  return lacks_any;
+  first_missing_ = rows_.first_missing(first_missing_);
+  return is_usable(sum) && sum.end() <= rows_.end() && rows_.lacks_term_of(sum, first_missing_);
 }
 
 bool BulkDecoder::passes_over(const Sum& sum) {

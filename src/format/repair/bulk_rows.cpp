@@ -23,11 +23,44 @@ BulkRows::State BulkRows::state(std::uint64_t row) const {
   return row < end() ? static_cast<State>(std::min(checks_[row - first_], kLeastCheck)) : State::kMissing;
 }
 
+std::span<const BulkRows::Hole> BulkRows::holes_from(std::uint64_t row) const {
+  return {std::ranges::upper_bound(holes_, row, {}, &Hole::end), holes_.end()};
+}
+
 std::size_t BulkRows::missing(std::uint64_t from, std::uint64_t to) const {
-  const auto at = [this](std::uint64_t row) {
-    return checks_.begin() + static_cast<std::ptrdiff_t>(std::clamp(row, first_, end()) - first_);
-  };
-  return std::count(at(from), at(std::max(from, to)), kMissing);
+  std::size_t count = 0;
+  for (const Hole& hole : holes_from(from)) {
+    if (std::max(hole.first, from) >= to) break;
+    count += std::min(hole.end, to) - std::max(hole.first, from);
+  }
+  return count;
+}
+
+std::uint64_t BulkRows::first_missing(std::uint64_t from) const {
+  const std::span holes = holes_from(from);
+  return std::max(from, holes.empty() ? end() : holes.front().first);
+}
+
+bool BulkRows::lacks_term_of(const Sum& sum, std::uint64_t from) const {
+  from = std::max(from, sum.first());
+  const std::uint64_t classes = std::uint64_t{1} << sum.class_bits();
+  for (const Hole& hole : holes_from(from)) {
+    if (hole.first >= sum.end()) break;
+    std::uint64_t row = std::max(hole.first, from);
+    for (row += (sum.row_class() - row) & (classes - 1); row < std::min(hole.end, sum.end());
+         row += classes) {
+      if (sum.factor_of(row) != 0) return true;
+    }
+  }
+  return false;
+}
+
+void BulkRows::fill_hole(std::uint64_t row) {
+  --missing_;
+  auto hole = holes_.end() - std::ssize(holes_from(row));
+  if (row > hole->first) hole = std::next(holes_.insert(hole, {hole->first, row}));
+  hole->first = row + 1;
+  if (hole->first == hole->end) holes_.erase(hole);
 }
 
 void BulkRows::advance(std::uint64_t first, std::uint64_t window_start, std::uint64_t end) {
@@ -38,16 +71,21 @@ void BulkRows::advance(std::uint64_t first, std::uint64_t window_start, std::uin
     checks_.erase(checks_.begin(),
                   checks_.begin() + static_cast<std::ptrdiff_t>(std::min(first - first_, checks_.size())));
     first_ = first;
+    holes_.erase(holes_.begin(), holes_.end() - std::ssize(holes_from(first)));
+    if (!holes_.empty()) holes_.front().first = std::max(holes_.front().first, first);
   }
   if (end > this->end()) {
     missing_ += end - this->end();
+    if (holes_.empty() || holes_.back().end != this->end()) holes_.push_back({this->end()});
+    holes_.back().end = end;
     checks_.resize(end - first_, kMissing);
   }
   const std::uint64_t start = window_start * frame_bytes_in_row();
   loans_.forget_before(start - std::min<std::uint64_t>(start, kMaxFrameBytes));
   drop_copies_before(first);
   // The rows around a hole stay while it may yet be solved.
-  for (auto copy = copies_.begin(); copy != copies_.end();)
+  const auto may_go = [&](std::uint64_t row) { return row < window_start || newest_ - row >= kept_rows_; };
+  for (auto copy = copies_.begin(); copy != copies_.end() && may_go(copy->first);)
     copy = copy->first < window_start && copy->second.unspent == 0 ? drop(copy) : review(copy);
 }
 
@@ -169,7 +207,7 @@ ByteView BulkRows::add(std::uint64_t row, ByteView bytes) {
   Bytes& whole = copy->second.bytes;
   std::fill(std::copy(bytes.begin(), bytes.end(), whole.begin()), whole.end(), wire::kPadding);
   copy->second.unspent = frame_bytes_in_row();
-  if (std::exchange(checks_[row - first_], write_check(row, whole)) == kMissing) --missing_;
+  if (std::exchange(checks_[row - first_], write_check(row, whole)) == kMissing) fill_hole(row);
   return whole;
 }
 

@@ -34,6 +34,10 @@ class BulkRows {
   /// How many are, from one row up to another.
   [[nodiscard]] std::size_t missing(std::uint64_t from, std::uint64_t to) const;
   [[nodiscard]] std::size_t missing() const { return missing_; }
+  /// The first that is, from a row on, or else the later of that row and end().
+  [[nodiscard]] std::uint64_t first_missing(std::uint64_t from) const;
+  /// Whether any of a sum's rows is, from one on. The sum ends by end().
+  [[nodiscard]] bool lacks_term_of(const Sum& sum, std::uint64_t from) const;
 
   /// Rows up to `end` have aired, and sums reach back to `window_start`. Nothing before `first` is of use
   /// now.
@@ -63,7 +67,7 @@ class BulkRows {
   [[nodiscard]] std::size_t copy_bytes() const { return copies_.size() * bytes_for_copy(); }
   [[nodiscard]] std::size_t memory_bytes() const {
     return copy_bytes() + spares_.size() * bytes_for_copy() + checks_.size() * sizeof(wire::Checksum) +
-           loans_.memory_bytes() + scratch_.capacity();
+           holes_.size() * sizeof(Hole) + loans_.memory_bytes() + scratch_.capacity();
   }
 
  private:
@@ -78,6 +82,15 @@ class BulkRows {
     }
   };
   using Copies = std::map<std::uint64_t, Copy>;
+  /// The rows from `first` up to `end` are missing.
+  struct Hole {
+    std::uint64_t first = 0;
+    std::uint64_t end = 0;
+  };
+
+  /// Those that end after a row.
+  [[nodiscard]] std::span<const Hole> holes_from(std::uint64_t row) const;
+  void fill_hole(std::uint64_t row);
 
   [[nodiscard]] std::size_t frame_bytes_in_row() const { return row_bytes_ - sizeof(wire::FirstFrame); }
   [[nodiscard]] std::size_t bytes_for_copy() const { return row_bytes_ + kBytesPerCopy; }
@@ -99,6 +112,7 @@ class BulkRows {
   std::deque<wire::Checksum>
       checks_;  ///< From that row on. The two lowest values stand for the other states.
   std::size_t missing_ = 0;
+  std::vector<Hole> holes_;  ///< In order. They are few, so a sum is judged by them and not by its rows.
   Copies copies_;
   std::vector<Copies::node_type>
       spares_;  ///< A few copies that are done with, so that a row allocates nothing.

@@ -35,17 +35,21 @@ template <std::size_t kRows>
   std::array<Term, kRows> terms{};
   for (std::size_t row = 0; row < kRows; ++row)
     terms[row] = {_mm512_set1_epi64(static_cast<std::int64_t>(kMatrices[factors[row]])), rows[row]};
-  for (std::size_t at = 0; at < sum.size(); at += sizeof(__m512i)) {
-    const std::size_t left = sum.size() - at;
-    const __mmask64 within = left >= sizeof(__m512i) ? ~__mmask64{0} : (__mmask64{1} << left) - 1;
-    __m512i total = _mm512_maskz_loadu_epi8(within, &sum[at]);
+  // Some processors are several times slower with a mask, so only the last vector has one.
+  std::size_t at = 0;
+  for (; at + sizeof(__m512i) <= sum.size(); at += sizeof(__m512i)) {
+    __m512i total = _mm512_loadu_si512(&sum[at]);
 #pragma GCC unroll 8
-    for (const Term& term : terms) {
-      const __m512i bytes = _mm512_maskz_loadu_epi8(within, term.row + at);
-      total = _mm512_xor_si512(total, _mm512_gf2p8affine_epi64_epi8(bytes, term.matrix, 0));
-    }
-    _mm512_mask_storeu_epi8(&sum[at], within, total);
+    for (const Term& term : terms)
+      total ^= _mm512_gf2p8affine_epi64_epi8(_mm512_loadu_si512(term.row + at), term.matrix, 0);
+    _mm512_storeu_si512(&sum[at], total);
   }
+  if (at == sum.size()) return;
+  const __mmask64 within = (__mmask64{1} << (sum.size() - at)) - 1;
+  __m512i total = _mm512_maskz_loadu_epi8(within, &sum[at]);
+  for (const Term& term : terms)
+    total ^= _mm512_gf2p8affine_epi64_epi8(_mm512_maskz_loadu_epi8(within, term.row + at), term.matrix, 0);
+  _mm512_mask_storeu_epi8(&sum[at], within, total);
 }
 
 void add_with_gfni(ByteView factors, std::span<const std::uint8_t* const> rows, std::span<std::uint8_t> sum) {

@@ -76,11 +76,15 @@ bool PageTable::put_in_place(PageNumber page, const CachedPage& cached, PageAren
     return false;
   arena.remove(old->location, old->size);
   page_bytes_ = page_bytes_ + cached.size - old->size;
+  const Shelf& shelf = shelves_[shelf_of(page)];
+  Version& oldest = oldest_[shelf_of(page)];
+  // Neighbours usually aired at one version.
+  const bool stays = old != &shelf.back() && !old[1].suspect && old[1].version == oldest;
   *old = cached;
-  Version oldest = kNever;
-  for (const CachedPage& each : shelves_[shelf_of(page)])
+  if (stays && cached.version >= oldest) return true;
+  oldest = kNever;
+  for (const CachedPage& each : shelf)
     oldest = std::min<Version>(oldest, each.suspect ? kNever : each.version);
-  oldest_[shelf_of(page)] = oldest;
   return true;
 }
 
