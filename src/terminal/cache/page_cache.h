@@ -18,6 +18,7 @@ class PageCache {
       : layout_(layout), reader_(reader), rings_(rings), arena_(cache_bytes), tables_(kMaxGroups) {}
 
   [[nodiscard]] const PageTable& table(GroupIndex group) const { return tables_[group]; }
+  [[nodiscard]] const BySection<ReportRing>& rings() const { return rings_; }
   /// Null unless the slot's page can be decoded and brought up to date.
   [[nodiscard]] const CachedPage* usable(GroupIndex group, RecordId id) const;
   /// The earliest version that the ring has and at which a page is true.

@@ -3,29 +3,39 @@
 namespace kestrel::core {
 namespace {
 
-/// Edits wait so that many pages are decoded side by side, and none that has no edit.
-constexpr std::size_t kMostWaitingBytes = 2048 * sizeof(Edit);
+/// A page is decoded early once its log has this much for each field, which is about what it then takes.
+constexpr std::size_t kMostLogBytes = kSlotsPerPage * sizeof(std::int64_t);
+/// So many fill the coder's lanes, and stay in the processor's cache from their decoding to their coding.
+constexpr std::size_t kColumnsAtOnce = 384;
 /// As much as the largest page has.
 constexpr std::size_t kMostTextBytes = kSlotsPerPage * kMaxRecordBytes;
 
-std::size_t text_bytes_of(const Value& value) {
-  const auto* text = std::get_if<std::string>(&value);
-  return text != nullptr ? text->size() : 0;
+void log_edit(Bytes& log, const Edit& edit) {
+  Writer out(log);
+  out.fixed(static_cast<std::uint8_t>(slot_of(edit.id)));
+  out.varint(2U * edit.field + (edit.relative ? 1 : 0));
+  write_value(out, edit.value);
+}
+
+/// Its id is only its slot.
+Edit read_logged_edit(Reader& in) {
+  const RecordId slot = in.fixed<std::uint8_t>();
+  const std::uint64_t tag = in.varint();
+  return {slot, static_cast<FieldIndex>(tag / 2), tag % 2 != 0, read_value(in)};
 }
 
 }  // namespace
 
 void PageEditor::apply(std::size_t page, const Edit& edit) {
   if (left_out(page) || (edit.field != kEveryField && layout_.group_of(edit.field) != group_)) return;
-  if (!pages_[page].columns.empty()) {
+  if (pages_[page].opened) {
     apply_now(page, edit);
     return weigh(page);
   }
   if (!first_edited_) first_edited_ = page;
-  if (!std::exchange(pages_[page].edited, true)) to_decode_.push_back(page);
-  waiting_.emplace_back(page, edit);
-  waiting_bytes_ += sizeof(Edit) + text_bytes_of(edit.value);
-  if (waiting_bytes_ >= kMostWaitingBytes) apply_waiting();
+  pages_[page].edited = true;
+  log_edit(pages_[page].log, edit);
+  if (pages_[page].log.size() >= kMostLogBytes * layout_.fields(group_).size()) open({&page, 1});
 }
 
 /// As many as are sure to fit, whatever they turn out to hold.
@@ -43,8 +53,11 @@ void PageEditor::decode(std::span<const std::size_t> places) {
   std::vector<PageImage> images;
   for (const std::size_t place : places) images.push_back(images_[place]);
   for (std::size_t at = 0; std::vector<Column> & columns : reader_.columns(images)) {
-    pages_[places[at]].columns = std::move(columns);
-    weigh(places[at++]);
+    const std::size_t place = places[at++];
+    pages_[place].columns = std::move(columns);
+    const Bytes log = std::exchange(pages_[place].log, {});
+    for (Reader in(log); !in.done();) apply_now(place, read_logged_edit(in));
+    weigh(place);
   }
 }
 
@@ -60,20 +73,18 @@ void PageEditor::weigh(std::size_t place) {
   text_bytes_ += page.text_bytes;
 }
 
-void PageEditor::apply_waiting() {
-  for (std::span<const std::size_t> left = to_decode_; !left.empty();) {
+void PageEditor::open(std::span<const std::size_t> places) {
+  std::vector<std::size_t> closed;
+  const auto add = [&](std::size_t place) {
+    if (!left_out(place) && !std::exchange(pages_[place].opened, true)) closed.push_back(place);
+  };
+  add(first_edited_.value());
+  std::ranges::for_each(places, add);
+  for (std::span<const std::size_t> left = closed; !left.empty();) {
     const std::size_t count = std::min(left.size(), pages_at_once());
     decode(left.first(count));
     left = left.subspan(count);
   }
-  for (const auto& [page, edit] : waiting_) {
-    if (left_out(page)) continue;
-    apply_now(page, edit);
-    weigh(page);
-  }
-  to_decode_.clear();
-  waiting_.clear();
-  waiting_bytes_ = 0;
 }
 
 void PageEditor::apply_now(std::size_t place, const Edit& edit) {
@@ -94,13 +105,10 @@ void PageEditor::apply_now(std::size_t place, const Edit& edit) {
   column.set(row, value);
 }
 
-std::vector<PageEditor::Recoded> PageEditor::finish() {
-  apply_waiting();
-  std::vector<Recoded> recoded;
+void PageEditor::encode(std::span<const std::size_t> places, std::vector<Recoded>& recoded) {
   std::vector<page_codec::PageToCode> edited;
-  for (std::size_t place = 0; place < pages_.size(); ++place) {
-    if (!pages_[place].edited) continue;
-    recoded.push_back({place});
+  for (const std::size_t place : places) {
+    if (left_out(place)) continue;
     page_codec::PageToCode& page = edited.emplace_back();
     for (const Column& column : pages_[place].columns) page.columns.push_back(&column);
     page.keys = group_ == kKeyGroup ? page.columns.front() : nullptr;
@@ -108,8 +116,27 @@ std::vector<PageEditor::Recoded> PageEditor::finish() {
     page.rows_moved = pages_[place].rows_moved;
   }
   auto [model, coded] = reader_.encode(group_, edited);
-  for (std::size_t at = 0; at < recoded.size(); ++at)
-    recoded[at] = {recoded[at].page, model, std::move(coded[at])};
+  for (auto next = coded.begin(); const std::size_t place : places) {
+    if (left_out(place)) continue;
+    recoded.push_back({place, model, std::move(*next++)});
+    text_bytes_ -= pages_[place].text_bytes;
+    pages_[place].columns.clear();
+  }
+}
+
+std::vector<PageEditor::Recoded> PageEditor::finish() {
+  std::vector<std::size_t> edited;
+  for (std::size_t place = 0; place < pages_.size(); ++place) {
+    if (pages_[place].edited) edited.push_back(place);
+  }
+  std::vector<Recoded> recoded;
+  const std::size_t at_once = kColumnsAtOnce / layout_.fields(group_).size() + 1;
+  for (std::span<const std::size_t> left = edited; !left.empty();) {
+    const std::span some = left.first(std::min(left.size(), at_once));
+    open(some);
+    encode(some, recoded);
+    left = left.subspan(some.size());
+  }
   return recoded;
 }
 

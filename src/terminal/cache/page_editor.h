@@ -6,6 +6,8 @@
 
 namespace kestrel::core {
 
+/// Edits wait in a packed log for each page, so that few pages are decoded at any time.
+///
 /// A page's coded size says little of what it takes once it is decoded. So the editor counts the text that it
 /// holds, and leaves out the pages that would take too much, but never the first. Its calls throw
 /// FormatError.
@@ -30,17 +32,23 @@ class PageEditor {
  private:
   struct Page {
     std::vector<Column> columns;  ///< None until it has been decoded.
+    Bytes log;                    ///< Its edits until then.
     std::size_t text_bytes = 0;
     bool edited = false;
+    bool opened = false;
     bool left_out = false;
     bool rows_moved = false;
   };
 
   [[nodiscard]] std::size_t pages_at_once() const;
+  /// Decodes some pages, and applies their logs.
   void decode(std::span<const std::size_t> places);
+  /// Does that for those that still need it, after the first page that was edited.
+  void open(std::span<const std::size_t> places);
+  /// Codes some pages that are open, and frees them.
+  void encode(std::span<const std::size_t> places, std::vector<Recoded>& recoded);
   /// Counts a decoded page's text afresh, and leaves the page out if there is no room for it.
   void weigh(std::size_t place);
-  void apply_waiting();
   void apply_now(std::size_t place, const Edit& edit);
 
   const Layout& layout_;
@@ -48,9 +56,6 @@ class PageEditor {
   std::span<const PageImage> images_;
   GroupIndex group_;
   std::vector<Page> pages_;
-  std::vector<std::size_t> to_decode_;
-  std::vector<std::pair<std::size_t, Edit>> waiting_;  ///< For those pages.
-  std::size_t waiting_bytes_ = 0;
   std::optional<std::size_t> first_edited_;
   std::size_t text_bytes_ = 0;
   bool full_ = false;  ///< A page has been left out, so no more are decoded.

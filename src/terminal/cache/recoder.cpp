@@ -1,5 +1,7 @@
 #include "terminal/cache/recoder.h"
 
+#include <mutex>
+
 #include "format/bits/search.h"
 #include "terminal/cache/page_editor.h"
 
@@ -8,10 +10,13 @@ namespace {
 
 /// One is at work and the next is ready, so the executor does not wait for the receiver to wake.
 constexpr std::size_t kMostBatches = 2;
-// Each batch takes a pass over the ring, which calls for large ones. But its pages are all decoded at once,
-// at 3 KB for each field of each, besides the text, which the editor bounds.
+// Each batch takes a pass over the ring, which calls for large ones. But its pages or their edits may take
+// 3 KB for each field of each, besides the text, which the editor bounds.
 constexpr std::size_t kMostBytesInBatch = 768 * 1024;
 constexpr std::size_t kMostColumnsInBatch = 2048;
+/// A batch that waits is renewed each time that this part of the ring's size has arrived.
+constexpr std::size_t kRenewalDivisor = 32;
+
 }  // namespace
 
 /// It has its own copy of all that it reads.
@@ -38,6 +43,7 @@ struct Recoder::Work {
   }
 
   std::vector<Page> operator()() {
+    if (pages.empty()) return {};
     const PageReader own(reader, layout);
     std::vector<PageImage> images;
     for (const Page& page : pages)
@@ -58,6 +64,17 @@ struct Recoder::Work {
       if (!editor.left_out(place)) done.push_back(std::move(pages[place]));
     }
     return done;
+  }
+};
+
+/// A batch's work, until the executor takes it.
+struct Recoder::Waiting {
+  std::mutex mutex;
+  std::unique_ptr<Work> work;
+
+  std::unique_ptr<Work> take() {
+    const std::lock_guard lock(mutex);
+    return std::move(work);
   }
 };
 
@@ -103,11 +120,36 @@ std::size_t Recoder::start(GroupSet groups, Version before, Version target) {
       first_slots.push_back(record_id(page.number, page.cached.first_slot));
       oldest = std::min<Version>(oldest, page.cached.version);
     }
-    Work work{group, layout_, reader_, rings_[section_of(group)].excerpt(oldest, target), std::move(pages)};
-    batches_.push_back({group, target, std::move(first_slots), {executor_, std::move(work)}});
+    const ReportRing& ring = rings_[section_of(group)];
+    const auto waiting = std::make_shared<Waiting>();
+    waiting->work =
+        std::make_unique<Work>(Work{group, layout_, reader_, ring.excerpt(oldest, target), std::move(pages)});
+    const auto run = [waiting] { return (*waiting->take())(); };
+    batches_.push_back(
+        {group, target, std::move(first_slots), waiting, ring.received_bytes(), {executor_, run}});
     return batches_.back().first_slots.size();
   }
   return 0;
+}
+
+const CachedPage* Recoder::still_cached(GroupIndex group, const Page& page) const {
+  const CachedPage* now = pages_.usable(group, record_id(page.number, page.cached.first_slot));
+  const bool has_changed = now == nullptr || now->version != page.cached.version ||
+                           now->first_slot != page.cached.first_slot ||
+                           now->last_slot != page.cached.last_slot;
+  return has_changed ? nullptr : now;
+}
+
+void Recoder::renew(Batch& batch) const {
+  const ReportRing& ring = rings_[section_of(batch.group)];
+  if (ring.received_bytes() - batch.renewed_at <= ring.memory_bytes() / kRenewalDivisor) return;
+  batch.renewed_at = ring.received_bytes();
+  const std::lock_guard lock(batch.waiting->mutex);
+  Work* work = batch.waiting->work.get();
+  if (work == nullptr) return;
+  // The reports may now lack some edits of the other pages.
+  std::erase_if(work->pages, [&](const Page& page) { return still_cached(batch.group, page) == nullptr; });
+  work->reports = ring.excerpt(0, batch.target);
 }
 
 bool Recoder::collect() {
@@ -116,11 +158,8 @@ bool Recoder::collect() {
     Batch batch = std::move(batches_.front());
     batches_.pop_front();
     for (const Page& page : batch.job.take()) {
-      // It may have aired again since, or been evicted or fallen under suspicion.
-      const CachedPage* now = pages_.usable(batch.group, record_id(page.number, page.cached.first_slot));
-      if (now == nullptr || now->version != page.cached.version ||
-          now->first_slot != page.cached.first_slot || now->last_slot != page.cached.last_slot)
-        continue;
+      const CachedPage* now = still_cached(batch.group, page);
+      if (now == nullptr) continue;
       if (!page.model) {
         pages_.renew(batch.group, page.number, *now, batch.target);
       } else if (const ModelNumber model = reader_.number_of(batch.group, *page.model);
@@ -129,9 +168,10 @@ bool Recoder::collect() {
       }
     }
   }
-  // One that the executor has had no time for must not keep reports that the ring has let go.
+  // One that the executor has had no time for would by now free little.
   std::erase_if(batches_,
                 [&](const Batch& batch) { return batch.target <= rings_[section_of(batch.group)].tail(); });
+  for (Batch& batch : batches_) renew(batch);
   return any;
 }
 

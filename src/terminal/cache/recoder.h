@@ -32,13 +32,22 @@ class Recoder {
     std::optional<wire::ModelId> model;  ///< Once it has been coded afresh. Nothing if no edit touched it.
   };
   struct Work;
+  struct Waiting;
   struct Batch {
     GroupIndex group = 0;
     Version target = 0;
     std::vector<RecordId> first_slots;
+    std::shared_ptr<Waiting> waiting;
+    std::uint64_t renewed_at =
+        0;  ///< The ring's received bytes, when its reports were last taken from there.
     Job<std::vector<Page>> job;
   };
 
+  /// Null if it has aired again since it was chosen, or been evicted or fallen under suspicion.
+  [[nodiscard]] const CachedPage* still_cached(GroupIndex group, const Page& page) const;
+  /// Gives a batch that has not begun the reports as they now are, so that it keeps none that the ring has
+  /// cut or let go.
+  void renew(Batch& batch) const;
   [[nodiscard]] std::vector<Page> choose(GroupIndex group, Version before) const;
 
   const Layout& layout_;

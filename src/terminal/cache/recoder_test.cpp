@@ -6,6 +6,7 @@
 #include "format/repair/stream_record.h"
 #include "server/broadcast/models.h"
 #include "server/store/test_support.h"
+#include "terminal/cache/test_cut_reports.h"
 
 namespace kestrel::core {
 namespace {
@@ -46,6 +47,28 @@ TEST(Recoder, LeavesAPageThatHasAiredSinceItBegan) {
   ASSERT_TRUE(recoder.collect());
   EXPECT_EQ(Version{pages.usable(kGroup, record_id(0, 0))->version}, 3) << "report 3 would apply to it twice";
   EXPECT_EQ(Version{pages.usable(kGroup, record_id(1, 0))->version}, 2);
+}
+
+TEST_F(CutReports, AreNotKeptForABatchThatWaitsToBeRecoded) {
+  run_short_of_memory();
+  const Version second_airing = at_first.version() + 5;
+  const std::weak_ptr remains = cache.ring(kFirstSection).at(second_airing).remains;
+  std::function<void()> job;
+  PageReader reader(cache.reader(), cache.layout());
+  Recoder recoder(cache.layout(), reader, cache.pages(), cache.pages().rings(),
+                  [&](std::function<void()> given) { job = std::move(given); });
+  const Version target = store.version();
+  ASSERT_EQ(recoder.start(only(kFirstGroup), second_airing + 1, target), last_page + 1);
+  for (int count = 0; count < 20; ++count) move_every_price();
+  air(store, last_page);
+  cache.tidy(0, 0, Instant(std::chrono::seconds(200)));
+  recoder.collect();
+  EXPECT_TRUE(remains.expired());
+
+  job();
+  ASSERT_TRUE(recoder.collect());
+  EXPECT_EQ(Version{cache.pages().usable(kFirstGroup, record_id(0, 0))->version}, target);
+  EXPECT_EQ(Version{cache.pages().usable(kFirstGroup, record_id(last_page, 0))->version}, store.version());
 }
 
 }  // namespace

@@ -42,6 +42,15 @@ class CutReports : public testing::Test {
                                .coded = coded});
   }
 
+  void move_every_price() {
+    std::vector<Command> commands;
+    for (std::size_t key = 0; key < kKeys; ++key) {
+      const auto bid = static_cast<std::int64_t>(key * key * store.version() % 9973);
+      commands.push_back(store_testing::set_bid(store_testing::numbered_key(key), bid));
+    }
+    commit(commands);
+  }
+
   void run_short_of_memory() {
     cache.tidy(0, 0, Instant(std::chrono::seconds(100)));
     ASSERT_EQ(cache.ring(kFirstSection).start(), at_first.version());
@@ -55,15 +64,6 @@ class CutReports : public testing::Test {
   LocalCache cache{store.schema(), reports, {}};
 
  private:
-  void move_every_price() {
-    std::vector<Command> commands;
-    for (std::size_t key = 0; key < kKeys; ++key) {
-      const auto bid = static_cast<std::int64_t>(key * key * store.version() % 9973);
-      commands.push_back(store_testing::set_bid(store_testing::numbered_key(key), bid));
-    }
-    commit(commands);
-  }
-
   void commit(const std::vector<Command>& commands) {
     store::Planner planner(store);
     planner.add({.commands = commands});
