@@ -13,6 +13,8 @@ namespace kestrel::page_codec {
 template <typename Engine>
 class LockstepEncoder {
   static constexpr std::size_t kWidth = Engine::kWidth;
+  /// It keeps every symbol until the end, so it needs more than the decoder for the same lanes.
+  static constexpr std::size_t kMostEncodingScratchBytes = 2 * kMostScratchBytes;
 
  public:
   explicit LockstepEncoder(const PageModel& model)
@@ -24,7 +26,7 @@ class LockstepEncoder {
     const std::size_t columns = model_.columns.size();
     if (LaneSheet<kWidth>::bytes_for(model_.layout(), static_cast<int>(rows)) +
             rows * columns * sizeof(LaneSteps<kWidth>) >
-        kMostScratchBytes)
+        kMostEncodingScratchBytes)
       return false;
     start(jobs);
     endings_.make_room(rows * columns);
