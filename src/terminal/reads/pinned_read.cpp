@@ -9,6 +9,10 @@ std::pair<RecordId, GroupIndex> order_of(const ItemCopy& copy) { return {copy.id
 constexpr std::size_t kItemsAtOnce = 2048;
 /// A piece of a scan starts again with fewer keys if their text passes this.
 constexpr std::size_t kMostPieceText = 6'000'000;
+/// Each rewind visits every late item. While pages are lacking, there is one for this span of versions, or
+/// for reports that take this part of the cache.
+constexpr Duration kLongestRest = std::chrono::milliseconds(500);
+constexpr std::size_t kRestDivisor = 64;
 
 }  // namespace
 
@@ -109,10 +113,11 @@ void PinnedRead::follow(const LocalCache& cache, Section section) {
 
 void PinnedRead::take_old_values(const LocalCache& cache, GroupIndex group) {
   const std::ranges::subrange items(late_.lower_bound({group, 0}), late_.upper_bound({group, UINT32_MAX}));
-  if (items.empty()) return;
+  const Version tail = cache.ring(section_of(group)).tail();
+  const auto awaits = [&](const auto& late) { return late.second.rewind.awaited(tail).has_value(); };
+  if (std::ranges::none_of(items, awaits)) return;
   const ItemRewind::Sources sources{cache.old_values().coverage(group),
-                                    cache.old_values().coverage(group, true),
-                                    cache.ring(section_of(group)).tail()};
+                                    cache.old_values().coverage(group, true), tail};
   std::set<std::pair<Version, Version>> runs;
   IdFilter filter(late_.size());
   for (const auto& [place, late] : items) {
@@ -166,7 +171,26 @@ void PinnedRead::capture(LocalCache& cache) {
   }
 }
 
+bool PinnedRead::may_rest(const LocalCache& cache) const {
+  const auto is_safe = [&](Section section) {
+    const ReportRing& ring = cache.ring(section);
+    const Version rewound = rewound_at_[section];
+    return ring.tail() <= version_ && version_ <= rewound &&
+           ring.head() - rewound < cache.disks().versions_in(kLongestRest) &&
+           ring.bytes_between(rewound, ring.head()) < cache.policy().share() / kRestDivisor;
+  };
+  const auto lacks_page = [](const LateItems::value_type& item) {
+    const auto& [place, late] = item;
+    return late.tracked != nullptr && (late.tracked->valid & only(place.group)) == 0 &&
+           late.rewind.wants_more();
+  };
+  // Pages are evicted before the latest reports or old values are.
+  return cache.pages().page_bytes() > cache.policy().share() / 2 && std::ranges::all_of(kSections, is_safe) &&
+         std::ranges::any_of(late_, lacks_page);
+}
+
 void PinnedRead::rewind(LocalCache& cache) {
+  if (may_rest(cache)) return;
   const std::array<std::uint64_t, 4> news{cache.ring(kFirstSection).head(), cache.ring(kOtherSection).head(),
                                           cache.tracked().generation(), cache.old_values().generation()};
   if (std::exchange(rewound_at_, news) == news) return;

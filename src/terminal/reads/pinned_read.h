@@ -52,6 +52,8 @@ class PinnedRead final : public Read {
   void follow(const LocalCache& cache, Section section);
   void take_old_values(const LocalCache& cache, GroupIndex group);
   void capture(LocalCache& cache);
+  /// Whether a rewind could not yet finish the read, and the reports that it needs will stay until the next.
+  [[nodiscard]] bool may_rest(const LocalCache& cache) const;
   /// Takes the late items as far back as they can go for now.
   void rewind(LocalCache& cache);
 
