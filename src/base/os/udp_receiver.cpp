@@ -10,6 +10,8 @@
 #include <algorithm>
 #include <array>
 #include <climits>
+#include <forward_list>
+#include <mutex>
 #include <utility>
 
 #include "base/os/clock.h"
@@ -31,6 +33,40 @@ constexpr int kStamping = SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_SOFTWA
 
 struct alignas(cmsghdr) Control {
   std::array<char, CMSG_SPACE(3 * sizeof(timespec)) + CMSG_SPACE(sizeof(int))> bytes;
+};
+
+/// The room for one drain. Sockets borrow it in turn, since a terminal has two for each channel.
+class BorrowedSlots {
+ public:
+  BorrowedSlots() {
+    const std::lock_guard lock(pool().mutex);
+    if (pool().spare.empty()) pool().spare.push_front(std::make_unique_for_overwrite<Room>());
+    own_.splice_after(own_.before_begin(), pool().spare, pool().spare.before_begin());
+  }
+  BorrowedSlots(const BorrowedSlots&) = delete;
+  BorrowedSlots& operator=(const BorrowedSlots&) = delete;
+  ~BorrowedSlots() {
+    const std::lock_guard lock(pool().mutex);
+    pool().spare.splice_after(pool().spare.before_begin(), own_);
+  }
+
+  [[nodiscard]] std::uint8_t* at(std::size_t slot) const { return own_.front()->data() + slot * kSlotBytes; }
+
+ private:
+  using Room = std::array<std::uint8_t, kSlots * kSlotBytes>;
+  using Rooms = std::forward_list<std::unique_ptr<Room>>;
+  struct Pool {
+    std::mutex mutex;
+    Rooms spare;
+  };
+
+  /// It is never destroyed, since a terminal may still be receiving while its process exits.
+  static Pool& pool() {
+    static Pool& shared = *new Pool;  // NOLINT(*-owning-memory,*-non-const-global-variables)
+    return shared;
+  }
+
+  Rooms own_;
 };
 
 /// A timer that never fires, and whose reads fail with ECANCELED once after each step of the wall clock.
@@ -101,7 +137,6 @@ UdpReceiver::UdpReceiver(const ListenSettings& settings)
       clock_(local_now()),
       socket_(open_udp_socket()),
       buffer_warning_(size_buffer(socket_, settings.buffer_bytes)),
-      slots_(new std::uint8_t[kSlots * kSlotBytes]),
       routed_(settings.interface.empty()),
       silence_check_due_(local_now() + kSilence) {
   set_option(socket_, SOL_SOCKET, SO_TIMESTAMPING, kStamping, "arrival stamps");
@@ -124,6 +159,7 @@ std::size_t UdpReceiver::drain(const Handler& handler, const std::function<bool(
   const std::size_t queued_bytes = checks_charge ? memory_figure(socket_, SK_MEMINFO_RMEM_ALLOC) : 0;
   std::size_t queued = 0;
   bool stopped = false;
+  const BorrowedSlots slots;
   std::array<Control, kSlots> controls{};
   std::array<iovec, kSlots> buffers{};
   std::array<sockaddr_in, kSlots> senders{};
@@ -131,7 +167,7 @@ std::size_t UdpReceiver::drain(const Handler& handler, const std::function<bool(
   for (std::size_t takes = 0; takes < kMaxDrain / kSlots && counters_.datagrams - before < kMaxDrain;
        ++takes) {
     for (std::size_t slot = 0; slot < kSlots; ++slot) {
-      buffers[slot] = {slots_.get() + slot * kSlotBytes, kSlotBytes};
+      buffers[slot] = {slots.at(slot), kSlotBytes};
       messages[slot].msg_hdr = {.msg_name = &senders[slot],
                                 .msg_namelen = sizeof(sockaddr_in),
                                 .msg_iov = &buffers[slot],

@@ -77,7 +77,6 @@ class UdpReceiver {
   ArrivalClock clock_;
   Descriptor socket_;
   std::optional<std::string> buffer_warning_;
-  std::unique_ptr<std::uint8_t[]> slots_;  // NOLINT(*-avoid-c-arrays): left untouched, so mostly not resident
   SocketCounters counters_;
   std::vector<UdpAddress> senders_;
   /// Of the buffer, for a datagram. Some drivers give each a whole page, which counts along with its header.
