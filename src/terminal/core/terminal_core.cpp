@@ -143,6 +143,16 @@ struct TerminalCore::Parts {
     }
   }
 
+  void advance(Instant now, void (HeardChannels::*fit)(Instant)) {
+    advanced = now;
+    channels.advance(now);
+    tend_pins(now);
+    resetting_on_bad_data(now, [&] {
+      for (HeardChannel& channel : channels) channel.maintain(now);
+      std::invoke(fit, channels, now);
+    });
+  }
+
   HeardChannels channels;
   FollowedFeed& feed = channels.feed();
   VersionFloor floor;
@@ -171,16 +181,9 @@ void TerminalCore::set_short_of_time(bool is_short) {
   for (HeardChannel& channel : parts_->channels) channel.tuner().set_short_of_time(is_short);
 }
 
-void TerminalCore::advance(Instant now) {
-  Parts& parts = *parts_;
-  parts.advanced = now;
-  parts.channels.advance(now);
-  parts.tend_pins(now);
-  parts.resetting_on_bad_data(now, [&] {
-    for (HeardChannel& channel : parts.channels) channel.maintain(now);
-    parts.channels.fit(now);
-  });
-}
+void TerminalCore::advance(Instant now) { parts_->advance(now, &HeardChannels::fit); }
+
+void TerminalCore::catch_up(Instant now) { parts_->advance(now, &HeardChannels::make_room); }
 
 std::vector<CoreEvent> TerminalCore::take_events() { return parts_->feed.gaps().take_events(); }
 

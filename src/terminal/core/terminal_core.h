@@ -27,6 +27,8 @@ class TerminalCore {
   void set_short_of_time(bool is_short);
   /// Runs timers. Call after each batch of datagrams, and at least every 50 ms.
   void advance(Instant now);
+  /// The same while a caller is waiting. Unless memory is full, it leaves housekeeping to the next advance().
+  void catch_up(Instant now);
   /// Gaps and lineage changes since the last call, oldest first. Only the latest thousand are kept.
   std::vector<CoreEvent> take_events();
 

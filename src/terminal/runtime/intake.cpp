@@ -16,6 +16,8 @@ constexpr Duration kLongestQueueing = 100ms;
 /// does that for at most a part of its usual pause, which the source's buffer has room for.
 constexpr Duration kPauseAfterGivingWay = 15ms;
 constexpr int kGivingWayDivisor = 4;
+/// Housekeeping gives way to callers for this long, so that it is done some time.
+constexpr Duration kLongestUntidiness = 300ms;
 /// Past this, pages are taken in at once even for a caller. It is more than arrives while the receiver
 /// sleeps.
 constexpr std::size_t kMostWaitingPageBytes = 1'500'000;
@@ -59,6 +61,7 @@ std::optional<Intake::NextTurn> Intake::take_turn() {
   const Duration patience =
       urgent ? Duration::zero() : pause_for_pages / kGivingWayDivisor - kPauseAfterGivingWay;
   const Duration worked = os::thread_time();
+  const Version version = announcer_.version();
   run({.whole = following > emptied_wholly_ + pause_for_pages || urgent || pages_left_since_,
        .gives_way_until = pages_left_since_.value_or(woke) + patience});
   if (!source_) return std::nullopt;
@@ -68,8 +71,11 @@ std::optional<Intake::NextTurn> Intake::take_turn() {
                                            : emptied_wholly_ + pace_.pause_for_pages(demand.for_pages(now));
   next_drain_ = std::max(os::local_now(), std::min(next, latest));
   if (demand.at(now) != Awaited::kVersion) return NextTurn{next_drain_, next_drain_};
-  const Instant earliest =
+  Instant earliest =
       now + pace_.least_pause(emptied_wholly_ < woke ? os::thread_time() - worked : Duration());
+  // What closely follows a version is its sums and copies, or the reports of quicker channels.
+  if (announcer_.version() != version && announcer_.all_groups_live())
+    earliest = std::max(earliest, now + (announcer_.next_version_due() - now) * 3 / 4);
   return NextTurn{std::min(earliest, next_drain_), next_drain_, source_->report_descriptors()};
 }
 
@@ -103,7 +109,7 @@ void Intake::run(Drain drain) {
     if (drain.hold && drain.hold->core != nullptr) {
       if (!drain.for_caller)
         preempted_ += emptied_.load() - drain.began - (os::thread_time() - drain.thread_time);
-      finish(*drain.hold->core);
+      finish(*drain.hold->core, drain.for_caller || is_awaited());
       // Otherwise slow housekeeping would have every caller begin with a drain, and with more of it.
       finished_ = os::local_now();
     }
@@ -132,8 +138,7 @@ void Intake::empty_source(Drain& drain) {
     sink(packet);
   };
   const auto give_way = [&] {
-    const bool awaited = callers_waiting_ > 0 || core_.keeps_a_caller_waiting();
-    drain.gave_way |= awaited && os::local_now() < drain.gives_way_until;
+    drain.gave_way |= is_awaited() && os::local_now() < drain.gives_way_until;
     return drain.gave_way;
   };
   const auto take = [&] {
@@ -193,9 +198,13 @@ void Intake::give_page(Drain& drain, ByteView datagram, Instant arrival) {
   }
 }
 
-void Intake::finish(core::TerminalCore& core) {
+void Intake::finish(core::TerminalCore& core, bool for_caller) {
   const Instant now = os::local_now();
-  core.advance(now);
+  if (for_caller && now - advanced_ < kLongestUntidiness) {
+    core.catch_up(now);
+  } else {
+    core.advance(advanced_ = now);
+  }
   const os::WallClockReading clock = os::read_wall_clock();
   if (const std::optional<core::Remembered> floor = core.to_remember(clock.local, clock.wall))
     save_floor_(*floor);

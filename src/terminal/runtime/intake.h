@@ -62,7 +62,8 @@ class Intake {
   void pass_on(Drain& drain, ByteView datagram, Instant arrival);
   void give_waiting_pages(Drain& drain);
   void give_page(Drain& drain, ByteView datagram, Instant arrival);
-  void finish(core::TerminalCore& core);
+  void finish(core::TerminalCore& core, bool for_caller);
+  [[nodiscard]] bool is_awaited() const { return callers_waiting_ > 0 || core_.keeps_a_caller_waiting(); }
   [[nodiscard]] bool is_fresh() const;
 
   SharedCore& core_;
@@ -87,6 +88,7 @@ class Intake {
   std::optional<Instant> pages_left_since_;  ///< When a whole drain first gave way, if none has ended since.
   std::size_t packets_since_then_ = 0;
   Instant next_count_;
+  Instant advanced_;  ///< When the core last did its housekeeping.
 };
 
 }  // namespace kestrel::runtime
