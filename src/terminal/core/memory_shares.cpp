@@ -6,8 +6,9 @@
 namespace kestrel::core {
 namespace {
 
-/// Pages leave holes between them, and may have grown since the beacon counted them.
-constexpr double kPageMargin = 1.0625;
+/// Keys and prices may have grown since the beacon counted them. A margin on the other pages would count as a
+/// lack, and the channels with the shortest turns would bear it.
+constexpr BySection<double> kPageMargin{1.0625, 1};
 /// Each channel has this much in hand, for what comes before the shares are next worked out.
 constexpr double kHeadroomBytes = 32'000;
 
@@ -47,7 +48,8 @@ std::vector<Claim> claims_for_pages(std::span<const MemoryNeed> needs, Section s
   std::vector<Claim> claims;
   for (const MemoryNeed& need : needs) {
     const auto [bytes, turn] = need.pages[section];
-    claims.push_back({kPageMargin * static_cast<double>(bytes), seconds(turn > Duration() ? turn : longest)});
+    claims.push_back(
+        {kPageMargin[section] * static_cast<double>(bytes), seconds(turn > Duration() ? turn : longest)});
   }
   return claims;
 }

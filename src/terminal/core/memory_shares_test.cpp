@@ -24,7 +24,7 @@ TEST(MemoryShares, GoToThePricesOfAllBeforeAnyOtherPages) {
 
 TEST(MemoryShares, LeaveEachChannelTheSameTimeOfMissingPages) {
   const auto [slow, quick] = shares_of(220);
-  EXPECT_NEAR(40 * (1 - (slow - 18) / 170), 10 * (1 - (quick - 11.5) / 85), 0.05);
+  EXPECT_NEAR(40 * (1 - (slow - 18) / 160), 10 * (1 - (quick - 11.5) / 80), 0.05);
   EXPECT_NEAR(slow + quick, 220, 0.01);
 }
 
