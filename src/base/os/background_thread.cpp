@@ -20,8 +20,6 @@ constexpr Duration kIdleYield = 300us;
 /// The scheduler may ignore a yield from a thread that has been asleep.
 constexpr int kYields = 4;
 constexpr Duration kBetweenLooks = 20ms;
-/// Short jobs then take about the share that the lowest priority would give them.
-constexpr Duration kLongestWait = 10s;
 
 bool core_is_idle() {
   const Instant began = local_now();
@@ -41,12 +39,12 @@ struct IdleWorker {
 
 }  // namespace
 
-Executor background_thread(const char* name) {
-  return [name, worker = std::make_shared<IdleWorker>()](std::function<void()> job) {
+Executor background_thread(const char* name, Duration patience) {
+  return [name, patience, worker = std::make_shared<IdleWorker>()](std::function<void()> job) {
     if (!worker->pool)
       boost::asio::post(worker->pool.emplace(1), [name] { pthread_setname_np(pthread_self(), name); });
-    boost::asio::post(*worker->pool, [stop = worker->stop.get_token(), job = std::move(job)] {
-      for (const Instant latest = local_now() + kLongestWait; !core_is_idle() && local_now() < latest;) {
+    boost::asio::post(*worker->pool, [patience, stop = worker->stop.get_token(), job = std::move(job)] {
+      for (const Instant latest = local_now() + patience; local_now() < latest && !core_is_idle();) {
         if (stopped_during(kBetweenLooks, stop)) return;
       }
       job();

@@ -168,12 +168,23 @@ void CachePolicy::trim(Section section) {
   ring.release_bytes(cramped);
 }
 
+void CachePolicy::give_up_costly_holds(Section section) {
+  const Version kept_anyway =
+      std::min(spare_through(section, Keep::kForPagesInFlight), rings_[section].last_before_window());
+  holds_from_[section] = std::max(holds_from_[section], kept_anyway);
+  old_pages_from_[section] =
+      std::max(old_pages_from_[section], spare_through(section, Keep::kForPagesInFlight));
+}
+
 void CachePolicy::cut_reports() {
-  const RecodingRoom room = recoding_room();
-  const bool is_ample =
-      -recoding_.shortfall(room, layout_.all_groups()) > kAmpleShare * static_cast<double>(budget_);
+  const bool is_ample = -recoding_.shortfall(recoding_room(), layout_.all_groups()) >
+                        kAmpleShare * static_cast<double>(budget_);
   for (const Section section : kSections) {
-    is_ample ? cutters_[section].rest() : cutters_[section].cut_some(room.before[section]);
+    // In a flood, a snapshot's reports evict the pages that the next one then waits for, while it holds its
+    // own.
+    if (!is_ample && flood_.is_on() && has_room_for_all()) give_up_costly_holds(section);
+    is_ample ? cutters_[section].rest()
+             : cutters_[section].cut_some(spare_through(section, Keep::kForSnapshotsAndRepair));
     trim(section);
   }
 }
@@ -254,10 +265,13 @@ void CachePolicy::renew_solved_pages() {
 
 void CachePolicy::tidy(std::size_t bytes, Instant now) {
   budget_ = bytes;
-  const bool recoded = recoder_.collect();
+  bool recoded = recoder_.collect();
+  recoded |= prices_recoder_.collect();
   if (!recoded && now - tidied_ < kTidyInterval) return;
-  const double fading = std::exp(-seconds(now - std::exchange(tidied_, now)) / seconds(disks_.cycle()));
-  for (double& lag : lag_) lag *= fading;
+  const double cycles = seconds(now - std::exchange(tidied_, now)) / seconds(disks_.cycle());
+  for (double& lag : lag_) lag *= std::exp(-cycles);
+  flood_.observe(rings_[kFirstSection].received_bytes() + rings_[kOtherSection].received_bytes(), cycles,
+                 share_);
   recoding_.keep_prices(prices_recoder_, recoding_room());
   cut_reports();
   // A snapshot can still be opened at any version that the ring has.

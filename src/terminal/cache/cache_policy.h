@@ -7,6 +7,7 @@
 #include "terminal/cache/old_values.h"
 #include "terminal/cache/own_market.h"
 #include "terminal/cache/recoding_policy.h"
+#include "terminal/cache/report_flood.h"
 #include "terminal/cache/ring_cutter.h"
 #include "terminal/cache/saving.h"
 #include "terminal/types/terminal_types.h"
@@ -35,13 +36,15 @@ class CachePolicy {
         share_(settings.cache_bytes),
         cutters_{RingCutter(rings[kFirstSection], pages), RingCutter(rings[kOtherSection], pages)},
         own_market_(pages, settings.keep),
-        prices_recoder_(layout, reader, pages, rings, at_once),
+        prices_recoder_(layout, reader, pages, rings, settings.foreground),
         recoder_(layout, reader, pages, rings, settings.background),
         recoding_(layout, pages, rings, disks, share_),
         cache_bytes_(settings.cache_bytes) {}
 
   void set_share(std::size_t bytes) { share_ = bytes; }
   [[nodiscard]] std::size_t share() const { return share_; }
+  /// What the terminal's other channels lack. They would have a part of whatever this one frees.
+  void set_lacking_elsewhere(std::size_t bytes) { recoding_.set_lacking_elsewhere(bytes); }
   /// Snapshots are open at these versions. They need the reports and the old values since, and would like the
   /// pages that they can read to stay as they are.
   void hold_for(std::vector<Version> versions) { holds_ = std::move(versions); }
@@ -101,6 +104,8 @@ class CachePolicy {
   [[nodiscard]] Version spare_through(Section section, Keep keep) const;
   /// Lets go of the reports that nothing needs.
   void trim(Section section);
+  /// Keeps no more of a section's reports for snapshots than it would without them.
+  void give_up_costly_holds(Section section);
   /// Cuts the older reports if memory will soon be short.
   void cut_reports();
   /// Lets reports go while the ring takes more than `bytes` and memory is over, and drops the pages that need
@@ -135,6 +140,7 @@ class CachePolicy {
   Recoder prices_recoder_;
   Recoder recoder_;
   RecodingPolicy recoding_;
+  ReportFlood flood_;
   std::size_t cache_bytes_;
 
   std::size_t budget_ = 0;

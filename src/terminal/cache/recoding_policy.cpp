@@ -22,7 +22,7 @@ constexpr double kBurstShare = 1.0 / 16;
 constexpr double kPricesMarginShare = 1.0 / 8;
 /// Each is then recoded this often while as many reports arrive as the ring has. Half would hold it steady.
 constexpr double kPassesForEachRing = 1.5;
-/// Reads wait meanwhile.
+/// No more is owed at any time.
 constexpr double kMostPassesAtOnce = 1.0 / 5;
 
 }  // namespace
@@ -68,8 +68,12 @@ RecodingPolicy::Recodable RecodingPolicy::recodable(Section section, const Recod
   const Version turn = disks_.versions_in(disks_.longest_turn(lowest) + kUsualPageLag);
   found.missed_before = std::min(found.before, ring.head() - std::min(ring.head(), turn));
   const double in_turn = report_rate(ring, disks_.cycle()) * seconds(disks_.plan(lowest).period);
+  // Where other channels would take what is freed, the pages that are evicted early would stay so.
+  const double held = lacking_elsewhere_ > static_cast<double>(cache_bytes_)
+                          ? static_cast<double>(pages_.table(lowest).pages()) / disks_.open_pages()
+                          : 1;
   const double older =
-      std::max(in_turn - static_cast<double>(ring.bytes_between(found.before, ring.head())), 0.0);
+      std::max(in_turn * held - static_cast<double>(ring.bytes_between(found.before, ring.head())), 0.0);
   found.gain = std::max(found.bytes, older * older / (2 * in_turn + 1));
   return found;
 }
@@ -90,7 +94,7 @@ void RecodingPolicy::start(Recoder& recoder, const RecodingRoom& room) {
       start(pages, pages.missed_before);
   }
   const double lacking = shortfall(room, room.groups);
-  const double lacking_after = lacking - sections[0].bytes - sections[1].bytes;
+  const double lacking_after = lacking + lacking_elsewhere_ - sections[0].bytes - sections[1].bytes;
   if (lacking <= 0 || sections[0].gain + sections[1].gain < lacking_after * kLeastGain) return;
   const Version head = rings_[kFirstSection].head();
   double coming = sections[0].bytes + sections[1].bytes;
@@ -113,11 +117,11 @@ void RecodingPolicy::keep_prices(Recoder& recoder, const RecodingRoom& room) {
       4 * prices.bytes <= static_cast<double>(table.page_bytes()) ||
       shortfall(room, prices.groups) < -kPricesMarginShare * static_cast<double>(cache_bytes_))
     return;
-  const double passes =
-      std::min(kPassesForEachRing * static_cast<double>(arrived) / prices.bytes, kMostPassesAtOnce);
-  price_pages_owed_ = std::min(price_pages_owed_, 0.0) +
-                      passes * static_cast<double>(table.pages() + pages_.table(kKeyGroup).pages());
-  for (std::size_t done = 1; done > 0 && price_pages_owed_ > 0; recoder.collect()) {
+  const auto pages = static_cast<double>(table.pages() + pages_.table(kKeyGroup).pages());
+  price_pages_owed_ =
+      std::min(price_pages_owed_ + pages * kPassesForEachRing * static_cast<double>(arrived) / prices.bytes,
+               std::min(price_pages_owed_, 0.0) + pages * kMostPassesAtOnce);
+  for (std::size_t done = 1; done > 0 && price_pages_owed_ > 0 && recoder.has_room(); recoder.collect()) {
     done = recoder.start(prices.groups, prices.before, room.target[kFirstSection]);
     price_pages_owed_ -= static_cast<double>(done);
   }

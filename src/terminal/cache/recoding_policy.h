@@ -25,12 +25,13 @@ class RecodingPolicy {
                  const HeardDisks& disks, const std::size_t& cache_bytes)
       : layout_(layout), pages_(pages), rings_(rings), disks_(disks), cache_bytes_(cache_bytes) {}
 
+  void set_lacking_elsewhere(std::size_t bytes) { lacking_elsewhere_ = static_cast<double>(bytes); }
   /// The bytes that the cache will soon lack, if it is to hold every page of these groups and no others.
   [[nodiscard]] double shortfall(const RecodingRoom& room, GroupSet groups) const;
   /// Gives the recoder all that is worth doing, as far as it has room.
   void start(Recoder& recoder, const RecodingRoom& room);
   /// Recodes keys and prices at the pace of their reports, if those would soon leave them no room. This
-  /// cannot wait for spare time, so the recoder must be one that works at once. Throws FormatError.
+  /// cannot wait for spare time, so the recoder must have an executor that does not. Throws FormatError.
   void keep_prices(Recoder& recoder, const RecodingRoom& room);
 
  private:
@@ -55,6 +56,7 @@ class RecodingPolicy {
   const BySection<ReportRing>& rings_;
   const HeardDisks& disks_;
   const std::size_t& cache_bytes_;
+  double lacking_elsewhere_ = 0;
   Version burst_felt_until_ = 0;
   std::uint64_t prices_paid_for_ = 0;  ///< The first ring's received bytes at the last keep_prices().
   double price_pages_owed_ = 0;

@@ -208,6 +208,39 @@ TEST(CachePolicy, PricesStayCachedAtAnyRateWithNoTimeToSpare) {
   }
 }
 
+TEST(CachePolicy, PricesStayCachedThoughTheirRecodingTakesTime) {
+  Rig rig(noisy_store(kRecords, 100), 1'000'000, 8'000'000);
+  std::vector<std::function<void()>> jobs;
+  rig.settings.background = [](const auto&) {};
+  rig.settings.foreground = [&](std::function<void()> job) { jobs.push_back(std::move(job)); };
+  rig.loss = 0;
+  rig.power_on();
+  rig.run(15s);
+  miss_every_page(rig);
+  tick_prices(rig, 2000);
+  for (int round = 0; round < 100; ++round) {
+    run_within_cache(rig, 100ms);
+    for (const auto& job : std::exchange(jobs, {})) job();
+    ASSERT_TRUE(rig.read(some_bids(rig), 50ms)) << round << ": " << rig.pending.reason;
+  }
+}
+
+TEST(CachePolicy, InAFloodOfReportsSnapshotsCostNoPages) {
+  const auto least_page_bytes = [](bool pins) {
+    Rig rig(noisy_store(kRecords, 30), 1'000'000, 2'000'000);
+    tick_prices(rig);
+    rename_too(rig, 420, 30);
+    core::PinId pin = 0;
+    std::size_t least = SIZE_MAX;
+    for (int second = 0; second < 45; ++second, rig.run(1s)) {
+      if (pins && second % 8 == 0) rig.terminal->unpin(std::exchange(pin, rig.pin()));
+      if (second >= 35) least = std::min(least, rig.status().page_bytes);
+    }
+    return least;
+  };
+  EXPECT_GT(least_page_bytes(true), least_page_bytes(false) * 3 / 4);
+}
+
 TEST(CachePolicy, PricesStayCachedThoughASecondOfOtherReportsWouldFillTheCache) {
   Rig rig(noisy_store(kRecords, 100), 1'000'000, 40'000'000);
   rig.loss = 0;

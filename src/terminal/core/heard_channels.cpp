@@ -125,7 +125,16 @@ void HeardChannels::share_out() {
   std::vector<MemoryNeed> needs;
   for (const HeardChannel& channel : channels_) needs.push_back(channel.memory_need());
   const std::vector<std::size_t> shares = share_memory(needs, feed_.settings().cache_bytes);
-  for (std::size_t at = 0; at < shares.size(); ++at) tuners_[at]->set_share(shares[at]);
+  const auto lack_of = [&](std::size_t at) {
+    return needs[at].bytes() - std::min(needs[at].bytes(), shares[at]);
+  };
+  std::size_t lacking = 0;
+  for (std::size_t at = 0; at < shares.size(); ++at) lacking += lack_of(at);
+  for (std::size_t at = 0; at < shares.size(); ++at) {
+    tuners_[at]->set_share(shares[at]);
+    if (LocalCache* cache = tuners_[at]->cache())
+      cache->policy().set_lacking_elsewhere(lacking - lack_of(at));
+  }
 }
 
 std::size_t HeardChannels::memory_bytes() const {

@@ -19,6 +19,10 @@ struct MemoryNeed {
   std::size_t fixed_bytes = 0;  ///< All that the channel now holds besides pages and `log_bytes`.
   BySection<Pages> pages;
   std::size_t log_bytes = 0;  ///< The reports and old values that it could do without, at a cost.
+
+  [[nodiscard]] std::size_t bytes() const {
+    return fixed_bytes + log_bytes + pages[kFirstSection].bytes + pages[kOtherSection].bytes;
+  }
 };
 
 /// One share for each need. Together they are at most `limit`.

@@ -12,9 +12,8 @@ namespace kestrel::runtime {
 namespace {
 
 /// The core collects finished jobs and starts the next only in a drain, so each job ends by asking for one.
-Executor background_executor(SharedState& state) {
-  return [&demand = state.notifier.demand(),
-          executor = os::background_thread("kestrel-recode")](std::function<void()> job) {
+Executor recoding_executor(SharedState& state, Executor thread) {
+  return [&demand = state.notifier.demand(), executor = std::move(thread)](std::function<void()> job) {
     executor([&demand, job = std::move(job)] {
       job();
       demand.raise(Awaited::kPages);
@@ -97,7 +96,8 @@ class OwnTerminal::Running {
         .clock_bound = config.clock_bound,
         .for_each = [pool = std::make_shared<os::ThreadPool>("kestrel-decode", 5)](
                         std::size_t count, const auto& task) { pool->for_each(count, task); },
-        .background = background_executor(state_),
+        .background = recoding_executor(state_, os::background_thread("kestrel-recode")),
+        .foreground = recoding_executor(state_, os::background_thread("kestrel-prices", Duration::zero())),
         .channels = config.channels,
         .hears_all = config.hears_all,
         .on_more_channels = [&state = state_](ChannelSet all) { state.channels = all; },

@@ -26,6 +26,7 @@ struct CoreSettings {
   Duration clock_bound = std::chrono::seconds(2);  ///< How slow the corrected wall clock may be.
   ForEach for_each = one_by_one;                   ///< Decodes a read's pages and reports.
   Executor background = at_once;  ///< Recodes pages. It should run only when there is time to spare.
+  Executor foreground = at_once;  ///< Recodes prices that would otherwise be evicted. It must not wait.
   std::function<void(const wire::Block&)> observer;      ///< If set, it is shown all that has been received.
   ChannelSet channels = ChannelSet::only(kRestChannel);  ///< Those that it hears. At least one.
   bool hears_all = true;  ///< It also hears every other that the feed has or gains.
