@@ -87,7 +87,8 @@ struct Server::Parts {
   status::Report report() {
     status::Report own = own_report(node, supervisor.describe(), resp_server.counters());
     own["latent_faults"] = latent_faults.list();
-    own["shared_settings"] = settings::shared_settings_of(config, *air_settings.load());
+    const std::scoped_lock lock(air_mutex);
+    own["shared_settings"] = settings::shared_settings_of(config, air_settings);
     return own;
   }
 
@@ -105,8 +106,8 @@ struct Server::Parts {
   settings::ServerConfig config;
   settings::FixedSettings fixed_settings;
   /// As they were last read.
-  std::atomic<std::shared_ptr<const broadcast::AirSettings>> air_settings{
-      std::make_shared<broadcast::AirSettings>(config.air.settings)};
+  std::mutex air_mutex;
+  broadcast::AirSettings air_settings = config.air.settings;  ///< As they were last read.
   peers::FoldedLog resp_log;  ///< Apart from the warnings in the status, which anybody may read.
   os::Descriptor folder_lock = claim_folder(config.data_folder);
   cluster::Supervisor supervisor{supervisor_settings(config)};
@@ -139,7 +140,8 @@ std::vector<std::string> Server::reload(const settings::ServerConfig& config) {
   NodeContext& node = parts_->node;
   node.transmitter.reload(uplink::read_air_setup(config));
   node.access.reload(config);
-  parts_->air_settings = std::make_shared<broadcast::AirSettings>(config.air.settings);
+  const std::scoped_lock lock(parts_->air_mutex);
+  parts_->air_settings = config.air.settings;
   return settings::changed_settings(parts_->fixed_settings, fixed_settings);
 }
 
