@@ -19,9 +19,6 @@ constexpr std::size_t kReportsInTask = 64;
 /// A report is seldom in the processor's cache. Its ids come first, and take about this part of it.
 constexpr std::size_t kIdsDivisor = 4;
 constexpr std::size_t kReportsFetchedAhead = 3;
-/// With less in its cut reports, a ring would lose more to chunks that are partly empty than to holes in the
-/// heap.
-constexpr std::size_t kLeastBytesForChunks = 1'500'000;
 
 /// Visits the pieces that `groups` cares for.
 template <typename Visit>
@@ -68,7 +65,8 @@ void ReportRing::pop() {
 void ReportRing::cut(Version version, const report_codec::PieceChunkTest& needs) {
   KESTREL_ASSERT(version > start() && version <= std::min(tail_ + 1, head()));
   Bytes scratch;
-  Bytes remains = report_codec::cut_section(*schema_, section_, body(at(version), scratch), needs);
+  auto remains = std::make_shared<const Bytes>(
+      report_codec::cut_section(*schema_, section_, body(at(version), scratch), needs));
   if (version > tail_) {
     cut_.push_back(std::move(entries_.front()));
     entries_.pop_front();
@@ -77,10 +75,9 @@ void ReportRing::cut(Version version, const report_codec::PieceChunkTest& needs)
   Entry& entry = cut_[version - start() - 1];
   cut_bytes_ -= heap_bytes_of(entry);
   entry.groups = 0;
-  report_codec::SectionReader reader(section_, remains);
+  report_codec::SectionReader reader(section_, *remains);
   for (Piece piece; reader.next(piece);) entry.groups |= piece.groups;
-  entry.remains =
-      remains_writer_.write(std::move(remains), entry.groups == 0 || cut_bytes_ < kLeastBytesForChunks);
+  entry.remains = std::move(remains);
   entry.cut_at = received_bytes_;
   cut_bytes_ += heap_bytes_of(entry);
 }
@@ -115,8 +112,8 @@ void RingExcerpt::take_edits(GroupSet groups, const IdFilter& ids,
     const auto [version, position, size] = entry.record;
     bytes_.discard_before(position);
     if ((entry.groups & groups) == 0) continue;
-    const ByteView body = entry.remains ? entry.remains->read(scratch)
-                                        : repair::open_record(bytes_.read(position, size, scratch)).second;
+    const ByteView body =
+        entry.remains ? *entry.remains : repair::open_record(bytes_.read(position, size, scratch)).second;
     edits.clear();
     seek_edits(
         *schema_, {section_, body}, groups, ids,
@@ -200,7 +197,7 @@ void EditSearch::run(std::size_t task) {
     for (; fetched < std::min(end, at + kReportsFetchedAhead); ++fetched) {
       const ReportRing::Entry& later = *batch_[fetched];
       if (later.remains) {
-        later.remains->prefetch(later.remains->size() / kIdsDivisor);
+        prefetch(ByteView(*later.remains).first(later.remains->size() / kIdsDivisor));
       } else {
         ring_.stream().buffer().prefetch(later.record.position, later.record.size,
                                          later.record.size / kIdsDivisor);

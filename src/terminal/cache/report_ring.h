@@ -5,7 +5,6 @@
 
 #include "format/repair/report_stream.h"
 #include "format/report_codec/section_codec.h"
-#include "terminal/cache/remains.h"
 
 namespace kestrel::core {
 
@@ -33,8 +32,8 @@ class ReportRing {
     repair::StreamRecord record;
     GroupSet groups = 0;  ///< All that its pieces name.
     FeedTime time;
-    std::shared_ptr<const Remains> remains;  ///< Its body, once it has been cut.
-    std::uint64_t cut_at = 0;                ///< What received_bytes() gave then, or else when it came.
+    std::shared_ptr<const Bytes> remains;  ///< Its body, once it has been cut.
+    std::uint64_t cut_at = 0;              ///< What received_bytes() gave then, or else when it came.
   };
 
   /// `stream` holds the bytes. It must outlive the ring, and so must `schema`, which may grow.
@@ -105,7 +104,7 @@ class ReportRing {
   friend class EditSearch;
 
   [[nodiscard]] ByteView body(const Entry& entry, Bytes& scratch) const {
-    return entry.remains ? entry.remains->read(scratch) : stream_.body(entry.record, scratch);
+    return entry.remains ? *entry.remains : stream_.body(entry.record, scratch);
   }
 
   Section section_;
@@ -114,7 +113,6 @@ class ReportRing {
   ForEach for_each_;
   Version tail_ = 0;
   Version resumed_ = 0;
-  RemainsWriter remains_writer_;
   std::deque<Entry> cut_;
   std::deque<Entry> entries_;
   std::size_t cut_bytes_ = 0;
