@@ -71,5 +71,27 @@ TEST_F(CutReports, AreNotKeptForABatchThatWaitsToBeRecoded) {
   EXPECT_EQ(Version{cache.pages().usable(kFirstGroup, record_id(last_page, 0))->version}, store.version());
 }
 
+TEST_F(CutReports, AreNotAppliedToAWaitingPageThatHasAiredAgain) {
+  const std::string key = store_testing::numbered_key(kKeys - 1);
+  commit({{Command::Kind::kSet, key, {{store_testing::kBid, Value()}}}});
+  air(store, last_page);
+  commit({store_testing::set_bid(key, 5)});
+  const Version filled = store.version();
+  pass_time();
+  commit({store_testing::set_bid(key, 6)});
+  std::function<void()> job;
+  PageReader reader(cache.reader(), cache.layout());
+  Recoder recoder(cache.layout(), reader, cache.pages(), cache.pages().rings(),
+                  [&](std::function<void()> given) { job = std::move(given); });
+  ASSERT_EQ(recoder.start(only(kFirstGroup), filled, store.version()), last_page + 1);
+  for (int count = 0; count < 20; ++count) move_every_price();
+  air(store, last_page);
+  cache.tidy(0, 0, Instant(std::chrono::seconds(100)));
+  ASSERT_GT(cache.ring(kFirstSection).tail(), filled);
+  recoder.collect();
+  job();
+  EXPECT_NO_THROW(recoder.collect()) << "the last difference met no value";
+}
+
 }  // namespace
 }  // namespace kestrel::core

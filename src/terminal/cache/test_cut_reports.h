@@ -26,7 +26,11 @@ class CutReports : public testing::Test {
     at_first = store;
     for (int count = 0; count < 5; ++count) move_every_price();
     for (PageNumber page = 0; page < last_page; ++page) air(store, page);
-    // Enough for no page to be on its way from that long ago.
+    pass_time();
+  }
+
+  /// Enough for no page to be on its way from before.
+  void pass_time() {
     for (int count = 0; count < 2000; ++count) commit({});
     reports.stream(kFirstSection).take({.row_bytes = 100}, wire::RepairWindow{end_ / 100 - 1, end_}, false);
   }
@@ -63,7 +67,6 @@ class CutReports : public testing::Test {
   repair::ReportReceiver reports;
   LocalCache cache{store.schema(), reports, {}};
 
- private:
   void commit(const std::vector<Command>& commands) {
     store::Planner planner(store);
     planner.add({.commands = commands});
@@ -88,6 +91,7 @@ class CutReports : public testing::Test {
     stream.advance(taken, {});
   }
 
+ private:
   Bytes model_ = page_codec::write_page_model(page_codec::plain_model(store.schema().fields_of(kFirstGroup)));
   wire::StreamOffset end_ = 0;
 };
