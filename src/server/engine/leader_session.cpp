@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/record/assert.h"
+#include "base/record/version_pace.h"
 #include "server/etcd_log/replicated_log.h"
 
 namespace kestrel::engine {
@@ -62,11 +63,21 @@ double LeaderSession::version_bytes() const {
 
 Instant LeaderSession::wanted_at() const {
   const Duration gap = node_.transmitter.least_gap();
-  if (gap >= node_.transmitter.report_interval() || heavy_proposal_ || !refusing_.empty())
-    return Instant::max();
+  if (heavy_proposal_ || !refusing_.empty()) return Instant::max();
+  if (gap >= node_.transmitter.report_interval()) return wanted_after_lull();
   // A batch that was left waiting may need only its origin's next word.
   const bool any = sequencer_.waiting_weight() > 0;
   return work_.has_requests(any) || node_.leader_inbox.has_requests(any) ? last_begun_ + gap : Instant::max();
+}
+
+Instant LeaderSession::wanted_after_lull() const {
+  const std::size_t worthwhile =
+      sequencer::kWeightWorthAVersion * node_.state_machine.store().channels().size();
+  ingest::LeaderInbox::Gathered gathered = node_.leader_inbox.gathered();
+  gathered.add(work_.gathered);
+  // Where the air is short, longer versions make better use of it.
+  if (gathered.weight < worthwhile || sequencer_.is_short_of_room()) return Instant::max();
+  return std::max(gathered.latest + sequencer::kLull, last_begun_ + kLeastVersionGap);
 }
 
 void LeaderSession::begin(const failover::Append& order, std::span<const peers::Heartbeat> heartbeats,
@@ -210,6 +221,7 @@ void LeaderSession::propose(Draft& draft, sequencer::Admission admission, Instan
   if (!heavy_proposal_) {
     for (sequencer::ForwardRequest& request : std::exchange(work_.requests, {}))
       sequencer_.add(std::move(request), now);
+    work_.gathered = {};
     admission.hurried = !sequencer_.needs_time(admission.budget);
     if (admission.hurried) {
       draft.proposal = sequencer_.proposal(state_machine.store(), state_machine.retries(), admission, now);

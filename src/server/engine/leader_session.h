@@ -61,6 +61,7 @@ class LeaderSession {
   void propose(Draft& draft, sequencer::Admission admission, Instant now);
   /// The air that the link has for this version.
   [[nodiscard]] double version_bytes() const;
+  [[nodiscard]] Instant wanted_after_lull() const;
   void name_silent_publishers(sequencer::Entry& entry);
 
   SharedParts& node_;

@@ -16,11 +16,22 @@ namespace kestrel::ingest {
 /// Safe to call from any thread. Each call that leaves work says whether a session is there to take it.
 class LeaderInbox {
  public:
+  /// The batches that have come since the last version took any.
+  struct Gathered {
+    std::size_t weight = 0;
+    Instant latest;
+
+    void add(const Gathered& more) {
+      weight += more.weight;
+      latest = std::max(latest, more.latest);
+    }
+  };
   struct Work {
     std::vector<sequencer::ForwardRequest> requests;  ///< Bounded by each origin's InflightBatches.
     std::optional<std::string> successor;             ///< Empty text leaves the choice to the broadcaster.
     std::optional<Schema> schema;
     std::vector<publishers::PublisherTable> publishers;  ///< Each is to follow the revision before its own.
+    Gathered gathered;
     Bytes seat_change;  ///< The last that was offered. The authors of any others try again.
 
     [[nodiscard]] bool has_requests(bool even_without_batches) const {
@@ -42,13 +53,14 @@ class LeaderInbox {
     request.arrived = now;
     const std::scoped_lock lock(mutex_);
     if (epoch_ == 0 || request.epoch != epoch_) return false;
+    for (const sequencer::Submission& each : request.submissions) work_.gathered.add({each.weight, now});
     work_.requests.push_back(std::move(request));
-    if (on_offer_) on_offer_();
+    if (on_offer_) on_offer_(work_.gathered.weight);
     return true;
   }
 
   /// `call` is made under a lock, for each request that is taken, until another replaces it.
-  void on_offer(std::function<void()> call) {
+  void on_offer(std::function<void(std::size_t gathered_weight)> call) {
     const std::scoped_lock lock(mutex_);
     on_offer_ = std::move(call);
   }
@@ -56,6 +68,11 @@ class LeaderInbox {
   [[nodiscard]] bool has_requests(bool even_without_batches) {
     const std::scoped_lock lock(mutex_);
     return work_.has_requests(even_without_batches);
+  }
+
+  [[nodiscard]] Gathered gathered() {
+    const std::scoped_lock lock(mutex_);
+    return work_.gathered;
   }
 
   /// Call for each of the epoch's versions, with the time that it stands for.
@@ -98,6 +115,7 @@ class LeaderInbox {
   void move_into(Work& work) {
     const std::scoped_lock lock(mutex_);
     for (sequencer::ForwardRequest& request : work_.requests) work.requests.push_back(std::move(request));
+    work.gathered.add(work_.gathered);
     if (work_.successor) work.successor = work_.successor;
     if (work_.schema) work.schema = work_.schema;
     if (!work_.seat_change.empty()) work.seat_change = std::move(work_.seat_change);
@@ -109,7 +127,7 @@ class LeaderInbox {
   std::mutex mutex_;
   Epoch epoch_ = 0;
   Work work_;
-  std::function<void()> on_offer_;
+  std::function<void(std::size_t gathered_weight)> on_offer_;
   std::map<Version, Duration> elapsed_;
 };
 

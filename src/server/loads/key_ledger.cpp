@@ -42,13 +42,14 @@ std::pair<std::ptrdiff_t, std::ptrdiff_t> KeyLedger::Bucket::places_of(std::uint
 
 std::span<const SeriesId> KeyLedger::listers_of(std::uint64_t hash) const {
   if (!started()) return {};
-  const Bucket& bucket = *buckets_[bucket_of(hash)];
+  const Bucket& bucket = *(*buckets_)[bucket_of(hash)];
   const auto [start, end] = bucket.places_of(hash);
   return {bucket.series.begin() + start, bucket.series.begin() + end};
 }
 
 void KeyLedger::for_each(const std::function<void(std::span<const SeriesId>)>& visit) const {
-  for (const auto& bucket : buckets_) {
+  if (!started()) return;
+  for (const auto& bucket : *buckets_) {
     for (std::size_t start = 0, end = 0; start < bucket->hashes.size(); start = end) {
       while (end < bucket->hashes.size() && bucket->hashes[end] == bucket->hashes[start]) ++end;
       visit(std::span(bucket->series).subspan(start, end - start));
@@ -58,14 +59,15 @@ void KeyLedger::for_each(const std::function<void(std::span<const SeriesId>)>& v
 
 std::map<SeriesId, std::size_t> KeyLedger::sizes() const {
   std::map<SeriesId, std::size_t> sizes;
-  for (const auto& bucket : buckets_) {
+  if (!started()) return sizes;
+  for (const auto& bucket : *buckets_) {
     for (const SeriesId series : bucket->series) ++sizes[series];
   }
   return sizes;
 }
 
 void KeyLedger::start() {
-  if (!started()) buckets_.assign(kBuckets, std::make_shared<Bucket>());
+  if (!started()) buckets_ = std::make_shared<Buckets>(kBuckets, std::make_shared<Bucket>());
 }
 
 void KeyLedger::apply(const LedgerChange& change) {
@@ -77,14 +79,19 @@ void KeyLedger::apply_within(const LedgerChange& change, std::size_t most) {
   start();
   for (const std::uint64_t hash : change.key_hashes) {
     assign(hash, change.listers);
-    const Bucket& bucket = *buckets_[bucket_of(hash)];
+    const Bucket& bucket = *(*buckets_)[bucket_of(hash)];
     if (bucket.hashes.size() > most / kBuckets)
       forget(bucket.hashes[std::ranges::min_element(bucket.series) - bucket.series.begin()]);
   }
 }
 
 void KeyLedger::assign(std::uint64_t hash, std::span<const SeriesId> listers) {
-  Bucket& bucket = unshare(buckets_[bucket_of(hash)]);
+  Bucket& bucket = unshare(unshare(buckets_)[bucket_of(hash)]);
+  // Doubling would leave a third of the ledger's memory unused.
+  if (const std::size_t size = bucket.hashes.size(); size == bucket.hashes.capacity()) {
+    bucket.hashes.reserve(size + size / 8 + 1);
+    bucket.series.reserve(size + size / 8 + 1);
+  }
   const auto [start, end] = bucket.places_of(hash);
   const auto without = [first = start, last = end](auto& numbers) {
     return numbers.erase(numbers.begin() + first, numbers.begin() + last);
@@ -99,7 +106,7 @@ void KeyLedger::forget(std::uint64_t hash) {
 
 void KeyLedger::write_piece(std::size_t piece, Writer& out) const {
   constexpr std::size_t kInPiece = kBuckets / kPieces;
-  for (const auto& bucket : std::span(buckets_).subspan(piece * kInPiece, kInPiece)) {
+  for (const auto& bucket : std::span(*buckets_).subspan(piece * kInPiece, kInPiece)) {
     if (bucket->hashes.empty()) continue;
     write_hashes(out, bucket->hashes);
     write_numbers(out, bucket->series);

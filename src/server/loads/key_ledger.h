@@ -28,7 +28,7 @@ class KeyLedger {
   static constexpr std::size_t kPieces = 16;
 
   /// It takes no room until its first change.
-  [[nodiscard]] bool started() const { return !buckets_.empty(); }
+  [[nodiscard]] bool started() const { return buckets_ != nullptr; }
   /// Valid until the ledger changes.
   [[nodiscard]] std::span<const SeriesId> listers_of(std::uint64_t hash) const;
   /// Visits each key's listers.
@@ -62,7 +62,8 @@ class KeyLedger {
   void start();
   void assign(std::uint64_t hash, std::span<const SeriesId> listers);
 
-  std::vector<std::shared_ptr<const Bucket>> buckets_;
+  using Buckets = std::vector<std::shared_ptr<const Bucket>>;
+  std::shared_ptr<const Buckets> buckets_;
 };
 
 void write_ledger_changes(Writer& out, const std::vector<LedgerChange>& changes);

@@ -6,12 +6,21 @@
 
 #include "base/os/clock.h"
 #include "base/os/file.h"
+#include "base/os/thread_pool.h"
 #include "server/node/background_priority.h"
 
 namespace kestrel::node {
 namespace {
 
 constexpr std::uintmax_t kSpaceForLog = std::uintmax_t{256} << 20U;
+
+/// Old values pile up in memory while a checkpoint is written, and a restart must replay that time too.
+unsigned helpers_for(const checkpoint::Snapshot& snapshot) {
+  constexpr unsigned kPagesForThread = 32'768;
+  unsigned pages = 0;
+  for (const auto& channel : snapshot.pages) pages += channel->page_count();
+  return pages / kPagesForThread;
+}
 
 }  // namespace
 
@@ -84,7 +93,9 @@ void Checkpointer::write(checkpoint::Snapshot snapshot) {
   try {
     keep_only_held(file.lineage);
     const Instant began = os::local_now();
-    checkpoint::write_snapshot(file.path, std::move(snapshot));
+    const unsigned helpers = helpers_for(snapshot);
+    os::ThreadPool pool("kestrel-save", helpers);
+    checkpoint::write_snapshot(file.path, std::move(snapshot), helpers > 0 ? pool.as_for_each() : nullptr);
     hold(file);
     spdlog::info("checkpoint at version {} took {:.0f} ms", version, 1000 * seconds(os::local_now() - began));
   } catch (const std::system_error& error) {

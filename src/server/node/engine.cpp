@@ -1,6 +1,7 @@
 #include "server/node/engine.h"
 
 #include "base/os/clock.h"
+#include "server/sequencer/capacity.h"
 
 namespace kestrel::node {
 
@@ -49,10 +50,11 @@ void Engine::carry_out(engine::Effects effects) {
     if (effects.follow) {
       node_.log.write_only_to(node_.state_machine.lineage());
       stop_following();
-      node_.leader_inbox.on_offer(
-          [&inbox = inbox_.emplace(node_.log, *effects.follow), &air = node_.transmitter] {
-            if (air.least_gap() < air.report_interval()) inbox.interrupt();
-          });
+      node_.leader_inbox.on_offer([&inbox = inbox_.emplace(node_.log, *effects.follow),
+                                   &air = node_.transmitter](std::size_t weight) {
+        if (air.least_gap() < air.report_interval() || weight >= sequencer::kWeightWorthAVersion)
+          inbox.interrupt();
+      });
     }
     if (effects.trim) node_.trimmer.trim(*effects.trim);
     if (effects.checkpoint) node_.checkpoints.start_writing(std::move(*effects.checkpoint));

@@ -14,6 +14,11 @@ inline constexpr Duration kLongestVersion = kTakeoverTimeout / 4;
 /// than those before them. A single batch may be heavier.
 inline constexpr std::size_t kLeastVersionBudget = std::size_t{512} << 10U;
 inline constexpr std::size_t kMostVersionBudget = 24 * kLeastVersionBudget;
+/// With this weight for each channel, a version's own air is a few hundredths of its changes'. Once so much
+/// has come and then no more for kLull, its publishers are probably waiting, so it does not keep the
+/// interval.
+inline constexpr std::size_t kWeightWorthAVersion = kLeastVersionBudget / 8;
+inline constexpr Duration kLull = std::chrono::milliseconds(2);
 /// In values, as store::Effort counts them. They fit in kLongestVersion.
 inline constexpr std::size_t kMostEffortInVersion = 250'000;
 /// This bounds a server's memory for one version, and the time that all spend applying it.

@@ -5,6 +5,21 @@
 #include "server/store/prefetch.h"
 
 namespace kestrel::store {
+namespace {
+
+/// Where this thread keeps the last column like this one, if every row has the same short value.
+std::shared_ptr<const Column>* place_of_uniform(const Column& column) {
+  constexpr std::size_t kLongestText = 32;
+  thread_local std::array<std::shared_ptr<const Column>, 251> recent;
+  const ValueView value = ValueView::in(column, 0);
+  for (std::size_t row = 1; row < column.size(); ++row) {
+    if (ValueView::in(column, row) != value) return nullptr;
+  }
+  const std::uint64_t hash = quick_hash(value.text()) ^ static_cast<std::uint64_t>(column.numbers.front());
+  return value.text().size() <= kLongestText ? &recent[hash % recent.size()] : nullptr;
+}
+
+}  // namespace
 
 std::size_t Page::record_count() const { return kSlotsPerPage - std::ranges::count(key_tags, 0); }
 
@@ -44,10 +59,14 @@ std::shared_ptr<const Column> share_column(Column column) {
   if (std::ranges::find(column.present, 1) == column.present.end()) {
     return blank_column(column.textual, column.size());
   }
+  std::shared_ptr<const Column>* const kept = place_of_uniform(column);
+  if (kept != nullptr && *kept && **kept == column) return *kept;
   column.present.shrink_to_fit();
   column.numbers.shrink_to_fit();
   column.characters.shrink_to_fit();
-  return std::make_shared<Column>(std::move(column));
+  std::shared_ptr<const Column> shared = std::make_shared<Column>(std::move(column));
+  if (kept != nullptr) *kept = shared;
+  return shared;
 }
 
 std::string bound_between(std::string_view below, std::string_view above) {

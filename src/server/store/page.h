@@ -51,7 +51,8 @@ inline bool holds_text(const Schema& schema, std::size_t field) {
 
 /// A column without values. Pages share these, so that a field costs nothing where it is not used.
 const std::shared_ptr<const Column>& blank_column(bool textual, std::size_t rows);
-/// Gives up spare capacity, and gives the shared blank column if this one has no value.
+/// Gives up spare capacity, and gives the shared blank column if this one has no value. Pages also share
+/// columns that have one value throughout, as a currency often has.
 std::shared_ptr<const Column> share_column(Column column);
 
 /// A short bound that is above `below` and no higher than `above`.

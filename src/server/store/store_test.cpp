@@ -16,6 +16,19 @@ TEST(Store, AnEditCopiesOnlyItsColumnAndStampsOnlyItsGroup) {
   EXPECT_EQ(store.page(0)->changed_at, (std::vector<Version>{0, 1, 0}));
 }
 
+TEST(Store, PagesShareAUniformColumnUntilOneIsWritten) {
+  store::StoreBuilder builder(quote_schema());
+  for (std::size_t number = 0; number < 3 * kLoadedSlotsPerPage; ++number)
+    builder.add({numbered_key(number), 7, 7, number + 1 < 3 * kLoadedSlotsPerPage ? "USD" : "EUR"});
+  store::Store store = builder.finish();
+  EXPECT_EQ(store.page(0)->columns[kName], store.page(1)->columns[kName]);
+  EXPECT_EQ(store.page(0)->columns[kBid], store.page(2)->columns[kAsk]);
+  commit(store, {{.key = numbered_key(0), .fields = {{kBid, 8}, {kName, "GBP"}}}});
+  EXPECT_EQ(store.row(0), (Row{numbered_key(0), 8, 7, "GBP"}));
+  EXPECT_EQ(store.row(record_id(1, 0)), (Row{numbered_key(kLoadedSlotsPerPage), 7, 7, "USD"}));
+  EXPECT_EQ(store.row(record_id(2, kLoadedSlotsPerPage - 1))[kName], Value("EUR"));
+}
+
 TEST(Store, ALaterSchemaAddsEmptyFields) {
   store::Store store = loaded_store(10);
   const store::Store snapshot = store;
