@@ -62,8 +62,9 @@ class Cluster {
   Dice dice;
   Time now{};
   Duration step = 2ms;
-  std::size_t reads_in_batch = 0;  ///< Each adds about 1,000 bytes to the log, and nothing to the air.
-  std::size_t note_bytes = 0;      ///< Of noise, in each batch.
+  std::size_t reads_in_batch = 0;    ///< Each adds about 1,000 bytes to the log, and nothing to the air.
+  std::size_t note_bytes = 0;        ///< Of noise, in each batch.
+  std::size_t repeats_in_batch = 0;  ///< Of its write. Each adds weight, and nothing to the air.
   Exchange exchange;
   ServerCluster& servers = exchange.cluster();
   Machines& machines = servers.machines;
@@ -74,6 +75,7 @@ class Cluster {
     std::vector<Command> commands{{.key = "A", .fields = {{1, now / 1ms}}}};
     if (note_bytes > 0) commands.front().fields.emplace_back(2, noise(note_bytes));
     commands.resize(1 + reads_in_batch, {Command::Kind::kRead, "A"});
+    commands.resize(commands.size() + repeats_in_batch, Command(commands.front()));
     return {.commands = commands};
   }
 };
@@ -104,6 +106,29 @@ void expect_steady(Cluster& cluster, Duration longest_wait) {
     ASSERT_LT(cluster.run_until_heard(), longest_wait);
   EXPECT_EQ(cluster.epoch(), epoch);
   EXPECT_GT(cluster.exchange.publishing().acknowledged(), version);
+}
+
+TEST(FailoverSimulation, OnlyAWorthwhileVersionComesEarlyWhereTerminalsHaveNoRoomToSpare) {
+  broadcast::AirSettings air = kAir;
+  air.terminal_cache_bytes = 2'000'000;
+  Cluster cluster({}, 1, air);
+  cluster.step = 1ms;
+  cluster.run(4s);
+  const auto shortest_gap = [&] {
+    const auto next_version = [&] {
+      return cluster.run_until(
+          1s, [&, last = cluster.log.head().version] { return cluster.log.head().version > last; });
+    };
+    Duration shortest = 1s;
+    for (int count = 0; count < 20; ++count) shortest = std::min(shortest, next_version());
+    return shortest;
+  };
+  shortest_gap();
+  const Duration usual = shortest_gap();
+  cluster.repeats_in_batch = sequencer::kWeightWorthAVersion / 8;
+  const Duration hastened = shortest_gap();
+  EXPECT_GT(usual, 20ms);
+  EXPECT_LT(hastened, usual - 4ms);
 }
 
 TEST(FailoverSimulation, ALostBroadcasterIsReplacedWithinASecond) {

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/record/radix_sort.h"
 #include "format/bits/bit_stream.h"
 
 namespace kestrel::report_codec {
@@ -20,6 +21,22 @@ float rough_log2(std::uint64_t number) {
       static_cast<float>(static_cast<std::int64_t>(number >> 1U)) * 2 + static_cast<float>(number & 1U));
   const float fraction = static_cast<float>(bits & 0x7FFFFF) * 0x1p-23F;
   return static_cast<float>((bits >> 23) - 127) + fraction * (1.3466F - 0.3466F * fraction);
+}
+
+void sort_series(std::vector<std::int64_t>& numbers) {
+  constexpr std::size_t kNumbersWorthAPass = 48;
+  std::int64_t least = INT64_MAX;
+  std::int64_t most = INT64_MIN;
+  for (const std::int64_t number : numbers) {  // std::minmax would branch on every pair.
+    least = std::min(least, number);
+    most = std::max(most, number);
+  }
+  const auto above_least = [base = static_cast<std::uint64_t>(least)](std::int64_t number) {
+    return static_cast<std::uint64_t>(number) - base;
+  };
+  if (numbers.size() >= kNumbersWorthAPass * radix_passes(above_least(most)))
+    return radix_sort(numbers, above_least(most), above_least);
+  boost::sort::pdqsort_branchless(numbers.begin(), numbers.end());
 }
 
 class Splitter {
@@ -80,7 +97,7 @@ class Splitter {
 
 std::vector<Bin> find_bins(std::vector<std::int64_t> numbers, std::size_t total, std::size_t most_bins) {
   if (numbers.empty()) return {};
-  boost::sort::pdqsort_branchless(numbers.begin(), numbers.end());
+  sort_series(numbers);
   const Splitter splitter(numbers, total);
   std::vector<Splitter::Range> ranges = {splitter.planned(0, numbers.size())};
   while (ranges.size() < most_bins) {

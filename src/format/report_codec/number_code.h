@@ -30,6 +30,10 @@ class NumberEncoder {
 
   /// Takes one of the numbers that it was made for.
   void put(bits::BitWriter& out, std::int64_t number) const {
+    put(out, number, [&](std::uint64_t word, unsigned length) { out.bits(word, length); });
+  }
+  /// The same, but bits that fit bits::kBitsAtOnce go to `take_word` instead. Says whether they did.
+  [[gnu::always_inline]] bool put(bits::BitWriter& out, std::int64_t number, const auto& take_word) const {
     const auto [grid, step] = locate(number);
     const std::vector<Bin>& bins = bins_[grid];
     const std::size_t bin = bits::last_not_above(std::span(bins), step, &Bin::lowest);
@@ -41,10 +45,12 @@ class NumberEncoder {
       const unsigned length = code_.length_of(symbol);
       const unsigned top =
           bits::BitReader::top_bits(bits::low_bits(offset, low_width), low_width, bins[bin].reach);
-      return out.bits(code_.code_of(symbol) | offset << length, length + low_width + top);
+      take_word(code_.code_of(symbol) | offset << length, length + low_width + top);
+      return true;
     }
     out.bits(code_.code_of(symbol), code_.length_of(symbol));
     out.up_to(offset, bins[bin].reach);
+    return false;
   }
 
  private:

@@ -156,11 +156,11 @@ void NumberColumn::write(const RowShape& shape, std::span<NumberColumn* const> e
     encoders[set].emplace(numbers[set]).write_short_code(code);
   }
   cells.reserve(records_.size());
+  const auto add_cell = [&](std::uint64_t word, unsigned length) { cells.add_cell(word, length); };
   std::array<std::size_t, 2> next{};
   for (const std::uint32_t record : records_) {
     const std::size_t set = split_ ? shape.close[record] : 0;
-    encoders[set]->put(cells.out(), numbers[set][next[set]++]);
-    cells.end_cell();
+    if (!encoders[set]->put(cells.out(), numbers[set][next[set]++], add_cell)) cells.end_cell();
   }
 }
 

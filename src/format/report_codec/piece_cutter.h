@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/record/layout.h"
+#include "base/record/value_view.h"
 
 namespace kestrel::report_codec {
 
@@ -30,13 +31,22 @@ class PieceCutter {
     for (const Value& value : listing.row) bytes += plain_bytes(value);
     piece_for(listing.id, bytes, groups).changes.listings.push_back(std::move(listing));
   }
-  void add(Edit edit, Value previous, GroupSet groups) {
+  void add(const Edit& edit, const Value& previous, GroupSet groups) {
     const bool goes_on = !pieces_.empty() && !pieces_.back().changes.edits.empty() &&
                          pieces_.back().changes.edits.back().id == edit.id;
     PlainPiece& piece = piece_for(edit.id, plain_bytes(edit.value), groups, goes_on);
-    piece.changes.edits.push_back(std::move(edit));
-    piece.previous.push_back(std::move(previous));
+    if (piece.previous.empty()) {
+      piece.previous.reserve(std::min(most_edits_, most_bytes_ / sizeof(Value) + kMaxFields));
+      piece.changes.edits.reserve(piece.previous.capacity());
+    }
+    // Copying a variant takes a call, where this takes a few instructions.
+    Edit& copy = piece.changes.edits.emplace_back();
+    std::tie(copy.id, copy.field, copy.relative) = std::tie(edit.id, edit.field, edit.relative);
+    ValueView::of(edit.value).copy_to(copy.value);
+    ValueView::of(previous).copy_to(piece.previous.emplace_back());
   }
+  /// A hint, which saves the pieces from growing.
+  void expect_edits(std::size_t most) { most_edits_ = most; }
 
   std::vector<PlainPiece> finish() && { return std::move(pieces_); }
 
@@ -60,6 +70,7 @@ class PieceCutter {
   }
 
   std::size_t most_bytes_;
+  std::size_t most_edits_ = 0;
   std::size_t bytes_ = 0;
   std::vector<PlainPiece> pieces_;
 };

@@ -24,6 +24,7 @@ class SectionCutter {
       : layout_(layout), section_(section), groups_(groups_of(section) & layout.all_groups()) {}
 
   std::vector<PlainPiece> cut(const Changes& changes, std::span<const Value> previous) && {
+    cutter_.expect_edits(changes.edits.size());
     for (const RangeChange& change : changes.range_changes) cutter_.add(change, reshaped());
     add_removals(changes);
     if (section_ == kFirstSection) {
@@ -81,9 +82,13 @@ class SectionCutter {
     for (std::size_t at = 0; at < record.size(); ++at) {
       const GroupSet group = own_group(record[at].field);
       if (group == 0) continue;
-      Edit edit{record[at].id, record[at].field, false, record[at].relative ? previous[at] : Value()};
-      record[at].apply_to(edit.value);
-      cutter_.add(std::move(edit), previous[at], group);
+      if (record[at].relative) {
+        Edit edit{record[at].id, record[at].field, false, previous[at]};
+        record[at].apply_to(edit.value);
+        cutter_.add(edit, previous[at], group);
+      } else {
+        cutter_.add(record[at], previous[at], group);
+      }
     }
   }
 

@@ -1,17 +1,23 @@
 #include "server/store/lane.h"
 
 #include <algorithm>
-#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <utility>
+
+#include "base/record/radix_sort.h"
 
 namespace kestrel::store {
 namespace {
 
 /// Records of one page then share their misses, and the entries lie in the order in which they are coded.
 std::vector<const LocatedCommand*> in_order_of_ids(std::span<const LocatedCommand* const> commands) {
+  constexpr std::size_t kFewestForRadix = 64;
   std::vector<std::uint64_t> order(commands.size());
   for (std::size_t at = 0; at < order.size(); ++at) order[at] = std::uint64_t{commands[at]->id} << 32U | at;
-  boost::sort::pdqsort_branchless(order.begin(), order.end());
+  if (order.size() < kFewestForRadix) {
+    std::ranges::sort(order);
+  } else {
+    radix_sort(order, UINT32_MAX, [](std::uint64_t both) { return both >> 32U; });
+  }
   std::vector<const LocatedCommand*> sorted(commands.size());
   for (std::size_t at = 0; at < order.size(); ++at) sorted[at] = commands[order[at] & UINT32_MAX];
   return sorted;
