@@ -497,6 +497,16 @@ TEST_F(SequencerTest, LanesOnSeveralThreadsMakeOneVersionAndABadBatchFailsInAll)
   EXPECT_EQ(quiet.lane_count(kRestChannel), 1);
 }
 
+TEST_F(SequencerTest, ManyWritesToAFewRecordsKeepTheirOrder) {
+  const std::array<std::string, 3> keys{numbered_key(4000), numbered_key(1), "new"};
+  Batch batch;
+  for (std::int64_t bid = 0; bid < 900; ++bid) batch.commands.push_back(set_bid(keys.at(bid % 3), bid));
+  submit(batch);
+  commit();
+  for (std::int64_t bid = 897; const std::string& key : keys)
+    EXPECT_EQ(store.row(store.find(key).value()).at(kBid), Value(bid++));
+}
+
 TEST_F(SequencerTest, ABatchIsRejectedForItsFirstFaultWhateverTheOrderOfItsKeys) {
   const Ticket ticket = submit({.commands = {set_bid(numbered_key(3), -1),
                                              {.key = numbered_key(2), .fields = {{kAsk, "text"}}},
