@@ -128,6 +128,7 @@ void run(const Options& options) {
     std::vector<Batch> batches =
         updater.batches_until(state.store().schema(), std::min(due, from_seconds(options.seconds)));
     forwarding.time([&] { sequencer.add(forwarded(std::move(batches), ticket), {}); });
+    sequencer.reuse(state.take_spent_changes());
     sequencer::Proposal proposal;
     proposing.time([&] { proposal = sequencer.proposal(state.store(), state.retries(), admission, {}); });
     sequencer::Entry entry;

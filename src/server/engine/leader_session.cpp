@@ -224,6 +224,7 @@ void LeaderSession::propose(Draft& draft, sequencer::Admission admission, Instan
     work_.gathered = {};
     admission.hurried = !sequencer_.needs_time(admission.budget);
     if (admission.hurried) {
+      sequencer_.reuse(node_.state_machine.take_spent_changes());
       draft.proposal = sequencer_.proposal(state_machine.store(), state_machine.retries(), admission, now);
       last_weight_ = total_weight(draft.proposal->spent);
       return;

@@ -39,7 +39,7 @@ void StateMachine::apply(const sequencer::Entry& entry, Instant alive_at, std::v
   state_->apply(
       entry,
       [&](std::span<const Changes> changes, const auto& write) {
-        transmitter_.apply(version, changes, [&] {
+        transmitter_.apply(version, changes, [&]() -> std::vector<Replaced>& {
           const std::scoped_lock lock(store_mutex_);
           return write();
         });

@@ -27,6 +27,7 @@ class StateMachine {
   void continue_as(const Descent& descent);
   /// The Broadcaster falls silent kTakeoverTimeout after `alive_at`, unless another entry follows.
   void apply(const sequencer::Entry& entry, Instant alive_at, std::vector<Changes> decoded = {});
+  [[nodiscard]] std::vector<Changes> take_spent_changes() { return state_->take_spent_changes(); }
   [[nodiscard]] checkpoint::Snapshot snapshot() { return state_->snapshot(); }
 
   [[nodiscard]] bool loaded() const { return state_ != nullptr; }

@@ -15,6 +15,15 @@ void forget_delisted(const Replaced& replaced, const store::ChannelStores& store
   }
 }
 
+/// One thread would take long to make and to free the megabytes of a large version's edits, so the next
+/// version overwrites them. What a far larger one has left is given up.
+void keep_for_next(Changes& changes, Replaced& replaced) {
+  const std::size_t most = 16 * (changes.edits.size() + kLeastSharedRecords);
+  changes = {.edits = changes.edits.capacity() <= most ? std::move(changes.edits) : std::vector<Edit>()};
+  replaced = {.edited =
+                  replaced.edited.capacity() <= most ? std::move(replaced.edited) : std::vector<Value>()};
+}
+
 }  // namespace
 
 CommittedState::CommittedState(checkpoint::Checkpoint checkpoint, ForEach for_each)
@@ -32,32 +41,27 @@ void CommittedState::apply(const Entry& entry, const AroundWrite& around, std::v
     throw FormatError("a log entry has other channels than its schema");
   const std::size_t updates = entry.change_bytes() / store::kUsualBytesInUpdate;
   if (decoded.size() == entry.channels.size()) {
-    changes_.swap(decoded);
+    changes_ = std::move(decoded);
   } else {
     changes_.resize(entry.channels.size());
     store::share_channels(for_each_, updates, schema.channels.all(), [&](ChannelIndex channel) {
       report_codec::decode_report(schema, entry.channels[channel].changes, changes_[channel], for_each_);
     });
   }
-  const auto write = [&] {
+  const auto write = [&]() -> std::vector<Replaced>& {
     if (entry.schema) {
       part_from_snapshot();
       store.extend_schema(*entry.schema);
     }
-    std::vector<Replaced> replaced(store.channels().size());
-    // The last version's changes are freed meanwhile.
-    share_out(for_each_, updates, replaced.size() + decoded.size(), [&](std::size_t task) {
-      if (task >= replaced.size()) {
-        decoded[task - replaced.size()] = {};
-        return;
-      }
-      const auto channel = static_cast<ChannelIndex>(task);
-      replaced[channel] = store.apply(channel, changes_[channel], for_each_, snapshot_[channel].lock().get());
+    replaced_.resize(store.channels().size());
+    store::share_channels(for_each_, updates, store.channels(), [&](ChannelIndex channel) {
+      replaced_[channel] = store.apply(channel, changes_[channel], for_each_, snapshot_[channel].lock().get(),
+                                       std::move(replaced_[channel]));
     });
     checkpoint_.loads.apply(entry.loads);
     checkpoint_.loads.set_time(entry.commit.time);
-    for (const Replaced& each : replaced) forget_delisted(each, store, checkpoint_.loads.ledger);
-    return replaced;
+    for (const Replaced& each : replaced_) forget_delisted(each, store, checkpoint_.loads.ledger);
+    return replaced_;
   };
   if (around) {
     around(changes_, write);
@@ -65,6 +69,7 @@ void CommittedState::apply(const Entry& entry, const AroundWrite& around, std::v
     write();
   }
   KESTREL_ASSERT(store.version() == entry.commit.version);
+  for (const ChannelIndex channel : store.channels()) keep_for_next(changes_[channel], replaced_[channel]);
   checkpoint_.time = entry.commit.time;
   server_state_.apply(entry);
 }

@@ -11,7 +11,7 @@ class CommittedState {
   /// Is given an entry's decoded changes by channel, and must call `write` once. Only that call changes the
   /// store and the loads, so this is the place to lock readers out, and to tell the broadcaster.
   using AroundWrite = std::function<void(std::span<const Changes> changes,
-                                         const std::function<std::vector<Replaced>()>& write)>;
+                                         const std::function<std::vector<Replaced>&()>& write)>;
 
   /// Throws FormatError if the checkpoint's server state cannot be read.
   explicit CommittedState(checkpoint::Checkpoint checkpoint, ForEach for_each = nullptr);
@@ -23,6 +23,8 @@ class CommittedState {
   /// again.
   /// `decoded` saves decoding the entry's changes, if that has been done already.
   void apply(const Entry& entry, const AroundWrite& around = nullptr, std::vector<Changes> decoded = {});
+  /// The last version's, for their memory.
+  [[nodiscard]] std::vector<Changes> take_spent_changes() { return std::exchange(changes_, {}); }
   /// Goes on as a lineage that has inherited this state.
   void continue_as(Lineage lineage) { checkpoint_.lineage = lineage; }
   /// Cheap, since it shares the store's pages.
@@ -43,7 +45,8 @@ class CommittedState {
   ServerState server_state_;
   ForEach for_each_;
   ByChannel<std::weak_ptr<store::PastVersion>> snapshot_;
-  std::vector<Changes> changes_;  ///< Kept for its memory.
+  std::vector<Changes> changes_;    ///< Kept for its memory.
+  std::vector<Replaced> replaced_;  ///< Likewise.
 };
 
 }  // namespace kestrel::sequencer

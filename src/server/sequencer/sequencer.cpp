@@ -328,7 +328,9 @@ Sequencer::Trial Sequencer::try_out(const std::vector<Waiting>& batches, const s
   }
   trial.fits =
       trial.air <= trial.room && trial.bytes_read <= kMostBytesRead && trial.logged <= admission.most_logged;
-  if (trial.fits) trial.proposal.read_back(store.schema(), for_each_);
+  if (!trial.fits) return trial;
+  trial.proposal.decoded = std::exchange(spent_changes_, {});
+  trial.proposal.read_back(store.schema(), for_each_);
   return trial;
 }
 

@@ -63,10 +63,10 @@ std::optional<ChannelIndex> ChannelStores::mirror_of(std::string_view key) const
 }
 
 Replaced ChannelStores::apply(ChannelIndex channel, const Changes& changes, const ForEach& for_each,
-                              PastVersion* past) {
+                              PastVersion* past, Replaced spent) {
   Store& store = stores_[channel];
-  Replaced replaced =
-      past != nullptr ? past->apply(store, changes, for_each) : store.apply(changes, for_each);
+  Replaced replaced = past != nullptr ? past->apply(store, changes, for_each, std::move(spent))
+                                      : store.apply(changes, for_each, std::move(spent));
   const auto is_spare = [&](const Row& row) {
     return router_.channel_of(std::get<std::string>(row[kKeyField])) != channel;
   };

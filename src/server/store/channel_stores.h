@@ -41,7 +41,7 @@ class ChannelStores {
   /// Store::apply. Call it for every channel, on one thread or on several. `past` follows that store, if
   /// given.
   Replaced apply(ChannelIndex channel, const Changes& changes, const ForEach& for_each = nullptr,
-                 PastVersion* past = nullptr);
+                 PastVersion* past = nullptr, Replaced spent = {});
   /// Takes a later version of the schema. A new channel starts empty. Throws FormatError if it has fewer.
   void extend_schema(const Schema& schema);
 

@@ -50,6 +50,7 @@ void set_value(Page& page, std::size_t slot, std::size_t field, const Value& val
 void apply_edit(Page& page, const Edit& edit, Value& replaced) {
   const std::size_t slot = slot_of(edit.id);
   const ValueView stored = ValueView::in(*page.columns[edit.field], slot);
+  if (!stored.is_number()) replaced = {};
   stored.copy_to(replaced);
   if (const auto* given = std::get_if<std::int64_t>(&edit.value); given != nullptr && stored.is_number()) {
     std::int64_t& number = unshare(page.columns[edit.field]).numbers[slot];

@@ -6,7 +6,7 @@
 
 namespace kestrel::store {
 
-/// Sets the empty `replaced` to the value that was there. Throws FormatError if the edit does not fit it.
+/// Sets `replaced` to the value that was there. Throws FormatError if the edit does not fit it.
 void apply_edit(Page& page, const Edit& edit, Value& replaced);
 void fill_slot(Page& page, std::size_t slot, const Row& row);
 void empty_slot(Page& page, std::size_t slot);

@@ -42,18 +42,18 @@ void PastVersion::part() {
   share_all();
 }
 
-Replaced PastVersion::apply(Store& store, const Changes& changes, const ForEach& for_each) {
+Replaced PastVersion::apply(Store& store, const Changes& changes, const ForEach& for_each, Replaced spent) {
   std::unique_lock lock(mutex_);
   if (store_ == nullptr) {
     lock.unlock();
-    return store.apply(changes, for_each);
+    return store.apply(changes, for_each, std::move(spent));
   }
   KESTREL_ASSERT(&store == store_);
   for (const RangeChange& change : changes.range_changes) share(change.page);
   for (const RecordId id : changes.removals) share(page_of(id));
   for (const Listing& listing : changes.listings) share(page_of(listing.id));
   ruined_ = true;
-  Replaced replaced = store.apply(changes, for_each);
+  Replaced replaced = store.apply(changes, for_each, std::move(spent));
   keep_replaced(changes.edits, replaced.edited, for_each);
   ruined_ = false;
   return replaced;

@@ -20,7 +20,8 @@ class PastVersion {
   [[nodiscard]] PageNumber page_count() const { return page_count_; }
 
   /// Store::apply.
-  Replaced apply(Store& store, const Changes& changes, const ForEach& for_each = nullptr);
+  Replaced apply(Store& store, const Changes& changes, const ForEach& for_each = nullptr,
+                 Replaced spent = {});
   /// Shares the pages that are still to be taken, and needs the store no more.
   void part();
 

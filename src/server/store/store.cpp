@@ -81,9 +81,9 @@ bool Store::held_since(RecordId id, Version version) const {
   return slot >= page->filled_at.size() || page->filled_at[slot] <= version;
 }
 
-Replaced Store::apply(const Changes& changes, const ForEach& for_each) {
+Replaced Store::apply(const Changes& changes, const ForEach& for_each, Replaced spent) {
   ++version_;
-  Replaced replaced;
+  Replaced replaced{.edited = std::move(spent.edited)};
   replaced.removed.reserve(changes.removals.size());
   replaced.edited.resize(changes.edits.size());
   if (!changes.range_changes.empty()) move_bounds(changes.range_changes);

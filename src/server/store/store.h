@@ -49,7 +49,8 @@ class Store {
   [[nodiscard]] bool held_since(RecordId id, Version version) const;
 
   /// Moves to the next version. Changes that do not fit this one are a FormatError, and ruin the store.
-  Replaced apply(const Changes& changes, const ForEach& for_each = nullptr);
+  /// The result takes over the memory of `spent`.
+  Replaced apply(const Changes& changes, const ForEach& for_each = nullptr, Replaced spent = {});
   /// Takes a later version of the schema. Its new groups count as changed at the next version.
   void extend_schema(Schema schema);
 

@@ -29,6 +29,17 @@ TEST(Store, PagesShareAUniformColumnUntilOneIsWritten) {
   EXPECT_EQ(store.row(record_id(2, kLoadedSlotsPerPage - 1))[kName], Value("EUR"));
 }
 
+TEST(Store, NothingOfASpentResultShowsInTheNext) {
+  const store::Store store = loaded_store(10);
+  const Changes changes{.edits = {{1, kBid, true, 5}, {1, kAsk, false, 6}, {1, kName, false, "new"}}};
+  for (const Value& stale : {Value(), Value(9), Value("stale")}) {
+    store::Store copy = store;
+    const Replaced replaced = copy.apply(changes, nullptr, {{{"A"}}, std::vector(4, stale)});
+    EXPECT_EQ(replaced.edited, (std::vector<Value>{1, Value(), "Name 1"}));
+    EXPECT_TRUE(replaced.removed.empty());
+  }
+}
+
 TEST(Store, ALaterSchemaAddsEmptyFields) {
   store::Store store = loaded_store(10);
   const store::Store snapshot = store;

@@ -117,11 +117,10 @@ std::unique_lock<std::mutex> Transmitter::claim_store() {
 }
 
 void Transmitter::apply(const Committed& version, std::span<const Changes> changes,
-                        const std::function<std::vector<Replaced>()>& write) {
+                        const std::function<std::vector<Replaced>&()>& write) {
   const std::vector<BySection<std::size_t>> sizes = std::exchange(announced_sizes_, {});
-  std::vector<Replaced> replaced;  // Its rows are freed outside the locks.
   const auto write_and_tell = [&](broadcast::Multiplex& multiplex) {
-    replaced = write();
+    const std::vector<Replaced>& replaced = write();
     std::size_t edits = 0;
     for (const Changes& each : changes) edits += each.edits.size();
     // A version that adds a channel tells them in order.
@@ -136,7 +135,6 @@ void Transmitter::apply(const Committed& version, std::span<const Changes> chang
                                    for_each_);
       }
       multiplex[channel].keep_bookmark(version.bookmarks[index]);
-      replaced[index].edited = std::vector<Value>();  // One thread would take long to free them all.
     });
     schema_version_ = multiplex.stores().schema().version;
   };

@@ -56,7 +56,7 @@ class Transmitter {
   void announce(const Committed& version);
   /// `write` moves the stores to that version.
   void apply(const Committed& version, std::span<const Changes> changes,
-             const std::function<std::vector<Replaced>()>& write);
+             const std::function<std::vector<Replaced>&()>& write);
   /// What the next entry needs to know of the air.
   struct Room {
     ByChannel<Bytes> bookmarks;

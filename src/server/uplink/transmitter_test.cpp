@@ -57,9 +57,10 @@ class TransmitterTest : public testing::Test {
   void commit_nothing(const std::function<void()>& meanwhile = [] {}) {
     const Transmitter::Committed version{{{.version = store.version() + 1}}, {{}}, time};
     transmitter.announce(version);
-    transmitter.apply(version, std::array<Changes, 1>(), [&] {
+    std::vector<Replaced> replaced;
+    transmitter.apply(version, std::array<Changes, 1>(), [&]() -> std::vector<Replaced>& {
       std::jthread(meanwhile).join();
-      return std::vector{store.apply(0, {})};
+      return replaced = {store.apply(0, {})};
     });
   }
 
