@@ -89,10 +89,13 @@ void Strand::drop_before(Version version) {
 }
 
 void Strand::patch(SymbolIndex row, Version version, ByteView change) {
+  // A change is mostly of one cell among several.
+  while (!change.empty() && change.back() == 0) change = change.first(change.size() - 1);
+  const std::size_t first = std::ranges::find_if(change, std::identity()) - change.begin();
   for (std::size_t place = 0; place < symbols_.size(); ++place) {
     if (version_at(place) >= version) continue;
     const std::uint8_t factor = shape_.coefficient(symbols_[place], row);
-    if (factor != 0) wire::add_multiple(factor, change, bytes_at(place));
+    if (factor != 0) wire::add_multiple(factor, change.subspan(first), bytes_at(place).subspan(first));
   }
 }
 

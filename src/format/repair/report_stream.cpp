@@ -82,6 +82,7 @@ void ReportStream::take(const wire::StreamId& id, const wire::RepairWindow& wind
   const std::uint64_t window_bytes = window.end - window.first_row * id_.row_bytes;
   if (is_settled || decoder_->equation_bytes() > 3 * window_bytes + kMaxFrameBytes)
     decoder_->forget_equations();
+  decoder_->forget_equations_before(std::min(cursor_, window_start()));
   window_ = window;
   if (short_window_.end < window.end) short_window_ = {};
   summed_ = std::max(summed_, window.end);
@@ -188,7 +189,9 @@ bool ReportStream::give_up(const Patience& patience, Instant now) {
       (followed >= patience.least_to_lose && repairable() && waited <= patience.for_repair) ||
       (patience.replay_pending && waited * share_heard <= for_replay);
   if (hopeful && !patience.out_of_memory) return false;
-  if (patience.out_of_memory) decoder_->forget_equations();
+  // In heavy loss the equations may need longer than the reports can wait, and would then never be enough.
+  if (patience.out_of_memory && decoder_->equation_bytes() > waiting_bytes() / 3)
+    decoder_->forget_equations();
   cursor_ = resumes;
   resumed_at_ = starts_.begin()->first;
   given_up_at_ = now;

@@ -105,6 +105,11 @@ void StreamDecoder::add(const RowSum& sum, ByteView packet) {
   solve(system, terms, std::move(rest));
 }
 
+void StreamDecoder::forget_equations_before(Position position) {
+  if (position < buffer_.position_of(0)) return;
+  for (auto& [name, system] : systems_) system.forget_before(row_at(position));
+}
+
 bool StreamDecoder::may_solve(Position position, const wire::RepairWindow& window) const {
   if (position >= buffer_.row_start(window.first_row)) return true;
   if (position < buffer_.position_of(0)) return false;

@@ -31,6 +31,8 @@ class StreamDecoder {
   /// About how many more packets it takes to fill every hole between two positions.
   [[nodiscard]] std::size_t packets_lacking(Position from, Position to) const;
   void forget_equations() { systems_.clear(); }
+  /// Keeps only what they say of the rows from this position's on.
+  void forget_equations_before(Position position);
 
   [[nodiscard]] std::size_t equation_bytes() const;
   [[nodiscard]] std::size_t memory_bytes() const { return buffer_.memory_bytes() + equation_bytes(); }

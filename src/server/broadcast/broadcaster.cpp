@@ -166,7 +166,7 @@ struct Broadcaster::Parts {
                     .first_read_wait = schedule.outlook().record_wait,
                     .interval = block_interval(),
                     .market_bytes = shares_link() ? share.turn_bytes : schedule.market_bytes(),
-                    .has_live_code = disks.live_groups() != 0};
+                    .live_groups = disks.live_groups()};
     for (const Section section : kSections) {
       load.reports[section] =
           std::max(recent_changes[section].per_second(), steady_changes[section].per_second());

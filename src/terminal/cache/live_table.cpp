@@ -8,7 +8,7 @@ namespace kestrel::core {
 namespace {
 
 /// Each look goes through all that is wanted, and each solving through the whole ring.
-constexpr Version kVersionsBetweenLooks = 4;
+constexpr Version kVersionsBetweenLooks = 6;
 /// For more strands, a filter of their records takes longer to make than it saves on so few reports.
 constexpr std::size_t kFilteredStrandsForEachVersion = 8;
 constexpr std::size_t kStrandNodeBytes = 80;

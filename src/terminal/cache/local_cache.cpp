@@ -135,7 +135,12 @@ bool LocalCache::take(const wire::PageFrame& frame) {
 }
 
 bool LocalCache::take(const wire::RowsFrame& frame) {
-  for (const wire::RowsFrame::Part& part : frame.parts) policy_.expect(section_of(part.group), frame.version);
+  // Rows that repair has brought late are not worth a ring that takes the memory of symbols.
+  latest_rows_ = std::max(latest_rows_, frame.version);
+  if (frame.version == latest_rows_ || disks_.live_groups() == 0) {
+    for (const wire::RowsFrame::Part& part : frame.parts)
+      policy_.expect(section_of(part.group), frame.version);
+  }
   return tracked_.take(frame);
 }
 

@@ -126,6 +126,7 @@ class LocalCache {
   FieldCounts field_counts_{*schema_};
   Layout layout_;
   Commit head_;
+  Version latest_rows_ = 0;
   PageNumber page_count_ = 0;  ///< The most that a beacon or a report has shown.
   BySection<ReportRing> rings_;
   PageReader reader_{layout_};

@@ -10,7 +10,8 @@ constexpr std::size_t kMostFavouredDivisor = 6;
 }  // namespace
 
 void OwnMarket::note_read(std::span<const std::string> keys) {
-  if (keys.size() < 2) return;  // A look at one record says nothing of a desk's market.
+  // A look at one record says nothing of a desk's market, and keys cannot be placed without their pages.
+  if (keys.size() < 2 || !pages_.page_for(keys.front())) return;
   for (auto& touches : touches_) touches <<= 1;
   for (const std::string& key : keys) touches_[stretch_of(key)].set(0);
   for (std::size_t stretch = 0; stretch < kStretches; ++stretch)

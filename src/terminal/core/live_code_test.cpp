@@ -209,6 +209,20 @@ TEST_F(LiveCode, SmallerPacketsBringANewTable) {
   EXPECT_NE(live_groups_of(rig), 0U);
 }
 
+TEST_F(LiveCode, AFadeInABurstOfUpdatesIsRepaired) {
+  updates = 34;
+  rig.run(60s);
+  const core::ReadId read = rig.terminal->open(portfolio());
+  const std::uint64_t abandoned = rig.status().gaps_abandoned;
+  updates = 200;
+  rig.run(4s);
+  rig.black_out(400ms);
+  rig.run(6s);
+  updates = 34;
+  EXPECT_TRUE(rig.await(read, 60s)) << rig.pending.reason;
+  EXPECT_EQ(rig.status().gaps_abandoned, abandoned);
+}
+
 /// Its stripes are far longer than a piece, and every piece has records that have spilled and keep changing.
 class LiveCodeScan : public testing::Test {
  protected:
@@ -257,6 +271,24 @@ TEST_F(LiveCodeScan, KeepsNoSpilledRecordAcrossAnAbandonedGap) {
 }
 
 TEST_F(LiveCodeScan, OfAsMuchAsTheCacheEnds) { EXPECT_TRUE(scans(110'000)) << rig.pending.reason; }
+
+TEST(LiveCodeStart, InHeavyLossCatchesUpWithReportsThatTakeAThirdOfTheAir) {
+  constexpr std::size_t kCache = 6'000'000;
+  Rig rig(noisy_store(60'000, 175), kCache);
+  rig.broadcaster.change_settings({.rate_bits_per_second = 4'000'000,
+                                   .terminal_cache_bytes = kCache,
+                                   .live_code = broadcast::LiveCodeUse::kAlways});
+  rig.traffic = [&] {
+    std::vector<Command> commands;
+    for (std::string& key : rig.some_keys(100, 60'000))
+      commands.push_back(set_name(std::move(key), noise(rig.random, 175)));
+    return commands;
+  };
+  rig.run(60s);
+  rig.loss = 0.125;
+  rig.power_on();
+  EXPECT_TRUE(rig.read({.keys = rig.some_keys(20, 60'000)}, 120s)) << rig.pending.reason;
+}
 
 TEST(LiveCodeChoice, TakesNoiseFarBeyondTheCacheUntilItsChangesAreNoLongerMasks) {
   Rig rig(noisy_store(250'000, 18), 2'000'000);
