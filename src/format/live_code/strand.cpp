@@ -180,6 +180,7 @@ bool Strand::solve() {
   for (std::size_t place = 0; place < missing.size(); ++place) {
     if (spent[missing[place]]) add(missing[place], version, ByteView(solved[place]).last(record_bytes_));
   }
+  reach(version);
   symbols_.shrink_to_fit();
   bytes_.shrink_to_fit();
   return has_all;

@@ -191,8 +191,8 @@ void LiveTable::advance_rows(Version through) {
   for (ItemCopy& copy : copies) std::swap(rows_.at({copy.group, copy.id}), copy);
 }
 
-void LiveTable::read_ahead(const KeyRange& range, std::size_t records, const PageCache& pages) {
-  ahead_.follow(range, records, pages, table_.value());
+void LiveTable::read_ahead(const KeyRange& range, ReadAhead::Reach reach, const PageCache& pages) {
+  ahead_.follow(range, reach, pages, table_.value());
 }
 
 void LiveTable::keep_strands(std::span<const Wanted> wanted) {
@@ -358,7 +358,8 @@ void LiveTable::retire_symbol() {
   const live_code::Symbol symbol = queue_.front();
   if (!strands_.empty()) {
     for (auto& [number, solving] : strands_of(symbol.stripe)) {
-      if (solving.strand.is_whole()) continue;
+      const bool has_enough = !solving.is_awaited && solving.strand.held().count() >= solving.strand.needed();
+      if (has_enough || solving.strand.is_whole()) continue;
       strand_bytes_ -= solving.strand.memory_bytes();
       solving.strand.add(symbol.index, symbol.version, share_of(symbol, number));
       strand_bytes_ += solving.strand.memory_bytes();

@@ -34,8 +34,8 @@ class LiveTable {
   void supply();
   void hurry() { looked_at_.reset(); }
 
-  /// Collects the first `records` records of a scan's range too, as far as memory allows. It needs a table.
-  void read_ahead(const KeyRange& range, std::size_t records, const PageCache& pages);
+  /// Collects the start of a scan's range too, as far as memory allows. It needs a table.
+  void read_ahead(const KeyRange& range, ReadAhead::Reach reach, const PageCache& pages);
   /// Whether it reads ahead for an item that airs in a frame of rows, which no symbol may be able to give.
   [[nodiscard]] bool wants_row(ItemPlace item) const;
   void keep_row(ItemCopy copy);

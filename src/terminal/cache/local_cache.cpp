@@ -218,11 +218,15 @@ bool LocalCache::read_ahead(const Query& query, const KeyRange& range, GroupSet 
   // The memory is taken from other reads, so a read that may well be the only one gets little.
   constexpr std::size_t kPiecesAfterFirst = 8;
   constexpr std::size_t kPiecesInScan = 256;
+  constexpr std::size_t kUncutPieceBytes = 300'000;  // A larger one may end before its limit.
   const std::optional<live_code::Table>& table = live().table();
   if (!table || (table->groups() & groups) == 0 || query.watch) return false;
   const std::size_t pieces = query.piece || !query.after.empty() ? kPiecesInScan : kPiecesAfterFirst;
-  const std::size_t fitting = policy_.share() / table->packing().record_bytes();
-  tracked_.live().read_ahead(range, std::min(pieces * query.limit, fitting), pages_);
+  const std::size_t width = table->packing().record_bytes();
+  tracked_.live().read_ahead(range,
+                             {std::min(query.limit, kUncutPieceBytes / width),
+                              std::min(pieces * query.limit, policy_.share() / width)},
+                             pages_);
   return true;
 }
 
