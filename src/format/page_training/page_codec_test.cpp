@@ -517,6 +517,23 @@ TEST(PageCodec, DamagedModelsAreRefusedOrStillCodeCorrectly) {
   EXPECT_GT(refused, 0U);
 }
 
+TEST(PageCodec, LearnsEveryPlaceOfIdentifiersThatAllHaveOneShape) {
+  constexpr std::array kOffices = {"AN/", "BK/", "CR/", "DL/", "EW/", "HT/", "MS/", "NV/"};
+  std::mt19937_64 random(1);  // NOLINT(cert-*): tests must repeat
+  std::vector<Column> pages(1000, Column(true));
+  std::vector<ColumnRefs> sample;
+  for (Column& page : pages) {
+    for (std::size_t slot = 0; slot < 208; ++slot) {
+      const std::string number = std::to_string(100'000'000 + random() % 880'000).substr(1);
+      page.set(slot, kOffices.at(random() % kOffices.size()) + number);
+    }
+    sample.push_back({&page});
+  }
+  // Their entropy is 2.84 bytes.
+  EXPECT_LT(train_page_codec({{"id"}}, sample, DecodeBudget::kRelaxed, 60'000).encode(sample[5]).size(),
+            208 * 3.1);
+}
+
 TEST(CheckDigit, AgreesWithPublishedIdentifiers) {
   using page_codec::CheckRule;
   EXPECT_EQ(page_codec::check_digit(page_codec::CheckRule::kLuhn, "US037833100"), '5');

@@ -145,7 +145,9 @@ class QuestionSearch {
         order_(size_) {
     std::vector spellings(examples.choices, std::vector<page_codec::Examples::Spelled>(size_));
     for (std::size_t at = 0; at < size_; ++at) {
-      const std::size_t member = members[at * members.size() / size_];
+      // An even stride could meet the same place in every text.
+      const std::size_t jitter = (at * 0x9E37'79B9'7F4A'7C15U >> 32U) % (members.size() / size_);
+      const std::size_t member = members[at * members.size() / size_ + jitter];
       std::size_t trait = member * traits_.size();
       for (auto& values : traits_) values[at] = examples.traits[trait++][0];
       std::size_t spelling = member * spellings.size();
