@@ -66,6 +66,12 @@ void SpanningRead::cut() {
       {.index = lead.index(), .query = {.fields = query_.fields, .pin = query_.pin}, .channel = &lead});
 }
 
+std::vector<std::string> SpanningRead::keys() const {
+  std::vector<std::string> keys;
+  for (const Part& part : parts_) keys.insert(keys.end(), part.asked().keys.begin(), part.asked().keys.end());
+  return keys;
+}
+
 void SpanningRead::gather_keys() {
   query_.keys.resize(key_count_);
   for (const Part& part : parts_) {

@@ -17,6 +17,8 @@ class SpanningRead {
 
   /// Without its keys, which its parts have.
   [[nodiscard]] const Query& query() const { return query_; }
+  /// Those that it names, in no order.
+  [[nodiscard]] std::vector<std::string> keys() const;
   /// Null unless it is of a snapshot that has not been released.
   [[nodiscard]] Pin* pin() const { return query_.pin ? channels_.pins().find(*query_.pin) : nullptr; }
   /// Does a few milliseconds of what can be done now, and returns whether more is left.

@@ -1,6 +1,7 @@
 #include "terminal/core/terminal_core.h"
 
 #include "terminal/core/core_status.h"
+#include "terminal/core/linked_records.h"
 #include "terminal/core/saved_channels.h"
 #include "terminal/core/spanning_read.h"
 
@@ -78,14 +79,27 @@ struct TerminalCore::Parts {
     return Pending{Condition::kRefused, std::string(read.refusal())};
   }
 
+  void pin_for_links(Pin& pin, const SpanningRead& read, Instant now) {
+    if (pin.version || !pin.start.with_first_answer || read.in_hand() || !fields_at(*channels.head()) ||
+        !linked.gather(read, now))
+      return;
+    pin.version = *channels.head();
+    tend_pins(now);
+  }
+
   Outcome answer(SpanningRead& read, Instant now) {
     channels.flush(now);
     tend_pins(now);
     while (work(read, now)) continue;
-    if (std::optional<Pending> ended = ending(read, now)) return *ended;
+    if (std::optional<Pending> ended = ending(read, now)) {
+      if (const std::optional<PinId> id = read.query().pin)
+        linked.aborted(*id, now + gate.oldest_allowed(channels.heard()));
+      return *ended;
+    }
 
     const std::optional<Pending> hindered = gate.hindrance(read.touched(), now);
     Pin* pin = read.pin();
+    if (pin != nullptr && !hindered) pin_for_links(*pin, read, now);
     if (!read.in_hand() || hindered || (pin != nullptr && !pin->version && !pin->start.with_first_answer))
       return read.progress(hindered, now);
     const Commit& head = *channels.head();
@@ -158,6 +172,7 @@ struct TerminalCore::Parts {
   VersionFloor floor;
   AnswerGate gate{channels, floor};
   std::map<ReadId, SpanningRead> reads;
+  LinkedRecords linked{channels};
   ReadId last_read = 0;
   Instant advanced;
   ChannelRestorer restorer;
@@ -253,7 +268,10 @@ bool TerminalCore::retry_should_wait(PinId pin, Instant now) {
          std::ranges::any_of(parts.channels, is_gathering);
 }
 
-void TerminalCore::unpin(PinId pin) { parts_->channels.pins().remove(pin); }
+void TerminalCore::unpin(PinId pin) {
+  parts_->linked.release(pin);
+  parts_->channels.pins().remove(pin);
+}
 
 std::optional<Remembered> TerminalCore::to_remember(Instant now, FeedTime wall) const {
   const Commit* head = parts_->channels.head();
