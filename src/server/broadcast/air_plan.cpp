@@ -26,6 +26,7 @@ constexpr double kUsualHistoryShare = 0.1;
 constexpr double kRepeatSpeed = 1.1;
 /// Past this share of the link, it would cost first reads more than it gave to snapshots.
 constexpr double kMostRepeatShare = 0.055;
+constexpr double kMostRepeatShareBeyondCache = 0.03;
 /// The same for a repeat that is not complete, which only mends fades that reports have been repaired
 /// through.
 constexpr double kMostPartialRepeatShare = 0.01;
@@ -36,6 +37,7 @@ constexpr double kQuickDiskWeight = 0.8;
 /// Beside the live code, every first read of whole records waits for most of a period.
 constexpr double kQuickDiskWeightBesideLiveCode = 0.45;
 /// If that has the prices too, the keys need only come before a new terminal's cache has filled with symbols.
+/// The same goes for keys and links, in a feed that has no prices.
 constexpr double kWeightOfKeysAlone = 0.18;
 /// No first read waits for either disk if the market fits with this share of the cache to spare. Prices are
 /// then worth more, since a valuation is the main job.
@@ -54,21 +56,24 @@ constexpr double kPageLagSeconds = 1;
 /// A portfolio waits for the unluckiest of its stripes, which loses about this many times the usual share.
 constexpr double kWorstStripeLoss = 3;
 
+bool market_fits(const AirSettings& settings, const AirLoad& load) {
+  return std::reduce(load.disk_bytes.begin(), load.disk_bytes.end()) <
+         static_cast<double>(settings.terminal_cache_bytes);
+}
+
 /// The share is raised where that costs first reads nothing, or where snapshots would otherwise all abort. In
 /// a burst that no share could carry, even a market that fits needs the air for its pages.
 double history_share(const AirSettings& settings, const AirLoad& load, double for_shares) {
-  const bool fits = std::reduce(load.disk_bytes.begin(), load.disk_bytes.end()) <
-                    static_cast<double>(settings.terminal_cache_bytes);
   const double need = std::reduce(load.old_values_now.begin(), load.old_values_now.end());
   const bool is_needed = need > kUsualHistoryShare * for_shares;
   const bool suffices = need <= kRaisedHistoryShare * load.link;
-  return settings.history_share.value_or((fits || is_needed) && suffices ? kRaisedHistoryShare
-                                                                         : kUsualHistoryShare);
+  return settings.history_share.value_or(
+      (market_fits(settings, load) || is_needed) && suffices ? kRaisedHistoryShare : kUsualHistoryShare);
 }
 
 /// The old values of keys always air. Those of a section's fields air whole or not at all, because a snapshot
 /// that lacks any of them aborts. Once they air, they go on until History has had to give some up.
-HistoryPlan plan_history(double cap, const AirLoad& load, double& need) {
+HistoryPlan plan_history(double cap, bool fits, const AirLoad& load, double& need) {
   if (cap <= 0) return {};
   HistoryPlan plan{.groups = only(kKeyGroup), .air = cap};
   double need_now = 0;
@@ -79,7 +84,8 @@ HistoryPlan plan_history(double cap, const AirLoad& load, double& need) {
     plan.groups |= groups_of(section);
   }
   // It takes only what it needs of this.
-  const double room = std::min(cap - need, load.link * kMostRepeatShare);
+  const double room =
+      std::min(cap - need, load.link * (fits ? kMostRepeatShare : kMostRepeatShareBeyondCache));
   plan.complete = (need + load.implied) * kRepeatSpeed <= room;
   if (!plan.complete && need * kRepeatSpeed > std::min(room, load.link * kMostPartialRepeatShare))
     return plan;
@@ -171,13 +177,13 @@ Duration announced_cycle(Duration longest_wait) {
 AirPlan plan_air(const AirSettings& settings, const AirLoad& load) {
   const double for_shares = std::min(load.link, load.free * kSharesUnderPressure);
   double old_values = 0;
-  AirPlan plan{
-      .models = load.free * kModelsShare,
-      .windows = load.free * kWindowsShare,
-      .hot = std::max(settings.hot_share * for_shares, 1.0),
-      .most_model_bytes =
-          static_cast<std::size_t>(std::clamp(load.link * kModelSeconds, kLeastModelBytes, kMostModelBytes)),
-      .history = plan_history(history_share(settings, load, for_shares) * for_shares, load, old_values)};
+  AirPlan plan{.models = load.free * kModelsShare,
+               .windows = load.free * kWindowsShare,
+               .hot = std::max(settings.hot_share * for_shares, 1.0),
+               .most_model_bytes = static_cast<std::size_t>(
+                   std::clamp(load.link * kModelSeconds, kLeastModelBytes, kMostModelBytes)),
+               .history = plan_history(history_share(settings, load, for_shares) * for_shares,
+                                       market_fits(settings, load), load, old_values)};
   const double others = load.models_and_windows + load.hot + old_values;
   const auto turn = [&](double quick_weight) {
     turn_disks(std::max(load.free - others, load.free / 8), load.disk_bytes, quick_weight, plan);
@@ -185,7 +191,8 @@ AirPlan plan_air(const AirSettings& settings, const AirLoad& load) {
   };
   const double beside_live_code =
       load.live_section == kFirstSection ? kWeightOfKeysAlone : kQuickDiskWeightBesideLiveCode;
-  turn(load.disk_bytes[kLiveDisk] > 0 ? beside_live_code : kQuickDiskWeight);
+  const double beside_pages = load.links_come_first ? kWeightOfKeysAlone : kQuickDiskWeight;
+  turn(load.disk_bytes[kLiveDisk] > 0 ? beside_live_code : beside_pages);
   const double spare =
       plan.outlook.headroom / (kAmpleHeadroom * static_cast<double>(settings.terminal_cache_bytes));
   if (spare > 0)

@@ -28,7 +28,8 @@ struct AirLoad {
   double free = 1;  ///< What reports and their repair leave of the link.
   ByDisk<double> disk_bytes{};
   Section live_section = kOtherSection;
-  std::size_t pages = 0;  ///< Counted once for each group.
+  bool links_come_first = false;  ///< The first group holds other records' keys, and no prices.
+  std::size_t pages = 0;          ///< Counted once for each group.
   BySection<double> reports{};
   BySection<double> old_values{};      ///< What airing all that a section's reports cannot undo would take.
   BySection<double> old_values_now{};  ///< The same in the last moments, which shows that a burst has ended.

@@ -46,6 +46,13 @@ TEST(AirPlan, TurnsPricesFasterOnlyWhereNoFirstReadPaysForIt) {
   }
 }
 
+TEST(AirPlan, FavoursWholeRecordsWhereThereAreNoPrices) {
+  AirLoad load = market_of(7e6, 66e6);
+  const Duration with_prices = plan_air({}, load).outlook.record_wait;
+  load.links_come_first = true;
+  EXPECT_LT(plan_air({}, load).outlook.record_wait, with_prices * 9 / 10);
+}
+
 TEST(AirPlan, DoesNotDependOnACacheThatTheMarketOutgrows) {
   const AirLoad load = market_of(10e6, 60e6);
   EXPECT_EQ(plan_air({.terminal_cache_bytes = 1'000'000}, load).periods, plan_air({}, load).periods);

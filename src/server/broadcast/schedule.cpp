@@ -19,6 +19,27 @@ constexpr Duration kCodingLead = 60ms;
 /// A use that is further behind than this does not try to catch up.
 constexpr Duration kMostLag = 1s;
 
+/// Judged by the first few values of each of its fields.
+bool links_come_first(const store::Store& store) {
+  constexpr int kSampledLinks = 9;
+  constexpr PageNumber kSearchedPages = 8;
+  return std::ranges::all_of(store.schema().groups[kFirstGroup], [&](FieldIndex field) {
+    if (store.schema().fields[field].type != FieldType::kText) return false;
+    int texts = 0;
+    int keys = 0;
+    for (PageNumber number = 0; number < std::min(store.page_count(), kSearchedPages); ++number) {
+      const store::Page* page = store.peek(number);
+      for (std::size_t slot = 0;
+           page != nullptr && slot < page->columns[field]->size() && texts < kSampledLinks; ++slot) {
+        const std::string_view text = page->columns[field]->text(slot);
+        texts += text.empty() ? 0 : 1;
+        keys += !text.empty() && store.find(text) ? 1 : 0;
+      }
+    }
+    return 2 * keys > texts;
+  });
+}
+
 }  // namespace
 
 void Schedule::committed(const Layout& layout, const Changes& changes, const Replaced& replaced,
@@ -76,6 +97,7 @@ void Schedule::replan(Instant now, const AirSettings& settings, AirLoad load, bo
     load.live_section = table->section();
     if (std::exchange(announced_table_, table->name()) != table->name()) uses_[kModels].due = now - kMostLag;
   }
+  load.links_come_first = links_come_first(store_);
   load.pages = store_.page_count() * models_.count();
   for (const Section section : kSections) {
     recent_reports_[section].settle(elapsed);
