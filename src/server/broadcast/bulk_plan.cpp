@@ -14,6 +14,10 @@ namespace {
 constexpr std::pair kWindowSeconds{16.0, 8.0};
 /// Likewise: the code bears this much more loss than is usual.
 constexpr std::pair kLossMargin{0.168, 0.135};
+/// Just beyond the cache sums take only a sixth, and no memory is spare. With a longer window, a terminal
+/// that starts in 10% loss never catches up.
+constexpr double kMostCachesNear = 1.5;
+constexpr Duration kNearWindow = std::chrono::seconds(4);
 /// Rows take so long to turn that their reads cannot spare the air, and terminals must add up all their sums.
 constexpr double kRowsLossMargin = 0.078;
 /// Beside the live code, terminals keep every page, and every first read waits for the air that sums take.
@@ -49,6 +53,7 @@ BulkPlan plan_streams(const AirSettings& settings, std::span<const wire::DiskPla
       settings.design_loss +
       (has_live_code ? kLossMarginBesideLiveCode : std::lerp(kLossMargin.first, kLossMargin.second, fit));
   wire::ByBulkStream<StreamPlan> plans;
+  const double caches = market / static_cast<double>(settings.terminal_cache_bytes);
   plans.fill({from_seconds(std::lerp(kWindowSeconds.first, kWindowSeconds.second, fit)), copied, 1, loss});
   std::size_t loose = copied;
   wire::ByBulkStream<double> bytes{};
@@ -69,8 +74,8 @@ BulkPlan plan_streams(const AirSettings& settings, std::span<const wire::DiskPla
   for (const wire::BulkStream stream : {wire::kQuickStream, wire::kFlatStream}) {
     const double kept = std::min(bytes[stream], room_for_pages);
     room_for_pages -= kept;
-    if (gusts && market < static_cast<double>(settings.terminal_cache_bytes))
-      plans[stream].window = kWindowInGust;
+    if (caches > 1 && caches < kMostCachesNear) plans[stream].window = kNearWindow;
+    if (gusts && caches < 1) plans[stream].window = kWindowInGust;
     plans[stream].window_bytes =
         std::clamp(static_cast<std::size_t>(kept * kShareOfKeptPages), copied, wire::kMostStreamWindowBytes);
     if (plans[stream].window_bytes > copied) plans[stream].terminal_share = kShareForLentRows;

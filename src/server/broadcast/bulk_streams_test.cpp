@@ -188,6 +188,18 @@ TEST_F(Bulk, MendsBurstsFromThePagesInTheCache) {
   EXPECT_LT(most_memory, 2'000'000);
 }
 
+TEST_F(Bulk, AReceiverThatStartsInSteadyLossSoonCatchesUpNearTheCache) {
+  rate = 3000;
+  disks.back().bytes = 62'000'000;
+  send(14s, 1);
+  send(20s, 0.1);
+  const std::size_t first = arrivals.size();
+  most_memory = 0;
+  send(10s, 0.1);
+  EXPECT_LT(most_memory, 4'000'000);
+  EXPECT_EQ(missing(first), 0);
+}
+
 TEST_F(Bulk, AReceiverThatIsShortOfTimeLeavesABurstUntilItHasTime) {
   send(12s);
   receiver.set_short_of_time(true);
