@@ -257,6 +257,17 @@ TEST_F(Repair, MendsBurstsThatComeBeforeTheLastIsMended) {
   EXPECT_EQ(missing(), 0);
 }
 
+TEST_F(Repair, LosesNoProgressWhenTheClassesGrow) {
+  least_body = most_body = 990;
+  run(10);
+  fade(60);
+  run(35);
+  ASSERT_GT(missing(), 0);
+  sender.classes = 4;
+  run(30);
+  EXPECT_EQ(missing(), 0);
+}
+
 TEST_F(Repair, AGapPastTheWindowIsGivenUpPromptlyAndLaterOnesAreMended) {
   run(10);
   fade(2 * kWindowVersions);

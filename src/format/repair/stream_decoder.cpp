@@ -88,6 +88,12 @@ LinearSystem& StreamDecoder::system_for(const RowSum& sum) {
   const Stretch window(buffer_.row_start(sum.window.first_row), buffer_.position_of(sum.window.end));
   const auto missing =
       static_cast<std::size_t>(boost::icl::length(window) - boost::icl::length(present_ & window));
+  // A class lies within one class of each smaller count, so what was solved before the classes grew still
+  // serves.
+  for (const int fewer : {sum.window.classes / 4, sum.window.classes / 2}) {
+    const auto begun = fewer > 1 ? systems_.find({fewer, sum.row_class % fewer}) : systems_.end();
+    if (begun != systems_.end() && begun->second.equations() > 0) return begun->second;
+  }
   LinearSystem& own = systems_[{sum.window.classes, sum.row_class}];
   return own.equations() == 0 && missing <= kMostJointRows * buffer_.row_bytes() ? systems_[{1, 0}] : own;
 }

@@ -15,6 +15,8 @@ constexpr std::uint8_t kMostClasses = 128;
 /// The classes change only once they are out by this factor, since terminals that are in a gap lose their
 /// progress.
 constexpr double kClassesSlack = 1.8;
+/// In a gust the window is so short that they could not begin again. Only fewer classes make them.
+constexpr double kFewerClassesSlackInGust = 4;
 
 /// The share by which a window may shrink in a second. Terminals may be mending a gap that needs all of it.
 constexpr double kFastestShrinking = 0.12;
@@ -45,7 +47,9 @@ void RepairSource::choose_classes(const RepairPlan& plan) {
   const double best = std::max({rows / kMostRowsInClass, mendable / kMostUnknownsInClass,
                                 std::min(packets * seconds(plan.interval), rows / kLeastRowsInClass)});
   while (best > kClassesSlack * window_.classes && window_.classes < kMostClasses) window_.classes *= 2;
-  while (best * kClassesSlack < window_.classes && window_.classes > 1) window_.classes /= 2;
+  const bool is_short = 3 * (starts_.back().first - starts_.front().first) < plan.window;
+  const double slack = is_short ? kFewerClassesSlackInGust : kClassesSlack;
+  while (best * slack < window_.classes && window_.classes > 1) window_.classes /= 2;
 }
 
 std::size_t RepairSource::advance(const RepairPlan& plan, Instant now, wire::StreamOffset kept_from,
