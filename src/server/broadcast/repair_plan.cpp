@@ -53,7 +53,7 @@ constexpr double kWindowsShareOfRing = 0.9;
 constexpr double kWindowsShareOfRingBesideLiveCode = 0.7;
 /// What any terminal needs besides, for models and what is arriving. It drops a window that leaves no room
 /// for that, and can then mend nothing.
-constexpr std::size_t kWorkingBytes = 100'000;
+constexpr std::size_t kWorkingBytes = 150'000;
 constexpr double kMostWindowBytes = wire::kMostRepairWindowBytes * 0.9;
 /// Air is spare if the pages turn this often without it. A feed that small has the shortest cycle, so its
 /// snapshots have the least time to wait for repair.

@@ -384,8 +384,10 @@ void CachePolicy::give_up(Saving saving, std::size_t bytes, Instant now) {
     case Saving::kLatestReports:
       // Where the models alone pass the bound, a shorter ring would only starve the reads.
       if (models_pass_limit()) return;
-      for (const Section section : {kOtherSection, kFirstSection})
-        shorten(section, Keep::kNothing, kLeastRingBytes / kSections.size());
+      // The first ring gets what the other leaves, since a repair window that is not whole mends little.
+      shorten(kOtherSection, Keep::kNothing, kLeastRingBytes / 2);
+      shorten(kFirstSection, Keep::kNothing,
+              kLeastRingBytes - std::min(rings_[kOtherSection].memory_bytes(), kLeastRingBytes / 2));
       return;
     case Saving::kOldValues:
       return old_values_.shrink_to(old_values_.memory_bytes() - std::min(bytes, old_values_.memory_bytes()));
