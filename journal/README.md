@@ -158,6 +158,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [large-bench](large-bench.md) | Make updates a function of the seed, and model only what was read. The lab offers 3 million updates a second, and the feed takes 104,000 to 142,000. | |
 | [The redesigns on a quiet machine](quiet-runs.md) | Full-size runs on real processes, before and after |
 | [lanes](lanes.md) | Share a version among lanes, forward plain writes in trains, and commit on demand. A version of 25,000 updates has 10 to 14 ms of serial work, and a write is readable in 10 to 12 ms. | In part, by [engine-costs](engine-costs.md) |
+| [maker-of-packets](maker-of-packets.md) | Air a report while it is applied, and turn faster the channels of the terminals that keep least. In simulated time, a 64 MB terminal on `consolidated` waits 10 s, where it waited 21. | |
 | [engine-costs](engine-costs.md) | Plan a lane in the order of its ids, send an entry's pieces together, and commit early when pipelined publishers pause. Proposing an update takes 1,740 ns for 2,520, and an entry of 2.4 MB commits in 29 ms for 48. | |
 
 ## Bugs

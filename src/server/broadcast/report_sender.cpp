@@ -43,12 +43,19 @@ ReportSender::ReportSender(ReportJournal& journal, BlockMaker& maker, Version he
     : journal_(journal), maker_(maker), next_{heard + 1} {
   journal.choose_streams(maker.epoch(), next_.version, maker.row_bytes());
   repair_.assign(kSections.size(), RepairSource(journal.stream().row_bytes, now));
-  // The window goes on from where the last sender left it.
-  for (const ReportJournal::Entry& entry : journal.entries()) {
+}
+
+// The journal of a fast feed holds hundreds of megabytes, so only what the windows will keep is copied.
+void ReportSender::inherit_windows(Instant now, const ReportPace& pace) {
+  const auto& entries = journal_.entries();
+  const auto unheard = std::ranges::lower_bound(entries, next_.version, {}, &ReportJournal::Entry::version);
+  for (const ReportJournal::Entry& entry : std::ranges::subrange(entries.begin(), unheard)) {
     for (const Section section : kSections) {
-      const std::int64_t offset = journal.offset(entry, section);
+      const std::int64_t offset = journal_.offset(entry, section);
+      const std::int64_t later =
+          journal_.offset(*std::prev(unheard), section) - offset - std::ssize(entry.records[section]);
       const bool recent = now - entry.committed < kLongestRepairWindow;
-      if (entry.version <= heard && offset >= 0 && recent)
+      if (offset >= 0 && recent && std::cmp_less_equal(later, pace.repair[section].window_bytes))
         repair_[section].add(offset, entry.records[section], entry.committed);
     }
   }
@@ -198,6 +205,7 @@ void ReportSender::queue(std::span<Bytes> datagrams, bool repair, Instant from, 
 }
 
 void ReportSender::seal_block(Instant now, const ReportPace& pace, const BeaconWriter& beacon) {
+  if (!std::exchange(has_begun_, true)) inherit_windows(now, pace);
   Draft draft{.short_from = std::exchange(block_starts_, stream_ends())};
   const bool with_certificate = beacon(draft.payload, sent_);
   before_block_ = next_.version - 1;

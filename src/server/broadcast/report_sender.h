@@ -62,6 +62,8 @@ class ReportSender {
     std::vector<Bytes> long_sums;
   };
 
+  /// They go on from where the last sender left them.
+  void inherit_windows(Instant now, const ReportPace& pace);
   [[nodiscard]] BySection<wire::StreamOffset> stream_ends() const;
   /// The bytes of reports that are in no block yet, and of the packets that are queued.
   [[nodiscard]] std::size_t unsent_bytes() const;
@@ -89,6 +91,7 @@ class ReportSender {
   BySection<std::size_t> last_row_counts_{};
   std::multimap<Instant, Packet> queued_;
   std::size_t queued_bytes_ = 0;
+  bool has_begun_ = false;
   Instant sealed_;  ///< The last block.
   Instant hold_until_;
 };
