@@ -15,6 +15,13 @@ constexpr double kShareOfTheRest = 0.25;
 constexpr double kShareOfTheRestForBursts = 0.5;
 /// A first read that waits this long halves repair's share.
 constexpr double kHalvingWaitSeconds = 5;
+/// One that waits this long halves the other section's speed, since it waits for pages during a gap anyway.
+constexpr double kSlowingWaitSeconds = 2;
+/// In a gust of updates on a market that fits, repair may take this much of what the reports leave, and so
+/// many times its usual share. A gap that is given up would cost a turn, and the pages can wait.
+constexpr double kShareOfTheRestInGust = 0.6;
+constexpr double kSharesInGust = 2;
+constexpr double kGustFadeSeconds = 0.9;
 // A report that is never mended costs every read all that it has collected. So however long first reads wait,
 // repair outruns what bursts of loss take, and mends a few blocks together before they leave the window.
 constexpr double kLeastSpeed = 0.2;
@@ -138,6 +145,16 @@ double reserved_speed(const AirSettings& settings, const RepairLoad& load) {
   return std::clamp(kReserveOnset * full - (load.link - reports), 0.0, full) / (reports + 1);
 }
 
+/// The speed that mends a fade before it has left a window of the usual size, or zero outside such a gust.
+double gust_speed(const AirSettings& settings, const RepairLoad& load) {
+  const double reports = std::max(total(load.reports), total(load.latest));
+  const auto cache = static_cast<double>(settings.terminal_cache_bytes);
+  if (reports <= total(load.lasting) * kLossGust || load.market_bytes >= cache) return 0;
+  const double most = std::min((load.link - reports) * kShareOfTheRestInGust,
+                               load.link * settings.repair_share * kSharesInGust);
+  return std::min(reports * kGustFadeSeconds / usual_window_bytes(settings, load), most / reports);
+}
+
 /// Whether a pin could grow too old in a fade as long as the window, or in its repair at the usual speeds.
 bool has_short_lives(const AirSettings& settings, const RepairLoad& load) {
   const double turn = load.market_bytes / std::max(load.link - total(load.reports), 1.0);
@@ -176,6 +193,8 @@ BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad&
         air[section],
         std::max(reports * std::max({kLeastSpeed, burst_speed, storm_speed}), load.link * kLeastShare));
   }
+  air[kOtherSection] = std::max(air[kOtherSection] / (1 + seconds(lasting_wait(load)) / kSlowingWaitSeconds),
+                                least[kOtherSection]);
   const double for_prices = std::min({air[kFirstSection], load.reports[kFirstSection] * kLeastFirstSpeed,
                                       load.link * kShareForLeastFirstSpeed});
   least[kFirstSection] = std::max(least[kFirstSection], for_prices);
@@ -197,6 +216,9 @@ BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad&
   const double spare = std::max(left - load.market_bytes / seconds(kAmpleTurn),
                                 has_short_lives(settings, load) ? load.link * kShareForShortLives : 0);
   add_spare_air(std::min(most, spare), settings, load, air);
+  for (const Section section : kSections)
+    air[section] = std::max(
+        air[section], std::max(load.reports[section], load.latest[section]) * gust_speed(settings, load));
 
   const BySection<double> memory = window_bytes(settings, load, air);
   BySection<RepairPlan> plans;

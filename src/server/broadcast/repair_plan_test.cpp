@@ -66,6 +66,16 @@ TEST(RepairPlan, DoesNotGiveWayToTheWaitsOfAGust) {
   EXPECT_LT(air_of(plan_repair({}, load)), 0.67 * share);
 }
 
+TEST(RepairPlan, MendsAFadeInAGustBeforeItLeavesTheWindowIfTheMarketFits) {
+  const BySection<double> reports{5e5, 1.9e6};
+  const auto plans =
+      plan_repair({}, {.link = kLink, .reports = reports, .lasting = {1e5, 4e5}, .market_bytes = 55e6});
+  for (const Section section : kSections) {
+    const double mending_seconds = 0.5 * reports[section] / plans[section].bytes_per_second;
+    EXPECT_LT(1.3 * mending_seconds, static_cast<double>(plans[section].window_bytes) / reports[section]);
+  }
+}
+
 TEST(RepairPlan, KeepsPricesQuickHoweverLongWholeRecordsWait) {
   const BySection<double> reports{7e4, 3.3e5};
   const auto plans = plan_repair({}, {kLink, reports, 300s, 25ms, reports});
