@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "base/record/drop_mark.h"
 #include "server/broadcast/bulk_streams.h"
 #include "server/broadcast/words_frames.h"
 
@@ -24,7 +25,8 @@ bool links_come_first(const store::Store& store) {
   constexpr int kSampledLinks = 9;
   constexpr PageNumber kSearchedPages = 8;
   return std::ranges::all_of(store.schema().groups[kFirstGroup], [&](FieldIndex field) {
-    if (store.schema().fields[field].type != FieldType::kText) return false;
+    if (store.schema().fields[field].type != FieldType::kText)
+      return store.schema().fields[field].name == kDropMarkName;
     int texts = 0;
     int keys = 0;
     for (PageNumber number = 0; number < std::min(store.page_count(), kSearchedPages); ++number) {

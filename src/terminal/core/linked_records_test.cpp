@@ -1,4 +1,5 @@
 // Snapshots that follow links, in a market that does not fit the cache.
+#include "base/record/drop_mark.h"
 #include "terminal/core/test_rig.h"
 
 namespace kestrel::terminal_testing {
@@ -22,7 +23,8 @@ class Links : public testing::Test {
 
   static store::Store linked_store() {
     store::StoreBuilder builder(
-        {.fields = {{"key"}, {"owner"}, {"story"}}, .groups = {{0}, {kOwner}, {kStory}}});
+        {.fields = {{"key"}, {"owner"}, {"story"}, {std::string(kDropMarkName), FieldType::kInt}},
+         .groups = {{0}, {kOwner, 3}, {kStory}}});
     std::mt19937_64 random(2);  // NOLINT(cert-*): tests must repeat
     for (std::size_t number = 0; number < kRecords; ++number)
       builder.add({numbered_key(number), numbered_key(random() % kRecords), noise(random, 100)});
@@ -56,6 +58,15 @@ TEST_F(Links, AreFollowedWithoutASecondWaitThoughTheyKeepChanging) {
     ASSERT_TRUE(second_wait) << rig.pending.reason;
     EXPECT_LT(seconds(*second_wait), seconds(rig.now - began) / 5);
   }
+}
+
+TEST_F(Links, DoNotTurnAsOftenAsPricesWould) {
+  const std::vector<wire::DiskPlan> disks = rig.broadcaster.status().disks;
+  const auto period_of = [&](GroupIndex group) {
+    return std::ranges::find_if(disks, [&](const auto& disk) { return (disk.groups & only(group)) != 0; })
+        ->period;
+  };
+  EXPECT_GT(3 * period_of(kFirstGroup), period_of(kFirstGroup + 1));
 }
 
 TEST_F(Links, HoldNoSnapshotUpWhereNoOldValuesAir) {
