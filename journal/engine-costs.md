@@ -3,8 +3,8 @@
 With [lanes](lanes.md), `consolidated` took about 480,000 updates a second. This entry follows the cost from a publisher's socket to the store.
 It supersedes that entry's figures for stages and for `create`.
 
-**Unless a figure says otherwise, it is one run on 6 to 12 cores of a machine whose load was 70 to 160 on 32.** Processor times differed by about a tenth
-between equal runs. Elapsed times only compare with each other.
+**Unless a figure says otherwise, it is one run on 6 to 12 cores of a machine whose load was 70 to 160 on 32.** Processor times differed by up to a fifth
+for unchanged code. Elapsed times only compare with each other.
 
 ## What bounded it
 
@@ -16,6 +16,10 @@ We timed each version of a real feed, with 4 million records in 16 channels, 400
 | Training and coding pages took most of the processor. | They had 58 to 66% of all samples, and the search for a tree's splits alone had 26%. Planning and applying had 11 to 14%. |
 | Each stage waits for the last of its threads. | The pool's threads ran for 0.75 s in each second, and queued for 2.6. |
 | An entry's pieces took a commit each, in turn. | 2.4 MB took 48 ms. |
+
+On twelve cores for three servers and their publishers, 726ce950 took 177,000 and 168,000 updates a second. In turn with it, e236ea6b took 406,000, 407,000 and 404,000.
+That includes the sender's changes of the same day. Each run lasted 11 s, all of it during the first training, and a server's memory rose from 2.26 to 2.41 GB with the load.
+`SCHED_IDLE` for training and coding made 471,000, but cost a sixth of the air, and was left out. **The full size was not played, so nothing here shows that a million a second are taken.**
 
 ## A version of 25,000 updates
 
@@ -39,6 +43,9 @@ This is the `stages` command of [lanes](lanes.md), with huge pages and a server'
 Reports take 11.28 bytes an update, as before. **Applying gained nothing,** although a number that is not zero no longer needs its flag fetched.
 Half of its time is still misses, since an update touches a header and a value in each of about seven columns. Rows would end that, but every coder of pages reads columns.
 The RESP parser now reads eight digits at once, and inlines its lengths and hashes. That was not measured alone.
+
+A feed that is behind has versions of 200,000 updates, and one thread mapped, filled and freed their edits and old values. Each version now overwrites the last one's.
+With `--interval-ms 200`, the serial part of applying fell from 27 ms to 14, and that of proposing from 15.5 to 13.9.
 
 Where the link is fast enough for more than four threads, the engine and its pool run at a niceness of -5 if they may. In one window of 4 s at -10, planning took 28 ms for 47.
 
@@ -73,6 +80,8 @@ By arithmetic, a tenfold burst on the brief's feed gets versions of about 20 ms,
 The engine's thread then ran for a quarter of the time, and so did the one that parses. The round trip is the limit, and 600,000 was not reached on these cores.
 
 One unpipelined publisher made 271 to 375 writes a second. Neither gRPC's `poll` strategy nor `GOMAXPROCS=2` for etcd helped: with them it made 243 to 253.
+With versions on demand and 20,000 updates a second, a write was on air after 8 to 9 ms at the median, and the broadcaster took 1.05 to 1.2 cores. On `brief` it took 0.8 cores and 0.98 GB,
+and a write was readable after 25 ms. Waking threads, in gRPC and in etcd, is the largest part of those profiles.
 
 ## Training and `create`
 
@@ -85,9 +94,11 @@ One unpipelined publisher made 271 to 375 writes a second. Neither gRPC's `poll`
 | Rows are split without a call for each cell, copied whole, and outlined on a second thread. | The three passes over the file took 13 s, and now 11. On six cores, the shared work bounds two of them. |
 
 Together they took `create` from 136 s to 76 s on six cores. It has since stopped rehearsing the advice that it does not print, and writes its bundles side by side.
+Twenty million records then took 81 s on twelve cores, with 297 s of processor time and 12.3 GB. One thread still splits the file three times, and steps through the rehearsal.
 
 ## Memory
 
-A loaded store took 345 bytes a record. Pages now share each column that has one value throughout, such as a currency, until it is written, and the key ledger grows by eighths.
+A server that had loaded 4 million records took 361 bytes for each. Pages now share each column that has one value throughout, such as a currency, until it is written, and the key ledger grows by eighths.
+Twenty million then loaded in 5.6 s on six cores, and took 6.6 GB, or 331 bytes each. Their peak under load was not measured.
 A checkpoint takes another thread for every 7 million records, so that fewer old values pile up meanwhile.
 Letting `malloc` map whole heaps shortened the loading of 4 million records from 1.6 s to 1.25 s. It was left out, since no heap would then be trimmed.
