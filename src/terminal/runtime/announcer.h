@@ -17,7 +17,6 @@ class Announcer {
   /// Call without it, since those who wake will want it.
   void post();
 
-  [[nodiscard]] Version version() const { return position_.second; }
   [[nodiscard]] Instant next_version_due() const { return next_version_due_; }
   [[nodiscard]] bool all_groups_live() const { return all_groups_live_; }
 

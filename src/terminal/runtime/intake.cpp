@@ -61,7 +61,6 @@ std::optional<Intake::NextTurn> Intake::take_turn() {
   const Duration patience =
       urgent ? Duration::zero() : pause_for_pages / kGivingWayDivisor - kPauseAfterGivingWay;
   const Duration worked = os::thread_time();
-  const Version version = announcer_.version();
   run({.whole = following > emptied_wholly_ + pause_for_pages || urgent || pages_left_since_,
        .gives_way_until = pages_left_since_.value_or(woke) + patience});
   if (!source_) return std::nullopt;
@@ -71,11 +70,8 @@ std::optional<Intake::NextTurn> Intake::take_turn() {
                                            : emptied_wholly_ + pace_.pause_for_pages(demand.for_pages(now));
   next_drain_ = std::max(os::local_now(), std::min(next, latest));
   if (demand.at(now) != Awaited::kVersion) return NextTurn{next_drain_, next_drain_};
-  Instant earliest =
+  const Instant earliest =
       now + pace_.least_pause(emptied_wholly_ < woke ? os::thread_time() - worked : Duration());
-  // What closely follows a version is its sums and copies, or the reports of quicker channels.
-  if (announcer_.version() != version && announcer_.all_groups_live())
-    earliest = std::max(earliest, now + (announcer_.next_version_due() - now) * 3 / 4);
   return NextTurn{std::min(earliest, next_drain_), next_drain_, source_->report_descriptors()};
 }
 
