@@ -2,13 +2,12 @@
 
 import contextlib
 import json
+import subprocess
 import threading
 import time
 import tomllib
 from collections.abc import Iterator
 from pathlib import Path
-
-from runs import run
 
 INTERVAL_S = 20
 Counts = dict[str, float]
@@ -19,7 +18,8 @@ def counts_of(server: Path, config: Path) -> Counts | None:
     settings = tomllib.loads(config.read_text())
     own = next(each for each in settings["servers"] if each["name"] == settings["name"])
     address = f"http://{own['host']}:{own['port'] + 1}/status.json"
-    answer = run("nsenter", "-n", "-t", server.name, "curl", "-sm2", "--noproxy", "*", address, check=False)
+    curl = ["nsenter", "-n", "-t", server.name, "curl", "-sm2", "--noproxy", "*", address]
+    answer = subprocess.run(curl, capture_output=True)
     status = json.loads(answer.stdout)
     if not status["air"]["sending"]:
         return None
