@@ -30,7 +30,7 @@ packets to a task, or 24 sums of a block's repair. The bytes on air are the same
 | Before, from [lanes](lanes.md) | 65%, 75% | 18, 22 ms |
 | With the tray | 67% | 11 ms |
 | With the pool too | 72% | 14 ms |
-GIGROW
+
 The shares differ by less than the noise. The monitors use the pool when over 128 datagrams of several channels come at once. That was not measured alone.
 On `brief`, with the live code, a profile of 6 s gave the broadcaster 0.71 cores: 0.24 for versions, 0.19 for coding, and 0.07 each for making packets and for sending.
 

@@ -121,8 +121,8 @@ Bytes signed_seed() {
     stream.pad();
     Bytes rows;
     for (std::uint32_t place = 0; stream.has_packet(); ++place) {
-      const auto packet = stream.next();
-      manifest.packets.push_back({wire::kQuickStream, packet.sum, packet.checks, {place == 2}});
+      auto packet = stream.next();
+      manifest.packets.push_back({wire::kQuickStream, packet.sum, packet.add_up(), {place == 2}});
       Writer(rows).raw(packet.bytes);
       rows.resize((place + 1) * kShortRowBytes);
     }

@@ -3,9 +3,6 @@
 #include <cmath>
 #include <utility>
 
-#include "format/repair/sum_code.h"
-#include "format/wire/galois.h"
-
 namespace kestrel::broadcast {
 namespace {
 
@@ -92,11 +89,7 @@ Bytes ManifestRun::finish_manifest(std::size_t index, const BlockMaker& maker) {
   for (std::size_t at = ends_[index] - manifest.packets.size();
        wire::ManifestFrame::Packet & entry : manifest.packets) {
     auto& [id, packet] = packets_[at++];
-    if (packet.sum > 0) {
-      wire::add_multiples(packet.factors, packet.rows, packet.bytes);
-      entry.checks = repair::read_check(packet.bytes);
-      packet.bytes.resize(packet.bytes.size() - repair::kCheckBytes);
-    }
+    entry.checks = packet.add_up();
     entry.digest = wire::short_digest_of(packet.bytes);
     packet = {maker.wrap(id, packet.bytes)};
   }
