@@ -13,8 +13,12 @@ using namespace std::chrono_literals;
 /// Longer stripes even out loss better, and cost a read more memory. They are as long as keeps a read within
 /// this share of the cache.
 constexpr double kUsualReadInCaches = 1.0 / 32;
-constexpr double kLeastStripeRows = 96;
+constexpr double kUsualStripeRows = 96;
 constexpr double kMostStripeRows = 170;
+/// The longer a turn, the more reads are open at once. So stripes are shorter still where a read's share of
+/// the cache, times the seconds of a turn, would pass this.
+constexpr double kUsualReadLoad = 1.5;
+constexpr double kLeastStripeRows = 64;
 
 struct TableBounds {
   double packed_share = 0;     ///< The most that a group may take packed, for each byte of its pages.
@@ -22,9 +26,10 @@ struct TableBounds {
   double least_in_caches = 0;  ///< The least that all of the table's groups may take.
   double rest_in_caches = 0;   ///< The most that the others may take, since terminals keep those first.
   double read_in_caches = 0;   ///< The most that a portfolio's read may take while it waits.
+  double read_load = 0;        ///< The same, times the seconds of a turn.
 };
-constexpr TableBounds kToEnter{1.1, 0.03, 2, 0.5, 1.0 / 8};
-constexpr TableBounds kToStay{1.3, 0.1, 1.5, 0.75, 1.0 / 5};
+constexpr TableBounds kToEnter{1.1, 0.03, 2, 0.5, 1.0 / 8, 3};
+constexpr TableBounds kToStay{1.3, 0.1, 1.5, 0.75, 1.0 / 5, 4.5};
 
 /// A table is laid out afresh once this share of the records have spilled, or it has become so many times as
 /// large as it need be.
@@ -156,9 +161,14 @@ TablePointer TableChoice::lay_out(const AirSettings& settings, const Market& mar
   if (!is_worth_it(groups) || records_in_row == 0) return nullptr;
   const double read_for_each_row = kStrandsOfRead * static_cast<double>(packing.record_bytes()) /
                                    static_cast<double>(settings.terminal_cache_bytes);
-  if (!forced && kLeastStripeRows * read_for_each_row > bounds_for(groups).read_in_caches) return nullptr;
+  const double load_for_each_row = read_for_each_row * least_turn(settings, market.group_bytes);
+  if (!forced && (kUsualStripeRows * read_for_each_row > bounds_for(groups).read_in_caches ||
+                  kLeastStripeRows * load_for_each_row > bounds_for(groups).read_load))
+    return nullptr;
+  const double for_one_read =
+      std::clamp(kUsualReadInCaches / read_for_each_row, kUsualStripeRows, kMostStripeRows);
   const auto rows = static_cast<std::uint32_t>(
-      std::clamp(kUsualReadInCaches / read_for_each_row, kLeastStripeRows, kMostStripeRows));
+      forced ? for_one_read : std::clamp(kUsualReadLoad / load_for_each_row, kLeastStripeRows, for_one_read));
   auto table = std::make_shared<const live_code::Table>(groups, packing, slots, records_in_row,
                                                         live_code::StripeShape{rows, rows / 2});
   return table->bytes().size() <= kMaxCodedPageBytes && table->stripes() <= live_code::kMostStripes ? table

@@ -308,14 +308,15 @@ TEST(LiveCodeChoice, TakesNoiseFarBeyondTheCacheUntilItsChangesAreNoLongerMasks)
   EXPECT_TRUE(rig.read({.keys = rig.some_keys(40, 250'000)}, 60s));
 }
 
-TEST(LiveCodeChoice, LeavesAsPagesWhatIsNearTheCacheOrCompressesOrIsTooWideToSolveFor) {
+TEST(LiveCodeChoice, LeavesAsPagesWhatIsNearTheCacheOrCompressesOrIsTooWideOrSlowToSolveFor) {
   Rig near(noisy_store(150'000, 18), 2'000'000);
+  Rig slow(noisy_store(250'000, 18), 2'000'000, 800'000);
   Rig wide(noisy_store(60'000, 100), 2'000'000);
   store::StoreBuilder builder(quote_schema());
   for (std::size_t number = 0; number < 350'000; ++number)
     builder.add({numbered_key(number), 1, Value(), noise(near.random, 8 + near.random() % 11)});
   Rig uneven(builder.finish(), 2'000'000);
-  for (Rig* rig : {&near, &wide, &uneven}) {
+  for (Rig* rig : {&near, &slow, &wide, &uneven}) {
     rig->run(15s);
     EXPECT_EQ(live_groups_of(*rig), 0U);
   }

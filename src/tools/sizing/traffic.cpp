@@ -52,9 +52,11 @@ Command UpdateSource::made_up() {
       command.fields.emplace_back(field, wrapping_add(*number, step(random_)));
   }
   if (!command.fields.empty()) return command;
-  const std::vector<FieldIndex>& fields = schema.groups[kFirstGroup];
-  const FieldIndex field = fields[random_() % fields.size()];
-  if (std::holds_alternative<std::string>(row[field])) command.fields.emplace_back(field, drawn()[field]);
+  std::vector<FieldIndex> texts = schema.groups[kFirstGroup];
+  std::erase_if(texts, [&](FieldIndex field) { return !std::holds_alternative<std::string>(row[field]); });
+  if (texts.empty()) return command;
+  const FieldIndex field = texts[random_() % texts.size()];
+  command.fields.emplace_back(field, drawn()[field]);
   return command;
 }
 
