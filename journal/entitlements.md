@@ -19,7 +19,7 @@ All secrets have 16 bytes, and each derivation is keyed BLAKE2b with its own lab
 
 - A **week** has a secret, from which each channel's weekly secret follows. The log holds this week's and the next's.
 - A **key change** has a secret S, and belongs to a week. A channel's key is the hash of S and that channel's weekly secret.
-- A new secret of either kind is the next step of the seed: a hash of the seed, the entry's lineage, version and stamp, and the random secret that each change brings. So it is a function of the log, and two forks draw different ones.
+- A new secret of either kind is the next step of the seed: a hash of the seed, the entry's version and stamp, and the random secret that each change brings. So it is a function of the log, and two forks draw different ones.
 - Seats are numbers below 2^24 that the operator chooses, and are the leaves of one tree. A restore therefore cannot give a number out twice. A seat's file has the 25 keys of its
   path, its 300 labels for subset differences (Naor, Naor and Lotspiech, 2001), and the two weeks' secrets of the channels that it has when the file is written.
 - A **package** is a set of channels. It has one secret for each week, and another for each key change. Both follow from the week's own secret, which never airs.

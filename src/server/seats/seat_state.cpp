@@ -17,8 +17,7 @@ constexpr double kAirBytesOfBarredSeat = 50;
 /// Applies one entry.
 class SeatStep {
  public:
-  SeatStep(SeatState& state, Lineage lineage, const Commit& commit)
-      : state_(state), lineage_(lineage), commit_(commit) {}
+  SeatStep(SeatState& state, const Commit& commit) : state_(state), commit_(commit) {}
 
   void take(const SeatChange& change) {
     if (change.number != state_.changes + 1 || (!state_.exists() && !change.master)) return;
@@ -72,12 +71,13 @@ class SeatStep {
     return static_cast<Day>(commit_.reading().time_since_epoch() / std::chrono::days(1));
   }
 
-  /// Two histories that fork from one state draw different secrets.
+  /// Two histories that fork from one state draw different secrets, by their stamps. The lineage must not
+  /// count, since a server that restarts applies old entries under a new one.
   Secret draw() {
     Bytes entry;
     Writer(entry).fixed(commit_.version);
     Writer(entry).fixed(commit_.time.time_since_epoch().count());
-    state_.seed = cipher::derive(state_.seed, "seed", lineage_, entry);
+    state_.seed = cipher::derive(state_.seed, "seed", 0, entry);
     return cipher::derive(state_.seed, "draw");
   }
 
@@ -130,14 +130,13 @@ class SeatStep {
   }
 
   SeatState& state_;
-  Lineage lineage_;
   const Commit& commit_;
 };
 
 }  // namespace
 
-void SeatState::apply(Lineage lineage, const Commit& commit, ByteView change, Version furthest_heard) {
-  SeatStep step(*this, lineage, commit);
+void SeatState::apply(const Commit& commit, ByteView change, Version furthest_heard) {
+  SeatStep step(*this, commit);
   if (!change.empty()) step.take(decode_seat_change(change));
   if (exists()) step.pass_time(furthest_heard);
 }
@@ -145,7 +144,7 @@ void SeatState::apply(Lineage lineage, const Commit& commit, ByteView change, Ve
 SeatState first_seat_state(SeatChange change, FeedTime now) {
   SeatState state;
   const Commit commit{.time = now};
-  SeatStep step(state, 0, commit);
+  SeatStep step(state, commit);
   change.number = 1;
   step.take(change);
   step.pass_time(0);

@@ -60,7 +60,7 @@ struct SeatState {
 
   /// Call for every entry, with its change if it has one, and the furthest version that it knows was heard.
   /// Throws FormatError.
-  void apply(Lineage lineage, const Commit& commit, ByteView change, Version furthest_heard);
+  void apply(const Commit& commit, ByteView change, Version furthest_heard);
 
   [[nodiscard]] bool exists() const { return changes > 0; }
   [[nodiscard]] bool is_encrypting() const { return current || !is_settled(); }

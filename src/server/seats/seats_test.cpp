@@ -46,7 +46,7 @@ class Seats : public testing::Test {
     const std::uint64_t before = state_.revision;
     ++commit_.version;
     if (on_air_) heard_ = commit_.version;
-    state_.apply(lineage_, commit_, change, heard_);
+    state_.apply(commit_, change, heard_);
     if (state_.revision != before) sender_->follow(state_);
   }
 
@@ -282,8 +282,8 @@ TEST_F(Seats, OfTwoForksGetDifferentKeys) {
   grant({{1, kBoth}, {2, kBoth}});
   SeatState fork = state_;
   grant({{1, kNone}});
-  fork.apply(lineage_ + 1, commit_, encode_seat_change({.number = state_.changes, .grants = {{2, kNone}}}),
-             heard_);
+  commit_.time += 1ns;
+  fork.apply(commit_, encode_seat_change({.number = state_.changes, .grants = {{2, kNone}}}), heard_);
   EXPECT_NE(fork.coming.at(0).key.common, state_.coming.at(0).key.common);
 }
 

@@ -102,6 +102,18 @@ TEST(ServerState, KeepsItsControlsUntilAnEntryChangesThem) {
   EXPECT_FALSE(read.starts_lineage);
 }
 
+TEST(ServerState, HasTheSameKeysIfItsEntriesAreReplayedUnderANewLineage) {
+  const auto state_under = [](Lineage lineage) {
+    ServerState state;
+    state.apply({.lineage = lineage,
+                 .seat_change =
+                     seats::encode_seat_change({.number = 1, .master = seats::Secret{3}, .encrypts = true})});
+    EXPECT_EQ(state.seats.coming.size(), 1U);
+    return encode_server_state(state);
+  };
+  EXPECT_EQ(state_under(1), state_under(2));
+}
+
 TEST(ServerState, KnowsEverySilentPublisherWhileCommitsNameOnlySome) {
   const std::vector<std::string> all{"a", "b", "c"};
   Entry entry{.commit = {.silent_publishers = {"b"}, .silent_part = SilentPart{7, KeyRange{"b", "c"}, {"d"}}},

@@ -14,14 +14,14 @@ class SeatedTerminal : public testing::Test, public ChannelRig {
   }
 
   void grant(const seats::Grant& wanted) {
-    seats_.apply(1, {.time = wall()},
+    seats_.apply({.time = wall()},
                  seats::encode_seat_change({.number = seats_.changes + 1, .grants = {wanted}}), 0);
     cipher.value().follow(seats_);
   }
 
   void use_coming_key() {
     seats_.coming.at(0) = {seats_.coming.at(0).key, seats::kKeyNotice};
-    seats_.apply(1, {.time = wall()}, {}, 0);
+    seats_.apply({.time = wall()}, {}, 0);
     cipher.value().follow(seats_);
   }
 
