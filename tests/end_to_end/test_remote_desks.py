@@ -95,15 +95,12 @@ def set_volumes(feed, volume):
     batch.execute()
 
 
-def follow(site, machine, secret, seen):
-    """Watches from the other machine until the volume is -1, and gives the last line.
-
-    Each batch changes every key, so each line is whole. None comes in between, to pile up for a slow machine.
-    """
+def follow(site, machine, secret, seen, pace):
+    """Watches from the other machine until the volume is -1, and gives the last line."""
     with open(machine.wrapper[1].removeprefix("--net=")) as namespace:
         assert ctypes.CDLL(None).setns(namespace.fileno(), CLONE_NEWNET) == 0
     asked = time.monotonic_ns()
-    with site.open("/v1/watch?changes=1", json.dumps({"keys": KEYS, "fields": ["volume"]}), secret) as lines:
+    with site.open(f"/v1/watch?{pace}", json.dumps({"keys": KEYS, "fields": ["volume"]}), secret) as lines:
         for line in filter(bytes.strip, until_deadline(lines)):
             if (update := json.loads(line))["state"] != "live":
                 continue
@@ -119,9 +116,11 @@ def follow(site, machine, secret, seen):
 def test_forty_clients_on_another_machine_watch_and_a_removed_tokens_stream_ends(site):
     secrets = [site.token("add", f"desk{number}") for number in range(39)] + [site.add_token("leaver")]
     seen = [[] for _ in secrets]
+    # Each batch changes every key, so each line is whole. Forty streams of every version would pile up here.
+    paces = ["interval_ms=200"] + ["changes=1"] * 39
     set_volumes(site.feed, 0)
     with contextlib.closing(Machine("192.0.2.1")) as machine, ThreadPoolExecutor(40) as pool:
-        desks = [pool.submit(follow, site, machine, *each) for each in zip(secrets, seen)]
+        desks = [pool.submit(follow, site, machine, *each) for each in zip(secrets, seen, paces)]
         for volume in range(1, 16):
             set_volumes(site.feed, volume)
             wait_until(
@@ -130,6 +129,8 @@ def test_forty_clients_on_another_machine_watch_and_a_removed_tokens_stream_ends
             if volume == 4:
                 site.token("remove", "leaver")
                 assert "token has been removed" in desks[-1].result(DEADLINE_S)["reason"]
+        changed = seen[0][-1]
+        wait_until(lambda: desks[0].done() or seen[0][-1] > changed, "a version that changes nothing")
         set_volumes(site.feed, -1)
         assert [desk.result()["state"] for desk in desks] == ["live"] * 39 + ["refused"]
     assert all(own == sorted(own) for own in seen) and seen[-1][-1][1] == 4
