@@ -156,3 +156,16 @@ def test_a_restore_revives_no_seat(make_feed, tmp_path):
         await_reading(daemon, "not_entitled")
         seats(rebuilt, "apply", current)
         await_reading(daemon, [100, 20000, 30000])
+
+
+def test_a_restore_to_empty_disks_learns_of_the_seats_from_the_root_key(make_feed, tmp_path):
+    feed = make_feed()
+    config = feed.servers[0].config
+    kestrel("backup", "--config", config, tmp_path / "backup")
+    seats(feed, "prepare", "--root", feed.folder / "root.key")
+    assert "seats apply" in kestrel("add-channel", "bonds", "K04", "--no-wait", "--config", config).stdout
+    feed.servers[0].stop()
+    shutil.rmtree(feed.servers[0].data)
+    assert "--seats" in kestrel("restore", "--config", config, tmp_path / "backup", check=False).stderr
+    assert "AIR IS CLEAR" in feed.restore(tmp_path / "backup", "--seats", write_list(tmp_path, {1: "*"}))
+    assert seats(feed.start(), "list").stdout.splitlines()[1:] == ["1,*,,entitled"]

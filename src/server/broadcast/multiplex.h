@@ -41,6 +41,7 @@ class Multiplex {
   void committed(ChannelIndex channel, const Commit& commit, const Changes& changes, const Replaced& replaced,
                  Instant now, const ForEach& for_each = nullptr);
   void continue_as(const Descent& descent);
+  [[nodiscard]] LineageRank rank() const { return descent_.rank; }
   /// Starts one channel, or has it go back, with the reports after `heard`.
   void take_over(ChannelIndex channel, Epoch epoch, Version heard, Instant now);
   void stand_down();

@@ -110,13 +110,17 @@ Bytes change_publishers(NodeContext& node, Reader arguments) {
   return {objection.begin(), objection.end()};
 }
 
-Bytes present_seats(const NodeContext& node, bool with_rows) {
+Bytes present_seats(NodeContext& node, bool with_rows) {
   if (!node.catch_up()) throw InputError("it is not caught up");
+  LineageRank rank;
+  if (with_rows) node.transmitter.with_multiplex([&](const broadcast::Multiplex& air) { rank = air.rank(); });
   seats::SeatState state = node.state_machine.seats();
   if (!with_rows) state.table = nullptr;
   Bytes bytes;
   Writer out(bytes);
   seats::write_seat_state(out, state);
+  out.varint(rank.origin);
+  out.varint(rank.lineage);
   return bytes;
 }
 

@@ -172,11 +172,14 @@ std::vector<cipher::ChannelKey> SeatState::channel_keys() const {
   return keys;
 }
 
-Bytes SeatState::issue(Seat seat) const {
-  cipher::LearntSecrets first{.package = package_of(seat)};
+Bytes SeatState::issue(Seat seat, LineageRank lineage) const {
+  cipher::LearntSecrets first{.package = package_of(seat), .package_order = {lineage, revision}};
   for (const ChannelIndex channel : first.package) {
-    for (const Week& each : {week, next_week})
-      first.weeks[each.name()].slots[channel] = each.of_channel(channel);
+    for (const Week& each : {week, next_week}) {
+      cipher::LearntSecrets::Known& known = first.weeks[each.name()];
+      known.order = first.package_order;
+      known.slots[channel] = each.of_channel(channel);
+    }
   }
   return cipher::write_seat({master, seat}, first);
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/record/commit.h"
+#include "base/record/lineage.h"
 #include "format/cipher/packet_cipher.h"
 #include "server/seats/key_schedule.h"
 #include "server/seats/seat_change.h"
@@ -70,8 +71,9 @@ struct SeatState {
   [[nodiscard]] ChannelSet package_of(Seat seat) const;
   /// Of the previous, current and coming keys.
   [[nodiscard]] std::vector<cipher::ChannelKey> channel_keys() const;
-  /// The secret part of its file, with the weekly secrets of the channels that it has now.
-  [[nodiscard]] Bytes issue(Seat seat) const;
+  /// The secret part of its file, with the weekly secrets of the channels that it has now. These outrank
+  /// whatever the seat has heard earlier. `lineage` is the one on air.
+  [[nodiscard]] Bytes issue(Seat seat, LineageRank lineage) const;
 };
 
 /// For a new history: a first change, whose key is in use from the start if it encrypts.

@@ -54,7 +54,9 @@ class Seats : public testing::Test {
     commit(encode_seat_change({.number = state_.changes + 1, .grants = std::move(grants)}));
   }
 
-  Dish& install(Seat seat) { return dishes_.insert_or_assign(seat, Dish{state_.issue(seat)}).first->second; }
+  Dish& install(Seat seat) {
+    return dishes_.insert_or_assign(seat, Dish{state_.issue(seat, {lineage_, lineage_})}).first->second;
+  }
 
   void step() {
     constexpr Duration kStep = 25ms;
@@ -252,6 +254,23 @@ TEST_F(Seats, RecallAfterARestartWhatTheirFileIsTooOldFor) {
   EXPECT_EQ(reads(1), kBoth);
   install(2).keyring.recall(dish.saved);
   EXPECT_EQ(reads(2), kNone);
+}
+
+TEST_F(Seats, BelieveANewFileOverAllThatTheyHaveSaved) {
+  grant({{1, kCheap}});
+  install(1);
+  for (int week = 0; week < 10; ++week, skip(kWeek)) run(23s);
+  const Bytes saved = dishes_.at(1).saved;
+
+  std::vector<Grant> grants;
+  for (Seat seat = 1; seat < 100'000; seat += 2) grants.push_back({seat, kBoth});
+  state_ = first_seat_state({.master = state_.master, .encrypts = true, .grants = grants}, commit_.time);
+  ++lineage_;
+  now_ += 500ms;  // The turn of all seats then begins half way.
+  take_over();
+  install(1).keyring.recall(saved);
+  run(2s);
+  EXPECT_EQ(reads(1), kBoth);
 }
 
 TEST_F(Seats, ThatAreGrantedInAMassGetTheirKeysInTheForecastTime) {

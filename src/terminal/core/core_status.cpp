@@ -10,10 +10,10 @@ Pending condition_of(ChannelSet channels, const AnswerGate& gate, Instant now) {
 /// Those that reads can touch. A channel that is still being filled, or that the seat lacks, says nothing of
 /// the terminal's health.
 ChannelSet channels_in_use(const HeardChannels& channels) {
-  if (channels.heard().size() == 1 || !channels.feed().schema()) return channels.heard();
-  const ChannelSet routed =
-      channels.router_at(channels.head())->channels_of({}) & (channels.heard() - channels.seat().unpaid());
-  return routed.empty() ? channels.heard() : routed;
+  if (channels.heard().size() == 1) return channels.heard();
+  ChannelSet used = channels.heard() - channels.seat().unpaid();
+  if (channels.feed().schema()) used = used & channels.router_at(channels.head())->channels_of({});
+  return used.empty() ? channels.heard() : used;
 }
 
 void add_counts(const HeardChannel& channel, ChannelCounts& counts) {

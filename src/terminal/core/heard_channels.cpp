@@ -38,15 +38,19 @@ void HeardChannels::on_schema(const Schema& schema) {
   for (const Tuner* tuner : tuners_) {
     if (LocalCache* cache = tuner->cache()) cache->extend(schema);
   }
+  discover(schema.channels.all());
+}
+
+void HeardChannels::discover(ChannelSet channels) {
   const CoreSettings& settings = feed_.settings();
-  if (!settings.hears_all || heard_.covers(schema.channels.all())) return;
-  add(schema.channels.all());
+  if (!settings.hears_all || heard_.covers(channels)) return;
+  add(channels);
   if (settings.on_more_channels) settings.on_more_channels(heard_);
 }
 
 HeardChannel& HeardChannels::lead() const {
-  const auto reach = [](const Tuner* tuner) {
-    return tuner->at_report(kFirstSection) ? tuner->version() : 0;
+  const auto reach = [unpaid = seat_.unpaid()](const Tuner* tuner) {
+    return std::pair(tuner->at_report(kFirstSection) ? tuner->version() : 0, !unpaid.has(tuner->channel()));
   };
   return *by_index_[(*std::ranges::max_element(tuners_, {}, reach))->channel()];
 }
@@ -89,6 +93,8 @@ void HeardChannels::move_on(Instant now) {
 }
 
 void HeardChannels::flush(Instant now) {
+  // It could otherwise never read the schema that names its channels.
+  if ((seat_.package() & heard_).empty()) discover(seat_.package());
   const ChannelSet unpaid = seat_.unpaid() & heard_;
   for (const ChannelIndex index : unpaid - std::exchange(dropped_, unpaid)) {
     by_index_[index]->tuner().flush();

@@ -61,6 +61,8 @@ class HeardChannels final : FeedListener {
   void on_schema(const Schema& schema) override;
 
   void add(ChannelSet channels);
+  /// The feed has these channels, so a terminal that hears all must hear them.
+  void discover(ChannelSet channels);
   void move_on(Instant now);
   void share_out();
   /// A signing key that one channel has seen replaced must not go on serving on another, which may be dark.

@@ -9,7 +9,7 @@ class SeatedTerminal : public testing::Test, public ChannelRig {
   SeatedTerminal() : ChannelRig(20) {
     cipher.emplace(Rig::kFeed, signing_key(1), 1500);
     grant({1, ChannelSet::first(2)});
-    settings.seat = seats_.issue(1);
+    settings.seat = seats_.issue(1, {1, 1});
     power_on();
   }
 
@@ -79,6 +79,28 @@ TEST_F(SeatedTerminal, HasNoGapAtAChangeOfKeyAndRecoversFromAFadeThatHidesOne) {
   }
   for (Carrier& carrier : carriers) carrier.loss = 0.01;
   EXPECT_EQ(statuses(watch, 6s), "ppn");
+}
+
+TEST_F(SeatedTerminal, FindsItsOnlyChannelThoughItsTerminalFileIsOlderThanThat) {
+  settings.channels = ChannelSet::first(1);
+  settings.hears_all = true;
+  grant({1, ChannelSet::only(2)});
+  settings.seat = seats_.issue(1, {1, 1});
+  power_on();
+  EXPECT_EQ(statuses(watch_across()), "nnp");
+}
+
+TEST_F(SeatedTerminal, IsNotCalledUnentitledWhileItWaitsForAChannelOfItsOwn) {
+  grant({1, ChannelSet::only(2)});
+  settings.seat = seats_.issue(1, {1, 1});
+  carriers[2].loss = 1;
+  power_on();
+  const core::ReadId watch = watch_across();
+  for (int look = 0; look < 40; ++look) {
+    ASSERT_FALSE(await(watch, 50ms));
+    ASSERT_NE(pending.condition, core::Condition::kNotEntitled);
+    ASSERT_NE(status().condition, core::Condition::kNotEntitled);
+  }
 }
 
 TEST_F(SeatedTerminal, WithoutItsFileSaysSo) {

@@ -37,7 +37,7 @@ std::optional<Pending> SeatWatch::trouble(ChannelIndex channel, Instant now) con
         Condition::kNotEntitled,
         "the air is encrypted: put a seat.key from the feed's operator beside the terminal's file"};
   }
-  if (!keyring_.package().has(channel))
+  if (unpaid().has(channel) || package().empty())
     return Pending{Condition::kNotEntitled,
                    fmt::format("seat {} is not entitled: ask the feed's operator", *seat)};
   return Pending{

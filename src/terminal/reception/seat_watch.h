@@ -16,6 +16,7 @@ class SeatWatch {
   std::optional<ByteView> open(ByteView datagram, Instant arrival);
   void retire_keys_below(std::uint32_t serial) { keyring_.retire_keys_below(serial); }
 
+  [[nodiscard]] ChannelSet package() const { return keyring_.package(); }
   /// The channels that the seat lacks, once the feed is encrypted.
   [[nodiscard]] ChannelSet unpaid() const;
   /// What the seat has to do with a channel's silence, if anything.

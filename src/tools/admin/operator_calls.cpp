@@ -113,10 +113,10 @@ void wait_for_logins(const settings::ServerConfig& config) {
   }
 }
 
-seats::SeatState seats_of(PeerClient& server, bool with_rows) {
+LiveSeats seats_of(PeerClient& server, bool with_rows) {
   const Bytes bytes = server.ask(PeerRequest::kSeats, Bytes(with_rows ? 0 : 1), kChangeTimeout);
   Reader in(bytes);
-  return seats::read_seat_state(in);
+  return {seats::read_seat_state(in), {in.varint(), in.varint()}};
 }
 
 }  // namespace
@@ -176,22 +176,22 @@ void change_publishers(const settings::ServerConfig& config,
   wait_for_logins(config);
 }
 
-seats::SeatState live_seats(const settings::ServerConfig& config) {
+LiveSeats live_seats(const settings::ServerConfig& config) {
   return call_broadcaster(config, [](PeerClient& server) { return seats_of(server, true); });
 }
 
 seats::SeatState change_seats(const settings::ServerConfig& config,
                               const std::function<void(const seats::SeatState&, seats::SeatChange&)>& fill) {
   return call_broadcaster(config, [&](PeerClient& broadcaster) {
-    for (seats::SeatState present = seats_of(broadcaster, true);;) {
+    for (seats::SeatState present = seats_of(broadcaster, true).state;;) {
       seats::SeatChange change = new_seat_change(config);
       change.number = present.changes + 1;
       fill(present, change);
       broadcaster.ask(PeerRequest::kChangeSeats, seats::encode_seat_change(change), kChangeTimeout);
-      if (!comes_true([&] { return seats_of(broadcaster, false).changes >= change.number; },
+      if (!comes_true([&] { return seats_of(broadcaster, false).state.changes >= change.number; },
                       3 * kCallTimeout))
         throw PeerError("the change has not committed yet: run the command again");
-      present = seats_of(broadcaster, true);
+      present = seats_of(broadcaster, true).state;
       if (present.last_change == cipher::name_of(change.seed)) return present;
     }
   });
@@ -199,8 +199,9 @@ seats::SeatState change_seats(const settings::ServerConfig& config,
 
 void await_seats(const settings::ServerConfig& config, const seats::SeatState& state) {
   const std::uint64_t wanted = state.keys_used + state.coming.size() + (state.owes_key ? 1 : 0);
-  while (call_broadcaster(config, [](PeerClient& server) { return seats_of(server, false); }).keys_used <
-         wanted)
+  while (call_broadcaster(config, [](PeerClient& server) {
+           return seats_of(server, false).state;
+         }).keys_used < wanted)
     os::sleep_until(os::local_now() + std::chrono::milliseconds(250));
 }
 

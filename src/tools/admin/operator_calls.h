@@ -29,7 +29,11 @@ publishers::PublisherTable live_publishers(const settings::ServerConfig& config)
 void change_publishers(const settings::ServerConfig& config,
                        const std::function<void(publishers::PublisherTable&)>& change);
 
-seats::SeatState live_seats(const settings::ServerConfig& config);
+struct LiveSeats {
+  seats::SeatState state;
+  LineageRank lineage;
+};
+LiveSeats live_seats(const settings::ServerConfig& config);
 
 /// Commits the change that `fill` makes for the live seats, and gives them as it leaves them. It is called
 /// again if another change comes first or another server takes over, perhaps with seats that already have it.

@@ -40,13 +40,17 @@ SeatDifference compare_seats(const seats::SeatState& state, std::span<const seat
 }
 
 std::string restore_seats(const settings::ServerConfig& config, const std::filesystem::path& list,
-                          const checkpoint::Checkpoint* present, checkpoint::Checkpoint& state) {
+                          const std::optional<settings::RootKey>& root, const checkpoint::Checkpoint* present,
+                          checkpoint::Checkpoint& state) {
   sequencer::ServerState restored = sequencer::decode_server_state(state.server_state);
   const seats::SeatState later =
       present != nullptr ? sequencer::decode_server_state(present->server_state).seats : seats::SeatState();
   const seats::SeatState& known = later.exists() ? later : restored.seats;
-  if (!known.exists() && list.empty()) return {};
-  if (!known.exists()) {
+  seats::SeatChange change = new_seat_change(config);
+  if (root && root->has_seats) change.master = seats_master(*root);
+  if (known.exists()) change.master = known.master;
+  if (!change.master && list.empty()) return {};
+  if (!change.master) {
     throw InputError(
         "neither that state nor these servers have seats, so the feed would air in the clear. To accept that "
         "until you have run `kestrel seats prepare`, `apply` and `encrypt`, leave out --seats");
@@ -54,12 +58,12 @@ std::string restore_seats(const settings::ServerConfig& config, const std::files
   if (list.empty())
     throw InputError(
         "seats may have been cut off since that state. Give the current list of seats as --seats");
-  seats::SeatChange change = new_seat_change(config);
-  change.master = known.master;
   change.encrypts = later.is_encrypting() || restored.seats.is_encrypting();
   change.grants = read_seat_list(csv::unpacked_file(list), state.store.schema().channels);
   restored.seats = seats::first_seat_state(change, os::wall_now());
   state.server_state = sequencer::encode_server_state(restored);
+  if (!change.encrypts)
+    return "THE AIR IS CLEAR, as in that state. If it was encrypted since, run `kestrel seats encrypt`.\n";
   return fmt::format("The {} seats get new keys, which air in about {:.0f} s.\n", change.grants.size(),
                      seconds(seats::turn_of_all_seats(restored.seats)));
 }

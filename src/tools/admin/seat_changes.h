@@ -22,8 +22,9 @@ struct SeatDifference {
 SeatDifference compare_seats(const seats::SeatState& state, std::span<const seats::Grant> wanted);
 
 /// Gives a state that may have lost changes the seats of `list`, and secrets that no seat has had. It demands
-/// the list if that state or `present` has seats. Gives lines for the operator.
+/// the list if that state, `present` or `root` has seats. Gives lines for the operator.
 std::string restore_seats(const settings::ServerConfig& config, const std::filesystem::path& list,
-                          const checkpoint::Checkpoint* present, checkpoint::Checkpoint& state);
+                          const std::optional<settings::RootKey>& root, const checkpoint::Checkpoint* present,
+                          checkpoint::Checkpoint& state);
 
 }  // namespace kestrel::admin

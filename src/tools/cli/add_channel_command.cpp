@@ -37,6 +37,10 @@ struct AddChannel {
     fmt::print(
         "Channel {} is on air at {}. A terminal that chooses its channels needs this in its file:\n  {}",
         name, config.air.line_of(channel).address.to_string(), admin::feed_channels_text(schema.channels));
+    if (admin::live_seats(config).state.exists())
+      fmt::print(
+          "Only seats with * have it. Grant it now with `kestrel seats apply` to the others that are to keep "
+          "its keys.\n");
     if (no_wait) return 0;
     fmt::print(
         "Waiting until its keys have been copied and have aired. `kestrel status` shows how far that is.\n");

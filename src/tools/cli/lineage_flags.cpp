@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "server/settings/key_files.h"
 #include "tools/admin/restored_credentials.h"
 
 namespace kestrel::cli {
@@ -43,15 +42,21 @@ std::string LineageFlags::settle_credentials(const settings::ServerConfig& confi
   return line("stay good", settled.good) + line("are revoked, so they need new ones", settled.revoked);
 }
 
+std::optional<settings::RootKey> LineageFlags::root_key(const settings::ServerConfig& config,
+                                                        const std::filesystem::path& config_file) const {
+  if (heard_.key_serial != 0) return std::nullopt;
+  const std::filesystem::path beside = canonical(config_file).parent_path().parent_path() / "root.key";
+  if (root_file_.empty() && !exists(beside)) return std::nullopt;
+  const std::filesystem::path file = root_file_.empty() ? beside : root_file_;
+  settings::RootKey root = settings::read_root_key(file);
+  if (root.feed != config.feed) throw InputError(file.string() + " is the root key of another feed");
+  return root;
+}
+
 peers::AirRank LineageFlags::heard(const settings::ServerConfig& config,
                                    const std::filesystem::path& config_file) const {
-  if (heard_.key_serial != 0) return heard_;
-  const std::filesystem::path beside = canonical(config_file).parent_path().parent_path() / "root.key";
-  if (root_file_.empty() && !exists(beside)) return heard_;
-  const std::filesystem::path file = root_file_.empty() ? beside : root_file_;
-  const settings::RootKey root = settings::read_root_key(file);
-  if (root.feed != config.feed) throw InputError(file.string() + " is the root key of another feed");
-  return {root.last_serial, heard_.lineage};
+  const std::optional<settings::RootKey> root = root_key(config, config_file);
+  return root ? peers::AirRank{root->last_serial, heard_.lineage} : heard_;
 }
 
 }  // namespace kestrel::cli

@@ -5,6 +5,7 @@
 
 #include "server/checkpoint/checkpoint.h"
 #include "server/peers/air_rank.h"
+#include "server/settings/key_files.h"
 #include "server/settings/server_config.h"
 
 namespace kestrel::cli {
@@ -15,6 +16,9 @@ class LineageFlags {
 
   [[nodiscard]] const std::vector<std::string>& confirmed_off() const { return confirmed_off_; }
 
+  /// Nothing if that file is kept elsewhere. Throws as `heard` does.
+  [[nodiscard]] std::optional<settings::RootKey> root_key(const settings::ServerConfig& config,
+                                                          const std::filesystem::path& config_file) const;
   /// The key's serial is zero if nothing tells it. `config_file` is where `config` came from.
   /// Throws InputError for another feed's root key.
   [[nodiscard]] peers::AirRank heard(const settings::ServerConfig& config,

@@ -108,7 +108,8 @@ struct Recover {
     }
     admin::Restoration restoration(config, flags.confirmed_off());
     const std::string publishers = flags.settle_credentials(config, found.state);
-    const std::string seats = admin::restore_seats(config, flags.seat_list(), nullptr, found.state);
+    const std::string seats =
+        admin::restore_seats(config, flags.seat_list(), flags.root_key(config, file), nullptr, found.state);
     const Lineage lineage = restoration.begin(std::move(found.state), flags.heard(config, file));
     fmt::print("Recovered as lineage {}.\n{}{}", lineage, publishers, seats);
     fmt::print("{}", restoration.finish(lineage));

@@ -45,7 +45,8 @@ struct Restore {
     std::optional<checkpoint::Checkpoint> present = restoration.present_state();
     if (present) admin::keep_revocations(*present, backup);
     std::string accepted =
-        admin::restore_seats(config, flags.seat_list(), present ? &*present : nullptr, backup);
+        admin::restore_seats(config, flags.seat_list(), flags.root_key(config, config_file),
+                             present ? &*present : nullptr, backup);
     present.reset();
     if (!rehearsal) accepted += flags.settle_credentials(config, backup);
     const std::string held =

@@ -113,12 +113,12 @@ struct Seats {
   }
 
   void issue(const settings::ServerConfig& config) const {
-    const seats::SeatState state = admin::live_seats(config);
+    const auto [state, lineage] = admin::live_seats(config);
     require_seats(state);
     for (const seats::Seat seat : numbers) {
       const std::filesystem::path path = folder / std::to_string(seat) / config::kSeatFileName;
       os::make_folder(path.parent_path());
-      os::write_file(path, as_bytes(config::seat_file_text(config.feed, seat, state.issue(seat))),
+      os::write_file(path, as_bytes(config::seat_file_text(config.feed, seat, state.issue(seat, lineage))),
                      os::kPrivateFile);
       fmt::print("Wrote {}{}\n", path.string(),
                  state.package_of(seat).empty() ? ". That seat has no channel at present." : "");
@@ -126,7 +126,7 @@ struct Seats {
   }
 
   void list(const settings::ServerConfig& config) const {  // NOLINT(*-convert-member-functions-to-static)
-    const seats::SeatState state = admin::live_seats(config);
+    const seats::SeatState state = admin::live_seats(config).state;
     require_seats(state);
     fmt::print("{}", admin::seat_list_text(state, admin::live_schema(config).channels));
   }
