@@ -24,8 +24,9 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [live-code](live-code.md) | Air what is far beyond the cache as one code that reports patch. `brief` waits 48 s where pages wait 53, and 67 s at 20% loss, where they fail. | |
 | [live-code-by-default](live-code-by-default.md) | Let the planner choose the live code, and account for the air and the cache. `brief` waits 44 s at the median and 48 at worst, from 52. | |
 | [recoding](recoding.md) | Recode pages whenever that keeps others in the cache. `wide` at 30,000 updates a second fell from 0.56 s to 0.03, and a burst from 2.1 s to 0.6. | When to recode, by ring-cuts |
-| [ring-cuts](ring-cuts.md) | Cut from old reports the chunks whose pages have aired again, and recode only in bursts. A market that only just fits fell from 5 or 6% of a core to 1.4%. | |
-| [price-stall](price-stall.md) | Let prices pass slower calls, and wake on the reports' socket. Their longest wait in an overload fell from 4.75 s to 0.39. | |
+| [ring-cuts](ring-cuts.md) | Cut from old reports the chunks whose pages have aired again, and recode only in bursts. A market that only just fits fell from 5 or 6% of a core to 1.4%. | Where prices are recoded, by terminal-costs |
+| [price-stall](price-stall.md) | Let prices pass slower calls, and wake on the reports' socket. Their longest wait in an overload fell from 4.75 s to 0.39. | What it left, by terminal-costs |
+| [terminal-costs](terminal-costs.md) | In a flood of reports, keep pages ahead of snapshots: whole records fell from 29 s to 31 ms. Cheaper cuts and sums save about a tenth of the core's time. | |
 | [first-reads](first-reads.md) | Give keys handles, which halve a read of prices, and evict a desk's own market last. | |
 | [announced-cycle](announced-cycle.md) | Announce only the cycle that was measured. It was up to 6.2 times the real one, and is now within 1.25. | |
 | [starved-reads](starved-reads.md) | Spend idle air on repair, and let range reads and added fields finish. A small feed is back 0.6 s after a 10 s fade, where it took 3 s. | |

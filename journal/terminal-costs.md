@@ -1,0 +1,72 @@
+# A terminal's processor time and memory, and floods of reports
+
+This supersedes "What is left" in [price-stall.md](price-stall.md), and the recoding of prices in the receiver in [ring-cuts.md](ring-cuts.md).
+Every figure is from a virtual machine with three to six times as many busy threads as cores, so trust only the ratios.
+
+## Where the time goes
+
+A terminal among 60 on `wide` took 2.6% of a core at 726ce950. No function of it stood out.
+
+| Share | Work |
+|---|---|
+| 47% | Pages' packets. Hashing, running sums, manifests and storing the pages took about 7% each. |
+| 17% | Cuts, half of it in coding the ids again |
+| 13% | Reads |
+| The rest | Reports, the kernel's copies and the bench's weather |
+
+One that waits for each version spends about half of its time on being woken, twice for each version, and on what it does cold each time.
+
+| Change | Gain by itself |
+|---|---|
+| A cut keeps the list's code, and copies its ids as bits. | The longest housekeeping on `wide` fell from 3.5 and 4.2 ms to 2.5 and 2.6. |
+| Rows are added without masks. A sum is judged by its stream's holes, and not by its rows. | The kernel for sums fell by about a third in a profile. The holes were not timed alone. |
+| A snapshot's read that still lacks pages is rewound twice a second, and looks at old values only if it awaits some. | That was 15% of a real terminal's profile on `registry`. Simulated air showed no gain. |
+| A caller's drain leaves housekeeping to the receiver. | Not timed alone. It takes those 2.5 ms out of some reads. |
+| Prices are recoded on a thread that waits for no idle core. | In 11 MB at 200,000 updates a second, the longest drain fell from 170 ms to 3. The recoder for idle cores then runs too, for a further 15% of a core. We do not know why. |
+| Edits wait in packed logs, so few pages are decoded at once. A batch that waits is given the ring afresh. | The heap at ten times the rate fell from 81 MB to 75. |
+| Sockets share one receive buffer. | 1 MB for each channel, by arithmetic |
+| Channels' shares have no margin for the later groups, and a channel weighs recoding against what all of them lack. The encoder may take 4 MB, for 64 lanes. | Not measured at full size |
+
+The core alone played recorded air with one watch and four drains a second, three times in turn. These are percentages of a core.
+
+| | 726ce950 | After |
+|---|---|---|
+| `wide` | 1.15, 1.39, 0.94 | 1.01, 1.08, 0.86 |
+| `registry` | 1.91, 1.52, 1.43 | 1.68, 1.12, 1.52 |
+
+**That is a tenth or so, and real processes are still far from 1%.** One that waits for each version of `wide` took 3.4% and 82 MB, against 3.8% and 85 MB.
+
+## Floods
+
+At a sustained tenfold rate, a snapshot's reports evict pages. The next snapshot waits for those pages, and holds its own reports meanwhile.
+That runs away once reports come faster than pages air. A fixed cap would end the snapshots that now live through a burst.
+
+So reports fill a bucket that leaks a third of the cache in each cycle. Past half a cache it is a flood, and in a market that fits, a full cache then keeps
+no report for a snapshot that it would not keep for repair. A read that is already waiting follows the reports as they pass, and finishes.
+
+These are single runs in simulated time, on 1.2 million records at 200,000 updates a second. Each second had a read of prices, one of whole records and a pin, beside one whole scan after another.
+
+| | Whole records: median, longest | Prices, longest | Whole scans |
+|---|---|---|---|
+| No such rule | 18 s, 29 s | 14 ms | None finished |
+| A leak of a whole cache, which noticed the flood after 100 s | 18 s, 29 s | 15 ms | None finished |
+| A leak of a third | **26 ms, 31 ms** | 8 ms | None finished |
+
+On `sustained` itself, pins now leave 30 MB of pages where they left 6. Whole records still wait over 20 s there, with or without pins, since the repair windows take half of the cache.
+
+## What failed
+
+| Idea | Outcome |
+|---|---|
+| Laying cut reports in equal chunks, against 8 MB of holes in the heap (ec0148a6) | The heap grew from 74 MB to 77. Small allocations nibble any chunk that is freed. Making the streams' chunks equal too gave 75. |
+| Resting the receiver for three quarters of the interval after each version (9b022f5d) | It slept 230 times a second and not 260, for no less time. Versions on demand were seen 8 ms later. A whole interval gave 170, and about 7% less time. |
+| Fetching the next row's running sums ahead | The time only moved into the fetch. |
+| Huge pages for the heap | No gain, for reception or for reads |
+
+## Not built
+
+- A stream of still pages. By the profile it could save a quarter at most. A terminal cannot skip single rows, since sums need them all.
+- Slices for compaction, `suspect_before` and `narrow_keys`. All of one drain's housekeeping took at most 2.8 ms on `wide` with a fade, and 14 ms in the flood above.
+- A pool of chunks outside the heap. Holes take the heap to 81 MB in that flood, so it is the next thing to try for memory.
+- A plain index of keys. Finding keys is 60% of a first read of prices, which takes 3.0 ms on one cold thread and 4.0 at p99.
+- A least cache, and reads that reserve all their memory.
