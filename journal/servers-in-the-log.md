@@ -1,82 +1,83 @@
 # Servers and their addresses in the log
 
-This design is not built, and its argument has not been checked by a model.
-
 ## The problem
 
-Each server reads the list of servers from its own settings, once. Moving one, or growing from three to five, stops all of them, which took 7 to 18 s on 0.4.0. Shrinking takes a restore.
+Each server read the list of servers from its own settings, once. Moving one, or growing from three to five, stopped all of them, which took 7 to 18 s on 0.4.0. Shrinking took a restore.
 
 etcd already changes its voters under load. The hard part is the seed. It counts majorities of the *servers*, at a time when no log runs that could say who they are.
 Once s1, s2 and s3 have given way to three others, their disks and settings still describe a whole feed, which must never start.
 
-## Names and addresses
+## The design
 
-The disk rule counts only names. Each call names its feed and its addressee, so a wrong address makes a server silent, which costs time alone. A move therefore needs no new proof.
+The log gains one checksummed key, the **list**: a revision, and each server's name, site, host and ports. Revision 0 is what the settings say, and has no key.
+So the stored data of every release needs no migration, and a feed that never uses the commands behaves as before.
 
-The log gains one checksummed key, the **list**: a revision, and each server's name, site, uplink, host and ports. During a change of names it holds both the old and the new set, which differ by one.
-A name is never used again. Lists rank by origin and then revision. Each supervisor keeps the highest that it knows beside its promise, and sends it in its status.
-`[[servers]]` becomes a list of addresses to try. It gives names only to the first generation after a permit, and to a log of 0.4.0, under today's rule that all lists agree. That seed writes revision 1.
+`kestrel server` makes a change in one commit, on condition of the revision before:
 
-## A change of names
+1. It waits until a majority of the larger list stay, vote, have stored the present list, and hold a checkpoint that the log continues from.
+2. A server that is to lose its address hands over the broadcast and answers its publishers. It still votes.
+3. The list commits. Only then is a new server's bundle written, since servers take each other's word that a list is committed.
+4. The displaced server stores the list and ends, and that file keeps it from starting again. The leader removes its member.
 
-`kestrel server add` and `remove` go through the supervisor of etcd's leader. Each step can be repeated, and a new leader goes on with it.
+If the command is interrupted after step 2, that server starts again by itself after 20 s. After step 3 the servers finish alone, and the same command writes the bundle again.
 
-1. **Announce.** Commit the list with both sets, on condition of the revision before.
-2. **Spread.** Every server of the old set stores it. A silent one must be confirmed off, and those must be a minority.
-3. **Change the voters.** The new server joins as a learner and is promoted, or the old one's member is removed. The voters stay a majority of each set.
-4. **Settle.** Commit the list with the new set alone, and have its servers store it. Only then may another change begin.
-5. **Retire.** A removed server keeps the list, deletes its log and its TLS key, and ends.
+A supervisor reads the list from its log only once that has opened, because a lone seeder's last entries may yet be given up. Without such a log it takes the latest that any other supervisor has.
+Each question carries the list too. So a server with an empty disk is found by the others, even when every address in its settings is out of date.
 
-`kestrel server move` commits the new address, and makes a bundle with a certificate for it. The old process sees the change, hands over and ends. The new one joins as any empty disk does, once the old is silent.
+## What the model found
 
-## What a seed may count on
+`voters.pml` lets each seed, join and opening go by any list that its servers do not know to be out of date. We first believed that today's rule, applied to one list, would do.
+Reasoning added the third row below, and the model the last four. Each search fails without its clause.
 
-1. A supervisor takes the highest list that any answer holds, stores it, and asks again. An empty disk has none, and settings never supply one for a log that has begun.
-2. Under a list with two sets, today's rule must allow the seed for each.
-3. A promise names the list's revision, and is refused by a server that knows a later one.
-4. If the best log's list is older than one that some disk has stored, that log is old, since only committed lists are stored. The servers wait for a better disk or a recovery.
-
-Suppose that a seed uses list n, though a write was committed by voters that n does not describe. Those voters came from step 3 of the next change, so step 2 had ended.
-Every server of n then held n+1, or was confirmed off. A seed hears a majority of n with logs, so at least two. At most one is an old copy, so the other shows n+1, and rule 1 moves the seed on.
-By induction it reaches the last list that took effect, where today's proof applies.
-
-| All crash | The disks hold | The seed |
-|---|---|---|
-| Before 1 commits | The old list, and perhaps the announcement in a log's tail | Uses the old set. No voter has changed. A copied announcement is carried on. |
-| During 2 | Some have both sets | Needs both if it hears of them. If an old disk hides that, the old set is still right. |
-| During 3 | All of the old set have both | Needs both. An added server that never voted has lost nothing, which its promise must say, as `founding` does now. |
-| During 4 | Both sets, or the new alone | Is right with either, since the voters are within the new set. |
-| After 5, with removed servers started again | Lists that lead onwards, or nothing | Follows them, or finds a majority without logs, and waits. |
-
-**The argument has one gap.** A server that was confirmed off in step 2 has a stale disk that is no copy. If it returns beside one old copy while the third server is empty, the two look like a sound feed.
-Step 5 closes that for servers that were removed while running, since a server without its key is silent and not empty. For the rest, a change that left out a silent server must count as using up P6's one old disk until that machine is wiped.
-The model must decide whether that is enough. If not, such a change must wait until the silent server has been replaced by an empty one, which is possible today.
-
-## What else must follow the list
-
-| Part | Change |
+| Clause | Without it |
 |---|---|
-| `ServerSet`, `Voters`, and the calls `Excuse` and `Hear` | They number servers by their place in the settings. They need names on the wire, room for six, and rules for four. |
-| `SupervisorLinks`, `PeerClient`, heartbeats, forwarding and status | Each makes its connections and threads once. They need one shared directory that can change. |
-| The feed clock, trimming, holders of a key, the order of takeover and `SiteWatch` | Each takes the number of servers or their sites at its start. During a change, each must satisfy both sets. |
-| Commands | They ask any address for the list, so old settings work while one address is right. |
-| Permits, restores and backups | A backup holds no list, so that it can start a feed elsewhere. A permit holds the running servers' list, or else that of the settings. |
-| Certificates | The authority stays. A feed on loopback has none, so it can change only ports. A removed server's certificate cannot be revoked, so calls must check the caller's name. |
+| A change waits until a majority have stored the last one | A generation's number is used twice. |
+| A seed counts only servers with its own list | A quorum is left running. |
+| A seed waits for a voter that its list lacks, if that and any one other were a quorum | With one old disk, a write is lost. |
+| A server stores the list before it promises or joins | The added server seeds alone, and the other three seed beside it. |
+| A server that the best log has removed does not seed | It is left running beside the next generation. |
+| Four servers do without one log, not two | They may have been three, of whom those two began a generation. |
+| Only five servers do without a silent voter | Of four that were three, the silent one and an old disk hide a generation. |
 
-## The order of work
+| Servers at first | Changes | Steps | States, with no error |
+|---|---|---|---|
+| 3 | 1 | 3 | 344,000 |
+| 3 | 2 | 2 | 283,000 |
+| 4 | 1 | 2 | 84,000 |
+| 4 | 1 removal | 3 | 868,000 |
+| 5 | 2 removals | 2 | 548,000 |
 
-1. The shared directory, with names on the wire. No behaviour changes.
-2. The list in the log and beside the promise, with the migration from 0.4.0.
-3. `move`, which can be released alone.
-4. Both spin models with changes of names, and a search that fails without each of the four rules and without step 2.
-5. `add` and `remove`, first in the simulated servers with a crash of all at each step.
-6. Three servers to five to three on new addresses under load, and then a start of the first three from copies.
+Three servers with four steps, or with two changes and three steps, had found no error when they were stopped after 400 s. No search has three changes.
+Moves are not modelled, since the rule counts only names and a moved server is an empty disk. `supervisors.pml` is unchanged: a supervisor that takes a new list begins a new stop, which that model already has.
+
+## What it gains
+
+`site_gaps.py` ran five servers as 2+2+1, with round trips of 8, 20 and 25 ms, and `market` at scale 0.05. They shared three cores with compilers. Each cell is one run.
+
+| Longest gap in acknowledgements, s | The broadcaster | etcd's leader | Another server |
+|---|---|---|---|
+| A move | 0.28 | 0.26 | 0.15 |
+| A removal and an addition | 0.33 | 0.35 | 0.15 |
+| A plain restart, for comparison | 0.23 | 0.12 | 0.17 |
+
+The aim was 0.15 s. A handover takes three commits in a row, each of one or two round trips.
+
+`test_three_servers_become_five_and_then_three_others_under_load` goes from three servers to five to three, on new addresses, in one lineage. It then starts the first three, one from an old copy, and they do not seed.
+
+## What remains
+
+- A lone server cannot grow or move by command. Its only member would be no majority of two.
+- A removed server's certificate stays valid. The others refuse its heartbeats, but nothing else checks a caller's name.
+- Only `kestrel server` asks the servers for the list. Other commands read it from the data folder beside their settings.
+- A server that was moved with `--confirm-off` has a disk that knows nothing of it. If it is started, it ends once it hears another server. Until then it is an old copy.
 
 ## Options set aside
 
 | Option | Why |
 |---|---|
+| A list with both the old and the new set, in five steps | It was the first design. Every server would have had to answer or be confirmed off, and every part to satisfy two sets. One name at a time needs neither. |
+| The list in the log from the first seed | It needs a migration, and would end the edits of `[[servers]]` that 0.4.0's manual describes. |
 | etcd's members as the list | A silent voter is removed from those, and must still count for a seed. |
 | Reread `[[servers]]` on SIGHUP | An old settings file would then decide a majority. |
-| Restart each server within its process at each change | It saves the directory, but each restart copies the log, and uses up the one failure that three servers can bear. |
+| Restart each server within its process at each change | Each restart copies the log, and uses up the one failure that three servers can bear. |
 | A restore onto the new list, as [two sites](two-sites.md) do | It stops the feed, and publishers lose their runs. |

@@ -73,6 +73,7 @@ Setting `TCP_USER_TIMEOUT` on etcd's sockets also works, but needs the right to 
 A supervisor no longer waits for one that did not answer its last call, and calls it in the background. A start no longer waits 5 s for the clock of a server that has already been silent that long.
 
 Two waits remain. Members take about 5 s to find that no quorum is left, in three probes of 1.5 s. And a learner that is sent a snapshot often waits 5.4 s for etcd's own announcement, whose timeout has no setting.
+[Sites under load](sites-under-load.md) supersedes this: it ends both waits, and does set `TCP_USER_TIMEOUT`.
 
 ## Hung disks
 

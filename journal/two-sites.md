@@ -16,7 +16,7 @@ So nothing commits between the reading and the order. `kestrel reunite` does the
 | In `server.toml` | The same goes for a snapshot of the machine. A server may also be unable to write its settings. |
 | In the processes alone | Chosen. A server that restarts has the whole list and no majority, so it waits for the operator. |
 
-The price is that every restart of a survivor takes the command again, and that a reunion stops the feed for one start. [Servers in the log](servers-in-the-log.md) would end the second.
+The price is that every restart of a survivor takes the command again, and that a reunion stops the feed for one start. [Servers in the log](servers-in-the-log.md) do not end the second, since they need three.
 The spin models have not been run for a list of two.
 
 ## What can truly be said

@@ -212,6 +212,7 @@ class Supervisor::Parts {
 
   void adopt(std::unique_ptr<RunningMember> member) {
     member_ = std::move(member);
+    quorum_gone_ = false;
     // Its links to a silent voter must be gone by the time that is to be removed.
     if (!limit_clogs(member_->process.id(), settings_.members[settings_.self].etcd_peer_port,
                      SilentVoters::kPatience * 2 / 3))

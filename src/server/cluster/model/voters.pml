@@ -68,7 +68,11 @@
 #else
 #define ALL 31
 #endif
+#if CHANGES == 0
+#define LIST ALL
+#else
 #define LIST names[revision]
+#endif
 #define MINORITY (COUNT(LIST) / 2)          /* The most that are no majority. */
 #define DISPENSABLE ((COUNT(LIST) - 1) / 2) /* The most that leave one. */
 #define BIT(server) (1 << (server))
