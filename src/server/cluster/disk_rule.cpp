@@ -315,6 +315,31 @@ Decision DiskRule::decide_joining(const MemberStatuses& statuses, Instant now) {
   return {Action::kJoin, "joining through " + names_[sponsor], sponsor};
 }
 
+std::optional<Decision> DiskRule::wait_for_missing_logs(const MemberStatuses& statuses,
+                                                        std::size_t best) const {
+  if (needs_unlisted_voters(*statuses[best])) {
+    return Decision{Action::kWait,
+                    fmt::format("a server that was just added or removed may hold later updates: start the "
+                                "added one, or run `kestrel recover` on {}",
+                                names_[best])};
+  }
+  const ServerSet lost = lost_logs(statuses, *statuses[best]->position);
+  if (may_have_held_more(lost, statuses[best]->voters, statuses.size())) {
+    if (statuses[best]->voters.unlisted > 0) {
+      return Decision{
+          Action::kWait,
+          fmt::format("servers that the settings no longer name may hold later updates: put them back in "
+                      "[[servers]], or run `kestrel recover` on {}",
+                      names_[best])};
+    }
+    return Decision{Action::kWait,
+                    fmt::format("{} have lost their logs, so acknowledged updates may be gone: run "
+                                "`kestrel recover` on {}",
+                                names_of(lost, " and "), names_[best])};
+  }
+  return std::nullopt;
+}
+
 Decision DiskRule::decide_seeding(const MemberStatuses& statuses) const {
   const std::optional<std::size_t> best = best_log(statuses);
   const ServerSet silent = those(statuses, is_silent);
@@ -345,24 +370,7 @@ Decision DiskRule::decide_seeding(const MemberStatuses& statuses) const {
                         "run `kestrel recover` on {}",
                         position.head, names_of(later, " or "))};
   }
-  if (needs_unlisted_voters(*statuses[*best])) {
-    return {Action::kWait,
-            fmt::format("a server that was just added or removed may hold later updates: start the "
-                        "added one, or run `kestrel recover` on {}",
-                        names_[*best])};
-  }
-  const ServerSet lost = lost_logs(statuses, position);
-  if (may_have_held_more(lost, statuses[*best]->voters, statuses.size())) {
-    if (statuses[*best]->voters.unlisted > 0) {
-      return {Action::kWait,
-              fmt::format("servers that the settings no longer name may hold later updates: put them back in "
-                          "[[servers]], or run `kestrel recover` on {}",
-                          names_[*best])};
-    }
-    return {Action::kWait, fmt::format("{} have lost their logs, so acknowledged updates may be gone: run "
-                                       "`kestrel recover` on {}",
-                                       names_of(lost, " and "), names_[*best])};
-  }
+  if (const std::optional<Decision> wait = wait_for_missing_logs(statuses, *best)) return *wait;
   if (const ServerSet later = heard_beyond(statuses, position); later.any()) {
     return {Action::kWait,
             fmt::format("{} heard a later lineage than the best log's, so acknowledged updates may be gone: "

@@ -66,6 +66,8 @@ class DiskRule {
   Decision decide_joining(const MemberStatuses& statuses, Instant now);
   Decision decide_outage(const MemberStatuses& statuses, Instant now);
   [[nodiscard]] Decision decide_seeding(const MemberStatuses& statuses) const;
+  [[nodiscard]] std::optional<Decision> wait_for_missing_logs(const MemberStatuses& statuses,
+                                                              std::size_t best) const;
   /// How long this trouble has been seen in every decision.
   Duration endure(Trouble trouble, Instant now);
   [[nodiscard]] std::string names_of(ServerSet servers, std::string_view separator = ", ") const;

@@ -244,7 +244,8 @@ inline join() {
 #define ONE_IS_CURRENT true
 #else
 #define IS_CURRENT(server) (HAS(unbroken & disk[best].voters, server) && disk[server].generation == disk[best].generation)
-#define ONE_IS_CURRENT (COUNT(disk[best].voters) > 2 || IS_CURRENT(0) || IS_CURRENT(1) || IS_CURRENT(2))
+#define ONE_IS_CURRENT (COUNT(LIST) > 3 || COUNT(disk[best].voters) > 2 || \
+  IS_CURRENT(0) || IS_CURRENT(1) || IS_CURRENT(2) || IS_CURRENT(3) || IS_CURRENT(4))
 #endif
 #define ALL_VOTERS_ANSWER \
   (SETTLED && ENOUGH_VOTERS && ONE_IS_CURRENT && (disk[best].voters & silent) == 0 && NONE_LATER && COUNT(lost) <= 1)
