@@ -42,7 +42,9 @@ class Faults:
     def strike(self) -> str:
         kind, server = self.dice.choice(self.kinds), self.dice.choice(self.feed.servers)
         if kind in (self.empty_disk, self.old_disk):
-            kind, self.disk_struck = self.restart if self.disk_struck else kind, True
+            if self.disk_struck:
+                kind = self.restart
+            self.disk_struck = True
         print(time.strftime("%T"), kind.__name__, server.name, file=sys.stderr, flush=True)
         kind(server)
         return kind.__name__
@@ -178,6 +180,7 @@ def tell_story(feed: SiteFeed, dice: random.Random, counts: Counter[str]) -> Non
             faults.copy_disk(server)
     changes = [Change(feed, dice)] if dice.random() < 0.3 else []
     counts["changes"] += len(changes)
+    faults.disk_struck = any(not change.removes for change in changes)  # A moved server's disk is empty.
     for _ in range(dice.randint(3, 8)):
         counts.update(["faults", faults.strike()])
         time.sleep(dice.choice(PAUSES_S))

@@ -119,10 +119,13 @@ void ServerChange::commit(std::vector<settings::ServerAddress> servers) {
   cluster::SupervisorLinks links(cluster_of(list_));
   const auto commits = [&] {
     const cluster::MemberStatuses statuses = links.ask_all();
+    const bool steady =
+        cluster::steady_servers(list_, next, statuses).count() >= cluster::steady_servers_needed(list_, next);
     for (std::size_t server = 0; server < statuses.size(); ++server) {
       const std::optional<cluster::MemberStatus>& status = statuses[server];
       if (!status) continue;
-      if (status->list == next || (status->writes && links.change_servers(server, next))) return true;
+      if (status->list == next || (steady && status->writes && links.change_servers(server, next)))
+        return true;
       if (status->list.revision >= next.revision)
         throw std::runtime_error("the servers have changed meanwhile: see `kestrel server list`");
     }
