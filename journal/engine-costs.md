@@ -83,6 +83,8 @@ One unpipelined publisher made 271 to 375 writes a second. Neither gRPC's `poll`
 With versions on demand and 20,000 updates a second, a write was on air after 8 to 9 ms at the median, and the broadcaster took 1.05 to 1.2 cores. On `brief` it took 0.8 cores and 0.98 GB,
 and a write was readable after 25 ms. Waking threads, in gRPC and in etcd, is the largest part of those profiles.
 
+A terminal that rested for three quarters of an interval after each version made such a write readable after 18 ms. Without that rest, which c7d55924 removed, it took 9.7 ms, and 19 at p99.
+
 ## Training and `create`
 
 `create` of 4 million records spent five sixths of its processor time on its rehearsal, and nearly all of that on training.
