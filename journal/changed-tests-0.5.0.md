@@ -137,7 +137,7 @@ A model that wrote none of the reviewed changes paid these. Nobody has reviewed 
 |---|---|
 | The simulation's P5 | A channel that is silent or has a gap is left out of the first bound. Both bounds now hold a pin's start too. `ChannelsAudit` trips each. |
 | The simulation's P4 | A plain answer goes by the channels that it reads, in both checks. A snapshot goes by those that its terminal hears, as in the product: otherwise a small channel would end a snapshot that needs a large one. The promises now say so. |
-| P1's fresh receiver | It is deleted, so no report counts that running terminals cannot use. None of 149 scripted tests and 90 seeds needed it. |
+| P1's fresh receiver | It is deleted, so no report counts that running terminals cannot use. None of 149 scripted tests and 135 seeds needed it. |
 | The bench's P5 | It judges the first section while only prices have resumed. It also judges a channel before its first answer, once the terminal has had its beacon and a report, unless the kernel dropped packets. A read that follows links needed nothing: the bench always makes it a snapshot, which P5 exempts. |
 | Manifests | The bench and the crowd lose one unless there were as many sums as unknowns. The model counts, and ignores the time that mending takes. |
 

@@ -89,6 +89,7 @@ work shared the machine. The longest chain was the sanitized program (236 s), th
 |---|---|---|
 | The bench's run had no takeover, or no gap. | The bench took the sender of the last packet for the broadcaster, and now and then that was a standby's probe. It then killed the standby. The failed run left no log, but the scripted fade always gives a gap. | Probes do not count. |
 | The uplink's packets could not be sorted. | A probe has no sender, so a tie in time could not be broken. | They are sorted by time alone. |
+| Under load, `kestrel handover` said that no server was broadcasting. | Unlike other commands, it and a change of schema did not wait out a takeover. | Both wait up to 10 s. |
 | In three of five audits on one core, a server answered SIGTERM with status 1. | A fault of the product. Its stop waited for a model's training, which has the lowest priority, until the 20 s ran out. | Training has threads that outlast the server. |
 
 On that one shared core, the audit's tour also failed once, with a terminal that was still collecting after 35 s. That was not traced. The other 66 tests of real time passed.

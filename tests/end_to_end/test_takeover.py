@@ -203,6 +203,19 @@ def test_handover_goes_to_the_named_server(cluster, publish):
     assert "'s9'" in kestrel("handover", cluster.servers[0].config, "--to", "s9", check=False).stderr
 
 
+def test_a_handover_and_a_new_field_wait_for_a_broadcaster(make_feed):
+    (server,) = make_feed(start=False).servers
+
+    def start(*words):
+        return subprocess.Popen([KESTREL, *words, "--config", server.config], stderr=subprocess.PIPE)
+
+    began = time.monotonic()
+    commands = [start("handover"), start("add-field", "extra", "--type", "int")]
+    wait_until(lambda: any(command.poll() is not None for command in commands), "one to give up")
+    assert time.monotonic() - began >= 10
+    assert all(b"no server is broadcasting" in command.communicate()[1] for command in commands)
+
+
 def test_a_stopping_broadcaster_hands_over_first(cluster, publish):
     old, others = cluster.broadcaster(), standbys(cluster)
     publisher = publish(others)

@@ -43,6 +43,13 @@ void wait_until(const std::function<bool()>& done, const std::string& failure) {
   if (!comes_true(done)) throw PeerError(failure);
 }
 
+/// Waits out a takeover.
+status::Report gather_with_broadcaster(const settings::ServerConfig& config) {
+  status::Report feed;
+  comes_true([&] { return !(feed = gather(config))["broadcaster"].is_null(); });
+  return feed;
+}
+
 Schema schema_of(PeerClient& server) {
   const Bytes bytes = server.ask(PeerRequest::kSchema, {}, kCallTimeout);
   Reader in(bytes);
@@ -122,7 +129,7 @@ LiveSeats seats_of(PeerClient& server, bool with_rows) {
 }  // namespace
 
 std::string hand_over(const settings::ServerConfig& config, const std::string& successor) {
-  const status::Report before = gather(config);
+  const status::Report before = gather_with_broadcaster(config);
   if (before["broadcaster"] == successor) return successor;
   broadcaster_in(before, config).ask(PeerRequest::kHandOver, as_bytes(successor), kCallTimeout);
   status::Report after;
@@ -137,7 +144,7 @@ Schema live_schema(const settings::ServerConfig& config) { return call_broadcast
 
 Schema change_schema(const settings::ServerConfig& config,
                      const std::function<Schema(const Schema&)>& change) {
-  PeerClient broadcaster = broadcaster_in(gather(config), config);
+  PeerClient broadcaster = broadcaster_in(gather_with_broadcaster(config), config);
   Schema present = schema_of(broadcaster);
   Schema wanted = change(present);
   if (wanted == present) return present;
