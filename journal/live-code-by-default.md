@@ -51,12 +51,14 @@ One sum in eight made prices from power-on take 41 s at 10% loss. So it is now o
 |---|---|---|---|---|---|
 | Target | 39 | 42 | 48 | 57 | 14, 15, 53 |
 | Seed 2 | 43.8, 47.8 | 43.8, 47.4 | 51.0, 54.7 | 60.9, 61.8 | 14.6, 13.2, 60 |
+| Seed 4 | 43.5, 47.8 | 45.7, 48.8 | 52.2, 56.6 | 60.2, 63.9 | 14.7, 13.2, 61 |
 | Seed 3, scale 0.3 | 43.3, 44.5 | 45.0, 48.1 | 50.1, 54.0 | | 14.7, 13.3, 62 |
 | `sealed`: target | 135 | 145 | 160 | | 147 |
 | Seed 1, half as many reads again | 154, 157 | 160, 165 | 181, 188 | | None, 11.5, 168 |
 
-In a storm at scale 0.3, the worst listening wait was 73 s, and one of twelve paused snapshots aborted. A burst of updates took 53 and 57 s at that scale.
-At 20% loss `sealed` says that the signal is too weak. Reception takes 2.8 to 3.6% of a core on `brief`, on a busy machine.
+In a storm at scale 0.3, the worst listening wait was 73 s, and one of twelve paused snapshots aborted.
+At full size a burst of updates took 54 and 59 s, and with a fade 54 and 58 s. At 20% loss, prices from power-on took 82 to 102 s.
+At 20% loss `sealed` says that the signal is too weak. Reception takes 2.5 to 3.6% of a core on `brief`, on a busy machine.
 
 On real processes at scale 0.3, two runs of `brief` gave 46.1 and 48.0 s, and 45.7 and 47.1 s, over 50 reads, and broke no promise. The bench scales neither
 portfolios nor the hot disk, which explains about 2 s. The cycle was 86 s, and 96 s were announced.
