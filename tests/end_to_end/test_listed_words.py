@@ -19,9 +19,7 @@ def crowded_market():
     )
 
 
-def test_words_outlast_a_new_field_new_rules_a_takeover_a_restart_and_a_restore(
-    make_feed, tmp_path
-):
+def test_words_outlast_a_new_field_new_rules_a_takeover_a_restart_and_a_restore(make_feed, tmp_path):
     schema = {
         **SCHEMA,
         "fields": [*SCHEMA["fields"], {"name": "token", "type": "text"}],
@@ -38,12 +36,8 @@ def test_words_outlast_a_new_field_new_rules_a_takeover_a_restart_and_a_restore(
 
     def write_and_read(name):
         feed.redis().hset("K00007", "name", name)
-        with library.Terminal(
-            feed.terminal_config, state_folder=tmp_path / "state"
-        ) as terminal:
-            assert (
-                terminal.read(["K00007"], timeout=DEADLINE_S)["K00007"]["name"] == name
-            )
+        with library.Terminal(feed.terminal_config, state_folder=tmp_path / "state") as terminal:
+            assert terminal.read(["K00007"], timeout=DEADLINE_S)["K00007"]["name"] == name
 
     write_and_read("Harbour Trust of Ærø, and  Mining")
     kestrel("add-field", "extra", "--type", "int", "--config", config)
