@@ -1,7 +1,7 @@
 # A terminal's processor time and memory, and floods of reports
 
 This supersedes "What is left" in [price-stall.md](price-stall.md), and the recoding of prices in the receiver in [ring-cuts.md](ring-cuts.md).
-Every figure is from a virtual machine with three to six times as many busy threads as cores, so trust only the ratios.
+Every figure is from a virtual machine with two to six times as many busy threads as cores, so trust only the ratios.
 
 ## Where the time goes
 
@@ -35,6 +35,13 @@ The core alone played recorded air with one watch and four drains a second, thre
 | `registry` | 1.91, 1.52, 1.43 | 1.68, 1.12, 1.52 |
 
 **That is a tenth or so, and real processes are still far from 1%.** One that waits for each version of `wide` took 3.4% and 82 MB, against 3.8% and 85 MB.
+
+Nor is a crowd any cheaper than in 0.4.0. These are single runs of 100 terminals on `wide`, on five cores with the servers, through a killed broadcaster. Neither broke a promise.
+
+| | Share of a core | Peak memory | Gaps | New prices, p99 | New whole records, p99 |
+|---|---|---|---|---|---|
+| 0.4.0 | 2.0% | 94 MB | 196 | 0.28 s | 0.43 s |
+| After | 2.2% | 89 MB | 514 | 0.22 s | 0.38 s |
 
 ## Floods
 
