@@ -169,3 +169,13 @@ def test_a_restore_to_empty_disks_learns_of_the_seats_from_the_root_key(make_fee
     assert "--seats" in kestrel("restore", "--config", config, tmp_path / "backup", check=False).stderr
     assert "AIR IS CLEAR" in feed.restore(tmp_path / "backup", "--seats", write_list(tmp_path, {1: "*"}))
     assert seats(feed.start(), "list").stdout.splitlines()[1:] == ["1,*,,entitled"]
+
+
+def test_the_commands_can_fetch_half_a_million_seats(make_feed, tmp_path):
+    feed = make_feed("--encrypted")
+    kestrel("backup", "--config", feed.servers[0].config, tmp_path / "backup")
+    feed.servers[0].stop()
+    lines = "".join(f"{seat},*,2999-12-31\n" for seat in range(1, 500_001))
+    (tmp_path / "seats.csv").write_text("seat,channels,last_day\n" + lines)
+    feed.restore(tmp_path / "backup", "--seats", tmp_path / "seats.csv")
+    assert seats(feed.start(), "list").stdout.count("entitled") == 500_000

@@ -84,6 +84,7 @@ class PeerClient::Connection {
   Connection(FeedId own_feed, const PeerCredentials& credentials, const settings::ServerAddress& peer)
       : feed(own_feed), name_(peer.name) {
     grpc::ChannelArguments arguments = etcd_log::direct_channel_arguments();
+    arguments.SetMaxReceiveMessageSize(kMostEnvelopeBytes);
     // After a partition, a new connection is far quicker than TCP's backed-off retransmissions.
     arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveMilliseconds);
     arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveMilliseconds);
