@@ -2,8 +2,8 @@
 
 This supersedes "Packets are made 200 KB at a time" in [lanes](lanes.md), and the one cycle for all in [channels](channels.md).
 
-**Every figure is one run, on six cores of a machine whose load was 90 to 150 on 32.** Those of `consolidated` at full size are in simulated
-time. Its real processes were not played after these changes, so nothing here shows what a takeover in the burst costs.
+**Every figure is one run, on six cores of a machine whose load was 50 to 150 on 32.** Those of `consolidated` at full size are in simulated
+time. After these changes its real processes were played only at a tenth of the size.
 
 ## The problem
 
@@ -29,9 +29,9 @@ packets to a task, or 24 sums of a block's repair. The bytes on air are the same
 |---|---|---|
 | Before, from [lanes](lanes.md) | 65%, 75% | 18, 22 ms |
 | With the tray | 67% | 11 ms |
-| With the pool too | 72% | 14 ms |
+| With the pool too, and again on a less busy machine | 72%, 78% | 14, 12 ms |
 
-The shares differ by less than the noise. The monitors use the pool when over 128 datagrams of several channels come at once. That was not measured alone.
+The shares leave out the disks' sums and headers, and differ by less than the noise. The monitors use the pool when over 128 datagrams of several channels come at once. That was not measured alone.
 On `brief`, with the live code, a profile of 6 s gave the broadcaster 0.71 cores: 0.24 for versions, 0.19 for coding, and 0.07 each for making packets and for sending.
 
 **What failed.** The pool was at first never passed to the BlockMaker, which only a profile showed. A report's size was given to the schedule two bytes
@@ -82,6 +82,15 @@ within a factor of three. The terminals had one core, and the large one 1.5. Eac
 
 The large terminal pays with a longer wait from power-on, and for any page that it loses for good. It spent all its spare time on recoding, and still lacked 2% of the pages.
 A quicker cycle also cut the busy channel's repair window to 0.3 s, so a fast channel's windows may now hold 0.4 s of its link. That came after this run.
+
+## Real processes at a tenth
+
+    lab/measure/scripts/large_runs.py consolidated OUT --scale 0.1 --seconds 88 --tail-seconds 12 --skew-ms=100 --kill-broadcaster-at=83
+
+Three servers and 15 terminals shared the six cores, and four to six of the broadcaster's threads were always queueing. All 444 answers were right, and nothing was refused.
+The kill in the burst stopped acknowledgements for 0.83 s, and no cache was dropped. **The publishers fell 8.7 s behind. New whole records took 27 s at the median, some in every
+group were unanswered, and the longest cycle was 106 s.** New prices took up to 2.2 s. At this size the channels' fixed costs leave the pages 32% of the link, where they have 46% at full size.
+The link's busiest second had 41.2 of 40 Mbit/s, which was not traced.
 
 ## Two faults that this showed
 
