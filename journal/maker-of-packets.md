@@ -89,8 +89,8 @@ A quicker cycle also cut the busy channel's repair window to 0.3 s, so a fast ch
 
 Three servers and 15 terminals shared the six cores, and four to six of the broadcaster's threads were always queueing. All 444 answers were right, and nothing was refused.
 The kill in the burst stopped acknowledgements for 0.83 s, and no cache was dropped. **The publishers fell 8.7 s behind. New whole records took 27 s at the median, some in every
-group were unanswered, and the longest cycle was 106 s.** New prices took up to 2.2 s. At this size the channels' fixed costs leave the pages 32% of the link, where they have 46% at full size.
-The link's busiest second had 41.2 of 40 Mbit/s, which was not traced.
+group were unanswered, and five of the slow channels were not seen to air twice in 106 s.** New prices took up to 2.2 s. At this size the channels' fixed costs leave the pages 32% of the link, where they have 46% at full size.
+The link's busiest second had 41.2 of 40 Mbit/s, and it dropped 161 packets. That was not traced.
 
 ## Two faults that this showed
 
