@@ -90,6 +90,6 @@ A long burst of text still outgrows `history_share`.
 |---|---|---|
 | Filling a model | The trainer kept bytes back for later columns that needed none, so `registry`'s model took 51 of its 60 KB. A second training makes it 59 KB, and a record 32.80 bytes from 33.39 in that group, at scale 0.15. That is 1.2 MB at full size. Its training takes twice as long. | Built |
 | Models beyond one frame | 32.25 bytes with 81 KB, and 31.72 with 128 KB and four times the sample: a further 2.2 MB | Not built. A model must then air in parts. |
-| Words in reports | Not measured again. It is the largest saving left on `registry`. | Not built. A list must be committed, checkpointed and aired before reports use it. |
+| Words in reports | Not measured again. It is the largest saving left on `registry`. | Built later: [near-the-cache.md](near-the-cache.md) |
 | Ids once | Coding both sections as one piece bounds it: 18.2 bytes against 20.1 on `brief`, 9.7 against 11.0 on `wide`. By arithmetic that is under 2% of `brief`'s wait. | Not built. It ties each section's cuts and gaps to the other's. |
 | Shared tables | Versions 2 ms apart take 1.4 to 1.5 bytes an update more than at 25 ms, on `brief` and `wide`. Sparser ids account for about 0.9 of that. | Not built. Pieces would no longer stand alone. |
