@@ -33,6 +33,9 @@ The grid gave `registry` 10 s. The bench gave a median of 15 s, and some reads n
 | The same with a fade of 0.5 s | 42.6 | 13.4 | 24.7, from 51.9 |
 | From power-on | 30.6 | 23.5, 23.1 | |
 
+On real processes, with three servers and eight terminals on three busy cores, the median of 15 reads fell from 15.4 to 7.1 s. The worst took 9.8 s,
+and no answer was wrong. The sender was still short of time: its longest cycle was 36 s, where the plan has 22.
+
 ## The choices
 
 **The lists are part of the schema.** Every server must code a report alike, so a list has to be committed, and the schema
@@ -57,6 +60,11 @@ short of time lost a frame, and that of a slower second line lost 6 of 9,575. Th
 | A quarter of the pages' air for sums | At 20% loss `registry` took 31 s and `wide` 5.3 s. But clear sky took 6.2 s for 5.5, and `wide`'s prices 16.5 s from power-on for 14.9. |
 | More leaves in the trainer's trials | Nothing. The cause was the stride. |
 | No growth of a gust's repair window past the spare memory | Two of four terminals on `wide` still lost pages, against one of three. |
+| Sums over 2.5 times as much of the old values, in a shape that a gust does not change | Five of eight paused snapshots around a fade in a burst still aborted. |
+
+**More snapshots abort on `registry` when a burst has a fade:** 3 and 6 of 16 in two runs, where none of 20 did. None of 16 aborted in a burst without one,
+where 1 of 20 did. The cause is not traced. We think that the fade takes old values, which air once, and that snapshots which take their version
+early span it. Before, their first reads ended only long after it.
 
 A fade in a burst still costs whole records on `wide` 18 s, in about a third of the terminals. We think that it takes pages that were
 evicted because they air next. A burst without a fade takes 0.39 s, from 0.52.
