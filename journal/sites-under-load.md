@@ -22,3 +22,33 @@ We had set `TCP_USER_TIMEOUT` aside because it needs the right to trace etcd. A 
 The learner's restart at first never worked: etcd ended on its old socket, and the server tried to join for ever. Every test passed, since small logs are sent without a snapshot.
 Only this script showed it. A join that follows a failed restart now waits for etcd instead.
 
+## The gaps
+
+The events strike the broadcaster, etcd's leader and another server in turn.
+
+| Event | Longest gaps in acknowledgements, s | The aim |
+|---|---|---|
+| A server is killed | 0.45, 0.37, 0.11 | 0.6 |
+| A server is cut off | 0.50, 0.53, 0.21 | 0.6 |
+| Its site is lost | 0.54, 0.51, 0.77 | 0.6 |
+| The same, and the broadcaster crashes 5 s later | 0.50, 0.86, 0.55, 0.74, 0.65, 0.51 | 0.6 |
+| The same with three servers, which takes a seed | 4.9, 4.1, 4.0 | 3 |
+| All five crash | 4.3, 4.5, 4.5 | 3 |
+| A server restarts | 0.23, 0.33, 0.10 | 0.15 |
+| No fault, at 80 ms, twice for 20 s | 0.25, 0.33, with no change of broadcaster or leader | No change |
+
+The first three rows were much the same before: up to 0.38, 0.64 and 0.96 s. In one bench, terminals had new versions 0.63 s after the broadcaster was killed.
+After a cut was healed, the feed twice took almost 8 s to be healthy. We did not find out why.
+
+A seed still spends about 1 s on its first question to a dark server, and up to 1.5 s waiting out a lease that the old broadcaster may hold. That wait could go if the broadcaster is heard in the new lineage.
+After a crash of all, the feed clock also waits for the last server to join. etcd's election timeout is a fixed 200 ms, and only the lease follows the distance.
+
+## Random faults
+
+`site_faults.py` struck feeds of three and of five servers, under 30 or 50 writes a second. 187 stories had 1,004 faults, with 79 old disks, 47 empty ones and 32 changes of the servers.
+Each story ended healthy with no recovery or confirmation, and no server lacked an acknowledged write. The first 462 faults ran before the last of these changes.
+
+Two more stories asked for `kestrel recover`, rightly. The script had emptied one of three disks while another server moved, which is two empty disks. It no longer does, and the manual now says so.
+Two further runs were stopped to free the cores or to take a fix, and are not counted.
+
+Before the mending, 46 stories waited for a minority that was off. The script sorts the last 21: the proof demands 19, and in two both of two voters had restarted.
