@@ -72,6 +72,29 @@ A model reviewer who did not write the scheme read it before any of it was built
 | A fade can hide a whole notice. | Stated. Packets are not held for a late key, and key frames have repeats but no sums. |
 | A number that is given out again, a week's recordings, and a terminal that is never on for a whole turn | Stated |
 
+## An independent try
+
+A model tester who wrote none of it read the code, and for 30 minutes ran feeds of real processes on a busy machine.
+
+| What broke | What was done |
+|---|---|
+| After a restart of all servers, each replayed the entries since its own checkpoint under the new lineage, and so drew other keys than had aired. Monitors went deaf, the air kept moving, and paying terminals went stale. | The lineage no longer goes into a secret. Forks differ by their stamps and by each change's random secret. |
+| Once the seats took over 4 MB, at about 450,000, no command could fetch them. So nobody could be cut off. | Replies may be as large as requests. |
+| A newly issued file lost to the package that the terminal had saved, so it waited for the turn of all seats, forecast at 677 s. | A file has its place in the log, as a frame has. |
+| A terminal stayed stale for good if its seat had only a channel that its own file did not name. | It joins its seat's channels. |
+| A seat without channel 0 was called `not_entitled` while it started. | It gives the cause of a channel that it has. |
+| A backup from before the encryption, restored to empty disks, aired in the clear without a word. | The restore learns of the seats from `root.key`, demands the list and says that the air is clear. It does not encrypt, since it cannot know whether the files had been sent out. |
+| `add-channel` takes the moved keys from every seat without `*`. | The command and the manual say so. |
+| A first list of a million seats made a terminal stale for 0.8 s, in the one run. | Nothing. It is one entry of 7 MB. |
+
+The separate decoder opened a seat's last packet 20.0 to 26.9 s after `seats apply` began, in 13 cut-offs. Six of those had the broadcaster killed or paused at the change
+of key, and the paying terminal had no gap. With 300,000 seats and 1,400 cut-offs at 40 Mbit/s it took 20.4 and 20.5 s, a grant took 2.3 s, and keys took at most 46.9 kB in a second.
+No counter block was used for two different bodies, in recordings of over 100,000 packets.
+
+After the fixes, 73 lists were applied among 17 restarts of all servers and 13 kills. A paying terminal was stale only while no server ran. None of over 21,000 updates of watches,
+scans and valuations, and 673 pinned reads, mixed versions. Relays with `--channels`, unicast, a cap, a witness, a fade over a whole notice, a new signing key, a new server,
+a recovery, rebuilds with other channels and a stand-in terminal all worked. Of 67 variants of the list, none was misread, and 24 were refused with their cause.
+
 ## What it does not stop
 
 - A paying seat can pass on its file, its keys or the data.
