@@ -43,6 +43,39 @@ Nor is a crowd any cheaper than in 0.4.0. These are single runs of 100 terminals
 | 0.4.0 | 2.0% | 94 MB | 196 | 0.28 s | 0.43 s |
 | After | 2.2% | 89 MB | 514 | 0.22 s | 0.38 s |
 
+## Why there are more gaps
+
+On `brief` they come from the weather, which by arithmetic has about 40 bursts in 155 s. Ten terminals had 180 gaps in 0.4.0, and 200 now on an encrypted feed.
+
+On `wide` we traced 16 terminals for 45 s. They had 22 gaps, half of which closed within 4 ms and all within 23 ms.
+A section there usually has two to four rows and one short sum, so two losses among them outrun that sum. 0.4.0 kept such small reports in one block, with more parity.
+Long sums cannot always prevent the gap, since they travel with the pages and are drained later. Four gaps were closed by packets that had arrived before they opened.
+A second short sum for each section would take 2.4% of the air, to save under 0.02% of the time, so we left it.
+0.4.0 also had 22 gaps in the same run, but those were not traced, and the machine was overloaded.
+
+## In the live code
+
+A profile of ten terminals on an encrypted `brief` was flat too. The shares overlap.
+
+| Share | Work |
+|---|---|
+| 24% | Bulk packets, with 7% for hashing and 5% for running sums |
+| 15% | The allocator. Much of that is its search among large holes, whose source we did not find. |
+| 13% | Evicting symbols, and patching the strands' shares |
+| 9% | Looking for strands to solve, and solving them |
+| 5% | Deciphering, with 1% for frames of keys. That is about 0.2% of a core. |
+
+Two changes showed no gain, and were dropped. These are single runs of 24 terminals, with one first read in four pinned, beside a load that kept changing.
+
+| | Share of a core | Peak memory | Longest of 47 snapshots |
+|---|---|---|---|
+| Unchanged | 4.1% | 99 MB | 110 s |
+| A strand's shares in equal pieces, and one pass over the strands at each look | 4.3% | 99 MB | 92 s |
+| Also 64 symbols in each block of the queue, not 8 | 5.0% | 98 MB | 88 s |
+
+Every snapshot ended, since updates went on for 150 s after the last was asked. With 70 s, a late one can be cut off in its second step.
+Making the keystream by ECB, to spare OpenSSL's setting up for each packet, took 243 ns against 275 in a small benchmark. It was not built.
+
 ## Floods
 
 At a sustained tenfold rate, a snapshot's reports evict pages. The next snapshot waits for those pages, and holds its own reports meanwhile.
