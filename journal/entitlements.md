@@ -94,6 +94,24 @@ No counter block was used for two different bodies, in recordings of over 100,00
 After the fixes, 73 lists were applied among 17 restarts of all servers and 13 kills. A paying terminal was stale only while no server ran. None of over 21,000 updates of watches,
 scans and valuations, and 673 pinned reads, mixed versions. Relays with `--channels`, unicast, a cap, a witness, a fade over a whole notice, a new signing key, a new server,
 a recovery, rebuilds with other channels and a stand-in terminal all worked. Of 67 variants of the list, none was misread, and 24 were refused with their cause.
+## What it costs
+
+    build/kestrel-lab generate brief --out /tmp/W --terminals 200 --seconds 85 --tail-seconds 70 --seed 53
+    build/kestrel-lab bench /tmp/W --json [--encrypted]
+
+Commit 7123c4d0 ran without and with the option in turn, alone on 32 cores. No run broke a promise, in about 14,000 answers each.
+The host withheld processor time in the first and third pairs, and not in the second.
+
+| | Clear | 300,000 seats, 1,400 cut off |
+|---|---|---|
+| 190 new whole records, median, s | 43.8, 43.4, 43.4 | 44.9, 44.3, 45.0 |
+| Their p99 | 46.0, 45.2, 44.9 | 47.6, 46.9, 47.6 |
+| Prices from power-on, slowest of 11, s | 15.7, 15.0, 15.8 | 18.7, 18.4, 18.7 |
+| A terminal's % of a core | 6.71, 6.26, 6.53 | 6.95, 6.89, 7.08 |
+| Its memory, MB | 95, 94, 95 | 97, 97, 98 |
+
+**Both targets are missed.** The main number is 3.5 to 5.9% longer, where 3% was allowed, and a terminal takes 0.2 to 0.6% of a core more, where 0.2% was. Keys took 0.68% of the air, and the nonces about as much.
+The large group gets only what every other use leaves, so it bears all of that.
 
 ## What it does not stop
 

@@ -16,6 +16,7 @@ from selenium.webdriver.support.select import Select
 
 from harness import SCHEMA, kestrel, wait_until
 from lines import carrying_air, terminal_on
+from rig.programs import Failure
 from terminal_daemon import Daemon
 
 MARKUP = "<img src=x onerror=document.title='run'>"
@@ -69,7 +70,10 @@ class Page:
 
     def wait_for(self, words):
         """Gives all the text that can be seen once it has these words."""
-        return wait_until(lambda: words in (text := self.find("body").text) and text, repr(words))
+        try:
+            return wait_until(lambda: words in (text := self.find("body").text) and text, repr(words))
+        except Failure as failure:
+            raise Failure(f"{failure}, and the page shows {self.find('body').text[:2000]!r}") from None
 
 
 @pytest.fixture(scope="module")
