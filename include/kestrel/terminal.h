@@ -200,7 +200,7 @@ class Terminal {
   [[nodiscard]] Watch watch(const Request& request, Delivery delivery = Delivery::kWhole);
 
   /// Pins the first version stamped at or after `time`, which is the same for every terminal. Without a time
-  /// it pins the newest version or, if the terminal is not live, that of the snapshot's first answer.
+  /// it pins the newest version or, if the terminal is not live, one from while its first read waits.
   [[nodiscard]] Snapshot pin(std::optional<Timestamp> time = {});
   /// The call for reads that depend on each other. Runs a function on a snapshot at the version of its first
   /// answer, and runs it again if that aborts. Until it returns, `wait` also ends the snapshot's reads.

@@ -360,7 +360,7 @@ class Terminal(_Reader):
     ) -> Result:
         """The call for reads that depend on each other.
 
-        Runs a function on a snapshot at the version of its first answer, and runs it again if that aborts.
+        Runs a function on a snapshot that its first read pins, and runs it again if that aborts.
         `timeout` and `cancel` end the function's reads too. Without a timeout each read has its own, and
         no try starts after 60 s.
         """

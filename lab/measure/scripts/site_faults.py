@@ -3,7 +3,8 @@
 
 A story has three to eight faults, at most one old or empty disk, and sometimes a change of the servers. The
 script then notes whether a majority goes on by itself, mends everything, and demands a healthy feed with no
-recovery or confirmation. Exits with 1 if that does not come, or if any server lacks a write.
+recovery or confirmation. Exits with 1 if that does not come, or if any server lacks a write. A moved
+server counts as the story's empty disk.
 """
 
 import argparse

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "expected_failure.h"
 #include "format/repair/air_receiver.h"
 
 namespace kestrel::broadcast {
@@ -212,6 +213,30 @@ TEST_F(Bulk, AReceiverThatIsShortOfTimeLeavesABurstUntilItHasTime) {
   EXPECT_GT(recalls, 10 * rate);
   send(9s);
   EXPECT_EQ(missing(), 0);
+}
+
+TEST_F(Bulk, AReceiverThatIsShortOfTimeLosesNothingNearTheCache) {
+  disks.back().bytes = 62'000'000;
+  send(12s);
+  receiver.set_short_of_time(true);
+  send(300ms, 1);
+  send(3s);
+  receiver.set_short_of_time(false);
+  send(12s);
+  expect_failure("missing()", [&] { EXPECT_EQ(missing(), 0); });
+}
+
+TEST_F(Bulk, MendsAsLongAFadeNearTheCacheAsFarBeyondIt) {
+  const auto lost_in_a_fade = [&] {
+    send(17s);
+    const std::size_t first = arrivals.size();
+    send(800ms, 1);
+    send(15s, 0.01);
+    return missing(first);
+  };
+  EXPECT_EQ(lost_in_a_fade(), 0);
+  disks.back().bytes = 62'000'000;
+  expect_failure("lost_in_a_fade()", [&] { EXPECT_EQ(lost_in_a_fade(), 0); });
 }
 
 TEST_F(Bulk, ABurstCostsNoRowsBesidesThoseThatItTakes) {

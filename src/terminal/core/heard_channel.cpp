@@ -47,6 +47,15 @@ void HeardChannel::hold_for_pins() {
     cache->policy().hold_for(pins_.versions(tuner_.version(), tuner_.beacon().latest));
 }
 
+bool HeardChannel::has_lost_history(GroupSet groups, Version since) const {
+  const LocalCache* cache = heard_cache();
+  while (cache != nullptr && groups != 0) {
+    const Version reach = cache->old_values().coverage(take_lowest(groups)).reach(since);
+    if (reach + cache->disks().versions_in(kOutlivedGrace) < tuner_.beacon().history_after) return true;
+  }
+  return false;
+}
+
 MemoryNeed HeardChannel::memory_need() const {
   MemoryNeed need{memory_bytes()};
   const LocalCache* cache = tuner_.cache();

@@ -33,6 +33,8 @@ class HeardChannel final : TunerListener {
   void maintain(Instant now);
   /// Has the cache keep old pages for the pins.
   void hold_for_pins();
+  /// Whether it lacks old values since that version which left the air too long ago to be still coming.
+  [[nodiscard]] bool has_lost_history(GroupSet groups, Version since) const;
 
   [[nodiscard]] std::size_t memory_bytes() const { return tuner_.memory_bytes(read_load()); }
   [[nodiscard]] MemoryNeed memory_need() const;

@@ -1,7 +1,7 @@
 // Gathers the records that a snapshot's first read links to, while that read waits for the air.
 //
 // A program that follows those links would otherwise wait a second time. Links may change meanwhile, so such
-// a snapshot takes its version as the gathering begins.
+// a snapshot takes its version as the gathering begins. Until it has answered, it may give that up again.
 #pragma once
 
 #include "terminal/core/spanning_read.h"

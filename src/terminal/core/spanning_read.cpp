@@ -84,6 +84,10 @@ void SpanningRead::follow_routes() {
   const std::shared_ptr<const KeyRouter> before = std::exchange(router_, present_router());
   const bool moves_witness = has_witness_ && parts_.back().channel != &channels_.lead();
   if (!moves_witness && barred_ == presently_barred() && (before == router_ || *before == *router_)) return;
+  restart();
+}
+
+void SpanningRead::restart() {
   gather_keys();
   // The old parts stay until the new ones have taken the records that they share.
   replace_parts();
@@ -183,6 +187,12 @@ bool SpanningRead::lacks_only_history() const {
 bool SpanningRead::outlived(Instant now) const {
   return std::ranges::any_of(
       reading_, [&](const Part* part) { return part->channel->reads().outlived(part->id, now); });
+}
+
+bool SpanningRead::has_lost_history(Version since) const {
+  return choice() && std::ranges::any_of(reading_, [&](const Part* part) {
+           return part->channel->has_lost_history(choice()->groups, since);
+         });
 }
 
 bool SpanningRead::is_filling() const {

@@ -23,6 +23,8 @@ class SpanningRead {
   [[nodiscard]] Pin* pin() const { return query_.pin ? channels_.pins().find(*query_.pin) : nullptr; }
   /// Does a few milliseconds of what can be done now, and returns whether more is left.
   bool work();
+  /// Has the next work() begin afresh.
+  void restart();
   /// Lets go of all that it holds in the channels. Call before it is destroyed, unless they are too.
   void close();
   /// Why it can never be answered, if so.
@@ -40,6 +42,8 @@ class SpanningRead {
   [[nodiscard]] bool lacks_only_history() const;
   /// Whether it has waited in vain for old values that have left the air.
   [[nodiscard]] bool outlived(Instant now) const;
+  /// Whether some of its groups' old values since that version are lost, though it may need none of them.
+  [[nodiscard]] bool has_lost_history(Version since) const;
   /// Whether the disks may yet bring pages that its whole range needs, and that there is room for.
   [[nodiscard]] bool is_filling() const;
   /// Fills in the fields and the records. A whole record has the first `field_count` fields. Returns false if

@@ -84,6 +84,21 @@ struct TerminalCore::Parts {
         !linked.gather(read, now))
       return;
     pin.version = *channels.head();
+    pin.is_tentative = true;
+    tend_pins(now);
+  }
+
+  /// An early version only saves a wait, so it must not cost an abort. The snapshot then takes its first
+  /// answer's after all.
+  void drop_doomed_version(SpanningRead& read, Instant now) {
+    Pin* pin = read.pin();
+    if (pin == nullptr || !pin->is_tentative || !read.refusal().empty()) return;
+    if (!pin->aborted && !read.outlived(now) && !read.has_lost_history(pin->version.value().version)) return;
+    *pin = {.start = pin->start, .refused_under = pin->refused_under};
+    for (auto& [id, each] : reads) {
+      if (each.pin() == pin && each.refusal().empty()) each.restart();
+    }
+    while (work(read, now)) continue;
     tend_pins(now);
   }
 
@@ -91,6 +106,7 @@ struct TerminalCore::Parts {
     channels.flush(now);
     tend_pins(now);
     while (work(read, now)) continue;
+    drop_doomed_version(read, now);
     if (std::optional<Pending> ended = ending(read, now)) {
       if (const std::optional<PinId> id = read.query().pin)
         linked.aborted(*id, now + gate.oldest_allowed(channels.heard()));
@@ -113,6 +129,7 @@ struct TerminalCore::Parts {
       tend_pins(now);
       if (pin->aborted) return *pin->aborted;
     }
+    if (pin != nullptr) pin->is_tentative = false;
     return answer_at(pin != nullptr ? *pin->version : head, read, now);
   }
 

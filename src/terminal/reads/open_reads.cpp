@@ -7,8 +7,6 @@
 namespace kestrel::core {
 namespace {
 
-/// A beacon overtakes the old values that were queued before it, and a new broadcaster may have others.
-constexpr Duration kOutlivedGrace = std::chrono::seconds(3);
 /// A tracked record takes memory, and a little of every report's time. If its page is cached, that pays only
 /// for a caller who asks again this soon.
 constexpr Duration kSweepInterval = std::chrono::seconds(2);

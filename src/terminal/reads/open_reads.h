@@ -8,6 +8,9 @@
 
 namespace kestrel::core {
 
+/// A beacon overtakes the old values that were queued before it, and a new broadcaster may have others.
+inline constexpr Duration kOutlivedGrace = std::chrono::seconds(3);
+
 /// What reads hold, with the records that caches track for them.
 struct ReadsMemory {
   std::size_t all = 0;

@@ -20,6 +20,8 @@ struct Pin {
   std::optional<Pending> aborted;
   /// The lineage and the newest schema when one of its reads was first refused for a missing field.
   std::optional<std::pair<Lineage, std::uint32_t>> refused_under;
+  /// It took its version early, and no answer has shown that version, so it may yet take another.
+  bool is_tentative = false;
 };
 
 class Pins {

@@ -82,7 +82,7 @@ struct Query {
 /// Which version a pin takes. By default that is the terminal's own, or its first answer's if it is not live.
 struct PinStart {
   std::optional<FeedTime> time;    ///< The first version stamped at or after this.
-  bool with_first_answer = false;  ///< The version at which the first of its reads is answered.
+  bool with_first_answer = false;  ///< Its first answer's version, or an earlier one if it gathers links.
 };
 
 enum class AbortCause : std::uint8_t { kOther, kTooOld, kNoOldVersions, kTimeMissed, kNewLineage };
