@@ -312,7 +312,7 @@ void Tap::take_packet(std::string_view packet, recording::Time at) {
 void Tap::take_manifest(std::string_view packet, Id id, recording::Time at) {
   const recording::BlockAired block{.block = block_count_++, .at = at, .packets_needed = 1};
   manifests_[id] = block;
-  log_.write(recording::PacketAired{workload::digest_text(packet), block.block});
+  log_.write(recording::PacketAired{workload::digest_text(as_aired_), block.block});
   log_.write(recording::ManifestAired{block.block});
   read_block(block, id.first, {std::string(packet.substr(kPacketHeader))});
 }
@@ -328,7 +328,7 @@ void Tap::take_manifest_sum(std::string_view packet, std::uint8_t sender) {
       blocks.push_back(found->second.block);
   }
   if (blocks.empty()) return;
-  log_.write(recording::PacketAired{workload::digest_text(packet), block_count_});
+  log_.write(recording::PacketAired{workload::digest_text(as_aired_), block_count_});
   log_.write(recording::ManifestSumAired{block_count_++, blocks.front(), blocks.back()});
 }
 
