@@ -169,3 +169,38 @@ The stricter checks found no fault in those runs.
 | `LiveCodeChoice` asks for the choice by data. | As strict, and needed while the default was off |
 | `test_a_broadcaster_cut_from_the_log_alone...` waits for 50 further packets. | Accepted: the test was wrong, since its last 50 could come from before the takeover. |
 | `LiveCodeScan`, `Plans.AskATerminalOnly...` | New. The one expected failure has its known issue. |
+
+## A third review: from 726ce950 to 1507e06d
+
+A model that wrote none of these changes read the diff of each test, checker and planted bug that lost or changed a line. Only the rows that
+say "measured" were run. No test file went, and no promise was found broken. Nobody has reviewed this reviewer's own changes.
+
+| Change | Verdict |
+|---|---|
+| The simulation's P1, P4 and P5, and the bench's P5 | Stricter. The rule of 5 s moved, and still holds every channel that may answer. |
+| Manifests in the bench and the crowd | Stricter, **but not on an encrypted feed**: the tap logged them deciphered, so no drop matched. It now logs them as aired. That has no test. |
+| `BroadcasterWithASlowDisk`, `OverlappingFaults` | As strict: the same seeds and bounds, in more shards |
+| `Seals`, `Uplinks`, `MuteBroadcaster`, `LatePages`, `Crowd`, `Lineage`, `Weather` | As strict or stricter. The writer's least packet is smaller by the cipher's bytes, and the settings still demand 576. |
+| `ALargeReportThatReplaysDoNotBring...` | Stricter in time, at seven sizes. It accepts any verdict past a replay, as the last try needs. |
+| `TransmitterTest` | Follows the design. Two tests went with the special case for large reports, and their successors hold for any report. |
+| `LiveCodeScan.OfAThirdOfTheCacheEnds` went. | Stricter: the scan of a whole cache is now a plain test. |
+| `MemoryShares`, `FeedHealth`, `BoardTest`, the cluster's fixtures, `test_sites`, `test_takeover`, the rows fuzzer | As strict. They follow a constant, a message or an interface. |
+| `close_under_a_call` no longer demands an emptied answer. | With need: a call that throws now gives no access to one. |
+| The channels' rig skips `not_entitled`. `test_ten_programs...` allows one claim file. | With need. The first applies only under a cipher, and the second still forbids a cache or a floor. |
+| 39 of the forty clients ask only for changes. | **A lighter workload.** Each line's checks stay, over 15 batches for 7. Nothing now tests forty streams of five lines a second. |
+| `voters.pml` | As strict: without `CHANGES` its new terms reduce to the old ones for three and five servers. |
+| Undefined behaviour traps. | As strict, with a poorer message |
+| Planted bugs that were pointed at new code or tests | The same faults. None went. |
+| The 4 s window of page sums ends at 1.5 caches, after two `Bulk` tests broke at 1.6. | **The limit was fitted to the tests,** whose market is 1.56 caches, so they no longer saw the cost. Measured at 1.125 caches with four seeds: a receiver short of time loses 4 to 8 frames, and a fade of 0.8 s loses 476 to 731. The long window loses none. A slower line and fades of 400 ms lose none with either. The window stays, since reads at 10% loss need it. Both costs now have expected failures and a known issue. Nobody has tried a start in 10% loss just above 1.5. |
+| `site_faults.py` strikes no disk in a story with a move. | With need for three servers, and for an old disk: the moved server's is empty, so a second is outside P6. **Wider than needed for five,** where P6 covers two empty disks while four vote. It was not put back, since the story's other faults can leave fewer voters. Owed: that scene alone, and a check that no write is lost where `recover` is asked for. |
+
+### A snapshot that takes its version early
+
+| Promise | Verdict |
+|---|---|
+| P3 | Kept. The version is the terminal's newest at a moment after the snapshot began, and passes the same gate as an answer, so it is not below the floor. Its answers raise the floor. An attached `transact` that is overtaken meanwhile runs again, with its records in hand. |
+| P4 | Kept. Age counts from the early version, and is checked before each answer. The wait uses up some of the snapshot's life. |
+| The manual on `with_snapshot` and `pin()` | **It contradicted itself.** The table said "that of its first answer", as did the header and Python, and the paragraph below said otherwise. They now agree. |
+| A first read did not abort for old values. | **Lost,** also for `pin()` and HTTP, which do not try again. It is [put back](near-the-cache.md#what-failed-and-what-is-left). |
+
+`Links` now tests the order and the age. The simulation's feeds have no links, so it never takes this path, and its checker still demands the newest version of a first answer.

@@ -63,8 +63,23 @@ short of time lost a frame, and that of a slower second line lost 6 of 9,575. Th
 | Sums over 2.5 times as much of the old values, in a shape that a gust does not change | Five of eight paused snapshots around a fade in a burst still aborted. |
 
 **More snapshots abort on `registry` when a burst has a fade:** 3 and 6 of 16 in two runs, where none of 20 did. None of 16 aborted in a burst without one,
-where 1 of 20 did. The cause is not traced. We think that the fade takes old values, which air once, and that snapshots which take their version
-early span it. Before, their first reads ended only long after it.
+where 1 of 20 did. A second model traced it in one repeatable run of each design, with
+`grid registry/burst/fade-500ms --terminals 1 --reads 20 --snapshots 32 --seconds 60 --patience 80 --slowdown 0`.
+
+| Design | Aborts of 32, in the first step | In the second | Whole records | Following a link |
+|---|---|---|---|---|
+| 726ce950 | 0 | 0 | 44.0 | 41.9 |
+| The early version | 3 | 2 | 13.2 | 12.4 |
+| Gathering with no early version | 0 | 2 | 12.7 | 19.4 |
+| An early version that can be given up (chosen) | 0 | 2 | 13.2 | 12.4 |
+
+Every abort was for old values that air once, and that had not come. An early version needs them during its first wait too. But no program
+knows that version until an answer shows it, so the snapshot now gives it up once old values are 3 s overdue, or if it would abort for any other
+cause. Its records stay in hand, and it takes the version of its first answer.
+
+**The other two remain,** with or without the early version. They had their first answers early in the burst, and then paused. Only a second airing
+would save them, and a burst has no air for one. That is a known issue. The plan also has no repeat in `registry`'s steady traffic, where a
+complete one would take over 5% of the air. We did not measure what that costs snapshots in longer fades.
 
 A fade in a burst still costs whole records on `wide` 18 s, in about a third of the terminals. We think that it takes pages that were
 evicted because they air next. A burst without a fade takes 0.39 s, from 0.52.
