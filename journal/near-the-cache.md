@@ -75,7 +75,8 @@ where 1 of 20 did. A second model traced it in one repeatable run of each design
 
 Every abort was for old values that air once, and that had not come. An early version needs them during its first wait too. But no program
 knows that version until an answer shows it, so the snapshot now gives it up once old values are 3 s overdue, or if it would abort for any other
-cause. Its records stay in hand, and it takes the version of its first answer.
+cause. Its records stay in hand, and it takes the version of its first answer. With a second seed, aborts fell from 3 to 2 of 16.
+The waits in bursts of 200 ms and at 10% loss did not change.
 
 **The other two remain,** with or without the early version. They had their first answers early in the burst, and then paused. Only a second airing
 would save them, and a burst has no air for one. That is a known issue. The plan also has no repeat in `registry`'s steady traffic, where a
