@@ -1,12 +1,14 @@
 """`kestrel server`: adding, moving and removing the servers of a feed that runs."""
 
 import shutil
+import time
 import tomllib
 
 import pytest
 
-from harness import kestrel, wait_until
+from harness import KESTREL, kestrel, wait_until
 from rig.feed import Server
+from rig.programs import running
 from server_rig import Publisher, members
 
 DISPLACED = 3
@@ -128,6 +130,25 @@ def test_servers_that_are_lost_are_removed_or_moved_and_end_if_they_return(make_
         server.start()
         await_end(feed, server)
     writer.check(feed.start().servers[-1])
+
+
+def test_a_crash_in_the_removal_of_a_fourth_server_does_not_stop_the_feed(make_feed):
+    feed = make_feed(servers=3)
+    add(feed, "s4", "127.0.4.1")
+    leaders = wait_until(
+        lambda: [each["name"] for each in members(feed.servers[0])["members"] if each["leads"]]
+    )
+    leader, removed, *others = sorted(feed.servers, key=lambda server: server.name not in leaders)
+    writer = Publisher(others)
+    with running(KESTREL, "server", "remove", removed.name, "--config", leader.config) as command:
+        # The leader removes the member within 0.25 s, which is too soon for `wait_until`.
+        while command.poll() is None and not any("revision 2" in s.log.read_text() for s in feed.servers):
+            time.sleep(0.001)
+        leader.kill()
+        await_end(feed, removed)
+    feed.start()
+    writer.advance()
+    writer.check(leader)
 
 
 def test_a_restore_keeps_the_changed_servers(make_feed, tmp_path):

@@ -30,6 +30,7 @@ constexpr Duration kProbeTimeout = std::chrono::milliseconds(1500);
 constexpr Duration kCallTimeout = std::chrono::milliseconds(500);
 /// A member that is stuck in the kernel does not end, though it can do nothing more.
 constexpr Duration kLongestKill = std::chrono::seconds(2);
+constexpr Duration kRemovalPatience = std::chrono::seconds(15);
 constexpr Duration kSlowSync = etcd_log::kSlowCommit / 2;
 constexpr Duration kMeasureInterval = std::chrono::seconds(1);
 /// If every disk is slow, etcd's leadership goes round once in this time.
@@ -87,8 +88,23 @@ class Supervisor::Parts {
       }
       os::pause(stop, rest);
     }
-    if (member_) hand_over_leadership();
+    if (member_) {
+      hand_over_leadership();
+      vote_until_removed();
+    }
     stop_member();
+  }
+
+  /// A server that the list has dropped counts among the voters until the leader has removed its member. If
+  /// it ended sooner, one crash would leave four voters without a quorum, and no seed could do without its
+  /// log.
+  void vote_until_removed() {
+    if (!open_ || status_.get().list.place_of(settings_.members[settings_.self].name)) return;
+    const Instant deadline = os::local_now() + kRemovalPatience;
+    while (member_->process.is_running() && os::local_now() < deadline) {
+      os::sleep_until(os::local_now() + kBusyInterval);
+      hand_over_leadership();
+    }
   }
 
   void stand_down() {
