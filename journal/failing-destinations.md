@@ -77,7 +77,7 @@ A relay now sends 12 bytes back to each sender every 50 ms: a mark and the count
 
 | Question | Answer | Why |
 |---|---|---|
-| Which destinations must answer? | Those that have answered this server, or another that is running | Demanding it of all would stop every feed with a modulator, a one-way link or a relay of 0.4.0. Only first-hand knowledge is passed on, so it ends once all servers have restarted. |
+| Which destinations must answer? | Those that have answered this server, or another that is running | Demanding it of all would stop every feed with a modulator, a one-way link or a relay of 0.4.0. Only first-hand knowledge is passed on, and each server keeps its own on disk. At first it did not. A model tester restarted all servers during silent drops, and the feed called itself healthy and acknowledged 92 writes in 10 s that no terminal got. A restore did the same. Both now acknowledge none, but a rebuild still forgets. |
 | How long is silence? | Twelve reviews, 100 ms apart | Counting reviews keeps a pause of the server itself from passing for the relay's silence. |
 | What about a destination that never answers? | After a router's refusal it gets nothing for 2.5 s. | Linux charges each refused packet to the same allowance as the error about it, so a steady stream starves the errors. After a pause the router refuses aloud again. |
 | And the vanished host? | While the broadcaster is stranded, a standby's probes must pass for 3.5 s, or be answered. | The router's ARP takes 3 s to fail, and each standby used to get the air in that time. |

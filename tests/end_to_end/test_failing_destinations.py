@@ -205,6 +205,23 @@ def test_no_server_acknowledges_once_the_relays_host_is_known_to_have_vanished(m
     wait_until(lambda: site.shows(volume))
 
 
+def test_a_restart_of_all_servers_does_not_hide_a_lost_relay(make_site, router):
+    site = make_site(EAST, answers=True)
+    wait_until(lambda: all((server.data / "relays").exists() for server in site.feed.servers))
+    ip(f"rule add to {EAST} blackhole", *router.wrapper)
+    site.feed.kill()
+    for server in site.feed.servers:
+        server.start(*site.hosts[server.host].wrapper)
+    wait_until(site.feed.servers[0].status)
+    site.feed.broadcaster()
+    wait_until(lambda: site.problems().count("the relay does not answer") == len(HOSTS))
+    assert [site.write() for _ in range(2)] == [None] * 2
+
+    ip(f"rule delete to {EAST} blackhole", *router.wrapper)
+    volume = wait_until(site.write)
+    wait_until(lambda: site.shows(volume))
+
+
 def test_a_relay_that_can_pass_nothing_on_gets_no_write_acknowledged(make_site):
     site = make_site(EAST, answers=True)
     site.relay.terminate()

@@ -14,7 +14,7 @@ struct Reach {
   std::vector<std::string> failing;
   std::vector<std::string> working;    ///< All the others.
   std::vector<std::string> proven;     ///< A standby has just probed these, and they work.
-  std::vector<std::string> answering;  ///< These have answered this server since it started.
+  std::vector<std::string> answering;  ///< These have answered this server at some time.
   bool stranded = false;               ///< No destination that serves terminals gets its packets.
 
   /// Whether another server's destination might make up for one at which this server fails.

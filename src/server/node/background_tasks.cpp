@@ -7,6 +7,7 @@
 #include "base/os/huge_pages.h"
 #include "base/record/version_pace.h"
 #include "server/sequencer/timing.h"
+#include "server/uplink/answering_relays.h"
 
 namespace kestrel::node {
 namespace {
@@ -96,6 +97,15 @@ void send_heartbeats(NodeContext& node, const std::string& name, peers::PeerClie
   }
 }
 
+void save_what_was_heard(NodeContext& node, const std::stop_token& stop) {
+  std::vector<std::string> saved;
+  for (; !stop.stop_requested(); os::pause(stop, sequencer::kHeartbeatLifetime)) {
+    node.highest_air.save();
+    const std::vector<std::string> relays = node.sending.status().reach.answering;
+    if (relays != saved && uplink::write_answering_relays(node.config, relays, node.warnings)) saved = relays;
+  }
+}
+
 }  // namespace
 
 BackgroundTasks::BackgroundTasks(NodeContext& node)
@@ -105,9 +115,7 @@ BackgroundTasks::BackgroundTasks(NodeContext& node)
   threads_.emplace_back([&node](const std::stop_token& stop) { make_packets(node.transmitter, stop); });
   threads_.emplace_back([&node](const std::stop_token& stop) { keep_store_in_huge_pages(node, stop); });
   threads_.emplace_back([&node](const std::stop_token& stop) { settle_batches(node.forwarder, stop); });
-  threads_.emplace_back([&node](const std::stop_token& stop) {
-    for (; !stop.stop_requested(); os::pause(stop, sequencer::kHeartbeatLifetime)) node.highest_air.save();
-  });
+  threads_.emplace_back([&node](const std::stop_token& stop) { save_what_was_heard(node, stop); });
 }
 
 }  // namespace kestrel::node

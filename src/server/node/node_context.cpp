@@ -69,7 +69,7 @@ NodeContext::NodeContext(const settings::ServerConfig& settings, etcd_log::Repli
       log(replicated_log),
       trimmer(log, trimmed),
       checkpoints(config, warnings, for_each),
-      sending(config.air, transmitter, uplinks, peers, warnings,
+      sending(config, transmitter, uplinks, peers, warnings,
               [this] { return status::unwitnessed_destinations(witnesses.testimonies()); }),
       listening(config.air.monitor, monitor, uplinks, awaited_report) {}
 

@@ -31,6 +31,7 @@ class DestinationHealth {
   void set_unwitnessed(bool unwitnessed) { unwitnessed_ = unwitnessed; }
   /// As RelayAnswers::review.
   void review(bool others_heard) { answers_.review(others_heard); }
+  void recall_answers() { answers_.recall(); }
   /// An answer outdates every ICMP error.
   void answered(std::uint64_t repeated, Instant now);
   /// An earlier probe has left this machine.

@@ -20,11 +20,14 @@ std::pair<DestinationHealth::Error, std::string> explain_bounce(int code) {
 
 }  // namespace
 
-Destinations::Destinations(const settings::AirConfig& air, Warn warn)
+Destinations::Destinations(const settings::AirConfig& air, std::span<const std::string> answered, Warn warn)
     : warn_(std::move(warn)), relays_(air.destinations.size()) {
   for (const config::HostPort& relay : air.destinations) add(relay.to_string(), true, air);
   if (air.multicast) add(air.multicast->address.to_string(), air.terminals_on_group, air);
-  for (Destination& destination : destinations_) turns_.emplace_back(destination);
+  for (Destination& destination : destinations_) {
+    turns_.emplace_back(destination);
+    if (std::ranges::count(answered, destination.address) > 0) destination.health.recall_answers();
+  }
 }
 
 void Destinations::add(const std::string& address, bool serves_terminals, const settings::AirConfig& air) {

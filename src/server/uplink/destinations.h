@@ -23,8 +23,9 @@ class Destinations {
  public:
   using Warn = std::function<void(const std::string&)>;
 
-  /// Throws InputError if the interface or an address cannot be used.
-  Destinations(const settings::AirConfig& air, Warn warn);
+  /// Those at the addresses `answered` have answered this server before. Throws InputError if the interface
+  /// or an address cannot be used.
+  Destinations(const settings::AirConfig& air, std::span<const std::string> answered, Warn warn);
 
   /// A group that only the monitors hear gets just what went towards some terminal too. So no report counts
   /// as heard, and no batch is acknowledged, while this server knows that terminals get nothing.

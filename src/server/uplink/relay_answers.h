@@ -18,6 +18,8 @@ class RelayAnswers {
   }
   /// The relay has `repeated` so many packets, and this server has `sent` it so many of the air.
   void answered(std::uint64_t repeated, std::uint64_t sent, Instant now);
+  /// It answered before this server last started.
+  void recall() { ever_ = true; }
 
   [[nodiscard]] bool ever() const { return ever_; }
   [[nodiscard]] bool expected() const { return expected_; }

@@ -5,6 +5,7 @@
 #include "base/os/clock.h"
 #include "base/os/waits.h"
 #include "server/settings/key_files.h"
+#include "server/uplink/answering_relays.h"
 #include "server/uplink/popularity.h"
 
 namespace kestrel::uplink {
@@ -16,13 +17,15 @@ AirSetup read_air_setup(const settings::ServerConfig& config) {
   return setup;
 }
 
-SendingThread::SendingThread(const settings::AirConfig& air, Transmitter& transmitter, UplinkWatch& uplinks,
-                             const peers::Peers& peers, peers::FoldedLog& warnings, Unwitnessed unwitnessed)
+SendingThread::SendingThread(const settings::ServerConfig& config, Transmitter& transmitter,
+                             UplinkWatch& uplinks, const peers::Peers& peers, peers::FoldedLog& warnings,
+                             Unwitnessed unwitnessed)
     : transmitter_(transmitter),
       uplinks_(uplinks),
       peers_(peers),
       unwitnessed_(std::move(unwitnessed)),
-      destinations_(air, [&warnings](const std::string& warning) { warnings.warn(warning); }),
+      destinations_(config.air, read_answering_relays(config),
+                    [&warnings](const std::string& warning) { warnings.warn(warning); }),
       carrier_thread_([this](const std::stop_token& stop) { watch_carriers(stop); }),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 

@@ -19,7 +19,7 @@ class SendingThread {
   using Unwitnessed = std::function<std::vector<std::string>()>;
 
   /// What it is given by reference must outlive it. Throws InputError if the interface cannot be used.
-  SendingThread(const settings::AirConfig& air, Transmitter& transmitter, UplinkWatch& uplinks,
+  SendingThread(const settings::ServerConfig& config, Transmitter& transmitter, UplinkWatch& uplinks,
                 const peers::Peers& peers, peers::FoldedLog& warnings, Unwitnessed unwitnessed);
 
   /// Safe to call from any thread.
