@@ -105,3 +105,24 @@ short of memory and kept two thirds of the repair window, so each long sum had s
 | A window of 53 KB in place of 78 | 6 of 40 |
 | The terminal keeps 100 KB of the first ring in place of 64 | 10 of 40 |
 | **The shorter window, and the first ring gets what the other leaves of 128 KB** | 2 of 40 |
+
+## An independent try
+
+A model tester spent 30 minutes on real processes with this design, [lists of words](near-the-cache.md), [the live code](live-code-by-default.md),
+and the changes to [the engine](engine-costs.md) and [terminals](terminal-costs.md). Every answer was compared with a model of the acknowledged batches.
+In 24 runs with 4.7 million writes, terminals gave 10.7 million records, and servers gave 2.4 million, mostly after restarts and restores. None was wrong, and no feed stopped.
+Most runs had loss, fades, paused or killed processes, new fields, backups, and a checkpoint every 2 s. Two ran under AddressSanitizer.
+
+| Aim | What was played |
+|---|---|
+| Lists of words | 6 runs with listed, unlisted and changing words, most with splits of channels |
+| The live code | 6 runs, in caches from 600 KB, with up to 35 readers on each terminal |
+| Large entries | 4 runs with batches of 0.8 to 4.4 MB, at up to 250 Mbit/s. Kills were aimed at the 150 ms after one was sent: 13 of the broadcaster, and 28 of an etcd member, mostly the leader. |
+| Upgrades from 0.4.0 | 4 runs, under writes |
+| Floods | 2 runs at up to 9,000 records a second on 8 Mbit/s, with snapshots |
+
+Apart from those, terminals ran, slept or restarted through 14 rebuilds that changed the lists of words. A feed of 7.5 million records with uniform columns
+took 1.8 million writes during checkpoints and backups, and samples were right after three kills and two restores.
+
+A takeover or a restart can end the live code. In two runs on a market of about two caches, with many writes that were not masks, the next broadcaster aired pages from then on.
+The likely reason is that it judges by the bounds for entering, which are stricter than those for staying. With no writes, the same market kept the code.
