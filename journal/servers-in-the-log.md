@@ -81,3 +81,17 @@ The aim was 0.15 s. A handover takes three commits in a row, each of one or two 
 | Reread `[[servers]]` on SIGHUP | An old settings file would then decide a majority. |
 | Restart each server within its process at each change | Each restart copies the log, and uses up the one failure that three servers can bear. |
 | A restore onto the new list, as [two sites](two-sites.md) do | It stops the feed, and publishers lose their runs. |
+
+## An independent try
+
+A model tester ran 77 random rounds of one or two changes at once, on feeds with TLS and a namespace for each server. In most, it killed the command, the broadcaster, etcd's leader, the server concerned or all of them, or paused the leader.
+Old machines returned, and restarts of all and restores followed. A terminal was checked against 6861 receipts: none was lost or doubled, but for what a restore discards.
+Scripted runs added eight interrupted `survive` and `reunite` commands, twelve spells of rain, a witness, the loss of every disk, a change of all addresses and a rebuild.
+
+| What broke | What was done |
+|---|---|
+| One crash just as four servers became three stopped the feed until `kestrel recover`, in three tries of three. The removed server had ended while it was still a voter. | Its member now votes until the leader has removed it, for 15 s at most. A crash of all servers in that quarter of a second still asks for a recovery, as one round did. |
+| A restart of all forgot [which relays answer](failing-destinations.md). | Each server keeps that on disk. |
+| A path to the only relay that passed just small packets gave 22 changes of sender and 999 acknowledgements in 90 s, and the terminal got none until it was mended. | It is a known issue. Empty probes prove too little. |
+| When a witness behind a dead relay stops answering, publishing resumes. | Nothing. The feed is unhealthy and names the witness. |
+| After the loss of every disk, a restore brought back a removed server, which no settings knew to be removed. | The manual says to repeat the removal. |
