@@ -83,3 +83,16 @@ A relay now sends 12 bytes back to each sender every 50 ms: a mark and the count
 | And the vanished host? | While the broadcaster is stranded, a standby's probes must pass for 3.5 s, or be answered. | The router's ARP takes 3 s to fail, and each standby used to get the air in that time. |
 
 A path that loses most of the air for every server still lets each acknowledge for about 2 s at each of its trials.
+
+## A path that passes only small packets
+
+A model tester lowered the MTU before the only relay. Each standby's empty probes passed, so the servers took turns on the air, and each acknowledged writes
+until it had counted the loss for itself: 999 in 90 s, of which the terminal got none. Heartbeats now name the relays that have lately lost a server's air, and such a relay counts
+for a successor only once it has repeated 2 s of that one's. The price is that a handover away from a silent relay refuses writes for 2 s more, if no other destination works.
+
+| Tried | Outcome |
+|---|---|
+| Probes as large as packets | Not built. They would still pass a path that drops 70% at random. |
+| Calling the standbys stranded too | Not built. A stranded server is never given the air, so a sound path would go unused. |
+| Suspicion alone | It failed three runs of four. We supposed that quick probes outnumbered the air in the relay's count, and made that a count of bytes. |
+| With bytes | It failed one run of six. A relay that gets nothing from the broadcaster is silent, and not lossy. That now raises the suspicion too, and both do so before the handover. |

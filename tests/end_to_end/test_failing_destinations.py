@@ -222,15 +222,18 @@ def test_a_restart_of_all_servers_does_not_hide_a_lost_relay(make_site, router):
     wait_until(lambda: site.shows(volume))
 
 
-@pytest.mark.xfail(strict=True, reason="each server's empty probes pass, so it is given the air in turn")
 def test_a_path_that_passes_only_small_packets_gets_no_write_acknowledged(make_site, router):
     site = make_site(EAST, answers=True)
     ip("link set eth0 mtu 100", *router.wrapper)
     wait_until(lambda: "cannot send the air" in site.problems())
-    for _ in range(60):
+    enough = time.monotonic() + 30
+    while time.monotonic() < enough:
         if volume := site.write():
             wait_until(lambda: site.shows(volume), "the acknowledged write", deadline_s=10)
         time.sleep(0.5)
+    ip("link set eth0 mtu 1500", *router.wrapper)
+    volume = wait_until(site.write, "publishing to resume")
+    wait_until(lambda: site.shows(volume))
 
 
 def test_a_relay_that_can_pass_nothing_on_gets_no_write_acknowledged(make_site):

@@ -11,7 +11,8 @@ inline constexpr Duration kRelayAnswerInterval = std::chrono::milliseconds(50);
 /// "KRLY", when written.
 inline constexpr std::uint32_t kRelayAnswerMark = 0x594c524b;
 
-/// `repeated` counts the packets that the relay has passed on since it started, from any sender.
+/// `repeated` counts the bytes that the relay has passed on since it started, from any sender. As packets,
+/// the standbys' probes could outnumber the air.
 inline Bytes write_relay_answer(std::uint64_t repeated) {
   Bytes answer;
   Writer out(answer);

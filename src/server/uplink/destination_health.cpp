@@ -66,8 +66,8 @@ void DestinationHealth::probe_left(Instant now) {
 }
 
 void DestinationHealth::carried_air(std::uint64_t taken, std::uint64_t refused, Instant now) {
-  air_taken_ += taken;
   if (now - std::exchange(last_air_, now) > kUntilWitnessed) first_air_ = now;
+  answers_.carried_air(now);
   tally(taken, refused, now);
   if (const auto passed = std::exchange(probe_passed_, std::nullopt); passed && now - *passed < kHandoverTime)
     trial_began_ = now;
@@ -97,6 +97,10 @@ void DestinationHealth::tally(std::uint64_t taken, std::uint64_t refused, Instan
 bool DestinationHealth::proven(Instant now) const {
   return probe_passed_ && now - *probe_passed_ <= 3 * kProbeInterval && now > doubted_until_ &&
          !probation_.lasts(now) && (!answers_.expected() || answers_.steady(now));
+}
+
+bool DestinationHealth::awaits_count(Instant now) const {
+  return answers_.suspect(now) && now - last_air_ <= 3 * kProbeInterval;
 }
 
 bool DestinationHealth::goes_unwitnessed(Instant now) const {

@@ -31,7 +31,9 @@ class DestinationHealth {
   void set_unwitnessed(bool unwitnessed) { unwitnessed_ = unwitnessed; }
   /// As RelayAnswers::review.
   void review(bool others_heard) { answers_.review(others_heard); }
+  void sent_bytes(std::uint64_t bytes) { air_taken_ += bytes; }
   void recall_answers() { answers_.recall(); }
+  void set_lossy_for_others(bool lossy) { answers_.set_lossy_for_others(lossy); }
   /// An answer outdates every ICMP error.
   void answered(std::uint64_t repeated, Instant now);
   /// An earlier probe has left this machine.
@@ -41,7 +43,7 @@ class DestinationHealth {
 
   /// The latest packets are known or likely to be lost.
   [[nodiscard]] bool loses(Instant now) const {
-    return has_error(now) || goes_unanswered(now) || unwitnessed_;
+    return has_error(now) || goes_unanswered(now) || unwitnessed_ || awaits_count(now);
   }
   /// That has lasted, or the kernel keeps refusing too much of the air.
   [[nodiscard]] bool failing(Instant now) const {
@@ -49,7 +51,9 @@ class DestinationHealth {
   }
   /// An ICMP error is current, however briefly.
   [[nodiscard]] bool bounces(Instant now) const { return has_error(now) && error_ != Error::kRefused; }
-  [[nodiscard]] bool seems_down(Instant now) const { return failing(now) || bounces(now); }
+  [[nodiscard]] bool seems_down(Instant now) const {
+    return failing(now) || bounces(now) || awaits_count(now);
+  }
   /// Probes pass, and have for so long that a failure which all servers shared has ended for all of them.
   [[nodiscard]] bool proven(Instant now) const;
   /// Nothing is to be sent. A router repeats a refusal only after a pause in what it refuses.
@@ -70,6 +74,8 @@ class DestinationHealth {
 
   [[nodiscard]] bool has_lasted(Instant now) const { return has_error(now) && lasting_; }
   [[nodiscard]] bool goes_unanswered(Instant now) const { return answers_.silent() || answers_.lossy(now); }
+  /// This server has the air, and a suspect relay has yet to say how much of it came.
+  [[nodiscard]] bool awaits_count(Instant now) const;
   void tally(std::uint64_t taken, std::uint64_t refused, Instant now);
 
   RelayAnswers answers_;

@@ -87,11 +87,14 @@ void Destinations::for_each_served(Instant now, const std::function<void(Destina
 }
 
 void Destinations::send(std::span<const Bytes> datagrams, Instant now) {
+  std::uint64_t bytes = 0;
+  for (const Bytes& datagram : datagrams) bytes += datagram.size();
   for_each_served(now, [&](Destination& destination) {
     const os::SenderCounters& counters = destination.sender.counters();
     const std::uint64_t failed_before = counters.failed;
     send_to(destination, datagrams, now);
     const std::uint64_t refused = counters.failed - failed_before;
+    if (refused == 0) destination.health.sent_bytes(bytes);
     destination.health.carried_air(datagrams.size() - refused, refused, now);
   });
 }
@@ -100,11 +103,12 @@ void Destinations::send_probe(const Bytes& probe, Instant now) {
   for_each_served(now, [&](Destination& destination) { send_to(destination, {&probe, 1}, now); });
 }
 
-void Destinations::take_answers(std::span<const std::string> answering,
+void Destinations::take_answers(std::span<const std::string> answering, std::span<const std::string> lossy,
                                 std::span<const std::string> unwitnessed, Instant now) {
   for (Destination& destination : destinations_) {
     if (destination.parsed.is_multicast()) continue;
     destination.health.set_unwitnessed(std::ranges::count(unwitnessed, destination.address) > 0);
+    destination.health.set_lossy_for_others(std::ranges::count(lossy, destination.address) > 0);
     destination.health.review(std::ranges::count(answering, destination.address) > 0);
     if (const auto repeated = wire::read_relay_answer(destination.sender.take_reply()))
       destination.health.answered(*repeated, now);
@@ -161,6 +165,7 @@ DestinationsStatus Destinations::status(Instant now) const {
     }
     if (destination.serves_terminals && !destination.health.seems_down(now)) status.reach.stranded = false;
     if (destination.health.answers().ever()) status.reach.answering.push_back(destination.address);
+    if (destination.health.answers().was_lossy(now)) status.reach.lossy.push_back(destination.address);
     if (destination.health.proven(now)) status.reach.proven.push_back(destination.address);
   }
   return status;

@@ -32,10 +32,10 @@ class Destinations {
   void send(std::span<const Bytes> datagrams, Instant now);
   /// The same for a probe of the uplink, which is no trial of the air.
   void send_probe(const Bytes& probe, Instant now);
-  /// Every kProbeInterval. `answering` are the destinations that have answered other servers, and
-  /// `unwitnessed` those behind which no witness hears anything.
-  void take_answers(std::span<const std::string> answering, std::span<const std::string> unwitnessed,
-                    Instant now);
+  /// Every kProbeInterval. `answering` are the destinations that have answered other servers, `lossy` those
+  /// that lost most of their air, and `unwitnessed` those behind which no witness hears anything.
+  void take_answers(std::span<const std::string> answering, std::span<const std::string> lossy,
+                    std::span<const std::string> unwitnessed, Instant now);
   /// For a server that is not sending, every kProbeInterval. An empty datagram goes to each destination that
   /// answers or has been failing, and to each that the broadcaster lacks.
   void probe(const failover::Reach& broadcaster, Instant now);

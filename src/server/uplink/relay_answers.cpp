@@ -7,6 +7,10 @@ namespace {
 
 /// Over twice the longest round trip, so that packets on their way never pass for half of those sent.
 constexpr Duration kComparedSpan = std::chrono::seconds(2);
+/// While the loss lasts, whoever has the air finds it again well within this.
+constexpr Duration kSuspectFor = std::chrono::seconds(15);
+/// The failure, and so any handover, waits until heartbeats have told the standbys.
+constexpr Duration kUntilOthersSuspect = std::chrono::milliseconds(800);
 constexpr Duration kSteadyAnswers = std::chrono::milliseconds(500);
 constexpr int kMostUnansweredInProof = 3;
 
@@ -19,9 +23,19 @@ void RelayAnswers::answered(std::uint64_t repeated, std::uint64_t sent, Instant 
   if (compared_ && sends && repeated >= compared_->repeated && compared_->time >= *steady_since_) {
     if (now - compared_->time < kComparedSpan) return;
     const bool lost_most = 2 * (repeated - compared_->repeated) < sent - compared_->sent;
+    if (!was_lossy(now)) lossy_from_ = now + kUntilOthersSuspect;
     lossy_until_ = lost_most ? now + 3 * kComparedSpan / 2 : Instant();
+    suspect_until_ = lost_most ? now + kSuspectFor : Instant();
+    repeats_air_ = !lost_most;
   }
+  repeats_air_ = repeats_air_ && sends;
   compared_ = {repeated, sent, now};
+}
+
+void RelayAnswers::carried_air(Instant now) {
+  // The standbys have then heard of it by the time that the relay counts as silent.
+  if (unanswered_ > kMostUnansweredInProof) suspect_until_ = now + kSuspectFor;
+  if (silent()) repeats_air_ = false;
 }
 
 bool RelayAnswers::steady(Instant now) const {

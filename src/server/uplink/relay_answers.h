@@ -16,8 +16,10 @@ class RelayAnswers {
     unanswered_ = expected_ ? std::min(unanswered_ + 1, kMostUnanswered) : 0;
     if (silent()) steady_since_.reset();
   }
-  /// The relay has `repeated` so many packets, and this server has `sent` it so many of the air.
+  /// The relay has `repeated` so many bytes, and this server has `sent` it so many of the air.
   void answered(std::uint64_t repeated, std::uint64_t sent, Instant now);
+  /// Call whenever the air is sent. A relay that gets none of it does not answer at all.
+  void carried_air(Instant now);
   /// It answered before this server last started.
   void recall() { ever_ = true; }
 
@@ -25,7 +27,14 @@ class RelayAnswers {
   [[nodiscard]] bool expected() const { return expected_; }
   [[nodiscard]] bool silent() const { return unanswered_ == kMostUnanswered; }
   /// It has lately repeated under half of what was sent.
-  [[nodiscard]] bool lossy(Instant now) const { return now < lossy_until_; }
+  [[nodiscard]] bool lossy(Instant now) const { return now >= lossy_from_ && now < lossy_until_; }
+  /// It lost most or all of this server's air, so recently that another may have taken the air because of it.
+  [[nodiscard]] bool was_lossy(Instant now) const { return now < suspect_until_; }
+  void set_lossy_for_others(bool lossy) { lossy_for_others_ = lossy; }
+  /// It was lossy for some server, and has yet to repeat this one's air. Probes pass where the air may not.
+  [[nodiscard]] bool suspect(Instant now) const {
+    return (lossy_for_others_ || was_lossy(now)) && !repeats_air_;
+  }
   /// It answers, and has for so long that a broadcaster which can reach it knows that too.
   [[nodiscard]] bool steady(Instant now) const;
 
@@ -44,7 +53,11 @@ class RelayAnswers {
   std::optional<Instant> steady_since_;
   std::optional<Counts> compared_;
   std::uint64_t last_sent_ = 0;
+  Instant lossy_from_;
   Instant lossy_until_;
+  Instant suspect_until_;
+  bool lossy_for_others_ = false;
+  bool repeats_air_ = false;
 };
 
 }  // namespace kestrel::uplink

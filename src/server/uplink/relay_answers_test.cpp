@@ -54,6 +54,25 @@ TEST_F(ARelay, IsLossyWithoutABreakWhileItRepeatsUnderHalf) {
   EXPECT_FALSE(answers.lossy(now));
 }
 
+TEST_F(ARelay, ThatLostAnothersAirIsSuspectUntilItRepeatsThisOnes) {
+  answers.set_lossy_for_others(true);
+  for (int step = 0; step < 60; ++step, repeat_for(100ms, 3)) ASSERT_TRUE(answers.suspect(now));
+  repeat_for(4s, 10);
+  EXPECT_FALSE(answers.suspect(now));
+}
+
+TEST_F(ARelay, IsNamedToTheStandbysBeforeItFails) {
+  repeat_for(3s, 10);
+  hear_nothing_for(400ms);
+  answers.carried_air(now);
+  EXPECT_TRUE(answers.was_lossy(now) && !answers.silent());
+  repeat_for(5s, 10);
+  ASSERT_FALSE(answers.was_lossy(now));
+  while (!answers.was_lossy(now)) repeat_for(100ms, 3);
+  repeat_for(700ms, 3);
+  EXPECT_FALSE(answers.lossy(now));
+}
+
 TEST_F(ARelay, IsNotLossyForHavingRestarted) {
   repeat_for(11s, 10);
   repeated = 0;

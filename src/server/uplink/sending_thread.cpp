@@ -68,9 +68,12 @@ void SendingThread::watch_carriers(const std::stop_token& stop) {
 void SendingThread::review(bool sending, Instant now) {
   const auto live = peers_.live(now);
   std::vector<std::string> answering;
-  for (const peers::Heartbeat& peer : live)
+  std::vector<std::string> lossy;
+  for (const peers::Heartbeat& peer : live) {
     std::ranges::copy(peer.reach.answering, std::back_inserter(answering));
-  destinations_.take_answers(answering, unwitnessed_(), now);
+    std::ranges::copy(peer.reach.lossy, std::back_inserter(lossy));
+  }
+  destinations_.take_answers(answering, lossy, unwitnessed_(), now);
   if (!sending) {
     const auto broadcaster = std::ranges::find(live, true, &peers::Heartbeat::broadcasting);
     destinations_.probe(broadcaster != live.end() ? broadcaster->reach : failover::Reach(), now);

@@ -56,11 +56,12 @@ void repeat_until_stopped(ChannelSockets& receiver, relay::RelayQueue& queue, os
     const std::uint64_t sent_before = sender.counters().datagrams;
     sender.send(due);
     const std::uint64_t sent = sender.counters().datagrams - sent_before;
-    repeated += std::min(sent, due.size());
+    for (const Bytes& datagram : std::span(due).first(std::min(sent, due.size())))
+      repeated += datagram.size();
     // No other server could do better, so none is to think that it would.
     if (!due.empty()) blocked = sent == 0;
     if (now >= next_answer && !blocked) {
-      receiver.first().reply(wire::write_relay_answer(repeated + queue.counters().passed_over));
+      receiver.first().reply(wire::write_relay_answer(repeated + queue.counters().bytes_passed_over));
       next_answer = now + wire::kRelayAnswerInterval;
     }
     if (const std::string losses = describe_losses(receiver, queue, sender);
