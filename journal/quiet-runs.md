@@ -105,3 +105,68 @@ All 24 benches were healthy, broke no promise and refused nothing. "Open" means 
 
 The time limit's signal reached seven of 0.4.0's benches, but each had played its whole length. The first `registry` of 0d21a3ee had a takeover, and the second `wide` of 0.4.0 dropped 42 datagrams at terminals.
 Even in the last run, which the host left alone, some reads of `registry` waited over 20 s. They were asked only 60 to 85 s after power-on, and we did not find out whether that is why.
+
+## The main number: 0.4.0 against 438c1c68
+
+0.4.0 (04a0652c) generated the folders, from one fresh seed. Three benches ran side by side, on cores 0-10, 11-21 and 22-31 in this order.
+
+    build/kestrel-lab generate brief --out /tmp/brief --seconds 74 --tail-seconds 75 --terminals 50 --seed 80417
+    build/kestrel-lab generate brief --out /tmp/lossy --loss 0.1 --seconds 74 --tail-seconds 75 --terminals 50 --seed 80417
+    build/kestrel-lab generate registry --out /tmp/registry --seconds 104 --tail-seconds 45 --terminals 50 --seed 80417
+    taskset -c CORES build/kestrel-lab bench /tmp/NAME --json    # at 438c1c68 with --feed $PWD/feed-NAME
+
+All 18 benches were healthy. None broke a promise, refused a write, aborted a snapshot, had a takeover, or lost a packet in the link or a terminal's socket for want of time.
+The cores waited 2, 1, 1, 2, 17 and 9 s for their host, in the order of the runs. "Open" means unanswered when the updates ran out, 75 s or more after it was asked.
+New reads were asked only from 60 s after power-on to 74 s (`brief`) or 104 s (`registry`), so on `brief` they cover a sixth of a cycle. Among under 100 reads, the p99 is the slowest.
+
+| | 04a0652c | 438c1c68 |
+|---|---|---|
+| **`brief`:** answers checked | 3,064, 3,115, 3,124 | 3,147, 3,020, 2,635 |
+| 21 of new whole records, median, s | 51.9, 51.9, 52.0 | 43.5, 43.4, 43.5 |
+| **Their p99, s** | 52.3, 52.1, 52.3 | **44.0, 44.6, 44.3** |
+| 33 of new prices, median; p99, ms | 5.0, 4.4, 6.3; 13, 11, 19 | 5.1, 4.3, 4.3; 11, 10, 10 |
+| 60 standing portfolios, median; p99, ms | 0.8, 0.7, 1.0; 60, 46, 44 | 0.8, 0.7, 0.9; 9, 15, 6 |
+| 4 of prices from power-on, median; p99, s | 13.9, 13.9, 13.9; 17.2, 17.3, 17.1 | 14.9, 14.7, 14.7; 16.8, 16.8, 16.9 |
+| 1 of whole records from power-on, s | 70.9, 70.8, 71.1 | 60.5, 60.8, 60.6 |
+| 16 snapshots, median; p99, s | 51.7, 51.6, 51.5; 83, 103, 103 | 42.9, 42.8, 42.9; **open**, 86, 55 |
+| Send to readable, median; p99, ms | 34, 35, 36; 98, 92, 119 | 30, 29, 30; 71, 79, 72 |
+| Answer age, p99, s | 0.36, 0.33, 0.35 | 0.32, 0.33, 0.35 |
+| A terminal's % of a core, with the lab's part | 4.2, 4.3, 4.5 | **5.3, 5.4, 5.9** |
+| A terminal's memory, MB | 88, 90, 90 | 91, 91, 91 |
+| Gaps; those not repaired | 1,275, 1,295, 1,294; none | 1,326, 1,279, 1,108; none |
+| `servers.cpu_share`; a server's memory, GB | 0.98, 0.97, 1.02; 1.20, 1.23, 1.23 | 0.81, 0.80, 0.85; 1.08, 1.07, 1.10 |
+| The announced cycle, s | 80, 80, 80 | 94, 95, 94 |
+| **`brief` at 10% loss:** answers checked | 20,868, 20,255, 20,516 | 22,312, 21,876, 21,983 |
+| 21 of new whole records, median, s | All open | 51.1, 50.6, 50.5 |
+| **Their p99, s** | All open | **53.2, 53.5, 54.3** |
+| 33 of new prices, median; p99, ms | 5.8, 5.3, 9.4; 13, 41, 1,680 | 4.3, 4.6, 4.9; 31, 16, 11 |
+| 60 standing portfolios, median; p99, ms | 0.9, 1.1, 1.3; 168, 897, 7,830 | 0.8, 0.9, 1.0; 51, 27, 29 |
+| 4 of prices from power-on, median; p99, s | 26.6, 27.3, 41.5; 36.4, 43.3, 53.1 | 15.0, 14.8, 16.5; 18.9, 19.1, 16.7 |
+| 1 of whole records from power-on, s | All open | 68.1, 65.8, 66.1 |
+| 16 snapshots, median; p99, s | All open | 49.0, 49.4, 49.1; 62, 55, 53 |
+| Send to readable, median; p99, ms | 41, 43, 43; 265, 284, 312 | 33, 32, 36; 205, 217, 260 |
+| Answer age, p99, s | 0.38, 0.38, 0.39 | 0.36, 0.37, 0.38 |
+| A terminal's % of a core | 8.9, 9.3, 9.7 | 7.0, 7.4, 7.8 |
+| A terminal's memory, MB | 91, 90, 92 | 91, 91, 91 |
+| Gaps; those not repaired | 9,845, 9,544, 9,853; 11, 9, 14 | 11,825, 11,608, 11,660; 10, 10, 8 |
+| `servers.cpu_share`; a server's memory, GB | 0.97, 0.99, 1.01; 1.21, 1.16, 1.19 | 0.78, 0.79, 0.83; 1.06, 1.07, 1.08 |
+| **`registry`:** answers checked | 1,197, 1,215, 1,218 | 1,402, 1,385, 1,378 |
+| 168 of new whole records, median, s | 16.8, 16.9, 16.9 | 4.84, 4.87, 4.88 |
+| **Their p99, s** | 19.7, 19.9, 19.9 | **5.38, 5.45, 5.44** |
+| 197 standing portfolios, median; p99, ms | 1.1, 1.1, 1.4; 9, 7, 10 | 1.1, 1.0, 1.1; 15, 10, 8 |
+| 5 of whole records from power-on, median; p99, s | 29.0, 28.9, 29.1; 30.8, 30.2, 29.4 | 22.7, 22.7, 22.8; 23.6, 23.4, 24.0 |
+| 22 snapshots, median; p99, s | 17.8, 17.9, 18.3; 42, 30, 39 | 5.6, 7.2, 7.5; 28, 28, 29 |
+| Send to readable, median; p99, ms | 35, 33, 38; 130, 74, 105 | 33, 30, 31; 61, 61, 62 |
+| Answer age, p99, s | 0.38, 0.34, 0.35 | 0.33, 0.33, 0.33 |
+| A terminal's % of a core | 5.1, 5.2, 5.5 | **6.3, 6.4, 6.6** |
+| A terminal's memory, MB | 89, 89, 89 | 88, 88, 88 |
+| Gaps; those not repaired | 92, 64, 63; none | 207, 200, 188; none |
+| `servers.cpu_share`; a server's memory, GB | 1.91, 1.96, 2.10; 1.67, 1.65, 1.59 | 1.82, 1.81, 1.89; 1.34, 1.29, 1.29 |
+| The announced cycle, s | 35, 34, 34 | 26, 26, 26 |
+
+Every bench took its 20,000 updates a second. `behind_s`, which 0.4.0 does not report, was 0.01 to 0.03.
+
+**New whole records come sooner in all three cells, and all three miss their targets** of 39, 48 and 4.8 s, by 11 to 14%.
+At 1% loss a terminal uses about a quarter more of a core than in 0.4.0. One run of `brief` ended with at least one snapshot open, and we did not find out why.
+A snapshot's wait includes its second step, and 0.4.0's slowest took up to 103 s, so the tail may simply have been too short.
+On `registry`, 0.4.0 waited twice the 10 s that earlier runs gave it. We did not find out whether that is because these reads came so soon after power-on.

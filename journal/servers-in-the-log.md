@@ -92,6 +92,6 @@ Scripted runs added eight interrupted `survive` and `reunite` commands, twelve s
 |---|---|
 | One crash just as four servers became three stopped the feed until `kestrel recover`, in three tries of three. The removed server had ended while it was still a voter. | Its member now votes until the leader has removed it, for 15 s at most. A crash of all servers in that quarter of a second still asks for a recovery, as one round did. |
 | A restart of all forgot [which relays answer](failing-destinations.md). | Each server keeps that on disk. |
-| A path to the only relay that passed just small packets gave 22 changes of sender and 999 acknowledgements in 90 s, and the terminal got none until it was mended. | It is a known issue. Empty probes prove too little. |
+| A path to the only relay that passed just small packets gave 22 changes of sender and 999 acknowledgements in 90 s, and the terminal got none until it was mended. | [Mended](failing-destinations.md#a-path-that-passes-only-small-packets). |
 | When a witness behind a dead relay stops answering, publishing resumes. | Nothing. The feed is unhealthy and names the witness. |
 | After the loss of every disk, a restore brought back a removed server, which no settings knew to be removed. | The manual says to repeat the removal. |
