@@ -204,3 +204,9 @@ say "measured" were run. No test file went, and no promise was found broken. Nob
 | A first read did not abort for old values. | **Lost,** also for `pin()` and HTTP, which do not try again. It is [put back](near-the-cache.md#what-failed-and-what-is-left). |
 
 `Links` now tests the order and the age. The simulation's feeds have no links, so it never takes this path, and its checker still demands the newest version of a first answer.
+
+## The plan against the bench
+
+`test_the_plan_is_within_a_quarter_of_the_bench` failed once in a whole run: its only late terminal waited 18.8 s from power-on, where the plan says 11.6. The run's records were not kept, so the cause is not known.
+Forty late terminals on the same market all waited at most 11.1 s (11.5 at 726ce950), and ten benches on starved cores waited 16 to 20 s. The test held a typical wait against a median of one.
+It now takes five, with the same tolerance.

@@ -20,6 +20,8 @@ SCHEMA = {
 }
 KEYS = [f"k{number:05}" for number in range(40_000)]
 RATE, CACHE, UPDATES_PER_S = 8_000_000, 4_000_000, 400
+# The plan gives typical waits, so its figure for power-on is held against the median of several.
+TERMINALS, LATE_TERMINALS = 7, 5
 LINK = ["--rate", RATE, "--cache-bytes", CACHE]
 
 
@@ -38,7 +40,12 @@ def market(tmp_path_factory):
         return {"at_ms": at_ms, "terminal": terminal, "symbols": draw.sample(KEYS, 500), "fields": None}
 
     batches = [{key: values() for key in draw.sample(KEYS, UPDATES_PER_S // 20)} for _ in range(3000)]
-    link = {"rate_bits_per_s": RATE, "max_packet_bytes": 1500, "terminal_cache_bytes": CACHE, "terminals": 3}
+    link = {
+        "rate_bits_per_s": RATE,
+        "max_packet_bytes": 1500,
+        "terminal_cache_bytes": CACHE,
+        "terminals": TERMINALS,
+    }
     link |= {"seed": 1, "delay_ms": 0, "jitter_ms": 0, "duplicate_share": 0, "fades": []}
     link |= {"reorder": {"share": 0, "extra_delay_ms": 0}}
     link |= {"loss": [{"share": 1, "model": "independent", "loss": 0.01}]}
@@ -50,7 +57,7 @@ def market(tmp_path_factory):
     write_lines(folder / "updates.jsonl", ({"at_ms": 50 * n, "set": it} for n, it in enumerate(batches)))
     # The bench counts a terminal as tuned in after a minute.
     write_lines(
-        folder / "reads.jsonl", (read(at, t) for at in range(62_000, 80_000, 8_000) for t in range(3))
+        folder / "reads.jsonl", (read(at, t) for at in range(62_000, 80_000, 8_000) for t in range(TERMINALS))
     )
     return folder
 
@@ -62,8 +69,8 @@ def plan(market, *options, check=True):
 def test_the_plan_is_within_a_quarter_of_the_bench(market, quiet_disk):
     updates = ["--updates", market / "sample.csv", "--updates-per-second", UPDATES_PER_S]
     planned = json.loads(plan(market, *LINK, *updates, "--json").stdout)
-    code, real = lab("bench", market, "--terminals", 3, "--seconds", 80, "--late-share", 0.34, "--json")
-    assert code == 0
+    code, real = lab("bench", market, "--seconds", 80, "--late-share", LATE_TERMINALS / TERMINALS, "--json")
+    assert code == 0 and real["wait_s"]["power_on_records"]["count"] == LATE_TERMINALS
     upsets = f"{real['air']['takeovers']} takeovers, and the terminals had {real['terminals']}"
     for figure, wait in [("first_read_wait_s", "new_records"), ("power_on_wait_s", "power_on_records")]:
         assert planned[figure]["other"] == pytest.approx(real["wait_s"][wait]["p50"], rel=0.25), upsets
