@@ -209,4 +209,6 @@ say "measured" were run. No test file went, and no promise was found broken. Nob
 
 `test_the_plan_is_within_a_quarter_of_the_bench` failed once in a whole run: its only late terminal waited 18.8 s from power-on, where the plan says 11.6. The run's records were not kept, so the cause is not known.
 Forty late terminals on the same market all waited at most 11.1 s (11.5 at 726ce950), and ten benches on starved cores waited 16 to 20 s. The test held a typical wait against a median of one.
-It now takes five, with the same tolerance.
+It now takes five, with the same tolerance. The sanitized run failed alike, at 18.5 s, while those ten benches shared its cores.
+
+`test_a_restore_that_was_given_up_discards_no_later_writes` took an epoch above 1 for a sign that two servers had gone on, and failed when a takeover had come before the kill. It now also awaits a broadcaster.

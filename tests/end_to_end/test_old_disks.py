@@ -153,6 +153,7 @@ def test_a_restore_that_was_given_up_discards_no_later_writes(make_feed, tmp_pat
         server.start()
     wait_until(lambda: all("waiting for" in log_of(server) for server in (first, second)), "both to wait")
     kestrel("replace", restored.name, "--config", first.config, "--confirm-off")
+    feed.broadcaster()
     wait_until(lambda: first.status().get("epoch", 0) > 1, "the two to go on")
     first.redis().hset("K0001", "bid", "2.00")
     feed.kill()
