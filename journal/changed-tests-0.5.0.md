@@ -212,3 +212,6 @@ Forty late terminals on the same market all waited at most 11.1 s (11.5 at 726ce
 It now takes five, with the same tolerance. The sanitized run failed alike, at 18.5 s, while those ten benches shared its cores.
 
 `test_a_restore_that_was_given_up_discards_no_later_writes` took an epoch above 1 for a sign that two servers had gone on, and failed when a takeover had come before the kill. It now also awaits a broadcaster.
+
+A model reviewer who wrote neither change read both. The second is as strict. The first is as strict on typical waits and **weaker on outliers**, so the slowest of the five is now bounded too, by one more cycle.
+The test of a path that passes only small packets now writes for 30 s, where it wrote 60 times, which is fewer tries.

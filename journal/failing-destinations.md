@@ -96,3 +96,6 @@ for a successor only once it has repeated 2 s of that one's. The price is that a
 | Calling the standbys stranded too | Not built. A stranded server is never given the air, so a sound path would go unused. |
 | Suspicion alone | It failed three runs of four. We supposed that quick probes outnumbered the air in the relay's count, and made that a count of bytes. |
 | With bytes | It failed one run of six. A relay that gets nothing from the broadcaster is silent, and not lossy. That now raises the suspicion too, and both do so before the handover. |
+
+It then passed twelve runs of twelve. A model reviewer saw that a relay which answers only now and then never finished a count, and counts now span any gap short of silence.
+Suspicion lives in the memory of running servers, and goes by address. So after a restart, or where sites address a relay differently, the loss again takes about 2 s to find.

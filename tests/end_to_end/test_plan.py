@@ -74,6 +74,8 @@ def test_the_plan_is_within_a_quarter_of_the_bench(market, quiet_disk):
     upsets = f"{real['air']['takeovers']} takeovers, and the terminals had {real['terminals']}"
     for figure, wait in [("first_read_wait_s", "new_records"), ("power_on_wait_s", "power_on_records")]:
         assert planned[figure]["other"] == pytest.approx(real["wait_s"][wait]["p50"], rel=0.25), upsets
+    slowest = real["wait_s"]["power_on_records"]["max"]
+    assert slowest < planned["power_on_wait_s"]["other"] + planned["cycle_s"], upsets
     assert planned["cycle_s"] == pytest.approx(real["air"]["announced_cycle_s"], rel=0.25)
 
 

@@ -18,9 +18,10 @@ constexpr int kMostUnansweredInProof = 3;
 
 void RelayAnswers::answered(std::uint64_t repeated, std::uint64_t sent, Instant now) {
   ever_ = expected_ = true;
+  if (silent()) compared_.reset();
   if (std::exchange(unanswered_, 0) > kMostUnansweredInProof || !steady_since_) steady_since_ = now;
   const bool sends = std::exchange(last_sent_, sent) != sent;
-  if (compared_ && sends && repeated >= compared_->repeated && compared_->time >= *steady_since_) {
+  if (compared_ && sends && repeated >= compared_->repeated) {
     if (now - compared_->time < kComparedSpan) return;
     const bool lost_most = 2 * (repeated - compared_->repeated) < sent - compared_->sent;
     if (!was_lossy(now)) lossy_from_ = now + kUntilOthersSuspect;

@@ -73,6 +73,12 @@ TEST_F(ARelay, IsNamedToTheStandbysBeforeItFails) {
   EXPECT_FALSE(answers.lossy(now));
 }
 
+TEST_F(ARelay, IsLossyThoughItAnswersOnlyNowAndThen) {
+  repeat_for(3s, 10);
+  for (int round = 0; round < 8; ++round, repeat_for(100ms, 1)) hear_nothing_for(600ms);
+  EXPECT_TRUE(answers.lossy(now));
+}
+
 TEST_F(ARelay, IsNotLossyForHavingRestarted) {
   repeat_for(11s, 10);
   repeated = 0;
