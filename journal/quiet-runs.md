@@ -170,3 +170,57 @@ Every bench took its 20,000 updates a second. `behind_s`, which 0.4.0 does not r
 At 1% loss a terminal uses about a quarter more of a core than in 0.4.0. One run of `brief` ended with at least one snapshot open, and we did not find out why.
 A snapshot's wait includes its second step, and 0.4.0's slowest took up to 103 s, so the tail may simply have been too short.
 On `registry`, 0.4.0 waited twice the 10 s that earlier runs gave it. We did not find out whether that is because these reads came so soon after power-on.
+
+## `consolidated`: 726ce950 against e45d0d96
+
+726ce950 generated the folder, which was linked as `OUT/consolidated-1-95/workload` for both. The script is e45d0d96's, and `KESTREL_BUILD` named each commit's programs.
+
+    build/kestrel-lab generate consolidated --out /tmp/W --seconds 95 --tail-seconds 32 --terminals 15
+    lab/measure/scripts/large_runs.py consolidated OUT --seconds 95 --skew-ms=100 --prepare    # once
+    lab/measure/scripts/large_runs.py consolidated OUT --seconds 95 --skew-ms=100
+
+Every run was healthy. None broke a promise, refused a write, aborted a snapshot, left a gap unrepaired or dropped a packet at a terminal's socket. The cores waited under 4 s for their host.
+Each run kept about 23 of the 32 cores busy on average, with three servers, the terminals and the bench on one machine. `create` took 178 s at 726ce950, partly beside a build, and 77 s at e45d0d96, alone, once each.
+
+| | 726ce950 | e45d0d96 |
+|---|---|---|
+| Answers checked | 447, 517, 479 | 592, 627, 615 |
+| **Thousands of updates taken a second** | 502, 518, 515 | **1,081, 932, 946** |
+| `behind_s` | 76, 70, 71 | 25, 53, 35 |
+| Millions of updates never sent, of 147 | 76, 73, 74 | 7, 26, 24 |
+| The run's length, s | 137, 137, 137 | 127, 122, 120 |
+| **Takeovers, with no fault** | 0, 0, 1 | **0, 1, 1** |
+| Longest gap in acknowledgements, s | 1.76, 0.65, 2.31 | 0.18, 0.60, 0.22 |
+| Acknowledgement, median; p99, s | 4.8, 4.8, 4.7; 7.3, 7.2, 8.3 | 2.1, 2.3, 2.4; 3.7, 6.3, 5.2 |
+| Send to readable, median; p99, s | 4.8, 4.8, 4.7; 7.2, 7.3, 7.7 | 2.1, 2.2, 2.4; 3.7, 5.3, 4.7 |
+| Answer age, p99, s | 6.6, 7.1, 6.2 | 3.6, 3.6, 4.0 |
+| 48 standing portfolios, median, ms | 2, 2, 2 | 2, 2, 3 |
+| **Their slowest, s** | 0.22, 0.11, 0.52 | **38.9, 10.7, 13.5** |
+| 26 of new prices, median, ms | 18, 20, 19 | 22, 20, 19 |
+| The slowest of 21 with 64 MB; of 5 with 640 MB, ms | 182, 169, 119; 82, 68, 68 | 46, 28, 36; 103, 130, 87 |
+| 17 of new whole records, median, s | 52.6, 51.7, 50.7 | 32.5, 21.8, 23.6 |
+| The slowest of 2 in the first group with 64 MB, s | 23.3, 23.9, 21.7 | 20.5, 17.9, 18.0 |
+| Of 3 in the second | 33.4, 33.9, 31.9 | 27.8, 18.8, 20.0 |
+| Of 5 in the third | Unanswered in each run | 34.7, 27.9, 27.1 |
+| Of 5 in the fourth | 58.7, 56.3, 57.0 | 32.8, 24.4, 25.5 |
+| **Of 2 with 640 MB** | 5.9, 5.5, 4.7 | **37.1, 9.1, 10.9** |
+| 1 of prices from power-on; 1 of whole records, s | 23.8, 21.8, 26.5; 58.3, 54.6, 62.0 | 14.0, 11.4, 11.9; 30.4, 23.7, 23.4 |
+| 6 snapshots, median; slowest, s | 1.9, 0.5, 9.9; 58, 55, 68 | 18.3, 16.5, 18.2; 114, 78, 76 |
+| `cycle_s` | 71, 69, 69 | 132, 127, 125, each longer than its run |
+| The air's busiest second, Mbit/s | 350, 348, 296 | 347, 352, 356 |
+| Mbit/s of pages, least to most in 20 s | 69-94, 67-98, 70-91 | 64-81, 84-118, 88-120 |
+| Gaps | 119, 163, 147 | 213, 240, 243 |
+| Packets that the bench's link lost for want of time | 2,137, 819, 2,401 | 5,496, 5,642, 5,164 |
+| A terminal's cores with 64 MB: the busiest group; the least busy | 0.65, 0.59, 0.60; 0.26, 0.26, 0.25 | 0.45, 0.37, 0.43; 0.23, 0.18, 0.19 |
+| The same with 640 MB | 1.14, 1.13, 1.09 | 1.25, 1.24, 1.21 |
+| A terminal's memory with 64 MB; with 640 MB | 103, 105, 104; 783, 784, 796 | 103, 105, 101; 741, 737, 739 |
+| `servers.cpu_share`; a server's memory, GB | 9.3, 9.6, 9.3; 9.5, 9.5, 9.5 | 8.7, 8.5, 8.5; 9.5, 9.4, 9.5 |
+| Start-up, s | 10.0, 9.5, 9.5 | 8.8, 9.0, 8.5 |
+| The bench's own cores | 1.4, 1.4, 1.4 | 2.4, 2.2, 2.1 |
+
+**The feed takes 1.8 times as many updates, about the steady million, and does not carry the burst of three million.** The publishers fell behind in every run, and the answer age is over 1 s, so no wait here counts as meeting a target.
+In two runs of three it took less than the steady rate, and had a takeover with no fault, whose cause we did not find.
+The broadcaster's three stages filled 97% or more of the time in all but one of its 20 s samples: planning 48 to 56%, the commit 22 to 33% and applying 17 to 21%. Three to four of its threads were queued for a core.
+
+**Terminals with 640 MB, snapshots and the slowest standing portfolio wait longer than before.** Pages got 64 to 120 Mbit/s of about 180 that the air has room for, so the air turned slowly.
+A likely cause is that the terminals that hear all had not yet heard the whole market when these reads were asked, 60 to 95 s after power-on. We did not confirm it. The two commits carried different loads, so their waits do not compare like with like.
