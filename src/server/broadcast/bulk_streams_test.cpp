@@ -323,8 +323,10 @@ TEST_F(Bulk, SolvesForPagesThatTheCacheHasChangedOrDropped) {
       if (page == 2) victim->second.coded = ByteView(other).first(victim->second.coded.size());
     }
   }
+  send(100ms, 1);  // Only long sums reach the pages that the cache alone holds.
   send(4s);
   EXPECT_EQ(missing(), 0);
+  EXPECT_GT(recalls, 0);
 }
 
 TEST_F(Bulk, MendsTheUsualLossForATerminalThatKeepsNoPages) {
