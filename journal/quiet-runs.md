@@ -224,3 +224,48 @@ The broadcaster's three stages filled 97% or more of the time in all but one of 
 
 **Terminals with 640 MB, snapshots and the slowest standing portfolio wait longer than before.** Pages got 64 to 120 Mbit/s of about 180 that the air has room for, so the air turned slowly.
 A likely cause is that the terminals that hear all had not yet heard the whole market when these reads were asked, 60 to 95 s after power-on. We did not confirm it. The two commits carried different loads, so their waits do not compare like with like.
+
+## 1,000 terminals through a killed broadcaster: 0.4.0 against 6c62d239
+
+0.4.0 (04a0652c) generated the folder.
+
+    build/kestrel-lab generate wide --out /tmp/wide --terminals 1000 --seconds 90 --tail-seconds 15 --seed 80418
+    build/kestrel-lab bench /tmp/wide --terminals 1000 --per-core 1000 --kill-broadcaster-at 75 --json
+
+**The host was disturbed.** The cores waited 671, 512, 487, 304, 200 and 201 s for it, in the order of the runs, so only the last pair ran under like conditions.
+Every run was healthy, took all 2,153,999 updates, refused nothing, had one takeover and dropped no cache. "Open" means unanswered when the updates ran out, at 105 s.
+
+| | 04a0652c | 6c62d239 |
+|---|---|---|
+| **Violations** | 0, 0, 0 | **1**, 0, 0 |
+| Answers checked | 13,081, 17,792, 19,091 | 23,098, 26,244, 26,056 |
+| % of the machine idle while they played, in each 10 s | 2-7, 4-7, 3-8 | 2-5, 3-4, 3-5 |
+| 1,311 of new whole records, median, s | Open, open, 8.8 | Open, open, 21.2 |
+| Their p99 | All open | All open |
+| 1,304 of new prices, median; p99, s | 30.5, 0.20, 0.08; open, 16.4, 1.3 | 1.33, 0.65, 0.36; open, 31.8, 11.5 |
+| 2,484 standing portfolios, median; p99, s | 2.82, 0.05, 0.02; open, 25.6, 1.2 | 0.64, 0.24, 0.11; open, open, 29.1 |
+| 64 of prices from power-on, median, s | Open, 49.8, 30.5 | 66.8, 50.3, 32.7 |
+| 36 of whole records from power-on, median, s | Open, open, 56.8 | All open |
+| 445 snapshots, median, s | Open, 33.8, 11.1 | 44.7, 27.3, 13.4 |
+| % of their attempts that aborted | 0.7, 4.9, 1.4 | 1.1, 1.7, 1.0 |
+| `failover_s`: count | 547, 854, 922 | 650, 575, 689 |
+| Its median; p99 | 0.98, 0.80, 0.77; 1.63, 0.98, 0.92 | 0.92, 0.78, 0.73; 6.91, 6.36, 2.41 |
+| Acknowledgement, median; p99, ms | 218, 73, 46; 3,527, 601, 242 | 77, 56, 46; 615, 481, 1,041 |
+| Send to readable, median; p99, s | 0.93, 0.33, 0.25; 11.9, 1.7, 1.3 | 0.45, 0.47, 0.32; 8.1, 7.0, 6.0 |
+| Answer age, p99, s | 1.60, 0.83, 0.64 | 1.03, 1.34, 0.99 |
+| `behind_s` | Not reported | 5.4, 5.4, 6.1 |
+| A terminal's % of a core, with the lab's part | 2.4, 2.5, 2.7 | 2.6, 2.7, 2.7 |
+| A terminal's memory, MB | 101, 100, 101 | 97, 99, 100 |
+| Thousands of datagrams dropped at terminals' sockets | 543, 14, 6 | 324, 253, 161 |
+| Packets that the bench's link lost for want of time | 0, 0, 0 | 2,360, 421, 1,368 |
+| Gaps; those not repaired | 9,491, 1,584, 1,256; 13, 2, 13 | 9,336, 9,063, 7,804; 1, 2, 0 |
+| `servers.cpu_share`; a server's memory, GB | 0.68, 0.74, 0.81; 1.17, 1.13, 1.08 | 0.59, 0.63, 0.65; 0.93, 0.93, 0.99 |
+
+**A thousand terminals did not fit on this machine at either commit, and in the last two pairs 6c62d239 did worse.** The targets of 50 and 20 ms with half of the machine idle are missed by far.
+Since the machine was full, a terminal's share of a core is what it got, and says little of what it needs.
+
+The first run of 6c62d239 reported one broken promise, though no wrong answer:
+
+    P5 at 78.318 s: terminal 690 missed version 2365 and opened no gap
+
+That was 3.3 s after the kill. The recording was not kept, and we do not know whether the terminal or the checker was at fault.
