@@ -10,11 +10,16 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 
 | Entry | Decision |
 |---|---|
+| [searches](searches.md) | Sift each page once for what may match, follow the reports, and let ordinary reads decide. |
+| [trading-day](trading-day.md) | Air closed sessions as a list of their own, and let the planner time the changes of a price. |
+| [changeover](changeover.md) | Keep the old program on each desk, and switch only once the other release could answer. |
 | [servers-in-the-log](servers-in-the-log.md) | Change the list of servers by one name at a time, in one commit, once a majority have stored the last. |
 | [sites-under-load](sites-under-load.md) | Have the kernel drop a member's dead links, start a learner again after its snapshot, and stop probing a quorum that has stopped. |
+| [site-power-cut](site-power-cut.md) | Let a join last while its copy grows. Real power cuts in bursts lost nothing. |
 | [entitlements](entitlements.md) | Encipher finished packets, under keys that need both a weekly secret and one that leaves out recent cut-offs. |
 | [channels](channels.md) | Make each channel a small feed that shares the log, the versions and the link, and split a running feed with no cursor in the log. |
 | [tuners](tuners.md) | Hold quick channels under a ceiling, cut each read by channel, and tell a busy channel from a late carrier. |
+| [archive](archive.md) | Poll any server for entries, and answer for the past through a terminal that stands still. The worst moment of `brief` takes 5 s. |
 
 ## The schedule and the cache
 
@@ -24,10 +29,12 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [flat-disks](flat-disks.md) | Air two flat disks, and let the terminal evict what airs next. The wait grows in proportion to what does not fit, where it had a cliff. | When to recode, by recoding |
 | [live-code](live-code.md) | Air what is far beyond the cache as one code that reports patch. `brief` waits 48 s where pages wait 53, and 67 s at 20% loss, where they fail. | |
 | [live-code-by-default](live-code-by-default.md) | Let the planner choose the live code, and account for the air and the cache. `brief` waits 44 s at the median and 48 at worst, from 52. | |
+| [a-fifth-lost](a-fifth-lost.md) | Air one sum in four near the cache, and keep a terminal from spoiling them. Reads end at 20% loss, and take up to a quarter longer in clear sky. | |
 | [recoding](recoding.md) | Recode pages whenever that keeps others in the cache. `wide` at 30,000 updates a second fell from 0.56 s to 0.03, and a burst from 2.1 s to 0.6. | When to recode, by ring-cuts |
 | [ring-cuts](ring-cuts.md) | Cut from old reports the chunks whose pages have aired again, and recode only in bursts. A market that only just fits fell from 5 or 6% of a core to 1.4%. | Where prices are recoded, by terminal-costs |
 | [price-stall](price-stall.md) | Let prices pass slower calls, and wake on the reports' socket. Their longest wait in an overload fell from 4.75 s to 0.39. | What it left, by terminal-costs |
-| [terminal-costs](terminal-costs.md) | In a flood of reports, keep pages ahead of snapshots: whole records fell from 29 s to 31 ms. Cheaper cuts and sums save about a tenth of the core's time. | |
+| [terminal-costs](terminal-costs.md) | In a flood of reports, keep pages ahead of snapshots: whole records fell from 29 s to 31 ms. Cheaper cuts and sums save about a tenth of the core's time. | The plain index, by plain-index |
+| [plain-index](plain-index.md) | Keep keys and prices plainly in spare memory. In 96 MB, 500 new prices take 0.5 to 1 ms of one thread, from 2.5 to 3. | |
 | [first-reads](first-reads.md) | Give keys handles, which halve a read of prices, and evict a desk's own market last. | |
 | [announced-cycle](announced-cycle.md) | Announce only the cycle that was measured. It was up to 6.2 times the real one, and is now within 1.25. | |
 | [starved-reads](starved-reads.md) | Spend idle air on repair, and let range reads and added fields finish. A small feed is back 0.6 s after a 10 s fade, where it took 3 s. | |
@@ -143,6 +150,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 
 | Entry | Decision, and what it gained | Superseded by |
 |---|---|---|
+| [a-new-users-day](a-new-users-day.md) | A day from the packages and the manual. It found gaps in the steps for the packaged services. | |
 | [checker](checker.md) | Judge a recording with a model that shares no code. An answer costs 0.5 KB to record. | |
 | [simulation](simulation.md) | Run the shipped cores under seeded faults. It found a wrong value, a step back and starved reads. | Its stand-in servers, by server-core |
 | [checkers-restored](checkers-restored.md) | Judge by what a terminal could have had, without knowing the erasure codes. The cycle of `sealed` is judged again, and the seeds meet a wrong answer that they had been too small for. | |
@@ -150,11 +158,14 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [planted-bugs](planted-bugs.md) | Plant one bug for each defence. Before that, 7 of 16 bugs passed the unit tests and the simulation. | |
 | [test-suite](test-suite.md) | Overlap the test stages and give the fuzzers their own build. A sanitized test takes half the time. Run whole, 12 planted bugs had come to survive. | Its schedule, by ci-stages |
 | [ci-stages](ci-stages.md) | Check and sanitize each folder as one unit, and keep cores for the tests of real time. clang-tidy takes under a third of the time. | |
+| [audit-0.5.0](audit-0.5.0.md) | Audit channels, seats, sites and attached programs together. | |
 | [audit-0.3.0](audit-0.3.0.md) | Audit 0.3.0 from outside, and list the checks that it had eased. | Its list, by weakened-checks |
 | [weakened-checks](weakened-checks.md) | Put back each check that had been eased, or say why not. Several then showed faults of the product. | |
 | [cost-of-fixes-0.4.0](cost-of-fixes-0.4.0.md) | Time the fixes beside 0.3.0. The median acknowledgement is about 5% later. | |
 | [changed-tests-0.4.0](changed-tests-0.4.0.md) | Have a second reader judge every changed test and promise. Each of six readings tightened or put back a few checks. | |
 | [changed-tests-0.5.0](changed-tests-0.5.0.md) | The same for 0.5.0. Three checks were put back, and three faults that tests had hidden are now stated. | |
+| [seeds-0.5.0](seeds-0.5.0.md) | Run 10,000 fresh seeds. About six in a thousand fail, and most causes are open. | |
+| [planted-0.5.0](planted-0.5.0.md) | Run every planted bug. Four of 474 were not caught, and their tests were mended. | |
 | [costs-of-0.5.0](costs-of-0.5.0.md) | Time the redesigns of runs, publishers, sources and restores against 0.4.0. The main number did not move. | |
 | [dependencies](dependencies.md) | Check each assumption against the library's source. | On etcd 3.5, by disk-rule |
 | [workloads](workloads.md) | Freeze workloads that do not happen to fit, so that no design learns one market's shape. | |
@@ -163,7 +174,8 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [The redesigns on a quiet machine](quiet-runs.md) | Full-size runs on real processes, before and after |
 | [lanes](lanes.md) | Share a version among lanes, forward plain writes in trains, and commit on demand. A version of 25,000 updates has 10 to 14 ms of serial work, and a write is readable in 10 to 12 ms. | In part, by [engine-costs](engine-costs.md) |
 | [maker-of-packets](maker-of-packets.md) | Air a report while it is applied, and turn faster the channels of the terminals that keep least. In simulated time, a 64 MB terminal on `consolidated` waits 10 s, where it waited 21. | |
-| [engine-costs](engine-costs.md) | Plan a lane in the order of its ids, send an entry's pieces together, and commit early when pipelined publishers pause. Proposing an update takes 1,740 ns for 2,520, and an entry of 2.4 MB commits in 29 ms for 48. | |
+| [engine-costs](engine-costs.md) | Plan a lane in the order of its ids, send an entry's pieces together, and commit early when pipelined publishers pause. Proposing an update takes 1,740 ns for 2,520, and an entry of 2.4 MB commits in 29 ms for 48. | In part, by [steps-of-a-version](steps-of-a-version.md) |
+| [steps-of-a-version](steps-of-a-version.md) | Take longer versions when behind, and blame no uplink for packets that were never made. At full size, waits between a version's steps bound the updates, and the one maker of packets bounds the pages. | |
 
 ## Bugs
 
@@ -171,11 +183,10 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ### Open, wholly or in part
 
+- [A batch is acknowledged before the simulation's tap has its reports](bugs/acknowledged-before-the-tap.md)
 - [Whole coins, halves, a large sale and pence give wrong totals](bugs/coins-halves-and-pence.md)
 - [New rules for drafts and holdings misread some ordinary headers](bugs/regressions-in-drafts-and-doubts.md)
 - [The announced cycle is too long in the first turn after a start from an old disk](bugs/announced-cycle-after-an-old-disk.md)
-- [A repair that does not end is not called a weak signal](bugs/endless-repair-not-called-weak.md)
-- [A terminal blamed its signal as the servers started again](bugs/weak-signal-at-a-restart.md)
 - [An old permit outranked a history that had gone on](bugs/old-permit-outranked-later-updates.md)
 - [A server whose restore was done again elsewhere could not join](bugs/superseded-permit-kept-its-server-out.md)
 - [Empty batches, repeats and refusals in turn kept a publisher looking live](bugs/signs-of-life-that-wrote-nothing.md)
@@ -246,6 +257,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A small cache passes its limit beside large models](bugs/small-cache-with-large-models.md)
 - [The digests of lost rows take a tiny cache past its limit](bugs/digests-of-lost-rows.md)
 - [Large batches on very slow disks leave little acknowledged](bugs/large-batches-on-very-slow-disks.md)
+- [A rebuild forgets which destinations are relays](bugs/rebuild-forgets-relays.md)
+- [A server that has just started airs no pages](bugs/no-pages-from-a-new-server.md)
 
 ### Mended
 
@@ -270,6 +283,8 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 - [A load took a file in which every price was tenfold](bugs/tenfold-prices.md)
 - [A broadcaster that could not send kept the feed off the air](bugs/mute-broadcaster.md)
 - [A publisher whose writes were all refused looked live](bugs/refused-writes-hid-silence.md)
+- [A repair that does not end was not called a weak signal](bugs/endless-repair-not-called-weak.md)
+- [A terminal blamed its signal as the servers started again](bugs/weak-signal-at-a-restart.md)
 - [A batch that was left open committed with the next](bugs/nested-multi.md)
 - [The manual's way back from a restore lost updates and forgot the air](bugs/way-back-from-discards.md)
 - [`data/discarded` appeared with no restore, and came back once removed](bugs/discards-without-a-restore.md)
@@ -527,11 +542,12 @@ Each file says who found the bug, how it showed, its cause, what was done and wh
 
 ## Measurements of earlier releases
 
-These pages were part of the manual of 0.2.0. Their commands and figures describe that release or the one before, as
+These pages were part of the manual of 0.2.0 or 0.4.0. Their commands and figures describe that release or the one before, as
 each says.
 
 | Page | What was measured |
 |---|---|
+| [performance-0.4.0](measured/performance-0.4.0.md) | 0.3.0 and 0.4.0: the grid, the interfaces, the servers under load, and compression |
 | [performance](measured/performance.md) | 0.2.0 against 0.1.0, large reads, and 1,000 terminals on one machine |
 | [weather](measured/weather.md) | Gaps, fades, steady loss, overload, and the share of the air for old versions |
 | [growth](measured/growth.md) | 0.2 to 20 million records, and 2,000 to 200,000 updates a second |

@@ -215,3 +215,17 @@ It now takes five, with the same tolerance. The sanitized run failed alike, at 1
 
 A model reviewer who wrote neither change read both. The second is as strict. The first is as strict on typical waits and **weaker on outliers**, so the slowest of the five is now bounded too, by one more cycle.
 The test of a path that passes only small packets now writes for 30 s, where it wrote 60 times, which is fewer tries.
+
+## Heavy loss, and the audit's eased checks
+
+A model tester who wrote none of these changes read them. It ran the first, and judged the audit's from their code alone.
+
+| Change | Verdict |
+|---|---|
+| `HeavyLoss` went from 18, 20 and 22% to 27 and 28%. | **It hid a fault.** At 20 and 22%, two of three reads from power-on still take over 20 s. Their forecasts were then 81 to 94 s, and they ended in 3 to 21 s. At 30% the median wait is 3.2 times its forecast, and one forecast is zero. `MisjudgedLoss` now has a strict expected failure for each of the three, and the cause has not been traced. At 18% a plain test holds all three reads to 20 s. |
+| On a sold feed, "P1 on air" also counts reads of a batch's own channels. | As strict as P1, and unchanged on other feeds. Every channel that the batch writes must show it within 10 s. It no longer notices a watch that alone falls behind on a sold feed, and it relies on other checks for that. |
+| "Unfinished loads" allows a warning for withheld keys. | As strict as the manual, since those keys were asked for and lie in the load's range. A warning is still demanded wherever it was. |
+| "P1 saved" skips the last read's version in a branch with no batch. | As strict: it crashed there, and the read's values are still judged. |
+| Withheld keys are not held against the model. | As strict: "Paying seats read" judges each of them in every scenario. |
+
+The five planted bugs of `air.toml` were run for the first time, and each was caught.

@@ -144,3 +144,21 @@ could crash at exit when OpenSSL was torn down under a handshake (2 runs in 60).
 
 Joining through a snapshot often takes 5 s longer than it should. It looks like etcd's learner waiting out a
 timeout on its own announcement, which the snapshot already holds. We did not confirm that, and left it.
+
+## The rule in 0.5.0
+
+An acknowledged entry is always on two
+disks, and on three while four or five servers vote. That decides what a seed can do without:
+
+| Missing | Can the log be seeded? |
+|---|---|
+| One log | Yes |
+| Two logs of five | Yes, unless those two were a quorum of the voters before or after the last change of membership |
+| Half of the logs | No. It takes `kestrel recover`. |
+| A silent server that does not vote | Yes, if three or more vote and all of them answer, at most one log is missing, the last change of membership is committed, and no later generation was promised |
+| A silent server of three that does not vote | Likewise, if one of the two voters has run without a break |
+| One silent voter of five servers | Yes, if four or more voted before and after the last change of membership, no log is missing, and no later generation was promised |
+| Any other silent server | Only after `kestrel replace --confirm-off`. It then counts as a missing log. |
+
+The voters are read from raft's snapshot file and write-ahead log, since etcd 3.5.1 to 3.5.19 do not record promotions
+in their database. If that file is damaged, a seed does without one log at most.

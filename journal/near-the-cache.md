@@ -1,5 +1,7 @@
 # Markets near the size of the cache
 
+[A later entry](a-fifth-lost.md) supersedes the sums' shares and the open faults.
+
 `registry` is an eighth larger than the cache, and `wide` only just fits. This entry builds "words in reports" from
 [reversible-reports.md](reversible-reports.md). Figures are p99 seconds for 500 new whole records, at full size. Each is one run on a
 busy machine, with one to four terminals and 10 to 80 reads, so it is about the worst read.

@@ -269,3 +269,52 @@ The first run of 6c62d239 reported one broken promise, though no wrong answer:
     P5 at 78.318 s: terminal 690 missed version 2365 and opened no gap
 
 That was 3.3 s after the kill. The recording was not kept, and we do not know whether the terminal or the checker was at fault.
+We later tried to repeat it at a tenth of the size, with 40 terminals at 4% loss that were stopped for up to a second at a time. In a second run the link was stopped too,
+and the kernel dropped 2% more. There were 62 takeovers and 3,473 gaps, and no such finding. The checker now prints its evidence with one.
+
+## 1,000 terminals again: 0.4.0 against 6975ff5f
+
+This followed [the second pass over a terminal's costs](terminal-costs.md) and [the larger sums](a-fifth-lost.md), and came before the plain index of keys and prices.
+0.4.0 (04a0652c) generated one folder for each pair of runs, from the fresh seeds 91521, 91522 and 91523. Before the first run, 20 processes each wrote to 5 GiB of the machine's memory.
+
+    build/kestrel-lab generate wide --out /tmp/wide --terminals 1000 --seconds 90 --tail-seconds 15 --seed SEED
+    build/kestrel-lab bench /tmp/wide --terminals 1000 --per-core 1000 --kill-broadcaster-at 75 --json
+
+The cores waited 196, 19, 15, 103, 51 and 112 s for their host, in the order of the runs. That favours 6975ff5f in the first pair, and 0.4.0 in the others.
+Every run was healthy, broke no promise, refused nothing, had one takeover and dropped no cache. "Open" means unanswered when the updates ran out, at 105 s.
+
+| | 04a0652c | 6975ff5f |
+|---|---|---|
+| Answers checked | 19,087, 20,021, 20,130 | 27,366, 28,197, 28,064 |
+| **% of the machine idle** while they played, in each 10 s | 5-10, 5-16, 7-14 | **13-30, 8-27, 10-22** |
+| About 1,300 of new whole records, median, ms | 3,010, 61, 105 | 17, 25, 41 |
+| Their p95, s | Open, 1.95, 12.2 | 0.056, 0.14, 0.19 |
+| **Their p99; slowest, s** | All open | **0.13, 0.31, 0.41**; 0.54, 0.68, 0.97 |
+| About 1,200 of new prices, median, ms | 60, 19, 26 | 6, 8, 11 |
+| **Their p99; slowest, s** | 1.18, 2.22, 0.56; 2.2, 3.1, 1.05 | **0.058, 0.38, 0.36**; 0.25, 1.5, 1.4 |
+| About 2,500 standing portfolios, median; p99, ms | 16, 3.7, 5.4; 1,800, 1,280, 427 | 1.4, 1.9, 2.6; 33, 205, 191 |
+| 62 to 73 of prices from power-on, median; slowest, s | 23.8, 17.4, 16.6; all open | 14.4, 14.8, 14.2; 18.9, 26.6, open |
+| 22 to 34 of whole records from power-on, median; slowest, s | 54.2, 30.8, 27.4; all open | 27.4, 26.5, 26.3; all open |
+| **100 hot watchlists from power-on,** median; p99, s | 7.5, 4.1, 4.2; 15.0, 11.5, 14.5 | **10.2, 10.1, 10.2**; 12.9, 14.4, 16.4 |
+| About 130 snapshots of tuned-in terminals, p99, s | Open, open, 18.7 | 0.18, 0.50, 0.32 |
+| % of all snapshots' attempts that aborted | 0.5, 0, 0 | 0, 0, 0 |
+| `failover_s`: count | 947, 987, 919 | 975, 987, 978 |
+| **Its median; p99** | 0.72, 0.71, 0.74; 0.89, 0.90, 0.91 | 0.70, 0.70, 0.95; **0.86, 1.23, 1.10** |
+| Longest gap in acknowledgements, s | Not reported | 0.39, 0.40, 0.60 |
+| Acknowledgement, median; p99, ms | 42, 34, 34; 242, 139, 152 | 28, 28, 30; 125, 59, 298 |
+| Send to readable, median; p99, ms | 230, 181, 182; 1,129, 1,155, 824 | 147, 162, 166; 381, 516, 587 |
+| Answer age, p99, s | 0.65, 0.57, 0.53 | 0.41, 0.48, 0.50 |
+| `behind_s` | Not reported | 1.06, 0.10, 1.80 |
+| A terminal's % of a core, with the lab's part and tuning in | 2.7, 2.7, 2.7 | 2.3, 2.4, 2.4 |
+| The largest terminal's memory, MB | 101, 97, 97 | 89, 90, 91 |
+| Datagrams dropped at terminals' sockets | 1,380, 2,447, 389 | 0, 2, 0 |
+| Gaps; those not repaired | 1,329, 1,360, 1,365; 39, 2, 1 | 4,616, 5,046, 5,587; 1, 0, 0 |
+| `servers.cpu_share`; a server's memory, GB | 0.78, 0.78, 0.80; 1.09, 1.06, 1.09 | 0.62, 0.65, 0.65; 0.90, 0.91, 0.92 |
+
+**A thousand terminals now fit, and every first read of a tuned-in terminal was answered within 1.5 s. The targets of 50 and 20 ms, with half of the machine idle, are still missed.**
+The broken P5 of the earlier runs did not come back, which does not show that its cause has gone.
+
+Three figures are worse than in 0.4.0, and we traced none. A hot watchlist takes 10 s from power-on at the median, a failover's p99 was longer in two pairs, and terminals open about four times as many gaps.
+Some reads from power-on, and in two runs of 6975ff5f a snapshot of a terminal that was still tuning in, stayed open. The tail of 15 s is shorter than a turn, so it may have been too short for terminals that started late.
+
+`brief`, `registry`, `sealed` and an uncrowded `wide` were not run at this commit, nor was any loss above 1%.

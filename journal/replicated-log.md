@@ -75,3 +75,11 @@ servers' own calls were as open. Settings already written had to open unchanged,
 
 Each server derives the authority's key from the secret and certifies itself. The certificates are good for all time, since a
 loopback feed never before depended on its clock to form a quorum.
+
+## Allowances for etcd in 0.5.0
+
+A large entry's pieces go side by side, and only the last moves the head. An unanswered append is sent again after 70 ms, because a
+dying etcd leader swallows requests. etcd's watches are only a hint: a follower reads by version whenever its watch
+skips or is quiet for 80 ms. etcd keeps its last 5,000 to 6,000 entries in memory, whatever is trimmed. So the broadcaster puts
+empty writes among large ones, which keeps their average to 48 KiB. etcd's leader drops none until 30 s after it has sent a snapshot,
+as it does to each server that starts. So batches that read slow down while any member holds over 640 MiB.

@@ -101,3 +101,21 @@ fault, which take the whole air away for up to 30 s. Those runs announced 50 to 
 A broadcaster that can send to its peers but not hear them takes up to 1.3 s, probably because etcd's leader must first notice and
 step down, and the election follows. A shorter election timeout than 200 ms would close that. It was not tried: a vote needs a sync on
 each side, so a feed on which every sync takes 120 ms would risk electing nobody.
+
+## The rules in 0.5.0
+
+These are the thresholds that the designs above and their successors came to. Monitors are distant when reports take 200 ms or more to reach them.
+
+| Event | What happens |
+|---|---|
+| No entry comes for a lease. | The sender falls silent, and the standbys try to swap the epoch, 30 ms apart. Only one that has applied the whole log succeeds. Those that joined in the last 20 s or have a slow disk go last. |
+| The same, but the broadcaster's heartbeats still come. | Standbys wait for 1 s, since it is probably only busy. |
+| Its commits take over 50 ms for 0.8 s. | It hands over if another server commits three times as fast. Where commits have long been erratic, that must hold for 2 s. A slow etcd leader offers its leadership likewise, at most once in 30 s. |
+| Its lease keeps running out, as when it applies versions slowly, and its reports go unheard or fall 4 s behind. | It hands over to a ready server once that has gone on for 2 s. |
+| Monitors miss a report and hear later ones. | After 0.2 s it sends again from there, and the beacon tells terminals to wait for that. |
+| Every monitor loses a tenth of the air, or all of it. | It asks the others for quick probes, and hands over to one that would have delivered [clearly more](choosing-an-uplink.md). |
+| Packets arrive, but bring no new report for 0.35 s, or replays close no hole for 2 s. Distant monitors get 2 and 4 s. | It hands over to a server whose probes are heard, or that cannot probe. The wait doubles up to 8 s while that does not help. Time in which no monitor got to listen does not count. |
+| A large report is still missed when its 10 s leave time for only one more airing. | It hands over likewise, once for each report. |
+| A report is unheard for 1.2 s. | New batches are refused, and the air goes on. |
+| 14,336 versions or 28 MiB follow an unheard report. | It is given up. Terminals then need their pages again, so publishing is refused until a broadcaster has sent every item while the air was heard. The log records that. |
+| SIGTERM or `kestrel handover` | It stops sending and commits an entry that names its successor, which starts at once. |

@@ -43,6 +43,59 @@ Nor is a crowd any cheaper than in 0.4.0. These are single runs of 100 terminals
 | 0.4.0 | 2.0% | 94 MB | 196 | 0.28 s | 0.43 s |
 | After | 2.2% | 89 MB | 514 | 0.22 s | 0.38 s |
 
+## A second pass: a fifth less on `wide`
+
+The aim was half of 0.4.0's cost, and it was missed. With 45 terminals at full size, one that does not wait for versions took 2.21% of a core in 0.4.0
+and 2.27% at 1436bd79, in separate runs. Short versions were not the cause, since `wide` has no room for them and airs 40 a second.
+
+| Share at 1436bd79 | Work |
+|---|---|
+| 18% | Hashes and signatures. One row's hash takes 0.89 µs. |
+| 14% | Reads |
+| 11% | Parsing and storing pages |
+| 8% | Running sums. Adding a row takes under 25 ns while it is in the processor's cache, and about 100 in a terminal. |
+| 8% | Receiving from the kernel |
+| 7% | Copying and checking rows, and finding their frames |
+| 5%, 4%, 3%, 2% | Cuts, following manifests, the bench's weather, and saving the floor |
+
+Hashes, signatures, the kernel and reads come to 0.9% of a core, so no terminal that hears every page can go much below 1%.
+
+The core alone played recorded air, with the variants sharing one core. These are percentages of a core, each the mean of five seeds of loss.
+
+| Change | Before, after |
+|---|---|
+| Rows and vouchers are found without a search, and a page is parsed once. | 1.120, 1.108 |
+| The reports' long sums are dropped unread while nothing is missing. They were copied behind the reports that waited for a signature. | 1.108, 1.061 |
+| The arena reuses chunks, and fetches their room ahead. | 1.061, 1.027 |
+| A group that no report in the ring touches keeps its pages in place. A whole cache runs no long sums of the loose stream, and probes nothing. These were not timed apart. | 1.064, 0.938, in another run |
+
+Those long sums were a third of all running sums. They still run while a page is lacking, a snapshot is open, or old values have lately aired.
+So the price is that a feed's first old values in a while may be lost to a fade, which aborts a snapshot that needs them.
+
+Real processes of both programs then ran side by side in one bench, 6 to 12 of each kind, once. The machine was overloaded, so those that wait for versions woke less often than they would.
+
+| % of a core: 1436bd79, after | Not waiting for versions | Waiting for each |
+|---|---|---|
+| `wide` | 1.76, **1.40** | 2.38, 2.08 |
+| `brief` | 3.28, 3.02 | 3.36, 3.20 |
+| `registry` | 2.90, 2.92 | 3.75, 3.78 |
+
+Two further changes are in those figures, and were not timed alone. A read hurries pages only in its first second and when under 3 s are expected to remain.
+The live code looks for strands five times less often while no symbol has come.
+
+**`registry` gained nothing.** Its time goes on opening tracked reads, cuts (11%) and decoding text pages one at a time (6%).
+A tracked key that is absent has every listing in the ring decoded, where an untracked one filters them by page. That is the next thing to try.
+
+| Idea | Outcome |
+|---|---|
+| jemalloc in place of the C library's allocator | 1.76% against 1.73, and 109 MB against 80 |
+| Huge pages for the heap, again | 1.80% against 1.73 |
+| Waiting on the socket first, and resting only if that ends too soon | 235 turns on a core each second and not 325, for 4.06% against 4.13. It was kept. |
+| Hearing only every other turn of the pages while the cache is whole | Not built. By arithmetic the rings need 1.8 to 3.6 MB more, and `wide` has 1.7 to spare. It would suit smaller markets, but every read would scan a longer ring. |
+
+A terminal that waits for each version takes about four turns for it, since its packets come over several milliseconds. On less busy cores that made 4.1% against 1.6.
+A thousand terminals were not run again in this pass.
+
 ## Why there are more gaps
 
 On `brief` they come from the weather, which by arithmetic has about 40 bursts in 155 s. Ten terminals had 180 gaps in 0.4.0, and 200 now on an encrypted feed.

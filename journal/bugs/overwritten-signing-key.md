@@ -35,3 +35,15 @@ To keep both keys and choose after catching up would mend both, but the key is c
 
 **Tests.** `test_a_server_that_has_yet_to_catch_up_refuses_a_key_below_its_own` is the expected failure.
 `test_the_right_key_replaces_a_later_one_that_a_waiting_server_was_started_with` failed with the rule.
+
+## Both mended by a spare copy
+
+The two cases that were left have one cause: a server kept the good key only once it had refused a bad one.
+
+**Fix.** Once its key's serial is the one that is committed or on air, a server copies it to `signing.key.last`. Every lower serial is then retired for certain, so a start prefers the copy to those,
+and SIGHUP refuses them even with no state. A later key that was installed by mistake is not copied, which is what the earlier rule could not tell. The copy lies beside `signing.key`, so no data folder gains a secret.
+A server that took a lower key before it had caught up makes the copy when it has, and names the fault.
+
+**Limits.** A server that cannot write to that folder warns, and has no copy. One that never learns that its key is current, because it restarts first, has none either.
+
+**Tests.** Both expected failures are now plain tests. Each first waits for the copy.

@@ -70,6 +70,7 @@ def main() -> int:
             scenario.fakes_clocks,
             scenario.stormy or options.stormy,
             options.traffic,
+            scenario.is_sold,
         )
         make_record(plan)
         return 0

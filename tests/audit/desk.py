@@ -1,4 +1,5 @@
 """What a trader's desk asks of its terminal, through the Python package or through the daemon."""
+import functools
 import itertools
 import os
 import random
@@ -12,10 +13,11 @@ from collections.abc import Callable
 from audit.http_terminal import HttpTerminal
 from audit.library_terminal import LibraryTerminal
 from audit.market import ONE_IN, Market
-from audit.plan import SOLITARY_TERMINAL, STEADY_TERMINAL, Plan
+from audit.plan import ATTACHED_PROGRAMS, SHARED_TERMINAL, SOLITARY_TERMINAL, STEADY_TERMINAL, Plan
 from audit.record import Recorder, Trouble
+from audit.servers import holds_within
 from audit.values import ALL_KEYS, BUSY_KEYS, FIELDS, LISTING_KEYS, LISTING_PREFIX, NEVER_LISTED
-from audit.values import PRICE_FIELDS, QUIET_KEYS
+from audit.values import CHANNELS, PRICE_FIELDS, QUIET_KEYS, busy_keys_of
 from audit.whole_scan import WholeScans
 
 PIN_EVERY_S = 10
@@ -23,18 +25,20 @@ MOST_SCANNED = 100_000  # More would keep the desk's other threads waiting.
 
 
 class Desk:
-    def __init__(self, plan: Plan, number: int) -> None:
+    def __init__(self, plan: Plan, number: int, program: int) -> None:
         self._plan, self._number = plan, number
         self._recorder = Recorder(plan.record)
-        self._dice = random.Random(f"{plan.seed} desk {number}")
+        self._dice = random.Random(f"{plan.seed} desk {number}" + " attached" * program)
         self._closing = threading.Event()
         self._steady = number == STEADY_TERMINAL
         # P1 is judged on the steady terminal's watch, so that holds a part of every batch.
         self._watched = BUSY_KEYS + QUIET_KEYS[: None if self._steady else 12] + NEVER_LISTED
+        self._watches_changes = (number + program) % 4 >= 2
+        self._sign = f"program-{program}" if program else f"answer-{number}"
         place = plan, number, self._recorder
         by_http = plan.fakes_clocks or (number % 2 and number != SOLITARY_TERMINAL)
         self._terminal: HttpTerminal | LibraryTerminal = (
-            HttpTerminal(*place) if by_http else LibraryTerminal(*place)
+            HttpTerminal(*place) if by_http and not program else LibraryTerminal(*place, bool(program))
         )
 
     def run(self) -> None:
@@ -51,7 +55,15 @@ class Desk:
             if is_due and terminal.read("final", ALL_KEYS, FIELDS, 100):
                 break
         self._closing.set()
+        self._outlast_attached_programs()
         terminal.close()
+
+    def _outlast_attached_programs(self) -> None:
+        """Their last reads need the daemon."""
+        plan = self._plan
+        if plan.is_sold and self._number == SHARED_TERMINAL and plan.reached("final"):
+            plan.announce(f"{self._sign}-done")
+            holds_within(110, lambda: all(plan.reached(f"program-{n}-done") for n in ATTACHED_PROGRAMS))
 
     def _ask_everything(self) -> None:
         terminal = self._terminal
@@ -62,8 +74,10 @@ class Desk:
         self._repeat(0.1, lambda: terminal.read("read", BUSY_KEYS[:6], FIELDS, 0.2))
         self._repeat(0.3, self._scan_in_parts)
         self._repeat(1, lambda: terminal.scan(*self._some_prefix(), FIELDS, 90))
-        self._repeat(0.1, lambda: terminal.watch(self._watched, changes=self._number % 4 >= 2))
+        self._repeat(0.1, lambda: terminal.watch(self._watched, changes=self._watches_changes))
         self._repeat(1, terminal.note_status)
+        for channel in range(len(CHANNELS) * self._plan.is_sold):
+            self._repeat(0.2, functools.partial(terminal.read, "read", busy_keys_of(channel), FIELDS, 0.2))
         self._read_the_market()
         self._scan_wholly()
         if self._steady:
@@ -85,7 +99,7 @@ class Desk:
 
     def _read_busy_prices(self) -> None:
         if self._terminal.read("read", BUSY_KEYS[:6], PRICE_FIELDS, 0.2):
-            self._plan.announce(f"answer-{self._number}")
+            self._plan.announce(self._sign)
 
     def _scan_in_parts(self) -> None:
         (prefix, limit), after = self._some_prefix(), ""
@@ -155,7 +169,8 @@ class Desk:
         threading.Thread(target=guarded, daemon=True).start()
 
 
-def run_desk(plan: Plan, number: int) -> None:
+def run_desk(plan: Plan, number: int, program: int = 0) -> None:
+    """Program 0 runs the terminal, and any other attaches to it."""
     os.setsid()
-    Desk(plan, number).run()
+    Desk(plan, number, program).run()
     os._exit(0)  # Other threads are still inside their calls.

@@ -12,13 +12,16 @@ from pathlib import Path
 from typing import Any
 
 from audit.access_clients import overreach, write_as_leaver
+from audit.desk import run_desk
 from audit.faults import Desks, ServerFaults, copy_over, spawn
 from audit.loads import load_in_parts
 from audit.market import Market
 from audit.plan import HOST, PATIENCE_S, SCRIPTED_TERMINALS, STEADY_TERMINAL, Plan, Stuck, daemon_port
+from audit.plan import ATTACHED_PROGRAMS, SHARED_TERMINAL
 from audit.publishers import PUBLISHERS, publish
 from audit.record import ANSWERS_AGAIN, AS_DOCUMENTED, Fault, Lineage, Recorder, Rows, ServerRead, Trouble
 from audit.resp import Lost, Session
+from audit.seats import issue_seats, read_as_customer
 from audit.server_clients import LOADERS, doze, list_new_keys, load_market, pipeline_plainly
 from audit.server_clients import read_batch, read_server
 from audit.servers import PUBLISHER_SETTINGS, Servers, holds_within
@@ -57,8 +60,16 @@ class Feed:
         self._clients: list[Clients] = []
         self._before_start: list[Callable[[], None]] = []
         Market(plan).draw_sample(Recorder(replace(plan, branch=1).record))
-        self.desks = Desks(plan, self.recorder)
-        self.begin_branch(Servers(plan, self.recorder), None)
+        self._other_readers: list[BaseProcess] = []
+        if plan.is_sold:  # Only a running feed can issue the terminals' seats.
+            self.begin_branch(Servers(plan, self.recorder), None)
+            issue_seats(plan, self.site)
+            self.desks = Desks(plan, self.recorder)
+            self._other_readers += [spawn(run_desk, plan, SHARED_TERMINAL, n) for n in ATTACHED_PROGRAMS]
+            self._other_readers.append(spawn(read_as_customer, plan))
+        else:
+            self.desks = Desks(plan, self.recorder)
+            self.begin_branch(Servers(plan, self.recorder), None)
         self.await_answers("the start")  # P1 cannot be judged before that.
 
     def begin_branch(self, site: Servers, source: Copy | None, *working: int) -> Lineage:
@@ -151,16 +162,19 @@ class Feed:
         """Servers with logs must run for the command, so it waits until the next branch has set ports."""
         others = [server for server in site.all if server != on]
 
+        def command_without(off: list[int]) -> None:
+            site.must(verb, *options, *(f"--confirm-off=s{server + 1}" for server in off), on=on)
+
         def command_running_servers() -> None:
-            site.start(*others)
-            if not holds_within(60, lambda: all("waiting for" in site.member_state(each) for each in others)):
+            site.start(*(two := others[:2]))  # Four of five would go on by themselves.
+            if not holds_within(60, lambda: all("waiting for" in site.member_state(each) for each in two)):
                 raise Stuck("the servers did not read their disks")
-            site.must(verb, *options, on=on)
+            command_without(others[2:])
 
         if any(any(site.data(server).glob("log/etcd-*")) for server in others):
             self._before_start.append(command_running_servers)
         else:
-            site.must(verb, *options, *(f"--confirm-off=s{server + 1}" for server in others), on=on)
+            command_without(others)
 
     def set_clocks(self, offset: float, *machines: str) -> None:
         """A machine is "s0" and so on for a server, and "t0" and so on for a terminal."""
@@ -187,6 +201,7 @@ class Feed:
     def await_answers(self, after: str) -> None:
         """From each terminal that has no random faults. The load then goes on for a moment."""
         signs = ["warm", *(f"answer-{terminal}" for terminal in (STEADY_TERMINAL, *SCRIPTED_TERMINALS))]
+        signs += [f"program-{number}" for number in ATTACHED_PROGRAMS if self.plan.is_sold]
         time.sleep(0.8)  # An answer in less may be from before.
         for sign in signs:
             self.plan.retract(sign)
@@ -217,7 +232,7 @@ class Feed:
         self.plan.announce("quiet")
         self._await_all(clients.writers, 60)
         self.plan.announce("final")
-        self._await_all(clients.readers + self.desks.processes, 200)
+        self._await_all(clients.readers + self.desks.processes + self._other_readers, 200)
         self.site.kill(*self.site.all)
 
     def _await_all(self, processes: list[BaseProcess], seconds: float) -> None:

@@ -4,13 +4,15 @@ from dataclasses import replace
 from typing import Any
 
 from audit.history import History
-from audit.plan import STEADY_TERMINAL, WEAK_SIGNAL
+from audit.plan import CUSTOMER_TERMINAL, STEADY_TERMINAL, WEAK_SIGNAL
 from audit.record import (
     AirSecond,
     Answer,
+    Cipher,
     Cycle,
     Event,
     NoAnswer,
+    NoDaemon,
     Observation,
     Pipeline,
     PlainWrite,
@@ -19,11 +21,13 @@ from audit.record import (
     Revocation,
     Rows,
     ServerRead,
+    Silence,
     Spell,
     Trouble,
 )
+from audit.sold_checks import cut_offs
 from audit.terminal_checks import due_on_air, first_after_gaps, of_kind
-from audit.values import BUSY_KEYS
+from audit.values import BUSY_KEYS, busy_keys_of
 
 Forgery = Callable[[History], Record]
 
@@ -221,3 +225,58 @@ def contrary(topic: str) -> Forgery:
 
 def resender_refused(history: History) -> Record:
     return adding(history, PlainWrite("audit", "", 0, 0, 0, "try_again"))
+
+
+def answer_in_a_silence(history: History) -> Record:
+    silence = history.record.all(Silence)[-1]
+    at, rows = silence.started + 1, dict.fromkeys(busy_keys_of(silence.channel), [1])
+    last = last_answer(history, "read")
+    return adding(history, replace(last, terminal=silence.terminal, started=at, ended=at, rows=rows))
+
+
+def silence_stops_all(history: History) -> Record:
+    since = history.record.all(Silence)[-1].started + 1
+    return Record([e for e in history.record.events if not isinstance(e, Answer) or e.ended < since])
+
+
+def never_cut_off(history: History) -> Record:
+    grant, channel = cut_offs(history)[-1]
+    at, rows = grant.ended + 0.5, dict.fromkeys(busy_keys_of(channel), [1])
+    last = replace(last_answer(history, "read"), terminal=CUSTOMER_TERMINAL, rows=rows)
+    return adding(history, replace(last, started=at, ended=at, time_ns=round(at * 1e9)))
+
+
+def wrongly_withheld(history: History) -> Record:
+    """The customer loses all its channels at a cut-off that should leave it one."""
+    grant, _ = cut_offs(history)[0]
+    last = [a for a in history.answers if a.terminal == CUSTOMER_TERMINAL and a.ended < grant.ended][-1]
+    return adding(history, replace(last, rows={}, withheld=dict.fromkeys(BUSY_KEYS, "not_entitled")))
+
+
+def clear_packet(history: History) -> Record:
+    return adding(history, replace(history.record.all(Cipher)[-1], key=""))
+
+
+def old_key_again(history: History) -> Record:
+    grant, channel = cut_offs(history)[-1]
+    old = [use for use in history.record.all(Cipher) if use.channel == channel and use.at < grant.started]
+    return adding(history, replace(old[-1], at=grant.ended + 0.5))
+
+
+def answer_without_a_daemon(history: History) -> Record:
+    at = history.record.all(NoDaemon)[-1].started + 0.11
+    return adding(history, replace(last_answer(history, "read"), attached=True, started=at, ended=at))
+
+
+def watches_reopened(history: History) -> Record:
+    return Record(
+        [replace(e, opened=e.started) if isinstance(e, Answer) else e for e in history.record.events]
+    )
+
+
+def snapshot_outlives_daemon(history: History) -> Record:
+    death = [outage for outage in history.record.all(NoDaemon) if not outage.paused][-1]
+    last = [answer for answer in of_kind(history, "pin") if answer.attached and answer.ended < death.started][
+        -1
+    ]
+    return adding(history, replace(last, started=death.ended + 3, ended=death.ended + 3))

@@ -58,8 +58,13 @@ class HttpTerminal:
     def read(
         self, kind: str, keys: list[str], fields: list[str], timeout: float, naming: Naming = tags_of
     ) -> bool:
+        return self.answer(kind, keys, fields, timeout, naming) is not None
+
+    def answer(
+        self, kind: str, keys: list[str], fields: list[str], timeout: float, naming: Naming = tags_of
+    ) -> Answer | None:
         request = {"keys": keys} if kind == "final" else {"keys": keys, "fields": fields}
-        return self._ask(kind, request, fields, timeout, naming=naming, asked=keys) is not None
+        return self._ask(kind, request, fields, timeout, naming=naming, asked=keys)
 
     def read_by_command(self, keys: list[str]) -> None:
         started = time.time()
@@ -140,11 +145,12 @@ class HttpTerminal:
         if state not in ("live", "waiting", "stale", "aborted"):
             raise RuntimeError(f"terminal {self._number} said {reply}")
         if state != "live":
-            why = state, more.get("opened", 0), reply["reason"]
+            why = state, more.get("opened", 0), reply["reason"], reply.get("cause", "")
             self._recorder.add(NoAnswer(self._number, kind, started, ended, *why))
             return None
         rows: Rows = {}
-        for record in reply["records"]:
+        more["withheld"] = {each["key"]: each["status"] for each in reply["records"] if "values" not in each}
+        for record in (each for each in reply["records"] if "values" in each):
             key, values = record["key"], record["values"]
             rows[key] = None if values is None else naming(key, fields, [values[field] for field in fields])
         answer = self._answer(kind, started, reply, fields, rows, **more)

@@ -26,12 +26,13 @@ def keys_named_by(tags: list[int] | None) -> list[str]:
 
 
 class LibraryTerminal:
-    def __init__(self, plan: Plan, number: int, recorder: Recorder) -> None:
+    def __init__(self, plan: Plan, number: int, recorder: Recorder, attached: bool = False) -> None:
         sys.path.insert(0, str(plan.build / "python"))
         self._package = importlib.import_module("kestrel")
-        self._number, self._recorder = number, recorder
+        self._number, self._recorder, self._attached = number, recorder, attached
         self._cache_bytes = plan.link["terminal_cache_bytes"]
-        self._terminal = self._package.Terminal(str(plan.terminal_file(number)))
+        sharing = "attached" if attached else "automatic"
+        self._terminal = self._package.Terminal(str(plan.terminal_file(number)), sharing=sharing)
 
     def close(self) -> None:
         self._terminal.close()
@@ -39,7 +40,8 @@ class LibraryTerminal:
     def note_status(self) -> None:
         status = self._terminal.status()
         cycle = status.cycle if status.progress.state == "live" else 0
-        self._recorder.add(Readings(self._number, time.time(), status.readings, self._cache_bytes, cycle))
+        if status.progress.cause != "no_terminal":
+            self._recorder.add(Readings(self._number, time.time(), status.readings, self._cache_bytes, cycle))
 
     def read(
         self, kind: str, keys: list[str], fields: list[str], timeout: float, naming: Naming = tags_of
@@ -117,7 +119,8 @@ class LibraryTerminal:
             for update in watch:
                 rows = rows if update.changes_only else {}
                 if update.answer is None:
-                    why = update.progress.state, opened, update.progress.reason
+                    progress = update.progress
+                    why = progress.state, opened, progress.reason, progress.cause, self._attached
                     self._recorder.add(NoAnswer(self._number, "watch", started, time.time(), *why))
                 else:
                     rows |= rows_of(update.answer, FIELDS)
@@ -157,8 +160,9 @@ class LibraryTerminal:
         try:
             yield started
         except (self._package.Unavailable, self._package.Aborted) as failure:
-            state = type(failure).__name__.lower()
-            self._recorder.add(NoAnswer(self._number, kind, started, time.time(), state, reason=str(failure)))
+            cause = getattr(failure, "progress", failure).cause
+            why = type(failure).__name__.lower(), 0, str(failure), cause, self._attached
+            self._recorder.add(NoAnswer(self._number, kind, started, time.time(), *why))
 
     def _note(
         self, kind: str, started: float, stamp: Any, fields: list[str], rows: Rows, **more: Any
@@ -171,5 +175,5 @@ class LibraryTerminal:
         self, kind: str, started: float, stamp: Any, fields: list[str], rows: Rows, **more: Any
     ) -> Answer:
         facts = stamp.lineage, stamp.version, stamp.time_ns, stamp.age, list(stamp.silent_publishers)
-        more |= {"unfinished_load": stamp.unfinished_load}
+        more |= {"unfinished_load": stamp.unfinished_load, "attached": self._attached}
         return Answer(self._number, kind, started, time.time(), *facts, fields, rows, **more)

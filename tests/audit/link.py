@@ -6,12 +6,16 @@ import time
 from collections import deque
 
 from audit.plan import GAP_S, HOST, LINK_PORT, SLACK_S, STEADY_TERMINAL, Plan, air_address
-from audit.record import AirSecond, Recorder, Spell
+from audit.record import AirSecond, Cipher, Recorder, Silence, Spell
 
 SO_TIMESTAMPNS = 35
 HEADER_BYTES = 28
+CHANNEL_OFFSET = 5
 FLOW_OFFSET = 6
 FIRST_SLOW_FLOW = 4
+FLOW_OF_KEYS = 8
+ENCIPHERED = 128
+CHANNEL_OF_PROBES = 254
 LONGEST_LAG_S = 30
 Packets = deque[tuple[float, bytes]]
 # Seconds, and the lag of the packets that come meanwhile. With no lag, none come.
@@ -38,6 +42,22 @@ class Meter:
             self._bits -= self._window.popleft()[1]
         self._second.bits = max(self._second.bits, self._bits)
         self._second.largest_packet = max(self._second.largest_packet, size)
+        self._second.link_delay = max(self._second.link_delay, time.time() - arrival)
+
+
+class CipherMeter:
+    def __init__(self, recorder: Recorder) -> None:
+        self._recorder = recorder
+        self._noted: dict[tuple[int, str], float] = {}
+
+    def count(self, packet: bytes, at: float) -> None:
+        if len(packet) <= FLOW_OFFSET:
+            return
+        channel, flow = packet[CHANNEL_OFFSET], packet[FLOW_OFFSET]
+        use = channel, packet[-2:].hex() if flow >= ENCIPHERED else ""
+        if channel != CHANNEL_OF_PROBES and flow != FLOW_OF_KEYS and at > self._noted.get(use, 0) + 1:
+            self._noted[use] = at
+            self._recorder.add(Cipher(*use, at))
 
 
 class Dish:
@@ -57,12 +77,18 @@ class Dish:
         self._next_spell = time.time() + 10 if terminal in plan.unlucky_terminals else float("inf")
         self._late_until = 0.0
         self._burst = 0.0, 0.0
+        self._silence = Silence(terminal, 0, 0, 0)
 
     def follow_script(self, recent: Packets, now: float) -> None:
-        """Takes up a scenario's fade, loss or lag. A longer lag replays what the terminal has heard."""
+        """Takes up a scenario's fade, silence, loss or lag. A longer lag replays what has been heard."""
         if (fade := self._plan.scratch / f"fade-{self._terminal}").exists():
             self._spell = Spell(self._terminal, now, now + float(fade.read_text()), 0)
             fade.unlink()
+        if (silence := self._plan.scratch / f"silence-{self._terminal}").exists():
+            channel, seconds = map(int, silence.read_text().split())
+            self._silence = Silence(self._terminal, channel, now, now + seconds)
+            self._recorder.add(self._silence)
+            silence.unlink()
         if (loss := self._plan.scratch / f"loss-{self._terminal}").exists():
             self._heavy_loss = float(loss.read_text())
         if self._late_until and now > self._late_until:
@@ -76,6 +102,8 @@ class Dish:
         if self._terminal == STEADY_TERMINAL:
             return self._give(packet)
         self._change_weather(now)
+        if now < self._silence.ended and packet[CHANNEL_OFFSET:FLOW_OFFSET] == bytes([self._silence.channel]):
+            return
         if (self._spell is None or self._spell.lag) and not self._lost_in_a_burst(now):
             self._held.append((now + (self._spell.lag if self._spell else self._lag), packet))
             while self._held and self._held[0][0] <= now:
@@ -111,7 +139,7 @@ class Dish:
         luck = self._dice.random()
         if luck < 0.009 or luck > 1 - self._heavy_loss:
             return
-        if luck < 0.01:
+        if luck < 0.01 and packet:  # A standby probes with empty datagrams.
             damaged = bytearray(packet)
             damaged[self._dice.randrange(len(packet))] ^= 1 << self._dice.randrange(8)
             packet = bytes(damaged) if luck < 0.0095 else packet[:-7]
@@ -120,14 +148,14 @@ class Dish:
         self._give(packet)
 
     def _give(self, packet: bytes) -> None:
-        is_report = len(packet) > FLOW_OFFSET and packet[FLOW_OFFSET] < FIRST_SLOW_FLOW
+        is_report = len(packet) > FLOW_OFFSET and packet[FLOW_OFFSET] % ENCIPHERED < FIRST_SLOW_FLOW
         self._socket.sendto(packet, air_address(self._terminal, is_report))
 
 
 def carry_air(plan: Plan) -> None:
     recorder = Recorder(plan.record)
-    meter = Meter(plan, recorder)
-    dishes = [Dish(plan, terminal, recorder) for terminal in range(plan.terminals)]
+    meter, ciphers = Meter(plan, recorder), CipherMeter(recorder)
+    dishes = [Dish(plan, terminal, recorder) for terminal in plan.dishes]
     recent: Packets = deque()
     next_look = 0.0
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as air, plan.capture.open("wb") as capture:
@@ -138,6 +166,8 @@ def carry_air(plan: Plan) -> None:
             packet, notes, _, _ = air.recvmsg(65536, 64)
             seconds, nanoseconds = struct.unpack("qq", notes[0][2])
             meter.count(seconds + nanoseconds / 1e9, len(packet) + HEADER_BYTES)
+            if plan.is_sold:
+                ciphers.count(packet, seconds + nanoseconds / 1e9)
             capture.write(struct.pack("qq", seconds * 10**9 + nanoseconds, len(packet)) + packet)
             now = time.time()
             recent.append((now, packet))

@@ -4,6 +4,7 @@ import itertools
 import random
 import time
 from bisect import bisect_right
+from collections.abc import Iterable
 
 from audit.history import History
 from audit.plan import Plan
@@ -62,14 +63,14 @@ def load_in_parts(plan: Plan) -> None:
         time.sleep(dice.uniform(0, 3))
 
 
-def may_change(step: LoadStep, answer: Answer) -> bool:
+def may_change(step: LoadStep, answer: Answer, keys: Iterable[str]) -> bool:
     first, last = (key.encode()[:COMPARED_BYTES] for key in (step.first, step.last))
     in_fields = not step.fields or not set(step.fields).isdisjoint(answer.fields)
-    return in_fields and any(first <= key.encode()[:COMPARED_BYTES] <= last for key in answer.rows)
+    return in_fields and any(first <= key.encode()[:COMPARED_BYTES] <= last for key in keys)
 
 
 def unfinished_loads(history: History) -> Cases:
-    """A range may also be flagged for keys that it lacks, and any answer for a scenario's own load."""
+    """An answer may also be flagged for a range's missing keys, withheld keys or a scenario's load."""
     steps = history.record.all(LoadStep)
     done = sorted((step for step in steps if step.version), key=lambda step: step.version)
     versions, settled = [step.version for step in done], {step.started for step in done}
@@ -81,9 +82,10 @@ def unfinished_loads(history: History) -> Cases:
             continue
         step = done[count - 1]
         is_range = answer.kind in ("scan", "piece", "first piece")
-        if step.first and may_change(step, answer):
+        may_be_flagged = step.first and (is_range or may_change(step, answer, answer.withheld))
+        if step.first and may_change(step, answer, answer.rows):
             yield unless(answer.unfinished_load, f"{name(answer)} does not say that {step} is unfinished")
-        elif not (step.first and is_range) and not any(
+        elif not may_be_flagged and not any(
             other.started < answer.time_ns / 1e9 < other.ended for other in others
         ):
             yield unless(not answer.unfinished_load, f"{name(answer)} has an unfinished load after {step}")

@@ -18,6 +18,10 @@ SLACK_S = 0.25
 STEADY_TERMINAL = 0  # It loses no packet and meets no fault.
 SCRIPTED_TERMINALS = (1, 2)  # In a scenario they meet its faults, and no random ones.
 SOLITARY_TERMINAL = 5  # It makes one call at a time, so that only a snapshot can have raised its floor.
+SHARED_TERMINAL = 1  # On a sold feed, programs attach to this daemon.
+ATTACHED_PROGRAMS = (1, 3)  # The first watches by changes.
+CUSTOMER_TERMINAL = 17  # On a sold feed, its seat lacks some channels.
+MOVED_HOST = "127.0.0.2"
 NO_TRADE = "777777777"  # The feed is created with this volume as a mark for no value.
 WEAK_SIGNAL = "the signal is too weak"
 PATIENCE_S = 13.0  # Longer than the 10 s in which a server must answer or close.
@@ -57,10 +61,19 @@ class Plan:
     fakes_clocks: bool
     stormy: bool
     traffic: str
+    is_sold: bool  # It has channels, seats and sites.
     branch: int = 0
 
     def server_port(self, server: int) -> int:
         return 12000 + 100 * self.branch + 10 * server
+
+    def server_host(self, server: int) -> str:
+        return MOVED_HOST if self.reached(f"moved-{server}") else HOST
+
+    @property
+    def dishes(self) -> list[int]:
+        """The terminals that the link serves."""
+        return [*range(self.terminals), *[CUSTOMER_TERMINAL] * self.is_sold]
 
     @property
     def unlucky_terminals(self) -> range:

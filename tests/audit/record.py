@@ -118,6 +118,8 @@ class Answer:
     at_ns: int = 0
     route: str = "held"
     unfinished_load: bool = False
+    attached: bool = False  # It came to a program that is attached to the terminal.
+    withheld: dict[str, str] = field(default_factory=dict)  # Keys that it says nothing about, and why
 
     @property
     def order(self) -> int:
@@ -133,6 +135,8 @@ class NoAnswer:
     state: str
     opened: float = 0
     reason: str = ""
+    cause: str = ""
+    attached: bool = False
 
 
 @dataclass
@@ -166,6 +170,43 @@ class Spell:
 
 
 @dataclass
+class Silence:
+    """A time in which the link gave a terminal nothing of one channel."""
+
+    terminal: int
+    channel: int
+    started: float
+    ended: float
+
+
+@dataclass
+class NoDaemon:
+    """A time in which the shared terminal was certainly paused, or else dead."""
+
+    started: float
+    ended: float
+    paused: bool
+
+
+@dataclass
+class Grant:
+    """The customer's channels, from some instant while `seats apply` ran."""
+
+    channels: list[int]
+    started: float
+    ended: float
+
+
+@dataclass
+class Cipher:
+    """A channel's packets bore this key's name in the second from `at`. Clear ones have none."""
+
+    channel: int
+    key: str
+    at: float
+
+
+@dataclass
 class Fault:
     kind: str
     servers: list[int]
@@ -183,6 +224,7 @@ class AirSecond:
     largest_packet: int
     allowed_bits: int
     allowed_packet: int
+    link_delay: float = 0  # The longest that a packet waited for the audit's own link
 
 
 @dataclass
@@ -236,6 +278,10 @@ Event = (
     | Cycle
     | Readings
     | Spell
+    | Silence
+    | NoDaemon
+    | Grant
+    | Cipher
     | Fault
     | AirSecond
     | Load

@@ -18,7 +18,7 @@ class Lost(Exception):
 class Session:
     def __init__(self, server: int, plan: Plan, patience: float, user: str = "audit") -> None:
         self.server = server % plan.servers
-        self._servers = plan.servers
+        self._plan = plan
         self._connections = [
             redis.Connection(
                 HOST,
@@ -32,10 +32,11 @@ class Session:
         ]
 
     def move_on(self) -> None:
-        self.server = (self.server + 1) % self._servers
+        self.server = (self.server + 1) % self._plan.servers
 
     def send(self, commands: Sequence[Command]) -> None:
         connection = self._connections[self.server]
+        connection.host = self._plan.server_host(self.server)
         try:
             connection.send_packed_command(connection.pack_commands(commands))
         except (redis.RedisError, OSError) as error:

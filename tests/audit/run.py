@@ -9,8 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 from audit.faults import spawn
 from audit.feed import Feed
 from audit.link import carry_air
-from audit.plan import Plan, Stuck
-from audit.record import Cycle, Lineage, Recorder, Run, Trouble, load_branches
+from audit.plan import STEADY_TERMINAL, Plan, Stuck
+from audit.record import Cipher, Cycle, Lineage, Recorder, Run, Trouble, load_branches
 from audit.scenarios import SCENARIOS
 from audit.servers import create_feed
 
@@ -26,10 +26,12 @@ def measure_cycles(plan: Plan) -> None:
     recorder = Recorder(plan.record)
     whole, _ = load_branches(plan.record.parent)
     options = [f"--continues={lineage.number}" for lineage in whole.all(Lineage) if lineage.continues]
-    command = [f"{plan.kestrel}-lab", "cycles", str(plan.capture), *options]
-    lines = subprocess.check_output(command, text=True).splitlines()
-    for lineage, at, seconds in map(str.split, lines):
-        recorder.add(Cycle(int(lineage), float(at), float(seconds)))
+    options += [f"--config={plan.terminal_file(STEADY_TERMINAL)}"] * plan.is_sold
+    for channel in {0} | {cipher.channel for cipher in whole.all(Cipher)}:
+        command = [f"{plan.kestrel}-lab", "cycles", str(plan.capture), f"--channel={channel}", *options]
+        lines = subprocess.check_output(command, text=True).splitlines()
+        for lineage, at, seconds in map(str.split, lines):
+            recorder.add(Cycle(int(lineage), float(at), float(seconds)))
 
 
 def play(plan: Plan) -> None:

@@ -54,7 +54,7 @@ def copies_are_whole(history: History) -> Cases:
 
 def saved(history: History) -> Cases:
     for answer in history.answers:
-        if answer.kind == "final":
+        if answer.kind == "final" and history.batches:
             yield unless(answer.version >= history.batches[-1].receipt[0], f"terminal {answer.terminal} lags")
     yield from read_at_one_point(history, "final")
     for write, read in plain_keys(history, "acknowledged"):

@@ -14,10 +14,13 @@ from pathlib import Path
 from typing import Any
 
 from audit.plan import CREDENTIAL, HOST, LEAVER, LIMITED, LINK_PORT, MONITOR_PORT, NO_TRADE
-from audit.plan import SILENCE_DEADLINE_S, SLEEPER, Plan, Stuck, air_address
+from audit.plan import MOVED_HOST, SILENCE_DEADLINE_S, SLEEPER, Plan, Stuck, air_address
 from audit.record import Recorder, Trouble
+from audit.values import CHANNELS
 
 FIRST_GROUP_ID = 61000
+SITES = "AABBC"  # Where a sold feed has its servers
+DISPLACED = 3
 OWN_PORTS = ["status_port", "peer_port", "etcd_peer_port", "supervisor_port"]
 PUBLISHER_SETTINGS = {
     "audit": "occasional = true\n",
@@ -49,7 +52,7 @@ def feed_settings(plan: Plan) -> str:
     lines = ["checkpoint_interval_s = 10"]
     for server in range(plan.servers):
         lines += ["[[servers]]", f'name = "s{server + 1}"', f'host = "{HOST}"']
-        lines += [f"port = {plan.server_port(server)}"]
+        lines += [f"port = {plan.server_port(server)}", *[f'site = "{SITES[server]}"'] * plan.is_sold]
         lines += [f"{name} = {port}" for port, name in enumerate(OWN_PORTS, status_port(0, server))]
     lines += ["[air]", f'group = "239.255.77.1:{MONITOR_PORT}"', f'destinations = ["{HOST}:{LINK_PORT}"]']
     lines += [f"{name} = {value}" for name, value in plan.link.items()]
@@ -66,10 +69,12 @@ def create_feed(plan: Plan) -> None:
         ("popularity", "popularity.csv"),
     ):
         command += [f"--{option}", plan.workload / name]
+    if plan.is_sold:
+        command += ["--encrypted", *(f"--channel={name}={own}" for name, own in CHANNELS.items() if own)]
     subprocess.run([*command, "--no-value", f"volume={NO_TRADE}"], check=True, stdout=subprocess.DEVNULL)
     shutil.copytree(plan.feed, plan.scratch / "offline", ignore=shutil.ignore_patterns("data", "root.key"))
     shared = (plan.feed / "terminal.toml").read_text()
-    for terminal in range(plan.terminals):
+    for terminal in plan.dishes:
         host, port = air_address(terminal)
         own = re.sub(r"(?m)^address = .*$", f'address = "{host}:{port}"', shared)
         plan.terminal_file(terminal).write_text(f'state_folder = "{plan.state(terminal)}"\n{own}')
@@ -201,8 +206,19 @@ class Servers:
         if (status := self._processes[server].wait()) != 0:
             self._recorder.add(Trouble(f"s{server + 1} answered SIGTERM with status {status}"))
 
+    def move(self, server: int, on: int) -> None:
+        """To another address, where it starts from the bundle that the command writes."""
+        bundle, old = self._plan.scratch / "moved-bundle", self._processes[server]
+        self.must("server", "move", f"s{server + 1}", "--host", MOVED_HOST, "--out", bundle, on=on)
+        if not holds_within(60, lambda: old.poll() == DISPLACED):
+            raise Stuck(f"s{server + 1} was moved, and its status is {old.poll()}")
+        shutil.rmtree(self.bundle(server))
+        bundle.rename(self.bundle(server))
+        self._plan.announce(f"moved-{server}")
+        self.start(server)
+
     def status(self, server: int) -> dict[str, Any]:
-        address = f"http://{HOST}:{status_port(self._site, server)}/status.json"
+        address = f"http://{self._plan.server_host(server)}:{status_port(self._site, server)}/status.json"
         with contextlib.suppress(OSError, HTTPException), urllib.request.urlopen(address, timeout=2) as reply:
             return dict(json.load(reply))
         return {}
@@ -246,19 +262,31 @@ class Servers:
             if lineage not in self._kept_lineages:
                 self.on_reseed(lineage, started)
 
+    def _calls_to(self, servers: list[int]) -> str:
+        spans = (f"{status_port(self._site, s) + 1}-{status_port(self._site, s) + 3}" for s in servers)
+        return f"tcp dport {{ {', '.join(spans)} }}"
+
     def cut(self, server: int, inward: bool, outward: bool, air: bool) -> None:
         """Publishers still reach it. Without group ids, only calls to it can be cut."""
-        spans = [f"{status_port(self._site, s) + 1}-{status_port(self._site, s) + 3}" for s in self.all]
-        ports = spans.pop(server)
-        others = ", ".join(spans)
+        others = self._calls_to([each for each in self.all if each != server])
         own = f"meta skgid {FIRST_GROUP_ID + server}"
-        rules = [f"tcp dport {ports}"] * (inward or not self.has_group_ids)
+        rules = [self._calls_to([server])] * (inward or not self.has_group_ids)
         if self.has_group_ids:
-            rules += [f"{own} tcp dport {{ {others} }}"] * outward + [f"{own} ip protocol udp"] * air
+            rules += [f"{own} {others}"] * outward + [f"{own} ip protocol udp"] * air
         self.drop(rules)
 
-    def drop(self, matches: list[str]) -> None:
-        chain = "; ".join(["type filter hook output priority 0", *(f"{match} drop" for match in matches)])
+    def partition(self, side: list[int]) -> None:
+        """Each side keeps its own calls, its publishers and its uplink."""
+        others = [each for each in self.all if each not in side]
+        across = [
+            f"meta skgid {FIRST_GROUP_ID + each} {self._calls_to(others if each in side else side)}"
+            for each in self.all
+        ]
+        self.drop(across if self.has_group_ids else [self._calls_to(side)])
+
+    def drop(self, matches: list[str], hook: str = "output") -> None:
+        """At the hook "input", the sender gets no error."""
+        chain = "; ".join([f"type filter hook {hook} priority 0", *(f"{match} drop" for match in matches)])
         subprocess.run(["nft", f"table ip audit {{ chain cut {{ {chain}; }}; }}"], check=True)
 
     def heal(self) -> None:

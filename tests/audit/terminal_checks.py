@@ -5,10 +5,10 @@ from itertools import islice, pairwise
 
 from audit.history import Highest, History
 from audit.plan import GAP_S, SILENCE_DEADLINE_S, SLACK_S, SLEEPER, STEADY_TERMINAL, WEAK_SIGNAL
-from audit.record import OF_THE_MARKET, PINNED, Try
+from audit.record import OF_THE_MARKET, PINNED, Cipher, Try
 from audit.record import Answer, Cycle, Fault, Lineage, NoAnswer, PlainWrite, Readings, Revocation, Spell
 from audit.server_checks import Cases, unless
-from audit.values import LISTING_KEYS
+from audit.values import CHANNELS, LISTING_KEYS, channel_of
 
 
 def name(answer: Answer) -> str:
@@ -39,7 +39,8 @@ def right_values(history: History, *kinds: str) -> Cases:
 
 def match_the_model(history: History, answers: list[Answer]) -> Cases:
     for answer in answers:
-        point, due_keys = history.point_of(answer.version), answer.asked
+        point = history.point_of(answer.version)
+        due_keys = [key for key in answer.asked if key not in answer.withheld]  # `paying_seats` judges those.
         if answer.kind == "scan":
             wanted = [key for key in LISTING_KEYS if key.startswith(answer.prefix) and key > answer.after]
             if history.doubtful(answer.ended).intersection(wanted):
@@ -81,9 +82,18 @@ def due_on_air(history: History) -> list[Try]:
 
 
 def on_air(history: History) -> Cases:
-    steady = Highest((answer.ended, answer.version) for answer in steady_watch(history))
+    """The watch needs every channel, so on a sold feed reads of those that a batch touches will do too."""
+    shown = steady_watch(history)
+    watched = Highest((answer.ended, answer.version) for answer in shown)
+    by_channel = dict.fromkeys(range(len(CHANNELS)), watched)
+    if history.record.all(Cipher):
+        shown += [answer for answer in of_kind(history, "read") if answer.terminal == STEADY_TERMINAL]
+        for channel in by_channel:
+            own = (answer for answer in shown if channel in map(channel_of, answer.rows))
+            by_channel[channel] = Highest((answer.ended, answer.version) for answer in own)
     for batch in due_on_air(history):
-        wait = steady.reached(batch.receipt[0]) - batch.ended
+        readers = {by_channel[channel_of(key)] for verb, key, _ in batch.steps if verb != "get"} or {watched}
+        wait = max(reader.reached(batch.receipt[0]) for reader in readers) - batch.ended
         yield unless(wait <= 10, f"{batch.receipt} was readable {wait:.1f} s after {batch.ended:.3f}")
 
 

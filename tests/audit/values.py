@@ -48,6 +48,18 @@ LISTING_PREFIX = "M~listing"
 LISTING_KEYS = [f"{LISTING_PREFIX}{index:04}{_tail(index)}" for index in range(1200)]
 NEVER_LISTED = ["!", "M~listing", "M~listing0500x", "zzzz"]
 ALL_KEYS = BUSY_KEYS + QUIET_KEYS + LISTING_KEYS + NEVER_LISTED
+# A sold feed's channels in order, with their prefixes. Most scans of the listings cross two.
+CHANNELS = {"rest": "", "east": "A,B,C,D,E,F,G", "west": "M~listing04,M~listing05,T,U,W,X,Y,Z"}
+REST, EAST, WEST = range(len(CHANNELS))
+
+
+def channel_of(key: str) -> int:
+    prefixes = [tuple(listed.split(",")) for listed in CHANNELS.values()]
+    return max(number for number, own in enumerate(prefixes) if key.startswith(own))
+
+
+def busy_keys_of(channel: int) -> list[str]:
+    return [key for key in BUSY_KEYS if channel_of(key) == channel][:4]
 
 
 def spell(key: str, field: str, tag: int) -> str:

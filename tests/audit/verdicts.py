@@ -7,6 +7,7 @@ from pathlib import Path
 from audit import forgeries as forge
 from audit import operation_checks as operations
 from audit import server_checks as servers
+from audit import sold_checks as sold
 from audit import terminal_checks as terminals
 from audit.history import History
 from audit.loads import unfinished_loads
@@ -47,6 +48,17 @@ IN_EACH_BRANCH: list[Promise] = [
     ("Unfinished loads", unfinished_loads, forge.no_load_unfinished),
     ("Copies are whole", servers.copies_are_whole, forge.outdated("copy")),
 ]
+ON_A_SOLD_FEED: list[Promise] = [
+    ("P5 in a silent channel", sold.nothing_from_a_silent_channel, forge.answer_in_a_silence),
+    ("Other channels go on", sold.other_channels_go_on, forge.silence_stops_all),
+    ("Seats read no more", sold.seats_read_no_more, forge.never_cut_off),
+    ("Paying seats read", sold.paying_seats, forge.wrongly_withheld),
+    ("The air is enciphered", sold.enciphered, forge.clear_packet),
+    ("Cut-offs change the key", sold.keys_are_retired, forge.old_key_again),
+    ("Stale without a daemon", sold.nothing_without_a_daemon, forge.answer_without_a_daemon),
+    ("Attached watches go on", sold.attached_watches_go_on, forge.watches_reopened),
+    ("Attached snapshots end", sold.attached_snapshots_end, forge.snapshot_outlives_daemon),
+]
 IN_THE_WHOLE_RUN: list[Promise] = [
     ("P3 never backwards", terminals.never_backwards, forge.step_back),
     ("P5 nothing in a gap", terminals.nothing_in_a_gap, forge.answer_in_a_gap),
@@ -60,6 +72,7 @@ IN_THE_WHOLE_RUN: list[Promise] = [
     ("Resenders are not misled", operations.resenders_are_not_misled, forge.resender_refused),
     ("Revoked for good", operations.revoked_for_good, forge.revoked_writer),
     *((topic, operations.observed(topic), forge.contrary(topic)) for topic in TOPICS),
+    *ON_A_SOLD_FEED,
 ]
 NEED_TRUE_FEED_TIME = {"Pins agree", "Silent publishers"}
 NEED_RANDOM_FAULTS = {
@@ -139,6 +152,7 @@ def print_coverage(history: History) -> None:
         by_second[int(batch.started)] += batch.updates * bool(batch.receipt)
     print("Most of them in a second:", max(by_second.values(), default=0))
     print("Versions of over 1,500 market updates:", sum(n > 1500 for n in updates_by_version(record)))
+    print(f"Longest delay in the audit's own link: {max((s.link_delay for s in air), default=0):.2f} s")
     print(f"Busiest second: {max((second.bits for second in air), default=0) / 1e6:.3f} Mbit\n")
 
 
@@ -153,6 +167,8 @@ def report(folder: Path) -> bool:
     optional = NEED_A_SCENARIO if whole.all(Run) == [Run("faults")] else NEED_A_SCENARIO | NEED_RANDOM_FAULTS
     if whole.all(Run) != [Run("crowded")]:
         optional = optional | set(ROUTES)
+    if whole.all(Run) != [Run("combined")]:
+        optional = optional | {title for title, _, _ in ON_A_SOLD_FEED}
     verdicts = [verdict for verdict in verdicts if verdict.cases or verdict.promise not in optional]
     verdicts.sort(key=lambda verdict: verdict.promise if verdict.promise[1].isdigit() else "the rest")
     print(f"{'PROMISE':26}{'VERDICT':10}{'CASES':>8}{'WRONG':>8}  FORGERY")

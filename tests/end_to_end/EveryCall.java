@@ -16,6 +16,10 @@ public final class EveryCall {
         System.out.println(answer.key(1).equals("n\u00f6ne") + " " + answer.status(1) + " " + answer.value(1, 0));
         System.out.println(Arrays.toString(answer.numbers(0, -1)) + " " + answer.leftOut());
       }
+      Request search = Request.prefix("", 9, "bid").where("name~comp", "bid=9,10").orderBy("-bid");
+      try (Answer answer = terminal.read(search, patience)) {
+        System.out.println(answer.key(0) + " " + answer.key(1));
+      }
       int[] runs = {0};
       System.out.println(terminal.<String>withSnapshot(snapshot -> {
         try (Snapshot past = terminal.pin(Instant.ofEpochSecond(1));

@@ -10,8 +10,9 @@ import shutil
 import tempfile
 from pathlib import Path
 
-from harness import RECORDS, ROOT, SCHEMA, Feed, kestrel
+from harness import KESTREL, RECORDS, ROOT, SCHEMA, Feed, kestrel
 from rig.network import enter_network_namespace
+from rig.programs import running
 from server_rig import open_run, send_batch
 
 
@@ -42,7 +43,8 @@ def save(destination, place):
         # These two are only in the log, and the saved cache has missed them.
         feed.redis().hset("NEW", mapping={"bid": "1.50", "name": "Listed after the checkpoint"})
         feed.redis().hset("K0003", "bid", "9.75")
-        kestrel("inspect", *terminal, "--seconds", 6, "--record", destination / "air")
+        with running(KESTREL, "archive", saved / "past", "--config", feed.servers[0].config):
+            kestrel("inspect", *terminal, "--seconds", 6, "--record", destination / "air")
         (destination / "air.json").write_text(
             kestrel("inspect", "--from", destination / "air", "--json").stdout
         )

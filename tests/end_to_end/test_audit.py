@@ -6,9 +6,13 @@ from pathlib import Path
 from unittest import mock
 
 from audit.history import History
-from audit.record import Answer, Fault, Lineage, PlainWrite, Record, Try
+from audit.plan import CUSTOMER_TERMINAL
+from audit.record import Answer, Cipher, Fault, Grant, Lineage, NoAnswer, NoDaemon, PlainWrite, Record
+from audit.record import Silence, Try
 from audit.servers import Servers
 from audit.terminal_checks import on_air, silent_publishers
+from audit.values import EAST, REST, WEST, busy_keys_of
+from audit.verdicts import ON_A_SOLD_FEED, judge
 
 ROOT = Path(__file__).resolve().parents[2]
 
@@ -111,3 +115,26 @@ def test_only_a_start_beside_too_few_voters_excuses_a_new_lineage(monkeypatch):
     assert not is_excused(0, "joining through s2")
     assert not is_excused(1, "no quorum", lambda site: site.await_health("a restart"))
     assert not is_excused(1, "no quorum", lambda site: site.await_air(0))
+
+
+def test_each_check_of_a_sold_feed_passes_a_true_record_and_catches_its_forgery():
+    def answer(terminal, kind, at, *channels, **more):
+        rows = {busy_keys_of(channel)[0]: [1] for channel in channels}
+        return Answer(terminal, kind, at, at, 1, at, at * 10**9, 0, [], [], rows, **more)
+
+    seats = [
+        Grant([REST, EAST], 0, 1),
+        Cipher(EAST, "old", 2),
+        Grant([REST], 20, 40),
+        Cipher(EAST, "new", 41),
+    ]
+    seats.append(answer(CUSTOMER_TERMINAL, "read", 39, REST, EAST))
+    seats.append(
+        answer(CUSTOMER_TERMINAL, "read", 41, REST, withheld={busy_keys_of(EAST)[0]: "not_entitled"})
+    )
+    daemon = [NoDaemon(50, 52, False), NoAnswer(1, "read", 51, 51, "stale", attached=True)]
+    daemon += [answer(1, "watch", at, REST, attached=True, opened=n) for at in (49, 55) for n in (1, 2)]
+    daemon.append(answer(1, "pin", 49, REST, attached=True))
+    channels = [Silence(1, WEST, 60, 66), answer(1, "read", 63, REST, EAST)]
+    for promise in ON_A_SOLD_FEED:
+        assert judge(promise, [History(Record(seats + daemon + channels))]).word == "kept", promise[0]

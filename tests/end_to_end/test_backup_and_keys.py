@@ -13,6 +13,8 @@ from one_price import bid_of, read_bid, watching
 from rig.programs import running
 from server_rig import standbys
 
+SPARE_KEY = "signing.key.last"
+
 
 def test_a_restore_takes_terminals_back_to_the_backup_under_a_higher_lineage(make_feed, tmp_path):
     feed = make_feed(servers=3)
@@ -211,6 +213,7 @@ def test_a_lone_server_remembers_that_its_key_is_retired(make_feed, tmp_path):
     wait_until(lambda: server.status()["air"]["key_serial"] == 2, "the new key")
     server.stop()
     install(old_key, server)
+    (server.bundle / SPARE_KEY).unlink(missing_ok=True)
     (server.data / "highest-air").unlink(missing_ok=True)
     server.start()
     wait_until(lambda: server.status().get("role") == "standby", "the restart")
@@ -266,6 +269,11 @@ def feed_with_an_outdated_key(make_feed, tmp_path, rotations):
     return feed, tmp_path / "stale.key"
 
 
+def await_spare_key(server, serial):
+    spare = server.bundle / SPARE_KEY
+    wait_until(lambda: spare.exists() and f"serial = {serial}" in spare.read_text(), "the spare key")
+
+
 def goes_on_air(server):
     def verdict():
         status = server.status()
@@ -318,9 +326,6 @@ def test_the_right_key_replaces_a_later_one_that_a_waiting_server_was_started_wi
     assert [server.status()["air"]["key_serial"] for server in feed.servers] == [1, 1, 1]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="It cannot tell which of two keys is the mistake"
-)
 def test_a_server_that_has_yet_to_catch_up_refuses_a_key_below_its_own(make_feed, tmp_path):
     feed = make_feed(servers=3)
     emptied, stale = feed.servers[2], shutil.copy(
@@ -330,6 +335,7 @@ def test_a_server_that_has_yet_to_catch_up_refuses_a_key_below_its_own(make_feed
     for server in feed.servers:
         install(key, server)
     wait_until(lambda: all(s.status()["air"]["key_serial"] == 2 for s in feed.servers), "the new key")
+    await_spare_key(emptied, 2)
     feed.kill()
     shutil.rmtree(emptied.data)
     emptied.log.write_text("")
@@ -344,16 +350,18 @@ def test_a_server_that_has_yet_to_catch_up_refuses_a_key_below_its_own(make_feed
     assert goes_on_air(emptied)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The good key is gone before a server can keep it"
-)
 def test_a_key_that_is_overwritten_in_a_stop_is_not_lost(make_feed, tmp_path):
     feed, stale = feed_with_an_outdated_key(make_feed, tmp_path, rotations=2)
     server = feed.servers[0]
+    await_spare_key(server, 3)
     server.stop()
     install(stale, server)
     server.start()
     assert goes_on_air(server)
+    assert "serial 2 is retired" in kestrel("status", server.config, check=False).stdout
+    assert (server.bundle / SPARE_KEY).stat().st_mode & 0o777 == 0o600
+    install(server.bundle / SPARE_KEY, server)
+    feed.wait_until_healthy()
 
 
 def test_a_restore_on_offline_bundles_establishes_the_current_key(make_feed, tmp_path):
@@ -370,6 +378,7 @@ def test_a_restore_on_offline_bundles_establishes_the_current_key(make_feed, tmp
     feed.kill()
     for server in feed.servers:
         shutil.rmtree(server.data)
+        (server.bundle / SPARE_KEY).unlink(missing_ok=True)
         install(old_key, server)
 
     restore = ("restore", "--config", first.config, "--confirm-off", "s2,s3")

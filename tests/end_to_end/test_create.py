@@ -23,7 +23,7 @@ def template():
     return kestrel("create", "--print-config", "--publisher", "desk").stdout
 
 
-def test_local_runs_every_server_and_stops_them_on_ctrl_c(make_feed):
+def test_local_runs_every_server_and_stops_them_on_ctrl_c(make_feed, capfd):
     feed = make_feed(servers=3, start=False)
     with subprocess.Popen([KESTREL, "local", feed.folder]) as local:
         try:
@@ -33,6 +33,10 @@ def test_local_runs_every_server_and_stops_them_on_ctrl_c(make_feed):
             local.send_signal(signal.SIGINT)
         assert local.wait(DEADLINE_S) == 0
     assert not any(server.status() for server in feed.servers)
+    names = [
+        line.split()[1] for line in capfd.readouterr().err.splitlines() if line.endswith("info stopping")
+    ]
+    assert sorted(names) == ["s1", "s2", "s3"]
 
 
 def test_local_outlives_a_hang_up_under_nohup(make_feed):

@@ -1,6 +1,8 @@
 """The program behind `make demo`."""
 
+import http.client
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -13,10 +15,10 @@ def commands_naming(folder):
     return [line for line in found.splitlines() if str(folder) in line]
 
 
-def test_the_demo_values_a_portfolio_live_and_leaves_nothing_behind(tmp_path):
+def test_the_demo_values_a_portfolio_through_its_faults_and_leaves_nothing_behind(tmp_path):
     output, scratch = tmp_path / "output", tmp_path / "scratch"
     scratch.mkdir()
-    command = [sys.executable, ROOT / "tools" / "demo.py", "--scale", "0.02"]
+    command = [sys.executable, ROOT / "tools" / "demo.py", "--scale", "0.02", "--pause", "2"]
 
     def valuations():
         assert demo.poll() is None
@@ -26,7 +28,15 @@ def test_the_demo_values_a_portfolio_live_and_leaves_nothing_behind(tmp_path):
         demo = subprocess.Popen(command, stdout=file, env={**os.environ, "TMPDIR": str(scratch)})
     try:
         wait_until(lambda: len(valuations()) >= 5, "five valuations", 3 * DEADLINE_S)
-        assert len(commands_naming(scratch)) >= 10
+        wait_until(lambda: valuations() and "Ctrl-C" in output.read_text(), "the faults", 3 * DEADLINE_S)
+        story = r"in 3 channels.*\nTotal .*A fade.*\nSTALE.*is back.*\nTotal .*Killing.*took over.*\nTotal "
+        wait_until(lambda: re.search(story, output.read_text(), re.S), "the whole story")
+        page = http.client.HTTPConnection(re.findall(r"http://(\S+)/", output.read_text())[0])
+        page.request("GET", "/")
+        assert b"<html" in page.getresponse().read()
+        page.close()
+        # Three servers with their members, the market, the daemon and the watch.
+        wait_until(lambda: len(commands_naming(scratch)) >= 9, "every part")
     finally:
         demo.send_signal(signal.SIGINT)
     assert demo.wait(DEADLINE_S) == 0

@@ -46,31 +46,65 @@ def test_the_packages_hold_the_manual_the_alerts_and_the_dashboard(installed):
     assert shipped == {"server-alerts.yml", "terminal-alerts.yml", "dashboard.json", "layouts"}
 
 
-def test_the_manuals_commands_install_every_package_and_build_the_examples(feed, tmp_path):
-    """They run as written, on a copy of this machine's system that ends with the test."""
+@pytest.fixture
+def run_on_a_copy(tmp_path):
+    """Runs a script on a copy of this machine's system that ends with it."""
     if not PACKAGES.is_dir() or os.stat("/etc").st_uid != 0:
         pytest.skip("needs: make package, and root")
+    copying = f"""cd {tmp_path}; mkdir changes; mount -t tmpfs none changes
+        for top in etc usr var; do
+          mkdir changes/$top changes/$top-work
+          mount -t overlay -o lowerdir=/$top,upperdir=changes/$top,workdir=changes/$top-work none /$top
+        done
+        mount -t tmpfs none /run
+        """
+    environment = {"PATH": "/usr/bin:/usr/sbin", "PIP_NO_INDEX": "1"}
+    return lambda script: run("unshare", "--mount", "bash", "-ec", copying + script, **environment)
+
+
+def test_an_upgrade_from_0_4_keeps_its_program_and_restarts_its_service(run_on_a_copy, feed):
+    said = run_on_a_copy(
+        f"""mkdir -p old/DEBIAN old/usr/bin /run/systemd/system /run/kestrel-terminal
+        printf '#!/bin/sh\\necho "old $1"; [ $1 = read ] || exec sleep 600' >old/usr/bin/kestrel
+        printf '#!/bin/sh\\necho "$*" >>/run/calls' >/usr/bin/systemctl
+        printf 'Package: kestrel\\nVersion: 0.4.0\\nArchitecture: all\\n' >old/DEBIAN/control
+        chmod -R 755 old
+        dpkg() {{ command dpkg "$@" >&2; }}
+        dpkg --build old old.deb
+        rm -r old/usr; sed -i s/kestrel/kestrel-terminal/ old/DEBIAN/control
+        dpkg --build old old-terminal.deb
+        dpkg -i old*.deb
+        for each in upgrade again; do dpkg -i {PACKAGES}/kestrel{{,-terminal}}_*.deb; done
+        grep restart /run/calls
+
+        export KESTREL_TERMINAL=$PWD/silent.toml
+        sed s/239.255.77.1/239.255.77.2/ {feed.terminal_config} >silent.toml
+        RUNTIME_DIRECTORY=/run/kestrel-terminal kestrel terminal --state /var/lib/kestrel-terminal >&2 &
+        until pgrep --parent $! --exact sleep >&2; do kill -0 $!; sleep 0.1; done
+        kestrel read K0001 --timeout 1 || true
+        kill $!; wait $!
+
+        dpkg --remove kestrel-terminal kestrel
+        test ! -e /usr/lib/kestrel"""
+    )
+    assert said.splitlines() == ["try-restart kestrel-terminal.service", "old read"]
+
+
+def test_the_manuals_commands_install_every_package_and_build_the_examples(run_on_a_copy, feed, tmp_path):
     (block,) = re.findall(r"```sh\n(.*?)```", (ROOT / "docs/apis.md").read_text(), re.S)
     page = (ROOT / "docs/install.md").read_text()
     assert [each for each in PACKAGES.glob("*.deb") if f"`{each.name.split('_')[0]}`" not in page] == []
     services = re.findall(r"^ +(apt install .*)$", page, re.M)
     (tmp_path / "build").symlink_to(BUILD)
     (tmp_path / "examples").symlink_to(ROOT / "examples")
-    script = f"""cd {tmp_path}; mkdir changes; mount -t tmpfs none changes
-        for top in etc usr var; do
-          mkdir changes/$top changes/$top-work
-          mount -t overlay -o lowerdir=/$top,upperdir=changes/$top,workdir=changes/$top-work none /$top
-        done
-        mount -t tmpfs none /run
-        apt() {{ command apt --yes --no-install-recommends "$@"; }}
+    script = f"""apt() {{ command apt --yes --no-install-recommends "$@"; }}
         {{ {block} (cd build/packages; {"; ".join(services)}) }} >&2
         kestrel --version
         for watcher in ./watch_prices ./poll_prices "venv/bin/python examples/watch_prices.py" \\
             "java -cp /usr/share/java/kestrel.jar:. WatchPrices"; do
           $watcher {feed.terminal_config} K0002 last 1
         done"""
-    said = run("unshare", "--mount", "bash", "-ec", script, PATH="/usr/bin:/usr/sbin", PIP_NO_INDEX="1")
-    version, *answers = said.splitlines()
+    version, *answers = run_on_a_copy(script).splitlines()
     assert len(services) == 2 and version == kestrel("--version").stdout.strip()
     assert [answer.split()[1] for answer in answers] == ["K0002=2.25"] * 4
 

@@ -62,6 +62,8 @@ def feed(make_module_feed):
 @pytest.fixture
 def page(browser, feed, tmp_path):
     with Daemon(feed, tmp_path / "state") as daemon:
+        # Names that came later would redraw the menus between two steps of one choice.
+        wait_until(lambda: daemon.call("/v1/read?key=AAPL")[0] == 200, "the names")
         browser.get(daemon.url)
         yield Review(browser, tmp_path)
 

@@ -1,14 +1,20 @@
-"""The procedures of docs/operations.md, step by step, with TLS, a publisher and a running terminal."""
+"""The steps in docs/maintenance.md and docs/recovery.md, with TLS, a publisher and a running terminal."""
 
 import re
 import shutil
+import socket
 
 import pytest
+import redis
 
-from harness import Feed, Server, kestrel, wait_until
+from harness import KESTREL, Feed, Server, kestrel, wait_until
+from rig.programs import running
 from server_rig import edit_settings, members, open_run, send_batch
 from terminal_daemon import Daemon
+from test_links import set_air
+from test_known_faults import known_fault
 from test_old_disks import log_of
+from test_schema_changes import rebuilt
 
 
 @pytest.fixture
@@ -102,3 +108,34 @@ def test_moving_to_a_second_site(feed, tmp_path):
         finally:
             site.kill()
             shutil.rmtree(site.folder)
+
+
+FORGETS_RELAYS = known_fault("only the servers' disks record which destinations are relays")
+
+
+@pytest.mark.parametrize("keeps_file", [True, pytest.param(False, marks=FORGETS_RELAYS)])
+def test_a_rebuilt_feed_knows_that_its_relay_is_silent(make_feed, tmp_path, keeps_file):
+    old = make_feed(start=False)
+    set_air(old, 'destinations = ["127.0.0.1:7701"]')
+    with running(
+        KESTREL, "relay", "--listen", "127.0.0.1:7701", "--to", "239.254.1.1:9000", "--interface=lo"
+    ):
+        wait_until((known := old.start().servers[0].data / "relays").exists)
+        old.kill()
+    with rebuilt(old, tmp_path) as new, socket.socket(type=socket.SOCK_DGRAM) as hung_relay:
+        hung_relay.bind(("127.0.0.1", 7701))
+        (server,) = new.servers
+        if keeps_file:
+            shutil.copy(known, server.data)
+        server.start()
+
+        def knows():
+            return "the relay does not answer" in " ".join(server.status().get("problems", []))
+
+        if not keeps_file:
+            wait_until(lambda: knows() or (server.status().get("version") or 0) > 100)
+            if not knows():
+                pytest.fail("it takes the relay for a modulator")
+        wait_until(knows)
+        with pytest.raises(redis.RedisError):
+            server.redis().hset("K0001", "volume", 1)

@@ -35,7 +35,18 @@ def check_common_records(client):
     assert pipeline.execute() == [[f"{number}.50", f"Company {number}"] for number in range(3, 1001)]
 
 
+def check_the_past(feed, past):
+    first, last = re.search(r"versions (\d+) to (\d+)", kestrel("archive", past, "--list").stdout).groups()
+    read = ["read", "K0003", "--fields", "bid", "--archive", past, "--version"]
+    assert "3.00" in kestrel(*read, first).stdout.split()
+    assert "9.75" in kestrel(*read, last).stdout.split()
+    desk = ["--config", feed.terminal_config, "--state", past.with_name("state")]
+    assert " live" in kestrel("states", *desk).stdout
+
+
 def test_a_data_folder_opens_with_its_checkpoint_and_its_log(stored):
+    if (past := stored.folder.parent / "past").exists():  # Releases up to 0.4.0 had no archive.
+        check_the_past(stored, past)
     client = stored.start().redis()
     check_common_records(client)
     assert client.hgetall("NEW") == {"bid": "1.50", "name": "Listed after the checkpoint"}

@@ -171,6 +171,7 @@ def test_a_transaction_that_spans_a_rebuild_is_not_refused_a_field_that_it_has_s
             old.kill()
             new.start()
             wait_until(lambda: "trade" in str(terminal.fields(timeout=DEADLINE_S)), "the new schema")
+            terminal.read(["K0002"], ["trade"], timeout=DEADLINE_S)
 
         rebuilder = threading.Thread(target=rebuild)
 

@@ -321,6 +321,7 @@ def test_java_makes_every_call(feed):
         "[bid, volume, name] [2.00, 200, Company 2]",
         "true ABSENT null",
         "[200, -1] []",
+        "K0010 K0009",
         "K0005 true 2",
         "{USD=10.00} false []",
         "REFUSED true",

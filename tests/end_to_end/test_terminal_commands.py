@@ -173,6 +173,9 @@ def test_a_partial_total_is_labelled_and_lists_its_lines(feed, tmp_path):
     done = kestrel("value", tmp_path / "holdings.csv", "--config", feed.terminal_config, check=False)
     assert done.returncode == 4 and done.stdout.startswith("PARTIAL total 1,000,250.00 USD")
     assert "line 3  nothing  not in the feed" in done.stdout
+    (tmp_path / "holdings.csv").write_text("symbol,quantity\nnothing,5\n")
+    done = kestrel("value", tmp_path / "holdings.csv", "--config", feed.terminal_config, check=False)
+    assert done.returncode == 4 and done.stdout.startswith("PARTIAL total (no position has a value)")
 
 
 def test_desks_that_pin_one_time_get_one_version(feed, tmp_path):

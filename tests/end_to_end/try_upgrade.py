@@ -16,16 +16,16 @@ from pathlib import Path
 
 from harness import BUILD, ROOT, Feed, kestrel, wait_until
 from released_programs import check_programs
-from rig import programs
 from rig.network import enter_network_namespace
-from rig.programs import run
+from rig.programs import run, using
 from save_release import write_inputs
 from server_rig import checkpoint_every_second
 from terminal_daemon import Daemon
 from ticking import Ticker, watching_ticks
+from try_changeover import check_changeover
+from try_steps import WITH_PUBLISHERS, check_steps
 
 COMMITS = {"0.1.0": "a97ffdc", "0.2.0": "b12fc83", "0.3.0": "e6cc970", "0.4.0": "04a0652c"}
-SAME_AIR = {"0.3.0", "0.4.0"}
 
 
 def built_tree(release):
@@ -36,15 +36,6 @@ def built_tree(release):
         shutil.unpack_archive(tree / "source.tar", tree)
         run("make", "-C", tree, capture_output=False)
     return tree
-
-
-@contextlib.contextmanager
-def using(program):
-    usual, programs.KESTREL = programs.KESTREL, program
-    try:
-        yield
-    finally:
-        programs.KESTREL = usual
 
 
 def create(place, options):
@@ -98,7 +89,7 @@ def check_old_files_open(feed, place, backed_up):
     print("The old recording opened, and the old backup was restored.")
 
 
-def upgrade(feed, place, old, same_air):
+def upgrade(feed, place, old):
     ticks = []
     with contextlib.ExitStack() as old_terminal:
         with using(old):
@@ -115,11 +106,7 @@ def upgrade(feed, place, old, same_air):
             assert server.stop() == 0
         feed.start()
         publisher.advance(100)
-        if same_air:
-            read_published(daemon, publisher)
-            print("The old terminal went on answering.")
-        else:
-            check_old_terminal_gives_no_answer(daemon)
+        check_old_terminal_gives_no_answer(daemon)
     assert list((place / "state").glob("*.floor"))
     with Daemon(feed, place / "state") as daemon, watching_ticks(daemon, ticks):
         publisher.advance(100)
@@ -136,18 +123,23 @@ def upgrade(feed, place, old, same_air):
 def scratch_folder():
     with tempfile.TemporaryDirectory() as scratch:
         os.environ["XDG_STATE_HOME"] = f"{scratch}/default-state"
+        os.environ["XDG_CONFIG_HOME"] = f"{scratch}/default-config"
         yield Path(scratch)
 
 
 def try_release(release, tree):
     old = tree / "build" / "kestrel"
-    for options in ([], ["--tls"]):
+    steps = functools.partial(check_steps, log_knew_publishers=release != "0.1.0")
+    trials = [(upgrade, []), (upgrade, ["--tls"]), (steps, WITH_PUBLISHERS)]
+    if release == "0.4.0":
+        trials.append((check_changeover, []))
+    for trial, options in trials:
         print("== From", release, *options, flush=True)
         with scratch_folder() as place:
             with using(old):
                 feed = create(place, options)
             try:
-                upgrade(feed, place, old, release in SAME_AIR)
+                trial(feed, place, old)
             finally:
                 feed.kill()
     with scratch_folder() as place:

@@ -19,6 +19,7 @@ TOLERANCE = "".join(
     f'#pragma GCC diagnostic ignored "-Wunused-{kind}"\n'
     for kind in ("variable", "parameter", "function", "but-set-variable")
 )
+END_TO_END_PROGRAMS = ["kestrel", "kestrel_python", "kestrel-lab"]
 TEST_TIMEOUT_S = 1200
 # Both GoogleTest and pytest give this when a test fails. pytest has others for a run that broke.
 TEST_FAILED = 1
@@ -45,7 +46,7 @@ class ScratchTree:
 
     def run_test(self, bug: Bug) -> "subprocess.CompletedProcess[str]":
         """Builds the bug's test and runs it."""
-        programs = ["kestrel", "kestrel_python"] if bug.end_to_end else [self._program_with(bug.test_file())]
+        programs = END_TO_END_PROGRAMS if bug.end_to_end else [self._program_with(bug.test_file())]
         self._run("ninja", "-C", self.build, f"-j{self.jobs}", *programs, allowed=[0])
         if bug.end_to_end:
             test = [f"{bug.test_file()}::{bug.test}", f"--basetemp={self.build / 'pytest'}"]

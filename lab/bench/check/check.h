@@ -1,4 +1,4 @@
-// Judges a recorded run. docs/lab.md defines every figure.
+// Judges a recorded run. docs/formats/bench.md defines every figure.
 #pragma once
 
 #include "lab/bench/check/histogram.h"

@@ -117,13 +117,13 @@ class Judge {
       if (after_gap) continue;
       const std::uint64_t before = life.steps[index - 1].readable.version;
       if (terminal_.heard.size() > 1 && (lacks_prices || tuned_in > before)) continue;
-      std::optional<std::uint64_t> missed = missed_in(0, before, step);
+      std::optional<std::string> missed = missed_in(0, before, step);
       if (!missed && !prices_only && first_whole != life.answers.end() && first_whole->version <= before)
         missed = missed_in(1, before, step);
       if (!missed) continue;
-      findings_.broke(
-          Promise::kNothingAfterGap, step.at,
-          fmt::format("terminal {} missed version {} and opened no gap", terminal_.number, *missed));
+      findings_.broke(Promise::kNothingAfterGap, step.at,
+                      fmt::format("terminal {} missed {}. Its kernel dropped {} packets", terminal_.number,
+                                  *missed, life.usage.kernel_drops));
     }
   }
 
@@ -140,9 +140,10 @@ class Judge {
     return std::min(answered, air_.tuned_in_at(life.steps.front().readable.at + kTimeToJoin, losses_));
   }
 
-  /// A version after `before` of which a section came too late for this step, or too long after a later one.
-  [[nodiscard]] std::optional<std::uint64_t> missed_in(std::uint32_t section, std::uint64_t before,
-                                                       const recording::Readable& step) const {
+  /// Describes a version after `before` of which a section came too late for this step, or too long after a
+  /// later one.
+  [[nodiscard]] std::optional<std::string> missed_in(std::uint32_t section, std::uint64_t before,
+                                                     const recording::Readable& step) const {
     const Duration slack = evidence_.link.jitter + evidence_.link.reorder_delay + kOneDrain;
     recording::Time later_heard = recording::Time::max();
     // The reports of one block arrive as one, with the rows that follow it, so none of them shows that
@@ -158,9 +159,18 @@ class Judge {
       const auto in_time = [&](recording::Time heard) {
         return heard <= step.at - delay_ && heard - slack <= later_heard;
       };
-      if (!in_time(direct.whole) &&
-          !in_time(air_.repairable(version, section, std::max<std::uint64_t>(lost_bytes, 1), losses_)))
-        return version;
+      if (!in_time(direct.whole)) {
+        const recording::Time repaired =
+            air_.repairable(version, section, std::max<std::uint64_t>(lost_bytes, 1), losses_);
+        const auto after = [&](recording::Time time) { return seconds(time - air_.first_seen(version)); };
+        if (!in_time(repaired)) {
+          return fmt::format(
+              "version {} and opened no gap. It lacked {} bytes of section {} for {:.3f} s, had a later "
+              "report after {:.3f} s, and read version {} after {:.3f} s",
+              version, lost_bytes, section, after(std::min(repaired, direct.whole)), after(later_heard),
+              step.version, after(step.at - delay_));
+        }
+      }
       // One that began in an earlier block ended in a later one than the reports before it.
       const bool in_one_block = direct.vouchers && direct.vouchers->first == direct.vouchers->second;
       heard_in_block = std::min(heard_in_block, direct.whole);

@@ -58,6 +58,8 @@ Link::Link(const workload::LinkProfile& profile, std::vector<Uplink> uplinks, os
 
 Link::~Link() {
   thread_ = {};
+  // The servers go on sending, and the sockets soon overflow.
+  for (const Uplink& uplink : uplinks_) totals_.missed += uplink.from_servers.counters().kernel_drops;
   monitor_line_.reset();
   for (Carrier& carrier : carriers_) {
     carrier.terminal_line.reset();
@@ -65,7 +67,6 @@ Link::~Link() {
   }
   totals_.busiest_second_bytes = limit_.busiest_second_bytes();
   totals_.missed += to_terminals_.counters().failed;
-  for (const Uplink& uplink : uplinks_) totals_.missed += uplink.from_servers.counters().kernel_drops;
   for (Carrier& carrier : carriers_) carrier.tap.finish(std::exchange(totals_, {}));
 }
 

@@ -20,9 +20,18 @@ struct CapturedPacket {
   std::int64_t bytes = 0;
 };
 
-void tap_capture(const std::filesystem::path& capture, const std::filesystem::path& log) {
+struct CyclesOptions {
+  std::filesystem::path capture;
+  std::set<std::uint64_t> continuing;
+  unsigned channel = 0;
+  std::filesystem::path terminal_file;
+};
+
+void tap_capture(const CyclesOptions& options, const std::filesystem::path& log) {
+  const std::filesystem::path& capture = options.capture;
   std::ifstream in(capture, std::ios::binary);
-  link::Tap tap(log);
+  link::Tap tap(log, static_cast<std::uint8_t>(options.channel));
+  if (!options.terminal_file.empty()) tap.take_seat(config::load_terminal_config(options.terminal_file));
   std::string packet;
   for (CapturedPacket header; in.read(reinterpret_cast<char*>(&header), sizeof header);) {
     if (header.bytes < 0 || header.bytes > UINT16_MAX) throw InputError(capture.string() + " is no capture");
@@ -33,21 +42,21 @@ void tap_capture(const std::filesystem::path& capture, const std::filesystem::pa
   tap.finish({});
 }
 
-void print_cycles(const std::filesystem::path& capture, const std::set<std::uint64_t>& continuing) {
+void print_cycles(const CyclesOptions& options) {
   struct Lineage {
     recording::Time began;
     recording::Time ended;
     std::shared_ptr<check::CycleMeter> meter;
   };
   const os::ScratchFolder folder;
-  tap_capture(capture, folder.path() / "tap");
+  tap_capture(options, folder.path() / "tap");
   std::map<std::uint64_t, Lineage> lineages;
   Lineage* current = nullptr;
   recording::read_events(
       folder.path() / "tap",
       [&](const recording::BlockAired& block) {
         Lineage& lineage = lineages.try_emplace(block.lineage, Lineage{block.at}).first->second;
-        if (!lineage.meter && current != nullptr && continuing.contains(block.lineage))
+        if (!lineage.meter && current != nullptr && options.continuing.contains(block.lineage))
           lineage.meter = current->meter;
         if (!lineage.meter) lineage.meter = std::make_shared<check::CycleMeter>();
         current = &lineage;
@@ -68,16 +77,21 @@ void print_cycles(const std::filesystem::path& capture, const std::set<std::uint
 }
 
 void add_cycles(CLI::App& app) {
-  const auto capture = std::make_shared<std::filesystem::path>();
+  const auto options = std::make_shared<CyclesOptions>();
   CLI::App* command = app.add_subcommand(
       "cycles", "Print the lineage, Unix time and real cycle for each second of a capture");
-  command->add_option("capture", *capture, "Packets, each after its Unix nanoseconds and its size as two i64")
+  command
+      ->add_option("capture", options->capture,
+                   "Packets, each after its Unix nanoseconds and its size as two i64")
       ->required()
       ->check(CLI::ExistingFile);
-  const auto continuing = std::make_shared<std::set<std::uint64_t>>();
-  command->add_option("--continues", *continuing,
+  command->add_option("--continues", options->continuing,
                       "A lineage whose disks go on with the turn of the one before");
-  command->callback([capture, continuing] { print_cycles(*capture, *continuing); });
+  command->add_option("--channel", options->channel, "The number of the channel to measure")
+      ->check(CLI::Range(kKeysChannel - 1));
+  command->add_option("--config", options->terminal_file, "A terminal file whose seat can read that channel")
+      ->check(CLI::ExistingFile);
+  command->callback([options] { print_cycles(*options); });
 }
 
 const Registration kCycles(add_cycles);

@@ -28,6 +28,7 @@ struct PartOptions {
   std::filesystem::path terminal_file;
   std::string fault;
   bool lost_broadcaster = false;
+  bool lost_all = false;
 
   [[nodiscard]] recording::Time start() const {
     return start_ms ? recording::Time(std::chrono::milliseconds(*start_ms)) : recording::now();
@@ -143,11 +144,12 @@ void add_parts(CLI::App& app) {
   CLI::App& note =
       add_part(app, options, "note", "Record that a fault was made", [](const PartOptions& given) {
         recording::EventWriter(given.run.run_log())
-            .write(recording::FaultMade{given.start(), given.fault, given.lost_broadcaster});
+            .write(recording::FaultMade{given.start(), given.fault, given.lost_broadcaster, given.lost_all});
       });
   note.add_option("--fault", options->fault, "What was done")->required();
   note.add_option("--at-ms", options->start_ms, "When, in Unix milliseconds, if not now");
   note.add_flag("--lost-broadcaster", options->lost_broadcaster, "Time the failover that followed");
+  note.add_flag("--lost-all", options->lost_all, "Every server stopped, so a new lineage may begin");
 }
 
 const Registration kParts(add_parts);

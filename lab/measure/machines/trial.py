@@ -47,6 +47,8 @@ def read_json(file: Path) -> Any:
 def create_feed(options: Options, link: dict[str, int]) -> None:
     feed, workload = options.trial / "feed", options.workload
     machines = [f"--hosts={','.join(options.servers)}", f"--send-to={options.uplink}:{LINK_PORT}"]
+    if options.server_sites:
+        machines.append(f"--sites={options.server_sites}")
     access = ["--tls", f"--publisher={PUBLISHER}"]
     run("kestrel", "create", feed, *record_options(workload), *air_options(workload), *machines, *access)
     for number, host in enumerate(options.servers, start=1):
@@ -188,6 +190,7 @@ def parse() -> Options:
     for step in (check, compare):
         steps[step].add_argument("runs", type=Path, nargs="+", help="the uplink's recording and every site's")
     steps[prepare].add_argument("--servers", nargs="+", required=True)
+    steps[prepare].add_argument("--server-sites", help="each server's site, as in A,A,B,B,C")
     steps[prepare].add_argument("--uplink", required=True)
     steps[prepare].add_argument("--sites", nargs="+", required=True)
     steps[prepare].add_argument("--relays", nargs="+", default=[], help="between the uplink and the sites")

@@ -11,6 +11,8 @@ using wire::Flow;
 
 /// The share of the cache for reports that wait for one signature check.
 constexpr std::size_t kHeldDivisor = 256;
+/// A packet that came this much before one that was given earlier is from another socket.
+constexpr Duration kPortsApart = std::chrono::milliseconds(20);
 
 bool is_seal(Flow flow) { return flow == Flow::kSeals || flow == Flow::kManifests; }
 
@@ -53,6 +55,12 @@ void AirReceiver::receive(ByteView datagram, Instant arrival, const OnBlock& on_
   if (wire::channel_of(datagram) == wire::kProbeChannel) return;
   ++counters_.datagrams;
   const std::optional<wire::AirPacket> claimed = wire::peek_packet(datagram);
+  // The reports' own port has been emptied, so no more will share their signature check.
+  if (!held_.empty() && arrival + kPortsApart < held_.back().arrival && !wire::is_for_second_port(datagram)) {
+    flush(on_block, on_row);
+    may_hold = false;
+  }
+  if (claimed && claimed->id.flow == Flow::kLongSums && may_hold && held_.empty()) return;
   if (claimed && claimed->id.flow == Flow::kBulk && claimed->channel == channel_ &&
       bulk_.take({claimed->id, claimed->body}, arrival, on_block))
     return;
@@ -64,18 +72,15 @@ void AirReceiver::receive(ByteView datagram, Instant arrival, const OnBlock& on_
     return take(*packet, arrival, on_block, on_row);
   }
   if (held_.empty() && (!may_hold || flow != Flow::kSeals)) return take(*packet, arrival, on_block, on_row);
-  held_.push_back({packet->id, static_cast<std::uint32_t>(held_bodies_.size()),
-                   static_cast<std::uint32_t>(packet->body.size()), arrival});
-  Writer(held_bodies_).raw(packet->body);
-  if (!may_hold || held_bodies_.size() > most_held_bytes_) flush(on_block, on_row);
+  held_.push_back({packet->id, Bytes(packet->body.begin(), packet->body.end()), arrival});
+  held_bytes_ += packet->body.size();
+  if (!may_hold || held_bytes_ > most_held_bytes_) flush(on_block, on_row);
 }
 
 void AirReceiver::flush(const OnBlock& on_block, const OnRow& on_row) {
   const std::vector<Held> held = std::exchange(held_, {});
-  const Bytes bodies = std::exchange(held_bodies_, {});
-  const auto packet_of = [&](const Held& each) {
-    return wire::AirPacket{each.id, ByteView(bodies).subspan(each.at, each.size), channel_};
-  };
+  held_bytes_ = 0;
+  const auto packet_of = [&](const Held& each) { return wire::AirPacket{each.id, each.body, channel_}; };
   for (const Held& each : std::views::reverse(held)) {
     if (each.id.flow != Flow::kSeals) continue;
     const std::optional<wire::Seal> seal = wire::read_seal(feed_, packet_of(each));
@@ -157,7 +162,8 @@ void AirReceiver::shrink(std::size_t bytes) {
 }
 
 std::size_t AirReceiver::memory_bytes() const {
-  return held_bodies_.capacity() + seals_.memory_bytes() + manifests_.memory_bytes() + bulk_.memory_bytes();
+  return held_bytes_ + held_.capacity() * sizeof(Held) + seals_.memory_bytes() + manifests_.memory_bytes() +
+         bulk_.memory_bytes();
 }
 
 wire::ReceiverCounters AirReceiver::counters() const {

@@ -20,7 +20,7 @@ class AirReceiver {
               ReceiverMemory memory = {}, std::uint8_t channel = 0);
 
   /// With `may_hold`, a seal of reports and the rows behind it may wait for flush(), so that one signature
-  /// check does for many.
+  /// check does for many. It also says that the reports given so far need no repair.
   void receive(ByteView datagram, Instant arrival, const OnBlock& on_block, const OnRow& on_row = nullptr,
                bool may_hold = false);
   void flush(const OnBlock& on_block, const OnRow& on_row = nullptr);
@@ -39,16 +39,17 @@ class AirReceiver {
   void set_cache_bytes(std::size_t bytes);
   void retire_keys_below(std::uint32_t serial) { checker_.retire_keys_below(serial); }
 
+  [[nodiscard]] const BulkReceiver& bulk() const { return bulk_; }
   [[nodiscard]] std::uint32_t key_serial() const { return checker_.key_serial(); }
   [[nodiscard]] std::size_t memory_bytes() const;
   [[nodiscard]] wire::ReceiverCounters counters() const;
 
  private:
-  /// A packet that waits for flush(). Its body lies in `held_bodies_`.
+  /// A packet that waits for flush(). One large block for all their bodies would leave a hole in the heap at
+  /// each drain, between the blocks that the cache takes meanwhile.
   struct Held {
     wire::PacketId id;
-    std::uint32_t at = 0;
-    std::uint32_t size = 0;
+    Bytes body;
     Instant arrival;
   };
 
@@ -68,7 +69,7 @@ class AirReceiver {
   SealFlow manifests_{wire::Flow::kManifests};
   BulkReceiver bulk_;
   std::vector<Held> held_;
-  Bytes held_bodies_;
+  std::size_t held_bytes_ = 0;
   /// Only seals name their feed, so other packets are told by these tags.
   std::optional<std::uint8_t> own_sender_;
   std::optional<std::uint8_t> foreign_sender_;

@@ -79,7 +79,8 @@ void BulkDecoder::follow(const wire::BulkWindow& window, std::uint64_t end, cons
                          (sum.end() % window.spacing != 0 || sum != Sum(window, sum.end(), 1));
     return sum.end() < late || !is_usable(sum) || is_void;
   });
-  for (std::uint64_t row = window.next_row | (kRowsForEachProbe - 1); of_pages_ && row < end;
+  const bool probes = of_pages_ && room.running_long > 0;
+  for (std::uint64_t row = window.next_row | (kRowsForEachProbe - 1); probes && row < end;
        row += kRowsForEachProbe)
     probe(before(passed, scramble(row, 0) % (window.rows + 1)), recall);
   if (window.reach * rows_.row_bytes() > room.copies) start_running(from, room);
@@ -87,6 +88,10 @@ void BulkDecoder::follow(const wire::BulkWindow& window, std::uint64_t end, cons
 
 bool BulkDecoder::is_overwhelmed() const {
   return (lately_aired_ - lately_came_) * window_.reach > lately_aired_ * window_.sums * window_.classes();
+}
+
+bool BulkDecoder::is_strained() const {
+  return lately_holes_ * window_.spacing * Sum::kSumsForEachShort > lately_aired_ && !is_overwhelmed();
 }
 
 void BulkDecoder::judge_losses(std::uint64_t passed) {
@@ -98,6 +103,7 @@ void BulkDecoder::judge_losses(std::uint64_t passed) {
   const double kept = std::exp(-aired / (window_.reach * 1.5 + kLeastGraceRows));
   lately_aired_ = (lately_aired_ + aired) * kept;
   lately_came_ *= kept;
+  lately_holes_ *= kept;
 }
 
 void BulkDecoder::give_up_before(std::uint64_t row) {
@@ -124,10 +130,16 @@ void BulkDecoder::start_running(std::uint64_t from, const Room& room) {
     return running_.memory_bytes() < room.running &&
            (sum.is_short() || (runs_long && scramble(sum.end(), 0) % (all_long + 1) < room.running_long));
   };
-  const std::uint32_t reach =
-      runs_long ? window_.reach : std::min(window_.reach, Sum::short_reach(window_) << window_.class_bits);
+  const std::uint32_t short_reach = std::min(window_.reach, Sum::short_reach(window_) << window_.class_bits);
+  const std::uint32_t reach = runs_long ? window_.reach : short_reach;
+  const auto starts_here = [&, oldest = window_.next_row - window_.rows, to = rows_.end()](
+                               std::uint64_t end, std::uint32_t back) {
+    const std::uint64_t first = std::max(before(end, back), oldest);
+    return first >= from && first < to;
+  };
   for (std::uint64_t end = (from / window_.spacing + 1) * window_.spacing; end < rows_.end() + reach;
        end += window_.spacing) {
+    if (!starts_here(end, short_reach) && !starts_here(end, reach)) continue;
     const Sum sum(window_, end, 1);
     if (sum.first() >= from && sum.first() < rows_.end() && has_room(sum)) running_.open(sum);
   }
@@ -151,6 +163,7 @@ void BulkDecoder::take_row(std::uint64_t row, ByteView bytes, const FrameSink& s
   if (bytes.size() > rows_.row_bytes() || row >= rows_.end() || rows_.state(row) != State::kMissing) return;
   arrived_ = std::max(arrived_, row);
   ++lately_came_;
+  if (row > 0 && rows_.state(row - 1) == State::kMissing) ++lately_holes_;
   keep(row, bytes, sink);
 }
 

@@ -1,6 +1,8 @@
 // Solves for the rows that one stream has lost.
 #pragma once
 
+#include <map>
+
 #include "format/repair/bulk_rows.h"
 #include "format/repair/linear_system.h"
 #include "format/repair/running_sums.h"
@@ -43,6 +45,11 @@ class BulkDecoder {
   void add_to(wire::ReceiverCounters& counters) const;
   /// Whether rows have lately been lost faster than sums come.
   [[nodiscard]] bool is_overwhelmed() const;
+  /// Whether it keeps up with losses that come more often than short sums. If it gave up on any row, the long
+  /// sums would be of no use for a window, and it would need several to catch up.
+  [[nodiscard]] bool is_strained() const;
+  /// Whether sums may yet bring a row that it lacks.
+  [[nodiscard]] bool is_mending() const { return rows_.first_missing(first_missing_) < arrived_; }
   /// Lets go of what it keeps of rows that it has given up on. Only a slower line could still complete their
   /// frames.
   void drop_given_up() { rows_.drop_copies_before(given_up_); }
@@ -94,8 +101,9 @@ class BulkDecoder {
   std::uint64_t first_missing_ = 0;  ///< No earlier row is, from that one on and within the window.
   double lately_aired_ = 0;          ///< Rows, fading with each one that airs.
   double lately_came_ = 0;
-  std::uint64_t passed_;   ///< The rows before it are counted there.
-  double gone_share_ = 0;  ///< Of the rows that were lately probed.
+  double lately_holes_ = 0;  ///< Runs of lost rows, however long.
+  std::uint64_t passed_;     ///< The rows before it are counted there.
+  double gone_share_ = 0;    ///< Of the rows that were lately probed.
   std::uint64_t rows_recovered_ = 0;
   std::uint64_t rows_refused_ = 0;
 };

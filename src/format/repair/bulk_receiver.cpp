@@ -16,7 +16,7 @@ constexpr std::size_t kLargeVoucherDivisor = 80;
 /// For a stream's equations, and the rows around its holes. These pile up while it solves for
 /// heavy loss, and if any were dropped the later sums would be of no use. So only a hopeless stream is held
 /// to the least.
-constexpr std::size_t kSolvingDivisor = 6;
+constexpr std::size_t kSolvingDivisor = 4;
 constexpr std::size_t kLeastSolvingDivisor = 64;
 constexpr std::size_t kLeastSolvingBytes = 200'000;
 /// For a stream's short sums, and for the long ones of pages that the cache does not keep.
@@ -112,6 +112,8 @@ BulkDecoder::Room BulkReceiver::room_of(wire::BulkStream stream) const {
   std::size_t for_long = most_running_bytes(cache);
   if (wire::holds_pages(stream))
     for_long = memory_.has_room_for_all && memory_.has_room_for_all() ? 0 : cache / kLongSumsDivisor;
+  if (stream == wire::kLooseStream && memory_.can_spare_loose_frames && memory_.can_spare_loose_frames())
+    for_long = 0;
   return {copied_window_bytes(cache), cache / kShortSumsDivisor + for_long, for_long,
           stream == wire::kQuickStream ? cache / kRecalledKeysDivisor : SIZE_MAX};
 }
@@ -155,7 +157,7 @@ void BulkReceiver::drop_backlog(std::size_t bytes) {
   std::vector<BulkDecoder*> of_pages;
   for (auto& [name, stream] : streams_) {
     stream.decoder.drop_given_up();
-    if (wire::holds_pages(name)) of_pages.push_back(&stream.decoder);
+    if (wire::holds_pages(name) && !stream.decoder.is_strained()) of_pages.push_back(&stream.decoder);
   }
   std::ranges::stable_sort(of_pages, std::greater(), &BulkDecoder::solving_bytes);
   for (BulkDecoder* decoder : of_pages) {
@@ -197,6 +199,17 @@ std::size_t BulkReceiver::memory_bytes() const {
   std::size_t bytes = vouchers_.memory_bytes();
   for (const auto& [name, stream] : streams_) bytes += stream.decoder.memory_bytes();
   return bytes;
+}
+
+bool BulkReceiver::needs_every_page() const {
+  return std::ranges::any_of(streams_, [](const auto& stream) {
+    return wire::holds_pages(stream.first) && stream.second.decoder.is_strained();
+  });
+}
+
+bool BulkReceiver::is_mending(wire::BulkStream name) const {
+  const auto stream = streams_.find(name);
+  return stream != streams_.end() && stream->second.decoder.is_mending();
 }
 
 void BulkReceiver::add_to(wire::ReceiverCounters& counters) const {

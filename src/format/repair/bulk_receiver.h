@@ -18,6 +18,9 @@ struct ReceiverMemory {
   std::function<bool(const wire::BlockLabel&)> follows;
   /// Whether it has any use for a stream just now. The packets of any other are dropped unread.
   std::function<bool(wire::BulkStream)> wants;
+  /// Whether it would miss none of the loose stream's frames that a fade took. It then mends only that
+  /// stream's usual loss, since adding up the long sums too costs ten times as much.
+  std::function<bool()> can_spare_loose_frames;
 };
 
 class BulkReceiver {
@@ -42,6 +45,10 @@ class BulkReceiver {
   void set_short_of_time(bool is_short) { short_of_time_ = is_short; }
   void set_cache_bytes(std::size_t bytes);
 
+  /// Whether the loss is so heavy that it depends on long sums, and so on having their pages again.
+  [[nodiscard]] bool needs_every_page() const;
+  /// Whether sums may yet bring frames that a stream has lost.
+  [[nodiscard]] bool is_mending(wire::BulkStream name) const;
   [[nodiscard]] std::size_t cache_bytes() const { return memory_.cache_bytes; }
   [[nodiscard]] std::size_t memory_bytes() const;
   void add_to(wire::ReceiverCounters& counters) const;

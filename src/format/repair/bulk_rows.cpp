@@ -63,6 +63,19 @@ void BulkRows::fill_hole(std::uint64_t row) {
   if (hole->first == hole->end) holes_.erase(hole);
 }
 
+BulkRows::Copies::iterator BulkRows::copy_from(std::uint64_t row) {
+  auto copy = copies_.end();
+  for (std::size_t left = kUsualFrameRows; left > 0; --left, --copy) {
+    if (copy == copies_.begin() || std::prev(copy)->row < row) return copy;
+  }
+  return std::ranges::lower_bound(copies_.begin(), copy, row, {}, &Copy::row);
+}
+
+BulkRows::Copies::iterator BulkRows::copy_of(std::uint64_t row) {
+  const auto copy = copy_from(row);
+  return copy != copies_.end() && copy->row == row ? copy : copies_.end();
+}
+
 void BulkRows::advance(std::uint64_t first, std::uint64_t window_start, std::uint64_t end) {
   if (scratch_.capacity() > kUsualFrameRows * row_bytes_ || checks_.size() < kLeastBusyRows)
     scratch_ = Bytes();
@@ -80,24 +93,25 @@ void BulkRows::advance(std::uint64_t first, std::uint64_t window_start, std::uin
     holes_.back().end = end;
     checks_.resize(end - first_, kMissing);
   }
-  const std::uint64_t start = window_start * frame_bytes_in_row();
+  // In a busy stream, a sum that has waited for its manifest reaches back past the window.
+  const std::uint64_t start = (checks_.size() < kLeastBusyRows ? window_start : first) * frame_bytes_in_row();
   loans_.forget_before(start - std::min<std::uint64_t>(start, kMaxFrameBytes));
   drop_copies_before(first);
   // The rows around a hole stay while it may yet be solved.
   const auto may_go = [&](std::uint64_t row) { return row < window_start || newest_ - row >= kept_rows_; };
-  for (auto copy = copies_.begin(); copy != copies_.end() && may_go(copy->first);)
-    copy = copy->first < window_start && copy->second.unspent == 0 ? drop(copy) : review(copy);
+  for (auto copy = copies_.begin(); copy != copies_.end() && may_go(copy->row);)
+    copy = copy->row < window_start && copy->unspent == 0 ? drop(copy) : review(copy);
 }
 
 BulkRows::Copies::iterator BulkRows::review(Copies::iterator copy) {
-  return copy->second.unspent == 0 && newest_ - copy->first >= kept_rows_ ? drop(copy) : std::next(copy);
+  return copy->unspent == 0 && newest_ - copy->row >= kept_rows_ ? drop(copy) : std::next(copy);
 }
 
 BulkRows::Copies::iterator BulkRows::drop(Copies::iterator copy) {
-  if (copy->first >= counted_) bytes_lost_ += static_cast<std::int64_t>(copy->second.unspent);
-  if (spares_.size() >= kMostSpares || checks_.size() < kLeastBusyRows) return copies_.erase(copy);
-  spares_.push_back(copies_.extract(copy++));
-  return copy;
+  if (copy->row >= counted_) bytes_lost_ += static_cast<std::int64_t>(copy->unspent);
+  if (spares_.size() < kMostSpares && checks_.size() >= kLeastBusyRows)
+    spares_.push_back(std::move(copy->bytes));
+  return copies_.erase(copy);
 }
 
 void BulkRows::count_to(std::uint64_t due) {
@@ -105,8 +119,7 @@ void BulkRows::count_to(std::uint64_t due) {
   const std::uint64_t from = std::exchange(counted_, due);
   const std::uint64_t unannounced = due - std::clamp(end(), from, due);
   std::uint64_t lost = (missing(from, due) + unannounced) * frame_bytes_in_row();
-  for (auto copy = copies_.lower_bound(from); copy != copies_.end() && copy->first < due; ++copy)
-    lost += copy->second.unspent;
+  for (auto copy = copy_from(from); copy != copies_.end() && copy->row < due; ++copy) lost += copy->unspent;
   bytes_counted_ += static_cast<std::int64_t>((due - from) * frame_bytes_in_row());
   bytes_lost_ += static_cast<std::int64_t>(lost);
 }
@@ -114,17 +127,17 @@ void BulkRows::count_to(std::uint64_t due) {
 std::uint64_t BulkRows::arriving_from() const {
   std::uint64_t from = end();
   for (auto copy = copies_.rbegin();
-       copy != copies_.rend() && (copy == copies_.rbegin() || copy->first + 1 == from); ++copy) {
-    from = copy->first;
-    if (copy->second.first_frame() != wire::kNoFrameBegins) break;
+       copy != copies_.rend() && (copy == copies_.rbegin() || copy->row + 1 == from); ++copy) {
+    from = copy->row;
+    if (copy->first_frame() != wire::kNoFrameBegins) break;
   }
   return from;
 }
 
 void BulkRows::drop_copies_before(std::uint64_t row) {
-  if (copies_.empty() || copies_.begin()->first >= row) return;
+  if (copies_.empty() || copies_.front().row >= row) return;
   row = std::min(row, arriving_from());
-  while (copies_.begin()->first < row) drop(copies_.begin());
+  while (copies_.front().row < row) drop(copies_.begin());
 }
 
 void BulkRows::forget_the_past() {
@@ -135,7 +148,7 @@ void BulkRows::forget_the_past() {
 }
 
 void BulkRows::drop_arriving_frame() {
-  for (auto copy = copies_.lower_bound(arriving_from()); copy != copies_.end();) copy = drop(copy);
+  for (auto copy = copy_from(arriving_from()); copy != copies_.end();) copy = drop(copy);
   spares_.clear();
 }
 
@@ -143,9 +156,9 @@ ByteView BulkRows::gather(std::uint64_t offset, std::size_t size) {
   scratch_.clear();
   std::uint64_t row = offset / frame_bytes_in_row();
   std::size_t skipped = offset % frame_bytes_in_row();
-  for (auto copy = copies_.find(row); scratch_.size() < size && copy != copies_.end() && copy->first == row++;
+  for (auto copy = copy_of(row); scratch_.size() < size && copy != copies_.end() && copy->row == row++;
        ++copy) {
-    const ByteView rest = copy->second.frames().subspan(std::exchange(skipped, 0));
+    const ByteView rest = copy->frames().subspan(std::exchange(skipped, 0));
     if (scratch_.empty() && rest.size() >= size) return rest.first(size);
     Writer(scratch_).raw(rest.first(std::min(rest.size(), size - scratch_.size())));
   }
@@ -165,14 +178,13 @@ std::optional<std::size_t> BulkRows::size_at(std::uint64_t offset) {
 
 void BulkRows::spend(std::uint64_t offset, std::size_t size) {
   const std::size_t width = frame_bytes_in_row();
-  for (auto copy = copies_.find(offset / width); size > 0;) {
+  for (auto copy = copy_of(offset / width); size > 0;) {
     const std::size_t here = std::min(size, width - offset % width);
     offset += here;
     size -= here;
-    const std::size_t spent = std::min(here, copy->second.unspent);
-    copy->second.unspent -= spent;
-    if (copy->first >= counted_from_ && copy->first < counted_)
-      bytes_lost_ -= static_cast<std::int64_t>(spent);
+    const std::size_t spent = std::min(here, copy->unspent);
+    copy->unspent -= spent;
+    if (copy->row >= counted_from_ && copy->row < counted_) bytes_lost_ -= static_cast<std::int64_t>(spent);
     copy = review(copy);
   }
 }
@@ -184,49 +196,44 @@ void BulkRows::give_frames_from(std::uint64_t offset, std::uint64_t row, const F
     if (!size) return;
     const std::uint64_t start = std::exchange(offset, offset + *size);
     if (offset <= row * width) continue;
-    if (!copies_.contains((offset - 1) / width)) return;
+    if (copy_of((offset - 1) / width) == copies_.end()) return;
     const ByteView frame = gather(start, *size);
     if (frame.size() < *size) return;
     if (frame.front() != wire::kPadding) sink.take(frame);
-    if (const std::optional<wire::PageFrame> page = wire::as_page(frame)) loans_.add(start, *page);
+    if (const std::optional<wire::PagePlace> page = wire::place_of_page(frame)) loans_.add(start, *page);
     spend(start, *size);
   }
 }
 
 ByteView BulkRows::add(std::uint64_t row, ByteView bytes) {
   newest_ = std::max(newest_, row);
-  auto copy = kept_rows_ > 0 && row >= kept_rows_ ? copies_.find(row - kept_rows_) : copies_.end();
+  auto copy = kept_rows_ > 0 && row >= kept_rows_ ? copy_of(row - kept_rows_) : copies_.end();
   if (copy != copies_.end()) review(copy);
-  if (spares_.empty()) {
-    copy = copies_.emplace_hint(copies_.end(), row, Copy{Bytes(row_bytes_ + kCheckBytes)});
-  } else {
-    spares_.back().key() = row;
-    copy = copies_.insert(copies_.end(), std::move(spares_.back()));
-    spares_.pop_back();
-  }
-  Bytes& whole = copy->second.bytes;
+  if (spares_.empty()) spares_.emplace_back(row_bytes_ + kCheckBytes);
+  copy = copies_.insert(copy_from(row), {row, std::move(spares_.back()), frame_bytes_in_row()});
+  spares_.pop_back();
+  Bytes& whole = copy->bytes;
   std::fill(std::copy(bytes.begin(), bytes.end(), whole.begin()), whole.end(), wire::kPadding);
-  copy->second.unspent = frame_bytes_in_row();
   if (std::exchange(checks_[row - first_], write_check(row, whole)) == kMissing) fill_hole(row);
   return whole;
 }
 
 void BulkRows::give_frames(std::uint64_t row, const FrameSink& sink) {
-  auto copy = copies_.find(row);
-  const std::size_t first = copy->second.first_frame();
+  auto copy = copy_of(row);
+  const std::size_t first = copy->first_frame();
   // The frame that runs into this row begins in the nearest earlier row in which any does.
   std::optional<std::uint64_t> from;
-  while (first != 0 && !from && copy != copies_.begin() && std::prev(copy)->first + 1 == copy->first) {
+  while (first != 0 && !from && copy != copies_.begin() && std::prev(copy)->row + 1 == copy->row) {
     --copy;
-    if (copy->second.first_frame() < frame_bytes_in_row())
-      from = copy->first * frame_bytes_in_row() + copy->second.first_frame();
+    if (copy->first_frame() < frame_bytes_in_row())
+      from = copy->row * frame_bytes_in_row() + copy->first_frame();
   }
   if (from || first < frame_bytes_in_row())
     give_frames_from(from.value_or(row * frame_bytes_in_row() + first), row, sink);
 }
 
 ByteView BulkRows::read(std::uint64_t row, const RecallPage& recall) {
-  if (const auto copy = copies_.find(row); copy != copies_.end()) return copy->second.bytes;
+  if (const auto copy = copy_of(row); copy != copies_.end()) return copy->bytes;
   scratch_.resize(row_bytes_ + kCheckBytes);
   if (recall) loans_.write_row(row * frame_bytes_in_row(), recall, std::span(scratch_).first(row_bytes_));
   if (recall && write_check(row, scratch_) == checks_[row - first_]) return scratch_;

@@ -1,7 +1,7 @@
 // The recent rows of one stream, and the frames that they make up.
 #pragma once
 
-#include <map>
+#include <deque>
 
 #include "format/repair/page_loans.h"
 #include "format/repair/sum_code.h"
@@ -73,6 +73,7 @@ class BulkRows {
  private:
   static constexpr std::size_t kBytesPerCopy = 112;
   struct Copy {
+    std::uint64_t row = 0;
     Bytes bytes;              ///< With its check.
     std::size_t unspent = 0;  ///< Of its frames' bytes, those that have not been given out.
 
@@ -81,7 +82,7 @@ class BulkRows {
       return ByteView(bytes).first(bytes.size() - kCheckBytes).subspan(sizeof(wire::FirstFrame));
     }
   };
-  using Copies = std::map<std::uint64_t, Copy>;
+  using Copies = std::deque<Copy>;  ///< By row.
   /// The rows from `first` up to `end` are missing.
   struct Hole {
     std::uint64_t first = 0;
@@ -94,6 +95,10 @@ class BulkRows {
 
   [[nodiscard]] std::size_t frame_bytes_in_row() const { return row_bytes_ - sizeof(wire::FirstFrame); }
   [[nodiscard]] std::size_t bytes_for_copy() const { return row_bytes_ + kBytesPerCopy; }
+  /// The first copy from a row on. It is quickest for the newest rows.
+  [[nodiscard]] Copies::iterator copy_from(std::uint64_t row);
+  /// The end if there is none.
+  [[nodiscard]] Copies::iterator copy_of(std::uint64_t row);
   /// The first row of the frame that is still arriving.
   [[nodiscard]] std::uint64_t arriving_from() const;
   /// Up to `size` bytes from an offset, as far as the copies go on.
@@ -114,8 +119,7 @@ class BulkRows {
   std::size_t missing_ = 0;
   std::vector<Hole> holes_;  ///< In order. They are few, so a sum is judged by them and not by its rows.
   Copies copies_;
-  std::vector<Copies::node_type>
-      spares_;  ///< A few copies that are done with, so that a row allocates nothing.
+  std::vector<Bytes> spares_;  ///< A few copies that are done with, so that a row allocates nothing.
   PageLoans loans_;
   std::uint64_t kept_rows_ = 0;
   std::uint64_t newest_ = 0;  ///< Of the rows that have been added.

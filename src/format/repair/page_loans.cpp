@@ -11,11 +11,12 @@ std::deque<PageLoans::Loan>::iterator PageLoans::first_after(std::uint64_t offse
   return std::ranges::upper_bound(loans_, offset, {}, [this](const Loan& loan) { return offset_of(loan); });
 }
 
-void PageLoans::add(std::uint64_t offset, const wire::PageFrame& page) {
+void PageLoans::add(std::uint64_t offset, wire::PagePlace page) {
   if (offset < base_ || offset - base_ >= kOffsets) return;
+  const Loan loan{offset % kOffsets, page.group, page.first};
+  if (loans_.empty() || offset_of(loans_.back()) < offset) return loans_.push_back(loan);
   const auto after = first_after(offset);
-  if (after != loans_.begin() && offset_of(*std::prev(after)) == offset) return;
-  loans_.insert(after, {offset % kOffsets, page.group, record_id(page.page, page.first_slot)});
+  if (after == loans_.begin() || offset_of(*std::prev(after)) != offset) loans_.insert(after, loan);
 }
 
 void PageLoans::forget_before(std::uint64_t offset) {

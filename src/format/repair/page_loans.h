@@ -16,7 +16,7 @@ using RecallPage = std::function<std::optional<wire::PageFrame>(GroupIndex, Reco
 class PageLoans {
  public:
   /// `offset` counts the bytes of frames, and is not below the last one that was forgotten.
-  void add(std::uint64_t offset, const wire::PageFrame& page);
+  void add(std::uint64_t offset, wire::PagePlace page);
   void forget_before(std::uint64_t offset);
   /// Writes the row whose frames start at `offset`, as far as the cache allows.
   void write_row(std::uint64_t offset, const RecallPage& recall, std::span<std::uint8_t> row);

@@ -95,7 +95,7 @@ std::optional<wire::Block> SealFlow::add(const wire::AirPacket& packet, const wi
   const wire::PacketId first{id.flow, id.sender, id.number - seal.part};
   std::optional<wire::Block> block = wire::Block{seal.label, seal.payload, arrival};
   if (seal.parts > 1 || window_bytes_ > 0) {
-    keep_only([&](const Kept& kept) { return kept.id != id; });
+    if (find(id) != nullptr) keep_only([&](const Kept& kept) { return kept.id != id; });
     kept_.push_back({id,
                      first,
                      seal.label,
@@ -182,6 +182,11 @@ void SealFlow::trim() {
   std::size_t awaited = 0;
   std::size_t finished = 0;
   for (const Kept& kept : kept_) (kept.awaited ? awaited : finished) += kept.body.size();
+  for (; finished > window_bytes_ && !kept_.front().awaited; kept_.pop_front()) {
+    finished -= kept_.front().body.size();
+    kept_bytes_ -= sizeof(Kept) + kept_.front().body.size();
+  }
+  if (finished <= window_bytes_ && awaited <= kMostAwaitedBytes) return;
   keep_only([&](const Kept& kept) {
     std::size_t& bytes = kept.awaited ? awaited : finished;
     if (bytes <= (kept.awaited ? kMostAwaitedBytes : window_bytes_)) return true;

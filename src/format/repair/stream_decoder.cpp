@@ -23,6 +23,9 @@ void StreamDecoder::copy_before(Position end, const StreamDecoder& other) {
 }
 
 Position StreamDecoder::first_missing(Position from) const {
+  if (present_.empty()) return from;
+  if (const Stretch& first = *present_.begin(); from < first.upper())
+    return from < first.lower() ? from : first.upper();
   const auto found = present_.find(from);
   return found == present_.end() ? from : found->upper();
 }

@@ -53,7 +53,9 @@ class Vouchers {
     Run* run = run_of(packet.id);
     if (run == nullptr) return false;
     const std::size_t place = packet.id.number - run->first.number;
-    const auto voucher = std::ranges::lower_bound(run->vouchers, place, {}, &Voucher::place);
+    const auto voucher = run->vouchers.size() == run->count
+                             ? run->vouchers.begin() + static_cast<std::ptrdiff_t>(place)
+                             : std::ranges::lower_bound(run->vouchers, place, {}, &Voucher::place);
     if (voucher == run->vouchers.end() || voucher->place != place || voucher->used) return true;
     const bool is_wanted = wanted(voucher->role);
     if (is_wanted && wire::short_digest_of(packet.row) != voucher->digest) return false;

@@ -203,8 +203,10 @@ void decode_report(const Schema& schema, ByteView report, Changes& changes, cons
     pieces[section].resize(coded.size());
     for (std::size_t at = 0; at < coded.size(); ++at) tasks.emplace_back(coded[at], &pieces[section][at]);
   }
-  share_out(for_each, report.size() / kUsualBytesInRecord, tasks.size(),
-            [&](std::size_t task) { decode_changes(schema, tasks[task].first, *tasks[task].second); });
+  share_out(for_each, report.size() / kUsualBytesInRecord, tasks.size(), [&](std::size_t task) {
+    decode_changes(schema, tasks[task].first, *tasks[task].second);
+    check_order(*tasks[task].second);
+  });
   join_sections(std::move(pieces), changes, for_each);
 }
 

@@ -1,6 +1,7 @@
 #include "format/report_codec/section_joiner.h"
 
 #include <iterator>
+#include <memory>
 
 namespace kestrel::report_codec {
 namespace {
@@ -37,16 +38,26 @@ void complete_listings(std::vector<Listing>& listings, std::vector<Edit>& edits)
   if (moved) std::erase_if(edits, [](const Edit& edit) { return edit.field == kEveryField; });
 }
 
+/// Never empty. The thread that merges the last of a piece frees it.
+using PieceEdits = std::shared_ptr<std::vector<Edit>>;
+
+std::vector<PieceEdits> take_edits(std::vector<Changes>& pieces) {
+  std::vector<PieceEdits> taken;
+  for (Changes& piece : pieces) {
+    if (!piece.edits.empty()) taken.push_back(std::make_shared<std::vector<Edit>>(std::move(piece.edits)));
+  }
+  return taken;
+}
+
 /// Consecutive edits of one section, which may lie in several pieces.
 class EditRun {
  public:
   /// Those from the id `first` up to `end`.
-  EditRun(std::vector<Changes>& pieces, std::uint64_t first, std::uint64_t end) {
-    for (Changes& piece : pieces) {
-      if (piece.edits.empty() || piece.edits.back().id < first || piece.edits.front().id >= end) continue;
-      const auto at = [&](std::uint64_t id) {
-        return std::ranges::lower_bound(piece.edits, id, {}, &Edit::id);
-      };
+  EditRun(const std::vector<PieceEdits>& pieces, std::uint64_t first, std::uint64_t end) {
+    for (const PieceEdits& piece : pieces) {
+      if (piece->back().id < first || piece->front().id >= end) continue;
+      held_.push_back(piece);
+      const auto at = [&](std::uint64_t id) { return std::ranges::lower_bound(*piece, id, {}, &Edit::id); };
       if (at(first) != at(end)) size_ += spans_.emplace_back(at(first), at(end)).size();
     }
     std::ranges::reverse(spans_);
@@ -63,25 +74,25 @@ class EditRun {
   }
 
  private:
+  std::vector<PieceEdits> held_;
   std::vector<std::span<Edit>> spans_;  ///< The last comes first.
   std::size_t size_ = 0;
 };
 
 /// The id with which each piece's edits begin.
-std::vector<std::uint64_t> starts_of(const std::vector<Changes>& pieces) {
+std::vector<std::uint64_t> starts_of(const std::vector<PieceEdits>& pieces) {
   std::vector<std::uint64_t> starts;
   const Edit* last = nullptr;
-  for (const Changes& piece : pieces) {
-    if (piece.edits.empty()) continue;
+  for (const PieceEdits& piece : pieces) {
     if (last != nullptr)
-      require_ascending(std::array{place_of(*last), place_of(piece.edits.front())}, std::identity());
-    starts.push_back(piece.edits.front().id);
-    last = &piece.edits.back();
+      require_ascending(std::array{place_of(*last), place_of(piece->front())}, std::identity());
+    starts.push_back(piece->front().id);
+    last = &piece->back();
   }
   return starts;
 }
 
-void merge_edits(BySection<std::vector<Changes>>& pieces, std::vector<Edit>& merged,
+void merge_edits(BySection<std::vector<PieceEdits>> pieces, std::vector<Edit>& merged,
                  const ForEach& for_each) {
   std::vector<std::uint64_t> bounds =
       std::ranges::max({starts_of(pieces[kFirstSection]), starts_of(pieces[kOtherSection]), {0}}, {},
@@ -101,19 +112,23 @@ void merge_edits(BySection<std::vector<Changes>>& pieces, std::vector<Edit>& mer
                       count});
     count += shares.back().first.size() + shares.back().other.size();
   }
+  pieces = {};
   merged.resize(count);
   share_out(for_each, count / kUsualEditsInRecord, shares.size(), [&](std::size_t index) {
-    auto [first, other, at] = shares[index];
+    auto [first, other, at] = std::move(shares[index]);
+    const std::size_t begin = at;
     while (first.size() + other.size() > 0) {
       const bool from_first =
           other.size() == 0 || (first.size() > 0 && place_of(first.front()) < place_of(other.front()));
       merged[at++] = (from_first ? first : other).take();
     }
-    require_ascending(std::span(merged).first(at).subspan(shares[index].at), place_of);
+    require_ascending(std::span(merged).first(at).subspan(begin), place_of);
   });
 }
 
 }  // namespace
+
+void check_order(const Changes& piece) { require_ascending(piece.edits, place_of); }
 
 void join_sections(BySection<std::vector<Changes>> pieces, Changes& changes, const ForEach& for_each) {
   // The other section only repeats the range changes and the removals.
@@ -124,17 +139,9 @@ void join_sections(BySection<std::vector<Changes>> pieces, Changes& changes, con
   require_ascending(changes.removals, std::identity());
   require_ascending(changes.listings, &Listing::id);
 
-  std::vector<std::vector<Edit>*> all;
-  std::size_t records = 0;
-  for (const Section section : kSections) {
-    for (Changes& piece : pieces[section])
-      records += all.emplace_back(&piece.edits)->size() / kUsualEditsInRecord;
-  }
-  share_out(for_each, records, all.size(),
-            [&](std::size_t piece) { require_ascending(*all[piece], place_of); });
   for (Changes& piece : pieces[kOtherSection]) complete_listings(changes.listings, piece.edits);
-  merge_edits(pieces, changes.edits, for_each);
-  share_out(for_each, records, all.size(), [&](std::size_t piece) { all[piece]->clear(); });
+  merge_edits({take_edits(pieces[kFirstSection]), take_edits(pieces[kOtherSection])}, changes.edits,
+              for_each);
 }
 
 }  // namespace kestrel::report_codec

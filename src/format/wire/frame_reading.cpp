@@ -104,13 +104,17 @@ Frame read_table(Reader& in) { return TableFrame{in.rest()}; }
 
 Frame read_manifest_frame(Reader& in) { return read_manifest(in); }
 
+PageFrame read_page_heading(Reader& in) {
+  return {.version = read_position(in),
+          .page = in.bounded<PageNumber>(kMaxPages - 1),
+          .group = read_group(in),
+          .first_slot = in.fixed<std::uint8_t>(),
+          .end_slot = static_cast<std::uint16_t>(in.fixed<std::uint8_t>() + 1),
+          .model = in.fixed<ModelId>()};
+}
+
 Frame read_page(Reader& in) {
-  PageFrame frame{.version = read_position(in),
-                  .page = in.bounded<PageNumber>(kMaxPages - 1),
-                  .group = read_group(in),
-                  .first_slot = in.fixed<std::uint8_t>(),
-                  .end_slot = static_cast<std::uint16_t>(in.fixed<std::uint8_t>() + 1),
-                  .model = in.fixed<ModelId>()};
+  PageFrame frame = read_page_heading(in);
   const std::size_t slots = frame.end_slot - std::min(frame.first_slot, frame.end_slot);
   if (slots == 0 || (frame.group == kKeyGroup && slots != kSlotsPerPage))
     throw FormatError("a page has an impossible range of slots");
@@ -244,6 +248,17 @@ std::optional<Kind> first_as(ByteView frames) {
 }  // namespace
 
 std::optional<PageFrame> as_page(ByteView frames) { return first_as<PageFrame>(frames); }
+
+std::optional<PagePlace> place_of_page(ByteView frames) {
+  if (!begins_with<PageFrame>(frames)) return std::nullopt;
+  try {
+    Reader in(Reader(frames.subspan(1)).sized());
+    const PageFrame page = read_page_heading(in);
+    return PagePlace{page.group, record_id(page.page, page.first_slot)};
+  } catch (const FormatError&) {
+    return std::nullopt;
+  }
+}
 
 std::optional<ManifestFrame> as_manifest(ByteView frames) { return first_as<ManifestFrame>(frames); }
 

@@ -253,6 +253,13 @@ std::optional<Frame> read_frame(Reader& payload);
 std::optional<PageFrame> as_page(ByteView frames);
 std::optional<ManifestFrame> as_manifest(ByteView frames);
 
+struct PagePlace {
+  GroupIndex group = 0;
+  RecordId first = 0;
+};
+/// As as_page(), but it reads only as far as the page's group and first slot.
+std::optional<PagePlace> place_of_page(ByteView frames);
+
 /// The stream that a frame airs in where each has its own.
 BulkStream stream_for(ByteView frame);
 

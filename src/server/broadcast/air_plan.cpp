@@ -42,7 +42,7 @@ constexpr double kWeightOfKeysAlone = 0.18;
 /// No first read waits for either disk if the market fits with this share of the cache to spare. Prices are
 /// then worth more, since a valuation is the main job.
 constexpr double kAmpleHeadroom = 0.125;
-constexpr double kQuickDiskWeightWithHeadroom = 3;
+constexpr double kQuickDiskWeightWithHeadroom = 4.5;
 
 /// The page that has waited longest has yet to air. The margin for that is half of the error that terminals
 /// allow for.
@@ -87,8 +87,9 @@ HistoryPlan plan_history(double cap, bool fits, const AirLoad& load, double& nee
   const double room =
       std::min(cap - need, load.link * (fits ? kMostRepeatShare : kMostRepeatShareBeyondCache));
   plan.complete = (need + load.implied) * kRepeatSpeed <= room;
-  if (!plan.complete && need * kRepeatSpeed > std::min(room, load.link * kMostPartialRepeatShare))
-    return plan;
+  plan.too_many_to_repeat =
+      !plan.complete && need * kRepeatSpeed > std::min(room, load.link * kMostPartialRepeatShare);
+  if (plan.too_many_to_repeat) return plan;
   plan.repeat_air = room;
   need += need + (plan.complete ? load.implied : 0);
   return plan;
@@ -196,7 +197,8 @@ AirPlan plan_air(const AirSettings& settings, const AirLoad& load) {
   const double spare =
       plan.outlook.headroom / (kAmpleHeadroom * static_cast<double>(settings.terminal_cache_bytes));
   if (spare > 0)
-    turn(kQuickDiskWeight * std::pow(kQuickDiskWeightWithHeadroom / kQuickDiskWeight, std::min(spare, 1.0)));
+    turn(kQuickDiskWeight *
+         std::pow(kQuickDiskWeightWithHeadroom / kQuickDiskWeight, std::min(std::sqrt(spare), 1.0)));
   return plan;
 }
 

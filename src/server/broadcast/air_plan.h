@@ -48,6 +48,7 @@ struct HistoryPlan {
   double repeat_air = 0;  ///< For airing them again. It is zero unless there is room to repeat them all.
   /// The repeat has the old values of differences and masks too, for terminals that lack the reports.
   bool complete = false;
+  bool too_many_to_repeat = false;  ///< All groups' air, and take too much for even a partial repeat.
 };
 
 /// What a terminal with the cache of the settings can expect. The disks' periods depend on it only where the

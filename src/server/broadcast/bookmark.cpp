@@ -45,6 +45,7 @@ Bookmark Bookmark::read(ByteView bytes) {
   if (in.done()) return bookmark;
   bookmark.table = in.fixed<std::uint32_t>();
   live = read_turn(in, UINT32_MAX);
+  bookmark.live_groups = in.varint();
   return bookmark;
 }
 
@@ -59,6 +60,7 @@ Bytes Bookmark::write() const {
   if (table == 0) return bytes;
   out.fixed(table);
   write_turn(out, live);
+  out.varint(live_groups);
   return bytes;
 }
 

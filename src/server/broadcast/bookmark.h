@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/record/bytes.h"
+#include "base/record/layout.h"
 #include "server/broadcast/turn_meter.h"
 
 namespace kestrel::broadcast {
@@ -22,6 +23,7 @@ struct Bookmark {
 
   std::array<Turn, 3> turns;  ///< Of the quick disk, the flat disk and the live code, whose pages are steps.
   std::uint32_t table = 0;    ///< The name of the live code's.
+  GroupSet live_groups = 0;   ///< Those in that table.
   Version old_values = 0;     ///< Those of the versions up to this one have aired.
   Duration row_wait{};        ///< The longest that a record which airs as a row has waited on air.
 };

@@ -153,6 +153,16 @@ struct Broadcaster::Parts {
     return std::max(report_interval(), from_seconds(std::min(1 / blocks, seconds(kLongestHold))));
   }
 
+  /// The planned rate follows a gust only slowly. Runs of its size would then take seconds, and terminals
+  /// would have to keep the reports of all that time for their pages.
+  [[nodiscard]] double rate_for_runs(double bulk_rate) const {
+    if (!updates_surge()) return bulk_rate;
+    double taken = 0;
+    for (const Section section : kSections)
+      taken += latest_changes[section].per_second() + pace.repair[section].bytes_per_second;
+    return std::min(bulk_rate, std::max(pacer.rate() - taken / report_efficiency, pacer.rate() * kBulkFloor));
+  }
+
   void size_blocks(double bulk_rate) {
     const double report_packets =
         std::min(pacer.packets_per_second() * seconds(kLongestHold), most_block_packets());
@@ -160,8 +170,9 @@ struct Broadcaster::Parts {
     held_block_efficiency = maker.efficiency(report_packets);
     wire::BeaconFrame disks;
     schedule.describe(disks);
-    bulk.plan(bulk_rate / static_cast<double>(settings.max_packet_bytes),
-              plan_streams(settings, disks.disks, schedule.outlook().room_for_pages, updates_surge()), maker);
+    const BulkPlan streams = plan_streams(settings, disks.disks, schedule.outlook().room_for_pages,
+                                          updates_surge(), schedule.airs_old_values_once());
+    bulk.plan(rate_for_runs(bulk_rate) / static_cast<double>(settings.max_packet_bytes), streams, maker);
     RepairLoad load{.link = payload_rate() * share.for_repair,
                     .first_read_wait = schedule.outlook().record_wait,
                     .interval = block_interval(),
@@ -219,7 +230,7 @@ struct Broadcaster::Parts {
     size_blocks(bulk_rate);
     bulk_transit = from_seconds(static_cast<double>(2 * bulk.bytes_in_flight()) / bulk_rate) + kMendingTime;
     on_air.set_queued_for(std::max(bulk_transit, backlog()));
-    schedule.replan(now, settings, load(bulk_rate), reports.has_value());
+    schedule.replan(now, covered, settings, load(bulk_rate), reports.has_value());
     describe();
   }
 

@@ -5,26 +5,38 @@
 namespace kestrel::broadcast {
 namespace {
 
-// A burst is mended if it is shorter than about a sixth of the window. But after power-on or a long fade,
-// steady loss takes time and memory to catch up with, in proportion to the window. A lost page costs a whole
-// turn, so the longest turns get the most sums. Where the market fits, more would slow prices from power-on.
-// Sums can then be shorter too, which suits a cache that has little memory to spare.
+// A burst is mended if it is shorter than the sums' share of the window. But after power-on or a long fade,
+// steady loss takes time and memory to catch up with, in proportion to the window. Reads never end in more
+// loss than the sums' share, and in less they wait longer by that share. That is a fraction of a second for
+// a market that fits the cache or nearly does, so such a market gets the most sums.
 
-/// For a market that is far beyond the cache, and for one that fits.
+/// In a larger market: where terminals keep hardly any of the pages, and where they keep all.
 constexpr std::pair kWindowSeconds{16.0, 8.0};
 /// Likewise: the code bears this much more loss than is usual.
 constexpr std::pair kLossMargin{0.168, 0.135};
-/// Just beyond the cache sums take only a sixth, and no memory is spare. With a longer window, a terminal
-/// that starts in 10% loss never catches up.
+/// A market of up to so many caches has one sum in four packets, which bears a loss of a fifth. With a longer
+/// window, a terminal that starts in such loss has no memory to catch up in.
 constexpr double kMostCachesNear = 1.5;
-constexpr Duration kNearWindow = std::chrono::seconds(4);
+/// A smaller cache keeps too short a window to bear that loss.
+constexpr std::size_t kLeastNearCache = 250'000;
+constexpr double kNearLoss = 0.235;
+constexpr Duration kNearWindow = std::chrono::seconds(5);
 /// Rows take so long to turn that their reads cannot spare the air, and terminals must add up all their sums.
 constexpr double kRowsLossMargin = 0.078;
 /// The live code needs no sums, so it bears whatever the manifests do.
 constexpr double kSymbolLossMargin = 0.29;
 /// In a gust of updates, a terminal with room for the market recodes each busy page a few seconds after it
-/// aired.
-constexpr Duration kWindowInGust = std::chrono::seconds(1);
+/// aired. It also evicts those that air next, so a fade must be mended within that time.
+constexpr Duration kWindowInGust = std::chrono::milliseconds(1400);
+constexpr double kLossInGust = 0.32;
+/// Old values that air only once must be mended while their snapshots live. Their sums take this part of the
+/// cache, which does for a short fade in a gust. A window that grew with the gust would spoil those that are
+/// running.
+constexpr std::size_t kOldSumsDivisor = 80;
+constexpr std::size_t kLeastOldSumsBytes = 96'000;
+constexpr std::size_t kLeastCacheForOldSums = 16 * kLeastOldSumsBytes;
+constexpr Duration kOldWindow = std::chrono::seconds(16);
+constexpr double kOldLoss = 0.32;
 /// However short their window, the sums exceed this part of that loss by so many standard deviations.
 constexpr double kSurePartOfLoss = 0.45;
 constexpr double kDeviations = 1.2;
@@ -36,10 +48,17 @@ constexpr double kMostSumsShare = 0.5;
 /// places.
 constexpr double kShareForLentRows = 0.008;
 
+/// For a stream whose sums terminals keep running within `bytes`, in place of its rows.
+void size_for_running_sums(StreamPlan& plan, std::size_t bytes, const AirSettings& settings) {
+  const std::uint8_t spacing = sum_spacing(plan.loss, bytes / settings.max_packet_bytes * 8 + 1);
+  plan.window_bytes = std::min(bytes * spacing, wire::kMostStreamWindowBytes);
+  plan.terminal_share = 1.0 / spacing;
+}
+
 }  // namespace
 
 BulkPlan plan_streams(const AirSettings& settings, std::span<const wire::DiskPlan> disks,
-                      double room_for_pages, bool gusts) {
+                      double room_for_pages, bool gusts, bool old_values_air_once) {
   // A terminal has the runs that are on their way besides the window.
   const std::size_t copied = copied_window_bytes(settings.terminal_cache_bytes) * 2 / 3;
   double market = 1;
@@ -48,11 +67,17 @@ BulkPlan plan_streams(const AirSettings& settings, std::span<const wire::DiskPla
   const bool has_live_code =
       std::ranges::count(disks, wire::DiskPlan::Kind::kLive, &wire::DiskPlan::kind) > 0;
   const double fit = has_live_code ? 1 : std::pow(std::min(room_for_pages / market, 1.0), 2);
-  const double loss = settings.design_loss + std::lerp(kLossMargin.first, kLossMargin.second, fit);
-  wire::ByBulkStream<StreamPlan> plans;
   const double caches = market / static_cast<double>(settings.terminal_cache_bytes);
+  const bool is_near = caches < kMostCachesNear && settings.terminal_cache_bytes >= kLeastNearCache;
+  const double loss = std::max(settings.design_loss + std::lerp(kLossMargin.first, kLossMargin.second, fit),
+                               is_near ? kNearLoss : 0);
+  wire::ByBulkStream<StreamPlan> plans;
   plans.fill({from_seconds(std::lerp(kWindowSeconds.first, kWindowSeconds.second, fit)), copied, 1, loss});
-  std::size_t loose = copied;
+  // Where the market fits, a snapshot keeps its own pages and seldom needs old values.
+  const bool old_values_apart =
+      old_values_air_once && caches > 1 && settings.terminal_cache_bytes >= kLeastCacheForOldSums;
+  // Near the cache no memory is spare. With still less, terminals would copy the window, which takes more.
+  std::size_t loose = is_near ? copied * 3 / 5 : copied;
   wire::ByBulkStream<double> bytes{};
   for (const wire::DiskPlan& disk : disks) {
     if (disk.kind == wire::DiskPlan::Kind::kPages)
@@ -63,21 +88,24 @@ BulkPlan plan_streams(const AirSettings& settings, std::span<const wire::DiskPla
     loose = most_running_bytes(settings.terminal_cache_bytes) * 2 / 3;
     plans[wire::kLooseStream].loss = settings.design_loss + kRowsLossMargin;
   }
-  // Terminals keep the loose stream's sums running, in place of its rows.
-  const std::uint8_t spacing =
-      sum_spacing(plans[wire::kLooseStream].loss, loose / settings.max_packet_bytes * 8 + 1);
-  plans[wire::kLooseStream].window_bytes = std::min(loose * spacing, wire::kMostStreamWindowBytes);
-  plans[wire::kLooseStream].terminal_share = 1.0 / spacing;
+  size_for_running_sums(plans[wire::kLooseStream], loose, settings);
+  plans[wire::kOldStream] = {.window = kOldWindow, .loss = std::max(loss, kOldLoss)};
+  size_for_running_sums(plans[wire::kOldStream],
+                        std::max(settings.terminal_cache_bytes / kOldSumsDivisor, kLeastOldSumsBytes),
+                        settings);
   for (const wire::BulkStream stream : {wire::kQuickStream, wire::kFlatStream}) {
     const double kept = std::min(bytes[stream], room_for_pages);
     room_for_pages -= kept;
-    if (caches > 1 && caches < kMostCachesNear) plans[stream].window = kNearWindow;
-    if (gusts && caches < 1) plans[stream].window = kWindowInGust;
+    if (is_near) plans[stream].window = kNearWindow;
+    if (gusts && caches < 1) {
+      plans[stream].window = kWindowInGust;
+      plans[stream].loss = std::max(loss, kLossInGust);
+    }
     plans[stream].window_bytes =
         std::clamp(static_cast<std::size_t>(kept * kShareOfKeptPages), copied, wire::kMostStreamWindowBytes);
     if (plans[stream].window_bytes > copied) plans[stream].terminal_share = kShareForLentRows;
   }
-  return {plans, settings.design_loss + kSymbolLossMargin, settings.terminal_cache_bytes};
+  return {plans, settings.design_loss + kSymbolLossMargin, settings.terminal_cache_bytes, old_values_apart};
 }
 
 std::uint8_t sum_spacing(double loss, std::size_t rows_in_class) {

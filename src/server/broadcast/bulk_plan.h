@@ -20,12 +20,13 @@ struct BulkPlan {
   wire::ByBulkStream<StreamPlan> streams;
   double symbol_loss = 0;  ///< What the manifests are to bear while the live code airs.
   std::size_t terminal_cache_bytes = 0;
+  bool old_values_apart = false;  ///< They air only once, so they have a stream that mends longer fades.
 };
 
 /// `room_for_pages` is what a terminal with the cache of the settings has. `gusts` says that updates come far
 /// faster than usual.
 BulkPlan plan_streams(const AirSettings& settings, std::span<const wire::DiskPlan> disks,
-                      double room_for_pages, bool gusts = false);
+                      double room_for_pages, bool gusts = false, bool old_values_air_once = false);
 
 /// How many rows go with each sum. A short window needs more sums, since its losses vary more.
 std::uint8_t sum_spacing(double loss, std::size_t rows_in_class);

@@ -15,6 +15,13 @@ constexpr int kPacketsMadeAtOnce = 2;
 constexpr std::size_t kLeastRowLife = 12;
 constexpr double kStreamMemoryBytes = 4e6;
 
+wire::BulkStream choose_stream(ByteView frame, const BulkPlan& plan) {
+  const wire::BulkStream usual = wire::stream_for(frame);
+  if (usual != wire::kLooseStream || !plan.old_values_apart) return usual;
+  Reader in(frame);
+  return std::holds_alternative<wire::HistoryFrame>(wire::read_frame(in).value()) ? wire::kOldStream : usual;
+}
+
 }  // namespace
 
 void BulkStreams::plan(double packets_per_second, const BulkPlan& plan, const BlockMaker& maker) {
@@ -79,7 +86,7 @@ bool BulkStreams::take_from_streams(BlockMaker& maker, Instant now) {
 
 void BulkStreams::add(Bytes frame, const BlockMaker& maker) {
   if (streams_.empty()) streams_.assign(wire::kBulkStreamCount, StreamSource(maker.row_bytes()));
-  const wire::BulkStream stream = wire::stream_for(frame);
+  const wire::BulkStream stream = choose_stream(frame, plan_);
   const auto bytes = static_cast<double>(frame.size());
   for (double& recent : recent_bytes_) recent *= 1 - bytes / kStreamMemoryBytes;
   recent_bytes_[stream] += bytes;

@@ -4,7 +4,6 @@
 
 #include <random>
 
-#include "expected_failure.h"
 #include "format/repair/air_receiver.h"
 
 namespace kestrel::broadcast {
@@ -201,6 +200,31 @@ TEST_F(Bulk, AReceiverThatStartsInSteadyLossSoonCatchesUpNearTheCache) {
   EXPECT_EQ(missing(first), 0);
 }
 
+TEST_F(Bulk, MendsTheLossOfAFifthNearTheCacheAndKeepsItsBacklogForThat) {
+  disks.back().bytes = 45'000'000;
+  send(6s);
+  send(6s, 0.2);
+  for (int second = 0; second < 8; ++second) {
+    receiver.drop_backlog(SIZE_MAX);
+    send(1s, 0.2);
+  }
+  EXPECT_TRUE(receiver.bulk().needs_every_page());
+  send(3s);
+  EXPECT_LT(most_memory, 4'000'000);
+  EXPECT_EQ(missing(), 0);
+}
+
+TEST_F(Bulk, GivesUpTheBacklogOfAFadeWhenMemoryIsWanted) {
+  disks.back().bytes = 45'000'000;
+  send(6s, 0.01);
+  send(900ms, 1);
+  send(2s, 0.01);
+  EXPECT_FALSE(receiver.bulk().needs_every_page());
+  const std::size_t before = receiver.memory_bytes();
+  receiver.drop_backlog(SIZE_MAX);
+  EXPECT_LT(receiver.memory_bytes(), before - 300'000);
+}
+
 TEST_F(Bulk, AReceiverThatIsShortOfTimeLeavesABurstUntilItHasTime) {
   send(12s);
   receiver.set_short_of_time(true);
@@ -223,7 +247,7 @@ TEST_F(Bulk, AReceiverThatIsShortOfTimeLosesNothingNearTheCache) {
   send(3s);
   receiver.set_short_of_time(false);
   send(12s);
-  expect_failure("missing()", [&] { EXPECT_EQ(missing(), 0); });
+  EXPECT_EQ(missing(), 0);
 }
 
 TEST_F(Bulk, MendsAsLongAFadeNearTheCacheAsFarBeyondIt) {
@@ -236,7 +260,7 @@ TEST_F(Bulk, MendsAsLongAFadeNearTheCacheAsFarBeyondIt) {
   };
   EXPECT_EQ(lost_in_a_fade(), 0);
   disks.back().bytes = 62'000'000;
-  expect_failure("lost_in_a_fade()", [&] { EXPECT_EQ(lost_in_a_fade(), 0); });
+  EXPECT_EQ(lost_in_a_fade(), 0);
 }
 
 TEST_F(Bulk, ABurstCostsNoRowsBesidesThoseThatItTakes) {

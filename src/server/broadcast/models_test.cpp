@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "expected_failure.h"
 #include "server/store/test_support.h"
 
 namespace kestrel::broadcast {
@@ -48,6 +49,17 @@ TEST(Models, AreNotLearnedAgainByASuccessorThatHasAdoptedLastingOnes) {
   // With room to spare, any training would bring shorter segments.
   standby.maintain(now, true, {}, kModelBytes, kCacheBytes);
   EXPECT_EQ(standby.of(kNames).id, sender.of(kNames).id);
+}
+
+TEST(Models, AreAdoptedByAServerThatHasYetToTrainItsOwn) {
+  const store::Store store = listed_names();
+  const Instant now(std::chrono::hours(1));
+  Models sender(store, at_once);
+  Models starting(store, [](const auto& /*job*/) {});
+  sender.maintain(now, true, {}, kModelBytes, kCacheBytes);
+  starting.maintain(now, false, {}, kModelBytes, kCacheBytes);
+  starting.adopt({0, sender.of(0).bytes});
+  expect_failure("no page can air", [&] { EXPECT_GT(starting.count(), 0) << "no page can air"; });
 }
 
 TEST(Models, HaveShorterSegmentsOnlyWhileTheCacheHasRoomToSpare) {

@@ -58,6 +58,9 @@ void PageDisks::change_table(TablePointer table) {
   live_.reset();
   if (table) live_.emplace(store_, models_, std::move(table));
   turning_[kLiveDisk] = {};
+  // Unchanged records give the same table again, and terminals still hold the symbols that aired last.
+  if (const auto [name, step] = std::exchange(inherited_place_, {}); live_ && live_->table().name() == name)
+    turning_[kLiveDisk].cursor.start(step % live_->steps(), Instant());
   turning_[kLiveDisk].meter.start({}, clock_.at_most());
   if (!swept_disks_.empty()) begin_sweep();
 }
@@ -115,6 +118,8 @@ void PageDisks::follow(const AirPlan& plan) {
 void PageDisks::start(const Bookmark& bookmark, Instant now) {
   rows_.start(bookmark.row_wait);
   const bool has_its_table = live_ && live_->table().name() == bookmark.table;
+  table_choice_.inherit(live_ ? 0 : bookmark.live_groups);
+  inherited_place_ = {bookmark.table, bookmark.turns[kLiveDisk].page};
   for (const Disk disk : kTurningDisks) {
     const Bookmark::Turn turn = disk != kLiveDisk || has_its_table ? bookmark.turns[disk] : Bookmark::Turn();
     turning_[disk].cursor.start(turn.page, now);
@@ -147,10 +152,13 @@ void PageDisks::retract_since(Instant time) {
 void PageDisks::mark(Bookmark& bookmark, Instant unsure_from) const {
   bookmark.row_wait = rows_.longest_wait();
   bookmark.table = live_ ? live_->table().name() : 0;
+  bookmark.live_groups = live_ ? live_->table().groups() : table_choice_.inherited();
   // The place is where the monitors have got to, so a successor cannot tell which pages are about to leave.
   for (const Disk disk : kTurningDisks)
     bookmark.turns[disk] = {turning_[disk].cursor.page_at(unsure_from),
                             meter_without_next_pages(disk).waits(clock_.on_air())};
+  if (table_choice_.inherited() != 0)
+    std::tie(bookmark.table, bookmark.turns[kLiveDisk].page) = inherited_place_;
 }
 
 bool PageDisks::is_due(Disk disk, Instant now) const {

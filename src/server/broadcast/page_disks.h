@@ -26,7 +26,7 @@ class PageDisks {
   void overheard(const wire::Frame& frame, std::size_t frame_bytes);
 
   /// Adds up the groups, decides which disk each airs on, and gives what one turn of each disk carries. A
-  /// standby takes the live code's table from what it overhears.
+  /// standby takes the live code's table from what it overhears. `elapsed` is in feed time.
   ByDisk<double> take_stock(Duration elapsed, const AirSettings& settings, bool sending);
   /// Null unless the live code airs.
   [[nodiscard]] const live_code::Table* table() const { return live_ ? &live_->table() : nullptr; }
@@ -89,6 +89,8 @@ class PageDisks {
   RowDisks rows_;
   TableChoice table_choice_{store_};
   std::optional<LiveDisk> live_;
+  /// The last sender's table and place in it, while the choice has inherited its groups.
+  std::pair<live_code::TableName, PageNumber> inherited_place_;
   std::array<Turning, kRowDisk> turning_;
 
   std::vector<Disk> swept_disks_;  ///< By group. The sweep starts again if one moves.

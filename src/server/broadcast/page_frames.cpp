@@ -118,13 +118,19 @@ std::vector<Bytes> write_rows(const RowChoice& rows, std::span<const GroupCoder>
 
 Bytes write_window(const store::Store& store, GroupIndex group, PageNumber first, PageNumber end) {
   wire::WindowFrame frame{store.version(), group, first, span_starts(store.version())};
+  // Each span starts at the last change among its pages, so that it clears the oldest copies that it can.
+  std::vector<std::optional<Version>> last_changes(frame.span_starts.size());
   for (PageNumber number = first; number < end; ++number) {
     const store::Page* page = store.peek(number);
     const Version changed_at = page != nullptr ? page->changed_at[group] : store.version();
     const auto unchanged =
         std::ranges::count_if(frame.span_starts, [&](Version start) { return start >= changed_at; });
     frame.spans.push_back(static_cast<std::uint8_t>(std::max<std::ptrdiff_t>(unchanged, 1) - 1));
+    std::optional<Version>& last = last_changes[frame.spans.back()];
+    last = std::max(last.value_or(0), changed_at);
   }
+  for (std::size_t span = 0; span < last_changes.size(); ++span)
+    frame.span_starts[span] = std::min(frame.span_starts[span], last_changes[span].value_or(UINT64_MAX));
   Bytes bytes;
   wire::write_frame(bytes, frame);
   return bytes;

@@ -43,7 +43,7 @@ constexpr double kFirstSectionShare = 0.6;
 constexpr double kMendedFadeSeconds = 0.7;
 constexpr double kFirstWindowShare = 0.25;
 /// For that the windows may grow so many times while reports come this much faster than their lasting rate.
-constexpr double kMostWindowGrowth = 1.5;
+constexpr double kMostWindowGrowth = 1.3;
 constexpr double kLossGust = 1.5;
 /// A terminal with no room for the market is filled with the last seconds of the air. It keeps the reports
 /// and the pages, which are about this share of the link, and the window may reach back as far.

@@ -85,7 +85,8 @@ bool Schedule::swept(Instant unsure_from, Instant now) {
   return disks_.swept(unsure_from - 2 * kCodingLead, now);
 }
 
-void Schedule::replan(Instant now, const AirSettings& settings, AirLoad load, bool sending) {
+void Schedule::replan(Instant now, Duration covered, const AirSettings& settings, AirLoad load,
+                      bool sending) {
   const Duration elapsed = now - std::exchange(planned_, now);
   for (Account& use : uses_) use.meter.settle(elapsed);
   if (words_frames_.empty()) words_frames_ = frames_of_words(store_.schema());
@@ -94,7 +95,7 @@ void Schedule::replan(Instant now, const AirSettings& settings, AirLoad load, bo
                        settings.terminal_cache_bytes))
     uses_[kModels].due = now - kMostLag;
 
-  load.disk_bytes = disks_.take_stock(elapsed, settings, sending);
+  load.disk_bytes = disks_.take_stock(covered, settings, sending);
   if (const live_code::Table* table = disks_.table()) {
     load.live_section = table->section();
     if (std::exchange(announced_table_, table->name()) != table->name()) uses_[kModels].due = now - kMostLag;

@@ -35,7 +35,8 @@ class Schedule {
   /// Leaves out the frames given from `unsure_from` on.
   [[nodiscard]] Bookmark bookmark(Instant unsure_from) const;
   /// `load` gives the link, the reports and what terminals need for packets. The schedule knows the rest.
-  void replan(Instant now, const AirSettings& settings, AirLoad load, bool sending);
+  /// `covered` is the feed time of the versions since the last call.
+  void replan(Instant now, Duration covered, const AirSettings& settings, AirLoad load, bool sending);
 
   /// Gives the next frame, of up to about `target_bytes`, or false if none is ready.
   bool next_frame(Instant now, std::size_t target_bytes, Bytes& frame);
@@ -50,6 +51,7 @@ class Schedule {
   /// Fills in the cycle, the disks and how far back old values will air.
   void describe(wire::BeaconFrame& beacon) const;
   [[nodiscard]] bool airs_all_old_values() const { return plan_.history.groups == ~GroupSet{0}; }
+  [[nodiscard]] bool airs_old_values_once() const { return plan_.history.too_many_to_repeat; }
   [[nodiscard]] report_codec::Forms report_forms() const;
   [[nodiscard]] const Outlook& outlook() const { return plan_.outlook; }
   /// What it takes to air every page once. It is zero until the pages have been sized up.

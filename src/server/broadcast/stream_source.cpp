@@ -5,7 +5,7 @@ namespace {
 
 /// Solving for a burst costs the square of its rows in each class. But each class mends alone, so more
 /// classes are slower and bear less.
-constexpr std::uint32_t kMostSumsInClass = 640;
+constexpr std::uint32_t kMostSumsInClass = 900;
 /// A change of shape spoils the sums that terminals have running. So the reach is set this much short of what
 /// they keep, and follows that only in such steps. It follows the stream's rate in far longer ones.
 constexpr double kReachToSpare = 0.92;
@@ -76,7 +76,9 @@ void StreamSource::begin_run(const StreamPlan& plan, Instant now) {
   // A stream with few rows would otherwise wait long for the sum that mends one.
   if (!runs_.empty() && runs_.back().rows < next_row_ && runs_.back().sums == sums_made_)
     sums_due_ = std::max(sums_due_, 1U);
-  began_ = began_.value_or(now);
+  // A stream may have no rows for long after the others began.
+  if (next_row_ == 0) runs_.clear();
+  began_ = next_row_ == 0 ? now : began_.value_or(now);
   runs_.push_back({now, next_row_, sums_made_});
   while (now - runs_.front().at > plan.window) runs_.pop_front();
   reshape(plan, now);

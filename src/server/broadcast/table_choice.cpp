@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "format/wire/packet.h"
 
@@ -102,6 +103,7 @@ void TableChoice::committed(const Layout& layout, const Changes& changes) {
 
 void TableChoice::settle(Duration elapsed) {
   for (Meter& meter : unmasked_) meter.settle(elapsed);
+  metered_ += elapsed;
   if (!unmasked_.empty()) until_review_ -= std::min<Duration>({until_review_, elapsed, 1s});
 }
 
@@ -133,10 +135,13 @@ TablePointer TableChoice::lay_out(const AirSettings& settings, const Market& mar
             (bytes_of_groups(market.group_bytes, groups) >= bounds_for(groups).least_in_caches * cache &&
              bytes_of_groups(market.group_bytes, ~groups) <= bounds_for(groups).rest_in_caches * cache));
   };
+  const double turn = least_turn(settings, market.group_bytes);
   GroupSet steady = 0;
   for (std::size_t group = kFirstGroup; group < std::min(market.group_bytes.size(), unmasked_.size());
        ++group) {
-    const double unmasked = unmasked_[group].per_second() * least_turn(settings, market.group_bytes);
+    // A server that has just started must not take one large batch for the rate of a whole turn.
+    const double span = (present & only(group)) != 0 ? std::min(turn, seconds(metered_)) : turn;
+    const double unmasked = unmasked_[group].per_second() * span;
     if (forced ||
         unmasked <= bounds_for(only(group)).unmasked_share * static_cast<double>(store_.record_count()))
       steady |= only(group) & groups_of(section) & ~market.taken;
@@ -161,7 +166,7 @@ TablePointer TableChoice::lay_out(const AirSettings& settings, const Market& mar
   if (!is_worth_it(groups) || records_in_row == 0) return nullptr;
   const double read_for_each_row = kStrandsOfRead * static_cast<double>(packing.record_bytes()) /
                                    static_cast<double>(settings.terminal_cache_bytes);
-  const double load_for_each_row = read_for_each_row * least_turn(settings, market.group_bytes);
+  const double load_for_each_row = read_for_each_row * turn;
   if (!forced && (kUsualStripeRows * read_for_each_row > bounds_for(groups).read_in_caches ||
                   kLeastStripeRows * load_for_each_row > bounds_for(groups).read_load))
     return nullptr;
@@ -177,18 +182,20 @@ TablePointer TableChoice::lay_out(const AirSettings& settings, const Market& mar
 
 std::optional<TablePointer> TableChoice::review(const AirSettings& settings, const Market& market,
                                                 const LiveDisk* present) {
+  const bool is_sized = market.group_bytes.size() == store_.schema().groups.size();
+  const GroupSet inherited = is_sized ? std::exchange(inherited_, 0) : 0;
   if (settings.live_code == LiveCodeUse::kNever)
     return present != nullptr ? std::optional(TablePointer()) : std::nullopt;
   const bool cannot_air = present != nullptr && present->table().row_bytes() > room_for_row(settings);
-  const bool is_sized = market.group_bytes.size() == store_.schema().groups.size();
   const bool would_fit = present != nullptr && settings.live_code == LiveCodeUse::kByData &&
                          bytes_of_groups(market.group_bytes, present->table().groups()) <
                              static_cast<double>(settings.terminal_cache_bytes);
-  if (!cannot_air && ((until_review_ > 0s && !would_fit) || !is_sized)) return std::nullopt;
+  const bool is_due = until_review_ <= 0s || would_fit || inherited != 0;
+  if (!cannot_air && !(is_due && is_sized)) return std::nullopt;
   const Duration least_life = from_seconds(kLeastTurnsOfChoice * least_turn(settings, market.group_bytes));
   until_review_ = kReviewInterval;
 
-  const GroupSet groups = present != nullptr ? present->table().groups() : 0;
+  const GroupSet groups = present != nullptr ? present->table().groups() : inherited;
   TablePointer best = lay_out(settings, market, groups, kOtherSection);
   if (!best) best = lay_out(settings, market, groups, kFirstSection);
   if (!best && present == nullptr) return std::nullopt;

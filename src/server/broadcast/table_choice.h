@@ -19,7 +19,12 @@ class TableChoice {
   explicit TableChoice(const store::Store& store) : store_(store) {}
 
   void committed(const Layout& layout, const Changes& changes);
+  /// `elapsed` is the feed time that those changes took.
   void settle(Duration elapsed);
+  /// The last sender aired these groups in a table that this one has not heard. They count as present, and
+  /// get a table as soon as their sizes are known.
+  void inherit(GroupSet groups) { inherited_ = groups; }
+  [[nodiscard]] GroupSet inherited() const { return inherited_; }
 
   struct Market {
     std::span<const double> group_bytes;  ///< As pages.
@@ -38,6 +43,8 @@ class TableChoice {
 
   const store::Store& store_;
   std::vector<Meter> unmasked_;  ///< By group: the records that change other than by masks.
+  Duration metered_{};
+  GroupSet inherited_ = 0;
   /// At first it is long enough to see how the groups change.
   Duration until_review_ = std::chrono::seconds(2);
 };

@@ -142,6 +142,16 @@ bool EtcdProcess::has_taken_snapshot() const {
   return noted;
 }
 
+std::filesystem::file_time_type EtcdProcess::last_stored() const {
+  auto latest = std::filesystem::file_time_type::min();
+  std::error_code absent;
+  for (const char* kind : {"wal", "snap"}) {
+    for (const auto& file : std::filesystem::directory_iterator(folder_ / "member" / kind, absent))
+      latest = std::max(latest, file.last_write_time(absent));
+  }
+  return latest;
+}
+
 void EtcdProcess::restart() {
   end();
   remove(folder_ / etcd_log::kEtcdSocketName);

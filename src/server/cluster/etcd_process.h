@@ -37,6 +37,8 @@ class EtcdProcess {
   [[nodiscard]] pid_t id() const { return id_; }
   /// Whether it has been sent a snapshot, and has put that in the place of its database.
   [[nodiscard]] bool has_taken_snapshot() const;
+  /// When it last wrote entries, or a part of a snapshot.
+  [[nodiscard]] std::filesystem::file_time_type last_stored() const;
   /// Kills it and starts it again in its folder. Only for a learner, since a voter's disk is never trusted.
   void restart();
 

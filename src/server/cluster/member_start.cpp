@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/os/clock.h"
+#include "server/cluster/join_patience.h"
 #include "server/cluster/logged_servers.h"
 #include "server/cluster/new_lineage.h"
 #include "server/etcd_log/member_reads.h"
@@ -15,10 +16,6 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(25);
 constexpr Duration kStatusTimeout = std::chrono::milliseconds(500);
 constexpr Duration kCopyTimeout = std::chrono::seconds(20);
-/// Long enough to receive a snapshot of a full log.
-constexpr Duration kProgressPatience = std::chrono::seconds(90);
-constexpr Duration kSponsorPatience = std::chrono::seconds(1);
-constexpr Duration kPromotionPatience = std::chrono::seconds(15);
 constexpr Duration kLearnerPatience = std::chrono::seconds(5);
 constexpr Duration kAnnouncementPatience = std::chrono::milliseconds(300);
 constexpr Duration kRestAfterFailedSeed = std::chrono::seconds(10);
@@ -92,10 +89,6 @@ bool remove_and_settle(etcd_log::EtcdClient& leader, etcd_log::MemberId member) 
   if (!leader.remove(member, kMembershipTimeout)) return false;
   leader.probe(kStatusTimeout);
   return true;
-}
-
-Duration patience_with(const std::optional<MemberStatus>& sponsor, bool promoting) {
-  return promoting && (!sponsor || sponsor->phase == Phase::kVoting) ? kPromotionPatience : kSponsorPatience;
 }
 
 Voters voters_of(const StoredMembers& members, const ClusterSettings& settings) {
@@ -264,9 +257,8 @@ std::string MemberStarter::list_for_launch(const etcd::MemberAddResponse& added)
 void MemberStarter::await(RunningMember& member, std::string_view goal, std::optional<std::size_t> sponsor,
                           const std::function<bool(const etcd::StatusResponse&)>& done, bool promoting) {
   const std::string failure = fmt::format("the new member did not {}: ", goal);
-  Instant progressed = os::local_now();
-  Instant sponsored = progressed;
-  std::uint64_t applied = 0;
+  JoinPatience patience(promoting, os::local_now());
+  auto stored = member.process.last_stored();
   for (;; os::sleep_until(os::local_now() + kPollInterval)) {
     status_.begin_step();
     require(!stop_.stop_requested(), failure + "the server is stopping");
@@ -275,15 +267,15 @@ void MemberStarter::await(RunningMember& member, std::string_view goal, std::opt
       member.announced = true;
       restart_in_doubt_ = false;
       if (done(*status)) return;
-      if (std::exchange(applied, status->applied_index()) != status->applied_index())
-        progressed = os::local_now();
     }
     if (sponsor && !restart_in_doubt_) restart_in_doubt_ = hasten_announcement(member);
-    const std::optional<MemberStatus> heard = sponsor ? links_.ask(*sponsor) : std::nullopt;
-    if (!sponsor || (heard && heard->writes)) sponsored = os::local_now();
-    require(os::local_now() - sponsored < patience_with(heard, promoting),
-            failure + "its sponsor cannot write");
-    require(os::local_now() - progressed < kProgressPatience, failure + "it makes no progress");
+    if (const auto latest = member.process.last_stored(); std::exchange(stored, latest) != latest)
+      patience.progressed(os::local_now());
+    if (sponsor) {
+      const std::optional<MemberStatus> heard = links_.ask(*sponsor);
+      require(patience.bears_with(heard, os::local_now()), failure + "its sponsor cannot write");
+    }
+    require(!patience.is_stuck(os::local_now()), failure + "it makes no progress");
   }
 }
 

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "base/os/udp_address.h"
+#include "server/cluster/join_patience.h"
 #include "server/cluster/member_start.h"
 #include "server/cluster/supervisor_link.h"
 #include "server/cluster/test_cluster.h"

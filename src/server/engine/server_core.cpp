@@ -207,6 +207,7 @@ void ServerCore::decide(const Gauges& gauges, bool log_has_news) {
   failover_.value().set_servers(std::move(servers));
   failover::Observation seen = observe(heartbeats);
   seen.log_has_news = log_has_news;
+  seen.held_up_until = node_.transmitter.held_up_until(now);
   // One with an empty disk has no lineage yet, so it is not among the heartbeats.
   seen.peer_catches_up = std::ranges::any_of(node_.peers.live(now), &peers::Heartbeat::catching_up);
   seen.quota_used = gauges.quota_used;

@@ -247,6 +247,36 @@ TEST_F(FailoverCoreTest, AnUnheardBroadcasterStaysUntilAnotherUplinkIsHeard) {
   EXPECT_EQ(successor_while_unheard(3s), "a");
 }
 
+/// The broadcaster makes no packets, while a's monitor hears the probes of c.
+class HeldUpBroadcaster : public FailoverCoreTest {
+ protected:
+  HeldUpBroadcaster() {
+    take_over();
+    for (int entry = 0; entry < 100; ++entry, commit(1ms)) next_entry();
+    seen.peers[1].survey.id = 3;
+  }
+
+  std::string successor_in_silence(Duration span, bool held_up) {
+    const Version heard = seen.watermarks[0].heard;
+    for (const Instant end = now + span; now < end; seen.watermarks[0].heard = heard) {
+      const Duration silence = seen.peers[0].survey.silence + seen.report_interval;
+      for (ServerView& peer : seen.peers) peer.survey.silence = silence;
+      seen.peers[0].survey.uplinks = {{.id = 3, .run = silence, .alone = silence}};
+      if (held_up) seen.held_up_until = now;
+      if (const Append entry = next_entry(); !entry.successor.empty()) return entry.successor;
+      commit(1ms);
+    }
+    return "";
+  }
+};
+
+TEST_F(HeldUpBroadcaster, BlamesItsUplinkOnlyForTheSilenceThatFollows) {
+  EXPECT_EQ(successor_in_silence(1s, true), "");
+  EXPECT_EQ(successor_in_silence(500ms, false), "c");
+}
+
+TEST_F(HeldUpBroadcaster, HandsOverIfThatLasts) { EXPECT_EQ(successor_in_silence(3500ms, true), "c"); }
+
 TEST_F(FailoverCoreTest, AServerWithNoUplinkNeverGetsTheAir) {
   seen.self.survey.has_uplink = false;
   EXPECT_GE(time_to_claim(), 10s);

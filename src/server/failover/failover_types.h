@@ -54,6 +54,7 @@ struct Observation {
   Duration report_interval{};
   bool slow_disk = false;       ///< By the syncs of this server's member.
   Duration slowest_interval{};  ///< Between the reports of any one channel.
+  Instant held_up_until;        ///< When this server last had no time to make its packets.
 };
 
 /// An entry that has been applied.

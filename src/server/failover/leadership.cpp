@@ -80,7 +80,7 @@ bool Offers::may_go_to(const std::string& name, Instant now) const {
 
 Effects Leadership::next_entry(const Observation& seen, Instant now) {
   entry_due_ = std::max(entry_due_ + seen.report_interval, now);
-  excuse_lapse(now);
+  excuse_lapse(now, seen.held_up_until > unbroken_since_);
   excuse_stranding(seen, now);
   compare_logs(seen, now);
   offers_.review(seen, now);
@@ -157,8 +157,8 @@ bool Leadership::renew(Instant lease_end, Instant now) {
   return !std::exchange(lease_end_, lease_end);
 }
 
-void Leadership::excuse_lapse(Instant now) {
-  const bool lapsed = lease_end_ && now > *lease_end_;
+void Leadership::excuse_lapse(Instant now, bool held_up) {
+  const bool lapsed = lease_end_ && (held_up || now > *lease_end_);
   if (!lease_end_ || lapsed) sending_from(now);
   const bool late = std::ranges::all_of(links_, [&](const LinkHealth& link) {
     return goes_unheard(link, now) || link.behind_by(now) > kMostBehind;

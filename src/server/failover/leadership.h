@@ -75,9 +75,10 @@ class Leadership {
   bool renew(Instant lease_end, Instant now);
 
  private:
-  /// Silence says nothing about the link while this server does not send. Each lapse also puts off any
-  /// replay, so a server that goes on lapsing while its reports are late is itself to blame.
-  void excuse_lapse(Instant now);
+  /// Silence says nothing about the link while this server does not send, for want of a lease or of packets.
+  /// Each lapse also puts off any replay, so a server that goes on lapsing while its reports are late is
+  /// itself to blame.
+  void excuse_lapse(Instant now, bool held_up = false);
   /// A stranded server knows why it is not heard, so it waits for a standby's probes to pass.
   void excuse_stranding(const Observation& seen, Instant now);
   void sending_from(Instant now);

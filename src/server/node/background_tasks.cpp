@@ -79,7 +79,7 @@ void keep_store_in_huge_pages(const NodeContext& node, const std::stop_token& st
         }
       }
     });
-    os::use_huge_pages(columns);
+    os::use_huge_pages(columns, stop);
   }
 }
 

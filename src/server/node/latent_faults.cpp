@@ -22,13 +22,14 @@ bool has_left(const std::filesystem::path& path, const os::Descriptor& folder) {
 }  // namespace
 
 LatentFaults::LatentFaults(NodeContext& node, const os::Descriptor& data_folder)
-    : node_(node), data_folder_(data_folder) {
+    : node_(node), data_folder_(data_folder), last_key_serial_(settings::last_key_serial(node.config)) {
   const wire::SigningKey installed = settings::read_signing_key(node.config);
   const wire::SigningKey in_use = node.transmitter.key();
   installed.seed == in_use.seed ? accept_key_file() : note_bad_key(installed.serial, in_use.serial);
 }
 
 void LatentFaults::look(Instant now) {
+  keep_current_key();
   if (now < next_look_) return;
   next_look_ = now + kLookInterval;
   note(kDataFolder, has_left(node_.config.data_folder, data_folder_) ? "has lost its data folder" : "");
@@ -69,15 +70,27 @@ void LatentFaults::judge_key_file(const settings::ServerConfig& config) {
     throw;
   }
   const wire::SigningKey in_use = node_.transmitter.key();
-  const std::uint32_t current = node_.node_status.get().current_key_serial;
-  // Until the server has its state, it cannot tell which serials are retired.
-  if (current == 0 && key.seed != settings::read_best_signing_key(config).seed) return;
+  const std::uint32_t heard = node_.node_status.get().current_key_serial;
+  const std::uint32_t current = std::max(heard, last_key_serial_);
+  // Until the server has its state, it cannot tell which other serials are retired.
+  if (heard == 0 && key.serial >= current && key.seed != settings::read_best_signing_key(config).seed) return;
   if (key.seed == in_use.seed || (key.serial >= current && key.serial != in_use.serial))
     return accept_key_file();
   note_bad_key(key.serial, current);
   const std::string good = settings::signing_key_text(node_.transmitter.offered_key());
   os::write_file(node_.config.kept_key_file(), as_bytes(good), os::kPrivateFile);
   throw InputError(config.signing_key_file.string() + " holds neither the key in use nor a later one");
+}
+
+void LatentFaults::keep_current_key() {
+  const wire::SigningKey in_use = node_.transmitter.key();
+  if (in_use.serial <= last_key_serial_ || in_use.serial != node_.node_status.get().current_key_serial)
+    return;
+  last_key_serial_ = in_use.serial;
+  settings::save_last_key(node_.config, in_use);
+  // It took that key before it could know better.
+  if (const std::uint32_t offered = node_.transmitter.offered_key_serial(); offered < in_use.serial)
+    note_bad_key(offered, in_use.serial);
 }
 
 void LatentFaults::note_bad_key(std::uint32_t serial, std::uint32_t current) {

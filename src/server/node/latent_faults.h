@@ -30,9 +30,11 @@ class LatentFaults {
   [[nodiscard]] std::string deafness();
   void note_bad_key(std::uint32_t serial, std::uint32_t current);
   void accept_key_file();
+  void keep_current_key();
 
   NodeContext& node_;
   const os::Descriptor& data_folder_;
+  std::uint32_t last_key_serial_;
   Instant next_look_;
   struct Ear {
     std::uint64_t own_blocks = 0;

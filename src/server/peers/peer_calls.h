@@ -25,6 +25,7 @@ enum class PeerRequest : std::uint8_t {
   kChangePublishers,  ///< Answers with nothing, or with why that change cannot be made.
   kSeats,  ///< As all that was committed before the call leaves them. With any argument, without their rows.
   kChangeSeats,
+  kEntries,  ///< Some of the log, from the version that is named on, for an archive.
 };
 
 /// A PeerError ends with this if the server does not know this release's calls.

@@ -1,4 +1,4 @@
-// What publishers may ask of one RESP server. docs/publishing.md states these.
+// What publishers may ask of one RESP server. docs/publishing.md states the main limits.
 #pragma once
 
 #include "base/record/limits.h"

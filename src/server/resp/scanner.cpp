@@ -6,6 +6,7 @@
 
 #include "base/record/text.h"
 #include "server/resp/glob.h"
+#include "server/store/key_walk.h"
 
 namespace kestrel::resp {
 namespace {
@@ -21,19 +22,6 @@ constexpr std::size_t kRememberedCursors = 16'384;
 std::uint64_t stamp_of(Version version, Lineage lineage) {
   constexpr std::uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
   return (version + (lineage * kGoldenRatio >> (64 - kStampBits))) % kStamps;
-}
-
-/// The keys of the page that are within `range`, in order, with their slots.
-auto keys_within(const store::Page& page, const KeyRange& range) {
-  const Column& column = *page.columns[kKeyField];
-  std::vector<std::pair<std::string_view, std::size_t>> keys;
-  keys.reserve(column.size());
-  for (std::size_t slot = 0; slot < column.size(); ++slot) {
-    if (column.present[slot] != 0 && range.contains(column.text(slot)))
-      keys.emplace_back(column.text(slot), slot);
-  }
-  if (!std::ranges::is_sorted(keys)) std::ranges::sort(keys);
-  return keys;
 }
 
 }  // namespace
@@ -61,26 +49,22 @@ ScanRequest parse_scan(Words words) {
 
 ScanResult Scanner::scan(const store::ChannelStores& store, const ScanRequest& request, Lineage lineage) {
   const std::string_view prefix = glob_prefix(request.pattern);
-  std::optional<std::string> from = std::max(resume_key(store, request.cursor, lineage), std::string(prefix));
+  KeyRange range = range_of_prefix(prefix);
+  range.lower = std::max(resume_key(store, request.cursor, lineage), range.lower);
   const Glob glob(request.pattern);
   ScanResult result;
-  for (std::size_t left = request.count; from && request.wants_hashes;) {
-    const auto& [run, channel] = store.router().run_of(*from);
-    const PageNumber number = store[channel].page_for(*from);
-    const store::PagePointer page = store[channel].page(number);
-    const KeyRange step{*from, run.upper && page->range.contains(*run.upper) ? run.upper : page->range.upper};
-    for (const auto& [key, slot] : keys_within(*page, step)) {
-      if (!key.starts_with(prefix)) return result;
-      if (left-- == 0) {
-        const std::uint64_t place = std::uint64_t{record_id(number, slot)} * kMaxChannels + channel;
-        result.cursor = (place + 1) * kStamps + stamp_of(store.version(), lineage);
-        remember(result.cursor, key);
-        return result;
-      }
-      if (glob.matches(key)) result.keys.emplace_back(key);
+  if (!request.wants_hashes) return result;
+  std::size_t left = request.count;
+  store::walk_keys(store, range, [&](std::string_view key, ChannelIndex channel, RecordId id) {
+    if (left-- == 0) {
+      const std::uint64_t place = std::uint64_t{id} * kMaxChannels + channel;
+      result.cursor = (place + 1) * kStamps + stamp_of(store.version(), lineage);
+      remember(result.cursor, key);
+      return false;
     }
-    from = step.upper;
-  }
+    if (glob.matches(key)) result.keys.emplace_back(key);
+    return true;
+  });
   return result;
 }
 

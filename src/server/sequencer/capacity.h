@@ -7,13 +7,13 @@
 
 namespace kestrel::sequencer {
 
-/// A version should take no longer to plan, commit and apply, since longer gaps between entries lengthen the
-/// lease, and so a failover.
-inline constexpr Duration kLongestVersion = kTakeoverTimeout / 4;
+/// A version should take no longer to plan, commit and apply, since a lease must last through two. A feed
+/// that is behind needs it this long: on many channels, 30 to 50 ms of it do not depend on its size.
+inline constexpr Duration kLongestVersion = kTakeoverTimeout * 2 / 5;
 /// Any machine does the first weight in that time. The second bounds a version whose batches are far slower
 /// than those before them. A single batch may be heavier.
 inline constexpr std::size_t kLeastVersionBudget = std::size_t{512} << 10U;
-inline constexpr std::size_t kMostVersionBudget = 24 * kLeastVersionBudget;
+inline constexpr std::size_t kMostVersionBudget = 32 * kLeastVersionBudget;
 /// With this weight for each channel, a version's own air is a few hundredths of its changes'. Once so much
 /// has come and then no more for kLull, its publishers are probably waiting, so it does not keep the
 /// interval.

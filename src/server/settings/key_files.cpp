@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/config/settings_table.h"
+#include "base/os/file.h"
 #include "base/record/text.h"
 
 namespace kestrel::settings {
@@ -24,6 +25,15 @@ wire::SigningKey read_key(const ServerConfig& server, const std::filesystem::pat
   return key;
 }
 
+std::optional<wire::SigningKey> read_spare_key(const ServerConfig& server,
+                                               const std::filesystem::path& file) try {
+  if (!exists(file)) return std::nullopt;
+  return read_key(server, file);
+} catch (const std::runtime_error& error) {
+  spdlog::warn("ignoring the kept signing key: {}", error.what());
+  return std::nullopt;
+}
+
 }  // namespace
 
 wire::SigningKey read_signing_key(const ServerConfig& server) {
@@ -31,15 +41,22 @@ wire::SigningKey read_signing_key(const ServerConfig& server) {
 }
 
 wire::SigningKey read_best_signing_key(const ServerConfig& server) {
-  const wire::SigningKey installed = read_signing_key(server);
-  if (!exists(server.kept_key_file())) return installed;
-  try {
-    const wire::SigningKey kept = read_key(server, server.kept_key_file());
-    return installed.serial > kept.serial ? installed : kept;
-  } catch (const std::runtime_error& error) {
-    spdlog::warn("ignoring the kept signing key: {}", error.what());
-    return installed;
-  }
+  wire::SigningKey best = read_signing_key(server);
+  if (const auto kept = read_spare_key(server, server.kept_key_file()); kept && kept->serial >= best.serial)
+    best = *kept;
+  const auto last = read_spare_key(server, server.last_key_file());
+  return last && last->serial > best.serial ? *last : best;
+}
+
+std::uint32_t last_key_serial(const ServerConfig& server) {
+  const auto last = read_spare_key(server, server.last_key_file());
+  return last ? last->serial : 1;
+}
+
+void save_last_key(const ServerConfig& server, const wire::SigningKey& key) try {
+  os::write_file(server.last_key_file(), as_bytes(signing_key_text(key)), os::kPrivateFile);
+} catch (const std::system_error& error) {
+  spdlog::warn("the signing key has no spare copy: {}", error.what());
 }
 
 std::string signing_key_text(const wire::SigningKey& key) {

@@ -20,6 +20,10 @@ struct RootKey {
 wire::SigningKey read_signing_key(const ServerConfig& server);
 /// The same, unless the server has kept a key that this one overwrote, and this one is no later.
 wire::SigningKey read_best_signing_key(const ServerConfig& server);
+/// Keeps a copy of a key that the feed has moved to. It stands in for any lower one, which must be retired.
+void save_last_key(const ServerConfig& server, const wire::SigningKey& key);
+/// That key's, or else the first serial of all.
+std::uint32_t last_key_serial(const ServerConfig& server);
 std::string signing_key_text(const wire::SigningKey& key);
 
 RootKey read_root_key(const std::filesystem::path& file);

@@ -86,6 +86,8 @@ struct ServerConfig {
 
   [[nodiscard]] std::filesystem::path checkpoint_folder() const { return data_folder / "checkpoints"; }
   [[nodiscard]] std::filesystem::path kept_key_file() const { return data_folder / "kept-signing.key"; }
+  /// Outside the data folder, since it is always there, and copies of that folder should have no secret.
+  [[nodiscard]] std::filesystem::path last_key_file() const { return signing_key_file.string() + ".last"; }
   [[nodiscard]] std::filesystem::path server_list_file() const { return data_folder / "servers"; }
   [[nodiscard]] std::filesystem::path log_folder() const { return data_folder / "log"; }
 };

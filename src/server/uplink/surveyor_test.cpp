@@ -24,7 +24,7 @@ class AMonitor : public testing::Test {
     const auto passes = [&](double loss) {
       return std::bernoulli_distribution((1 - loss) * (1 - weather.here))(dice);
     };
-    for (; now < began + span; now += 1ms) {
+    for (; now < began + span; now += step) {
       // One flow is rare, so it shows a fade long after the others have.
       wire::PacketId& id = now.time_since_epoch() % 400ms == 0ms ? rare : usual;
       id = id + 1;
@@ -43,6 +43,7 @@ class AMonitor : public testing::Test {
 
   std::mt19937_64 dice{1};
   Instant now{1h};
+  Duration step = 1ms;
   const Bytes body = Bytes(8);
   wire::PacketId usual{wire::Flow::kBulk, 7, UINT32_MAX - 100};
   wire::PacketId rare{wire::Flow::kLongSums, 7};
@@ -63,6 +64,13 @@ TEST_F(AMonitor, PrefersNeitherOfTwoUplinksThatLoseAlike) {
   for (const double loss : {0.0, 0.1, 0.3, 0.6, 0.9}) {
     EXPECT_EQ(listen_for(2min, {.air = loss, .probes = loss}), 2min) << loss;
   }
+}
+
+TEST_F(AMonitor, TakesNoLuckOnASlowLinkForABetterUplink) {
+  step = 20ms;
+  pace = ProbePace{600'000};
+  for (const double loss : {0.1, 0.3})
+    EXPECT_EQ(listen_for(10min, {.air = loss, .probes = loss}), 10min) << loss;
 }
 
 TEST_F(AMonitor, BlamesNoUplinkForItsOwnFades) {

@@ -11,6 +11,8 @@ constexpr std::size_t kMostOverheardBlocks = 512;
 /// Past this, the thread that commits waits for the maker of packets.
 constexpr std::size_t kMostVersionsInTray = 64;
 constexpr Duration kLongestSleep = std::chrono::milliseconds(50);
+/// A maker of packets whose turns are further apart has been held up.
+constexpr Duration kLongestTurn = 3 * kLongestSleep;
 /// A maker of packets that found the store in use tries again after this, unless it is woken first.
 constexpr Duration kWaitForStore = std::chrono::milliseconds(2);
 /// The air that is kept queued. None is lost unless the making of packets is held up for longer.
@@ -268,7 +270,14 @@ void Transmitter::review_gap(const broadcast::Multiplex& multiplex) {
   least_gap_ = version_gap_.least().value_or(kTakeoverTimeout);
 }
 
+Instant Transmitter::held_up_until(Instant now) const {
+  return now - last_making_.load() > kLongestTurn ? now : held_up_until_.load();
+}
+
 Duration Transmitter::make_packets() {
+  const Instant began = clock_();
+  held_up_until_ = held_up_until(began);
+  last_making_ = began;
   std::unique_lock turn(turnstile_);
   const std::scoped_lock lock(mutex_);
   turn.unlock();

@@ -33,6 +33,8 @@ class Transmitter {
   /// Sends what is due from the queue, and gives the same. It is for one thread alone, and never waits for
   /// the Multiplex.
   Duration send_packets(const Send& send);
+  /// When packets last went unmade for so long that the air fell silent, which may be now.
+  [[nodiscard]] Instant held_up_until(Instant now) const;
   /// As SendQueue::leave_room.
   void leave_room(std::size_t bytes);
   /// Notified when those are due sooner.
@@ -113,6 +115,8 @@ class Transmitter {
   std::atomic<std::uint64_t> rate_ = 0;
   std::atomic<Duration> report_interval_{};
   std::atomic<Duration> slowest_interval_{};
+  std::atomic<Instant> last_making_{};
+  std::atomic<Instant> held_up_until_{};
 
   mutable std::mutex key_mutex_;
   wire::SigningKey key_;

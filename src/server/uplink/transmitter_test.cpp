@@ -198,6 +198,16 @@ TEST_F(TransmitterTest, SharesTheMakingOfPacketsOnlyOnAFastLink) {
   EXPECT_GT(shared_tasks, 1);
 }
 
+TEST_F(TransmitterTest, SaysWhenTheMakingOfPacketsWasLastHeldUp) {
+  air_pages_until(100ms);
+  time += 200ms;
+  const Instant resumed = time;
+  EXPECT_EQ(transmitter.held_up_until(time), resumed);
+  transmitter.stand_down();
+  while (time < resumed + 1s) time += std::max<Duration>(transmitter.make_packets(), 1ms);
+  EXPECT_EQ(transmitter.held_up_until(time), resumed);
+}
+
 TEST_F(TransmitterTest, HoldsItsQueueOnceItsLeaseHasEnded) {
   air_pages_until(kTakeoverTimeout);
   EXPECT_EQ(send_for(20ms), 0);

@@ -11,6 +11,8 @@ constexpr Duration kTidyInterval = 200ms;
 constexpr Duration kCompactionInterval = 2s;
 constexpr Duration kModelSweepInterval = 10s;
 constexpr Duration kLately = 10s;
+/// Pages that are overdue by more than this are being lost.
+constexpr Duration kLongestLull = 300ms;
 /// A cache that still lacks pages after this many turns is taken to be as full as it will get.
 constexpr int kMostFillingTurns = 4;
 /// With no ring a page is of use only at its second airing, so this much goes only for what reads hold.
@@ -19,6 +21,8 @@ constexpr std::size_t kLeastRingBytes = 128'000;
 constexpr int kPagesBetweenTrims = 8;
 /// Cuts take time, and end the chance to pin an earlier version. None is made while this share is free.
 constexpr double kAmpleShare = 1.0 / 64;
+/// The plain index grows only while this share is free, so that it does not come and go as the rings breathe.
+constexpr double kShareBesideIndex = 1.0 / 32;
 
 // When memory is short, these are the shares of the cache that each may take ahead of pages.
 
@@ -57,6 +61,19 @@ GroupSet CachePolicy::groups_with_room() const {
     if (group == kFirstGroup) with_room |= with_prices_;
   }
   return layout_.all_groups();
+}
+
+std::size_t CachePolicy::room_for_index() const {
+  if (short_of_time_ || !has_room_for_all()) return 0;
+  std::size_t taken = memory_bytes() + share_of(share_, kShareBesideIndex);
+  for (GroupSet left = layout_.all_groups(); left != 0;) {
+    const GroupIndex group = take_lowest(left);
+    const std::size_t on_air = disks_.plan(group).bytes;
+    taken += on_air - std::min(on_air, pages_.table(group).page_bytes());
+  }
+  // It is larger than its pages, and a small part of it would cost every report more than it saved reads.
+  const std::size_t least = disks_.plan(kKeyGroup).bytes + disks_.plan(kFirstGroup).bytes;
+  return taken + least < budget_ ? budget_ - taken : 0;
 }
 
 bool CachePolicy::has_lately_evicted(Instant now) const { return evicted_ && now - *evicted_ < kLately; }
@@ -99,14 +116,21 @@ bool CachePolicy::admits(const wire::PageFrame& frame) const {
   const Version turn = has_lately_evicted(tidied_)
                            ? disks_.versions_in(disks_.longest_turn(frame.group) + kUsualPageLag)
                            : CachedPage::kMostVersion;
+  // In heavy loss a snapshot takes new pages back instead, wherever old values let it.
+  const bool may_keep_old =
+      !reception_.needs_every_page || (old_values_.groups_on_air() & only(frame.group)) == 0;
+  // The sums also need a page that was solved for only after the terminal had recoded its older copy.
+  const bool replaces_recoded = reception_.needs_every_page && frame.version >= rings_[section].tail();
+  const Version replaced =
+      frame.version + (replaces_recoded ? disks_.versions_in(disks_.plan(frame.group).period / 2) : 0);
   return std::ranges::none_of(old, [&](const CachedPage& cached) {
     const auto needs_old = [&](Version hold) {
-      return hold >= std::max(holds_from_[section], old_pages_from_[section]) &&
+      return may_keep_old && hold >= std::max(holds_from_[section], old_pages_from_[section]) &&
              pages_.version_of(frame.group, cached) <= hold && hold < frame.version &&
              hold < cached.version + turn;
     };
-    return cached.version > frame.version || (!cached.suspect && (frame.version < rings_[section].resumed() ||
-                                                                  std::ranges::any_of(holds_, needs_old)));
+    return cached.version > replaced || (!cached.suspect && (frame.version < rings_[section].resumed() ||
+                                                             std::ranges::any_of(holds_, needs_old)));
   });
 }
 
@@ -129,7 +153,8 @@ Version CachePolicy::spare_through(Section section, Keep keep) const {
   const ReportRing& ring = rings_[section];
   if (keep == Keep::kNothing) return ring.head();
   const Version lag = std::max(static_cast<Version>(lag_[section]), disks_.versions_in(kUsualPageLag));
-  const Version through = ring.head() - std::min(ring.head(), lag);
+  const Version newest = std::max(ring.head(), reception_.newest);
+  const Version through = std::min(ring.head(), newest - std::min(newest, lag));
   if (keep == Keep::kForPagesInFlight) return through;
   if (keep == Keep::kForSnapshots) return std::min(through, oldest_hold(section));
   return std::min({through, oldest_hold(section), symbols_from_[section], ring.last_before_window()});
@@ -205,6 +230,27 @@ void CachePolicy::empty_ring(Section section) {
   rings_[section].release_bytes(true);
 }
 
+void CachePolicy::follow(const Reception& reception) {
+  reception_ = reception;
+  for (const Section section : kSections) {
+    const PageNumber next =
+        disks_.next_page_of_any(groups_of(section) & layout_.all_groups() & ~with_prices_);
+    if (next != heard_places_[section].first) heard_places_[section] = {next, reception.newest};
+  }
+}
+
+PageNumber CachePolicy::next_to_air(GroupSet groups) const {
+  const PageNumber heard = disks_.next_page_of_any(groups);
+  const auto group = static_cast<GroupIndex>(std::countr_zero(groups));
+  const Version since = heard_places_[section_of(group)].second;
+  const Version turn = disks_.versions_in(disks_.plan(group).period) + 1;
+  const Version lull = disks_.versions_in(kLongestLull);
+  if (since == 0 || reception_.newest <= since + lull + 2 * turn / disks_.open_pages()) return heard;
+  // The next few are lost too, for want of their manifests.
+  const Version passed = (reception_.newest + 2 * lull - since) * disks_.open_pages() / turn;
+  return static_cast<PageNumber>((heard + passed) % std::max(disks_.open_pages(), heard + 1));
+}
+
 void CachePolicy::evict(GroupSet groups, Instant now) {
   using enum OwnMarket::Claim;
   for (const OwnMarket::Claim claim : {kNone, kRead, kKept}) evict(groups, claim, now);
@@ -220,7 +266,7 @@ void CachePolicy::evict(GroupSet groups, OwnMarket::Claim claim, Instant now) {
       first = pages_.table(take_lowest(left)).first_between(page, first);
     return first;
   };
-  const PageNumber next = disks_.next_page_of_any(groups);
+  const PageNumber next = next_to_air(groups);
   int evicted = 0;
   for (const auto& [start, end] : {std::pair(next, PageNumber{kMaxPages}), std::pair(PageNumber{0}, next)}) {
     for (PageNumber page = first_from(start); page < end && is_over(); page = first_from(page + 1)) {

@@ -51,6 +51,12 @@ class CachePolicy {
   /// The live code needs a section's whole reports after this version, and none of the other's.
   void hold_for_symbols(Section section, Version version);
 
+  /// What the receiver knows of the air.
+  struct Reception {
+    Version newest = 0;             ///< In a gap, it is ahead of the rings.
+    bool needs_every_page = false;  ///< Sums are of no use unless the pages that have just aired are cached.
+  };
+  void follow(const Reception& reception);
   /// No recoding starts while this is set.
   void set_short_of_time(bool is_short) { short_of_time_ = is_short; }
   /// That later group is evicted only with the first.
@@ -79,10 +85,18 @@ class CachePolicy {
   [[nodiscard]] std::size_t memory_bytes() const;
   /// Whether the market's pages are smaller than the cache.
   [[nodiscard]] bool has_room_for_all() const { return groups_with_room() == layout_.all_groups(); }
+  /// What the plain index may grow to, straight after tidy(): memory that the whole market would leave free.
+  [[nodiscard]] std::size_t room_for_index() const;
   /// Whether no saving can bring the terminal within its limit.
   [[nodiscard]] bool models_pass_limit() const { return reader_.memory_bytes() > cache_bytes_; }
   [[nodiscard]] bool lacks_pages(GroupSet groups) const;
   [[nodiscard]] bool has_lately_evicted(Instant now) const;
+  /// Whether it has every page, no snapshot is open, and none could be opened that needs old values from the
+  /// air.
+  [[nodiscard]] bool lacks_nothing() const {
+    return holds_.empty() && !lacks_pages(layout_.all_groups()) &&
+           old_values_.latest_entry() <= rings_[kFirstSection].tail();
+  }
 
  private:
   /// What the reports since the oldest snapshot take.
@@ -111,6 +125,8 @@ class CachePolicy {
   /// Lets reports go while the ring takes more than `bytes` and memory is over, and drops the pages that need
   /// them.
   void shorten(Section section, Keep keep, std::size_t bytes);
+  /// The page of these groups of one section that airs next. A disk goes on turning in a fade.
+  [[nodiscard]] PageNumber next_to_air(GroupSet groups) const;
   /// Evicts pages of these groups of one section while memory is over.
   void evict(GroupSet groups, Instant now);
   /// The same, of those with no better claim than this.
@@ -151,6 +167,9 @@ class CachePolicy {
   std::set<PageNumber> protected_;
   GroupSet with_prices_ = 0;
   BySection<double> lag_{};  ///< In versions: how late pages have lately come.
+  Reception reception_;
+  /// The next page of each section's disk as last heard, and the newest version at that time.
+  BySection<std::pair<PageNumber, Version>> heard_places_{};
   bool short_of_time_ = false;
   Instant tidied_;
   Instant compacted_;

@@ -55,7 +55,7 @@ EditQuery ItemRoll<Copy>::make_query(Version target) {
   ids_.reserve(copies_.size());
   for (const Copy& copy : copies_) {
     ids_.push_back(copy.id);
-    filter_.add(copy.id);
+    if (copy.version < target) filter_.add(copy.id);
     query.after[copy.group] = std::min(query.after[copy.group], copy.version);
   }
   query.wants = [this](RecordId id, Version version, GroupSet groups) {

@@ -9,6 +9,8 @@ namespace {
 
 /// Each look goes through all that is wanted, and each solving through the whole ring.
 constexpr Version kVersionsBetweenLooks = 6;
+/// The same while it has met every symbol, as it has between two drains of them.
+constexpr Version kVersionsBetweenIdleLooks = 30;
 /// For more strands, a filter of their records takes longer to make than it saves on so few reports.
 constexpr std::size_t kFilteredStrandsForEachVersion = 8;
 constexpr std::size_t kStrandNodeBytes = 80;
@@ -314,7 +316,9 @@ void LiveTable::look() {
   }
   keep_strands(wanted);
   stage_known(wanted);
-  if (const std::vector<Strands::value_type*> ready = ready_strands(wanted); !ready.empty()) {
+  const std::vector<Strands::value_type*> ready = ready_strands(wanted);
+  has_solved_ = !ready.empty();
+  if (has_solved_) {
     solve(ready);
     stage_known(wanted);
   }
@@ -322,7 +326,9 @@ void LiveTable::look() {
 }
 
 void LiveTable::supply() {
-  if (table_ && (!looked_at_ || ring().head() >= *looked_at_ + kVersionsBetweenLooks)) look();
+  const bool may_gain = symbols_since_look_ > 0 || has_solved_ || queue_.latest() > looked_at_;
+  const Version between = may_gain ? kVersionsBetweenLooks : kVersionsBetweenIdleLooks;
+  if (table_ && (!looked_at_ || ring().head() >= *looked_at_ + between)) look();
 }
 
 void LiveTable::want_pages(std::span<const PageNumber> pages) {

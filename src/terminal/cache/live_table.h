@@ -135,6 +135,7 @@ class LiveTable {
   std::size_t unpatched_shares_ = 0;  ///< Each keeps a version of its own.
   std::optional<Version> looked_at_;
   std::size_t symbols_since_look_ = 0;
+  bool has_solved_ = false;  ///< At the last look, which may have left other strands that are ready.
 };
 
 }  // namespace kestrel::core

@@ -12,7 +12,8 @@ LocalCache::LocalCache(Schema schema, repair::ReportReceiver& reports, const Cor
              ReportRing(kOtherSection, reports.stream(kOtherSection), schema_, settings.for_each)},
       pages_(layout_, reader_, rings_, cache_bytes_),
       policy_(layout_, reader_, pages_, rings_, old_values_, disks_, settings),
-      lookup_(reader_, pages_, rings_) {
+      lookup_(reader_, pages_, rings_),
+      sieves_({reader_, pages_, lookup_, layout_, disks_, settings.searching}) {
   reader_.count_words(*schema_);
   policy_.keep_with_prices(added_mark_group(*schema_));
 }
@@ -78,6 +79,8 @@ void LocalCache::apply(Section section, const repair::StreamRecord& record,
         items.apply(section, changes);
       },
       &items.filter());
+  sieves_.apply(section, entry);
+  if (section == kFirstSection) plain_.apply(entry);
   ring.push(entry);
   if (heading) head_ = *heading;
   // A split or a merge can bring a key that was waiting for its page into one that is cached.
@@ -92,8 +95,10 @@ void LocalCache::skip_to(Section section, Version version) {
     tracked_.keys().forget_places();
     followed_.skip_to(version);
     key_places_.forget();
+    plain_.clear();
   }
 
+  sieves_.skip(section);
   pages_.suspect_before(section, version);
   rings_[section].skip_to(version);
   tracked_.retry();
@@ -191,7 +196,7 @@ std::size_t LocalCache::tracked_bytes(std::size_t unwatched) const {
 
 std::size_t LocalCache::memory_bytes(std::size_t unwatched) const {
   return reader_.memory_bytes() + followed_.memory_bytes() + key_places_.memory_bytes() +
-         tracked_bytes(unwatched) + live().memory_bytes() + policy_.memory_bytes();
+         tracked_bytes(unwatched) + live().memory_bytes() + policy_.memory_bytes() + plain_.memory_bytes();
 }
 
 void LocalCache::tidy(std::size_t bytes, std::size_t unwatched, Instant now) {
@@ -210,8 +215,9 @@ void LocalCache::tidy(std::size_t bytes, std::size_t unwatched, Instant now) {
   }
   solved_.work(policy_.share() / 3 * 2, now);
   hold_for_symbols();
-  const std::size_t others = memory_bytes(unwatched) - policy_.memory_bytes();
+  const std::size_t others = memory_bytes(unwatched) - policy_.memory_bytes() - plain_.memory_bytes();
   policy_.tidy(bytes - std::min(bytes, others), now);
+  plain_.grow(policy_.room_for_index(), now);
 }
 
 bool LocalCache::read_ahead(const Query& query, const KeyRange& range, GroupSet groups) {
@@ -262,6 +268,7 @@ void LocalCache::give_up_symbols(Saving saving, std::size_t bytes, Instant now) 
 }
 
 void LocalCache::give_up(Saving saving, std::size_t bytes, Instant now) {
+  if (saving == Saving::kPlainIndex) return plain_.give_up(bytes);
   if (saving == Saving::kSymbols || saving == Saving::kStrands) return give_up_symbols(saving, bytes, now);
   if (saving != Saving::kRecentRecords) return policy_.give_up(saving, bytes, now);
   tracked_.keys().shed(0);

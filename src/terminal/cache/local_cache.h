@@ -6,6 +6,8 @@
 #include "terminal/cache/field_counts.h"
 #include "terminal/cache/followed_pages.h"
 #include "terminal/cache/key_places.h"
+#include "terminal/cache/plain_index.h"
+#include "terminal/cache/sieve.h"
 #include "terminal/cache/solved_pages.h"
 #include "terminal/cache/tracked_records.h"
 #include "terminal/types/terminal_types.h"
@@ -94,8 +96,11 @@ class LocalCache {
   [[nodiscard]] TrackedRecords& tracked() { return tracked_; }
   [[nodiscard]] const LiveTable& live() const { return tracked_.live(); }
   [[nodiscard]] FollowedPages& followed() { return followed_; }
+  [[nodiscard]] Sieves& sieves() { return sieves_; }
   [[nodiscard]] KeyPlaces& key_places() { return key_places_; }
   [[nodiscard]] const KeyPlaces& key_places() const { return key_places_; }
+  [[nodiscard]] PlainIndex& plain() { return plain_; }
+  [[nodiscard]] const PlainIndex& plain() const { return plain_; }
   [[nodiscard]] const PageLookup& lookup() const { return lookup_; }
   [[nodiscard]] CachePolicy& policy() { return policy_; }
   [[nodiscard]] const CachePolicy& policy() const { return policy_; }
@@ -135,9 +140,11 @@ class LocalCache {
   HeardDisks disks_;
   CachePolicy policy_;
   PageLookup lookup_;
+  Sieves sieves_;
   FollowedPages followed_{rings_[kFirstSection]};
   TrackedRecords tracked_{layout_, reader_, lookup_, rings_};
   KeyPlaces key_places_;
+  PlainIndex plain_{layout_, pages_, lookup_};
   SolvedPages solved_{layout_, reader_, pages_, policy_.own_market(), tracked_.live()};
   std::size_t keyless_items_ = 0;
   std::set<PageNumber> scanned_pages_;

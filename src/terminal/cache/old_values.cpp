@@ -22,7 +22,9 @@ Version Coverage::reach(Version after) const {
 
 void OldValues::take(const wire::HistoryFrame& frame, Version ring_tail) {
   can_bridge_ = can_bridge_ || frame.complete;
+  groups_on_air_ = frame.groups;
   if (frame.through <= dropped_) return;
+  if (!frame.entries.empty()) latest_entry_ = std::max(latest_entry_, frame.through);
   // A repeat is cut into frames differently from the first airing, and usually brings nothing new.
   const bool bridges = frame.complete && frame.after < ring_tail;
   Version reach = frame.after;

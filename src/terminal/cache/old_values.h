@@ -38,9 +38,13 @@ class OldValues {
 
   /// Whether the feed has been heard to air complete frames.
   [[nodiscard]] bool can_bridge() const { return can_bridge_; }
+  /// Those whose old values the last frame had.
+  [[nodiscard]] GroupSet groups_on_air() const { return groups_on_air_; }
   /// Rises whenever more versions are covered.
   [[nodiscard]] std::uint64_t generation() const { return generation_; }
   [[nodiscard]] std::size_t memory_bytes() const { return bytes_; }
+  /// The last version for which it has heard any value.
+  [[nodiscard]] Version latest_entry() const { return latest_entry_; }
 
  private:
   /// The frames that cover one run of versions. Only a large version has more than one.
@@ -68,9 +72,11 @@ class OldValues {
 
   Runs runs_;
   Version dropped_ = 0;
+  GroupSet groups_on_air_ = 0;
   bool can_bridge_ = false;
   std::size_t bytes_ = 0;
   std::uint64_t generation_ = 0;
+  Version latest_entry_ = 0;
 };
 
 }  // namespace kestrel::core

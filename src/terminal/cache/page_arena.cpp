@@ -9,6 +9,9 @@ namespace {
 
 /// An empty arena keeps the lists for this many chunks, which is twice what the least cache holds.
 constexpr std::size_t kMostIdleChunks = 512;
+/// Lanes free and take chunks in turn, so a few spare ones serve them all. A small arena keeps none.
+constexpr std::size_t kMostSpareChunks = 4;
+constexpr std::size_t kChunksForEachSpare = 512;
 
 }  // namespace
 
@@ -27,6 +30,9 @@ void PageArena::each_part(Location location, std::size_t size, const Visit& visi
 
 void PageArena::release_if_empty(std::uint32_t index) {
   if (chunks_[index].live_bytes > 0 || chunks_[index].filling) return;
+  if (spares_.size() < std::min(kMostSpareChunks, live_bytes_ / chunk_bytes_ / kChunksForEachSpare))
+    spares_.push_back(std::move(chunks_[index].bytes));
+  if (live_bytes_ < kChunksForEachSpare * chunk_bytes_) spares_.clear();
   chunks_[index] = {};
   free_.push_back(index);
 }
@@ -38,9 +44,10 @@ void PageArena::extend(End& end) {
   }
   const std::uint32_t index = free_.back();
   free_.pop_back();
-  chunks_[index] = {
-      .bytes = std::make_unique_for_overwrite<std::uint8_t[]>(chunk_bytes_),  // NOLINT(*-c-arrays)
-      .filling = true};
+  if (spares_.empty())
+    spares_.push_back(std::make_unique_for_overwrite<std::uint8_t[]>(chunk_bytes_));  // NOLINT(*-c-arrays)
+  chunks_[index] = {.bytes = std::move(spares_.back()), .filling = true};
+  spares_.pop_back();
   if (end.chunk != kNone) {
     chunks_[end.chunk].next = index;
     chunks_[end.chunk].filling = false;
@@ -49,11 +56,18 @@ void PageArena::extend(End& end) {
   end = {index, 0};
 }
 
+void PageArena::prefetch_room(End end, std::size_t size) const {
+  const std::size_t here = std::min(size, chunk_bytes_ - end.used);
+  kestrel::prefetch({chunks_[end.chunk].bytes.get() + end.used, here});
+  if (!spares_.empty()) kestrel::prefetch({spares_.back().get(), std::min(size - here, chunk_bytes_)});
+}
+
 PageArena::Location PageArena::add(Lane lane, std::initializer_list<ByteView> pieces) {
   if (std::ranges::all_of(pieces, &ByteView::empty)) return 0;
   End& end = ends_[lane];
   if (end.chunk == kNone || end.used == chunk_bytes_) extend(end);
   const auto location = static_cast<Location>(end.chunk * chunk_bytes_ + end.used);
+  const std::size_t before = live_bytes_;
   for (ByteView bytes : pieces) {
     while (!bytes.empty()) {
       if (end.used == chunk_bytes_) extend(end);
@@ -65,6 +79,8 @@ PageArena::Location PageArena::add(Lane lane, std::initializer_list<ByteView> pi
       bytes = bytes.subspan(count);
     }
   }
+  // A lane's pages are of much the same size, and the next is hashed before it comes here.
+  prefetch_room(end, live_bytes_ - before);
   return location;
 }
 
@@ -116,7 +132,7 @@ std::size_t PageArena::wasted_bytes() const {
 
 std::size_t PageArena::memory_bytes() const {
   constexpr std::size_t kHeapHeaderBytes = 16;
-  return (chunks_.size() - free_.size()) * (chunk_bytes_ + kHeapHeaderBytes) +
+  return (chunks_.size() - free_.size() + spares_.size()) * (chunk_bytes_ + kHeapHeaderBytes) +
          chunks_.capacity() * sizeof(Chunk) + free_.capacity() * sizeof(std::uint32_t);
 }
 

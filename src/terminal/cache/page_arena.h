@@ -35,9 +35,10 @@ class PageArena {
 
  private:
   static constexpr std::uint32_t kNone = UINT32_MAX;
+  using Room = std::unique_ptr<std::uint8_t[]>;  // NOLINT(*-c-arrays): a vector would clear it
   struct Chunk {
-    std::unique_ptr<std::uint8_t[]> bytes;  // NOLINT(*-c-arrays): a vector would clear them
-    std::uint32_t next = kNone;             ///< Where a page that passes its end goes on.
+    Room bytes;
+    std::uint32_t next = kNone;  ///< Where a page that passes its end goes on.
     std::uint16_t live_bytes = 0;
     bool filling = false;
   };
@@ -50,12 +51,16 @@ class PageArena {
   template <typename Visit>
   void each_part(Location location, std::size_t size, const Visit& visit) const;
   void extend(End& end);
+  /// Asks the processor for the room that a lane's next bytes will take.
+  void prefetch_room(End end, std::size_t size) const;
   void release_if_empty(std::uint32_t index);
 
   std::size_t chunk_bytes_;
   std::vector<Chunk> chunks_;
   std::vector<std::uint32_t> free_;
   std::map<Lane, End> ends_;
+  /// Of chunks that have just emptied. The heap is slow to take back and give out blocks of this size.
+  std::vector<Room> spares_;
   std::size_t live_bytes_ = 0;
 };
 

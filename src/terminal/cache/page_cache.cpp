@@ -11,17 +11,26 @@ constexpr std::size_t kRangeSizesBytes = 2;
 static_assert(kMaxKeyBytes < UINT8_MAX &&
               kMaxCodedPageBytes + kRangeSizesBytes + 2 * kMaxKeyBytes <= UINT16_MAX);
 
-Bytes write_range(const KeyRange& range) {
-  Bytes bytes{static_cast<std::uint8_t>(range.lower.size()),
-              static_cast<std::uint8_t>(range.upper ? range.upper->size() + 1 : 0)};
-  Writer(bytes).raw(as_bytes(range.lower));
-  if (range.upper) Writer(bytes).raw(as_bytes(*range.upper));
-  return bytes;
+using RangeRoom = std::array<std::uint8_t, kRangeSizesBytes + 2 * kMaxKeyBytes>;
+
+ByteView write_range(const KeyRange& range, RangeRoom& room) {
+  KESTREL_ASSERT(range.lower.size() <= kMaxKeyBytes && (!range.upper || range.upper->size() <= kMaxKeyBytes));
+  room[0] = static_cast<std::uint8_t>(range.lower.size());
+  room[1] = static_cast<std::uint8_t>(range.upper ? range.upper->size() + 1 : 0);
+  auto* end = std::ranges::copy(as_bytes(range.lower), &room[kRangeSizesBytes]).out;
+  if (range.upper) end = std::ranges::copy(as_bytes(*range.upper), end).out;
+  return {room.data(), end};
+}
+
+std::size_t range_bytes(const KeyRange& range) {
+  return kRangeSizesBytes + range.lower.size() + (range.upper ? range.upper->size() : 0);
 }
 
 std::size_t range_bytes(ByteView stored) {
   return kRangeSizesBytes + stored[0] + std::max<std::size_t>(stored[1], 1) - 1;
 }
+
+constexpr PageNumber kPagesFetchedAhead = 20;
 
 /// Each lane has a chunk that is partly empty, so the later groups of a wide schema share one.
 constexpr GroupIndex kLastGroupWithLanes = 5;
@@ -70,6 +79,13 @@ KeyRange PageCache::range_of(PageNumber page) const {
   return range;
 }
 
+bool PageCache::has_lower_bound(const CachedPage& keys, std::string_view lower) const {
+  Bytes scratch;
+  const ByteView stored =
+      arena_.read(keys.location, std::min<std::size_t>(keys.size, kRangeSizesBytes + lower.size()), scratch);
+  return stored[0] == lower.size() && as_text(stored.subspan(kRangeSizesBytes)) == lower;
+}
+
 KeyIndex::LowerOf PageCache::lower_of() const {
   return [this](PageNumber page) { return range_of(page).lower; };
 }
@@ -105,11 +121,12 @@ void PageCache::set_indexed(PageNumber page, bool indexed) {
 
 void PageCache::store(GroupIndex group, PageNumber page, CachedPage cached, const KeyRange* range,
                       ByteView coded, bool aired) {
-  const Bytes bounds = range != nullptr ? write_range(*range) : Bytes();
+  RangeRoom room;
+  const ByteView bounds = range != nullptr ? write_range(*range, room) : ByteView();
   const bool to_be_indexed = cached.indexed;
   if (range != nullptr) {
     const CachedPage* old = tables_[group].find(record_id(page, 0));
-    cached.indexed = old != nullptr && old->indexed && range_of(page).lower == range->lower;
+    cached.indexed = old != nullptr && old->indexed && has_lower_bound(*old, range->lower);
     if (!cached.indexed) set_indexed(page, false);
   }
 
@@ -130,6 +147,26 @@ void PageCache::store(const wire::PageFrame& frame, const KeyRange& range, bool 
          .indexed = keys && !suspect,
          .model = reader_.number_of(frame.group, frame.model)},
         keys ? &range : nullptr, frame.coded, true);
+  // Pages air in order.
+  tables_[frame.group].prefetch(frame.page + kPagesFetchedAhead);
+  if (const CachedPage* next = keys ? tables_[kKeyGroup].find(record_id(frame.page + 2, 0)) : nullptr)
+    arena_.prefetch(next->location, next->size);
+}
+
+// Only whole groups are left in place, since a chunk empties only if all of its pages move on together.
+bool PageCache::renew_if_still(const wire::PageFrame& frame) {
+  const ReportRing& ring = rings_[section_of(frame.group)];
+  if (!ring.is_still(frame.group) || frame.version > ring.head()) return false;
+  PageTable& table = tables_[frame.group];
+  CachedPage* cached = table.find(record_id(frame.page, frame.first_slot));
+  if (cached == nullptr || cached->suspect || cached->version > frame.version ||
+      cached->first_slot != frame.first_slot || cached->end_slot() != frame.end_slot ||
+      cached->model != reader_.number_of(frame.group, frame.model) ||
+      cached->size != frame.coded.size() + (frame.group == kKeyGroup ? range_bytes(frame.range) : 0))
+    return false;
+  table.set_version(frame.page, *cached, frame.version);
+  table.prefetch(frame.page + kPagesFetchedAhead);
+  return true;
 }
 
 void PageCache::put(const wire::PageFrame& frame) {
@@ -138,6 +175,7 @@ void PageCache::put(const wire::PageFrame& frame) {
   const RangeChange* change = ring.range_change_after(frame.version, frame.page);
   if (frame.version < ring.tail() || (change != nullptr && change->kind == RangeChange::Kind::kClosed))
     return;
+  if (renew_if_still(frame)) return;
   store(frame, change != nullptr ? change->range : frame.range, false);
 }
 

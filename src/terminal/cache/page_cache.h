@@ -39,6 +39,10 @@ class PageCache {
   [[nodiscard]] double share_before(std::string_view key) const {
     return key_index_.share_before(key, lower_of());
   }
+  /// As KeyIndex::guess_pages().
+  [[nodiscard]] std::vector<PageNumber> guess_pages(std::span<const std::string_view> keys) const {
+    return key_index_.guess_pages(keys);
+  }
   /// A read finds little of the cache in the processor's own. These two fetch what it will need to reach some
   /// pages, many at a time.
   void prefetch(GroupIndex group, std::span<const RecordId> ids) const;
@@ -78,6 +82,10 @@ class PageCache {
   void check_invariants() const;
 
  private:
+  /// Gives the cached page the airing's version, if the reports show that they are the same. Says whether it
+  /// did.
+  bool renew_if_still(const wire::PageFrame& frame);
+  [[nodiscard]] bool has_lower_bound(const CachedPage& keys, std::string_view lower) const;
   /// `range` is given for a page of keys.
   void store(GroupIndex group, PageNumber page, CachedPage cached, const KeyRange* range, ByteView coded,
              bool aired = false);

@@ -76,16 +76,22 @@ bool PageTable::put_in_place(PageNumber page, const CachedPage& cached, PageAren
     return false;
   arena.remove(old->location, old->size);
   page_bytes_ = page_bytes_ + cached.size - old->size;
+  *old = cached;
+  set_version(page, *old, cached.version);
+  return true;
+}
+
+void PageTable::set_version(PageNumber page, CachedPage& cached, Version version) {
   const Shelf& shelf = shelves_[shelf_of(page)];
   Version& oldest = oldest_[shelf_of(page)];
   // Neighbours usually aired at one version.
-  const bool stays = old != &shelf.back() && !old[1].suspect && old[1].version == oldest;
-  *old = cached;
-  if (stays && cached.version >= oldest) return true;
+  const CachedPage* next = std::next(&cached);
+  const bool stays = &cached != &shelf.back() && !next->suspect && next->version == oldest;
+  cached.version = version;
+  if (stays && version >= oldest) return;
   oldest = kNever;
   for (const CachedPage& each : shelf)
     oldest = std::min<Version>(oldest, each.suspect ? kNever : each.version);
-  return true;
 }
 
 void PageTable::put(PageNumber page, CachedPage cached, PageArena& arena) {

@@ -46,6 +46,8 @@ class PageTable {
   /// Replaces those that it overlaps, and gives their bytes back to the arena.
   void put(PageNumber page, CachedPage cached, PageArena& arena);
   void erase(PageNumber page, std::size_t first_slot, std::size_t end_slot, PageArena& arena);
+  /// For one of that page's entries that is not suspect.
+  void set_version(PageNumber page, CachedPage& cached, Version version);
 
   /// No page that is not suspect has a lower version.
   [[nodiscard]] Version oldest() const;

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "base/record/limits.h"
 #include "format/repair/report_stream.h"
 #include "format/report_codec/section_codec.h"
 
@@ -46,6 +47,8 @@ class ReportRing {
   [[nodiscard]] Version start() const { return tail_ - cut_.size(); }
   /// The version after the latest hole, or after which listening began.
   [[nodiscard]] Version resumed() const { return resumed_; }
+  /// Whether no report after start() changed a group, as it aired. Cuts have no say in this.
+  [[nodiscard]] bool is_still(GroupIndex group) const { return changed_at_[group] <= start(); }
   /// The whole reports.
   [[nodiscard]] const std::deque<Entry>& entries() const { return entries_; }
   /// Of any version after start().
@@ -58,6 +61,7 @@ class ReportRing {
 
   void push(const Entry& entry) {
     entries_.emplace_back(entry).cut_at = received_bytes_ += entry.record.size;
+    for (GroupSet groups = entry.groups; groups != 0;) changed_at_[take_lowest(groups)] = head();
   }
   void note(Version version, const RangeChange& change) { range_changes_.emplace_back(version, change); }
   /// Lets the oldest report go, whether or not it has been cut.
@@ -113,6 +117,7 @@ class ReportRing {
   ForEach for_each_;
   Version tail_ = 0;
   Version resumed_ = 0;
+  std::array<Version, kMaxGroups> changed_at_{};
   std::deque<Entry> cut_;
   std::deque<Entry> entries_;
   std::size_t cut_bytes_ = 0;

@@ -8,6 +8,8 @@ namespace kestrel::core {
 /// What costs reads least comes first. A terminal goes down the list until it is within its memory.
 /// Past its end, the reads themselves give way: see OpenReads::make_room() and give_way().
 enum class Saving : std::uint8_t {
+  /// The plain index of keys and prices, which only saves reads a little time.
+  kPlainIndex,
   /// Old values that no open snapshot needs, and any past their share of the cache.
   kSpareOldValues,
   /// The older pages that are kept for a snapshot, if it has old values instead or the reports since have

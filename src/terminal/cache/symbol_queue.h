@@ -24,6 +24,7 @@ class SymbolQueue {
   void pop();
   /// No symbol from before this version is given any more.
   void drop_before(Version version);
+  [[nodiscard]] Version latest() const { return latest_; }
   /// None that it gives is older. UINT64_MAX if it is empty.
   [[nodiscard]] Version oldest() const { return empty() ? UINT64_MAX : std::max(floor_, oldest_.front()); }
 

@@ -78,6 +78,9 @@ Pending HeardChannel::progress(const Read& read, const std::optional<Pending>& h
   } else if (in_hand) {
     pending.condition = Condition::kAwaitingTime;
     pending.reason = "waiting for the time that the snapshot names";
+  } else if (signal_.reports_trickle(now)) {
+    const Pending trouble = reception_trouble(all_groups, now);
+    std::tie(pending.condition, pending.reason) = std::tie(trouble.condition, trouble.reason);
   } else if (tuner_.outdated(now)) {
     pending.condition = Condition::kUnknownFormat;
     pending.reason = kNewerCoding;

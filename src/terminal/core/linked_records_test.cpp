@@ -1,6 +1,5 @@
 // Snapshots that follow links, in a market that does not fit the cache.
 #include "base/record/drop_mark.h"
-#include "expected_failure.h"
 #include "terminal/core/test_rig.h"
 
 namespace kestrel::terminal_testing {
@@ -158,7 +157,7 @@ TEST_F(LinksInAFade, NeitherMoveNorAbortASnapshotThatHasAnswered) {
   rewrite_in_a_fade(first);
   const auto after = rig.await(read, 60s);
   EXPECT_EQ(after.value_or(*before).version, before->version);
-  expect_failure("have left the air", [&] { EXPECT_TRUE(after) << rig.pending.reason; });
+  EXPECT_TRUE(after) << rig.pending.reason;
 }
 
 TEST_F(Links, GiveASnapshotNoVersionBeforeAnEarlierAnswerAndItsTrueAge) {

@@ -1,4 +1,5 @@
 // A market of noise that is far beyond the cache, and airs in the live code.
+#include "expected_failure.h"
 #include "terminal/core/test_rig.h"
 
 namespace kestrel::terminal_testing {
@@ -57,6 +58,25 @@ TEST_F(LiveCode, AReadWaitsAsPlannedAndLossCostsLittleMoreThanItsShare) {
   EXPECT_NEAR(clear, planned_wait(), planned_wait() / 4);
   rig.loss = 0.1;
   EXPECT_LT(wait_for(portfolio()), clear * 1.5);
+}
+
+TEST_F(LiveCode, ASearchOfARangeReadsItRecordByRecord) {
+  const std::string name(kBytes, 'a');
+  updates = 0;
+  rig.commit_now({set_name(numbered_key(1234), name)});
+  rig.run(40s);
+  ASSERT_EQ(live_groups_of(rig) & only(kNames), only(kNames));
+  const auto answer =
+      rig.await(rig.terminal->open({.prefix = "K000012", .where = {{{"name"}, {name}}}}), 120s);
+  ASSERT_TRUE(answer) << rig.pending.reason;
+  EXPECT_EQ(core::keys_of(answer.value().table), std::vector{numbered_key(1234)});
+}
+
+TEST_F(LiveCode, ASearchOfTheWholeMarketEndsWithinTwoCycles) {
+  ASSERT_EQ(live_groups_of(rig) & only(kNames), only(kNames));
+  const core::ReadId search = rig.terminal->open({.prefix = "", .where = {{{"name"}, {"Oak"}}}});
+  expect_failure("collecting records",
+                 [&] { EXPECT_TRUE(rig.await(search, 2 * rig.status().cycle)) << rig.pending.reason; });
 }
 
 TEST_F(LiveCode, AWaitingReadIsToldHowLongItHasLeft) {

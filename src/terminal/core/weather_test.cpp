@@ -7,12 +7,16 @@
 namespace kestrel::terminal_testing {
 namespace {
 
+using testing::_;
+using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::Not;
 
 void fade_every(Rig& rig, Duration period, Duration length) {
   rig.drops = [&rig, period, length](ByteView) { return rig.now.time_since_epoch() % period < length; };
 }
+
+testing::Matcher<double> about_the_forecast() { return testing::AllOf(testing::Gt(0.5), testing::Lt(2)); }
 
 /// Prices and names change, and a turn of the disks takes several seconds.
 class Weather : public testing::Test {
@@ -37,6 +41,22 @@ class Weather : public testing::Test {
     ASSERT_TRUE(rig.await(read, 300s));
     EXPECT_LT(seconds(rig.now - asked), expected * factor);
     EXPECT_GT(seconds(rig.now - asked), expected / factor);
+  }
+  /// Powers on three times. Gives each wait beyond 20 s as a share of its forecast, in rising order.
+  std::vector<double> late_waits() {
+    std::vector<double> shares;
+    for (int start = 0; start < 3; ++start) {
+      rig.power_on();
+      const core::ReadId read = open_records();
+      if (rig.await(read, 20s)) continue;
+      EXPECT_THAT(rig.pending.reason, HasSubstr("packet loss"));
+      const double expected = seconds(rig.pending.expected_wait);
+      const Instant asked = rig.now;
+      EXPECT_TRUE(rig.await(read, 300s));
+      shares.push_back(seconds(rig.now - asked) / expected);
+    }
+    std::ranges::sort(shares);
+    return shares;
   }
 
   Rig rig;
@@ -93,8 +113,19 @@ TEST_F(Weather, WholeRecordsArriveWithinTwentySecondsAtFifteenPercentLoss) {
   EXPECT_TRUE(rig.await(open_records(), 20s)) << rig.pending.reason;
 }
 
+TEST_F(Weather, WholeRecordsArriveWithinTwentySecondsThoughAFifthOfThePacketsAreLost) {
+  rig.loss = 0.2;
+  EXPECT_TRUE(rig.await(open_records(), 20s)) << rig.pending.reason;
+}
+
+TEST_F(Weather, WholeRecordsArriveWithinTwentySecondsOfEachPowerOnAtEighteenPercentLoss) {
+  rig.loss = 0.18;
+  EXPECT_THAT(late_waits(), testing::IsEmpty());
+}
+
+/// It is a little more than the sums bear.
 class HeavyLoss : public Weather, public testing::WithParamInterface<int> {};
-INSTANTIATE_TEST_SUITE_P(Percent, HeavyLoss, testing::Values(18, 20, 22), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Percent, HeavyLoss, testing::Values(27, 28), testing::PrintToStringParamName());
 
 TEST_P(HeavyLoss, RecordsArriveAboutWhenTheTerminalSays) {
   rig.loss = GetParam() / 100.0;
@@ -107,19 +138,21 @@ TEST_P(HeavyLoss, RecordsArriveAboutWhenTheTerminalSays) {
 TEST_P(HeavyLoss, TheMedianWaitAfterPowerOnIsAboutTheForecast) {
   rig.loss = GetParam() / 100.0;
   // The forecast is a median, and one unlucky page can double a wait.
-  std::array<double, 3> shares{};
-  for (double& share : shares) {
-    rig.power_on();
-    const core::ReadId read = open_records();
-    ASSERT_FALSE(rig.await(read, 20s));
-    EXPECT_THAT(rig.pending.reason, HasSubstr("packet loss"));
-    const double expected = seconds(rig.pending.expected_wait);
-    const Instant asked = rig.now;
-    ASSERT_TRUE(rig.await(read, 300s));
-    share = seconds(rig.now - asked) / expected;
-  }
-  std::ranges::sort(shares);
-  EXPECT_THAT(shares[1], testing::AllOf(testing::Gt(0.5), testing::Lt(2)));
+  EXPECT_THAT(late_waits(), ElementsAre(_, about_the_forecast(), _));
+}
+
+/// The forecast is far too long at the first two, and too short at the last.
+class MisjudgedLoss : public HeavyLoss {};
+INSTANTIATE_TEST_SUITE_P(Percent, MisjudgedLoss, testing::Values(20, 22, 30),
+                         testing::PrintToStringParamName());
+
+TEST_P(MisjudgedLoss, TheMedianLateWaitIsAboutTheForecast) {
+  rig.loss = GetParam() / 100.0;
+  const std::vector<double> shares = late_waits();
+  expect_failure("the median", [&] {
+    if (shares.empty()) return;
+    EXPECT_THAT(shares[shares.size() / 2], about_the_forecast()) << "the median";
+  });
 }
 
 TEST_F(Weather, PagesLostInAFadeAreSaidToTakeAnotherTurn) {
@@ -147,19 +180,14 @@ TEST_F(Weather, ASignalTooWeakForAnyReportIsNamedWithoutABreak) {
   lose_nearly_every_seal(rig);
   const core::ReadId read = open_records();
   ASSERT_FALSE(rig.await(read, 10s));
-  expect_failure("packet loss", [&] {
-    for (int step = 0; step < 600 && !rig.await(read, 100ms); ++step)
-      ASSERT_THAT(rig.pending.reason, HasSubstr("packet loss"));
-  });
+  for (int step = 0; step < 600 && !rig.await(read, 100ms); ++step)
+    ASSERT_THAT(rig.pending.reason, HasSubstr("packet loss")) << step;
 }
 
 TEST_F(Weather, ASignalTooWeakForAnyReportIsNamed) {
   lose_nearly_every_seal(rig);
   const core::ReadId read = open_records();
   EXPECT_FALSE(rig.await(read, 10s));
-  // A seal that does get through hides the trouble for three seconds.
-  for (int step = 0; step < 30 && rig.pending.condition != core::Condition::kNoSignal; ++step)
-    EXPECT_FALSE(rig.await(read, 100ms));
   EXPECT_EQ(rig.pending.condition, core::Condition::kNoSignal);
   EXPECT_THAT(rig.pending.reason, HasSubstr("packet loss"));
 }
@@ -366,7 +394,7 @@ TEST(EndlessRepair, IsNamedAWeakSignal) {
     const core::Condition condition = rig.status().condition;
     is_clear = condition == core::Condition::kLive || condition == core::Condition::kWeakSignal;
   }
-  expect_failure("neither live nor weak", [&] { EXPECT_TRUE(is_clear) << "neither live nor weak"; });
+  EXPECT_TRUE(is_clear) << "neither live nor weak";
   rig.loss = 0.01;
   EXPECT_TRUE(rig.read({.keys = rig.some_keys(10, kRecords)}, 60s));
 }

@@ -105,12 +105,12 @@ Reply Routes::route(HttpRequest request, Client& client) {
 std::string Routes::metrics(const std::string& token) const {
   TokenUses uses = tokens_ ? tokens_->uses() : TokenUses();
   if (!token.empty()) uses = {{token, uses.at(token)}};
-  return metrics_text(terminal_.status(), open_calls_, uses);
+  return metrics_text(terminal_.status(), load_->open_calls, uses);
 }
 
 std::shared_ptr<void> Routes::take_slot() {
-  const std::size_t open = ++open_calls_;
-  std::shared_ptr<void> slot(this, [](Routes* routes) { --routes->open_calls_; });
+  const std::size_t open = ++load_->open_calls;
+  std::shared_ptr<void> slot(load_.get(), [](CallLoad* load) { --load->open_calls; });
   if (open <= kMaxOpenCalls) return slot;
   throw HttpRefusal(429, fmt::format("{} reads and watches are under way already", kMaxOpenCalls));
 }
@@ -118,8 +118,8 @@ std::shared_ptr<void> Routes::take_slot() {
 std::shared_ptr<void> Routes::lease_for(const Answer& answer) {
   const std::size_t bytes = memory_bytes(answer);
   if (bytes <= kSmallAnswerBytes) return nullptr;
-  const std::size_t others = answer_bytes_.fetch_add(bytes);
-  std::shared_ptr<void> lease(this, [bytes](Routes* routes) { routes->answer_bytes_ -= bytes; });
+  const std::size_t others = load_->answer_bytes.fetch_add(bytes);
+  std::shared_ptr<void> lease(load_.get(), [bytes](CallLoad* load) { load->answer_bytes -= bytes; });
   if (others < kMostAnswerBytes) return lease;
   throw HttpRefusal(429, "too many large answers are being sent already");
 }

@@ -26,6 +26,20 @@ std::size_t bytes_of(const page_codec::FlatValues& values) {
   return bytes;
 }
 
+/// If any key has no usable page, its version is kNever and the others' places mean nothing.
+std::vector<FoundKey> find_in_pages(const LocalCache& cache, std::span<const std::string_view> keys,
+                                    Version version) {
+  std::vector<FoundKey> found(keys.size());
+  cache.ring(kFirstSection).for_each()(shares_of(keys.size()), [&](std::size_t share) {
+    std::ranges::copy(cache.lookup().find_keys(share_of(keys, share), version),
+                      share_of(std::span(found), share).begin());
+  });
+  if (std::ranges::find(found, kNever, &FoundKey::version) != found.end()) return found;
+  roll_forward(cache.ring(kFirstSection), keys, found, version,
+               [&](std::string_view key) { return cache.pages().page_for(key).value(); });
+  return found;
+}
+
 }  // namespace
 
 std::optional<CopiedRecords> CopiedRecords::take(const LocalCache& cache,
@@ -39,28 +53,26 @@ std::optional<CopiedRecords> CopiedRecords::take(const LocalCache& cache,
   return records;
 }
 
-bool CopiedRecords::find_keys(const LocalCache& cache, std::span<const KeyPlace> hints, Version version) {
-  places_.resize(keys_.size(), {version});
+bool CopiedRecords::settle_keys(const KeySource& source) {
   std::vector<std::string_view> sought;
-  sought.reserve(hints.empty() ? keys_.size() : 0);
   for (std::size_t at = 0; at < keys_.size(); ++at) {
-    if (!hints.empty()) places_[at].id = cache.key_places().find(keys_[at], hints[at], version);
-    if (!places_[at].id) sought.push_back(keys_[at]);
+    if (places_[at].version == kNever) sought.push_back(keys_[at]);
   }
   if (sought.empty()) return true;
-
-  std::vector<FoundKey> found(sought.size());
-  cache.ring(kFirstSection).for_each()(shares_of(sought.size()), [&](std::size_t share) {
-    std::ranges::copy(cache.lookup().find_keys(share_of(std::span(sought), share), version),
-                      share_of(std::span(found), share).begin());
-  });
-  if (std::ranges::find(found, kNever, &FoundKey::version) != found.end()) return false;
-  roll_forward(cache.ring(kFirstSection), sought, found, version,
-               [&](std::string_view key) { return cache.pages().page_for(key).value(); });
+  const std::vector<FoundKey> found = source(sought);
   for (auto next = found.begin(); FoundKey & place : places_) {
-    if (!place.id) place = *next++;
+    if (place.version == kNever) place = *next++;
   }
-  return true;
+  return std::ranges::find(found, kNever, &FoundKey::version) == found.end();
+}
+
+bool CopiedRecords::find_keys(const LocalCache& cache, std::span<const KeyPlace> hints, Version version) {
+  places_.resize(keys_.size());
+  for (std::size_t at = 0; at < hints.size(); ++at) {
+    if (const auto id = cache.key_places().find(keys_[at], hints[at], version)) places_[at] = {version, id};
+  }
+  return settle_keys([&](auto keys) { return cache.plain().find_keys(keys, version); }) ||
+         settle_keys([&](auto keys) { return find_in_pages(cache, keys, version); });
 }
 
 std::vector<RecordId> CopiedRecords::ids() const {
@@ -74,6 +86,26 @@ std::vector<RecordId> CopiedRecords::ids() const {
   return ids;
 }
 
+void CopiedRecords::copy_plain_items(const LocalCache& cache, std::vector<RecordId>& ids, Version version) {
+  std::vector<std::pair<RecordId, const PlainRows*>> plain;
+  std::erase_if(ids, [&](RecordId id) {
+    const PlainRows* rows = cache.plain().rows_of(id, version);
+    if (rows != nullptr) plain.emplace_back(id, rows).second->prefetch(slot_of(id));
+    return rows != nullptr;
+  });
+  if (plain.empty()) return;
+  const std::size_t fields = cache.reader().field_count(kFirstGroup);
+  page_codec::FlatValues& values = decoded_.emplace_back(std::make_unique<FoundItems>())->values;
+  values.add(plain.size() * fields);
+  items_[kFirstSection].reserve(plain.size() + ids.size());
+  for (std::uint32_t first = 0; const auto& [id, rows] : plain) {
+    rows->read(slot_of(id), values, first);
+    items_[kFirstSection].push_back({id, kFirstGroup, version, &values, first});
+    first += fields;
+  }
+  bytes_ += bytes_of(values) + plain.size() * sizeof(FlatItem);
+}
+
 bool CopiedRecords::list_items(const PageCache& pages, Section section, std::span<const RecordId> ids,
                                Version latest) {
   const GroupSet groups = groups_ & groups_of(section) & ~only(kKeyGroup);
@@ -81,15 +113,18 @@ bool CopiedRecords::list_items(const PageCache& pages, Section section, std::spa
     const PageTable& table = pages.table(take_lowest(rest));
     for (const RecordId id : ids) table.prefetch(page_of(id));
   }
-  items_[section].reserve(ids.size() * std::popcount(groups));
+  std::vector<FlatItem>& items = items_[section];
+  const auto before = std::ssize(items);
+  items.reserve(items.size() + ids.size() * std::popcount(groups));
   for (const RecordId id : ids) {
     for (GroupSet rest = groups; rest != 0;) {
       const GroupIndex group = take_lowest(rest);
       const CachedPage* cached = pages.usable(group, id);
       if (cached == nullptr || pages.version_of(group, *cached) > latest) return false;
-      items_[section].push_back({id, group, pages.version_of(group, *cached)});
+      items.push_back({id, group, pages.version_of(group, *cached)});
     }
   }
+  std::ranges::inplace_merge(items, items.begin() + before, {}, &FlatItem::id);
   return true;
 }
 
@@ -101,10 +136,10 @@ std::unique_ptr<FoundItems> CopiedRecords::decode(const LocalCache& cache, Group
   for (const RecordId id : ids) places.push_back({group, id});
   auto found = std::make_unique<FoundItems>(cache.lookup().read_items(places));
   auto item = std::ranges::lower_bound(items_[section_of(group)], ids.front(), {}, &FlatItem::id);
-  for (const FoundItems::Item& decoded : found->items) {
-    while (item->group != group) ++item;
+  for (std::size_t at = 0; at < ids.size(); ++at) {
+    while (item->group != group || item->id != ids[at]) ++item;
     item->values = &found->values;
-    (item++)->first = decoded.first;
+    item->first = found->items[at].first;
   }
   return found;
 }
@@ -112,19 +147,26 @@ std::unique_ptr<FoundItems> CopiedRecords::decode(const LocalCache& cache, Group
 // Waking the threads and waiting for the last of them takes a good part of a read. So they decode the pages
 // and search the rings in one go.
 bool CopiedRecords::read_items(const LocalCache& cache, BySection<Version> versions) {
-  const std::vector<RecordId> wanted = ids();
+  BySection<std::vector<RecordId>> wanted;  // From the pages.
   std::list<ItemRoll<FlatItem>> rolls;
   for (const Section section : kSections) {
-    if (!list_items(cache.pages(), section, wanted, versions[section])) return false;
-    if (!items_[section].empty())
+    if ((groups_ & groups_of(section) & ~only(kKeyGroup)) == 0) continue;
+    wanted[section] = ids();
+    if (section == kFirstSection) copy_plain_items(cache, wanted[section], versions[section]);
+    if (!list_items(cache.pages(), section, wanted[section], versions[section])) return false;
+    if (!wanted[section].empty())
       rolls.emplace_back(cache.layout(), cache.ring(section), std::span(items_[section]), versions[section]);
   }
   // The later groups come first, since they have the texts, which take longest.
-  std::vector<GroupIndex> groups;
-  for (GroupSet rest = groups_ & ~only(kKeyGroup); rest != 0;)
-    groups.insert(groups.begin(), take_lowest(rest));
-  const std::size_t shares = shares_of(wanted.size());
-  decoded_.resize(groups.size() * shares);
+  std::vector<std::pair<GroupIndex, std::span<const RecordId>>> shares;
+  for (GroupSet rest = groups_ & ~only(kKeyGroup); rest != 0;) {
+    const GroupIndex group = take_lowest(rest);
+    const std::span<const RecordId> all = wanted[section_of(group)];
+    for (std::size_t share = 0; share < shares_of(all.size()); ++share)
+      shares.emplace(shares.begin(), group, share_of(all, share));
+  }
+  decoded_.resize(decoded_.size() + shares.size());
+  const std::span decoded = std::span(decoded_).last(shares.size());
   std::vector<std::pair<EditSearch*, std::size_t>> searches;
   for (ItemRoll<FlatItem>& roll : rolls) {
     for (std::size_t task = 0; task < roll.search().task_count(); ++task)
@@ -132,15 +174,16 @@ bool CopiedRecords::read_items(const LocalCache& cache, BySection<Version> versi
   }
   std::atomic<std::size_t> bytes = 0;
   const auto run = [&](std::size_t task) {
-    if (task >= decoded_.size())
-      return searches[task - decoded_.size()].first->run(searches[task - decoded_.size()].second);
-    decoded_[task] = decode(cache, groups[task / shares], share_of(std::span(wanted), task % shares));
-    bytes += bytes_of(decoded_[task]->values) + decoded_[task]->items.size() * sizeof(FlatItem);
+    if (task >= shares.size())
+      return searches[task - shares.size()].first->run(searches[task - shares.size()].second);
+    decoded[task] = decode(cache, shares[task].first, shares[task].second);
+    bytes += bytes_of(decoded[task]->values) + decoded[task]->items.size() * sizeof(FlatItem);
   };
-  const bool is_little = wanted.size() < kRecordsInShare / 2 && searches.size() <= rolls.size();
-  is_little ? one_by_one(decoded_.size() + searches.size(), run)
-            : cache.ring(kFirstSection).for_each()(decoded_.size() + searches.size(), run);
-  bytes_ = bytes;
+  const std::size_t records = std::max(wanted[kFirstSection].size(), wanted[kOtherSection].size());
+  const bool is_little = records < kRecordsInShare / 2 && searches.size() <= rolls.size();
+  is_little ? one_by_one(shares.size() + searches.size(), run)
+            : cache.ring(kFirstSection).for_each()(shares.size() + searches.size(), run);
+  bytes_ += bytes;
   for (ItemRoll<FlatItem>& roll : rolls) roll.finish();
   return true;
 }

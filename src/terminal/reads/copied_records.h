@@ -33,9 +33,15 @@ class CopiedRecords {
  private:
   CopiedRecords(std::span<const std::string_view> keys, GroupSet groups) : keys_(keys), groups_(groups) {}
 
+  using KeySource = std::function<std::vector<FoundKey>(std::span<const std::string_view>)>;
+
+  /// Asks a source for the keys whose places are not yet known. Returns whether all now are.
+  bool settle_keys(const KeySource& source);
   bool find_keys(const LocalCache& cache, std::span<const KeyPlace> hints, Version version);
   /// Those of the listed keys, in order and once each.
   [[nodiscard]] std::vector<RecordId> ids() const;
+  /// Takes the first group of those records that the plain index has, and leaves the others in `ids`.
+  void copy_plain_items(const LocalCache& cache, std::vector<RecordId>& ids, Version version);
   /// Gives a section its items, still without values, unless a page is lacking.
   bool list_items(const PageCache& pages, Section section, std::span<const RecordId> ids, Version latest);
   /// Gives some listed items their values. Any number of threads may call it for different ones.

@@ -14,6 +14,12 @@ inline Pending abort_for(AbortCause cause, std::string reason) {
   return {.condition = Condition::kAborted, .reason = std::move(reason), .abort_cause = cause};
 }
 
+/// After the feed clock has been set back, stamps stall ahead of it. A time is one of that clock, unless it
+/// is exactly a version's stamp.
+inline bool has_reached(const Commit& commit, FeedTime time) {
+  return commit.reading() >= time || commit.time == time;
+}
+
 struct Pin {
   PinStart start;
   std::optional<Commit> version;  ///< Its heading, once it has one.

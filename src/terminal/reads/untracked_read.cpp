@@ -41,6 +41,7 @@ bool UntrackedRead::work(LocalCache& cache) {
   }
   const auto next = std::ranges::find(batches_, false, &std::optional<CopiedRecords>::has_value);
   if (next == batches_.end()) return false;
+  cache.plain().note_read();
   take(cache, next - batches_.begin());
   return !gave_up_ && !in_hand(cache);
 }

@@ -10,8 +10,16 @@ constexpr Duration kStep = 1s;
 constexpr Duration kOneSetback = 5s;
 /// Fewer may be chance.
 constexpr std::size_t kSkipsInPattern = 3;
+/// A block has so many copies and sums that only heavy loss or a fade takes one, and a fade shows in one
+/// step.
+constexpr int kSpoiltStepsOfHeavyLoss = 4;
+constexpr int kClearStepsAfterHeavyLoss = 6;
 
 }  // namespace
+
+bool RepairWatch::is_losing() const {
+  return losing_.count() + 1 >= losing_.size() || spoilt_steps_ >= kSpoiltStepsOfHeavyLoss;
+}
 
 void RepairWatch::note_skip(Instant at) {
   last_skip_ = at;
@@ -26,13 +34,22 @@ void RepairWatch::observe(const repair::ReportStream& stream, Version latest_sen
   const bool is_behind = stream.taken() < latest_sent;
   const bool has_news = latest_sent != judged_version_;
   // A skip brings a stream up to date too, but not for long.
-  if (has_news && !is_behind && now - last_skip_ > kOneSetback) losing_.reset();
+  if (has_news && !is_behind && now - last_skip_ > kOneSetback) {
+    losing_.reset();
+    spoilt_steps_ = 0;
+  }
   // Heavy loss may let no report through for seconds, and then shows only in the blocks that it spoils.
   const bool goes_on_losing = losing_[0] && blocks_lost != judged_blocks_lost_;
   if (now - judged_ < kStep || !(has_news || goes_on_losing)) return;
   const std::optional<std::size_t> lacking = is_behind ? stream.packets_lacking() : 0;
   losing_ <<= 1;
   losing_[0] = !has_news || last_skip_ + kStep >= judged_ || !lacking || *lacking > lacked_;
+  if (is_behind && blocks_lost != judged_blocks_lost_) {
+    ++spoilt_steps_;
+    clear_steps_ = 0;
+  } else if (spoilt_steps_ > 0 && ++clear_steps_ == kClearStepsAfterHeavyLoss) {
+    spoilt_steps_ = 0;
+  }
   lacked_ = lacking.value_or(0);
   judged_ = now;
   judged_version_ = latest_sent;

@@ -14,8 +14,9 @@ class RepairWatch {
   void observe(const repair::ReportStream& stream, Version latest_sent, std::uint64_t blocks_lost,
                Instant now);
 
-  /// Whether reports have been lost faster than they were repaired for some seconds.
-  [[nodiscard]] bool is_losing() const { return losing_.count() + 1 >= losing_.size(); }
+  /// Whether reports have been lost faster than they were repaired for some seconds, or heavy loss has kept
+  /// repair from ending for as long.
+  [[nodiscard]] bool is_losing() const;
   /// The time between the gaps that are given up, while those keep coming.
   [[nodiscard]] std::optional<Duration> time_between_skips(Instant now) const;
   /// Whether a gap has been given up within this long.
@@ -27,6 +28,10 @@ class RepairWatch {
   void note_skip(Instant at);
 
   std::bitset<5> losing_;  ///< For each of the last seconds that brought news, or lost blocks.
+  /// Of such seconds since it was last up to date: those that lost blocks, and the others since the last of
+  /// those.
+  int spoilt_steps_ = 0;
+  int clear_steps_ = 0;
   Instant judged_;
   Version judged_version_ = 0;
   std::uint64_t judged_blocks_lost_ = 0;

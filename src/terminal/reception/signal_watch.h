@@ -12,12 +12,17 @@ class SignalWatch {
     const auto note = [&](Instant& when, std::uint64_t count, std::uint64_t before) {
       if (count > before) when = now;
     };
-    note(own_packet_, own_packets(counters), own_packets(seen_));
+    if (own_packets(counters) > own_packets(seen_)) own_packets_.note(now);
     note(block_lost_, counters.blocks_lost, seen_.blocks_lost);
     note(damaged_, counters.damaged, seen_.damaged);
     note(block_, counters.blocks - old_lineage, seen_.blocks - seen_old_lineage_);
     if (first_block_ == Instant()) first_block_ = block_;
-    note(report_block_, counters.report_blocks, seen_.report_blocks);
+    if (counters.report_blocks > seen_.report_blocks) {
+      // Only a report that comes shows how many were lost before it.
+      const bool ends_drought = now - reports_.last >= kLately && spoils_reports(now);
+      reports_.note(now);
+      reports_trickle_ = (reports_trickle_ || ends_drought) && now - reports_.began < kProof;
+    }
     note(old_lineage_, old_lineage, seen_old_lineage_);
     note(other_feed_, counters.other_feed, seen_.other_feed);
     note(earlier_format_, counters.earlier_format, seen_.earlier_format);
@@ -28,16 +33,16 @@ class SignalWatch {
     seen_old_lineage_ = old_lineage;
   }
 
+  /// Whether a report gets through now and then, while loss spoils all the others.
+  [[nodiscard]] bool reports_trickle(Instant now) const { return reports_trickle_ && spoils_reports(now); }
+
   /// Nothing if the line seems sound. `if_weak` is for a line whose packets are too few to make reports.
   [[nodiscard]] std::optional<Pending> trouble(Instant now,
                                                const std::optional<Pending>& if_weak = {}) const {
-    const auto lately = [&](Instant when) {
-      return when != Instant() && now - when < std::chrono::seconds(3);
-    };
-    // On a slow link few blocks begin to come through heavy loss, so few are seen to be lost.
-    const bool loses_blocks = block_lost_ != Instant() && now - block_lost_ < std::chrono::seconds(10);
+    const auto lately = [&](Instant when) { return when != Instant() && now - when < kLately; };
     // A manifest has so much parity that it gets through where no report does.
-    if (lately(block_) && (lately(report_block_) || !loses_blocks)) return std::nullopt;
+    if (lately(block_) && ((lately(reports_.last) && !reports_trickle_) || !loses_blocks(now)))
+      return std::nullopt;
     if (lately(old_lineage_)) {
       return Pending{
           Condition::kOldLineage,
@@ -57,30 +62,54 @@ class SignalWatch {
                      "the air is in a format that this release cannot read: upgrade the terminal"};
     }
     if (lately(other_feed_)) return Pending{Condition::kOtherFeed, "only another feed is on this line"};
-    // A sender that stops leaves its last blocks unfinished, and that is no sign of a weak signal.
-    if (lately(own_packet_) && loses_blocks &&
-        own_packet_ - std::max(report_block_, first_block_) > std::chrono::seconds(1))
+    if (lately(own_packets_.last) && spoils_reports(now))
       return if_weak.value_or(
           Pending{Condition::kNoSignal, "the signal is too weak: packet loss is spoiling every report"});
-    if (lately(own_packet_)) return std::nullopt;
+    if (lately(own_packets_.last)) return std::nullopt;
     if (lately(damaged_))
       return Pending{Condition::kNoSignal, "no signal: only foreign traffic is on this line"};
     return Pending{Condition::kNoSignal, "no signal: the servers have stopped sending, or the link is down"};
   }
 
  private:
+  static constexpr Duration kLately = std::chrono::seconds(3);
+  /// Packets must go on for this long without a report to show a weak signal, and reports to show its end.
+  static constexpr Duration kProof = std::chrono::seconds(1);
+
+  /// The latest arrivals of one kind that had no long pause between them.
+  struct Arrivals {
+    void note(Instant now) {
+      if (now - std::exchange(last, now) > longest_pause) began = now;
+    }
+
+    Duration longest_pause;
+    Instant began;
+    Instant last;
+  };
+
+  /// On a slow link few blocks begin to come through heavy loss, so few are seen to be lost.
+  [[nodiscard]] bool loses_blocks(Instant now) const {
+    return block_lost_ != Instant() && now - block_lost_ < std::chrono::seconds(10);
+  }
+  /// A sender that stops or starts leaves blocks unfinished, and that is no sign of a weak signal.
+  [[nodiscard]] bool spoils_reports(Instant now) const {
+    const Instant since =
+        std::max({reports_trickle_ ? Instant() : reports_.last, first_block_, own_packets_.began});
+    return loses_blocks(now) && own_packets_.last - since > kProof;
+  }
   static std::uint64_t own_packets(const wire::ReceiverCounters& counters) {
     return counters.datagrams - counters.damaged - counters.other_feed - counters.unknown_format;
   }
 
   wire::ReceiverCounters seen_;
   std::uint64_t seen_old_lineage_ = 0;
-  Instant own_packet_;
+  Arrivals own_packets_{2 * kProof};
+  Arrivals reports_{kProof * 3 / 4};
+  bool reports_trickle_ = false;  ///< Some have come since loss spoiled them all, but not yet steadily.
   Instant damaged_;
   Instant old_lineage_;
   Instant block_;
   Instant first_block_;
-  Instant report_block_;
   Instant block_lost_;
   Instant other_feed_;
   Instant earlier_format_;

@@ -51,7 +51,8 @@ Tuner::Tuner(ChannelIndex channel, FollowedFeed& feed, std::uint32_t least_key_s
                  [this](const wire::BlockLabel& label) {
                    return feed_.lineage().standing_of(label.rank(), label.name) ==
                           FollowedLineage::Standing::kPresent;
-                 }},
+                 },
+                 nullptr, [this] { return cache_ && cache_->policy().lacks_nothing(); }},
                 channel),
       on_block_([this](const wire::Block& block) { take_block(block); }),
       on_row_(std::bind_front(&Tuner::take_row, this)) {}
@@ -99,8 +100,8 @@ void Tuner::receive(ByteView datagram, Instant arrival) {
     for (const Section section : kSections) reports_.stream(section).excuse(silence - kDark);
   }
   // Repair's packets are of no use before their block, and every report counts while a gap is open.
-  const bool may_hold =
-      at_report_[kFirstSection] && !reports_.wants_repair() && arrival - reports_.last_news() < kLongestHold;
+  const bool may_hold = wire::is_report_packet(datagram) && at_report_[kFirstSection] &&
+                        !reports_.wants_repair() && arrival - reports_.last_news() < kLongestHold;
   receiver_.receive(datagram, arrival, on_block_, on_row_, may_hold);
 }
 
@@ -284,7 +285,10 @@ repair::Patience patience_for(Section section, const wire::BeaconFrame& beacon,
   for (const wire::DiskPlan& disk : beacon.disks) {
     if ((disk.groups & groups_of(section)) != 0) turn = std::max(turn, disk.period);
   }
-  return {std::min(turn, kLongestRepairWindow), beacon.replay_pending,
+  // A beacon from before the gap cannot say whether the reports will be sent again.
+  const Version taken = reports.stream(section).taken();
+  const bool may_be_replayed = beacon.replay_pending || (taken > 0 && beacon.version <= taken);
+  return {std::min(turn, kLongestRepairWindow), may_be_replayed,
           waiting_bytes(reports) > most_ring_bytes(cache_bytes), reads.pinned ? 0s : kLeastToLose};
 }
 
@@ -309,8 +313,10 @@ void Tuner::advance(Instant now, const ReadLoad& reads) {
 
 void Tuner::fit(Instant now, const ReadLoad& reads) {
   const std::size_t limit = std::min(share_, PageArena::kMostBytes);
-  if (cache_)
+  if (cache_) {
+    cache_->policy().follow({due(), receiver_.bulk().needs_every_page()});
     cache_->tidy(limit - std::min(limit, reception_bytes() + reads.bytes), reads.unwatched_keys, now);
+  }
   for (int step = 0; step < static_cast<int>(Saving::kCount) && memory_bytes(reads) > limit; ++step)
     give_up(static_cast<Saving>(step), memory_bytes(reads) - limit, now);
   while (cache_ && memory_bytes(reads) > limit && pass_large_report(now)) continue;

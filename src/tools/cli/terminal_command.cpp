@@ -7,6 +7,8 @@
 #include "base/os/descriptor_limit.h"
 #include "base/os/stop_signal.h"
 #include "terminal/http/gateway.h"
+#include "tools/changeover/changeover.h"
+#include "tools/cli/access_flags.h"
 #include "tools/cli/answer_text.h"
 #include "tools/cli/daemon_address.h"
 #include "tools/cli/subcommand.h"
@@ -29,14 +31,14 @@ void log_changes(const TerminalStatus& last, const TerminalStatus& status) {
   }
 }
 
-/// Looks only now and then, so that a flickering link cannot flood the log.
-void attend_until_stopped(const Terminal& terminal, const std::function<void(bool is_live)>& tend) {
+/// Looks only now and then, so that a flickering link cannot flood the log. `tend` gives false to stop.
+void attend_until_stopped(const Terminal& terminal, const std::function<bool(const TerminalStatus&)>& tend) {
   Instant trimmed = os::local_now();
   for (TerminalStatus last = terminal.status(); !os::stop_requested();
        os::sleep_until(os::local_now() + kLogInterval)) {
     TerminalStatus status = terminal.status();
     log_changes(last, status);
-    tend(status.progress.readiness == Readiness::kLive);
+    if (!tend(status)) return;
     last = std::move(status);
     if (os::local_now() < trimmed + kTrimInterval) continue;
     malloc_trim(0);  // Gives back what large answers left behind.
@@ -44,56 +46,57 @@ void attend_until_stopped(const Terminal& terminal, const std::function<void(boo
   }
 }
 
-/// `problem` is what was last logged.
-void reload_tokens(http::Tokens& tokens, std::string& problem) try {
-  tokens.reload();
-  problem.clear();
-} catch (const std::runtime_error& error) {
-  if (std::exchange(problem, error.what()) != error.what())
-    spdlog::warn("The tokens stay as they were: {}", problem);
-}
-
 struct RunTerminal {
   TerminalFlags terminal_flags;
   std::string listen = "127.0.0.1:7800";
   std::string local_listen;
   std::string metrics_listen;
-  http::TlsFiles tls;
-  std::string token_file;
-  std::vector<std::string> origins;
+  AccessFlags access_flags;
 
   void declare(CLI::App& app) {
     terminal_flags.declare(app);
     app.add_option("--listen", listen, "The address for HTTP. Off loopback it needs TLS and tokens")
         ->capture_default_str();
-    auto* certificate =
-        app.add_option("--tls-certificate", tls.certificate, "A PEM file, to serve HTTPS there");
-    certificate->needs(app.add_option("--tls-key", tls.key, "Its key")->needs(certificate));
-    auto* tokens =
-        app.add_option("--tokens", token_file, "A file from `kestrel token`. Each call there then needs one");
-    app.add_option("--local-listen", local_listen, "A second, loopback address that needs neither")
-        ->needs(tokens);
-    app.add_option("--allow-origin", origins, "A site whose pages may call, such as https://desk.example")
-        ->allow_extra_args(false);
+    access_flags.declare(app);
+    app.add_option("--local-listen", local_listen, "A second, loopback address that needs no TLS or token")
+        ->needs("--tokens");
     app.add_option("--metrics-listen", metrics_listen,
                    "A host:port that serves /metrics alone, and need not be loopback");
   }
 
-  [[nodiscard]] http::Access access_at(const config::HostPort& address) const {
-    http::Access access{.origins = origins};
-    if (!tls.certificate.empty()) access.tls = tls;
-    if (!token_file.empty()) access.tokens = std::make_shared<http::Tokens>(token_file);
-    access.check(address);
-    return access;
+  [[nodiscard]] changeover::Arguments earlier_arguments() const {
+    changeover::Arguments arguments{"terminal", "--listen", listen};
+    if (!metrics_listen.empty()) arguments.insert(arguments.end(), {"--metrics-listen", metrics_listen});
+    if (terminal_flags.trust_clock) arguments.emplace_back("--trust-clock");
+    return arguments;
   }
 
   [[nodiscard]] int run() const {
+    const std::optional<std::filesystem::path> earlier = changeover::find_earlier_program();
+    if (!earlier || access_flags.is_guarded()) {
+      if (earlier) spdlog::warn("{} has no TLS or tokens, so it will not serve", earlier->string());
+      serve({.sharing = Sharing::kMachine}, [](const TerminalStatus&) { return true; });
+      return 0;
+    }
+    changeover::Changeover releases(*earlier, terminal_flags.config, terminal_flags.settings());
+    os::catch_stop_signals();
+    while (!os::stop_requested()) {
+      releases.serve_by_earlier(earlier_arguments());
+      if (os::stop_requested()) break;
+      serve(releases.options(Sharing::kMachine),
+            [&](const TerminalStatus& status) { return !releases.has_gone_back(status); });
+    }
+    return 0;
+  }
+
+  void serve(const TerminalOptions& options,
+             const std::function<bool(const TerminalStatus&)>& goes_on) const {
     const config::HostPort address = config::HostPort::parse(listen);
-    const http::Access access = access_at(address);
+    const http::Access access = access_flags.access_at(address);
     const std::optional<config::HostPort> metrics_address =
         metrics_listen.empty() ? std::nullopt : std::optional(config::HostPort::parse(metrics_listen));
     os::raise_descriptor_limit();
-    const std::unique_ptr<Terminal> terminal = terminal_flags.open(Sharing::kMachine);
+    const std::unique_ptr<Terminal> terminal = terminal_flags.open(options);
     const config::TerminalConfig settings = terminal_flags.settings();
     os::Descriptor announcement;
     bool warned = false;
@@ -126,11 +129,12 @@ struct RunTerminal {
       spdlog::info("Serving http://{}/metrics", metrics_address->to_string());
     }
     std::string token_problem;
-    attend_until_stopped(*terminal, [&](bool is_live) {
+    attend_until_stopped(*terminal, [&](const TerminalStatus& status) {
+      const bool is_live = status.progress.readiness == Readiness::kLive;
       if (access.tokens) reload_tokens(*access.tokens, token_problem);
       if (is_live && is_open && lacks_announcement(settings)) announce(gateway.address());
+      return goes_on(status);
     });
-    return 0;
   }
 };
 

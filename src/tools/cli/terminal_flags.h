@@ -19,8 +19,11 @@ struct TerminalFlags {
   void declare(CLI::App& app);
   [[nodiscard]] config::TerminalConfig settings() const;
   /// Also logs its warnings, and makes Ctrl-C a request to stop, so that the cache gets saved.
-  [[nodiscard]] std::unique_ptr<Terminal> open(Sharing sharing = Sharing::kAutomatic) const;
+  [[nodiscard]] std::unique_ptr<Terminal> open(TerminalOptions options = {}) const;
 };
+
+/// ISO 8601 with a zone, and perhaps a fraction of a second. Throws InputError.
+Timestamp parse_time_option(std::string_view option, const std::string& text);
 
 struct AnswerFlags {
   double timeout_seconds = 300;
@@ -30,11 +33,12 @@ struct AnswerFlags {
   bool json = false;
   bool csv = false;
   bool watch = false;
+  bool from_archive = false;
 
   void declare(CLI::App& app);
   [[nodiscard]] std::optional<Timestamp> pinned_time() const;
   /// Whether a version is shown with its time.
-  [[nodiscard]] bool dated() const { return !at.empty(); }
+  [[nodiscard]] bool dated() const { return from_archive || !at.empty(); }
   /// The daemon to ask instead of starting a terminal: the one named, or the one that holds the state folder.
   [[nodiscard]] std::optional<DaemonClient> find_daemon(const TerminalFlags& terminal) const;
 

@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 
 constexpr FeedId kFeed = 1;
 constexpr Duration kStep = 2ms;
+/// Pages are given out for coding well over this long before they air.
+constexpr Duration kLongestJobWait = 20ms;
 /// The broadcaster has its lasting models by then, and has metered each use of the air.
 constexpr Duration kQuietRehearsal = 4s;
 /// Repair's share and the waits depend on each other, and take longer to settle.
@@ -52,8 +54,7 @@ class Rehearsal {
       elapsed_ += kStep;
       if (elapsed_ >= next_commit_) commit();
       multiplex_.poll(now(), datagrams);
-      importer::on_all_cores()(jobs_.size(), [this](std::size_t job) { jobs_[job](); });
-      jobs_.clear();
+      if (elapsed_ >= next_jobs_) run_jobs();
       for (const Bytes& datagram : datagrams)
         air_bytes_.at(wire::channel_of(datagram).value()) += wire::air_bytes(datagram);
     }
@@ -76,10 +77,18 @@ class Rehearsal {
  private:
   [[nodiscard]] Instant now() const { return Instant(1h + elapsed_); }
 
+  /// One step seldom gives out more than a job or two, so those of many channels gather to share the cores.
+  void run_jobs() {
+    importer::on_all_cores()(jobs_.size(), [this](std::size_t job) { jobs_[job](); });
+    jobs_.clear();
+    next_jobs_ = elapsed_ + std::min(kStep * static_cast<int>(store_.channels().size()), kLongestJobWait);
+  }
+
   void commit() {
     next_commit_ += multiplex_.report_intervals().first;
     const auto due = static_cast<std::size_t>(rate_ * seconds(next_commit_));
     store::Planner planner(store_);
+    planner.set_time(FeedTime(now().time_since_epoch()));
     planner.add(updates_.take(due - std::exchange(updates_made_, due)));
     const broadcast::LinkRoom room = multiplex_.room();
     std::vector<Commit> commits;
@@ -107,10 +116,11 @@ class Rehearsal {
   store::ChannelStores store_;
   double rate_;
   UpdateSource updates_;
-  std::vector<std::function<void()>> jobs_;  ///< Those of the present step.
+  std::vector<std::function<void()>> jobs_;  ///< Those that have yet to run.
   broadcast::Multiplex multiplex_;
   Duration elapsed_{};
   Duration next_commit_{};
+  Duration next_jobs_{};
   std::size_t updates_made_ = 0;
   ByChannel<std::size_t> change_bytes_{};
   ByChannel<std::size_t> air_bytes_{};

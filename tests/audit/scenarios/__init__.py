@@ -5,7 +5,8 @@ from dataclasses import dataclass
 
 from audit.feed import Feed
 from audit.plan import LEAVER
-from audit.scenarios import absence, access, clocks, disks, interfaces, keys, publishing, sites, weather
+from audit.scenarios import absence, access, clocks, combined, disks, interfaces, keys, publishing
+from audit.scenarios import sites, weather
 
 
 @dataclass
@@ -15,6 +16,7 @@ class Scenario:
     fakes_clocks: bool = False
     stormy: bool = False
     cache_factor: float | None = None
+    is_sold: bool = False
 
 
 def faults(feed: Feed) -> None:
@@ -39,6 +41,7 @@ def tour(feed: Feed) -> None:
 SCENARIOS = {
     "faults": Scenario(faults, servers=None),
     "tour": Scenario(tour),
+    "combined": Scenario(combined.sell_from_three_sites, servers=5, is_sold=True),
     "storm": Scenario(weather.weather_a_storm, stormy=True),
     "crowded": Scenario(weather.crowd_the_cache, stormy=True, cache_factor=0.7),
     "keys": Scenario(keys.change_keys),

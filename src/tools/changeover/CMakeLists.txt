@@ -1,0 +1,1 @@
+kestrel_part(changeover LINKS kestrel_sharing PACKAGES spdlog)
