@@ -49,6 +49,22 @@ def test_a_witness_moves_the_air_from_a_server_whose_packets_vanish(
         assert [site.write() for _ in range(8)] == [None] * 8
 
 
+def test_one_server_that_hears_from_a_deaf_witness_stops_them_all(make_site, router, tmp_path):  # noqa: F811
+    site = make_site(EAST)
+    with add_witness(site, tmp_path, f'behind = "{EAST}:7701"\n'):
+        site.feed.wait_until_healthy()
+        (tmp_path / "witness.token").write_text("not the token")
+        for server in site.feed.servers[1:]:
+            server.stop()
+        for server in site.feed.servers[1:]:
+            server.start(*site.hosts[server.host].wrapper)
+        wait_until(site.write)
+
+        ip(f"rule add to {EAST} blackhole", *router.wrapper)
+        wait_until(lambda: "no witness behind it hears" in site.problems())
+        assert [site.write() for _ in range(8)] == [None] * 8
+
+
 def test_the_feed_is_healthy_only_while_its_witness_can_read(make_site, router, tmp_path):  # noqa: F811
     site = make_site(EAST)
     with add_witness(site, tmp_path, ""):

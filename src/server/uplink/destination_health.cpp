@@ -104,7 +104,8 @@ bool DestinationHealth::awaits_count(Instant now) const {
 }
 
 bool DestinationHealth::goes_unwitnessed(Instant now) const {
-  return unwitnessed_ && last_air_ - first_air_ >= kUntilWitnessed && now - last_air_ < kTrialLength;
+  return unwitnessed_since_ && now - *unwitnessed_since_ >= kUntilOthersSuspect &&
+         last_air_ - first_air_ >= kUntilWitnessed && now - last_air_ < kTrialLength;
 }
 
 bool DestinationHealth::rests(Instant now) const {

@@ -27,8 +27,10 @@ class DestinationHealth {
   void await_turn(Instant now);
   /// Probes begin where only a router's ARP may be able to tell that they fail.
   void await_routers(Instant now);
-  /// Whether the witnesses behind it say that they hear nothing.
-  void set_unwitnessed(bool unwitnessed) { unwitnessed_ = unwitnessed; }
+  /// Whether the witnesses behind it tell any server that they hear nothing.
+  void set_unwitnessed(bool unwitnessed, Instant now) {
+    unwitnessed_since_ = unwitnessed ? std::optional(unwitnessed_since_.value_or(now)) : std::nullopt;
+  }
   /// As RelayAnswers::review.
   void review(bool others_heard) { answers_.review(others_heard); }
   void sent_bytes(std::uint64_t bytes) { air_taken_ += bytes; }
@@ -43,7 +45,7 @@ class DestinationHealth {
 
   /// The latest packets are known or likely to be lost.
   [[nodiscard]] bool loses(Instant now) const {
-    return has_error(now) || goes_unanswered(now) || unwitnessed_ || awaits_count(now);
+    return has_error(now) || goes_unanswered(now) || unwitnessed_since_ || awaits_count(now);
   }
   /// That has lasted, or the kernel keeps refusing too much of the air.
   [[nodiscard]] bool failing(Instant now) const {
@@ -82,7 +84,7 @@ class DestinationHealth {
   std::uint64_t air_taken_ = 0;
   Instant first_air_;  ///< Since the last pause.
   Instant last_air_;
-  bool unwitnessed_ = false;
+  std::optional<Instant> unwitnessed_since_;
   Error error_ = Error::kRefused;
   Instant first_error_;
   std::optional<Instant> last_error_;

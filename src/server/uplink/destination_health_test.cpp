@@ -128,6 +128,18 @@ TEST_F(OneDestination, NeedsEverLongerProofWhereProbesPassAndTheAirDoesNot) {
   EXPECT_EQ(time_to_proof(), proofs.front());
 }
 
+TEST_F(OneDestination, ThatNoWitnessHearsLosesAtOnceAndFailsOnceTheStandbysKnow) {
+  refuse_some_for(5s, 0);
+  health.set_unwitnessed(true, now);
+  refuse_some_for(kUntilOthersSuspect / 2, 0);
+  EXPECT_TRUE(health.loses(now) && !health.failing(now));
+  health.set_unwitnessed(true, now);
+  refuse_some_for(kUntilOthersSuspect / 2, 0);
+  EXPECT_TRUE(health.failing(now));
+  health.set_unwitnessed(false, now);
+  EXPECT_FALSE(health.loses(now) || health.failing(now));
+}
+
 TEST_F(OneDestination, NeedsNoLongerProofAfterARelayHasRestartedOften) {
   for (int restart = 0; restart < 8; ++restart) {
     refuse_air_for(1s);

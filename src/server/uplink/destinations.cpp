@@ -107,7 +107,7 @@ void Destinations::take_answers(std::span<const std::string> answering, std::spa
                                 std::span<const std::string> unwitnessed, Instant now) {
   for (Destination& destination : destinations_) {
     if (destination.parsed.is_multicast()) continue;
-    destination.health.set_unwitnessed(std::ranges::count(unwitnessed, destination.address) > 0);
+    destination.health.set_unwitnessed(std::ranges::count(unwitnessed, destination.address) > 0, now);
     destination.health.set_lossy_for_others(std::ranges::count(lossy, destination.address) > 0);
     destination.health.review(std::ranges::count(answering, destination.address) > 0);
     if (const auto repeated = wire::read_relay_answer(destination.sender.take_reply()))

@@ -9,8 +9,6 @@ namespace {
 constexpr Duration kComparedSpan = std::chrono::seconds(2);
 /// While the loss lasts, whoever has the air finds it again well within this.
 constexpr Duration kSuspectFor = std::chrono::seconds(15);
-/// The failure, and so any handover, waits until heartbeats have told the standbys.
-constexpr Duration kUntilOthersSuspect = std::chrono::milliseconds(800);
 constexpr Duration kSteadyAnswers = std::chrono::milliseconds(500);
 constexpr int kMostUnansweredInProof = 3;
 

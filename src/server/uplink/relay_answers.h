@@ -7,6 +7,9 @@
 
 namespace kestrel::uplink {
 
+/// A failure that probes cannot show, and so any handover, waits until heartbeats have told the standbys.
+inline constexpr Duration kUntilOthersSuspect = std::chrono::milliseconds(800);
+
 class RelayAnswers {
  public:
   /// Call at each review. Silence is counted in reviews, so that a pause of this server is none.

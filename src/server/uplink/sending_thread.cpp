@@ -69,16 +69,20 @@ void SendingThread::review(bool sending, Instant now) {
   const auto live = peers_.live(now);
   std::vector<std::string> answering;
   std::vector<std::string> lossy;
+  const std::vector<std::string> told_here = unwitnessed_();
+  std::vector<std::string> unwitnessed = told_here;
   for (const peers::Heartbeat& peer : live) {
     std::ranges::copy(peer.reach.answering, std::back_inserter(answering));
     std::ranges::copy(peer.reach.lossy, std::back_inserter(lossy));
+    std::ranges::copy(peer.reach.unwitnessed, std::back_inserter(unwitnessed));
   }
-  destinations_.take_answers(answering, lossy, unwitnessed_(), now);
+  destinations_.take_answers(answering, lossy, unwitnessed, now);
   if (!sending) {
     const auto broadcaster = std::ranges::find(live, true, &peers::Heartbeat::broadcasting);
     destinations_.probe(broadcaster != live.end() ? broadcaster->reach : failover::Reach(), now);
   }
   DestinationsStatus status = destinations_.status(now);
+  status.reach.unwitnessed = told_here;  // Hearsay that was passed on would never end.
   const std::scoped_lock lock(mutex_);
   status_ = std::move(status);
   destinations_.set_unplugged(unplugged_);
