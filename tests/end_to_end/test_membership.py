@@ -79,6 +79,24 @@ def test_replace_succeeds_only_with_a_quorum_though_it_has_only_just_gone(make_f
     assert restarted.redis().hget("K0001", "volume") == "12"
 
 
+def test_an_unspent_permit_does_not_hide_the_loss_of_two_disks(make_feed):
+    feed = make_feed(servers=3, start=False)
+    *lost, unused = feed.servers
+    for server in lost:
+        server.start()
+    kestrel("replace", "--config", lost[0].config, unused.name, "--confirm-off")
+    publish(lost[0], 12)
+    feed.kill()
+    for server in lost:
+        shutil.rmtree(server.data)
+    for server in feed.servers:
+        server.start()
+    wait_for_words(unused, "s1 and s2 have lost their logs")
+    unused.stop()
+    kestrel("recover", unused.config, "--accept-loss-after", 0)
+    publish(feed.start().servers[0], 13)
+
+
 def lose_two_of_five(make_feed):
     feed = make_feed(servers=5)
     kept, lost = feed.servers[:3], feed.servers[3:]

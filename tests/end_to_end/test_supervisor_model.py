@@ -30,6 +30,7 @@ def search(folder, model, *macros):
     [
         "supervisors.pml SERVERS=1",
         "supervisors.pml SERVERS=3 REMOVALS",
+        "supervisors.pml SERVERS=3 DOUBLE_LOSS",
         "voters.pml SERVERS=3 STEPS=4",
         "voters.pml SERVERS=3 STEPS=4 REPLACED",
         "voters.pml STEPS=2",
@@ -54,6 +55,7 @@ def test_no_story_loses_a_write_or_gets_stuck(tmp_path, model):
         ("OPEN_ALONE", [LOST_WRITE]),
         ("DISCARD_EARLY", [STUCK]),
         ("FORGET_FOUNDING", [STUCK]),
+        ("TRUST_PERMIT DOUBLE_LOSS", [LOST_WRITE]),
         ("SPARE_A_VOTER REMOVALS", [LOST_WRITE, SEED_BESIDE_A_LIVE_CLUSTER]),
     ],
 )

@@ -75,6 +75,19 @@ ServerSet lost_logs(const MemberStatuses& statuses, const LogPosition& best) {
   });
 }
 
+/// For a best log that is only a permit: the servers that may have begun its log and lost it. They would be a
+/// majority, of whom one had the same permit, and none could still show that it has never voted there.
+ServerSet may_have_spent_permit(const MemberStatuses& statuses, const MemberStatus& best) {
+  const Lineage lineage = best.position->lineage;
+  const ServerSet unproven = those(statuses, [&](const Heard& each) {
+    return !each ||
+           (each->promise.founding != lineage && (!each->position || each->position->lineage != lineage));
+  });
+  const bool enough =
+      unproven.count() >= majority_of(statuses.size()) && (unproven & best.traces.permitted).any();
+  return enough ? unproven : ServerSet();
+}
+
 /// Whether those servers, with the voters that the settings no longer name, could have committed alone.
 bool were_a_quorum(ServerSet servers, const Voters& voters) {
   const auto is_quorum_of = [&](ServerSet all) {
@@ -101,7 +114,7 @@ bool needs_unlisted_voters(const MemberStatus& best) {
 ServerSet checkpointed_beyond(const MemberStatuses& statuses, const LogPosition& best) {
   return those(statuses, [&](const Heard& each) {
     if (!each) return false;
-    const auto& [newest, heard] = each->traces;
+    const auto& [newest, heard, permitted] = each->traces;
     return newest > Checkpointed{best.branch, best.head} &&
            (newest.version > best.head || !each->position || heard.lineage >= newest.lineage);
   });
@@ -323,7 +336,9 @@ std::optional<Decision> DiskRule::wait_for_missing_logs(const MemberStatuses& st
                                 "added one, or run `kestrel recover` on {}",
                                 names_[best])};
   }
-  const ServerSet lost = lost_logs(statuses, *statuses[best]->position);
+  const LogPosition& position = *statuses[best]->position;
+  const ServerSet lost = position.generation == 0 ? may_have_spent_permit(statuses, *statuses[best])
+                                                  : lost_logs(statuses, position);
   if (may_have_held_more(lost, statuses[best]->voters, statuses.size())) {
     if (statuses[best]->voters.unlisted > 0) {
       return Decision{

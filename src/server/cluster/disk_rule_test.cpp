@@ -50,6 +50,25 @@ Decision in_the_end(const MemberStatuses& statuses, std::size_t self = 0) {
   return rule.decide(statuses, kMuchLater);
 }
 
+TEST(DiskRule, APermitBeginsNoLogThatAMajorityMayHaveBegunAndLost) {
+  const auto shared_by = [](ServerSet recipients) {
+    MemberStatus status = permitted();
+    status.traces.permitted = recipients;
+    return status;
+  };
+  EXPECT_THAT(at_once({shared_by(0b111), emptied(), emptied()}).reason,
+              HasSubstr("b and c have lost their logs"));
+  EXPECT_EQ(at_once({shared_by(0b011), emptied(), emptied()}).action, kWait) << "c may have joined b";
+  EXPECT_EQ(at_once({shared_by(0b001), emptied(), emptied()}).action, kSeed);
+  EXPECT_EQ(at_once({shared_by(0b111), shared_by(0b111), emptied()}).action, kSeed);
+  MemberStatus founder = emptied();
+  founder.promise = {1, 1};
+  EXPECT_EQ(at_once({shared_by(0b111), founder, emptied()}).action, kSeed);
+  const MemberStatus unspent = shared_by(0b11111);
+  EXPECT_EQ(at_once({unspent, unspent, unspent, emptied(), emptied()}).action, kSeed);
+  EXPECT_EQ(at_once({unspent, unspent, emptied(), emptied(), emptied()}).action, kWait);
+}
+
 TEST(DiskRule, ASurvivorIsSureOfEveryUpdateOnlyIfTheOtherSiteWasNoQuorum) {
   const auto loss = [](MemberStatus survivor) {
     survivor.list.servers.resize(3);

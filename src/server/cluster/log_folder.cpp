@@ -19,7 +19,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr os::FileFormat kPermitFormat{"log permit", 1};
+constexpr os::FileFormat kPermitFormat{"log permit", 2};
 constexpr os::FileFormat kPromiseFormat{"log promise", 1};
 /// Two of the longest varints, so that no promise is shorter than the one that it overwrites.
 constexpr std::size_t kPromiseBytes = 20;
@@ -35,6 +35,7 @@ struct Permit {
   Lineage lineage = 0;
   Version version = 0;
   Predecessor predecessor;
+  std::optional<std::set<std::string>> recipients;  ///< Format 1 does not name them.
 };
 
 void append_pair(Bytes& bytes, std::uint64_t first, std::uint64_t second) {
@@ -45,12 +46,13 @@ void append_pair(Bytes& bytes, std::uint64_t first, std::uint64_t second) {
 
 /// A damaged file counts as a lost one, which the rule for disks allows for.
 template <typename Value>
-std::optional<Value> read_if_sound(const fs::path& file, os::FileFormat format, Value (*read)(Reader&)) {
+std::optional<Value> read_if_sound(const fs::path& file, os::FileFormat format,
+                                   Value (*read)(Reader&, std::uint32_t version)) {
   if (!exists(file)) return std::nullopt;
   try {
     const Bytes bytes = os::read_checked_file(file, format);
     Reader in(bytes);
-    return read(in);
+    return read(in, os::CheckedFileReader(file, format).version());
   } catch (const FormatError& error) {
     spdlog::warn("log: ignoring {}: {}", file.string(), error.what());
     return std::nullopt;
@@ -58,17 +60,21 @@ std::optional<Value> read_if_sound(const fs::path& file, os::FileFormat format, 
 }
 
 std::optional<Permit> read_permit_file(const fs::path& log_folder, std::string_view name = kPermitName) {
-  return read_if_sound<Permit>(log_folder / name, kPermitFormat, [](Reader& in) {
+  return read_if_sound<Permit>(log_folder / name, kPermitFormat, [](Reader& in, std::uint32_t format) {
     Permit permit{in.varint(), in.varint()};
     if (!in.done()) permit.predecessor = {in.varint(), in.varint()};
+    if (format == 1) return permit;
+    std::set<std::string>& recipients = permit.recipients.emplace();
+    for (std::uint64_t count = in.varint(); count > 0; --count) recipients.emplace(in.text());
     return permit;
   });
 }
 
 std::optional<Promise> read_promise_file(const fs::path& log_folder) {
-  return read_if_sound<Promise>(log_folder / kPromiseName, kPromiseFormat, [](Reader& in) {
-    return Promise{in.varint(), in.varint()};
-  });
+  return read_if_sound<Promise>(log_folder / kPromiseName, kPromiseFormat,
+                                [](Reader& in, std::uint32_t /*format*/) {
+                                  return Promise{in.varint(), in.varint()};
+                                });
 }
 
 os::Descriptor claim(const fs::path& folder) {
@@ -140,11 +146,14 @@ void sync_tree(const fs::path& folder) {
 }
 
 void permit_new_log(const fs::path& log_folder, Lineage lineage, Version version,
-                    const Predecessor& predecessor) {
+                    const std::vector<std::string>& recipients, const Predecessor& predecessor) {
   os::make_folder(log_folder);
   Bytes bytes;
   append_pair(bytes, lineage, version);
   append_pair(bytes, predecessor.origin, predecessor.generation);
+  Writer out(bytes);
+  out.varint(recipients.size());
+  for (const std::string& name : recipients) out.text(name);
   os::write_checked_file(log_folder / kPermitName, kPermitFormat, bytes);
 }
 
@@ -159,7 +168,7 @@ LogFolder::LogFolder(const fs::path& path, Unlocked /*tag*/) : path_(absolute(pa
 std::optional<StoredLog> LogFolder::read_permit() const {
   const auto permit = read_permit_file(path_);
   if (!permit) return std::nullopt;
-  const auto& [lineage, version, predecessor] = *permit;
+  const auto& [lineage, version, predecessor, recipients] = *permit;
   const bool begins_site = predecessor.origin == 0;
   const Lineage origin = begins_site ? lineage : predecessor.origin;
   StoredLog log{{.lineage = origin,
@@ -176,6 +185,14 @@ std::optional<StoredLog> LogFolder::read_permit() const {
 }
 
 Lineage LogFolder::permitted_lineage() const { return cluster::permitted_lineage(path_); }
+
+ServerSet LogFolder::recipients_of_permit(const config::ServerList& list) const {
+  const std::optional<Permit> permit = read_permit_file(path_);
+  ServerSet recipients;
+  for (std::size_t server = 0; permit && server < list.servers.size(); ++server)
+    recipients[server] = !permit->recipients || permit->recipients->contains(list.servers[server].name);
+  return recipients;
+}
 
 Lineage LogFolder::last_permitted() const {
   return std::max(permitted_lineage(), read_permit_file(path_, kSpentPermitName).value_or(Permit()).lineage);

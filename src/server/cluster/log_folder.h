@@ -26,6 +26,8 @@ class LogFolder {
 
   /// Zero without a permit.
   [[nodiscard]] Lineage permitted_lineage() const;
+  /// Nobody without a permit, and everybody if it does not say.
+  [[nodiscard]] ServerSet recipients_of_permit(const config::ServerList& list) const;
   /// The same, or else that of the last permit with which it began a history.
   [[nodiscard]] Lineage last_permitted() const;
   /// Of its permit and of the logs that have opened. It reads no log. Zero if there are none.

@@ -55,6 +55,7 @@ struct Voters {
 struct Traces {
   Checkpointed checkpointed;  ///< The newest.
   LineageRank heard;          ///< The latest that the server has heard on the air.
+  ServerSet permitted;        ///< Those that were given the permit which it has yet to spend.
 };
 
 enum class Phase : std::uint8_t {

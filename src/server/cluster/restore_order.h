@@ -10,6 +10,7 @@ struct RestoreOrder {
   /// The servers that the feed goes on without. No disk keeps this, since an old copy of that disk would then
   /// start a log of its own.
   std::vector<std::string> left_out;
+  std::vector<std::string> recipients;  ///< Every server to which this restore gives a permit.
 };
 
 }  // namespace kestrel::cluster

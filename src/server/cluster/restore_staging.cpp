@@ -17,10 +17,10 @@ bool RestoreStaging::stage(Checkpointed state, const std::function<bool(os::Atom
   return true;
 }
 
-bool RestoreStaging::order(Checkpointed state, std::vector<std::string> left_out) {
+bool RestoreStaging::order(RestoreOrder order) {
   const std::scoped_lock lock(mutex_);
-  if (staged_ != state) return false;
-  ordered_ = {state, std::move(left_out)};
+  if (staged_ != order.state) return false;
+  ordered_ = std::move(order);
   return true;
 }
 

@@ -18,7 +18,7 @@ class RestoreStaging {
   /// while another is coming or has been ordered, and throws std::system_error if the disk fails.
   bool stage(Checkpointed state, const std::function<bool(os::AtomicFile&)>& fill);
   /// Refuses unless that very checkpoint is staged.
-  bool order(Checkpointed state, std::vector<std::string> left_out = {});
+  bool order(RestoreOrder order);
   [[nodiscard]] std::optional<RestoreOrder> ordered() const;
 
  private:

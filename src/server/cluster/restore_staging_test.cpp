@@ -18,13 +18,13 @@ TEST(RestoreStaging, TakesAnOrderOnlyForTheLastCheckpointThatCameWhole) {
   };
   EXPECT_TRUE(stage(7, "first", true));
   EXPECT_FALSE(stage(8, "cut sh", false));
-  EXPECT_FALSE(staging.order({7, 5}));
-  EXPECT_FALSE(staging.order({8, 5}));
+  EXPECT_FALSE(staging.order({{7, 5}}));
+  EXPECT_FALSE(staging.order({{8, 5}}));
   EXPECT_TRUE(stage(9, "third", true));
-  EXPECT_FALSE(staging.order({7, 5}));
+  EXPECT_FALSE(staging.order({{7, 5}}));
   EXPECT_FALSE(staging.ordered());
 
-  EXPECT_TRUE(staging.order({9, 5}));
+  EXPECT_TRUE(staging.order({{9, 5}}));
   EXPECT_FALSE(stage(10, "too late", true));
   EXPECT_EQ(staging.ordered().value().state, (Checkpointed{9, 5}));
   EXPECT_EQ(as_text(os::read_file(scratch.path() / "staged")), "third");

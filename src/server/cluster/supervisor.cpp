@@ -202,7 +202,8 @@ class Supervisor::Parts {
     // A disk that has forgotten what it promised the others counts as a missing one, like any that is
     // damaged. Its permit is the operator's word, and still holds.
     const bool forgetful = settings_.members.size() > 1 && keeper_.has_forgotten();
-    Traces traces{.heard = settings_.heard ? settings_.heard().latest : LineageRank()};
+    Traces traces{.heard = settings_.heard ? settings_.heard().latest : LineageRank(),
+                  .permitted = folder_.recipients_of_permit(settings_.list())};
     if (const auto checkpoints = settings_.checkpoints(); !checkpoints.empty())
       traces.checkpointed = checkpoints[0].state;
     std::vector<LogPosition> passed_over;

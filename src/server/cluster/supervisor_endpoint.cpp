@@ -110,8 +110,9 @@ class Service final : public supervision::Supervision::Service {
   Status OrderRestore(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
     return answer(*request, [&] {
       return request->lineage() > status_.get().lineage &&
-             staging_.order({request->lineage(), request->version()},
-                            {request->left_out().begin(), request->left_out().end()});
+             staging_.order({{request->lineage(), request->version()},
+                             {request->left_out().begin(), request->left_out().end()},
+                             {request->recipients().begin(), request->recipients().end()}});
     });
   }
 

@@ -37,7 +37,8 @@ std::optional<MemberStatus> read_status(const supervision::MemberStatus& message
       .etcd_minor = message.etcd_minor(),
       .room = message.room(),
       .traces = {{message.checkpoint_lineage(), message.checkpoint_version()},
-                 {message.heard_origin(), message.heard_lineage()}},
+                 {message.heard_origin(), message.heard_lineage()},
+                 message.permitted()},
       .damaged = message.damaged(),
       .clock = FeedTime(Duration(message.clock_ns())),
       .disk = static_cast<Disk>(std::min(message.disk(), static_cast<std::uint32_t>(Disk::kUnwritable)))};
@@ -90,6 +91,7 @@ supervision::MemberStatus write_status(const MemberStatus& status) {
   message.set_checkpoint_version(status.traces.checkpointed.version);
   message.set_heard_origin(status.traces.heard.origin);
   message.set_heard_lineage(status.traces.heard.lineage);
+  message.set_permitted(status.traces.permitted.to_ulong());
   message.set_damaged(status.damaged);
   message.set_disk(static_cast<std::uint32_t>(status.disk));
   message.set_clock_ns(status.clock.time_since_epoch().count());
@@ -270,12 +272,12 @@ bool SupervisorLinks::change_servers(std::size_t server, const config::ServerLis
   return etcd_log::call(*links_[server].stub, &Stub::ChangeServers, request, kChangeTimeout).has_value();
 }
 
-bool SupervisorLinks::order_restore(std::size_t server, Checkpointed state,
-                                    const std::vector<std::string>& left_out) {
+bool SupervisorLinks::order_restore(std::size_t server, const RestoreOrder& order) {
   supervision::Request request = links_[server].envelope;
-  request.mutable_left_out()->Assign(left_out.begin(), left_out.end());
-  request.set_lineage(state.lineage);
-  request.set_version(state.version);
+  request.mutable_left_out()->Assign(order.left_out.begin(), order.left_out.end());
+  request.mutable_recipients()->Assign(order.recipients.begin(), order.recipients.end());
+  request.set_lineage(order.state.lineage);
+  request.set_version(order.state.version);
   return etcd_log::call(*links_[server].stub, &Stub::OrderRestore, request, kChangeTimeout).has_value();
 }
 

@@ -8,6 +8,7 @@
 
 #include "server/cluster/cluster_settings.h"
 #include "server/cluster/member_status.h"
+#include "server/cluster/restore_order.h"
 #include "server/cluster/stored_log.h"
 #include "server/cluster/supervisor.grpc.pb.h"
 #include "server/etcd_log/etcd_client.h"
@@ -49,7 +50,7 @@ class SupervisorLinks {
   std::optional<Lineage> recall_lineage(std::size_t server);
   /// False if another restore is under way there. Throws std::runtime_error, with the reason, if it fails.
   bool stage_restore(std::size_t server, Checkpointed state, const std::filesystem::path& file);
-  bool order_restore(std::size_t server, Checkpointed state, const std::vector<std::string>& left_out);
+  bool order_restore(std::size_t server, const RestoreOrder& order);
   bool stand_down(std::size_t server);
   bool ask_to_leave(std::size_t server);
   bool change_servers(std::size_t server, const config::ServerList& next);

@@ -104,7 +104,8 @@ class FeedWriter {
     if (!config.tls) settings::write_peer_key(config.peer_key_file, peer_key_);
     const Bytes server_state =
         sequencer::encode_server_state({.controls = controls_, .silence = silence_, .seats = seats_});
-    start_lineage(config, {root_.feed, lineage_, {}, feed_.store, server_state, feed_.loads});
+    start_lineage(config, {root_.feed, lineage_, {}, feed_.store, server_state, feed_.loads},
+                  config.list().names());
   }
 
   fs::path folder_;

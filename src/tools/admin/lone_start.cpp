@@ -23,7 +23,7 @@ void start_time_afresh(const settings::ServerConfig& server, const etcd_log::Log
   if (std::exchange(state.starts_lineage, true) || heard.latest > log.head.descent().rank) return;
   records.server_state = sequencer::encode_server_state(state);
   records.lineage = cluster::lineage_of_next_generation(log, {heard.lineage, heard.latest}, os::wall_now());
-  start_lineage(server, records, cluster::Predecessor{log.head.origin, log.generation});
+  start_lineage(server, records, {server.name}, cluster::Predecessor{log.head.origin, log.generation});
   spdlog::info("the last version is stamped ahead of the clock, so feed time starts afresh");
 }
 

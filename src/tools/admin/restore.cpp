@@ -211,14 +211,16 @@ Lineage Restoration::begin(checkpoint::Checkpoint state, const peers::AirRank& h
                                          os::wall_now());
 
   stage(state);
+  cluster::RestoreOrder order{{state.lineage, state.store.version()}, left_out_};
+  for (const std::size_t server : answering_) order.recipients.push_back(config_.servers[server].name);
   // If the others can go on alone, a permit on a stopped disk could only grow old.
   if (!majority_answers() && is_stopped_here()) {
     if (!own_disk_) own_disk_.emplace(config_.log_folder());
-    start_lineage(config_, state);
+    order.recipients.push_back(config_.name);
+    start_lineage(config_, state, order.recipients);
   }
   cluster::ServerSet missed;
-  for (const std::size_t server : answering_)
-    missed[server] = !links_.value().order_restore(server, {state.lineage, state.store.version()}, left_out_);
+  for (const std::size_t server : answering_) missed[server] = !links_.value().order_restore(server, order);
   if (missed.any()) {
     throw std::runtime_error(fmt::format(
         "{} did not confirm the restore, though others may have begun it. Run this again", names_of(missed)));

@@ -15,7 +15,7 @@ std::filesystem::path note_of(const settings::ServerConfig& server) {
 }
 
 void start_with(const settings::ServerConfig& server, cluster::Checkpointed state,
-                const cluster::Predecessor& predecessor,
+                const std::vector<std::string>& recipients, const cluster::Predecessor& predecessor,
                 const std::function<void(const std::filesystem::path&)>& place_checkpoint) {
   undo_unfinished_start(server);
   os::make_folder(server.checkpoint_folder());
@@ -23,7 +23,7 @@ void start_with(const settings::ServerConfig& server, cluster::Checkpointed stat
   Writer(note).varint(state.lineage);
   os::write_checked_file(note_of(server), kNoteFormat, note);
   place_checkpoint(checkpoint::checkpoint_path(server.checkpoint_folder(), state.lineage, state.version));
-  cluster::permit_new_log(server.log_folder(), state.lineage, state.version, predecessor);
+  cluster::permit_new_log(server.log_folder(), state.lineage, state.version, recipients, predecessor);
   remove(note_of(server));
   os::sync_folder(server.data_folder);
 }
@@ -31,16 +31,16 @@ void start_with(const settings::ServerConfig& server, cluster::Checkpointed stat
 }  // namespace
 
 void start_lineage(const settings::ServerConfig& server, const checkpoint::Checkpoint& checkpoint,
-                   const cluster::Predecessor& predecessor) {
-  start_with(server, {checkpoint.lineage, checkpoint.store.version()}, predecessor,
+                   const std::vector<std::string>& recipients, const cluster::Predecessor& predecessor) {
+  start_with(server, {checkpoint.lineage, checkpoint.store.version()}, recipients, predecessor,
              [&](const std::filesystem::path& file) {
                checkpoint::write_checkpoint(file, checkpoint, importer::on_all_cores());
              });
 }
 
-void start_staged_lineage(const settings::ServerConfig& server, cluster::Checkpointed staged) {
+void start_staged_lineage(const settings::ServerConfig& server, const cluster::RestoreOrder& order) {
   const cluster::LogFolder locked(server.log_folder());
-  start_with(server, staged, {}, [&](const std::filesystem::path& file) {
+  start_with(server, order.state, order.recipients, {}, [&](const std::filesystem::path& file) {
     rename(checkpoint::staged_path(server.checkpoint_folder()), file);
     os::sync_folder(server.checkpoint_folder());
   });

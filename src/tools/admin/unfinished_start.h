@@ -4,6 +4,7 @@
 
 #include "server/checkpoint/checkpoint.h"
 #include "server/cluster/permit.h"
+#include "server/cluster/restore_order.h"
 #include "server/settings/server_config.h"
 
 namespace kestrel::admin {
@@ -11,9 +12,9 @@ namespace kestrel::admin {
 /// Writes the checkpoint, and permits a log that continues it. If this is cut short, it has done both or
 /// neither. The server must be stopped for all of these.
 void start_lineage(const settings::ServerConfig& server, const checkpoint::Checkpoint& checkpoint,
-                   const cluster::Predecessor& predecessor = {});
+                   const std::vector<std::string>& recipients, const cluster::Predecessor& predecessor = {});
 /// The same with the checkpoint that a restore has staged.
-void start_staged_lineage(const settings::ServerConfig& server, cluster::Checkpointed staged);
+void start_staged_lineage(const settings::ServerConfig& server, const cluster::RestoreOrder& order);
 
 /// The lineage whose start was cut short before it took effect, if any.
 std::optional<Lineage> unfinished_lineage(const settings::ServerConfig& server);

@@ -62,7 +62,7 @@ struct Serve {
         listed = config.list();
       }
       if (!restored) continue;
-      admin::start_staged_lineage(config, restored->state);
+      admin::start_staged_lineage(config, *restored);
       config.servers = listed.servers;
       std::erase_if(config.servers, [&](const settings::ServerAddress& server) {
         return server.name != config.name && std::ranges::count(restored->left_out, server.name) > 0;

@@ -10,6 +10,8 @@
  * With REMOVALS, the leader may take any one of three servers off the voters, and the two that remain may seed
  * without hearing it. voters.pml shows which clauses that rule needs, and this model that its messages may race.
  *
+ * With DOUBLE_LOSS, the last fault may empty two disks of three. The feed may then wait, but must lose no write.
+ *
  * Each of these macros takes away one part of the rule, and makes the check fail:
  *   TRUST_DISK      a member restarts in its old folder, as bare etcd does
  *   TRUST_REPORTS   a supervisor promises even if it has run a member since its report
@@ -17,6 +19,7 @@
  *   OPEN_ALONE      a seeder serves before a majority has joined
  *   DISCARD_EARLY   the old log is deleted before the new member is whole
  *   FORGET_FOUNDING servers that never voted count as having lost their logs
+ *   TRUST_PERMIT    with DOUBLE_LOSS, an unspent permit begins a log beside any number of empty disks
  *   SPARE_A_VOTER   with REMOVALS, a seed does without the third server although it still votes
  */
 
@@ -89,6 +92,13 @@ byte each, best, found, chosen;
 #endif
 #define LOST_AT(server) (server < SERVERS && HAS_LOST(server % SERVERS))
 #define LOST (LOST_AT(0) + LOST_AT(1) + LOST_AT(2) + LOST_AT(3) + LOST_AT(4))
+#define EMPTY_AT(server) (LOST_AT(server) && disk[server % SERVERS].generation == NO_LOG)
+#ifdef TRUST_PERMIT
+#define PERMIT_HOLDS true
+#else
+#define PERMIT_HOLDS (2 * (EMPTY_AT(0) + EMPTY_AT(1) + EMPTY_AT(2) + EMPTY_AT(3) + EMPTY_AT(4)) <= SERVERS)
+#endif
+#define ENOUGH_LOGS (disk[self].generation == PERMIT -> PERMIT_HOLDS : LOST <= 1)
 #define YIELDS(server) \
   (IS_STOPPED(server) && (RANK(server) < RANK(self) || (RANK(server) == RANK(self) && server >= self)))
 #define UNSPENT(server) (disk[server].promised < LAST)
@@ -205,7 +215,7 @@ end:
 
   /* Without a quorum: hear every supervisor, in any order, then get every promise, one at a time. */
   :: d_step { phase[self] == stopped && disk[self].generation != NO_LOG && FOR_ALL(UNSPENT) &&
-              (!calm || (FOR_ALL(YIELDS) && (disk[self].generation == PERMIT || LOST <= 1))) ->
+              (!calm || (FOR_ALL(YIELDS) && ENOUGH_LOGS)) ->
        phase[self] = collecting; target[self] = disk[self].generation; hear(self) }
   HEAR(0) HEAR(1) HEAR(2) HEAR(3) HEAR(4)
 #ifdef REMOVALS
@@ -213,7 +223,7 @@ end:
 #endif
   :: d_step { phase[self] == collecting && heard[self] == ALL ->
        if
-       :: target[self] < LAST && (disk[self].generation == PERMIT || LOST <= 1) ->
+       :: target[self] < LAST && ENOUGH_LOGS ->
           target[self]++; heard[self] = 0; phase[self] = promising
        :: else -> stop(self)
        fi }
@@ -330,6 +340,12 @@ active proctype faults() {
        :: else
        fi;
        CLEAR }
+#ifdef DOUBLE_LOSS
+  :: d_step { !spoiled && disk[2].generation == PERMIT && acknowledged != 0 ->
+       stop(0); stop(1); backup.generation = NO_LOG; backup.log = 0; backup.promised = 0; backup.founding = 0;
+       copy(backup, disk[0]); copy(backup, disk[1]) };
+end: false
+#endif
   :: calm = 1; break
   od;
   timeout;
