@@ -6,7 +6,9 @@ import asyncio
 import contextlib
 import ipaddress
 import itertools
+import json
 import logging
+import math
 import numbers
 import ssl
 import threading
@@ -31,7 +33,11 @@ Records = Mapping[str, Mapping[str, Published]]
 _MOST_UNANSWERED = 4096
 _REPLY_TIMEOUT = 5.0
 """Short, to leave a paused server soon. Leaving a slow one costs only a repeat."""
+_PING_LIFETIME = 1.0
+"""A sign of life that could not be sent for longer says nothing of the present."""
 _SHORTEST_PAUSE, _LONGEST_PAUSE = 0.05, 1.0
+_NO_VALUES = {"nan", "inf", "-inf", "NaN", "-NaN", "sNaN", "Infinity", "-Infinity", "NaT"}
+"""How numbers and times that are none get spelled. A text field would store these."""
 
 _log = logging.getLogger(__name__)
 
@@ -54,12 +60,41 @@ class _Batch:
     """Its caller learns of a refusal, so `flush` need not tell of it."""
     refusal: str = ""
     """Once it has one, an empty batch goes under its number, so that no earlier try of it can commit."""
+    hex_fields: set[str] = field(default_factory=set)
+    """Those given `bytes`. A field of another type would take the hex for its value."""
+    expires: float = math.inf
+    """From then on it is sent without its commands."""
+    heard: float = 0
 
     def refuse(self, reason: str) -> None:
-        self.refusal, self.commands = str(reason), []
+        self.refusal, self.commands, self.hex_fields = str(reason), [], set()
 
     async def read_replies(self, reader: asyncio.StreamReader) -> Reply:
-        return await asyncio.wait_for(_read_batch_replies(reader, len(self.commands)), _REPLY_TIMEOUT)
+        """Waits for as long as they keep coming, since a large batch may be slow to upload."""
+        self.heard = time.monotonic()
+        reading = asyncio.ensure_future(self._read_replies(reader))
+        try:
+            while not reading.done():
+                if (left := self.heard + _REPLY_TIMEOUT - time.monotonic()) <= 0:
+                    raise asyncio.TimeoutError
+                await asyncio.wait([reading], timeout=left)
+            return reading.result()
+        finally:
+            reading.cancel()
+
+    async def _read_replies(self, reader: asyncio.StreamReader) -> Reply:
+        """Gives the reply to EXEC, or the error of the command that spoilt the batch."""
+        errors = []
+        for _ in range(len(self.commands) + 2):  # MULTI and KESTREL.BATCH come first.
+            if isinstance(queued := await read_reply(reader), ErrorReply):
+                if queued.startswith("ERR Protocol error"):  # The server closes the connection.
+                    return queued
+                errors.append(queued)
+            self.heard = time.monotonic()
+        reply = await read_reply(reader)
+        return (
+            _BadCommand(errors[0]) if isinstance(reply, ErrorReply) and reply.code == "EXECABORT" else reply
+        )
 
 
 class _BadCommand(ErrorReply):
@@ -67,8 +102,6 @@ class _BadCommand(ErrorReply):
 
 
 def _spelled(value: Published) -> str:
-    if isinstance(value, Enum):  # Its `str` is its name.
-        return _spelled(value.value)
     if value is None:
         return ""
     if isinstance(value, bytes):
@@ -82,11 +115,23 @@ def _spelled(value: Published) -> str:
     raise TypeError(f"cannot publish {value!r}")
 
 
-def _commands(records: Optional[Records], delete: Names) -> list[bytes]:
-    return [
-        spell("HSET", key, *(word for name, value in fields.items() for word in (name, _spelled(value))))
-        for key, fields in (records or {}).items()
-    ] + [spell("DEL", key) for key in _listed(delete)]
+def _batch_of(records: Optional[Records], delete: Names) -> _Batch:
+    batch, refusal = _Batch([]), ""
+    for key, fields in (records or {}).items():
+        words = []
+        for name, value in fields.items():
+            if isinstance(value, Enum):  # Its `str` is its name.
+                value = value.value
+            words += [name, _spelled(value)]
+            if isinstance(value, bytes) and value:
+                batch.hex_fields.add(name)
+            elif not isinstance(value, str) and words[-1] in _NO_VALUES:
+                refusal = f"field {name!r} of {key!r} is {words[-1]}, which is no value. None clears a field"
+        batch.commands.append(spell("HSET", key, *words))
+    batch.commands += [spell("DEL", key) for key in _listed(delete)]
+    if refusal:
+        batch.refuse(refusal)
+    return batch
 
 
 def _is_loopback(host: str) -> bool:
@@ -104,16 +149,12 @@ def _address(server: str, secure: bool) -> tuple[str, int]:
     return parts.hostname, parts.port
 
 
-async def _read_batch_replies(reader: asyncio.StreamReader, commands: int) -> Reply:
-    """Gives the reply to EXEC, or the error of the command that spoilt the batch."""
-    errors = []
-    for _ in range(commands + 2):  # MULTI and KESTREL.BATCH come first.
-        if isinstance(queued := await read_reply(reader), ErrorReply):
-            if queued.startswith("ERR Protocol error"):  # The server closes the connection.
-                return queued
-            errors.append(queued)
-    reply = await read_reply(reader)
-    return _BadCommand(errors[0]) if isinstance(reply, ErrorReply) and reply.code == "EXECABORT" else reply
+async def _ask(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, request: bytes) -> Reply:
+    writer.write(request)
+    if not isinstance(reply := await read_reply(reader), ErrorReply):
+        return reply
+    is_denial = reply.code in ("WRONGPASS", "NOAUTH", "NOPERM")
+    raise PermissionError(reply) if is_denial else ConnectionError(reply)
 
 
 class Publisher:
@@ -140,6 +181,7 @@ class Publisher:
         self._lock = threading.Lock()  # It guards this group, to which callers only add batches and waiters.
         self._waiters: list[SimpleQueue[None]] = []
         self._run = ""
+        self._closing = False
         self._stopped: Optional[Error] = None
         self._untold: Optional[Refused] = None
         self._answered = 0
@@ -149,7 +191,8 @@ class Publisher:
         self._sent = 0
         self._wake: Optional[asyncio.Future[None]] = None
         self._failing_since: Optional[float] = None
-        self._denials = 0
+        self._denials: dict[str, str] = {}  # By server.
+        self._hex_fields: set[str] = set()  # No field changes its type within a run.
         self._loop = asyncio.new_event_loop()
         self._task = self._loop.create_task(self._work())
         self._thread = threading.Thread(target=self._run_loop, name="kestrel-publisher", daemon=True)
@@ -165,25 +208,25 @@ class Publisher:
 
         None clears a field. The result is None if the batch is saved and its receipt was lost.
         """
-        return self._commit(_commands(records, delete))
+        return self._commit(_batch_of(records, delete))
 
     def send(self, records: Optional[Records] = None, delete: Names = ()) -> Future[Optional[Receipt]]:
         """The same without waiting, unless too many batches are unanswered. A refused one stops no other."""
-        batch = _Batch(_commands(records, delete))
+        batch = _batch_of(records, delete)
         self._add(batch)
         return batch.outcome
 
     def alive(self) -> None:
         """A sign of life, for while the source works and has nothing new. It does not wait."""
-        self._add(_Batch([spell("PING", "ALIVE")]))
+        self._add(_Batch([spell("PING", "ALIVE")], expires=time.monotonic() + _PING_LIFETIME))
 
     def close_session(self, until: datetime) -> None:
         """The market is closed, so silence raises no alarm before that time, which must have a zone."""
-        self._commit([spell("KESTREL.SESSION", "CLOSED", _spelled(until))])
+        self._commit(_Batch([spell("KESTREL.SESSION", "CLOSED", _spelled(until))]))
 
     def open_session(self) -> None:
         """For a market that reopens early."""
-        self._commit([spell("KESTREL.SESSION", "OPEN")])
+        self._commit(_Batch([spell("KESTREL.SESSION", "OPEN")]))
 
     def flush(self) -> None:
         """Waits for every batch so far. Raises the first refusal of one sent since the last flush."""
@@ -196,8 +239,12 @@ class Publisher:
             raise refusal
 
     def close(self) -> None:
-        """Flushes first."""
+        """Flushes first, along with what callbacks send meanwhile. Other threads can send no more."""
+        self._check_may_wait()
         try:
+            with self._lock:
+                self._closing = True
+            self._wait_until(lambda: not self._unanswered)
             self.flush()
         finally:
             self._halt()
@@ -237,19 +284,22 @@ class Publisher:
     def _add(self, batch: _Batch) -> int:
         """Gives its number."""
         batch.outcome.set_running_or_notify_cancel()  # A number cannot be taken back.
-        if threading.current_thread() is not self._thread:
+        from_callback = threading.current_thread() is self._thread
+        if not from_callback:
             self._wait_until(lambda: len(self._unanswered) < _MOST_UNANSWERED)
         with self._lock:
             self._check_running()
+            if self._closing and not from_callback:
+                raise PublisherStopped("the publisher is closed")
             # This comes first, so that Ctrl-C leaves no batch that nothing will send.
             self._loop.call_soon_threadsafe(self._transmit)
             number = self._answered + len(self._unanswered) + 1
             self._unanswered[number] = batch
         return number
 
-    def _commit(self, commands: list[bytes]) -> Optional[Receipt]:
+    def _commit(self, batch: _Batch) -> Optional[Receipt]:
         self._check_may_wait()
-        batch = _Batch(commands, awaited=True)
+        batch.awaited = True
         number = self._add(batch)
         self._wait_until(lambda: self._answered >= number)
         return batch.outcome.result()
@@ -294,22 +344,26 @@ class Publisher:
             try:
                 await self._converse(host, port)
             except ssl.SSLCertVerificationError as error:
-                await self._pause_after(f"{host}:{port}: {error}", is_denial=True)
+                await self._pause_after(f"{host}:{port}", error, is_denial=True)
             except (OSError, EOFError, asyncio.TimeoutError) as error:
                 said = "no reply" if isinstance(error, (EOFError, asyncio.TimeoutError)) else error
-                await self._pause_after(f"{host}:{port}: {said}", isinstance(error, PermissionError))
+                await self._pause_after(f"{host}:{port}", said, isinstance(error, PermissionError))
 
-    async def _pause_after(self, trouble: str, is_denial: bool) -> None:
-        """One server may deny a login only because it is behind, so there are as many tries as servers."""
-        self._denials += is_denial
-        if self._denials >= len(self._servers):
+    async def _pause_after(self, server: str, said: object, is_denial: bool) -> None:
+        """One server may deny a login only because it is behind, so it takes all of them."""
+        trouble = f"{server}: {said}"
+        self._denials.pop(server, None)
+        if is_denial:
+            self._denials[server] = trouble
+        if len(self._denials) == len(set(self._servers)):
             raise PublisherStopped(trouble) if self._run else Refused(trouble)
         if self._failing_since is None:
             self._failing_since = time.monotonic()
             _log.info("trying the next server after %s", trouble)
         failing = time.monotonic() - self._failing_since
         if failing >= self._timeout:
-            raise PublisherStopped(f"no server has worked for {failing:.0f} s. The last was {trouble}")
+            troubles = ", after ".join(({server: trouble} | self._denials).values())
+            raise PublisherStopped(f"no server has worked for {failing:.0f} s. The last was {troubles}")
         await asyncio.sleep(min(max(failing / 2, _SHORTEST_PAUSE), _LONGEST_PAUSE))
 
     async def _converse(self, host: str, port: int) -> None:
@@ -321,23 +375,26 @@ class Publisher:
             while True:
                 self._writer, self._sent = writer, self._answered
                 self._transmit()
-                await self._settle_until_refusal(reader)
+                await self._settle_until_refusal(reader, writer)
                 self._writer = None
                 await self._pass_over_replies(reader)
         finally:
             self._writer = None
             writer.transport.abort()
 
-    async def _settle_until_refusal(self, reader: asyncio.StreamReader) -> None:
+    async def _settle_until_refusal(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         while True:
             while self._sent == self._answered:
-                self._failing_since, self._denials = None, 0
+                if self._next_needs_schema():
+                    await self._check_next(reader, writer)
+                    continue
+                self._failing_since, self._denials = None, {}
                 self._wake = self._loop.create_future()
                 await self._wake
             batch = self._unanswered[self._answered + 1]
             if not self._settle(batch, await batch.read_replies(reader)):
                 return
-            self._failing_since, self._denials = None, 0
+            self._failing_since, self._denials = None, {}
 
     async def _pass_over_replies(self, reader: asyncio.StreamReader) -> None:
         """The batches behind a refused one follow a hole. Noting the bad ones saves a round for each."""
@@ -346,18 +403,24 @@ class Publisher:
             if isinstance(reply := await batch.read_replies(reader), _BadCommand):
                 batch.refuse(reply)
 
-    async def _greet(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        async def ask(request: bytes) -> Reply:
-            writer.write(request)
-            if not isinstance(reply := await read_reply(reader), ErrorReply):
-                return reply
-            is_denial = reply.code in ("WRONGPASS", "NOAUTH", "NOPERM")
-            raise PermissionError(reply) if is_denial else ConnectionError(reply)
+    def _next_needs_schema(self) -> bool:
+        batch = self._unanswered.get(self._sent + 1)
+        return batch is not None and not batch.hex_fields <= self._hex_fields
 
+    async def _check_next(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        schema = await asyncio.wait_for(_ask(reader, writer, spell("KESTREL.SCHEMA")), _REPLY_TIMEOUT)
+        fields = json.loads(str(schema))["fields"]
+        self._hex_fields = {each["name"] for each in fields if each["type"] == "bytes"}
+        batch = self._unanswered[self._sent + 1]
+        if others := batch.hex_fields - self._hex_fields:
+            batch.refuse(f"the feed has no field {min(others)!r} of type bytes, so decode its value first")
+        self._transmit()
+
+    async def _greet(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         if self._login:
-            await ask(self._login)
+            await _ask(reader, writer, self._login)
         if not self._run:
-            self._run = str(await ask(spell("KESTREL.OPEN")))
+            self._run = str(await _ask(reader, writer, spell("KESTREL.OPEN")))
             self._wake_waiters()
 
     def _transmit(self) -> None:
@@ -365,9 +428,14 @@ class Publisher:
             return
         requests = []
         for _ in range(self._sent, self._last_number()):
+            if self._next_needs_schema():
+                break
             self._sent += 1
+            batch = self._unanswered[self._sent]
+            if batch.expires < time.monotonic():
+                batch.commands = []
             number = spell("KESTREL.BATCH", self._run, str(self._sent))
-            requests += [b"MULTI\r\n", number, *self._unanswered[self._sent].commands, b"EXEC\r\n"]
+            requests += [b"MULTI\r\n", number, *batch.commands, b"EXEC\r\n"]
         if not self._writer.is_closing():  # If it is, reading the reply fails.
             self._writer.write(b"".join(requests))
         if self._wake and not self._wake.done():

@@ -1,5 +1,6 @@
 """The Python package's publisher, on real feeds."""
 
+import asyncio
 import os
 import select
 import signal
@@ -55,6 +56,59 @@ def test_a_batch_sets_clears_and_delists(feed, publisher):
     for bad in ({"records": {"A": {"size": True}}}, {"records": {"A": {"link": ["x"]}}}, {"delete": "AB"}):
         with pytest.raises(TypeError):
             publisher.publish(**bad)
+
+
+@pytest.mark.parametrize("name", ["size", "price", "time", "link"])
+@pytest.mark.parametrize("value", [b"100", float("nan"), Decimal("Infinity")])
+def test_no_value_is_stored_as_another(feed, publisher, name, value):
+    sent = [publisher.send({"other": fields}) for fields in ({name: None}, {name: value}, {"blob": b"1"})]
+    with pytest.raises(kestrel.Refused, match=name):
+        publisher.flush()
+    assert sent[0].result(0) < sent[2].result(0)
+    assert feed.redis().hgetall("other") == {"blob": "31"}
+
+
+def test_close_waits_for_what_callbacks_send(feed):
+    sent = []
+
+    def follow(_):
+        if len(sent) < 10:
+            sent.append(publisher.send({"chained": {"size": len(sent)}}))
+            sent[-1].add_done_callback(follow)
+
+    with kestrel.Publisher(addresses(feed.servers)) as publisher:
+        follow(None)
+    assert [outcome.exception(0) for outcome in sent] == [None] * 10
+
+
+def test_a_sign_of_life_is_not_kept_through_an_outage(feed):
+    tries = []
+
+    def lose_the_first(request):
+        tries.append(request)
+        return None if tries[1:] else time.sleep(1.5) or b""
+
+    with intercepted(feed, lose_the_first, b"MULTI") as address, kestrel.Publisher([address]) as publisher:
+        publisher.alive()
+    assert b"ALIVE" not in tries[1]
+
+
+def test_one_server_that_denies_the_login_does_not_stop_it(feed):
+    busy = [b"-TRYAGAIN busy\r\n"] * 3
+    with intercepted(feed, lambda _: b"-WRONGPASS it is behind\r\n", b"OPEN") as stale:
+        with intercepted(feed, lambda _: busy.pop() if busy else None, b"OPEN") as current:
+            with kestrel.Publisher([stale, current]) as publisher:
+                assert publisher.publish({"denied": {"size": 1}})
+
+
+def test_a_batch_is_waited_for_while_its_replies_keep_coming():
+    async def read():
+        reader = asyncio.StreamReader()
+        for second in range(8):
+            asyncio.get_running_loop().call_later(second, reader.feed_data, b"+OK\r\n")
+        return await kestrel.publisher._Batch([b""] * 5).read_replies(reader)
+
+    assert asyncio.run(read()) == "OK"
 
 
 def test_a_member_of_an_enum_is_published_as_its_value(feed, publisher):

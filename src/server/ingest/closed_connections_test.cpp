@@ -358,6 +358,35 @@ TEST_F(ClosedConnection, NorIsOneThatWasHeldUpBetweenTheServersUntilThen) {
   EXPECT_EQ(bid(), Value(3));
 }
 
+TEST_F(ClosedConnection, AWriteWaitsForItsCloseWhereverTheLaterOneIsRemembered) {
+  for (const bool takeover : {true, false}) {
+    Link& old = connect(1);
+    write(connect(2), 3);
+    pass(200ms);
+    takeover ? take_over() : crowd_out(connect(2));
+    pass(200ms);
+    write(old, 2);
+    pass(30ms);
+    servers[1].forwarder.hurry(old.stream);
+    pass(1s);
+    EXPECT_EQ(bid(), Value(3)) << takeover;
+  }
+}
+
+TEST_F(ClosedConnection, ItDoesNotCloseASessionThatWasOpenedLater) {
+  for (const bool takeover : {false, true}) {
+    Link& old = connect(1);
+    old.closed = true;
+    send(connect(2), {.reopens = FeedTime()});
+    pass(100ms);
+    if (takeover) take_over();
+    pass(100ms);
+    const Reply held_up = send(old, {.reopens = FeedTime(1h)});
+    pass(1s);
+    EXPECT_EQ(*held_up, Status::kTryAgain);
+  }
+}
+
 TEST_F(ClosedConnection, AWriteThatCanUndoNothingLaterCommits) {
   Link& old = connect(1);
   move_on(old, 2);

@@ -19,8 +19,12 @@ FeedTime read_moment(Reader& in) { return FeedTime(Duration(in.bounded(INT64_MAX
 }  // namespace
 
 void note_sign_of_life(SignsOfLife& signs, const Batch& batch) {
-  const bool loads = !batch.load_steps.empty() || !batch.claims.empty();
-  const bool live = batch.alive || batch.reopens || (!loads && batch.commands.writes() > 0);
+  const bool is_loaders = !batch.load_steps.empty() || !batch.claims.empty();
+  const bool writes = batch.commands.writes() > 0;
+  const bool loads =
+      (is_loaders && writes) ||
+      std::ranges::count(batch.claims, SourceClaim::Kind::kUpdatesOnly, &SourceClaim::kind) > 0;
+  const bool live = batch.alive || batch.reopens || (writes && !is_loaders);
   if (batch.publisher_id == kAnonymous || !(loads || live)) return;
   SignOfLife& sign = signs[batch.publisher_id];
   sign.live = sign.live || live;
@@ -50,7 +54,8 @@ SignsOfLife read_signs_of_life(Reader& in) {
 void Silence::Watch::hear(const SignOfLife& sign) {
   if (habit == Habit::kLive && !sign.live) return;  // A load shows nothing of the stream beside it.
   quiet = {};
-  habit = sign.live ? Habit::kLive : Habit::kOnlyLoads;
+  if (sign.live) habit = Habit::kLive;
+  if (habit == Habit::kUnheard) habit = Habit::kOnlyLoads;
   reopens = sign.reopens.value_or(reopens);
 }
 
@@ -62,9 +67,11 @@ bool Silence::Watch::is_overdue(const Publisher& publisher) const {
 void Silence::pass(FeedTime time, const SignsOfLife& signs, const PublisherTable& table,
                    const std::vector<std::string>& named_before) {
   const Duration gap = std::clamp(time - std::exchange(time_, time), Duration::zero(), kLongestQuiet);
-  std::erase_if(watches_, [&](const auto& watch) { return !table.rows.contains(watch.first); });
-  if (table.earlier.empty())
-    std::erase_if(used_, [&](const auto& use) { return !table.rows.contains(use.first); });
+  if (table.earlier.empty()) {
+    const auto is_forgotten = [&](const auto& known) { return !table.rows.contains(known.first); };
+    std::erase_if(watches_, is_forgotten);
+    std::erase_if(used_, is_forgotten);
+  }
   for (const auto& [id, publisher] : table.rows) {
     const auto [place, is_new] = watches_.try_emplace(id);
     Watch& watch = place->second;
@@ -85,15 +92,21 @@ void Silence::pass(FeedTime time, const SignsOfLife& signs, const PublisherTable
 
 void Silence::inherit(const PublisherTable& table) {
   if (table.earlier.empty()) return;
-  used_.clear();  // Or it would depend on the checkpoint from which a server reads the log.
-  for (const auto& [credential, known] : table.earlier)
-    note_use(first_id_of(known.publisher), sorted(known.rights));
+  // Or these would depend on the checkpoint from which a server reads the log.
+  used_.clear();
+  watches_.clear();
+  for (const auto& [credential, known] : table.earlier) {
+    const PublisherId id = first_id_of(known.publisher);
+    note_use(id, sorted(known.rights));
+    watches_[id] = {.quiet = kLongestQuiet, .habit = Habit::kUnknown};
+  }
 }
 
 void Silence::doubt_all(const PublisherTable& table) {
   for (const auto& [id, publisher] : table.rows) {
     Watch& watch = watches_[id];
-    watch = {.quiet = kLongestQuiet, .habit = watch.habit == Habit::kLive ? Habit::kLive : Habit::kUnheard};
+    watch = {.quiet = kLongestQuiet,
+             .habit = watch.habit == Habit::kOnlyLoads ? Habit::kUnheard : watch.habit};
   }
 }
 
@@ -129,6 +142,7 @@ WriteScope Silence::scope_of(PublisherId id, const Publisher& publisher, const S
 
 WriteScopes Silence::silent(const PublisherTable& table, const Schema& schema) const {
   WriteScopes scopes;
+  for (const auto& [credential, known] : table.earlier) scopes.try_emplace(known.publisher);
   for (const auto& [id, publisher] : table.rows) {
     if (publisher.removed() || watches_.at(id).is_overdue(publisher))
       scopes[publisher.name] = scope_of(id, publisher, schema);
@@ -158,7 +172,7 @@ Silence Silence::read(Reader& in) {
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
     Watch& watch = silence.watches_[in.fixed<PublisherId>()];
     watch.quiet = Duration(in.bounded(kLongestQuiet.count()));
-    watch.habit = static_cast<Habit>(in.bounded(static_cast<std::uint64_t>(Habit::kLive)));
+    watch.habit = static_cast<Habit>(in.bounded(static_cast<std::uint64_t>(Habit::kUnknown)));
     watch.reopens = read_moment(in);
   }
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {

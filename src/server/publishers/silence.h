@@ -19,7 +19,8 @@ struct SignOfLife {
 };
 using SignsOfLife = std::map<PublisherId, SignOfLife>;
 
-/// Takes a batch that commits for the first time. One that only reads or spends a number shows nothing.
+/// Takes a batch that commits for the first time. One that only reads, spends a number or tends sources
+/// shows nothing. A load of a file that the feed already matches says so with KESTREL.LOAD UPDATES.
 void note_sign_of_life(SignsOfLife& signs, const Batch& batch);
 void write_signs_of_life(Writer& out, const SignsOfLife& signs);
 /// Throws FormatError.
@@ -39,8 +40,8 @@ class Silence {
   void pass(FeedTime time, const SignsOfLife& signs, const PublisherTable& table,
             const std::vector<std::string>& named_before);
 
-  /// Releases up to 0.4.0 kept no signs of life, so each publisher that they knew is taken to have written.
-  /// It does nothing with a table that is not theirs.
+  /// Releases up to 0.4.0 kept no signs of life, so each publisher that they knew is taken to have written,
+  /// and is overdue until it shows life. It does nothing with a table that is not theirs.
   void inherit(const PublisherTable& table);
 
   /// For a state whose later history is discarded. Nothing in it shows that a publisher's values are current,
@@ -51,7 +52,8 @@ class Silence {
   /// Adds what another history knows of it.
   void recall(PublisherId id, const Conduct& conduct);
 
-  /// Those that are removed or past their deadlines, each with what it may have written.
+  /// Those that are removed, past their deadlines or not yet entered by an upgrade, each with what it may
+  /// have written.
   [[nodiscard]] WriteScopes silent(const PublisherTable& table, const Schema& schema) const;
 
   void write(Writer& out) const;
@@ -60,7 +62,12 @@ class Silence {
   bool operator==(const Silence&) const = default;
 
  private:
-  enum class Habit : std::uint8_t { kUnheard, kOnlyLoads, kLive };
+  enum class Habit : std::uint8_t {
+    kUnheard,
+    kOnlyLoads,
+    kLive,
+    kUnknown,  ///< It may have streamed under an earlier release, so loads do not lift its deadline.
+  };
   struct Watch {
     Duration quiet{};  ///< Since its last sign of life, or the reopening of its session.
     Habit habit = Habit::kUnheard;

@@ -102,6 +102,28 @@ TEST_F(Silent, IsEveryOneAfterARestoreUntilItShowsLife) {
   EXPECT_THAT(after(31s), ElementsAre("quotes")) << "its session is open";
 }
 
+TEST_F(Silent, IsOneThatOnlyChangesSourcesUntilItLoadsAFile) {
+  using enum SourceClaim::Kind;
+  silence.doubt_all(table);
+  for (const SourceClaim::Kind kind : {kDeclare, kRename, kRetire, kList, kDrop, kDelete})
+    EXPECT_THAT(after(1ms, {{.load_steps = {{}}, .claims = {{kind}}}}), ElementsAre("quotes"));
+  EXPECT_THAT(after(1ms, {{.claims = {{kUpdatesOnly}}}}), IsEmpty()) << "a file that the feed matches";
+}
+
+TEST_F(Silent, IsOneOfAnEarlierReleaseUntilItShowsLifeAndLoadsDoNotLiftItsDeadline) {
+  const PublisherId id = first_id_of("old");
+  table = {.earlier = {{1, {"old"}}}};
+  silence.inherit(table);
+  EXPECT_THAT(after(1ms), ElementsAre("old")) << "it cannot write before it is entered";
+  table = {};
+  table.add(id, {.name = "old"}, hash_of(0, "old"));
+  EXPECT_THAT(after(1ms), ElementsAre("old"));
+  silence.doubt_all(table);
+  silence.pass(now, {{id, {.live = false}}}, table, {});
+  EXPECT_THAT(after(30s), IsEmpty());
+  EXPECT_THAT(after(1ms), ElementsAre("old"));
+}
+
 TEST_F(Silent, IsOneThatTheBackupLacksUnlessItIsOccasional) {
   quotes().occasional = true;
   table.add(8, {.name = "later"}, hash_of(0, "later"));

@@ -106,6 +106,16 @@ TEST_F(Access, OnlyAPingAliveThatHasNotWaitedIsOfferedToTheLog) {
   EXPECT_EQ(feed.pings.size(), 1);
 }
 
+TEST_F(Access, APingAliveInABatchSharesItsFate) {
+  say("AUTH one\nMULTI\nPING ALIVE\nHSET US:a bid bad\nEXEC\nMULTI\nPING ALIVE\nDISCARD\n");
+  session.receive("MULTI\nPING ALIVE\nKESTREL.BATCH run 1\nEXEC\n");
+  session.advance();
+  EXPECT_TRUE(feed.waiting.at(0).first.alive);
+  EXPECT_TRUE(feed.pings.empty());
+  say("MULTI\nPING ALIVE\nEXEC\n");
+  EXPECT_EQ(feed.pings.size(), 1);
+}
+
 TEST_F(Access, AServerThatIsStartingCallsNoCredentialWrong) {
   feed.starting = true;
   EXPECT_THAT(say("AUTH newcomer three\n"), StartsWith("-TRYAGAIN"));

@@ -18,7 +18,7 @@ constexpr int kOn = 1;
 /// The most that a time in TCP_INFO can be out by.
 constexpr Duration kTick = std::chrono::milliseconds(10);
 
-/// More than the sockets at both ends hold.
+/// More than the publisher's socket and the network hold.
 constexpr std::uint64_t kMostBacklogBytes = std::uint64_t{16} << 20U;
 
 tcp_info info_of(int socket) {
@@ -111,9 +111,11 @@ void DatedSocket::note_arrival(std::optional<FeedTime> stamp) {
 
 void DatedSocket::review_backlog(std::size_t bytes_read) {
   read_since_mark_ += bytes_read;
-  if (read_since_mark_ < kMostBacklogBytes) return;
+  if (read_since_mark_ < unread_at_mark_ + kMostBacklogBytes) return;
   open_until_ = std::max(open_until_, std::exchange(mark_, os::local_now()));
   read_since_mark_ = 0;
+  Error ignored;
+  unread_at_mark_ = socket_.available(ignored);
 }
 
 void DatedSocket::note_sending() {

@@ -104,6 +104,7 @@ class DatedSocket {
   Instant open_until_;
   Instant received_;
   Instant mark_;
+  std::uint64_t unread_at_mark_ = 0;
   std::uint64_t read_since_mark_ = 0;
   std::uint64_t written_ = 0;
   std::vector<Sending> untaken_;  ///< The oldest and the newest, at most.

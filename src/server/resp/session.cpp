@@ -203,7 +203,13 @@ void Session::run(Words words) {
   if (board_train(spec, words)) return;
   send_train();
   // Client libraries send a bare PING by themselves, whatever has become of the publisher's source.
-  if (spec.verb == Verb::kPing && words.size() == 2 && is_named(words[1], "alive")) show_life();
+  if (spec.verb == Verb::kPing && words.size() == 2 && is_named(words[1], "alive")) {
+    if (transaction_) {
+      transaction_->work.batch.alive = true;
+    } else {
+      show_life();
+    }
+  }
   if (spec.verb == Verb::kSchema && schema_ && schema_state_ != CatchUp::State::kCurrent)
     return await_schema(words);
   if (spec.role == Role::kTransaction) return control_transaction(spec.verb);
@@ -326,6 +332,8 @@ void Session::control_transaction(Verb verb) {
   }
   if (!closed.postponed.empty()) return reply_error(temporary_refusal(closed.effect, closed.postponed));
   if (!closed.refusal.empty()) closed.work.spoil(std::move(closed.refusal));
+  // One that only reads may never reach the log.
+  if (closed.work.batch.alive && !closed.work.writes()) show_life();
   add(std::move(closed.work));
 }
 

@@ -1,9 +1,13 @@
 #include "server/sequencer/admission_queue.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
 #include <queue>
 #include <set>
 
 #include "base/record/assert.h"
+#include "server/sequencer/footprint.h"
 #include "server/sequencer/timing.h"
 
 namespace kestrel::sequencer {
@@ -18,14 +22,32 @@ QueueKey queue_of(const Submission& submission) {
 
 std::size_t move_to_end(std::vector<Waiting>& batches, ChannelIndex channel) {
   std::set<QueueKey> held_up;
+  absl::flat_hash_set<std::uint64_t> moved_keys;
+  const auto follows_moved = [&](const CommandView& write) { return moved_keys.contains(write.key_hash); };
   std::vector<Waiting> moved;
   for (Waiting& batch : std::exchange(batches, {})) {
     const QueueKey queue = queue_of(batch.submission);
-    if (batch.channels.has(channel)) held_up.insert(queue);
-    (held_up.contains(queue) ? moved : batches).push_back(std::move(batch));
+    const Batch& written = *batch.submission.batch;
+    const bool moves =
+        batch.channels.has(channel) || held_up.contains(queue) || any_write(written, follows_moved);
+    if (moves) {
+      held_up.insert(queue);
+      for_each_write(written, [&](const CommandView& write) { moved_keys.insert(write.key_hash); });
+    }
+    (moves ? moved : batches).push_back(std::move(batch));
   }
   std::ranges::move(moved, std::back_inserter(batches));
   return batches.size() - moved.size();
+}
+
+bool keeps_judged_order(std::span<const Waiting> batches) {
+  if (std::ranges::is_sorted(batches, {}, &Waiting::judged)) return true;
+  absl::flat_hash_map<std::uint64_t, std::size_t> last_writers;
+  return std::ranges::none_of(batches, [&](const Waiting& batch) {
+    return any_write(*batch.submission.batch, [&](const CommandView& write) {
+      return std::exchange(last_writers[write.key_hash], batch.judged) > batch.judged;
+    });
+  });
 }
 
 std::vector<Waiting> uncouple(const Waiting& train) {
@@ -34,7 +56,8 @@ std::vector<Waiting> uncouple(const Waiting& train) {
     writes.push_back({.submission = std::move(write),
                       .arrived = train.arrived,
                       .latest = train.latest,
-                      .forwarded = train.forwarded});
+                      .forwarded = train.forwarded,
+                      .judged = train.judged});
   return writes;
 }
 

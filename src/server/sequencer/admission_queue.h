@@ -21,6 +21,7 @@ struct Waiting {
   ChannelSet channels;                        ///< Those of the keys that it names.
   std::optional<std::uint32_t> routed_under;  ///< The version of the schema for which `channels` holds.
   bool must_uncouple = false;                 ///< It is a train whose writes need a verdict each.
+  std::size_t judged = 0;                     ///< Its place among the batches that were chosen with it.
 };
 
 std::vector<Waiting> uncouple(const Waiting& train);
@@ -35,9 +36,11 @@ struct Moment {
 };
 
 std::size_t total_weight(std::span<const Waiting> batches);
-/// Moves to the end the batches that touch `channel`, and those that must follow them. Gives how many are
-/// left.
+/// Moves to the end the batches that touch `channel`, and those that follow them in a queue or in writing a
+/// key. Gives how many are left.
 std::size_t move_to_end(std::vector<Waiting>& batches, ChannelIndex channel);
+/// Whether the batches that write one key are in the order in which they were judged.
+bool keeps_judged_order(std::span<const Waiting> batches);
 
 /// Each publisher has a queue, or each connection where publishers have no names. A queue keeps its order,
 /// and busy queues get equal weight through. Each origin's InflightBatches bounds its size.

@@ -10,9 +10,9 @@ namespace {
 
 using enum ClosedConnections::Verdict;
 
-bool changes_records(const Batch& batch, const RetryTable& retries) {
+bool changes_anything(const Batch& batch, const RetryTable& retries) {
   if (const std::optional<RetryKey> key = retry_key_of(batch); key && retries.committed(*key)) return false;
-  return batch.commands.writes() > 0;
+  return has_writes(batch);
 }
 
 }  // namespace
@@ -24,7 +24,7 @@ void ClosedConnections::begin_version() {
 
 ClosedConnections::Verdict ClosedConnections::judge(const Waiting& batch, const AdmissionQueue& queue,
                                                     const RetryTable& retries, Instant now) {
-  if (!changes_records(*batch.submission.batch, retries)) return kMayCommit;
+  if (!changes_anything(*batch.submission.batch, retries)) return kMayCommit;
   const bool nameless = batch.submission.batch->publisher.empty();
   if (nameless && batch.latest > waiting_from_) return kWaits;
   const Verdict verdict = queue.has_ended(batch) ? judge_closed(batch, queue) : judge_open(batch, queue, now);
@@ -34,12 +34,14 @@ ClosedConnections::Verdict ClosedConnections::judge(const Waiting& batch, const 
   return kWaits;
 }
 
+bool ClosedConnections::may_undo(const Waiting& batch, const Moment& open, RecentWrites::Stage least) {
+  return !open.earliest || earlier_.written_after(*batch.submission.batch, *open.earliest) ||
+         writes_.forgotten_after(batch, open) || writes_.written_after(batch, open, least);
+}
+
 ClosedConnections::Verdict ClosedConnections::judge_closed(const Waiting& batch,
                                                            const AdmissionQueue& queue) {
-  const Moment open = queue.open_until(batch);
-  const bool unknown = !open.earliest || earlier_.written_after(*batch.submission.batch, *open.earliest) ||
-                       writes_.forgotten_after(batch, open);
-  if (!unknown && !writes_.written_after(batch, open)) return kMayCommit;
+  if (!may_undo(batch, queue.open_until(batch), RecentWrites::Stage::kChosen)) return kMayCommit;
   // The request that follows its own ties the two clocks closer, which may clear it.
   return queue.last_word(batch).at_origin == batch.forwarded ? kWaits : kClosed;
 }
@@ -48,10 +50,9 @@ ClosedConnections::Verdict ClosedConnections::judge_open(const Waiting& batch, c
                                                          Instant now) {
   const Batch& written = *batch.submission.batch;
   // A connection that is kept busy has a round trip in every version, and never waits for this.
-  const bool close_may_trail =
-      written.received - written.open_until > doubtful_silence(written.round_trip) &&
-      now - batch.arrived < close_grace(written.round_trip) &&
-      writes_.written_after(batch, queue.open_until(batch), RecentWrites::Stage::kCommitted);
+  const bool close_may_trail = written.received - written.open_until > doubtful_silence(written.round_trip) &&
+                               now - batch.arrived < close_grace(written.round_trip) &&
+                               may_undo(batch, queue.open_until(batch), RecentWrites::Stage::kCommitted);
   const Moment word = queue.last_word(batch);
   return close_may_trail || writes_.forgotten_after(batch, word) || writes_.written_after(batch, word)
              ? kWaits

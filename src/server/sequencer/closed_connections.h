@@ -30,6 +30,8 @@ class ClosedConnections {
   void committed(const Waiting& batch) { writes_.committed(batch); }
 
  private:
+  /// False only if it is known that no other connection has written its fields since it was `open`.
+  [[nodiscard]] bool may_undo(const Waiting& batch, const Moment& open, RecentWrites::Stage least);
   [[nodiscard]] Verdict judge_closed(const Waiting& batch, const AdmissionQueue& queue);
   [[nodiscard]] Verdict judge_open(const Waiting& batch, const AdmissionQueue& queue, Instant now);
 

@@ -18,10 +18,10 @@ std::vector<Footprint> footprints_of(const std::vector<const Batch*>& batches) {
   std::map<std::string_view, std::vector<Footprint>> by_publisher;
   for (const Batch* batch : batches) {
     std::vector<Footprint>& own = by_publisher[batch->publisher];
-    for (const CommandView command : batch->commands) {
-      if (own.size() > kMostFootprintsOfPublisher) break;
-      if (command.kind != Command::Kind::kRead) own.push_back(Footprint::of(batch->publisher, command));
-    }
+    any_write(*batch, [&](const CommandView& write) {
+      own.push_back(Footprint::of(batch->publisher, write));
+      return own.size() > kMostFootprintsOfPublisher;
+    });
   }
   std::vector<Footprint> all;
   for (auto& [publisher, own] : by_publisher) {

@@ -1,12 +1,40 @@
 // What a command writes, in a few bytes.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
 #include "base/record/batch.h"
 
 namespace kestrel::sequencer {
+
+/// Whether `test` holds for any write of the batch, in order. A source's deletes are writes too, and so is a
+/// KESTREL.SESSION, under a key that no record can have.
+bool any_write(const Batch& batch, const auto& test) {
+  constexpr std::string_view kSessionKey = "\xff";
+  const auto test_whole = [&](std::string_view key) {
+    return test(CommandView{.key = key, .written = kWholeRecord, .key_hash = quick_hash(key)});
+  };
+  for (const CommandView command : batch.commands) {
+    if (command.kind != Command::Kind::kRead && test(command)) return true;
+  }
+  for (const SourceClaim& claim : batch.claims) {
+    if (claim.kind == SourceClaim::Kind::kDelete && std::ranges::any_of(claim.keys, test_whole)) return true;
+  }
+  return batch.reopens && test_whole(kSessionKey);
+}
+
+void for_each_write(const Batch& batch, const auto& visit) {
+  any_write(batch, [&](const CommandView& write) {
+    visit(write);
+    return false;
+  });
+}
+
+inline bool has_writes(const Batch& batch) {
+  return any_write(batch, [](const CommandView& /*write*/) { return true; });
+}
 
 /// The same in every build. Keys that share one only seem to conflict.
 class KeyHasher {

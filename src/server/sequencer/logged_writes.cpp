@@ -25,7 +25,7 @@ bool LoggedWrites::written_after(const Batch& batch, Instant since) const {
   if (since < unknown_until_) return true;
   if (since >= generations_[0].latest) return false;
   return written_after(Footprint::of_any_key(batch.publisher), since) ||
-         std::ranges::any_of(batch.commands, [&](const CommandView& command) {
+         any_write(batch, [&](const CommandView& command) {
            return written_after(Footprint::of(batch.publisher, command), since);
          });
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "server/sequencer/footprint.h"
+
 namespace kestrel::sequencer {
 namespace {
 
@@ -37,7 +39,7 @@ void RecentWrites::begin_version() {
 void RecentWrites::chosen(const Waiting& batch) {
   const Submission& submission = batch.submission;
   const Batch& written = *submission.batch;
-  if (written.commands.writes() == 0) return;
+  if (!has_writes(written)) return;
 
   std::deque<NotedBatch>& of_origin = batches_[submission.origin];
   const Sending sending{submission.connection(), written.received, batch.latest};
@@ -54,13 +56,12 @@ void RecentWrites::chosen(const Waiting& batch) {
   newest_.resize(kBuckets);
   writes_.reserve(kWrites);
   const std::uint64_t publisher = quick_hash(written.publisher);
-  for (const CommandView command : written.commands) {
-    if (command.kind == Command::Kind::kRead) continue;
+  for_each_write(written, [&](const CommandView& command) {
     if (writes_.size() < kWrites) writes_.emplace_back();
     const std::uint64_t key = key_of(publisher, command);
     at(next_) = {key, command.written, &noted, std::exchange(newest_[key % kBuckets], next_)};
     ++next_;
-  }
+  });
   noted.end = next_;
   if (next_ - oldest_ > kWrites) forget_before(next_ - kWrites);
 }
@@ -124,7 +125,7 @@ bool RecentWrites::written_after(const Waiting& batch, const Moment& since, Stag
   const Place first = first_after(batch.submission.origin, since);
   if (first == next_) return false;
   const std::uint64_t publisher = quick_hash(batch.submission.batch->publisher);
-  return std::ranges::any_of(batch.submission.batch->commands, [&](const auto& command) {
+  return any_write(*batch.submission.batch, [&](const CommandView& command) {
     return any_write_of(key_of(publisher, command), first, [&](const Write& write) {
       return write.batch->stage >= least && write.batch->sending.rivals(batch, since) &&
              (write.fields & command.written) != 0;

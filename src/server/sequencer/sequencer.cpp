@@ -129,6 +129,7 @@ Proposal Sequencer::proposal(const store::ChannelStores& store, const RetryTable
     std::vector<Waiting> batches = choose(store, admission, retries, gate, now, refused);
     pass_through(gate, retries, batches, refused);
     proposal = fit(std::move(batches), store, retries, admission);
+    KESTREL_ASSERT(keeps_judged_order(proposal.spent));
     std::ranges::move(refused, std::back_inserter(proposal.decisions));
   }
   proposal.changes.resize(store.channels().size());
@@ -148,7 +149,7 @@ void Sequencer::account(Proposal& proposal, const Admission& admission, Instant 
     if (proposal.decisions[at].receipt.status != Status::kAcknowledged) continue;
     closed_connections_.committed(proposal.spent[at]);
     committed.push_back(proposal.spent[at].submission.batch.get());
-    const bool is_repeat = proposal.decisions[at].receipt.version != 0;
+    const bool is_repeat = committed.back()->sequence && !proposal.decisions[at].remember;
     if (!is_repeat) publishers::note_sign_of_life(proposal.signs_of_life, *committed.back());
     // Only its digest shows that a repeat names the keys that its first try did.
     const bool names_its_keys = !is_repeat || (committed.back()->digest != 0 && !committed.back()->spoilt);
@@ -208,6 +209,7 @@ std::vector<Waiting> Sequencer::choose(const store::ChannelStores& store, const 
   for (std::size_t at = 0; Waiting & batch : waiting_.take(admission.room, now, accept, held)) {
     const ClosedConnections::Verdict its = verdicts[at++];
     if (its == kMayCommit) {
+      batch.judged = at;
       batches.push_back(std::move(batch));
     } else {
       refused.push_back(decide(

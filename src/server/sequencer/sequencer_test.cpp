@@ -536,6 +536,27 @@ TEST_F(SequencerTest, RightsThatShrinkUnderATrainRefuseOnlyTheWritesThatTheyForb
   EXPECT_FALSE(store.find("DE:A"));
 }
 
+TEST_F(SequencerTest, ARepeatInTheSameVersionDoesNotCloseTheSessionAgain) {
+  constexpr PublisherId kQuotes = 7;
+  retries.remember({{kQuotes, "run"}}, {});
+  for (const std::uint64_t number : {1, 2, 1})
+    submit(
+        {.sequence = {{"run", number}}, .publisher_id = kQuotes, .reopens = FeedTime(number == 1 ? 1h : 0h)});
+  EXPECT_EQ(sequencer.proposal(store, retries, admission, now).signs_of_life.at(kQuotes).reopens, FeedTime());
+}
+
+TEST(MoveToEnd, KeepsTheOrderOfBatchesThatWriteOneKey) {
+  std::vector<Waiting> batches;
+  for (const Batch& batch : {Batch{.commands = {set_bid("tight", 1), set_bid("A", 1)}},
+                             Batch{.commands = {set_bid("A", 2), set_bid("B", 2)}},
+                             Batch{.commands = {set_bid("B", 3)}}, Batch{.commands = {set_bid("C", 4)}}}) {
+    batches.push_back({.submission = {.stream = batches.size(), .batch = std::make_shared<Batch>(batch)},
+                       .channels = ChannelSet::first(batches.empty() ? 2 : 1)});
+  }
+  EXPECT_EQ(move_to_end(batches, 1), 1);
+  for (std::uint64_t at = 0; at < 4; ++at) EXPECT_EQ(batches[at].submission.stream, (at + 3) % 4);
+}
+
 TEST(VersionBudget, FollowsTheMachineWithinItsBounds) {
   VersionBudget budget;
   for (int version = 0; version < 20; ++version) budget.note(budget.weight(), kLongestVersion / 3);

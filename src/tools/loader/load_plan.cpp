@@ -99,7 +99,8 @@ bool BatchText::has_room(std::size_t bytes) const {
 std::pair<std::string, std::size_t> BatchText::finish() && {
   // A command of this many keys is well within a request's limits.
   constexpr std::size_t kKeysInCommand = 4096;
-  if (writes_ && plan_.source.empty()) add_command(request_of({"KESTREL.LOAD", "UPDATES"}));
+  if (plan_.confirms_values || (writes_ && plan_.source.empty()))
+    add_command(request_of({"KESTREL.LOAD", "UPDATES"}));
   for (const auto& [heading, keys] : claims_) {
     for (std::size_t start = 0; start < keys.size(); start += kKeysInCommand) {
       std::vector<std::string_view> words{"KESTREL.LOAD", verb_of(heading.first), heading.second};

@@ -71,6 +71,7 @@ struct LoadPlan {
   std::vector<RecordToWrite> writes;
   std::vector<KeyToClaim> claims;
   LoadSummary summary;
+  bool confirms_values = false;  ///< It has no writes, since the feed has the values of its file.
   std::size_t source_keys = 0;   ///< For a roll: the unmarked keys that its source had.
   std::size_t dropped_keys = 0;  ///< Those of them that the file lacks.
 

@@ -207,6 +207,7 @@ LoadPlan plan_load(const SourcedFile& file, const LoadRules& rules, const FeedVi
     keys.push_back(file.content.records.key(index));
   LoadPlan plan{.source = file.lists() ? file.source.name : ""};
   WritePlanner(file, feed, plan).run(keys, rules);
+  plan.confirms_values = plan.writes.empty() && !keys.empty();
   if (!file.number && plan.summary.unknown.count > 0) {
     throw LoadRefused(
         Objection::kNewKeys,
