@@ -95,9 +95,9 @@ def test_the_two_that_can_write_go_on_undisturbed(make_feed, machines, restarts)
         repair_at = time.monotonic() + CUT_S
         while time.monotonic() < repair_at:
             publisher.advance()
-            assert "learner" not in [
-                each["seat"] for each in members(third)["members"]
-            ], "a learner that nobody can feed"
+            if "learner" in [each["seat"] for each in members(third)["members"]]:
+                leaders = [each["name"] for each in members(third)["members"] if each["leads"]]
+                assert third.name in leaders, "a learner that nobody can feed"
     finally:
         stopping.set()
     for machine in machines.values():

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from harness import DEADLINE_S, KESTREL, kestrel
+from harness import DEADLINE_S, KESTREL, kestrel, wait_until
 
 
 def contents(folder):
@@ -42,3 +42,14 @@ def test_root_leaves_no_files_that_the_servers_user_cannot_read(make_feed, tmp_p
     for command in (["recover"], ["restore", backup]):
         assert "as that user" in kestrel(*command, "--config", server.config, check=False).stderr
     assert not server.data.exists()
+
+
+def test_a_server_syncs_its_bundle_before_its_member_starts(make_feed, tmp_path):
+    (server,) = make_feed(start=False).servers
+    copied = [server.config, server.bundle / "signing.key", *server.data.glob("checkpoints/*")]
+    server.start("strace", "-DD", "-f", "--seccomp-bpf", "-y", "--trace=fsync", "-o", tmp_path / "trace")
+    wait_until(lambda: server.status().get("ready"), "its start")
+    server.kill()
+    early = (tmp_path / "trace").read_text().partition("/etcd-0")[0]
+    for path in copied:
+        assert f"<{path.resolve()}>" in early and f"<{path.resolve().parent}>" in early

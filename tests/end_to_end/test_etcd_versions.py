@@ -65,7 +65,7 @@ def test_etcd_is_upgraded_under_a_running_feed(make_feed):
     assert last.status()["lineage"] > lineage
 
 
-@pytest.mark.parametrize("version", ["3.3.27", "3.6.0", "3.40.1", "4.4.0"])
+@pytest.mark.parametrize("version", ["3.3.27", "3.4.20", "3.6.0", "3.40.1", "4.4.0"])
 def test_an_unknown_version_is_refused_at_start(make_feed, version):
     (server,) = make_feed(start=False).servers
     install(server.bundle / "bin", version)

@@ -6,6 +6,7 @@ import shutil
 import time
 
 import pytest
+import redis
 
 from harness import kestrel, wait_until
 from rig.sites import joined_sites
@@ -47,50 +48,88 @@ def test_a_write_waits_for_a_second_site_though_one_site_is_a_quorum(make_sites)
     assert "(site B)" in kestrel("status", first.config).stdout
     writer = Publisher([first])
     writer.advance()
-    counts = [len(writer.replies)]
     sites.cut_off(far)
-
-    def goes_on_alone():
-        counts.append(len(writer.replies))
-        return first.status()["only_site_left"]
-
-    wait_until(goes_on_alone, "the loss of the far site")
-    acknowledged = counts[-2]
+    wait_until(lambda: "s3 --confirm-off" in problems(first), "the refusal")
+    with pytest.raises(redis.ResponseError, match="no second site holds"):
+        first.redis().hset("K0001", "volume", 1)
     sites.feed.kill()
     writer.stop()
     offer = kestrel("recover", far.config, check=False).stdout
-    assert int(offer.split()[-1]) >= writer.replies[acknowledged - 1][0][0]
+    assert int(offer.split()[-1]) >= writer.replies[-1][0][0]
 
 
-def test_the_last_site_goes_on_and_says_so(make_sites):
+def test_an_operators_change_is_not_confirmed_without_a_second_site(make_sites):
+    sites = make_sites("2,1", "20")
+    first, _, far = sites.servers
+    kestrel("handover", first.config, "--to", first.name)
+    sites.cut_off(far)
+    change = ("add-field", "extra", "--type", "int", "--config", first.config)
+    refused = kestrel(*change, check=False)
+    assert refused.returncode != 0 and "no second site holds" in refused.stderr
+    sites.heal(far)
+    sites.feed.wait_until_healthy()
+    kestrel("add-field", "other", *change[2:])
+
+
+def test_the_last_site_goes_on_and_says_so_only_while_the_other_is_known_to_be_off(make_sites):
     sites = make_sites("2,1", "20")
     first, _, far = sites.servers
     writer = Publisher([first])
-    sites.cut_off(far)
-    wait_until(lambda: "Only site A holds" in problems(first), "the warning")
-    writer.advance()
-    sites.heal(far)
-    sites.feed.wait_until_healthy()
+
+    def crash_and_confirm():
+        far.kill()
+        wait_until(lambda: "no second site holds" in problems(first), "the refusal")
+        kestrel("replace", "--config", first.config, far.name, "--confirm-off")
+
+    for switch_off in (far.stop, crash_and_confirm):
+        switch_off()
+        wait_until(lambda: "Only site A holds" in problems(first), "the warning")
+        writer.advance()
+        sites.start(far)
+        sites.feed.wait_until_healthy()
     writer.check(far)
 
 
-def test_a_survivor_warns_of_the_writes_that_a_site_took_while_cut_off(make_sites):
+def test_a_survivor_warns_of_the_writes_that_a_site_took_when_told_to_go_on_alone(make_sites):
     sites = make_sites("2,1", "20")
     first, second, far = sites.servers
     writer = Publisher([first])
     writer.advance()
     shared = writer.replies[-1][0][0]
-    sites.cut_off(far)
+    far.kill()
+    kestrel("replace", "--config", first.config, far.name, "--confirm-off")
     writer.advance()
     writer.stop()
     first.kill()
     second.kill()
+    sites.start(far)
+    wait_until(far.status, "its start")
     said = kestrel("survive", far.config, "--confirm-off", "s1,s2").stdout
     assert "Later updates may be lost" in said
     assert shared <= int(re.search(r"up to version (\d+)", said)[1]) < writer.replies[-1][0][0]
     later = Publisher([far], "later")
     later.advance()
     later.check(far)
+
+
+def test_two_of_five_acknowledge_nothing_though_they_are_a_quorum_of_the_voters(quiet_disk, make_feed):
+    feed = make_feed(servers=5, place=quiet_disk)
+    first, _, third, *removed = feed.servers
+    for server in removed:
+        server.kill()
+    wait_until(lambda: seats(first) == ["voter"] * 3 + ["none"] * 2, "their removal")
+    third.kill()
+
+    def is_refused():
+        with pytest.raises(redis.RedisError) as error:
+            first.redis().hset("K0001", "volume", 1)
+        return "too few servers hold" in str(error.value)
+
+    wait_until(is_refused, "the refusal")
+    third.start()
+    writer = Publisher([first])
+    writer.advance()
+    writer.check(first)
 
 
 def test_distance_does_not_pass_for_a_slow_disk(make_sites):
@@ -124,9 +163,9 @@ def test_a_lost_site_and_then_a_restart_on_an_empty_disk_need_no_operator(make_s
     wait_until(lambda: seats(steady)[:2] == ["none", "none"], "their removal")
     restarted.kill()
     shutil.rmtree(restarted.data)
-    writer.advance()
     sites.start(restarted)
     wait_until(lambda: restarted.status().get("ready"), "its return")
+    writer.advance()
     sites.heal(*lost)
     sites.feed.wait_until_healthy()
     writer.check(lost[0])
@@ -139,3 +178,4 @@ def test_a_server_that_only_the_leader_cannot_hear_keeps_its_vote(make_sites):
     sites.order("block", [leader.host, unheard.host], [leader.host, unheard.host])
     time.sleep(7)
     assert seats(witness) == ["voter"] * 3
+    wait_until(lambda: all(each["writes"] for each in members(witness)["members"]), "a leader for all")

@@ -76,6 +76,7 @@ def test_each_part_of_the_rule_is_needed(tmp_path, flaw, failures):
         ("SPARE_PROMISED STEPS=3 REPLACED", "leader."),
         ("SPARE_RESTARTED SERVERS=3 STEPS=4 REPLACED", "leader.generation"),
         ("SPARE_FOR_SURVIVOR SERVERS=3 STEPS=2 REPLACED", "leader.generation"),
+        ("SAVE_ON_COMMIT STEPS=1 REPLACED", "saved"),
         ("REMOVE_TO_ONE SERVERS=3 STEPS=3 REPLACED", "acknowledged"),
         ("VOTER_OF_THREE STEPS=2 REPLACED", "acknowledged"),
         ("VOTER_OF_NEW_FOUR STEPS=3 REPLACED", "acknowledged"),

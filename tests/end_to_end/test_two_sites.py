@@ -8,7 +8,7 @@ import redis
 
 from harness import kestrel, wait_until
 from publisher_rig import TWO_PUBLISHERS, credential
-from server_rig import Publisher, members
+from server_rig import Publisher, edit_settings, members
 
 
 @pytest.fixture
@@ -76,6 +76,25 @@ def test_no_acknowledged_write_is_lost_on_the_way_to_one_site_and_back(two_sites
     alone = write_until(reunite, left, "alone")
     feed.wait_until_healthy()
     assert_holds(lost[0], before, alone)
+
+
+def test_the_log_is_not_trimmed_past_the_second_sites_checkpoint(quiet_disk, make_feed):
+    feed = make_feed("--sites", "A,A,B", servers=3, place=quiet_disk, start=False)
+    *lost, survivor = feed.servers
+    for server, interval in zip(feed.servers, (1, 1, 600)):
+        edit_settings(server, r"^name =", f"checkpoint_interval_s = {interval}\nname =")
+    feed.start()
+    kestrel("handover", lost[0].config, "--to", lost[0].name)
+    checkpoints = set()
+
+    def lose_after_many_checkpoints():
+        wait_until(lambda: checkpoints.add(lost[0].status().get("checkpoint")) or len(checkpoints) > 6)
+        assert "checkpoint at version" not in survivor.log.read_text(), "a trim has forced a checkpoint"
+        kill(lost)
+
+    before = write_until(lose_after_many_checkpoints, lost, "before")
+    survive(survivor, lost)
+    assert_holds(survivor, before)
 
 
 def test_a_survivor_that_restarts_waits_for_the_operator(two_sites):

@@ -35,7 +35,7 @@ bool has_lost_quorum_for_good(const Voters& voters, const MemberStatuses& status
 /// Which acknowledged updates the best log of those that answer may lack.
 enum class Loss : std::uint8_t {
   kNone,     ///< The others could commit nothing without them.
-  kIfAlone,  ///< Only what the other site acknowledged after it had given up waiting for this one.
+  kIfAlone,  ///< Only what the other site acknowledged while its log said that this one was off.
   kAny,      ///< A log of this site is missing, or there are traces of a later one.
 };
 /// Those that answer have read their disks, and are all of `site`. It takes their disks for current ones.

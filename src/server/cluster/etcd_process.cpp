@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 #include <fstream>
 #include <sstream>
@@ -24,6 +25,8 @@ constexpr off_t kMostOutputBytes = 8'000'000;
 constexpr int kLockDescriptor = 3;
 constexpr std::uint32_t kOldestMinor = 4;
 constexpr std::uint32_t kNewestMinor = 5;
+/// For each minor version. Earlier ones may apply an entry before their disk holds it.
+constexpr std::array<std::uint64_t, 2> kOldestPatches{21, 5};
 
 /// etcd reads its certificates from files in its working folder.
 void write_certificates(const std::filesystem::path& folder, const PeerCertificates& certificates) {
@@ -176,12 +179,17 @@ EtcdProgram find_etcd() {
   EtcdProgram program{search_path()};
   const std::string heading = first_line_of_version(program.path);
   for (program.minor = kOldestMinor; program.minor <= kNewestMinor; ++program.minor) {
-    if (heading.starts_with(fmt::format("etcd Version: 3.{}.", program.minor))) return program;
+    const std::string start = fmt::format("etcd Version: 3.{}.", program.minor);
+    if (heading.starts_with(start) && std::strtoull(heading.c_str() + start.size(), nullptr, 10) >=
+                                          kOldestPatches.at(program.minor - kOldestMinor))
+      return program;
   }
   throw InputError(
-      fmt::format("{} --version says {}. A server reads etcd's files, and knows only those of 3.{} and 3.{}: "
+      fmt::format("{0} --version says {1}. A server reads etcd's files, and knows only those of 3.{2} and "
+                  "3.{3}. It relies on their syncs from 3.{2}.{4} and 3.{3}.{5} on: "
                   "put one of these first on the PATH",
-                  program.path.string(), in_quotes(heading), kOldestMinor, kNewestMinor));
+                  program.path.string(), in_quotes(heading), kOldestMinor, kNewestMinor,
+                  kOldestPatches.front(), kOldestPatches.back()));
 }
 
 std::string peer_url(const ClusterSettings& settings, std::size_t server) {

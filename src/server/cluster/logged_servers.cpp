@@ -1,5 +1,6 @@
 #include "server/cluster/logged_servers.h"
 
+#include "server/cluster/servers_off.h"
 #include "server/etcd_log/member_reads.h"
 
 namespace kestrel::cluster {
@@ -30,10 +31,12 @@ config::ServerList read_logged_servers(etcd_log::EtcdClient& member) {
   return servers_among(etcd_log::read_pairs(member, etcd_log::EtcdTransaction().read(with_checksum)));
 }
 
-bool commit_servers(etcd_log::EtcdClient& member, const config::ServerList& next, Duration timeout) {
+bool commit_servers(etcd_log::EtcdClient& member, const config::ServerList& next, Duration timeout,
+                    const std::vector<std::string>& unstarted) {
   const config::ServerList last = read_logged_servers(member);
   if (last.revision + 1 != next.revision) return last == next;
   etcd_log::EtcdTransaction change = writing_of(next);
+  for (const std::string& server : unstarted) put_off(change, server);
   if (last.revision == 0) {
     change.require_absent(kServersKey);
   } else {

@@ -6,6 +6,7 @@
 #include "base/os/clock.h"
 #include "server/cluster/logged_servers.h"
 #include "server/cluster/new_lineage.h"
+#include "server/cluster/servers_off.h"
 #include "server/etcd_log/member_reads.h"
 
 namespace kestrel::cluster {
@@ -88,12 +89,6 @@ std::size_t count_voters(const etcd::MemberListResponse& members) {
   return std::ranges::count(members.members(), false, &etcd::Member::is_learner);
 }
 
-bool remove_and_settle(etcd_log::EtcdClient& leader, etcd_log::MemberId member) {
-  if (!leader.remove(member, kMembershipTimeout)) return false;
-  leader.probe(kStatusTimeout);
-  return true;
-}
-
 Duration patience_with(const std::optional<MemberStatus>& sponsor, bool promoting) {
   return promoting && (!sponsor || sponsor->phase == Phase::kVoting) ? kPromotionPatience : kSponsorPatience;
 }
@@ -130,6 +125,11 @@ std::unique_ptr<RunningMember> MemberStarter::seed(const MemberStatuses& statuse
       holder == settings_.self ? folder_.best_log() : links_.read_log(holder, stop_);
   require(log && log->position.rank() == statuses[holder]->position->rank(),
           settings_.members[holder].name + " no longer has the log that it reported");
+  etcd_log::EtcdTransaction confirmed_off;
+  for (std::size_t server = 0; server < statuses.size(); ++server) {
+    if (statuses[server] && statuses[server]->excused) put_off(confirmed_off, settings_.members[server].name);
+  }
+  etcd_log::replay(confirmed_off.request(), log->pairs);
   // No disk can tell that it is an old copy, so every generation may fork the history.
   if (settings_.heard) {
     branch(log->state, lineage_of_next_generation(log->state, settings_.heard(), middle_clock(statuses),

@@ -74,8 +74,6 @@ const etcd::Member* find_member(const etcd::MemberListResponse& members, const C
 /// One whose server has been removed or has moved, or else null.
 const etcd::Member* find_stray(const etcd::MemberListResponse& members, const ClusterSettings& settings);
 std::size_t count_voters(const etcd::MemberListResponse& members);
-/// A disk learns that a removal is committed only along with the next entry, so this writes one.
-bool remove_and_settle(etcd_log::EtcdClient& leader, etcd_log::MemberId member);
 /// How long a new member waits for a sponsor that cannot write. A promotion that has been asked for may yet
 /// commit, and a member that left then would take the quorum with it.
 Duration patience_with(const std::optional<MemberStatus>& sponsor, bool promoting);

@@ -39,5 +39,19 @@ TEST_F(JustLostQuorum, LeavesNoChangeOfVotersPendingInTheLeadersLog) {
 
 TEST_F(JustLostQuorum, IsNotReportedAsAQuorum) { EXPECT_FALSE(Roster(cluster_.settings(0)).has_quorum()); }
 
+TEST(MemberRemoval, NeverLeavesOneVoter) {
+  TestCluster cluster(3);
+  ASSERT_NO_FATAL_FAILURE(cluster.create());
+  cluster.crash(2);
+  SupervisorLinks links(cluster.settings(0));
+  etcd::MemberListResponse members;
+  ASSERT_TRUE(eventually([&] {
+    members = links.list_members(0).value_or(etcd::MemberListResponse());
+    return count_voters(members) == 2;
+  }));
+  for (const std::size_t server : {0, 1})
+    EXPECT_FALSE(links.remove_member(server, find_member(members, cluster.settings(0), 1 - server)->id()));
+}
+
 }  // namespace
 }  // namespace kestrel::cluster

@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 
+#include "server/cluster/member_removal.h"
 #include "server/cluster/promise_keeper.h"
 #include "server/etcd_log/etcd_client.h"
 
@@ -20,6 +21,8 @@ class OwnStatus {
   [[nodiscard]] MemberStatus get() const;
   /// Null unless it votes.
   [[nodiscard]] std::shared_ptr<etcd_log::EtcdClient> voter() const;
+
+  MemberRemoval& removal() { return removal_; }
 
   /// Logs each change.
   void describe(const std::string& description);
@@ -89,6 +92,7 @@ class OwnStatus {
  private:
   LogFolder& folder_;
   PromiseKeeper& keeper_;
+  MemberRemoval removal_;
   mutable std::mutex mutex_;
   MemberStatus status_;
   Generation voted_in_ = 0;  ///< By its last member. Zero once it has begun to start another.

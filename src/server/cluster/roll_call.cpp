@@ -6,56 +6,77 @@
 #include "server/cluster/member_start.h"
 
 namespace kestrel::cluster {
+namespace {
+
+constexpr Duration kComparisonInterval = std::chrono::seconds(4);
+
+ServerSet answering(const MemberStatuses& statuses) {
+  ServerSet servers;
+  for (std::size_t server = 0; server < statuses.size(); ++server)
+    servers[server] = statuses[server].has_value();
+  return servers;
+}
+
+}  // namespace
 
 void RollCall::take(etcd_log::EtcdClient& leader, Instant began) {
-  const auto voters_now = [&] {
-    return leader.members(kMembershipTimeout).value_or(etcd::MemberListResponse());
-  };
-  const etcd::MemberListResponse members = voters_now();
-  if (const etcd::Member* stray = find_stray(members, settings_))
-    return remove_stray(leader, members, *stray);
-  if (count_voters(members) <= majority_of(settings_.members.size())) {
-    // The call carries the list, for a server whose own addresses for the others are all out of date.
-    if (settings_.revision > 0) links_.ask_all();
-    return forget();
-  }
+  const auto members = leader.members(kMembershipTimeout).value_or(etcd::MemberListResponse());
+  if (const etcd::Member* stray = find_stray(members, settings_)) return remove_stray(leader, *stray);
+  // The call carries the list, for a server whose own addresses for the others are all out of date.
   const MemberStatuses statuses = links_.ask_all(kAskTimeout, rule_.has_suspects());
   ServerSet voters = voters_of({members}, settings_).latest;
-  std::optional<ServerSet> heard;
+  std::vector<ServerSet> heard;
   // A site's servers fall silent together, and the feed cannot bear a restart until all of them are removed.
   while (const std::optional<std::size_t> chosen = rule_.choose(statuses, voters, began)) {
-    if (!heard) heard = heard_by_others(voters, statuses);
-    if ((*heard)[*chosen]) return rule_.pardon(*chosen);
+    if (heard.empty()) heard = heard_by_others(statuses, voters & ~answering(statuses));
+    if (std::ranges::any_of(heard, [&](ServerSet each) { return each.test(*chosen); })) {
+      rule_.pardon(*chosen);
+      break;
+    }
     // The choice counted on these very voters, and a joiner may have changed them since.
-    if (!leader.probe(kMembershipTimeout) || count_voters(voters_now()) != voters.count()) return;
-    if (!remove_and_settle(leader, find_member(members, settings_, *chosen)->id())) return;
+    if (!removal_.remove(leader, find_member(members, settings_, *chosen)->id(), voters.count() - 1)) return;
     spdlog::warn("log: {} no longer votes, and will join again when it can", settings_.members[*chosen].name);
     voters.reset(*chosen);
   }
+  yield_to_better_linked(leader, members, statuses, began);
 }
 
-void RollCall::remove_stray(etcd_log::EtcdClient& leader, const etcd::MemberListResponse& members,
-                            const etcd::Member& stray) {
+void RollCall::remove_stray(etcd_log::EtcdClient& leader, const etcd::Member& stray) {
   forget();
   const auto is_clogged = [](const std::optional<MemberStatus>& each) { return each && each->clogged; };
   if (std::ranges::any_of(links_.ask_all(kAskTimeout, true), is_clogged)) return;
-  // One voter must never be left to commit alone.
-  if (stray.is_learner() || count_voters(members) > majority_of(settings_.members.size()))
-    remove_and_settle(leader, stray.id());
+  removal_.remove(leader, stray.id(), majority_of(settings_.members.size()));
 }
 
-ServerSet RollCall::heard_by_others(ServerSet voters, const MemberStatuses& statuses) {
-  std::vector<std::pair<std::size_t, std::future<bool>>> answers;
-  for (std::size_t silent = 0; silent < statuses.size(); ++silent) {
-    if (!voters[silent] || statuses[silent]) continue;
-    for (std::size_t server = 0; server < statuses.size(); ++server) {
-      if (server == settings_.self || !statuses[server]) continue;
-      answers.emplace_back(
-          silent, std::async(std::launch::async, [=, this] { return links_.hears(server, silent); }));
+void RollCall::yield_to_better_linked(etcd_log::EtcdClient& leader, const etcd::MemberListResponse& members,
+                                      const MemberStatuses& statuses, Instant now) {
+  const ServerSet here = answering(statuses);
+  if (here.count() == statuses.size() || !compared_at_) compared_at_ = now;
+  if (now - *compared_at_ < kComparisonInterval) return;
+  compared_at_ = now;
+  const std::vector<ServerSet> heard = heard_by_others(statuses, ServerSet().set());
+  for (std::size_t server = 0; server < statuses.size(); ++server) {
+    const etcd::Member* member = find_member(members, settings_, server);
+    if (heard[server].count() <= here.count() || !statuses[server]->writes || statuses[server]->damaged ||
+        member == nullptr)
+      continue;
+    spdlog::warn("log: {} reaches more servers than this one, so it is to lead etcd",
+                 settings_.members[server].name);
+    if (leader.move_leader(member->id(), kAskTimeout / 2)) return;
+  }
+}
+
+std::vector<ServerSet> RollCall::heard_by_others(const MemberStatuses& statuses, ServerSet sought) {
+  std::vector<std::tuple<std::size_t, std::size_t, std::future<bool>>> answers;
+  for (std::size_t server = 0; server < statuses.size(); ++server) {
+    for (std::size_t other = 0; other < statuses.size(); ++other) {
+      if (server == settings_.self || !statuses[server] || !sought[other]) continue;
+      answers.emplace_back(server, other,
+                           std::async(std::launch::async, [=, this] { return links_.hears(server, other); }));
     }
   }
-  ServerSet heard;
-  for (auto& [silent, answer] : answers) heard[silent] = answer.get() || heard[silent];
+  std::vector<ServerSet> heard(statuses.size());
+  for (auto& [server, other, answer] : answers) heard[server][other] = answer.get();
   return heard;
 }
 

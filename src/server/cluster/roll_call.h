@@ -1,6 +1,7 @@
 // The leader's regular look at the other supervisors, which takes silent and former servers off the voters.
 #pragma once
 
+#include "server/cluster/member_removal.h"
 #include "server/cluster/silent_voters.h"
 #include "server/cluster/supervisor_link.h"
 
@@ -8,22 +9,30 @@ namespace kestrel::cluster {
 
 class RollCall {
  public:
-  RollCall(const ClusterSettings& settings, SupervisorLinks& links) : settings_(settings), links_(links) {}
+  RollCall(const ClusterSettings& settings, SupervisorLinks& links, MemberRemoval& removal)
+      : settings_(settings), links_(links), removal_(removal) {}
 
   /// Call often while `leader` leads an open log. Silence counts from `began`, when its last write did.
   void take(etcd_log::EtcdClient& leader, Instant began);
   /// Call when it does not, since a server may come and go unseen meanwhile.
-  void forget() { rule_ = {}; }
+  void forget() {
+    rule_ = {};
+    compared_at_.reset();
+  }
 
  private:
-  void remove_stray(etcd_log::EtcdClient& leader, const etcd::MemberListResponse& members,
-                    const etcd::Member& stray);
-  /// Of the voters that are silent here.
-  ServerSet heard_by_others(ServerSet voters, const MemberStatuses& statuses);
+  void remove_stray(etcd_log::EtcdClient& leader, const etcd::Member& stray);
+  /// For each server, which of `sought` it hears.
+  std::vector<ServerSet> heard_by_others(const MemberStatuses& statuses, ServerSet sought);
+  /// A server that cannot reach the leader holds nothing, so a voter that hears more of them should lead.
+  void yield_to_better_linked(etcd_log::EtcdClient& leader, const etcd::MemberListResponse& members,
+                              const MemberStatuses& statuses, Instant now);
 
   const ClusterSettings& settings_;
   SupervisorLinks& links_;
+  MemberRemoval& removal_;
   SilentVoters rule_;
+  std::optional<Instant> compared_at_;  ///< When it last heard everybody, or asked whom the others hear.
 };
 
 }  // namespace kestrel::cluster

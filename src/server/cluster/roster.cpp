@@ -17,9 +17,13 @@ Roster::Roster(ClusterSettings settings)
   const MemberStatuses statuses = calls_->links.ask_all();
   for (std::size_t server = 0; server < statuses.size(); ++server) {
     rows_.push_back({settings_.members[server].name, "?", statuses[server]});
-    if (calls_->members || !statuses[server] || !statuses[server]->writes) continue;
-    calls_->sponsor = server;
-    calls_->members = calls_->links.list_members(server);
+    // Any writer can list the members, but only the leader removes one.
+    if (!statuses[server] || !statuses[server]->writes || (calls_->members && statuses[server]->follows))
+      continue;
+    if (auto members = calls_->links.list_members(server)) {
+      calls_->sponsor = server;
+      calls_->members = std::move(members);
+    }
   }
   if (!calls_->members) return;
   for (std::size_t server = 0; server < rows_.size(); ++server) {
@@ -53,11 +57,12 @@ std::size_t Roster::find_silent(const std::string& name) const {
 
 Removal Roster::remove_voter(const std::string& name) {
   const std::size_t server = find_silent(name);
-  if (!calls_->members) return Removal::kUnconfirmed;
+  if (!calls_->members || !calls_->links.confirm_off(calls_->sponsor, server)) return Removal::kUnconfirmed;
   const etcd::Member* member = find_member(*calls_->members, settings_, server);
   if (member == nullptr || count_voters(*calls_->members) <= majority_of(rows_.size()))
     return Removal::kNotNeeded;
-  return calls_->links.remove_member(calls_->sponsor, member->id()) ? Removal::kDone : Removal::kUnconfirmed;
+  return calls_->links.remove_member(calls_->sponsor, member->id(), true) ? Removal::kDone
+                                                                          : Removal::kUnconfirmed;
 }
 
 void Roster::go_on_without(const std::string& name) {

@@ -35,8 +35,8 @@ class Roster {
 
   /// These three throw InputError unless the server is one of the feed's and is silent when asked again.
   [[nodiscard]] std::size_t find_silent(const std::string& name) const;
-  /// Takes it off the voters, if it is one and a majority of the servers remain. The log then shows that the
-  /// others have gone on without it.
+  /// Notes in the log that it is off, and takes it off the voters if a majority of the servers remain. The
+  /// log then shows that the others have gone on without it.
   Removal remove_voter(const std::string& name);
   /// Lets the others seed a generation as if it had come back with an empty disk. It must really be off.
   void go_on_without(const std::string& name);

@@ -14,6 +14,7 @@
 #include "server/cluster/logged_servers.h"
 #include "server/cluster/member_start.h"
 #include "server/cluster/roll_call.h"
+#include "server/cluster/servers_off.h"
 #include "server/cluster/supervisor_endpoint.h"
 #include "server/etcd_log/etcd_log.h"
 #include "server/etcd_log/member_reads.h"
@@ -55,7 +56,7 @@ class Supervisor::Parts {
         staging_(settings_.staging_file),
         endpoint_(settings_, status_, staging_, std::bind_front(&ListKeeper::hears, &list_)),
         rule_(settings_.list().names(), settings_.self),
-        roll_call_(settings_, links_),
+        roll_call_(settings_, links_, status_.removal()),
         log_(slot_),
         starter_(settings_, folder_, links_, status_, stopping_.get_token()),
         thread_([this](const std::stop_token& stop) { run(stop); }) {}
@@ -89,6 +90,7 @@ class Supervisor::Parts {
       os::pause(stop, rest);
     }
     if (member_) {
+      if (open_ && has_sites()) commit_off(*member_->client, own_name(), kProbeTimeout);
       hand_over_leadership();
       vote_until_removed();
     }
@@ -99,7 +101,7 @@ class Supervisor::Parts {
   /// it ended sooner, one crash would leave four voters without a quorum, and no seed could do without its
   /// log.
   void vote_until_removed() {
-    if (!open_ || status_.get().list.place_of(settings_.members[settings_.self].name)) return;
+    if (!open_ || status_.get().list.place_of(own_name())) return;
     const Instant deadline = os::local_now() + kRemovalPatience;
     while (member_->process.is_running() && os::local_now() < deadline) {
       os::sleep_until(os::local_now() + kBusyInterval);
@@ -252,7 +254,11 @@ class Supervisor::Parts {
       roll_call_.forget();
       return status_.failed_to_write(voters());
     }
-    if (const auto state = etcd_log::read_sound_state(*member_->client)) status_.note_trimmed(state->trimmed);
+    if (const auto state = etcd_log::read_sound_state(*member_->client)) {
+      status_.note_trimmed(state->trimmed);
+      log_.note_trimmed(state->trimmed);
+    }
+    if (has_sites()) follow_servers_off();
     scrub();
     const auto status = member_->client->status(kProbeTimeout);
     const bool leads = status && status->leader() == status->header().member_id();
@@ -269,6 +275,19 @@ class Supervisor::Parts {
       yield_if_slow();
       yield_if_doubted();
     }
+  }
+
+  [[nodiscard]] const std::string& own_name() const { return settings_.members[settings_.self].name; }
+  [[nodiscard]] bool has_sites() const { return !settings_.members[settings_.self].site.empty(); }
+
+  void follow_servers_off() {
+    std::vector<std::string> off = read_servers_off(*member_->client);
+    if (std::erase(off, own_name()) > 0) {
+      // The note may be for the machine that is to take this one's place.
+      const bool stays = read_logged_servers(*member_->client).revision <= settings_.revision;
+      if (stays) commit_return(*member_->client, own_name(), kProbeTimeout);
+    }
+    log_.note_servers_off(std::move(off));
   }
 
   Voters voters() {

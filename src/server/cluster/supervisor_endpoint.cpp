@@ -5,6 +5,7 @@
 #include "server/cluster/etcd_process.h"
 #include "server/cluster/logged_servers.h"
 #include "server/cluster/member_start.h"
+#include "server/cluster/servers_off.h"
 #include "server/cluster/supervisor_link.h"
 #include "server/etcd_log/member_reads.h"
 
@@ -146,13 +147,28 @@ class Service final : public supervision::Supervision::Service {
 
   Status ChangeServers(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
     return forward(*request, [&](etcd_log::EtcdClient& member) {
-      return commit_servers(member, config::decode_server_list(request->list()), kMembershipTimeout);
+      const config::ServerList present = status_.get().list;
+      const config::ServerList next = config::decode_server_list(request->list());
+      std::vector<std::string> unstarted;
+      for (const config::ServerAddress& server : next.servers) {
+        if (!present.holds(server)) unstarted.push_back(server.name);
+      }
+      return commit_servers(member, next, kMembershipTimeout, unstarted);
+    });
+  }
+
+  Status ConfirmOff(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
+    return forward(*request, [&](etcd_log::EtcdClient& member) {
+      return commit_off(member, request->absent(), kMembershipTimeout);
     });
   }
 
   Status RemoveMember(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
-    return forward(
-        *request, [&](etcd_log::EtcdClient& member) { return remove_and_settle(member, request->member()); });
+    return forward(*request, [&](etcd_log::EtcdClient& member) {
+      const std::size_t majority = majority_of(status_.get().list.servers.size());
+      return status_.removal().remove(member, request->member(),
+                                      request->for_good() ? majority : kFewestVoters);
+    });
   }
 
   Status AddLearner(ServerContext* /*context*/, const Request* request,
@@ -174,7 +190,7 @@ class Service final : public supervision::Supervision::Service {
     return forward(*request, [&](etcd_log::EtcdClient& member) {
       if (settle_fate(request->member(), Fate::kPromotion))
         return member.promote(request->member(), kMembershipTimeout);
-      remove_and_settle(member, request->member());  // Or it would stay a learner for ever.
+      status_.removal().remove(member, request->member());  // Or it would stay a learner for ever.
       return false;
     });
   }
@@ -187,7 +203,7 @@ class Service final : public supervision::Supervision::Service {
       const auto learner = std::ranges::find(members.members(), request->member(), &etcd::Member::id);
       return learner != members.members().end() && learner->is_learner() &&
              (settle_fate(learner->id(), Fate::kEviction) || count_voters(members) > 1) &&
-             remove_and_settle(member, learner->id());
+             status_.removal().remove(member, learner->id());
     });
   }
 

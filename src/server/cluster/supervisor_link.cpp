@@ -291,8 +291,15 @@ std::optional<LogPosition> SupervisorLinks::read_head(std::size_t server) {
   return head ? std::optional(read_position(*head)) : std::nullopt;
 }
 
-bool SupervisorLinks::remove_member(std::size_t server, etcd_log::MemberId member) {
+bool SupervisorLinks::confirm_off(std::size_t server, std::size_t absent) {
   supervision::Request request = links_[server].envelope;
+  request.set_absent(links_[absent].envelope.addressee());
+  return etcd_log::call(*links_[server].stub, &Stub::ConfirmOff, request, kChangeTimeout).has_value();
+}
+
+bool SupervisorLinks::remove_member(std::size_t server, etcd_log::MemberId member, bool for_good) {
+  supervision::Request request = links_[server].envelope;
+  request.set_for_good(for_good);
   request.set_member(member);
   return etcd_log::call(*links_[server].stub, &Stub::RemoveMember, request, kChangeTimeout).has_value();
 }

@@ -58,7 +58,9 @@ class SupervisorLinks {
   std::optional<etcd::MemberListResponse> list_members(std::size_t server);
   /// How far the running log has come, without its term and index.
   std::optional<LogPosition> read_head(std::size_t server);
-  bool remove_member(std::size_t server, etcd_log::MemberId member);
+  bool confirm_off(std::size_t server, std::size_t absent);
+  /// `for_good` unless a new member is about to take its place.
+  bool remove_member(std::size_t server, etcd_log::MemberId member, bool for_good = false);
   std::optional<supervision::Enrolment> add_learner(std::size_t server, const std::string& peer_url);
   bool evict_learner(std::size_t server, etcd_log::MemberId member);
   bool doubt_copy(std::size_t server);

@@ -8,6 +8,7 @@ namespace {
 constexpr std::uintmax_t kLeastLogForEarlyCheckpoint = std::uintmax_t{48} << 20U;
 /// Two such spans and what the trims spare stay well within the log's quota.
 constexpr std::uintmax_t kMostLogBetweenCheckpoints = std::uintmax_t{512} << 20U;
+constexpr Duration kIntervalWithHole = std::chrono::seconds(5);
 
 /// Bounds the replay at a restart, however fast the publishers are. It grows with the checkpoint, so that
 /// what is written to the log's disk stays in proportion to what is published.
@@ -27,7 +28,7 @@ std::optional<checkpoint::Snapshot> CheckpointPlan::applied(StateMachine& state_
   // The feed's time counts too, or a server that keeps restarting would have ever more to replay.
   const Duration age = std::max(gauges.now - last_started_, state_machine.time() - last_stamp_);
   const bool due =
-      age >= share_ * interval_ ||
+      age >= share_ * interval_ || (gauges.has_hole() && age >= kIntervalWithHole) ||
       static_cast<double>(bytes_since_) >= share_ * static_cast<double>(log_worth_a_checkpoint(gauges));
   const bool requested = wanted.exchange(false);
   if (requested || (due && !unheard_)) {

@@ -28,6 +28,11 @@ struct Gauges {
   double quota_used = 0;
   std::uint64_t log_memory_bytes = 0;
   bool slow_disk = false;
+  Version log_trimmed = 0;
+  std::vector<std::string> servers_off;
+
+  /// Whether this disk lacks entries that follow its checkpoint.
+  [[nodiscard]] bool has_hole() const { return checkpoint && checkpoint->version < log_trimmed; }
 };
 
 }  // namespace kestrel::engine

@@ -236,6 +236,11 @@ void ServerCore::review_reairing(sequencer::Watermarks watermarks, Instant now) 
 failover::Observation ServerCore::observe(std::span<const peers::Heartbeat> heartbeats) {
   failover::Observation seen = view_servers(node_.config, heartbeats);
   seen.leaving = node_.leaving;
+  seen.unsaved = node_.holders.objection();
+  HeldVersions checkpoints;
+  for (const peers::Heartbeat& heartbeat : heartbeats)
+    checkpoints[heartbeat.name] = heartbeat.checkpoint.value_or(0);
+  seen.checkpointed = node_.holders.rule().saved(checkpoints);
   seen.asked_successor = session_ ? session_->asked_successor() : std::nullopt;
   seen.report_interval = node_.transmitter.report_interval();
   seen.slowest_interval = node_.transmitter.slowest_interval();
@@ -352,7 +357,7 @@ void ServerCore::apply(Passing passing, Instant alive_at) {
 void ServerCore::finish_applying(const Gauges& gauges) {
   auto [entry, entry_bytes, took, began, decoded] = std::exchange(applied_, std::nullopt).value();
   logged_writes_.applied(entry, gauges.now);
-  node_.note_applied(entry.lineage, entry.commit.version, gauges.now);
+  node_.note_applied(entry, gauges);
   node_.learn(entry.lineage, entry.watermarks());
   effects_.checkpoint = checkpoints_.applied(node_.state_machine, entry_bytes, heard_for_checkpoint(entry),
                                              node_.checkpoint_wanted, gauges);

@@ -17,7 +17,6 @@ failover::ServerView view_of(const peers::Heartbeat& heartbeat) {
           .reach = heartbeat.reach,
           .commit_time = heartbeat.commit_time,
           .newest_heard = heartbeat.newest_heard,
-          .checkpoint = heartbeat.checkpoint.value_or(0),
           .monitor_lag = heartbeat.monitor_lag,
           .survey = heartbeat.survey};
 }
@@ -37,9 +36,7 @@ SharedParts::SharedParts(const settings::ServerConfig& settings, Host host)
     : config(settings),
       for_each(std::move(host.for_each)),
       heavy_plans(std::move(host.heavy_plans)),
-      sites(
-          std::ranges::any_of(config.list().names(), std::bind_front(is_at_another_site, std::cref(config))),
-          config.only_site_left),
+      origin(host.origin),
       access(config),
       transmitter(config.feed, std::move(host.air), std::move(host.slow_jobs), std::move(host.clock),
                   for_each),
@@ -65,8 +62,7 @@ void SharedParts::take_heartbeat(peers::Heartbeat heartbeat, Instant now) {
     throw InputError("it knows no other server named " + in_quotes(heartbeat.name));
   highest_air.raise(heartbeat.highest_air);
   if (heartbeat.survey.asks) uplinks.ask(now);
-  if (is_at_another_site(config, heartbeat.name))
-    sites.applied_elsewhere(heartbeat.lineage, heartbeat.applied);
+  holders.heard(heartbeat.name, heartbeat.lineage, {heartbeat.applied, heartbeat.saved});
   learn(heartbeat.lineage, heartbeat.watermarks);
   peers.receive(std::move(heartbeat), now);
 }
@@ -78,25 +74,26 @@ void SharedParts::learn(Lineage lineage, const sequencer::Watermarks& watermarks
 
 void SharedParts::release_receipts() {
   uplink::Monitors::View air = monitor.view();
-  const Version safe = sites.safe(air.lineage);
+  const Version safe = holders.claim(air.lineage).saved;
   for (sequencer::DeliveryWatermark& watermark : air.watermarks)
     watermark.heard = std::min(watermark.heard, safe);
   forwarder.heard(air.lineage, air.watermarks);
 }
 
-void SharedParts::note_applied(Lineage lineage, Version version, Instant now) {
-  std::vector<settings::ServerAddress> elsewhere = config.current_servers();
-  std::erase_if(elsewhere,
-                [&](const settings::ServerAddress& each) { return each.site == config.self().site; });
-  sites.note_other_sites(!elsewhere.empty());
-  sites.applied_here(lineage, version, now);
-  for (const settings::ServerAddress& server : elsewhere) peers.wakeup_for(server.name).notify();
+void SharedParts::note_applied(const sequencer::Entry& entry, const Gauges& gauges) {
+  holders.applied_here(entry.lineage, entry.commit.version, {config.current_servers(), gauges.servers_off},
+                       gauges.has_hole(), gauges.now);
+  holders.written_by(entry.broadcaster);
+  peers.wake_origins([&](std::uint64_t other) {
+    return std::ranges::find(entry.outcomes, other, &sequencer::Outcome::origin) != entry.outcomes.end();
+  });
 }
 
 peers::Heartbeat SharedParts::own_heartbeat(const Gauges& gauges) const {
   const uplink::Monitors::View air = monitor.view();
   const failover::NodeStatus status = node_status.get();
   const std::optional<HeldCheckpoint>& held = gauges.checkpoint;
+  const Holders::Claim claim = holders.claim(air.lineage);
   return {.name = config.name,
           .lineage = air.lineage,
           .ready = status.may_send(),
@@ -117,8 +114,10 @@ peers::Heartbeat SharedParts::own_heartbeat(const Gauges& gauges) const {
           .set_back = status.set_back,
           .catching_up = status.role < failover::Role::kStandby && gauges.log_reachable && !gauges.disk_full,
           .log_memory_bytes = gauges.log_reachable ? gauges.log_memory_bytes : 0,
-          .applied = status.role >= failover::Role::kStandby ? sites.applied(air.lineage) : 0,
-          .survey = uplinks.survey(status.asks_for_probes, gauges.now)};
+          .applied = status.role >= failover::Role::kStandby ? claim.held : 0,
+          .survey = uplinks.survey(status.asks_for_probes, gauges.now),
+          .saved = claim.saved,
+          .origin = origin};
 }
 
 std::vector<peers::Heartbeat> SharedParts::heartbeats(const Gauges& gauges) const {

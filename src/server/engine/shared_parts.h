@@ -2,8 +2,8 @@
 #pragma once
 
 #include "server/engine/gauges.h"
+#include "server/engine/holders.h"
 #include "server/engine/publisher_access.h"
-#include "server/engine/site_watch.h"
 #include "server/engine/state_machine.h"
 #include "server/failover/failover_types.h"
 #include "server/failover/node_status.h"
@@ -41,10 +41,10 @@ struct SharedParts {
   void take_heartbeat(peers::Heartbeat heartbeat, Instant now);
   /// Takes in what another server has heard, and acknowledges the batches that waited for it.
   void learn(Lineage lineage, const sequencer::Watermarks& watermarks);
-  /// Acknowledges the batches that have been heard, and that enough sites hold.
+  /// Acknowledges the batches that have been heard, and that are saved.
   void release_receipts();
-  /// Tells the other sites that this server holds that version.
-  void note_applied(Lineage lineage, Version version, Instant now);
+  /// Tells the servers that have receipts in that entry that this one holds it.
+  void note_applied(const sequencer::Entry& entry, const Gauges& gauges);
 
   [[nodiscard]] peers::Heartbeat own_heartbeat(const Gauges& gauges) const;
   /// The recent heartbeats of this server's lineage, with its own last.
@@ -57,7 +57,8 @@ struct SharedParts {
   std::atomic<bool> leaving = false;  ///< Set it to hand over if another server is ready, and lead no more.
   std::atomic<bool> checkpoint_wanted = false;  ///< Set it to have one written at the next entry.
   peers::Peers peers;
-  SiteWatch sites;
+  const sequencer::OriginId origin;
+  Holders holders{config.name};
   PublisherAccess access;
   ingest::LeaderInbox leader_inbox;
   uplink::Transmitter transmitter;

@@ -21,11 +21,21 @@ class EtcdLog final : public ReplicatedLog {
   [[nodiscard]] Duration commit_time() const override { return commit_time_; }
   [[nodiscard]] bool has_slow_disk() const override { return slow_disk_; }
   [[nodiscard]] bool reachable() const override { return reachable_; }
+  [[nodiscard]] Version trimmed() const override { return trimmed_; }
+  [[nodiscard]] std::vector<std::string> servers_off() const override {
+    const std::scoped_lock lock(off_mutex_);
+    return servers_off_;
+  }
 
   void note_bytes_in_use(std::int64_t bytes) { quota_used_ = static_cast<double>(bytes) / kEtcdQuotaBytes; }
   void note_memory(std::uint64_t bytes) { memory_bytes_ = bytes; }
   void note_commit_time(Duration time) { commit_time_ = time; }
   void note_slow_disk(bool slow) { slow_disk_ = slow; }
+  void note_trimmed(Version version) { trimmed_ = version; }
+  void note_servers_off(std::vector<std::string> names) {
+    const std::scoped_lock lock(off_mutex_);
+    servers_off_ = std::move(names);
+  }
 
  private:
   struct Outcome {
@@ -49,6 +59,9 @@ class EtcdLog final : public ReplicatedLog {
   std::atomic<Duration> commit_time_{};
   std::atomic<bool> slow_disk_ = false;
   std::atomic<bool> reachable_ = false;
+  std::atomic<Version> trimmed_ = 0;
+  mutable std::mutex off_mutex_;
+  std::vector<std::string> servers_off_;
   LogFollower follower_;
   LogThinner thinner_;
 };

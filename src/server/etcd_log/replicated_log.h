@@ -88,6 +88,10 @@ class ReplicatedLog {
   [[nodiscard]] virtual bool has_slow_disk() const = 0;
   /// False while calls to this server's member fail, as when it has ended. Does not block.
   [[nodiscard]] virtual bool reachable() const = 0;
+  /// The entries after this one are kept, as last seen. Does not block.
+  [[nodiscard]] virtual Version trimmed() const = 0;
+  /// The servers that the log says are off, as last seen. Does not block.
+  [[nodiscard]] virtual std::vector<std::string> servers_off() const = 0;
 };
 
 }  // namespace kestrel::etcd_log

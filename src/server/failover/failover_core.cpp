@@ -68,9 +68,7 @@ void FailoverCore::watch_air(const Observation& seen, Instant now) {
 
 std::optional<Version> FailoverCore::plan_trim(const Observation& seen, Instant now) {
   if (seen.peer_catches_up && trims_.can_wait()) return std::nullopt;
-  std::vector<Version> claims{seen.self.checkpoint};
-  for (const ServerView& peer : seen.peers) claims.push_back(peer.checkpoint);
-  const auto trim = trims_.next(safely_checkpointed(std::move(claims), settings_.servers.size()), now);
+  const auto trim = trims_.next(seen.checkpointed, now);
   return leadership_ ? trim : std::nullopt;
 }
 

@@ -98,7 +98,7 @@ TEST_F(FailoverCoreTest, NeitherClaimsNorAppendsWhileALaterVersionHasBeenHeard) 
 
 TEST_F(FailoverCoreTest, TrimsNothingWhileAServerCatchesUp) {
   take_over();
-  seen.self.checkpoint = seen.peers[0].checkpoint = version;
+  seen.checkpointed = version;
   seen.peer_catches_up = true;
   for (int round = 0; round < 5; ++round) EXPECT_EQ(core.step(seen, now += 60s).trim, std::nullopt);
   seen.peer_catches_up = false;

@@ -34,7 +34,6 @@ struct ServerView {
   Reach reach;
   Duration commit_time{};  ///< Of a small write through its member, lately.
   ByChannel<Version> newest_heard{};
-  Version checkpoint = 0;
   Duration monitor_lag{};  ///< As of that heartbeat.
   bool at_another_site = false;
   Survey survey;
@@ -54,6 +53,8 @@ struct Observation {
   Duration report_interval{};
   bool slow_disk = false;       ///< By the syncs of this server's member.
   Duration slowest_interval{};  ///< Between the reports of any one channel.
+  Version checkpointed = 0;     ///< Enough servers and sites could go on without the log up to here.
+  std::string unsaved;          ///< If not empty, whom the latest versions have long been waiting for.
 };
 
 /// An entry that has been applied.

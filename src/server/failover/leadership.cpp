@@ -201,6 +201,8 @@ void Leadership::refuse(const Observation& seen, Instant now, Append& entry) con
     entry.refusal = "the log is near its quota: checkpoints are failing";
   } else if (full > std::ssize(settings_.servers) / 2) {
     entry.refusal = "the servers' disks are nearly full";
+  } else {
+    entry.refusal = seen.unsaved;
   }
 }
 

@@ -9,13 +9,6 @@ constexpr Version kStepEntries = 4096;
 
 }  // namespace
 
-Version safely_checkpointed(std::vector<Version> claims, std::size_t servers) {
-  const std::size_t majority = servers / 2 + 1;
-  if (claims.size() < majority) return 0;
-  std::ranges::sort(claims, std::greater());
-  return claims[majority - 1];
-}
-
 void TrimPlanner::applied(Version version, std::size_t entry_bytes) {
   if (steps_.empty() || steps_.back().bytes >= kStepBytes || version - steps_.back().first >= kStepEntries)
     steps_.push_back({.first = version});

@@ -3,14 +3,10 @@
 
 #include <deque>
 #include <optional>
-#include <vector>
 
 #include "base/record/basics.h"
 
 namespace kestrel::failover {
-
-/// The newest version for which a majority of `servers` hold that checkpoint or a later one. Zero if none.
-Version safely_checkpointed(std::vector<Version> claims, std::size_t servers);
 
 /// Entries outlive their checkpoint by one interval, so that a server that restarts promptly needs no
 /// checkpoint from another, unless the log is then over kMostSpareBytes. They go in small steps, because

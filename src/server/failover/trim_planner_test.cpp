@@ -9,13 +9,6 @@ using namespace std::chrono_literals;
 
 constexpr Instant kFirstPlan{1h};
 
-TEST(TrimPlanner, NeedsAMajorityOfCheckpoints) {
-  EXPECT_EQ(safely_checkpointed({90}, 3), 0);
-  EXPECT_EQ(safely_checkpointed({90, 50}, 3), 50);
-  EXPECT_EQ(safely_checkpointed({10, 90, 50, 70}, 5), 50);
-  EXPECT_EQ(safely_checkpointed({90}, 1), 90);
-}
-
 TEST(TrimPlanner, SparesASmallLogForOneInterval) {
   TrimPlanner planner(60s);
   for (Version version = 1; version <= 100; ++version) planner.applied(version, 1000);

@@ -86,7 +86,9 @@ engine::Gauges NodeContext::gauges() const {
                         .commit_time = log.commit_time(),
                         .quota_used = log.quota_used(),
                         .log_memory_bytes = log.memory_bytes(),
-                        .slow_disk = log.has_slow_disk()};
+                        .slow_disk = log.has_slow_disk(),
+                        .log_trimmed = log.trimmed(),
+                        .servers_off = log.servers_off()};
   checkpoints.describe(gauges);
   const auto [now, wall, wall_error] = os::read_wall_clock();
   gauges.now = now;

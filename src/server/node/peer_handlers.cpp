@@ -65,6 +65,18 @@ void checkpoint_now(NodeContext& node) {
   }
 }
 
+void await_saved(const NodeContext& node) {
+  if (!node.catch_up()) throw InputError("it is not caught up");
+  const failover::NodeStatus wanted = node.node_status.get();
+  const Instant deadline = os::local_now() + sequencer::kHoldLimit;
+  while (node.holders.claim(wanted.lineage).saved < wanted.version) {
+    if (const std::string objection = node.holders.objection(); !objection.empty())
+      throw InputError(objection);
+    if (os::local_now() > deadline) throw InputError("too few servers hold the latest updates");
+    os::sleep_until(os::local_now() + sequencer::kHeartbeatInterval / 10);
+  }
+}
+
 Bytes present_schema(const NodeContext& node) {
   const std::shared_ptr<const Schema> schema = node.state_machine.schema();
   if (!schema) throw InputError("it is starting");
@@ -164,6 +176,9 @@ peers::PeerServer::Handlers peer_handlers_of(NodeContext& node, std::function<st
         return present_seats(node, arguments.empty());
       case peers::PeerRequest::kChangeSeats:
         change_seats(node, arguments);
+        return {};
+      case peers::PeerRequest::kAwaitSaved:
+        await_saved(node);
         return {};
     }
     throw InputError("this release does not know that request");

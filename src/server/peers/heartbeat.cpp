@@ -67,6 +67,8 @@ Bytes encode_heartbeat(const Heartbeat& heartbeat) {
   out.varint(heartbeat.log_memory_bytes);
   out.varint(heartbeat.applied);
   failover::write_survey(out, heartbeat.survey);
+  out.varint(heartbeat.saved);
+  out.varint(heartbeat.origin);
   return bytes;
 }
 
@@ -94,6 +96,9 @@ Heartbeat decode_heartbeat(ByteView bytes) {
   heartbeat.log_memory_bytes = in.varint();
   heartbeat.applied = in.varint();
   heartbeat.survey = failover::read_survey(in);
+  if (in.done()) return heartbeat;  // From 0.5.0.
+  heartbeat.saved = in.varint();
+  heartbeat.origin = in.varint();
   return heartbeat;
 }
 
@@ -112,6 +117,13 @@ std::optional<Instant> Peers::last_heard(const std::string& server) const {
 os::Wakeup& Peers::wakeup_for(const std::string& server) {
   const std::scoped_lock lock(mutex_);
   return wakeups_[server];
+}
+
+void Peers::wake_origins(const std::function<bool(std::uint64_t)>& test) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [name, latest] : latest_) {
+    if (test(latest.first.origin)) wakeups_[name].notify();
+  }
 }
 
 std::vector<Heartbeat> Peers::live(Instant now) const {

@@ -1,6 +1,7 @@
 // What each server tells the others about itself, several times a second.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
 
@@ -35,7 +36,9 @@ struct Heartbeat {
   std::uint64_t log_memory_bytes = 0;   ///< Of its member.
   Version applied = 0;                  ///< Its disk holds the log this far. Zero until it has caught up.
   failover::Survey survey;
-  Duration age{};  ///< Not sent. Peers::live fills it in.
+  Version saved = 0;         ///< It knows that enough servers hold the log this far.
+  std::uint64_t origin = 0;  ///< By which entries name its batches.
+  Duration age{};            ///< Not sent. Peers::live fills it in.
 
   bool operator==(const Heartbeat&) const = default;
 };
@@ -53,6 +56,8 @@ class Peers {
   [[nodiscard]] std::optional<Instant> last_heard(const std::string& server) const;
   /// For when there is news for that server. It lasts as long as this object.
   os::Wakeup& wakeup_for(const std::string& server);
+  /// There is news for each server whose origin passes that test.
+  void wake_origins(const std::function<bool(std::uint64_t)>& test);
 
  private:
   mutable std::mutex mutex_;

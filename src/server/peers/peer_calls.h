@@ -25,6 +25,7 @@ enum class PeerRequest : std::uint8_t {
   kChangePublishers,  ///< Answers with nothing, or with why that change cannot be made.
   kSeats,  ///< As all that was committed before the call leaves them. With any argument, without their rows.
   kChangeSeats,
+  kAwaitSaved,  ///< Answers once enough servers hold all that was committed before the call.
 };
 
 /// A PeerError ends with this if the server does not know this release's calls.

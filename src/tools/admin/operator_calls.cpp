@@ -90,6 +90,21 @@ auto call_broadcaster(const settings::ServerConfig& config, const Call& call) {
   }
 }
 
+/// A change passes the same gate as a publisher's batch: none is offered while too few servers follow the
+/// log, and none is confirmed before enough of them hold it.
+void make_saved_change(const settings::ServerConfig& config, const std::function<void()>& commit) {
+  const auto await_saved = [](PeerClient& server) {
+    server.ask(PeerRequest::kAwaitSaved, {}, kChangeTimeout);
+  };
+  call_broadcaster(config, await_saved);
+  commit();
+  try {
+    call_broadcaster(config, await_saved);
+  } catch (const PeerError& error) {
+    throw PeerError(std::string("the change has been made, but may yet be lost: ") + error.what());
+  }
+}
+
 /// Gives the table once it has the revision of `wanted`, by this change or by another. Only one offer of a
 /// revision can commit, so it is safe to make one again.
 publishers::PublisherTable offer_publishers(PeerClient& broadcaster,
@@ -126,6 +141,53 @@ LiveSeats seats_of(PeerClient& server, bool with_rows) {
   return {seats::read_seat_state(in), {in.varint(), in.varint()}};
 }
 
+Schema commit_schema(const settings::ServerConfig& config,
+                     const std::function<Schema(const Schema&)>& change) {
+  PeerClient broadcaster = broadcaster_in(gather_with_broadcaster(config), config);
+  Schema present = schema_of(broadcaster);
+  Schema wanted = change(present);
+  if (wanted == present) return present;
+  ++wanted.version;
+  Bytes bytes;
+  Writer out(bytes);
+  write_schema(out, wanted);
+  broadcaster.ask(PeerRequest::kExtendSchema, bytes, kCallTimeout);
+  wait_until([&] { return (present = schema_of(broadcaster)).version >= wanted.version; },
+             "the change has not committed: run the command again");
+  if (present != wanted) throw PeerError("another change came at the same time: see `kestrel schema`");
+  return present;
+}
+
+void commit_publishers(const settings::ServerConfig& config,
+                       const std::function<void(publishers::PublisherTable&)>& change) {
+  call_broadcaster(config, [&](PeerClient& broadcaster) {
+    for (publishers::PublisherTable present = publishers_of(broadcaster, kChangeTimeout);;) {
+      publishers::PublisherTable wanted = present;
+      change(wanted);
+      if (wanted == present) return;
+      ++wanted.revision;
+      if ((present = offer_publishers(broadcaster, wanted)) == wanted) return;
+    }
+  });
+}
+
+seats::SeatState commit_seats(const settings::ServerConfig& config,
+                              const std::function<void(const seats::SeatState&, seats::SeatChange&)>& fill) {
+  return call_broadcaster(config, [&](PeerClient& broadcaster) {
+    for (seats::SeatState present = seats_of(broadcaster, true).state;;) {
+      seats::SeatChange change = new_seat_change(config);
+      change.number = present.changes + 1;
+      fill(present, change);
+      broadcaster.ask(PeerRequest::kChangeSeats, seats::encode_seat_change(change), kChangeTimeout);
+      if (!comes_true([&] { return seats_of(broadcaster, false).state.changes >= change.number; },
+                      3 * kCallTimeout))
+        throw PeerError("the change has not committed yet: run the command again");
+      present = seats_of(broadcaster, true).state;
+      if (present.last_change == cipher::name_of(change.seed)) return present;
+    }
+  });
+}
+
 }  // namespace
 
 std::string hand_over(const settings::ServerConfig& config, const std::string& successor) {
@@ -144,20 +206,10 @@ Schema live_schema(const settings::ServerConfig& config) { return call_broadcast
 
 Schema change_schema(const settings::ServerConfig& config,
                      const std::function<Schema(const Schema&)>& change) {
-  PeerClient broadcaster = broadcaster_in(gather_with_broadcaster(config), config);
-  Schema present = schema_of(broadcaster);
-  Schema wanted = change(present);
-  if (wanted == present) return present;
-  ++wanted.version;
-  Bytes bytes;
-  Writer out(bytes);
-  write_schema(out, wanted);
-  broadcaster.ask(PeerRequest::kExtendSchema, bytes, kCallTimeout);
-  wait_until([&] { return (present = schema_of(broadcaster)).version >= wanted.version; },
-             "the change has not committed: run the command again");
-  if (present != wanted) throw PeerError("another change came at the same time: see `kestrel schema`");
-  wait_for_standbys(config, present);
-  return present;
+  Schema schema;
+  make_saved_change(config, [&] { schema = commit_schema(config, change); });
+  wait_for_standbys(config, schema);
+  return schema;
 }
 
 void await_filling(const settings::ServerConfig& config, ChannelIndex channel) {
@@ -171,15 +223,7 @@ publishers::PublisherTable live_publishers(const settings::ServerConfig& config)
 
 void change_publishers(const settings::ServerConfig& config,
                        const std::function<void(publishers::PublisherTable&)>& change) {
-  call_broadcaster(config, [&](PeerClient& broadcaster) {
-    for (publishers::PublisherTable present = publishers_of(broadcaster, kChangeTimeout);;) {
-      publishers::PublisherTable wanted = present;
-      change(wanted);
-      if (wanted == present) return;
-      ++wanted.revision;
-      if ((present = offer_publishers(broadcaster, wanted)) == wanted) return;
-    }
-  });
+  make_saved_change(config, [&] { commit_publishers(config, change); });
   wait_for_logins(config);
 }
 
@@ -189,19 +233,9 @@ LiveSeats live_seats(const settings::ServerConfig& config) {
 
 seats::SeatState change_seats(const settings::ServerConfig& config,
                               const std::function<void(const seats::SeatState&, seats::SeatChange&)>& fill) {
-  return call_broadcaster(config, [&](PeerClient& broadcaster) {
-    for (seats::SeatState present = seats_of(broadcaster, true).state;;) {
-      seats::SeatChange change = new_seat_change(config);
-      change.number = present.changes + 1;
-      fill(present, change);
-      broadcaster.ask(PeerRequest::kChangeSeats, seats::encode_seat_change(change), kChangeTimeout);
-      if (!comes_true([&] { return seats_of(broadcaster, false).state.changes >= change.number; },
-                      3 * kCallTimeout))
-        throw PeerError("the change has not committed yet: run the command again");
-      present = seats_of(broadcaster, true).state;
-      if (present.last_change == cipher::name_of(change.seed)) return present;
-    }
-  });
+  seats::SeatState state;
+  make_saved_change(config, [&] { state = commit_seats(config, fill); });
+  return state;
 }
 
 void await_seats(const settings::ServerConfig& config, const seats::SeatState& state) {

@@ -7,6 +7,7 @@
 #include "base/os/descriptor_limit.h"
 #include "server/node/fatal_failure.h"
 #include "server/node/server.h"
+#include "server/settings/bundle_sync.h"
 #include "tools/admin/data_folder.h"
 #include "tools/admin/lone_start.h"
 #include "tools/admin/unfinished_start.h"
@@ -85,6 +86,7 @@ struct Serve {
                                                            const sigset_t& hangup) const {
     admin::claim_data_folder(config);
     admin::prepare_disk(config);
+    for (const std::string& failure : settings::sync_bundle(config, file)) spdlog::warn("{}", failure);
     node::Server running(config);
     while (!stop.has_come() && !running.is_unwanted()) {
       running.check();

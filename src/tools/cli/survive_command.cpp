@@ -36,7 +36,7 @@ std::string verdict_on_loss(const cluster::MemberStatuses& statuses, cluster::Se
       loss == cluster::Loss::kNone
           ? "No acknowledged update is lost, since the other site could commit nothing without this one.\n"
           : "Later updates may be lost, but only if the other site acknowledged them alone. It does that "
-            "once it has run for 1 s without this one, and nothing here can show whether it did.\n";
+            "only after every server here was shut down, or was named in `--confirm-off` there.\n";
   if (std::ranges::any_of(statuses, [](const auto& each) { return each && !each->unbroken; })) {
     lines +=
         "A server here has restarted. So this holds only if its disk is no old copy, and the others were not "

@@ -13,7 +13,8 @@
  * to be out of date.
  *
  * Checked: a seed holds the acknowledged write, takes a new number and leaves no quorum running, and it is
- * never refused while all five vote and three keep their disks.
+ * never refused while all five vote and three keep their disks. Releases up to 0.5.0 acknowledged any
+ * commit. A write is now `saved` once a majority of the list hold it, and then no tolerated loss takes every copy.
  *
  * Each of these macros changes one part of the rule, and makes the check fail:
  *   ONE_LOSS_ONLY    no seed does without two logs
@@ -25,6 +26,7 @@
  *   SPARE_PROMISED   they do so although a later generation was promised
  *   SPARE_RESTARTED  two voters do so although both have restarted
  *   SPARE_FOR_SURVIVOR  one of two voters may also go on with the third server, if neither has restarted
+ *   SAVE_ON_COMMIT   a quorum of the voters is enough to save a write
  *   REMOVE_TO_ONE    the leader may remove every other voter
  * These change the rule by which a seed does without one silent voter:
  *   VOTER_OF_THREE   three voters are enough
@@ -89,7 +91,7 @@ typedef Log { byte generation = 1; byte index; byte voters = ALL; byte earlier =
 Log leader, disk[5], copied;
 byte promised[5] = 1;
 byte copied_promise;  /* Zero until server 0's disk is copied. */
-bit opened = 1, ended, acknowledged, rolled_back;
+bit opened = 1, ended, acknowledged, saved, rolled_back;
 byte missed;          /* Servers that were emptied, and that have not joined since. */
 byte steps;
 byte unbroken = ALL;  /* Servers that may have run ever since they voted in their log's generation. */
@@ -145,7 +147,12 @@ inline write() {
   /* A write is acknowledged by a member that has it and has seen the promotion, so never by a seeder alone. */
   if :: last = leader.voters :: COUNT(leader.earlier) > 1 -> last = leader.earlier fi;
   append(leader.voters, last);
-  acknowledged = !ended
+  acknowledged = !ended;
+#ifdef SAVE_ON_COMMIT
+  saved = acknowledged
+#else
+  saved = acknowledged && CHANGES == 0 && COUNT(reached) > MINORITY
+#endif
 }
 
 /* Its own supervisor asks, or the operator, or the leader that finds it silent. */
@@ -362,7 +369,7 @@ inline finish() {
        EACH { erase(disk[each]); promised[each] = 0; kept[each] = 0 }
        for (each : 0 .. CHANGES) { names[each] = ALL }
        erase(leader); erase(copied);
-       copied_promise = 0; opened = 0; ended = 0; acknowledged = 0; rolled_back = 0; missed = 0; twins = 0;
+       copied_promise = 0; opened = 0; ended = 0; acknowledged = 0; saved = 0; rolled_back = 0; missed = 0; twins = 0;
        unbroken = 0; latest = 0; copied_revision = 0
     :: else
     fi;
@@ -374,6 +381,8 @@ inline finish() {
 
 inline restart() {
   strike();
+  assert(!saved || COUNT(missed) > MINORITY ||
+         disk[0].written || disk[1].written || disk[2].written || disk[3].written || disk[4].written);
   d_step { survey() };
 #ifndef LIST_IGNORED
   if :: KNOW_BETTER & LIST & ~silent & ~absent -> best = 5 :: else fi;
