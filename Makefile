@@ -13,7 +13,8 @@ REAL_TIME_PARTS := cluster resp runtime sharing
 REAL_TIME_UNITS := '^($(subst $() ,|,$(REAL_TIME_PARTS)))$$'
 # These test the lab, the tools and other programs than `kestrel`, so the sanitizers would add only time.
 # They cannot run at all in `no_descriptors`, and `body_memory` would measure their memory.
-UNSANITIZED := audit bench body_memory demo layering machines_trial no_descriptors python_package stages supervisor_model tidy traders_page
+# `open_read_faults` needs large markets, and its terminals are not sanitized anyway.
+UNSANITIZED := audit bench body_memory demo layering machines_trial no_descriptors open_read_faults python_package stages supervisor_model tidy traders_page
 sanitized_pytest = KESTREL_PROGRAM=$(CURDIR)/build/sanitize/kestrel $(pytest) $(UNSANITIZED:%=--ignore tests/end_to_end/test_%.py)
 
 # These keep the most threads busy, so `make races` runs them.

@@ -1,0 +1,80 @@
+"""Open faults of reads, as strict expected failures. Each has a file in journal/bugs."""
+
+import contextlib
+import itertools
+import random
+import string
+import time
+
+import kestrel as library
+import pytest
+
+from harness import DEADLINE_S, SCHEMA, kestrel, wait_until
+from test_known_faults import known_fault
+
+
+def terminal_with(feed, folder, settings):
+    folder.mkdir(exist_ok=True)
+    (folder / "terminal.toml").write_text(f"{settings}\n{feed.terminal_config.read_text()}")
+    return library.Terminal(folder / "terminal.toml", state_folder=folder / "state")
+
+
+@known_fault("the key past a prefix need not be UTF-8, and is altered on its way to the caller")
+def test_a_range_that_is_left_out_holds_the_keys_of_a_cyrillic_prefix(make_feed, tmp_path):
+    feed = make_feed(schema={**SCHEMA, "channels": [{"name": "options", "prefixes": ["оп"]}]})
+    with terminal_with(feed, tmp_path, 'channels = ["rest"]') as terminal:
+        (omission,) = terminal.scan("о", timeout=DEADLINE_S).left_out
+    if not omission.start <= "оп1" < omission.end <= "ор":
+        pytest.fail(f"{omission} is not the channel's range")
+
+
+@known_fault("a channel's models wait for all the lists of words, which air in 3% of that channel's share")
+def test_a_new_terminal_reads_a_small_channel_of_a_feed_with_words_in_a_few_cycles(make_feed, tmp_path):
+    dice = random.Random(1)
+    words = ["".join(dice.choices(string.ascii_lowercase, k=10)) for _ in range(3000)]
+    records = "symbol,bid,name,token\n" + "".join(
+        f"K{n:05},1.00,{' '.join(dice.choices(words, k=8))},{dice.randbytes(500).hex()}\n"
+        for n in range(32_000)
+    )
+    schema = {**SCHEMA, "fields": [*SCHEMA["fields"], {"name": "token", "type": "bytes"}]}
+    feed = make_feed("--cache-bytes", 16_000_000, schema=schema, records=records, rate=4_000_000)
+    kestrel("add-channel", "small", "K0000", "--config", feed.servers[0].config)
+    settings = 'feed_channels = ["rest", "small"]\nchannels = ["small"]'
+    # A terminal that starts just before the models air is lucky, and the next then starts just after them.
+    for name in ("first", "second", "third"):
+        with terminal_with(feed, tmp_path / name, settings) as terminal:
+            try:
+                terminal.read(["K00007"], ["bid"], timeout=25)
+            except (library.Waiting, library.Stale) as error:
+                pytest.fail(f"the {name} terminal had no price after five cycles: {error}")
+
+
+@known_fault("a page that is solved from the live code leaves out the records that have spilled")
+def test_a_kept_record_that_the_live_code_cannot_pack_is_answered_at_once(make_feed, tmp_path):
+    dice, longer = random.Random(1), range(7, 300_000, 30_000)
+    records = "symbol,price,terms\n" + "".join(
+        f"K{n:06},1,{dice.randbytes(30 if n in longer else 20).hex()}\n" for n in range(300_000)
+    )
+    types = {"symbol": "text", "price": "int", "terms": "bytes"}
+    fields = [{"name": name, "type": kind} for name, kind in types.items()]
+    schema = {"key": "symbol", "fields": fields, "groups": [["price"], ["terms"]]}
+    feed = make_feed("--cache-bytes", 2_600_000, schema=schema, records=records, rate=16_000_000)
+
+    def kinds_of_disk():
+        return [disk["kind"] for disk in feed.servers[0].status().get("air", {}).get("disks", [])]
+
+    wait_until(lambda: "live" in kinds_of_disk(), "the live code")
+    with terminal_with(feed, tmp_path, f"keep = {[f'K{n // 100:04}' for n in longer]}") as terminal:
+        terminal.read([f"K{n + 1:06}" for n in longer], timeout=DEADLINE_S)
+        time.sleep(3 * terminal.status().cycle)
+        # A record that has been read stays in hand, so each try asks for others.
+        steps = itertools.cycle(range(2, 90))
+
+        def are_at_hand(step):
+            terminal.read([], timeout=DEADLINE_S)
+            with contextlib.suppress(library.Waiting, library.Stale):
+                return terminal.read([f"K{n + step:06}" for n in longer], timeout=0)
+
+        wait_until(lambda: are_at_hand(next(steps)), "the kept pages")
+        if not are_at_hand(0):
+            pytest.fail("the longer records wait for the air")
