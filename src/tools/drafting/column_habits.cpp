@@ -41,6 +41,8 @@ void ColumnHabits::add(const csv::TableRow& row) {
 void ColumnHabits::add_number(std::string_view cell, std::uint64_t line) {
   const auto is_digit = [](char it) { return it >= '0' && it <= '9'; };
   if (doubts_mark_ && field_->type != FieldType::kTimestamp) marks_.add(cell, line);
+  has_leading_zeros_ =
+      has_leading_zeros_ || (field_->type == FieldType::kInt && importer::has_leading_zero(cell));
   if (is_digit(cell.front()) && std::ranges::all_of(cell, [](char it) { return it >= ',' && it <= '9'; }))
     return;
   if (csv::is_placeholder(cell)) {
@@ -55,6 +57,12 @@ void ColumnHabits::declare(importer::SourceColumn& column, Notes& notes) const {
   if (!sign_.empty()) column.sign = sign_;
   column.exponents = column.exponents || has_exponents_;
   column.line_breaks = column.line_breaks || has_line_breaks_;
+  if (has_leading_zeros_ && !column.leading_zeros) {
+    column.leading_zeros = true;
+    notes.push_back(
+        fmt::format("Took the leading zeros in {} for padding. If it holds codes, they will lose them",
+                    in_quotes(column.field)));
+  }
   for (const std::string& mark : placeholders_) {
     column.no_value.push_back(mark);
     notes.push_back(fmt::format("Took {} in {} for no value", in_quotes(mark), in_quotes(column.field)));

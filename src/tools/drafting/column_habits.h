@@ -39,6 +39,7 @@ class ColumnHabits {
   std::set<std::string, std::less<>> values_;  ///< Until they are many.
   std::set<std::string> placeholders_;
   std::string_view sign_;
+  bool has_leading_zeros_ = false;
   bool has_exponents_ = false;
   bool has_line_breaks_ = false;
   NumberMarks marks_;

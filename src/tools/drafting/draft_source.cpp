@@ -120,12 +120,19 @@ class SourceDrafter {
     Source& source = outline_.source;
     const std::vector<std::string> labels = source.labels();
     const std::vector<std::string> earlier_labels = kept.labels();
-    for (std::size_t at = 0; at < labels.size() && given_.column_names.empty(); ++at) {
-      const auto same = std::ranges::find_if(
-          earlier_labels, [&](const auto& it) { return csv::same_header(it, labels[at]); });
+    const bool are_named = !given_.column_names.empty();
+    for (std::size_t at = 0; at < labels.size(); ++at) {
+      auto same = std::ranges::find_if(earlier_labels,
+                                       [&](const auto& it) { return csv::same_header(it, labels[at]); });
+      // A column that is given its field keeps what was declared for that field, whatever its header is now.
+      const auto filler = std::ranges::find(kept.columns, source.columns[at].field, &SourceColumn::field);
+      if (are_named && filler != kept.columns.end() && !filler->field.empty())
+        same = earlier_labels.begin() + (filler - kept.columns.begin());
       if (same == earlier_labels.end()) continue;
       SourceColumn column = kept.columns[static_cast<std::size_t>(same - earlier_labels.begin())];
       column.header = source.columns[at].header;
+      if (are_named) column.field = source.columns[at].field;
+      column.steady = column.steady && !column.field.empty();
       for (SourceColumn& other : source.columns) {
         if (other.field == column.field) other.field.clear();
       }

@@ -45,6 +45,7 @@ struct RuleColumn {
   std::set<std::string> marks;                                 ///< Numbers that vendors write for no value.
   std::set<std::string> texts;
   bool has_sign = false;
+  bool has_twin = false;  ///< Another column is named as well for the same rule.
 
   void add(const csv::TableRow& row, char decimal_mark) {
     // -1, a run of nines, or the least or largest number of 32 or 64 bits, whatever its scale.
@@ -83,7 +84,7 @@ struct RuleColumn {
 
 using RuleColumns = std::vector<RuleColumn>;
 
-/// For each pattern, the column of one of these types that fits it, unless several do.
+/// For each pattern, the first column of one of these types that fits it.
 RuleColumns named_like(const importer::Source& source, const Schema& schema,
                        std::span<const char* const> patterns, std::initializer_list<FieldType> types) {
   RuleColumns found;
@@ -97,11 +98,11 @@ RuleColumns named_like(const importer::Source& source, const Schema& schema,
       const bool is_repeated =
           column.field == column.header &&
           std::ranges::count(source.columns, column.header, &importer::SourceColumn::header) > 1;
-      if (field && !is_repeated && std::ranges::count(types, schema.fields[*field].type) > 0 &&
-          RE2::FullMatch(name, pattern))
-        fitting.push_back({&schema.fields[*field], {source, at}});
+      if (field && std::ranges::count(types, schema.fields[*field].type) > 0 && RE2::FullMatch(name, pattern))
+        fitting.push_back({.field = &schema.fields[*field], .reader = {source, at}, .has_twin = is_repeated});
     }
-    if (fitting.size() == 1) found.push_back(fitting.front());
+    if (fitting.size() > 1) fitting.front().has_twin = true;
+    if (!fitting.empty()) found.push_back(fitting.front());
   }
   return found;
 }
@@ -153,7 +154,8 @@ RuleColumns price_columns(const importer::Source& source, const Schema& schema) 
   RuleColumns prices;
   std::ranges::copy_if(found, std::back_inserter(prices), [&](const RuleColumn& it) {
     const std::string& first = found.front().field->name;
-    return currency_named_by(it.field->name) == currency_named_by(first) &&
+    return (!it.has_twin || &it == found.data()) &&
+           currency_named_by(it.field->name) == currency_named_by(first) &&
            csv::symbol_in(it.field->name) == csv::symbol_in(first);
   });
   return prices;
@@ -182,13 +184,19 @@ DraftedRules draft_valuation(const importer::InputFile& file, const importer::So
   RuleColumns currencies = named_like(source, schema, kCurrencies, {FieldType::kText, FieldType::kInt});
   RuleColumns multipliers =
       named_like(source, schema, kMultipliers, {FieldType::kInt, FieldType::kDecimal, FieldType::kText});
+  const std::string named = currency_named_by(prices.front().field->name);
+  if (!named.empty()) currencies.clear();
+  for (const RuleColumns* columns : {&prices, &currencies, &multipliers}) {
+    if (!columns->empty() && columns->front().has_twin)
+      return propose_none("another column may be meant in place of " +
+                          in_quotes(columns->front().field->name));
+  }
   for_each_full_row(file, source, [&](const csv::TableRow& row) {
     for (RuleColumns* columns : {&prices, &currencies, &multipliers}) {
       for (RuleColumn& column : *columns) column.add(row, source.decimal_mark.value_or('.'));
     }
   });
   nlohmann::ordered_json rules = {{"price", nlohmann::json::array()}, {"no_value", {"0"}}};
-  const std::string named = currency_named_by(prices.front().field->name);
   const RuleColumn* currency = currencies.empty() ? nullptr : currencies.data();
   const std::string doubt = named.empty() ? doubt_on_currency(source, prices, currency) : "";
   if (!doubt.empty()) return propose_none(doubt);
@@ -218,7 +226,8 @@ DraftedRules draft_valuation(const importer::InputFile& file, const importer::So
         R"(The file has {}, and no multiplier. If holdings count contracts and not units, add a "multiplier" or a "default_multiplier")",
         in_quotes(signs.front().field->name)));
   }
-  if (const RuleColumns names = named_like(source, schema, kNames, {FieldType::kText}); !names.empty())
+  if (const RuleColumns names = named_like(source, schema, kNames, {FieldType::kText});
+      !names.empty() && !names.front().has_twin)
     rules["name"] = names.front().field->name;
   draft.json = rules.dump();
   notes.push_back("Proposed these rules for valuing portfolios, from the columns' names: " + draft.json);

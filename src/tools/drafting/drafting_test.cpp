@@ -156,7 +156,7 @@ TEST_F(Draft, DeclaresACountSoThatAShortFileIsRefused) {
 TEST_F(Draft, TakesNoRecordForARemark) {
   const std::string start = "symbol,bid,ask\nAAA,1,2\nBBB,3,4\n";
   EXPECT_EQ(drafted(start + "ABRpA,,\nOPEN,,\nSUM,7,8"), "AAA 1 2 / ABRpA   / BBB 3 4 / OPEN   / SUM 7 8");
-  EXPECT_EQ(drafted(start + "EOF,,", {.footer_rows = 0}), "AAA 1 2 / BBB 3 4 / EOF  ");
+  EXPECT_EQ(drafted(start + "EOF,,\n", {.footer_rows = 0}), "AAA 1 2 / BBB 3 4 / EOF  ");
   EXPECT_EQ(drafted("symbol,name,bid\nAAA,Alpha,1\nBBB,Beta,2\nEND,Endeavour,\n"),
             "AAA 'Alpha' 1 / BBB 'Beta' 2 / END 'Endeavour' ");
   EXPECT_EQ(drafted("name,bid\nAlpha Inc,1\nBeta Inc,2\nTotal SA,\n"),
@@ -255,6 +255,24 @@ TEST_F(Draft, AsksWhichColumnFillsAFieldThatTheEarlierSourceFilled) {
   notes.clear();
   EXPECT_EQ(again("symbol,open\nAAA,2\n"), "AAA  2");
   EXPECT_THAT(notes, HasSubstr("No column fills 'close' now"));
+}
+
+TEST_F(Draft, KeepsEachFieldsMarksWhenTheColumnsAreNamed) {
+  drafted("symbol,close,open\nAAA,1,2\n", {.no_value = {"close=88", "open=77"}});
+  const importer::Source earlier = source;
+  EXPECT_EQ(created("symbol,close,first\nAAA,88,77\nBBB,77,88\n",
+                    {.column_names = {"symbol", "close", "open"}}, &earlier),
+            "AAA   / BBB 77 88");
+}
+
+TEST_F(Draft, ProposesNoRulesIfTwoColumnsSuitOne) {
+  for (const char* text : {"symbol,price,price currency,trading currency\nAAA,1.5,USD,USD\n",
+                           "symbol,price,currency,currency\nAAA,1.5,USD,EUR\n",
+                           "symbol,price,contract multiplier,point value\nAAA,1.5,50,50\n",
+                           "symbol,last,last price,close\nAAA,1.5,1.5,1.4\n"}) {
+    EXPECT_EQ(rules_for(text), "") << text;
+    EXPECT_THAT(notes, HasSubstr("another column may be meant"));
+  }
 }
 
 TEST_F(Draft, AppliesARememberedLayoutOnlyToFilesOfItsKind) {

@@ -49,6 +49,10 @@ bool has_spreadsheet_exponent(std::string_view cell) {
   return cell.find("E+") != std::string::npos && RE2::FullMatch(std::string(cell), kNumber);
 }
 
+bool has_leading_zero(std::string_view cell) {
+  return cell.size() > 1 && cell.front() == '0' && std::ranges::all_of(cell, is_decimal_digit);
+}
+
 ColumnReader::ColumnReader(const Source& source, std::size_t column)
     : source_(source),
       declared_(source.columns[column]),
@@ -95,6 +99,10 @@ Value ColumnReader::value(const csv::TableRow& row, const Field& field) const {
 }
 
 Value ColumnReader::number(std::string_view cell, const Field& field) const {
+  if (field.type == FieldType::kInt && !declared_.leading_zeros && has_leading_zero(cell))
+    refuse(
+        cell,
+        "would lose its leading zero. A code needs a field of text. For a number, declare `leading_zeros`");
   const char mark = source_.decimal_mark.value_or('.');
   const bool is_bare = std::ranges::all_of(cell, [](char it) { return is_decimal_digit(it) || it == '.'; });
   if ((is_bare && mark == '.') || std::ranges::none_of(cell, is_decimal_digit))
@@ -132,13 +140,10 @@ Value ColumnReader::timestamp(std::string_view cell, const Field& field) const {
   }
   // A date such as 20250224, a spreadsheet's day number or a count of a longer unit lands there.
   constexpr std::int64_t kEndOf1970 = 365LL * 86'400 * 1'000'000'000;
-  constexpr std::size_t kDayNumberSize = 5;
-  constexpr std::size_t kShortestDate = 8;
   const auto is_exact = [](const std::string& it) {
     return it == "nanoseconds" || it.find('%') != std::string::npos;
   };
-  const bool may_be_other = cell.size() == kDayNumberSize || cell.size() >= kShortestDate;
-  if (is_count && may_be_other && *time > 0 && *time < kEndOf1970 &&
+  if (cell.find_first_not_of("0123456789.,") == std::string::npos && *time > 0 && *time < kEndOf1970 &&
       std::ranges::none_of(declared_.date_formats, is_exact))
     refuse(cell, "would be a time in 1970: give its --date-format, such as seconds, %Y%m%d or nanoseconds");
   return *time;

@@ -10,6 +10,9 @@ namespace kestrel::importer {
 /// As a spreadsheet saves a long number or a code such as 92826E108, less its last digits: 9.28E+112.
 bool has_spreadsheet_exponent(std::string_view cell);
 
+/// As a code such as 012345678 has, which a number would lose.
+bool has_leading_zero(std::string_view cell);
+
 class ColumnReader {
  public:
   /// `source` must outlive it.

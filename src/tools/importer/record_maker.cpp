@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "base/record/text.h"
 #include "server/store/record_checks.h"
@@ -11,7 +12,17 @@
 namespace kestrel::importer {
 namespace {
 
-constexpr std::size_t kRowsThatShowALastCell = 10;
+constexpr std::size_t kRowsThatShowAHabit = 3;
+
+/// Whether a cell is the end of one row and the start of a later one, as between two stray quotes.
+bool spans_rows(std::string_view cell, std::size_t before, std::size_t after, char usual_separator) {
+  const std::string_view first = cell.substr(0, cell.find_first_of("\r\n"));
+  const std::string_view last = cell.substr(cell.find_last_of("\r\n") + 1);
+  return std::ranges::any_of(usual_separator + std::string(",;\t|"), [&](char separator) {
+    return std::cmp_equal(std::ranges::count(first, separator), after) &&
+           std::cmp_equal(std::ranges::count(last, separator), before);
+  });
+}
 
 std::vector<bool> price_flags(const Schema& schema) {
   std::vector<bool> flags(schema.fields.size());
@@ -59,10 +70,19 @@ void RecordMaker::check_width(const csv::TableRow& row) {
   // A cell that fills no field can swallow rows too.
   for (std::size_t at = 0; at < columns; ++at) {
     const SourceColumn& column = source_.columns[at];
-    if (column.field.empty() && !column.line_breaks &&
-        row.cells[at].find_first_of("\r\n") != std::string::npos)
-      ColumnReader(source_, at).check_text(row.cells[at]);
+    if (!column.field.empty() || row.cells[at].find_first_of("\r\n") == std::string::npos) continue;
+    if (!column.line_breaks) ColumnReader(source_, at).check_text(row.cells[at]);
+    if (spans_rows(row.cells[at], at, row.cells.size() - 1 - at, source_.separator))
+      throw InputError(fmt::format("a stray quote in column {} has swallowed rows", at + 1));
   }
+}
+
+void RecordMaker::check_against_header(std::size_t header_width) const {
+  if (!width_ || *width_ <= header_width || rows_ >= kRowsThatShowAHabit) return;
+  throw InputError(
+      fmt::format("its rows have {} cells for {} columns, so a separator may split a value. If none does, "
+                  "give --trust-file",
+                  *width_, header_width));
 }
 
 std::string RecordMaker::key_of(const csv::TableRow& row) const {
@@ -118,6 +138,11 @@ void RecordMaker::absorb(const RecordMaker& later) {
 }
 
 void RecordMaker::check_decimal_mark(char separator) const {
+  if (two_way_ && !is_mark_proved_ && source_.doubts_decimal_mark) {
+    throw InputError(fmt::format(
+        "{}, and a source of the feed has decimal commas. Give --decimal-mark . or --decimal-mark ,",
+        two_way_->describe()));
+  }
   if (!two_way_ || is_mark_proved_ || separator == source_.separator) return;
   throw InputError(
       fmt::format("it has another separator than the source, {}, and nothing shows whether that mark still "
@@ -141,7 +166,7 @@ void RecordMaker::watch_last_cell(std::string_view cell) {
 
 void RecordMaker::check_last_cell() const {
   const bool is_short = last_tail_ < least_tail_ && (last_tail_ == 0 || least_tail_ == most_tail_);
-  if (rows_ <= kRowsThatShowALastCell || !is_short) return;
+  if (rows_ < (last_tail_ == 0 ? kRowsThatShowAHabit : 2) || !is_short) return;
   throw InputError(
       "its last row has no line break, and ends sooner than all the others, so the file may be cut short. If "
       "it "

@@ -28,6 +28,8 @@ class RecordMaker {
 
   /// After the last row. Refuses a number such as 1.234 unless something shows what its mark means.
   void check_decimal_mark(char separator) const;
+  /// Refuses rows that are wider than their header, unless there are enough to show that as a habit.
+  void check_against_header(std::size_t header_width) const;
   /// For a file that ends within its last row. Refuses a last cell that is shorter than all above it.
   void check_last_cell() const;
 

@@ -27,6 +27,7 @@ struct SourceColumn {
   std::string sign;        ///< The one currency sign that its numbers may have.
   bool exponents = false;  ///< Its cells may be written as 1.2E+5.
   bool line_breaks = false;
+  bool leading_zeros = false;             ///< Its whole numbers may be padded, as in 00150.
   std::vector<std::string> no_value;      ///< Cells that stand for no value, as an empty one does.
   std::vector<std::string> date_formats;  ///< See TimeSpelling.
 
@@ -63,6 +64,7 @@ struct Source {
   bool trim = false;     ///< Text and keys lose the spaces at their ends.
   /// Naming it also admits thousands separators, and negatives in brackets.
   std::optional<char> decimal_mark;
+  bool doubts_decimal_mark = false;  ///< Only in a correction, whose fields come with decimal commas too.
   bool apostrophe_thousands = false;
   std::string utc_offset;  ///< For times that state none. Empty for UTC.
 

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/csv/column_name.h"
+#include "base/record/text.h"
 
 namespace kestrel::importer {
 namespace {
@@ -40,6 +42,27 @@ bool has_given_names(const Source& source, const std::vector<std::string>& names
   });
 }
 
+/// A provider's file whose columns have moved or gone may still have only the names of fields.
+void check_same_fields(const Source& correction, const Source& declared) {
+  std::string other;
+  for (const SourceColumn& column : correction.columns) {
+    const auto same = std::ranges::find_if(
+        declared.columns, [&](const SourceColumn& it) { return csv::same_header(it.header, column.header); });
+    if (same == declared.columns.end()) continue;
+    const bool deletes =
+        declared.deletes && &declared.columns[declared.column(declared.deletes->column)] == &*same;
+    const bool is_left_out = same->field.empty() && correction.columns.size() < declared.columns.size();
+    if (deletes || (!column.field.empty() && same->field != column.field && !is_left_out))
+      other = column.header;
+  }
+  const auto is_declared = [&](const SourceColumn& it) {
+    return declared.find_column(it.header).has_value();
+  };
+  if (other.empty() || !declared.has_header || !std::ranges::all_of(correction.columns, is_declared)) return;
+  throw InputError(fmt::format("its column {} means something else in the source {}", in_quotes(other),
+                               in_quotes(declared.name)));
+}
+
 }  // namespace
 
 std::size_t column_called(const Source& source, const ImportOptions& options, std::string_view name) {
@@ -59,7 +82,7 @@ void add_options(Source& source, const ImportOptions& options) {
   add_entries(source, options, options.date_formats, &SourceColumn::date_formats);
   for (const std::string& name : options.ignored_columns) {
     SourceColumn& column = source.columns[column_called(source, options, name)];
-    column = {.header = column.header, .line_breaks = true};
+    column = {.header = column.header, .line_breaks = column.line_breaks};
   }
 }
 
@@ -75,6 +98,36 @@ void add_remembered_meanings(Source& source, const ImportOptions& remembered) {
   std::erase_if(meanings.no_value, is_for_absent);
   std::erase_if(meanings.date_formats, is_for_absent);
   add_options(source, meanings);
+}
+
+void add_declared_meanings(Source& correction, const std::vector<Source>& declared, const Schema& schema,
+                           const ImportOptions& options) {
+  for (const Source& source : declared) check_same_fields(correction, source);
+  std::set<std::string> offsets;
+  for (SourceColumn& column : correction.columns) {
+    const std::optional<FieldIndex> field = schema.find(column.field);
+    if (!field) continue;
+    std::set<std::vector<std::string>> date_formats;
+    std::set<std::string> signs;
+    for (const Source& source : declared) {
+      const auto same = std::ranges::find(source.columns, column.field, &SourceColumn::field);
+      if (same == source.columns.end()) continue;
+      column.no_value.insert(column.no_value.end(), same->no_value.begin(), same->no_value.end());
+      column.leading_zeros = column.leading_zeros || same->leading_zeros;
+      date_formats.insert(same->date_formats);
+      signs.insert(same->sign);
+      if (schema.fields[*field].type == FieldType::kTimestamp) offsets.insert(source.utc_offset);
+      correction.trim = correction.trim || source.trim;
+      correction.doubts_decimal_mark = correction.doubts_decimal_mark || source.decimal_mark == ',';
+    }
+    // Where the sources differ, only a cell that needs neither is read.
+    if (date_formats.size() > 1) column.date_formats.clear();
+    if (date_formats.size() == 1) column.date_formats = *date_formats.begin();
+    if (signs.size() == 1) column.sign = *signs.begin();
+  }
+  if (offsets.size() > 1 && options.utc_offset.empty())
+    throw InputError("the sources give its times in different zones: give --utc-offset");
+  if (offsets.size() == 1) correction.utc_offset = *offsets.begin();
 }
 
 Source source_with_options(Source source, const ImportOptions& options) {

@@ -16,6 +16,11 @@ void add_options(Source& source, const ImportOptions& options);
 /// first.
 void add_remembered_meanings(Source& source, const ImportOptions& remembered);
 
+/// Gives a correction's cells the meanings that the `declared` sources give to those of the same fields.
+/// Throws InputError if they leave a column with two meanings.
+void add_declared_meanings(Source& correction, const std::vector<Source>& declared, const Schema& schema,
+                           const ImportOptions& options);
+
 /// The source as it holds for one file. Throws InputError if an option describes another layout or key.
 Source source_with_options(Source source, const ImportOptions& options);
 

@@ -119,6 +119,7 @@ std::vector<std::uint64_t> read_rows(const InputFile& file, Source source, const
                              bad_rows.lines()));
   table.finish();
   if (!options.decimal_mark) maker.check_decimal_mark(table.separator());
+  if (!options.trusted) maker.check_against_header(table.header_width());
   if (!options.trusted && table.ends_within_row()) maker.check_last_cell();
   read.fields = maker.fields();
   read.between = table.lines_between();
@@ -218,7 +219,7 @@ Source correction_source(const InputFile& file, const Schema& schema, const Impo
 
 RecordSet read_sample_updates(const InputFile& file, const Schema& schema) {
   Source source = correction_source(file, schema);
-  for (SourceColumn& column : source.columns) column.exponents = true;
+  for (SourceColumn& column : source.columns) column.exponents = column.leading_zeros = true;
   return naming_file(file, "", [&] {
     FileRecords read;
     read_rows(file, source, schema, {}, read);

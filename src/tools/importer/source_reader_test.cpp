@@ -225,6 +225,32 @@ TEST_F(SourceReader, TakesAHeaderOfFieldNamesForACorrection) {
   EXPECT_THAT(correct("id,bid,Bid\na,1,2\n"), HasSubstr("the same field"));
 }
 
+TEST_F(SourceReader, SeesASplitOrACutInAShortFile) {
+  EXPECT_THAT(read(head + "A,1,250.00,\n"), HasSubstr("may split a value"));
+  EXPECT_EQ(read(head + "A,1,x,\n", {.trusted = true}), "A 1.000 x");
+  source.columns.pop_back();
+  EXPECT_THAT(read("Symbol,Bid\nA,18.50\nB,1"), HasSubstr("may be cut short"));
+}
+
+TEST_F(SourceReader, LetsNoIgnoredColumnSwallowRows) {
+  const std::string strays = head + "A,\",x\nB,2,y\nC,\",z\n";
+  EXPECT_THAT(read(strays, {.ignored_columns = {"Bid"}}), HasSubstr("stray quote"));
+  source.columns[1] = {.header = "Bid", .line_breaks = true};
+  EXPECT_THAT(read(strays), HasSubstr("stray quote"));
+  EXPECT_EQ(read(head + "A,\"two\nlines\",x\n"), "A x");
+}
+
+TEST_F(SourceReader, TakesNoCodeForANumberAndNoShortDateForACount) {
+  source.columns[1].field = "lot";
+  EXPECT_THAT(read(head + "A,012345678,x\n"), is_misfit("`leading_zeros`"));
+  source.columns[1].leading_zeros = true;
+  EXPECT_EQ(parse_source(source_to_toml(source), "it"), source);
+  EXPECT_EQ(read(head + "A,0150,x\n"), "A 150 x");
+  source.columns[1].field = "at";
+  EXPECT_THAT(read(head + "A,202706,x\n"), HasSubstr("1970"));
+  EXPECT_THAT(read(head + "A,1740486400.5,x\n", {.date_formats = {"milliseconds"}}), HasSubstr("1970"));
+}
+
 // The limits: no program could tell these files from true ones.
 
 TEST_F(SourceReader, TakesARemarkThatFitsEveryColumnForARecord) {

@@ -86,6 +86,7 @@ void SourceTable::open(const InputFile& file, char separator) {
 
 void SourceTable::check_header(const csv::TableRow* row) {
   if (row == nullptr) throw Misfit("it has no header");
+  header_width_ = row->cells.size();
   is_padded_ = row->cells.size() > 1 && (row->cells[1].starts_with(' ') || row->cells[0].ends_with(' '));
   const std::optional<std::size_t> at = header_difference(source_, *row);
   if (!at) return;

@@ -32,6 +32,8 @@ class SourceTable {
   void finish() const;
 
   [[nodiscard]] char separator() const { return rows_->separator(); }
+  /// With any empty cells at its end. With no header, the count of the columns.
+  [[nodiscard]] std::size_t header_width() const { return std::max(header_width_, source_.columns.size()); }
   /// The header has a space after each separator, so the rows have one too.
   [[nodiscard]] bool is_padded() const { return is_padded_; }
   /// After the last row: whether the file ends with it, and without a line break.
@@ -50,6 +52,7 @@ class SourceTable {
   std::set<std::string, std::less<>> lines_between_;
   std::unique_ptr<csv::RowReader> rows_;
   std::size_t fitted_ = 0;  ///< How many lines and headers fit under the separator that was last tried.
+  std::size_t header_width_ = 0;
   bool is_padded_ = false;
   bool ends_in_break_ = true;
   std::vector<csv::StoredRow> above_;

@@ -35,14 +35,15 @@ std::size_t choice_of(const SettingsTable& table, std::string_view key, const Wo
 }
 
 SourceColumn parse_column(const SettingsTable& table) {
-  table.allow_only(
-      {"header", "field", "steady", "sign", "exponents", "line_breaks", "no_value", "date_formats"});
+  table.allow_only({"header", "field", "steady", "sign", "exponents", "line_breaks", "leading_zeros",
+                    "no_value", "date_formats"});
   return {.header = table.text("header"),
           .field = table.text("field", ""),
           .steady = table.flag("steady", false),
           .sign = table.text("sign", ""),
           .exponents = table.flag("exponents", false),
           .line_breaks = table.flag("line_breaks", false),
+          .leading_zeros = table.flag("leading_zeros", false),
           .no_value = table.texts("no_value"),
           .date_formats = table.texts("date_formats")};
 }
@@ -125,6 +126,7 @@ std::string column_to_toml(const SourceColumn& column) {
   out.text("sign", column.sign);
   out.flag("exponents", column.exponents);
   out.flag("line_breaks", column.line_breaks);
+  out.flag("leading_zeros", column.leading_zeros);
   out.text("no_value", column.no_value);
   out.text("date_formats", column.date_formats);
   return out.in_braces();

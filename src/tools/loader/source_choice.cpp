@@ -5,6 +5,7 @@
 
 #include "base/record/drop_mark.h"
 #include "base/record/text.h"
+#include "tools/importer/source_options.h"
 #include "tools/loader/old_series.h"
 #include "tools/loader/planning.h"
 
@@ -73,8 +74,19 @@ SourcedFile read_by_fit(const importer::InputFile& file, bool replace, const imp
                                   fmt::join(names, " and ")));
   }
   // A retired source's file must not pass for a correction.
-  if (const Fit old = fit_of(file, correction.has_value(), true, options, feed); !old.fitting.empty())
-    return read_as(old.fitting.front(), file, replace, options, feed);
+  const Fit old = fit_of(file, correction.has_value(), true, options, feed);
+  if (!old.fitting.empty()) return read_as(old.fitting.front(), file, replace, options, feed);
+  try {
+    if (correction && !replace && !options.alone) {
+      std::vector<importer::Source> declared;
+      for (const loads::SourceNumber number : fit.others.empty() ? old.others : fit.others)
+        declared.push_back(feed.source(number));
+      importer::add_declared_meanings(*correction, declared, feed.schema, options);
+    }
+  } catch (const InputError& error) {
+    as_correction = fmt::format("\n  As a correction: {}", error.what());
+    correction.reset();
+  }
   if (correction && !replace)
     return {*correction, std::nullopt, importer::read_file(file, *correction, feed.schema, options)};
   const std::string name = fit.others.size() == 1 ? feed.state.sources[fit.others.front()].name : "NAME";
