@@ -9,7 +9,10 @@ from decimal import Decimal
 import kestrel
 
 terminal_file, field, *positions = sys.argv[1:]
-quantities = {key: Decimal(quantity) for key, quantity in (position.rsplit("=", 1) for position in positions)}
+quantities: dict[str, Decimal] = {}
+for position in positions:
+    key, quantity = position.rsplit("=", 1)
+    quantities[key] = quantities.get(key, Decimal(0)) + Decimal(quantity)
 
 with kestrel.Terminal(terminal_file) as terminal:
     answer = terminal.read(quantities, [field], timeout=120)

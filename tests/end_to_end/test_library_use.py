@@ -39,7 +39,7 @@ def assert_values_a_portfolio(packages, feed):
         example,
         feed.terminal_config,
         "last",
-        *(f"{key}=2" for key in KEYS),
+        *(f"{key}=1" for key in [*KEYS, *KEYS]),
         PYTHONPATH=packages,
     )
     assert output.startswith("250750.00 at version ")
