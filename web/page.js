@@ -164,7 +164,8 @@ function openHoldings(holdings) {
 function choose(id, choice) {
   const { [id]: replaced, ...others } = portfolio.choices ?? {};
   showNotSaved("");
-  change({ choices: choice ? { ...others, [id]: choice } : others });
+  // An empty alias is an answer too, since it removes one that was confirmed.
+  change({ choices: choice || id.startsWith("alias ") ? { ...others, [id]: choice } : others });
 }
 
 async function confirmLayout(code) {

@@ -56,6 +56,7 @@ export function menu({ id, choices, choice }, chosen, name) {
 /** A menu that has its options only once it is used. Hundreds of whole ones would hold the page up for a second. */
 export function lazyMenu(question, chosen, name) {
   const select = menu({ ...question, choices: [] }, undefined, name);
+  select.dataset.offer = JSON.stringify([question.choices, chosen]);
   const fill = () => {
     if (select.length > 1) return;
     select.replaceChildren(...menu(question, chosen, name).options);

@@ -11,6 +11,20 @@ let review = null; // A stream sends it only when it has changed.
 let code = null; // That of the reading on the screen, while it can be confirmed.
 let chosen = {};
 let mostRows = ROWS_AT_FIRST;
+const places = new Map(); // Questions stay in the order in which they first came, whatever is answered.
+const drawnAs = new WeakMap();
+
+/** Keeps each child that has not changed, so that a new review takes no open menu or half-made click from the trader. */
+function redraw(parent, children) {
+  const values = (child) => [...child.querySelectorAll("select, input")].map(({ value }) => value).join("\n");
+  const old = [...parent.children];
+  for (const [at, child] of children.entries()) {
+    drawnAs.set(child, child.outerHTML);
+    if (!old[at]) parent.append(child);
+    else if (drawnAs.get(old[at]) !== drawnAs.get(child) || values(old[at]) !== values(child)) old[at].replaceWith(child);
+  }
+  for (const child of old.slice(children.length)) child.remove();
+}
 
 function rowsToDraw(choices) {
   const asked = new Set(review.questions.map(({ line, kind }) => kind !== "value" && line));
@@ -24,14 +38,16 @@ function draw(choices) {
   const focused = panel.contains(document.activeElement) ? document.activeElement : null;
   const typed = focused?.matches("input") ? focused.value : null;
   const { questions, rows_left_out: leftOut } = review;
-  element("file-rows").replaceChildren(...fileRows({ ...review, rows }, choices));
+  for (const { id } of questions) if (!places.has(id)) places.set(id, places.size);
+  redraw(element("file-rows"), fileRows({ ...review, rows }, choices));
   const placed = new Set([...element("file-rows").querySelectorAll("[data-id]")].map(({ dataset }) => dataset.id));
   const others = questions.filter((question) => !placed.has(question.id) && (isOpen(question) || !["line", "alias"].includes(question.kind)));
+  others.sort((one, other) => places.get(one.id) - places.get(other.id));
   const matters = (question) => isOpen(question) || question.id in choices || question.choice !== "count" || others.length <= MOST_UNFOLDED;
   const list = (some) => some.map((question) => questionLine(question, questions, choices[question.id]));
-  element("questions").replaceChildren(...list(others.filter(matters)));
+  redraw(element("questions"), list(others.filter(matters)));
   const counted = list(others.filter((question) => !matters(question)));
-  element("counted-values").replaceChildren(...counted);
+  redraw(element("counted-values"), counted);
   element("counted").hidden = !counted.length;
   element("all-rows").hidden = rows.length === review.rows.length;
   setText(element("all-rows"), `Show ${review.rows.length - rows.length} more rows`);
@@ -77,6 +93,7 @@ export function holdReview() {
 export function forgetReview() {
   holdReview();
   review = null;
+  places.clear();
   mostRows = ROWS_AT_FIRST;
   panel.hidden = true;
   panel.open = false;
@@ -94,7 +111,8 @@ export function listenToReview({ choose, confirm }) {
   panel.addEventListener("change", ({ target: { dataset, value } }) => {
     const currency = value === OTHER_CASH && prompt("The currency's three letters, such as EUR");
     if (value !== OTHER_CASH) choose(dataset.id, value.trim());
-    else choose(dataset.id, /^[a-z]{3}$/i.test(currency) ? `cash ${currency.toUpperCase()}` : "");
+    else if (/^[a-z]{3}$/i.test(currency)) choose(dataset.id, `cash ${currency.toUpperCase()}`);
+    else draw(chosen);
   });
   panel.addEventListener("click", ({ target }) => {
     if (!target.matches("button[data-id]")) return;

@@ -62,6 +62,8 @@ def feed(make_module_feed):
 @pytest.fixture
 def page(browser, feed, tmp_path):
     with Daemon(feed, tmp_path / "state") as daemon:
+        # Names that came later could change a row between the two steps of a choice on it.
+        wait_until(lambda: daemon.call("/v1/read?key=AAPL")[0] == 200, "the names")
         browser.get(daemon.url)
         yield Review(browser, tmp_path)
 
@@ -76,6 +78,65 @@ def test_a_side_is_asked_with_nothing_preselected_and_tomorrows_file_needs_no_st
     page.shows("700.00")
     page.choose("#holdings", "Symbol,Qty,Pos Dir\nAAPL,10,Long\nMSFT,2,Closed\n")
     assert page.is_open("Pos Dir is “Closed”")
+
+
+def test_two_rows_of_cash_have_a_choice_each(page):
+    page.open("Account,Symbol,Quantity\n1001,AAPL,100\n1001,CASH,5000\n1002,CASH,2000\n", "Check how")
+    page.pick("Line 3", "cash USD")
+    page.pick("Line 4", "owed USD")
+    page.pick("Role of Account", "free")
+    page.confirm("13,000.00")
+
+
+def test_a_short_in_one_portfolio_is_a_question_in_another(page):
+    page.open("Book\nSymbol,Shares\nAAPL,50\nMSFT,10\n", "Check how")
+    page.pick("Line 4", "minus")
+    page.confirm("3,000.00")
+    page.choose("#holdings", "Book\nSymbol,Shares\nBRK.B,1\nMSFT,10\n")
+    page.shows_unconfirmed("2,300.00")
+    assert page.is_open("Line 4")
+
+
+def test_short_cash_is_owed_and_a_count_on_a_short_row_is_not_ignored(page):
+    page.open("Symbol,Pos Dir,Units\nAAPL,Long,100\nMSFT,Short,20\nUSD,Short,5000\n", "Check how")
+    page.pick("Pos Dir is “Short”", "minus")
+    page.pick("Line 4", "cash USD")
+    page.pick("Line 3", "count")
+    page.wait_for("conflicts with")
+    page.pick("Line 3", "")
+    page.confirm("1,000.00")
+
+
+def test_a_confirmed_alias_can_be_removed(page):
+    page.open("Book\nSymbol,Quantity\nAAPL,1\n", "Check how")
+    page.control("The feed's key for AAPL").send_keys("MSFT", Keys.ENTER)
+    page.confirm("200.00")
+    page.find("#reading").click()
+    page.control("The feed's key for AAPL").send_keys(Keys.BACKSPACE * 4, Keys.TAB)
+    page.confirm("100.00")
+
+
+def test_an_answer_moves_no_question_and_replaces_no_other_menu(page):
+    page.open("Symbol,Qty,Code\nAAPL,10,X\nMSFT,2,Y\nBRK.B,1,Z\n", "Check how")
+    page.pick("Code is “Z”", "skip")
+    page.shows_unconfirmed("1,400.00")
+    order = "return [...document.querySelectorAll('#questions select')].map((menu) => menu.dataset.id)"
+    before, menu = page.run(order), page.control("Line 3")
+    page.pick("Code is “X”", "skip")
+    page.shows_unconfirmed("400.00")
+    assert page.run(order) == before and page.control("Line 3") == menu
+
+
+def test_a_filter_that_an_earlier_release_saved_outlasts_another_option(page):
+    page.open("Book,Symbol,Quantity\nMine,AAPL,1\nHers,MSFT,1\n", "Check how")
+    page.run(
+        "sessionStorage.own = JSON.stringify({...JSON.parse(sessionStorage.own), options: {only: 'Book=Mine'}})"
+    )
+    page.reload("Options (1)")
+    page.find("#options summary").click()
+    page.find("[name=currency]").send_keys("USD", Keys.TAB)
+    page.wait_for("Options (2)")
+    page.shows_unconfirmed("100.00")
 
 
 def test_a_column_is_subtracted(page):

@@ -7,6 +7,7 @@
 namespace kestrel::proposer {
 
 inline constexpr const char* kSpellingId = "spelling";
+inline constexpr const char* kRepeatedTablesId = "repeated tables";
 inline constexpr const char* kNearMatches = "near matches";
 inline constexpr const char* kAsWritten = "as written";
 
@@ -20,6 +21,7 @@ struct Draft {
   std::shared_ptr<const valuation::Reading> reading;  ///< By `layout`, as it stood at the last reread().
   std::map<std::string, std::string> reasons;         ///< Why a question is open, by its id.
   std::set<std::string> used;                         ///< The ids of the answers that were taken.
+  std::set<std::string> currencies;                   ///< Of the file's instruments.
   bool mark_is_open = false;
   std::size_t respelled = 0;  ///< Symbols whose near matches were taken as their aliases.
 
@@ -34,6 +36,22 @@ struct Draft {
     return "line " + std::to_string(sheet.rows[row].line);
   }
 };
+
+/// Whether the feed has the symbol of the row with this index.
+bool is_listed(Draft& draft, std::size_t index);
+/// The row's own rule, or else its wording's, or null.
+const valuation::Rule* rule_of(const valuation::Layout& layout, const valuation::RowReading& use);
+/// For the row's wording if it would mean the same in any portfolio, and otherwise for the row alone.
+void set_rule(Draft& draft, std::size_t index, const Guess& guess);
+void set_own_rule(Draft& draft, std::size_t index, const Guess& guess);
+void forget_changed_rows(Draft& draft);
+/// Asks again wherever a saved choice may have been meant for another row.
+void reopen_choices(Draft& draft);
+/// An answer changes no line but its own.
+void take_line_answers(Draft& draft);
+/// Once values have their rules, fits the guesses on rows to them, and exposes an answer that they would
+/// undo.
+void reconcile_rows(Draft& draft);
 
 void draft_tables(Draft& draft);
 void draft_aliases(Draft& draft);

@@ -18,13 +18,6 @@ constexpr std::size_t kMostWordsAsked = 6;
 constexpr std::size_t kMostSnapshots = 40;
 constexpr std::size_t kMostSummedRows = 1000;
 
-bool is_listed(Draft& draft, std::size_t index) {
-  const RowReading& use = draft.reading->rows[index];
-  if (use.identity && use.holding) return draft.market.lists(draft.reading->holdings[*use.holding].key);
-  const std::string symbol(draft.sheet.rows[index].cell(draft.table_of(use).find(Role::kSymbol)));
-  return !symbol.empty() && draft.market.need(symbol).listed;
-}
-
 std::set<std::string> currencies_of(Draft& draft) {
   std::set<std::string> currencies;
   for (const Holding& holding : draft.reading->holdings) {
@@ -33,22 +26,6 @@ std::set<std::string> currencies_of(Draft& draft) {
       currencies.insert(draft.market.need(holding.key).currency);
   }
   return currencies;
-}
-
-/// A choice to count, negate or skip a security holds for that very row. Any other holds for its wording.
-void set_rule(Draft& draft, std::size_t index, const Guess& guess) {
-  const RowReading& use = draft.reading->rows[index];
-  const Effect effect = guess.rule.effect;
-  const bool is_for_row = use.identity && (effect == Effect::kCount || effect == Effect::kMinus ||
-                                           (effect == Effect::kSkip && is_listed(draft, index)));
-  if (use.identity) draft.layout.rows.erase(*use.identity);
-  if (!is_for_row) {
-    draft.layout.lines[use.line_key] = guess.rule;
-  } else {
-    if (use.is_ruled && !use.is_exempt) draft.layout.lines.erase(use.line_key);
-    draft.layout.rows[*use.identity] = guess.rule;
-  }
-  if (!guess.why.empty()) draft.reasons[draft.line_id(index)] = guess.why;
 }
 
 /// Whether the rows from this one on, which have no symbol, add up to the holding above them.
@@ -78,7 +55,7 @@ bool is_sum(const Draft& draft, std::size_t index) {
 }
 
 void guess_lines(Draft& draft) {
-  const std::set<std::string> currencies = currencies_of(draft);
+  const std::set<std::string>& currencies = draft.currencies;
   const std::string currency = currencies.size() == 1 ? *currencies.begin() : "";
   std::size_t end_of_holdings = draft.reading->rows.size();
   while (end_of_holdings > 0 && !draft.reading->rows[end_of_holdings - 1].identity) --end_of_holdings;
@@ -99,21 +76,69 @@ void guess_lines(Draft& draft) {
   }
 }
 
+/// The numbers in a skipped line may vary, but "40 positions" or a last "Page 1 of 3" can show a part
+/// missing.
+void doubt_counts(Draft& draft) {
+  const std::vector<RowReading>& rows = draft.reading->rows;
+  const auto held = static_cast<double>(
+      std::ranges::count_if(rows, [](const RowReading& use) { return use.identity || use.holding; }));
+  const Guess doubt{{.effect = Effect::kSkip, .open = true}, "does the file lack some rows?"};
+  std::optional<std::size_t> early_page;
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    if (!rows[index].is_ruled || rows[index].identity || rows[index].effect != Effect::kSkip) continue;
+    const std::vector<std::string> words = words_of(draft.sheet.rows[index].cells.front());
+    const auto number = [&](std::size_t at) {
+      return at < words.size() ? any_number_in(words[at]).value_or(Amount()).approximate() : 0;
+    };
+    for (std::size_t at = 0; at < words.size(); ++at) {
+      if (kPageWords.are(words[at]))
+        early_page = number(at + 1) < number(at + 3) ? std::optional(index) : std::nullopt;
+      if (at > 0 && kRowWords.are(words[at]) && number(at - 1) > held && !rows[index].has_own_rule &&
+          rows[index].line_key.find(std::string(kNumber) + " " + words[at]) != std::string::npos)
+        set_own_rule(draft, index, doubt);
+    }
+  }
+  if (early_page && !rows[*early_page].has_own_rule) set_own_rule(draft, *early_page, doubt);
+}
+
+/// A bare quantity was skipped as a lot of the row above, and a total was the last word on the rows.
+void doubt_sums(Draft& draft) {
+  const std::vector<RowReading>& rows = draft.reading->rows;
+  std::optional<std::size_t> total;
+  bool has_rows_below = false;
+  for (std::size_t index = 1; index < rows.size(); ++index) {
+    const RowReading& use = rows[index];
+    has_rows_below =
+        use.effect != Effect::kTotal && (has_rows_below || (use.identity && use.effect == Effect::kCount));
+    if (use.effect == Effect::kTotal) total = rows[index - 1].holding ? std::optional(index) : std::nullopt;
+    if (use.effect == Effect::kSkip && use.quantity && use.line_key == kNumber && !use.has_own_rule &&
+        rows[index - 1].identity && !starts_lots(draft, index))
+      set_own_rule(draft, index, {{.effect = Effect::kSkip, .open = true}, "is it part of the row above?"});
+  }
+  if (total && has_rows_below && !rows[*total].has_own_rule)
+    set_own_rule(draft, *total, {{.effect = Effect::kTotal, .open = true}, "are the rows below it held?"});
+}
+
 void doubt_holdings(Draft& draft) {
   for (std::size_t index = 0; index < draft.reading->rows.size(); ++index) {
     const RowReading& use = draft.reading->rows[index];
-    if (!use.holding || !use.identity || use.is_ruled || use.is_aliased || use.is_borne_out) continue;
+    if (!use.holding || !use.identity || use.is_ruled) continue;
     const Holding& holding = draft.reading->holdings[*use.holding];
     if (holding.kind != Holding::Kind::kInstrument || !holding.doubt.empty() ||
         !draft.market.lists(holding.key))
       continue;
-    if (draft.layout.rows.contains(*use.identity) || draft.layout.lines.contains(use.line_key)) continue;
+    if (rule_of(draft.layout, use) != nullptr) continue;
     const auto known = draft.base.known.find(holding.symbol);
     if (known != draft.base.known.end() &&
         (is_blank(holding.name) || known->second.contains(folded(holding.name))))
       continue;
-    if (std::string why = doubt_of(holding, draft.sheet.rows[index], draft.market); !why.empty())
-      set_rule(draft, index, {{.open = true}, std::move(why)});
+    std::string why = use.is_aliased || use.is_borne_out ? "" : doubt_of_identity(holding, draft.market);
+    if (why.empty() && !use.shows_multiplier)
+      why = doubt_of_multiplier(holding, draft.sheet.rows[index], use, draft.market);
+    if (const std::vector<std::string> words = words_of(holding.name);
+        !words.empty() && kSellWords.are(words.back()))
+      why = "its name may say that it is short or sold";
+    if (!why.empty()) set_rule(draft, index, {{.open = true}, std::move(why)});
   }
 }
 
@@ -129,6 +154,20 @@ void doubt_other_names(Draft& draft, const std::vector<std::size_t>& rows) {
   }
 }
 
+/// A symbol's rows that differ only in their dates may be one holding on several days.
+void doubt_other_days(Draft& draft, const std::vector<std::size_t>& rows) {
+  const auto is_alike = [](const std::string& one, const std::string& other) {
+    return one == other || (shape_of(one) == kDate && shape_of(other) == kDate);
+  };
+  const std::vector<std::string>& first = draft.sheet.rows[rows.front()].cells;
+  const auto is_like_first = [&](std::size_t index) {
+    return std::ranges::equal(draft.sheet.rows[index].cells, first, is_alike);
+  };
+  if (!draft.reading->rows[rows.back()].is_ruled && draft.sheet.rows[rows.back()].cells != first &&
+      std::ranges::all_of(rows, is_like_first))
+    set_rule(draft, rows.back(), {{.open = true}, "is it a holding above, on another day?"});
+}
+
 /// A symbol's rows may be of two securities, and its first or last may be the sum of the others.
 void doubt_repeats(Draft& draft) {
   std::map<std::string_view, std::vector<std::size_t>> lots;
@@ -138,6 +177,7 @@ void doubt_repeats(Draft& draft) {
   }
   for (const auto& [symbol, rows] : lots) {
     if (rows.size() > 1) doubt_other_names(draft, rows);
+    doubt_other_days(draft, rows);
     if (rows.size() < 3) continue;
     Amount sum;
     for (const std::size_t index : rows) sum += draft.reading->rows[index].quantity.value();
@@ -150,20 +190,26 @@ void doubt_repeats(Draft& draft) {
   }
 }
 
-void reopen_changed_rows(Draft& draft) {
-  std::set<RowIdentity> present;
-  std::set<std::string> symbols;
-  for (const RowReading& use : draft.reading->rows) {
-    if (!use.identity || draft.layout.rows.empty()) continue;
-    present.insert(*use.identity);
-    symbols.insert(use.identity->symbol);
+/// Lots are skipped because another row sums them up, so it must.
+void doubt_lots(Draft& draft) {
+  const std::vector<RowReading>& rows = draft.reading->rows;
+  const auto is_lot = [](const std::string& cell) { return kDetailWords.are(cell); };
+  std::map<std::string_view, std::pair<std::size_t, Amount>> lots;  // The first row, and what no row sums up.
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    const RowReading& use = rows[index];
+    if (use.identity && use.effect == Effect::kSkip &&
+        std::ranges::any_of(draft.sheet.rows[index].cells, is_lot))
+      lots.try_emplace(use.identity->symbol, index, Amount()).first->second.second += use.quantity.value();
   }
-  std::erase_if(draft.layout.rows, [&](const auto& row) {
-    return symbols.contains(row.first.symbol) && !present.contains(row.first);
-  });
-  for (const News& news : draft.reading->news) {
-    if (news.kind == News::Kind::kChangedRow)
-      set_rule(draft, news.row, {{.open = true}, "it has changed since a choice was made on it"});
+  for (const RowReading& use : rows) {
+    if (use.identity && use.holding && lots.contains(use.identity->symbol))
+      lots.at(use.identity->symbol).second += -use.quantity.value();
+  }
+  for (const auto& [symbol, lot] : lots) {
+    if (lot.second.sign() != 0 && !rows[lot.first].is_ruled)
+      set_own_rule(draft, lot.first,
+                   {{.effect = Effect::kSkip, .open = true},
+                    "this symbol's lots do not add up to its rows that count"});
   }
 }
 
@@ -239,6 +285,24 @@ void guess_column(Draft& draft, std::size_t table, std::size_t number) {
   }
 }
 
+/// Cash follows the side of its row too, so a side that only cash has needs a choice.
+void guess_sides_of_cash(Draft& draft, std::size_t table, std::size_t number) {
+  Column& column = draft.layout.tables[table].columns[number];
+  const bool has_sides = std::ranges::any_of(
+      column.values, [](const auto& value) { return value.second.effect == Effect::kMinus; });
+  for (std::size_t index = 0; index < draft.reading->rows.size() && !column.counts(); ++index) {
+    const RowReading& use = draft.reading->rows[index];
+    if (use.place.table != table || use.effect != Effect::kCash) continue;
+    const auto [key, rule] =
+        listing_of(column, draft.sheet.rows[index].cell(number), use.quantity, draft.reading->decimal_mark);
+    const bool sells = kSellWords.are(key) || key == "s";
+    if (rule != nullptr || key.starts_with('<') || is_blank(key) || !(sells || (has_sides && use.identity)))
+      continue;
+    column.values[key] = {.effect = sells ? Effect::kMinus : Effect::kCount, .open = true};
+    draft.reasons[draft.column_id(table, number) + ":" + key] = "is this cash held or owed?";
+  }
+}
+
 void take_only(Draft& draft, std::size_t table, std::size_t number) {
   const std::string& only = draft.choices.only;
   if (only.empty()) return;
@@ -273,13 +337,22 @@ void take_values(Draft& draft, std::size_t table, std::size_t number) {
 
 }  // namespace
 
+bool is_listed(Draft& draft, std::size_t index) {
+  const RowReading& use = draft.reading->rows[index];
+  if (use.identity && use.holding && use.effect != Effect::kCash)
+    return draft.market.lists(draft.reading->holdings[*use.holding].key);
+  const std::string symbol(draft.sheet.rows[index].cell(draft.table_of(use).find(Role::kSymbol)));
+  return !symbol.empty() && draft.market.need(symbol).listed;
+}
+
 void draft_aliases(Draft& draft) {
   draft.reread();
   for (const RowReading& use : draft.reading->rows) {
     // A symbol that is given an alias is a holding, whatever it was taken for.
-    if (use.identity && !use.holding && !use.is_exempt &&
-        draft.choices.answers.contains("alias " + use.identity->symbol))
-      draft.layout.lines.erase(use.line_key);
+    if (!use.identity || use.holding || !draft.choices.answers.contains("alias " + use.identity->symbol))
+      continue;
+    if (!use.has_own_rule) draft.layout.lines.erase(use.line_key);
+    if (!draft.market.lists(use.identity->symbol)) draft.layout.rows.erase(*use.identity);
   }
   const std::string* answer = draft.answer(kSpellingId);
   if (answer != nullptr && *answer != kNearMatches && *answer != kAsWritten)
@@ -289,8 +362,8 @@ void draft_aliases(Draft& draft) {
   for (const Holding& holding : draft.reading->holdings) {
     if (holding.kind != Holding::Kind::kInstrument) continue;
     const bool is_aliased = holding.key != holding.symbol;
-    has_listed = has_listed || (draft.market.lists(holding.key) && !is_aliased);
-    if (!is_aliased && !draft.market.lists(holding.key) && unknown.size() < kMostRespelled)
+    has_listed = has_listed || (draft.market.may_list(holding.key) && !is_aliased);
+    if (!is_aliased && !draft.market.may_list(holding.key) && unknown.size() < kMostRespelled)
       unknown.insert(holding.symbol);
   }
   if (!draft.market.wanted().empty() || (answer != nullptr ? *answer == kAsWritten : has_listed)) return;
@@ -307,14 +380,14 @@ void draft_aliases(Draft& draft) {
 
 void draft_lines(Draft& draft) {
   draft.reread();
-  reopen_changed_rows(draft);
+  draft.currencies = currencies_of(draft);
+  forget_changed_rows(draft);
   guess_lines(draft);
+  reopen_choices(draft);
   doubt_holdings(draft);
-  for (std::size_t index = 0; index < draft.reading->rows.size(); ++index) {
-    const std::string* answer = draft.answer(draft.line_id(index));
-    if (answer != nullptr && !draft.reading->rows[index].place.is_header && *answer != "header")
-      set_rule(draft, index, {parse_rule(*answer)});
-  }
+  doubt_counts(draft);
+  doubt_sums(draft);
+  take_line_answers(draft);
 }
 
 void draft_values(Draft& draft) {
@@ -327,6 +400,7 @@ void draft_values(Draft& draft) {
         if (before[table].columns[number].role != Role::kListed && !before[table].columns[number].counts())
           continue;
         guess_column(draft, table, number);
+        guess_sides_of_cash(draft, table, number);
         take_only(draft, table, number);
         take_values(draft, table, number);
       }
@@ -342,7 +416,14 @@ void draft_repeats(Draft& draft) {
     throw InputError("the only choice for repeats is add. Otherwise skip some of the rows");
   if (!draft.layout.repeats && std::ranges::count(draft.reading->news, News::Kind::kRepeat, &News::kind) > 0)
     draft.layout.repeats = Rule{.open = answer == nullptr};
+  const std::string* tables = draft.answer(kRepeatedTablesId);
+  if (tables != nullptr && *tables != "add")
+    throw InputError("the only choice for repeated tables is add. Otherwise take one out of the file");
+  if (!draft.layout.repeated_tables &&
+      std::ranges::count(draft.reading->news, News::Kind::kRepeatedTable, &News::kind) > 0)
+    draft.layout.repeated_tables = Rule{.open = tables == nullptr};
   doubt_repeats(draft);
+  doubt_lots(draft);
 }
 
 }  // namespace kestrel::proposer

@@ -67,8 +67,9 @@ std::string Draft::column_id(std::size_t table, std::size_t column) const {
   std::size_t namesakes = 0;
   for (const Table& other : std::span(layout.tables).first(table + 1))
     namesakes += std::ranges::count(other.columns, header, &Column::header);
-  const bool is_taken = header == "repeats" || header == kSpellingId || header == "decimal mark" ||
-                        header.starts_with("line ") || header.starts_with("alias ");
+  const bool is_taken = header == "repeats" || header == kSpellingId || header == kRepeatedTablesId ||
+                        header == "decimal mark" || header.starts_with("line ") ||
+                        header.starts_with("alias ");
   if (!header.empty() && namesakes == 1 && !is_taken && header.find_first_of(":\n") == std::string::npos)
     return header;
   return table == 0 ? fmt::format("column {}", column + 1)
@@ -84,6 +85,7 @@ Proposal propose(FileReader& reader, const Layout& base, const Choices& choices)
   if (!draft.market.wanted().empty()) return {std::move(draft.layout)};
   draft_values(draft);
   draft_repeats(draft);
+  reconcile_rows(draft);
   draft.reread();
   remember(draft);
   return describe(draft);

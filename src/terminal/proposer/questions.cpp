@@ -118,6 +118,17 @@ class Describer {
            .is_new = true});
       proposal_.assumed.emplace_back("The rows of one symbol are added up.");
     }
+    if (draft_.layout.repeated_tables && !draft_.base.repeated_tables) {
+      add({.id = kRepeatedTablesId,
+           .kind = Question::Kind::kFile,
+           .text = "Several tables have one header. Are they added up?",
+           .why = "one may be of another day, or break another down",
+           .choices = {"add"},
+           .assumed = "add",
+           .open = draft_.layout.repeated_tables->open,
+           .is_new = true});
+      proposal_.assumed.emplace_back("The tables with one header are added up.");
+    }
   }
 
   void ask_about_table(std::size_t table) {
@@ -216,26 +227,20 @@ class Describer {
                       all > kMostValuesTold ? fmt::format(", of {} values", all) : ""));
   }
 
-  [[nodiscard]] const Rule* rule_of(const Layout& layout, const RowReading& use) const {
-    if (const auto row = use.identity ? layout.rows.find(*use.identity) : layout.rows.end();
-        row != layout.rows.end())
-      return &row->second;
-    const auto line = layout.lines.find(use.line_key);
-    return line == layout.lines.end() ? nullptr : &line->second;
-  }
-
   void ask_about_line(std::size_t index) {
     const RowReading& use = draft_.reading->rows[index];
     const Rule* rule = rule_of(draft_.layout, use);
     const Holding* holding = use.holding ? &draft_.reading->holdings[*use.holding] : nullptr;
     const bool is_unknown = holding != nullptr && holding->kind == Holding::Kind::kInstrument &&
-                            !draft_.market.lists(holding->key);
+                            !draft_.market.may_list(holding->key);
     const std::string why = is_unknown ? "not in the feed" : holding != nullptr ? holding->doubt : "";
     if (rule == nullptr && why.empty()) return;
+    // One of its values or its title leaves it out.
+    if (rule != nullptr && rule->holds_something() && use.effect == Effect::kSkip) return;
     const std::string id = draft_.line_id(index);
     const bool is_open = rule != nullptr && rule->open;
-    // One choice serves all the lines of a wording.
-    const bool is_repeat = rule != nullptr && !use.is_exempt && !wordings_.insert(use.line_key).second;
+    // The lines of a wording share a guess, so one question asks whether it is right.
+    const bool is_repeat = rule != nullptr && !use.has_own_rule && !wordings_.insert(use.line_key).second;
     if (is_repeat && (is_open || why.empty()) && !draft_.used.contains(id)) return;
     if ((is_open ? ++open_lines_ > kMostOpenOfAKind : ++settled_lines_ > kMostSettledLines)) return;
     const Rule* old = rule_of(draft_.base, use);
@@ -276,7 +281,8 @@ class Describer {
     const Holding& holding = use.holding ? draft_.reading->holdings[*use.holding] : guessed;
     const auto alias = draft_.layout.aliases.find(holding.symbol);
     const bool is_aliased = alias != draft_.layout.aliases.end();
-    const bool is_unknown = holding.kind == Holding::Kind::kInstrument && !draft_.market.lists(holding.key);
+    const bool is_unknown =
+        holding.kind == Holding::Kind::kInstrument && !draft_.market.may_list(holding.key);
     const bool is_doubted = !holding.doubt.empty() ||
                             (use.effect == Effect::kCount && draft_.reasons.contains(draft_.line_id(index)));
     if ((!is_aliased && !is_unknown && !is_doubted) || symbols_.size() >= kMostOpenOfAKind ||

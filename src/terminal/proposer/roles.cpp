@@ -235,6 +235,10 @@ class RoleGuesser {
   }
 
   void guess_values() {
+    if (const std::optional<std::size_t> chosen = table_.find(Role::kConvertedValue)) {
+      if (std::string named = currency_named_in(header(*chosen)); is_currency(named))
+        table_.columns[*chosen].currency = std::move(named);
+    }
     if (table_.find(Role::kValue) || table_.find(Role::kConvertedValue)) return;
     const Series wanted = worths(table_.find(Role::kQuantity).value());
     const std::optional<std::size_t> column = nearest(kValueWords, wanted);

@@ -24,6 +24,14 @@ bool is_flag(std::string_view cell) {
   return cell.empty() || cell == "0" || cell == "1" || cell == "2" || cell == "-1";
 }
 
+/// With a C or a P before its strike, or after it.
+bool ends_like_option(std::string_view key) {
+  const std::size_t letter = key.find_last_not_of("0123456789.");
+  if (letter == std::string::npos) return false;
+  if (letter + 1 < key.size()) return letter > 6 && (key[letter] == 'C' || key[letter] == 'P');
+  return Words{"c p ce pe call put"}.are(key.substr(key.find_last_of("0123456789") + 1));
+}
+
 Guess guess_word(const Column& column, const std::string& key, bool has_sides, bool has_longs,
                  bool is_alone) {
   if (key == kBlank || key == kZero || key == "0") return {};
@@ -44,13 +52,7 @@ Guess guess_word(const Column& column, const std::string& key, bool has_sides, b
 }
 
 Guess guess_cash(const UnruledRow& line, const std::string& text) {
-  const std::string_view symbol = line.row.cell(line.table.find(Role::kSymbol));
-  std::string currency = is_currency(symbol) ? std::string(symbol) : currency_named_in(text);
-  for (const Role role : {Role::kValue, Role::kConvertedValue}) {
-    const std::optional<std::size_t> values = line.table.find(role);
-    const std::string named = values ? currency_named_in(line.table.columns[*values].header) : "";
-    if (currency.empty() || (!line.use.quantity && is_currency(named))) currency = named;
-  }
+  std::string currency = currency_of_cash(line.row, line.table, line.use);
   const bool is_named = !currency.empty() && (currency != "$" || is_same_currency("$", line.currency));
   if (currency.empty() || currency == "$") currency = line.currency;
   if (currency.empty()) return open_guess(Effect::kUnclear, "cash in which currency?");
@@ -150,8 +152,19 @@ std::optional<Guess> guess_line(const UnruledRow& line) {
                     "it has a figure, and is no holding");
 }
 
-std::string doubt_of(const Holding& holding, const Row& row, Market& market) {
-  const Quote& quote = market.need(holding.key);
+std::string currency_of_cash(const Row& row, const Table& table, const RowReading& use) {
+  const std::string_view symbol = row.cell(table.find(Role::kSymbol));
+  std::string currency =
+      is_currency(symbol) ? std::string(symbol) : currency_named_in(csv::line_text(row.cells));
+  for (const Role role : {Role::kValue, Role::kConvertedValue}) {
+    const std::optional<std::size_t> values = table.find(role);
+    const std::string named = values ? currency_named_in(table.columns[*values].header) : "";
+    if (currency.empty() || (!use.quantity && is_currency(named))) currency = named;
+  }
+  return currency;
+}
+
+std::string doubt_of_identity(const Holding& holding, Market& market) {
   if (kCoinWords.are(holding.key)) return "a coin, or a fund or a company with its ticker?";
   if (!is_blank(holding.name)) {
     const std::string_view name = market.name(holding.key);
@@ -163,22 +176,41 @@ std::string doubt_of(const Holding& holding, const Row& row, Market& market) {
     if (kWarningWords.in(holding.name) && !kWarningWords.in(name))
       return "its name may be that of another security";
   }
+  return {};
+}
+
+std::string doubt_of_multiplier(const Holding& holding, const Row& row, const RowReading& use,
+                                Market& market) {
+  const Quote& quote = market.need(holding.key);
   if (quote.multiplier || holding.multiplier) return {};
   const auto digits =
       std::ranges::count_if(holding.key, [](char byte) { return byte >= '0' && byte <= '9'; });
-  const bool is_long_code = digits > 4 && holding.key.size() > 8;
-  const std::size_t letter = holding.key.find_last_not_of("0123456789.");
-  if (is_long_code && letter > 6 && letter + 1 < holding.key.size() &&
-      (holding.key[letter] == 'C' || holding.key[letter] == 'P'))
+  if (digits > 4 && holding.key.size() > 8 && ends_like_option(holding.key))
     return "an option? The feed gives no multiplier";
+  const double quantity = std::abs(use.quantity.value_or(Amount()).approximate());
   const auto is_cost_in_percent = [&](const std::string& cell) {
-    const double cost = any_number_in(cell).value_or(Amount()).approximate() / holding.quantity.approximate();
+    const double cost = any_number_in(cell).value_or(Amount()).approximate() / quantity;
     return cost > 0.6 && cost < 1.4 && cost != 1;
   };
-  const bool is_like_bond = (digits > 1 || std::ranges::any_of(row.cells, is_cost_in_percent)) &&
-                            std::fmod(holding.quantity.approximate(), 1000) == 0 && quote.price > 60 &&
-                            quote.price < 140;
-  return is_like_bond ? "a bond, priced in percent? The feed gives no multiplier" : "";
+  const auto is_price_in_percent = [&](const std::string& cell) {
+    return cell.ends_with('%') && any_number_in(cell).value_or(Amount()).approximate() == use.price;
+  };
+  const bool is_near_par = std::fmod(quantity, 1000) == 0 && quote.price > 60 && quote.price < 140;
+  const bool may_be_face =
+      quantity >= 1000 && std::fmod(quantity, 100) == 0 && quote.price > 20 && quote.price < 160;
+  const bool has_bonds_name =
+      (digits > 4 && holding.key.size() > 8) || holding.name.find('%') != std::string::npos;
+  if ((is_near_par && (digits > 1 || std::ranges::any_of(row.cells, is_cost_in_percent))) ||
+      (may_be_face && has_bonds_name) || std::ranges::any_of(row.cells, is_price_in_percent))
+    return "a bond, priced in percent? The feed gives no multiplier";
+  // A few units under a ticker of letters, at its price, are no face value.
+  const bool is_like_fund = use.is_borne_out && digits == 0 && quantity < 1000;
+  const auto names_contract = [&](const std::string& cell) {
+    return cell != holding.name && cell != holding.symbol && cell > "A" &&
+           (kContractWords.in(cell) || (!is_like_fund && kBondWords.in(cell)));
+  };
+  return std::ranges::any_of(row.cells, names_contract) ? "a bond or a contract? The feed gives no multiplier"
+                                                        : "";
 }
 
 }  // namespace kestrel::proposer

@@ -35,6 +35,14 @@ std::optional<Guess> guess_line(const UnruledRow& line);
 
 /// Why a holding with nothing in its row to bear it out may not be the feed's security. Empty if there is no
 /// sign.
-std::string doubt_of(const valuation::Holding& holding, const valuation::Row& row, valuation::Market& market);
+std::string doubt_of_identity(const valuation::Holding& holding, valuation::Market& market);
+
+/// Why its quantity times its price may not be its worth. Empty if there is no sign.
+std::string doubt_of_multiplier(const valuation::Holding& holding, const valuation::Row& row,
+                                const valuation::RowReading& use, valuation::Market& market);
+
+/// The one that a line of cash or its header names. It may be "$", or empty.
+std::string currency_of_cash(const valuation::Row& row, const valuation::Table& table,
+                             const valuation::RowReading& use);
 
 }  // namespace kestrel::proposer

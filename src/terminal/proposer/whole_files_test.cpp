@@ -3,6 +3,7 @@
 
 #include <fstream>
 
+#include "expected_failure.h"
 #include "terminal/proposer/test_desk.h"
 
 namespace kestrel::valuation {
@@ -123,7 +124,8 @@ TEST(WholeFiles, EachIsRightAndCompleteUnderItsTrueLayout) {
   }
 }
 
-TEST(WholeFiles, FewTrickyOnesPassUnderTheLayoutOfAnOrdinaryOne) {
+/// The tricky files that are wrong and complete at a desk that has confirmed all the ordinary ones.
+std::vector<std::string> wrong_under_ordinary_layouts() {
   std::vector<SavedLayout> layouts = layouts_with_shipped({});
   for (const SampleFile& file : ordinary_files()) {
     Desk desk = file.new_desk();
@@ -136,9 +138,22 @@ TEST(WholeFiles, FewTrickyOnesPassUnderTheLayoutOfAnOrdinaryOne) {
     desk.file.layouts = layouts;
     const std::string total = first_try(file, desk);
     if (!total.starts_with("refused") && !desk.last.partial() && total != file.total)
-      wrong.push_back(fmt::format("{} gave {}, not {}\n{}", file.name, total, file.total, file.text));
+      wrong.push_back(file.name);
   }
-  EXPECT_LE(wrong.size(), 53U) << fmt::to_string(fmt::join(wrong, ""));
+  return wrong;
+}
+
+TEST(WholeFiles, OnlyTheNamedTrickyOnesPassUnderTheLayoutOfAnOrdinaryOne) {
+  std::vector<std::string> named;
+  for (const SampleFile& file : tricky_files()) {
+    if (file.notes.contains("passes")) named.push_back(file.name);
+  }
+  EXPECT_THAT(wrong_under_ordinary_layouts(), testing::ContainerEq(named));
+}
+
+TEST(WholeFiles, NoTrickyOnePassesUnderTheLayoutOfAnOrdinaryOne) {
+  const std::size_t wrong = wrong_under_ordinary_layouts().size();
+  expect_failure("wrong and complete", [&] { EXPECT_EQ(wrong, 0U) << "some are wrong and complete"; });
 }
 
 TEST(WholeFiles, ThoseOfTheTrialsReachTheirTotalsAndTheNextDaysNeedNoStep) {

@@ -47,18 +47,25 @@ inline constexpr Words kCashWords{"cash money_market"};
 inline constexpr Words kDetailWords{"lot"};
 inline constexpr Words kCoinWords{"btc eth sol xrp ltc"};
 
+inline constexpr Words kPageWords{"page"};
+inline constexpr Words kRowWords{"positions holdings"};
+inline constexpr Words kBondWords{"bond* fixed_income"};
+inline constexpr Words kContractWords{"option* future*"};
+
 /// These make a question open.
 inline constexpr Words kWarningWords{
-    "short* sold sell sale closed watch* wish* model paper pending order* filled* cancel* vested vesting "
+    "short* sold sell sale closed watch* wish* model paper pending order* filled* cancel* vest vested "
+    "vesting "
     "unvested grant* "
     "pledge* loan debit option* call put strike expir* future* forward* warrant* rights pref* pfd bond* "
     "coupon "
-    "fixed_income crypto* thousand* million* 000s lots page top filter* partial exclu* not"};
+    "crypto* thousand* million* 000s lots page top filter* partial exclu* not"};
 
 inline constexpr std::array kAllWords = {
-    kSymbolWords, kQuantityWords, kLooseQuantityWords, kNetWords,    kPriceWords,    kValueWords,
-    kCostWords,   kGainWords,     kNameWords,          kNotOwnWords, kCurrencyWords, kMultiplierWords,
-    kSideWords,   kTradeWords,    kBuyWords,           kSellWords,   kClosingWords,  kTotalWords,
-    kCashWords,   kDetailWords,   kCoinWords,          kWarningWords};
+    kSymbolWords,   kQuantityWords, kLooseQuantityWords, kNetWords,    kPriceWords,    kValueWords,
+    kCostWords,     kGainWords,     kNameWords,          kNotOwnWords, kCurrencyWords, kMultiplierWords,
+    kSideWords,     kTradeWords,    kBuyWords,           kSellWords,   kClosingWords,  kTotalWords,
+    kCashWords,     kDetailWords,   kCoinWords,          kPageWords,   kRowWords,      kBondWords,
+    kContractWords, kWarningWords};
 
 }  // namespace kestrel::proposer

@@ -38,11 +38,11 @@ std::string currency_code(std::string_view text) {
 
 double units_per_dollar(std::string_view code) {
   static const std::map<std::string_view, double> kUnits = {
-      {"AED", 4},   {"AUD", 1},     {"BRL", 5},  {"CAD", 1},  {"CHF", 1},   {"CLP", 900},  {"CNH", 7},
-      {"CNY", 7},   {"CZK", 20},    {"DKK", 7},  {"EUR", 1},  {"GBP", 1},   {"GBX", 80},   {"HKD", 8},
-      {"HUF", 350}, {"IDR", 16000}, {"ILS", 4},  {"INR", 90}, {"JPY", 150}, {"KRW", 1400}, {"MXN", 20},
-      {"MYR", 4},   {"NOK", 10},    {"NZD", 2},  {"PHP", 60}, {"PLN", 4},   {"RUB", 90},   {"SAR", 4},
-      {"SEK", 10},  {"SGD", 1},     {"THB", 35}, {"TRY", 60}, {"TWD", 30},  {"USD", 1},    {"ZAR", 20}};
+      {"AED", 3.7}, {"AUD", 1.5},   {"BRL", 5.5},  {"CAD", 1.35}, {"CHF", 0.87}, {"CLP", 900},  {"CNH", 7},
+      {"CNY", 7},   {"CZK", 22},    {"DKK", 7},    {"EUR", 0.9},  {"GBP", 0.78}, {"GBX", 78},   {"HKD", 8},
+      {"HUF", 350}, {"IDR", 16000}, {"ILS", 3.5},  {"INR", 90},   {"JPY", 150},  {"KRW", 1400}, {"MXN", 20},
+      {"MYR", 4.4}, {"NOK", 10},    {"NZD", 1.65}, {"PHP", 60},   {"PLN", 4},    {"RUB", 90},   {"SAR", 3.75},
+      {"SEK", 10},  {"SGD", 1.3},   {"THB", 35},   {"TRY", 45},   {"TWD", 30},   {"USD", 1},    {"ZAR", 18}};
   const auto found = kUnits.find(code);
   return found == kUnits.end() ? 0 : found->second;
 }

@@ -17,8 +17,8 @@ inline constexpr std::string_view kSameQuantity = "<quantity>";  ///< Equal to t
 
 /// In capitals, but a small last letter marks a minor unit and stays. GBp is GBX.
 std::string currency_code(std::string_view text);
-/// An order of magnitude, which tells a rate from a multiplier and values nothing. It is 0 for rarer codes,
-/// such as ALL and AMD, which are left to be tickers.
+/// A rough figure, which tells a rate from a split or a multiplier and values nothing. It is 0 for rarer
+/// codes, such as ALL and AMD, which are left to be tickers.
 double units_per_dollar(std::string_view code);
 inline bool is_currency(std::string_view code) { return units_per_dollar(code) > 0; }
 /// The code for a code or a sign, "$" for a dollar with no country, and otherwise nothing.

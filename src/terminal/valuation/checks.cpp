@@ -23,12 +23,32 @@ constexpr std::size_t kMostFailedTotals = 100;
 bool is_within(double ratio, double most) { return ratio < most && ratio > 1 / most; }
 bool may_be_move(double ratio) { return ratio < kMostFall && ratio > 1 / kMostRise; }
 
+/// A rate over what its two currencies are roughly worth, if several lines agree on it, and if one alone
+/// implies it.
+constexpr double kMostApart = 5;
+constexpr double kMostApartAlone = 1.5;
+
+/// A currency that is not known is taken to be worth about a dollar.
+double rough_rate(std::string_view from, std::string_view to) {
+  const auto units = [](const std::string& code) { return is_currency(code) ? units_per_dollar(code) : 1; };
+  return units(currency_code(to)) / units(currency_code(from));
+}
+
 /// A ratio that is exactly a hundredth, or far from what the two currencies are worth, is a multiplier.
 bool may_be_rate(double rate, std::string_view from, std::string_view to) {
-  constexpr double kMostApart = 5;
-  const double worth = rate * std::max(units_per_dollar(from), 1.0) / std::max(units_per_dollar(to), 1.0);
+  const double worth = rate / rough_rate(from, to);
   return rate > 0 && !is_within(100 * rate, 1.0001) && (worth > 1 / kMostApart || !is_currency(from)) &&
-         (worth < kMostApart || !is_currency(to));
+         (worth < kMostApart || (!is_currency(to) && !is_within(rate / 100, 1.0001)));
+}
+
+/// Whether two cells could be one number, such as 1,200, that its separator has split.
+bool may_be_one_number(std::string_view first, std::string_view second) {
+  const auto digits = [](std::string_view cell) {
+    return std::min(cell.find_first_not_of("0123456789"), cell.size());
+  };
+  if (first.starts_with('-')) first.remove_prefix(1);
+  return !first.empty() && first.size() <= 3 && digits(first) == first.size() && digits(second) == 3 &&
+         (second.size() == 3 || second[3] == '.');
 }
 
 class Checker {
@@ -54,22 +74,33 @@ class Checker {
     RowReading& use;
     Holding& holding;
     const Quote& quote;
+    std::string currency;  ///< That the row states, if any.
 
     [[nodiscard]] std::string_view cell(Role role) const { return row.cell(table.find(role)); }
     [[nodiscard]] double multiplier() const {
       const std::optional<Amount>& one = quote.multiplier ? quote.multiplier : holding.multiplier;
       return one ? one->approximate() : 1;
     }
+    [[nodiscard]] bool is_in_other_currency() const {
+      return !currency.empty() && !quote.currency.empty() && !is_same_currency(currency, quote.currency);
+    }
+    /// Roughly, if the row is in another currency. Zero if the feed has none.
+    [[nodiscard]] double feeds_price() const {
+      return quote.price.value_or(0) * (is_in_other_currency() ? rough_rate(quote.currency, currency) : 1);
+    }
+    [[nodiscard]] const std::string& price_currency() const {
+      return is_in_other_currency() ? currency : quote.currency;
+    }
     /// Its value over what its quantity and its own price, or else the feed's, come to.
     [[nodiscard]] std::optional<double> misfit() const {
-      const std::optional<double> price = use.price && *use.price != 0 ? use.price : quote.price;
-      const double expected = holding.quantity.approximate() * price.value_or(0) * multiplier();
+      const double price = use.price && *use.price != 0 ? *use.price : feeds_price();
+      const double expected = holding.quantity.approximate() * price * multiplier();
       if (!use.value || expected == 0) return {};
       return expected < 0 ? std::abs(*use.value / expected) : *use.value / expected;
     }
     [[nodiscard]] bool is_converted() const {
       const std::optional<std::size_t> column = table.find(Role::kConvertedValue);
-      return column && cell(Role::kValue).empty() && table.columns[*column].currency != quote.currency;
+      return column && cell(Role::kValue).empty() && table.columns[*column].currency != price_currency();
     }
   };
 
@@ -80,8 +111,9 @@ class Checker {
       Holding& holding = reading_.holdings[*use.holding];
       if (holding.kind == Holding::Kind::kCash) check_cash(use, holding);
       if (holding.kind != Holding::Kind::kInstrument) continue;
-      visit(Line{index, sheet_.rows[index], layout_.tables[use.place.table.value()], use, holding,
-                 market_.need(holding.key)});
+      const Table& table = layout_.tables[use.place.table.value()];
+      visit(Line{index, sheet_.rows[index], table, use, holding, market_.need(holding.key),
+                 stated_currency(sheet_.rows[index], table)});
     }
   }
 
@@ -89,12 +121,13 @@ class Checker {
     for_each_line([&](const Line& line) {
       line.use.worth = line.holding.quantity.approximate() * line.quote.price.value_or(0) * line.multiplier();
       if (const auto misfit = line.misfit(); misfit && line.is_converted())
-        rates_[line.quote.currency].push_back(*misfit);
-      if (line.quote.listed && line.quote.currency.empty() && !is_blank(line.cell(Role::kCurrency)))
-        unchecked_currencies_.insert(currency_code(line.cell(Role::kCurrency)));
-      std::size_t& narrowest = narrowest_.emplace(&line.table, line.row.width).first->second;
-      narrowest = std::min(narrowest, line.row.width);
+        rates_[line.price_currency()].push_back(*misfit);
+      if (line.quote.listed && line.quote.currency.empty() && !line.currency.empty())
+        unchecked_currencies_.insert(line.currency);
+      ++widths_[&line.table][line.row.width];
     });
+    const auto is_dollar = [](const std::string& code) { return is_same_currency("$", code); };
+    if (std::ranges::any_of(unchecked_currencies_, is_dollar)) unchecked_currencies_.erase("$");
     for (auto& [currency, rates] : rates_) std::ranges::sort(rates);
   }
 
@@ -117,24 +150,40 @@ class Checker {
       return fmt::format("the file's multiplier is {}, but the feed's is {}", line.holding.multiplier->text(),
                          line.quote.multiplier ? line.quote.multiplier->text() : "1");
     }
-    if (const std::string stated = other_currency(line); !stated.empty()) {
-      if (line.use.is_aliased || line.use.is_exempt) return {};
-      return fmt::format("in {}, not {}: give an alias", line.quote.currency, stated);
-    }
+    if (line.is_in_other_currency() && !line.use.is_aliased && !line.use.is_exempt)
+      return fmt::format("in {}, not {}: give an alias", line.quote.currency, line.currency);
     if (unchecked_currencies_.size() > 1 && line.quote.currency.empty())
       return "the file has several currencies, and the feed does not say which its prices are in";
     const std::string doubt = doubt_of_figures(line);
     return line.use.is_exempt ? "" : doubt.empty() ? doubt_of_width(line) : doubt;
   }
 
-  /// The one that the row states for its price, if that is not the feed's.
-  [[nodiscard]] std::string other_currency(const Line& line) const {
-    const std::optional<Figure> price = figure_in(line.cell(Role::kPrice), reading_.decimal_mark);
-    std::string stated = currency_code(line.cell(Role::kCurrency));
-    if (is_blank(stated) || csv::is_placeholder(stated)) stated = price ? currency_of_mark(price->unit) : "";
+  /// In its column, or else by the sign of its price or its value.
+  [[nodiscard]] std::string stated_currency(const Row& row, const Table& table) const {
+    std::string stated = currency_code(row.cell(table.find(Role::kCurrency)));
+    if (is_blank(stated) || csv::is_placeholder(stated)) stated.clear();
+    for (const Role role : {Role::kPrice, Role::kValue}) {
+      const std::string_view cell = row.cell(table.find(role));
+      if (!stated.empty() || cell.find_first_not_of("0123456789.,-") == std::string::npos) continue;
+      if (const auto figure = figure_in(cell, reading_.decimal_mark)) stated = currency_of_mark(figure->unit);
+    }
     if (const std::string code = currency_of_mark(stated); !code.empty()) stated = code;
-    if (stated == "GBX" && line.table.find(Role::kPriceInHundredths)) stated = "GBP";
-    return line.quote.currency.empty() || is_same_currency(stated, line.quote.currency) ? "" : stated;
+    return stated == "GBX" && table.find(Role::kPriceInHundredths) ? "GBP" : stated;
+  }
+
+  /// A line that is alone in its currency has nothing but the rough rate to bear its own out.
+  void take_out_rate(const Line& line, double& misfit) {
+    const std::vector<double>& rates = rates_[line.price_currency()];
+    const double rate = std::abs(rates[rates.size() / 2]);
+    std::string target = line.table.columns[line.table.find(Role::kConvertedValue).value()].currency;
+    for (const auto& [currency, others] : rates_) {
+      if (target.empty() && is_within(others[others.size() / 2], 1.03)) target = currency;
+    }
+    const double worth = rate / rough_rate(line.price_currency(), target);
+    const bool is_rate = may_be_rate(rate, line.price_currency(), target) &&
+                         (rates.size() > 1 || is_within(worth, kMostApartAlone));
+    if (is_rate) misfit /= rate;
+    line.use.shows_multiplier = !is_rate || is_within(worth, kMostApart);
   }
 
   std::string doubt_of_figures(const Line& line) {
@@ -145,17 +194,13 @@ class Checker {
         return fmt::format("its {} {} is no number", name_of(role), in_quotes(cell));
     }
     const bool has_price = line.use.price && *line.use.price != 0;
-    const double move = has_price && *line.quote.price != 0 ? *line.use.price / *line.quote.price : 1;
+    const double move = has_price && *line.quote.price != 0 ? *line.use.price / line.feeds_price() : 1;
     if (!may_be_move(move))
       return fmt::format("the file's price is {:g}, and the feed's {:g}: a split, or another security?",
                          *line.use.price, *line.quote.price);
     std::optional<double> misfit = line.misfit();
-    if (misfit && line.is_converted()) {
-      const std::vector<double>& rates = rates_[line.quote.currency];
-      const double rate = std::abs(rates[rates.size() / 2]);
-      const std::string& target = line.table.columns[line.table.find(Role::kConvertedValue).value()].currency;
-      if (may_be_rate(rate, line.quote.currency, target)) *misfit /= rate;
-    }
+    line.use.shows_multiplier = misfit.has_value();
+    if (misfit && line.is_converted()) take_out_rate(line, *misfit);
     // A value is rounded, which tells on a very small one.
     const bool is_tiny = misfit && std::abs(*line.use.value) < 1 && std::abs(line.use.worth) < 1;
     if (misfit && !is_tiny && !(has_price ? is_within(*misfit, kMostMisfit) : may_be_move(*misfit)))
@@ -166,18 +211,29 @@ class Checker {
       return "it has a value and no quantity";
     line.use.is_borne_out =
         has_price ? is_within(move, kNearRatio)
-                  : misfit && (!line.is_converted() || rates_[line.quote.currency].size() > 2) &&
+                  : misfit && (!line.is_converted() || rates_[line.price_currency()].size() > 2) &&
                         is_within(*misfit, kNearRatio);
     return {};
   }
 
+  /// A quantity may have spilled into a column that the other rows leave out.
+  [[nodiscard]] bool has_split_quantity(const Line& line, bool is_wider) const {
+    const std::optional<std::size_t> column = line.table.find(Role::kQuantity);
+    if (!column || sheet_.separator != ',' || line.use.shows_multiplier) return false;
+    const std::string_view next = line.row.cell(*column + 1);
+    return (is_wider || next.starts_with('0')) && may_be_one_number(line.row.cell(column), next);
+  }
+
   [[nodiscard]] std::string doubt_of_width(const Line& line) const {
-    if (line.row.width > std::max(narrowest_.at(&line.table), line.table.columns.size()))
+    const auto [narrowest, rows] = *widths_.at(&line.table).begin();
+    const std::size_t width = line.row.width;
+    if (width > std::max(narrowest, line.table.columns.size()) || has_split_quantity(line, width > narrowest))
       return "it has more cells than the other rows: does a number have an unquoted separator?";
-    const bool is_cut = line.index + 1 == sheet_.rows.size() && line.row.width < line.table.columns.size() &&
-                        !line.use.price && !line.use.value &&
-                        !line.table.columns[line.row.width].values.contains(kBlank) &&
-                        !line.table.columns[line.row.width].header.empty();
+    if (line.index + 1 < sheet_.rows.size() || width >= line.table.columns.size()) return {};
+    const Column& next = line.table.columns[width];
+    const bool lacks_figures = !line.use.price && !line.use.value && !next.values.contains(kBlank);
+    const bool is_short = rows == 1 || width < widths_.at(&line.table).rbegin()->first;
+    const bool is_cut = !next.header.empty() && (lacks_figures || (is_short && !sheet_.ends_in_break));
     return is_cut ? "the file ends in the middle of this row" : "";
   }
 
@@ -281,7 +337,7 @@ class Checker {
   std::map<std::string, std::vector<double>>
       rates_;  ///< That converted values imply, by the price's currency.
   std::set<std::string> unchecked_currencies_;
-  std::map<const Table*, std::size_t> narrowest_;
+  std::map<const Table*, std::map<std::size_t, std::size_t>> widths_;  ///< How many holdings have each.
 };
 
 }  // namespace

@@ -24,6 +24,11 @@ std::string Rule::text() const {
          argument;
 }
 
+bool Rule::holds_something() const {
+  using enum Effect;
+  return effect == kCount || effect == kMinus || effect == kTimes || effect == kCash || effect == kOwed;
+}
+
 Rule parse_rule(std::string_view text) {
   const std::string_view argument = text.substr(std::min(text.find(' '), text.size() - 1) + 1);
   const auto is_letter = [](char byte) { return (byte | ' ') >= 'a' && (byte | ' ') <= 'z'; };

@@ -47,6 +47,8 @@ struct Rule {
   bool open = false;     ///< It is only a guess, and its owner must choose.
 
   [[nodiscard]] std::string text() const;
+  /// Whether its row adds to the total or takes from it.
+  [[nodiscard]] bool holds_something() const;
   bool operator==(const Rule&) const = default;
 };
 using Rules = std::map<std::string, Rule, std::less<>>;
@@ -77,25 +79,31 @@ struct Table {
   bool operator==(const Table&) const = default;
 };
 
-/// One row with a symbol and a quantity. A choice on it must not pass to another row or another day's
-/// quantity.
+/// One row of one portfolio. A choice on it must not pass to another row, another day's quantity or another
+/// portfolio.
 struct RowIdentity {
-  std::string symbol;
+  std::string symbol;  ///< Empty unless it has a symbol and a quantity.
   std::string wording;
-  std::string quantity;
+  std::string quantity;      ///< With no symbol, the whole line. Empty for any amount.
   std::int64_t earlier = 0;  ///< Rows of the file that are the same in these.
+  std::string portfolio;     ///< The fingerprint of the file's symbols.
 
+  [[nodiscard]] const std::string& subject() const { return symbol.empty() ? wording : symbol; }
+  [[nodiscard]] RowIdentity with_any_amount() const { return {symbol, wording, "", 0, portfolio}; }
   auto operator<=>(const RowIdentity&) const = default;
 };
 
 /// Stands before the wording of a line that differs in its date from the first with that wording.
 inline constexpr std::string_view kAnotherDay = "<another day> ";
 
+inline bool is_pattern(std::string_view wording) { return wording.find("<any>") != std::string::npos; }
+
 struct Layout {
   std::vector<Table> tables;
   Rules lines;  ///< By wording. Those with <any> are patterns.
   std::map<RowIdentity, Rule> rows;
-  std::optional<Rule> repeats;  ///< Whether the rows of one symbol are added up.
+  std::optional<Rule> repeats;          ///< Whether the rows of one symbol are added up.
+  std::optional<Rule> repeated_tables;  ///< The same for tables with one header.
   Aliases aliases;
   char decimal_mark = 0;  ///< For numbers that either would explain, in a file with this separator.
   char separator = ',';

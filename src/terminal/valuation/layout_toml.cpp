@@ -120,6 +120,8 @@ std::string to_toml(const Layout& layout) {
                         toml_string({&layout.separator, 1}));
   }
   if (layout.repeats) text += layout.repeats->open ? "repeats = \"?\"\n" : "repeats = true\n";
+  if (layout.repeated_tables)
+    text += fmt::format("repeated_tables = {}\n", layout.repeated_tables->open ? "\"?\"" : "true");
   if (!layout.required.empty()) text += "required = " + toml_list(layout.required) + "\n";
   if (!layout.overrules.empty()) text += "overrules = " + toml_list(layout.overrules) + "\n";
   for (const Table& table : layout.tables) {
@@ -128,9 +130,10 @@ std::string to_toml(const Layout& layout) {
     text += "]\n";
   }
   for (const auto& [row, rule] : layout.rows) {
-    text += fmt::format("\n[[rows]]\nsymbol = {}\nwording = {}\nquantity = \"{}\"\nearlier = {}\nis = {}\n",
-                        toml_string(row.symbol), toml_string(row.wording), row.quantity, row.earlier,
-                        toml_rule(rule));
+    text += fmt::format(
+        "\n[[rows]]\nsymbol = {}\nwording = {}\nquantity = {}\nearlier = {}\nportfolio = {}\nis = {}\n",
+        toml_string(row.symbol), toml_string(row.wording), toml_string(row.quantity), row.earlier,
+        toml_string(row.portfolio), toml_rule(rule));
   }
   const auto add_section = [&](std::string_view name, const auto& entries, const auto& spell) {
     if (!entries.empty()) text += fmt::format("\n[{}]\n", name);
@@ -146,19 +149,23 @@ Layout parse_layout(std::string_view toml) try {
   const toml::table file = toml::parse(toml);
   if (file["format"].value<std::int64_t>() != kLayoutFormat)
     throw InputError(fmt::format("this release reads layouts with format = {}", kLayoutFormat));
-  with_only(&file, {"format", "decimal_mark", "separator", "repeats", "required", "overrules", "tables",
-                    "rows", "lines", "aliases", "known"});
+  with_only(&file, {"format", "decimal_mark", "separator", "repeats", "repeated_tables", "required",
+                    "overrules", "tables", "rows", "lines", "aliases", "known"});
   Layout layout{.lines = rules_at(file.get("lines")),
                 .decimal_mark = character_at(file.get("decimal_mark"), ".,", 0),
                 .separator = character_at(file.get("separator"), ",;\t|", ','),
                 .required = folded_texts_at(file.get("required")),
                 .overrules = folded_texts_at(file.get("overrules"))};
   if (node_as<toml::value<bool>>(file.get("repeats"), "true or false").get()) layout.repeats.emplace();
+  if (node_as<toml::value<bool>>(file.get("repeated_tables"), "true or false").get())
+    layout.repeated_tables.emplace();
   for (const toml::node& table : list_at(file.get("tables"))) layout.tables.push_back(table_from(table));
   for (const toml::node& item : list_at(file.get("rows"))) {
-    const toml::table& row = with_only(&item, {"symbol", "wording", "quantity", "earlier", "is"});
+    const toml::table& row =
+        with_only(&item, {"symbol", "wording", "quantity", "earlier", "portfolio", "is"});
     layout.rows[{text_at(row.get("symbol")), text_at(row.get("wording")), text_at(row.get("quantity")),
-                 row["earlier"].value_or(0)}] = choice_at(row.get("is"), parse_rule);
+                 row["earlier"].value_or(0), text_at(row.get("portfolio"))}] =
+        choice_at(row.get("is"), parse_rule);
   }
   for (const auto& [spelling, key] : table_at(file.get("aliases")))
     layout.aliases.emplace(spelling.str(), text_at(&key));

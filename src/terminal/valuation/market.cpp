@@ -22,7 +22,8 @@ std::string_view Market::name(const std::string& key) {
 bool Market::learn(const std::string& key, Quote quote) {
   const auto [place, is_new] = quotes_.try_emplace(key);
   Quote& known = place->second;
-  const bool is_same = !is_new && known.listed == quote.listed && known.currency == quote.currency &&
+  const bool is_same = !is_new && known.listed == quote.listed &&
+                       known.is_unreadable == quote.is_unreadable && known.currency == quote.currency &&
                        known.multiplier == quote.multiplier && (known.price || !quote.price);
   if (!is_same) {
     known = std::move(quote);

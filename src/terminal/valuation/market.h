@@ -16,6 +16,7 @@ struct Quote {
   std::string currency;
   std::optional<Amount> multiplier;
   std::optional<std::string> name;  ///< Nothing until it has aired.
+  bool is_unreadable = false;  ///< Its channel is not heard or not paid for, so the feed may well list it.
 };
 
 /// It notes what it was asked and did not know. Whoever owns it then fetches that, and asks again.
@@ -30,6 +31,9 @@ class Market {
   /// Notes nothing.
   [[nodiscard]] bool knows(const std::string& key) const { return quotes_.contains(key); }
   [[nodiscard]] bool lists(const std::string& key) const { return knows(key) && quotes_.at(key).listed; }
+  [[nodiscard]] bool may_list(const std::string& key) const {
+    return lists(key) || (knows(key) && quotes_.at(key).is_unreadable);
+  }
   /// Empty if the feed has none, or if it is awaited.
   std::string_view name(const std::string& key);
 

@@ -22,18 +22,27 @@ struct Verdict {
   Effect effect = Effect::kCount;
   std::string currency;
   Amount factor = Amount(Decimal{1, 0});
+  bool is_minus = false;
 
   [[nodiscard]] bool counts() const { return effect == Effect::kCount || effect == Effect::kMinus; }
+  [[nodiscard]] bool is_cash() const { return effect == Effect::kCash || effect == Effect::kOwed; }
 
-  /// The first rule that makes the row something other than a holding decides.
+  /// The first rule that makes the row something other than a holding decides. Signs and factors add to it.
   void apply(const Rule& rule) {
-    if (!counts() || rule.effect == Effect::kCount) return;
+    is_minus = is_minus || rule.effect == Effect::kMinus || rule.effect == Effect::kOwed;
     if (rule.effect == Effect::kTimes) {
       factor *= Amount::parse(rule.argument).value_or(Amount());
-    } else {
+    } else if (counts() && rule.effect != Effect::kCount) {
       effect = rule.effect;
       currency = rule.argument;
     }
+  }
+
+  /// Whether other rules have undone the choice that was made on the row itself.
+  [[nodiscard]] bool contradicts(const Rule& own) const {
+    if (own.open || !own.holds_something()) return false;
+    return effect == Effect::kSkip || effect == Effect::kTotal ||
+           (own.effect == Effect::kCount && effect != Effect::kCount);
   }
 };
 
@@ -42,7 +51,7 @@ class Reader {
   Reader(const Sheet& sheet, const Layout& layout, const Aliases& aliases)
       : sheet_(sheet), layout_(layout), aliases_(aliases) {
     for (const auto& [wording, rule] : layout.lines) {
-      if (wording.find("<any>") != std::string::npos) patterns_.emplace_back(wording);
+      if (is_pattern(wording)) patterns_.emplace_back(wording);
     }
   }
 
@@ -56,9 +65,18 @@ class Reader {
     likes_.reserve(places.size());
     held_.reserve(places.size());
     for (index_ = 0; index_ < places.size(); ++index_) {
-      const Place& place = reading_.rows.emplace_back(RowReading{.place = places[index_]}).place;
-      table_ = place.table ? &layout_.tables[*place.table] : &kNoTable;
-      if (!place.is_header) read_row();
+      RowReading& use = reading_.rows.emplace_back(RowReading{.place = places[index_]});
+      enter_table();
+      if (!use.place.is_header) identify(use);
+    }
+    identify_portfolio();
+    for (index_ = 0; index_ < places.size(); ++index_) {
+      enter_table();
+      if (!places[index_].is_header) {
+        read_row();
+      } else if (filled_tables_.contains(table_) && !layout_.repeated_tables) {
+        tell(News::Kind::kRepeatedTable, "the header comes again, so the rows below may repeat those above");
+      }
       if (index_ == mark.unclear_row)
         tell(News::Kind::kFile, "a quantity can be read with either decimal mark");
     }
@@ -77,9 +95,20 @@ class Reader {
     return figure_in(cell(role), reading_.decimal_mark);
   }
 
+  void enter_table() {
+    const std::optional<std::size_t> table = reading_.rows[index_].place.table;
+    table_ = table ? &layout_.tables[*table] : &kNoTable;
+  }
+
   void tell(News::Kind kind, std::string_view what) {
     if (++told_[kind] <= kMostNews || kind == News::Kind::kChangedRow)
       reading_.news.push_back({kind, index_, fmt::format("Line {}: {}.", row().line, what)});
+  }
+
+  /// A title's pattern must not take a holding. Where a listed first column tells kinds of rows apart, it
+  /// may.
+  [[nodiscard]] bool has_figures_of_holding(const RowReading& use) const {
+    return use.quantity && (use.value || use.price) && table_->columns.front().role != Role::kListed;
   }
 
   const Rule* find_line_rule(RowReading& use) {
@@ -92,6 +121,9 @@ class Reader {
       const auto pattern =
           std::ranges::find_if(patterns_, [&](const auto& one) { return one.matches(text); });
       if (pattern != patterns_.end()) found = layout_.lines.find(pattern->text());
+      if (found != layout_.lines.end() && found->second.effect == Effect::kSkip &&
+          has_figures_of_holding(use))
+        return nullptr;
     }
     if (found == layout_.lines.end()) return nullptr;
     use.line_key = *met_lines_.insert(found->first).first;
@@ -99,7 +131,7 @@ class Reader {
   }
 
   bool is_of_another_day(const std::string& wording) {
-    if (!wording.ends_with(kNumber) || wording.find(kDate) == std::string::npos) return false;
+    if (wording.find(kDate) == std::string::npos) return false;
     const auto is_alike = [](const std::string& one, const std::string& other) {
       return one == other || any_number_in(one);
     };
@@ -107,21 +139,52 @@ class Reader {
                                is_alike);
   }
 
-  const Rule* find_rule(RowReading& use) {
+  void identify(RowReading& use) {
+    if (table_->find(Role::kSymbol)) use.quantity = quantity_in(row(), *table_, reading_.decimal_mark);
     const bool is_holding = use.quantity && !is_blank(cell(Role::kSymbol));
     use.line_key = wording_of(row(), is_holding ? table_->find(Role::kSymbol) : std::nullopt);
-    if (is_holding) {
-      use.identity = {std::string(cell(Role::kSymbol)), use.line_key, use.quantity->text()};
-      use.identity->earlier = likes_[use.line_key + "\n" + use.identity->quantity]++;
-    }
-    // Amounts of one wording on several days, such as an opening and a closing balance, have a choice each.
+    RowIdentity& key = is_holding ? use.identity.emplace() : use.line_identity;
+    key = {std::string(is_holding ? cell(Role::kSymbol) : ""), use.line_key,
+           is_holding ? use.quantity->text() : folded(csv::line_text(row().cells))};
+    key.earlier = likes_[use.line_key + "\n" + key.quantity]++;
+    // Lines of one wording on several days, such as an opening and a closing balance, have a choice each.
     if (is_of_another_day(use.line_key)) use.line_key.insert(0, kAnotherDay);
-    if (!is_holding) return find_line_rule(use);
-    const auto found = layout_.rows.find(*use.identity);
+  }
+
+  void identify_portfolio() {
+    std::set<std::string_view> symbols;
+    std::unordered_map<std::string_view, std::size_t> wordings;
+    for (const RowReading& use : reading_.rows) {
+      if (use.identity) symbols.insert(use.identity->symbol);
+      ++wordings[use.own_key().wording];
+    }
+    reading_.portfolio = fingerprint(fmt::to_string(fmt::join(symbols, "\n")));
+    for (RowReading& use : reading_.rows) {
+      (use.identity ? *use.identity : use.line_identity).portfolio = reading_.portfolio;
+      use.shares_wording = wordings[use.own_key().wording] > 1;
+    }
+  }
+
+  const Rule* find_rule(RowReading& use) {
+    const auto found = own_rule_of(layout_, use);
     if (found == layout_.rows.end()) return find_line_rule(use);
     met_rows_.insert(found->first);
-    use.is_exempt = true;
+    met_lines_.insert(use.line_key);
+    use.has_own_rule = true;
+    use.is_exempt = found->second.effect == Effect::kCount || found->second.effect == Effect::kMinus;
     return &found->second;
+  }
+
+  /// Whether a row of a table that is skipped belongs to it, and is no holding that was added below.
+  [[nodiscard]] bool fits_skipped_table() const {
+    const std::size_t width = row().cells.size();
+    const auto would_hold = [&](const Table& other) {
+      return width <= other.columns.size() && other.columns.size() < table_->columns.size() &&
+             !is_blank(row().cell(other.find(Role::kSymbol))) &&
+             quantity_in(row(), other, reading_.decimal_mark);
+    };
+    return width <= table_->columns.size() && has_number(row()) &&
+           std::ranges::none_of(layout_.tables, would_hold);
   }
 
   /// Gives what the layout does not list.
@@ -133,6 +196,9 @@ class Reader {
       const auto [key, rule] = listing_of(column, row().cell(number), use.quantity, reading_.decimal_mark);
       if (key.empty()) continue;
       if (rule != nullptr) verdict.apply(*rule);
+      // An account that is left out takes its cash with it.
+      if (rule != nullptr && rule->effect == Effect::kSkip && verdict.is_cash() && key != kBlank)
+        verdict.effect = Effect::kSkip;
       const bool is_other_date =
           key == kOneDate && use.identity &&
           dates_.emplace(&column, row().cell(number)).first->second != row().cell(number);
@@ -147,22 +213,22 @@ class Reader {
   }
 
   void read_row() {
-    RowReading& use = reading_.rows.back();
+    RowReading& use = reading_.rows[index_];
     const bool holds_symbols = table_->find(Role::kSymbol).has_value();
-    if (holds_symbols) use.quantity = quantity_in(row(), *table_, reading_.decimal_mark);
+    if (use.identity) filled_tables_.insert(table_);
     read_figures(use);
     const Rule* rule = find_rule(use);
     use.is_ruled = rule != nullptr;
     Verdict verdict;
     if (rule != nullptr) verdict.apply(*rule);
     if (rule != nullptr && !use.identity && take_title(verdict.effect)) return;
-    if (rule == nullptr && !holds_symbols && row().cells.size() <= table_->columns.size() &&
-        has_number(row()))
-      return;
+    if (rule == nullptr && !holds_symbols && fits_skipped_table()) return;
     const std::vector<std::string> unlisted =
         holds_symbols ? apply_values(use, verdict) : std::vector<std::string>();
     if (section_ == Effect::kSkip && use.identity) verdict.effect = Effect::kSkip;
-    verdict.apply({use.identity ? section_ : Effect::kCount});
+    if (use.identity && verdict.counts()) verdict.apply({section_});
+    const bool is_contradicted = rule != nullptr && use.has_own_rule && verdict.contradicts(*rule);
+    if (is_contradicted) verdict.effect = Effect::kUnclear;
     section_has_rows_ = section_has_rows_ || use.identity;
     if (verdict.counts() && !use.identity) {
       if (rule == nullptr) tell(News::Kind::kLine, in_quotes(csv::line_text(row().cells)) + " is new");
@@ -175,6 +241,9 @@ class Reader {
                      ? Effect::kUnclear
                      : verdict.effect;
     if (use.effect != Effect::kSkip && use.effect != Effect::kTotal) add_holding(use, verdict);
+    if (is_contradicted)
+      reading_.holdings.back().doubt =
+          "the choice on this line conflicts with that on one of its values or its title: change one";
   }
 
   /// Says whether the row is one.
@@ -194,10 +263,13 @@ class Reader {
     return value ? value : figure(Role::kConvertedValue);
   }
 
-  /// Of a line that does not follow the table's columns.
-  [[nodiscard]] std::optional<Amount> only_number() const {
+  /// Of a line whose amount is not in its column.
+  [[nodiscard]] std::optional<Amount> only_number(bool in_any_column) const {
     std::optional<Amount> only;
-    for (const std::string& text : row().cells) {
+    for (std::size_t column = 0; column < row().cells.size(); ++column) {
+      const bool is_unread = column < table_->columns.size() && table_->columns[column].role >= Role::kListed;
+      if (is_unread && !in_any_column) continue;
+      const std::string& text = row().cells[column];
       const std::optional<Figure> found = figure_in(text, reading_.decimal_mark);
       if (!found || !any_number_in(text) || found->unit == "%") continue;
       if (only && *only != found->amount) return {};
@@ -211,7 +283,7 @@ class Reader {
     if (const auto price = figure(Role::kPriceInHundredths)) use.price = price->amount.approximate() / 100;
     if (const auto value = value_figure()) use.value = value->amount.approximate();
     if (use.value || use.quantity || row().cells.size() > 2) return;
-    if (const auto number = only_number()) use.value = number->approximate();
+    if (const auto number = only_number(true)) use.value = number->approximate();
   }
 
   /// A name takes precedence, since one symbol may stand for two securities.
@@ -234,7 +306,6 @@ class Reader {
     if (is_blank(holding.name)) holding.name.clear();
     const std::string* alias = alias_of(holding);
     use.is_aliased = alias != nullptr;
-    const bool is_minus = use.effect == Effect::kMinus || use.effect == Effect::kOwed;
     if (use.effect == Effect::kOwed) use.effect = Effect::kCash;
     if (alias != nullptr && alias->starts_with("cash:")) {
       use.effect = Effect::kCash;
@@ -245,7 +316,7 @@ class Reader {
     holding.has_quantity = quantity.has_value();
     holding.quantity = quantity.value_or(Amount());
     holding.quantity *= verdict.factor;
-    if (is_minus && holding.quantity.positive()) holding.quantity = -holding.quantity;
+    if (verdict.is_minus && holding.quantity.positive()) holding.quantity = -holding.quantity;
     if (use.effect == Effect::kCash) {
       name_cash(holding, verdict.currency);
     } else if (use.effect == Effect::kUnclear) {
@@ -262,7 +333,10 @@ class Reader {
     std::optional<Amount> amount = use.quantity;
     const std::optional<Figure> value = value_figure();
     if (value && (!amount || (amount->sign() == 0 && table_->find(Role::kValue)))) amount = value->amount;
-    if (!amount) amount = only_number();
+    // A label and its amount do not follow the table's columns.
+    const bool is_labelled =
+        row().width == 2 && table_->columns.size() > 2 && !any_number_in(row().cells.front());
+    if (!amount) amount = only_number(is_labelled);
     if (!amount) holding.doubt = "the amount of cash is unclear";
     if (amount && !use.value) use.value = amount->approximate();
     return amount;
@@ -291,15 +365,23 @@ class Reader {
   }
 
   void look_for_what_is_missing() {
+    // A portfolio's own choices on a symbol outrank those of other portfolios.
+    std::set<std::string_view> own;
+    for (const auto& [key, rule] : layout_.rows) {
+      if (key.portfolio == reading_.portfolio) own.insert(key.subject());
+    }
     std::set<std::string_view> changed;
-    for (const auto& [identity, rule] : layout_.rows) {
-      if (rule.effect != Effect::kCount && !met_rows_.contains(identity)) changed.insert(identity.symbol);
+    for (const auto& [key, rule] : layout_.rows) {
+      if (rule.effect != Effect::kCount && !met_rows_.contains(key) &&
+          (key.portfolio == reading_.portfolio || !own.contains(key.subject())))
+        changed.insert(key.subject());
     }
     for (index_ = 0; index_ < reading_.rows.size(); ++index_) {
       const RowReading& use = reading_.rows[index_];
-      if (use.identity && !use.is_exempt && changed.contains(use.identity->symbol))
+      const std::string& subject = use.own_key().subject();
+      if (!use.place.is_header && !use.has_own_rule && changed.contains(subject))
         tell(News::Kind::kChangedRow,
-             "a choice was made on " + in_quotes(use.identity->symbol) + ", whose row has changed");
+             "a choice was made on " + in_quotes(subject) + ", whose row or portfolio has changed");
     }
     for (const std::string& line : layout_.required) {
       if (!met_lines_.contains(line))
@@ -325,9 +407,16 @@ class Reader {
   std::map<News::Kind, std::size_t> told_;
   std::set<std::string> met_lines_;
   std::set<RowIdentity> met_rows_;
+  std::set<const Table*> filled_tables_;
 };
 
 }  // namespace
+
+std::map<RowIdentity, Rule>::const_iterator own_rule_of(const Layout& layout, const RowReading& use) {
+  const auto found = layout.rows.find(use.own_key());
+  if (found != layout.rows.end() || layout.rows.empty() || use.shares_wording) return found;
+  return layout.rows.find(use.own_key().with_any_amount());
+}
 
 Reading read_by_layout(const Sheet& sheet, const Layout& layout, const Aliases& aliases, Market& market) {
   Reading reading = Reader(sheet, layout, aliases).read();

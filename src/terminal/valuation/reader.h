@@ -15,6 +15,9 @@ struct RowReading {
   Effect effect = Effect::kSkip;
   std::string line_key;                 ///< Its key in the layout's lines, whether or not it has one.
   std::optional<RowIdentity> identity;  ///< If it has a symbol and a quantity.
+  RowIdentity line_identity;            ///< If it has not.
+  bool shares_wording = false;          ///< Another row has its key in the lines.
+  bool has_own_rule = false;            ///< The layout's rows have it.
   bool is_ruled = false;                ///< The layout's lines or rows have it.
   std::optional<std::size_t> holding;   ///< Its index among the holdings.
 
@@ -24,12 +27,27 @@ struct RowReading {
   std::optional<double> value;
   bool is_exempt = false;     ///< Its owner has seen this very row, and chosen.
   bool is_aliased = false;    ///< So its name and its currency may differ from the feed's.
-  bool is_borne_out = false;  ///< Its price or value is near the feed's.
-  double worth = 0;           ///< At the market's first prices.
+  bool is_borne_out = false;  ///< Its price or value is near the feed's, which speaks for its identity alone.
+  bool shows_multiplier = false;  ///< Its value was checked, and leaves no room for another multiplier.
+  double worth = 0;               ///< At the market's first prices.
+
+  [[nodiscard]] const RowIdentity& own_key() const { return identity ? *identity : line_identity; }
 };
 
+/// The choice that was made on this very row, or the end of the layout's rows.
+std::map<RowIdentity, Rule>::const_iterator own_rule_of(const Layout& layout, const RowReading& use);
+
 struct News {
-  enum class Kind : std::uint8_t { kLine, kValue, kName, kChangedRow, kMissingLine, kRepeat, kFile };
+  enum class Kind : std::uint8_t {
+    kLine,
+    kValue,
+    kName,
+    kChangedRow,
+    kMissingLine,
+    kRepeat,
+    kRepeatedTable,
+    kFile
+  };
   Kind kind = Kind::kLine;
   std::size_t row = 0;
   std::string text;  ///< A sentence.
@@ -39,6 +57,7 @@ struct Reading {
   std::vector<RowReading> rows;  ///< One for each of the sheet's.
   std::vector<Holding> holdings;
   std::vector<News> news;  ///< With none, the layout fits the file.
+  std::string portfolio;   ///< The fingerprint of the file's symbols.
   char decimal_mark = '.';
   bool shows_mark = false;  ///< So the layout's made no difference.
 };

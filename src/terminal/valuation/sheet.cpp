@@ -31,7 +31,8 @@ Row copy_of(const csv::TableRow& row) {
 }
 
 Sheet read_sheet(csv::TextSource source) {
-  csv::RowReader reader([source = std::move(source), total = std::size_t{0}]() mutable {
+  Sheet sheet;
+  csv::RowReader reader([&sheet, source = std::move(source), total = std::size_t{0}]() mutable {
     const std::string_view piece = source();
     if (total == 0 && piece.starts_with("PK\x03\x04"))
       throw InputError("this is a zip file or an Excel workbook: unpack it, or save the sheet as CSV");
@@ -39,9 +40,9 @@ Sheet read_sheet(csv::TextSource source) {
     total += piece.size();
     if (total > kMaxHoldingsBytes)
       throw InputError(fmt::format("the file passes {} bytes", kMaxHoldingsBytes));
+    if (!piece.empty()) sheet.ends_in_break = piece.back() == '\n' || piece.back() == '\r';
     return piece;
   });
-  Sheet sheet;
   std::size_t cells = 0;
   while (const csv::TableRow* row = reader.next()) {
     Row copy = copy_of(*row);

@@ -30,6 +30,7 @@ struct Row {
 struct Sheet {
   std::vector<Row> rows;  ///< None is empty.
   char separator = ',';
+  bool ends_in_break = true;  ///< So its last row is whole.
 };
 
 /// From a symbol or a name in a holdings file to a key of the feed, or to "cash:" and a currency.

@@ -28,6 +28,8 @@ DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std:
   std::size_t points = 0;
   std::size_t commas = 0;
   std::optional<std::size_t> unclear;
+  std::optional<std::size_t> plain;
+  bool has_decimal_comma = false;
   for (std::size_t index = 0; index < places.size(); ++index) {
     if (!places[index].table || places[index].is_header) continue;
     const std::vector<Column>& columns = layout.tables[*places[index].table].columns;
@@ -36,19 +38,21 @@ DecimalMark decimal_mark_in(const Sheet& sheet, const Layout& layout, const std:
       const std::string_view cell = sheet.rows[index].cell(column);
       const bool has_figures =
           columns[column].counts() || (role >= Role::kPrice && role <= Role::kConvertedValue);
-      if (!has_figures || cell.find_first_of(".,") == std::string::npos) continue;
+      if (cell.find_first_of(has_figures ? ".," : ",") == std::string::npos) continue;
       const std::optional<Figure> by_point = figure_in(cell, '.');
       const std::optional<Figure> by_comma = figure_in(cell, ',');
-      if (by_point.has_value() != by_comma.has_value()) ++(by_point ? points : commas);
-      // Where commas part the cells, a bare point is the decimal mark.
-      const bool is_plain = sheet.separator == ',' && cell.find(',') == std::string::npos;
-      if (by_point && by_comma && by_point->amount != by_comma->amount && !is_plain &&
-          columns[column].counts() && !unclear)
-        unclear = index;
+      has_decimal_comma = has_decimal_comma || (by_comma && !by_point && any_number_in(cell));
+      if (has_figures && by_point.has_value() != by_comma.has_value()) ++(by_point ? points : commas);
+      std::optional<std::size_t>& first =
+          sheet.separator == ',' && cell.find(',') == std::string::npos ? plain : unclear;
+      if (by_point && by_comma && by_point->amount != by_comma->amount && columns[column].counts() && !first)
+        first = index;
     }
   }
   if ((points > 0) != (commas > 0)) return {points > 0 ? '.' : ',', true};
   if (layout.decimal_mark != 0 && layout.separator == sheet.separator) return {layout.decimal_mark};
+  // Where commas part the cells, a bare point is the decimal mark, unless any cell has a decimal comma.
+  if (!unclear && plain && has_decimal_comma) return {',', false, plain};
   return {commas > points || (commas == points && sheet.separator == ';') ? ',' : '.', false, unclear};
 }
 
@@ -81,9 +85,9 @@ std::pair<std::string, const Rule*> listing_of(const Column& column, std::string
   const std::string shape = shape_of(cell);
   if (!shape.starts_with('<') || shape == kBlank) return listing(shape);
   if (const std::string literal = folded(cell); column.values.contains(literal)) return listing(literal);
-  return listing(shape == kDate && !column.values.contains(kDate) && column.values.contains(kOneDate)
-                     ? kOneDate
-                     : shape);
+  const bool may_be_date = shape == kDate || (shape == kNumber && cell.size() == 8 && cell.starts_with("20"));
+  return listing(may_be_date && !column.values.contains(shape) && column.values.contains(kOneDate) ? kOneDate
+                                                                                                   : shape);
 }
 
 }  // namespace kestrel::valuation

@@ -152,6 +152,7 @@ bool learn_quotes(Market& market, const PricingRules& rules, const Answer& answe
     Position seen;
     pricer.describe(record, seen);
     Quote quote{record.present, {}, std::move(seen.currency), std::move(seen.multiplier)};
+    quote.is_unreadable = !record.present && record.status != KeyStatus::kAbsent;
     if (seen.price) quote.price = seen.price->approximate();
     if (pricer.has_names()) quote.name = std::move(seen.matched_name);
     matters = market.learn(record.key, std::move(quote)) || matters;

@@ -1,0 +1,173 @@
+// A choice reaches just as far as it was meant to, and no fact of a line excuses another.
+#include <gmock/gmock.h>
+
+#include "terminal/proposer/test_desk.h"
+
+namespace kestrel::valuation {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+TEST(RowChoices, TwoLinesOfOneWordingHaveAChoiceEach) {
+  for (const char* text :
+       {"Account,Symbol,Quantity / 1001,AAA,10 / 1001,CASH,5000 / 1002,EEE,10 / 1002,CASH,2000",
+        "Symbol,Quantity,Value / AAA,10,100 / Cash,,5000 / EEE,10,50 / Cash,,2000"}) {
+    for (const auto& [second, total] : {std::pair("cash EUR", "5100 USD; 2050 EUR"),
+                                        {"skip", "5100 USD; 50 EUR"},
+                                        {"owed USD", "3100 USD; 50 EUR"}})
+      EXPECT_EQ(Desk().confirm(text, {{"line 3", "cash USD"}, {"line 5", second}}), total) << text;
+  }
+  EXPECT_EQ(Desk().confirm("Symbol,Qty / Account 1 / AAA,1 / Account 2 / BBB,1",
+                           {{"line 2", "skip below"}, {"line 4", "skip"}}),
+            "20 USD");
+}
+
+TEST(RowChoices, PassToNoOtherPortfolio) {
+  const std::string own = "Symbol,Shares / AAA,50 / BBB,100";
+  const std::string other = "Symbol,Shares / CCC,10 / BBB,100";
+  for (const char* choice : {"minus", "skip", "times 100", "cash USD", "cash EUR", "owed USD"}) {
+    Desk desk;
+    const std::string total = desk.confirm(own, {{"line 3", choice}});
+    ASSERT_FALSE(desk.last.partial()) << choice;
+    EXPECT_EQ(desk.value(other), "unconfirmed 3000 USD") << choice;
+    EXPECT_EQ(desk.confirm(other, {{"line 3", "count"}}), "3000 USD");
+    EXPECT_EQ(desk.value("Symbol,Shares / CCC,10 / BBB,50"), "2000 USD");
+    EXPECT_EQ(desk.value(own), total);
+  }
+}
+
+TEST(RowChoices, CashKeepsItsCurrencyAsItsAmountChanges) {
+  Desk desk;
+  EXPECT_EQ(desk.confirm("Symbol,Qty / AAA,1 / CASH,500", {{"line 3", "cash EUR"}}), "500 EUR; 10 USD");
+  EXPECT_EQ(desk.value("Symbol,Qty / AAA,2 / CASH,400"), "400 EUR; 20 USD");
+  EXPECT_THAT(desk.value("Symbol,Qty / BBB,2 / CASH,400"), StartsWith("unconfirmed"));
+}
+
+TEST(RowChoices, ThatWereSavedWithNoPortfolioAskAgain) {
+  for (const char* saved :
+       {"[lines]\n'bbb, <number>' = 'times 100'", "[lines]\n'bbb, <number>' = 'cash EUR'",
+        "[[rows]]\nsymbol = 'BBB'\nwording = 'bbb, <number>'\nquantity = '5'\nis = 'minus'"}) {
+    Desk desk;
+    const Layout layout =
+        parse_layout(fmt::format("format = 1\n[[tables]]\ncolumns = [{{header = 'Symbol', is = 'symbol'}}, "
+                                 "{{header = 'Qty', is = 'quantity'}}]\n{}",
+                                 saved));
+    desk.file.layouts.push_back({layout_name(layout), layout});
+    EXPECT_EQ(desk.confirm("Symbol,Qty / BBB,5"), "'line 2' is still open") << saved;
+    EXPECT_EQ(desk.confirm("Symbol,Qty / BBB,5", {{"line 2", "count"}}), "100 USD") << saved;
+  }
+}
+
+TEST(RowChoices, CashFollowsItsSideAndItsAccount) {
+  Desk desk;
+  EXPECT_EQ(desk.confirm("Symbol,Side,Qty / AAA,Long,10 / USD,Long,5", {{"line 3", "cash USD"}}), "105 USD");
+  const std::string owing = "Symbol,Side,Qty / AAA,Long,10 / USD,Short,5";
+  EXPECT_EQ(desk.confirm(owing), "'Side:Short' is still open");
+  EXPECT_EQ(desk.confirm(owing, {{"Side:Short", "minus"}, {"line 3", "cash USD"}}), "95 USD");
+  EXPECT_EQ(Desk().confirm("Book,Symbol,Qty / Mine,AAA,10 / Mine,USD,5 / Hers,BBB,1 / Hers,USD,7",
+                           {{"Book:Mine", "count"}, {"Book:Hers", "skip"}, {"line 3", "cash USD"}}),
+            "105 USD");
+}
+
+TEST(RowChoices, ThatAValueWouldUndoLeaveTheirLineUnvalued) {
+  for (const char* side : {"minus", "skip"}) {
+    Desk desk;
+    EXPECT_EQ(desk.confirm("Symbol,Side,Qty / AAA,Long,10 / BBB,Short,2",
+                           {{"Side:Short", side}, {"line 3", "count"}}),
+              "partial 100 USD");
+    EXPECT_THAT(desk.last.positions.back().problem, HasSubstr("conflicts"));
+  }
+}
+
+TEST(Evidence, APriceOrAnAliasSettlesNoMultiplier) {
+  for (const char* row : {"BOND29,5000,98", "BOND29,250,98%", "AAA240621C10,5,2.00", "mine,5000,98"}) {
+    Desk desk{.file = {.aliases = {{"mine", "BOND29"}}}};
+    desk.value(std::string("Symbol,Quantity,Price / ") + row);
+    EXPECT_THAT(desk.open(), ElementsAre("line 2")) << row;
+  }
+}
+
+TEST(Evidence, AnAliasSettlesNoValue) {
+  Desk desk{.file = {.aliases = {{"mine", "CCC"}}}};
+  EXPECT_EQ(desk.value("Symbol,Quantity,Currency,Price,Value / mine,10,EUR,90,900"), "1000 USD");
+  for (const char* row : {"mine,10,EUR,90,9", "mine,10,EUR,360,3600"}) {
+    desk.value(std::string("Symbol,Quantity,Currency,Price,Value / ") + row);
+    EXPECT_TRUE(desk.last.partial()) << row;
+  }
+}
+
+TEST(Evidence, AStandardFileThatReadsTwoWaysIsNotComplete) {
+  for (const char* text : {"Symbol,Quantity,Avg Cost / AAA,1.500,\"9,50\"",
+                           "Symbol,Price,Quantity,Value / BBB,20,100,2000 / AAA,10,12",
+                           "Symbol,Quantity,Cost / BBB,100,1900 / AAA,12",
+                           "Symbol,Quantity,Cost / BBB,100 / AAA,1,200 / CCC,10\n",
+                           "Symbol,Quantity,Cost / AAA,1,000", "Symbol,Quantity,Value / AAA,10,€100"}) {
+    Desk desk;
+    desk.value(text);
+    EXPECT_TRUE(desk.last.partial()) << text;
+  }
+  EXPECT_EQ(Desk{.feed = "price"}.value("Symbol,Quantity,Price / AAA,1,$10 / JJJ,1,¥2500"), "partial ");
+}
+
+/// The total of these rows under the first header of a shipped layout. A star stands for the header again.
+std::string download_total(const std::string& layout, std::string rows) {
+  Desk desk{.file = {.layouts = layouts_with_shipped({})}};
+  std::vector<std::string> headers;
+  for (const Column& column :
+       std::ranges::find(desk.file.layouts, layout, &SavedLayout::name)->layout.tables[0].columns)
+    headers.push_back(column.header);
+  const std::string header = fmt::format("{} / ", fmt::join(headers, ","));
+  if (const std::size_t star = rows.find("* / "); star != std::string::npos) rows.replace(star, 4, header);
+  return desk.value(header + rows + "\n");
+}
+
+TEST(Evidence, AShippedLayoutExcusesNothing) {
+  const std::string fund = "AAA,A,-,Equity,100,1,100,10,10,-,-,USD,1,USD,-";
+  const std::string query = "U1,USD,1,STK,,AAA,A,1,X,1,,,,20270107,10,10,100,9,90,10,Long,SUMMARY";
+  for (const auto& [layout, sound, more] : std::vector<std::array<std::string, 3>>{
+           {"fidelity", "2001,IRA,AAA,A,10,$10,,$100,,,,,,,,Cash",
+            "2001,IRA,CORE**,HELD IN CASH,,,,,,,,,,,,Cash"},
+           {"ishares", fund, "* / BBB,B,-,Equity,100,1,100,5,20,-,-,USD,1,USD,-"},
+           {"ishares", fund, "NESN,N,-,Equity,400,1,400,1,400,-,-,USD,0.9,CHF,-"},
+           {"ishares", fund, ",iShares Other,-,Equity,100,1,100,5,20,-,-,USD,1,USD,-"},
+           {"interactive-brokers-query", query,
+            "U1,USD,1,STK,,BBB,B,1,X,1,,,,20270108,5,20,100,9,90,10,Long,SUMMARY"},
+           {"interactive-brokers-query", query,
+            "U2,USD,1,STK,,BBB,B,1,X,1,,,,20270107,5,20,100,9,90,10,Long,LOT"},
+           {"vanguard",
+            "1,A,AAA,10,10,100 / Account Number,Trade Date,Settlement Date,Transaction Type,Transaction "
+            "Description,"
+            "Investment Name,Symbol,Shares,Share Price,Principal Amount,Commission Fees,Net Amount,Accrued "
+            "Interest,Account Type",
+            "1,B,BBB,5,20,100"}}) {
+    EXPECT_EQ(download_total(layout, sound), "100 USD") << sound;
+    EXPECT_THAT(download_total(layout, fmt::format("{} / {}", sound, more)),
+                testing::ContainsRegex("^(partial|unconfirmed)"))
+        << more;
+  }
+  EXPECT_EQ(download_total("morgan-stanley", "A,Stocks,AAA,1,10,,10,100,90,10"), "unconfirmed 100 USD");
+  EXPECT_EQ(download_total("spdr", "OTHER,AAA,1,1,100,-,10,USD"), "unconfirmed 100 USD");
+  EXPECT_EQ(download_total("td-direct-investing", "AAA,US,A,5,9,10,45,5000,0,0,100,0,0,0"), "partial ");
+}
+
+TEST(Evidence, AKeyThatCannotBeReadIsNotRespelled) {
+  for (const KeyStatus status : {KeyStatus::kNotEntitled, KeyStatus::kNotHeard}) {
+    const Desk desk{.file = {.sheet = read_holdings(csv::whole_text("O:AAA,10\n"))}};
+    Market market;
+    Portfolio portfolio;
+    do {
+      Answer answer = desk.answer_for({market.wanted().begin(), market.wanted().end()});
+      for (Record& record : answer.records) {
+        if (record.key == "O:AAA") record.status = status;
+      }
+      learn_quotes(market, desk.rules(), answer);
+      portfolio = settle(desk.file, proposer::propose, market);
+    } while (!market.wanted().empty());
+    EXPECT_EQ(portfolio.holdings.at(0).key, "O:AAA");
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::valuation

@@ -1,0 +1,169 @@
+// How far a choice on one line reaches: to that row of that portfolio, or to every line of its wording.
+#include <algorithm>
+
+#include "base/csv/line_pattern.h"
+#include "terminal/proposer/draft.h"
+#include "terminal/proposer/words.h"
+#include "terminal/valuation/cells.h"
+
+namespace kestrel::proposer {
+namespace {
+
+using namespace valuation;
+
+/// Whether the row or its header names the currency, or else the file has no other.
+bool shows_currency(const Draft& draft, std::size_t index, const std::string& currency) {
+  const RowReading& use = draft.reading->rows[index];
+  const std::string named = currency_of_cash(draft.sheet.rows[index], draft.table_of(use), use);
+  if (!named.empty()) return is_same_currency(named, currency);
+  return std::ranges::all_of(draft.currencies,
+                             [&](const std::string& one) { return one.empty() || one == currency; });
+}
+
+/// Whether it ends the file with the count of the rows, with or without a header and itself.
+bool is_trailer(Draft& draft, std::size_t index) {
+  const std::vector<RowReading>& rows = draft.reading->rows;
+  if (index + 1 < rows.size() || is_listed(draft, index)) return false;
+  const auto above =
+      std::ranges::count_if(rows, [](const RowReading& use) { return use.identity.has_value(); }) - 1;
+  const double more = rows[index].quantity.value().approximate() - static_cast<double>(above);
+  return more == 0 || more == 1 || more == 2;
+}
+
+/// Whether the line would mean the same in anybody's portfolio.
+bool suits_wording(Draft& draft, std::size_t index, const Rule& rule) {
+  const RowReading& use = draft.reading->rows[index];
+  const Row& row = draft.sheet.rows[index];
+  if (!use.place.table) return true;
+  const bool is_like_cash =
+      has_number(row) && (kCashWords.in(csv::line_text(row.cells)) ||
+                          is_currency(row.cell(draft.table_of(use).find(Role::kSymbol))));
+  switch (rule.effect) {
+    case Effect::kCash:
+      return (is_like_cash || !use.identity || !is_listed(draft, index)) &&
+             (rule.argument.empty() || shows_currency(draft, index, rule.argument));
+    case Effect::kOwed:
+      return !use.identity && !is_like_cash && shows_currency(draft, index, rule.argument);
+    case Effect::kTotal:
+      return kTotalWords.in(csv::line_text(row.cells)) || (!is_like_cash && !is_listed(draft, index));
+    case Effect::kTimes:
+      return use.identity && use.holding &&
+             !doubt_of_multiplier(draft.reading->holdings[*use.holding], row, use, draft.market).empty();
+    default:
+      if (use.identity) return rule.effect == Effect::kSkip && !is_like_cash && is_trailer(draft, index);
+      // A balance of another day is told apart by its wording.
+      return !is_like_cash || use.line_key.find(kDate) != std::string::npos;
+  }
+}
+
+void forget_own_rule(Draft& draft, const RowReading& use) {
+  draft.layout.rows.erase(use.own_key());
+  if (!use.shares_wording) draft.layout.rows.erase(use.own_key().with_any_amount());
+}
+
+bool is_same_choice(const Rule& one, const Rule& other) { return one.text() == other.text(); }
+
+}  // namespace
+
+const Rule* rule_of(const Layout& layout, const RowReading& use) {
+  if (const auto own = own_rule_of(layout, use); own != layout.rows.end()) return &own->second;
+  const auto line = layout.lines.find(use.line_key);
+  return line == layout.lines.end() ? nullptr : &line->second;
+}
+
+void set_own_rule(Draft& draft, std::size_t index, const Guess& guess) {
+  const RowReading& use = draft.reading->rows[index];
+  const bool is_amount = !use.identity || guess.rule.effect == Effect::kCash;
+  forget_own_rule(draft, use);
+  draft.layout.rows[is_amount && !use.shares_wording ? use.own_key().with_any_amount() : use.own_key()] =
+      guess.rule;
+  if (!guess.why.empty()) draft.reasons[draft.line_id(index)] = guess.why;
+}
+
+void set_rule(Draft& draft, std::size_t index, const Guess& guess) {
+  if (!suits_wording(draft, index, guess.rule)) return set_own_rule(draft, index, guess);
+  const RowReading& use = draft.reading->rows[index];
+  forget_own_rule(draft, use);
+  draft.layout.lines[use.line_key] = guess.rule;
+  if (!guess.why.empty()) draft.reasons[draft.line_id(index)] = guess.why;
+}
+
+void forget_changed_rows(Draft& draft) {
+  if (draft.layout.rows.empty()) return;
+  std::set<RowIdentity> met;
+  std::set<std::string_view> subjects;
+  for (const RowReading& use : draft.reading->rows) {
+    if (use.place.is_header) continue;
+    subjects.insert(use.own_key().subject());
+    if (use.has_own_rule) met.insert(own_rule_of(draft.layout, use)->first);
+  }
+  std::erase_if(draft.layout.rows, [&](const auto& entry) {
+    const RowIdentity& row = entry.first;
+    return (row.portfolio.empty() || row.portfolio == draft.reading->portfolio) &&
+           subjects.contains(row.subject()) && !met.contains(row);
+  });
+}
+
+void reopen_choices(Draft& draft) {
+  const auto reopen = [&](std::size_t index, const char* why) {
+    const RowReading& use = draft.reading->rows[index];
+    const Rule* old = rule_of(draft.layout, use);
+    Rule rule = old != nullptr ? *old : Rule{use.identity ? Effect::kCount : Effect::kUnclear};
+    rule.open = true;
+    set_own_rule(draft, index, {rule, why});
+  };
+  for (std::size_t index = 0; index < draft.reading->rows.size(); ++index) {
+    const RowReading& use = draft.reading->rows[index];
+    // Patterns, and a wording that counts or negates, are written only by hand and for every file.
+    if (!use.is_ruled || use.has_own_rule || is_pattern(use.line_key)) continue;
+    const Rule& rule = draft.layout.lines.at(use.line_key);
+    if (rule.effect != Effect::kCount && rule.effect != Effect::kMinus && !suits_wording(draft, index, rule))
+      reopen(index, "this choice may have been made for another row");
+  }
+  for (const News& news : draft.reading->news) {
+    if (news.kind == News::Kind::kChangedRow)
+      reopen(news.row, "it or its portfolio has changed since a choice was made on it");
+  }
+}
+
+void take_line_answers(Draft& draft) {
+  const std::vector<RowReading>& rows = draft.reading->rows;
+  std::map<std::size_t, Rule> answers;
+  std::map<std::string_view, Rule> shared;  // By wording, while all of its lines agree.
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    const std::string* answer = draft.answer(draft.line_id(index));
+    if (answer != nullptr && !rows[index].place.is_header && *answer != "header")
+      shared.emplace(rows[index].line_key, answers[index] = parse_rule(*answer));
+  }
+  std::set<std::string_view> chosen_before;
+  for (const auto& [row, rule] : draft.base.rows) chosen_before.insert(row.subject());
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    const auto wording = shared.find(rows[index].line_key);
+    if (wording == shared.end()) continue;
+    const Rule* rule = answers.contains(index) ? &answers.at(index) : rule_of(draft.layout, rows[index]);
+    if (rule == nullptr || !is_same_choice(*rule, wording->second) ||
+        chosen_before.contains(rows[index].own_key().subject()))
+      shared.erase(wording);
+  }
+  for (const auto& [index, rule] : answers)
+    (shared.contains(rows[index].line_key) ? set_rule : set_own_rule)(draft, index, {rule});
+}
+
+void reconcile_rows(Draft& draft) {
+  draft.reread();
+  for (std::size_t index = 0; index < draft.reading->rows.size(); ++index) {
+    const RowReading& use = draft.reading->rows[index];
+    if (!use.is_ruled) continue;
+    const Rule rule = *rule_of(draft.layout, use);
+    const bool is_left_out = use.effect == Effect::kSkip && rule.holds_something();
+    if (rule.open && rule.effect == Effect::kCount && use.effect == Effect::kMinus) {
+      set_own_rule(draft, index, {{.effect = Effect::kMinus, .open = true}});
+    } else if (is_left_out && draft.used.contains(draft.line_id(index))) {
+      set_own_rule(draft, index, {rule});
+    } else if (is_left_out && use.has_own_rule) {
+      set_own_rule(draft, index, {{.effect = Effect::kSkip, .open = true}});
+    }
+  }
+}
+
+}  // namespace kestrel::proposer
